@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fernmoor.example/fernmoor/internal/lab/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
@@ -17,6 +18,8 @@ import (
 
 const (
 	maxSimWorkers = 1024
+	// heapPerGateway is more than a simulated gateway takes.
+	heapPerGateway = 256 << 10
 	// simProgressPause is the wall time between progress lines.
 	simProgressPause = 5 * time.Second
 )
@@ -78,6 +81,7 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 
 // tuneCollector spends memory for speed on small fleets, and time to keep 60,000 gateways in 16 GiB.
 func tuneCollector(gateways int) {
+	hugepage.Advise(max(gateways, 8000) * heapPerGateway)
 	switch {
 	case os.Getenv("GOGC") != "":
 	case gateways <= 2000:

@@ -41,12 +41,12 @@ func (g *Gateway) unpinAddress() {
 // auditAddress checks the address against the neighbors' views.
 func (g *Gateway) auditAddress() {
 	own := g.hints.withID(g.id)
-	agrees := slices.ContainsFunc(own, func(h hint) bool { return h.pointer().Address == g.address.current })
+	agrees := slices.ContainsFunc(own, func(h hint) bool { return g.hints.pointer(h).Address == g.address.current })
 	if !agrees || g.config.Advertise.IsValid() {
 		g.unpinAddress()
 	}
 	if !agrees && len(own) > 0 {
-		g.learnAddress(own[0].pointer().Address)
+		g.learnAddress(g.hints.pointer(own[0]).Address)
 	}
 }
 

@@ -204,8 +204,8 @@ func (g *Gateway) appoint(current []wire.Pointer, count int) []wire.Pointer {
 		i := g.random.IntN(size)
 		h := &g.hints.entries[i]
 		far := i < here/2 || i >= (here+size)/2
-		if far && h.id != g.id && !h.shunned(tickOf(g.now)) && g.shieldOf(h.id) == nil && !slices.Contains(deputies, h.pointer()) {
-			deputies = append(deputies, h.pointer())
+		if far && h.id != g.id && !h.shunned(tickOf(g.now)) && g.shieldOf(h.id) == nil && !slices.Contains(deputies, g.hints.pointer(*h)) {
+			deputies = append(deputies, g.hints.pointer(*h))
 		}
 	}
 	slices.SortFunc(deputies, comparePointers)

@@ -58,11 +58,16 @@ func (g *Gateway) auditHints() {
 	if !slices.IsSortedFunc(g.hints.entries, compareHints) {
 		slices.SortStableFunc(g.hints.entries, compareHints)
 	}
-	digests := make(map[uint16]uint32, len(g.neighbors))
-	for _, n := range g.neighbors {
-		digests[n.slot] = 0
+	type tally struct {
+		held   bool
+		digest uint32
 	}
-	g.hints.entries = slices.DeleteFunc(g.hints.entries, func(h hint) bool { _, held := digests[h.holder]; return !held })
+	var views []tally
+	for _, n := range g.neighbors {
+		views = append(views, make([]tally, max(int(n.slot)+1-len(views), 0))...)
+		views[n.slot].held = true
+	}
+	g.hints.entries = slices.DeleteFunc(g.hints.entries, func(h hint) bool { return int(h.holder) >= len(views) || !views[h.holder].held })
 	var bits skipplus.Bits
 	for i := range g.hints.entries {
 		h := &g.hints.entries[i]
@@ -73,16 +78,17 @@ func (g *Gateway) auditHints() {
 		if !h.shunned(tickOf(g.now)) {
 			h.shunnedAt = 0
 		}
-		digests[h.holder] += fingerprint(h.pointer())
+		views[h.holder].digest += fingerprint(g.hints.pointer(*h))
 	}
 	for _, n := range g.neighbors {
-		if n.viewDigest != digests[n.slot] {
-			n.viewDigest, n.viewCurrent = digests[n.slot], false
+		if digest := views[n.slot].digest; n.viewDigest != digest {
+			n.viewDigest, n.viewCurrent = digest, false
 			g.raiseAlarm()
 		}
 	}
-	if count := len(g.hints.entries); cap(g.hints.entries) > count*5/4+32 {
-		g.hints.entries = slices.Clone(g.hints.entries)
+	if count := len(g.hints.entries); cap(g.hints.entries) > count*5/4+64 {
+		g.hints.resize(count)
+		g.hints.repack(false)
 	}
 }
 

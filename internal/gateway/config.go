@@ -53,6 +53,8 @@ type Config struct {
 	// Entropy must be fresh and secret at each start. All the gateway's
 	// randomness comes from it, so a simulator can replay a run.
 	Entropy [32]byte
+	// Workspace, if nil, is the gateway's own.
+	Workspace *Workspace
 }
 
 // Driver carries out a gateway's decisions. The gateway calls it only from

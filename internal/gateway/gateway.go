@@ -85,6 +85,9 @@ func New(now Time, config Config, driver Driver) *Gateway {
 		gate:     newGate(config.Round, config.Budget),
 		warnings: map[WarningCode]raised{},
 	}
+	if g.Use(config.Workspace); config.Workspace == nil {
+		g.Use(new(Workspace))
+	}
 	g.unpinAddress()
 	g.auditAt = now + g.jitter(auditEvery)
 	g.port.header = wire.Header{Sender: g.id, Boot: g.random.Uint64()}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -12,11 +11,10 @@ import (
 )
 
 // hint is one entry of one neighbor's view. Hints take most of a gateway's
-// memory, so this is 32 bytes with nothing for the collector to follow.
+// memory, so this is 16 bytes with nothing for the collector to follow.
 type hint struct {
-	id   skipplus.ID
-	ip   [16]byte
-	port uint16
+	id      skipplus.ID
+	address addressLine
 	// holder is the slot of the neighbor whose view this is.
 	holder uint16
 	// topBits are enough to rule out nearly every hint without hashing its id.
@@ -25,8 +23,10 @@ type hint struct {
 	shunnedAt tick
 }
 
-func (h *hint) pointer() wire.Pointer {
-	return wire.Pointer{ID: h.id, Address: unmapped(netip.AddrPortFrom(netip.AddrFrom16(h.ip), h.port))}
+// sighting is a pointer on its way to becoming a hint.
+type sighting struct {
+	wire.Pointer
+	bits skipplus.Bits
 }
 
 // tick is a coarse time that wraps after nearly two hours. The audit clears old ones long before.
@@ -43,8 +43,12 @@ func (h *hint) shunned(now tick) bool {
 // hintIndex holds the views of all neighbors as one slice sorted by id.
 // An id appears once for each neighbor that holds it.
 type hintIndex struct {
-	entries  []hint
-	lastSlot uint16
+	entries   []hint
+	addresses addressBook
+}
+
+func (x *hintIndex) pointer(h hint) wire.Pointer {
+	return wire.Pointer{ID: h.id, Address: x.addresses.at(h.address)}
 }
 
 // search returns the index of the first entry whose id is not below this one.
@@ -89,28 +93,54 @@ func (x *hintIndex) holds(holder uint16, id skipplus.ID) bool {
 	return slices.ContainsFunc(x.withID(id), func(h hint) bool { return h.holder == holder })
 }
 
-func newHint(holder uint16, pointer wire.Pointer, bits skipplus.Bits) hint {
-	return hint{id: pointer.ID, ip: pointer.Address.Addr().As16(), port: pointer.Address.Port(), holder: holder, topBits: topBits(bits)}
-}
-
-// insert merges in new entries, moving each old one at most once.
-func (x *hintIndex) insert(added []hint) {
-	slices.SortFunc(added, compareHints)
+// insert merges in more of a neighbor's view, moving each old entry at most once.
+func (x *hintIndex) insert(holder uint16, added []sighting) {
+	slices.SortFunc(added, func(a, b sighting) int { return cmp.Compare(a.ID, b.ID) })
 	size := len(x.entries) + len(added)
 	if size > cap(x.entries) {
-		// Doubling would waste more than the rest of the gateway uses.
-		x.entries = append(make([]hint, 0, size*9/8+32), x.entries...)
+		x.resize(size)
+	}
+	wide := slices.ContainsFunc(added, func(s sighting) bool { return !s.Address.Addr().Is4() })
+	if x.addresses.room() < len(added) || wide && !x.addresses.wide {
+		x.repack(wide)
 	}
 	all := x.entries[:size]
-	for placed, h := range slices.Backward(added) {
-		i := x.search(h.id)
-		if x.has(i) && all[i].id == h.id && all[i].ip == h.ip && all[i].port == h.port {
-			h.shunnedAt = all[i].shunnedAt
+	for placed, s := range slices.Backward(added) {
+		h, i := hint{id: s.ID, holder: holder, topBits: topBits(s.bits)}, x.search(s.ID)
+		if x.has(i) && all[i].id == s.ID && x.pointer(all[i]) == s.Pointer {
+			h.address, h.shunnedAt = all[i].address, all[i].shunnedAt
+		} else {
+			h.address = x.addresses.add(s.Address)
 		}
 		copy(all[i+placed+1:], x.entries[i:])
 		all[i+placed], x.entries = h, x.entries[:i]
 	}
 	x.entries = all
+}
+
+// resize makes room for so many entries and a few more. Doubling would waste more than the rest of the gateway uses.
+func (x *hintIndex) resize(size int) {
+	x.entries = append(make([]hint, 0, size*17/16+64), x.entries...)
+}
+
+// repack drops the addresses that no entry uses, and leaves room for as many as there is for entries.
+func (x *hintIndex) repack(wide bool) {
+	old, used := x.addresses, 0
+	for i, h := range x.entries {
+		if i == 0 || h.address != x.entries[i-1].address {
+			used++
+			wide = wide || old.wide && !old.at(h.address).Addr().Is4()
+		}
+	}
+	x.addresses = newAddressBook(used+cap(x.entries)-len(x.entries)+used/8, wide)
+	var from, to addressLine
+	for i := range x.entries {
+		h := &x.entries[i]
+		if i == 0 || h.address != from {
+			from, to = h.address, x.addresses.add(old.at(h.address))
+		}
+		h.address = to
+	}
 }
 
 func compareHints(a, b hint) int { return cmp.Compare(a.id, b.id) }
@@ -119,7 +149,7 @@ func compareHints(a, b hint) int { return cmp.Compare(a.id, b.id) }
 func (x *hintIndex) remove(holder uint16, id skipplus.ID) (wire.Pointer, bool) {
 	for i := x.search(id); x.has(i) && x.entries[i].id == id; i++ {
 		if x.entries[i].holder == holder {
-			pointer := x.entries[i].pointer()
+			pointer := x.pointer(x.entries[i])
 			x.entries = slices.Delete(x.entries, i, i+1)
 			return pointer, true
 		}
@@ -127,10 +157,11 @@ func (x *hintIndex) remove(holder uint16, id skipplus.ID) (wire.Pointer, bool) {
 	return wire.Pointer{}, false
 }
 
-func (x *hintIndex) viewOf(holder uint16) (pointers []wire.Pointer) {
+func (x *hintIndex) viewOf(holder uint16) []wire.Pointer {
+	pointers := make([]wire.Pointer, 0, 64)
 	for i := range x.entries {
 		if x.entries[i].holder == holder {
-			pointers = append(pointers, x.entries[i].pointer())
+			pointers = append(pointers, x.pointer(x.entries[i]))
 		}
 	}
 	return pointers

@@ -48,7 +48,7 @@ func (w *knownWalk) next() (wire.Pointer, bool) {
 		case n != nil && !n.suspect(g.now):
 			return n.Pointer, true
 		case n == nil && trusted != nil && id != g.id:
-			return trusted.pointer(), true
+			return g.hints.pointer(*trusted), true
 		}
 	}
 }

@@ -174,7 +174,7 @@ func (g *Gateway) discredit(id skipplus.ID) {
 
 func (g *Gateway) isShunned(pointer wire.Pointer) bool {
 	now := tickOf(g.now)
-	return slices.ContainsFunc(g.hints.withID(pointer.ID), func(h hint) bool { return h.shunned(now) && h.pointer() == pointer })
+	return slices.ContainsFunc(g.hints.withID(pointer.ID), func(h hint) bool { return h.shunned(now) && g.hints.pointer(h) == pointer })
 }
 
 // screenLeads challenges held leads that nobody has heard from, before they are handed off.

@@ -182,13 +182,13 @@ func (g *Gateway) onSuspect(m *wire.Suspect) {
 func (g *Gateway) distrustHint(pointer wire.Pointer) {
 	entries := g.hints.withID(pointer.ID)
 	for i := range entries {
-		if entries[i].pointer() == pointer {
+		if g.hints.pointer(entries[i]) == pointer {
 			entries[i].shunnedAt = tickOf(g.now)
 		}
 	}
 	told := false
 	for _, n := range g.neighbors {
-		if !n.mutual || slices.ContainsFunc(entries, func(h hint) bool { return h.holder == n.slot && h.pointer() == pointer }) {
+		if !n.mutual || slices.ContainsFunc(entries, func(h hint) bool { return h.holder == n.slot && g.hints.pointer(h) == pointer }) {
 			n.tellAt, told = min(n.tellAt, g.now), true
 		}
 	}

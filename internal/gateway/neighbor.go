@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -76,7 +75,15 @@ func (n *neighbor) inOrder() bool { return n.confirmed && n.mutual && n.viewCurr
 type neighborSet []*neighbor
 
 func (s neighborSet) search(id skipplus.ID) (int, bool) {
-	return slices.BinarySearchFunc(s, id, func(n *neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })
+	low, high := 0, len(s)
+	for low < high {
+		if middle := (low + high) / 2; s[middle].ID < id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low, low < len(s) && s[low].ID == id
 }
 
 func (s neighborSet) find(id skipplus.ID) *neighbor {
@@ -178,11 +185,13 @@ func (g *Gateway) neighborsChanged(kind EventKind, n *neighbor) {
 	g.driver.Notice(Event{Kind: kind, Peer: n.Pointer})
 }
 
+// freeSlot returns the lowest slot not in use, so that slots can index a short slice.
 func (g *Gateway) freeSlot() uint16 {
-	for {
-		g.hints.lastSlot++
-		if !slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return n.slot == g.hints.lastSlot }) {
-			return g.hints.lastSlot
+	used := make([]bool, len(g.neighbors)+1)
+	for _, n := range g.neighbors {
+		if int(n.slot) < len(used) {
+			used[n.slot] = true
 		}
 	}
+	return uint16(slices.Index(used, false))
 }

@@ -16,15 +16,11 @@ const (
 
 // port turns messages into datagrams and back.
 type port struct {
-	sealer  *wire.Sealer
-	header  wire.Header
-	encoder wire.Encoder
-	decoder wire.Decoder
+	*Workspace
+	sealer *wire.Sealer
+	header wire.Header
 	// payload is the datagram being put together, in outgoing.
-	payload  []byte
-	outgoing [wire.MaxPayloadBytes]byte
-	// scratch holds an opened datagram in Receive, and a sealed one in Advance.
-	scratch [wire.MaxDatagramBytes]byte
+	payload []byte
 	// mayProtestAt limits the replies to wrongly keyed datagrams.
 	mayProtestAt Time
 }

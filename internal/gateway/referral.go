@@ -32,7 +32,7 @@ func (g *Gateway) referralsFor(l *lead) (referrals []wire.Pointer) {
 			i += side.step()
 		}
 		if g.hints.has(i) && g.hints.entries[i].id != g.id {
-			referrals = append(referrals, g.hints.entries[i].pointer())
+			referrals = append(referrals, g.hints.pointer(g.hints.entries[i]))
 		}
 	}
 	for n := range g.selectionFor(l.ID, l.bits) {

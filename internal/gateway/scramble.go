@@ -33,7 +33,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	}
 	g.hints.entries = slices.DeleteFunc(g.hints.entries, func(hint) bool { return s.flag() })
 	for range s.IntN(32) {
-		g.hints.insert([]hint{newHint(g.hints.lastSlot-uint16(s.IntN(16)), s.pointer(), skipplus.Bits(s.Uint64()))})
+		g.hints.insert(uint16(s.IntN(len(g.neighbors)+4)), []sighting{{s.pointer(), skipplus.Bits(s.Uint64())}})
 		g.hints.entries[s.IntN(len(g.hints.entries))].shunnedAt = tick(s.Uint32())
 		g.post(&g.queries, s.pointer().Address, &wire.Query{To: s.pointer(), Origin: s.pointer().Address, Nonce: s.Uint64()})
 		g.post(&g.chores, s.pointer().Address, &wire.Taken{Nonce: s.Uint32()})

@@ -71,7 +71,7 @@ func (g *Gateway) scanHints(side side) {
 		h := &g.hints.entries[i]
 		n := s.moveTo(h.id)
 		bits := g.hintBits(h)
-		if h.id != passed && !s.Wants(bits) || n != nil && n.Address == h.pointer().Address {
+		if h.id != passed && !s.Wants(bits) || n != nil && n.Address == g.hints.pointer(*h).Address {
 			continue
 		}
 		if h.shunned(now) {
@@ -80,7 +80,7 @@ func (g *Gateway) scanHints(side side) {
 			g.leads.blocked, g.leads.rescanAt = true, g.now+shunFor/4
 			continue
 		}
-		if l := g.addLead(h.pointer(), hearsay); l != nil && !l.overdue() && n == nil {
+		if l := g.addLead(g.hints.pointer(*h), hearsay); l != nil && !l.overdue() && n == nil {
 			s.Pass(bits)
 			passed = h.id
 		}

@@ -78,7 +78,8 @@ func (g *Gateway) describeView(n *neighbor, m *wire.Sync, room int) {
 		old = n.told.pointers
 	}
 	current := g.view.pointers
-	done := 0
+	done, lists := 0, &g.port.change
+	m.Removed, m.Added = lists.Removed[:0], lists.Added[:0]
 	for room >= wire.MaxPointerBytes && len(old)+len(current[done:]) > 0 {
 		switch {
 		case done == len(current) || len(old) > 0 && old[0].ID < current[done].ID:
@@ -93,7 +94,7 @@ func (g *Gateway) describeView(n *neighbor, m *wire.Sync, room int) {
 			m.Added, done = append(m.Added, current[done]), done+1
 		}
 	}
-	n.told = g.view
+	n.told, lists.Removed, lists.Added = g.view, m.Removed, m.Added
 	if len(old)+len(current[done:]) > 0 {
 		n.told = newView(slices.Concat(current[:done], old))
 		n.told.partial = true
@@ -108,8 +109,7 @@ func (g *Gateway) applyView(n *neighbor, m *wire.Sync) {
 	for _, id := range m.Removed {
 		g.removeHint(n, id)
 	}
-	var room [64]hint
-	added := room[:0]
+	added := g.port.sightings[:0]
 	for _, pointer := range m.Added[:min(len(m.Added), max(maxHints-len(g.hints.entries), 0))] {
 		if !m.Reset {
 			g.removeHint(n, pointer.ID)
@@ -118,16 +118,33 @@ func (g *Gateway) applyView(n *neighbor, m *wire.Sync) {
 			g.learnAddress(pointer.Address) // the very address that this Sync came to
 		}
 		bits := g.bitsOf(pointer.ID)
-		added = append(added, newHint(n.slot, pointer, bits))
+		added = append(added, sighting{pointer, bits})
 		n.viewDigest += fingerprint(pointer)
-		if g.isNews(pointer, bits) {
+		if g.leads.rescanAt != g.now && g.isNews(pointer, bits) {
 			g.leads.rescanAt = g.now
 		}
 	}
-	g.hints.insert(added)
+	g.makeRoomForViews(len(added))
+	g.hints.insert(n.slot, added)
+	g.port.sightings = added
 	// A real view holds at least this gateway, so a zero digest means that none was sent yet.
 	n.viewDamaged = n.viewDigest != m.Digest || m.Digest == 0
 	n.viewCurrent = !n.viewDamaged && !m.Partial
+}
+
+// makeRoomForViews grows a full index by enough for the views still to come, so that it need not grow for each.
+func (g *Gateway) makeRoomForViews(added int) {
+	size := len(g.hints.entries) + added
+	if size <= cap(g.hints.entries) {
+		return
+	}
+	held := 0
+	for _, n := range g.neighbors {
+		if n.viewDigest != 0 {
+			held++
+		}
+	}
+	g.hints.resize(min(size*len(g.neighbors)/max(held, 1), 4*size, maxHints))
 }
 
 func (g *Gateway) removeHint(n *neighbor, id skipplus.ID) {

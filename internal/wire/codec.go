@@ -10,7 +10,6 @@ import (
 
 // Message is one of the message types of this package.
 type Message interface {
-	kind() kind
 	// fields visits each field in wire order. The one method serves both
 	// directions, so that encoding and decoding cannot disagree.
 	fields(*codec)
@@ -21,8 +20,8 @@ type Encoder struct{ codec codec }
 
 // Append adds a message to payload. Lists hold at most 255 items.
 func (e *Encoder) Append(payload []byte, message Message) []byte {
-	e.codec = codec{bytes: append(payload, byte(message.kind()))}
-	message.fields(&e.codec)
+	e.codec = codec{bytes: payload}
+	e.codec.message(message)
 	return e.codec.bytes
 }
 

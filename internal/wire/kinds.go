@@ -38,17 +38,43 @@ var blank = [kinds]func() Message{
 	kindShield:  func() Message { return new(Shield) },
 }
 
-func (*From) kind() kind    { return kindFrom }
-func (*Sync) kind() kind    { return kindSync }
-func (*Gap) kind() kind     { return kindGap }
-func (*Refer) kind() kind   { return kindRefer }
-func (*Suspect) kind() kind { return kindSuspect }
-func (*Handoff) kind() kind { return kindHandoff }
-func (*Taken) kind() kind   { return kindTaken }
-func (*Goodbye) kind() kind { return kindGoodbye }
-func (*Twin) kind() kind    { return kindTwin }
-func (*Heard) kind() kind   { return kindHeard }
-func (*Query) kind() kind   { return kindQuery }
-func (*Report) kind() kind  { return kindReport }
-func (*Receipt) kind() kind { return kindReceipt }
-func (*Shield) kind() kind  { return kindShield }
+// message writes a message with its kind. A call through the interface would move every message sent to the heap.
+func (c *codec) message(message Message) {
+	switch m := message.(type) {
+	case *From:
+		m.fields(c.begin(kindFrom))
+	case *Sync:
+		m.fields(c.begin(kindSync))
+	case *Gap:
+		m.fields(c.begin(kindGap))
+	case *Refer:
+		m.fields(c.begin(kindRefer))
+	case *Suspect:
+		m.fields(c.begin(kindSuspect))
+	case *Handoff:
+		m.fields(c.begin(kindHandoff))
+	case *Taken:
+		m.fields(c.begin(kindTaken))
+	case *Goodbye:
+		m.fields(c.begin(kindGoodbye))
+	case *Twin:
+		m.fields(c.begin(kindTwin))
+	case *Heard:
+		m.fields(c.begin(kindHeard))
+	case *Query:
+		m.fields(c.begin(kindQuery))
+	case *Report:
+		m.fields(c.begin(kindReport))
+	case *Receipt:
+		m.fields(c.begin(kindReceipt))
+	case *Shield:
+		m.fields(c.begin(kindShield))
+	default:
+		panic("wire: a message type has no kind")
+	}
+}
+
+func (c *codec) begin(k kind) *codec {
+	c.bytes = append(c.bytes, byte(k))
+	return c
+}

@@ -48,9 +48,9 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 	var decoder Decoder
 	seen := map[kind]bool{}
 	for _, message := range samples() {
-		seen[message.kind()] = true
 		want := fmt.Sprintf("%+v", message)
 		encoded := encoder.Append(nil, message)
+		seen[kind(encoded[0])] = true
 		got, rest, err := decoder.Next(encoded)
 		if err != nil || len(rest) > 0 || fmt.Sprintf("%+v", got) != want {
 			t.Errorf("sent %s\n got %+v, %d bytes over, error %v", want, got, len(rest), err)

@@ -78,6 +78,7 @@ func (n *Node) Start(seeds ...netip.AddrPort) {
 	n.world.routes[n.address] = n
 	config := n.Config
 	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
+	config.Workspace = &n.shard.workspace
 	for i := 0; i < len(config.Entropy); i += 8 {
 		binary.LittleEndian.PutUint64(config.Entropy[i:], n.random.Uint64())
 	}

@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/gateway"
 )
 
 // shard is a set of gateways that one worker runs at a time.
@@ -18,7 +20,8 @@ type shard struct {
 	earliestSent time.Duration
 	observations []observation
 	// events counts what the last window handled.
-	events int
+	events    int
+	workspace gateway.Workspace
 }
 
 func newShard(index, count int) *shard {
