@@ -81,7 +81,7 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 
 // tuneCollector spends memory for speed on small fleets, and time to keep 60,000 gateways in 16 GiB.
 func tuneCollector(gateways int) {
-	hugepage.Advise(max(gateways, 8000) * heapPerGateway)
+	hugepage.Advise(int64(max(gateways, 8000)) * heapPerGateway)
 	switch {
 	case os.Getenv("GOGC") != "":
 	case gateways <= 2000:

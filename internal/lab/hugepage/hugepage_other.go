@@ -3,4 +3,4 @@
 package hugepage
 
 // Advise does nothing on this platform.
-func Advise(int) {}
+func Advise(int64) {}
