@@ -29,7 +29,7 @@ var layers = [][]string{
 	{"internal/gateway"},
 	{"internal/wire"},
 	{"internal/skipplus"},
-	{"internal/invalid", "internal/loopback", "internal/textfile"},
+	{"internal/agenda", "internal/invalid", "internal/loopback", "internal/textfile"},
 }
 
 func under(path string, folders ...string) bool {

@@ -74,16 +74,15 @@ func (n *neighbor) inOrder() bool { return n.confirmed && n.mutual && n.viewCurr
 // neighborSet is sorted by id, and holds no id twice.
 type neighborSet []*neighbor
 
+// search counts instead of bisecting. Its loads do not wait for one another, so their cache misses overlap.
 func (s neighborSet) search(id skipplus.ID) (int, bool) {
-	low, high := 0, len(s)
-	for low < high {
-		if middle := (low + high) / 2; s[middle].ID < id {
-			low = middle + 1
-		} else {
-			high = middle
+	below := 0
+	for _, n := range s {
+		if n.ID < id {
+			below++
 		}
 	}
-	return low, low < len(s) && s[low].ID == id
+	return below, below < len(s) && s[below].ID == id
 }
 
 func (s neighborSet) find(id skipplus.ID) *neighbor {

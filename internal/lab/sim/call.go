@@ -52,9 +52,7 @@ func (n *Node) Ask(at time.Duration, call *Call) {
 	if call.Limit == 0 {
 		call.Limit = gateway.DefaultLimit
 	}
-	e := n.newEvent(callBegins, call.Began)
-	e.call = call
-	n.enqueue(e)
+	n.enqueue(n.newEvent(call.Began, happening{kind: callBegins, call: call}))
 }
 
 // Lookup runs the world until the gateway has answered one lookup.
@@ -104,9 +102,7 @@ func (n *Node) begin(call *Call) {
 
 // expire has the client give up at its deadline, since a paused gateway cannot keep it.
 func (n *Node) expire(call *Call) {
-	e := n.newEvent(callExpires, max(call.Began+call.Timeout, n.world.now))
-	e.call = call
-	n.enqueue(e)
+	n.enqueue(n.newEvent(max(call.Began+call.Timeout, n.world.now), happening{kind: callExpires, call: call}))
 }
 
 // abortOverdueCalls ends the calls that a core has lost, so that they are a finding and not a hang.

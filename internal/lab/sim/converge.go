@@ -23,24 +23,20 @@ const (
 // saved. To save time it plants the true neighbors, which the gateways then prove.
 func (w *World) Converge(nodes []*Node) error {
 	expected := Expect(nodes)
-	for _, n := range nodes {
-		n.Start()
-	}
-	for i, n := range expected.Nodes {
-		var planted []gateway.Planted
+	w.startPlanted(expected.Nodes, func(i int) (planted []gateway.Planted) {
 		for _, pointer := range expected.Neighbors(i) {
 			planted = append(planted, gateway.Planted{Pointer: pointer})
 		}
-		n.Plant(planted, false)
-	}
+		return planted
+	})
 	if err := w.Settle(expected, convergeLimit); err != nil {
 		return err
 	}
 	w.RunFor(calmPeriod)
-	for _, n := range nodes {
-		n.Save()
-		n.disk.pause = lastSavePause
-	}
+	w.eachOf(nodes, func(i int) {
+		nodes[i].Save()
+		nodes[i].disk.pause = lastSavePause
+	})
 	return nil
 }
 

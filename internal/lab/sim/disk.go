@@ -34,7 +34,7 @@ func (d *disk) planSave(now time.Duration, random *rand.Rand) {
 func (n *Node) Save() {
 	n.disk.saveAt = never
 	if peers := n.Remembered(); len(peers) > 0 {
-		n.SetDisk(peers)
+		n.disk.peers = peers
 	}
 }
 

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"container/heap"
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -29,15 +29,14 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 		n.OnSend(to, datagram)
 	}
 	at, passed := n.link.Out(n.now, packetBytes, n.random)
-	receiver := w.routes[to]
-	if !passed || receiver == nil || w.Blocked(n, receiver) {
+	slot := w.Slot(to)
+	receiver := w.lastAt(slot)
+	if !passed || receiver == nobody || w.blocked(n.index, receiver) {
 		return
 	}
 	for range w.Mischief.copies(n.random) {
-		e := n.newEvent(reachesLink, max(at, n.now+minTransit)+w.Mischief.holdUp(n.random))
-		e.receiver, e.from, e.to = receiver, n.address, to
-		e.datagram = append(e.datagram, datagram...)
-		n.shard.post(w.phase, e)
+		arrival := happening{kind: reachesLink, datagram: bytes.Clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
+		n.shard.post(w.phase, n.newEvent(max(at, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
 	}
 }
 
@@ -63,11 +62,9 @@ func (d driver) Notice(event gateway.Event) {
 // clock is what the gateway's own monotonic clock reads.
 func (n *Node) clock() gateway.Time { return n.now + n.clockOffset }
 
-func (n *Node) newEvent(kind eventKind, at time.Duration) *event {
+func (n *Node) newEvent(at time.Duration, what happening) event {
 	n.serial++
-	e := events.Get().(*event)
-	*e = event{at: at, order: uint64(n.index)<<serialBits | n.serial, kind: kind, datagram: e.datagram[:0]}
-	return e
+	return event{At: at, Order: uint64(n.index)<<serialBits | n.serial, What: what}
 }
 
 func (n *Node) observe(o observation) {
@@ -75,22 +72,22 @@ func (n *Node) observe(o observation) {
 	n.shard.observations = append(n.shard.observations, o)
 }
 
-func (n *Node) enqueue(e *event) {
-	heap.Push(&n.queue, e)
-	n.shard.wake(n, e.at)
+func (n *Node) enqueue(e event) {
+	n.queue.Push(e)
+	n.shard.wake(n, e.At)
 }
 
 // runTo handles all that is due before end, and returns when more is due.
 func (n *Node) runTo(end time.Duration) time.Duration {
 	for {
-		next := min(n.queue.earliest(), n.wakeAt)
+		next := min(n.queue.Earliest(), n.wakeAt)
 		if next >= end {
 			return next
 		}
 		n.now = next
 		n.shard.events++
-		if next == n.queue.earliest() {
-			n.handle(heap.Pop(&n.queue).(*event))
+		if next == n.queue.Earliest() {
+			n.handle(n.queue.Pop())
 		} else {
 			n.measured.Wakeups++
 			n.advance()
@@ -98,28 +95,30 @@ func (n *Node) runTo(end time.Duration) time.Duration {
 	}
 }
 
-func (n *Node) handle(e *event) {
-	switch {
-	case e.kind == callBegins:
-		n.begin(e.call)
-	case e.kind == callExpires:
-		n.abort(e.call)
-	case n.core == nil || e.to != n.address:
-	case e.kind == reachesLink:
-		if at, passed := n.link.In(n.now, link.PacketBytes(e.from, len(e.datagram)), n.random); passed {
-			e.kind, e.at = reachesSocket, at
-			heap.Push(&n.queue, e)
-			return
+func (n *Node) handle(e event) {
+	switch what := &e.What; {
+	case what.kind == callBegins:
+		n.begin(what.call)
+	case what.kind == callExpires:
+		n.abort(what.call)
+	case n.core == nil || what.to != n.slot:
+	case what.kind == reachesLink:
+		// All addresses of a world are of one IP version.
+		if at, passed := n.link.In(n.now, link.PacketBytes(n.address, len(what.datagram)), n.random); passed {
+			what.kind, e.At = reachesSocket, at
+			n.queue.Push(e)
 		}
 	case !n.paused:
-		n.core.Receive(n.clock(), e.from, e.datagram)
+		n.core.Receive(n.clock(), n.world.Address(int(what.from)), what.datagram)
 		n.advance()
 	case n.buffered < socketDatagrams:
 		n.buffered++
-		n.backlog = append(n.backlog, func() { n.core.Receive(n.clock(), e.from, e.datagram) })
-		return
+		n.act(n.receiving(n.world.Address(int(what.from)), what.datagram))
 	}
-	events.Put(e)
+}
+
+func (n *Node) receiving(from netip.AddrPort, datagram []byte) func() {
+	return func() { n.core.Receive(n.clock(), from, datagram) }
 }
 
 // act calls into the core, or has that wait if the process is paused.

@@ -21,7 +21,7 @@ type Meter struct {
 
 // restartMeter begins a new count, because a new process cannot know what the last one sent.
 func (n *Node) restartMeter() {
-	n.meter = record.NewMeter(n.ID(), n.Config.Round, func(event record.Event) {
+	n.meter = *record.NewMeter(n.ID(), n.Config.Round, func(event record.Event) {
 		n.measured.include(event)
 		if n.world.onMetered != nil {
 			n.observe(observation{metered: event})
@@ -59,9 +59,7 @@ func (n *Node) meterTable() {
 
 // Meter returns the node's measurements so far.
 func (n *Node) Meter() Meter {
-	if n.meter != nil {
-		n.meter.Flush()
-	}
+	n.meter.Flush()
 	return n.measured
 }
 

@@ -42,7 +42,7 @@ func (w *World) setOf(nodes []*Node) nodeSet {
 	return set
 }
 
-func (s nodeSet) has(n *Node) bool { return n.index < len(s) && s[n.index] }
+func (s nodeSet) has(index int) bool { return index < len(s) && s[index] }
 
 type block struct{ from, to nodeSet }
 
@@ -55,7 +55,8 @@ func (w *World) Block(from, to []*Node) (unblock func()) {
 
 // Partition cuts a group off from the rest, until the returned function is called.
 func (w *World) Partition(group []*Node) (heal func()) {
-	rest := slices.DeleteFunc(slices.Clone(w.nodes), w.setOf(group).has)
+	inside := w.setOf(group)
+	rest := slices.DeleteFunc(slices.Clone(w.nodes), func(n *Node) bool { return inside.has(n.index) })
 	unblockOut, unblockIn := w.Block(group, rest), w.Block(rest, group)
 	return func() {
 		unblockOut()
@@ -64,7 +65,9 @@ func (w *World) Partition(group []*Node) (heal func()) {
 }
 
 // Blocked reports whether datagrams from one gateway to another are dropped.
-func (w *World) Blocked(from, to *Node) bool {
+func (w *World) Blocked(from, to *Node) bool { return w.blocked(from.index, to.index) }
+
+func (w *World) blocked(from, to int) bool {
 	for _, b := range w.blocks {
 		if b.from.has(from) && b.to.has(to) {
 			return from != to

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/link"
@@ -20,33 +21,34 @@ const maxClockOrigin = 400 * 24 * time.Hour
 // A fault aimed at a stopped gateway does nothing, and one aimed at a paused
 // gateway's memory waits until it resumes.
 type Node struct {
-	// Config applies at the next Start, which fills in Address, Seeds, Remembered and Entropy.
-	Config gateway.Config
-	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
-	OnSend func(to netip.AddrPort, datagram []byte)
-
-	world        *World
-	shard        *shard
-	index, place int
-	random       *rand.Rand
-	now          time.Duration
-	queue        eventQueue
-	serial       uint64
-	wakeAt       time.Duration
-
-	address      netip.AddrPort
-	link         link.Link
-	baseProfile  link.Profile
-	degradations []*link.Profile
-	meter        *record.Meter
-	measured     Meter
-	disk         disk
-
+	// The fields that every event reads come first, to share few cache lines.
+	queue       agenda.Queue[happening]
+	now, wakeAt time.Duration
+	shard       *shard
 	// core is nil while the gateway is off.
 	core            *gateway.Gateway
-	clockOffset     time.Duration
+	slot            int32
 	paused, leaving bool
-	pausedAt        time.Duration
+	index, place    int
+	link            link.Link
+	address         netip.AddrPort
+	random          *rand.Rand
+	source          rand.PCG
+	world           *World
+	serial          uint64
+	clockOffset     time.Duration
+	disk            disk
+	meter           record.Meter
+	measured        Meter
+
+	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
+	OnSend func(to netip.AddrPort, datagram []byte)
+	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Entropy and Workspace.
+	Config gateway.Config
+
+	baseProfile  link.Profile
+	degradations []*link.Profile
+	pausedAt     time.Duration
 	// onGone is told when a clean stop is over.
 	onGone func(at time.Duration)
 	// backlog is what a paused process does on waking; buffered counts the datagrams in it.
@@ -75,7 +77,11 @@ func (n *Node) Up() bool { return n.core != nil && !n.leaving }
 // Start boots the gateway from its disk. One that is still on loses power first.
 func (n *Node) Start(seeds ...netip.AddrPort) {
 	n.PowerCut()
-	n.world.routes[n.address] = n
+	n.listen()
+	n.boot(seeds)
+}
+
+func (n *Node) boot(seeds []netip.AddrPort) {
 	config := n.Config
 	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
 	config.Workspace = &n.shard.workspace
@@ -153,12 +159,20 @@ func (n *Node) Resume() {
 	n.advance()
 }
 
-// Readdress moves the machine to another address, without telling the gateway.
+// Readdress moves the machine to the address of another slot, without telling the gateway.
 func (n *Node) Readdress(address netip.AddrPort) {
-	n.address, n.world.expected = address, nil
+	n.address, n.slot, n.world.expected = address, int32(n.world.Slot(address)), nil
 	if n.core != nil {
-		n.world.routes[address] = n
+		n.listen()
 	}
+}
+
+func (n *Node) listen() {
+	w := n.world
+	for len(w.routes) <= int(n.slot) {
+		w.routes = append(w.routes, nobody)
+	}
+	w.routes[n.slot] = int32(n.index)
 }
 
 // JumpClock moves the gateway's monotonic clock forward. It has no wall clock to be wrong.
@@ -172,8 +186,7 @@ func (n *Node) control(action func()) {
 
 // Inject puts a datagram straight into the gateway's socket.
 func (n *Node) Inject(from netip.AddrPort, datagram []byte) {
-	datagram = slices.Clone(datagram)
-	n.control(func() { n.core.Receive(n.clock(), from, datagram) })
+	n.control(n.receiving(from, slices.Clone(datagram)))
 }
 
 // Introduce gives the gateway pointers as hearsay.

@@ -96,12 +96,7 @@ func (p *Player) startCold(up []*Node) {
 	for _, h := range p.scenario.Pointers {
 		held[h.Holder] = append(held[h.Holder], gateway.Planted{Pointer: p.pointer(h.Pointer)})
 	}
-	for _, n := range up {
-		n.Start()
-	}
-	for _, n := range up {
-		n.Plant(held[n.ID()], false)
-	}
+	p.world.startPlanted(up, func(i int) []gateway.Planted { return held[up[i].ID()] })
 }
 
 // observe makes the present t=0, records the tables as they are, and records all that follows.

@@ -1,10 +1,9 @@
 package sim
 
 import (
-	"net/netip"
-	"sync"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
 )
 
@@ -16,9 +15,10 @@ type shard struct {
 	due         []time.Duration
 	earliestDue time.Duration
 	// outboxes hold datagrams by phase and receiving shard.
-	outboxes     [2][][]*event
+	outboxes     [2][][]event
 	earliestSent time.Duration
-	observations []observation
+	// observations are being gathered, while those reported are being handed out.
+	observations, reported []observation
 	// events counts what the last window handled.
 	events    int
 	workspace gateway.Workspace
@@ -27,7 +27,7 @@ type shard struct {
 func newShard(index, count int) *shard {
 	return &shard{
 		index: index, earliestDue: never, earliestSent: never,
-		outboxes: [2][][]*event{make([][]*event, count), make([][]*event, count)},
+		outboxes: [2][][]event{make([][]event, count), make([][]event, count)},
 	}
 }
 
@@ -37,10 +37,11 @@ func (s *shard) add(n *Node) {
 }
 
 // post hands a datagram to its receiver's shard, which collects it in the next window.
-func (s *shard) post(phase int, e *event) {
-	box := &s.outboxes[phase][e.receiver.shard.index]
+func (s *shard) post(phase int, e event) {
+	boxes := s.outboxes[phase]
+	box := &boxes[uint32(e.What.receiver)%uint32(len(boxes))]
 	*box = append(*box, e)
-	s.earliestSent = min(s.earliestSent, e.at)
+	s.earliestSent = min(s.earliestSent, e.At)
 }
 
 // wake makes sure that n runs at the given time, if not sooner.
@@ -58,8 +59,9 @@ func (s *shard) run(w *World, end time.Duration) {
 			continue
 		}
 		for _, e := range *box {
-			e.receiver.enqueue(e)
+			s.nodes[uint32(e.What.receiver)/uint32(len(w.shards))].enqueue(e)
 		}
+		clear(*box)
 		*box = (*box)[:0]
 	}
 	if s.earliestDue >= end {
@@ -86,40 +88,15 @@ const (
 	callExpires
 )
 
-// event is something that will happen to one gateway.
-type event struct {
-	at time.Duration
-	// order breaks ties: the index of the gateway that made the event, then its serial number there.
-	order    uint64
-	kind     eventKind
-	receiver *Node
-	from, to netip.AddrPort
+// event is something that will happen to one gateway. Its Order is the index
+// of the gateway that made it, then its serial number there.
+type event = agenda.Entry[happening]
+
+// happening names gateways by index and addresses by slot, so that an event fills one cache line.
+type happening struct {
 	datagram []byte
 	call     *Call
-}
-
-// events recycles events along with their datagram buffers.
-var events = sync.Pool{New: func() any { return new(event) }}
-
-// eventQueue implements heap.Interface, earliest first.
-type eventQueue []*event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
-}
-func (q *eventQueue) Push(e any) { *q = append(*q, e.(*event)) }
-func (q *eventQueue) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return e
-}
-
-func (q eventQueue) earliest() time.Duration {
-	if len(q) == 0 {
-		return never
-	}
-	return q[0].at
+	receiver int32
+	from, to int32
+	kind     eventKind
 }

@@ -7,9 +7,7 @@
 package sim
 
 import (
-	"cmp"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -17,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -26,7 +25,9 @@ import (
 )
 
 const (
-	never = time.Duration(math.MaxInt64)
+	never = agenda.Never
+	// nobody stands for the index of no node.
+	nobody = -1
 	// minTransit is what a datagram takes on a perfect link. It keeps windows from being empty.
 	minTransit = 100 * time.Microsecond
 	// shardsPerWorker lets a worker whose shards are quiet take over others.
@@ -71,12 +72,13 @@ type World struct {
 	// phase picks the outboxes being filled. The others are being collected.
 	phase        int
 	recentEvents int
-	observations []observation
+	reports      []report
 	// onMetered is told of traffic and table sizes, with times that count from epoch.
 	onMetered func(record.Event)
 	epoch     time.Duration
 
-	routes map[netip.AddrPort]*Node
+	// routes has, by slot, the index of the node that last listened there.
+	routes []int32
 	blocks []*block
 	// expected is the target of Exact, or nil once the running gateways have changed.
 	expected *Expectation
@@ -84,7 +86,7 @@ type World struct {
 
 // NewWorld returns an empty world.
 func NewWorld(settings Settings) *World {
-	w := &World{settings: settings, window: time.Second, routes: map[netip.AddrPort]*Node{}}
+	w := &World{settings: settings, window: time.Second}
 	count := 1
 	if settings.Workers > 1 {
 		count = settings.Workers * shardsPerWorker
@@ -103,11 +105,12 @@ func (w *World) Add(id skipplus.ID, profile link.Profile) *Node {
 			ID: id, Network: skipplus.DefaultNetwork, Keys: []wire.Key{FleetKey},
 			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 		},
-		world: w, index: index, address: w.Address(index),
+		world: w, index: index, address: w.Address(index), slot: int32(index),
 		baseProfile: profile, link: link.Link{Profile: profile},
-		random: rand.New(rand.NewPCG(w.settings.Seed, uint64(index+1)*0x9e3779b97f4a7c15)),
+		source: *rand.NewPCG(w.settings.Seed, uint64(index+1)*0x9e3779b97f4a7c15),
 		wakeAt: never,
 	}
+	n.random = rand.New(&n.source)
 	w.shards[index%len(w.shards)].add(n)
 	w.nodes = append(w.nodes, n)
 	w.window = min(w.window, max(minTransit, time.Duration(profile.DelayMs*float64(time.Millisecond))))
@@ -148,10 +151,17 @@ func (w *World) Up() []*Node {
 
 // At returns the gateway that listens at an address, or nil.
 func (w *World) At(address netip.AddrPort) *Node {
-	if n := w.routes[address]; n != nil && n.core != nil && n.address == address {
-		return n
+	if i := w.lastAt(w.Slot(address)); i != nobody && w.nodes[i].core != nil && w.nodes[i].address == address {
+		return w.nodes[i]
 	}
 	return nil
+}
+
+func (w *World) lastAt(slot int) (index int) {
+	if slot < 0 || slot >= len(w.routes) {
+		return nobody
+	}
+	return int(w.routes[slot])
 }
 
 // RunFor advances time by d.
@@ -187,56 +197,50 @@ func (w *World) nextDue() time.Duration {
 
 func (w *World) runWindow(end time.Duration) {
 	w.phase ^= 1
-	var claimed atomic.Int32
-	work := func() {
-		for i := int(claimed.Add(1)) - 1; i < len(w.shards); i = int(claimed.Add(1)) - 1 {
-			w.shards[i].run(w, end)
-		}
-	}
-	var helpers sync.WaitGroup
-	for range min(w.settings.Workers, w.recentEvents/eventsPerWorker) - 1 {
-		helpers.Go(work)
-	}
-	work()
-	helpers.Wait()
-
+	w.eachShard(w.recentEvents, func(s *shard) { s.run(w, end) })
 	w.now, w.recentEvents = end, 0
 	for _, s := range w.shards {
 		w.recentEvents += s.events
 	}
 }
 
-// observation is held until its window is over. It has one of the fields after node.
-type observation struct {
-	at      time.Duration
-	node    *Node
-	event   gateway.Event
-	call    *Call
-	metered record.Event
-	gone    func(at time.Duration)
-}
-
-// report hands out the shards' observations, in an order that does not depend on the sharding.
-func (w *World) report() {
-	batch := w.observations[:0]
-	for _, s := range w.shards {
-		batch = append(batch, s.observations...)
-		s.observations = s.observations[:0]
-	}
-	slices.SortStableFunc(batch, func(a, b observation) int {
-		return cmp.Or(cmp.Compare(a.at, b.at), a.node.index-b.node.index)
-	})
-	for _, o := range batch {
-		switch {
-		case o.call != nil:
-			o.call.report()
-		case o.metered != nil:
-			w.onMetered(o.metered)
-		case o.gone != nil:
-			o.gone(o.at)
-		case w.OnEvent != nil:
-			w.OnEvent(o.at, o.node, o.event)
+// eachShard shares work on about so many events among the workers.
+func (w *World) eachShard(events int, do func(*shard)) {
+	var claimed atomic.Int32
+	work := func() {
+		for i := int(claimed.Add(1)) - 1; i < len(w.shards); i = int(claimed.Add(1)) - 1 {
+			do(w.shards[i])
 		}
 	}
-	w.observations = batch
+	var helpers sync.WaitGroup
+	for range min(w.settings.Workers, events/eventsPerWorker) - 1 {
+		helpers.Go(work)
+	}
+	work()
+	helpers.Wait()
+}
+
+// eachOf calls do with the place of each node in the list, on the workers. It may change only that node and its shard.
+func (w *World) eachOf(nodes []*Node, do func(i int)) {
+	places := make([][]int, len(w.shards))
+	for i, n := range nodes {
+		places[n.shard.index] = append(places[n.shard.index], i)
+	}
+	w.eachShard(len(nodes), func(s *shard) {
+		for _, i := range places[s.index] {
+			do(i)
+		}
+	})
+}
+
+// startPlanted starts gateways that have no seeds, and plants in each what planted returns for its place in the list.
+func (w *World) startPlanted(nodes []*Node, planted func(i int) []gateway.Planted) {
+	for _, n := range nodes {
+		n.PowerCut()
+		n.listen()
+	}
+	w.eachOf(nodes, func(i int) {
+		nodes[i].boot(nil)
+		nodes[i].Plant(planted(i), false)
+	})
 }
