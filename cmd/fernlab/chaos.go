@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor/internal/lab/chaos"
+	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
 const chaosProgressPause = 30 * time.Second
@@ -92,7 +93,7 @@ func newGraphsCommand() *cobra.Command {
 
 // searchAll prints each failure: its first line and how to replay it or, with no replay, all of it.
 func searchAll(command *cobra.Command, count int, trial func(int) error, replay func(int) string) error {
-	tuneCollector(0)
+	sim.PrepareHeap(0)
 	out, lastProgress, made, failed := command.OutOrStdout(), time.Now(), 0, 0
 	chaos.Search(command.Context(), count, trial, func(index int, err error) {
 		made++

@@ -31,7 +31,7 @@ func newScalingCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return scaling(command, trials, plotPath)
+			return scaling(command, trials, flags.memoryBytes(), plotPath)
 		},
 	}
 	flags.register(command, []int{125, 250, 500, 1000, 2000, 4000, 8000, 16000, 32000, 60000}, 1)
@@ -58,14 +58,14 @@ func chooseStarts(names []string) ([]string, error) {
 	return names, nil
 }
 
-func scaling(command *cobra.Command, trials []study.Trial, plotPath string) (verdict error) {
+func scaling(command *cobra.Command, trials []study.Trial, memoryBytes int64, plotPath string) (verdict error) {
 	// Opened first, so that a bad path costs no run; emptied last, so that a failed run costs no plot.
 	plot, err := os.OpenFile(plotPath, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return badInput(err)
 	}
 	defer func() { verdict = errors.Join(verdict, plot.Close()) }()
-	repairs, err := study.Scaling(command.Context(), trials, func(r study.Repair) {
+	repairs, err := study.Scaling(command.Context(), trials, memoryBytes, func(r study.Repair) {
 		fmt.Fprintf(command.ErrOrStderr(), "%v: %.1f s\n", r.Trial, r.Seconds)
 		if math.IsInf(r.Seconds, 0) {
 			verdict = errBroken

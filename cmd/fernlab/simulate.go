@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/lab/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
@@ -18,8 +16,6 @@ import (
 
 const (
 	maxSimWorkers = 1024
-	// heapPerGateway is more than a simulated gateway takes.
-	heapPerGateway = 256 << 10
 	// simProgressPause is the wall time between progress lines.
 	simProgressPause = 5 * time.Second
 )
@@ -52,7 +48,7 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 	if f.workers < 0 || f.workers > maxSimWorkers {
 		return badInput(fmt.Errorf("--workers must be from 1 to %d, not %d", maxSimWorkers, f.workers))
 	}
-	tuneCollector(len(s.Fleet))
+	sim.PrepareHeap(sim.MemoryBytes(s))
 	finishProfiles, err := f.startProfiles()
 	if err != nil {
 		return badInput(err)
@@ -77,18 +73,6 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 		fmt.Fprintln(command.OutOrStdout(), summary)
 	}
 	return err
-}
-
-// tuneCollector spends memory for speed on small fleets, and time to keep 60,000 gateways in 16 GiB.
-func tuneCollector(gateways int) {
-	hugepage.Advise(int64(max(gateways, 8000)) * heapPerGateway)
-	switch {
-	case os.Getenv("GOGC") != "":
-	case gateways <= 2000:
-		debug.SetGCPercent(300)
-	case gateways > 16000:
-		debug.SetGCPercent(35)
-	}
 }
 
 // startProfiles creates the files first, so that a bad path does not cost a run.

@@ -5,22 +5,27 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/lab/study"
 )
 
-// freshSeeds keeps a drawn seed short enough to type.
-const freshSeeds = 1_000_000
+const (
+	// freshSeeds keeps a drawn seed short enough to type.
+	freshSeeds   = 1_000_000
+	maxMemoryGiB = 1024
+)
 
 // trialFlags choose the sizes and seeds of a study.
 type trialFlags struct {
-	sizes []int
-	seeds int
-	seed  uint64
+	sizes     []int
+	seeds     int
+	seed      uint64
+	memoryGiB int
 }
 
 func (f *trialFlags) register(command *cobra.Command, sizes []int, seeds int) {
@@ -28,11 +33,17 @@ func (f *trialFlags) register(command *cobra.Command, sizes []int, seeds int) {
 	flags.IntSliceVar(&f.sizes, "gateways", sizes, "fleet sizes, separated by commas")
 	flags.IntVar(&f.seeds, "seeds", seeds, "how many seeds for each scenario and size")
 	flags.Uint64Var(&f.seed, "seed", 0, "the first seed (default: a fresh one)")
+	flags.IntVar(&f.memoryGiB, "memory", runtime.GOMAXPROCS(0), "about how many `GiB` the runs may take together, unless one alone needs more")
 }
+
+func (f *trialFlags) memoryBytes() int64 { return int64(f.memoryGiB) << 30 }
 
 func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study.Trial, error) {
 	if f.seeds < 1 {
 		return nil, badInput(errors.New("--seeds must be at least 1"))
+	}
+	if f.memoryGiB < 1 || f.memoryGiB > maxMemoryGiB {
+		return nil, badInput(fmt.Errorf("--memory must be from 1 to %d, not %d", maxMemoryGiB, f.memoryGiB))
 	}
 	for _, name := range scenarios {
 		if _, err := generate.New(name, generate.MinGateways, 0); err != nil {
@@ -47,7 +58,7 @@ func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study
 	if !command.Flags().Changed("seed") {
 		f.seed = rand.Uint64N(freshSeeds)
 	}
-	tuneCollector(slices.Max(f.sizes))
+	sim.PrepareHeap(f.memoryBytes())
 	fmt.Fprintf(command.OutOrStdout(), "seeds %d to %d\n", f.seed, f.seed+uint64(f.seeds)-1)
 	return study.Trials(scenarios, f.sizes, f.seed, f.seeds), nil
 }
@@ -70,7 +81,7 @@ func newSweepCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return sweep(command, trials, dir)
+			return sweep(command, trials, flags.memoryBytes(), dir)
 		},
 	}
 	flags.register(command, []int{1000}, 1)
@@ -78,10 +89,10 @@ func newSweepCommand() *cobra.Command {
 	return command
 }
 
-func sweep(command *cobra.Command, trials []study.Trial, dir string) error {
+func sweep(command *cobra.Command, trials []study.Trial, memoryBytes int64, dir string) error {
 	var verdict, saveErr error
 	out := command.OutOrStdout()
-	outcomes, err := study.Sweep(command.Context(), trials, func(o study.Outcome) {
+	outcomes, err := study.Sweep(command.Context(), trials, memoryBytes, func(o study.Outcome) {
 		if dir != "" && saveErr == nil {
 			saveErr = o.Report.Save(filepath.Join(dir, fmt.Sprintf("%s-%d-%d", o.Scenario, o.Gateways, o.Seed)))
 		}

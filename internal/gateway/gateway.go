@@ -28,7 +28,7 @@ const (
 type Gateway struct {
 	config  Config
 	driver  Driver
-	random  *rand.Rand
+	random  rand.Rand
 	id      skipplus.ID
 	bits    skipplus.Bits
 	address ownAddress
@@ -64,6 +64,7 @@ type Gateway struct {
 	queries  outbox
 	warnings map[WarningCode]raised
 	counters Counters
+	entropy  rand.ChaCha8
 }
 
 // New returns a gateway that has sent nothing yet.
@@ -71,7 +72,6 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	g := &Gateway{
 		config:   config,
 		driver:   driver,
-		random:   rand.New(rand.NewChaCha8(config.Entropy)), //nolint:gosec // ChaCha8 is cryptographically strong
 		id:       config.ID,
 		bits:     skipplus.BitsOf(config.Network, config.ID),
 		address:  ownAddress{current: config.Address},
@@ -85,6 +85,8 @@ func New(now Time, config Config, driver Driver) *Gateway {
 		gate:     newGate(config.Round, config.Budget),
 		warnings: map[WarningCode]raised{},
 	}
+	g.entropy.Seed(config.Entropy)
+	g.random = *rand.New(&g.entropy)
 	if g.Use(config.Workspace); config.Workspace == nil {
 		g.Use(new(Workspace))
 	}

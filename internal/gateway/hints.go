@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -52,16 +53,20 @@ func (x *hintIndex) pointer(h hint) wire.Pointer {
 }
 
 // search returns the index of the first entry whose id is not below this one.
+//
+// It looks at eight entries a step, not one. Their cache misses overlap, so a step takes hardly longer.
 func (x *hintIndex) search(id skipplus.ID) int {
-	low, high := 0, len(x.entries)
-	for low < high {
-		if middle := (low + high) / 2; x.entries[middle].id < id {
-			low = middle + 1
-		} else {
-			high = middle
+	const fanOutBits = 3
+	found := 0
+	for shift := bits.Len(uint(len(x.entries))) / fanOutBits * fanOutBits; shift >= 0; shift -= fanOutBits {
+		step, below := 1<<shift, 0
+		rest := x.entries[found:min(len(x.entries), found+step<<fanOutBits-1)]
+		for i := step - 1; i < len(rest); i += step {
+			below += oneIfBelow(rest[i].id, id)
 		}
+		found += below * step
 	}
-	return low
+	return found
 }
 
 // beside returns the index of the nearest entry on one side of an id. It may lie off either end.

@@ -84,7 +84,7 @@ func (g *Gateway) mostCrowdedLoss() int {
 
 // Remembered returns the few peers worth keeping on disk, in a stable order.
 func (g *Gateway) Remembered() []wire.Pointer {
-	var peers []wire.Pointer
+	peers := slices.Grow([]wire.Pointer(nil), len(g.neighbors)+len(g.lost))
 	for _, n := range g.neighbors[:min(len(g.neighbors), maxRemembered-maxLost)] {
 		peers = append(peers, n.Pointer)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/skipplus"
@@ -78,11 +79,15 @@ type neighborSet []*neighbor
 func (s neighborSet) search(id skipplus.ID) (int, bool) {
 	below := 0
 	for _, n := range s {
-		if n.ID < id {
-			below++
-		}
+		below += oneIfBelow(n.ID, id)
 	}
 	return below, below < len(s) && s[below].ID == id
+}
+
+// oneIfBelow has no branch, on which the processor would have to guess and wait.
+func oneIfBelow(a, b skipplus.ID) int {
+	_, borrow := bits.Sub64(uint64(a), uint64(b), 0)
+	return int(borrow)
 }
 
 func (s neighborSet) find(id skipplus.ID) *neighbor {

@@ -24,8 +24,8 @@ func (g *Gateway) selectionFor(id skipplus.ID, bits skipplus.Bits) iter.Seq[*nei
 
 // referralsFor returns whom a stranger should try next: the hints beside its
 // id, which bring it to its place in few steps, and its pick of the neighbors.
-func (g *Gateway) referralsFor(l *lead) (referrals []wire.Pointer) {
-	now := tickOf(g.now)
+func (g *Gateway) referralsFor(l *lead) []wire.Pointer {
+	referrals, now := g.port.referrals[:0], tickOf(g.now)
 	for _, side := range bothSides {
 		i := g.hints.beside(l.ID, side)
 		for g.hints.has(i) && g.hints.entries[i].shunned(now) {

@@ -34,6 +34,7 @@ func (g *Gateway) Status(now Time) Status {
 		Round: g.config.Round, Budget: g.config.Budget, Peak: g.gate.peak,
 		Counters: g.counters, Warnings: g.currentWarnings(),
 	}
+	status.Neighbors = slices.Grow(status.Neighbors, len(g.neighbors))
 	for _, n := range g.neighbors {
 		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.bits, n.bits), RoundTrip: n.roundTrip})
 	}

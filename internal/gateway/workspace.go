@@ -14,6 +14,7 @@ type Workspace struct {
 	// change lends its lists to the Sync being sent, and sightings are those of the Sync being applied.
 	change    wire.Sync
 	sightings []sighting
+	referrals [maxReferrals]wire.Pointer
 }
 
 // Use replaces Config.Workspace.

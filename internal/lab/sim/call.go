@@ -35,6 +35,10 @@ type Call struct {
 	Finished bool
 
 	ended bool
+	// lingers says that an event or the core may still refer to the call after its end, so it cannot be used again.
+	lingers bool
+	// client is set for a request of a scenario.
+	client *client
 }
 
 // LookupCall returns a call that looks up an id.
@@ -45,7 +49,7 @@ func RangeCall(r skipplus.Range) *Call { return &Call{IsRange: true, Range: r} }
 
 // Ask hands the gateway a call at the given time, or now if that has passed.
 func (n *Node) Ask(at time.Duration, call *Call) {
-	call.Origin, call.Began = n, max(at, n.world.now)
+	call.Origin, call.Began = n, max(at, n.world.horizon, n.world.now)
 	if call.Timeout == 0 {
 		call.Timeout = gateway.DefaultTimeout
 	}
@@ -102,6 +106,7 @@ func (n *Node) begin(call *Call) {
 
 // expire has the client give up at its deadline, since a paused gateway cannot keep it.
 func (n *Node) expire(call *Call) {
+	call.lingers = true
 	n.enqueue(n.newEvent(max(call.Began+call.Timeout, n.world.now), happening{kind: callExpires, call: call}))
 }
 
@@ -119,14 +124,16 @@ func (w *World) abortOverdueCalls() {
 
 func (n *Node) abort(call *Call) {
 	if !call.ended {
-		call.Aborted = true
+		call.Aborted, call.lingers = true, true
 		n.end(call)
 	}
 }
 
 func (n *Node) end(call *Call) {
 	call.Ended, call.ended = n.now, true
-	n.observe(observation{call: call})
+	if call.client == nil || !call.client.retries(call) {
+		n.observe(observation{call: call})
+	}
 }
 
 // openCalls returns the calls that the core has yet to answer, oldest first.
@@ -139,6 +146,9 @@ func (n *Node) openCalls() (calls []*Call) {
 
 func (c *Call) report() {
 	c.Finished = true
+	if c.client != nil {
+		c.client.finish()
+	}
 	if c.Done != nil {
 		c.Done(c)
 	}

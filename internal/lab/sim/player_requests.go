@@ -33,26 +33,45 @@ func (p *Player) sendRequestsBefore(end time.Duration) error {
 	t := &p.traffic
 	for ; t.more && t.err == nil && t.next.At < end; t.next, t.err, t.more = t.pull() {
 		t.open++
-		p.attempt(record.NewCall(t.next), t.next.At)
+		c := &client{Call: *record.NewCall(t.next), player: p}
+		c.attempt(p.nodes[t.next.Origin], t.next.At, new(Call))
 	}
 	return t.err
 }
 
-// attempt makes a client's next try. A following page leaves at the end of the window in which the last one came.
-func (p *Player) attempt(client *record.Call, at time.Duration) {
-	at = max(at, p.Now())
-	ask := client.Begin(at)
-	call := &Call{IsRange: client.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit}
-	call.Done = func(call *Call) {
-		next, done := client.End(call.Ended-p.world.epoch, p.reply(call))
-		if !done {
-			p.attempt(client, next)
-			return
-		}
-		p.traffic.open--
-		p.write(client.Request)
+// client makes one request of the trace. Its retries run on its gateway's worker.
+type client struct {
+	record.Call
+
+	player *Player
+}
+
+// attempt makes the next try. A following page leaves at the end of the window in which the last one came.
+func (c *client) attempt(origin *Node, at time.Duration, call *Call) {
+	w := origin.world
+	at = max(w.epoch+at, w.horizon, w.now)
+	ask := c.Begin(at - w.epoch)
+	*call = Call{IsRange: c.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit, client: c}
+	origin.Ask(at, call)
+}
+
+// retries takes in a call that has ended, and reports whether it made another.
+func (c *client) retries(call *Call) bool {
+	next, done := c.End(call.Ended-call.Origin.world.epoch, c.player.reply(call))
+	if done {
+		return false
 	}
-	p.nodes[client.Request.Origin].Ask(p.world.epoch+at, call)
+	again := call
+	if call.lingers {
+		again = new(Call)
+	}
+	c.attempt(call.Origin, next, again)
+	return true
+}
+
+func (c *client) finish() {
+	c.player.traffic.open--
+	c.player.write(c.Request)
 }
 
 func (p *Player) reply(call *Call) record.Reply {

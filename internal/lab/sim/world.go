@@ -65,10 +65,11 @@ type World struct {
 	Mischief Mischief
 
 	settings Settings
-	now      time.Duration
-	window   time.Duration
-	nodes    []*Node
-	shards   []*shard
+	// horizon is the end of the latest window. Between windows it is not after now.
+	now, horizon time.Duration
+	window       time.Duration
+	nodes        []*Node
+	shards       []*shard
 	// phase picks the outboxes being filled. The others are being collected.
 	phase        int
 	recentEvents int
@@ -196,7 +197,7 @@ func (w *World) nextDue() time.Duration {
 }
 
 func (w *World) runWindow(end time.Duration) {
-	w.phase ^= 1
+	w.phase, w.horizon = w.phase^1, end
 	w.eachShard(w.recentEvents, func(s *shard) { s.run(w, end) })
 	w.now, w.recentEvents = end, 0
 	for _, s := range w.shards {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/published"
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -46,15 +45,11 @@ func BoundSeconds(gateways float64) float64 {
 }
 
 // Scaling times the repair of each trial, whose scenario must be a cold start.
-func Scaling(ctx context.Context, trials []Trial, done func(Repair)) ([]Repair, error) {
-	return runAll(ctx, trials, timeRepair, done)
+func Scaling(ctx context.Context, trials []Trial, memoryBytes int64, done func(Repair)) ([]Repair, error) {
+	return runAll(ctx, trials, memoryBytes, timeRepair, done)
 }
 
-func timeRepair(ctx context.Context, t Trial, options sim.Options) (Repair, error) {
-	s, err := generate.New(t.Scenario, t.Gateways, t.Seed)
-	if err != nil {
-		return Repair{}, err
-	}
+func timeRepair(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Repair, error) {
 	if !s.Cold {
 		return Repair{}, errors.New("it is not a cold start")
 	}
@@ -65,6 +60,7 @@ func timeRepair(ctx context.Context, t Trial, options sim.Options) (Repair, erro
 		for i, id := range ids {
 			bits[i] = oracle.Bits(skipplus.DefaultNetwork, id)
 		}
+		var err error
 		if repair.Published, err = published.Repair(bits, edges); err != nil {
 			return Repair{}, fmt.Errorf("the published rules: %w", err)
 		}

@@ -12,11 +12,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
-// gatewaysPerCore bounds the gateways simulated at once, and so the memory.
-const gatewaysPerCore = 2000
+// gatewaysPerWorker gives a large trial more workers than its share of the cores, to fill the others' serial stretches.
+const gatewaysPerWorker = 2000
 
 // Trial is one generated scenario. Its seed also seeds the simulator.
 type Trial struct {
@@ -41,10 +43,10 @@ func Trials(scenarios []string, sizes []int, firstSeed uint64, seeds int) (trial
 	return trials
 }
 
-// runAll shares the cores among the trials, largest first, and returns their
-// results in the order given. It shows each to done, one at a time, as it ends.
-func runAll[R any](
-	ctx context.Context, trials []Trial, run func(context.Context, Trial, sim.Options) (R, error), done func(R),
+// runAll plays the trials largest first, as many at once as there are cores and as fit in memoryBytes, but at
+// least one. It returns their results in the order given, and shows each to done, one at a time, as it ends.
+func runAll[R any](ctx context.Context, trials []Trial, memoryBytes int64,
+	run func(context.Context, Trial, *scenario.Scenario, sim.Options) (R, error), done func(R),
 ) ([]R, error) {
 	order, gateways := make([]int, len(trials)), 0
 	for i, t := range trials {
@@ -53,18 +55,27 @@ func runAll[R any](
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(trials[b].Gateways, trials[a].Gateways) })
 
 	cores := runtime.GOMAXPROCS(0)
-	freeCores, results := semaphore.NewWeighted(int64(cores)), make([]R, len(trials))
+	freeMemory, results := semaphore.NewWeighted(memoryBytes), make([]R, len(trials))
 	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(cores)
 	var reporting sync.Mutex
 	for _, i := range order {
 		t := trials[i]
-		share := max(1, cores*t.Gateways/gateways, min(cores, t.Gateways/gatewaysPerCore))
-		if freeCores.Acquire(groupCtx, int64(share)) != nil {
+		workers := min(cores, max(1, cores*t.Gateways/gateways, t.Gateways/gatewaysPerWorker))
+		if groupCtx.Err() != nil {
 			break
 		}
-		group.Go(func() (err error) {
-			defer freeCores.Release(int64(share))
-			if results[i], err = run(groupCtx, t, sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: share}}); err != nil {
+		group.Go(func() error {
+			s, err := generate.New(t.Scenario, t.Gateways, t.Seed)
+			if err != nil {
+				return fmt.Errorf("%v: %w", t, err)
+			}
+			needed := min(sim.MemoryBytes(s), memoryBytes)
+			if err := freeMemory.Acquire(groupCtx, needed); err != nil {
+				return err
+			}
+			defer freeMemory.Release(needed)
+			if results[i], err = run(groupCtx, t, s, sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: workers}}); err != nil {
 				return fmt.Errorf("%v: %w", t, err)
 			}
 			reporting.Lock()

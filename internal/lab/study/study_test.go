@@ -13,7 +13,7 @@ import (
 
 func TestASweepChecksEveryTrial(t *testing.T) {
 	trials, shown := Trials([]string{"start-line", "storm"}, []int{10, 30}, 5, 2), 0
-	outcomes, err := Sweep(t.Context(), trials, func(Outcome) { shown++ })
+	outcomes, err := Sweep(t.Context(), trials, 1<<30, func(Outcome) { shown++ })
 	if err != nil || shown != len(trials) {
 		t.Fatalf("%d of %d shown, %v", shown, len(trials), err)
 	}
@@ -41,13 +41,14 @@ func TestTheSweepTableShowsTheWorstSeed(t *testing.T) {
 func TestACanceledSweepSaysSo(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := Sweep(ctx, Trials([]string{"storm"}, []int{10}, 1, 3), func(Outcome) {}); !errors.Is(err, context.Canceled) {
+	if _, err := Sweep(ctx, Trials([]string{"storm"}, []int{10}, 1, 3), 1<<30, func(Outcome) {}); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestScalingTimesRepairsAndPlotsThem(t *testing.T) {
-	repairs, err := Scaling(t.Context(), Trials([]string{"start-line", "start-out-star"}, []int{20, 60}, 1, 1), func(Repair) {})
+	const tooLittleForAny = 1
+	repairs, err := Scaling(t.Context(), Trials([]string{"start-line", "start-out-star"}, []int{20, 60}, 1, 1), tooLittleForAny, func(Repair) {})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,8 +12,8 @@ import (
 	"text/tabwriter"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
-	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
@@ -23,16 +23,12 @@ type Outcome struct {
 	Report *report.Report
 }
 
-// Sweep plays and checks the trials. It shows each outcome to done as it comes.
-func Sweep(ctx context.Context, trials []Trial, done func(Outcome)) ([]Outcome, error) {
-	return runAll(ctx, trials, playAndCheck, done)
+// Sweep plays and checks the trials, in about so much memory. It shows each outcome to done as it comes.
+func Sweep(ctx context.Context, trials []Trial, memoryBytes int64, done func(Outcome)) ([]Outcome, error) {
+	return runAll(ctx, trials, memoryBytes, playAndCheck, done)
 }
 
-func playAndCheck(ctx context.Context, t Trial, options sim.Options) (Outcome, error) {
-	s, err := generate.New(t.Scenario, t.Gateways, t.Seed)
-	if err != nil {
-		return Outcome{}, err
-	}
+func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Outcome, error) {
 	part, _, err := sim.RunInMemory(ctx, s, options)
 	if errors.Is(err, sim.ErrNoWarmUp) {
 		violation := report.Violation{Promise: "P2", Detail: err.Error()}

@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"os"
+	"runtime/debug"
+
+	"fernmoor.example/fernmoor/internal/lab/hugepage"
+	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+const (
+	// garbagePercent is how far the heap may outgrow what is live.
+	garbagePercent = 40
+	// These include that garbage, and the checker.
+	bytesPerGateway     = 128 << 10
+	bytesPerOpenRequest = 2 << 10
+)
+
+// ballast spares a small heap from being collected all the time. It is never touched, so it takes no memory.
+var ballast [][]byte
+
+// PrepareHeap tunes this process for simulations that take about so much memory at once.
+func PrepareHeap(bytes int64) {
+	const ballastBytes = 512 << 20
+	if ballast != nil {
+		return
+	}
+	ballast = hugepage.Untouched(ballastBytes)
+	hugepage.Advise(2*bytes + ballastBytes)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
+}
+
+// MemoryBytes estimates what it takes to play and check a scenario, should every request stay open for as long as it may.
+func MemoryBytes(s *scenario.Scenario) int64 {
+	var stretch, open, mostOpen int64
+	for request := range s.Requests() {
+		if now := int64(request.At / record.Patience); now != stretch {
+			stretch, open = now, 0
+		}
+		open++
+		mostOpen = max(mostOpen, open)
+	}
+	return int64(len(s.Fleet))*bytesPerGateway + mostOpen*bytesPerOpenRequest
+}
