@@ -76,7 +76,7 @@ func (g *Gateway) reviewOwnShield() Time {
 func (g *Gateway) firstDeputies() int {
 	h := &g.heat
 	demand, cost := g.budgets(&h.demand), g.budgets(&h.cost)
-	arrivals := float64(g.config.Round) / float64(max(h.spacing, 1)) / float64(g.config.Budget)
+	arrivals := float64(g.config.Round) / float64(max(h.spacing, 1)) / float64(g.gate.budget())
 	switch {
 	case arrivals > fullLinkLoad && cost > hotLoad/4:
 		// At once, while there is budget left to say so. The link hides how large the crowd is.
@@ -160,7 +160,7 @@ func (g *Gateway) issueShield(s *shield, deputies int) {
 	if s.members > fanOut && !h.mostlyGaps() {
 		pollCost *= 2 // its own polls of the range take the other half
 	}
-	pollEvery := Time(float64(len(s.Deputies)) * pollCost * float64(g.config.Round) / (pollLoad * float64(g.config.Budget)))
+	pollEvery := Time(float64(len(s.Deputies)) * pollCost * float64(g.config.Round) / (pollLoad * float64(g.gate.budget())))
 	s.PollMillis, s.LifeMillis, s.until = uint16(min(pollEvery, waitFor/2).Milliseconds()), uint16(life.Milliseconds()), g.now+life
 	// The nearest first: their neighbors send the most.
 	for _, n := range g.neighborsByLevel() {
@@ -231,7 +231,7 @@ func (g *Gateway) unfit(deputy wire.Pointer) bool {
 	const missedQueries = 12
 	h := &g.heat
 	// Gathered queries count by weight, but come in fewer datagrams.
-	perDeputy := min(h.polledDemand, maxDeputies*deputyLoad*float64(g.config.Budget)) / float64(max(len(h.polledAt), 1)) / h.costEach()
+	perDeputy := min(h.polledDemand, maxDeputies*deputyLoad*float64(g.gate.budget())) / float64(max(len(h.polledAt), 1)) / h.costEach()
 	s := g.shieldOf(g.id)
 	silence := g.now - h.polledAt[deputy.ID] - 2*Time(s.PollMillis)*time.Millisecond
 	return !g.knows(deputy.ID) || !s.isMending() && !g.flooded() && perDeputy*float64(silence)/float64(rateMemory) > missedQueries

@@ -38,7 +38,7 @@ func (g *Gateway) auditTimers() {
 	for _, past := range []*Time{&l.lastAlarm, &l.echoAt} {
 		*past = min(*past, g.now)
 	}
-	for _, soon := range []*Time{&l.alarmingUntil, &l.distrustUntil, &l.floodedUntil, &l.disprovedUntil, &g.twin.dueAt, &g.port.mayProtestAt} {
+	for _, soon := range []*Time{&l.alarmingUntil, &l.distrustUntil, &l.floodedUntil, &l.excuseAt, &l.disprovedUntil, &g.twin.dueAt, &g.port.mayProtestAt} {
 		*soon = min(*soon, g.now+minSilence)
 	}
 	for _, k := range slices.Concat(g.seeds, g.lost) {

@@ -1,6 +1,11 @@
 package gateway
 
-import "fernmoor.example/fernmoor/internal/wire"
+import (
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/wire"
+)
 
 // share is a claim on the budget.
 type share uint8
@@ -17,8 +22,14 @@ const (
 // the whole, so that each finds room at once however busy the other is.
 var eighths = [...]int{reservedRepair: 4, spareRepair: 6, lookups: 7}
 
-// packetOverhead is the size of the IP and UDP headers, for pacing.
-const packetOverhead = 28
+const (
+	// packetOverhead is the size of the IP and UDP headers, for pacing.
+	packetOverhead = 28
+	// smallPacket is the room on a link that a query or a report needs, with some to spare.
+	smallPacket = 200
+	// maxAirTime is more than the slowest link takes over the longest datagram.
+	maxAirTime = 500 * time.Millisecond
+)
 
 type usage struct{ datagrams, bytes int }
 
@@ -37,8 +48,9 @@ type gate struct {
 	recent        []sending
 	head          int
 	total, lookup usage
-	// idleAt estimates when the link will have sent all it was given.
-	idleAt Time
+	link          capacity
+	// idleAt estimates when the link will have sent all the repair that it was given, and drainedAt all of both lanes.
+	idleAt, drainedAt Time
 	// owedUntil holds lookups to their half, because repair was lately refused its own.
 	owedUntil Time
 	// crowdedAt is when lookups last took over a quarter of the budget.
@@ -47,9 +59,12 @@ type gate struct {
 }
 
 func newGate(round Time, budget int) gate {
+	bytes := DefaultRoundBytes * budget / DefaultBudget
 	return gate{
 		round:     round,
-		limit:     usage{budget, DefaultRoundBytes * budget / DefaultBudget},
+		limit:     usage{budget, bytes},
+		link:      newCapacity(perSecond(float64(bytes*5/4), round)), // the budget is sized to fill four fifths of it
+		drainedAt: longAgo,
 		recent:    make([]sending, budget),
 		idleAt:    longAgo,
 		crowdedAt: longAgo,
@@ -76,6 +91,9 @@ func (g *gate) opensAt(now Time, s share) Time {
 		lane = usage{g.total.datagrams - lane.datagrams, g.total.bytes - lane.bytes}
 		// Repair is paced, so that lookups never queue behind a burst of it.
 		at = max(now, g.idleAt-g.round/10)
+	} else if g.link.slowed() {
+		// What waits here can be packed or shed. What waits on the link pushes probes off it.
+		at = max(now, g.drainedAt-promptLag)
 	}
 	if g.total.datagrams == g.limit.datagrams || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
 		lane.datagrams*8 >= g.limit.datagrams*part || lane.bytes > 0 && (lane.bytes+wire.MaxDatagramBytes/2)*8 > g.limit.bytes*part {
@@ -103,15 +121,41 @@ func (g *gate) record(now Time, s share, bytes int) {
 	if g.lookup.datagrams*4 > g.limit.datagrams {
 		g.crowdedAt = now
 	}
-	if s != lookups {
-		g.idleAt = max(g.idleAt, now) + g.round*Time(bytes+packetOverhead)/Time(g.linkBytes())
+	g.pace(now, s, bytes+packetOverhead)
+}
+
+// pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
+func (g *gate) pace(now Time, s share, bytes int) {
+	g.link.up.traffic.add(now, float64(bytes))
+	airTime := g.airTime(bytes)
+	if g.link.slowed() {
+		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
+		airTime = airTime * 8 / Time(eighths[spareRepair])
 	}
+	if s != lookups {
+		g.idleAt = max(g.idleAt, now) + airTime
+	}
+}
+
+// airTime is how long the uplink is believed to take over so many bytes.
+func (g *gate) airTime(bytes int) Time {
+	return Time(float64(bytes) / g.link.bounded(g.link.up.believed) * float64(time.Second))
 }
 
 func (g *gate) crowded(now Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }
 
-// linkBytes is what the link is taken to carry in a round: the budget is sized to fill four fifths of it.
-func (g *gate) linkBytes() int { return g.limit.bytes * 5 / 4 }
+// linkBytes is what the link is believed to carry in a round, in its slower direction.
+func (g *gate) linkBytes() int {
+	return max(1, int(math.Round(g.link.bounded(min(g.link.up.believed, g.link.down.believed))*g.round.Seconds())))
+}
+
+// budget is how many datagrams a round may hold: those configured, or fewer if the link is too slow for them.
+func (g *gate) budget() int {
+	if min(g.link.up.believed, g.link.down.believed) >= g.link.most {
+		return g.limit.datagrams
+	}
+	return min(max(g.linkBytes()/smallPacket, MinBudget/2), g.limit.datagrams)
+}
 
 func (g *gate) count(sent sending, sign int) {
 	g.total.datagrams += sign
@@ -131,5 +175,6 @@ func (g *gate) audit(now Time) {
 		sent.at = min(sent.at, now)
 		g.count(*sent, 1)
 	}
-	g.idleAt = min(g.idleAt, now+g.round)
+	g.idleAt, g.drainedAt = min(g.idleAt, now+maxAirTime), min(g.drainedAt, now+maxAirTime)
+	g.link.audit()
 }

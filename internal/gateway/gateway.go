@@ -118,6 +118,8 @@ func (g *Gateway) Advance(now Time) Time {
 	next := min(g.advanceShields(), g.advanceReceipts())
 	next = min(next, g.advanceSearches())
 
+	g.sampleLink()
+
 	// Repair goes first until it has had its half, then lookups, then repair again.
 	g.repair(reservedRepair)
 	g.drain(&g.notices, lookups)

@@ -18,16 +18,18 @@ type liveness struct {
 	echoAt Time
 	// distrustUntil suspends verdicts after a late wake-up.
 	distrustUntil Time
-	// inboundAt estimates when the link will have delivered all that was seen coming in.
-	inboundAt    Time
-	floodedUntil Time
+	floodedUntil  Time
+	// excuseAt is when the neighbors may next be told of a flood.
+	excuseAt Time
+	// doubtingUntil: there may be suspects.
+	doubtingUntil Time
 	// disproved are hints that failed their challenge, named to their holders until disprovedUntil.
 	disproved      []skipplus.ID
 	disprovedUntil Time
 }
 
 func newLiveness(now Time) liveness {
-	return liveness{alarmAt: never, lastAlarm: longAgo, echoAt: now, alarmingUntil: now, distrustUntil: now, inboundAt: now, floodedUntil: now}
+	return liveness{alarmAt: never, lastAlarm: longAgo, echoAt: now, alarmingUntil: now, distrustUntil: now, floodedUntil: now}
 }
 
 // probe challenges a neighbor now, unless that is under way.
@@ -118,7 +120,8 @@ func (g *Gateway) doubt(n *neighbor) {
 	if slices.ContainsFunc(g.neighbors, func(other *neighbor) bool { return other.doubted }) {
 		g.liveness.alarmingUntil = g.now + 4*g.timing.timeout(0)
 	}
-	n.doubted = true
+	n.heardCounter = n.counter
+	n.doubted, g.liveness.doubtingUntil = true, g.now+maxPatience
 	if g.liveness.echoAt <= n.challenge.firstAt {
 		g.unpinAddress()
 	}
@@ -225,17 +228,33 @@ func (g *Gateway) wokeLate(late Time) {
 
 // meterInbound notices when the link is so full that it must be dropping datagrams.
 func (g *Gateway) meterInbound(bytes int) {
-	// Arrivals are charged a little above the link's rate, so a full link runs up a debt.
-	cost := g.gate.round * Time(bytes+packetOverhead) / Time(g.gate.linkBytes()) * 9 / 8
 	l := &g.liveness
-	l.inboundAt = min(max(l.inboundAt, g.now)+cost, g.now+g.gate.round)
-	if l.inboundAt-g.now > g.gate.round/2 && l.floodedUntil < g.now+time.Second/2 {
-		l.floodedUntil = g.now + time.Second
-		// Their probes may not be getting through, so they are told why.
-		for _, n := range g.neighbors {
-			n.tellAt = min(n.tellAt, g.now+g.jitter(time.Second/2))
-		}
-		g.repairSoon()
+	if !g.gate.link.receive(g.now, bytes) {
+		return
+	}
+	if !g.flooded() {
+		l.excuseAt = g.now + g.timing.timeout(0) // a burst is over by then
+	}
+	l.floodedUntil = g.now + time.Second
+	if g.now < l.excuseAt {
+		return
+	}
+	// Their probes may not be getting through, so they are told why, with a small part of the uplink.
+	every := min(max(time.Second/2, g.gate.airTime(4*smallPacket*len(g.neighbors))), minSilence)
+	l.excuseAt = g.now + every
+	for _, n := range g.neighbors {
+		n.tellAt = min(n.tellAt, g.now+Time(g.random.Int64N(int64(every))))
+	}
+	g.repairSoon()
+}
+
+// heardFrom notes any fresh datagram from a suspect. It proves less than an echo, so it only earns patience.
+func (g *Gateway) heardFrom(from *sender) {
+	if g.now >= g.liveness.doubtingUntil {
+		return
+	}
+	if n := g.neighbors.at(from.Pointer); n != nil && n.doubted && from.boot == n.boot && from.counter > n.heardCounter {
+		n.floodedAt, n.heardCounter = g.now, from.counter
 	}
 }
 

@@ -39,6 +39,8 @@ type neighbor struct {
 	// boot and counter are those of its newest Sync. Anything older is a replay.
 	boot    uint64
 	counter uint32
+	// heardCounter is that of its newest datagram of any kind, while it is doubted.
+	heardCounter uint32
 	// echo is its nonce, until answered.
 	echo uint32
 
@@ -46,7 +48,8 @@ type neighbor struct {
 	probeAt   Time
 	heardAt   Time
 	roundTrip Time
-	// floodedAt is when it last said that its link was full.
+	lag       lagMeter
+	// floodedAt is when it last said that its link was full, or was heard while it did not answer.
 	floodedAt Time
 	// shunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.
 	shunnedUntil Time

@@ -58,7 +58,9 @@ func (g *Gateway) Receive(now Time, from netip.AddrPort, datagram []byte) {
 	}
 	if err != nil {
 		g.reject(from, len(datagram), err)
+		return
 	}
+	g.heardFrom(&who)
 }
 
 func (g *Gateway) dispatch(from *sender, message wire.Message) {

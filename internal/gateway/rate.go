@@ -27,5 +27,5 @@ func (r *rate) levelAt(now Time) float64 {
 
 // budgets returns a rate of datagrams as a multiple of the budget.
 func (g *Gateway) budgets(r *rate) float64 {
-	return r.levelAt(g.now) * float64(g.config.Round) / float64(rateMemory) / float64(g.config.Budget)
+	return r.levelAt(g.now) * float64(g.config.Round) / float64(rateMemory) / float64(g.gate.budget())
 }

@@ -176,5 +176,8 @@ func (g *Gateway) anyWayIn() (wire.Pointer, bool) {
 func (g *Gateway) forward(q *wire.Query, to wire.Pointer) bool {
 	sent := *q
 	sent.To = to
+	if !q.Origin.IsValid() && g.busy() && g.asksLittle() {
+		return g.post(&g.notices, to.Address, &sent)
+	}
 	return g.post(&g.queries, to.Address, &sent)
 }

@@ -20,6 +20,8 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			unrest: uint8(s.Uint32()), confirmed: s.flag(), doubted: s.flag(), mutual: s.flag(), welcome: s.flag(),
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
 			grant: grant{bound: s.bound(), boot: s.either(n.boot), until: s.time(), sent: s.flag()}, shunnedUntil: s.time(),
+			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
+			heardCounter: s.Uint32(),
 		}
 	}
 	for _, l := range g.leads.entries {
@@ -49,10 +51,12 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.port.header.Counter = max(g.port.header.Counter, uint32(s.either(1<<32-2)))
 	g.leads.changed, g.leads.rescanAt, g.leads.blocked, g.leads.gapBlocked = s.flag(), s.time(), s.flag(), s.flag()
 	g.gaps = gaps{claims: [2]wire.Bound{s.bound(), s.bound()}, sealed: [2]bool{s.flag(), s.flag()}, calmSince: s.time(), announced: s.flag()}
+	g.gate.link = capacity{most: g.gate.link.most, up: s.direction(), down: s.direction(), carried: s.rate().level, sampledAt: s.time(), forgotAt: s.time()}
+	g.gate.drainedAt = s.time()
 	g.timing.smooth, g.timing.deviation, g.timing.loss = s.time(), s.time(), s.NormFloat64()
 	g.liveness = liveness{
-		alarmAt: s.time(), lastAlarm: s.time(), echoAt: s.time(), distrustUntil: s.time(), inboundAt: s.time(),
-		floodedUntil: s.time(), alarmingUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
+		alarmAt: s.time(), lastAlarm: s.time(), echoAt: s.time(), distrustUntil: s.time(),
+		floodedUntil: s.time(), excuseAt: s.time(), doubtingUntil: s.time(), alarmingUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
 	}
 	if s.IntN(8) == 0 {
 		g.twin = twin{yielded: true, address: s.pointer().Address, challenge: s.challenge(), dueAt: s.time()}
@@ -110,6 +114,10 @@ func (s scrambler) time() Time {
 func (s scrambler) pointer() wire.Pointer { return s.junk[s.IntN(len(s.junk))] }
 
 func (s scrambler) rate() rate { return rate{level: s.NormFloat64() * 1000, at: s.time()} }
+
+func (s scrambler) direction() direction {
+	return direction{believed: s.NormFloat64() * 1e5, traffic: s.rate(), queued: uint8(s.Uint32()), lastQueued: s.pointer().ID, cleared: s.rate().level, changedAt: s.time()}
+}
 
 func (s scrambler) idRange() skipplus.Range {
 	a, b := s.pointer().ID, s.pointer().ID

@@ -76,7 +76,7 @@ func (g *Gateway) admit(now Time, s *search, timeout Time) {
 	switch {
 	case g.farewell.begun:
 		g.answer(Answer{Tag: s.tag, Reason: ReasonStopping})
-	case g.searches.Len() >= searchesPerDatagram*g.config.Budget || g.queries.len() >= g.config.Budget:
+	case g.searches.Len() >= searchesPerDatagram*g.config.Budget || g.queries.len() >= g.config.Budget && !g.asksLittle():
 		g.counters.Shed++
 		g.warn(WarnOverBudget, netip.AddrPort{})
 		g.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
@@ -110,7 +110,7 @@ func (g *Gateway) advanceSearches() Time {
 		case s.hopeUntil != 0 && g.conclude(s, nil):
 		case !g.retries(s):
 			g.searches.schedule(s, s.deadline)
-		case g.busy():
+		case g.busy() && !g.asksLittle():
 			// A retry would only lengthen the queue that may have held up the first try.
 			g.searches.schedule(s, g.now+g.hedgeAfter())
 		default:
@@ -120,6 +120,9 @@ func (g *Gateway) advanceSearches() Time {
 	}
 	return never
 }
+
+// asksLittle reports whether this gateway's own few requests go ahead of others'. On a slow link, those could shut them out for good.
+func (g *Gateway) asksLittle() bool { return g.gate.link.slowed() && g.searches.Len() < MinBudget }
 
 // hedgeAfter is a little longer than nearly all queries take that meet no loss.
 func (g *Gateway) hedgeAfter() Time { return g.timing.timeout(0) + 7*g.timing.roundTrip()/2 }

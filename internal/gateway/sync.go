@@ -68,6 +68,7 @@ func (g *Gateway) sendSync(n *neighbor, share share) {
 		n.tellAt, n.grant.sent = never, true
 	}
 	n.echo = 0
+	g.stampSync(n, m)
 
 	g.put(m)
 	g.putGap(n)
@@ -114,6 +115,9 @@ func (g *Gateway) onSync(from *sender, m *wire.Sync) {
 		return
 	}
 	if from.boot != n.boot || from.counter > n.counter || from.counter+reorderReach < n.counter {
+		if from.boot != n.boot {
+			n.lag = lagMeter{} // another run, with another clock
+		}
 		n.boot, n.counter = from.boot, from.counter
 		from.neighbor = n
 		g.onNeighborSync(n, m, echoed)
@@ -133,6 +137,7 @@ func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
 		n.floodedAt = g.now
 	}
 	if m.Neighbor {
+		g.measureLag(n, m, echoed)
 		g.applyView(n, m)
 	} else {
 		g.forgetView(n)

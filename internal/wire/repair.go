@@ -2,6 +2,7 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/skipplus"
 )
@@ -36,13 +37,23 @@ type Sync struct {
 	// NeedView asks for the receiver's whole view.
 	NeedView bool
 
-	// The rest travels only with Neighbor. It turns the view last sent, or with
+	// The rest travels only with Neighbor. Stamp is the sender's clock in wrapping milliseconds,
+	// and Quiet says that its link has carried too little of late to have a queue.
+	Stamp uint16
+	Quiet bool
+	// Lag, unless zero, is how long the echoed Sync waited in queues, in units of LagUnit.
+	Lag uint8
+
+	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
 	Reset, Partial bool
 	Digest         uint32
 	Removed        []skipplus.ID
 	Added          []Pointer
 }
+
+// LagUnit is the unit of Sync.Lag.
+const LagUnit = 4 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Settled, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
@@ -51,10 +62,14 @@ func (m *Sync) fields(c *codec) {
 	if !m.Neighbor {
 		c.flags(&m.Knock, &m.Relayed)
 		c.address(&m.At)
+		m.Stamp, m.Quiet, m.Lag = 0, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Knock, m.Relayed = netip.AddrPort{}, false, false
+	c.flags(&m.Quiet)
+	integer(c, &m.Stamp, 2)
+	integer(c, &m.Lag, 1)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)

@@ -50,20 +50,6 @@ func survivorStorm(b *builder) {
 	}})
 }
 
-func slowRadio(b *builder) {
-	const radio = "slow-radio"
-	b.Links = map[string]scenario.Link{radio: {Delay: 60 * time.Millisecond, Jitter: 15 * time.Millisecond, Loss: 0.01, KbitPerSecond: 128}}
-	for i := range b.fleet {
-		b.fleet[i].Link = radio
-	}
-	b.storm(2*repairLength, b.districts[stormDistrict], b.districts[stormDistrict])
-}
-
-func sizedSlowRadio(b *builder) {
-	b.RoundDatagrams = 12 // A round's bytes then about fit the radio's queue.
-	slowRadio(b)
-}
-
 // absentees are off at t=0: half of them in one run of ids, and half scattered.
 func (b *builder) absentees() []int {
 	district := b.districts[rejoinDistrict]

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"fernmoor.example/fernmoor/internal/skipplus"
+)
+
+const (
+	// slowestLink is the least that a link is believed to carry, in bytes a second: 32 kbit/s.
+	slowestLink = 4000
+	// queuedSyncs in a row show a queue on this gateway's own link, which delays all peers alike.
+	queuedSyncs = 3
+	// A belief falls and rises by these factors, at most once a round trip.
+	beliefCut, beliefRise = 0.85, 1.2
+	// beliefDrift raises it at each audit, so that nothing is believed for ever.
+	beliefDrift = 1.03
+	// clearedFade is how much of cleared is left after a lag that it has excused.
+	clearedFade = 0.97
+	// Traffic above testedShare of a belief puts it to the test, and above fullShare fills the link.
+	testedShare, fullShare = 0.6, 0.85
+)
+
+// capacity is what the link is believed to carry. It starts at what the budget
+// was sized for, and falls only when traffic is seen to queue.
+type capacity struct {
+	// most and the other rates are in bytes a second.
+	most     float64
+	up, down direction
+	// carried is the highest rate at which datagrams have lately arrived.
+	carried float64
+	// sampledAt is when a reading was last asked for, and forgotAt when the path last changed.
+	sampledAt, forgotAt Time
+}
+
+// direction is one way of the link.
+type direction struct {
+	believed float64
+	// traffic counts bytes.
+	traffic rate
+	// queued counts the Syncs in a row that lagged, and lastQueued is the peer of the last.
+	queued     uint8
+	lastQueued skipplus.ID
+	// cleared is the highest load that a Sync has lately passed without a lag.
+	cleared   float64
+	changedAt Time
+}
+
+func newCapacity(most float64) capacity {
+	c := capacity{most: most, forgotAt: longAgo}
+	c.up, c.down = c.fresh(c.up), c.fresh(c.down)
+	return c
+}
+
+// fresh returns a direction of which nothing is known but its traffic.
+func (c *capacity) fresh(d direction) direction {
+	return direction{believed: c.most, traffic: d.traffic, changedAt: longAgo}
+}
+
+func perSecond(bytes float64, over Time) float64 { return bytes / over.Seconds() }
+
+func (c *capacity) slowed() bool { return c.up.believed < c.most }
+
+func (c *capacity) quiet(now Time) bool {
+	return c.up.traffic.levelAt(now) < quietBytes && c.down.traffic.levelAt(now) < quietBytes
+}
+
+// bounded also turns junk, which may be no number, into a rate.
+func (c *capacity) bounded(believed float64) float64 {
+	if believed < c.most {
+		return min(max(believed, slowestLink), c.most)
+	}
+	return c.most
+}
+
+// receive counts a datagram, and reports whether the downlink is full.
+func (c *capacity) receive(now Time, bytes int) (full bool) {
+	c.down.traffic.add(now, float64(bytes+packetOverhead))
+	arriving := perSecond(c.down.traffic.level, rateMemory)
+	c.carried = max(c.carried, min(arriving, c.most))
+	c.down.believed = c.bounded(max(c.down.believed, arriving))
+	return arriving > fullShare*c.down.believed
+}
+
+// reading is the lag of one Sync, on its way to or from a peer.
+type reading struct {
+	peer skipplus.ID
+	lag  Time
+	// load is the level of traffic that the Sync shared this gateway's link with.
+	load float64
+	// peerQuiet: the peer's link cannot have caused the lag.
+	peerQuiet bool
+}
+
+// showsQueue counts a reading, and reports whether it is time to lower the belief.
+func (d *direction) showsQueue(now Time, r reading, roundTrip Time) bool {
+	switch {
+	case r.lag < promptLag:
+		d.queued, d.cleared = 0, max(d.cleared, r.load)
+	case r.load < quietBytes || r.peer == d.lastQueued:
+	case r.peerQuiet || r.load > d.cleared && r.load > 2*quietBytes:
+		d.queued, d.lastQueued = min(d.queued, queuedSyncs-1)+1, r.peer
+		return d.queued == queuedSyncs && d.mayChange(now, roundTrip)
+	default:
+		// After a burst the slow peers answer last, all of them late.
+		d.cleared *= clearedFade
+	}
+	return false
+}
+
+// mayChange lets each change show its effect before the next.
+func (d *direction) mayChange(now, roundTrip Time) bool {
+	if (now - d.changedAt).Abs() < roundTrip {
+		return false
+	}
+	d.changedAt = now
+	return true
+}
+
+// judgeUplink takes in the reading of a Sync that was sent.
+func (c *capacity) judgeUplink(now Time, r reading, roundTrip Time) {
+	up := &c.up
+	switch {
+	case up.showsQueue(now, r, roundTrip):
+		// Had all of that load been one burst, it took the lag to send. So the link is no faster.
+		up.believed = c.bounded(min(up.believed*beliefCut, perSecond(r.load, min(r.lag, rateMemory))))
+	case r.lag < promptLag && c.slowed() && perSecond(r.load, rateMemory) > testedShare*up.believed && up.mayChange(now, roundTrip):
+		up.believed = c.bounded(up.believed * beliefRise)
+	}
+}
+
+// judgeDownlink takes in the reading of a Sync that has just arrived. A link with a queue delivers at its full rate.
+func (c *capacity) judgeDownlink(now Time, r reading, roundTrip Time) {
+	down := &c.down
+	switch arriving := perSecond(r.load, rateMemory); {
+	case down.showsQueue(now, r, roundTrip):
+		c.carried = max(arriving, c.carried*beliefCut)
+		down.believed = c.bounded(c.carried)
+	case r.lag < promptLag:
+		down.believed = c.bounded(max(down.believed, arriving*beliefRise))
+	}
+}
+
+// wantsSample reports that a reading is due: each period while a belief is in question, and now and then under load.
+func (c *capacity) wantsSample(now, period Time) bool {
+	const seldom = 4
+	since := (now - c.sampledAt).Abs()
+	if since < period || c.up.traffic.level+c.down.traffic.level < 2*quietBytes {
+		return false
+	}
+	sent, received := c.up.traffic.levelAt(now), c.down.traffic.levelAt(now)
+	tested := c.slowed() && perSecond(sent, rateMemory) > testedShare*c.up.believed
+	busy := max(sent, received) > 2*quietBytes
+	if tested || busy && (c.up.queued+c.down.queued > 0 || since > seldom*period) {
+		c.sampledAt = now
+	}
+	return c.sampledAt == now
+}
+
+func (c *capacity) audit() {
+	c.up.believed, c.down.believed = c.bounded(c.up.believed*beliefDrift), c.bounded(c.down.believed*beliefDrift)
+	c.carried = c.bounded(c.carried)
+	c.up.cleared, c.down.cleared = min(c.up.cleared, c.most), min(c.down.cleared, c.most)
+}

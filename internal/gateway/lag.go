@@ -1,0 +1,133 @@
+package gateway
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/wire"
+)
+
+const (
+	// A Sync that lags by less than promptLag met no queue, and one that lags by queuedLag did. Between them it may be jitter.
+	promptLag = 45 * time.Millisecond
+	queuedLag = 90 * time.Millisecond
+	// fullQueue is about the longest that a radio holds a datagram.
+	fullQueue = 250 * time.Millisecond
+	// pathSettles is how long the neighbors may go on reporting lags against a path that has changed.
+	pathSettles = 3 * adjacentEvery
+	// quietBytes is the level of traffic below which not even the slowest link has a queue.
+	quietBytes = 1000
+	// maxTimedPointers leaves out the Syncs that are late by their own length.
+	maxTimedPointers = 8
+	// overflowLoss is more than a link loses unless its queue overflows.
+	overflowLoss = 0.25
+)
+
+// lagMeter tells how much longer than its quickest a neighbor's Sync took, which is the time
+// that it spent in the neighbor's uplink queue and this gateway's downlink queue. The two clocks need not agree.
+type lagMeter struct {
+	// offset is the least difference between the clocks that a Sync has shown, in wrapping milliseconds.
+	offset uint16
+	// started: offset is set. calibrated: it was taken with both links quiet, so it hides no queue.
+	started, calibrated bool
+	// owed is the lag of the Sync that is to be echoed, or zero if that tells nothing.
+	owed Time
+	// load is the level of outgoing traffic when the neighbor was last challenged.
+	load float64
+}
+
+func stampOf(now Time) uint16 { return uint16(now / time.Millisecond) }
+
+// read returns the lag of a Sync, or zero if it shows neither a queue nor the lack of one. It is negative if the last offset hid one.
+// With both links quiet there is no queue to blame, so the Sync sets the offset anew.
+func (l *lagMeter) read(now Time, stamp uint16, quiet bool) Time {
+	offset := stampOf(now) - stamp
+	lag := Time(int16(offset-l.offset)) * time.Millisecond
+	switch {
+	case !l.started || lag.Abs() > maxRoundTrip:
+		l.offset, l.started, l.calibrated = offset, true, l.calibrated || quiet
+		return 0
+	case quiet || lag < 0:
+		l.offset, l.calibrated = offset, l.calibrated || quiet
+	}
+	switch {
+	case lag.Abs() >= queuedLag:
+		return lag
+	case lag.Abs() < promptLag:
+		return wire.LagUnit
+	}
+	return 0
+}
+
+// stampSync adds what a neighbor needs to measure both directions.
+func (g *Gateway) stampSync(n *neighbor, m *wire.Sync) {
+	link := &g.gate.link
+	m.Stamp, m.Quiet = stampOf(g.now), link.quiet(g.now)
+	if m.Nonce != 0 {
+		n.lag.load = link.up.traffic.levelAt(g.now)
+	}
+	if m.Echo != 0 {
+		m.Lag = uint8(min(n.lag.owed/wire.LagUnit, 255))
+	}
+}
+
+// measureLag learns about this gateway's link from a neighbor's Sync.
+func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
+	link := &g.gate.link
+	out := reading{peer: n.ID, load: n.lag.load, peerQuiet: m.Quiet}
+	in := reading{peer: n.ID, load: link.down.traffic.levelAt(g.now), peerQuiet: m.Quiet}
+	if len(m.Added) <= maxTimedPointers && g.now >= g.liveness.distrustUntil {
+		quiet, calibrated := m.Quiet && link.quiet(g.now), n.lag.calibrated
+		if in.lag = n.lag.read(g.now, m.Stamp, quiet); quiet && calibrated && in.lag.Abs() >= queuedLag {
+			g.forgetLags()
+		}
+	}
+	if (g.now - link.forgotAt).Abs() < pathSettles {
+		n.lag.owed = 0
+		return
+	}
+	in.lag = max(in.lag, 0)
+	if n.lag.owed = in.lag; g.flooded() && in.lag >= queuedLag {
+		n.lag.owed = 0 // the fault is at this end
+	}
+	if echoed {
+		out.lag = Time(m.Lag) * wire.LagUnit
+	}
+	if !n.lag.calibrated && g.timing.loss > overflowLoss && n.roundTrip > fullQueue {
+		// A queue that has been full since the first Sync shows no lag. It shows as loss.
+		retried := echoed && m.Echo&tryMask > 0
+		in.showLoss(retried)
+		if out.load > in.load {
+			out.showLoss(retried)
+		}
+	}
+	if in.lag != 0 {
+		link.judgeDownlink(g.now, in, g.timing.timeout(0))
+	}
+	if out.lag != 0 {
+		link.judgeUplink(g.now, out, g.timing.timeout(0))
+	}
+}
+
+// forgetLags starts afresh when the path itself has changed, since that can look like a queue.
+func (g *Gateway) forgetLags() {
+	link := &g.gate.link
+	link.up, link.down = link.fresh(link.up), link.fresh(link.down)
+	link.forgotAt = g.now
+	for _, n := range g.neighbors {
+		n.lag.started, n.lag.owed = false, 0
+	}
+}
+
+// showLoss replaces a lag that cannot be trusted with that of a full queue, or with none.
+func (r *reading) showLoss(lost bool) {
+	if r.lag = 0; lost {
+		r.lag, r.peerQuiet = fullQueue, true
+	}
+}
+
+// sampleLink keeps readings coming while the link is in use, since lookups bring none.
+func (g *Gateway) sampleLink() {
+	if len(g.neighbors) > 0 && g.gate.link.wantsSample(g.now, 2*g.timing.timeout(0)) {
+		g.probe(g.neighbors[g.random.IntN(len(g.neighbors))])
+	}
+}

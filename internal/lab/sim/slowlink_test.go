@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/link"
+)
+
+var slowRadio = link.Profile{DelayMs: 60, JitterMs: 15, Loss: 0.01, KbitS: 128}
+
+// setLink changes a link without telling its gateway.
+func setLink(n *Node, profile link.Profile) {
+	n.baseProfile = profile
+	n.setDegradations(nil)
+}
+
+// sendRate has a gateway ask more than a slow link carries, and returns what it sends in kbit/s once it has had time to adapt.
+func (f fleet) sendRate(origin *Node, targets []*Node) float64 {
+	const adapt, measure = 8 * time.Second, 5 * time.Second
+	for _, target := range targets {
+		f.schedule(adapt+measure, 250/len(targets), []*Node{origin}, *LookupCall(target.ID()))
+		f.RunFor(7 * time.Millisecond)
+	}
+	f.RunFor(adapt)
+	before := origin.Meter().PacketBytes
+	f.RunFor(measure)
+	return float64(origin.Meter().PacketBytes-before) * 8 / 1000 / measure.Seconds()
+}
+
+func TestAGatewayFollowsItsLinksRateDownAndUp(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+	origin, targets := nodes[7], nodes[10:20]
+	unhindered := f.sendRate(origin, targets)
+
+	setLink(origin, slowRadio)
+	if rate := f.sendRate(origin, targets); rate < 0.6*slowRadio.KbitS || rate > 1.2*slowRadio.KbitS {
+		t.Errorf("it sends %.0f kbit/s into a link of %.0f, and %.0f into a field link", rate, slowRadio.KbitS, unhindered)
+	}
+	setLink(origin, FieldLink)
+	if rate := f.sendRate(origin, targets); rate < 0.9*unhindered {
+		t.Errorf("back on a field link it sends %.0f kbit/s, against %.0f before", rate, unhindered)
+	}
+}
