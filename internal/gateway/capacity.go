@@ -101,7 +101,7 @@ func (d *direction) showsQueue(now Time, r reading, roundTrip Time) bool {
 		return d.queued == queuedSyncs && d.mayChange(now, roundTrip)
 	default:
 		// After a burst the slow peers answer last, all of them late.
-		d.cleared *= clearedFade
+		d.queued, d.cleared = max(d.queued, 1), d.cleared*clearedFade
 	}
 	return false
 }
@@ -115,16 +115,21 @@ func (d *direction) mayChange(now, roundTrip Time) bool {
 	return true
 }
 
-// judgeUplink takes in the reading of a Sync that was sent.
-func (c *capacity) judgeUplink(now Time, r reading, roundTrip Time) {
+// judgeUplink takes in the reading of a Sync that was sent, and reports whether the queue is overflowing.
+func (c *capacity) judgeUplink(now Time, r reading, roundTrip Time) (full bool) {
 	up := &c.up
 	switch {
 	case up.showsQueue(now, r, roundTrip):
+		cut := beliefCut
+		if full = r.lag >= 2*queuedLag; full {
+			cut *= beliefCut
+		}
 		// Had all of that load been one burst, it took the lag to send. So the link is no faster.
-		up.believed = c.bounded(min(up.believed*beliefCut, perSecond(r.load, min(r.lag, rateMemory))))
+		up.believed = c.bounded(min(up.believed*cut, perSecond(r.load, min(r.lag, rateMemory))))
 	case r.lag < promptLag && c.slowed() && perSecond(r.load, rateMemory) > testedShare*up.believed && up.mayChange(now, roundTrip):
 		up.believed = c.bounded(up.believed * beliefRise)
 	}
+	return full
 }
 
 // judgeDownlink takes in the reading of a Sync that has just arrived. A link with a queue delivers at its full rate.
@@ -139,17 +144,16 @@ func (c *capacity) judgeDownlink(now Time, r reading, roundTrip Time) {
 	}
 }
 
-// wantsSample reports that a reading is due: each period while a belief is in question, and now and then under load.
-func (c *capacity) wantsSample(now, period Time) bool {
-	const seldom = 4
+// wantsSample reports that a reading is due: often after a lag, less so while a lowered belief holds traffic back, and seldom under other load.
+func (c *capacity) wantsSample(now, roundTrip Time) bool {
 	since := (now - c.sampledAt).Abs()
-	if since < period || c.up.traffic.level+c.down.traffic.level < 2*quietBytes {
+	if since < roundTrip/2 || c.up.traffic.level+c.down.traffic.level < 2*quietBytes {
 		return false
 	}
 	sent, received := c.up.traffic.levelAt(now), c.down.traffic.levelAt(now)
 	tested := c.slowed() && perSecond(sent, rateMemory) > testedShare*c.up.believed
 	busy := max(sent, received) > 2*quietBytes
-	if tested || busy && (c.up.queued+c.down.queued > 0 || since > seldom*period) {
+	if busy && (c.up.queued > 0 || c.down.queued%queuedSyncs > 0 || since > 8*roundTrip) || tested && since > 2*roundTrip {
 		c.sampledAt = now
 	}
 	return c.sampledAt == now

@@ -101,12 +101,15 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 		}
 	}
 	if in.lag != 0 {
-		link.judgeDownlink(g.now, in, g.timing.timeout(0))
+		link.judgeDownlink(g.now, in, g.readingTakes())
 	}
-	if out.lag != 0 {
-		link.judgeUplink(g.now, out, g.timing.timeout(0))
+	if out.lag != 0 && link.judgeUplink(g.now, out, g.readingTakes()) {
+		g.noteFlood()
 	}
 }
+
+// readingTakes is about how long after a change of pace the first reading can show it.
+func (g *Gateway) readingTakes() Time { return g.timing.roundTrip() + g.timing.floor }
 
 // forgetLags starts afresh when the path itself has changed, since that can look like a queue.
 func (g *Gateway) forgetLags() {
@@ -127,7 +130,7 @@ func (r *reading) showLoss(lost bool) {
 
 // sampleLink keeps readings coming while the link is in use, since lookups bring none.
 func (g *Gateway) sampleLink() {
-	if len(g.neighbors) > 0 && g.gate.link.wantsSample(g.now, 2*g.timing.timeout(0)) {
+	if len(g.neighbors) > 0 && g.gate.link.wantsSample(g.now, g.readingTakes()) {
 		g.probe(g.neighbors[g.random.IntN(len(g.neighbors))])
 	}
 }

@@ -228,10 +228,13 @@ func (g *Gateway) wokeLate(late Time) {
 
 // meterInbound notices when the link is so full that it must be dropping datagrams.
 func (g *Gateway) meterInbound(bytes int) {
-	l := &g.liveness
-	if !g.gate.link.receive(g.now, bytes) {
-		return
+	if g.gate.link.receive(g.now, bytes) {
+		g.noteFlood()
 	}
+}
+
+func (g *Gateway) noteFlood() {
+	l := &g.liveness
 	if !g.flooded() {
 		l.excuseAt = g.now + g.timing.timeout(0) // a burst is over by then
 	}

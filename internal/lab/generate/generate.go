@@ -63,7 +63,7 @@ func Kinds() []Kind {
 		{"wide-ranges", "ranges over a district of 5,000, and over the whole fleet", wideRanges},
 		{"slow-radio", "the district storm on 128 kbit/s radios, 120 ms one way", slowRadio},
 		{"slow-radio-sized", "the same, with a budget of 12", sizedSlowRadio},
-		{"mixed-links", "the district storm on a mix of fibre, field, cellular and slow radio links", mixedLinks},
+		{"mixed-links", "the district storm on a mix of fiber, field, cellular and slow radio links", mixedLinks},
 		{"acceptance", "start from a line of seeds, lose 20%, have them swap addresses, then replace every table", acceptance},
 		{"mixed", "every kind of fault, overlapping", mixed},
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	fibreLink    = "fibre"
+	fiberLink    = "fiber"
 	cellularLink = "cellular"
 	radioLink    = "slow-radio"
 )
@@ -16,7 +16,7 @@ const (
 func (b *builder) stormOn(names ...string) {
 	known := map[string]scenario.Link{
 		fieldLink:    scenario.FieldLink(),
-		fibreLink:    {Delay: 5 * time.Millisecond, Jitter: time.Millisecond, KbitPerSecond: 100_000},
+		fiberLink:    {Delay: 5 * time.Millisecond, Jitter: time.Millisecond, KbitPerSecond: 100_000},
 		cellularLink: {Delay: 35 * time.Millisecond, Jitter: 30 * time.Millisecond, Loss: 0.01, KbitPerSecond: 512},
 		radioLink:    {Delay: 60 * time.Millisecond, Jitter: 15 * time.Millisecond, Loss: 0.01, KbitPerSecond: 128},
 	}
@@ -36,5 +36,5 @@ func sizedSlowRadio(b *builder) {
 }
 
 func mixedLinks(b *builder) {
-	b.stormOn(fibreLink, fibreLink, fieldLink, fieldLink, fieldLink, cellularLink, cellularLink, cellularLink, radioLink, radioLink)
+	b.stormOn(fiberLink, fiberLink, fieldLink, fieldLink, fieldLink, cellularLink, cellularLink, cellularLink, radioLink, radioLink)
 }
