@@ -178,3 +178,12 @@ func (g *gate) audit(now Time) {
 	g.idleAt, g.drainedAt = min(g.idleAt, now+maxAirTime), min(g.drainedAt, now+maxAirTime)
 	g.link.audit()
 }
+
+// room returns how many more small datagrams the lookup lane would admit at once.
+func (g *gate) room(now Time) int {
+	if g.opensAt(now, lookups) > now {
+		return 0
+	}
+	lane := g.limit.datagrams*eighths[lookups]/8 - g.lookup.datagrams
+	return min(lane, g.limit.datagrams-g.total.datagrams, (g.limit.bytes-g.total.bytes)/smallPacket, g.budget()/2+g.budget()*(g.budget()/g.limit.datagrams))
+}

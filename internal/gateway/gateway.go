@@ -56,12 +56,14 @@ type Gateway struct {
 	receipts   receipts
 	shields    []*shield
 	heat       heat
+	bundles    bundles
 
 	port     port
 	gate     gate
 	chores   outbox // short replies of the repair lane
 	notices  outbox // shields, which go ahead of the queries
 	queries  outbox
+	renewals outbox // shields that are no news, which trickle out
 	warnings map[WarningCode]raised
 	counters Counters
 	entropy  rand.ChaCha8
@@ -116,7 +118,7 @@ func (g *Gateway) Advance(now Time) Time {
 		g.audit()
 	}
 	next := min(g.advanceShields(), g.advanceReceipts())
-	next = min(next, g.advanceSearches())
+	next = min(next, g.advanceSearches(), g.advanceBundles(), g.advanceRenewals())
 
 	g.sampleLink()
 

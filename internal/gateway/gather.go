@@ -10,16 +10,16 @@ import (
 )
 
 const (
-	// waitFor is how long a gathered query is kept. By then its origin has sent another.
-	waitFor = time.Second
+	// maxPollGap bounds the time between polls.
+	maxPollGap = 2 * time.Second
 	// waitersPerDatagram times the budget caps the queries gathered under one shield.
 	waitersPerDatagram = 8
 	// pollLimit is the page size of a poll.
 	pollLimit = 96
 	// reportBytes is about the size of a packet with one gateway's Report.
 	reportBytes = 110
-	// reportReserve is the size of a Report without its run, profile and path.
-	reportReserve = 32
+	// maxRunBytes leaves room in a datagram for the rest of a Report, and for some origins to bundle it for.
+	maxRunBytes = maxMessageBytes * 3 / 4
 )
 
 // waiter is another gateway's query, waiting for the result of a poll.
@@ -31,7 +31,12 @@ type waiter struct {
 	pollAt Time
 }
 
-func (w *waiter) isPoll() bool { return w.query.Weight > 2 }
+func (w *waiter) isPoll() bool { return w.query.Weight > 1 }
+
+// waitFor is how long a gathered query is kept. By then its origin has sent another.
+func (g *Gateway) waitFor(s *shield) Time {
+	return max(slowRetry, 2*g.hedgeAfter()) + min(Time(s.PollMillis)*time.Millisecond, maxPollGap)
+}
 
 // gathering is the queries waiting under one shield, oldest first.
 type gathering struct {
@@ -68,7 +73,7 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 
 // poll starts a search on behalf of the waiters, if one is due, and returns when the next may be.
 func (g *Gateway) poll(s *shield) Time {
-	for len(s.waiters) > 0 && (s.waiters[0].at+waitFor <= g.now || s.waiters[0].at > g.now) {
+	for len(s.waiters) > 0 && (s.waiters[0].at+g.waitFor(s) <= g.now || s.waiters[0].at > g.now) {
 		s.waiters = s.waiters[1:]
 	}
 	if len(s.waiters) == 0 {
@@ -76,17 +81,24 @@ func (g *Gateway) poll(s *shield) Time {
 		return never
 	}
 	every := Time(s.PollMillis) * time.Millisecond
+	if s.Gap && !s.inForce(g.now) {
+		every = 0 // its waiters may now each need a poll of their own
+	}
 	if s.Subject == g.id {
 		// The reports of its own polls may fill a third of the link.
 		every = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
 	}
-	every, s.polledAt = min(max(every, g.config.Round/10), waitFor/2), min(s.polledAt, g.now)
+	every, s.polledAt = min(max(every, g.config.Round/10), maxPollGap), min(s.polledAt, g.now)
 	if s.polledAt+every > g.now {
 		return s.polledAt + every
 	}
 	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= g.now })
 	if first < 0 || g.searches.Len() >= searchesPerDatagram*g.config.Budget {
 		return g.now + max(every, g.config.Round)/2
+	}
+	if g.passOn(s) {
+		s.polledAt, s.unreported = g.now, 0
+		return g.now + every
 	}
 	want := s.waiters[first].query.Range
 	overdueAt := g.now + g.timing.timeout(0)
@@ -100,13 +112,42 @@ func (g *Gateway) poll(s *shield) Time {
 	}
 	search := &search{
 		nonce: g.random.Uint64(), want: want, limit: pollLimit, lookup: want.From == want.To,
-		behalf: &behalf{shield: s, ticket: s.tickets, weight: uint8(min(s.unreported, math.MaxUint8))},
+		behalf: &behalf{shield: s, ticket: s.tickets, weight: uint16(min(s.unreported, math.MaxUint16))},
 	}
 	s.polledAt, s.unreported = g.now, 0
 	copy(s.polls[:], s.polls[1:])
 	s.polls[len(s.polls)-1] = search.nonce
-	g.open(search, waitFor)
+	g.open(search, g.waitFor(s))
 	return g.now + every
+}
+
+var fewWaiters = int(knob("few", 0))
+
+// passOn has a deputy with only a few new waiters send them all to the subject in one
+// datagram, and reports whether it did. Their answers then need not come back this way.
+func (g *Gateway) passOn(s *shield) bool {
+	subject := g.neighbors.find(s.Subject)
+	if !s.deputy || s.Gap || subject == nil || subject.suspect(g.now) || s.unreported > fewWaiters {
+		return false
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		w.query.Diverted, w.query.Direct = false, true
+		return w.pollAt <= g.now && g.forward(&w.query, subject.Pointer)
+	})
+	return true
+}
+
+// sendPoll sends a poll one tier inward: to a deputy, or from there to the subject.
+func (g *Gateway) sendPoll(s *shield, q *wire.Query) {
+	if s.Subject != g.id && g.divert(s, q) {
+		return
+	}
+	q.Direct = true
+	if subject, _ := g.nextHop(s.Subject, 0); subject.ID == s.Subject && s.inForce(g.now) {
+		g.forward(q, subject)
+	} else {
+		g.launch(q, 0)
+	}
 }
 
 // shareWithEarlierPolls lets one poll's reports fill the holes of those before it. Later word is always fresh enough.
@@ -130,7 +171,7 @@ func (g *Gateway) retries(s *search) bool {
 type behalf struct {
 	shield *shield
 	ticket uint64
-	weight uint8
+	weight uint16
 }
 
 // serve answers the waiters whom a finished poll's proof satisfies.
@@ -159,18 +200,19 @@ func (g *Gateway) satisfy(q *wire.Query, s *search, profile []byte) bool {
 
 // relayProof sends a run of witnesses to a query's origin, in as many reports as it takes.
 func (g *Gateway) relayProof(q *wire.Query, run proof, cut bool, profile []byte) {
-	m := &wire.Report{Nonce: q.Nonce, Hops: q.Hops + 1}
+	m, to := &wire.Report{}, askerOf(q)
+	to.Hops++
 	if q.Range.From == q.Range.To && len(run) == 1 {
 		if q.Lookup {
 			m.Profile = profile
 		}
 		if q.Trace {
-			m.Path = slices.Concat(q.Path, []skipplus.ID{run[0].ID})
+			to.Path = slices.Concat(q.Path, []skipplus.ID{run[0].ID})
 		}
 	}
 	for {
 		m.Run = m.Run[:0]
-		for room := maxMessageBytes - reportReserve; len(m.Run) < len(run) && room >= wire.MaxPointerBytes; {
+		for room := maxRunBytes; len(m.Run) < len(run) && room >= wire.MaxPointerBytes; {
 			pointer := run[len(m.Run)].Pointer
 			if pointer.ID == g.id {
 				pointer.Address = q.To.Address // only this query proves where it found this gateway
@@ -180,7 +222,7 @@ func (g *Gateway) relayProof(q *wire.Query, run proof, cut bool, profile []byte)
 		}
 		last := len(m.Run) - 1
 		m.Left, m.Right, m.Cut = run[0].left, run[last].right, cut && last == len(run)-1
-		g.post(&g.queries, q.Origin, m)
+		g.reply(m, to)
 		if run = run[last+1:]; len(run) == 0 {
 			return
 		}

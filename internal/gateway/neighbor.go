@@ -145,6 +145,7 @@ func (g *Gateway) addNeighbor(pointer wire.Pointer, bits skipplus.Bits) *neighbo
 	i, _ := g.neighbors.search(pointer.ID)
 	g.neighbors = slices.Insert(g.neighbors, i, n)
 	g.neighborsChanged(EventNeighborAdded, n)
+	g.shareShields(n)
 	g.displace(sideOf(g.id, pointer.ID))
 	return n
 }

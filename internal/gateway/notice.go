@@ -7,32 +7,84 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
+// Loads of one shield's queries at one gateway, in budgets.
+var (
+	// Above remindLoad it passes the shield on to those who send it such queries.
+	remindLoad = knob("remind", 0.3)
+	// Above swampLoad a deputy asks its neighbors to gather for it.
+	swampLoad = knob("swamp", 2)
+)
+
+// swampedFor is how long they do so.
+const swampedFor = 2 * time.Second
+
 func (g *Gateway) onShield(from *sender, m *wire.Shield) {
-	s := g.shieldOf(m.Subject)
-	if m.Subject == g.id || s == nil && len(g.shields) >= maxShields {
+	if m.Subject == g.id {
 		return
 	}
+	s := g.shieldLike(m)
 	if s == nil {
-		s = &shield{}
-		g.shields = append(g.shields, s)
+		if s = g.addShield(m); s == nil {
+			return
+		}
+	}
+	if m.Swamped {
+		s.swampedAt = g.now
 	}
 	// Editions are compared only while one is fresh, so a restart or a junk number costs seconds at most.
 	until := g.now + min(Time(m.LifeMillis)*time.Millisecond, shieldLife)
-	if int8(m.Edition-s.Edition) > 0 || len(s.Deputies) == 0 || until > s.until+minSilence {
-		if len(s.Deputies) == 0 && len(m.Deputies) > maxDeputies/2 && !m.Private {
-			s.catchUpUntil = g.now + 2*shieldGap
-		}
-		s.Shield, s.until, s.trustedAt = *m, until, g.now
-		s.Deputies = slices.Clone(m.Deputies)
-		s.deputy = slices.ContainsFunc(m.Deputies, func(deputy wire.Pointer) bool { return deputy.ID == g.id })
-		g.redeliver(s)
-	}
-	subject := g.neighbors.at(from.Pointer)
-	if from.ID != m.Subject || subject == nil || m.Private {
+	stale := s.until+shieldGap <= g.now || s.inForce(g.now) && until > s.until+minSilence
+	if int8(m.Edition-s.Edition) <= 0 && !stale && !m.Deputize {
 		return
 	}
-	for _, n := range g.neighborsToTell(subject, m.Edition%2 == 0) {
-		g.post(&g.notices, n.Address, m)
+	news := !s.inForce(g.now) || differ(&s.Shield, m) || !s.deputy
+	subject := g.neighbors.find(m.Subject)
+	s.Shield, s.until, s.teller, s.deputy = *m, until, from.Pointer, subject != nil || m.Deputize
+	s.Swamped, s.Deputize = false, false
+	switch {
+	case !m.Deputize:
+	case subject == nil:
+		g.tell(g.neighbors, &s.Shield, news)
+	default:
+		g.tell(g.neighborsToTell(subject, m.Edition%2 == 0), &s.Shield, news)
+	}
+}
+
+// tell sends a shield to neighbors. Sent all at once it would hold lookups up for a round, so only news is.
+func (g *Gateway) tell(neighbors []*neighbor, m *wire.Shield, news bool) {
+	lane := &g.renewals
+	if news {
+		lane = &g.notices
+	}
+	for _, n := range neighbors {
+		if !n.doubted && n.ID != m.Subject {
+			g.post(lane, n.Address, m)
+		}
+	}
+}
+
+// advanceRenewals lets the next renewal go if it is due, and returns when one is.
+func (g *Gateway) advanceRenewals() Time {
+	if g.renewals.len() == 0 {
+		return never
+	}
+	gap := g.interval(1, 0.1)
+	if g.heat.renewAt <= g.now || g.heat.renewAt > g.now+gap {
+		g.heat.renewAt = g.now + gap
+		g.notices.parcels = append(g.notices.parcels, g.renewals.parcels[0])
+		g.renewals.parcels = slices.Delete(g.renewals.parcels, 0, 1)
+	}
+	return g.heat.renewAt
+}
+
+// shareShields tells a new neighbor of the shields that it will need.
+func (g *Gateway) shareShields(n *neighbor) {
+	for _, s := range g.shields {
+		if s.inForce(g.now) && (s.deputy || s.Subject == g.id) {
+			m := s.remainder(g.now)
+			m.Deputize = s.Subject == g.id
+			g.tell([]*neighbor{n}, m, true)
+		}
 	}
 }
 
@@ -63,28 +115,34 @@ func (g *Gateway) neighborsToTell(subject *neighbor, lowest bool) []*neighbor {
 	})
 }
 
-// remind sends a shield to a gateway whose query shows that it has not got it, or has an old one.
+// pushBack has a swamped deputy's neighbors gather too, which bounds what it is sent whatever the crowd.
+func (g *Gateway) pushBack(s *shield) {
+	if !s.deputy || g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
+		return
+	}
+	s.toldAt = g.now
+	m := s.remainder(g.now)
+	m.Swamped = true
+	g.tell(g.neighbors, m, true)
+}
+
+// remind sends a shield to a gateway whose query shows that it has not got it.
 // A shield so spreads outward exactly as far as its crowd is a burden.
 func (g *Gateway) remind(from *sender, q *wire.Query) {
-	paced := g.now < g.heat.remindAt && g.heat.remindAt < g.now+g.config.Round
-	if len(g.shields) == 0 || q.Direct || g.notices.len() > 0 || paced || from.ID == g.id {
+	paced := g.now < g.heat.remindAt && g.heat.remindAt < g.now+time.Second
+	// An origin is not worth it, as it may never ask again.
+	if len(g.shields) == 0 || q.Diverted || !q.Origin.IsValid() || g.notices.len() > 0 || paced {
 		return
 	}
-	s := g.shieldOf(g.id)
-	if s != nil && s.Territory.Contains(q.Range.From) {
-		if g.now-g.heat.issuedAt < shieldGap {
-			return // it is still on its way
-		}
-	} else if s = g.shieldFor(q, g.id); s == nil || g.budgets(&s.diverted) < remindLoad || s.Swamped && !q.Diverted && !g.busy() {
-		return
-	} else if q.Diverted && int8(s.Edition-q.Edition) <= 0 || !q.Diverted && !q.Origin.IsValid() && q.Copy < 2 {
-		return // an origin's first try is not worth it, as it may never ask again
+	if s := g.shieldFor(q, g.id); s != nil && g.budgets(&s.load) > remindLoad {
+		g.heat.remindAt = g.now + g.interval(1, 0.25)
+		g.post(&g.notices, from.Address, s.remainder(g.now))
 	}
-	if life := s.until - g.now; len(s.Deputies) > 0 && life > shieldGap {
-		// Reminders may take a quarter of the budget.
-		g.heat.remindAt = g.now + 4*g.config.Round/Time(g.config.Budget)
-		m := s.Shield
-		m.Private, m.LifeMillis = true, uint16(life.Milliseconds())
-		g.post(&g.notices, from.Address, &m)
-	}
+}
+
+// remainder returns the shield with what is left of its life.
+func (s *shield) remainder(now Time) *wire.Shield {
+	m := s.Shield
+	m.LifeMillis = uint16(max(s.until-now, 0).Milliseconds())
+	return &m
 }

@@ -77,6 +77,9 @@ func (g *Gateway) dispatch(from *sender, message wire.Message) {
 	case *wire.Receipt:
 		g.onReceipt(m)
 		return
+	case *wire.Bundle:
+		g.onBundle(m)
+		return
 	case *wire.Shield:
 		g.onShield(from, m)
 		return

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// rateMemory is short, so that a sudden crowd is noticed within a round.
+// rateMemory is short, so that a rate follows a crowd within a few rounds.
 const rateMemory = 250 * time.Millisecond
 
 // rate is a moving average of events.
@@ -25,7 +25,18 @@ func (r *rate) levelAt(now Time) float64 {
 	return 0
 }
 
-// budgets returns a rate of datagrams as a multiple of the budget.
+// capacity is the budget that the link is believed to bear, in datagrams a round.
+func (g *Gateway) capacity() float64 {
+	const linkBytesPerDatagram = DefaultRoundBytes * 5 / 4.0 / DefaultBudget
+	return min(float64(g.gate.linkBytes())/linkBytesPerDatagram, float64(g.config.Budget))
+}
+
+// budgets returns a rate of datagrams as a multiple of the capacity.
 func (g *Gateway) budgets(r *rate) float64 {
-	return r.levelAt(g.now) * float64(g.config.Round) / float64(rateMemory) / float64(g.gate.budget())
+	return r.levelAt(g.now) * float64(g.config.Round) / float64(rateMemory) / g.capacity()
+}
+
+// interval returns the time between events that cost some datagrams each, if they are to take some budgets in all.
+func (g *Gateway) interval(datagrams, budgets float64) Time {
+	return Time(float64(g.config.Round) * datagrams / (budgets * g.capacity()))
 }

@@ -25,28 +25,19 @@ type awaited struct {
 type receipts struct {
 	awaited []awaited
 	last    uint16
-	// delivered are the careful queries lately sent straight to their targets, which give no receipt.
-	delivered []awaited
 }
 
 // relay sends a query to its next hop. If the query is careful and there is budget
 // to spare, silence from that hop sends it another way one round trip later.
 func (g *Gateway) relay(q *wire.Query, to wire.Pointer, failures uint8) {
 	r := &g.receipts
-	if !q.Careful || g.busy() || len(r.awaited) >= maxAwaited*g.config.Budget/DefaultBudget {
+	// Nothing is gained by going around a query's own target, and a popular one would pay for the receipts.
+	if !q.Careful || to.ID == q.Range.From || g.busy() || len(r.awaited) >= maxAwaited*g.config.Budget/DefaultBudget {
 		g.forward(q, to)
 		return
 	}
 	a := awaited{query: *q, to: to, failures: failures, dueAt: g.now + g.timing.timeout(0)}
 	a.query.Path = slices.Clone(q.Path)
-	// Nothing is gained by going around a query's own target, and a popular one would pay for the receipts.
-	if to.ID == q.Range.From {
-		a.dueAt = g.now + g.hedgeAfter()
-		r.delivered = slices.DeleteFunc(r.delivered, func(old awaited) bool { return old.dueAt <= g.now })
-		r.delivered = append(r.delivered[max(0, len(r.delivered)-maxAwaited/2):], a)
-		g.forward(q, to)
-		return
-	}
 	r.last = max(r.last+1, 1)
 	a.number, q.Receipt = r.last, r.last
 	if g.forward(q, to) {
@@ -55,20 +46,17 @@ func (g *Gateway) relay(q *wire.Query, to wire.Pointer, failures uint8) {
 	q.Receipt = 0
 }
 
-// redeliver sends to a new shield's deputies what was just sent to its subject.
-// The crowd that caused the shield has most likely pushed those queries off its link.
-func (g *Gateway) redeliver(s *shield) {
-	g.receipts.delivered = slices.DeleteFunc(g.receipts.delivered, func(a awaited) bool {
-		pending := a.query.Origin.IsValid() || g.searches.byNonce[a.query.Nonce] != nil
-		return a.to.ID == s.Subject && a.dueAt > g.now && pending && g.divert(s, &a.query)
-	})
-}
-
 // busy reports whether lookups are waiting for budget. Nothing optional is sent then.
 func (g *Gateway) busy() bool { return g.queries.len() > g.config.Budget/4 }
 
 func (g *Gateway) onReceipt(m *wire.Receipt) {
-	g.receipts.awaited = slices.DeleteFunc(g.receipts.awaited, func(a awaited) bool { return a.number == m.Number })
+	r := &g.receipts
+	if i := slices.IndexFunc(r.awaited, func(a awaited) bool { return a.number == m.Number }); i >= 0 {
+		if s := g.searches.byNonce[r.awaited[i].query.Nonce]; s != nil {
+			s.entered = true
+		}
+		r.awaited = slices.Delete(r.awaited, i, i+1)
+	}
 }
 
 // advanceReceipts goes around the hops that have stayed silent, and returns when the next is due.
@@ -81,19 +69,13 @@ func (g *Gateway) advanceReceipts() Time {
 		if a.failures >= maxFailures || g.busy() {
 			continue
 		}
-		a.query.Diverted = false
-		if a.query.Origin.IsValid() {
+		if a.query.Diverted = false; a.query.Origin.IsValid() {
+			a.query.Careful = a.failures == 0
 			g.counters.Hedged++
 			g.route(&a.query, a.failures+1)
-		} else if g.searches.byNonce[a.query.Nonce] != nil {
+		} else if s := g.searches.byNonce[a.query.Nonce]; s != nil {
 			g.counters.Hedged++
-			// The silent hop is shunned by now. One makes more likely, so a spare copy goes along.
-			spare := a.query
-			spare.Careful, spare.Copy = false, 4+a.failures*3
-			g.launch(&a.query, a.failures+1)
-			if a.query.Lookup {
-				g.launch(&spare, 0)
-			}
+			g.relaunch(s, &a.query, a.failures+1)
 		}
 	}
 	if len(r.awaited) == 0 {

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"net/netip"
+
 	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
@@ -13,10 +15,12 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 		return
 	}
 	if q.Receipt != 0 {
-		g.post(&g.queries, from.Address, &wire.Receipt{Number: q.Receipt})
+		g.post(&g.notices, from.Address, &wire.Receipt{Number: q.Receipt})
 		q.Receipt = 0
 	}
-	g.notePoll(from, q)
+	if q.Lossy && g.heat.repeats.saw(q.Nonce^uint64(q.Range.From)*31^uint64(q.Copy)<<8^uint64(q.Hops)) {
+		return
+	}
 	if !q.Arrived {
 		g.remind(from, q)
 	}
@@ -43,41 +47,55 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 
 // route takes a query one step, after some hops have failed to give a receipt for it.
 func (g *Gateway) route(q *wire.Query, failures uint8) {
-	next, ok := g.nextHop(q.Range.From, g.detour(q, failures))
-	if !ok {
-		next.ID = g.id
+	target := q.Range.From
+	flank := g.flankAcross(target)
+	skip := 0
+	if flank == nil {
+		skip = g.detour(q, failures)
 	}
-	s := g.shieldFor(q, next.ID)
-	if s == nil && q.Diverted && ok {
-		s = g.standIn(next.ID)
-	}
-	if s != nil && g.divert(s, q) {
-		return
-	}
-	// Either flank of a gap can end a query, as the other is asked in any case.
-	if n := g.adjacent(sideOf(g.id, next.ID)); !ok || n != nil && n.ID == next.ID && skipplus.Between(g.id, q.Range.From, n.ID) && !q.Range.Contains(n.ID) {
+	next, onward := g.nextHop(target, skip)
+	switch {
+	case !onward, flank != nil && flank.ID == next.ID && !q.Range.Contains(next.ID):
+		// Either flank of a gap can end a query, as the other is asked in any case.
 		g.terminate(q)
+		return
+	case g.intercept(q, next.ID):
+		return
+	case g.maySpread(q):
+		g.arrive(q)
 		return
 	}
 	g.counters.Forwarded++
-	if next.ID != q.Range.From {
+	if anyMember && q.Range.Contains(next.ID) && !q.Range.Contains(g.id) && !q.Lookup && q.Weight <= 1 {
+		// Whichever member starts the spread pays the most, so they take turns.
+		if members := g.knownIn(q.Range, earlyReach); len(members) > 0 {
+			pick := members[g.random.IntN(len(members))]
+			if skipplus.Distance(pick.ID, target) < skipplus.Distance(g.id, target) {
+				next = pick
+			}
+		}
+	}
+	if next.ID != target {
 		g.askLost(q)
+		if spans(g.gapOn(sideOf(g.id, target)), q.Range) {
+			// The hop is a hint of a gateway that may have died with the neighbors, so a crowd here is this flank's to stop.
+			g.addHeat(q)
+		}
 	}
-	if target := q.Range.From; next.ID != target && g.mending()[sideOf(g.id, target)] && g.territory().Contains(target) {
-		// The hop is a hint of a gateway that may have died with the neighbors, so a crowd here is this flank's to stop.
-		g.addHeat(q, gapCost)
-	}
-	// A deputy need not be nearer than its asker, so a query is diverted only once.
-	q.Direct, q.Diverted = q.Direct || q.Diverted, false
 	g.relay(q, next, failures)
+}
+
+// flankAcross returns the adjacent neighbor if an id lies in the gap to it.
+func (g *Gateway) flankAcross(id skipplus.ID) *neighbor {
+	if n := g.adjacent(sideOf(g.id, id)); n != nil && skipplus.Between(g.id, id, n.ID) {
+		return n
+	}
+	return nil
 }
 
 // detour is how many of the best hops to pass over. Gateways that are near each other
 // tend to fail together, so each failure leads further from the last.
 func (g *Gateway) detour(q *wire.Query, failures uint8) int {
-	if n := g.adjacent(sideOf(g.id, q.Range.From)); n != nil && skipplus.Between(g.id, q.Range.From, n.ID) {
-		return 0
-	}
 	if failures > 0 {
 		return 1<<(2*failures-2) - 1
 	}
@@ -114,70 +132,34 @@ func (g *Gateway) nextHop(target skipplus.ID, skip int) (next wire.Pointer, ok b
 	return next, false
 }
 
-// launch sends a query of this gateway's own on its way.
-func (g *Gateway) launch(q *wire.Query, failures uint8) {
-	first, ok := g.firstHop(q.Range.From, int(q.Copy))
-	if !ok {
-		return
-	}
-	if s := g.shieldFor(q, first.ID); s == nil || !g.divert(s, q) {
-		g.relay(q, first, failures)
-	}
-}
-
-// firstHop returns the given choice among the ways into the overlay. They need not be
-// nearer than the origin. Every third is the best; the others alternate between the sides of the target, and spread out.
-func (g *Gateway) firstHop(target skipplus.ID, choice int) (first wire.Pointer, ok bool) {
-	if target == g.id && choice%2 == 0 && usable(g.address.current) {
-		// Even a gateway's own address is proved over the network: it may have changed unannounced.
-		return wire.Pointer{ID: g.id, Address: g.address.current}, true
-	}
-	for first = range g.nearest(target) {
-		ok = true
-		break
-	}
-	if !ok {
-		return g.anyWayIn()
-	}
-	if choice%3 == 0 {
-		return first, true
-	}
-	side := sideOf(target, first.ID)
-	if choice%2 == 1 {
-		side = 1 - side
-	}
-	skip := g.random.IntN(1 << min(choice-1, 5))
-	// The other side is worth its distance only if the target may be nearer to it in rank.
-	walk := g.walkKnown(target, side)
-	chosen, found := wire.Pointer{}, false
-	for range 2 {
-		for pointer, more := walk.next(); more && skip >= 0; pointer, more = walk.next() {
-			if pointer.ID != first.ID {
-				chosen, found, skip = pointer, true, skip-1
-			}
-		}
-		if found {
-			return chosen, true
-		}
-		walk = g.walkKnown(target, 1-side)
-	}
-	return first, true
-}
-
-// anyWayIn returns a suspect, for a gateway that knows nobody else.
-func (g *Gateway) anyWayIn() (wire.Pointer, bool) {
-	if len(g.neighbors) == 0 {
-		return wire.Pointer{}, false
-	}
-	return g.neighbors[g.random.IntN(len(g.neighbors))].Pointer, true
-}
-
 // forward sends a query, and forgets it.
 func (g *Gateway) forward(q *wire.Query, to wire.Pointer) bool {
 	sent := *q
-	sent.To = to
+	sent.To, sent.Lossy = to, q.Lossy || g.lossy()
 	if !q.Origin.IsValid() && g.busy() && g.asksLittle() {
 		return g.post(&g.notices, to.Address, &sent)
 	}
-	return g.post(&g.queries, to.Address, &sent)
+	return g.postQuery(to.Address, &sent, sent.Lossy)
 }
+
+var heavyLoss = knob("loss", 0.1)
+
+// postQuery queues a message of the lookup lane, in two datagrams if asked to and there is room to spare.
+// Over a link that loses one in ten, no wait for a retry does as well, and a range would hardly ever finish.
+func (g *Gateway) postQuery(to netip.AddrPort, m wire.Message, twice bool) bool {
+	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.gate.budget()/8
+	if !g.post(&g.queries, to, m) {
+		return false
+	}
+	if spare {
+		g.queries.parcels = append(g.queries.parcels, parcel{to, g.port.encoder.Append(nil, m)})
+	}
+	return true
+}
+
+// lossy reports heavy loss that a slow link does not explain. If it does, sending more would make it worse.
+func (g *Gateway) lossy() bool {
+	return g.timing.loss > heavyLoss && g.gate.budget() == g.config.Budget
+}
+
+var anyMember = knob("member", 0) > 0

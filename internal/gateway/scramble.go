@@ -70,18 +70,16 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 // scrambleSearches spares the requests of clients, which are not protocol state, and their proofs.
 func (g *Gateway) scrambleSearches(s scrambler) {
 	g.requests, g.unanswered = s.rate(), []unanswered{{want: s.idRange(), at: s.time()}}
-	g.heat = heat{
-		asked: s.rate(), cost: s.rate(), demand: s.rate(), spacing: s.time(), polledAt: map[skipplus.ID]Time{s.pointer().ID: s.time()},
-		issuedAt: s.time(), edition: uint8(s.Uint32()), sought: s.IntN(1000), remindAt: s.time(), polledDemand: s.rate().level, knockAt: s.time(),
-	}
+	g.heat = heat{demand: s.rate(), ranging: s.rate(), drainedAt: s.time(), edition: uint8(s.Uint32()), remindAt: s.time(), knockAt: s.time()}
+	g.bundles.sentAt = s.time()
 	g.gate.owedUntil, g.gate.crowdedAt, g.leads.passedAt, g.leads.retried = s.time(), s.time(), s.time(), s.pointer()
 	for range s.IntN(4) {
 		query := wire.Query{To: s.pointer(), Origin: s.pointer().Address, Nonce: s.Uint64(), Range: s.idRange(), Careful: s.flag()}
 		g.receipts.awaited = append(g.receipts.awaited, awaited{query: query, to: s.pointer(), number: uint16(s.Uint32()), dueAt: s.time()})
-		junk := &shield{until: s.time(), deputy: s.flag(), diverted: s.rate(), reviewAt: s.time(), catchUpUntil: s.time(), trustedAt: s.time()}
+		junk := &shield{until: s.time(), deputy: s.flag(), teller: s.pointer(), load: s.rate(), toldAt: s.time(), swampedAt: s.time()}
 		junk.Shield = wire.Shield{
-			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Territory: s.idRange(), Mending: [2]bool{s.flag(), s.flag()}, Crowded: s.flag(), Swamped: s.flag(),
-			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()), Deputies: []wire.Pointer{s.pointer(), s.pointer(), s.pointer()},
+			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Swamped: s.flag(),
+			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()),
 		}
 		junk.polledAt, junk.members, junk.waiters = s.time(), s.IntN(1<<20), []waiter{{query: query, ticket: s.Uint64(), at: s.time(), pollAt: s.time()}}
 		if s.flag() {

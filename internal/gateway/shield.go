@@ -10,53 +10,74 @@ import (
 
 const (
 	maxShields = 64
-	shieldLife = 12 * time.Second
-	// Above remindLoad, in budgets, a gateway passes a shield on to those who send it the shield's queries.
-	remindLoad = 0.1
-	// Above gatherLoad it gathers the queries of a swamped shield, and asks a deputy for them all.
-	gatherLoad = 0.02
-	// Above packLoad it sends those queries to the deputies in batches.
-	packLoad = 0.3
+	shieldLife = 15 * time.Second
 )
 
-// shield keeps a crowd off one gateway, its subject: a popular id, the flank of a
-// popular gap, or the first gateway of a popular range. All who know the subject
-// send its queries to its deputies, which gather them and ask once for many.
+var (
+	// Above gatherLoad, in budgets, a gateway gathers a shield's queries even if it is no deputy.
+	gatherLoad = knob("gather", 0.3)
+)
+
+// shield keeps a crowd off one gateway, its subject: a popular id, the flank of a popular
+// gap, or the first gateway of a popular range. The subject's neighbors are its deputies.
+// They gather the queries and ask once for many. All others who know the subject know
+// it from a deputy's view, and send their queries to that deputy, which they watch anyway.
 type shield struct {
 	wire.Shield
 	until Time
-	// deputy: this gateway is one.
-	deputy   bool
-	diverted rate
-	// Until catchUpUntil the deputies of a large new shield have a backlog, and are spared second copies.
-	catchUpUntil Time
-	// trustedAt is when it arrived, or was last bypassed.
-	trustedAt Time
-	// reviewAt paces the subject's own checks.
-	reviewAt Time
+	// deputy: the subject was a neighbor when this edition came.
+	deputy bool
+	// teller last sent it here. It stands in for a deputy if none is known.
+	teller wire.Pointer
+	// load counts the requests that came here under it.
+	load rate
+	// toldAt is when it was last sent out from here, and swampedAt when it last came from a swamped deputy.
+	toldAt, swampedAt Time
 
 	gathering
 }
 
-func (s *shield) isMending() bool { return s.Mending[left] || s.Mending[right] }
+func (s *shield) inForce(now Time) bool { return now < s.until }
 
-func (g *Gateway) shieldOf(subject skipplus.ID) *shield {
+// side is where a shield's gap lies.
+func (s *shield) side() side { return sideOf(s.Subject, s.Topic.From) }
+
+func (s *shield) covers(q *wire.Query) bool {
+	return s.Topic == q.Range || s.Gap && spans(s.Topic, q.Range)
+}
+
+// shieldLike returns the shield of which m is an edition, or nil.
+func (g *Gateway) shieldLike(m *wire.Shield) *shield {
 	for _, s := range g.shields {
-		if s.Subject == subject {
+		if s.Subject == m.Subject && s.Gap == m.Gap && (s.Topic == m.Topic || s.Gap && s.side() == sideOf(m.Subject, m.Topic.From)) {
 			return s
 		}
 	}
 	return nil
 }
 
+// addShield returns a new shield that is not in force, or nil if there is no room.
+func (g *Gateway) addShield(m *wire.Shield) *shield {
+	if len(g.shields) >= maxShields {
+		return nil
+	}
+	s := &shield{Shield: *m, until: longAgo, toldAt: longAgo, swampedAt: longAgo}
+	s.polledAt = longAgo
+	g.shields = append(g.shields, s)
+	return s
+}
+
 // shieldFor returns the shield that applies to a query bound for this hop: that of the
 // subject nearest to the query's target, unless the hop is nearer still. The shield of
 // a subject that seems to be gone applies only until its flanks have issued their own.
 func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
+	if q.Direct {
+		return nil
+	}
 	target := q.Range.From
 	distance := func(s *shield) uint64 { return skipplus.Distance(s.Subject, target) }
 	for _, s := range g.shields {
-		if q.Direct || s.Subject == g.id || len(s.Deputies) == 0 || s.until <= g.now || !s.Territory.Contains(target) || distance(s) > skipplus.Distance(hop, target) {
+		if s.Subject == g.id || !s.inForce(g.now) || !s.covers(q) || distance(s) > skipplus.Distance(hop, target) {
 			continue
 		}
 		if best == nil || !g.knows(best.Subject) || distance(s) < distance(best) && g.knows(s.Subject) {
@@ -66,88 +87,76 @@ func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
 	return best
 }
 
-// standIn returns a makeshift shield for a deputy that has not heard of its appointment yet.
-func (g *Gateway) standIn(subject skipplus.ID) *shield {
-	s := g.shieldOf(subject)
-	if s == nil && len(g.shields) < maxShields/2 {
-		s = &shield{Shield: wire.Shield{Subject: subject, PollMillis: uint16(g.config.Round.Milliseconds())}}
-		g.shields = append(g.shields, s)
+// intercept keeps another gateway's query from a crowded hop, and reports whether it did.
+func (g *Gateway) intercept(q *wire.Query, hop skipplus.ID) bool {
+	s := g.shieldFor(q, hop)
+	if s == nil && q.Diverted {
+		// A deputy need not be nearer than its asker, so routing on from here could go in a circle.
+		if s = g.standIn(q, hop); s == nil {
+			g.counters.Shed++
+			return true
+		}
 	}
-	if s != nil && len(s.Deputies) == 0 {
-		s.until = g.now + waitFor
+	if s == nil {
+		return false
+	}
+	s.load.add(g.now, float64(max(q.Weight, 1)))
+	if s.deputy || q.Diverted || g.budgets(&s.load) > gatherLoad || (g.now-s.swampedAt).Abs() < swampedFor {
+		g.enqueue(s, q)
+		g.pushBack(s)
+		return true
+	}
+	return g.divert(s, q)
+}
+
+// standIn returns a place to gather for a deputy that has not heard of the shield, or no longer knows its subject.
+func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
+	m := &wire.Shield{Subject: hop, Topic: q.Range, PollMillis: uint16(g.config.Round.Milliseconds())}
+	s := g.shieldLike(m)
+	if s == nil {
+		s = g.addShield(m)
 	}
 	return s
 }
 
-// divert keeps a query from a shield's subject, and reports whether it could.
+// divert sends a query to a deputy, and reports whether it knows one.
 func (g *Gateway) divert(s *shield, q *wire.Query) bool {
-	s.diverted.add(g.now, 1)
-	if target := q.Range.From; target != s.Subject && s.Mending[sideOf(s.Subject, target)] {
-		g.counters.Shed++
-		return true
-	}
-	if !q.Diverted && (s.Crowded || g.now < s.catchUpUntil) {
-		if q.Copy == 1 {
-			return true
-		}
-		if q.Careful {
-			q.Weight = 2 // so that the subject still sees the whole demand
-		}
-	}
-	if (s.deputy || q.Diverted || s.Swamped && g.budgets(&s.diverted) > gatherLoad) && q.Origin.IsValid() {
-		g.enqueue(s, q)
-		return true
-	}
-	if len(s.Deputies) < minDeputies/2 {
+	if s.deputy || !s.inForce(g.now) {
 		return false
 	}
-	if g.bypasses(s, q) {
-		if !g.knows(s.Subject) {
-			s.until = g.now // no new edition will come here unless the shield is needed
+	var room [8]wire.Pointer
+	deputies, holders := room[:0], g.hints.withID(s.Subject)
+	for _, n := range g.neighbors {
+		if slices.ContainsFunc(holders, func(h hint) bool { return h.holder == n.slot }) && !n.suspect(g.now) && n.Address != q.Origin {
+			deputies = append(deputies, n.Pointer)
 		}
-		next, ok := g.nextHop(q.Range.From, 0)
-		return ok && g.forward(q, next)
 	}
-	choice := q.Nonce >> 1
-	switch {
-	case g.budgets(&s.diverted) > packLoad || g.busy():
-		// One deputy at a time, so that queries which must wait for budget share a datagram.
-		choice = uint64(g.bits>>1) + uint64(g.now/(g.config.Round/4))
-	case q.Range.From == q.Range.To || q.Copy > 1:
-		// The answer to a range is too long to send twice, so only its copies meet at one deputy.
-		choice += uint64(q.Copy)
+	if len(deputies) == 0 {
+		if !g.knows(s.teller.ID) {
+			return false
+		}
+		deputies = append(deputies, s.teller)
 	}
-	deputy := s.Deputies[choice%uint64(len(s.Deputies))]
-	if deputy.Address == q.Origin || deputy.ID == g.id {
-		deputy = s.Deputies[(choice+2)%uint64(len(s.Deputies))]
-	}
-	q.Diverted, q.Edition = true, s.Edition
-	g.forward(q, deputy)
-	return true
-}
-
-// bypasses lets a retry past a shield now and then, in case its deputies are gone.
-// The subject answers with its newest edition.
-func (g *Gateway) bypasses(s *shield, q *wire.Query) bool {
-	pause := slowRetry
-	if s.Crowded || !q.Lookup {
-		pause *= 4
-	}
-	if q.Copy < 2 || s.Swamped || (g.now-s.trustedAt).Abs() < pause || g.random.IntN(2) == 0 {
-		return false
-	}
-	s.trustedAt = g.now
+	diverted := *q
+	diverted.Diverted = true
+	diverted.Careful = q.Careful && (deputyReceipts == 2 || deputyReceipts == 1 && q.Copy > 1 || deputyReceipts == 3 && q.Copy > 1 && g.inStorm())
+	g.relay(&diverted, deputies[g.random.IntN(len(deputies))], 1)
 	return true
 }
 
 // advanceShields polls for the gathered queries, drops old shields, and returns when it is next needed.
 func (g *Gateway) advanceShields() Time {
-	next := g.reviewOwnShield()
+	next := never
 	for _, s := range g.shields {
+		if s.Subject == g.id {
+			next = min(next, g.reviewOwnShield(s))
+		}
 		next = min(next, g.poll(s))
 	}
 	g.shields = slices.DeleteFunc(g.shields, func(s *shield) bool {
-		return s.until <= g.now && len(s.waiters) == 0 || s.until > g.now+shieldLife || s.isMending() && s.until > g.now+mendingFor
+		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.
+		idle := s.until+shieldGap <= g.now && len(s.waiters) == 0 && (g.now-s.load.at).Abs() > g.config.Round
+		return idle || s.until > g.now+shieldLife
 	})
 	return next
 }

@@ -3,11 +3,12 @@ package gateway
 import (
 	"math"
 
+	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
 // fanOut is how many gateways are asked directly. More are asked in two even tiers.
-const fanOut = 8
+var fanOut = int(knob("fan", 12))
 
 // arrive handles a query whose routing ends here: it reports, and sees to it that the rest of the range does.
 func (g *Gateway) arrive(q *wire.Query) {
@@ -16,19 +17,22 @@ func (g *Gateway) arrive(q *wire.Query) {
 	if inside && q.Range.From != q.Range.To {
 		known = g.cutToQuota(q)
 	}
+	if inside && !q.Lookup {
+		g.heat.ranging.add(g.now, 1)
+	}
 	if routed && !inside {
 		g.askLost(q) // the other flank does not, since the query may have passed it already
 	}
-	q.Arrived, q.Weight, q.Careful = true, 1, false
+	q.Arrived, q.Careful, q.Diverted = true, false, false
 	toward := sideOf(g.id, q.Range.From)
 	if !inside {
 		g.knockInGap(toward)
 	}
 	// The second copy of a range makes up for lost queries, but its reports would only crowd the origin's link.
-	if q.Lookup || !g.heat.reported.isCopy(q) {
+	if q.Lookup || q.Copy > 1 || q.Lossy || bothReport || !g.heat.reported.saw(q.Nonce) {
 		g.report(q)
 	}
-	if inside {
+	if q.Weight = 1; inside {
 		g.spread(q, known)
 	} else if n := g.adjacent(toward); routed && n != nil {
 		// This gateway is one flank. Its adjacent neighbor is the first member, or the other flank.
@@ -38,18 +42,34 @@ func (g *Gateway) arrive(q *wire.Query) {
 }
 
 func (g *Gateway) report(q *wire.Query) {
-	m := &wire.Report{
-		Nonce: q.Nonce, Run: []wire.Pointer{q.To}, Hops: q.Hops, Path: q.Path, Hoping: q.Hoped,
-		Left: g.gaps.claims[left], Right: g.gaps.claims[right], Cut: q.Cut && q.Range.To == g.id,
-	}
+	m := &wire.Report{Run: []wire.Pointer{q.To}, Hoping: q.Hoped, Cut: q.Cut && q.Range.To == g.id}
 	if q.Lookup && q.Range.From == g.id {
-		m.Profile = g.config.Profile
+		m.Profile, m.Hoping = g.config.Profile, false
+	} else {
+		m.Left, m.Right = g.gaps.claims[left], g.gaps.claims[right]
 	}
 	if q.Hops == 0 && g.searches.byNonce[q.Nonce] != nil {
+		m.Nonce = q.Nonce
 		g.onReport(m) // the query is this gateway's own
 	} else {
-		g.post(&g.queries, q.Origin, m)
+		g.reply(m, askerOf(q))
 	}
+}
+
+var bothReport = knob("both", 1) > 0
+var rangeLoad = knob("rangeload", 0.35)
+var earlyReach = int(knob("early", 24))
+
+// tiredOfRanges reports whether ranges take so much of the budget that they had better be gathered.
+func (g *Gateway) tiredOfRanges() bool { return g.budgets(&g.heat.ranging) > rangeLoad }
+
+// maySpread reports whether a range can start here, a hop short of its first member.
+func (g *Gateway) maySpread(q *wire.Query) bool {
+	if !q.Range.Contains(g.id) || g.tiredOfRanges() {
+		return false
+	}
+	most := min(earlyReach, int(q.Quota)/2)
+	return len(g.knownIn(skipplus.Range{From: q.Range.From, To: g.id}, most+1)) <= most
 }
 
 // cutToQuota returns the gateways known in a query's range, having shortened a range
@@ -94,6 +114,7 @@ func (g *Gateway) delegate(q wire.Query, known []wire.Pointer, side side, flank 
 	if parts > fanOut {
 		parts = int(math.Ceil(math.Sqrt(float64(parts))))
 	}
+	g.heat.ranging.add(g.now, float64(parts))
 	for i := range parts {
 		from, to := i*len(known)/parts, (i+1)*len(known)/parts
 		part := q

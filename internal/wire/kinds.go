@@ -18,6 +18,7 @@ const (
 	kindReport
 	kindReceipt
 	kindShield
+	kindBundle
 	kinds
 )
 
@@ -36,6 +37,7 @@ var blank = [kinds]func() Message{
 	kindReport:  func() Message { return new(Report) },
 	kindReceipt: func() Message { return new(Receipt) },
 	kindShield:  func() Message { return new(Shield) },
+	kindBundle:  func() Message { return new(Bundle) },
 }
 
 // message writes a message with its kind. A call through the interface would move every message sent to the heap.
@@ -69,6 +71,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(kindReceipt))
 	case *Shield:
 		m.fields(c.begin(kindShield))
+	case *Bundle:
+		m.fields(c.begin(kindBundle))
 	default:
 		panic("wire: a message type has no kind")
 	}

@@ -21,9 +21,7 @@ type Query struct {
 	// Copy numbers the copies of one query, so that they take different paths.
 	Copy uint8
 	// Weight is the number of requests that the query stands for.
-	Weight uint8
-	// Edition is that of the Shield under which the query is Diverted.
-	Edition uint8
+	Weight uint16
 	// Receipt, unless zero, asks the receiver for a Receipt with this number.
 	Receipt uint16
 
@@ -39,6 +37,8 @@ type Query struct {
 	Diverted, Direct bool
 	// Hoped: it has been sent to its target's last known address as well.
 	Hoped bool
+	// Lossy: it has met a link that loses much, so it and its reports are sent twice.
+	Lossy bool
 	// Lookup: Range is one id, whose profile is wanted. Trace asks for the path.
 	Lookup, Trace bool
 	Path          []skipplus.ID
@@ -46,17 +46,21 @@ type Query struct {
 
 func (m *Query) fields(c *codec) {
 	single, receipt, weighted := m.Range.From == m.Range.To, m.Receipt != 0, m.Weight > 1
+	aimed := single && m.Range.From == m.To.ID
 	c.flags(&single, &receipt, &weighted, &m.Arrived, &m.Low, &m.High, &m.Cut, &m.Careful)
-	c.flags(&m.Diverted, &m.Direct, &m.Lookup, &m.Trace, &m.Hoped)
+	c.flags(&m.Diverted, &m.Direct, &m.Lookup, &m.Trace, &m.Hoped, &aimed, &m.Lossy)
 	c.pointer(&m.To)
 	c.address(&m.Origin)
 	integer(c, &m.Nonce, 8)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.Copy, 1)
-	if single {
+	switch {
+	case aimed:
+		m.Range, m.Quota = skipplus.Range{From: m.To.ID, To: m.To.ID}, 1
+	case single:
 		c.id(&m.Range.From)
 		m.Range.To, m.Quota = m.Range.From, 1
-	} else {
+	default:
 		c.idRange(&m.Range)
 		integer(c, &m.Quota, 1)
 	}
@@ -66,14 +70,9 @@ func (m *Query) fields(c *codec) {
 		m.Receipt = 0
 	}
 	if weighted {
-		integer(c, &m.Weight, 1)
+		integer(c, &m.Weight, 2)
 	} else {
 		m.Weight = 1
-	}
-	if m.Diverted {
-		integer(c, &m.Edition, 1)
-	} else {
-		m.Edition = 0
 	}
 	if m.Trace {
 		c.ids(&m.Path)
@@ -120,31 +119,60 @@ func (m *Report) fields(c *codec) {
 	}
 }
 
-// Shield asks that queries which would end at Subject, for an id in Territory,
-// go to one of its Deputies. Subject sends it to its neighbors, and they to theirs.
+// Bundle asks its receiver to send one Report to many origins, for a sender that lacks the budget.
+type Bundle struct {
+	// Report is the same for all, but for what each Asker says.
+	Report Report
+	Askers []Asker
+	// Final: the receiver may not bundle them again.
+	Final bool
+}
+
+// Asker is one origin's part of a Bundle.
+type Asker struct {
+	Origin netip.AddrPort
+	Nonce  uint64
+	Hops   uint8
+	Path   []skipplus.ID
+}
+
+// Bytes returns the room that an Asker takes.
+func (a *Asker) Bytes() int { return 3 + a.Origin.Addr().BitLen()/8 + 8 + 2 + 8*len(a.Path) }
+
+func (m *Bundle) fields(c *codec) {
+	c.flags(&m.Final)
+	m.Report.fields(c)
+	for i := range count(c, &m.Askers) {
+		a := &m.Askers[i]
+		c.address(&a.Origin)
+		integer(c, &a.Nonce, 8)
+		integer(c, &a.Hops, 1)
+		c.ids(&a.Path)
+	}
+}
+
+// Shield asks that the queries for Topic go to a neighbor of Subject, and not to
+// Subject itself. Subject sends it to its neighbors, and they to theirs.
 type Shield struct {
-	Subject   skipplus.ID
-	Edition   uint8
-	Territory skipplus.Range
-	// LifeMillis is how long it stays in force. PollMillis is the least time between two queries of one deputy.
-	LifeMillis, PollMillis uint16
-	Deputies               []Pointer
-	// Mending, for the left and the right: Subject cannot vouch for that side yet, so queries for it are futile.
-	Mending [2]bool
-	// Crowded: the deputies are at their limit, so second copies are to be dropped.
-	Crowded bool
-	// Swamped: even that is not enough, so all who hold the shield are to gather its queries.
+	Subject skipplus.ID
+	Topic   skipplus.Range
+	// Gap: Topic is the gap on one side of Subject, and covers each query that lies within it.
+	// Otherwise it covers only those for exactly Topic.
+	Gap bool
+	// Swamped: the sender gets too many of these queries, so the receiver is to gather them first.
 	Swamped bool
-	// Private: the receiver is not to pass it on.
-	Private bool
+	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
+	Deputize bool
+	Edition uint8
+	// LifeMillis is how long it stays in force. PollMillis is the least time between two polls of one gateway.
+	LifeMillis, PollMillis uint16
 }
 
 func (m *Shield) fields(c *codec) {
-	c.flags(&m.Private, &m.Mending[0], &m.Mending[1], &m.Crowded, &m.Swamped)
+	c.flags(&m.Gap, &m.Swamped, &m.Deputize)
 	c.id(&m.Subject)
+	c.idRange(&m.Topic)
 	integer(c, &m.Edition, 1)
-	c.idRange(&m.Territory)
 	integer(c, &m.LifeMillis, 2)
 	integer(c, &m.PollMillis, 2)
-	c.pointers(&m.Deputies)
 }
