@@ -8,14 +8,42 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
-// maxBundles is how many different reports may wait to be bundled.
-const maxBundles = 8
+// Loads, in budgets.
+const (
+	// Above directLoad of replies, further ones are bundled. That leaves room for the
+	// bundles even while repair takes its half. A poll for heavyWeight or more may go on to heavyLoad.
+	directLoad, heavyLoad = 0.45, 0.6
+	// A reply is bundled too if it would wait behind longQueue of a round.
+	longQueue = 0.1
+	// bundleLoad is the pace of bundles: about five a round.
+	bundleLoad = 0.16
+)
 
-var bundleGap = knob("bgap", 0.2)
-var directShare = knob("direct", 0.45)
+const (
+	heavyWeight = 8
+	// maxAskers is what a courier can send at once, with room for its own work.
+	maxAskers = DefaultBudget * 5 / 8
+	// maxBundles may wait at the default budget.
+	maxBundles = 8
+)
 
-// bundles are reports for which there was no budget. Each goes to a neighbor, its courier, with a
-// list of the origins that want it. A gateway can so answer all that its link lets in.
+// asker is an origin that is owed a report.
+type asker struct {
+	wire.Asker
+	// lane keeps the copies of a query in different bundles, so that one loss cannot take both answers.
+	lane uint8
+	// weight is how many requests it stands for.
+	weight uint16
+	lossy  bool
+	// passed: another gateway has bundled it already.
+	passed bool
+}
+
+func askerOf(q *wire.Query) asker {
+	return asker{Asker: wire.Asker{Origin: q.Origin, Nonce: q.Nonce, Hops: q.Hops, Path: q.Path}, lane: q.Copy % 2, weight: q.Weight, lossy: q.Lossy}
+}
+
+// bundles are the reports for which there was no budget. A gateway can so answer all that its link lets in.
 type bundles struct {
 	waiting []*bundle
 	sentAt  Time
@@ -23,80 +51,61 @@ type bundles struct {
 	spent rate
 }
 
+// bundle is one report for many origins. It goes to one of them, its courier, which tells the rest.
+// An origin was alive a moment ago, and is seldom busy.
 type bundle struct {
 	wire.Bundle
-	// lane keeps the two copies of a query apart, so that one loss cannot take both answers.
 	lane uint8
-	courier netip.AddrPort
-	lightest uint16
-	// reportBytes and bytes are the sizes of the report and of the whole message.
+	// The courier is the origin that stands for the fewest requests, which is courierWeight.
+	courier       netip.AddrPort
+	courierWeight uint16
+	// reportBytes and bytes are the sizes of a datagram with the report, and of the whole message.
 	reportBytes, bytes int
 }
 
-// asker is an origin that is owed a report.
-type asker struct {
-	wire.Asker
-	lane uint8
-	// weight is how many requests it stands for.
-	weight uint16
-	// passed: another gateway has bundled it already.
-	passed, lossy bool
-}
-
-func askerOf(q *wire.Query) asker {
-	return asker{Asker: wire.Asker{Origin: q.Origin, Nonce: q.Nonce, Hops: q.Hops, Path: q.Path}, lane: q.Copy % 2, weight: q.Weight, lossy: q.Lossy}
-}
-
-var heavy, heavyShare, byAsker = knob("heavy", 8), knob("hshare", 0.6), knob("byasker", 1) > 0
-var bundleMax = int(knob("bmax", 20))
-var longQueue = knob("longq", 0.1)
-
-// reply sends a report to an origin. A bundle costs it one more leg, so that is for when the
-// queue would take longer, or for the askers that would make it so.
+// reply sends a report to an origin. A bundle costs it one more leg, so that is for when the budget is short.
 func (g *Gateway) reply(m *wire.Report, to asker) {
-	queued := float64(g.queries.len()+g.notices.len()-g.gate.room(g.now)) / g.capacity()
-	share := directShare
-	if float64(to.weight) >= heavy {
-		share = heavyShare
+	most := directLoad
+	if to.weight >= heavyWeight {
+		most = heavyLoad
 	}
-	strained := queued >= longQueue || g.budgets(&g.bundles.spent) > share
-	if !strained || !g.bundle(m, to) {
+	queued := float64(g.queries.len()+g.notices.len()-g.gate.room(g.now)) / g.capacity()
+	if strained := queued >= longQueue || g.budgets(&g.bundles.spent) > most; !strained || !g.bundle(m, to) {
 		g.replyDirectly(m, to)
 	}
 }
 
 func (g *Gateway) replyDirectly(m *wire.Report, to asker) {
-	addressed := *m
-	addressed.Nonce, addressed.Hops, addressed.Path = to.Nonce, to.Hops, to.Path
+	addressed := m.For(to.Asker)
 	g.postQuery(to.Origin, &addressed, to.lossy || g.lossy())
-	g.bundles.spent.add(g.now, max(1, float64(reportBytes+len(m.Profile)+8*len(m.Run))*DefaultBudget/DefaultRoundBytes))
+	size := reportBytes + len(m.Profile) + 8*len(m.Run)
+	g.bundles.spent.add(g.now, max(1, float64(size)*DefaultBudget/DefaultRoundBytes))
 }
 
 // bundle adds an origin to the bundle for a report, and reports whether it could.
-func (g *Gateway) bundle(m *wire.Report, who asker) bool {
-	to, lane, final := who.Asker, who.lane, who.passed
+func (g *Gateway) bundle(m *wire.Report, to asker) bool {
 	waiting := &g.bundles.waiting
 	i := slices.IndexFunc(*waiting, func(b *bundle) bool {
-		return b.lane == lane && b.Final == final && sameWord(&b.Report, m) && g.takes(b, &to)
+		return b.lane == to.lane && b.Final == to.passed && sameWord(&b.Report, m) && b.takes(&to.Asker)
 	})
 	if i < 0 {
-		if len(*waiting) >= maxBundles*max(1, g.config.Budget/DefaultBudget) {
-			g.sendBundles()
-		}
-		b := &bundle{Bundle: wire.Bundle{Report: *m, Final: final}, lane: lane}
+		b := &bundle{Bundle: wire.Bundle{Report: m.For(wire.Asker{}), Final: to.passed}, lane: to.lane}
 		b.Report.Run, b.Report.Profile = slices.Clone(m.Run), slices.Clone(m.Profile)
 		b.bytes = len(g.port.encoder.Append(nil, &b.Bundle))
-		if b.reportBytes = b.bytes + wire.SealBytes; !g.takes(b, &to) {
+		if b.reportBytes = b.bytes + wire.SealBytes; !b.takes(&to.Asker) {
 			return false
+		}
+		if len(*waiting) >= maxBundles*max(1, g.config.Budget/DefaultBudget) {
+			g.sendBundles()
 		}
 		i, *waiting = len(*waiting), append(*waiting, b)
 	}
 	b := (*waiting)[i]
-	to.Path = slices.Clone(to.Path)
-	if len(b.Askers) == 0 || who.weight <= b.lightest {
-		b.courier, b.lightest = to.Origin, who.weight
+	if len(b.Askers) == 0 || to.weight <= b.courierWeight {
+		b.courier, b.courierWeight = to.Origin, to.weight
 	}
-	b.Askers, b.bytes = append(b.Askers, to), b.bytes+to.Bytes()
+	to.Path = slices.Clone(to.Path)
+	b.Askers, b.bytes = append(b.Askers, to.Asker), b.bytes+to.Bytes()
 	return true
 }
 
@@ -105,18 +114,19 @@ func sameWord(a, b *wire.Report) bool {
 		slices.Equal(a.Run, b.Run) && bytes.Equal(a.Profile, b.Profile)
 }
 
-// takes reports whether a bundle with one more origin still fits a datagram, and half a courier's round.
-func (g *Gateway) takes(b *bundle, to *wire.Asker) bool {
+// takes reports whether a bundle with one more origin still fits a datagram, and its courier's round.
+func (b *bundle) takes(to *wire.Asker) bool {
 	count := len(b.Askers) + 1
-	return b.bytes+to.Bytes() <= maxMessageBytes && count <= bundleMax && count*b.reportBytes <= DefaultRoundBytes/2
+	return b.bytes+to.Bytes() <= maxMessageBytes && count <= maxAskers && count*b.reportBytes <= DefaultRoundBytes/2
 }
 
-// advanceBundles sends the bundles a few times a round, and returns when it is next needed.
+// advanceBundles sends the bundles if they are due, and returns when it is next needed.
 func (g *Gateway) advanceBundles() Time {
 	if len(g.bundles.waiting) == 0 {
 		return never
 	}
-	if due := min(g.bundles.sentAt, g.now) + g.interval(1, 1/(bundleGap*DefaultBudget)); due > g.now {
+	g.bundles.sentAt = min(g.bundles.sentAt, g.now)
+	if due := g.bundles.sentAt + g.interval(1, bundleLoad); due > g.now {
 		return due
 	}
 	g.sendBundles()
@@ -125,42 +135,25 @@ func (g *Gateway) advanceBundles() Time {
 
 func (g *Gateway) sendBundles() {
 	for _, b := range g.bundles.waiting {
-		if courier := g.courier(); len(b.Askers) > 1 && courier != nil {
-			if !byAsker {
-				b.courier = courier.Address
-			}
+		if len(b.Askers) == 1 {
+			g.replyDirectly(&b.Report, asker{Asker: b.Askers[0]})
+		} else {
 			g.post(&g.notices, b.courier, &b.Bundle)
 			g.bundles.spent.add(g.now, 1)
-			continue
-		}
-		for _, to := range b.Askers {
-			g.replyDirectly(&b.Report, asker{Asker: to})
 		}
 	}
 	g.bundles.waiting, g.bundles.sentAt = nil, g.now
 }
 
-// courier draws a neighbor that seems well, or returns nil.
-func (g *Gateway) courier() *neighbor {
-	count := len(g.neighbors)
-	start := g.random.IntN(max(count, 1))
-	for i := range count {
-		if n := g.neighbors[(start+i)%count]; !n.suspect(g.now) && g.now-n.floodedAt > minSilence {
-			return n
-		}
-	}
-	return nil
-}
-
 func (g *Gateway) onBundle(m *wire.Bundle) {
 	for _, to := range m.Askers {
-		if g.searches.byNonce[to.Nonce] != nil {
-			own := m.Report
-			own.Nonce, own.Hops, own.Path = to.Nonce, to.Hops, to.Path
+		switch {
+		case g.searches.byNonce[to.Nonce] != nil:
+			own := m.Report.For(to)
 			g.onReport(&own)
-		} else if m.Final {
+		case m.Final:
 			g.replyDirectly(&m.Report, asker{Asker: to})
-		} else {
+		default:
 			g.reply(&m.Report, asker{Asker: to, passed: true})
 		}
 	}

@@ -7,6 +7,9 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
+// kinChoices is how many of the best kin the copies of a lookup take in turn.
+const kinChoices = 4
+
 // launch sends a query of this gateway's own on its way.
 func (g *Gateway) launch(q *wire.Query, failures uint8) {
 	first, ok := g.firstHop(q)
@@ -19,7 +22,8 @@ func (g *Gateway) launch(q *wire.Query, failures uint8) {
 	}
 }
 
-// firstHop returns a way into the overlay that depends on the copy. It need not be nearer than the origin.
+// firstHop returns a way into the overlay that depends on the copy, so that copies
+// do not share a fate. It need not be nearer than the origin.
 func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	target, choice := q.Range.From, int(q.Copy)
 	if target == g.id && choice%2 == 0 && usable(g.address.current) {
@@ -33,18 +37,15 @@ func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	if !ok {
 		return g.anyWayIn()
 	}
-	other := first
 	switch {
 	case choice%4 == 0:
-	case choice%2 == 1 && q.Lookup && kinOn:
-		other = g.kin(target, first, choice/2%4)
+		return first, true
+	case choice%2 == 1 && q.Lookup:
+		return g.kin(target, first, choice/2%kinChoices), true
 	default:
-		other = g.across(target, first, g.random.IntN(1<<min(choice/2, 5)))
+		return g.across(target, first, g.random.IntN(1<<min(choice/2, 5))), true
 	}
-	return other, true
 }
-
-var kinOn = knob("kin", 1) > 0
 
 // kin returns the known gateway that shares the most bits with a target, after passing over some.
 // It meets the target on more levels than any other, and so is as likely to know it as the nearest is.
@@ -53,7 +54,7 @@ func (g *Gateway) kin(target skipplus.ID, nearest wire.Pointer, skip int) wire.P
 		*hint
 		shared int
 	}
-	var best [4]candidate
+	var best [kinChoices]candidate
 	wanted, now := topBits(g.bitsOf(target)), tickOf(g.now)
 	better := func(c, than candidate) bool {
 		return than.hint == nil || c.shared > than.shared ||

@@ -184,6 +184,6 @@ func (g *gate) room(now Time) int {
 	if g.opensAt(now, lookups) > now {
 		return 0
 	}
-	lane := g.limit.datagrams*eighths[lookups]/8 - g.lookup.datagrams
-	return min(lane, g.limit.datagrams-g.total.datagrams, (g.limit.bytes-g.total.bytes)/smallPacket, g.budget()/2+g.budget()*(g.budget()/g.limit.datagrams))
+	room := min(g.limit.datagrams*eighths[lookups]/8-g.lookup.datagrams, g.limit.datagrams-g.total.datagrams)
+	return min(room, (g.limit.bytes-g.total.bytes)/smallPacket, g.budget())
 }

@@ -57,11 +57,12 @@ type Gateway struct {
 	shields    []*shield
 	heat       heat
 	bundles    bundles
+	repeats    []queryKey
 
 	port     port
 	gate     gate
 	chores   outbox // short replies of the repair lane
-	notices  outbox // shields, which go ahead of the queries
+	notices  outbox // shields, receipts and bundles, which go ahead of the queries
 	queries  outbox
 	renewals outbox // shields that are no news, which trickle out
 	warnings map[WarningCode]raised

@@ -80,25 +80,14 @@ func (g *Gateway) poll(s *shield) Time {
 		s.waiters = nil
 		return never
 	}
-	every := Time(s.PollMillis) * time.Millisecond
-	if s.Gap && !s.inForce(g.now) {
-		every = 0 // its waiters may now each need a poll of their own
-	}
-	if s.Subject == g.id {
-		// The reports of its own polls may fill a third of the link.
-		every = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
-	}
-	every, s.polledAt = min(max(every, g.config.Round/10), maxPollGap), min(s.polledAt, g.now)
+	every := g.pollGap(s)
+	s.polledAt = min(s.polledAt, g.now)
 	if s.polledAt+every > g.now {
 		return s.polledAt + every
 	}
 	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= g.now })
 	if first < 0 || g.searches.Len() >= searchesPerDatagram*g.config.Budget {
 		return g.now + max(every, g.config.Round)/2
-	}
-	if g.passOn(s) {
-		s.polledAt, s.unreported = g.now, 0
-		return g.now + every
 	}
 	want := s.waiters[first].query.Range
 	overdueAt := g.now + g.timing.timeout(0)
@@ -121,20 +110,17 @@ func (g *Gateway) poll(s *shield) Time {
 	return g.now + every
 }
 
-var fewWaiters = int(knob("few", 0))
-
-// passOn has a deputy with only a few new waiters send them all to the subject in one
-// datagram, and reports whether it did. Their answers then need not come back this way.
-func (g *Gateway) passOn(s *shield) bool {
-	subject := g.neighbors.find(s.Subject)
-	if !s.deputy || s.Gap || subject == nil || subject.suspect(g.now) || s.unreported > fewWaiters {
-		return false
+// pollGap is the least time between two polls.
+func (g *Gateway) pollGap(s *shield) Time {
+	gap := Time(s.PollMillis) * time.Millisecond
+	switch {
+	case s.Subject == g.id:
+		// The reports of its own polls may fill a third of the link.
+		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
+	case s.Gap && !s.inForce(g.now):
+		gap = 0 // its waiters may now each need a poll of their own
 	}
-	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
-		w.query.Diverted, w.query.Direct = false, true
-		return w.pollAt <= g.now && g.forward(&w.query, subject.Pointer)
-	})
-	return true
+	return min(max(gap, g.config.Round/10), maxPollGap)
 }
 
 // sendPoll sends a poll one tier inward: to a deputy, or from there to the subject.

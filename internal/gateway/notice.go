@@ -7,15 +7,17 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
-// Loads of one shield's queries at one gateway, in budgets.
-var (
-	// Above remindLoad it passes the shield on to those who send it such queries.
-	remindLoad = knob("remind", 0.3)
+// Loads at one gateway, in budgets.
+const (
+	// Above remindLoad of one shield's queries, it passes the shield on to those who send them.
+	remindLoad = 0.3
 	// Above swampLoad a deputy asks its neighbors to gather for it.
-	swampLoad = knob("swamp", 2)
+	swampLoad = 2
+	// Renewals may take renewalLoad, and reminders reminderLoad.
+	renewalLoad, reminderLoad = 0.1, 0.25
 )
 
-// swampedFor is how long they do so.
+// swampedFor is how long a swamped deputy's neighbors gather for it.
 const swampedFor = 2 * time.Second
 
 func (g *Gateway) onShield(from *sender, m *wire.Shield) {
@@ -41,6 +43,10 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	subject := g.neighbors.find(m.Subject)
 	s.Shield, s.until, s.teller, s.deputy = *m, until, from.Pointer, subject != nil || m.Deputize
 	s.Swamped, s.Deputize = false, false
+	if s.Gap {
+		// Polls for ids that have left the gap would use up the turns of those that are in it.
+		s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return !s.covers(&w.query) })
+	}
 	switch {
 	case !m.Deputize:
 	case subject == nil:
@@ -68,7 +74,7 @@ func (g *Gateway) advanceRenewals() Time {
 	if g.renewals.len() == 0 {
 		return never
 	}
-	gap := g.interval(1, 0.1)
+	gap := g.interval(1, renewalLoad)
 	if g.heat.renewAt <= g.now || g.heat.renewAt > g.now+gap {
 		g.heat.renewAt = g.now + gap
 		g.notices.parcels = append(g.notices.parcels, g.renewals.parcels[0])
@@ -135,7 +141,7 @@ func (g *Gateway) remind(from *sender, q *wire.Query) {
 		return
 	}
 	if s := g.shieldFor(q, g.id); s != nil && g.budgets(&s.load) > remindLoad {
-		g.heat.remindAt = g.now + g.interval(1, 0.25)
+		g.heat.remindAt = g.now + g.interval(1, reminderLoad)
 		g.post(&g.notices, from.Address, s.remainder(g.now))
 	}
 }

@@ -40,3 +40,5 @@ func (g *Gateway) budgets(r *rate) float64 {
 func (g *Gateway) interval(datagrams, budgets float64) Time {
 	return Time(float64(g.config.Round) * datagrams / (budgets * g.capacity()))
 }
+
+func (g *Gateway) onSlowLink() bool { return g.gate.budget() < g.config.Budget }

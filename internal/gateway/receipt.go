@@ -69,7 +69,8 @@ func (g *Gateway) advanceReceipts() Time {
 		if a.failures >= maxFailures || g.busy() {
 			continue
 		}
-		if a.query.Diverted = false; a.query.Origin.IsValid() {
+		if a.query.Origin.IsValid() {
+			// Beside a dead district every other hop is dead too, so only one more is watched.
 			a.query.Careful = a.failures == 0
 			g.counters.Hedged++
 			g.route(&a.query, a.failures+1)

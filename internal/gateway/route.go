@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"net/netip"
-
 	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
@@ -18,7 +16,7 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 		g.post(&g.notices, from.Address, &wire.Receipt{Number: q.Receipt})
 		q.Receipt = 0
 	}
-	if q.Lossy && g.heat.repeats.saw(q.Nonce^uint64(q.Range.From)*31^uint64(q.Copy)<<8^uint64(q.Hops)) {
+	if g.isRepeat(q) {
 		return
 	}
 	if !q.Arrived {
@@ -66,15 +64,6 @@ func (g *Gateway) route(q *wire.Query, failures uint8) {
 		return
 	}
 	g.counters.Forwarded++
-	if anyMember && q.Range.Contains(next.ID) && !q.Range.Contains(g.id) && !q.Lookup && q.Weight <= 1 {
-		// Whichever member starts the spread pays the most, so they take turns.
-		if members := g.knownIn(q.Range, earlyReach); len(members) > 0 {
-			pick := members[g.random.IntN(len(members))]
-			if skipplus.Distance(pick.ID, target) < skipplus.Distance(g.id, target) {
-				next = pick
-			}
-		}
-	}
 	if next.ID != target {
 		g.askLost(q)
 		if spans(g.gapOn(sideOf(g.id, target)), q.Range) {
@@ -141,25 +130,3 @@ func (g *Gateway) forward(q *wire.Query, to wire.Pointer) bool {
 	}
 	return g.postQuery(to.Address, &sent, sent.Lossy)
 }
-
-var heavyLoss = knob("loss", 0.1)
-
-// postQuery queues a message of the lookup lane, in two datagrams if asked to and there is room to spare.
-// Over a link that loses one in ten, no wait for a retry does as well, and a range would hardly ever finish.
-func (g *Gateway) postQuery(to netip.AddrPort, m wire.Message, twice bool) bool {
-	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.gate.budget()/8
-	if !g.post(&g.queries, to, m) {
-		return false
-	}
-	if spare {
-		g.queries.parcels = append(g.queries.parcels, parcel{to, g.port.encoder.Append(nil, m)})
-	}
-	return true
-}
-
-// lossy reports heavy loss that a slow link does not explain. If it does, sending more would make it worse.
-func (g *Gateway) lossy() bool {
-	return g.timing.loss > heavyLoss && g.gate.budget() == g.config.Budget
-}
-
-var anyMember = knob("member", 0) > 0

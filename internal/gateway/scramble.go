@@ -71,7 +71,8 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 func (g *Gateway) scrambleSearches(s scrambler) {
 	g.requests, g.unanswered = s.rate(), []unanswered{{want: s.idRange(), at: s.time()}}
 	g.heat = heat{demand: s.rate(), ranging: s.rate(), drainedAt: s.time(), edition: uint8(s.Uint32()), remindAt: s.time(), knockAt: s.time()}
-	g.bundles.sentAt = s.time()
+	g.heat.renewAt, g.bundles.sentAt, g.bundles.spent = s.time(), s.time(), s.rate()
+	g.repeats = []queryKey{{nonce: s.Uint64(), from: s.pointer().ID}}
 	g.gate.owedUntil, g.gate.crowdedAt, g.leads.passedAt, g.leads.retried = s.time(), s.time(), s.time(), s.pointer()
 	for range s.IntN(4) {
 		query := wire.Query{To: s.pointer(), Origin: s.pointer().Address, Nonce: s.Uint64(), Range: s.idRange(), Careful: s.flag()}
@@ -81,6 +82,8 @@ func (g *Gateway) scrambleSearches(s scrambler) {
 			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Swamped: s.flag(),
 			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()),
 		}
+		g.tell(g.neighbors, &junk.Shield, s.flag())
+		g.bundle(&wire.Report{Run: []wire.Pointer{s.pointer()}}, askerOf(&query))
 		junk.polledAt, junk.members, junk.waiters = s.time(), s.IntN(1<<20), []waiter{{query: query, ticket: s.Uint64(), at: s.time(), pollAt: s.time()}}
 		if s.flag() {
 			junk.until = s.now + shieldLife

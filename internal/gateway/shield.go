@@ -11,11 +11,8 @@ import (
 const (
 	maxShields = 64
 	shieldLife = 15 * time.Second
-)
-
-var (
 	// Above gatherLoad, in budgets, a gateway gathers a shield's queries even if it is no deputy.
-	gatherLoad = knob("gather", 0.3)
+	gatherLoad = 0.3
 )
 
 // shield keeps a crowd off one gateway, its subject: a popular id, the flank of a popular
@@ -25,7 +22,7 @@ var (
 type shield struct {
 	wire.Shield
 	until Time
-	// deputy: the subject was a neighbor when this edition came.
+	// deputy: this gateway was a neighbor of the subject when this edition came.
 	deputy bool
 	// teller last sent it here. It stands in for a deputy if none is known.
 	teller wire.Pointer
@@ -138,9 +135,8 @@ func (g *Gateway) divert(s *shield, q *wire.Query) bool {
 		deputies = append(deputies, s.teller)
 	}
 	diverted := *q
-	diverted.Diverted = true
-	diverted.Careful = q.Careful && (deputyReceipts == 2 || deputyReceipts == 1 && q.Copy > 1 || deputyReceipts == 3 && q.Copy > 1 && g.inStorm())
-	g.relay(&diverted, deputies[g.random.IntN(len(deputies))], 1)
+	diverted.Diverted = true // no receipt is asked for, as it would double a deputy's load
+	g.forward(&diverted, deputies[g.random.IntN(len(deputies))])
 	return true
 }
 

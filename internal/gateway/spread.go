@@ -7,8 +7,14 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
-// fanOut is how many gateways are asked directly. More are asked in two even tiers.
-var fanOut = int(knob("fan", 12))
+const (
+	// fanOut is how many gateways are asked directly. More are asked in two even tiers.
+	fanOut = 12
+	// A range may start at any of its first earlyReach members, which all know one another.
+	earlyReach = 24
+	// Above rangeLoad, in budgets, the ranges that a gateway is part of are gathered.
+	rangeLoad = 0.35
+)
 
 // arrive handles a query whose routing ends here: it reports, and sees to it that the rest of the range does.
 func (g *Gateway) arrive(q *wire.Query) {
@@ -28,10 +34,7 @@ func (g *Gateway) arrive(q *wire.Query) {
 	if !inside {
 		g.knockInGap(toward)
 	}
-	// The second copy of a range makes up for lost queries, but its reports would only crowd the origin's link.
-	if q.Lookup || q.Copy > 1 || q.Lossy || bothReport || !g.heat.reported.saw(q.Nonce) {
-		g.report(q)
-	}
+	g.report(q)
 	if q.Weight = 1; inside {
 		g.spread(q, known)
 	} else if n := g.adjacent(toward); routed && n != nil {
@@ -55,10 +58,6 @@ func (g *Gateway) report(q *wire.Query) {
 		g.reply(m, askerOf(q))
 	}
 }
-
-var bothReport = knob("both", 1) > 0
-var rangeLoad = knob("rangeload", 0.35)
-var earlyReach = int(knob("early", 24))
 
 // tiredOfRanges reports whether ranges take so much of the budget that they had better be gathered.
 func (g *Gateway) tiredOfRanges() bool { return g.budgets(&g.heat.ranging) > rangeLoad }

@@ -136,6 +136,13 @@ type Asker struct {
 	Path   []skipplus.ID
 }
 
+// For returns the report as one origin is to get it.
+func (m *Report) For(a Asker) Report {
+	addressed := *m
+	addressed.Nonce, addressed.Hops, addressed.Path = a.Nonce, a.Hops, a.Path
+	return addressed
+}
+
 // Bytes returns the room that an Asker takes.
 func (a *Asker) Bytes() int { return 3 + a.Origin.Addr().BitLen()/8 + 8 + 2 + 8*len(a.Path) }
 

@@ -36,10 +36,15 @@ func samples() []Message {
 			Receipt: 8, Low: true, Direct: true, Trace: true, Path: []skipplus.ID{9},
 		},
 		&Query{To: six, Nonce: 1, Range: skipplus.Range{From: 2, To: 2}, Quota: 1, Weight: 1},
+		&Query{To: four, Nonce: 1, Range: skipplus.Range{From: four.ID, To: four.ID}, Quota: 1, Weight: 300, Lossy: true},
 		&Report{Nonce: 1, Run: []Pointer{four, six}, Left: BoundAt(1), Hops: 2, Profile: []byte("name"), Path: []skipplus.ID{3}},
 		&Report{Nonce: 1, Run: []Pointer{four}, Cut: true},
 		&Receipt{Number: 1},
-		&Shield{Subject: 1, Edition: 2, Territory: skipplus.Range{From: 3, To: 4}, PollMillis: 5, Deputies: []Pointer{four}},
+		&Shield{Subject: 1, Edition: 2, Topic: skipplus.Range{From: 3, To: 4}, Gap: true, Deputize: true, PollMillis: 5},
+		&Bundle{
+			Report: Report{Run: []Pointer{four}, Right: BoundAt(2)}, Final: true,
+			Askers: []Asker{{Origin: six.Address, Nonce: 3, Hops: 4, Path: []skipplus.ID{5}}, {Origin: four.Address, Nonce: 6}},
+		},
 	}
 }
 

@@ -11,38 +11,47 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
-// watchDeputies returns a list that always holds the deputies which a gateway last named.
-func watchDeputies(subject *Node) *[]wire.Pointer {
-	deputies := new([]wire.Pointer)
-	subject.OnSend = func(_ netip.AddrPort, datagram []byte) {
-		eachMessage(datagram, func(m wire.Message) {
-			if shield, ok := m.(*wire.Shield); ok && shield.Subject == subject.ID() {
-				*deputies = slices.Clone(shield.Deputies)
-			}
-		})
+// watchDeputies returns the set of gateways that queries are diverted to. The caller may clear it.
+func watchDeputies(nodes []*Node) map[wire.Pointer]bool {
+	diverted := map[wire.Pointer]bool{}
+	for _, n := range nodes {
+		n.OnSend = func(_ netip.AddrPort, datagram []byte) {
+			eachMessage(datagram, func(m wire.Message) {
+				if q, ok := m.(*wire.Query); ok && q.Diverted {
+					diverted[q.To] = true
+				}
+			})
+		}
 	}
-	return deputies
+	return diverted
 }
 
 func TestDeputiesThatDieAreReplaced(t *testing.T) {
 	f, nodes := convergedFleet(t, crowdFleet)
 	hot := nodes[77]
-	deputies := watchDeputies(hot)
+	deputies := watchDeputies(nodes)
 	calls := f.schedule(6*time.Second, crowdRate, except(nodes, hot), *LookupCall(hot.ID()))
 	f.RunFor(2 * time.Second)
-	if len(*deputies) == 0 {
+	if len(deputies) == 0 {
 		t.Fatal("the crowd got no deputies")
 	}
-	for _, deputy := range *deputies {
+	for deputy := range deputies {
 		f.At(deputy.Address).PowerCut()
 	}
 	// A shield lasts longer than this, so it is no mere renewal that replaces them.
 	f.RunFor(3 * time.Second)
-	if len(*deputies) == 0 || slices.ContainsFunc(*deputies, func(d wire.Pointer) bool { return f.At(d.Address) == nil }) {
-		t.Errorf("the deputies are %v, want only living ones", *deputies)
-	}
 	replacedAt := f.Now()
-	f.mustMostlyGet(gateway.Found, replacedAt, slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return c.Aborted }))
+	clear(deputies)
+	calls = slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return c.Aborted })
+	for deputy := range deputies {
+		if f.At(deputy.Address) == nil {
+			t.Errorf("queries still go to the dead deputy %v", deputy)
+		}
+	}
+	if len(deputies) == 0 {
+		t.Error("no deputies took over")
+	}
+	f.mustMostlyGet(gateway.Found, replacedAt, calls)
 }
 
 // Such answers are limited by the bytes of a deputy's budget, not by its datagrams.
