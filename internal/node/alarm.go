@@ -1,129 +1,67 @@
 package node
 
 import (
-	"container/heap"
-	"runtime"
-	"sync"
-	"sync/atomic"
-	"time"
-
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
 )
 
-// alarm wakes one node. It does the job of time.AfterFunc, which starts a new
-// goroutine each time, whose stack must then grow to hold the core's calls.
-type alarm struct {
-	ring  func()
-	clock *alarmClock
-	// These are under the clock's mutex. The index is -1 while the alarm is not set.
-	at    gateway.Time
-	index int
-}
+// alarm names one of a node's two timers.
+type alarm uint8
 
-// alarmClock rings its alarms in turn, on one goroutine, which lasts while it has any.
-type alarmClock struct {
-	mu     sync.Mutex
-	alarms alarmHeap
-	users  int
-	timer  *time.Timer
-	// ringing says that the goroutine will look at the alarms again before it sleeps.
-	running, ringing bool
-}
-
-var (
-	alarmClocks = sync.OnceValue(func() []alarmClock { return make([]alarmClock, runtime.GOMAXPROCS(0)) })
-	alarmsMade  atomic.Uint32
+const (
+	// coreAlarm is for the core's next turn, or a datagram that the shaper holds for it.
+	coreAlarm alarm = iota
+	// linkAlarm is for a datagram that the shaper holds on its way out.
+	linkAlarm
+	alarmKinds
 )
 
-// newAlarm spreads alarms over one clock for each core.
-func newAlarm(ring func()) *alarm {
-	clocks := alarmClocks()
-	return clocks[alarmsMade.Add(1)%uint32(len(clocks))].add(ring)
+// alarmList holds one kind of alarm for each seat of a loop. They are set far
+// more often than a loop looks for those due, so a plain list costs less than a heap.
+type alarmList struct {
+	times []gateway.Time
+	// first is not after any of the times, and is the earliest of them if exact.
+	first gateway.Time
+	exact bool
+	due   []int
 }
 
-func (c *alarmClock) add(ring func()) *alarm {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.users++; !c.running {
-		c.running, c.ringing, c.timer = true, true, time.NewTimer(time.Hour)
-		go c.run()
+func (a *alarmList) set(seat int, at gateway.Time) {
+	for len(a.times) <= seat {
+		a.times = append(a.times, agenda.Never)
 	}
-	return &alarm{ring: ring, clock: c, index: -1}
+	if at <= a.first {
+		a.first, a.exact = at, true
+	} else if a.times[seat] == a.first {
+		a.exact = false
+	}
+	a.times[seat] = at
 }
 
-// set replaces the time at which the alarm rings.
-func (a *alarm) set(now, at gateway.Time) {
-	c := a.clock
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	wasFirst := a.index == 0
-	if a.at = at; a.index < 0 {
-		heap.Push(&c.alarms, a)
-	} else {
-		heap.Fix(&c.alarms, a.index)
+func (a *alarmList) earliest() gateway.Time {
+	if !a.exact {
+		a.collect(-agenda.Never)
 	}
-	if !c.ringing && (wasFirst || a.index == 0) {
-		c.timer.Reset(c.alarms[0].at - now)
-	}
+	return a.first
 }
 
-// stop ends the alarm's use. It may still ring once.
-func (a *alarm) stop() {
-	c := a.clock
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if a.index >= 0 {
-		heap.Remove(&c.alarms, a.index)
+// takeDue unsets the alarms that are due. It returns their seats, which are valid until the next call.
+func (a *alarmList) takeDue(now gateway.Time) []int {
+	if a.first > now {
+		return nil
 	}
-	if c.users--; c.users == 0 {
-		c.timer.Reset(0)
-	}
+	return a.collect(now)
 }
 
-func (c *alarmClock) run() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.users > 0 {
-		wait := time.Hour
-		if len(c.alarms) > 0 {
-			wait = c.alarms[0].at - clock()
+func (a *alarmList) collect(now gateway.Time) []int {
+	first, due := agenda.Never, a.due[:0]
+	for seat, at := range a.times {
+		if at <= now {
+			a.times[seat], due = agenda.Never, append(due, seat)
+		} else {
+			first = min(first, at)
 		}
-		if wait <= 0 {
-			due := heap.Pop(&c.alarms).(*alarm)
-			c.mu.Unlock()
-			due.ring()
-			c.mu.Lock()
-			continue
-		}
-		c.ringing = false
-		c.timer.Reset(wait)
-		c.mu.Unlock()
-		<-c.timer.C
-		c.mu.Lock()
-		c.ringing = true
 	}
-	c.running = false
-}
-
-// alarmHeap has the earliest alarm first.
-type alarmHeap []*alarm
-
-func (h alarmHeap) Len() int           { return len(h) }
-func (h alarmHeap) Less(i, j int) bool { return h[i].at < h[j].at }
-
-func (h alarmHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *alarmHeap) Push(a any) {
-	a.(*alarm).index = len(*h)
-	*h = append(*h, a.(*alarm))
-}
-
-func (h *alarmHeap) Pop() any {
-	last := len(*h) - 1
-	a := (*h)[last]
-	a.index, (*h)[last], *h = -1, nil, (*h)[:last]
-	return a
+	a.first, a.exact, a.due = first, true, due
+	return due
 }

@@ -72,7 +72,7 @@ func (n *Node) planSave() {
 
 func (n *Node) saveAsPlanned() {
 	again := false
-	if !n.call(func() { n.disk.planned, again = false, n.thawed != nil }) {
+	if !n.call(func() { n.disk.planned, again = false, n.paused }) {
 		return
 	}
 	if !again {

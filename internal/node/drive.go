@@ -2,14 +2,19 @@ package node
 
 import (
 	"net/netip"
+	"sync"
 
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/transport"
 )
 
-// call runs work under the mutex at a fresh time, then lets the core act on
-// it. It does nothing, and returns false, once the node has stopped.
-func (n *Node) call(work func()) bool {
+// workspaces are lent to a core for one turn, so a process needs few, and those stay in the cache.
+var workspaces = sync.Pool{New: func() any { return new(gateway.Workspace) }}
+
+// turn runs work under the mutex at a fresh time. If work has stirred the core,
+// that then acts on it. It does nothing, and returns false, once the node has stopped.
+func (n *Node) turn(work func()) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.stopped {
@@ -17,59 +22,95 @@ func (n *Node) call(work func()) bool {
 	}
 	n.now = clock()
 	work()
-	if n.thawed == nil {
-		n.advance()
-	}
+	n.endTurn()
 	return true
 }
 
-// wake runs when the alarm rings.
-func (n *Node) wake() { n.call(func() { n.wakeAt = 0 }) }
+func (n *Node) endTurn() {
+	if !n.paused {
+		if n.workspace != nil {
+			n.advance()
+		}
+		n.setAlarms()
+	}
+	if n.workspace != nil {
+		workspaces.Put(n.workspace)
+		n.workspace = nil
+	}
+}
+
+// stir readies the core for calls in this turn.
+func (n *Node) stir() {
+	if n.workspace == nil {
+		n.workspace = workspaces.Get().(*gateway.Workspace)
+		n.core.Use(n.workspace)
+	}
+}
+
+// call is a turn whose work may call the core.
+func (n *Node) call(work func()) bool {
+	return n.turn(func() {
+		n.stir()
+		work()
+	})
+}
+
+func (n *Node) ring(a alarm) {
+	n.turn(func() {
+		switch n.alarms[a] = unknownAlarm; {
+		case n.paused:
+		case a == coreAlarm:
+			n.stir()
+		case n.shaper != nil:
+			n.shaper.Release(n.now, transport.Out, n.transmit)
+		}
+	})
+}
 
 // receive takes in datagrams from the socket. While the node is paused they
 // pile up in the kernel, as they do for a stopped process.
-func (n *Node) receive(datagrams []transport.Datagram) (later <-chan struct{}) {
-	n.call(func() {
-		if later = n.thawed; later != nil {
-			return
-		}
-		for _, d := range datagrams {
-			if n.shaper == nil || n.shaper.Pass(n.now, transport.In, d.From, d.Bytes) {
-				n.core.Receive(n.now, d.From, d.Bytes)
-			}
+func (n *Node) receive() {
+	n.turn(func() {
+		if !n.paused {
+			n.socket.Receive(n.arrive)
 		}
 	})
-	return later
 }
 
-// advance does all that is due, and sets the alarm for what is due next.
+func (n *Node) arrive(from netip.AddrPort, datagram []byte) {
+	if n.shaper == nil || n.shaper.Pass(n.now, transport.In, from, datagram) {
+		n.deliver(from, datagram)
+	}
+}
+
+func (n *Node) deliver(from netip.AddrPort, datagram []byte) {
+	n.stir()
+	n.core.Receive(n.now, from, datagram)
+}
+
+// advance has the core do all that is due.
 func (n *Node) advance() {
 	if n.shaper != nil {
-		n.shaper.Release(n.now, n.deliver)
+		n.shaper.Release(n.now, transport.In, n.deliver)
 	}
-	next := n.core.Advance(n.now)
-	if n.shaper != nil {
-		if due, ok := n.shaper.Next(); ok {
-			next = min(next, due)
-		}
-	}
-	if next != n.wakeAt {
-		n.wakeAt = next
-		n.alarm.set(n.now, next)
-	}
+	n.coreDueAt = n.core.Advance(n.now)
 	n.noticeSizes()
-	if n.left != nil && n.core.Left() && (n.shaper == nil || !n.shaper.Sending()) {
-		close(n.left)
-		n.left = nil
-	}
 }
 
-// deliver takes a datagram that has crossed the shaper's link.
-func (n *Node) deliver(direction transport.Direction, peer netip.AddrPort, datagram []byte) {
-	if direction == transport.In {
-		n.core.Receive(n.now, peer, datagram)
-	} else {
-		n.transmit(peer, datagram)
+// unknownAlarm differs from every time that an alarm is set to.
+const unknownAlarm = -agenda.Never
+
+func (n *Node) setAlarms() {
+	wanted := [...]gateway.Time{coreAlarm: min(n.coreDueAt, n.shaper.Next(transport.In)), linkAlarm: n.shaper.Next(transport.Out)}
+	for a, at := range wanted {
+		if at != n.alarms[a] {
+			n.alarms[a] = at
+			n.seat.set(alarm(a), at)
+		}
+	}
+	if n.left != nil && n.core.Left() && wanted[linkAlarm] == agenda.Never {
+		close(n.left)
+		n.left = nil
 	}
 }
 

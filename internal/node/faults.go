@@ -58,37 +58,30 @@ func (n *Node) Readdress(address netip.AddrPort) error {
 	if address == n.Address() {
 		return nil
 	}
-	socket, err := transport.Listen(address)
-	if err != nil {
-		return err
-	}
-	running := n.call(func() {
-		go socket.Serve(n.receive)
-		socket, n.socket = n.socket, socket
-	})
-	if err = socket.Close(); !running {
-		return fmt.Errorf("the gateway has stopped: %w", net.ErrClosed)
-	}
+	err := fmt.Errorf("the gateway has stopped: %w", net.ErrClosed)
+	n.turn(func() { err = n.bind(address) })
 	return err
 }
 
 // Pause freezes the node as SIGSTOP does a process, except that new requests are refused at once.
 func (n *Node) Pause() {
-	n.call(func() {
-		if n.thawed == nil {
-			n.thawed = make(chan struct{})
-		}
+	n.turn(func() {
+		n.paused = true
+		n.seat.forget(n.socket)
 	})
 }
 
 // Resume ends a pause.
-func (n *Node) Resume() { n.call(n.thaw) }
-
-func (n *Node) thaw() {
-	if n.thawed != nil {
-		close(n.thawed)
-		n.thawed = nil
-	}
+func (n *Node) Resume() {
+	n.call(func() {
+		if !n.paused {
+			return
+		}
+		n.paused = false
+		if err := n.seat.watch(n.socket); err != nil {
+			n.log.Error("cannot receive again after a pause", "error", err)
+		}
+	})
 }
 
 // Kill stops the node as a power cut does: with no goodbye, and without saving.

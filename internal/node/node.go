@@ -2,9 +2,9 @@
 // clock and a data folder. The public package wraps it. The lab uses it
 // directly, for the fault hooks and to run thousands of gateways in a process.
 //
-// Whoever has work for the core, be it a datagram, the alarm or a client, takes
-// the node's mutex and runs the core on the spot. Callbacks run under that
-// mutex, so they must be quick and must not call the node.
+// Whoever has work for the core, be it a client or the loop that serves sockets
+// and alarms, takes the node's mutex and runs the core on the spot. Callbacks run
+// under that mutex, so they must be quick and must not call the node.
 package node
 
 import (
@@ -43,10 +43,16 @@ type Node struct {
 	mu   sync.Mutex
 	core *gateway.Gateway
 	keys []wire.Key
-	// now is the time that the core was last told.
-	now    gateway.Time
-	alarm  *alarm
-	wakeAt gateway.Time
+	// now is the time of this turn.
+	now gateway.Time
+	// coreDueAt is when it next has work.
+	coreDueAt gateway.Time
+	// workspace is set during a turn in which the core is called.
+	workspace *gateway.Workspace
+	seat      seat
+	// alarms are the times that the loop was last told.
+	alarms          [alarmKinds]gateway.Time
+	paused, stopped bool
 
 	socket     *transport.Socket
 	meter      transport.Meter
@@ -59,9 +65,8 @@ type Node struct {
 	seen      seen
 	observers []*observer
 
-	// thawed is set while the node is paused, and left while it says goodbye.
-	thawed, left chan struct{}
-	stopped      bool
+	// left is set while the node says goodbye.
+	left chan struct{}
 }
 
 // Start checks the settings, opens the data folder and the socket, and begins to join.
@@ -80,17 +85,55 @@ func Start(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	if n.socket, err = transport.Listen(core.Address); err != nil {
+	// The loop may call at once, and must find the core.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err = n.listen(core.Address); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close(nil))
 	}
 	core.Address, core.Seeds = n.socket.Address(), seeds.addresses()
-	n.call(func() {
-		n.alarm = newAlarm(n.wake)
-		n.core = gateway.New(n.now, core, (*driver)(n))
-		go n.socket.Serve(n.receive)
-	})
+	n.now, n.workspace = clock(), workspaces.Get().(*gateway.Workspace)
+	core.Workspace = n.workspace
+	n.core = gateway.New(n.now, core, (*driver)(n))
+	n.endTurn()
 	n.stopResolving = n.followSeedNames(seeds)
 	return n, nil
+}
+
+// listen opens the socket, and has a loop serve it.
+func (n *Node) listen(address netip.AddrPort) (err error) {
+	if n.seat, err = takeSeat(n); err != nil {
+		return err
+	}
+	if err = n.bind(address); err != nil {
+		n.stopped = true
+		n.seat.leave()
+	}
+	return err
+}
+
+// bind replaces the socket, unless it fails.
+func (n *Node) bind(address netip.AddrPort) error {
+	socket, err := transport.Listen(address)
+	if err != nil {
+		return err
+	}
+	if !n.paused {
+		if err := n.seat.watch(socket); err != nil {
+			return errors.Join(err, socket.Close())
+		}
+	}
+	err = n.unbind()
+	n.socket = socket
+	return err
+}
+
+func (n *Node) unbind() error {
+	if n.socket == nil {
+		return nil
+	}
+	n.seat.forget(n.socket)
+	return n.socket.Close()
 }
 
 func newNode(config Config, core gateway.Config) *Node {
@@ -135,7 +178,7 @@ func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
 
 func (n *Node) request(done func(gateway.Answer), start func(tag uint64)) {
 	running := n.call(func() {
-		if n.thawed != nil {
+		if n.paused {
 			done(gateway.Answer{Outcome: gateway.Retry, Reason: reasonPaused})
 			return
 		}
@@ -217,13 +260,12 @@ func (n *Node) release(peers []wire.Pointer) error {
 	n.stopResolving()
 	n.mu.Lock()
 	n.stopped = true
-	n.alarm.stop()
-	n.thaw()
+	err := n.unbind()
+	n.seat.leave()
 	for _, done := range n.waiting {
 		done(gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonStopping})
 	}
 	clear(n.waiting)
-	socket := n.socket
 	n.mu.Unlock()
-	return errors.Join(socket.Close(), n.disk.close(peers))
+	return errors.Join(err, n.disk.close(peers))
 }

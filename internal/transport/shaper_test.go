@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/link"
 )
 
@@ -24,18 +25,20 @@ func TestShaperHoldsCopiesInBothDirections(t *testing.T) {
 		}
 	}
 	var got []string
-	note := func(d Direction, _ netip.AddrPort, datagram []byte) {
-		got = append(got, fmt.Sprint(d == In, datagram[0]))
+	release := func(now time.Duration) {
+		for _, d := range []Direction{Out, In} {
+			s.Release(now, d, func(_ netip.AddrPort, datagram []byte) { got = append(got, fmt.Sprint(d == In, datagram[0])) })
+		}
 	}
-	if s.Release(19*ms, note); got != nil || !s.Sending() {
+	if release(19 * ms); got != nil || s.Next(Out) != 20*ms {
 		t.Fatalf("released early: %v", got)
 	}
-	s.Release(20*ms, note)
-	if want := []string{"false 0", "true 1", "false 2"}; !slices.Equal(got, want) || s.Sending() {
+	release(20 * ms)
+	if want := []string{"false 0", "false 2", "true 1"}; !slices.Equal(got, want) || s.Next(Out) != agenda.Never {
 		t.Errorf("got %v", got)
 	}
-	if next, ok := s.Next(); !ok || next != 21*ms {
-		t.Errorf("next is %v, %v", next, ok)
+	if next := s.Next(In); next != 21*ms {
+		t.Errorf("next is %v", next)
 	}
 }
 
@@ -45,7 +48,7 @@ func TestBlockIsOneWay(t *testing.T) {
 	if s.Pass(0, Out, peer, nil) || !s.Pass(0, In, peer, nil) || !s.Pass(0, Out, other, nil) {
 		t.Error("the block does not match exactly what is sent to the peer")
 	}
-	if _, held := s.Next(); held {
+	if s.Next(Out) != agenda.Never {
 		t.Error("a blocked datagram is held")
 	}
 }

@@ -1,10 +1,9 @@
-// Package transport carries a gateway's datagrams: the UDP socket, a meter
+// Package transport carries a gateway's datagrams: the UDP socket and its poller, a meter
 // that holds sending to the budget by the real clock, and, for fault tests, a
 // shaper that delays, drops and blocks.
 package transport
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 
@@ -17,24 +16,17 @@ const (
 	// kernelBufferBytes is asked for in each direction, and costs nothing until it is used.
 	// Datagrams to dead hosts on the same subnet hold send space for seconds, waiting for ARP.
 	kernelBufferBytes = 1 << 20
+	// The most datagrams that one Receive takes, and the most sockets that a poller reports at once.
+	batchDatagrams = 16
+	pollerBatch    = 512
 )
 
-// Datagram is one that has arrived.
-type Datagram struct {
-	From  netip.AddrPort
-	Bytes []byte
-}
+// Receiver takes a datagram, whose bytes are valid only during the call.
+type Receiver func(from netip.AddrPort, datagram []byte)
 
-// Receiver takes datagrams that arrived together. They are valid only during
-// the call. To put them off it returns a channel: reading stops until that is
-// closed, and then the same datagrams are offered again.
-type Receiver func([]Datagram) (later <-chan struct{})
-
-// Socket is a bound UDP socket. Only one goroutine at a time may send on it.
+// Socket is a bound UDP socket. It is not safe for concurrent use.
 type Socket struct {
-	conn    *net.UDPConn
 	address netip.AddrPort
-	closing chan struct{}
 	calls   systemCalls
 }
 
@@ -50,9 +42,9 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 	}
 	// The system's own limit applies if it is lower.
 	_, _ = conn.SetReadBuffer(kernelBufferBytes), conn.SetWriteBuffer(kernelBufferBytes)
-	s := &Socket{conn: conn, address: Canonical(conn.LocalAddr().(*net.UDPAddr).AddrPort()), closing: make(chan struct{})}
-	if err := s.calls.init(s); err != nil {
-		return nil, errors.Join(err, conn.Close())
+	s := &Socket{address: Canonical(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
+	if err := s.calls.takeOver(conn, s.address); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
@@ -68,27 +60,8 @@ func (s *Socket) Address() netip.AddrPort { return s.address }
 // Send transmits one datagram. On Linux it fails rather than wait for room.
 func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls.send(to, datagram) }
 
-// Serve passes datagrams to receive until the socket is closed.
-func (s *Socket) Serve(receive Receiver) {
-	s.calls.serve(func(datagrams []Datagram) (open bool) {
-		for later := receive(datagrams); later != nil; later = receive(datagrams) {
-			select {
-			case <-later:
-			case <-s.closing:
-				return false
-			}
-		}
-		select {
-		case <-s.closing:
-			return false
-		default:
-			return true
-		}
-	})
-}
+// Receive passes on some of the datagrams that have arrived. It does not wait: a Poller does.
+func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }
 
-// Close releases the address. Call it once, and without holding a lock that the Receiver needs.
-func (s *Socket) Close() error {
-	close(s.closing)
-	return s.conn.Close()
-}
+// Close releases the address.
+func (s *Socket) Close() error { return s.calls.close() }

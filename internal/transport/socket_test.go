@@ -3,7 +3,9 @@ package transport
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
+	"time"
 )
 
 func listen(t testing.TB, address string) *Socket {
@@ -19,15 +21,35 @@ func listen(t testing.TB, address string) *Socket {
 	return socket
 }
 
-func arrivals(socket *Socket) <-chan Datagram {
-	arrived := make(chan Datagram, 100)
-	go socket.Serve(func(datagrams []Datagram) <-chan struct{} {
-		for _, d := range datagrams {
-			arrived <- Datagram{d.From, bytes.Clone(d.Bytes)}
+func watch(t testing.TB, socket *Socket, token int) *Poller {
+	t.Helper()
+	poller, err := NewPoller()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = poller.Close() })
+	if err := poller.Watch(socket, token); err != nil {
+		t.Fatal(err)
+	}
+	poller.SetDeadline(time.Now().Add(time.Minute))
+	return poller
+}
+
+type received struct {
+	From  netip.AddrPort
+	Bytes []byte
+}
+
+// arrivals waits for so many datagrams.
+func arrivals(t testing.TB, socket *Socket, count int) (all []received) {
+	t.Helper()
+	for poller := watch(t, socket, 0); len(all) < count; {
+		if len(poller.Wait()) == 0 {
+			t.Fatalf("%d of %d datagrams arrived", len(all), count)
 		}
-		return nil
-	})
-	return arrived
+		socket.Receive(func(from netip.AddrPort, datagram []byte) { all = append(all, received{from, bytes.Clone(datagram)}) })
+	}
+	return all
 }
 
 func send(t testing.TB, from *Socket, to netip.AddrPort, datagram []byte) {
@@ -47,11 +69,11 @@ func TestDatagramsCrossBothWays(t *testing.T) {
 			client, server := listen(t, c.client), listen(t, c.server)
 			to := netip.AddrPortFrom(client.Address().Addr(), server.Address().Port())
 			send(t, client, to, []byte("ping"))
-			if got := <-arrivals(server); got.From != client.Address() || string(got.Bytes) != "ping" {
+			if got := arrivals(t, server, 1)[0]; got.From != client.Address() || string(got.Bytes) != "ping" {
 				t.Fatalf("got %v", got)
 			}
 			send(t, server, client.Address(), []byte("pong"))
-			if got := <-arrivals(client); got.From != to || string(got.Bytes) != "pong" {
+			if got := arrivals(t, client, 1)[0]; got.From != to || string(got.Bytes) != "pong" {
 				t.Fatalf("got %v", got)
 			}
 		})
@@ -64,41 +86,34 @@ func TestBacklogArrivesWholeAndOversizeShows(t *testing.T) {
 		send(t, client, server.Address(), make([]byte, size))
 	}
 	send(t, client, server.Address(), make([]byte, 9000))
-	arrived := arrivals(server)
+	arrived := arrivals(t, server, 49)
 	for size := range 48 {
-		if got := <-arrived; len(got.Bytes) != size {
+		if got := arrived[size]; len(got.Bytes) != size {
 			t.Fatalf("datagram %d has %d bytes", size, len(got.Bytes))
 		}
 	}
-	if got := <-arrived; len(got.Bytes) != bufferBytes {
+	if got := arrived[48]; len(got.Bytes) != bufferBytes {
 		t.Errorf("the oversized datagram has %d bytes", len(got.Bytes))
 	}
 }
 
-func TestDatagramsPutOffAreOfferedAgainUntilClose(t *testing.T) {
-	server, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	offers, later := make(chan string), make(chan struct{})
-	go func() {
-		defer close(offers)
-		server.Serve(func(datagrams []Datagram) <-chan struct{} {
-			offers <- string(datagrams[0].Bytes)
-			return later
-		})
-	}()
+func TestDatagramsWaitInASocketThatIsNotWatched(t *testing.T) {
+	const token = 7
+	server := listen(t, "127.0.0.1:0")
+	poller := watch(t, server, token)
 	send(t, listen(t, "127.0.0.1:0"), server.Address(), []byte("once"))
-	first := <-offers
-	later <- struct{}{}
-	if second := <-offers; first != "once" || second != "once" {
-		t.Errorf("offered %q, then %q", first, second)
+	for range 2 {
+		if got := poller.Wait(); !slices.Equal(got, []int{token}) {
+			t.Fatalf("an unread datagram was reported as %v", got)
+		}
 	}
-	if err := server.Close(); err != nil {
-		t.Error(err)
+	poller.Forget(server)
+	poller.SetDeadline(time.Now().Add(time.Millisecond))
+	if got := poller.Wait(); len(got) > 0 {
+		t.Errorf("a forgotten socket was reported as %v", got)
 	}
-	if _, more := <-offers; more {
-		t.Error("offered again after Close")
+	if got := arrivals(t, server, 1); len(got) != 1 || string(got[0].Bytes) != "once" {
+		t.Errorf("got %v", got)
 	}
 }
 
@@ -113,19 +128,13 @@ func TestUnusableDestinationsFail(t *testing.T) {
 
 func BenchmarkRoundTrip(b *testing.B) {
 	client, server := listen(b, "127.0.0.1:0"), listen(b, "127.0.0.1:0")
-	go server.Serve(func(datagrams []Datagram) <-chan struct{} {
-		send(b, server, datagrams[0].From, datagrams[0].Bytes)
-		return nil
-	})
-	answered := make(chan struct{}, 1)
-	go client.Serve(func([]Datagram) <-chan struct{} {
-		answered <- struct{}{}
-		return nil
-	})
-	datagram := make([]byte, 100)
+	serverPoller, clientPoller, datagram := watch(b, server, 0), watch(b, client, 0), make([]byte, 100)
 	b.ReportAllocs()
 	for b.Loop() {
 		send(b, client, server.Address(), datagram)
-		<-answered
+		serverPoller.Wait()
+		server.Receive(func(from netip.AddrPort, datagram []byte) { send(b, server, from, datagram) })
+		clientPoller.Wait()
+		client.Receive(func(netip.AddrPort, []byte) {})
 	}
 }

@@ -10,9 +10,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/child"
+	"fernmoor.example/fernmoor/internal/lab/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -169,5 +171,18 @@ func (j job) player() (*Player, error) {
 		return nil, err
 	}
 	share := l.Machines[j.Settings.Machine].Pack(j.Settings.PerProcess)[j.Piece]
+	prepareHeap(len(share.IDs()))
 	return newPlayer(j.Name, s, l, share, j.Settings, instance.Embedder{Key: j.Settings.Key}), nil
+}
+
+// prepareHeap spends a little time to save memory, where the gateways take much of it.
+func prepareHeap(gateways int) {
+	const manyGateways, mostBytesPerGateway, garbagePercent = 1000, 256 << 10, 35
+	if gateways < manyGateways {
+		return
+	}
+	hugepage.Advise(int64(gateways) * mostBytesPerGateway)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(garbagePercent)
+	}
 }
