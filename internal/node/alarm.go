@@ -5,7 +5,7 @@ import (
 	"fernmoor.example/fernmoor/internal/gateway"
 )
 
-// alarm names one of a node's two timers.
+// alarm names one of a node's timers.
 type alarm uint8
 
 const (
@@ -13,6 +13,8 @@ const (
 	coreAlarm alarm = iota
 	// linkAlarm is for a datagram that the shaper holds on its way out.
 	linkAlarm
+	// deadlineAlarm gives the core a turn out of line, when a request must end.
+	deadlineAlarm
 	alarmKinds
 )
 

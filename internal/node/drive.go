@@ -61,6 +61,9 @@ func (n *Node) ring(a alarm) {
 		case n.paused:
 		case a == coreAlarm:
 			n.stir()
+		case a == deadlineAlarm:
+			n.stir()
+			n.waiting.passDeadline(n.now)
 		case n.shaper != nil:
 			n.shaper.Release(n.now, transport.Out, n.transmit)
 		}
@@ -101,7 +104,11 @@ func (n *Node) advance() {
 const unknownAlarm = -agenda.Never
 
 func (n *Node) setAlarms() {
-	wanted := [...]gateway.Time{coreAlarm: min(n.coreDueAt, n.shaper.Next(transport.In)), linkAlarm: n.shaper.Next(transport.Out)}
+	wanted := [...]gateway.Time{
+		coreAlarm:     min(n.coreDueAt, n.shaper.Next(transport.In)),
+		linkAlarm:     n.shaper.Next(transport.Out),
+		deadlineAlarm: n.waiting.deadline,
+	}
 	for a, at := range wanted {
 		if at != n.alarms[a] {
 			n.alarms[a] = at
@@ -136,11 +143,6 @@ func (d *driver) Send(to netip.AddrPort, datagram []byte) {
 	})
 }
 
-func (d *driver) Answer(answer gateway.Answer) {
-	if done, ok := d.waiting[answer.Tag]; ok {
-		delete(d.waiting, answer.Tag)
-		done(answer)
-	}
-}
+func (d *driver) Answer(answer gateway.Answer) { d.waiting.answer(answer) }
 
 func (d *driver) Notice(event gateway.Event) { (*Node)(d).notice(event) }

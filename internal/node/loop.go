@@ -18,7 +18,9 @@ const (
 	// wakesPerTurn is how many cores run before the network is looked after again.
 	wakesPerTurn = 32
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
-	yieldEvery   = time.Millisecond
+	yieldEvery = time.Millisecond
+	// alarmGrain lets alarms that lie close together share a wake-up.
+	alarmGrain   = time.Millisecond / 2
 	longestSleep = time.Hour
 )
 
@@ -32,7 +34,7 @@ type occupant interface {
 
 // loop is the goroutine that serves the sockets and alarms of up to thousands of nodes. It lasts while it has any.
 //
-// A loop that falls behind keeps the datagrams moving and lets the cores wait.
+// A loop that falls behind keeps the datagrams moving and the deadlines of requests, and lets the cores wait.
 // Each core then does more at a turn, so the loop gets cheaper as it gets later.
 type loop struct {
 	poller *transport.Poller
@@ -122,13 +124,13 @@ func (s seat) set(a alarm, at gateway.Time) {
 
 func (l *loop) sleepUntil(at gateway.Time) {
 	l.sleepsUntil = at
-	l.poller.SetDeadline(time.Now().Add(at - clock()))
+	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - clock()))
 }
 
 func (l *loop) run() {
-	var readable, sending, waking []occupant
-	for busySince, woken := clock(), 0; ; {
-		tokens, slept, over := l.poll(woken < len(waking))
+	var readable, sending, expiring, waking []occupant
+	for yieldedAt, woken := clock(), 0; ; {
+		tokens, over := l.poll(woken < len(waking))
 		if over {
 			_ = l.poller.Close() // Nobody is left to tell.
 			return
@@ -138,6 +140,7 @@ func (l *loop) run() {
 		l.awake = true
 		readable = l.occupantsOf(tokens, readable)
 		sending = l.occupantsOf(l.alarms[linkAlarm].takeDue(now), sending)
+		expiring = l.occupantsOf(l.alarms[deadlineAlarm].takeDue(now), expiring)
 		if woken == len(waking) {
 			waking, woken = l.occupantsOf(l.alarms[coreAlarm].takeDue(now), waking), 0
 		}
@@ -149,32 +152,36 @@ func (l *loop) run() {
 		for _, o := range sending {
 			o.ring(linkAlarm)
 		}
+		for _, o := range expiring {
+			o.ring(deadlineAlarm)
+		}
 		for last := min(woken+wakesPerTurn, len(waking)); woken < last; woken++ {
 			waking[woken].ring(coreAlarm)
 		}
-		if slept {
-			busySince = now
-		} else if now-busySince > yieldEvery {
-			busySince = now
+		if now-yieldedAt > yieldEvery {
+			yieldedAt = now
 			runtime.Gosched()
 		}
 	}
 }
 
 // poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.
-func (l *loop) poll(behind bool) (tokens []int, waited, over bool) {
+func (l *loop) poll(behind bool) (tokens []int, over bool) {
 	l.mu.Lock()
 	now := clock()
-	next := min(l.alarms[linkAlarm].earliest(), l.alarms[coreAlarm].earliest(), now+longestSleep)
-	waited, over = !behind && next > now, l.over
-	if l.awake = !waited; waited && !over && next != l.sleepsUntil {
+	next := now + longestSleep
+	for kind := range l.alarms {
+		next = min(next, l.alarms[kind].earliest())
+	}
+	waits, over := !behind && next > now, l.over
+	if l.awake = !waits; waits && !over && next != l.sleepsUntil {
 		l.sleepUntil(next)
 	}
 	l.mu.Unlock()
-	if waited && !over {
-		return l.poller.Wait(), true, false
+	if waits && !over {
+		return l.poller.Wait(), false
 	}
-	return l.poller.Ready(), false, over
+	return l.poller.Ready(), over
 }
 
 // occupantsOf reuses list.

@@ -59,8 +59,7 @@ type Node struct {
 	shaper     *transport.Shaper // Nil until a fault needs it.
 	sendErrors uint64
 
-	waiting map[uint64]func(gateway.Answer)
-	lastTag uint64
+	waiting waitingRoom
 
 	seen      seen
 	observers []*observer
@@ -143,7 +142,7 @@ func newNode(config Config, core gateway.Config) *Node {
 		keys:    core.Keys,
 		log:     cmp.Or(config.Logger, discardLogger),
 		ready:   make(chan struct{}),
-		waiting: map[uint64]func(gateway.Answer){},
+		waiting: newWaitingRoom(),
 		meter: transport.Meter{
 			Round:        core.Round,
 			Clock:        clock,
@@ -162,7 +161,7 @@ func newNode(config Config, core gateway.Config) *Node {
 
 // Lookup starts a lookup. It calls done once, perhaps before it returns. The request's Tag is ignored.
 func (n *Node) Lookup(request gateway.LookupRequest, done func(gateway.Answer)) {
-	n.request(done, func(tag uint64) {
+	n.request(request.Timeout, done, func(tag uint64) {
 		request.Tag = tag
 		n.core.Lookup(n.now, request)
 	})
@@ -170,21 +169,19 @@ func (n *Node) Lookup(request gateway.LookupRequest, done func(gateway.Answer)) 
 
 // Range is like Lookup, for one page of a range.
 func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
-	n.request(done, func(tag uint64) {
+	n.request(request.Timeout, done, func(tag uint64) {
 		request.Tag = tag
 		n.core.Range(n.now, request)
 	})
 }
 
-func (n *Node) request(done func(gateway.Answer), start func(tag uint64)) {
+func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64)) {
 	running := n.call(func() {
 		if n.paused {
 			done(gateway.Answer{Outcome: gateway.Retry, Reason: reasonPaused})
 			return
 		}
-		n.lastTag++
-		n.waiting[n.lastTag] = done
-		start(n.lastTag)
+		start(n.waiting.admit(client{done, n.now + min(timeout, gateway.MaxTimeout)}))
 	})
 	if !running {
 		done(gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonStopping})
@@ -216,7 +213,7 @@ type Counters struct {
 func (n *Node) Counters() Counters {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	c := Counters{SendErrors: n.sendErrors, LateDatagrams: n.meter.Refused, Waiting: len(n.waiting), Peaks: n.meter.Peaks}
+	c := Counters{SendErrors: n.sendErrors, LateDatagrams: n.meter.Refused, Waiting: len(n.waiting.clients), Peaks: n.meter.Peaks}
 	if n.disk != nil {
 		c.Saves, c.SaveErrors = n.disk.saves.Load(), n.disk.saveErrors.Load()
 	}
@@ -262,10 +259,7 @@ func (n *Node) release(peers []wire.Pointer) error {
 	n.stopped = true
 	err := n.unbind()
 	n.seat.leave()
-	for _, done := range n.waiting {
-		done(gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonStopping})
-	}
-	clear(n.waiting)
+	n.waiting.dismissAll(gateway.ReasonStopping)
 	n.mu.Unlock()
 	return errors.Join(err, n.disk.close(peers))
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"errors"
 	"os"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -13,17 +12,14 @@ import (
 // Poller tells one goroutine which of many sockets have datagrams waiting.
 // Only that goroutine may call Ready and Wait.
 //
-// It is an epoll set of its own, and Go's scheduler watches only the set. So a
-// datagram for a poller that is busy wakes nobody.
+// It is an epoll set that Go's scheduler does not watch. So a datagram for a poller that is busy wakes nobody.
 type Poller struct {
-	set    *os.File
-	fd     int
-	raw    syscall.RawConn
-	events [pollerBatch]unix.EpollEvent
-	ready  []int
-	// found is a method value, made once so that waiting allocates nothing.
-	found func(fd uintptr) bool
+	fd, timer int
+	events    [pollerBatch]unix.EpollEvent
+	ready     []int
 }
+
+const timerToken = -1
 
 // NewPoller returns a poller that watches nothing yet.
 func NewPoller() (*Poller, error) {
@@ -31,12 +27,9 @@ func NewPoller() (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	// The scheduler takes on only files that do not block.
-	err = unix.SetNonblock(fd, true)
-	p := &Poller{set: os.NewFile(uintptr(fd), "epoll"), fd: fd}
-	p.found = func(uintptr) bool { return len(p.Ready()) > 0 }
-	if err = errors.Join(err, p.set.SetReadDeadline(time.Time{})); err == nil {
-		p.raw, err = p.set.SyscallConn()
+	p := &Poller{fd: fd}
+	if p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err == nil {
+		err = unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: timerToken})
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -57,28 +50,37 @@ func (p *Poller) Forget(s *Socket) {
 
 // Ready returns the tokens of some sockets that have datagrams. They are valid until the next call.
 func (p *Poller) Ready() []int {
-	p.ready = p.ready[:0]
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), pollerBatch, 0, 0, 0)
-	if errno == 0 {
-		for _, event := range p.events[:count] {
+	if errno != 0 {
+		return nil
+	}
+	return p.tokens(int(count))
+}
+
+// Wait is like Ready, but returns none only once the deadline has passed.
+func (p *Poller) Wait() []int {
+	for {
+		if count, err := unix.EpollWait(p.fd, p.events[:], -1); err == nil {
+			return p.tokens(count)
+		}
+	}
+}
+
+func (p *Poller) tokens(count int) []int {
+	p.ready = p.ready[:0]
+	for _, event := range p.events[:count] {
+		if event.Fd != timerToken {
 			p.ready = append(p.ready, int(event.Fd))
 		}
 	}
 	return p.ready
 }
 
-// Wait is like Ready, but returns none only once the deadline has passed.
-func (p *Poller) Wait() []int {
-	if p.raw.Read(p.found) != nil {
-		return nil
-	}
-	return p.ready
-}
-
 // SetDeadline applies also to a Wait that is under way.
 func (p *Poller) SetDeadline(at time.Time) {
-	_ = p.set.SetReadDeadline(at) // NewPoller has seen it work.
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(at)), 1))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // Close releases the poller.
-func (p *Poller) Close() error { return p.set.Close() }
+func (p *Poller) Close() error { return errors.Join(unix.Close(p.timer), unix.Close(p.fd)) }
