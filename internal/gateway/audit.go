@@ -38,7 +38,7 @@ func (g *Gateway) auditTimers() {
 	for _, past := range []*Time{&l.lastAlarm, &l.echoAt} {
 		*past = min(*past, g.now)
 	}
-	for _, soon := range []*Time{&l.alarmingUntil, &l.distrustUntil, &l.floodedUntil, &l.excuseAt, &l.disprovedUntil, &g.twin.dueAt, &g.port.mayProtestAt} {
+	for _, soon := range []*Time{&l.alarmingUntil, &l.catchUpUntil, &l.distrustUntil, &l.floodedUntil, &l.excuseAt, &l.disprovedUntil, &g.twin.dueAt, &g.port.mayProtestAt} {
 		*soon = min(*soon, g.now+minSilence)
 	}
 	for _, k := range slices.Concat(g.seeds, g.lost) {
@@ -50,7 +50,7 @@ func (c *challenge) audit(now Time) {
 	if c.nonce &^= tryMask; !c.open() {
 		*c = challenge{}
 	}
-	c.firstAt, c.lastAt = min(c.firstAt, now), min(c.lastAt, now)
+	c.firstAt, c.lastAt, c.deaf = min(c.firstAt, now), min(c.lastAt, now), max(c.deaf, 0)
 }
 
 // auditHints recomputes each view's digest from the hints themselves, so that damage shows at the next Sync.
@@ -93,8 +93,10 @@ func (g *Gateway) auditHints() {
 }
 
 func (g *Gateway) auditNeighbors() {
-	if v := g.view; v != nil && (v.partial || newView(v.pointers).digest != v.digest ||
-		!slices.EqualFunc(v.pointers, g.neighbors, func(p wire.Pointer, n *neighbor) bool { return p == n.Pointer })) {
+	for _, n := range g.neighbors {
+		n.presumedDead = n.presumedDead && n.doubted
+	}
+	if v := g.view; v != nil && (v.partial || newView(v.pointers).digest != v.digest || !slices.Equal(v.pointers, g.neighbors.presumedLiving())) {
 		g.view = nil
 	}
 	for _, n := range g.neighbors {

@@ -10,7 +10,7 @@ const (
 	// queuedSyncs in a row show a queue on this gateway's own link, which delays all peers alike.
 	queuedSyncs = 3
 	// A belief falls and rises by these factors, at most once a round trip.
-	beliefCut, beliefRise = 0.85, 1.2
+	beliefCut, beliefRise = 0.75, 1.2
 	// beliefDrift raises it at each audit, so that nothing is believed for ever.
 	beliefDrift = 1.03
 	// clearedFade is how much of cleared is left after a lag that it has excused.
@@ -90,6 +90,9 @@ type reading struct {
 	peerQuiet bool
 }
 
+// overflowing reports a lag that one long datagram ahead of the Sync does not explain.
+func (r reading) overflowing() bool { return r.lag >= 2*queuedLag }
+
 // showsQueue counts a reading, and reports whether it is time to lower the belief.
 func (d *direction) showsQueue(now Time, r reading, roundTrip Time) bool {
 	switch {
@@ -120,12 +123,11 @@ func (c *capacity) judgeUplink(now Time, r reading, roundTrip Time) (full bool) 
 	up := &c.up
 	switch {
 	case up.showsQueue(now, r, roundTrip):
-		cut := beliefCut
-		if full = r.lag >= 2*queuedLag; full {
-			cut *= beliefCut
+		if full = r.overflowing(); full {
+			up.believed *= beliefCut
 		}
 		// Had all of that load been one burst, it took the lag to send. So the link is no faster.
-		up.believed = c.bounded(min(up.believed*cut, perSecond(r.load, min(r.lag, rateMemory))))
+		up.believed = c.bounded(min(up.believed, perSecond(r.load, min(r.lag, rateMemory))))
 	case r.lag < promptLag && c.slowed() && perSecond(r.load, rateMemory) > testedShare*up.believed && up.mayChange(now, roundTrip):
 		up.believed = c.bounded(up.believed * beliefRise)
 	}
@@ -137,7 +139,9 @@ func (c *capacity) judgeDownlink(now Time, r reading, roundTrip Time) {
 	down := &c.down
 	switch arriving := perSecond(r.load, rateMemory); {
 	case down.showsQueue(now, r, roundTrip):
-		c.carried = max(arriving, c.carried*beliefCut)
+		if r.overflowing() {
+			c.carried = max(arriving, c.carried*beliefCut)
+		}
 		down.believed = c.bounded(c.carried)
 	case r.lag < promptLag:
 		down.believed = c.bounded(max(down.believed, arriving*beliefRise))

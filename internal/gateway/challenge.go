@@ -15,6 +15,8 @@ type challenge struct {
 	nonce           uint32
 	tries           uint8
 	firstAt, lastAt Time
+	// deaf is how much of the time since firstAt this gateway was stalled.
+	deaf Time
 }
 
 func (c *challenge) open() bool { return c.nonce != 0 }
@@ -39,7 +41,7 @@ func (g *Gateway) closeChallenge(c *challenge, echo uint32) (roundTrip Time) {
 	case number == c.tries-1 && number < tryMask:
 		roundTrip = g.now - c.lastAt
 	}
-	if !plausible(roundTrip) {
+	if !plausible(roundTrip) || c.deaf > lateWake {
 		roundTrip = 0
 	}
 	g.timing.observe(roundTrip)

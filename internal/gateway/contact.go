@@ -20,7 +20,7 @@ func (g *Gateway) contactLeads(share share) {
 	if answersFirst {
 		g.answerCallers(share)
 	}
-	g.challengeLeads(share)
+	g.challengeLeads(share, false)
 	if !answersFirst {
 		g.answerCallers(share)
 	}
@@ -38,10 +38,14 @@ func (g *Gateway) answerCallers(share share) {
 
 // challengeLeads gives first tries to the nearest first, since those make most of the
 // others unwanted. Later tries take turns.
-func (g *Gateway) challengeLeads(share share) {
+func (g *Gateway) challengeLeads(share share, unlikely bool) {
 	leads := g.leads.entries
+	if unlikely && g.now >= g.liveness.doubtingUntil {
+		return
+	}
 	try := func(i int, again bool) bool {
-		due := i >= 0 && i < len(leads) && leads[i].challenged() && leads[i].challenge.open() == again && g.maySend(leads[i].dueAt, share)
+		due := i >= 0 && i < len(leads) && leads[i].challenged() && leads[i].challenge.open() == again &&
+			g.unlikely(leads[i]) == unlikely && g.maySend(leads[i].dueAt, share)
 		if due {
 			g.contact(leads[i], share)
 		}
@@ -60,11 +64,16 @@ func (g *Gateway) challengeLeads(share share) {
 	}
 }
 
+// unlikely leads wait for all other repair. After a storm there are hundreds, and nearly all are dead.
+func (g *Gateway) unlikely(l *lead) bool {
+	return g.now < g.liveness.doubtingUntil && (l.standing == rumor || l.standing == hearsay && l.challenge.open())
+}
+
 func (g *Gateway) contact(l *lead, share share) {
 	m := g.newSync(l.echo)
 	m.At, m.Wanted = l.Address, l.challenged() && l.wanted
 	m.Knock = !l.owedReply && l.standing != caller && g.neighbors.find(l.ID) != nil
-	m.Relayed = l.relayed
+	m.Relayed, m.Hub = l.relayed, l.hub
 	// A reply repeats the challenge, since the first may have been lost.
 	if l.challenged() {
 		if l.dueAt <= g.now || !l.challenge.open() {
@@ -82,9 +91,7 @@ func (g *Gateway) contact(l *lead, share share) {
 	}
 	g.begin()
 	g.put(m)
-	if l.grant.live(g.now) {
-		g.put(&wire.Gap{To: l.ID, Grant: l.grant.bound, Boot: l.grant.boot})
-	}
+	g.putAlarm(nil)
 	if l.owedReply || l.challenge.tries == 1 {
 		if referrals := g.referralsFor(l); len(referrals) > 0 {
 			g.put(&wire.Refer{Pointers: referrals})

@@ -54,6 +54,7 @@ func (g *Gateway) confirm(n *neighbor, echo uint32) {
 		g.rederiveBits(n)
 	}
 	n.confirmed, n.doubted = true, false
+	g.reinstate(n)
 	n.probeAt = g.nextProbe(n)
 	if i := slices.IndexFunc(g.leads.entries, func(l *lead) bool { return l.ID == n.ID && l.proved }); i >= 0 {
 		g.foundTwins(n, g.leads.entries[i])

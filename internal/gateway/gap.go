@@ -23,19 +23,7 @@ type gaps struct {
 	calmSince Time
 	// announced: the adjacent neighbors have been told that the hold-down is over.
 	announced bool
-}
-
-// grant is a piece of a claim on offer to one run of one gateway.
-type grant struct {
-	bound wire.Bound
-	boot  uint64
-	until Time
-	// sent: it went out with the challenge that is open.
-	sent bool
-}
-
-func (t *grant) live(now Time) bool {
-	return t.bound.Kind != wire.BoundNone && now < t.until && t.until <= now+grantFor
+	grants    []grant
 }
 
 // voidClaims forgets the claims. The new boot number makes every earlier grant worthless.
@@ -58,15 +46,17 @@ func (g *Gateway) viewsCurrent() bool {
 func (g *Gateway) disturbed() bool {
 	return len(g.neighbors) == 0 || g.leads.gapBlocked ||
 		slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return !n.confirmed || !n.mutual || n.doubted }) ||
-		slices.ContainsFunc(g.leads.entries, func(l *lead) bool { return l.standing >= hearsay && (l.wanted || l.direct) })
+		slices.ContainsFunc(g.leads.entries, (*lead).promising)
 }
 
 // settled reports whether the gateway has been locally stable for the hold-down.
 func (g *Gateway) settled() bool { return g.now >= g.settlesAt() }
 
-// settlesAt stretches the hold-down on slow links and with long rounds, where a survivor needs longer to be heard.
-func (g *Gateway) settlesAt() Time {
-	return g.gaps.calmSince + max(holdDown, holdDown/DefaultRound*g.config.Round, 12*g.timing.roundTrip())
+func (g *Gateway) settlesAt() Time { return g.gaps.calmSince + g.holdDown() }
+
+// holdDown is stretched on slow links and with long rounds, where a survivor needs longer to be heard.
+func (g *Gateway) holdDown() Time {
+	return max(holdDown, holdDown/DefaultRound*g.config.Round, 12*g.timing.roundTrip())
 }
 
 // reviewGaps keeps the claims in line with the stable set, and acknowledges the join.
@@ -111,22 +101,6 @@ func (g *Gateway) setClaim(side side, bound wire.Bound) {
 	}
 }
 
-// splitClaim shares a claim out among the neighbors inside it. Each shares its
-// piece out in turn, so many joins into one gap take logarithmic time.
-func (g *Gateway) splitClaim(side side) {
-	var inside []*neighbor
-	for n := range g.neighbors.outward(g.id, side) {
-		if !g.covers(n.ID) {
-			break
-		}
-		inside = append(inside, n)
-	}
-	for _, n := range slices.Backward(inside) {
-		n.grant, n.tellAt = grant{bound: g.gaps.claims[side], boot: n.boot, until: g.now + grantFor}, g.now
-		g.setClaim(side, wire.BoundAt(n.ID))
-	}
-}
-
 // mendClaim acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
 func (g *Gateway) mendClaim(side side) {
 	n := g.adjacent(side)
@@ -152,14 +126,8 @@ func (g *Gateway) claimByHoldDown(n *neighbor) {
 
 // putGap adds what a neighbor must know of the claim toward it to the datagram.
 func (g *Gateway) putGap(n *neighbor) {
-	side := sideOf(g.id, n.ID)
-	m := wire.Gap{To: n.ID, Adjoins: g.gaps.claims[side] == wire.BoundAt(n.ID)}
-	if n.grant.live(g.now) {
-		m.Grant, m.Boot = n.grant.bound, n.grant.boot
-	}
-	m.Sealed = m.Adjoins && g.gaps.sealed[side]
-	if m.Adjoins || m.Grant.Kind != wire.BoundNone {
-		g.put(&m)
+	if side := sideOf(g.id, n.ID); g.gaps.claims[side] == wire.BoundAt(n.ID) {
+		g.put(&wire.Gap{To: n.ID, Adjoins: true, Sealed: g.gaps.sealed[side]})
 	}
 }
 
@@ -167,13 +135,10 @@ func (g *Gateway) onGap(from *sender, m *wire.Gap) {
 	if m.To != g.id {
 		return
 	}
-	toward, away := sideOf(g.id, from.ID), sideOf(from.ID, g.id)
-	// In a mass join the granter is often no neighbor, or no longer one.
-	if m.Boot == g.port.header.Boot && g.gaps.claims[away].Kind == wire.BoundNone && g.liesOn(away, m.Grant) {
-		g.setClaim(away, m.Grant)
-		g.splitClaim(away)
+	if m.Grant.Kind != wire.BoundNone {
+		g.takeGrant(from, m)
 	}
-	n := from.neighbor
+	n, toward := from.neighbor, sideOf(g.id, from.ID)
 	if n == nil || !n.confirmed {
 		return
 	}

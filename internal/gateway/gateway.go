@@ -153,6 +153,7 @@ func (g *Gateway) repair(share share) {
 	g.reviewGaps()
 
 	g.syncNeighbors(share, (*neighbor).answerAt)
+	g.offerGrants(share)
 	g.syncNeighbors(share, (*neighbor).probeDueAt)
 	g.drain(&g.chores, share)
 	g.passOnCallers(share)
@@ -162,6 +163,7 @@ func (g *Gateway) repair(share share) {
 	g.contactLeads(share)
 	g.handOffLeads(share)
 	g.syncNeighbors(share, g.routineAt)
+	g.challengeLeads(share, true)
 	g.knockAll(share)
 	if g.chores.len() > 0 {
 		g.repairSoon()

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"net/netip"
+
 	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
 // handoffReserve is the size of a Handoff without its pointers.
-const handoffReserve = 15
+const handoffReserve = 34
 
 // heir returns the neighbor to hand a pointer to, or nil if there is none yet.
 //
@@ -108,6 +110,14 @@ func (g *Gateway) sendHandoff(heir *neighbor, leads []*lead, keep bool, share sh
 		room -= l.BytesAfter(m.Pointers)
 		m.Pointers = append(m.Pointers, l.Pointer)
 		m.Alive = m.Alive && l.alive
+		if l.standing == caller {
+			l.hub = g.address.current
+		}
+		if len(m.Pointers) == 1 {
+			m.Hub = l.hub
+		} else if m.Hub != l.hub {
+			m.Hub = netip.AddrPort{}
+		}
 		if l.handoff != 0 {
 			g.probe(heir) // the last offer went unanswered
 		}
@@ -131,6 +141,9 @@ func (g *Gateway) onHandoff(from *sender, m *wire.Handoff) {
 	for _, pointer := range m.Pointers {
 		if l := g.addLead(pointer, standing); l != nil {
 			l.alive, l.relayed = l.alive || m.Alive, l.relayed || m.Nonce == 0
+			if m.Nonce == 0 && m.Hub.IsValid() {
+				l.hub = m.Hub
+			}
 		} else if g.neighbors.at(pointer) == nil && usable(pointer.Address) {
 			all = false
 		}
@@ -140,7 +153,8 @@ func (g *Gateway) onHandoff(from *sender, m *wire.Handoff) {
 	}
 }
 
-// onTaken lets go of the leads of one hand-off. The nonce was issued for exactly those.
+// onTaken lets go of a grant, or of the leads of one hand-off. The nonce was issued for exactly those.
 func (g *Gateway) onTaken(m *wire.Taken) {
+	g.endGrant(m.Nonce)
 	g.leads.removeIf(func(l *lead) bool { return m.Nonce != 0 && l.handoff == m.Nonce && !l.wanted && !l.owedReply })
 }

@@ -28,7 +28,7 @@ func (g *Gateway) knockAll(share share) {
 	lostEvery := min(max(minKnock, lostKnock*Time(len(g.lost))), maxKnock)
 	// The whole fleet may share one seed, so the period grows with the fleet.
 	seedEvery, fleetEvery := 2*minKnock, Time(0)
-	if len(g.seeds) > 0 && g.joined {
+	if len(g.seeds) > 0 && g.joined || slices.ContainsFunc(g.lost, func(k *knock) bool { return k.hub }) {
 		fleetEvery = Time(g.fleetSize() * float64(seedKnock))
 		seedEvery = max(seedEvery, lostKnock*Time(len(g.seeds)), fleetEvery)
 	}
@@ -43,9 +43,12 @@ func (g *Gateway) knockAll(share share) {
 		g.knock(k, seedEvery, share)
 	}
 	for _, k := range g.lost {
-		if len(g.neighbors) == 0 && g.now-k.lostAt < sweepEvery {
+		switch {
+		case len(g.neighbors) == 0 && g.now-k.lostAt < sweepEvery:
 			g.knock(k, isolatedKnock, share)
-		} else {
+		case k.hub:
+			g.knock(k, seedEvery, share)
+		default:
 			g.knock(k, lostEvery, share)
 		}
 	}
@@ -125,6 +128,8 @@ type knock struct {
 	stretch uint8
 	// early asks for one try out of turn.
 	early bool
+	// hub: it lives, but is too busy to answer. It is knocked on as seldom as a seed.
+	hub bool
 }
 
 // easeKnocks makes room at a hub for those still outside, once a knock is known to have got through.
@@ -133,6 +138,21 @@ func (g *Gateway) easeKnocks() {
 	for _, k := range slices.Concat(g.seeds, g.lost) {
 		if k.nonce != 0 && g.now-k.sentAt < isolatedKnock {
 			k.wait = never
+		}
+	}
+}
+
+// spareHub stops trying an address that is known to have heard this gateway and passed it on.
+// Thousands may hold it as their only pointer, and all their tries would fill its link for ever.
+func (g *Gateway) spareHub(address netip.AddrPort) {
+	if i := slices.IndexFunc(g.leads.entries, func(l *lead) bool { return l.Address == address && l.standing == held && l.overdue() }); i >= 0 {
+		pointer := g.leads.entries[i].Pointer
+		g.leads.remove(pointer)
+		g.lose(pointer)
+	}
+	for _, k := range g.lost {
+		if k.Address == address {
+			k.hub, k.wait = true, never
 		}
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"iter"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/skipplus"
@@ -38,6 +39,8 @@ type lead struct {
 	alive bool
 	// relayed: it was passed on, unanswered, by a hub that it called.
 	relayed bool
+	// hub is the address of that hub, if it is known.
+	hub netip.AddrPort
 	// proved: it has echoed, but a neighbor has its id.
 	proved bool
 
@@ -47,14 +50,17 @@ type lead struct {
 	// handoff is the nonce of the hand-off in flight.
 	handoff uint32
 
-	// grant was on offer to it when it was displaced, and goes with the parting reply.
-	grant     grant
 	owedReply bool
 	echo      uint32
 }
 
 // overdue leads have missed an answer, and no longer keep others waiting.
 func (l *lead) overdue() bool { return l.challenge.tries > 1 }
+
+// promising leads may yet change the stable set.
+func (l *lead) promising() bool {
+	return (l.wanted || l.direct) && (l.standing == held || l.standing == hearsay && l.challenge.tries <= briefTries)
+}
 
 // leadTable is sorted by id and address.
 type leadTable struct {
@@ -166,8 +172,8 @@ func (g *Gateway) discredit(id skipplus.ID) {
 		if l.ID != id {
 			break
 		}
-		if l.standing == hearsay && l.overdue() {
-			l.standing, g.leads.rescanAt = rumor, g.now
+		if l.standing == hearsay && (l.overdue() || g.inStorm()) {
+			l.standing, g.leads.rescanAt, g.leads.changed = rumor, g.now, true
 		}
 	}
 }

@@ -12,13 +12,14 @@ import (
 type liveness struct {
 	// alarmAt is when all neighbors are next to be probed; lastAlarm, when they last were.
 	alarmAt, lastAlarm Time
-	// alarmingUntil: this gateway asks its neighbors to do the same.
+	// alarmingUntil: this gateway asks its neighbors to do the same, and those up to reach hops away.
 	alarmingUntil Time
+	reach         uint8
 	// echoAt is when the latest challenge that was answered began: a time at which this gateway's own link worked.
 	echoAt Time
-	// distrustUntil suspends verdicts after a late wake-up.
-	distrustUntil Time
-	floodedUntil  Time
+	// After a late wake-up, measured times mean little until distrustUntil, and echoes may lie unread until catchUpUntil.
+	distrustUntil, catchUpUntil Time
+	floodedUntil                Time
 	// excuseAt is when the neighbors may next be told of a flood.
 	excuseAt Time
 	// doubtingUntil: there may be suspects.
@@ -29,7 +30,7 @@ type liveness struct {
 }
 
 func newLiveness(now Time) liveness {
-	return liveness{alarmAt: never, lastAlarm: longAgo, echoAt: now, alarmingUntil: now, distrustUntil: now, floodedUntil: now}
+	return liveness{alarmAt: never, lastAlarm: longAgo, echoAt: now, alarmingUntil: now, catchUpUntil: now, distrustUntil: now, floodedUntil: now}
 }
 
 // probe challenges a neighbor now, unless that is under way.
@@ -59,8 +60,11 @@ func (g *Gateway) tryGap(n *neighbor) Time {
 	switch {
 	case !n.doubted && n.challenge.tries == g.timing.doubtTries():
 		return g.timing.timeout(n.roundTrip)
-	case !n.doubted:
+	case !n.doubted && (g.gate.link.slowed() || g.flooded()):
 		return timeout
+	case !n.doubted:
+		// Only the last try before a doubt must be waited for in full. The deviation lingers long after a busy spell.
+		return min(timeout, max(g.timing.roundTrip(), n.roundTrip)+g.timing.floor/4)
 	case n.challenge.tries < g.timing.verdictTries():
 		// Any try's echo will do, so they need not wait for each other.
 		return 2 * g.timing.floor
@@ -87,6 +91,9 @@ func (g *Gateway) judgeNeighbors() {
 	}
 	var dead, unproved []*neighbor
 	for _, n := range g.neighbors {
+		if g.seemsDead(n) {
+			g.presumeDead(n)
+		}
 		switch {
 		case !n.challenge.open() || n.probeAt > g.now:
 		case n.boot == 0 && !n.confirmed && n.challenge.tries >= g.timing.doubtTries():
@@ -95,7 +102,7 @@ func (g *Gateway) judgeNeighbors() {
 			g.doubt(n)
 		case n.doubted && g.isDead(n):
 			dead = append(dead, n)
-		case n.doubted && g.liveness.echoAt <= n.challenge.firstAt:
+		case n.doubted && !g.ownLinkWorked(n):
 			g.probe(g.neighbors[g.random.IntN(len(g.neighbors))]) // to learn whether the fault is here
 		}
 	}
@@ -117,12 +124,20 @@ func (g *Gateway) judgeNeighbors() {
 
 // doubt makes a neighbor a suspect. Failures come in groups, so all the others are probed, and told.
 func (g *Gateway) doubt(n *neighbor) {
-	if slices.ContainsFunc(g.neighbors, func(other *neighbor) bool { return other.doubted }) {
-		g.liveness.alarmingUntil = g.now + 4*g.timing.timeout(0)
+	others := 0
+	for _, other := range g.neighbors {
+		if other.doubted {
+			others++
+		}
+	}
+	if others+1 >= stormSuspects && g.ownLinkWorked(n) && !g.flooded() {
+		g.spreadAlarm(maxReach, 4*g.timing.timeout(0))
+	} else if others > 0 {
+		g.spreadAlarm(1, 4*g.timing.timeout(0))
 	}
 	n.heardCounter = n.counter
 	n.doubted, g.liveness.doubtingUntil = true, g.now+maxPatience
-	if g.liveness.echoAt <= n.challenge.firstAt {
+	if !g.ownLinkWorked(n) {
 		g.unpinAddress()
 	}
 	g.shun(n.ID)
@@ -136,22 +151,14 @@ func (g *Gateway) doubt(n *neighbor) {
 
 func (g *Gateway) inStorm() bool { return g.now-g.liveness.lastAlarm < alarmEvery }
 
+// unheard reports whether a neighbor has yet to answer the alarm's probe.
+func (g *Gateway) unheard(n *neighbor) bool {
+	return g.inStorm() && n.heardAt < g.liveness.lastAlarm-2*g.timing.timeout(0)
+}
+
 func (g *Gateway) raiseAlarm() {
 	g.liveness.alarmAt = min(g.liveness.alarmAt, max(g.now, g.liveness.lastAlarm+alarmEvery))
 	g.repairBy(g.liveness.alarmAt)
-}
-
-func (g *Gateway) isDead(n *neighbor) bool {
-	silence := g.now - n.challenge.firstAt
-	needed := max(minSilence, 6*g.timing.timeout(0), minSilence/2+2*n.roundTrip)
-	if g.liveness.echoAt <= n.challenge.firstAt {
-		// Nobody has answered since: the fault may be here.
-		needed *= 2
-	}
-	if g.flooded() || g.now-n.floodedAt < 2*minSilence || g.now < g.liveness.distrustUntil {
-		needed = max(needed, maxPatience)
-	}
-	return silence >= min(needed, maxPatience) && n.challenge.tries >= g.timing.verdictTries()
 }
 
 // suspects returns the ids that each Sync to a neighbor names.
@@ -167,6 +174,26 @@ func (g *Gateway) suspects() (ids []skipplus.ID) {
 	return append(ids, g.liveness.disproved[:min(len(g.liveness.disproved), maxSuspects-len(ids))]...)
 }
 
+// putAlarm adds the suspects to the datagram, and the alarm while there is one.
+func (g *Gateway) putAlarm(suspects []skipplus.ID) {
+	m := wire.Suspect{IDs: suspects}
+	if g.now < g.liveness.alarmingUntil {
+		m.Reach = g.liveness.reach
+	}
+	if m.Reach > 0 || len(suspects) > 0 {
+		g.put(&m)
+	}
+}
+
+// spreadAlarm has this gateway's Syncs carry an alarm for a while.
+func (g *Gateway) spreadAlarm(reach uint8, period Time) {
+	l := &g.liveness
+	if g.now >= l.alarmingUntil {
+		l.reach = 0
+	}
+	l.reach, l.alarmingUntil = max(l.reach, reach), max(l.alarmingUntil, g.now+period)
+}
+
 func (g *Gateway) onSuspect(m *wire.Suspect) {
 	for _, id := range m.IDs {
 		g.shun(id)
@@ -176,8 +203,9 @@ func (g *Gateway) onSuspect(m *wire.Suspect) {
 			g.probe(n)
 		}
 	}
-	if m.Alarm && g.now >= g.liveness.lastAlarm+alarmEvery {
+	if m.Reach > 0 && g.now >= g.liveness.lastAlarm+alarmEvery {
 		g.raiseAlarm()
+		g.spreadAlarm(min(m.Reach, maxReach)-1, 2*g.timing.timeout(0)) // it rides on the probes
 	}
 }
 
@@ -200,29 +228,6 @@ func (g *Gateway) distrustHint(pointer wire.Pointer) {
 		g.liveness.disprovedUntil = g.now + g.timing.timeout(0)
 	}
 	g.leads.rescanAt = g.now
-	g.repairSoon()
-}
-
-// wokeLate distrusts what this gateway concluded, or would conclude, from time in which it was not listening.
-func (g *Gateway) wokeLate(late Time) {
-	if late > lateWake {
-		g.liveness.distrustUntil = g.now + minSilence
-	}
-	if late < stall {
-		// On a starved machine retries are not late answers' cure but their cause.
-		g.timing.deviation = max(g.timing.deviation, late/2)
-		return
-	}
-	g.voidClaims()
-	for _, n := range g.neighbors {
-		n.challenge, n.grant, n.confirmed, n.doubted, n.probeAt = challenge{}, grant{}, false, false, g.now
-	}
-	for _, l := range g.leads.entries {
-		l.challenge = challenge{}
-	}
-	for _, k := range slices.Concat(g.seeds, g.lost) {
-		k.nonce = 0
-	}
 	g.repairSoon()
 }
 

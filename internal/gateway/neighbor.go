@@ -58,6 +58,8 @@ type neighbor struct {
 	// confirmed: it has echoed since this gateway last stalled.
 	confirmed bool
 	doubted   bool
+	// presumedDead: its place is being filled, though only a verdict removes it.
+	presumedDead bool
 
 	// mutual: it holds this gateway too. welcome: it does, or is about to.
 	mutual, welcome bool
@@ -68,12 +70,18 @@ type neighbor struct {
 	// told is the view that it was last sent, or nil. tellAt is when to send it a Sync, if no probe comes first.
 	told   *view
 	tellAt Time
-
-	grant grant
 }
 
 // inOrder reports whether nothing about this edge is left to repair.
 func (n *neighbor) inOrder() bool { return n.confirmed && n.mutual && n.viewCurrent && !n.doubted }
+
+// selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
+func (n *neighbor) selectedBy(walk *skipplus.Walk) bool {
+	if n.presumedDead {
+		return walk.Wants(n.bits)
+	}
+	return walk.Pass(n.bits)
+}
 
 // neighborSet is sorted by id, and holds no id twice.
 type neighborSet []*neighbor
@@ -131,6 +139,16 @@ func (s neighborSet) outward(id skipplus.ID, side side) iter.Seq[*neighbor] {
 	}
 }
 
+func (s neighborSet) presumedLiving() []wire.Pointer {
+	pointers := make([]wire.Pointer, 0, len(s))
+	for _, n := range s {
+		if !n.presumedDead {
+			pointers = append(pointers, n.Pointer)
+		}
+	}
+	return pointers
+}
+
 // adjacent returns the nearest neighbor on one side, or nil.
 func (g *Gateway) adjacent(side side) *neighbor {
 	for n := range g.neighbors.outward(g.id, side) {
@@ -155,7 +173,7 @@ func (g *Gateway) displace(side side) {
 	walk := skipplus.NewWalk(g.bits)
 	var displaced []*neighbor
 	for n := range g.neighbors.outward(g.id, side) {
-		if !walk.Pass(n.bits) {
+		if !n.selectedBy(&walk) {
 			displaced = append(displaced, n)
 		}
 	}
@@ -163,8 +181,7 @@ func (g *Gateway) displace(side side) {
 		g.removeNeighbor(n)
 		// It is told, along with who took its place.
 		l := g.insertLead(n.Pointer, held)
-		l.grant = n.grant
-		l.echo, l.owedReply, l.alive = n.echo, n.mutual || n.echo != 0 || n.grant.live(g.now), n.confirmed && !n.doubted
+		l.echo, l.owedReply, l.alive = n.echo, n.mutual || n.echo != 0, n.confirmed && !n.doubted
 	}
 }
 
@@ -176,17 +193,15 @@ func (g *Gateway) removeNeighbor(n *neighbor) {
 
 // loseNeighbor removes a neighbor that is gone, and looks for others to fill in.
 func (g *Gateway) loseNeighbor(n *neighbor) {
-	// Its view may name the only gateways known beyond it.
-	legacy := g.hints.viewOf(n.slot)
+	g.presumeDead(n)
 	g.removeNeighbor(n)
-	g.shun(n.ID)
-	g.hearOf(legacy, rumor)
-	g.leads.rescanAt = g.now
 }
 
 func (g *Gateway) neighborsChanged(kind EventKind, n *neighbor) {
 	g.counters.NeighborChanges++
-	g.view = nil
+	if !n.presumedDead {
+		g.view = nil
+	}
 	g.leads.changed = true
 	g.gaps.calmSince = never
 	g.repairSoon()

@@ -36,7 +36,7 @@ func (g *Gateway) referralsFor(l *lead) []wire.Pointer {
 		}
 	}
 	for n := range g.selectionFor(l.ID, l.bits) {
-		if len(referrals) < maxReferrals && !slices.Contains(referrals, n.Pointer) {
+		if len(referrals) < maxReferrals && !g.unheard(n) && !slices.Contains(referrals, n.Pointer) {
 			referrals = append(referrals, n.Pointer)
 		}
 	}

@@ -19,7 +19,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			echo: s.Uint32(), challenge: s.challenge(), probeAt: s.time(), heardAt: s.time(), roundTrip: s.time(), floodedAt: s.time(),
 			unrest: uint8(s.Uint32()), confirmed: s.flag(), doubted: s.flag(), mutual: s.flag(), welcome: s.flag(),
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
-			grant: grant{bound: s.bound(), boot: s.either(n.boot), until: s.time(), sent: s.flag()}, shunnedUntil: s.time(),
+			presumedDead: s.flag(), shunnedUntil: s.time(),
 			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
 			heardCounter: s.Uint32(),
 		}
@@ -27,11 +27,11 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	for _, l := range g.leads.entries {
 		*l = lead{
 			Pointer: l.Pointer, standing: l.standing, bits: skipplus.Bits(s.Uint64()), direct: s.flag(), wanted: s.flag(), first: s.flag(),
-			proved: s.flag(), alive: s.flag(), relayed: s.flag(), challenge: s.challenge(), dueAt: s.time(), handoff: s.Uint32(), owedReply: s.flag(), echo: s.Uint32(),
+			proved: s.flag(), alive: s.flag(), relayed: s.flag(), hub: s.pointer().Address, challenge: s.challenge(), dueAt: s.time(), handoff: s.Uint32(), owedReply: s.flag(), echo: s.Uint32(),
 		}
 	}
 	for _, k := range slices.Concat(g.seeds, g.lost) {
-		*k = knock{Pointer: k.Pointer, lostAt: s.time(), nonce: s.Uint32(), sentAt: s.time(), wait: s.time(), stretch: uint8(s.Uint32()), early: s.flag()}
+		*k = knock{Pointer: k.Pointer, lostAt: s.time(), nonce: s.Uint32(), sentAt: s.time(), wait: s.time(), stretch: uint8(s.Uint32()), early: s.flag(), hub: s.flag()}
 	}
 	g.hints.entries = slices.DeleteFunc(g.hints.entries, func(hint) bool { return s.flag() })
 	for range s.IntN(32) {
@@ -53,10 +53,11 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.gaps = gaps{claims: [2]wire.Bound{s.bound(), s.bound()}, sealed: [2]bool{s.flag(), s.flag()}, calmSince: s.time(), announced: s.flag()}
 	g.gate.link = capacity{most: g.gate.link.most, up: s.direction(), down: s.direction(), carried: s.rate().level, sampledAt: s.time(), forgotAt: s.time()}
 	g.gate.drainedAt = s.time()
+	g.gaps.grants = []grant{{to: s.pointer(), boot: s.Uint64(), bound: s.bound(), nonce: s.Uint32(), dueAt: s.time(), until: s.time()}}
 	g.timing.smooth, g.timing.deviation, g.timing.loss = s.time(), s.time(), s.NormFloat64()
 	g.liveness = liveness{
 		alarmAt: s.time(), lastAlarm: s.time(), echoAt: s.time(), distrustUntil: s.time(),
-		floodedUntil: s.time(), excuseAt: s.time(), doubtingUntil: s.time(), alarmingUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
+		floodedUntil: s.time(), excuseAt: s.time(), doubtingUntil: s.time(), alarmingUntil: s.time(), reach: uint8(s.Uint32()), catchUpUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
 	}
 	if s.IntN(8) == 0 {
 		g.twin = twin{yielded: true, address: s.pointer().Address, challenge: s.challenge(), dueAt: s.time()}
@@ -130,7 +131,7 @@ func (s scrambler) bound() wire.Bound {
 }
 
 func (s scrambler) challenge() challenge {
-	return challenge{nonce: uint32(s.either(0)), tries: uint8(s.either(0)), firstAt: s.time(), lastAt: s.time()}
+	return challenge{nonce: uint32(s.either(0)), tries: uint8(s.either(0)), firstAt: s.time(), lastAt: s.time(), deaf: s.time()}
 }
 
 func (s scrambler) view() *view {

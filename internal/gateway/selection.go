@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/skipplus"
 )
 
@@ -27,7 +29,7 @@ func (s *selector) moveTo(id skipplus.ID) *neighbor {
 		if !skipplus.Between(s.self, n.ID, id) {
 			break
 		}
-		s.Pass(n.bits)
+		n.selectedBy(&s.Walk)
 	}
 	return nil
 }
@@ -66,9 +68,12 @@ func (g *Gateway) reviewLeads() {
 // That does the work of the published rule that introduces all neighbors to each other.
 func (g *Gateway) scanHints(side side) {
 	s, now := g.selector(side), tickOf(g.now)
-	passed := g.id
+	passed, unheard := g.id, g.unheardHolders()
 	for i := g.hints.beside(g.id, side); g.hints.has(i); i += side.step() {
 		h := &g.hints.entries[i]
+		if len(unheard) > 0 && slices.Contains(unheard, h.holder) {
+			continue
+		}
 		n := s.moveTo(h.id)
 		bits := g.hintBits(h)
 		if h.id != passed && !s.Wants(bits) || n != nil && n.Address == g.hints.pointer(*h).Address {
@@ -77,7 +82,7 @@ func (g *Gateway) scanHints(side side) {
 		if h.shunned(now) {
 			adjacent := g.adjacent(side)
 			g.leads.gapBlocked = g.leads.gapBlocked || adjacent == nil || skipplus.Between(g.id, h.id, adjacent.ID)
-			g.leads.blocked, g.leads.rescanAt = true, g.now+shunFor/4
+			g.leads.blocked, g.leads.rescanAt = true, min(g.leads.rescanAt, g.now+shunFor/4)
 			continue
 		}
 		if l := g.addLead(g.hints.pointer(*h), hearsay); l != nil && !l.overdue() && n == nil {
@@ -85,6 +90,20 @@ func (g *Gateway) scanHints(side side) {
 			passed = h.id
 		}
 	}
+}
+
+// unheardHolders returns the slots of the neighbors that have yet to answer in a storm. The views of the dead are full of the dead.
+func (g *Gateway) unheardHolders() (slots []uint16) {
+	if !g.inStorm() {
+		return nil
+	}
+	for _, n := range g.neighbors {
+		if g.unheard(n) {
+			slots = append(slots, n.slot)
+			g.leads.rescanAt = min(g.leads.rescanAt, g.now+g.timing.timeout(0))
+		}
+	}
+	return slots
 }
 
 // selectLeads marks the leads on one side. Runners-up wait for the leads that

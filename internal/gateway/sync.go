@@ -23,7 +23,7 @@ func (g *Gateway) routineAt(n *neighbor) Time {
 	switch {
 	case n.challenge.open():
 		return never
-	case n.told != nil && g.gate.crowded(g.now) && !n.grant.live(g.now):
+	case n.told != nil && g.gate.crowded(g.now):
 		// A gateway that serves a crowd leaves news to its neighbors for a while: they mostly have the same.
 		return n.tellAt + lazyView
 	}
@@ -51,7 +51,7 @@ func (g *Gateway) sendSync(n *neighbor, share share) {
 
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
 	fresh := !n.challenge.open()
-	ask := n.probeAt <= g.now || fresh && n.grant.live(g.now)
+	ask := n.probeAt <= g.now
 	if fresh && n.welcome && n.told != g.view {
 		g.describeView(n, m, g.room()-syncReserve-8*len(suspects))
 		ask = true
@@ -65,16 +65,14 @@ func (g *Gateway) sendSync(n *neighbor, share share) {
 		n.probeAt = g.now + g.tryGap(n)
 	}
 	if fresh {
-		n.tellAt, n.grant.sent = never, true
+		n.tellAt = never
 	}
 	n.echo = 0
 	g.stampSync(n, m)
 
 	g.put(m)
 	g.putGap(n)
-	if len(suspects) > 0 {
-		g.put(&wire.Suspect{IDs: suspects, Alarm: g.now < g.liveness.alarmingUntil})
-	}
+	g.putAlarm(suspects)
 	g.send(n.Address, share)
 }
 
@@ -95,6 +93,7 @@ func (g *Gateway) onSync(from *sender, m *wire.Sync) {
 	}
 	if m.Relayed && !g.joined {
 		g.easeKnocks()
+		g.spareHub(m.Hub)
 	}
 	n := g.neighbors.at(from.Pointer)
 	if n == nil {
@@ -150,9 +149,6 @@ func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
 	}
 	if n.welcome && (n.told == nil || n.told.partial) {
 		n.tellAt = g.now
-	}
-	if echoed && n.grant.sent {
-		n.grant = grant{}
 	}
 	if m.Settled && n.inOrder() {
 		g.claimByHoldDown(n)

@@ -22,9 +22,13 @@ const (
 	maxTryGap = 500 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
+	// stormSuspects at once are a sign that a whole area has failed.
+	stormSuspects = 3
+	// maxReach is how many hops an alarm travels on the word of one gateway.
+	maxReach = 2
 	// shunFor is how long a suspected hint is left unused. Its holder reaches a verdict sooner.
 	shunFor = 4 * time.Second
-	// A wake-up later than lateWake suspends verdicts, and one later than stall voids all claims.
+	// A wake-up later than lateWake spoils measurements, and one later than stall voids all claims.
 	lateWake = 300 * time.Millisecond
 	stall    = 2 * time.Second
 
@@ -32,8 +36,6 @@ const (
 	// may vouch for it without having inherited it. It must outlast the time that
 	// a survivor inside the gap needs to notice its loss and reach one of them.
 	holdDown = 4 * time.Second
-	// grantFor is how long a part of a claim stays on offer to a new neighbor.
-	grantFor = 2 * time.Second
 	// lazyView is how long a changed view may wait for a neighbor that it is no news to.
 	lazyView = 700 * time.Millisecond
 

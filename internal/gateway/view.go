@@ -40,11 +40,7 @@ func (g *Gateway) publishView() {
 	if g.view != nil {
 		return
 	}
-	pointers := make([]wire.Pointer, len(g.neighbors))
-	for i, n := range g.neighbors {
-		pointers[i] = n.Pointer
-	}
-	g.view = newView(pointers)
+	g.view = newView(g.neighbors.presumedLiving())
 	for _, n := range g.neighbors {
 		switch {
 		case !n.welcome || n.tellAt <= g.now:

@@ -24,6 +24,8 @@ type Sync struct {
 	Knock bool
 	// Relayed: the sender is calling because a hub passed the receiver on.
 	Relayed bool
+	// Hub is that hub's address, if it is known.
+	Hub netip.AddrPort
 
 	// Neighbor: the sender holds the receiver as a stable neighbor.
 	Neighbor bool
@@ -62,11 +64,16 @@ func (m *Sync) fields(c *codec) {
 	if !m.Neighbor {
 		c.flags(&m.Knock, &m.Relayed)
 		c.address(&m.At)
+		if m.Relayed {
+			c.address(&m.Hub)
+		} else {
+			m.Hub = netip.AddrPort{}
+		}
 		m.Stamp, m.Quiet, m.Lag = 0, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
-	m.At, m.Knock, m.Relayed = netip.AddrPort{}, false, false
+	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
 	c.flags(&m.Quiet)
 	integer(c, &m.Stamp, 2)
 	integer(c, &m.Lag, 1)
@@ -97,7 +104,7 @@ type Bound struct {
 // BoundAt returns the bound of a claim that ends at a gateway.
 func BoundAt(id skipplus.ID) Bound { return Bound{Kind: BoundGateway, ID: id} }
 
-// Gap follows a Sync, and speaks of the sender's claim toward the gateway To.
+// Gap speaks of the sender's claim toward the gateway To. It follows a Sync, unless it is a grant.
 type Gap struct {
 	To skipplus.ID
 	// Adjoins: the claim ends at the receiver.
@@ -105,9 +112,10 @@ type Gap struct {
 	// Sealed: the receiver's claim was once seen to end at the sender as well.
 	Sealed bool
 	// Grant hands over the part of the claim that lay beyond the receiver,
-	// if that still runs under the number Boot.
+	// if that still runs under the number Boot. A Taken with the Nonce confirms it.
 	Grant Bound
 	Boot  uint64
+	Nonce uint32
 }
 
 func (m *Gap) fields(c *codec) {
@@ -115,8 +123,9 @@ func (m *Gap) fields(c *codec) {
 	c.flags(&m.Adjoins, &m.Sealed)
 	if c.bound(&m.Grant); m.Grant.Kind != BoundNone {
 		integer(c, &m.Boot, 8)
+		integer(c, &m.Nonce, 4)
 	} else {
-		m.Boot = 0
+		m.Boot, m.Nonce = 0, 0
 	}
 }
 
@@ -127,13 +136,14 @@ func (m *Refer) fields(c *codec) { c.pointers(&m.Pointers) }
 
 // Suspect names gateways that do not answer the sender. It is a reason to probe, never a verdict.
 type Suspect struct {
-	// Alarm: several have just failed together, so the receiver should probe all its neighbors.
-	Alarm bool
+	// Reach, unless zero, is an alarm: several have just failed together, so all
+	// gateways within that many hops should probe all their neighbors.
+	Reach uint8
 	IDs   []skipplus.ID
 }
 
 func (m *Suspect) fields(c *codec) {
-	c.flags(&m.Alarm)
+	integer(c, &m.Reach, 1)
 	c.ids(&m.IDs)
 }
 
@@ -143,7 +153,9 @@ type Handoff struct {
 	To    skipplus.ID
 	Nonce uint32
 	// Alive: all of them have answered somebody lately.
-	Alive    bool
+	Alive bool
+	// Hub, if valid, is the address that all of them called, unanswered.
+	Hub      netip.AddrPort
 	Pointers []Pointer
 }
 
@@ -151,10 +163,11 @@ func (m *Handoff) fields(c *codec) {
 	c.id(&m.To)
 	integer(c, &m.Nonce, 4)
 	c.flags(&m.Alive)
+	c.address(&m.Hub)
 	c.pointers(&m.Pointers)
 }
 
-// Taken says that the sender now holds every pointer of the Handoff with this Nonce.
+// Taken says that the sender now holds every pointer of the Handoff with this Nonce, or has had the grant.
 type Taken struct{ Nonce uint32 }
 
 func (m *Taken) fields(c *codec) { integer(c, &m.Nonce, 4) }

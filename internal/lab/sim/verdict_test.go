@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/gateway"
+)
+
+// stutter freezes gateways for half of every 1.1 s, as an overloaded machine does, until done or the limit.
+func (f fleet) stutter(nodes []*Node, limit time.Duration, done func() bool) bool {
+	for end := f.Now() + limit; f.Now() < end; {
+		for _, n := range nodes {
+			n.Pause()
+		}
+		f.RunFor(550 * time.Millisecond)
+		for _, n := range nodes {
+			n.Resume()
+		}
+		if f.RunUntil(550*time.Millisecond, done) {
+			return true
+		}
+	}
+	return false
+}
+
+func holds(n, peer *Node) bool {
+	return slices.ContainsFunc(n.Status().Neighbors, func(other gateway.Neighbor) bool { return other.ID == peer.ID() })
+}
+
+func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	dead, stalled := nodes[7], nodes[8:16]
+	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool {
+		return e.Kind == gateway.EventPeerLost && e.Peer.ID != dead.ID()
+	})
+	f.stutter(stalled, time.Minute, func() bool { return false })
+	dead.PowerCut()
+	began := f.Now()
+	if !f.stutter(stalled, 9*time.Second, func() bool { return !holds(stalled[0], dead) }) {
+		t.Errorf("no verdict after %v", f.Now()-began)
+	}
+}
+
+func TestASuspectsPlaceIsFilledBeforeItsVerdict(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	left, dead, right := nodes[6], nodes[7:17], nodes[17]
+	if holds(left, right) {
+		t.Fatal("the flanks are neighbors already")
+	}
+	for _, n := range dead {
+		n.PowerCut()
+	}
+	f.RunUntil(repairLimit, func() bool { return !holds(left, dead[0]) })
+	if !holds(left, right) {
+		t.Errorf("the verdict came first: %+v", left.Status())
+	}
+}
+
+func TestASuspectThatAnswersAfterAllGetsItsPlaceBack(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+	before := f.Counters().NeighborChanges
+	for _, n := range nodes[6:12] {
+		heal := f.Partition([]*Node{n})
+		f.schedule(time.Second, 50, except(nodes, n), *LookupCall(n.ID()))
+		f.RunFor(1500 * time.Millisecond)
+		heal()
+		f.must(f.Settle(f.Expected(), 10*time.Second))
+	}
+	if f.Counters().NeighborChanges == before {
+		t.Error("nobody's place was filled")
+	}
+}
