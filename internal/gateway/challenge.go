@@ -108,9 +108,12 @@ func (t *timing) timeout(peer Time) Time {
 	return max(t.floor, max(t.roundTrip(), peer)+min(4*t.deviation, time.Second)+t.floor/4)
 }
 
+// lossy reports more loss than field links have, even for a while.
+func (t *timing) lossy() bool { return t.loss >= 0.12 }
+
 // verdictTries is how many tries a living peer fails about once in 10⁹ times.
 func (t *timing) verdictTries() uint8 {
-	if t.loss < 0.12 {
+	if !t.lossy() {
 		return 10
 	}
 	return uint8(min(math.Ceil(-21/math.Log(min(t.loss, 0.9))), tryMask))

@@ -154,6 +154,9 @@ func (g *Gateway) repair(share share) {
 
 	g.syncNeighbors(share, (*neighbor).answerAt)
 	g.offerGrants(share)
+	if g.gate.link.slowed() && g.random.IntN(3) == 0 {
+		g.answerCallers(share) // probes alone can fill a slow link
+	}
 	g.syncNeighbors(share, (*neighbor).probeDueAt)
 	g.drain(&g.chores, share)
 	g.passOnCallers(share)

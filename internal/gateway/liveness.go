@@ -54,8 +54,22 @@ func (g *Gateway) nextProbe(n *neighbor) Time {
 	return g.now + g.jitter(sweepEvery)
 }
 
-// tryGap is how long to wait for an echo before the next try.
+// tryGap is how long to wait for an echo before the next try. On a slow link, the tries of all
+// neighbors together leave room for other repair, or those who wait for that would give this gateway up.
 func (g *Gateway) tryGap(n *neighbor) Time {
+	if !g.gate.link.slowed() {
+		return g.leastTryGap(n)
+	}
+	open := 0
+	for _, other := range g.neighbors {
+		if other.challenge.tries > 1 {
+			open++
+		}
+	}
+	return max(g.leastTryGap(n), min(g.gate.airTime(2*open*smallPacket), time.Second))
+}
+
+func (g *Gateway) leastTryGap(n *neighbor) Time {
 	timeout := g.timing.timeout(0)
 	switch {
 	case !n.doubted && n.challenge.tries == g.timing.doubtTries():

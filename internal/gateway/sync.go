@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
@@ -46,7 +47,10 @@ func (g *Gateway) syncNeighbors(share share, dueAt func(*neighbor) Time) {
 func (g *Gateway) sendSync(n *neighbor, share share) {
 	m := g.newSync(n.echo)
 	m.Neighbor, m.Wanted, m.NeedView = true, true, n.viewDamaged
-	suspects := g.suspects()
+	var suspects []skipplus.ID
+	if !n.doubted {
+		suspects = g.suspects()
+	}
 	g.begin()
 
 	// News goes only with a fresh nonce, whose echo then acknowledges it.

@@ -7,7 +7,8 @@ func (g *Gateway) ownLinkWorked(n *neighbor) bool { return g.liveness.echoAt > n
 
 // silenceExcused reports whether a full link, at either end, may be why a suspect does not answer.
 func (g *Gateway) silenceExcused(n *neighbor) bool {
-	return g.flooded() || g.now-n.floodedAt < 2*minSilence
+	// A hub keeps saying so only to those that it holds.
+	return g.flooded() || g.now-n.floodedAt < 2*minSilence || !n.mutual && n.floodedAt == n.heardAt
 }
 
 // isDead counts only the silence that this gateway was awake to hear.
@@ -26,6 +27,9 @@ func (g *Gateway) isDead(n *neighbor) bool {
 // seemsDead asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.
 func (g *Gateway) seemsDead(n *neighbor) bool {
 	if !n.doubted || n.presumedDead || !n.challenge.open() || !g.ownLinkWorked(n) || g.silenceExcused(n) {
+		return false
+	}
+	if g.timing.lossy() || g.now-n.challenge.firstAt < 2*g.timing.timeout(n.roundTrip) {
 		return false
 	}
 	return g.now < g.liveness.alarmingUntil && g.liveness.reach > 0 || n.challenge.tries > 2*g.timing.doubtTries()

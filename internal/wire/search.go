@@ -170,7 +170,7 @@ type Shield struct {
 	Swamped bool
 	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
 	Deputize bool
-	Edition uint8
+	Edition  uint8
 	// LifeMillis is how long it stays in force. PollMillis is the least time between two polls of one gateway.
 	LifeMillis, PollMillis uint16
 }

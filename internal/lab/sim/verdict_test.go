@@ -62,9 +62,9 @@ func TestASuspectThatAnswersAfterAllGetsItsPlaceBack(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
 	before := f.Counters().NeighborChanges
-	for _, n := range nodes[6:12] {
-		heal := f.Partition([]*Node{n})
-		f.schedule(time.Second, 50, except(nodes, n), *LookupCall(n.ID()))
+	for pair := range slices.Chunk(nodes[6:18], 2) {
+		heal := f.Partition(pair)
+		f.schedule(time.Second, 50, except(nodes, pair...), *LookupCall(pair[0].ID()))
 		f.RunFor(1500 * time.Millisecond)
 		heal()
 		f.must(f.Settle(f.Expected(), 10*time.Second))
