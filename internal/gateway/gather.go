@@ -12,6 +12,8 @@ import (
 const (
 	// maxPollGap bounds the time between polls.
 	maxPollGap = 2 * time.Second
+	// futilePollGap is the time between polls that have long gone unanswered.
+	futilePollGap = 800 * time.Millisecond
 	// waitersPerDatagram times the budget caps the queries gathered under one shield.
 	waitersPerDatagram = 8
 	// pollLimit is the page size of a poll.
@@ -34,9 +36,7 @@ type waiter struct {
 func (w *waiter) isPoll() bool { return w.query.Weight > 1 }
 
 // waitFor is how long a gathered query is kept. By then its origin has sent another.
-func (g *Gateway) waitFor(s *shield) Time {
-	return max(slowRetry, 2*g.hedgeAfter()) + min(Time(s.PollMillis)*time.Millisecond, maxPollGap)
-}
+func (g *Gateway) waitFor(s *shield) Time { return max(slowRetry, 2*g.hedgeAfter()) + g.pollGap(s) }
 
 // gathering is the queries waiting under one shield, oldest first.
 type gathering struct {
@@ -47,6 +47,8 @@ type gathering struct {
 	// unreported is the weight of the waiters that came since the last poll.
 	unreported int
 	polledAt   Time
+	// servedAt is when a poll last succeeded, or the first of the waiters came.
+	servedAt Time
 	// members is how many gateways the last poll heard from.
 	members int
 	// polls are the nonces of the latest polls, the newest last.
@@ -65,7 +67,9 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 		s.waiters = slices.Delete(s.waiters, oldest, oldest+1)
 		g.counters.Shed++
 	}
-	s.tickets++
+	if s.tickets++; len(s.waiters) == 0 && (g.now-s.polledAt).Abs() > maxPollGap {
+		s.servedAt = g.now
+	}
 	w := waiter{query: *q, ticket: s.tickets, at: g.now, pollAt: g.now}
 	w.query.Path = slices.Clone(q.Path)
 	s.waiters = append(s.waiters, w)
@@ -120,7 +124,9 @@ func (g *Gateway) pollGap(s *shield) Time {
 	case s.Gap && !s.inForce(g.now):
 		gap = 0 // its waiters may now each need a poll of their own
 	}
-	return min(max(gap, g.config.Round/10), maxPollGap)
+	// Polls that keep failing are waiting for a repair, and must leave the budget to it.
+	backoff := min((s.polledAt-s.servedAt-g.hedgeAfter())/2, futilePollGap)
+	return min(max(gap, backoff, g.config.Round/10), maxPollGap)
 }
 
 // sendPoll sends a poll one tier inward: to a deputy, or from there to the subject.
@@ -163,7 +169,7 @@ type behalf struct {
 // serve answers the waiters whom a finished poll's proof satisfies.
 func (g *Gateway) serve(s *search, profile []byte) {
 	gathered := &s.behalf.shield.gathering
-	gathered.members = len(s.proof)
+	gathered.members, gathered.servedAt = len(s.proof), g.now
 	for _, polls := range [...]bool{true, false} {
 		gathered.waiters = slices.DeleteFunc(gathered.waiters, func(w waiter) bool {
 			return w.isPoll() == polls && w.ticket <= s.behalf.ticket && g.satisfy(&w.query, s, profile)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/wire"
 )
 
 const (
@@ -14,8 +13,6 @@ const (
 	// A shield outlives two lost renewals, and is changed at most every shieldGap.
 	shieldRenewal = shieldLife / 3
 	shieldGap     = 400 * time.Millisecond
-	// mendingPollMillis leaves a flank its budget for the repair that the polls are waiting for.
-	mendingPollMillis = 1500
 )
 
 // reviewOwnShield renews, corrects or withdraws a shield that is in force, and returns when to look again.
@@ -27,8 +24,7 @@ func (g *Gateway) reviewOwnShield(s *shield) Time {
 	if age < shieldGap {
 		return g.now + shieldGap - age
 	}
-	outdated := s.Gap && (s.Topic != g.gapOn(s.side()) || s.PollMillis == mendingPollMillis && g.vouches(s.side()))
-	if outdated || age >= shieldRenewal {
+	if s.Gap && s.Topic != g.gapOn(s.side()) || age >= shieldRenewal {
 		life := shieldLife
 		if g.budgets(&s.load) < coolLoad {
 			life = 0
@@ -40,7 +36,7 @@ func (g *Gateway) reviewOwnShield(s *shield) Time {
 
 // issueShield sends a new edition to the neighbors. One with no life withdraws the shield.
 func (g *Gateway) issueShield(s *shield, life Time) {
-	before, wasInForce := s.Shield, s.inForce(g.now)
+	before, wasInForce := s.Topic, s.inForce(g.now)
 	if s.Gap {
 		if gap := g.gapOn(s.side()); gap.From <= gap.To {
 			s.Topic = gap
@@ -52,12 +48,9 @@ func (g *Gateway) issueShield(s *shield, life Time) {
 	g.heat.edition++
 	s.Edition, s.toldAt, s.until = g.heat.edition, g.now, g.now+life
 	s.LifeMillis, s.PollMillis = uint16(life.Milliseconds()), uint16(min(g.interval(pollCost, pollLoad), maxPollGap).Milliseconds())
-	if s.Gap && !g.vouches(s.side()) {
-		s.PollMillis = mendingPollMillis
-	}
 	m := s.Shield
 	m.Deputize = true
-	g.tell(g.neighbors, &m, !wasInForce || differ(&s.Shield, &before))
+	g.tell(g.neighbors, &m, !wasInForce || s.Topic != before)
 }
 
 // gapOn returns the ids between this gateway and the nearest neighbor that answers. It may hold none.
@@ -83,15 +76,3 @@ func spans(outer, inner skipplus.Range) bool {
 	return outer.From <= inner.From && inner.To <= outer.To
 }
 
-// vouches reports whether the claim on one side reaches the adjacent neighbor, and that one answers.
-func (g *Gateway) vouches(side side) bool {
-	if n := g.adjacent(side); n != nil {
-		return !n.doubted && g.gaps.claims[side] == wire.BoundAt(n.ID)
-	}
-	return g.gaps.claims[side].Kind == wire.BoundEnd
-}
-
-// differ reports whether one edition is news after another.
-func differ(a, b *wire.Shield) bool {
-	return a.Topic != b.Topic || a.PollMillis > 2*b.PollMillis || b.PollMillis > 2*a.PollMillis
-}

@@ -85,6 +85,7 @@ func (g *Gateway) scrambleSearches(s scrambler) {
 		}
 		g.tell(g.neighbors, &junk.Shield, s.flag())
 		g.bundle(&wire.Report{Run: []wire.Pointer{s.pointer()}}, askerOf(&query))
+		junk.servedAt = s.time()
 		junk.polledAt, junk.members, junk.waiters = s.time(), s.IntN(1<<20), []waiter{{query: query, ticket: s.Uint64(), at: s.time(), pollAt: s.time()}}
 		if s.flag() {
 			junk.until = s.now + shieldLife
