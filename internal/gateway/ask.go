@@ -34,6 +34,9 @@ func (g *Gateway) ask(s *search) {
 		// It is waiting for a repair, most likely. All holes must close, so watching the first two is enough.
 		holes, wait = 2, max(wait, g.jitter(slowRetry))
 	}
+	if s.resumed && s.lookup {
+		wait = max(wait, DefaultTimeout) // the query is parked beside the gap for that long, if there is a crowd
+	}
 	if !s.lookup && len(s.proof) == 0 {
 		wait += 4 * g.timing.roundTrip() // a popular range takes that much longer
 	}

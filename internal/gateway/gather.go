@@ -12,10 +12,10 @@ import (
 const (
 	// maxPollGap bounds the time between polls.
 	maxPollGap = 2 * time.Second
-	// futilePollGap is the time between polls that have long gone unanswered.
-	futilePollGap = 800 * time.Millisecond
+	// mendingPollGap leaves a flank its budget for the repair that the polls are waiting for.
+	mendingPollGap = 1500 * time.Millisecond
 	// waitersPerDatagram times the budget caps the queries gathered under one shield.
-	waitersPerDatagram = 8
+	waitersPerDatagram = 16
 	// pollLimit is the page size of a poll.
 	pollLimit = 96
 	// reportBytes is about the size of a packet with one gateway's Report.
@@ -28,7 +28,7 @@ const (
 type waiter struct {
 	query  wire.Query
 	ticket uint64
-	at     Time
+	until  Time
 	// pollAt is when it next needs a poll: at once, or when the last one for its range is overdue.
 	pollAt Time
 }
@@ -36,7 +36,12 @@ type waiter struct {
 func (w *waiter) isPoll() bool { return w.query.Weight > 1 }
 
 // waitFor is how long a gathered query is kept. By then its origin has sent another.
-func (g *Gateway) waitFor(s *shield) Time { return max(slowRetry, 2*g.hedgeAfter()) + g.pollGap(s) }
+func (g *Gateway) waitFor(s *shield) Time {
+	if s.Mending {
+		return DefaultTimeout
+	}
+	return max(slowRetry, 2*g.hedgeAfter()) + g.pollGap(s)
+}
 
 // gathering is the queries waiting under one shield, oldest first.
 type gathering struct {
@@ -47,8 +52,6 @@ type gathering struct {
 	// unreported is the weight of the waiters that came since the last poll.
 	unreported int
 	polledAt   Time
-	// servedAt is when a poll last succeeded, or the first of the waiters came.
-	servedAt Time
 	// members is how many gateways the last poll heard from.
 	members int
 	// polls are the nonces of the latest polls, the newest last.
@@ -62,22 +65,23 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 		return
 	}
 	if len(s.waiters) >= waitersPerDatagram*g.config.Budget {
-		// The newest are the likeliest to be of use, and another gateway's poll stands for many.
-		oldest := max(slices.IndexFunc(s.waiters, func(w waiter) bool { return !w.isPoll() }), 0)
-		s.waiters = slices.Delete(s.waiters, oldest, oldest+1)
+		// The oldest may be about to be served, so they give way only to a poll, which stands for many.
 		g.counters.Shed++
+		single := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.query.Weight <= 1 })
+		if q.Weight <= 1 || single < 0 {
+			return
+		}
+		s.waiters = slices.Delete(s.waiters, single, single+1)
 	}
-	if s.tickets++; len(s.waiters) == 0 && (g.now-s.polledAt).Abs() > maxPollGap {
-		s.servedAt = g.now
-	}
-	w := waiter{query: *q, ticket: s.tickets, at: g.now, pollAt: g.now}
+	s.tickets++
+	w := waiter{query: *q, ticket: s.tickets, until: g.now + g.waitFor(s), pollAt: g.now}
 	w.query.Path = slices.Clone(q.Path)
 	s.waiters = append(s.waiters, w)
 }
 
 // poll starts a search on behalf of the waiters, if one is due, and returns when the next may be.
 func (g *Gateway) poll(s *shield) Time {
-	for len(s.waiters) > 0 && (s.waiters[0].at+g.waitFor(s) <= g.now || s.waiters[0].at > g.now) {
+	for len(s.waiters) > 0 && (s.waiters[0].until <= g.now || s.waiters[0].until > g.now+MaxTimeout) {
 		s.waiters = s.waiters[1:]
 	}
 	if len(s.waiters) == 0 {
@@ -123,10 +127,10 @@ func (g *Gateway) pollGap(s *shield) Time {
 		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
 	case s.Gap && !s.inForce(g.now):
 		gap = 0 // its waiters may now each need a poll of their own
+	case s.Mending:
+		gap = mendingPollGap
 	}
-	// Polls that keep failing are waiting for a repair, and must leave the budget to it.
-	backoff := min((s.polledAt-s.servedAt-g.hedgeAfter())/2, futilePollGap)
-	return min(max(gap, backoff, g.config.Round/10), maxPollGap)
+	return min(max(gap, g.config.Round/10), maxPollGap)
 }
 
 // sendPoll sends a poll one tier inward: to a deputy, or from there to the subject.
@@ -169,7 +173,10 @@ type behalf struct {
 // serve answers the waiters whom a finished poll's proof satisfies.
 func (g *Gateway) serve(s *search, profile []byte) {
 	gathered := &s.behalf.shield.gathering
-	gathered.members, gathered.servedAt = len(s.proof), g.now
+	gathered.members = len(s.proof)
+	if s.behalf.shield.Subject != g.id {
+		s.behalf.shield.Mending = false // the edition that says so may never come here
+	}
 	for _, polls := range [...]bool{true, false} {
 		gathered.waiters = slices.DeleteFunc(gathered.waiters, func(w waiter) bool {
 			return w.isPoll() == polls && w.ticket <= s.behalf.ticket && g.satisfy(&w.query, s, profile)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/wire"
 )
 
 const (
@@ -24,7 +25,8 @@ func (g *Gateway) reviewOwnShield(s *shield) Time {
 	if age < shieldGap {
 		return g.now + shieldGap - age
 	}
-	if s.Gap && s.Topic != g.gapOn(s.side()) || age >= shieldRenewal {
+	outdated := s.Gap && (s.Topic != g.gapOn(s.side()) || s.Mending == g.vouches(s.side()))
+	if outdated || age >= shieldRenewal {
 		life := shieldLife
 		if g.budgets(&s.load) < coolLoad {
 			life = 0
@@ -36,7 +38,7 @@ func (g *Gateway) reviewOwnShield(s *shield) Time {
 
 // issueShield sends a new edition to the neighbors. One with no life withdraws the shield.
 func (g *Gateway) issueShield(s *shield, life Time) {
-	before, wasInForce := s.Topic, s.inForce(g.now)
+	before, wasInForce := s.Shield, s.inForce(g.now)
 	if s.Gap {
 		if gap := g.gapOn(s.side()); gap.From <= gap.To {
 			s.Topic = gap
@@ -48,9 +50,10 @@ func (g *Gateway) issueShield(s *shield, life Time) {
 	g.heat.edition++
 	s.Edition, s.toldAt, s.until = g.heat.edition, g.now, g.now+life
 	s.LifeMillis, s.PollMillis = uint16(life.Milliseconds()), uint16(min(g.interval(pollCost, pollLoad), maxPollGap).Milliseconds())
+	s.Mending = s.Gap && !g.vouches(s.side())
 	m := s.Shield
 	m.Deputize = true
-	g.tell(g.neighbors, &m, !wasInForce || s.Topic != before)
+	g.tell(g.neighbors, &m, !wasInForce || differ(&s.Shield, &before))
 }
 
 // gapOn returns the ids between this gateway and the nearest neighbor that answers. It may hold none.
@@ -76,3 +79,15 @@ func spans(outer, inner skipplus.Range) bool {
 	return outer.From <= inner.From && inner.To <= outer.To
 }
 
+// vouches reports whether the claim on one side reaches the adjacent neighbor, and that one answers.
+func (g *Gateway) vouches(side side) bool {
+	if n := g.adjacent(side); n != nil {
+		return !n.doubted && g.gaps.claims[side] == wire.BoundAt(n.ID)
+	}
+	return g.gaps.claims[side].Kind == wire.BoundEnd
+}
+
+// differ reports whether one edition is news after another.
+func differ(a, b *wire.Shield) bool {
+	return a.Topic != b.Topic || a.Mending != b.Mending
+}

@@ -39,7 +39,7 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	if int8(m.Edition-s.Edition) <= 0 && !stale && !m.Deputize {
 		return
 	}
-	news := !s.inForce(g.now) || s.Topic != m.Topic || !s.deputy
+	news := !s.inForce(g.now) || differ(&s.Shield, m) || !s.deputy
 	subject := g.neighbors.find(m.Subject)
 	s.Shield, s.until, s.teller, s.deputy = *m, until, from.Pointer, subject != nil || m.Deputize
 	s.Swamped, s.Deputize = false, false

@@ -80,13 +80,12 @@ func (g *Gateway) scrambleSearches(s scrambler) {
 		g.receipts.awaited = append(g.receipts.awaited, awaited{query: query, to: s.pointer(), number: uint16(s.Uint32()), dueAt: s.time()})
 		junk := &shield{until: s.time(), deputy: s.flag(), teller: s.pointer(), load: s.rate(), toldAt: s.time(), swampedAt: s.time()}
 		junk.Shield = wire.Shield{
-			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Swamped: s.flag(),
+			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Mending: s.flag(), Swamped: s.flag(),
 			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()),
 		}
 		g.tell(g.neighbors, &junk.Shield, s.flag())
 		g.bundle(&wire.Report{Run: []wire.Pointer{s.pointer()}}, askerOf(&query))
-		junk.servedAt = s.time()
-		junk.polledAt, junk.members, junk.waiters = s.time(), s.IntN(1<<20), []waiter{{query: query, ticket: s.Uint64(), at: s.time(), pollAt: s.time()}}
+		junk.polledAt, junk.members, junk.waiters = s.time(), s.IntN(1<<20), []waiter{{query: query, ticket: s.Uint64(), until: s.time(), pollAt: s.time()}}
 		if s.flag() {
 			junk.until = s.now + shieldLife
 		}

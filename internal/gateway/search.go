@@ -25,6 +25,8 @@ type search struct {
 	lookup, trace bool
 	// lavish: there was budget to spare when it began.
 	lavish bool
+	// resumed: a request for the same has just run out of time.
+	resumed bool
 	// entered: a first hop has given a receipt for it.
 	entered bool
 	// behalf is nil for a request of this gateway's own client.
@@ -76,7 +78,7 @@ func (g *Gateway) admit(now Time, s *search, timeout Time) {
 		s.nonce, s.lavish = g.random.Uint64(), g.budgets(&g.requests) <= lavishLoad && !g.busy() && now >= g.liveness.distrustUntil
 		if slices.ContainsFunc(g.unanswered, func(u unanswered) bool { return u.want == s.want && (now-u.at).Abs() < 2*slowRetry }) {
 			// A client's retry goes on where the last request left off, or a dead district's flanks would drown.
-			s.attempts, s.copies, s.lavish = eagerAttempts, 2, false
+			s.attempts, s.copies, s.lavish, s.resumed = eagerAttempts, uint8(2+g.random.IntN(4)), false, true
 		}
 		g.open(s, min(timeout, MaxTimeout))
 	}

@@ -166,6 +166,8 @@ type Shield struct {
 	// Gap: Topic is the gap on one side of Subject, and covers each query that lies within it.
 	// Otherwise it covers only those for exactly Topic.
 	Gap bool
+	// Mending: Subject cannot vouch for that gap yet, so polls are futile.
+	Mending bool
 	// Swamped: the sender gets too many of these queries, so the receiver is to gather them first.
 	Swamped bool
 	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
@@ -176,7 +178,7 @@ type Shield struct {
 }
 
 func (m *Shield) fields(c *codec) {
-	c.flags(&m.Gap, &m.Swamped, &m.Deputize)
+	c.flags(&m.Gap, &m.Mending, &m.Swamped, &m.Deputize)
 	c.id(&m.Subject)
 	c.idRange(&m.Topic)
 	integer(c, &m.Edition, 1)
