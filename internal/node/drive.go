@@ -3,6 +3,7 @@ package node
 import (
 	"net/netip"
 	"sync"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/agenda"
 	"fernmoor.example/fernmoor/internal/gateway"
@@ -59,29 +60,43 @@ func (n *Node) ring(a alarm) {
 	n.turn(func() {
 		switch n.alarms[a] = unknownAlarm; {
 		case n.paused:
-		case a == coreAlarm:
-			n.stir()
 		case a == deadlineAlarm:
 			n.stir()
+			n.receive()
 			n.waiting.passDeadline(n.now)
-		case n.shaper != nil:
+		default:
 			n.shaper.Release(n.now, transport.Out, n.transmit)
 		}
 	})
 }
 
-// receive takes in datagrams from the socket. While the node is paused they
-// pile up in the kernel, as they do for a stopped process.
-func (n *Node) receive() {
+// visit does nothing while the node is paused: datagrams pile up in the kernel, as they do for a stopped process.
+func (n *Node) visit(read bool) {
 	n.turn(func() {
-		if !n.paused {
-			n.socket.Receive(n.arrive)
+		due := n.alarms[coreAlarm] <= n.now
+		if due {
+			n.alarms[coreAlarm] = unknownAlarm
+		}
+		if n.paused {
+			return
+		}
+		if due {
+			n.stir()
+		}
+		if read {
+			n.receive()
 		}
 	})
 }
 
-func (n *Node) arrive(from netip.AddrPort, datagram []byte) {
-	if n.shaper == nil || n.shaper.Pass(n.now, transport.In, from, datagram) {
+// receive takes in what the socket has, after what the shaper has held for long enough.
+func (n *Node) receive() {
+	n.shaper.Release(n.now, transport.In, n.deliver)
+	n.socket.Receive(n.arrive)
+}
+
+func (n *Node) arrive(from netip.AddrPort, datagram []byte, waited time.Duration) {
+	if n.shaper == nil || n.shaper.Pass(n.now, waited, transport.In, from, datagram) {
 		n.deliver(from, datagram)
 	}
 }
@@ -93,9 +108,7 @@ func (n *Node) deliver(from netip.AddrPort, datagram []byte) {
 
 // advance has the core do all that is due.
 func (n *Node) advance() {
-	if n.shaper != nil {
-		n.shaper.Release(n.now, transport.In, n.deliver)
-	}
+	n.shaper.Release(n.now, transport.In, n.deliver)
 	n.coreDueAt = n.core.Advance(n.now)
 	n.noticeSizes()
 }
@@ -137,7 +150,7 @@ type driver Node
 func (d *driver) Send(to netip.AddrPort, datagram []byte) {
 	n := (*Node)(d)
 	n.meter.Send(n.now, len(datagram), func() {
-		if n.shaper == nil || n.shaper.Pass(n.now, transport.Out, to, datagram) {
+		if n.shaper == nil || n.shaper.Pass(n.now, 0, transport.Out, to, datagram) {
 			n.transmit(to, datagram)
 		}
 	})

@@ -14,9 +14,9 @@ import (
 const (
 	// seatsPerLoop is how many nodes a loop takes before another is started. Loops
 	// that have little to do spend more on waking one another than on their work.
-	seatsPerLoop = 1024
-	// wakesPerTurn is how many cores run before the network is looked after again.
-	wakesPerTurn = 32
+	seatsPerLoop       = 1024
+	visitsBetweenRings = 16
+	staleAfter         = 5 * time.Millisecond
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
 	yieldEvery = time.Millisecond
 	// alarmGrain lets alarms that lie close together share a wake-up.
@@ -26,20 +26,24 @@ const (
 
 // occupant is a node as its loop sees it. Any of these may be called with nothing to do.
 type occupant interface {
-	// receive is called while datagrams wait in the socket.
-	receive()
-	// ring is called when an alarm is due, and the alarm is then no longer set.
+	// visit is called when the core's alarm is due, and with read while datagrams wait in the socket.
+	visit(read bool)
+	// ring is called when another alarm is due. An alarm that is due is no longer set.
 	ring(alarm)
 }
 
 // loop is the goroutine that serves the sockets and alarms of up to thousands of nodes. It lasts while it has any.
 //
-// A loop that falls behind keeps the datagrams moving and the deadlines of requests, and lets the cores wait.
-// Each core then does more at a turn, so the loop gets cheaper as it gets later.
+// Nodes are visited in line, so a loop that falls behind finds more to do at
+// each visit, and gets cheaper as it gets later. Only datagrams on their way
+// out and the deadlines of requests go ahead of the line.
 type loop struct {
 	poller *transport.Poller
 	// seated is under the mutex of loops.
 	seated int
+	// These belong to the goroutine.
+	urgent    []occupant
+	yieldedAt gateway.Time
 
 	mu        sync.Mutex
 	occupants []occupant
@@ -128,52 +132,61 @@ func (l *loop) sleepUntil(at gateway.Time) {
 }
 
 func (l *loop) run() {
-	var readable, sending, expiring, waking []occupant
-	for yieldedAt, woken := clock(), 0; ; {
-		tokens, over := l.poll(woken < len(waking))
+	var line []occupant
+	for {
+		tokens, over := l.poll()
 		if over {
 			_ = l.poller.Close() // Nobody is left to tell.
 			return
 		}
-		now := clock()
+		began := clock()
 		l.mu.Lock()
 		l.awake = true
-		readable = l.occupantsOf(tokens, readable)
-		sending = l.occupantsOf(l.alarms[linkAlarm].takeDue(now), sending)
-		expiring = l.occupantsOf(l.alarms[deadlineAlarm].takeDue(now), expiring)
-		if woken == len(waking) {
-			waking, woken = l.occupantsOf(l.alarms[coreAlarm].takeDue(now), waking), 0
-		}
+		line = l.appendOccupants(line[:0], tokens)
+		readable := len(line)
+		line = l.appendOccupants(line, l.alarms[coreAlarm].takeDue(began))
 		l.mu.Unlock()
 
-		for _, o := range readable {
-			o.receive()
+		now := l.ringUrgent()
+		for i, o := range line {
+			// In a long line, more has probably arrived since the poll.
+			o.visit(i < readable || now-began > staleAfter)
+			if (i+1)%visitsBetweenRings == 0 {
+				now = l.ringUrgent()
+			}
 		}
-		for _, o := range sending {
-			o.ring(linkAlarm)
-		}
-		for _, o := range expiring {
-			o.ring(deadlineAlarm)
-		}
-		for last := min(woken+wakesPerTurn, len(waking)); woken < last; woken++ {
-			waking[woken].ring(coreAlarm)
-		}
-		if now-yieldedAt > yieldEvery {
-			yieldedAt = now
-			runtime.Gosched()
-		}
+		clear(line)
 	}
 }
 
+// ringUrgent rings the alarms that do not wait in line, and returns the time.
+func (l *loop) ringUrgent() gateway.Time {
+	now := clock()
+	for _, a := range [...]alarm{linkAlarm, deadlineAlarm} {
+		l.mu.Lock()
+		l.urgent = l.appendOccupants(l.urgent[:0], l.alarms[a].takeDue(now))
+		l.mu.Unlock()
+		for _, o := range l.urgent {
+			o.ring(a)
+		}
+		clear(l.urgent)
+	}
+	if now-l.yieldedAt > yieldEvery {
+		l.yieldedAt = now
+		runtime.Gosched()
+	}
+	return now
+}
+
 // poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.
-func (l *loop) poll(behind bool) (tokens []int, over bool) {
+func (l *loop) poll() (tokens []int, over bool) {
 	l.mu.Lock()
 	now := clock()
 	next := now + longestSleep
 	for kind := range l.alarms {
 		next = min(next, l.alarms[kind].earliest())
 	}
-	waits, over := !behind && next > now, l.over
+	waits, over := next > now, l.over
 	if l.awake = !waits; waits && !over && next != l.sleepsUntil {
 		l.sleepUntil(next)
 	}
@@ -184,10 +197,7 @@ func (l *loop) poll(behind bool) (tokens []int, over bool) {
 	return l.poller.Ready(), over
 }
 
-// occupantsOf reuses list.
-func (l *loop) occupantsOf(seats []int, list []occupant) []occupant {
-	clear(list)
-	list = list[:0]
+func (l *loop) appendOccupants(list []occupant, seats []int) []occupant {
 	for _, index := range seats {
 		if o := l.occupants[index]; o != nil {
 			list = append(list, o)

@@ -12,7 +12,7 @@ type bell struct {
 	rung   chan<- int
 }
 
-func (b *bell) receive()   {}
+func (b *bell) visit(bool) { b.rung <- b.number }
 func (b *bell) ring(alarm) { b.rung <- b.number }
 
 func seatBell(t *testing.T, number int, rung chan<- int) seat {

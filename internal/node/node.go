@@ -117,6 +117,9 @@ func (n *Node) bind(address netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	if n.shaper != nil {
+		socket.StampArrivals()
+	}
 	if !n.paused {
 		if err := n.seat.watch(socket); err != nil {
 			return errors.Join(err, socket.Close())

@@ -53,7 +53,8 @@ func NewShaper(profile link.Profile, blocks Blocks, seed uint64) *Shaper {
 }
 
 // Pass reports whether a datagram goes through at once. If not, it was dropped, or copied for Release.
-func (s *Shaper) Pass(now time.Duration, direction Direction, peer netip.AddrPort, datagram []byte) bool {
+// It reached the link some time ago if it has waited, so a late reader adds nothing to the link's delay.
+func (s *Shaper) Pass(now, waited time.Duration, direction Direction, peer netip.AddrPort, datagram []byte) bool {
 	blocked, pass := s.Blocks.To, (*link.Link).Out
 	if direction == In {
 		blocked, pass = s.Blocks.From, (*link.Link).In
@@ -61,7 +62,7 @@ func (s *Shaper) Pass(now time.Duration, direction Direction, peer netip.AddrPor
 	if blocked != nil && blocked(peer) {
 		return false
 	}
-	at, ok := pass(&s.Link, now, link.PacketBytes(peer, len(datagram)), &s.random)
+	at, ok := pass(&s.Link, now-waited, link.PacketBytes(peer, len(datagram)), &s.random)
 	if ok && at > now && s.held[In].Len()+s.held[Out].Len() < maxHeld {
 		s.sequence++
 		s.held[direction].Push(agenda.Entry[parcel]{At: at, Order: s.sequence, What: parcel{peer, bytes.Clone(datagram)}})
@@ -69,15 +70,15 @@ func (s *Shaper) Pass(now time.Duration, direction Direction, peer netip.AddrPor
 	return ok && at <= now
 }
 
-// Release delivers the datagrams that are due in one direction. Deliver may call Pass.
-func (s *Shaper) Release(now time.Duration, direction Direction, deliver Receiver) {
+// Release delivers the datagrams that are due in one direction. Deliver may call Pass. A nil Shaper has none.
+func (s *Shaper) Release(now time.Duration, direction Direction, deliver func(netip.AddrPort, []byte)) {
 	for s.Next(direction) <= now {
 		p := s.held[direction].Pop().What
 		deliver(p.peer, p.datagram)
 	}
 }
 
-// Next returns when the next datagram is due in one direction, or agenda.Never. A nil Shaper holds none.
+// Next returns when the next datagram is due in one direction, or agenda.Never.
 func (s *Shaper) Next(direction Direction) time.Duration {
 	if s == nil {
 		return agenda.Never

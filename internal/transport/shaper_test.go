@@ -20,7 +20,7 @@ func TestShaperHoldsCopiesInBothDirections(t *testing.T) {
 	buffer := []byte{0}
 	for i, direction := range []Direction{Out, In, Out, In} {
 		buffer[0] = byte(i)
-		if s.Pass(time.Duration(i/3)*ms, direction, peer, buffer) {
+		if s.Pass(time.Duration(i/3)*ms, 0, direction, peer, buffer) {
 			t.Fatal("passed at once")
 		}
 	}
@@ -42,10 +42,20 @@ func TestShaperHoldsCopiesInBothDirections(t *testing.T) {
 	}
 }
 
+func TestTimeInTheSocketCountsTowardTheDelay(t *testing.T) {
+	s := NewShaper(link.Profile{DelayMs: 20}, Blocks{}, 1)
+	if !s.Pass(100*ms, 20*ms, In, peer, nil) {
+		t.Error("a datagram that has waited the whole delay is held")
+	}
+	if s.Pass(100*ms, 15*ms, In, peer, nil) || s.Next(In) != 105*ms {
+		t.Errorf("a datagram that has waited 15 ms of 20 is due at %v", s.Next(In))
+	}
+}
+
 func TestBlockIsOneWay(t *testing.T) {
 	s := NewShaper(link.Profile{}, Blocks{To: func(a netip.AddrPort) bool { return a == peer }}, 1)
 	other := netip.AddrPortFrom(peer.Addr(), 1)
-	if s.Pass(0, Out, peer, nil) || !s.Pass(0, In, peer, nil) || !s.Pass(0, Out, other, nil) {
+	if s.Pass(0, 0, Out, peer, nil) || !s.Pass(0, 0, In, peer, nil) || !s.Pass(0, 0, Out, other, nil) {
 		t.Error("the block does not match exactly what is sent to the peer")
 	}
 	if s.Next(Out) != agenda.Never {

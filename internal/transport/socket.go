@@ -6,6 +6,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/wire"
 )
@@ -17,12 +18,13 @@ const (
 	// Datagrams to dead hosts on the same subnet hold send space for seconds, waiting for ARP.
 	kernelBufferBytes = 1 << 20
 	// The most datagrams that one Receive takes, and the most sockets that a poller reports at once.
-	batchDatagrams = 16
-	pollerBatch    = 512
+	receiveDatagrams = 128
+	pollerBatch      = 4096
 )
 
 // Receiver takes a datagram, whose bytes are valid only during the call.
-type Receiver func(from netip.AddrPort, datagram []byte)
+// Waited is how long it lay in the socket, or zero without StampArrivals.
+type Receiver func(from netip.AddrPort, datagram []byte, waited time.Duration)
 
 // Socket is a bound UDP socket. It is not safe for concurrent use.
 type Socket struct {
@@ -59,6 +61,9 @@ func (s *Socket) Address() netip.AddrPort { return s.address }
 
 // Send transmits one datagram. On Linux it fails rather than wait for room.
 func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls.send(to, datagram) }
+
+// StampArrivals has Linux note when each datagram arrives, by the time of day.
+func (s *Socket) StampArrivals() { s.calls.stampArrivals() }
 
 // Receive passes on some of the datagrams that have arrived. It does not wait: a Poller does.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }

@@ -6,10 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
+
+const batchDatagrams = 16
 
 // systemCalls uses the socket directly, for two things that the net package cannot
 // do: fail a send instead of blocking the gateway on a full queue, and leave the
@@ -46,18 +49,45 @@ func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	return nil
 }
 
+func (c *systemCalls) stampArrivals() {
+	_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
+}
+
 func (c *systemCalls) receive(deliver Receiver) {
 	b := batches.Get().(*batch)
 	defer batches.Put(b)
-	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(c.fd),
+	for range receiveDatagrams / batchDatagrams {
+		if b.receive(c.fd, deliver) < batchDatagrams {
+			return
+		}
+	}
+}
+
+func (b *batch) receive(fd int, deliver Receiver) int {
+	count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd),
 		uintptr(unsafe.Pointer(&b.headers)), batchDatagrams, unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
-		return
+		return 0
 	}
-	for i := range count {
-		b.headers[i].Namelen = unix.SizeofSockaddrInet6
-		deliver(b.senders[i].get(), b.buffers[i][:b.headers[i].receivedBytes])
+	var now int64
+	if b.headers[0].Controllen > 0 {
+		now = time.Now().UnixNano()
 	}
+	for i := range int(count) {
+		var waited time.Duration
+		if b.headers[i].Controllen > 0 {
+			waited = time.Duration(max(now-b.stamps[i].at.Nano(), 0))
+		}
+		b.clear(i)
+		deliver(b.senders[i].get(), b.buffers[i][:b.headers[i].receivedBytes], waited)
+	}
+	return int(count)
+}
+
+// clear restores the lengths that the kernel overwrites.
+func (b *batch) clear(i int) {
+	b.headers[i].Namelen = unix.SizeofSockaddrInet6
+	b.headers[i].SetControllen(int(unsafe.Sizeof(b.stamps[i])))
 }
 
 // close leaves no number behind that another file could take.
@@ -72,7 +102,14 @@ type batch struct {
 	headers [batchDatagrams]messageHeader
 	vectors [batchDatagrams]unix.Iovec
 	senders [batchDatagrams]socketAddress
+	stamps  [batchDatagrams]arrivalStamp
 	buffers [batchDatagrams][bufferBytes]byte
+}
+
+// arrivalStamp is the one control message that a socket may ask for.
+type arrivalStamp struct {
+	_  unix.Cmsghdr
+	at unix.Timespec
 }
 
 // messageHeader is the kernel's struct mmsghdr.
@@ -86,7 +123,8 @@ var batches = sync.Pool{New: func() any {
 	for i := range b.headers {
 		b.vectors[i].Base = &b.buffers[i][0]
 		b.vectors[i].SetLen(bufferBytes)
-		b.headers[i].Msghdr = unix.Msghdr{Name: &b.senders[i][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[i], Iovlen: 1}
+		b.headers[i].Msghdr = unix.Msghdr{Name: &b.senders[i][0], Iov: &b.vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&b.stamps[i]))}
+		b.clear(i)
 	}
 	return b
 }}

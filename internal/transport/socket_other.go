@@ -53,10 +53,12 @@ func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	return err
 }
 
+func (c *systemCalls) stampArrivals() {}
+
 func (c *systemCalls) receive(deliver Receiver) {
-	for range min(len(c.inbox), batchDatagrams) {
+	for range min(len(c.inbox), receiveDatagrams) {
 		next := <-c.inbox
-		deliver(next.from, next.datagram)
+		deliver(next.from, next.datagram, 0)
 	}
 }
 

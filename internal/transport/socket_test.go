@@ -36,8 +36,9 @@ func watch(t testing.TB, socket *Socket, token int) *Poller {
 }
 
 type received struct {
-	From  netip.AddrPort
-	Bytes []byte
+	From   netip.AddrPort
+	Bytes  []byte
+	Waited time.Duration
 }
 
 // arrivals waits for so many datagrams.
@@ -47,7 +48,9 @@ func arrivals(t testing.TB, socket *Socket, count int) (all []received) {
 		if len(poller.Wait()) == 0 {
 			t.Fatalf("%d of %d datagrams arrived", len(all), count)
 		}
-		socket.Receive(func(from netip.AddrPort, datagram []byte) { all = append(all, received{from, bytes.Clone(datagram)}) })
+		socket.Receive(func(from netip.AddrPort, datagram []byte, waited time.Duration) {
+			all = append(all, received{from, bytes.Clone(datagram), waited})
+		})
 	}
 	return all
 }
@@ -133,8 +136,8 @@ func BenchmarkRoundTrip(b *testing.B) {
 	for b.Loop() {
 		send(b, client, server.Address(), datagram)
 		serverPoller.Wait()
-		server.Receive(func(from netip.AddrPort, datagram []byte) { send(b, server, from, datagram) })
+		server.Receive(func(from netip.AddrPort, datagram []byte, _ time.Duration) { send(b, server, from, datagram) })
 		clientPoller.Wait()
-		client.Receive(func(netip.AddrPort, []byte) {})
+		client.Receive(func(netip.AddrPort, []byte, time.Duration) {})
 	}
 }

@@ -1,0 +1,24 @@
+package transport
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStampsTellHowLongADatagramWaited(t *testing.T) {
+	const pause = 5 * ms
+	client, server := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	server.StampArrivals()
+	// Linux switches stamping on in the background, and until then stamps a datagram as it is read.
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		sentAt := time.Now()
+		send(t, client, server.Address(), nil)
+		time.Sleep(pause)
+		if waited := arrivals(t, server, 1)[0].Waited; waited > time.Since(sentAt) {
+			t.Fatalf("waited %v, which is longer than since it was sent", waited)
+		} else if waited >= pause {
+			return
+		}
+	}
+	t.Error("no datagram showed its wait")
+}
