@@ -143,6 +143,9 @@ func (c *capacity) judgeDownlink(now Time, r reading, roundTrip Time) {
 			c.carried = max(arriving, c.carried*beliefCut)
 		}
 		down.believed = c.bounded(c.carried)
+		if !c.slowed() {
+			c.up.believed = down.believed // few links are faster up than down
+		}
 	case r.lag < promptLag:
 		down.believed = c.bounded(max(down.believed, arriving*beliefRise))
 	}

@@ -62,6 +62,10 @@ func plausible(roundTrip Time) bool { return roundTrip > 0 && roundTrip < maxRou
 type timing struct {
 	floor             Time
 	smooth, deviation Time
+	// quickest is the least round trip of late, or zero.
+	quickest Time
+	// delayed counts the round trips in a row that took a full queue longer than that.
+	delayed uint8
 	// loss is the share of tries to neighbors that went unanswered although the neighbor lived.
 	loss float64
 }
@@ -74,6 +78,9 @@ func (t *timing) forgetJunk() {
 }
 
 func (t *timing) observe(roundTrip Time) {
+	if plausible(roundTrip) {
+		t.compareToQuickest(roundTrip)
+	}
 	switch {
 	case !plausible(roundTrip):
 	case t.smooth == 0:
@@ -84,6 +91,15 @@ func (t *timing) observe(roundTrip Time) {
 	default:
 		t.deviation += ((roundTrip - t.smooth).Abs() - t.deviation) / 4
 		t.smooth += (roundTrip - t.smooth) / 8
+	}
+}
+
+func (t *timing) compareToQuickest(roundTrip Time) {
+	if roundTrip < t.quickest || t.quickest <= 0 {
+		t.quickest = roundTrip
+	}
+	if t.delayed = min(t.delayed, delayedEchoes-1) + 1; roundTrip < t.quickest+fullQueue {
+		t.delayed = 0
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	quietBytes = 1000
 	// maxTimedPointers leaves out the Syncs that are late by their own length.
 	maxTimedPointers = 8
+	// delayedEchoes in a row are more than the slow peers of a fast gateway would give.
+	delayedEchoes = 16
 	// overflowLoss is more than a link loses unless its queue overflows.
 	overflowLoss = 0.25
 )
@@ -92,12 +94,13 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 	if echoed {
 		out.lag = Time(m.Lag) * wire.LagUnit
 	}
-	if !n.lag.calibrated && g.timing.loss > overflowLoss && n.roundTrip > fullQueue {
-		// A queue that has been full since the first Sync shows no lag. It shows as loss.
-		retried := echoed && m.Echo&tryMask > 0
-		in.showLoss(retried)
+	// A queue that has been full since the first Sync shows no lag. It shows as loss, and in every round trip.
+	lossy, delayed := g.timing.loss > overflowLoss, g.timing.delayed >= delayedEchoes
+	if !n.lag.calibrated && (lossy && n.roundTrip > fullQueue || delayed) {
+		full := echoed && (delayed || m.Echo&tryMask > 0)
+		in.replace(full)
 		if out.load > in.load {
-			out.showLoss(retried)
+			out.replace(full && lossy)
 		}
 	}
 	if in.lag != 0 {
@@ -121,9 +124,9 @@ func (g *Gateway) forgetLags() {
 	}
 }
 
-// showLoss replaces a lag that cannot be trusted with that of a full queue, or with none.
-func (r *reading) showLoss(lost bool) {
-	if r.lag = 0; lost {
+// replace turns a lag that cannot be trusted into that of a full queue, or into none.
+func (r *reading) replace(full bool) {
+	if r.lag = 0; full {
 		r.lag, r.peerQuiet = fullQueue, true
 	}
 }

@@ -63,6 +63,8 @@ type neighbor struct {
 
 	// mutual: it holds this gateway too. welcome: it does, or is about to.
 	mutual, welcome bool
+	// joining: it has said that it is not acknowledged yet.
+	joining bool
 	// viewDigest is that of its view as held here.
 	viewDigest               uint32
 	viewCurrent, viewDamaged bool

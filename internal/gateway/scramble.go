@@ -19,7 +19,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			echo: s.Uint32(), challenge: s.challenge(), probeAt: s.time(), heardAt: s.time(), roundTrip: s.time(), floodedAt: s.time(),
 			unrest: uint8(s.Uint32()), confirmed: s.flag(), doubted: s.flag(), mutual: s.flag(), welcome: s.flag(),
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
-			presumedDead: s.flag(), shunnedUntil: s.time(),
+			presumedDead: s.flag(), joining: s.flag(), shunnedUntil: s.time(),
 			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
 			heardCounter: s.Uint32(),
 		}
@@ -54,6 +54,7 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.gate.link = capacity{most: g.gate.link.most, up: s.direction(), down: s.direction(), carried: s.rate().level, sampledAt: s.time(), forgotAt: s.time()}
 	g.gate.drainedAt = s.time()
 	g.gaps.grants = []grant{{to: s.pointer(), boot: s.Uint64(), bound: s.bound(), nonce: s.Uint32(), dueAt: s.time(), until: s.time()}}
+	g.timing.quickest, g.timing.delayed = s.time(), uint8(s.Uint32())
 	g.timing.smooth, g.timing.deviation, g.timing.loss = s.time(), s.time(), s.NormFloat64()
 	g.liveness = liveness{
 		alarmAt: s.time(), lastAlarm: s.time(), echoAt: s.time(), distrustUntil: s.time(),

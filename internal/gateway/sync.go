@@ -135,7 +135,7 @@ const reorderReach = 1 << 10
 
 // onNeighborSync takes in a neighbor's newest word.
 func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
-	n.mutual, n.welcome, n.heardAt = m.Neighbor, m.Wanted, g.now
+	n.mutual, n.welcome, n.joining, n.heardAt = m.Neighbor, m.Wanted, !m.Joined, g.now
 	if m.Flooded {
 		n.floodedAt = g.now
 	}

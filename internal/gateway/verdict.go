@@ -15,8 +15,9 @@ func (g *Gateway) silenceExcused(n *neighbor) bool {
 func (g *Gateway) isDead(n *neighbor) bool {
 	silence := g.now - n.challenge.firstAt
 	needed := max(minSilence, 6*g.timing.roundTrip()+2*g.timing.timeout(0), minSilence/2+2*n.roundTrip)
-	if !g.ownLinkWorked(n) {
-		needed *= 2
+	struggling := n.joining && n.roundTrip > fullQueue && n.challenge.firstAt-n.heardAt < minSilence
+	if !g.ownLinkWorked(n) || struggling {
+		needed *= 2 // the fault may be here, or a newcomer has yet to find its link's rate
 	}
 	if g.silenceExcused(n) || g.now < g.liveness.catchUpUntil {
 		needed = maxPatience
