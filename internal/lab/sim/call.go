@@ -49,7 +49,7 @@ func RangeCall(r skipplus.Range) *Call { return &Call{IsRange: true, Range: r} }
 
 // Ask hands the gateway a call at the given time, or now if that has passed.
 func (n *Node) Ask(at time.Duration, call *Call) {
-	call.Origin, call.Began = n, max(at, n.world.horizon, n.world.now)
+	call.Origin, call.Began = n, max(at, n.world.now)
 	if call.Timeout == 0 {
 		call.Timeout = gateway.DefaultTimeout
 	}

@@ -36,7 +36,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	}
 	for range w.Mischief.copies(n.random) {
 		arrival := happening{kind: reachesLink, datagram: bytes.Clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
-		n.shard.post(w.phase, n.newEvent(max(at, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
+		n.shard.post(w.phase, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
 	}
 }
 
@@ -104,8 +104,8 @@ func (n *Node) handle(e event) {
 	case n.core == nil || what.to != n.slot:
 	case what.kind == reachesLink:
 		// All addresses of a world are of one IP version.
-		if at, passed := n.link.In(n.now, link.PacketBytes(n.address, len(what.datagram)), n.random); passed {
-			what.kind, e.At = reachesSocket, at
+		if at, passed := n.link.In(n.now-n.world.leastDelay, link.PacketBytes(n.address, len(what.datagram)), n.random); passed {
+			what.kind, e.At = reachesSocket, max(at, n.now)
 			n.queue.Push(e)
 		}
 	case !n.paused:

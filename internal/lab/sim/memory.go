@@ -36,7 +36,10 @@ func PrepareHeap(bytes int64) {
 // MemoryBytes estimates what it takes to play and check a scenario, should every request stay open for as long as it may.
 func MemoryBytes(s *scenario.Scenario) int64 {
 	var stretch, open, mostOpen int64
-	for request := range s.Requests() {
+	for request, err := range s.Requests() {
+		if err != nil {
+			break // Playing it reports that.
+		}
 		if now := int64(request.At / record.Patience); now != stretch {
 			stretch, open = now, 0
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // stride is how far ahead requests are handed to their gateways.
-const stride = 100 * time.Millisecond
+const stride = 200 * time.Millisecond
 
 // ErrNoWarmUp means that the gateways failed before the scenario began.
 var ErrNoWarmUp = errors.New("the fleet did not converge before t=0")

@@ -46,10 +46,10 @@ type client struct {
 	player *Player
 }
 
-// attempt makes the next try. A following page leaves at the end of the window in which the last one came.
+// attempt makes the next try.
 func (c *client) attempt(origin *Node, at time.Duration, call *Call) {
 	w := origin.world
-	at = max(w.epoch+at, w.horizon, w.now)
+	at = max(w.epoch+at, w.now)
 	ask := c.Begin(at - w.epoch)
 	*call = Call{IsRange: c.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit, client: c}
 	origin.Ask(at, call)

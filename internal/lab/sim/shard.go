@@ -81,7 +81,8 @@ func (s *shard) run(w *World, end time.Duration) {
 type eventKind uint8
 
 const (
-	// reachesLink: a datagram has crossed its sender's link and meets its receiver's.
+	// reachesLink: a datagram has crossed its sender's link and met its receiver's. That is handled
+	// the least link delay later, which is still in time, and lets windows be twice as long.
 	reachesLink eventKind = iota
 	reachesSocket
 	callBegins

@@ -55,7 +55,7 @@ type Settings struct {
 
 // World is a simulated network with its gateways. Its time starts at zero.
 //
-// Time advances in windows no longer than the shortest link delay. Nothing sent
+// Time advances in windows no longer than the shortest way across two links. Nothing sent
 // in a window can arrive in it, so each gateway runs through it independently.
 type World struct {
 	// OnEvent, if set, is told of every gateway's events, in time order. It
@@ -65,11 +65,11 @@ type World struct {
 	Mischief Mischief
 
 	settings Settings
-	// horizon is the end of the latest window. Between windows it is not after now.
-	now, horizon time.Duration
-	window       time.Duration
-	nodes        []*Node
-	shards       []*shard
+	now      time.Duration
+	// leastDelay is that of the quickest link.
+	leastDelay time.Duration
+	nodes      []*Node
+	shards     []*shard
 	// phase picks the outboxes being filled. The others are being collected.
 	phase        int
 	recentEvents int
@@ -87,7 +87,7 @@ type World struct {
 
 // NewWorld returns an empty world.
 func NewWorld(settings Settings) *World {
-	w := &World{settings: settings, window: time.Second}
+	w := &World{settings: settings, leastDelay: time.Second}
 	count := 1
 	if settings.Workers > 1 {
 		count = settings.Workers * shardsPerWorker
@@ -114,7 +114,7 @@ func (w *World) Add(id skipplus.ID, profile link.Profile) *Node {
 	n.random = rand.New(&n.source)
 	w.shards[index%len(w.shards)].add(n)
 	w.nodes = append(w.nodes, n)
-	w.window = min(w.window, max(minTransit, time.Duration(profile.DelayMs*float64(time.Millisecond))))
+	w.leastDelay = min(w.leastDelay, time.Duration(profile.DelayMs*float64(time.Millisecond)))
 	return n
 }
 
@@ -172,7 +172,7 @@ func (w *World) RunFor(d time.Duration) { w.RunTo(w.now + d) }
 func (w *World) RunTo(end time.Duration) {
 	w.report()
 	for start := w.nextDue(); start < end; start = w.nextDue() {
-		w.runWindow(min(start+w.window, end))
+		w.runWindow(min(start+max(minTransit, 2*w.leastDelay), end))
 		w.report()
 	}
 	w.now = max(w.now, end)
@@ -197,7 +197,7 @@ func (w *World) nextDue() time.Duration {
 }
 
 func (w *World) runWindow(end time.Duration) {
-	w.phase, w.horizon = w.phase^1, end
+	w.phase ^= 1
 	w.eachShard(w.recentEvents, func(s *shard) { s.run(w, end) })
 	w.now, w.recentEvents = end, 0
 	for _, s := range w.shards {
