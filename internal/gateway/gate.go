@@ -15,12 +15,14 @@ const (
 	reservedRepair share = iota
 	// spareRepair is what repair may use when lookups leave it over.
 	spareRepair
+	// echoes are repair that is not paced.
+	echoes
 	lookups
 )
 
 // eighths of the budget that each share may fill. The two lanes stop short of
 // the whole, so that each finds room at once however busy the other is.
-var eighths = [...]int{reservedRepair: 4, spareRepair: 6, lookups: 7}
+var eighths = [...]int{reservedRepair: 4, spareRepair: 6, echoes: 6, lookups: 7}
 
 const (
 	// packetOverhead is the size of the IP and UDP headers, for pacing.
@@ -90,7 +92,9 @@ func (g *gate) opensAt(now Time, s share) Time {
 	if s != lookups {
 		lane = usage{g.total.datagrams - lane.datagrams, g.total.bytes - lane.bytes}
 		// Repair is paced, so that lookups never queue behind a burst of it.
-		at = max(now, g.idleAt-g.round/10)
+		if s != echoes {
+			at = max(now, g.idleAt-g.round/10)
+		}
 	} else if g.link.slowed() {
 		// What waits here can be packed or shed. What waits on the link pushes probes off it.
 		at = max(now, g.drainedAt-promptLag)
@@ -132,7 +136,7 @@ func (g *gate) pace(now Time, s share, bytes int) {
 		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
 		airTime = airTime * 8 / Time(eighths[spareRepair])
 	}
-	if s != lookups {
+	if s != lookups && s != echoes {
 		g.idleAt = max(g.idleAt, now) + airTime
 	}
 }

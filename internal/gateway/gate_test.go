@@ -54,3 +54,12 @@ func TestNeitherLaneStarvesTheOther(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowLinkPacesAllButEchoes(t *testing.T) {
+	g := newGate(DefaultRound, DefaultBudget)
+	g.link.up.believed = slowestLink
+	g.record(0, reservedRepair, wire.MaxDatagramBytes)
+	if now := 2 * DefaultRound; g.admits(now, reservedRepair) || g.admits(now, lookups) || !g.admits(now, echoes) {
+		t.Errorf("%+v", g)
+	}
+}

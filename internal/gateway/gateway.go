@@ -128,6 +128,7 @@ func (g *Gateway) Advance(now Time) Time {
 	g.drain(&g.notices, lookups)
 	g.drain(&g.queries, lookups)
 	g.repair(spareRepair)
+	g.echoUnpaced()
 
 	next = min(next, g.auditAt, max(g.repairAt, g.gate.opensAt(now, spareRepair)))
 	if g.notices.len()+g.queries.len() > 0 {

@@ -44,18 +44,31 @@ func (g *Gateway) syncNeighbors(share share, dueAt func(*neighbor) Time) {
 	}
 }
 
+// echoUnpaced answers at once, and briefly, the neighbors that have tried often enough to doubt this gateway.
+// If the link is faster than believed, keeping to its pace could cost the gateway its place.
+func (g *Gateway) echoUnpaced() {
+	if !g.gate.link.slowed() || g.repairAt > g.now {
+		return
+	}
+	for _, n := range g.neighbors {
+		if n.echo&tryMask >= briefTries && g.gate.admits(g.now, echoes) {
+			g.sendSync(n, echoes)
+		}
+	}
+}
+
 func (g *Gateway) sendSync(n *neighbor, share share) {
 	m := g.newSync(n.echo)
 	m.Neighbor, m.Wanted, m.NeedView = true, true, n.viewDamaged
 	var suspects []skipplus.ID
-	if !n.doubted {
+	if !n.doubted && share != echoes {
 		suspects = g.suspects()
 	}
 	g.begin()
 
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
-	fresh := !n.challenge.open()
-	ask := n.probeAt <= g.now
+	fresh := !n.challenge.open() && share != echoes
+	ask := n.probeAt <= g.now && share != echoes
 	if fresh && n.welcome && n.told != g.view {
 		g.describeView(n, m, g.room()-syncReserve-8*len(suspects))
 		ask = true
