@@ -62,7 +62,7 @@ type Gateway struct {
 	port     port
 	gate     gate
 	chores   outbox // short replies of the repair lane
-	notices  outbox // shields, receipts and bundles, which go ahead of the queries
+	notices  outbox // shields and bundles, which go ahead of the queries
 	queries  outbox
 	renewals outbox // shields that are no news, which trickle out
 	warnings map[WarningCode]raised

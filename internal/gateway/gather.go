@@ -125,8 +125,6 @@ func (g *Gateway) pollGap(s *shield) Time {
 	case s.Subject == g.id:
 		// The reports of its own polls may fill a third of the link.
 		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
-	case s.Gap && !s.inForce(g.now):
-		gap = 0 // its waiters may now each need a poll of their own
 	case s.Mending:
 		gap = mendingPollGap
 	}

@@ -53,7 +53,11 @@ func (g *Gateway) onReceipt(m *wire.Receipt) {
 	r := &g.receipts
 	if i := slices.IndexFunc(r.awaited, func(a awaited) bool { return a.number == m.Number }); i >= 0 {
 		if s := g.searches.byNonce[r.awaited[i].query.Nonce]; s != nil {
-			s.entered = true
+			if s.entered = true; m.Parked {
+				// More copies would only crowd the gateways that have to do the mending.
+				s.attempts = max(s.attempts, eagerAttempts)
+				g.searches.schedule(s, g.now+mendingPollGap)
+			}
 		}
 		r.awaited = slices.Delete(r.awaited, i, i+1)
 	}

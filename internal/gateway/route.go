@@ -13,7 +13,7 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 		return
 	}
 	if q.Receipt != 0 {
-		g.post(&g.notices, from.Address, &wire.Receipt{Number: q.Receipt})
+		g.post(&g.queries, from.Address, &wire.Receipt{Number: q.Receipt, Parked: g.parks(q)})
 		q.Receipt = 0
 	}
 	if g.isRepeat(q) {

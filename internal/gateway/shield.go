@@ -106,8 +106,23 @@ func (g *Gateway) intercept(q *wire.Query, hop skipplus.ID) bool {
 	return g.divert(s, q)
 }
 
-// standIn returns a place to gather for a deputy that has not heard of the shield, or no longer knows its subject.
+// parks reports whether a query will end up waiting for a gap to be mended.
+func (g *Gateway) parks(q *wire.Query) bool {
+	if len(g.shields) == 0 {
+		return false
+	}
+	hop, _ := g.nextHop(q.Range.From, 0)
+	s := g.shieldFor(q, hop.ID)
+	return s != nil && s.Mending
+}
+
+// standIn returns a place to gather a diverted query that no shield applies to here.
 func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
+	for _, s := range g.shields {
+		if s.Subject != g.id && s.inForce(g.now) && s.covers(q) {
+			return s
+		}
+	}
 	m := &wire.Shield{Subject: hop, Topic: q.Range, PollMillis: uint16(g.config.Round.Milliseconds())}
 	s := g.shieldLike(m)
 	if s == nil {

@@ -82,9 +82,16 @@ func (m *Query) fields(c *codec) {
 }
 
 // Receipt says that the Query with this number has arrived.
-type Receipt struct{ Number uint16 }
+type Receipt struct {
+	Number uint16
+	// Parked: it asks about a gap that is being mended, and is kept until that is done.
+	Parked bool
+}
 
-func (m *Receipt) fields(c *codec) { integer(c, &m.Number, 2) }
+func (m *Receipt) fields(c *codec) {
+	integer(c, &m.Number, 2)
+	c.flags(&m.Parked)
+}
 
 // Report is the word, given after the query with this Nonce began, of a run of
 // gateways: each ran at its address, and each two in a row vouched for the gap
