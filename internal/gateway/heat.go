@@ -41,7 +41,7 @@ type heat struct {
 func (g *Gateway) terminate(q *wire.Query) {
 	g.addHeat(q)
 	if q.Range.From != q.Range.To && q.Range.Contains(g.id) && g.tiredOfRanges() {
-		if s := g.ownShield(q); s != nil {
+		if s := g.ownShield(q.Range); s != nil {
 			g.enqueue(s, q)
 			return
 		}
@@ -64,7 +64,7 @@ func (g *Gateway) addHeat(q *wire.Query) {
 	h.demand.add(g.now, demand)
 	var s *shield
 	if g.budgets(&h.demand) > warmLoad {
-		s = g.ownShield(q)
+		s = g.ownShield(q.Range)
 	}
 	shielded := s != nil && s.inForce(g.now)
 	if !shielded {
@@ -83,10 +83,10 @@ func (g *Gateway) addHeat(q *wire.Query) {
 	}
 }
 
-// ownShield returns this gateway's shield for the topic of a query, in force or not, or nil if there is no room.
-func (g *Gateway) ownShield(q *wire.Query) *shield {
-	m := wire.Shield{Subject: g.id, Topic: q.Range}
-	if gap := g.gapOn(sideOf(g.id, q.Range.From)); spans(gap, q.Range) {
+// ownShield returns this gateway's shield for what is asked, in force or not, or nil if there is no room.
+func (g *Gateway) ownShield(asked skipplus.Range) *shield {
+	m := wire.Shield{Subject: g.id, Topic: asked}
+	if gap := g.gapOn(sideOf(g.id, asked.From)); spans(gap, asked) {
 		m.Topic, m.Gap = gap, true
 	}
 	if s := g.shieldLike(&m); s != nil {

@@ -47,12 +47,11 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 		// Polls for ids that have left the gap would use up the turns of those that are in it.
 		s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return !s.covers(&w.query) })
 	}
-	switch {
-	case !m.Deputize:
-	case subject == nil:
-		g.tell(g.neighbors, &s.Shield, news)
-	default:
-		g.tell(g.neighborsToTell(subject, m.Edition%2 == 0), &s.Shield, news)
+	if m.Deputize {
+		// The subject tells its other neighbors itself.
+		g.tell(slices.DeleteFunc(slices.Clone(g.neighbors), func(n *neighbor) bool {
+			return subject != nil && g.hints.holds(subject.slot, n.ID)
+		}), &s.Shield, news)
 	}
 }
 
@@ -92,33 +91,6 @@ func (g *Gateway) shareShields(n *neighbor) {
 			g.tell([]*neighbor{n}, m, true)
 		}
 	}
-}
-
-// neighborsToTell returns those who should hear a neighbor's news from this gateway.
-// Of all the neighbors that one shares with it, that falls to the one with the lowest id,
-// or else the highest. They take turns, so that a dead one does not keep all news from it.
-func (g *Gateway) neighborsToTell(subject *neighbor, lowest bool) []*neighbor {
-	toldByOthers := map[uint16]bool{subject.slot: true}
-	now := tickOf(g.now)
-	rest := g.hints.entries[:g.hints.search(g.id)]
-	if !lowest {
-		rest = g.hints.entries[g.hints.beside(g.id, right):]
-	}
-	for len(rest) > 0 {
-		same := rest[:1]
-		for len(same) < len(rest) && rest[len(same)].id == rest[0].id {
-			same = rest[:len(same)+1]
-		}
-		if slices.ContainsFunc(same, func(h hint) bool { return h.holder == subject.slot && !h.shunned(now) }) {
-			for _, h := range same {
-				toldByOthers[h.holder] = true
-			}
-		}
-		rest = rest[len(same):]
-	}
-	return slices.DeleteFunc(slices.Clone(g.neighbors), func(n *neighbor) bool {
-		return toldByOthers[n.slot] || n.doubted || g.hints.holds(subject.slot, n.ID)
-	})
 }
 
 // pushBack has a swamped deputy's neighbors gather too, which bounds what it is sent whatever the crowd.
