@@ -14,28 +14,7 @@ const (
 	// A shield outlives two lost renewals, and is changed at most every shieldGap.
 	shieldRenewal = shieldLife / 3
 	shieldGap     = 400 * time.Millisecond
-	// wideGap is how many neighbors in a row must be silent to show that a district has gone.
-	wideGap = 12
 )
-
-// shieldWideGap shields a gap that has swallowed a district before its crowd comes. That comes all at once,
-// when the hints of the dead are dropped, and would fill the links that the shield has to cross.
-func (g *Gateway) shieldWideGap(side side) {
-	silent := 0
-	for n := range g.neighbors.outward(g.id, side) {
-		if !n.doubted {
-			break
-		}
-		silent++
-	}
-	gap, other := g.gapOn(side), g.adjacent(1-side)
-	if silent < wideGap || other == nil || other.doubted {
-		return
-	}
-	if s := g.ownShield(gap); s != nil && !s.inForce(g.now) {
-		g.issueShield(s, shieldLife)
-	}
-}
 
 // reviewOwnShield renews, corrects or withdraws a shield that is in force, and returns when to look again.
 func (g *Gateway) reviewOwnShield(s *shield) Time {
@@ -49,7 +28,7 @@ func (g *Gateway) reviewOwnShield(s *shield) Time {
 	outdated := s.Gap && (s.Topic != g.gapOn(s.side()) || s.Mending == g.vouches(s.side()))
 	if outdated || age >= shieldRenewal {
 		life := shieldLife
-		if g.budgets(&s.load) < coolLoad && (age >= shieldRenewal || !s.Mending) {
+		if g.budgets(&s.load) < coolLoad {
 			life = 0
 		}
 		g.issueShield(s, life)

@@ -155,7 +155,6 @@ func (g *Gateway) doubt(n *neighbor) {
 		g.unpinAddress()
 	}
 	g.shun(n.ID)
-	g.shieldWideGap(sideOf(g.id, n.ID))
 	if n.challenge.firstAt > g.liveness.lastAlarm+alarmEvery/4 {
 		g.raiseAlarm()
 	}
