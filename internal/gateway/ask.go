@@ -16,6 +16,8 @@ const (
 	// eagerAttempts follow each other closely. Later ones come every slowRetry.
 	eagerAttempts = 3
 	slowRetry     = time.Second
+	// retryPerGateway spaces the queries of a client's retry.
+	retryPerGateway = 200 * time.Microsecond
 	// maxEagerCopies bounds how a lookup multiplies when its first hops are dead.
 	maxEagerCopies = 10
 )
@@ -35,7 +37,8 @@ func (g *Gateway) ask(s *search) {
 		holes, wait = 2, max(wait, g.jitter(slowRetry))
 	}
 	if s.resumed && s.lookup {
-		wait = max(wait, DefaultTimeout) // the query is parked beside the gap for that long, if there is a crowd
+		// Those who wait for one gap grow with the fleet, and the gateways beside it that they all ask do not.
+		wait = max(wait, min(Time(g.fleetSize())*retryPerGateway, DefaultTimeout))
 	}
 	if !s.lookup && len(s.proof) == 0 {
 		wait += 4 * g.timing.roundTrip() // a popular range takes that much longer

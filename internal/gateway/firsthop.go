@@ -26,7 +26,7 @@ func (g *Gateway) launch(q *wire.Query, failures uint8) {
 // do not share a fate. It need not be nearer than the origin.
 func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	target, choice := q.Range.From, int(q.Copy)
-	if target == g.id && choice%2 == 0 && usable(g.address.current) {
+	if target == g.id && (choice%2 == 0 || len(g.neighbors) == 0) && usable(g.address.current) {
 		// Even a gateway's own address is proved over the network: it may have changed unannounced.
 		return wire.Pointer{ID: g.id, Address: g.address.current}, true
 	}

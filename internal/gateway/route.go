@@ -12,10 +12,10 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 	if q.To.ID != g.id || q.Hops >= maxHops {
 		return
 	}
-	if q.Receipt != 0 {
+	if q.Receipt != 0 && !g.busy() { // it would come too late
 		g.post(&g.queries, from.Address, &wire.Receipt{Number: q.Receipt, Parked: g.parks(q)})
-		q.Receipt = 0
 	}
+	q.Receipt = 0
 	if g.isRepeat(q) {
 		return
 	}

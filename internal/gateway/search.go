@@ -13,6 +13,8 @@ const (
 	searchesPerDatagram = 32
 	// lavishLoad is the rate of own requests, in budgets, up to which each is sent twice and with receipts.
 	lavishLoad = 0.15
+	// fewRequestsLoad is the rate up to which they are never refused for the queue of others' queries.
+	fewRequestsLoad = 0.08
 )
 
 // search is a request in flight that began at this gateway.
@@ -115,5 +117,7 @@ func (g *Gateway) advanceSearches() Time {
 	return never
 }
 
-// asksLittle reports whether this gateway's own few requests go ahead of others'. On a slow link, those could shut them out for good.
-func (g *Gateway) asksLittle() bool { return g.gate.link.slowed() && g.searches.Len() < MinBudget }
+// asksLittle reports whether this gateway's own few requests go ahead of others', which could shut them out for good.
+func (g *Gateway) asksLittle() bool {
+	return g.gate.link.slowed() && g.searches.Len() < MinBudget || g.budgets(&g.requests) <= fewRequestsLoad
+}
