@@ -7,6 +7,8 @@ import (
 const (
 	// slowestLink is the least that a link is believed to carry, in bytes a second: 32 kbit/s.
 	slowestLink = 4000
+	// budgetShare is how much of a link the budget is sized to fill.
+	budgetShare = 0.8
 	// queuedSyncs in a row show a queue on this gateway's own link, which delays all peers alike.
 	queuedSyncs = 3
 	// A belief falls and rises by these factors, at most once a round trip.
@@ -63,9 +65,9 @@ func (c *capacity) quiet(now Time) bool {
 	return c.up.traffic.levelAt(now) < quietBytes && c.down.traffic.levelAt(now) < quietBytes
 }
 
-// bounded also turns junk, which may be no number, into a rate.
+// bounded takes a link that can carry the whole budget for a fast one. It also turns junk, which may be no number, into a rate.
 func (c *capacity) bounded(believed float64) float64 {
-	if believed < c.most {
+	if believed < c.most*budgetShare {
 		return min(max(believed, slowestLink), c.most)
 	}
 	return c.most
@@ -168,6 +170,6 @@ func (c *capacity) wantsSample(now, roundTrip Time) bool {
 
 func (c *capacity) audit() {
 	c.up.believed, c.down.believed = c.bounded(c.up.believed*beliefDrift), c.bounded(c.down.believed*beliefDrift)
-	c.carried = c.bounded(c.carried)
+	c.carried = min(c.carried, c.most)
 	c.up.cleared, c.down.cleared = min(c.up.cleared, c.most), min(c.down.cleared, c.most)
 }

@@ -65,7 +65,7 @@ func newGate(round Time, budget int) gate {
 	return gate{
 		round:     round,
 		limit:     usage{budget, bytes},
-		link:      newCapacity(perSecond(float64(bytes*5/4), round)), // the budget is sized to fill four fifths of it
+		link:      newCapacity(perSecond(float64(bytes)/budgetShare, round)),
 		drainedAt: longAgo,
 		recent:    make([]sending, budget),
 		idleAt:    longAgo,

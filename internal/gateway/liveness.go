@@ -116,7 +116,7 @@ func (g *Gateway) judgeNeighbors() {
 			g.doubt(n)
 		case n.doubted && g.isDead(n):
 			dead = append(dead, n)
-		case n.doubted && !g.ownLinkWorked(n):
+		case n.doubted && (!g.ownLinkWorked(n) || g.flooded() && g.now-g.liveness.echoAt > minSilence/4):
 			g.probe(g.neighbors[g.random.IntN(len(g.neighbors))]) // to learn whether the fault is here
 		}
 	}

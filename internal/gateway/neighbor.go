@@ -46,6 +46,7 @@ type neighbor struct {
 
 	challenge challenge
 	probeAt   Time
+	addedAt   Time
 	heardAt   Time
 	roundTrip Time
 	lag       lagMeter
@@ -161,7 +162,7 @@ func (g *Gateway) adjacent(side side) *neighbor {
 
 // addNeighbor puts a wanted pointer into the stable set. Those that it displaces become held leads.
 func (g *Gateway) addNeighbor(pointer wire.Pointer, bits skipplus.Bits) *neighbor {
-	n := &neighbor{Pointer: pointer, bits: bits, slot: g.freeSlot(), probeAt: g.now, tellAt: g.now, floodedAt: longAgo}
+	n := &neighbor{Pointer: pointer, bits: bits, slot: g.freeSlot(), addedAt: g.now, probeAt: g.now, tellAt: g.now, floodedAt: longAgo}
 	i, _ := g.neighbors.search(pointer.ID)
 	g.neighbors = slices.Insert(g.neighbors, i, n)
 	g.neighborsChanged(EventNeighborAdded, n)

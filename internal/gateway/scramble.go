@@ -19,7 +19,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			echo: s.Uint32(), challenge: s.challenge(), probeAt: s.time(), heardAt: s.time(), roundTrip: s.time(), floodedAt: s.time(),
 			unrest: uint8(s.Uint32()), confirmed: s.flag(), doubted: s.flag(), mutual: s.flag(), welcome: s.flag(),
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
-			presumedDead: s.flag(), joining: s.flag(), shunnedUntil: s.time(),
+			presumedDead: s.flag(), joining: s.flag(), addedAt: s.time(), shunnedUntil: s.time(),
 			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
 			heardCounter: s.Uint32(),
 		}

@@ -7,17 +7,23 @@ func (g *Gateway) ownLinkWorked(n *neighbor) bool { return g.liveness.echoAt > n
 
 // silenceExcused reports whether a full link, at either end, may be why a suspect does not answer.
 func (g *Gateway) silenceExcused(n *neighbor) bool {
-	// A hub keeps saying so only to those that it holds.
-	return g.flooded() || g.now-n.floodedAt < 2*minSilence || !n.mutual && n.floodedAt == n.heardAt
+	// A link can be full and drop nothing, as the others' echoes then show. A hub says that it is full only to those that it holds.
+	dropping := g.flooded() && (g.timing.loss > overflowLoss || g.now-g.liveness.echoAt > minSilence/2)
+	return dropping || g.now-n.floodedAt < 2*minSilence || !n.mutual && n.floodedAt == n.heardAt
+}
+
+// likelyBusy reports whether a suspect was last seen in the thick of a repair: the edge was new, or it was joining on a slow link.
+func (n *neighbor) likelyBusy() bool {
+	began := n.challenge.firstAt
+	return (began-n.addedAt).Abs() < minSilence || n.joining && n.roundTrip > fullQueue && began-n.heardAt < minSilence
 }
 
 // isDead counts only the silence that this gateway was awake to hear.
 func (g *Gateway) isDead(n *neighbor) bool {
 	silence := g.now - n.challenge.firstAt
 	needed := max(minSilence, 6*g.timing.roundTrip()+2*g.timing.timeout(0), minSilence/2+2*n.roundTrip)
-	struggling := n.joining && n.roundTrip > fullQueue && n.challenge.firstAt-n.heardAt < minSilence
-	if !g.ownLinkWorked(n) || struggling {
-		needed *= 2 // the fault may be here, or a newcomer has yet to find its link's rate
+	if !g.ownLinkWorked(n) || n.likelyBusy() {
+		needed *= 2
 	}
 	if g.silenceExcused(n) || g.now < g.liveness.catchUpUntil {
 		needed = maxPatience

@@ -73,3 +73,20 @@ func TestASuspectThatAnswersAfterAllGetsItsPlaceBack(t *testing.T) {
 		t.Error("nobody's place was filled")
 	}
 }
+
+func TestAFullLinkThatDropsNothingPutsNoVerdictOff(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	busy, dead := nodes[7], nodes[8]
+	junk := make([]byte, 1100) // at this rate, nine tenths of a field link
+	fill := func(limit time.Duration, done func() bool) bool {
+		for end := f.Now() + limit; f.Now() < end && !done(); f.RunFor(10 * time.Millisecond) {
+			busy.Inject(f.Address(spareSlot), junk)
+		}
+		return done()
+	}
+	fill(5*time.Second, func() bool { return false })
+	dead.PowerCut()
+	if !fill(6*time.Second, func() bool { return !holds(busy, dead) }) {
+		t.Errorf("no verdict: %+v", busy.Status())
+	}
+}
