@@ -51,7 +51,7 @@ type Gateway struct {
 	farewell  farewell
 
 	searches   searchTable
-	requests   rate
+	requests   requests
 	unanswered []unanswered
 	receipts   receipts
 	shields    []*shield

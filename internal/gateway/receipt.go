@@ -76,10 +76,10 @@ func (g *Gateway) advanceReceipts() Time {
 		if a.query.Origin.IsValid() {
 			// Beside a dead district every other hop is dead too, so only one more is watched.
 			a.query.Careful = a.failures == 0
-			g.counters.Hedged++
+			g.countHedge()
 			g.route(&a.query, a.failures+1)
 		} else if s := g.searches.byNonce[a.query.Nonce]; s != nil {
-			g.counters.Hedged++
+			g.countHedge()
 			g.relaunch(s, &a.query, a.failures+1)
 		}
 	}

@@ -71,7 +71,7 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 
 // scrambleSearches spares the requests of clients, which are not protocol state, and their proofs.
 func (g *Gateway) scrambleSearches(s scrambler) {
-	g.requests, g.unanswered = s.rate(), []unanswered{{want: s.idRange(), at: s.time()}}
+	g.requests, g.unanswered = requests{s.rate(), uint8(s.Uint32())}, []unanswered{{want: s.idRange(), at: s.time()}}
 	g.heat = heat{demand: s.rate(), ranging: s.rate(), drainedAt: s.time(), edition: uint8(s.Uint32()), remindAt: s.time(), knockAt: s.time()}
 	g.heat.renewAt, g.bundles.sentAt, g.bundles.spent = s.time(), s.time(), s.rate()
 	g.repeats = []queryKey{{nonce: s.Uint64(), from: s.pointer().ID}}

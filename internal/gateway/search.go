@@ -11,10 +11,6 @@ import (
 const (
 	// searchesPerDatagram times the budget caps the requests in flight.
 	searchesPerDatagram = 32
-	// lavishLoad is the rate of own requests, in budgets, up to which each is sent twice and with receipts.
-	lavishLoad = 0.15
-	// fewRequestsLoad is the rate up to which they are never refused for the queue of others' queries.
-	fewRequestsLoad = 0.08
 )
 
 // search is a request in flight that began at this gateway.
@@ -68,7 +64,7 @@ func (g *Gateway) Range(now Time, request RangeRequest) {
 // admit refuses at once what could only wait. Work that is under way comes first.
 func (g *Gateway) admit(now Time, s *search, timeout Time) {
 	g.setClock(now)
-	g.requests.add(now, 1)
+	g.countRequest()
 	switch {
 	case g.farewell.begun:
 		g.answer(Answer{Tag: s.tag, Reason: ReasonStopping})
@@ -77,7 +73,7 @@ func (g *Gateway) admit(now Time, s *search, timeout Time) {
 		g.warn(WarnOverBudget, netip.AddrPort{})
 		g.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
 	default:
-		s.nonce, s.lavish = g.random.Uint64(), g.budgets(&g.requests) <= lavishLoad && !g.busy() && now >= g.liveness.distrustUntil
+		s.nonce, s.lavish = g.random.Uint64(), g.mayBeLavish()
 		if slices.ContainsFunc(g.unanswered, func(u unanswered) bool { return u.want == s.want && (now-u.at).Abs() < 2*slowRetry }) {
 			// A client's retry goes on where the last request left off, or a dead district's flanks would drown.
 			s.attempts, s.copies, s.lavish, s.resumed = eagerAttempts, uint8(2+g.random.IntN(4)), false, true
@@ -110,14 +106,9 @@ func (g *Gateway) advanceSearches() Time {
 			// A retry would only lengthen the queue that may have held up the first try.
 			g.searches.schedule(s, g.now+g.hedgeAfter())
 		default:
-			g.counters.Hedged++
+			g.countHedge()
 			g.ask(s)
 		}
 	}
 	return never
-}
-
-// asksLittle reports whether this gateway's own few requests go ahead of others', which could shut them out for good.
-func (g *Gateway) asksLittle() bool {
-	return g.gate.link.slowed() && g.searches.Len() < MinBudget || g.budgets(&g.requests) <= fewRequestsLoad
 }
