@@ -72,7 +72,7 @@ func (n *Node) planSave() {
 
 func (n *Node) saveAsPlanned() {
 	again := false
-	if !n.call(func() { n.disk.planned, again = false, n.paused }) {
+	if !n.turn(func() { n.disk.planned, again = false, n.paused }) {
 		return
 	}
 	if !again {
@@ -82,14 +82,14 @@ func (n *Node) saveAsPlanned() {
 		}
 	}
 	if again {
-		n.call(n.planSave)
+		n.turn(n.planSave)
 	}
 }
 
 // Save writes the peers to the data folder now, if they have changed.
 func (n *Node) Save() error {
 	var peers []wire.Pointer
-	if n.disk == nil || !n.call(func() { peers = n.core.Remembered() }) {
+	if n.disk == nil || !n.turn(func() { peers = n.core.Remembered() }) {
 		return nil
 	}
 	return n.disk.save(peers)
