@@ -70,16 +70,21 @@ func (g *Gateway) auditHints() {
 	}
 	g.hints.entries = slices.DeleteFunc(g.hints.entries, func(h hint) bool { return int(h.holder) >= len(views) || !views[h.holder].held })
 	var bits skipplus.Bits
+	var part uint32
 	for i := range g.hints.entries {
 		h := &g.hints.entries[i]
-		if i == 0 || h.id != g.hints.entries[i-1].id {
+		newID := i == 0 || h.id != g.hints.entries[i-1].id
+		if newID {
 			bits = g.bitsOf(h.id)
+		}
+		if newID || h.address != g.hints.entries[i-1].address {
+			part = fingerprint(g.hints.pointer(*h))
 		}
 		h.topBits = topBits(bits)
 		if !h.shunned(tickOf(g.now)) {
 			h.shunnedAt = 0
 		}
-		views[h.holder].digest += fingerprint(g.hints.pointer(*h))
+		views[h.holder].digest += part
 	}
 	for _, n := range g.neighbors {
 		if digest := views[n.slot].digest; n.viewDigest != digest {

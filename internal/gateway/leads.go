@@ -154,7 +154,7 @@ func (g *Gateway) isNews(pointer wire.Pointer, bits skipplus.Bits) bool {
 	if pointer.ID == g.id {
 		return pointer.Address != g.address.current
 	}
-	return g.neighbors.at(pointer) == nil && g.wants(pointer.ID, bits)
+	return g.wants(pointer.ID, bits) && g.neighbors.at(pointer) == nil
 }
 
 // hearOf takes in pointers that nobody relies on this gateway to keep.

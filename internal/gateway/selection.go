@@ -36,9 +36,17 @@ func (s *selector) moveTo(id skipplus.ID) *neighbor {
 
 // wants reports whether the stable set would take a gateway, or has it.
 func (g *Gateway) wants(id skipplus.ID, bits skipplus.Bits) bool {
-	s := g.selector(sideOf(g.id, id))
-	s.moveTo(id)
-	return s.Wants(bits)
+	walk := skipplus.NewWalk(g.bits)
+	for n := range g.neighbors.outward(g.id, sideOf(g.id, id)) {
+		if !skipplus.Between(g.id, n.ID, id) {
+			break
+		}
+		// The nearest few neighbors rule out most gateways.
+		if n.selectedBy(&walk); !walk.Wants(bits) {
+			return false
+		}
+	}
+	return true
 }
 
 // reviewLeads gives up the silent, takes what the hints offer, and marks whom to challenge.

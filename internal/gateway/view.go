@@ -41,25 +41,45 @@ func (g *Gateway) publishView() {
 		return
 	}
 	g.view = newView(g.neighbors.presumedLiving())
+	// Most neighbors were told the same view.
+	var told *view
+	untold := make([]*neighbor, 0, 64)
 	for _, n := range g.neighbors {
-		switch {
-		case !n.welcome || n.tellAt <= g.now:
-		case g.hasNewsFor(n):
+		if !n.welcome || n.tellAt <= g.now {
+			continue
+		}
+		if n.told != nil && n.told != told {
+			told, untold = n.told, n.told.appendMissing(untold[:0], g.neighbors)
+		}
+		if n.told == nil || g.hasNewsFor(n, untold) {
 			n.tellAt = g.now
-		default:
+		} else {
 			n.tellAt = min(n.tellAt, g.now+lazyView)
 		}
 	}
 }
 
-// hasNewsFor reports whether the stable set holds a gateway that a neighbor lacks and may want.
-func (g *Gateway) hasNewsFor(n *neighbor) bool {
-	if n.told == nil {
-		return true
+// appendMissing appends the neighbors that a view lacks.
+func (v *view) appendMissing(missing []*neighbor, neighbors neighborSet) []*neighbor {
+	rest := v.pointers
+	for _, n := range neighbors {
+		for len(rest) > 0 && rest[0].ID < n.ID {
+			rest = rest[1:]
+		}
+		if len(rest) == 0 || rest[0] != n.Pointer {
+			missing = append(missing, n)
+		}
+	}
+	return missing
+}
+
+// hasNewsFor reports whether a neighbor lacks and may want one of those that it has not been told of.
+func (g *Gateway) hasNewsFor(n *neighbor, untold []*neighbor) bool {
+	if len(untold) == 0 {
+		return false
 	}
 	for other := range g.selectionFor(n.ID, n.bits) {
-		_, told := slices.BinarySearchFunc(n.told.pointers, other.Pointer, comparePointers)
-		if !told && !g.hints.holds(n.slot, other.ID) {
+		if slices.Contains(untold, other) && !g.hints.holds(n.slot, other.ID) {
 			return true
 		}
 	}

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -67,15 +66,33 @@ func (c *codec) raw(field []byte) {
 	}
 }
 
+// tail moves the last size bytes of a word. It returns the word, with those bytes replaced if they were read.
+func (c *codec) tail(word uint64, size int) uint64 {
+	switch bytes := c.bytes; {
+	case size == 0:
+	case !c.reading:
+		for shift := 8 * (size - 1); shift >= 0; shift -= 8 {
+			bytes = append(bytes, byte(word>>shift))
+		}
+		c.bytes = bytes
+	case len(bytes) < size:
+		c.failed, c.bytes = true, nil
+	default:
+		word >>= 8 * size
+		for _, next := range bytes[:size] {
+			word = word<<8 | uint64(next)
+		}
+		c.bytes = bytes[size:]
+	}
+	return word
+}
+
 // integer moves an unsigned field as size bytes.
 func integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *codec, value *T, size int) {
-	var field [8]byte
-	if !c.reading {
-		binary.BigEndian.PutUint64(field[:], uint64(*value))
-	}
-	c.raw(field[8-size:])
 	if c.reading {
-		*value = T(binary.BigEndian.Uint64(field[:]))
+		*value = T(c.tail(0, size))
+	} else {
+		c.tail(uint64(*value), size)
 	}
 }
 

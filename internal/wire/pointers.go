@@ -20,73 +20,87 @@ const (
 	wholeIP = 15
 )
 
-// flatPointer is a pointer's bytes: id, IP address, port.
-type flatPointer [8 + 16 + 2]byte
+// flatPointer is a pointer as numbers. The 16-byte IP address is high and low.
+type flatPointer struct{ id, high, low, port uint64 }
 
-// flatten takes the zero Pointer for what comes before a list's first: IPv4 address 0.0.0.0.
-func flatten(p Pointer) (flat flatPointer) {
-	ip := p.Address.Addr()
-	if !ip.IsValid() {
-		ip = netip.IPv4Unspecified()
+// beforeFirst is what a list's first pointer is compared with: id 0 at IPv4 address 0.0.0.0, port 0.
+var beforeFirst = flatPointer{low: mappedIPv4 << 32}
+
+// mappedIPv4 is what precedes an IPv4 address in its 16-byte form.
+const mappedIPv4 = 0xffff
+
+func flatten(p *Pointer) flatPointer {
+	flat := flatPointer{id: uint64(p.ID), low: beforeFirst.low, port: uint64(p.Address.Port())}
+	if ip := p.Address.Addr(); ip.Is4() {
+		four := ip.As4()
+		flat.low |= uint64(binary.BigEndian.Uint32(four[:]))
+	} else if ip.IsValid() {
+		sixteen := ip.As16()
+		flat.high, flat.low = binary.BigEndian.Uint64(sixteen[:]), binary.BigEndian.Uint64(sixteen[8:])
 	}
-	binary.BigEndian.PutUint64(flat[:], uint64(p.ID))
-	*(*[16]byte)(flat[8:]) = ip.As16()
-	binary.BigEndian.PutUint16(flat[24:], p.Address.Port())
 	return flat
 }
 
-func (f *flatPointer) pointer() Pointer {
-	ip := netip.AddrFrom16([16]byte(f[8:])).Unmap()
-	return Pointer{ID: skipplus.ID(binary.BigEndian.Uint64(f[:])), Address: netip.AddrPortFrom(ip, binary.BigEndian.Uint16(f[24:]))}
+func (f *flatPointer) address() netip.AddrPort {
+	if f.high == 0 && f.low>>32 == mappedIPv4 {
+		var four [4]byte
+		binary.BigEndian.PutUint32(four[:], uint32(f.low))
+		return netip.AddrPortFrom(netip.AddrFrom4(four), uint16(f.port))
+	}
+	var sixteen [16]byte
+	binary.BigEndian.PutUint64(sixteen[:], f.high)
+	binary.BigEndian.PutUint64(sixteen[8:], f.low)
+	return netip.AddrPortFrom(netip.AddrFrom16(sixteen), uint16(f.port))
 }
 
-// shapeAfter is: id bytes less one (3 bits), port follows (1 bit), IP bytes (4 bits).
-func (f *flatPointer) shapeAfter(previous *flatPointer) (shape uint8) {
-	differing := func(at int) uint8 {
-		return uint8(bits.Len64(binary.BigEndian.Uint64(f[at:])^binary.BigEndian.Uint64(previous[at:]))+7) / 8
+// shape is: id bytes less one (3 bits), port follows (1 bit), IP bytes (4 bits).
+type shape uint8
+
+func (f *flatPointer) shapeAfter(previous *flatPointer) (s shape) {
+	differing := func(a, b uint64) shape { return shape(bits.Len64(a^b)+7) / 8 }
+	if s = differing(f.low, previous.low); f.high != previous.high {
+		s = min(8+differing(f.high, previous.high), wholeIP)
 	}
-	if shape = differing(16); differing(8) > 0 {
-		shape = min(8+differing(8), wholeIP)
+	if f.port != previous.port {
+		s |= 1 << 4
 	}
-	if [2]byte(f[24:]) != [2]byte(previous[24:]) {
-		shape |= 1 << 4
-	}
-	return shape | (max(differing(0), 1)-1)<<5
+	return s | (max(differing(f.id, previous.id), 1)-1)<<5
 }
 
-// parts returns the stretches of a pointer that a shape transmits.
-func (f *flatPointer) parts(shape uint8) [3][]byte {
-	ipBytes := shape & wholeIP
-	if ipBytes == wholeIP {
-		ipBytes = 16
+// sizes returns how many trailing bytes of each part follow.
+func (s shape) sizes() (id, ip, port int) {
+	if ip = int(s & wholeIP); ip == wholeIP {
+		ip = 16
 	}
-	return [...][]byte{f[7-shape>>5 : 8], f[24-ipBytes : 24], f[26-shape>>4&1*2:]}
+	return int(s>>5) + 1, ip, int(s>>4&1) * 2
 }
 
 // BytesAfter returns the room that a pointer needs at the end of a list.
 func (p Pointer) BytesAfter(list []Pointer) int {
-	flat, previous := flatten(p), flatten(Pointer{})
+	flat, previous := flatten(&p), beforeFirst
 	if len(list) > 0 {
-		previous = flatten(list[len(list)-1])
+		previous = flatten(&list[len(list)-1])
 	}
-	parts := flat.parts(flat.shapeAfter(&previous))
-	return max(1+len(parts[0])+len(parts[1])+len(parts[2]), minPointerBytes)
+	id, ip, port := flat.shapeAfter(&previous).sizes()
+	return max(1+id+ip+port, minPointerBytes)
 }
 
 func (c *codec) pointers(pointers *[]Pointer) {
-	previous := flatten(Pointer{})
+	flat := beforeFirst
 	for i := range count(c, pointers) {
-		flat, shape := previous, uint8(0)
+		p, s := &(*pointers)[i], shape(0)
 		if !c.reading {
-			flat = flatten((*pointers)[i])
-			shape = flat.shapeAfter(&previous)
+			previous := flat
+			flat = flatten(p)
+			s = flat.shapeAfter(&previous)
 		}
-		integer(c, &shape, 1)
-		for _, part := range flat.parts(shape) {
-			c.raw(part)
-		}
-		if previous = flat; c.reading {
-			(*pointers)[i] = flat.pointer()
+		id, ip, port := shape(c.tail(uint64(s), 1)).sizes()
+		flat.id = c.tail(flat.id, id)
+		flat.high = c.tail(flat.high, max(ip-8, 0))
+		flat.low = c.tail(flat.low, min(ip, 8))
+		flat.port = c.tail(flat.port, port)
+		if c.reading {
+			p.ID, p.Address = skipplus.ID(flat.id), flat.address()
 		}
 	}
 }
