@@ -117,6 +117,12 @@ func (g *Gateway) onCaller(from *sender, m *wire.Sync) {
 		}
 		return
 	}
+	if m.Neighbor && m.Nonce&tryMask >= briefTries {
+		// It is on its way to a verdict, and cannot wait its turn among the callers.
+		reply := g.newSync(m.Nonce)
+		reply.At, reply.Wanted = from.Address, g.wants(from.ID, g.bitsOf(from.ID))
+		g.post(&g.chores, from.Address, reply)
+	}
 	if l := g.addLead(from.Pointer, caller); l != nil {
 		l.echo, l.owedReply = m.Nonce, true
 	}
