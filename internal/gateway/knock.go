@@ -64,7 +64,11 @@ func (g *Gateway) knock(k *knock, longest Time, share share) {
 		return
 	}
 	k.early = false
-	k.nonce, k.sentAt, k.wait, k.stretch = g.nonce(), g.now, min(max(k.wait/2*3, firstKnock), 2*longest), g.stretch()
+	growth := k.wait / 2
+	if len(g.neighbors) == 0 {
+		growth = min(growth, firstKnock/4) // a full hub takes in as many whatever their pace, and the last should not wait long
+	}
+	k.nonce, k.sentAt, k.wait, k.stretch = g.nonce(), g.now, min(max(k.wait+growth, firstKnock), 2*longest), g.stretch()
 	if k.wait >= longest && len(g.neighbors) > 0 {
 		k.wait = never
 	}
