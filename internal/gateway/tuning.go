@@ -18,6 +18,8 @@ const (
 	minSilence = 2 * time.Second
 	// maxPatience bounds how long a full link, at either end, can put a verdict off.
 	maxPatience = 15 * time.Second
+	// floodedPatience times that is granted to a neighbor that keeps saying that its link is full.
+	floodedPatience = 4
 	// maxTryGap bounds the time between tries, so that slow links lengthen a verdict only by their round trip.
 	maxTryGap = 500 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.

@@ -21,6 +21,10 @@ func (n *neighbor) likelyBusy() bool {
 // isDead counts only the silence that this gateway was awake to hear.
 func (g *Gateway) isDead(n *neighbor) bool {
 	silence := g.now - n.challenge.firstAt
+	if n.floodedAt == n.heardAt {
+		// One whose link drops nine probes in ten can miss them all, and still say why.
+		silence = max(min(silence, g.now-n.heardAt), silence/floodedPatience)
+	}
 	needed := max(minSilence, 6*g.timing.roundTrip()+2*g.timing.timeout(0), minSilence/2+2*n.roundTrip)
 	if !g.ownLinkWorked(n) || n.likelyBusy() {
 		needed *= 2
