@@ -24,6 +24,8 @@ type liveness struct {
 	excuseAt Time
 	// doubtingUntil: there may be suspects.
 	doubtingUntil Time
+	// outage is derived anew while there are.
+	outage skipplus.Range
 	// disproved are hints that failed their challenge, named to their holders until disprovedUntil.
 	disproved      []skipplus.ID
 	disprovedUntil Time

@@ -58,7 +58,7 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.timing.smooth, g.timing.deviation, g.timing.loss = s.time(), s.time(), s.NormFloat64()
 	g.liveness = liveness{
 		alarmAt: s.time(), lastAlarm: s.time(), echoAt: s.time(), distrustUntil: s.time(),
-		floodedUntil: s.time(), excuseAt: s.time(), doubtingUntil: s.time(), alarmingUntil: s.time(), reach: uint8(s.Uint32()), catchUpUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
+		floodedUntil: s.time(), excuseAt: s.time(), doubtingUntil: s.time(), alarmingUntil: s.time(), reach: uint8(s.Uint32()), outage: s.idRange(), catchUpUntil: s.time(), disproved: []skipplus.ID{s.pointer().ID}, disprovedUntil: s.time(),
 	}
 	if s.IntN(8) == 0 {
 		g.twin = twin{yielded: true, address: s.pointer().Address, challenge: s.challenge(), dueAt: s.time()}
