@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fernmoor.example/fernmoor/internal/skipplus"
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
@@ -17,9 +16,7 @@ func (l *lead) challenged() bool { return (l.first || l.direct) && !l.proved }
 // contactLeads challenges the leads that are wanted and answers the strangers that are not.
 // Which goes first is drawn anew each time, so that neither can starve the other.
 func (g *Gateway) contactLeads(share share) {
-	if g.now < g.liveness.doubtingUntil {
-		g.findOutage()
-	}
+	g.findOutage()
 	answersFirst := g.random.IntN(2) == 0
 	if answersFirst {
 		g.answerCallers(share)
@@ -66,32 +63,6 @@ func (g *Gateway) challengeLeads(share share, unlikely bool) {
 			g.leads.retried = leads[i].Pointer
 		}
 	}
-}
-
-// unlikely leads wait for all other repair. After a storm there are hundreds, and nearly all are dead.
-func (g *Gateway) unlikely(l *lead) bool {
-	return g.now < g.liveness.doubtingUntil && (l.standing == rumor || l.standing == hearsay && (l.challenge.open() || g.liveness.outage.Contains(l.ID)))
-}
-
-// findOutage marks the stretch around this gateway in which every neighbor has lately fallen silent.
-func (g *Gateway) findOutage() {
-	ends := [2]skipplus.ID{g.id, g.id}
-	for _, side := range bothSides {
-		living := skipplus.MaxID * skipplus.ID(side)
-		for n := range g.neighbors.outward(g.id, side) {
-			if !n.doubted {
-				living = n.ID
-				break
-			}
-			ends[side] = n.ID
-		}
-		for _, k := range g.lost {
-			if g.now-k.lostAt < maxPatience && sideOf(g.id, k.ID) == side && skipplus.Between(ends[side], k.ID, living) && skipplus.Between(g.id, k.ID, living) {
-				ends[side] = k.ID
-			}
-		}
-	}
-	g.liveness.outage = skipplus.Range{From: ends[left], To: ends[right]}
 }
 
 func (g *Gateway) contact(l *lead, share share) {
