@@ -31,6 +31,8 @@ type capacity struct {
 	carried float64
 	// sampledAt is when a reading was last asked for, and forgotAt when the path last changed.
 	sampledAt, forgotAt Time
+	// queuedAt is when either direction last showed a queue.
+	queuedAt Time
 }
 
 // direction is one way of the link.
@@ -47,7 +49,7 @@ type direction struct {
 }
 
 func newCapacity(most float64) capacity {
-	c := capacity{most: most, forgotAt: longAgo}
+	c := capacity{most: most, forgotAt: longAgo, queuedAt: longAgo}
 	c.up, c.down = c.fresh(c.up), c.fresh(c.down)
 	return c
 }
@@ -60,6 +62,14 @@ func (c *capacity) fresh(d direction) direction {
 func perSecond(bytes float64, over Time) float64 { return bytes / over.Seconds() }
 
 func (c *capacity) slowed() bool { return c.up.believed < c.most }
+
+// holdsLookups reports whether the belief is fresh enough to make clients wait. An older one is put to the test by them.
+func (c *capacity) holdsLookups(now Time) bool {
+	if c.queuedAt > now {
+		c.queuedAt = longAgo
+	}
+	return c.slowed() && now-c.queuedAt < 2*minSilence
+}
 
 func (c *capacity) quiet(now Time) bool {
 	return c.up.traffic.levelAt(now) < quietBytes && c.down.traffic.levelAt(now) < quietBytes

@@ -95,7 +95,7 @@ func (g *gate) opensAt(now Time, s share) Time {
 		if s != echoes {
 			at = max(now, g.idleAt-g.round/10)
 		}
-	} else if g.link.slowed() {
+	} else if g.link.holdsLookups(now) {
 		// What waits here can be packed or shed. What waits on the link pushes probes off it.
 		at = max(now, g.drainedAt-promptLag)
 	}

@@ -57,9 +57,18 @@ func TestNeitherLaneStarvesTheOther(t *testing.T) {
 
 func TestASlowLinkPacesAllButEchoes(t *testing.T) {
 	g := newGate(DefaultRound, DefaultBudget)
-	g.link.up.believed = slowestLink
+	g.link.up.believed, g.link.queuedAt = slowestLink, 0
 	g.record(0, reservedRepair, wire.MaxDatagramBytes)
 	if now := 2 * DefaultRound; g.admits(now, reservedRepair) || g.admits(now, lookups) || !g.admits(now, echoes) {
+		t.Errorf("%+v", g)
+	}
+}
+
+func TestAnOldBeliefHoldsNoLookupBack(t *testing.T) {
+	g, now := newGate(DefaultRound, DefaultBudget), time.Minute
+	g.link.up.believed, g.link.queuedAt = slowestLink, 0
+	g.record(now, lookups, wire.MaxDatagramBytes)
+	if !g.admits(now, lookups) {
 		t.Errorf("%+v", g)
 	}
 }

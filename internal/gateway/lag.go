@@ -103,6 +103,9 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 			out.replace(full && lossy)
 		}
 	}
+	if max(in.lag, out.lag) >= queuedLag {
+		link.queuedAt = g.now
+	}
 	if in.lag != 0 {
 		link.judgeDownlink(g.now, in, g.readingTakes())
 	}
