@@ -63,3 +63,41 @@ func TestAnAlarmListKnowsItsEarliest(t *testing.T) {
 		t.Errorf("seats %v were due, and the earliest left is %d", due, list.earliest())
 	}
 }
+
+// counter counts its visits. The first one sets off a deadline.
+type counter struct {
+	visits   *int
+	onVisit  func()
+	rungWith chan<- int
+}
+
+func (o *counter) visit(bool) {
+	if *o.visits++; *o.visits == 1 {
+		o.onVisit()
+	}
+}
+
+func (o *counter) ring(alarm) { o.rungWith <- *o.visits }
+
+func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
+	const crowd = 10 * visitsBetweenRings
+	visits, rungWith, seats := 0, make(chan int, 1), make([]seat, crowd)
+	for i := range seats {
+		var err error
+		if seats[i], err = takeSeat(&counter{&visits, func() { seats[crowd-1].set(deadlineAlarm, 0) }, rungWith}); err != nil {
+			t.Fatal(err)
+		}
+		defer seats[i].leave()
+	}
+	// All fall due at once.
+	l := seats[0].loop
+	l.mu.Lock()
+	for _, s := range seats {
+		l.alarms[coreAlarm].set(s.index, 0)
+	}
+	l.sleepUntil(0)
+	l.mu.Unlock()
+	if got := <-rungWith; got > visitsBetweenRings {
+		t.Errorf("the deadline waited for %d visits of %d", got, crowd)
+	}
+}
