@@ -6,8 +6,9 @@ import (
 
 // Tries that a lead gets. One that may be the only link gets as many as a neighbor.
 const (
-	briefTries   = 3
-	hearsayTries = 5
+	forsakenTries = 2
+	briefTries    = 3
+	hearsayTries  = 5
 )
 
 // challenged reports whether a lead is to be proved from here.
@@ -142,6 +143,9 @@ func (g *Gateway) dropSilentLeads() {
 		case hearsay:
 			tries = hearsayTries
 		case rumor, caller, passing:
+		}
+		if l.challenge.tries >= forsakenTries && g.forsaken(l) {
+			tries = forsakenTries
 		}
 		if l.proved {
 			g.reconsiderRival(l)

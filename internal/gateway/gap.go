@@ -46,7 +46,7 @@ func (g *Gateway) viewsCurrent() bool {
 func (g *Gateway) disturbed() bool {
 	return len(g.neighbors) == 0 || g.leads.gapBlocked ||
 		slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return !n.confirmed || !n.mutual || n.doubted }) ||
-		slices.ContainsFunc(g.leads.entries, (*lead).promising)
+		slices.ContainsFunc(g.leads.entries, g.promising)
 }
 
 // settled reports whether the gateway has been locally stable for the hold-down.

@@ -57,11 +57,6 @@ type lead struct {
 // overdue leads have missed an answer, and no longer keep others waiting.
 func (l *lead) overdue() bool { return l.challenge.tries > 1 }
 
-// promising leads may yet change the stable set.
-func (l *lead) promising() bool {
-	return (l.wanted || l.direct) && (l.standing == held || l.standing == hearsay && l.challenge.tries <= briefTries)
-}
-
 // leadTable is sorted by id and address.
 type leadTable struct {
 	entries []*lead

@@ -8,6 +8,14 @@ func (g *Gateway) unlikely(l *lead) bool {
 		(l.standing == rumor || l.standing == hearsay && (l.challenge.open() || g.liveness.outage.Contains(l.ID)))
 }
 
+// promising leads may yet change the stable set.
+func (g *Gateway) promising(l *lead) bool {
+	return (l.wanted || l.direct) && (l.standing == held || l.standing == hearsay && l.challenge.tries <= briefTries && !g.forsaken(l))
+}
+
+// forsaken leads are unlikely, and in no neighbor's view.
+func (g *Gateway) forsaken(l *lead) bool { return g.unlikely(l) && len(g.hints.withID(l.ID)) == 0 }
+
 // findOutage marks the stretch around this gateway in which every neighbor has lately fallen silent.
 // A fast link gains nothing by that, as it can try all the leads from there in a second.
 func (g *Gateway) findOutage() {
