@@ -75,7 +75,8 @@ func (g *Gateway) reviewLeads() {
 // scanHints makes leads of the hints that SKIP+ selects from the neighbors and their views together.
 // That does the work of the published rule that introduces all neighbors to each other.
 func (g *Gateway) scanHints(side side) {
-	s, now := g.selector(side), tickOf(g.now)
+	// One late receipt shuns a hint, which is too little to keep a wanted gateway out for long.
+	s, soon := g.selector(side), tickOf(g.now+shunFor*3/4)
 	passed, unheard := g.id, g.unheardHolders()
 	for i := g.hints.beside(g.id, side); g.hints.has(i); i += side.step() {
 		h := &g.hints.entries[i]
@@ -87,10 +88,10 @@ func (g *Gateway) scanHints(side side) {
 		if h.id != passed && !s.Wants(bits) || n != nil && n.Address == g.hints.pointer(*h).Address {
 			continue
 		}
-		if h.shunned(now) {
+		if h.shunned(soon) {
 			adjacent := g.adjacent(side)
 			g.leads.gapBlocked = g.leads.gapBlocked || adjacent == nil || skipplus.Between(g.id, h.id, adjacent.ID)
-			g.leads.blocked, g.leads.rescanAt = true, min(g.leads.rescanAt, g.now+shunFor/4)
+			g.leads.blocked, g.leads.rescanAt = true, min(g.leads.rescanAt, g.now+shunFor/8)
 			continue
 		}
 		if l := g.addLead(g.hints.pointer(*h), hearsay); l != nil && !l.overdue() && n == nil {
