@@ -81,7 +81,7 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 
 // poll starts a search on behalf of the waiters, if one is due, and returns when the next may be.
 func (g *Gateway) poll(s *shield) Time {
-	for len(s.waiters) > 0 && (s.waiters[0].until <= g.now || s.waiters[0].until > g.now+MaxTimeout) {
+	for len(s.waiters) > 0 && (s.waiters[0].until <= g.now || s.waiters[0].until > g.now+g.waitFor(s)+DefaultTimeout) {
 		s.waiters = s.waiters[1:]
 	}
 	if len(s.waiters) == 0 {
