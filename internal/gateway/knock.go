@@ -28,7 +28,8 @@ func (g *Gateway) knockAll(share share) {
 	lostEvery := min(max(minKnock, lostKnock*Time(len(g.lost))), maxKnock)
 	// The whole fleet may share one seed, so the period grows with the fleet.
 	seedEvery, fleetEvery := 2*minKnock, Time(0)
-	if len(g.seeds) > 0 && g.joined || slices.ContainsFunc(g.lost, func(k *knock) bool { return k.hub }) {
+	inside := g.joined || len(g.seeds) > 0 && slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return n.inOrder() && !n.joining })
+	if len(g.seeds) > 0 && inside || slices.ContainsFunc(g.lost, func(k *knock) bool { return k.hub }) {
 		fleetEvery = Time(g.fleetSize() * float64(seedKnock))
 		seedEvery = max(seedEvery, lostKnock*Time(len(g.seeds)), fleetEvery)
 	}
@@ -36,7 +37,7 @@ func (g *Gateway) knockAll(share share) {
 		lostEvery, seedEvery = max(isolatedKnock, lostEvery/2), isolatedKnock
 	}
 	for _, k := range g.seeds {
-		if g.joined {
+		if inside {
 			// Thousands may have started together, and a seed that they all keep trying can answer none.
 			k.wait = max(k.wait, fleetEvery/16)
 		}

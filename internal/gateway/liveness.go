@@ -62,13 +62,18 @@ func (g *Gateway) tryGap(n *neighbor) Time {
 	if !g.gate.link.slowed() {
 		return g.leastTryGap(n)
 	}
-	open := 0
+	// Those that are still heard from go slowest, so that the silent can have all the tries of a verdict.
+	heard := func(n *neighbor) bool { return g.now-n.heardAt < maxPatience/2 }
+	open, cost, longest := 0, 2*smallPacket, time.Second
+	if heard(n) && g.timing.loss > overflowLoss {
+		cost, longest = 2*cost, 3*longest
+	}
 	for _, other := range g.neighbors {
-		if other.challenge.tries > 1 {
+		if other.challenge.tries > 1 && (heard(n) || !heard(other)) {
 			open++
 		}
 	}
-	return max(g.leastTryGap(n), min(g.gate.airTime(2*open*smallPacket), time.Second))
+	return max(g.leastTryGap(n), min(g.gate.airTime(open*cost), longest))
 }
 
 func (g *Gateway) leastTryGap(n *neighbor) Time {
