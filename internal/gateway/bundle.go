@@ -77,7 +77,7 @@ func (g *Gateway) reply(m *wire.Report, to asker) {
 
 func (g *Gateway) replyDirectly(m *wire.Report, to asker) {
 	addressed := m.For(to.Asker)
-	g.postQuery(to.Origin, &addressed, to.lossy || g.lossy())
+	g.postQuery(&g.queries, to.Origin, &addressed, to.lossy || g.lossy())
 	size := reportBytes + len(m.Profile) + 8*len(m.Run)
 	g.bundles.spent.add(g.now, max(1, float64(size)*DefaultBudget/DefaultRoundBytes))
 }
@@ -138,7 +138,7 @@ func (g *Gateway) sendBundles() {
 		if len(b.Askers) == 1 {
 			g.replyDirectly(&b.Report, asker{Asker: b.Askers[0]})
 		} else {
-			g.post(&g.notices, b.courier, &b.Bundle)
+			g.postQuery(&g.notices, b.courier, &b.Bundle, g.lossy())
 			g.bundles.spent.add(g.now, 1)
 		}
 	}

@@ -87,7 +87,10 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 		n.lag.owed = 0
 		return
 	}
-	in.lag = max(in.lag, 0)
+	if in.lag = max(in.lag, 0); in.lag != 0 && n.lag.calibrated && link.showsLongerPath(in) {
+		g.forgetLags()
+		return
+	}
 	if n.lag.owed = in.lag; g.flooded() && in.lag >= queuedLag {
 		n.lag.owed = 0 // the fault is at this end
 	}
@@ -121,7 +124,7 @@ func (g *Gateway) readingTakes() Time { return g.timing.roundTrip() + g.timing.f
 func (g *Gateway) forgetLags() {
 	link := &g.gate.link
 	link.up, link.down = link.fresh(link.up), link.fresh(link.down)
-	link.forgotAt = g.now
+	link.forgotAt, link.lagPeak, link.slack = g.now, 0, 0
 	for _, n := range g.neighbors {
 		n.lag.started, n.lag.owed = false, 0
 	}

@@ -27,13 +27,13 @@ type queryKey struct {
 func (g *Gateway) lossy() bool { return g.timing.loss > heavyLoss && !g.onSlowLink() }
 
 // postQuery queues a message of the lookup lane, in two datagrams if asked to and there is room to spare.
-func (g *Gateway) postQuery(to netip.AddrPort, m wire.Message, twice bool) bool {
+func (g *Gateway) postQuery(lane *outbox, to netip.AddrPort, m wire.Message, twice bool) bool {
 	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.gate.budget()/8
-	if !g.post(&g.queries, to, m) {
+	if !g.post(lane, to, m) {
 		return false
 	}
 	if spare {
-		g.queries.parcels = append(g.queries.parcels, parcel{to, g.port.encoder.Append(nil, m)})
+		lane.parcels = append(lane.parcels, parcel{to, g.port.encoder.Append(nil, m)})
 	}
 	return true
 }

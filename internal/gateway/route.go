@@ -128,5 +128,5 @@ func (g *Gateway) forward(q *wire.Query, to wire.Pointer) bool {
 	if !q.Origin.IsValid() && g.busy() && g.asksLittle() {
 		return g.post(&g.notices, to.Address, &sent)
 	}
-	return g.postQuery(to.Address, &sent, sent.Lossy)
+	return g.postQuery(&g.queries, to.Address, &sent, sent.Lossy)
 }
