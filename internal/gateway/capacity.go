@@ -19,8 +19,6 @@ const (
 	clearedFade = 0.97
 	// Traffic above testedShare of a belief puts it to the test, and above fullShare fills the link.
 	testedShare, fullShare = 0.6, 0.85
-	// slackShare is less of its rate than a link with a full queue can be seen to deliver.
-	slackShare = 0.5
 )
 
 // capacity is what the link is believed to carry. It starts at what the budget
@@ -35,10 +33,9 @@ type capacity struct {
 	sampledAt, forgotAt Time
 	// queuedAt is when either direction last showed a queue.
 	queuedAt Time
-	// lagPeak is the highest load that has arrived with a lag since one came without, and
-	// slack counts the lagging Syncs in a row that came with far less.
-	lagPeak float64
-	slack   uint8
+	// reroutedAt is when this gateway last saw for itself that the path had changed, and reroutedPeer the last to say so.
+	reroutedAt   Time
+	reroutedPeer skipplus.ID
 }
 
 // direction is one way of the link.
@@ -55,7 +52,7 @@ type direction struct {
 }
 
 func newCapacity(most float64) capacity {
-	c := capacity{most: most, forgotAt: longAgo, queuedAt: longAgo}
+	c := capacity{most: most, forgotAt: longAgo, queuedAt: longAgo, reroutedAt: longAgo}
 	c.up, c.down = c.fresh(c.up), c.fresh(c.down)
 	return c
 }
@@ -150,20 +147,6 @@ func (c *capacity) judgeUplink(now Time, r reading, roundTrip Time) (full bool) 
 		up.believed = c.bounded(up.believed * beliefRise)
 	}
 	return full
-}
-
-// showsLongerPath reports that lags have outlasted the traffic. A link with a full queue delivers as fast as it ever does,
-// so they are no queue. A gateway that is never quiet has no other way to tell.
-func (c *capacity) showsLongerPath(r reading) bool {
-	switch {
-	case r.lag < promptLag:
-		c.lagPeak, c.slack = 0, 0
-	case r.overflowing() && r.peerQuiet && r.load < c.lagPeak*slackShare:
-		c.slack = min(c.slack, queuedSyncs-1) + 1
-	case !(r.load < c.lagPeak):
-		c.lagPeak, c.slack = r.load, 0
-	}
-	return c.slack == queuedSyncs
 }
 
 // judgeDownlink takes in the reading of a Sync that has just arrived. A link with a queue delivers at its full rate.

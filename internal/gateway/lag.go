@@ -14,6 +14,8 @@ const (
 	fullQueue = 250 * time.Millisecond
 	// pathSettles is how long the neighbors may go on reporting lags against a path that has changed.
 	pathSettles = 3 * adjacentEvery
+	// reroutedFor is how long they are told of it.
+	reroutedFor = 20 * time.Second
 	// quietBytes is the level of traffic below which not even the slowest link has a queue.
 	quietBytes = 1000
 	// maxTimedPointers leaves out the Syncs that are late by their own length.
@@ -64,6 +66,7 @@ func (l *lagMeter) read(now Time, stamp uint16, quiet bool) Time {
 func (g *Gateway) stampSync(n *neighbor, m *wire.Sync) {
 	link := &g.gate.link
 	m.Stamp, m.Quiet = stampOf(g.now), link.quiet(g.now)
+	m.Rerouted = (g.now - link.reroutedAt).Abs() < reroutedFor
 	if m.Nonce != 0 {
 		n.lag.load = link.up.traffic.levelAt(g.now)
 	}
@@ -80,17 +83,22 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 	if len(m.Added) <= maxTimedPointers && g.now >= g.liveness.distrustUntil {
 		quiet, calibrated := m.Quiet && link.quiet(g.now), n.lag.calibrated
 		if in.lag = n.lag.read(g.now, m.Stamp, quiet); quiet && calibrated && in.lag.Abs() >= queuedLag {
+			link.reroutedAt = g.now
 			g.forgetLags()
 		}
+	}
+	if m.Rerouted && in.lag >= queuedLag {
+		// A gateway that is never quiet would take that for a queue. One peer may speak only for its own path.
+		if link.reroutedPeer != n.ID && link.reroutedPeer != 0 {
+			g.forgetLags()
+		}
+		link.reroutedPeer, n.lag.started, in.lag = n.ID, false, 0
 	}
 	if (g.now - link.forgotAt).Abs() < pathSettles {
 		n.lag.owed = 0
 		return
 	}
-	if in.lag = max(in.lag, 0); in.lag != 0 && n.lag.calibrated && link.showsLongerPath(in) {
-		g.forgetLags()
-		return
-	}
+	in.lag = max(in.lag, 0)
 	if n.lag.owed = in.lag; g.flooded() && in.lag >= queuedLag {
 		n.lag.owed = 0 // the fault is at this end
 	}
@@ -124,7 +132,7 @@ func (g *Gateway) readingTakes() Time { return g.timing.roundTrip() + g.timing.f
 func (g *Gateway) forgetLags() {
 	link := &g.gate.link
 	link.up, link.down = link.fresh(link.up), link.fresh(link.down)
-	link.forgotAt, link.lagPeak, link.slack = g.now, 0, 0
+	link.forgotAt, link.reroutedPeer = g.now, 0
 	for _, n := range g.neighbors {
 		n.lag.started, n.lag.owed = false, 0
 	}

@@ -52,6 +52,7 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.leads.changed, g.leads.rescanAt, g.leads.blocked, g.leads.gapBlocked = s.flag(), s.time(), s.flag(), s.flag()
 	g.gaps = gaps{claims: [2]wire.Bound{s.bound(), s.bound()}, sealed: [2]bool{s.flag(), s.flag()}, calmSince: s.time(), announced: s.flag()}
 	g.gate.link = capacity{most: g.gate.link.most, up: s.direction(), down: s.direction(), carried: s.rate().level, sampledAt: s.time(), forgotAt: s.time(), queuedAt: s.time()}
+	g.gate.link.reroutedAt, g.gate.link.reroutedPeer = s.time(), s.pointer().ID
 	g.gate.drainedAt = s.time()
 	g.gaps.grants = []grant{{to: s.pointer(), boot: s.Uint64(), bound: s.bound(), nonce: s.Uint32(), dueAt: s.time(), until: s.time()}}
 	g.timing.quickest, g.timing.delayed = s.time(), uint8(s.Uint32())

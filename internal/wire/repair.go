@@ -43,6 +43,8 @@ type Sync struct {
 	// and Quiet says that its link has carried too little of late to have a queue.
 	Stamp uint16
 	Quiet bool
+	// Rerouted: the sender has just seen its paths grow longer or shorter, with no queue to blame.
+	Rerouted bool
 	// Lag, unless zero, is how long the echoed Sync waited in queues, in units of LagUnit.
 	Lag uint8
 
@@ -69,12 +71,12 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Stamp, m.Quiet, m.Lag = 0, false, 0
+		m.Stamp, m.Quiet, m.Rerouted, m.Lag = 0, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&m.Quiet)
+	c.flags(&m.Quiet, &m.Rerouted)
 	integer(c, &m.Stamp, 2)
 	integer(c, &m.Lag, 1)
 	integer(c, &m.Digest, 4)
