@@ -64,7 +64,7 @@ A missing receipt also tells the hint's holders to probe it, so lookups double a
 ## Heavy loss
 
 At 11% loss and 340 ms one way, a retry comes after 2.3 s and a request has 3 s. A feeder's 76 datagrams never all arrive, and no range finished. More copies
-from the origin do little, as each must survive five legs. Sending each datagram twice turns 11% into 1.2% on every leg. A gateway does so once it measures over 10% of its round trips lost, unless
+from the origin do little, as each must survive five legs. Sending each datagram twice turns 11% into 1.2% on every leg. A gateway does so once it measures over 12% of its round trips lost, unless
 its link is slow, and marks the query so that the rest of the path does too. At 1,000 the median range went from never to 1.8 s, and storm p99 from 7.4 to 4.1 s.
 
 ## Ranges

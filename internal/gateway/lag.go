@@ -84,13 +84,13 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 		quiet, calibrated := m.Quiet && link.quiet(g.now), n.lag.calibrated
 		if in.lag = n.lag.read(g.now, m.Stamp, quiet); quiet && calibrated && in.lag.Abs() >= queuedLag {
 			link.reroutedAt = g.now
-			g.forgetLags()
+			g.forgetPath()
 		}
 	}
 	if m.Rerouted && in.lag >= queuedLag {
 		// A gateway that is never quiet would take that for a queue. One peer may speak only for its own path.
 		if link.reroutedPeer != n.ID && link.reroutedPeer != 0 {
-			g.forgetLags()
+			g.forgetPath()
 		}
 		link.reroutedPeer, n.lag.started, in.lag = n.ID, false, 0
 	}
@@ -128,7 +128,13 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 // readingTakes is about how long after a change of pace the first reading can show it.
 func (g *Gateway) readingTakes() Time { return g.timing.roundTrip() + g.timing.floor }
 
-// forgetLags starts afresh when the path itself has changed, since that can look like a queue.
+// forgetPath starts afresh when the path itself has changed, since that can look like a queue.
+func (g *Gateway) forgetPath() {
+	g.timing.quickest, g.timing.delayed = 0, 0
+	g.forgetLags()
+}
+
+// forgetLags drops the beliefs, and the offsets that they were read against.
 func (g *Gateway) forgetLags() {
 	link := &g.gate.link
 	link.up, link.down = link.fresh(link.up), link.fresh(link.down)

@@ -8,13 +8,8 @@ import (
 	"fernmoor.example/fernmoor/internal/wire"
 )
 
-const (
-	// heavyLoss is the share of round trips lost above which queries and reports are sent twice.
-	// No retry does as well then, and a range would hardly ever finish.
-	heavyLoss = 0.1
-	// repeatsKept is plenty, since a repeat leaves right behind the first.
-	repeatsKept = 8
-)
+// repeatsKept is plenty, since a repeat leaves right behind the first.
+const repeatsKept = 8
 
 // queryKey tells a query from all others but its repeat.
 type queryKey struct {
@@ -23,10 +18,11 @@ type queryKey struct {
 	copy, hops uint8
 }
 
-// lossy reports heavy loss that a slow link does not explain. If it does, sending more would make it worse.
-func (g *Gateway) lossy() bool { return g.timing.loss > heavyLoss && !g.onSlowLink() }
+// lossy reports whether queries and reports are to be sent twice. Under heavy loss no retry does as well,
+// and a range would hardly ever finish. But if a slow link explains the loss, sending more makes it worse.
+func (g *Gateway) lossy() bool { return g.timing.lossy() && !g.onSlowLink() }
 
-// postQuery queues a message of the lookup lane, in two datagrams if asked to and there is room to spare.
+// postQuery queues a message, in two datagrams if asked to and there is room to spare.
 func (g *Gateway) postQuery(lane *outbox, to netip.AddrPort, m wire.Message, twice bool) bool {
 	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.gate.budget()/8
 	if !g.post(lane, to, m) {

@@ -97,3 +97,19 @@ func TestALoneGatewayFindsItselfAtEveryRetry(t *testing.T) {
 		f.RunFor(3 * time.Second)
 	}
 }
+
+// A gateway in demand is never quiet, so it cannot see for itself that its lags are no queue.
+func TestALongerPathIsNotTakenForASlowLink(t *testing.T) {
+	f, nodes := convergedFleet(t, crowdFleet)
+	warm := nodes[77]
+	calls := f.schedule(30*time.Second, 150, except(nodes, warm), *LookupCall(warm.ID()))
+	f.RunFor(5 * time.Second)
+	f.Degrade(nodes, link.Profile{DelayMs: 150})
+	f.RunFor(20 * time.Second)
+	shields := countSent[*wire.Shield](warm)
+
+	f.mustMostlyGet(gateway.Found, 0, f.finish(calls))
+	if *shields > 0 {
+		t.Errorf("it sent %d shields for a load that its link carries", *shields)
+	}
+}
