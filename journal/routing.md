@@ -67,6 +67,15 @@ At 11% loss and 340 ms one way, a retry comes after 2.3 s and a request has 3 s.
 from the origin do little, as each must survive five legs. Sending each datagram twice turns 11% into 1.2% on every leg. A gateway does so once it measures over 12% of its round trips lost, unless
 its link is slow, and marks the query so that the rest of the path does too. At 1,000 the median range went from never to 1.8 s, and storm p99 from 7.4 to 4.1 s.
 
+At 8,000 it was still 10 s. The step in delay looked like a full queue, so popular gateways took their links for slow ones and hid behind shields whose seven legs outlast a request.
+
+| Remedy, at 8,000, seed 801 | Storm p99 |
+|---|---|
+| None | 10 s |
+| Lags that outlast the traffic are no queue (`a3857bc`) | 8.6 s. A popular gateway's traffic never falls enough |
+| Quiet peers, which can tell, say that the path has changed | 9.1 s, but 2.2 s for the first six seconds |
+| That, and the quickest round trip is forgotten with the lags | 2.4 s |
+
 ## Ranges
 
 At 1% loss a third of the feeders lose a report, and asking again costs 200 ms. Simulator, 60,000, calm, median range:
