@@ -14,9 +14,11 @@ import (
 const (
 	// seatsPerLoop is how many nodes a loop takes before another is started. Loops
 	// that have little to do spend more on waking one another than on their work.
-	seatsPerLoop       = 1024
+	seatsPerLoop = 1024
+	// visitsBetweenRings keeps the urgent alarms within a few milliseconds of their time.
 	visitsBetweenRings = 16
-	staleAfter         = 5 * time.Millisecond
+	// staleAfter is how long a poll is trusted to say which sockets are empty.
+	staleAfter = 5 * time.Millisecond
 	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
 	yieldEvery = time.Millisecond
 	// alarmGrain lets alarms that lie close together share a wake-up.
@@ -149,7 +151,6 @@ func (l *loop) run() {
 
 		now := l.ringUrgent()
 		for i, o := range line {
-			// In a long line, more has probably arrived since the poll.
 			o.visit(i < readable || now-began > staleAfter)
 			if (i+1)%visitsBetweenRings == 0 {
 				now = l.ringUrgent()
