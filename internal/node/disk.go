@@ -19,6 +19,8 @@ const (
 	firstSavePause  = time.Second
 	savePauseGrowth = 8
 	lastSavePause   = time.Hour
+	// maxPutOffs of 1 to 3 s each let a gateway that is always starved save all the same.
+	maxPutOffs = 10
 )
 
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
@@ -32,6 +34,7 @@ type disk struct {
 	timer   *time.Timer
 	planned bool
 	pause   time.Duration
+	putOff  int
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu     sync.Mutex
@@ -71,19 +74,35 @@ func (n *Node) planSave() {
 }
 
 func (n *Node) saveAsPlanned() {
-	again := false
-	if !n.turn(func() { n.disk.planned, again = false, n.paused }) {
+	paused, putOff := false, false
+	running := n.turn(func() {
+		putOff = n.putOffSave()
+		n.disk.planned, paused = putOff, n.paused
+	})
+	if !running || putOff {
 		return
 	}
-	if !again {
-		if err := n.Save(); err != nil {
-			n.log.Warn("will try again later", "error", err)
-			again = true
-		}
+	var err error
+	if !paused {
+		err = n.Save()
 	}
-	if again {
+	if err != nil {
+		n.log.Warn("will try again later", "error", err)
+	}
+	if paused || err != nil {
 		n.turn(n.planSave)
 	}
+}
+
+// putOffSave leaves a starved processor to the protocol for a while, and reports whether it did.
+func (n *Node) putOffSave() bool {
+	d := n.disk
+	if d.putOff++; n.now >= n.starvedUntil || d.putOff > maxPutOffs {
+		d.putOff = 0
+		return false
+	}
+	d.timer.Reset(firstSavePause + rand.N(2*firstSavePause))
+	return true
 }
 
 // Save writes the peers to the data folder now, if they have changed.

@@ -10,6 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/transport"
 )
 
+// A visit that comes starvedAfter its time shows a starved processor, which is taken to last starvedFor.
+const (
+	starvedAfter = 50 * time.Millisecond
+	starvedFor   = 2 * time.Second
+)
+
 // workspaces are lent to a core for one turn, so a process needs few, and those stay in the cache.
 var workspaces = sync.Pool{New: func() any { return new(gateway.Workspace) }}
 
@@ -75,6 +81,9 @@ func (n *Node) visit(read bool) {
 	n.turn(func() {
 		due := n.alarms[coreAlarm] <= n.now
 		if due {
+			if at := n.alarms[coreAlarm]; at != unknownAlarm && n.now-at > starvedAfter {
+				n.starvedUntil = n.now + starvedFor
+			}
 			n.alarms[coreAlarm] = unknownAlarm
 		}
 		if n.paused {

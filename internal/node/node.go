@@ -46,7 +46,8 @@ type Node struct {
 	// now is the time of this turn.
 	now gateway.Time
 	// coreDueAt is when it next has work.
-	coreDueAt gateway.Time
+	coreDueAt    gateway.Time
+	starvedUntil gateway.Time
 	// workspace is set during a turn in which the core is called.
 	workspace *gateway.Workspace
 	seat      seat
