@@ -92,10 +92,10 @@ func (f *fleet) lookup(origin *agent, tag string, target id) {
 	f.ask(origin, request{Tag: tag, From: target, To: target}, fmt.Sprintf("/v1/gateways/%v?trace=%t", target, origin.index%4 == 0))
 }
 
-func (f *fleet) listFeeder(origin *agent, member id) {
+func (f *fleet) listFeeder(origin *agent, tag string, member id) {
 	const defaultLimit = 256
 	from := member &^ feederMask
-	f.ask(origin, request{Tag: "feeder", From: from, To: from | feederMask, Limit: defaultLimit}, fmt.Sprintf("/v1/gateways?prefix=%v/%d", from, feederBits))
+	f.ask(origin, request{Tag: tag, From: from, To: from | feederMask, Limit: defaultLimit}, fmt.Sprintf("/v1/gateways?prefix=%v/%d", from, feederBits))
 }
 
 // listPages follows a wide range until it ends or a page is refused.

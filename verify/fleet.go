@@ -136,13 +136,15 @@ func (f *fleet) stop(i id, signal syscall.Signal) {
 	}
 }
 
-// hurt pauses a gateway or cuts its link for a while.
+// hurt pauses a gateway, or cuts or spoils its link, for a while.
 func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	a := f.agent(i)
 	set := func(on bool) {
 		radio := &f.router.radios[a.slot]
 		radio.mute.Store(on && (kind == mute || kind == severed))
 		radio.deaf.Store(on && (kind == deaf || kind == severed))
+		radio.slow.Store(on && kind == slow)
+		radio.lossy.Store(on && kind == lossy)
 		if kind == paused {
 			f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
 		}

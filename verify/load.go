@@ -16,7 +16,7 @@ type stream struct {
 	draw             func(origin *agent) (send func())
 }
 
-// streams are the field's load, a hot id, and extra requests aimed at whatever has just happened.
+// streams are the field's load, three crowds, and extra requests aimed at whatever has just happened.
 func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 	const field = 1.0 / 3
 	anyone := func() id { return p.line[random.IntN(len(p.line))] }
@@ -34,16 +34,18 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 	lookups := func(tag string, pick func() id) func(*agent) func() {
 		return func(origin *agent) func() { target := pick(); return func() { f.lookup(origin, tag, target) } }
 	}
-	feeders := func(pick func() id) func(*agent) func() {
-		return func(origin *agent) func() { member := pick(); return func() { f.listFeeder(origin, member) } }
+	feeders := func(tag string, pick func() id) func(*agent) func() {
+		return func(origin *agent) func() { member := pick(); return func() { f.listFeeder(origin, tag, member) } }
 	}
 	return []stream{
 		{field * 0.85, lookups("zipf", func() id { return p.popular[rank.draw(random)] })},
 		{field * 0.05, lookups("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
-		{field * 0.10, feeders(anyone)},
+		{field * 0.10, feeders("feeder", anyone)},
 		{0.5, lookups("hot", func() id { return p.hot })},
+		{0.25, lookups("warm", func() id { return p.warm })},
+		{0.1, feeders("hot feeder", func() id { return p.head })},
 		{0.1, lookups("near trouble", nearTrouble)},
-		{0.01, feeders(nearTrouble)},
+		{0.01, feeders("feeder", nearTrouble)},
 		{0.001, func(origin *agent) func() {
 			a, b, limit := anyone(), anyone(), []int{16, 64, 256}[random.IntN(3)]
 			return func() { f.listPages(origin, min(a, b), max(a, b), limit) }

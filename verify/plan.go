@@ -18,13 +18,15 @@ type plan struct {
 	line     []id // All gateways, sorted.
 	popular  []id // The same, by rank of popularity.
 	founders []id // The only seeds. No fault touches them until they all die for good.
-	hot      id
+	// Crowds ask for these: hot and warm by id, and head by its feeder, whose first gateway it is.
+	hot, warm, head id
 }
 
 func newPlan(gateways int, random *rand.Rand) *plan {
 	p := &plan{}
 	for feeder := id(0); len(p.line) < gateways; feeder++ {
-		next := (1+feeder/5)<<48 | feeder%5<<32
+		// Serial numbers start anywhere, so a feeder's prefix may begin nearer to the last feeder's gateways than to its own.
+		next := (1+feeder/5)<<48 | feeder%5<<32 | id(random.Uint32N(1<<32-256))
 		for range min(8+random.IntN(min(57, gateways/5)), gateways-len(p.line)) {
 			next += id(1 + random.IntN(3))
 			p.line = append(p.line, next)
@@ -32,9 +34,13 @@ func newPlan(gateways int, random *rand.Rand) *plan {
 	}
 	p.popular = shuffled(p.line, random)
 	others := shuffled(p.line, random)
-	p.founders, p.hot = others[:3], others[3]
+	p.head = p.line[slices.IndexFunc(p.line, func(i id) bool { return i&^feederMask == others[0]&^feederMask })]
+	others = slices.DeleteFunc(others, func(i id) bool { return i == p.head })
+	p.founders, p.hot, p.warm = others[:3], others[3], others[4]
 	return p
 }
+
+func (p *plan) crowded() []id { return []id{p.hot, p.warm, p.head} }
 
 func shuffled[T any](items []T, random *rand.Rand) []T {
 	items = slices.Clone(items)
@@ -49,7 +55,8 @@ type draft struct {
 }
 
 func (p *plan) draft(random *rand.Rand) *draft {
-	return &draft{random, slices.DeleteFunc(slices.Clone(p.line), func(i id) bool { return i == p.hot || slices.Contains(p.founders, i) })}
+	spared := slices.Concat(p.founders, p.crowded())
+	return &draft{random, slices.DeleteFunc(slices.Clone(p.line), func(i id) bool { return slices.Contains(spared, i) })}
 }
 
 // adjacent takes gateways that lie next to one another among those left.

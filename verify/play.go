@@ -86,6 +86,7 @@ func (s *schedule) playPhases() {
 		{"cold start", true, s.boot},
 		{"churn", false, s.churn},
 		{"cut links", false, s.cuts},
+		{"poor links", false, s.poorLinks},
 		{"partition", true, s.partition},
 		{"garbage", true, s.garbage},
 	} {

@@ -41,7 +41,7 @@ func (s span) within(o span) bool { return o.From <= s.From && s.To <= o.To }
 
 func (s span) String() string { return fmt.Sprintf("%.3f-%.3f s", s.From.Seconds(), s.To.Seconds()) }
 
-// outage is a pause or a cut link. It took effect somewhere between the starts of its two spans, and ended
+// outage is a pause, or a cut or poor link. It took effect somewhere between the starts of its two spans, and ended
 // between their ends.
 type outage struct {
 	Kind          string
@@ -53,6 +53,8 @@ const (
 	mute    = "cannot send"
 	deaf    = "cannot receive"
 	severed = "cut both ways"
+	slow    = "slow link"
+	lossy   = "lossy link"
 )
 
 type datagram struct {
@@ -76,9 +78,9 @@ func (l *life) troubled(s span) bool {
 	return slices.ContainsFunc(l.Outages, func(o outage) bool { return o.Maybe.overlaps(s) })
 }
 
-// silenced tells whether one outage surely covers s.
+// silenced tells whether one pause or cut surely covers s.
 func (l *life) silenced(s span) bool {
-	return slices.ContainsFunc(l.Outages, func(o outage) bool { return s.within(o.Surely) })
+	return slices.ContainsFunc(l.Outages, func(o outage) bool { return o.Kind != slow && o.Kind != lossy && s.within(o.Surely) })
 }
 
 // answer is the body of any answer to a lookup or a range.

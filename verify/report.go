@@ -45,7 +45,7 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "near trouble", "absent", "feeder", "page", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "absent", "feeder", "hot feeder", "page", "total"} {
 		n := outcomes[tag]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}

@@ -22,6 +22,10 @@ const (
 	linkByteTime = 8 * time.Microsecond // 1 Mbit/s
 	linkQueue    = 200 * time.Millisecond
 
+	// Poor links.
+	slowByteTime = 62500 * time.Nanosecond // 128 kbit/s
+	heavyLoss    = 0.1                     // More, in each direction.
+
 	ipHeaderBytes  = 20
 	udpHeaderBytes = 8
 )
@@ -31,7 +35,7 @@ func slotAddress(slot int) string { return fmt.Sprintf("10.0.%d.%d:7470", slot>>
 
 // radio is the link of one slot.
 type radio struct {
-	mute, deaf, farSide atomic.Bool
+	mute, deaf, slow, lossy, farSide atomic.Bool
 
 	mu               sync.Mutex
 	upFree, downFree time.Duration
@@ -45,9 +49,15 @@ func (r *radio) pass(free *time.Duration, at time.Duration, bytes int) (time.Dur
 	if *free-at > linkQueue {
 		return 0, false
 	}
-	*free = max(*free, at) + time.Duration(bytes)*linkByteTime
+	byteTime := linkByteTime
+	if r.slow.Load() {
+		byteTime = slowByteTime
+	}
+	*free = max(*free, at) + time.Duration(bytes)*byteTime
 	return *free, true
 }
+
+func (r *radio) loses(random *rand.Rand) bool { return r.lossy.Load() && random.Float64() < heavyLoss }
 
 // router is the network between the agents: it notes, delays, loses and blocks their datagrams.
 type router struct {
@@ -87,7 +97,7 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	from.mu.Unlock()
 
 	left, ok := from.pass(&from.upFree, sent, len(packet))
-	if !ok || r.blocked(from, to) || random.Float64() < linkLoss {
+	if !ok || r.blocked(from, to) || random.Float64() < linkLoss || from.loses(random) || to.loses(random) {
 		return
 	}
 	packet = slices.Clone(packet)

@@ -62,7 +62,7 @@ func (s *schedule) churn() {
 		s.must(s.backUp(i))
 	}
 	d := s.draft(s.random)
-	s.storm(slices.Concat(d.district(s.percent(10)), d.scattered(s.percent(10)), []id{s.hot}))
+	s.storm(slices.Concat(d.district(s.percent(10)), d.scattered(s.percent(10)), s.crowded()))
 	for _, i := range slices.Concat(d.district(4), d.scattered(s.percent(1))) {
 		s.later(1, func() { s.hurt(i, paused, 30*time.Second) })
 	}
@@ -95,7 +95,7 @@ func (s *schedule) restart(i id, seconds float64) {
 	if signal == syscall.SIGTERM && disk == keptDisk {
 		seeds = nil
 	}
-	slot := s.homeSlot(i) + s.random.IntN(2)*len(s.line)
+	slot := []int{s.agent(i).slot, s.homeSlot(i) + len(s.line)}[s.random.IntN(2)] // Its first may be another's by now.
 	off := time.Duration(s.random.IntN(3000)) * time.Millisecond
 	s.later(seconds, func() {
 		s.takeDown(i, signal)
@@ -110,6 +110,22 @@ func (s *schedule) cuts() {
 	for n, i := range slices.Concat(d.district(4), d.scattered(s.percent(4))) {
 		length := time.Duration(1+s.random.IntN(12)) * time.Second
 		s.later(s.random.Float64()*3, func() { s.hurt(i, []string{mute, deaf, severed}[n%3], length) })
+	}
+	// Whoever answers for a crowd's gateway must stop the moment that it falls silent.
+	for n, i := range s.crowded() {
+		s.later(1, func() { s.hurt(i, paused, 1500*time.Millisecond) })
+		s.later(6, func() { s.hurt(i, []string{mute, deaf, severed}[n], 5*time.Second) })
+	}
+}
+
+// poorLinks makes a tenth of the links slow or lossy, the crowds' among them, while a rollout goes on.
+func (s *schedule) poorLinks() {
+	d := s.draft(s.random)
+	for n, i := range slices.Concat(s.crowded(), d.district(s.percent(2)), d.scattered(s.percent(8))) {
+		s.later(s.random.Float64()*2, func() { s.hurt(i, []string{lossy, slow}[n%2], 20*time.Second) })
+	}
+	for n, i := range d.scattered(15) {
+		s.restart(i, 1.2*float64(n))
 	}
 }
 
