@@ -22,3 +22,5 @@ Shields first went in the repair lane, where a busy flank's announcements starve
 
 The budget bounds what a gateway sends, not what it is sent. Every serious stall that we found was a full *downlink*, which only the senders can
 relieve: see hot-ids.md.
+
+The budget is a cap, and a slow link gets less: see link-rate.md.

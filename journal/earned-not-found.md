@@ -20,6 +20,10 @@ neighbors. In a mass join the two have often displaced each other by the time it
 back, the last join took 8.3 s. Now a grant is bound to the receiver's boot number and counts from anyone, and that takes 2.0 to 2.5 s. A gateway that forgets its claims draws a
 new boot number, so no grant can be used twice.
 
+Grants still rode on Syncs, last in line, and a displaced neighbor got one try. When 12,000 came back, one lost grant left 1,716 waiting for the hold-down.
+Now a grant is sent first and repeated until it is confirmed. At 60,000, seed 301, the median join went from 2.7 s to 1.1 s and the last from 10.2 s to 3.8 s.
+The first version of that was too quick: a grant overtook the echo that made its sender a neighbor, and a lone gateway drops its claims.
+
 ## The hold-down
 
 It must outlast a survivor. On field links a survivor needs up to 2 s to probe, 0.4 s to suspect, 2 s for its verdicts and about 1 s to walk to a flank. A flank
@@ -27,6 +31,10 @@ is calm 3 s after the storm at the soonest. 4 s leaves about 1.5 s of margin. 3 
 
 At first any doubt restarted it, even a view sent again after a loss, and ranges were complete 13 to 16 s after a storm at 1,000. Now only what could change the stable
 set does, and a silent hint only if it lies inside the gap: 10.9 to 12.2 s.
+
+Filling a suspect's place early moved both sides. A flank can now be calm 2.2 s after the storm, and a survivor no longer waits for its verdicts. In 150 idle fleets of 300,
+each with one survivor among 60 to 160 dead, it reached a flank in a median of 2.1 s and at worst 6.0 s, against 3.8 s and 6.8 s before. In one run of each the flanks were calm
+before it came: the hold-down then had 2.5 s to spare, and before it was 0.2 s short. With so long a tail it stays at 4 s.
 
 ## Smaller decisions
 

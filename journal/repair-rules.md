@@ -19,6 +19,16 @@ and the journey ends there.
 
 From a shuffled line of 1,000 this takes 2.5 to 3.4 s, with at most about 180 pointers. A merge makes 1.0 to 1.2 times the neighbor changes needed; a cold start 3.5 to 4.5 times.
 
+## Hubs
+
+`start-in-star` at 8,000 never drained. Everyone kept the hub in its lost set and knocked every 10 s, which took over half of its link, and each answer made a temporary pointer.
+Dropping the entry on word from a third gateway would break the rule that a last link is never dropped. So the word names the hub, and the entry stays, at a seed's pace.
+
+We looked for a design without the bottleneck and found none. A stranger knows one address, so one of its datagrams must cross the hub's link: 1,430 a second, or 5.6 s for 8,000.
+The hub can answer only 240 a second, however cheap the answer, which is why it passes them on in batches. In a star of 60,000 it now lets in about 1,300 a second. A smaller knock
+would gain at most a sixth, as 67 of its 85 bytes are headers and seal. What is left is the tail of those whose knock or hand-off was lost, and a gentler backoff shortened that:
+a median of 6.9 s against 8.1 s at 2,000, over four seeds.
+
 ## What failed
 
 | Symptom | Cause | Change |

@@ -38,7 +38,7 @@ func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
 	f.stutter(stalled, time.Minute, func() bool { return false })
 	dead.PowerCut()
 	began := f.Now()
-	if !f.stutter(stalled, 9*time.Second, func() bool { return !holds(stalled[0], dead) }) {
+	if !f.stutter(stalled, 6*time.Second, func() bool { return !holds(stalled[0], dead) }) {
 		t.Errorf("no verdict after %v", f.Now()-began)
 	}
 }
