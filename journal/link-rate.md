@@ -36,6 +36,13 @@ A lag is the sum of two queues, the sender's and the receiver's. Most of the wor
 Trying the leads from inside an outage last is a trade-off. At 8,000, seeds 701 and 702, it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
 from 4.3 s to 5.2 s. Commit d0f51de does it on every link; now only a slow one does.
 
+## At 60,000
+
+The first run on slow radios was not repaired in the scenario's 60 s. Lookups for the dead district made the links at its edges drop 80 to 90%, and those gateways kept evicting each
+other. With a minute's patience for a neighbor that says so, one flank still needed 55 s for its verdicts, as it spent its link on neighbors that it could hear.
+With the silent tried first, the fleet is exact in 49.8 s. The flood itself remains, and P4 is broken by 485 refused requests. At 24,000 most of it came from gateways that know a
+flank only as a hint and hold no shield. Only they can stop it.
+
 ## Limits
 
 A link that drops without queueing shows no lag. A gateway that is often over 50 ms late never learns its rate. Neither has a scenario.
