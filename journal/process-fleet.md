@@ -4,7 +4,7 @@ The simulator shows no kernel queues, scheduling or real clocks. The lab had to 
 agent processes, on tens of thousands of gateways on one machine, and on hundreds of machines, with one checker.
 
 All figures here are from one 32-core virtual machine that was busy with other work (load average 20 to 100).
-They show causes, and are no benchmarks.
+They show causes, and are no benchmarks. [Holding 60,000 gateways on one machine](loops.md) has the later work on cost.
 
 ## One design for all three
 

@@ -12,8 +12,8 @@ which took 3.4 hops a lookup at 1,000 gateways. Compare them within a table only
 ## Shape
 
 A datagram, an alarm or a client takes the node's mutex and runs the core on the spot. An event-loop goroutine
-would add a channel and a switch to each datagram; it was not built. A node has one goroutine, with about 4 KiB of
-stack, and one descriptor. Buffers are pooled across nodes. The allocation profile shows only the core.
+would add a channel and a switch to each datagram; it was not built. A node has one descriptor, and at first had one goroutine.
+[Loops](loops.md) have since replaced that goroutine and the alarm clocks below. Buffers are pooled across nodes. The allocation profile shows only the core.
 
 The price is that callbacks and logging run under the mutex. A log reader that stalled would have frozen the
 gateway, so the agent logs through a bounded queue that drops and counts.

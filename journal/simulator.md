@@ -31,6 +31,11 @@ zero-delay links, and no second event loop exists.
 
 At 60,000, 32 workers gave 2.7 times real time. A profile at 8,000 puts most of the time in the core.
 
+Windows were first one link's delay long, since a datagram meets its receiver's queue after crossing one link. But nothing
+comes of that meeting for another link's delay. So it is now handled that much later, with the time that it really had, and a
+window spans both links (677f710). A gateway is visited once for most datagrams instead of twice. Random draws fall in another
+order, so seeds from before that commit replay differently. [What a gateway costs](gateway-cost.md) has the figures.
+
 ## Warm-up
 
 - **Introduce the true neighbors** (the last commit with it is ad98675), or **plant them**. Hearsay
