@@ -89,3 +89,7 @@ At 1% loss a third of the feeders lose a report, and asking again costs 200 ms. 
 
 We had ruled the last out, since 128 reports take 110 ms on the origin's link. But the first of each pair is enough, and they arrive mixed. It costs 6% more datagrams in all.
 An origin on a slow link sends one copy.
+
+The independent check then found that a popular range collapsed (8 to 41% complete) when its first id lay nearer the gateway before it than its first member. That flank passed each
+query in as if routing were over, so nobody gathered. Our own fleets start every feeder at its prefix, and never showed it. The flank now gathers.
+A gathered feeder of over 56 gateways could also never finish: its poll needed a second wave, and only the newest poll asked for one. A poll is now one wave.

@@ -85,7 +85,8 @@ func (g *Gateway) askFor(s *search, hole skipplus.Range, copies int) {
 		q.Copy = s.nextCopy()
 		q.Careful = s.lavish && (q.Copy == 0 || s.lookup && s.attempts == 1)
 		if b := s.behalf; b != nil {
-			q.Weight, b.weight = b.weight, 0
+			// A poll is one wave, as the next poll would begin before a second could.
+			q.Weight, q.Quota, b.weight = b.weight, pollLimit, 0
 		}
 		g.sendOwn(s, q)
 	}
@@ -93,7 +94,7 @@ func (g *Gateway) askFor(s *search, hole skipplus.Range, copies int) {
 
 // waveSize keeps the reports of one wave within what the link and its queue take in three rounds.
 func (g *Gateway) waveSize() int {
-	return min(max(3*g.gate.linkBytes()/reportBytes, fanOut), waveQuota)
+	return min(max(3*g.linkBytes()/reportBytes, fanOut), waveQuota)
 }
 
 func (s *search) nextCopy() uint8 {

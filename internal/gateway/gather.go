@@ -124,7 +124,7 @@ func (g *Gateway) pollGap(s *shield) Time {
 	switch {
 	case s.Subject == g.id:
 		// The reports of its own polls may fill a third of the link.
-		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.gate.linkBytes()))
+		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.linkBytes()))
 	case s.Mending:
 		gap = mendingPollGap
 	}

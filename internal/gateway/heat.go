@@ -40,7 +40,7 @@ type heat struct {
 // terminate handles a query for which no nearer gateway is known.
 func (g *Gateway) terminate(q *wire.Query) {
 	g.addHeat(q)
-	if q.Range.From != q.Range.To && q.Range.Contains(g.id) && g.tiredOfRanges() {
+	if g.opensRange(q) && g.tiredOfRanges() {
 		if s := g.ownShield(q.Range); s != nil {
 			g.enqueue(s, q)
 			return

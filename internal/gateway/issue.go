@@ -53,7 +53,11 @@ func (g *Gateway) issueShield(s *shield, life Time) {
 	s.Mending = s.Gap && !g.vouches(s.side())
 	m := s.Shield
 	m.Deputize = true
-	g.tell(g.neighbors, &m, !wasInForce || differ(&before, &s.Shield))
+	news := !wasInForce || differ(&before, &s.Shield)
+	if news {
+		g.renewals.parcels = nil // or an older edition would follow. A shield can spare a renewal
+	}
+	g.tell(g.neighbors, &m, news)
 }
 
 // gapOn returns the ids between this gateway and the nearest neighbor that answers. It may hold none.

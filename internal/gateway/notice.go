@@ -36,7 +36,7 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	// Editions are compared only while one is fresh, so a restart or a junk number costs seconds at most.
 	until := g.now + min(Time(m.LifeMillis)*time.Millisecond, shieldLife)
 	stale := s.until+shieldGap <= g.now || s.inForce(g.now) && until > s.until+minSilence
-	if int8(m.Edition-s.Edition) <= 0 && !stale && !m.Deputize {
+	if newer := int8(m.Edition - s.Edition); !stale && (newer < 0 || newer == 0 && !m.Deputize) {
 		return
 	}
 	news := !s.inForce(g.now) || differ(&s.Shield, m) || !s.deputy
@@ -74,8 +74,10 @@ func (g *Gateway) advanceRenewals() Time {
 		return never
 	}
 	gap := g.interval(1, renewalLoad)
-	if g.heat.renewAt <= g.now || g.heat.renewAt > g.now+gap {
-		g.heat.renewAt = g.now + gap
+	if g.heat.renewAt > g.now && g.heat.renewAt <= g.now+gap {
+		return g.heat.renewAt
+	}
+	if g.heat.renewAt = g.now + gap; g.notices.len() < maxChores {
 		g.notices.parcels = append(g.notices.parcels, g.renewals.parcels[0])
 		g.renewals.parcels = slices.Delete(g.renewals.parcels, 0, 1)
 	}

@@ -25,11 +25,28 @@ func (r *rate) levelAt(now Time) float64 {
 	return 0
 }
 
-// capacity is the budget that the link is believed to bear, in datagrams a round.
-func (g *Gateway) capacity() float64 {
-	const linkBytesPerDatagram = DefaultRoundBytes * 5 / 4.0 / DefaultBudget
-	return min(float64(g.gate.linkBytes())/linkBytesPerDatagram, float64(g.config.Budget))
+// linkBytesPerDatagram is the link that each datagram of the budget is sized for.
+const linkBytesPerDatagram = DefaultRoundBytes * 5 / 4 / DefaultBudget
+
+// beliefLasts is how long after the link was last seen to queue lookups still plan for a slow one.
+// They would otherwise never send enough to show that a belief is wrong.
+const beliefLasts = 15 * time.Second
+
+// onSlowLink reports whether the link has lately been seen to carry less than the budget.
+func (g *Gateway) onSlowLink() bool {
+	return g.gate.budget() < g.config.Budget && (g.now-g.gate.link.queuedAt).Abs() < beliefLasts
 }
+
+// linkBytes is what lookups take the link to carry in a round.
+func (g *Gateway) linkBytes() int {
+	if g.onSlowLink() {
+		return g.gate.linkBytes()
+	}
+	return g.config.Budget * linkBytesPerDatagram
+}
+
+// capacity is the budget that such a link bears, in datagrams a round.
+func (g *Gateway) capacity() float64 { return float64(g.linkBytes()) / linkBytesPerDatagram }
 
 // budgets returns a rate of datagrams as a multiple of the capacity.
 func (g *Gateway) budgets(r *rate) float64 {
@@ -40,5 +57,3 @@ func (g *Gateway) budgets(r *rate) float64 {
 func (g *Gateway) interval(datagrams, budgets float64) Time {
 	return Time(float64(g.config.Round) * datagrams / (budgets * g.capacity()))
 }
-
-func (g *Gateway) onSlowLink() bool { return g.gate.budget() < g.config.Budget }

@@ -24,7 +24,7 @@ func (g *Gateway) lossy() bool { return g.timing.lossy() && !g.onSlowLink() }
 
 // postQuery queues a message, in two datagrams if asked to and there is room to spare.
 func (g *Gateway) postQuery(lane *outbox, to netip.AddrPort, m wire.Message, twice bool) bool {
-	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.gate.budget()/8
+	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.notices.len()+g.gate.budget()/8
 	if !g.post(lane, to, m) {
 		return false
 	}

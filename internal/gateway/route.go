@@ -30,8 +30,8 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 		q.Path = append(q.Path[:min(len(q.Path), maxHops)], g.id)
 	}
 	if g.searches.byNonce[q.Nonce] != nil {
-		// The query is back at its origin, and starts afresh. The first copy has gone the best way already.
-		if _, onward := g.nextHop(q.Range.From, 0); onward && !q.Arrived && q.Copy <= 1 {
+		// The query is back at its origin, and starts afresh. For a second copy, the first has gone that way already.
+		if _, onward := g.nextHop(q.Range.From, 0); onward && !q.Arrived && q.Copy == 1 {
 			return
 		}
 		q.Hops, q.Path = 0, q.Path[:0]

@@ -39,6 +39,9 @@ func (g *Gateway) arrive(q *wire.Query) {
 		g.spread(q, known)
 	} else if n := g.adjacent(toward); routed && n != nil {
 		// This gateway is one flank. Its adjacent neighbor is the first member, or the other flank.
+		if g.opensRange(q) {
+			g.heat.ranging.add(g.now, fanOut) // for the first member, which cannot gather what comes this way
+		}
 		q.Low, q.High = q.Low && toward == left, q.High && toward == right
 		g.forward(q, n.Pointer)
 	}
@@ -57,6 +60,12 @@ func (g *Gateway) report(q *wire.Query) {
 	} else {
 		g.reply(m, askerOf(q))
 	}
+}
+
+// opensRange reports whether a query that ends here is for a range with members: this gateway, or the one beside it.
+func (g *Gateway) opensRange(q *wire.Query) bool {
+	next := g.adjacent(right)
+	return q.Range.From != q.Range.To && (q.Range.Contains(g.id) || next != nil && q.Range.Contains(next.ID))
 }
 
 // tiredOfRanges reports whether ranges take so much of the budget that they had better be gathered.
