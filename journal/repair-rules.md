@@ -27,7 +27,7 @@ Dropping the entry on word from a third gateway would break the rule that a last
 We looked for a design without the bottleneck and found none. A stranger knows one address, so one of its datagrams must cross the hub's link: 1,430 a second, or 5.6 s for 8,000.
 The hub can answer only 240 a second, however cheap the answer, which is why it passes them on in batches. In a star of 60,000 it now lets in about 1,300 a second. A smaller knock
 would gain at most a sixth, as 67 of its 85 bytes are headers and seal. What is left is the tail of those whose knock or hand-off was lost, and a gentler backoff shortened that:
-a median of 6.9 s against 8.1 s at 2,000, over four seeds.
+a median of 6.9 s against 8.1 s at 2,000, over four seeds. When 8,000 rejoin a fleet of 60,000 (seed 301), the last join now takes 10.0 s, against 17.6 s. The median is still 4.5 s, and storm p99 4.8 s.
 
 ## What failed
 

@@ -105,14 +105,8 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 	if echoed {
 		out.lag = Time(m.Lag) * wire.LagUnit
 	}
-	// A queue that has been full since the first Sync shows no lag. It shows as loss, and in every round trip.
-	lossy, delayed := g.timing.loss > overflowLoss, g.timing.delayed >= delayedEchoes
-	if !n.lag.calibrated && (lossy && n.roundTrip > fullQueue || delayed) {
-		full := echoed && (delayed || m.Echo&tryMask > 0)
-		in.replace(full)
-		if out.load > in.load {
-			out.replace(full && lossy)
-		}
+	if !n.lag.calibrated {
+		g.allowForStandingQueue(n, &in, &out, echoed, m.Echo&tryMask > 0)
 	}
 	if max(in.lag, out.lag) >= queuedLag {
 		link.queuedAt = g.now
@@ -122,6 +116,19 @@ func (g *Gateway) measureLag(n *neighbor, m *wire.Sync, echoed bool) {
 	}
 	if out.lag != 0 && link.judgeUplink(g.now, out, g.readingTakes()) {
 		g.noteFlood()
+	}
+}
+
+// allowForStandingQueue corrects for a queue that has been full since a neighbor's first Sync.
+// That shows no lag. It shows as loss, and in every round trip.
+func (g *Gateway) allowForStandingQueue(n *neighbor, in, out *reading, echoed, retried bool) {
+	lossy, delayed := g.timing.loss > overflowLoss, g.timing.delayed >= delayedEchoes
+	if lossy && n.roundTrip > fullQueue || delayed {
+		full := echoed && (delayed || retried)
+		in.replace(full)
+		if out.load > in.load {
+			out.replace(full && lossy)
+		}
 	}
 }
 
