@@ -67,5 +67,5 @@ Blocks of 16 MiB stay untouched.
 
 A sweep used to give each trial its own cores, so a trial of 60,000 had the machine to itself and kept 14 of 32 cores
 busy. Now trials are admitted by memory, and have more workers between them than there are cores, so one's serial
-stretches are filled by the others. `overload` and `calm` at 60,000 and 1,000 kept 7 of 9 cores busy, in 13 GiB where the
-estimate allowed 20.
+stretches are filled by the others. `overload` and `calm` at 60,000 and 1,000 kept 7 of 9 cores busy, in 13 GiB. The estimate
+was first 128 KiB a gateway, from the storm. Cold starts at 8,000 then peaked at 1.6 GiB, so it is 192.

@@ -78,9 +78,11 @@ A spare thread for the clients and the disk, beside the loops, changed nothing: 
 
 | Scenario | KiB a gateway | Storm p99 | Exact | Last join |
 |---|---|---|---|---|
-| `storm`, saves on time | 123 | 2.4 s | 9.8 s, 10.7 s | 18.0 s |
 | `storm` | 121 | 1.9 s | 9.8 s, 9.1 s | 16.3 s |
-| `rejoin-at-once`, saves on time | 105 | 5.6 s | 13.1 s | 16.7 s |
-| `partition`, saves on time | 113 | 1.7 s | 10.1 s, 3.6 s | |
+| `storm`, before saves were put off | 123 | 2.4 s | 9.8 s, 10.7 s | 18.0 s |
+| `rejoin-at-once` | 105 | 7.1 s | 14.2 s | 13.5 s |
+| `rejoin-at-once`, before | 105 | 5.6 s | 13.1 s | 16.7 s |
+| `partition` | 113 | 1.7 s | 10.6 s, 3.8 s | |
+| `partition`, before | 113 | 1.7 s | 10.1 s, 3.6 s | |
 
 The thinnest margin is the storm's last join, which has 20 s. Round trips measured during the rush stretch the hold-down after it.

@@ -12,8 +12,8 @@ import (
 const (
 	// garbagePercent is how far the heap may outgrow what is live.
 	garbagePercent = 40
-	// These include that garbage, and the checker.
-	bytesPerGateway     = 128 << 10
+	// These include that garbage, and the checker. Cold starts take the most.
+	bytesPerGateway     = 192 << 10
 	bytesPerOpenRequest = 2 << 10
 )
 
