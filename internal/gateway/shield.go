@@ -98,7 +98,7 @@ func (g *Gateway) intercept(q *wire.Query, hop skipplus.ID) bool {
 		return false
 	}
 	s.load.add(g.now, float64(max(q.Weight, 1)))
-	if s.deputy || q.Diverted || g.budgets(&s.load) > gatherLoad || (g.now-s.swampedAt).Abs() < swampedFor {
+	if s.deputy || q.Diverted || s.Mending || g.budgets(&s.load) > gatherLoad || (g.now-s.swampedAt).Abs() < swampedFor {
 		g.enqueue(s, q)
 		g.pushBack(s)
 		return true
