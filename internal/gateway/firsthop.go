@@ -8,7 +8,7 @@ import (
 )
 
 // kinChoices is how many of the best kin the copies of a lookup take in turn.
-const kinChoices, wideChoices = 4, 16
+const kinChoices = 4
 
 // launch sends a query of this gateway's own on its way.
 func (g *Gateway) launch(q *wire.Query, failures uint8) {
@@ -38,13 +38,10 @@ func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 		return g.anyWayIn()
 	}
 	switch {
-	case choice == 0 || choice%8 == 4:
+	case choice%4 == 0:
 		return first, true
 	case choice%2 == 1 && q.Lookup:
 		return g.kin(target, first, choice/2%kinChoices), true
-	case choice > 1 && choice%2 == 0:
-		// The gateways beside a wide gap are the nearest for everyone, and cannot take everyone's retries too.
-		return g.beside(target, first, sideOf(target, first.ID), g.random.IntN(wideChoices)), true
 	default:
 		return g.across(target, first, g.random.IntN(1<<min(choice/2, 5))), true
 	}
@@ -84,15 +81,10 @@ func (g *Gateway) kin(target skipplus.ID, nearest wire.Pointer, skip int) wire.P
 }
 
 // across returns a known gateway on the other side of a target from the nearest, after passing over some.
+// Failing that it looks on the same side, and at last settles for the nearest.
 func (g *Gateway) across(target skipplus.ID, nearest wire.Pointer, skip int) wire.Pointer {
-	return g.beside(target, nearest, 1-sideOf(target, nearest.ID), skip)
-}
-
-// beside returns a known gateway other than the nearest, on one side of a target, after passing over some.
-// Failing that it looks on the other side, and at last settles for the nearest.
-func (g *Gateway) beside(target skipplus.ID, nearest wire.Pointer, preferred side, skip int) wire.Pointer {
-	chosen := nearest
-	for _, side := range [...]side{preferred, 1 - preferred} {
+	chosen, near := nearest, sideOf(target, nearest.ID)
+	for _, side := range [...]side{1 - near, near} {
 		walk := g.walkKnown(target, side)
 		for pointer, more := walk.next(); more && skip >= 0; pointer, more = walk.next() {
 			if pointer.ID != nearest.ID {

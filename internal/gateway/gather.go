@@ -125,8 +125,10 @@ func (g *Gateway) pollGap(s *shield) Time {
 	case s.Subject == g.id:
 		// The reports of its own polls may fill a third of the link.
 		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.linkBytes()))
+	case s.Mending && s.deputy:
+		gap = max(gap, mendingPollGap)
 	case s.Mending:
-		gap = mendingPollGap
+		gap = max(gap, mendingPollGap/3)
 	}
 	return min(max(gap, g.config.Round/10), maxPollGap)
 }
