@@ -63,8 +63,6 @@ func (g *Gateway) copiesFor(s *search) int {
 	switch {
 	case !s.lavish, s.attempts > 1:
 		return 1
-	case s.attempts > 0 && g.gate.link.slowed():
-		return 1 // the others are likely to be slow too, and one silence to be a full link
 	case s.lookup && heard:
 		return 1 // a flank has answered, so the way there is not the trouble
 	case !s.lookup && (s.attempts == 1 && !heard || g.onSlowLink()):
@@ -130,7 +128,7 @@ func (g *Gateway) sendOwn(s *search, q *wire.Query) {
 // While no copy of a lookup has got in, much of what is known here may be dead, so two replace it.
 func (g *Gateway) relaunch(s *search, q *wire.Query, failures uint8) {
 	g.launch(q, failures)
-	if s.lookup && !s.entered && s.copies < maxEagerCopies && !g.gate.link.slowed() {
+	if s.lookup && !s.entered && s.copies < maxEagerCopies {
 		q.Copy = s.nextCopy()
 		g.launch(q, failures)
 	}
