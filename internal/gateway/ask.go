@@ -87,6 +87,7 @@ func (g *Gateway) askFor(s *search, hole skipplus.Range, copies int) {
 		if b := s.behalf; b != nil {
 			// A poll is one wave, as the next poll would begin before a second could.
 			q.Weight, q.Quota, b.weight = b.weight, pollLimit, 0
+			q.Direct = q.Copy > 0
 		}
 		g.sendOwn(s, q)
 	}

@@ -14,7 +14,7 @@ func (g *Gateway) audit() {
 	g.bits = g.bitsOf(g.id)
 	g.gate.audit(g.now)
 	g.auditTimers()
-	g.timing.quickest += (g.timing.smooth - g.timing.quickest) / 4
+	g.timing.quickest += (g.timing.smooth - g.timing.quickest) / 10
 	g.auditHints()
 	g.auditNeighbors()
 	g.auditAddress()

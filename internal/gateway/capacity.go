@@ -14,7 +14,7 @@ const (
 	// A belief falls and rises by these factors, at most once a round trip.
 	beliefCut, beliefRise = 0.75, 1.2
 	// beliefDrift raises it at each audit, so that nothing is believed for ever.
-	beliefDrift = 1.03
+	beliefDrift = 1.012
 	// clearedFade is how much of cleared is left after a lag that it has excused.
 	clearedFade = 0.97
 	// Traffic above testedShare of a belief puts it to the test, and above fullShare fills the link.

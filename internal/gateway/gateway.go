@@ -115,7 +115,7 @@ func (g *Gateway) Advance(now Time) Time {
 		g.wakeAt = g.sendGoodbyes()
 		return g.wakeAt
 	}
-	if now >= g.auditAt || g.auditAt > now+2*auditEvery {
+	if now >= g.auditAt || g.auditAt > now+auditEvery*5/4 {
 		g.audit()
 	}
 	next := min(g.advanceShields(), g.advanceReceipts())

@@ -66,7 +66,7 @@ func (g *Gateway) knock(k *knock, longest Time, share share) {
 	}
 	k.early = false
 	growth := k.wait / 2
-	if len(g.neighbors) == 0 {
+	if len(g.neighbors) == 0 && k.wait < isolatedKnock {
 		growth = min(growth, firstKnock/4) // a full hub takes in as many whatever their pace, and the last should not wait long
 	}
 	k.nonce, k.sentAt, k.wait, k.stretch = g.nonce(), g.now, min(max(k.wait+growth, firstKnock), 2*longest), g.stretch()

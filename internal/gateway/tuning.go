@@ -8,7 +8,8 @@ const (
 	// minSleep keeps a driver from spinning on deadlines that lie close together.
 	minSleep = time.Millisecond
 	// auditEvery is how often derived state is derived again.
-	auditEvery = 20 * time.Second
+	// Junk may last that long, and must be repaired within the 30 s after which lookups have to be right.
+	auditEvery = 8 * time.Second
 
 	// adjacentEvery and sweepEvery are the probe periods for the two id-adjacent
 	// neighbors and for the rest. They make up nearly all idle traffic.
