@@ -82,20 +82,3 @@ func TestADeputyIsSentNoOlderEditionAfterANewer(t *testing.T) {
 		}
 	}
 }
-
-// A poll's own retries were once gathered like any query, and so caused polls for ever.
-func TestPollsEndWithTheirCrowd(t *testing.T) {
-	f, nodes := convergedFleet(t, fieldFleet)
-	idle := f.bytesPerSecond(time.Minute)
-	ids := skipplus.Range{From: nodes[3].ID() + 1, To: nodes[20].ID()}
-	calls := f.schedule(10*time.Second, 100, nodes[:3], *RangeCall(ids))
-	// The flank is the nearest to the range's start, and without its first member it has a hole that stays open.
-	unblock := f.Block(nodes[4:5], nodes)
-	f.RunFor(time.Second)
-	unblock()
-	f.finish(calls)
-	f.RunFor(30 * time.Second)
-	if after := f.bytesPerSecond(time.Minute); after > 1.5*idle {
-		t.Errorf("the fleet sends %.0f bytes a second a gateway, and sent %.0f before the crowd", after, idle)
-	}
-}

@@ -40,8 +40,8 @@ func TestAnIsolatedGatewaySlowsItsKnocks(t *testing.T) {
 	for _, n := range nodes[1:] {
 		n.PowerCut()
 	}
-	f.RunFor(90 * time.Second)
-	if rate := f.bytesPerSecond(time.Minute); rate > 150 {
+	f.RunFor(70 * time.Second)
+	if rate := f.bytesPerSecond(time.Minute); rate > 100 {
 		t.Errorf("it sends %.0f bytes a second", rate)
 	}
 }
