@@ -18,7 +18,7 @@ acceptance: build ## Real processes repair from a line, a storm, swapped address
 	bin/fernlab generate acceptance --gateways $(GATEWAYS) --seed $(SEED) --out out/acceptance/scenario
 	bin/fernlab run out/acceptance/scenario --out out/acceptance
 
-verify: build ## Check every promise from outside, with code that shares nothing with the rest
+verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify
 	bin/verify --gateways $(GATEWAYS) --seed $(SEED)
 

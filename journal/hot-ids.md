@@ -99,9 +99,16 @@ Its lookups are retried for 10 s, and by then 40,000 are waiting for one gap. Ga
 | Also spread the retries over more first hops, and gather at all of them | 5.8 to 17.2 s | The hints just past a gap are all beside its flank, so nothing was spread |
 | Also shield a wide gap before its crowd comes (`fbf22e4`) | 6.0 against 6.5 s, at 60,000 | The crowd at the flank was the same: it comes from gateways that do not know the flank. Dropped |
 
-What did shrink the backlog was asking less: once for each of a client's retries, in a large fleet.
+What did shrink the backlog was asking less: once for each of a client's retries, in a large fleet. At 60,000, ranges were then complete again 15.4 s after the storm.
+Gathering at every holder of a mending shield, and polling a deputy three times as often as the flank, made that 12.8 s. Spreading retries over the near side of the gap (`b18c97b`)
+gave 14.6 s by itself. Neither that nor sending fewer copies from slow links helped a fleet of 24,000 slow radios, whose repair took 31 s before and 40 s with each.
 
 A full gatherer used to drop its oldest waiter. At 700 queries a second each was dropped before the answer to its poll came, and the backlog never drained. It now drops the newest.
+
+## Popular ids side by side
+
+If popularity follows id order, half of all lookups go to 64 adjacent gateways, which are one another's deputies. With 30,000 gateways under the load of 60,000, the first design gave up on
+46,285 lookups and had a p99 of 10 s when calm. The second gives up on 17, with 1.1 s when calm and 1.7 s in a scattered storm. Preferring deputies that have no crowd of their own made that 2.0 s, and was dropped.
 
 ## The limit
 

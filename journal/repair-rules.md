@@ -43,3 +43,5 @@ a median of 6.9 s against 8.1 s at 2,000, over four seeds. When 8,000 rejoin a f
 | Planted junk held out true neighbors for a whole verdict: exact in 8.9 s, storm p99 6.4 s | | A neighbor that has never been heard steps down to a lead after three tries: 4.4 s and 2.7 s |
 | Joins beside a seed never finished | A knock on a seed that was also a neighbor read as "you are not my neighbor" | Knocks are marked |
 | The chaos search hung | A junk round-trip estimate scheduled a retry in the past | Such estimates are checked on every call, not in the audit |
+| After junk in every variable, a live gateway was denied for up to 38 s (5 of 12 seeds) | Junk lasts until the audit, which came every 20 s, or 40 s if its own timer was junk. The chaos search asks only after repair, so the independent check found it | The audit comes every 8 s |
+| 2 of 100,000 chaos runs never fell idle | A poll's retry was gathered like any query, and caused the next poll | It is never gathered |
