@@ -32,6 +32,7 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	}
 	if m.Swamped {
 		s.swampedAt = g.now
+		defer g.widen(s)
 	}
 	// Editions are compared only while one is fresh, so a restart or a junk number costs seconds at most.
 	until := g.now + min(Time(m.LifeMillis)*time.Millisecond, shieldLife)
@@ -95,9 +96,18 @@ func (g *Gateway) shareShields(n *neighbor) {
 	}
 }
 
+// widen passes a gap's shield to all who know a swamped neighbor from this gateway's view.
+// Queries for a wide gap funnel through the gateways near its flank, from many who do not know the flank itself.
+func (g *Gateway) widen(s *shield) {
+	if s.Gap && !s.deputy && s.inForce(g.now) && (g.now-s.widenedAt).Abs() >= shieldRenewal {
+		s.widenedAt = g.now
+		g.tell(g.neighbors, s.remainder(g.now), true)
+	}
+}
+
 // pushBack has a swamped deputy's neighbors gather too, which bounds what it is sent whatever the crowd.
 func (g *Gateway) pushBack(s *shield) {
-	if !s.deputy || g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
+	if !s.deputy && !s.Gap || g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
 		return
 	}
 	s.toldAt = g.now

@@ -29,7 +29,7 @@ type shield struct {
 	// load counts the requests that came here under it.
 	load rate
 	// toldAt is when it was last sent out from here, and swampedAt when it last came from a swamped deputy.
-	toldAt, swampedAt Time
+	toldAt, swampedAt, widenedAt Time
 
 	gathering
 }
@@ -58,7 +58,7 @@ func (g *Gateway) addShield(m *wire.Shield) *shield {
 	if len(g.shields) >= maxShields {
 		return nil
 	}
-	s := &shield{Shield: *m, until: longAgo, toldAt: longAgo, swampedAt: longAgo}
+	s := &shield{Shield: *m, until: longAgo, toldAt: longAgo, swampedAt: longAgo, widenedAt: longAgo}
 	s.polledAt = longAgo
 	g.shields = append(g.shields, s)
 	return s
