@@ -182,6 +182,39 @@ func (g *Gateway) serve(s *search, profile []byte) {
 			return w.isPoll() == polls && w.ticket <= s.behalf.ticket && g.satisfy(&w.query, s, profile)
 		})
 	}
+	g.narrow(s.behalf.shield, s.proof)
+}
+
+// narrow ends another's gap at the nearest gateway that a poll has found inside it.
+func (g *Gateway) narrow(s *shield, found proof) {
+	inside := found.within(s.Topic)
+	if !s.Gap || s.Subject == g.id || len(inside) == 0 {
+		return
+	}
+	if s.side() == right {
+		s.Topic.To = inside[0].ID
+	} else {
+		s.Topic.From = inside[len(inside)-1].ID
+	}
+	g.releaseUncovered(s)
+}
+
+// releaseUncovered sends on the queries for ids that have left a gap. Polls for them would use up the turns of the rest.
+func (g *Gateway) releaseUncovered(s *shield) {
+	var released []wire.Query
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		if !s.covers(&w.query) {
+			released = append(released, w.query)
+		}
+		return !s.covers(&w.query)
+	})
+	for _, q := range released {
+		if g.busy() {
+			return
+		}
+		q.Diverted, q.Direct = false, true
+		g.route(&q, 0)
+	}
 }
 
 // satisfy answers one query from a poll's proof, if that is enough.

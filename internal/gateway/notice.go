@@ -44,10 +44,7 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	subject := g.neighbors.find(m.Subject)
 	s.Shield, s.until, s.teller, s.deputy = *m, until, from.Pointer, subject != nil || m.Deputize
 	s.Swamped, s.Deputize = false, false
-	if s.Gap {
-		// Polls for ids that have left the gap would use up the turns of those that are in it.
-		s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return !s.covers(&w.query) })
-	}
+	g.releaseUncovered(s)
 	if m.Deputize {
 		// The subject tells its other neighbors itself.
 		g.tell(slices.DeleteFunc(slices.Clone(g.neighbors), func(n *neighbor) bool {
