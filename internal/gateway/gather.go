@@ -16,6 +16,8 @@ const (
 	mendingPollGap = 1500 * time.Millisecond
 	// waitersPerDatagram times the budget caps the queries gathered under one shield.
 	waitersPerDatagram = 16
+	// recentWaiters is how far back a new waiter is compared.
+	recentWaiters = 16
 	// pollLimit is the page size of a poll.
 	pollLimit = 96
 	// reportBytes is about the size of a packet with one gateway's Report.
@@ -58,10 +60,23 @@ type gathering struct {
 	polls [4]uint64
 }
 
+// recent returns the latest waiters.
+func (g *gathering) recent() []waiter { return g.waiters[max(0, len(g.waiters)-recentWaiters):] }
+
+// varied reports whether the latest waiters ask for many different things, as they do when a whole area is down.
+func (g *gathering) varied() bool {
+	var asked []skipplus.Range
+	for _, w := range g.recent() {
+		if !slices.Contains(asked, w.query.Range) {
+			asked = append(asked, w.query.Range)
+		}
+	}
+	return len(asked) >= recentWaiters/4
+}
+
 func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 	s.unreported += int(max(q.Weight, 1))
-	recent := s.waiters[max(0, len(s.waiters)-16):]
-	if slices.ContainsFunc(recent, func(w waiter) bool { return w.query.Nonce == q.Nonce && w.query.Range == q.Range }) {
+	if slices.ContainsFunc(s.recent(), func(w waiter) bool { return w.query.Nonce == q.Nonce && w.query.Range == q.Range }) {
 		return
 	}
 	if len(s.waiters) >= waitersPerDatagram*g.config.Budget {
@@ -212,7 +227,7 @@ func (g *Gateway) releaseUncovered(s *shield) {
 		if g.busy() {
 			return
 		}
-		q.Diverted, q.Direct = false, true
+		q.Diverted = true
 		g.route(&q, 0)
 	}
 }

@@ -32,6 +32,8 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	}
 	if m.Swamped {
 		s.swampedAt = g.now
+	}
+	if m.Widen {
 		defer g.widen(s)
 	}
 	// Editions are compared only while one is fresh, so a restart or a junk number costs seconds at most.
@@ -43,7 +45,7 @@ func (g *Gateway) onShield(from *sender, m *wire.Shield) {
 	news := !s.inForce(g.now) || differ(&s.Shield, m) || !s.deputy
 	subject := g.neighbors.find(m.Subject)
 	s.Shield, s.until, s.teller, s.deputy = *m, until, from.Pointer, subject != nil || m.Deputize
-	s.Swamped, s.Deputize = false, false
+	s.Swamped, s.Widen, s.Deputize = false, false, false
 	g.releaseUncovered(s)
 	if m.Deputize {
 		// The subject tells its other neighbors itself.
@@ -96,7 +98,7 @@ func (g *Gateway) shareShields(n *neighbor) {
 // widen passes a gap's shield to all who know a swamped neighbor from this gateway's view.
 // Queries for a wide gap funnel through the gateways near its flank, from many who do not know the flank itself.
 func (g *Gateway) widen(s *shield) {
-	if s.Gap && !s.deputy && s.inForce(g.now) && (g.now-s.widenedAt).Abs() >= shieldRenewal {
+	if !s.deputy && s.inForce(g.now) && (g.now-s.widenedAt).Abs() >= shieldRenewal {
 		s.widenedAt = g.now
 		g.tell(g.neighbors, s.remainder(g.now), true)
 	}
@@ -104,13 +106,15 @@ func (g *Gateway) widen(s *shield) {
 
 // pushBack has a swamped deputy's neighbors gather too, which bounds what it is sent whatever the crowd.
 func (g *Gateway) pushBack(s *shield) {
-	if !s.deputy && !s.Gap || g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
+	if g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
 		return
 	}
-	s.toldAt = g.now
-	m := s.remainder(g.now)
-	m.Swamped = true
-	g.tell(g.neighbors, m, true)
+	if wide := s.varied(); wide || s.deputy {
+		s.toldAt = g.now
+		m := s.remainder(g.now)
+		m.Swamped, m.Widen = true, wide
+		g.tell(g.neighbors, m, true)
+	}
 }
 
 // remind sends a shield to a gateway whose query shows that it has not got it.

@@ -68,13 +68,16 @@ func (g *Gateway) addShield(m *wire.Shield) *shield {
 // subject nearest to the query's target, unless the hop is nearer still. The shield of
 // a subject that seems to be gone applies only until its flanks have issued their own.
 func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
-	if q.Direct {
+	if q.Direct && (q.Copy > 0 || !q.Origin.IsValid()) {
 		return nil
 	}
 	target := q.Range.From
 	distance := func(s *shield) uint64 { return skipplus.Distance(s.Subject, target) }
 	for _, s := range g.shields {
 		if s.Subject == g.id || !s.inForce(g.now) || !s.covers(q) || distance(s) > skipplus.Distance(hop, target) {
+			continue
+		}
+		if q.Direct && s.Subject != hop {
 			continue
 		}
 		if best == nil || !g.knows(best.Subject) || distance(s) < distance(best) && g.knows(s.Subject) {

@@ -177,6 +177,8 @@ type Shield struct {
 	Mending bool
 	// Swamped: the sender gets too many of these queries, so the receiver is to gather them first.
 	Swamped bool
+	// Widen: those queries are for many different ids, so the receiver is to tell its own neighbors as well.
+	Widen bool
 	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
 	Deputize bool
 	Edition  uint8
@@ -185,7 +187,7 @@ type Shield struct {
 }
 
 func (m *Shield) fields(c *codec) {
-	c.flags(&m.Gap, &m.Mending, &m.Swamped, &m.Deputize)
+	c.flags(&m.Gap, &m.Mending, &m.Swamped, &m.Deputize, &m.Widen)
 	c.id(&m.Subject)
 	c.idRange(&m.Topic)
 	integer(c, &m.Edition, 1)
