@@ -227,7 +227,8 @@ func (g *Gateway) releaseUncovered(s *shield) {
 		if g.busy() {
 			return
 		}
-		q.Diverted = true
+		q.Diverted = g.covering(&q) != nil
+		q.Direct = !q.Diverted
 		g.route(&q, 0)
 	}
 }

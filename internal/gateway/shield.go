@@ -119,12 +119,20 @@ func (g *Gateway) parks(q *wire.Query) bool {
 	return s != nil && s.Mending
 }
 
-// standIn returns a place to gather a diverted query that no shield applies to here.
-func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
+// covering returns any other gateway's shield that is in force for a query, or nil.
+func (g *Gateway) covering(q *wire.Query) *shield {
 	for _, s := range g.shields {
 		if s.Subject != g.id && s.inForce(g.now) && s.covers(q) {
 			return s
 		}
+	}
+	return nil
+}
+
+// standIn returns a place to gather a diverted query that no shield applies to here.
+func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
+	if s := g.covering(q); s != nil {
+		return s
 	}
 	m := &wire.Shield{Subject: hop, Topic: q.Range, PollMillis: uint16(g.config.Round.Milliseconds())}
 	s := g.shieldLike(m)
