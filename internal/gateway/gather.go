@@ -218,10 +218,11 @@ func (g *Gateway) narrow(s *shield, found proof) {
 func (g *Gateway) releaseUncovered(s *shield) {
 	var released []wire.Query
 	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
-		if !s.covers(&w.query) {
+		covered := s.covers(&w.query)
+		if !covered && w.query.Hops > 0 { // one of its own could end a search that is being worked on
 			released = append(released, w.query)
 		}
-		return !s.covers(&w.query)
+		return !covered
 	})
 	for _, q := range released {
 		if g.busy() {

@@ -11,13 +11,13 @@ import (
 const (
 	// Above remindLoad of one shield's queries, it passes the shield on to those who send them.
 	remindLoad = 0.3
-	// Above swampLoad a deputy asks its neighbors to gather for it.
+	// Above swampLoad a deputy, or a gateway near a wide gap, asks its neighbors to gather for it.
 	swampLoad = 2
 	// Renewals may take renewalLoad, and reminders reminderLoad.
 	renewalLoad, reminderLoad = 0.1, 0.25
 )
 
-// swampedFor is how long a swamped deputy's neighbors gather for it.
+// swampedFor is how long a swamped gateway's neighbors gather for it.
 const swampedFor = 2 * time.Second
 
 func (g *Gateway) onShield(from *sender, m *wire.Shield) {
@@ -104,7 +104,7 @@ func (g *Gateway) widen(s *shield) {
 	}
 }
 
-// pushBack has a swamped deputy's neighbors gather too, which bounds what it is sent whatever the crowd.
+// pushBack has a swamped gateway's neighbors gather too, which bounds what it is sent whatever the crowd.
 func (g *Gateway) pushBack(s *shield) {
 	if g.budgets(&s.load) < swampLoad || (g.now-s.toldAt).Abs() < swampedFor*2/3 {
 		return

@@ -81,8 +81,9 @@ func (g *Gateway) scrambleSearches(s scrambler) {
 		query := wire.Query{To: s.pointer(), Origin: s.pointer().Address, Nonce: s.Uint64(), Range: s.idRange(), Careful: s.flag()}
 		g.receipts.awaited = append(g.receipts.awaited, awaited{query: query, to: s.pointer(), number: uint16(s.Uint32()), dueAt: s.time()})
 		junk := &shield{until: s.time(), deputy: s.flag(), teller: s.pointer(), load: s.rate(), toldAt: s.time(), swampedAt: s.time()}
+		junk.widenedAt = s.time()
 		junk.Shield = wire.Shield{
-			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Mending: s.flag(), Swamped: s.flag(),
+			Subject: s.pointer().ID, Edition: uint8(s.Uint32()), Topic: s.idRange(), Gap: s.flag(), Mending: s.flag(), Swamped: s.flag(), Widen: s.flag(),
 			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()),
 		}
 		g.tell(g.neighbors, &junk.Shield, s.flag())

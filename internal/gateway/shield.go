@@ -28,8 +28,10 @@ type shield struct {
 	teller wire.Pointer
 	// load counts the requests that came here under it.
 	load rate
-	// toldAt is when it was last sent out from here, and swampedAt when it last came from a swamped deputy.
-	toldAt, swampedAt, widenedAt Time
+	// toldAt is when it was last sent out from here, and widenedAt when that was last done for a neighbor.
+	toldAt, widenedAt Time
+	// swampedAt is when it last came from a swamped neighbor.
+	swampedAt Time
 
 	gathering
 }
@@ -78,7 +80,7 @@ func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
 			continue
 		}
 		if q.Direct && s.Subject != hop {
-			continue
+			continue // a poll is gathered again only one hop from the subject, where that cannot lead in a circle
 		}
 		if best == nil || !g.knows(best.Subject) || distance(s) < distance(best) && g.knows(s.Subject) {
 			best = s

@@ -33,7 +33,7 @@ type Query struct {
 	Cut bool
 	// Careful asks every hop to get a Receipt from the next, or try another.
 	Careful bool
-	// Diverted: the receiver is asked as a deputy. Direct: the query may not be diverted.
+	// Diverted: the receiver is asked as a deputy. Direct: the query may be diverted only on its last hop.
 	Diverted, Direct bool
 	// Hoped: it has been sent to its target's last known address as well.
 	Hoped bool

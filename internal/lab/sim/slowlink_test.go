@@ -44,3 +44,24 @@ func TestAGatewayFollowsItsLinksRateDownAndUp(t *testing.T) {
 		t.Errorf("back on a field link it sends %.0f kbit/s, against %.0f before", rate, unhindered)
 	}
 }
+
+// Most who ask for a dead district do not know its flanks, so their queries funnel through the gateways near those.
+func TestLookupsForADeadDistrictDoNotHoldUpItsRepair(t *testing.T) {
+	const limit = 25 * time.Second
+	f, nodes := convergedFleet(t, 2000)
+	for _, n := range nodes {
+		setLink(n, slowRadio)
+	}
+	district := nodes[800:1200]
+	for _, n := range district {
+		n.PowerCut()
+	}
+	living := f.Up()
+	for i := range 100 {
+		f.schedule(limit, 20, living[i*16:], *LookupCall(district[i*4].ID()))
+		f.RunFor(time.Millisecond / 2)
+	}
+	if !f.RunUntil(limit, f.Exact) {
+		t.Fatal(f.Differences())
+	}
+}
