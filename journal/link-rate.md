@@ -41,7 +41,7 @@ from 4.3 s to 5.2 s. Commit d0f51de does it on every link; now only a slow one d
 The first run on slow radios was not repaired in the scenario's 60 s. Lookups for the dead district made the links at its edges drop 80 to 90%, and those gateways kept evicting each
 other. With a minute's patience for a neighbor that says so, one flank still needed 55 s for its verdicts, as it spent its link on neighbors that it could hear.
 With the silent tried first, the fleet is exact in 49.8 s. The flood itself remains, and P4 is broken by 485 refused requests. At 24,000 most of it came from gateways that know a
-flank only as a hint and hold no shield. Only they can stop it.
+flank only as a hint and hold no shield. Only they can stop it, which is what [widening a shield](dead-district.md) does.
 
 ## Limits
 
