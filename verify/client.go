@@ -84,7 +84,7 @@ func (f *fleet) ask(origin *agent, r request, path string) request {
 	if err != nil {
 		r.Failure = err.Error()
 	}
-	f.locked(func() { f.rec.Requests = append(f.rec.Requests, r) })
+	f.locked(func() { origin.asked = append(origin.asked, r) })
 	return r
 }
 

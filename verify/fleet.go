@@ -26,6 +26,9 @@ type agent struct {
 	api         string
 	cmd         *exec.Cmd
 	listening   bool
+	// asked joins the record when the run is over. One list for all agents grows to 50 MB, and copying
+	// that as it grew stopped the router for up to 0.4 s.
+	asked []request
 }
 
 // fleet starts, stops and hurts agents, and keeps the record.

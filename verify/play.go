@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -60,7 +62,9 @@ func (f *fleet) play(ctx context.Context) {
 	each(f.live(), func(_ int, a *agent) { f.stop(a.ID, syscall.SIGKILL) })
 	for _, a := range f.agents {
 		a.Sent = f.router.sentDuring(a.slot, a.Exists)
+		f.rec.Requests = append(f.rec.Requests, a.asked...)
 	}
+	slices.SortFunc(f.rec.Requests, func(a, b request) int { return cmp.Compare(a.During.To, b.During.To) })
 	f.countMissed()
 	f.must(os.RemoveAll(filepath.Join(f.dir, "data")))
 }
