@@ -1,7 +1,7 @@
 # Running the full fleet on separate machines
 
 The aim was 60,000 gateways on about 250 machines, one process each, with machines really cut off, frozen and powered
-down. [Field trials](../docs/field-trials.md#many-machines) has the figures of every run. This is how they came about.
+down. [Field trials](../docs/field-trials.md#many-machines) has the figures of the last runs, and that page at commit `de585b6` those of the earlier ones. This is how they came about.
 
 ## How large a machine must be
 
@@ -70,6 +70,22 @@ of them on one machine, and still took 15.8 s. That tail is not explained.
 first. It did not: at ten times field load half the cores were idle, and nearly every request got a right answer.
 Sorting the slow lookups by target showed two ids. The p99 does not rise steadily with the rate, and each step lasts
 only 10 s, so part of it may be the time that those ids take to spread a load that has just grown. That was not tested.
+
+## The last runs
+
+A second request for 250 machines, with two cores each, was refused too. The final core, `f40d231`, ran on 100 with 4 cores, and what the sections above could not explain was gone:
+
+| | At e83a9c0 or 95d47f5, 6 cores | At f40d231, 4 cores |
+|---|---|---|
+| Storm: p99, exact | 741 ms, 15.8 s | 446 ms, 7.1 s |
+| Machines cut off: exact | 10.5 s (20 machines) | 4.4 s (33 machines) |
+| Lookup p99 at 60,000 and 200,000 requests a second | 1.30 s, 1.99 s | 424 ms, 629 ms |
+| Share of a core, a gateway | 0.11% | 0.063% |
+
+Verdicts had come to count only the time that a gateway was awake, in place of stretching with each stall, and [the neighbors had become the deputies](hot-ids.md). The two were not tried apart
+on real machines.
+
+The schedule of real faults was started 39 s late, by our mistake. All of them fell inside the run, but the restart of 13 machines came in its last seconds and was not timed.
 
 ## The lab
 

@@ -93,3 +93,19 @@ the restart's time was rounded to just before its record began, so its joins wer
 
 Lookups per CPU-second are measured at a fixed 10 a second for each gateway, on two threads. A closed loop would run
 into the gateways' budgets and measure refusals, and idle threads on a large machine would spin.
+
+## Playing the overload scenarios
+
+Their 100,000 requests a second are nearly all refused and retried, which makes about a million attempts a second at 50 gateways. At 1,000 gateways:
+
+| Layout | Late answers, `garbage-overload` | Exact | Why |
+|---|---|---|---|
+| One process each, over HTTP, 16 shared cores | 1,439,689 | 5.9 s | The lab ran 48 s behind |
+| `--per-process 250`, 16 cores | 1,129,231 | 21.2 s | The 50 are adjacent, so their clients and they share one or two processes |
+| `--per-process 2`, 32 cores | 665,212 | 20.6 s | Each of 500 processes parses the whole trace |
+| 25 hosts with `--scatter`, both scenarios at once on 32 cores | 95,218 | 17.6 s | Each needs about 20 cores during the flood |
+| The same, one at a time on 24 cores | 0 | 2.5 s | |
+
+`loops-overload` went the same way. The last row shows that the protocol holds on real sockets. The others show a weakness of the runtime: Go has no priorities, so in a process whose CPU is used up by
+callers, the goroutine that reads the socket waits its turn among them. The budget keeps lookups from starving repair of the link, but nothing keeps them from starving it of the processor.
+Having each caller read the socket when that is overdue might. It was not tried.
