@@ -37,6 +37,9 @@ type waiter struct {
 
 func (w *waiter) isPoll() bool { return w.query.Weight > 1 }
 
+// neverGathered holds for a poll's retry, or polls would cause polls for ever.
+func neverGathered(q *wire.Query) bool { return q.Direct && q.Copy > 0 }
+
 // waitFor is how long a gathered query is kept. By then its origin has sent another.
 func (g *Gateway) waitFor(s *shield) Time {
 	if s.Mending {
@@ -65,7 +68,7 @@ func (g *gathering) recent() []waiter { return g.waiters[max(0, len(g.waiters)-r
 
 // varied reports whether the latest waiters ask for many different things, as they do when a whole area is down.
 func (g *gathering) varied() bool {
-	var asked []skipplus.Range
+	asked := make([]skipplus.Range, 0, recentWaiters)
 	for _, w := range g.recent() {
 		if !slices.Contains(asked, w.query.Range) {
 			asked = append(asked, w.query.Range)

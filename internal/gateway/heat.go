@@ -40,8 +40,7 @@ type heat struct {
 // terminate handles a query for which no nearer gateway is known.
 func (g *Gateway) terminate(q *wire.Query) {
 	g.addHeat(q)
-	// A poll's retry is never gathered, or polls would cause polls for ever.
-	if retry := q.Direct && q.Copy > 0; !retry && g.opensRange(q) && g.tiredOfRanges() {
+	if !neverGathered(q) && g.opensRange(q) && g.tiredOfRanges() {
 		if s := g.ownShield(q.Range); s != nil {
 			g.enqueue(s, q)
 			return

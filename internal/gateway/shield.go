@@ -70,7 +70,7 @@ func (g *Gateway) addShield(m *wire.Shield) *shield {
 // subject nearest to the query's target, unless the hop is nearer still. The shield of
 // a subject that seems to be gone applies only until its flanks have issued their own.
 func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
-	if q.Direct && (q.Copy > 0 || !q.Origin.IsValid()) {
+	if neverGathered(q) || q.Direct && !q.Origin.IsValid() {
 		return nil
 	}
 	target := q.Range.From
