@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/invalid"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
 var (

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/profile"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
 // Config is a gateway's settings. Only ID and Keys have no default.

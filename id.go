@@ -1,8 +1,8 @@
 package fernmoor
 
 import (
-	"fernmoor.example/fernmoor/internal/invalid"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // ID names a gateway. It prints, and marshals, as 16 lowercase hex digits.

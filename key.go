@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/fernmoor/internal/invalid"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/textfile"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // MaxKeys is the most keys that a gateway accepts at once.

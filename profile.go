@@ -1,6 +1,6 @@
 package fernmoor
 
-import "fernmoor.example/fernmoor/internal/wire"
+import "fernmoor.example/fernmoor/internal/protocol/wire"
 
 // MaxProfileBytes bounds a [Profile]. It takes one byte, plus the text of the
 // name, of each tag and of each port as "service=number", plus two bytes for each.

@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/invalid"
-	"fernmoor.example/fernmoor/internal/profile"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
 // Defaults and limits of requests.

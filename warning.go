@@ -3,7 +3,7 @@ package fernmoor
 import (
 	"net/netip"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // Warning is trouble that holds now.

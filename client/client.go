@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/invalid"
-	"fernmoor.example/fernmoor/internal/loopback"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/loopback"
 )
 
 // Defaults of [Config].

@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/api"
-	"fernmoor.example/fernmoor/internal/directorytest"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
 // demoAgent stands in for the agent of a fleet with two feeders of three gateways.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/invalid"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
 const (

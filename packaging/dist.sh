@@ -24,7 +24,7 @@ stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
 build() {
-	go build -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/cli.version=$version" -o "$1" ./cmd/fernmoor
+	go build -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/ways/cli.version=$version" -o "$1" ./cmd/fernmoor
 }
 
 # The licenses of all that is linked in must travel with it.

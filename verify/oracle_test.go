@@ -10,7 +10,7 @@ import (
 )
 
 func TestOracleAgreesWithTheReferenceFleets(t *testing.T) {
-	text, err := os.ReadFile("../internal/skipplus/testdata/vectors.json")
+	text, err := os.ReadFile("../internal/protocol/skipplus/testdata/vectors.json")
 	if err != nil {
 		t.Fatal(err)
 	}

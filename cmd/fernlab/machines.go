@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/verdict"
-	"fernmoor.example/fernmoor/internal/textfile"
 )
 
 // defaultClockError is what NTP on a local network keeps well within.

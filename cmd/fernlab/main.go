@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/invalid"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
 // Exit codes.

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
 func TestTwoAgentsFindEachOtherAndStopCleanly(t *testing.T) {

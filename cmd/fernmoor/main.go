@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"fernmoor.example/fernmoor/internal/cli"
+	"fernmoor.example/fernmoor/internal/ways/cli"
 )
 
 func main() {

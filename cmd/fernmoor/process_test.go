@@ -15,7 +15,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
 // asProgram makes the test binary behave as the fernmoor program.

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
 var rotationAgents = flag.Int("rotation-agents", 5, "processes in the key rotation test")

@@ -21,15 +21,15 @@ const (
 var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
-	{"internal/cli", "internal/agent", "internal/config", "internal/audit"},
-	{"internal/api", "internal/dns", "internal/openapi", "internal/statuspage", "internal/directorytest", "internal/nodetest"},
+	{"internal/ways/cli", "internal/ways/agent", "internal/ways/config", "internal/ways/audit"},
+	{"internal/ways/api", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
 	{".", "client"},
-	{"internal/node"},
-	{"internal/transport", "internal/store", "internal/profile", "internal/link"},
-	{"internal/gateway"},
-	{"internal/wire"},
-	{"internal/skipplus"},
-	{"internal/agenda", "internal/invalid", "internal/loopback", "internal/textfile"},
+	{"internal/runtime/node"},
+	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
+	{"internal/protocol/gateway"},
+	{"internal/protocol/wire"},
+	{"internal/protocol/skipplus"},
+	{"internal/base/agenda", "internal/base/invalid", "internal/base/loopback", "internal/base/textfile"},
 }
 
 func under(path string, folders ...string) bool {
@@ -64,7 +64,7 @@ func imports(t *testing.T) map[string][]string {
 		}
 		return err
 	})
-	if err != nil || len(graph["internal/gateway"]) == 0 {
+	if err != nil || len(graph["internal/protocol/gateway"]) == 0 {
 		t.Fatalf("cannot read the module's packages: %v", err)
 	}
 	return graph
@@ -90,13 +90,13 @@ func TestForbiddenDependencies(t *testing.T) {
 		forbidden      func(path string) bool
 	}{
 		{"the gateway's program links no lab or test code", "cmd/fernmoor", func(path string) bool {
-			return under(path, "internal/lab", "internal/directorytest", "internal/nodetest", "testing")
+			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "testing")
 		}},
-		{"the core has no socket, file, lock or global randomness", "internal/gateway", func(path string) bool {
+		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)
 		}},
 		{"the checker shares no logic with what it judges", "internal/lab/check", func(path string) bool {
-			return under(path, "internal/gateway", "internal/wire", "internal/node")
+			return under(path, "internal/protocol/gateway", "internal/protocol/wire", "internal/runtime/node")
 		}},
 	} {
 		seen := map[string]bool{}

@@ -12,10 +12,10 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/link"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 const joinLimit = 90 * time.Second

@@ -7,7 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/link"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // machine is a gateway as the faults so far have left it.

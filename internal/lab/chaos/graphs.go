@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // MaxGraphSize is the largest fleet whose start graphs can all be tried: five

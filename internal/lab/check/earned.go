@@ -3,7 +3,7 @@ package check
 import (
 	"slices"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // The sides of an id on the line.

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // fault is a fault of the scenario, with when it took effect.

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"fernmoor.example/fernmoor/internal/invalid"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/instance"

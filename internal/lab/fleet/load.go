@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // deadlineSlack is how long past an attempt's timeout its client still waits.

@@ -8,8 +8,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/transport"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
 // newTestWorld has gateways 0 to 3 on slots 0 to 3. The first two are west, and the last is far.

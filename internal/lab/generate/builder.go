@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Lengths of phases. They are whole 10 s windows, so each fault opens one.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // An id is a district (16 bits), a feeder (16 bits) and a device (32 bits).

@@ -9,7 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 func generated(t *testing.T, name string, gateways int, seed uint64) (*scenario.Scenario, []scenario.Request) {

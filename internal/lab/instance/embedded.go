@@ -6,10 +6,10 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // EmbeddedFiles is how many open files an embedded gateway takes: its socket.

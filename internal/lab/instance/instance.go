@@ -6,14 +6,14 @@ import (
 	"context"
 	"net/netip"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/link"
-	"fernmoor.example/fernmoor/internal/node"
-	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/transport"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
 // Instance is a running gateway. While it is paused, only Ask, Resume and Stop may be called.

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/child"
-	"fernmoor.example/fernmoor/internal/node"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // AgentFiles is how many open files an agent takes in the lab: its process

@@ -10,7 +10,7 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Site says which endpoints a run owns.

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 func generated(t *testing.T, kind string, gateways int) *scenario.Scenario {

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Unit is gateways that must stay together because, at some time, one takes

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/lab/oracle"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // walked selects neighbors the way a gateway does.
@@ -34,7 +34,7 @@ func randomBits(random *rand.Rand, size int, mask uint64) []uint64 {
 }
 
 func TestOracleAndWalkMatchTheVectors(t *testing.T) {
-	data, err := os.ReadFile("../../skipplus/testdata/vectors.json")
+	data, err := os.ReadFile("../../protocol/skipplus/testdata/vectors.json")
 	if err != nil {
 		t.Fatal(err)
 	}

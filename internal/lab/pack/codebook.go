@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // codebook renames ids and slots, one to one, so that the usual ones are small

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // The kinds of fleet event.

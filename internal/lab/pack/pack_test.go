@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // contents returns all of a part, in an order that does not depend on the writer's.

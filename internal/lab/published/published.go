@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/oracle"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // MaxNodes bounds the fleet, because a round takes up to n³/64 steps.

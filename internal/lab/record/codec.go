@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // An event is its kind, then its fields as varints. A time is written as its

@@ -3,7 +3,7 @@ package record
 import (
 	"time"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // trafficPeriod is the stretch that one Traffic event covers.

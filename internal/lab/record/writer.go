@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (

@@ -3,7 +3,7 @@ package scenario
 import (
 	"time"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Op is a kind of fault.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // Limits of a scenario.

@@ -9,7 +9,7 @@ import (
 	"time"
 	"unique"
 
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"iter"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/link"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // Slot stands for an address. A runner maps each slot to an endpoint that it owns.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestAnAddressThatAnswersIsKeptWhenItsGatewayNamesADeadOne(t *testing.T) {

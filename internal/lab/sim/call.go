@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // answerGrace is how long after its deadline a call is given up as lost.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 func TestAControlCenterWithARaisedBudgetGetsThousandsOfAnswersASecond(t *testing.T) {

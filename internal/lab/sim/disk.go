@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // As in the agent, a change is saved after a pause that grows with each save.

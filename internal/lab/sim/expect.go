@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const maxDescribed = 12

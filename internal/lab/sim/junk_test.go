@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 func TestEveryLookupIsFoundThirtySecondsAfterJunkInEveryVariable(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/link"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // A lost grant shows as a join that waits for the hold-down.

@@ -3,8 +3,8 @@ package sim
 import (
 	"reflect"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // Meter is what the simulator measured of a machine, over all its runs.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/link"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 // Mischief is what the network does to datagrams besides delaying and losing them.

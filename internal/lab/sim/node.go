@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/agenda"
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/link"
-	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 const maxClockOrigin = 400 * 24 * time.Hour

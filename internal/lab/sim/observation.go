@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // observation is held until its window is over. It has one of the fields after node.

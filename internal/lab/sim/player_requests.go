@@ -4,9 +4,9 @@ import (
 	"iter"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // trafficState is how far a Player has got with its trace.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/link"
-	"fernmoor.example/fernmoor/internal/skipplus"
-	"fernmoor.example/fernmoor/internal/wire"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func TestASeedIsNotUnsettledByNeighborsThatKnock(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // tape is what one gateway sent.

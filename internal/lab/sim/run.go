@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // gatewaysPerWorker is about where a worker's share of a window outweighs the barrier.

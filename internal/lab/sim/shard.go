@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"fernmoor.example/fernmoor/internal/agenda"
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // shard is a set of gateways that one worker runs at a time.

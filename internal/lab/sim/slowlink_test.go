@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/link"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 var slowRadio = link.Profile{DelayMs: 60, JitterMs: 15, Loss: 0.01, KbitS: 128}

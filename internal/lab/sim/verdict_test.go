@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
 // stutter freezes gateways for half of every 1.1 s, as an overloaded machine does, until done or the limit.

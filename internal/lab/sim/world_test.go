@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/gateway"
-	"fernmoor.example/fernmoor/internal/link"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func pairOn(t *testing.T, profile link.Profile) (f fleet, a, b *Node) {

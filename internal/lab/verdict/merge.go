@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/invalid"
+	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/record"

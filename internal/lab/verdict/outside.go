@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/textfile"
 )
 
 // declared is a line of an operator's file of faults that were applied to whole machines, from outside the lab.

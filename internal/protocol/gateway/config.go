@@ -1,0 +1,92 @@
+package gateway
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Time is a reading of the driver's monotonic clock, from any fixed origin.
+// It must never go back, and must keep running while the process is paused.
+type Time = time.Duration
+
+// Defaults and limits of the settings and requests that a driver passes in.
+const (
+	DefaultRound  = 100 * time.Millisecond
+	DefaultBudget = 32
+	MinBudget     = 8
+	MaxBudget     = 65536
+	// DefaultRoundBytes goes with DefaultBudget, and scales with the budget.
+	DefaultRoundBytes = 10000
+
+	DefaultTimeout = 3 * time.Second
+	MaxTimeout     = time.Minute
+	DefaultLimit   = 256
+	MaxLimit       = 4096
+
+	// MaxPointers caps the table of stable and temporary pointers on insertion.
+	MaxPointers = 2048
+)
+
+// Config is all that a gateway knows when it starts. The driver validates it.
+type Config struct {
+	ID      skipplus.ID
+	Network string
+	// Address is where the gateway listens. It may be unspecified (0.0.0.0):
+	// the gateway learns its address from its peers, also when it changes.
+	Address netip.AddrPort
+	// Advertise, if valid, is the only address that peers may use.
+	Advertise netip.AddrPort
+	// Keys are all accepted, and the first one seals. There must be at least one.
+	Keys []wire.Key
+	// Seeds are tried until the gateway is in, and slowly ever after.
+	Seeds []netip.AddrPort
+	// Remembered is what Gateway.Remembered returned in an earlier run.
+	Remembered []wire.Pointer
+	// Profile is returned, unread, with each found answer about this gateway.
+	Profile []byte
+	// Budget is the most datagrams sent in any stretch of time one Round long.
+	Round  time.Duration
+	Budget int
+	// Entropy must be fresh and secret at each start. All the gateway's
+	// randomness comes from it, so a simulator can replay a run.
+	Entropy [32]byte
+	// Workspace, if nil, is the gateway's own.
+	Workspace *Workspace
+}
+
+// Driver carries out a gateway's decisions. The gateway calls it only from
+// inside its own methods, and it must not call back into the gateway.
+type Driver interface {
+	// Send transmits one datagram, whose bytes are valid only during the call.
+	Send(to netip.AddrPort, datagram []byte)
+	// Answer ends a request. Each request gets exactly one, by its deadline.
+	Answer(Answer)
+	// Notice reports a change that is worth logging or observing.
+	Notice(Event)
+}
+
+// EventKind says what an Event is about.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	// EventJoined: the join was acknowledged.
+	EventJoined EventKind = iota + 1
+	// EventUnjoined: the gateway withdrew, because a twin has its id.
+	EventUnjoined
+	// EventNeighborAdded: Peer entered the stable set.
+	EventNeighborAdded
+	// EventNeighborRemoved: Peer left the stable set, for whatever reason.
+	EventNeighborRemoved
+	// EventPeerLost: Peer was a neighbor and stopped answering.
+	EventPeerLost
+)
+
+// Event is a change in a gateway's state.
+type Event struct {
+	Kind EventKind
+	Peer wire.Pointer
+}

@@ -1,0 +1,187 @@
+package wire
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Message is one of the message types of this package.
+type Message interface {
+	// fields visits each field in wire order. The one method serves both
+	// directions, so that encoding and decoding cannot disagree.
+	fields(*codec)
+}
+
+// Encoder appends messages to a payload. Its zero value is ready.
+type Encoder struct{ codec codec }
+
+// Append adds a message to payload. Lists hold at most 255 items.
+func (e *Encoder) Append(payload []byte, message Message) []byte {
+	e.codec = codec{bytes: payload}
+	e.codec.message(message)
+	return e.codec.bytes
+}
+
+// Decoder reads the messages of a payload. Its zero value is ready.
+type Decoder struct {
+	codec  codec
+	reused [kinds]Message
+}
+
+// Next decodes the first message of a payload that is not empty, and returns
+// the rest. The message is valid until the next call.
+func (d *Decoder) Next(payload []byte) (Message, []byte, error) {
+	k := kind(payload[0])
+	if k >= kinds {
+		return nil, nil, ErrMalformed
+	}
+	if d.reused[k] == nil {
+		d.reused[k] = blank[k]()
+	}
+	d.codec = codec{bytes: payload[1:], reading: true}
+	d.reused[k].fields(&d.codec)
+	if d.codec.failed {
+		return nil, nil, ErrMalformed
+	}
+	return d.reused[k], d.codec.bytes, nil
+}
+
+// codec either appends to bytes or consumes them.
+type codec struct {
+	bytes           []byte
+	reading, failed bool
+}
+
+// raw moves a field of fixed size.
+func (c *codec) raw(field []byte) {
+	switch {
+	case !c.reading:
+		c.bytes = append(c.bytes, field...)
+	case len(c.bytes) < len(field):
+		c.failed, c.bytes = true, nil
+	default:
+		c.bytes = c.bytes[copy(field, c.bytes):]
+	}
+}
+
+// tail moves the last size bytes of a word. It returns the word, with those bytes replaced if they were read.
+func (c *codec) tail(word uint64, size int) uint64 {
+	switch bytes := c.bytes; {
+	case size == 0:
+	case !c.reading:
+		for shift := 8 * (size - 1); shift >= 0; shift -= 8 {
+			bytes = append(bytes, byte(word>>shift))
+		}
+		c.bytes = bytes
+	case len(bytes) < size:
+		c.failed, c.bytes = true, nil
+	default:
+		word >>= 8 * size
+		for _, next := range bytes[:size] {
+			word = word<<8 | uint64(next)
+		}
+		c.bytes = bytes[size:]
+	}
+	return word
+}
+
+// integer moves an unsigned field as size bytes.
+func integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *codec, value *T, size int) {
+	if c.reading {
+		*value = T(c.tail(0, size))
+	} else {
+		c.tail(uint64(*value), size)
+	}
+}
+
+func (c *codec) id(id *skipplus.ID) { integer(c, id, 8) }
+
+func (c *codec) idRange(r *skipplus.Range) {
+	c.id(&r.From)
+	c.id(&r.To)
+	c.failed = c.failed || r.From > r.To
+}
+
+// flags moves up to eight booleans as one byte, the first in the lowest bit.
+func (c *codec) flags(flags ...*bool) {
+	var packed uint8
+	for i, flag := range flags {
+		if *flag {
+			packed |= 1 << i
+		}
+	}
+	integer(c, &packed, 1)
+	for i, flag := range flags {
+		*flag = packed>>i&1 != 0
+	}
+}
+
+// address moves the length of the IP address (0, 4 or 16), the address and the port.
+func (c *codec) address(address *netip.AddrPort) {
+	ip, port := address.Addr().As16(), address.Port()
+	length := uint8(address.Addr().Unmap().BitLen() / 8)
+	integer(c, &length, 1)
+	switch length {
+	case 0:
+		*address = netip.AddrPort{}
+		return
+	case 4:
+		ip[10], ip[11] = 0xff, 0xff
+		clear(ip[:10])
+		c.raw(ip[12:])
+	case 16:
+		c.raw(ip[:])
+	default:
+		c.failed = true
+	}
+	integer(c, &port, 2)
+	*address = netip.AddrPortFrom(netip.AddrFrom16(ip).Unmap(), port)
+}
+
+func (c *codec) pointer(p *Pointer) {
+	c.id(&p.ID)
+	c.address(&p.Address)
+}
+
+func (c *codec) bound(b *Bound) {
+	integer(c, &b.Kind, 1)
+	switch b.Kind {
+	case BoundGateway:
+		c.id(&b.ID)
+	case BoundNone, BoundEnd:
+		b.ID = 0
+	default:
+		c.failed = true
+	}
+}
+
+// count moves the one-byte length of a list, and makes room for a list being read.
+func count[T any](c *codec, items *[]T) int {
+	length := uint8(len(*items))
+	integer(c, &length, 1)
+	if c.reading {
+		*items = slices.Grow((*items)[:0], int(length))[:length]
+	}
+	return int(length)
+}
+
+func (c *codec) ids(ids *[]skipplus.ID) {
+	for i := range count(c, ids) {
+		c.id(&(*ids)[i])
+	}
+}
+
+func (c *codec) profile(profile *[]byte) {
+	length := uint16(len(*profile))
+	integer(c, &length, 2)
+	if length > MaxProfileBytes {
+		c.failed = true
+		return
+	}
+	if c.reading {
+		*profile = slices.Grow((*profile)[:0], int(length))[:length]
+	}
+	c.raw(*profile)
+}

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+const (
+	suspendCheckPause = 10 * time.Millisecond
+	// minSuspend is far above the noise between readings of two clocks.
+	minSuspend = 50 * time.Millisecond
+)
+
+var (
+	origin, originSinceBoot = time.Now(), sinceBoot()
+
+	suspended, suspendCheckedAt atomic.Int64
+)
+
+// clock never reads the time of day, so setting that changes nothing.
+//
+// Go's monotonic clock runs while the process is paused, but on Linux not while
+// the machine is suspended, after which a gateway would trust its old view. The
+// boot clock runs on. Reading it is a system call, so it only corrects the other.
+func clock() gateway.Time {
+	awake := time.Since(origin)
+	if awake-time.Duration(suspendCheckedAt.Load()) > suspendCheckPause {
+		// In this order, a stall between the two readings cannot pass for a suspension.
+		total := sinceBoot() - originSinceBoot
+		missed := total - time.Since(origin)
+		if known := suspended.Load(); missed > time.Duration(known)+minSuspend {
+			suspended.CompareAndSwap(known, int64(missed))
+		}
+		suspendCheckedAt.Store(int64(awake))
+	}
+	return awake + time.Duration(suspended.Load())
+}

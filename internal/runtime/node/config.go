@@ -1,0 +1,130 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+)
+
+// Defaults and limits of the settings.
+const (
+	DefaultListen = ":7470"
+	MaxSeeds      = 64
+	MinRound      = time.Millisecond
+	// MaxRound is where repair, whose time grows with the round, still keeps its promise.
+	MaxRound = time.Second
+
+	maxNetworkBytes = 63
+)
+
+// Config is a node's settings. The public package documents those that it shares.
+type Config struct {
+	ID      skipplus.ID
+	Keys    []wire.Key
+	Network string
+	// Listen, Advertise and Seeds are HOST:PORT.
+	Listen    string
+	Advertise string
+	Seeds     []string
+	DataDir   string
+	Profile   profile.Profile
+	Round     time.Duration
+	Budget    int
+	Logger    *slog.Logger
+
+	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
+	SkipLock bool
+	// Faults apply from the first datagram.
+	Faults Faults
+	// Observer, if set, sees the node from its start. See Node.Observe.
+	Observer func(Observation)
+}
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// core checks the settings, and returns the core's part of them with the defaults filled in.
+func (c Config) core() (core gateway.Config, err error) {
+	core = gateway.Config{
+		ID:      c.ID,
+		Keys:    slices.Clone(c.Keys),
+		Network: cmp.Or(c.Network, skipplus.DefaultNetwork),
+		Round:   cmp.Or(c.Round, gateway.DefaultRound),
+		Budget:  cmp.Or(c.Budget, gateway.DefaultBudget),
+	}
+	if err = cmp.Or(CheckKeys(core.Keys), checkNetwork(core.Network), CheckBudget(core.Round, core.Budget)); err != nil {
+		return core, err
+	}
+	if core.Profile, err = c.Profile.Encode(); err != nil {
+		return core, err
+	}
+	if core.Address, err = listenAddress(cmp.Or(c.Listen, DefaultListen)); err != nil {
+		return core, err
+	}
+	if c.Advertise != "" {
+		core.Advertise, err = advertisedAddress(c.Advertise, core.Address)
+	}
+	_, _ = rand.Read(core.Entropy[:]) // It is documented never to fail.
+	return core, err
+}
+
+// CheckBudget reports whether a node would take this round and budget.
+func CheckBudget(round time.Duration, budget int) error {
+	if round < MinRound || round > MaxRound {
+		return invalid.Errorf("round %s is not from %s to %s", round, MinRound, MaxRound)
+	}
+	if budget < gateway.MinBudget || budget > gateway.MaxBudget {
+		return invalid.Errorf("budget %d is not from %d to %d datagrams a round", budget, gateway.MinBudget, gateway.MaxBudget)
+	}
+	return nil
+}
+
+func checkNetwork(name string) error {
+	// An unseen stray space would put the gateway in a fleet of its own.
+	unseen := func(r rune) bool { return !unicode.IsPrint(r) }
+	if len(name) > maxNetworkBytes || strings.ContainsFunc(name, unseen) || name != strings.TrimSpace(name) {
+		return invalid.Errorf("network name %.80q must be up to %d bytes of printable text, with no space at either end", name, maxNetworkBytes)
+	}
+	return nil
+}
+
+// listenAddress, like advertisedAddress, does not count a name that fails to
+// resolve as bad input: DNS may be down, and then a restart can help.
+func listenAddress(text string) (netip.AddrPort, error) {
+	listen, err := parseEndpoint(text)
+	if err != nil {
+		return netip.AddrPort{}, invalid.Errorf("listen address %.80q %w", text, err)
+	}
+	addresses, err := listen.resolve(context.Background(), netip.IPv6Unspecified())
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("listen address %.80q: %w", text, err)
+	}
+	if addresses[0].Addr().IsMulticast() {
+		return netip.AddrPort{}, invalid.Errorf("listen address %.80q is multicast: give one of this machine's own addresses", text)
+	}
+	return addresses[0], nil
+}
+
+func advertisedAddress(text string, listen netip.AddrPort) (netip.AddrPort, error) {
+	advertise, err := parsePeerEndpoint(text, listen.Addr())
+	if err != nil {
+		return netip.AddrPort{}, invalid.Errorf("advertised address %.80q %w", text, err)
+	}
+	addresses, err := advertise.resolvePeers(context.Background(), listen.Addr())
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("advertised address %.80q: %w", text, err)
+	}
+	return addresses[0], nil
+}

@@ -1,0 +1,152 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// Peers are saved soon after the first change, which is when a gateway has
+// most to lose. Then the pause grows, to spare the flash.
+const (
+	firstSavePause  = time.Second
+	savePauseGrowth = 8
+	lastSavePause   = time.Hour
+	// maxPutOffs of 1 to 3 s each let a gateway that is always starved save all the same.
+	maxPutOffs = 10
+)
+
+// writeSlots bounds the threads that wait on the disk when many nodes share a process.
+var writeSlots = make(chan struct{}, 8)
+
+// disk is a node's data folder.
+type disk struct {
+	saves, saveErrors atomic.Uint64
+
+	// These are under the node's mutex.
+	timer   *time.Timer
+	planned bool
+	pause   time.Duration
+	putOff  int
+
+	// mu is held while writing, so that the node's mutex never is.
+	mu     sync.Mutex
+	folder *store.Folder // Nil once closed.
+	saved  []wire.Pointer
+}
+
+// openDisk returns the peers of an earlier run.
+func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
+	open := store.Open
+	if skipLock {
+		open = store.OpenUnlocked
+	}
+	folder, err := open(dir)
+	if err != nil {
+		return nil, err
+	}
+	n.disk = &disk{folder: folder, pause: firstSavePause}
+	peers, err := folder.Load()
+	if err != nil {
+		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(peers))
+	} else {
+		n.disk.saved = slices.Clone(peers)
+	}
+	return peers, nil
+}
+
+// planSave notes, under the node's mutex, that the peers may have changed.
+func (n *Node) planSave() {
+	d := n.disk
+	if d == nil || d.planned || n.stopped {
+		return
+	}
+	d.planned = true
+	d.timer = time.AfterFunc(d.pause+rand.N(d.pause/4), n.saveAsPlanned)
+	d.pause = min(d.pause*savePauseGrowth, lastSavePause)
+}
+
+func (n *Node) saveAsPlanned() {
+	paused, putOff := false, false
+	running := n.turn(func() {
+		putOff = n.putOffSave()
+		n.disk.planned, paused = putOff, n.paused
+	})
+	if !running || putOff {
+		return
+	}
+	var err error
+	if !paused {
+		err = n.Save()
+	}
+	if err != nil {
+		n.log.Warn("will try again later", "error", err)
+	}
+	if paused || err != nil {
+		n.turn(n.planSave)
+	}
+}
+
+// putOffSave leaves a starved processor to the protocol for a while, and reports whether it did.
+func (n *Node) putOffSave() bool {
+	d := n.disk
+	if d.putOff++; n.now >= n.starvedUntil || d.putOff > maxPutOffs {
+		d.putOff = 0
+		return false
+	}
+	d.timer.Reset(firstSavePause + rand.N(2*firstSavePause))
+	return true
+}
+
+// Save writes the peers to the data folder now, if they have changed.
+func (n *Node) Save() error {
+	var peers []wire.Pointer
+	if n.disk == nil || !n.turn(func() { peers = n.core.Remembered() }) {
+		return nil
+	}
+	return n.disk.save(peers)
+}
+
+// save never writes an empty list: old peers are a better way back in than none.
+func (d *disk) save(peers []wire.Pointer) error {
+	if len(peers) == 0 {
+		return nil
+	}
+	writeSlots <- struct{}{}
+	defer func() { <-writeSlots }()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.folder == nil || slices.Equal(peers, d.saved) {
+		return nil
+	}
+	if err := d.folder.Save(peers); err != nil {
+		d.saveErrors.Add(1)
+		return fmt.Errorf("cannot save the peers: %w", err)
+	}
+	d.saves.Add(1)
+	d.saved = peers
+	return nil
+}
+
+// close saves the peers and releases the folder. The node must have stopped.
+func (d *disk) close(peers []wire.Pointer) error {
+	if d == nil {
+		return nil
+	}
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	err := d.save(peers)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	folder := d.folder
+	d.folder = nil
+	return errors.Join(err, folder.Close())
+}

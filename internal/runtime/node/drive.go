@@ -1,0 +1,170 @@
+package node
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+// A visit that comes starvedAfter its time shows a starved processor, which is taken to last starvedFor.
+const (
+	starvedAfter = 50 * time.Millisecond
+	starvedFor   = 2 * time.Second
+)
+
+// workspaces are lent to a core for one turn, so a process needs few, and those stay in the cache.
+var workspaces = sync.Pool{New: func() any { return new(gateway.Workspace) }}
+
+// turn runs work under the mutex at a fresh time. If work has stirred the core,
+// that then acts on it. It does nothing, and returns false, once the node has stopped.
+func (n *Node) turn(work func()) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.stopped {
+		return false
+	}
+	n.now = clock()
+	work()
+	n.endTurn()
+	return true
+}
+
+func (n *Node) endTurn() {
+	if !n.paused {
+		if n.workspace != nil {
+			n.advance()
+		}
+		n.setAlarms()
+	}
+	if n.workspace != nil {
+		workspaces.Put(n.workspace)
+		n.workspace = nil
+	}
+}
+
+// stir readies the core for calls in this turn.
+func (n *Node) stir() {
+	if n.workspace == nil {
+		n.workspace = workspaces.Get().(*gateway.Workspace)
+		n.core.Use(n.workspace)
+	}
+}
+
+// call is a turn whose work may call the core.
+func (n *Node) call(work func()) bool {
+	return n.turn(func() {
+		n.stir()
+		work()
+	})
+}
+
+func (n *Node) ring(a alarm) {
+	n.turn(func() {
+		switch n.alarms[a] = unknownAlarm; {
+		case n.paused:
+		case a == deadlineAlarm:
+			n.stir()
+			n.receive()
+			n.waiting.passDeadline(n.now)
+		default:
+			n.shaper.Release(n.now, transport.Out, n.transmit)
+		}
+	})
+}
+
+// visit does nothing while the node is paused: datagrams pile up in the kernel, as they do for a stopped process.
+func (n *Node) visit(read bool) {
+	n.turn(func() {
+		due := n.alarms[coreAlarm] <= n.now
+		if due {
+			if at := n.alarms[coreAlarm]; at != unknownAlarm && n.now-at > starvedAfter {
+				n.starvedUntil = n.now + starvedFor
+			}
+			n.alarms[coreAlarm] = unknownAlarm
+		}
+		if n.paused {
+			return
+		}
+		if due {
+			n.stir()
+		}
+		if read {
+			n.receive()
+		}
+	})
+}
+
+// receive takes in what the socket has, after what the shaper has held for long enough.
+func (n *Node) receive() {
+	n.shaper.Release(n.now, transport.In, n.deliver)
+	n.socket.Receive(n.arrive)
+}
+
+func (n *Node) arrive(from netip.AddrPort, datagram []byte, waited time.Duration) {
+	if n.shaper == nil || n.shaper.Pass(n.now, waited, transport.In, from, datagram) {
+		n.deliver(from, datagram)
+	}
+}
+
+func (n *Node) deliver(from netip.AddrPort, datagram []byte) {
+	n.stir()
+	n.core.Receive(n.now, from, datagram)
+}
+
+// advance has the core do all that is due.
+func (n *Node) advance() {
+	n.shaper.Release(n.now, transport.In, n.deliver)
+	n.coreDueAt = n.core.Advance(n.now)
+	n.noticeSizes()
+}
+
+// unknownAlarm differs from every time that an alarm is set to.
+const unknownAlarm = -agenda.Never
+
+func (n *Node) setAlarms() {
+	wanted := [...]gateway.Time{
+		coreAlarm:     min(n.coreDueAt, n.shaper.Next(transport.In)),
+		linkAlarm:     n.shaper.Next(transport.Out),
+		deadlineAlarm: n.waiting.deadline,
+	}
+	for a, at := range wanted {
+		if at != n.alarms[a] {
+			n.alarms[a] = at
+			n.seat.set(alarm(a), at)
+		}
+	}
+	if n.left != nil && n.core.Left() && wanted[linkAlarm] == agenda.Never {
+		close(n.left)
+		n.left = nil
+	}
+}
+
+// transmit only counts a failure: to the protocol it is one more lost datagram.
+func (n *Node) transmit(to netip.AddrPort, datagram []byte) {
+	if err := n.socket.Send(to, datagram); err != nil {
+		// Logging the 1st, 2nd, 4th... keeps a dead link from filling the disk.
+		if n.sendErrors++; n.sendErrors&(n.sendErrors-1) == 0 {
+			n.log.Warn("cannot send", "to", to, "error", err, "failures", n.sendErrors)
+		}
+	}
+}
+
+// driver is the node as the core sees it. The core calls it with the mutex held.
+type driver Node
+
+func (d *driver) Send(to netip.AddrPort, datagram []byte) {
+	n := (*Node)(d)
+	n.meter.Send(n.now, len(datagram), func() {
+		if n.shaper == nil || n.shaper.Pass(n.now, 0, transport.Out, to, datagram) {
+			n.transmit(to, datagram)
+		}
+	})
+}
+
+func (d *driver) Answer(answer gateway.Answer) { d.waiting.answer(answer) }
+
+func (d *driver) Notice(event gateway.Event) { (*Node)(d).notice(event) }

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+const reasonPaused gateway.Reason = "this gateway is paused"
+
+// Faults are the conditions of a node's network. The zero value is none.
+type Faults struct {
+	// Link applies both to what the node sends and to what it receives.
+	Link   link.Profile
+	Blocks transport.Blocks
+}
+
+func (f Faults) none() bool {
+	return f.Link == link.Profile{} && f.Blocks.To == nil && f.Blocks.From == nil
+}
+
+func newShaper(f Faults) *transport.Shaper {
+	return transport.NewShaper(f.Link, f.Blocks, rand.Uint64())
+}
+
+// SetFaults replaces the link and the blocks. Datagrams under way keep their times.
+func (n *Node) SetFaults(f Faults) {
+	n.call(func() {
+		if n.shaper == nil {
+			n.shaper = newShaper(f)
+			n.socket.StampArrivals()
+		}
+		n.shaper.Link.Profile, n.shaper.Blocks = f.Link, f.Blocks
+	})
+}
+
+// Plant stores pointers unchecked, as proved neighbors. See gateway.Gateway.Plant.
+func (n *Node) Plant(pointers []gateway.Planted, replace bool) {
+	if replace {
+		// Otherwise the next resolution would bring an erased seed back.
+		n.stopResolving()
+	}
+	n.call(func() { n.core.Plant(n.now, pointers, replace) })
+}
+
+// Introduce adds pointers as hearsay, to be proved before use.
+func (n *Node) Introduce(pointers []wire.Pointer) {
+	n.call(func() { n.core.Introduce(n.now, pointers) })
+}
+
+// Readdress moves the socket to another address, and does not tell the core.
+func (n *Node) Readdress(address netip.AddrPort) error {
+	if address == n.Address() {
+		return nil
+	}
+	err := fmt.Errorf("the gateway has stopped: %w", net.ErrClosed)
+	n.turn(func() { err = n.bind(address) })
+	return err
+}
+
+// Pause freezes the node as SIGSTOP does a process, except that new requests are refused at once.
+func (n *Node) Pause() {
+	n.turn(func() {
+		n.paused = true
+		n.seat.forget(n.socket)
+	})
+}
+
+// Resume ends a pause.
+func (n *Node) Resume() {
+	n.call(func() {
+		if !n.paused {
+			return
+		}
+		n.paused = false
+		if err := n.seat.watch(n.socket); err != nil {
+			n.log.Error("cannot receive again after a pause", "error", err)
+		}
+	})
+}
+
+// Kill stops the node as a power cut does: with no goodbye, and without saving.
+func (n *Node) Kill() error {
+	n.stopOnce.Do(func() { n.stopErr = n.release(nil) })
+	return n.stopErr
+}

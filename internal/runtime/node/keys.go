@@ -1,0 +1,55 @@
+package node
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// MaxKeys is the most keys that a node accepts at once.
+const MaxKeys = 8
+
+// CheckKeys reports whether a node would take these keys.
+func CheckKeys(keys []wire.Key) error {
+	switch {
+	case len(keys) == 0:
+		return invalid.Errorf("there is no key: make one with 'fernmoor keygen', and give the same to every gateway")
+	case len(keys) > MaxKeys:
+		return invalid.Errorf("there are %d keys: the most is %d, so remove retired ones", len(keys), MaxKeys)
+	case slices.Contains(keys, wire.Key{}):
+		return invalid.Errorf("a key is all zeros, which is no secret: make one with 'fernmoor keygen'")
+	}
+	return nil
+}
+
+// SetKeys replaces the keys.
+func (n *Node) SetKeys(keys []wire.Key) error {
+	if err := CheckKeys(keys); err != nil {
+		return err
+	}
+	n.call(func() {
+		n.keys = slices.Clone(keys)
+		n.core.SetKeys(n.keys)
+	})
+	return nil
+}
+
+// KeyFingerprints names the keys in use, the sealing key first.
+func (n *Node) KeyFingerprints() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	fingerprints := make([]string, len(n.keys))
+	for i, key := range n.keys {
+		fingerprints[i] = Fingerprint(key)
+	}
+	return fingerprints
+}
+
+// Fingerprint names a key without giving it away, so that operators can compare gateways.
+func Fingerprint(key wire.Key) string {
+	sum := sha256.Sum256(append([]byte("fernmoor key fingerprint\x00"), key[:]...))
+	return hex.EncodeToString(sum[:4])
+}

@@ -1,0 +1,208 @@
+package node
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+const (
+	// seatsPerLoop is how many nodes a loop takes before another is started. Loops
+	// that have little to do spend more on waking one another than on their work.
+	seatsPerLoop = 1024
+	// visitsBetweenRings keeps the urgent alarms within a few milliseconds of their time.
+	visitsBetweenRings = 16
+	// staleAfter is how long a poll is trusted to say which sockets are empty.
+	staleAfter = 5 * time.Millisecond
+	// yieldEvery lets the process's other goroutines run while every thread is in a busy loop.
+	yieldEvery = time.Millisecond
+	// alarmGrain lets alarms that lie close together share a wake-up.
+	alarmGrain   = time.Millisecond / 2
+	longestSleep = time.Hour
+)
+
+// occupant is a node as its loop sees it. Any of these may be called with nothing to do.
+type occupant interface {
+	// visit is called when the core's alarm is due, and with read while datagrams wait in the socket.
+	visit(read bool)
+	// ring is called when another alarm is due. An alarm that is due is no longer set.
+	ring(alarm)
+}
+
+// loop is the goroutine that serves the sockets and alarms of up to thousands of nodes. It lasts while it has any.
+//
+// Nodes are visited in line, so a loop that falls behind finds more to do at
+// each visit, and gets cheaper as it gets later. Only datagrams on their way
+// out and the deadlines of requests go ahead of the line.
+type loop struct {
+	poller *transport.Poller
+	// seated is under the mutex of loops.
+	seated int
+	// These belong to the goroutine.
+	urgent    []occupant
+	yieldedAt gateway.Time
+
+	mu        sync.Mutex
+	occupants []occupant
+	alarms    [alarmKinds]alarmList
+	// sleepsUntil is the poller's deadline. While the loop is awake, it looks at the alarms again by itself.
+	sleepsUntil gateway.Time
+	awake, over bool
+}
+
+var loops struct {
+	sync.Mutex
+	running []*loop
+}
+
+// seat is a node's place in a loop.
+type seat struct {
+	loop  *loop
+	index int
+}
+
+// takeSeat chooses the emptiest loop, of at most one for each thread.
+func takeSeat(o occupant) (seat, error) {
+	loops.Lock()
+	defer loops.Unlock()
+	var l *loop
+	if len(loops.running) > 0 {
+		l = slices.MinFunc(loops.running, func(a, b *loop) int { return a.seated - b.seated })
+	}
+	if l == nil || l.seated >= seatsPerLoop && len(loops.running) < runtime.GOMAXPROCS(0) {
+		poller, err := transport.NewPoller()
+		if err != nil {
+			return seat{}, err
+		}
+		l = &loop{poller: poller, awake: true}
+		loops.running = append(loops.running, l)
+		go l.run()
+	}
+	l.seated++
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	index := len(l.occupants)
+	if l.seated <= index {
+		index = slices.Index(l.occupants, nil)
+	} else {
+		l.occupants = append(l.occupants, nil)
+	}
+	l.occupants[index] = o
+	return seat{l, index}, nil
+}
+
+// leave gives the seat up. Its occupant may still be called once for each reason.
+func (s seat) leave() {
+	l := s.loop
+	loops.Lock()
+	defer loops.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.occupants[s.index] = nil
+	for kind := range l.alarms {
+		l.alarms[kind].set(s.index, agenda.Never)
+	}
+	if l.seated--; l.seated == 0 {
+		loops.running = slices.DeleteFunc(loops.running, func(other *loop) bool { return other == l })
+		l.over = true
+		l.sleepUntil(0)
+	}
+}
+
+func (s seat) watch(socket *transport.Socket) error { return s.loop.poller.Watch(socket, s.index) }
+
+func (s seat) forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
+
+// set replaces the time at which an alarm rings.
+func (s seat) set(a alarm, at gateway.Time) {
+	l := s.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.alarms[a].set(s.index, at); !l.awake && at < l.sleepsUntil {
+		l.sleepUntil(at)
+	}
+}
+
+func (l *loop) sleepUntil(at gateway.Time) {
+	l.sleepsUntil = at
+	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - clock()))
+}
+
+func (l *loop) run() {
+	var line []occupant
+	for {
+		tokens, over := l.poll()
+		if over {
+			_ = l.poller.Close() // Nobody is left to tell.
+			return
+		}
+		began := clock()
+		l.mu.Lock()
+		l.awake = true
+		line = l.appendOccupants(line[:0], tokens)
+		readable := len(line)
+		line = l.appendOccupants(line, l.alarms[coreAlarm].takeDue(began))
+		l.mu.Unlock()
+
+		now := l.ringUrgent()
+		for i, o := range line {
+			o.visit(i < readable || now-began > staleAfter)
+			if (i+1)%visitsBetweenRings == 0 {
+				now = l.ringUrgent()
+			}
+		}
+		clear(line)
+	}
+}
+
+// ringUrgent rings the alarms that do not wait in line, and returns the time.
+func (l *loop) ringUrgent() gateway.Time {
+	now := clock()
+	for _, a := range [...]alarm{linkAlarm, deadlineAlarm} {
+		l.mu.Lock()
+		l.urgent = l.appendOccupants(l.urgent[:0], l.alarms[a].takeDue(now))
+		l.mu.Unlock()
+		for _, o := range l.urgent {
+			o.ring(a)
+		}
+		clear(l.urgent)
+	}
+	if now-l.yieldedAt > yieldEvery {
+		l.yieldedAt = now
+		runtime.Gosched()
+	}
+	return now
+}
+
+// poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.
+func (l *loop) poll() (tokens []int, over bool) {
+	l.mu.Lock()
+	now := clock()
+	next := now + longestSleep
+	for kind := range l.alarms {
+		next = min(next, l.alarms[kind].earliest())
+	}
+	waits, over := next > now, l.over
+	if l.awake = !waits; waits && !over && next != l.sleepsUntil {
+		l.sleepUntil(next)
+	}
+	l.mu.Unlock()
+	if waits && !over {
+		return l.poller.Wait(), false
+	}
+	return l.poller.Ready(), over
+}
+
+func (l *loop) appendOccupants(list []occupant, seats []int) []occupant {
+	for _, index := range seats {
+		if o := l.occupants[index]; o != nil {
+			list = append(list, o)
+		}
+	}
+	return list
+}

@@ -1,0 +1,269 @@
+// Package node runs the protocol core for real: on a UDP socket, the monotonic
+// clock and a data folder. The public package wraps it. The lab uses it
+// directly, for the fault hooks and to run thousands of gateways in a process.
+//
+// Whoever has work for the core, be it a client or the loop that serves sockets
+// and alarms, takes the node's mutex and runs the core on the spot. Callbacks run
+// under that mutex, so they must be quick and must not call the node.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+// A clean stop waits this long, at most, for its goodbyes to get out.
+const (
+	goodbyeRounds  = 10
+	minGoodbyeWait = 2 * time.Second
+)
+
+// Node is one running gateway. Its methods are safe for concurrent use.
+type Node struct {
+	network string
+	profile []byte
+	log     *slog.Logger
+	ready   chan struct{}
+	disk    *disk // Nil without a data folder.
+
+	stopOnce      sync.Once
+	stopErr       error
+	stopResolving func()
+
+	mu   sync.Mutex
+	core *gateway.Gateway
+	keys []wire.Key
+	// now is the time of this turn.
+	now gateway.Time
+	// coreDueAt is when it next has work.
+	coreDueAt    gateway.Time
+	starvedUntil gateway.Time
+	// workspace is set during a turn in which the core is called.
+	workspace *gateway.Workspace
+	seat      seat
+	// alarms are the times that the loop was last told.
+	alarms          [alarmKinds]gateway.Time
+	paused, stopped bool
+
+	socket     *transport.Socket
+	meter      transport.Meter
+	shaper     *transport.Shaper // Nil until a fault needs it.
+	sendErrors uint64
+
+	waiting waitingRoom
+
+	seen      seen
+	observers []*observer
+
+	// left is set while the node says goodbye.
+	left chan struct{}
+}
+
+// Start checks the settings, opens the data folder and the socket, and begins to join.
+func Start(config Config) (*Node, error) {
+	core, err := config.core()
+	if err != nil {
+		return nil, err
+	}
+	seeds, err := parseSeeds(config.Seeds, core.Address.Addr())
+	if err != nil {
+		return nil, err
+	}
+	n := newNode(config, core)
+	if config.DataDir != "" {
+		if core.Remembered, err = n.openDisk(config.DataDir, config.SkipLock); err != nil {
+			return nil, err
+		}
+	}
+	// The loop may call at once, and must find the core.
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err = n.listen(core.Address); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close(nil))
+	}
+	core.Address, core.Seeds = n.socket.Address(), seeds.addresses()
+	n.now, n.workspace = clock(), workspaces.Get().(*gateway.Workspace)
+	core.Workspace = n.workspace
+	n.core = gateway.New(n.now, core, (*driver)(n))
+	n.endTurn()
+	n.stopResolving = n.followSeedNames(seeds)
+	return n, nil
+}
+
+// listen opens the socket, and has a loop serve it.
+func (n *Node) listen(address netip.AddrPort) (err error) {
+	if n.seat, err = takeSeat(n); err != nil {
+		return err
+	}
+	if err = n.bind(address); err != nil {
+		n.stopped = true
+		n.seat.leave()
+	}
+	return err
+}
+
+// bind replaces the socket, unless it fails.
+func (n *Node) bind(address netip.AddrPort) error {
+	socket, err := transport.Listen(address)
+	if err != nil {
+		return err
+	}
+	if n.shaper != nil {
+		socket.StampArrivals()
+	}
+	if !n.paused {
+		if err := n.seat.watch(socket); err != nil {
+			return errors.Join(err, socket.Close())
+		}
+	}
+	err = n.unbind()
+	n.socket = socket
+	return err
+}
+
+func (n *Node) unbind() error {
+	if n.socket == nil {
+		return nil
+	}
+	n.seat.forget(n.socket)
+	return n.socket.Close()
+}
+
+func newNode(config Config, core gateway.Config) *Node {
+	n := &Node{
+		network: core.Network,
+		profile: core.Profile,
+		keys:    core.Keys,
+		log:     cmp.Or(config.Logger, discardLogger),
+		ready:   make(chan struct{}),
+		waiting: newWaitingRoom(),
+		meter: transport.Meter{
+			Round:        core.Round,
+			Clock:        clock,
+			MaxDatagrams: core.Budget,
+			MaxBytes:     core.Budget * gateway.DefaultRoundBytes / gateway.DefaultBudget,
+		},
+	}
+	if config.Observer != nil {
+		n.observers = []*observer{{config.Observer}}
+	}
+	if f := config.Faults; !f.none() {
+		n.shaper = newShaper(f)
+	}
+	return n
+}
+
+// Lookup starts a lookup. It calls done once, perhaps before it returns. The request's Tag is ignored.
+func (n *Node) Lookup(request gateway.LookupRequest, done func(gateway.Answer)) {
+	n.request(request.Timeout, done, func(tag uint64) {
+		request.Tag = tag
+		n.core.Lookup(n.now, request)
+	})
+}
+
+// Range is like Lookup, for one page of a range.
+func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
+	n.request(request.Timeout, done, func(tag uint64) {
+		request.Tag = tag
+		n.core.Range(n.now, request)
+	})
+}
+
+func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64)) {
+	running := n.call(func() {
+		if n.paused {
+			done(gateway.Answer{Outcome: gateway.Retry, Reason: reasonPaused})
+			return
+		}
+		start(n.waiting.admit(client{done, n.now + min(timeout, gateway.MaxTimeout)}))
+	})
+	if !running {
+		done(gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonStopping})
+	}
+}
+
+// Status returns the core's snapshot.
+func (n *Node) Status() gateway.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	status := n.core.Status(clock())
+	status.Joined = status.Joined && !n.stopped
+	return status
+}
+
+// Counters count what happens outside the core.
+type Counters struct {
+	// SendErrors counts datagrams that the operating system would not take.
+	SendErrors uint64
+	// LateDatagrams counts those that the meter refused after a stall.
+	LateDatagrams     uint64
+	Saves, SaveErrors uint64
+	// Waiting is the number of requests under way.
+	Waiting int
+	Peaks   transport.Peaks
+}
+
+// Counters returns the runtime's own counts.
+func (n *Node) Counters() Counters {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	c := Counters{SendErrors: n.sendErrors, LateDatagrams: n.meter.Refused, Waiting: len(n.waiting.clients), Peaks: n.meter.Peaks}
+	if n.disk != nil {
+		c.Saves, c.SaveErrors = n.disk.saves.Load(), n.disk.saveErrors.Load()
+	}
+	return c
+}
+
+// Published returns the node's network name and profile.
+func (n *Node) Published() (string, profile.Profile) { return n.network, profile.Decode(n.profile) }
+
+// Ready returns a channel that is closed when the join is first acknowledged.
+func (n *Node) Ready() <-chan struct{} { return n.ready }
+
+// Address returns the address that the socket is bound to.
+func (n *Node) Address() netip.AddrPort {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.socket.Address()
+}
+
+// Close ends all requests, says goodbye, saves the peers and releases everything.
+func (n *Node) Close() error {
+	n.stopOnce.Do(func() {
+		n.Resume()
+		var peers []wire.Pointer
+		left := make(chan struct{})
+		n.call(func() {
+			peers, n.left = n.core.Remembered(), left
+			n.core.Leave(n.now)
+		})
+		select {
+		case <-left:
+		case <-time.After(max(goodbyeRounds*n.meter.Round, minGoodbyeWait)):
+		}
+		n.stopErr = n.release(peers)
+	})
+	return n.stopErr
+}
+
+// release stops the node at once, and saves the given peers if there are any.
+func (n *Node) release(peers []wire.Pointer) error {
+	n.stopResolving()
+	n.mu.Lock()
+	n.stopped = true
+	err := n.unbind()
+	n.seat.leave()
+	n.waiting.dismissAll(gateway.ReasonStopping)
+	n.mu.Unlock()
+	return errors.Join(err, n.disk.close(peers))
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+)
+
+// Seed names are resolved with a growing pause while the gateway is out, and seldom once it is in.
+const (
+	firstResolvePause = time.Second
+	lastResolvePause  = 30 * time.Second
+	settledResolveAge = 10 * time.Minute
+)
+
+// seedList is the seeds as given, and what each last stood for.
+type seedList struct {
+	endpoints []endpoint
+	resolved  [][]netip.AddrPort
+	// like is an address of the IP version that names must resolve to, or [::] for either.
+	like netip.Addr
+}
+
+func parseSeeds(texts []string, local netip.Addr) (seeds seedList, err error) {
+	if len(texts) > MaxSeeds {
+		return seeds, invalid.Errorf("there are %d seeds: the most is %d, and three are plenty", len(texts), MaxSeeds)
+	}
+	seeds = seedList{make([]endpoint, len(texts)), make([][]netip.AddrPort, len(texts)), local}
+	for i, text := range texts {
+		e, err := parsePeerEndpoint(text, local)
+		if err != nil {
+			return seeds, invalid.Errorf("seed %.80q %w", text, err)
+		}
+		seeds.endpoints[i] = e
+		if e.name == "" {
+			seeds.resolved[i], seeds.like = []netip.AddrPort{netip.AddrPortFrom(e.ip, e.port)}, e.ip
+		}
+	}
+	return seeds, nil
+}
+
+// addresses takes from each seed in turn, so that one name with many addresses cannot crowd out the rest.
+func (s seedList) addresses() (all []netip.AddrPort) {
+	for turn := range MaxSeeds {
+		for _, resolved := range s.resolved {
+			if turn < len(resolved) && len(all) < MaxSeeds && !slices.Contains(all, resolved[turn]) {
+				all = append(all, resolved[turn])
+			}
+		}
+	}
+	return all
+}
+
+// followSeedNames starts to resolve the seeds that are names, each apart, since one may hang.
+func (n *Node) followSeedNames(seeds seedList) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	for i, seed := range seeds.endpoints {
+		if seed.name == "" {
+			continue
+		}
+		go n.followSeedName(ctx, seed, seeds.like, func(addresses []netip.AddrPort) {
+			n.call(func() {
+				if !slices.Equal(addresses, seeds.resolved[i]) {
+					n.log.Info("seed resolved", "name", seed.name, "addresses", addresses)
+					seeds.resolved[i] = addresses
+					n.core.SetSeeds(n.now, seeds.addresses())
+				}
+			})
+		})
+	}
+	return stop
+}
+
+// followSeedName reports only successes, so a name keeps its addresses while DNS is down.
+func (n *Node) followSeedName(ctx context.Context, seed endpoint, local netip.Addr, resolved func([]netip.AddrPort)) {
+	var triedAt time.Time
+	failing := false
+	for pause := firstResolvePause; ; pause = min(2*pause, lastResolvePause) {
+		if !n.isIn() || time.Since(triedAt) > settledResolveAge {
+			addresses, err := seed.resolvePeers(ctx, local)
+			if err == nil {
+				resolved(addresses)
+			} else if !failing && ctx.Err() == nil {
+				n.log.Warn("cannot resolve a seed, and will keep trying", "name", seed.name, "error", err)
+			}
+			triedAt, failing = time.Now(), err != nil
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause/2 + rand.N(pause)):
+		}
+	}
+}
+
+func (n *Node) isIn() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.seen.joined && n.seen.stable > 0
+}

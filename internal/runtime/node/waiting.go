@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+// waitingRoom holds the clients whose requests are under way.
+type waitingRoom struct {
+	clients map[uint64]client
+	lastTag uint64
+	// deadline is not after any client's that is yet to come.
+	deadline gateway.Time
+}
+
+type client struct {
+	done     func(gateway.Answer)
+	deadline gateway.Time
+}
+
+func newWaitingRoom() waitingRoom {
+	return waitingRoom{clients: map[uint64]client{}, deadline: agenda.Never}
+}
+
+func (w *waitingRoom) admit(c client) (tag uint64) {
+	w.lastTag++
+	w.clients[w.lastTag], w.deadline = c, min(w.deadline, c.deadline)
+	return w.lastTag
+}
+
+func (w *waitingRoom) answer(answer gateway.Answer) {
+	c, ok := w.clients[answer.Tag]
+	if !ok {
+		return
+	}
+	if delete(w.clients, answer.Tag); len(w.clients) == 0 {
+		w.deadline = agenda.Never
+	}
+	c.done(answer)
+}
+
+// passDeadline moves on to the first deadline after now.
+func (w *waitingRoom) passDeadline(now gateway.Time) {
+	w.deadline = agenda.Never
+	for _, c := range w.clients {
+		if c.deadline > now {
+			w.deadline = min(w.deadline, c.deadline)
+		}
+	}
+}
+
+func (w *waitingRoom) dismissAll(reason gateway.Reason) {
+	for tag := range w.clients {
+		w.answer(gateway.Answer{Tag: tag, Outcome: gateway.Retry, Reason: reason})
+	}
+}

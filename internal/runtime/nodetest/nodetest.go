@@ -1,0 +1,90 @@
+// Package nodetest starts small fleets of real nodes on loopback, for tests.
+package nodetest
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+)
+
+// patience only keeps a broken test from hanging. It is no claim about speed.
+const patience = 60 * time.Second
+
+// Key is the fleet key of these tests.
+var Key = wire.Key{1}
+
+// Start starts a node with Key on a free loopback port, unless config says otherwise.
+// It is killed at the end of the test.
+func Start(t testing.TB, config node.Config) *node.Node {
+	t.Helper()
+	config.Listen = cmp.Or(config.Listen, "127.0.0.1:0")
+	if config.Keys == nil {
+		config.Keys = []wire.Key{Key}
+	}
+	n, err := node.Start(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = n.Kill() })
+	return n
+}
+
+// Seeds returns the nodes' addresses.
+func Seeds(nodes ...*node.Node) (seeds []string) {
+	for _, n := range nodes {
+		seeds = append(seeds, n.Address().String())
+	}
+	return seeds
+}
+
+// Fleet starts nodes like template with the ids 0x10, 0x20 and so on, and waits until all are joined and stable.
+func Fleet(t testing.TB, size int, template node.Config) []*node.Node {
+	t.Helper()
+	nodes := make([]*node.Node, size)
+	for i := range nodes {
+		template.ID = fernmoor.ID(0x10 * (i + 1))
+		if i > 0 {
+			template.Seeds = Seeds(nodes[i/2])
+		}
+		nodes[i] = Start(t, template)
+	}
+	AwaitStable(t, nodes)
+	return nodes
+}
+
+// AwaitStable waits until all nodes are joined and stable.
+func AwaitStable(t testing.TB, nodes []*node.Node) {
+	t.Helper()
+	Eventually(t, "the fleet is joined and stable", func() bool {
+		for _, n := range nodes {
+			if status := n.Status(); !status.Joined || !status.Stable {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// AwaitFound waits until origin finds target at its present address.
+func AwaitFound(t testing.TB, origin, target *node.Node) {
+	t.Helper()
+	want := fernmoor.Peer{ID: target.Status().ID, Address: target.Address()}
+	Eventually(t, want.ID.String()+" is found at "+want.Address.String(), func() bool {
+		found, err := (*fernmoor.Gateway)(origin).Lookup(t.Context(), want.ID)
+		return err == nil && found.Gateway.Peer == want
+	})
+}
+
+// Eventually waits until a condition holds.
+func Eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > patience {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+// Package store keeps a gateway's data folder: a lock, and a file of peers to
+// rejoin through. All of it can be recomputed, so damage costs time only.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	lockName  = "lock"
+	peersName = "peers"
+	// maxPeersBytes is far more than a gateway writes.
+	maxPeersBytes = 256 << 10
+)
+
+// ErrLocked says that another gateway is using the folder.
+var ErrLocked = errors.New("another gateway is running on it: stop that one, or give this one its own folder")
+
+// Folder is an open data folder.
+type Folder struct {
+	dir  string
+	lock *flock.Flock
+}
+
+// Open creates the folder if need be, and locks it until Close or the end of the process.
+func Open(dir string) (*Folder, error) { return open(dir, flock.New(filepath.Join(dir, lockName))) }
+
+// OpenUnlocked is Open for a caller that keeps others out itself. It holds no file descriptor.
+func OpenUnlocked(dir string) (*Folder, error) { return open(dir, nil) }
+
+func open(dir string, lock *flock.Flock) (*Folder, error) {
+	err := os.MkdirAll(dir, 0o700)
+	if err == nil && lock != nil {
+		var locked bool
+		if locked, err = lock.TryLock(); err == nil && !locked {
+			err = ErrLocked
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	folder := &Folder{dir: dir, lock: lock}
+	folder.removeUnfinishedSaves()
+	return folder, nil
+}
+
+// removeUnfinishedSaves clears what power cuts left: files named ".peers" and some digits.
+func (f *Folder) removeUnfinishedSaves() {
+	entries, _ := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if name := entry.Name(); strings.TrimRight(name, "0123456789") == "."+peersName {
+			_ = os.Remove(filepath.Join(f.dir, name))
+		}
+	}
+}
+
+// Load returns the saved peers. If the file is damaged it returns those that
+// are intact together with an error. A missing file is no error.
+func (f *Folder) Load() ([]wire.Pointer, error) {
+	file, err := os.Open(filepath.Join(f.dir, peersName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	content, readErr := io.ReadAll(io.LimitReader(file, maxPeersBytes))
+	peers, err := parsePeers(string(content))
+	if err = errors.Join(readErr, err); err != nil {
+		return peers, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	return peers, nil
+}
+
+// Save replaces the saved peers, atomically and durably.
+func (f *Folder) Save(peers []wire.Pointer) error {
+	return replaceFile(filepath.Join(f.dir, peersName), formatPeers(peers))
+}
+
+// Close releases the lock.
+func (f *Folder) Close() error {
+	if f.lock == nil {
+		return nil
+	}
+	return f.lock.Unlock()
+}

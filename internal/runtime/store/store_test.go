@@ -1,0 +1,105 @@
+package store
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+var somePeers = []wire.Pointer{
+	{ID: 1, Address: netip.MustParseAddrPort("10.0.0.1:7470")},
+	{ID: 0xffffffffffffffff, Address: netip.MustParseAddrPort("[fd00::2]:65535")},
+	{ID: 0, Address: netip.MustParseAddrPort("10.0.0.3:12345")},
+}
+
+func openFolder(t *testing.T, dir string) *Folder {
+	t.Helper()
+	folder, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = folder.Close() })
+	return folder
+}
+
+func TestSavedPeersComeBack(t *testing.T) {
+	folder := openFolder(t, filepath.Join(t.TempDir(), "new", "folder"))
+	if peers, err := folder.Load(); peers != nil || err != nil {
+		t.Fatalf("a new folder gave %v, %v", peers, err)
+	}
+	if err := folder.Save(somePeers); err != nil {
+		t.Fatal(err)
+	}
+	if peers, err := folder.Load(); err != nil || !slices.Equal(peers, somePeers) {
+		t.Errorf("got %v, %v", peers, err)
+	}
+}
+
+func TestFormatIsStable(t *testing.T) {
+	const want = "fernmoor peers 1\n0000000000000001 10.0.0.1:7470\n"
+	if got := string(formatPeers(somePeers[:1])); got != want {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestFileTornAnywhereGivesItsWholeLines(t *testing.T) {
+	content := string(formatPeers(somePeers))
+	for size := range len(content) {
+		peers, _ := parsePeers(content[:size])
+		if whole := max(0, strings.Count(content[:size], "\n")-1); !slices.Equal(peers, somePeers[:whole]) {
+			t.Errorf("cut to %d bytes: got %v", size, peers)
+		}
+	}
+}
+
+func TestDamageCostsOnlyItsOwnLines(t *testing.T) {
+	damaged := strings.Replace(string(formatPeers(somePeers)), header, "\x00\x00\xff", 1) + "\x00\x00\x00"
+	peers, err := parsePeers(strings.ReplaceAll(damaged, "\n", "\r\n"))
+	if err == nil || !slices.Equal(peers, somePeers) {
+		t.Errorf("got %v, %v", peers, err)
+	}
+}
+
+func TestFolderHasOneUserAtATime(t *testing.T) {
+	dir := t.TempDir()
+	first := openFolder(t, dir)
+	if _, err := Open(dir); !errors.Is(err, ErrLocked) || !strings.Contains(err.Error(), dir) {
+		t.Fatalf("second open: %v", err)
+	}
+	if err := first.Close(); err != nil {
+		t.Fatal(err)
+	}
+	openFolder(t, dir)
+}
+
+func TestOpenClearsOnlyUnfinishedSaves(t *testing.T) {
+	dir := t.TempDir()
+	kept := map[string]bool{".peers8812345": false, "peers": true, ".peers.backup": true, "notes1": true}
+	for name := range kept {
+		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	openFolder(t, dir)
+	for name, want := range kept {
+		if _, err := os.Stat(filepath.Join(dir, name)); (err == nil) != want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func FuzzParsePeers(f *testing.F) {
+	f.Add(string(formatPeers(somePeers)))
+	f.Fuzz(func(t *testing.T, content string) {
+		peers, _ := parsePeers(content)
+		if again, err := parsePeers(string(formatPeers(peers))); err != nil || !slices.Equal(again, peers) {
+			t.Errorf("%v came back as %v, %v", peers, again, err)
+		}
+	})
+}

@@ -1,0 +1,72 @@
+// Package transport carries a gateway's datagrams: the UDP socket and its poller, a meter
+// that holds sending to the budget by the real clock, and, for fault tests, a
+// shaper that delays, drops and blocks.
+package transport
+
+import (
+	"net"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// bufferBytes has one byte to spare, so that an oversized datagram shows as such.
+	bufferBytes = wire.MaxDatagramBytes + 1
+	// kernelBufferBytes is asked for in each direction, and costs nothing until it is used.
+	// Datagrams to dead hosts on the same subnet hold send space for seconds, waiting for ARP.
+	kernelBufferBytes = 1 << 20
+	// The most datagrams that one Receive takes, and the most sockets that a poller reports at once.
+	receiveDatagrams = 128
+	pollerBatch      = 4096
+)
+
+// Receiver takes a datagram, whose bytes are valid only during the call.
+// Waited is how long it lay in the socket, or zero without StampArrivals.
+type Receiver func(from netip.AddrPort, datagram []byte, waited time.Duration)
+
+// Socket is a bound UDP socket. It is not safe for concurrent use.
+type Socket struct {
+	address netip.AddrPort
+	calls   systemCalls
+}
+
+// Listen binds a socket. The address [::] takes both IPv6 and IPv4.
+func Listen(address netip.AddrPort) (*Socket, error) {
+	network := "udp"
+	if address.Addr().Is4() {
+		network = "udp4"
+	}
+	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	// The system's own limit applies if it is lower.
+	_, _ = conn.SetReadBuffer(kernelBufferBytes), conn.SetWriteBuffer(kernelBufferBytes)
+	s := &Socket{address: Canonical(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
+	if err := s.calls.takeOver(conn, s.address); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Canonical spells an IPv4 address as such, also when it came through an IPv6 socket.
+func Canonical(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// Address returns the address that the socket is bound to.
+func (s *Socket) Address() netip.AddrPort { return s.address }
+
+// Send transmits one datagram. On Linux it fails rather than wait for room.
+func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls.send(to, datagram) }
+
+// StampArrivals has Linux note when each datagram arrives, by the time of day.
+func (s *Socket) StampArrivals() { s.calls.stampArrivals() }
+
+// Receive passes on some of the datagrams that have arrived. It does not wait: a Poller does.
+func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }
+
+// Close releases the address.
+func (s *Socket) Close() error { return s.calls.close() }

@@ -1,0 +1,150 @@
+// Package agent is the gateway as a service: a node with its HTTP API and DNS,
+// secrets that follow their files, and reports to the service manager.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/config"
+	"fernmoor.example/fernmoor/internal/ways/dns"
+)
+
+// agent is a running gateway and its ways in.
+type agent struct {
+	log      *slog.Logger
+	logQueue *logQueue
+	node     *node.Node
+	secrets  *secrets
+	api      *api.Server
+	// servers are closed after the node, which ends their requests.
+	servers    []io.Closer
+	apiAddress net.Addr
+	warned     []fernmoor.Warning
+}
+
+// Run runs a gateway until ctx ends, then stops it cleanly. It logs to logOutput.
+func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (err error) {
+	// From here on, a reload is kept for later and does not end the process.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	// Nor does the log's reader going away.
+	signal.Ignore(syscall.SIGPIPE)
+
+	a := &agent{logQueue: newLogQueue(logOutput)}
+	defer a.logQueue.close()
+	if a.log, err = settings.Logger(a.logQueue); err != nil {
+		return err
+	}
+	if err = a.start(settings); err != nil {
+		return err
+	}
+	a.logStart(settings)
+	err = a.supervise(ctx, hangups)
+	a.log.Info("stopping")
+	return errors.Join(err, a.close())
+}
+
+func (a *agent) start(settings *config.Settings) error {
+	nodeConfig, nodeErr := settings.Node()
+	apiAddress, apiErr := settings.APIAddress()
+	dnsConfig, dnsErr := settings.DNSServer()
+	err := cmp.Or(nodeErr, apiErr, dnsErr)
+	if err != nil {
+		return err
+	}
+	if a.secrets, err = loadSecrets(settings); err != nil {
+		return err
+	}
+	nodeConfig.Logger = a.log
+	if a.node, err = node.Start(nodeConfig); err != nil {
+		return err
+	}
+	a.secrets.followKeys(settings.KeyFile, a.node)
+	if err = a.serveAPI(apiAddress, settings.AllowFaults); err == nil {
+		err = a.serveDNS(dnsConfig)
+	}
+	if err != nil {
+		return errors.Join(err, a.close())
+	}
+	return nil
+}
+
+func (a *agent) logStart(settings *config.Settings) {
+	a.log.Info("started", "id", a.node.Status().ID, "network", settings.Network,
+		"listen", a.node.Address(), "api", a.apiAddress.String(), "keys", a.node.KeyFingerprints())
+	for _, name := range settings.Ignored {
+		a.log.Warn("ignoring an environment variable that is no setting", "name", name)
+	}
+	if settings.AllowFaults {
+		a.log.Warn("fault hooks are on: callers of the API can corrupt and cut off this gateway")
+	}
+}
+
+func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
+
+func (a *agent) serveAPI(address *net.TCPAddr, allowFaults bool) error {
+	listener, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return fmt.Errorf("cannot open the API's port: %w", err)
+	}
+	handler := api.Handler(api.Config{
+		Directory: a.gateway(), Node: a.node, AllowFaults: allowFaults, Token: a.secrets.token,
+	})
+	a.api, a.apiAddress = api.Serve(listener, handler, a.secrets.certificate, a.log), listener.Addr()
+	a.servers = append(a.servers, a.api)
+	return nil
+}
+
+func (a *agent) serveDNS(settings dns.Config) error {
+	if settings.Address == "" {
+		return nil
+	}
+	settings.Directory, settings.Logger = a.gateway(), a.log
+	server, err := dns.Listen(settings)
+	if err != nil {
+		return err
+	}
+	a.servers = append(a.servers, server)
+	a.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
+	return nil
+}
+
+func (a *agent) close() error {
+	err := a.node.Close()
+	for _, server := range a.servers {
+		err = errors.Join(err, server.Close())
+	}
+	return err
+}
+
+// logWarnings logs each kind of trouble when it begins and when it ends.
+func (a *agent) logWarnings() {
+	current := a.gateway().Status().Warnings
+	has := func(warnings []fernmoor.Warning, code string) bool {
+		return slices.ContainsFunc(warnings, func(w fernmoor.Warning) bool { return w.Code == code })
+	}
+	for _, warning := range current {
+		if !has(a.warned, warning.Code) {
+			a.log.Warn(warning.Explanation, "code", warning.Code, "next_step", warning.NextStep)
+		}
+	}
+	for _, warning := range a.warned {
+		if !has(current, warning.Code) {
+			a.log.Info("trouble has ended", "code", warning.Code)
+		}
+	}
+	a.warned = current
+}

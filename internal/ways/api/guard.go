@@ -1,0 +1,52 @@
+package api
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"fernmoor.example/fernmoor/internal/base/loopback"
+)
+
+// guard lets in only the token's holders or, if there is no token, this
+// machine's own programs. A browser on this machine is such a program, so the
+// pages of other sites that it runs are kept out too.
+func (h *handler) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case fromOtherOrigin(r):
+			refuse(w, http.StatusForbidden, "a web page from another origin may not use this API")
+		case h.Token == nil && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
+			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
+			refuse(w, http.StatusForbidden, "host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
+		case h.Token != nil && !hasToken(r, h.Token()):
+			w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
+			refuse(w, http.StatusUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
+		default:
+			next.ServeHTTP(w, r)
+			return
+		}
+		h.metrics.denied.Add(1)
+	})
+}
+
+// fromOtherOrigin covers GET too, unlike http.CrossOriginProtection: even an unread lookup spends the budget.
+func fromOtherOrigin(r *http.Request) bool {
+	if site := r.Header.Get("Sec-Fetch-Site"); site != "" {
+		return site != "same-origin" && site != "none"
+	}
+	if r.Header.Get("Origin") == "" {
+		return false
+	}
+	origin, err := url.Parse(r.Header.Get("Origin"))
+	return err != nil || !strings.EqualFold(origin.Host, r.Host)
+}
+
+func hasToken(r *http.Request, token string) bool {
+	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	// Comparing hashes hides the token's length as well.
+	got, want := sha256.Sum256([]byte(strings.TrimSpace(given))), sha256.Sum256([]byte(token))
+	return token != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(got[:], want[:]) == 1
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+)
+
+const waitsName = "fernmoor_api_request_duration_seconds"
+
+var (
+	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
+	warningCodes = []gateway.WarningCode{
+		gateway.WarnIsolated, gateway.WarnWrongKey, gateway.WarnDuplicateID,
+		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree,
+	}
+)
+
+// requestMetrics are those that the API keeps itself. The rest are read off the node at each scrape.
+type requestMetrics struct {
+	waits           *metrics.Set
+	lookups, ranges *metrics.PrometheusHistogram
+	refused, denied atomic.Uint64
+}
+
+func newRequestMetrics() *requestMetrics {
+	waits := metrics.NewSet()
+	return &requestMetrics{
+		waits:   waits,
+		lookups: waits.NewPrometheusHistogramExt(waitsName+`{kind="lookup"}`, waitBucketsS),
+		ranges:  waits.NewPrometheusHistogramExt(waitsName+`{kind="range"}`, waitBucketsS),
+	}
+}
+
+func (h *handler) writeMetrics(w http.ResponseWriter, _ *http.Request) {
+	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
+	page := metricsPage{w}
+	if h.Node != nil {
+		status := h.Node.Status()
+		page.health(status)
+		page.traffic(status.Counters)
+		page.runtime(h.Node.Counters())
+		page.keys(h.Node.KeyFingerprints())
+	}
+	page.counter("fernmoor_api_refused_total", "API requests refused because too many were under way.", h.metrics.refused.Load())
+	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
+	page.describe(waitsName, "histogram", "Time taken by lookups and ranges through the API.")
+	h.metrics.waits.WritePrometheus(w)
+}
+
+// metricsPage adds the help texts that the library leaves out.
+type metricsPage struct{ w io.Writer }
+
+func (p metricsPage) describe(name, kind, help string) {
+	fmt.Fprintf(p.w, "# HELP %s %s\n# TYPE %s %s\n", name, help, name, kind)
+}
+
+func (p metricsPage) gauge(name, help string, value float64) {
+	p.describe(name, "gauge", help)
+	metrics.WriteGaugeFloat64(p.w, name, value)
+}
+
+func (p metricsPage) counter(name, help string, value uint64) {
+	p.describe(name, "counter", help)
+	metrics.WriteCounterUint64(p.w, name, value)
+}
+
+// family describes a metric that has one label, and returns a function that writes each of its samples.
+func (p metricsPage) family(name, kind, label, help string) func(labelValue string, value uint64) {
+	p.describe(name, kind, help)
+	return func(labelValue string, value uint64) {
+		metrics.WriteCounterUint64(p.w, fmt.Sprintf("%s{%s=%q}", name, label, labelValue), value)
+	}
+}
+
+func oneIf(condition bool) uint64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (p metricsPage) health(s gateway.Status) {
+	p.gauge("fernmoor_joined", "1 once the join is acknowledged.", float64(oneIf(s.Joined)))
+	p.gauge("fernmoor_stable", "1 while nothing this gateway knows would change its neighbors.", float64(oneIf(s.Stable)))
+	p.gauge("fernmoor_neighbors", "Stable neighbors.", float64(len(s.Neighbors)))
+	p.gauge("fernmoor_temporary_pointers", "Pointers that repair has yet to prove or hand on.", float64(s.Temporary))
+	p.gauge("fernmoor_lost_peers", "Silent peers that are still probed slowly.", float64(s.Lost))
+	p.gauge("fernmoor_hints", "Entries of the neighbors' own tables, kept for routing.", float64(s.Hints))
+	p.gauge("fernmoor_round_seconds", "Length of a round.", s.Round.Seconds())
+	p.gauge("fernmoor_budget_datagrams", "Most datagrams that may be sent in a round.", float64(s.Budget))
+	warning := p.family("fernmoor_warning", "gauge", "code", "1 while this trouble holds.")
+	for _, code := range warningCodes {
+		warning(string(code), oneIf(slices.ContainsFunc(s.Warnings, func(w gateway.Warning) bool { return w.Code == code })))
+	}
+}
+
+func (p metricsPage) traffic(c gateway.Counters) {
+	p.counter("fernmoor_sent_datagrams_total", "Datagrams sent.", c.SentDatagrams)
+	p.counter("fernmoor_sent_bytes_total", "Bytes sent, without IP and UDP headers.", c.SentBytes)
+	p.counter("fernmoor_received_datagrams_total", "Datagrams received.", c.ReceivedDatagrams)
+	p.counter("fernmoor_received_bytes_total", "Bytes received, without IP and UDP headers.", c.ReceivedBytes)
+	dropped := p.family("fernmoor_dropped_datagrams_total", "counter", "cause", "Datagrams dropped on arrival.")
+	dropped("truncated", c.Truncated)
+	dropped("oversized", c.Oversized)
+	dropped("foreign", c.Foreign)
+	dropped("wrong_key", c.WrongKey)
+	dropped("malformed", c.Malformed)
+	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's own clients.")
+	requests(gateway.Found.String(), c.Found)
+	requests(gateway.NotFound.String(), c.NotFound)
+	requests(gateway.Complete.String(), c.Complete)
+	requests(gateway.Retry.String(), c.Retry)
+	p.counter("fernmoor_forwarded_total", "Requests passed on for other gateways.", c.Forwarded)
+	p.counter("fernmoor_hedged_total", "Requests repeated along another path.", c.Hedged)
+	p.counter("fernmoor_shed_total", "Messages dropped for want of budget.", c.Shed)
+	p.counter("fernmoor_neighbor_changes_total", "Entries to and exits from the stable set.", c.NeighborChanges)
+	p.counter("fernmoor_evictions_total", "Neighbors given up for silence.", c.Evictions)
+}
+
+func (p metricsPage) runtime(c node.Counters) {
+	p.gauge("fernmoor_requests_in_flight", "Lookups and ranges under way.", float64(c.Waiting))
+	p.gauge("fernmoor_peak_round_datagrams", "Most datagrams sent in one round since the start.", float64(c.Peaks.DatagramsPerRound))
+	p.gauge("fernmoor_peak_round_bytes", "Most bytes sent in one round since the start.", float64(c.Peaks.BytesPerRound))
+	p.counter("fernmoor_send_errors_total", "Datagrams that the operating system would not send.", c.SendErrors)
+	p.counter("fernmoor_late_datagrams_total", "Datagrams dropped because a stall pushed them into a full round.", c.LateDatagrams)
+	p.counter("fernmoor_peer_saves_total", "Writes of the peers file.", c.Saves)
+	p.counter("fernmoor_peer_save_errors_total", "Failed writes of the peers file.", c.SaveErrors)
+}
+
+func (p metricsPage) keys(fingerprints []string) {
+	key := p.family("fernmoor_key_position", "gauge", "fingerprint", "Place of each accepted key in the key file. The key in place 1 seals.")
+	for i, fingerprint := range fingerprints {
+		key(fingerprint, uint64(i+1))
+	}
+}

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+)
+
+// query is a request's parameters.
+type query struct{ url.Values }
+
+// parseQuery refuses what it does not know, since a misspelled parameter would change the question unseen.
+func parseQuery(r *http.Request, known ...string) (query, error) {
+	values, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return query{}, invalid.Errorf("the query is malformed: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if !slices.Contains(known, name) {
+			return query{}, invalid.Errorf("unknown parameter %.40q: this path takes %s", name, strings.Join(known, ", "))
+		}
+		if len(values[name]) > 1 {
+			return query{}, invalid.Errorf("parameter %s is given more than once", name)
+		}
+	}
+	return query{values}, nil
+}
+
+func (q query) timeout() (time.Duration, error) {
+	if !q.Has("timeout") {
+		return fernmoor.DefaultTimeout, nil
+	}
+	timeout, err := time.ParseDuration(q.Get("timeout"))
+	if err != nil || timeout <= 0 || timeout > fernmoor.MaxTimeout {
+		return 0, invalid.Errorf("timeout %.40q must be a time with its unit, such as 500ms or 3s, above 0 and up to %gs",
+			q.Get("timeout"), fernmoor.MaxTimeout.Seconds())
+	}
+	return timeout, nil
+}
+
+func (q query) limit() (int, error) {
+	if !q.Has("limit") {
+		return fernmoor.DefaultLimit, nil
+	}
+	limit, err := strconv.Atoi(q.Get("limit"))
+	if err != nil || limit < 1 || limit > fernmoor.MaxLimit {
+		return 0, invalid.Errorf("limit %.40q must be a number from 1 to %d: ask for further pages with from=next",
+			q.Get("limit"), fernmoor.MaxLimit)
+	}
+	return limit, nil
+}
+
+func (q query) trace() (bool, error) {
+	if !q.Has("trace") {
+		return false, nil
+	}
+	trace, err := strconv.ParseBool(q.Get("trace"))
+	if err != nil {
+		return false, invalid.Errorf("trace %.40q must be 1 or 0", q.Get("trace"))
+	}
+	return trace, nil
+}
+
+// idRange reads from and to, or a prefix. With a prefix, from asks for a later page.
+func (q query) idRange() (fernmoor.Range, error) {
+	switch {
+	case q.Has("prefix") && q.Has("to"):
+		return fernmoor.Range{}, invalid.Errorf("prefix and to cannot go together: give prefix=ID/BITS, or from=ID and to=ID")
+	case q.Has("from") && q.Has("to"):
+		return fernmoor.ParseRange(q.Get("from"), q.Get("to"))
+	case !q.Has("prefix"):
+		return fernmoor.Range{}, invalid.Errorf("the range is missing: give prefix=ID/BITS, or both from=ID and to=ID")
+	}
+	r, err := fernmoor.ParsePrefix(q.Get("prefix"))
+	if err != nil || !q.Has("from") {
+		return r, err
+	}
+	from, err := fernmoor.ParseID(q.Get("from"))
+	if err == nil && !r.Contains(from) {
+		err = invalid.Errorf("from %s lies outside prefix %s", from, q.Get("prefix"))
+	}
+	return fernmoor.Range{From: from, To: r.To}, err
+}

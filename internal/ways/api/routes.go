@@ -1,0 +1,78 @@
+// Package api is a gateway's HTTP API: lookups, ranges, status, metrics and,
+// when they are allowed, the fault hooks.
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/ways/openapi"
+	"fernmoor.example/fernmoor/internal/ways/statuspage"
+)
+
+// MaxRequests is the most lookups and ranges under way at once. More are told to retry.
+const MaxRequests = 2048
+
+// Directory answers the API's questions. A *fernmoor.Gateway is one.
+type Directory interface {
+	Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
+	Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
+	Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error)
+	Status() fernmoor.Status
+}
+
+// Config says what the API serves, and to whom.
+type Config struct {
+	Directory Directory
+	// Node is the source of the gateway's metrics and the target of fault hooks. It may be nil.
+	Node        *node.Node
+	AllowFaults bool
+	// Token returns the bearer token that callers need. If it is nil, they must call the API by a loopback name.
+	Token func() string
+}
+
+type handler struct {
+	Config
+	// slots holds one entry for each request under way.
+	slots   chan struct{}
+	metrics *requestMetrics
+}
+
+// Handler returns the whole API.
+func Handler(config Config) http.Handler {
+	h := &handler{Config: config, slots: make(chan struct{}, MaxRequests), metrics: newRequestMetrics()}
+	guarded := http.NewServeMux()
+	route(guarded, http.MethodGet, "/v1/gateways/{id...}", h.lookup)
+	route(guarded, http.MethodGet, "/v1/gateways", h.list)
+	route(guarded, http.MethodGet, "/v1/status", h.status)
+	route(guarded, http.MethodGet, "/readyz", h.ready)
+	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)
+	if config.AllowFaults {
+		route(guarded, http.MethodPut, "/v1/debug/pointers", hook(h.plant))
+		route(guarded, http.MethodPut, "/v1/debug/faults", hook(h.setFaults))
+		route(guarded, http.MethodPut, "/v1/debug/address", hook(h.readdress))
+		route(guarded, http.MethodPost, "/v1/debug/save", h.save)
+		route(guarded, http.MethodGet, "/v1/debug/events", h.streamEvents)
+	}
+	guarded.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, http.StatusNotFound, "there is nothing at %.80q: /openapi.json lists the paths", r.URL.Path)
+	})
+
+	// What is registered here is the same on every gateway, so anyone may have it.
+	public := http.NewServeMux()
+	statuspage.Register(public)
+	openapi.Register(public)
+	public.Handle("/", h.guard(guarded))
+	return public
+}
+
+// route is mux.HandleFunc, with JSON for a wrong method too.
+func route(mux *http.ServeMux, method, path string, serve http.HandlerFunc) {
+	mux.HandleFunc(method+" "+path, serve)
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Allow", method)
+		refuse(w, http.StatusMethodNotAllowed, "this path takes %s, not %.20s", method, r.Method)
+	})
+}

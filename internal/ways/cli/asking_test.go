@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"bytes"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
+)
+
+// stormyFleet has three feeders of 300 gateways. The last is under repair.
+func stormyFleet() *directorytest.Fake {
+	fleet := directorytest.NewFake(3, 300)
+	fleet.Repairing = []fernmoor.Range{fernmoor.Prefix(directorytest.FeederID(3, 1), 16)}
+	fleet.Profiles[directorytest.FeederID(1, 7)] = fernmoor.Profile{
+		Name: "<b>=1+1", Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"\u202eevil"},
+	}
+	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Explanation: "Another key.", NextStep: "Compare them."}}
+	return fleet
+}
+
+// askAgent runs a command, and returns its exit code and all it printed, with single spaces.
+func askAgent(t *testing.T, address, command string) (int, string) {
+	t.Helper()
+	var output bytes.Buffer
+	args := strings.Fields(command)
+	// The timeout leaves no room to wait out a Retry-After.
+	args = append([]string{args[0], "--api", address, "--timeout", "1s"}, args[1:]...)
+	code := run(t.Context(), args, &output, &output)
+	return code, strings.Join(strings.Fields(output.String()), " ")
+}
+
+func saved(t *testing.T, text string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestAskingCommands(t *testing.T) {
+	server := httptest.NewServer(api.Handler(api.Config{Directory: stormyFleet()}))
+	defer server.Close()
+	absent := saved(t, "id,feeder\n0101000000000001,=North\x1b[2J\n010100000000ffff,=North\x1b[2J\n")
+	for _, test := range []struct {
+		command string
+		code    int
+		want    string
+	}{
+		{"lookup 0101000000000007", exitOK, `address 10.0.0.7:7470 name <b>=1+1 port dnp3 20000 tag "\u202eevil" hops 2`},
+		{"lookup 0101000000000008 --trace", exitOK, "hop 1 0101000000000002 hop 2 0101000000000008"},
+		{"lookup 0101000000000008 --json", exitOK, `{"status":"found","gateway":{"id":"0101000000000008","address":"10.0.0.8:7470"},"hops":2}`},
+		{"lookup ff", exitNotFound, "00000000000000ff not found"},
+		{"lookup ff --json", exitNotFound, `{"status":"not_found"}`},
+		{"lookup 010300000000ffff --json", exitRetry, `{"status":"retry","reason":"that part`},
+		{"lookup north", exitUsage, "not a hex digit"},
+		{"lookup ff --timeout 2m", exitUsage, "at most 1m0s"},
+		{"lookup ff --api nowhere", exitUsage, "neither HOST:PORT nor"},
+
+		{"range 0101000000000000/16", exitOK, "0101000000000100 10.0.1.0:7470 0101000000000101 10.0.1.1:7470"},
+		{"range 0101000000000000/16 --json", exitOK, `{"id":"010100000000012c","address":"10.0.1.44:7470"}],"next":null}`},
+		{"range 0 ff --json", exitOK, `{"status":"complete","gateways":[],"next":null}`},
+		{"range 0 ff", exitOK, "There is no gateway"},
+		{"range 0/0", exitRetry, "Go on with: fernmoor range 01020000000000d5 ffffffffffffffff"},
+		{"range 0/0 --json", exitRetry, `"next":"01020000000000d5"}`},
+		{"range 0101/16", exitUsage, "did you mean 0101000000000000/16"},
+		{"range ff 0", exitUsage, "swap them"},
+
+		{"status", exitOK, "Warning (wrong_key): Another key. Next step: Compare them."},
+		{"status --neighbors", exitOK, "0101000000000002 10.0.0.2:7470 2 80.0 ms"},
+		{"status --json", exitOK, `"joined":true`},
+
+		{"audit " + saved(t, "0101000000000001\n"), exitOK, "0101000000000000/16 1 0 0"},
+		{"audit " + absent, exitNotFound, `3 010100000000ffff "=North\x1b[2J" not found 2 in all: 1 found, 1 not found, 0 undecided.`},
+		{"audit --csv " + absent, exitNotFound, "3,0x010100000000ffff,'=North"},
+		{"audit --json " + absent, exitNotFound, `{"total":{"found":1,"not_found":1,"undecided":0}`},
+		{"audit " + saved(t, "ff\n010300000000ffff\n"), exitRetry, "undecided: that part of the directory is being repaired"},
+		{"audit " + saved(t, "id\n1.01E+14\n"), exitUsage, "row 2: id \"1.01E+14\" is a rounded number"},
+		{"audit no-such-file", exitUsage, "no such file"},
+		{"audit --csv --json " + absent, exitUsage, "csv json"},
+	} {
+		if code, output := askAgent(t, server.URL, test.command); code != test.code || !strings.Contains(output, test.want) {
+			t.Errorf("%s: exit code %d, %.400s\nwant %d, %s", test.command, code, output, test.code, test.want)
+		}
+	}
+}
+
+func TestAskingNamesWhatIsMissing(t *testing.T) {
+	server := httptest.NewServer(api.Handler(api.Config{Directory: stormyFleet(), Token: func() string { return "secret" }}))
+	expect := func(command string, wantCode int, want string) {
+		t.Helper()
+		if code, output := askAgent(t, server.URL, command); code != wantCode || !strings.Contains(output, want) {
+			t.Errorf("%s: exit code %d, %s", command, code, output)
+		}
+	}
+	expect("status", exitFailure, "--token-file")
+	expect("status --token-file "+saved(t, "\ufeffsecret\r\n"), exitOK, "joined")
+	server.Close()
+	expect("lookup ff", exitFailure, "Start the agent")
+	expect("audit "+saved(t, "ff"), exitFailure, "Start the agent")
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+)
+
+// connection holds the flags of every command that asks an agent.
+type connection struct {
+	address, tokenFile, caFile string
+	timeout                    time.Duration
+	json                       bool
+}
+
+// askingCommand gives a command those flags, and a client made from them.
+// A timeout that is already set is that flag's default.
+func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
+	flags := command.Flags()
+	flags.StringVar(&c.address, "api", cmp.Or(os.Getenv("FERNMOOR_API"), client.DefaultAddress),
+		"the agent's `HOST:PORT` or URL [$FERNMOOR_API]")
+	flags.StringVar(&c.tokenFile, "token-file", os.Getenv("FERNMOOR_TOKEN_FILE"),
+		"`FILE` that holds the agent's token [$FERNMOOR_TOKEN_FILE, or the token itself in $FERNMOOR_TOKEN]")
+	flags.StringVar(&c.caFile, "ca-file", os.Getenv("FERNMOOR_CA_FILE"),
+		"use https, also on loopback, and trust the certificates in this PEM `FILE` [$FERNMOOR_CA_FILE]")
+	flags.DurationVar(&c.timeout, "timeout", cmp.Or(c.timeout, fernmoor.DefaultTimeout), "how long to try for each lookup or page")
+	flags.BoolVar(&c.json, "json", false, "print JSON")
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		agent, err := c.open()
+		if err != nil {
+			return usageError(err)
+		}
+		defer agent.Close()
+		return withNextStep(run(cmd, agent, args))
+	}
+	return command
+}
+
+func (c *connection) open() (*client.Client, error) {
+	if c.timeout <= 0 || c.timeout > fernmoor.MaxTimeout {
+		return nil, fmt.Errorf("--timeout %s must be above zero and at most %s", c.timeout, fernmoor.MaxTimeout)
+	}
+	config := client.Config{Address: c.address, Token: os.Getenv("FERNMOOR_TOKEN"), Timeout: c.timeout}
+	if c.tokenFile != "" {
+		text, err := textfile.Read(c.tokenFile)
+		if err != nil {
+			return nil, fmt.Errorf("token file: %w", err)
+		}
+		config.Token = strings.TrimSpace(text)
+	}
+	if c.caFile != "" {
+		text, err := textfile.Read(c.caFile)
+		if err != nil {
+			return nil, fmt.Errorf("certificate file: %w", err)
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM([]byte(text)) {
+			return nil, fmt.Errorf("certificate file %s holds no PEM certificate", c.caFile)
+		}
+	}
+	return client.New(config)
+}
+
+// withNextStep adds advice to the usual failures to reach an agent.
+func withNextStep(err error) error {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return fmt.Errorf("%w\nStart the agent, or give its address with --api", err)
+	case errors.Is(err, client.ErrUnauthorized):
+		return fmt.Errorf("%w\nGive it with --token-file", err)
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		return fmt.Errorf("%w\nGive the certificate to trust with --ca-file", err)
+	}
+	return err
+}

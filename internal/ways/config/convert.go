@@ -1,0 +1,135 @@
+package config
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strconv"
+	"strings"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+	"fernmoor.example/fernmoor/internal/ways/dns"
+)
+
+// Node returns the gateway's own settings, with its keys read. The node checks the rest when it starts.
+func (s *Settings) Node() (config node.Config, err error) {
+	config = node.Config{
+		Network: s.Network, Listen: s.Listen, Advertise: s.Advertise, Seeds: s.Seeds,
+		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget,
+		Profile: profile.Profile{Name: s.Name, Tags: s.Tags},
+	}
+	for _, name := range []string{"id", "key-file", "data", "network", "listen", "api"} {
+		if flag := s.flags.Lookup(name); flag.Value.String() == "" {
+			return config, invalid.Errorf("%s is missing: give --%s, %s%s, or %s in the config file",
+				name, name, envPrefix, strings.ToUpper(keyOf(flag)), keyOf(flag))
+		}
+	}
+	// The node would take a zero for the default.
+	if err = node.CheckBudget(s.Round, s.Budget); err != nil {
+		return config, err
+	}
+	if config.ID, err = fernmoor.ParseID(s.ID); err != nil {
+		return config, err
+	}
+	if config.Profile.Ports, err = parsePorts(s.Ports); err != nil {
+		return config, err
+	}
+	if config.Faults, err = s.faults(); err != nil {
+		return config, err
+	}
+	config.Keys, err = fernmoor.ReadKeyFile(s.KeyFile)
+	return config, err
+}
+
+func parsePorts(entries []string) (map[string]uint16, error) {
+	ports := map[string]uint16{}
+	for _, entry := range entries {
+		service, number, _ := strings.Cut(entry, "=")
+		port, err := strconv.ParseUint(number, 10, 16)
+		if err != nil {
+			return nil, invalid.Errorf("port %.40q is not SERVICE=PORT with a port up to 65535, such as dnp3=20000", entry)
+		}
+		if _, repeated := ports[service]; repeated {
+			return nil, invalid.Errorf("port %.40q: that service already has a port", entry)
+		}
+		ports[service] = uint16(port)
+	}
+	return ports, nil
+}
+
+func (s *Settings) faults() (node.Faults, error) {
+	if s.FaultsFile == "" {
+		return node.Faults{}, nil
+	}
+	if !s.AllowFaults {
+		return node.Faults{}, invalid.Errorf("--faults needs --allow-faults")
+	}
+	var spec node.FaultSpec
+	text, err := textfile.Read(s.FaultsFile)
+	if err == nil {
+		decoder := json.NewDecoder(strings.NewReader(text))
+		decoder.DisallowUnknownFields()
+		err = decoder.Decode(&spec)
+	}
+	if err != nil {
+		return node.Faults{}, invalid.Errorf("faults file %s: %w", s.FaultsFile, err)
+	}
+	return spec.Faults()
+}
+
+// APIAddress returns where the API is to listen, if it is protected well enough to listen there.
+func (s *Settings) APIAddress() (*net.TCPAddr, error) {
+	address, err := net.ResolveTCPAddr("tcp", s.API)
+	switch {
+	case errors.As(err, new(*net.DNSError)):
+		return nil, fmt.Errorf("API address %.80q: %w", s.API, err)
+	case err != nil:
+		return nil, invalid.Errorf("API address %.80q is not a usable HOST:PORT: %w", s.API, err)
+	case (s.TLSCert == "") != (s.TLSKey == ""):
+		return nil, invalid.Errorf("--tls-cert and --tls-key go together: give both")
+	case address.IP.IsLoopback():
+		return address, nil
+	case s.TokenFile == "":
+		return nil, invalid.Errorf("API address %s is not loopback, so it needs a token and TLS: give --token-file, --tls-cert and --tls-key", s.API)
+	case s.TLSCert == "":
+		return nil, invalid.Errorf("API address %s is not loopback, so its token must not travel in the clear: give --tls-cert and --tls-key", s.API)
+	}
+	return address, nil
+}
+
+// DNSServer returns the DNS server's settings. Its Address is empty if there is to be none.
+func (s *Settings) DNSServer() (dns.Config, error) {
+	config := dns.Config{Address: s.DNS, Zone: s.DNSZone}
+	for _, text := range s.DNSAllow {
+		prefix, err := netip.ParsePrefix(text)
+		if err != nil {
+			return config, invalid.Errorf("dns-allow %.60q is not a network such as 10.1.0.0/16", text)
+		}
+		config.Allow = append(config.Allow, prefix)
+	}
+	return config, nil
+}
+
+// Logger returns a logger that writes to w.
+func (s *Settings) Logger(w io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(s.LogLevel)) != nil {
+		return nil, invalid.Errorf("log level %.40q is not debug, info, warn or error", s.LogLevel)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch s.LogFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, invalid.Errorf("log format %.40q is not text or json", s.LogFormat)
+}

@@ -1,0 +1,90 @@
+// Package config gathers the agent's settings from flags, the environment and
+// a TOML file. Each setting is declared once, as a flag. Its other two names
+// follow from that: --key-file, FERNMOOR_KEY_FILE and key_file.
+package config
+
+import (
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/ways/dns"
+)
+
+const (
+	defaultDataDir = "/var/lib/fernmoor"
+	// pathAnnotation marks the flags that name a file or a folder.
+	pathAnnotation = "path"
+)
+
+// Settings are the agent's settings as the operator wrote them. Declare describes each.
+type Settings struct {
+	File string
+
+	ID, Network       string
+	Listen, Advertise string
+	Seeds             []string
+	DataDir, KeyFile  string
+	Round             time.Duration
+	Budget            int
+
+	Name        string
+	Ports, Tags []string
+
+	API, TokenFile  string
+	TLSCert, TLSKey string
+	DNS, DNSZone    string
+	DNSAllow        []string
+
+	LogLevel, LogFormat string
+
+	AllowFaults bool
+	FaultsFile  string
+
+	// Ignored lists the FERNMOOR_ variables that resemble no setting.
+	Ignored []string
+
+	flags *pflag.FlagSet
+}
+
+// Declare adds a flag for each setting. Call Resolve once the flags are parsed.
+func Declare(flags *pflag.FlagSet) *Settings {
+	s := &Settings{flags: flags}
+	flags.SortFlags = false
+	path := func(value *string, name, byDefault, usage string) {
+		flags.StringVar(value, name, byDefault, usage)
+		flags.Lookup(name).Annotations = map[string][]string{pathAnnotation: nil}
+	}
+	path(&s.File, "config", "", "read settings from this TOML `FILE`")
+	flags.StringVar(&s.ID, "id", "", "this gateway's `ID`, up to 16 hex digits (required)")
+	path(&s.KeyFile, "key-file", "", "`FILE` of fleet keys, from 'fernmoor keygen' (required)")
+	flags.StringSliceVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a gateway to join through (repeatable)")
+	flags.StringVar(&s.Listen, "listen", node.DefaultListen, "UDP `HOST:PORT` for other gateways")
+	flags.StringVar(&s.Advertise, "advertise", "", "the only `HOST:PORT` that other gateways may use (default: the one they see)")
+	flags.StringVar(&s.Network, "network", skipplus.DefaultNetwork, "`NAME` of the fleet")
+	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers across restarts")
+	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
+	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
+
+	flags.StringVar(&s.Name, "name", "", "`NAME` to publish")
+	flags.StringSliceVar(&s.Ports, "port", nil, "`SERVICE=PORT` to publish, such as dnp3=20000 (repeatable)")
+	flags.StringArrayVar(&s.Tags, "tag", nil, "`TAG` to publish (repeatable)")
+
+	flags.StringVar(&s.API, "api", client.DefaultAddress, "`HOST:PORT` of the HTTP API; off loopback it needs a token and TLS")
+	path(&s.TokenFile, "token-file", "", "`FILE` with the token that API callers must send")
+	path(&s.TLSCert, "tls-cert", "", "PEM `FILE` with the API's certificate chain")
+	path(&s.TLSKey, "tls-key", "", "PEM `FILE` with that certificate's key")
+	flags.StringVar(&s.DNS, "dns", "", "answer DNS queries at `HOST:PORT`")
+	flags.StringVar(&s.DNSZone, "dns-zone", dns.DefaultZone, "`ZONE` of the DNS names")
+	flags.StringSliceVar(&s.DNSAllow, "dns-allow", nil, "`CIDR` of DNS clients besides loopback (repeatable)")
+
+	flags.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL`: debug, info, warn or error")
+	flags.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT`: text or json")
+	flags.BoolVar(&s.AllowFaults, "allow-faults", false, "serve the fault hooks under /v1/debug, for tests only")
+	path(&s.FaultsFile, "faults", "", "JSON `FILE` of link faults to start with (needs --allow-faults)")
+	return s
+}

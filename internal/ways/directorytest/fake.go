@@ -1,0 +1,117 @@
+// Package directorytest gives tests of the ways in something to ask: a fake
+// directory whose answers a test dictates, and a small fleet of real gateways.
+package directorytest
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+// Fake answers as a gateway would. Set its fields before the first request.
+type Fake struct {
+	// Members are the fleet, in id order.
+	Members  []fernmoor.Peer
+	Profiles map[fernmoor.ID]fernmoor.Profile
+	// Repairing lists stretches about which nothing is sure.
+	Repairing []fernmoor.Range
+	// Self is what Status returns.
+	Self fernmoor.Status
+
+	// Lookups and Pages count requests, and Listed the gateways in all pages.
+	Lookups, Pages, Listed atomic.Int64
+}
+
+// FeederID returns the id of a gateway in the layout of NewFake. Both numbers start at 1.
+func FeederID(feeder, number int) fernmoor.ID {
+	return fernmoor.ID(0x0100+feeder)<<48 | fernmoor.ID(number)
+}
+
+// NewFake returns a healthy fleet of feeders 0101…/16, 0102…/16 and so on. The
+// gateways have the addresses 10.0.0.1:7470 and up, and the first one answers.
+func NewFake(feeders, gatewaysEach int) *Fake {
+	fake := &Fake{Profiles: map[fernmoor.ID]fernmoor.Profile{}}
+	address := netip.MustParseAddr("10.0.0.0")
+	for feeder := 1; feeder <= feeders; feeder++ {
+		for number := 1; number <= gatewaysEach; number++ {
+			address = address.Next()
+			fake.Members = append(fake.Members, fernmoor.Peer{ID: FeederID(feeder, number), Address: netip.AddrPortFrom(address, 7470)})
+		}
+	}
+	fake.Self = fernmoor.Status{
+		ID: fake.Members[0].ID, Bits: "8000000000000000", Network: "fernmoor", Address: fake.Members[0].Address,
+		Joined: true, Stable: true,
+		Neighbors: []fernmoor.Neighbor{{Peer: fake.Members[1], Level: 2, RoundTripMs: 80}},
+		Budget:    fernmoor.Budget{RoundMs: 100, Datagrams: 32, Peak: 9},
+		Warnings:  []fernmoor.Warning{},
+		Keys:      []string{"0123abcd"},
+	}
+	return fake
+}
+
+// Remove takes gateways out of the fleet.
+func (f *Fake) Remove(ids ...fernmoor.ID) {
+	f.Members = slices.DeleteFunc(f.Members, func(p fernmoor.Peer) bool { return slices.Contains(ids, p.ID) })
+}
+
+func (f *Fake) search(id fernmoor.ID) (index int, found bool) {
+	return slices.BinarySearchFunc(f.Members, id, func(p fernmoor.Peer, id fernmoor.ID) int { return cmp.Compare(p.ID, id) })
+}
+
+func (f *Fake) unsure(r fernmoor.Range) error {
+	if slices.ContainsFunc(f.Repairing, func(bad fernmoor.Range) bool { return r.From <= bad.To && bad.From <= r.To }) {
+		return &fernmoor.RetryError{Reason: string(gateway.ReasonRepairing), After: time.Second}
+	}
+	return nil
+}
+
+// Lookup finds a member in two hops.
+func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+	f.Lookups.Add(1)
+	i, found := f.search(id)
+	if !found {
+		return fernmoor.Found{}, cmp.Or(f.unsure(fernmoor.Range{From: id, To: id}), fernmoor.ErrNotFound)
+	}
+	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2}, nil
+}
+
+// Trace is like Lookup, with a path through the second member.
+func (f *Fake) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+	found, err := f.Lookup(ctx, id)
+	if err == nil {
+		found.Path = []fernmoor.ID{f.Members[1].ID, id}
+	}
+	return found, err
+}
+
+// Range lists a page. If the page touches a stretch under repair, it is retry.
+func (f *Fake) Range(_ context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
+	f.Pages.Add(1)
+	if limit < 0 || limit > fernmoor.MaxLimit {
+		return fernmoor.Page{}, invalid.Errorf("limit %d is not from 1 to %d", limit, fernmoor.MaxLimit)
+	}
+	page := fernmoor.Page{Gateways: []fernmoor.Peer{}}
+	for i, _ := f.search(r.From); i < len(f.Members) && f.Members[i].ID <= r.To; i++ {
+		if len(page.Gateways) == cmp.Or(limit, fernmoor.DefaultLimit) {
+			page.Next, r.To = &f.Members[i].ID, f.Members[i].ID-1
+			break
+		}
+		page.Gateways = append(page.Gateways, f.Members[i])
+	}
+	f.Listed.Add(int64(len(page.Gateways)))
+	err := f.unsure(r)
+	if err != nil {
+		page.Next = nil
+	}
+	return page, err
+}
+
+// Status returns Self.
+func (f *Fake) Status() fernmoor.Status { return f.Self }

@@ -1,0 +1,148 @@
+package dns
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+)
+
+const feederLabel = "feeder"
+
+// directoryService is the SRV name of the directory's own port.
+const directoryService = "fernmoor"
+
+var zonePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)+$`)
+
+// resolver gives names their meaning. No records and no error is NODATA: the
+// name exists, or names below it do, but it has nothing of that type.
+type resolver struct {
+	zone      string
+	directory Directory
+}
+
+func (r resolver) resolve(ctx context.Context, question dns.Question) (records, error) {
+	switch {
+	case !dns.IsSubDomain(r.zone, question.Name):
+		return records{}, refusal{dns.ExtendedErrorCodeNotAuthoritative, "only " + r.zone + " is served"}
+	case question.Qclass != dns.ClassINET, question.Qtype == dns.TypeAXFR, question.Qtype == dns.TypeIXFR:
+		return records{}, refusal{dns.ExtendedErrorCodeNotSupported, "only class IN, and no transfers"}
+	}
+	labels := dns.SplitDomainName(strings.ToLower(question.Name))
+	labels = labels[:len(labels)-dns.CountLabel(r.zone)]
+	last := len(labels) - 1
+	switch {
+	case last < 0 && question.Qtype == dns.TypeSOA:
+		return records{answers: []dns.RR{soa(question.Name, r.zone)}}, nil
+	case last < 0, last == 0 && labels[0] == feederLabel:
+		return records{}, nil
+	case labels[last] == feederLabel:
+		return r.resolveFeeder(ctx, question, labels[last-1], labels[:last-1])
+	}
+	return r.resolveGateway(ctx, question, labels[last], labels[:last])
+}
+
+func (r resolver) resolveGateway(ctx context.Context, question dns.Question, label string, below []string) (records, error) {
+	id, err := parseGatewayLabel(label)
+	if err != nil {
+		return records{}, err
+	}
+	service, err := parseService(below)
+	if err != nil {
+		return records{}, err
+	}
+	found, err := r.directory.Lookup(ctx, id)
+	if err != nil {
+		return records{}, err
+	}
+	gateway := found.Gateway
+	port, published := gateway.Ports[service]
+	switch {
+	case len(below) == 0 && question.Qtype == dns.TypeTXT:
+		return records{answers: profileRecords(question.Name, gateway.Profile)}, nil
+	case service == "" || service == directoryService:
+		return r.peerRecords(question, below, gateway.Peer), nil
+	case !published:
+		return records{}, fernmoor.ErrNotFound
+	}
+	return r.peerRecords(question, below, withPort(gateway.Peer, port)), nil
+}
+
+// parseGatewayLabel wants 0x before a short id. With the zone in a search list,
+// a host name such as db1 would otherwise be answered with some gateway's address.
+func parseGatewayLabel(label string) (fernmoor.ID, error) {
+	const idDigits = 16
+	id, err := fernmoor.ParseID(label)
+	if err == nil && len(label) < idDigits && !strings.HasPrefix(label, "0x") {
+		return 0, invalid.Errorf("write a gateway as %s or 0x%s", id, label)
+	}
+	return id, err
+}
+
+func (r resolver) resolveFeeder(ctx context.Context, question dns.Question, label string, below []string) (records, error) {
+	dash := strings.LastIndexByte(label, '-')
+	if dash < 0 {
+		return records{}, invalid.Errorf("write a feeder as ID-BITS")
+	}
+	prefix, err := fernmoor.ParsePrefix(label[:dash] + "/" + label[dash+1:])
+	if err != nil {
+		return records{}, err
+	}
+	service, err := parseService(below)
+	if err != nil {
+		return records{}, err
+	}
+	if service != "" && service != directoryService {
+		return records{}, invalid.Errorf("ask each gateway for its own ports")
+	}
+	members, err := r.members(ctx, prefix)
+	if err != nil {
+		return records{}, err
+	}
+	return r.peerRecords(question, below, members...), nil
+}
+
+// members returns all the gateways of a range, or an error.
+func (r resolver) members(ctx context.Context, rest fernmoor.Range) (members []fernmoor.Peer, err error) {
+	for {
+		page, err := r.directory.Range(ctx, rest, MaxMembers+1-len(members))
+		members = append(members, page.Gateways...)
+		switch {
+		case len(members) > MaxMembers:
+			return nil, refusal{dns.ExtendedErrorCodeOther,
+				fmt.Sprintf("more than %d gateways: use a longer prefix, or the HTTP API", MaxMembers)}
+		case err != nil:
+			return nil, err
+		case page.Next != nil:
+			rest.From = *page.Next
+		case len(members) == 0:
+			return nil, fernmoor.ErrNotFound
+		default:
+			return members, nil
+		}
+	}
+}
+
+// parseService reads the labels before a gateway or feeder: none, _PROTOCOL, or
+// _SERVICE._PROTOCOL. Published ports name no protocol, so both are answered.
+func parseService(labels []string) (service string, err error) {
+	if len(labels) == 0 {
+		return "", nil
+	}
+	if protocol := labels[len(labels)-1]; len(labels) > 2 || (protocol != "_tcp" && protocol != "_udp") {
+		return "", fernmoor.ErrNotFound
+	}
+	if len(labels) == 1 {
+		return "", nil
+	}
+	service, ok := strings.CutPrefix(labels[0], "_")
+	if !ok || service == "" || (service == directoryService && labels[1] != "_udp") {
+		return "", fernmoor.ErrNotFound
+	}
+	return service, nil
+}
