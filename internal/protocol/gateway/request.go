@@ -72,4 +72,8 @@ type Answer struct {
 	// More says that a Complete page ends before the range does. The next starts at Next.
 	More bool
 	Next skipplus.ID
+
+	// Silent lists, in id order, the gateways asked about that are known to have
+	// stopped answering lately. It may lack some. It is empty with Found.
+	Silent []wire.Pointer
 }
