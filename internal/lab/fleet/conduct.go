@@ -85,8 +85,8 @@ func (m *Machine) converge(ctx context.Context) error {
 	case survey.Settled():
 		m.logf("settled in %.1f s: %v", time.Since(began).Seconds(), survey)
 		return Sleep(ctx, min(calmPeriod, time.Until(deadline)))
-	case agreed:
-		// Another machine may be missing. The record will show the state that t=0 found.
+	case agreed || survey.Joined == survey.Running:
+		// Another machine may be missing, or poor links keep the fleet inexact. The record will show the state that t=0 found.
 		m.logf("not settled yet, and going on: %v", survey)
 		return nil
 	default:

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,19 +39,25 @@ type builder struct {
 	// spared are left out of rollouts, because the script has other plans for them.
 	spared []int
 	loads  []load
+	// usualRequest draws the load that every phase has.
+	usualRequest func(*clients) scenario.Request
 	// moved holds the addresses that gateways took when their power returned.
 	moved map[int]scenario.Slot
 }
 
 func newBuilder(size int, random *rand.Rand) *builder {
-	b := &builder{layout: newLayout(size, random), random: random, moved: map[int]scenario.Slot{}}
+	b := &builder{layout: newLayout(size, random), random: random, moved: map[int]scenario.Slot{}, usualRequest: (*clients).fieldRequest}
 	b.Scenario = &scenario.Scenario{
 		Slots: size + size/4 + 32, Fleet: b.fleet,
 		Links: map[string]scenario.Link{fieldLink: scenario.FieldLink()}, Groups: map[string][]skipplus.ID{},
 	}
-	b.hubs = b.sample(slices.Concat(b.districts[stormDistrict+1:]...), hubCount)
-	b.group("hubs", b.hubs)
+	b.chooseHubs(slices.Concat(b.districts[stormDistrict+1:]...))
 	return b
+}
+
+func (b *builder) chooseHubs(candidates []int) {
+	delete(b.Groups, "hubs")
+	b.hubs = b.group("hubs", b.sample(candidates, hubCount))
 }
 
 // phase adds a phase under field load, in which script adds faults and more load.
@@ -154,6 +161,16 @@ func (b *builder) group(name string, gateways []int) []int {
 // within returns a random time below limit, in whole milliseconds.
 func (b *builder) within(limit time.Duration) time.Duration {
 	return time.Duration(b.random.Int64N(limit.Milliseconds())) * time.Millisecond
+}
+
+// millis returns a random time from low up to high milliseconds, both included.
+func (b *builder) millis(low, high int) time.Duration {
+	return time.Duration(low+b.random.IntN(high-low+1)) * time.Millisecond
+}
+
+// percent returns a random share from low up to high percent, rounded so that it reads well in a file.
+func (b *builder) percent(low, high float64) float64 {
+	return math.Round(b.between(low, high)*100) / 10000
 }
 
 // sample returns up to count of gateways, in random order.

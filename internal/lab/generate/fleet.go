@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// An id is a district (16 bits), a feeder (16 bits) and a device (32 bits).
+// In the standard layout, an id is a district (16 bits), a feeder (16 bits) and a device (32 bits).
 const (
 	districtBits = 16
 	feederBits   = 32
@@ -46,19 +46,19 @@ func newLayout(size int, random *rand.Rand) (l layout) {
 		for feeder := district; len(l.fleet) < end; {
 			feeder += skipplus.ID(gap(random, 3, 8)) << (64 - feederBits)
 			count := min(smallestFeeder+random.IntN(largestFeeder-smallestFeeder+1), end-len(l.fleet))
-			l.addFeeder(strconv.Itoa(number+1), feeder, count, random)
+			l.addFeeder(strconv.Itoa(number+1), feeder, feederBits, count, func() uint64 { return uint64(gap(random, 8, 4096)) })
 		}
 		l.districts = append(l.districts, places(first, end))
 	}
 	return l
 }
 
-func (l *layout) addFeeder(district string, feeder skipplus.ID, count int, random *rand.Rand) {
+func (l *layout) addFeeder(district string, feeder skipplus.ID, prefixBits, count int, step func() uint64) {
 	l.feeders = append(l.feeders, places(len(l.fleet), len(l.fleet)+count))
 	for id := feeder; count > 0; count-- {
-		id += skipplus.ID(gap(random, 8, 4096))
+		id += skipplus.ID(step())
 		l.fleet = append(l.fleet, scenario.Gateway{
-			ID: id, District: district, Feeder: feeder, PrefixBits: feederBits,
+			ID: id, District: district, Feeder: feeder, PrefixBits: prefixBits,
 			Link: fieldLink, Slot: scenario.Slot(len(l.fleet)), Up: true,
 		})
 	}
@@ -86,7 +86,7 @@ func (l *layout) everyone() []int { return places(0, len(l.fleet)) }
 func (l *layout) scaled(count int) int { return max(1, count*len(l.fleet)/fullFleet) }
 
 func (l *layout) feederOf(gateway int) skipplus.Range {
-	return skipplus.Prefix(l.fleet[gateway].Feeder, feederBits)
+	return skipplus.Prefix(l.fleet[gateway].Feeder, l.fleet[gateway].PrefixBits)
 }
 
 // ghostNear returns an id that nobody has: in the first gap to the right of a

@@ -33,6 +33,10 @@ func Kinds() []Kind {
 		{"storm", "a district, 20% of the fleet, dies at once and comes back", districtStorm},
 		{"storm-scattered", "a random 20% die at once, and come back on one another's addresses", scatteredStorm},
 		{"storm-survivors", "the district storm, with five survivors inside the district", survivorStorm},
+		{"one-crash", "eight to ten single crashes, a few seconds apart", onRandomTerrain(singleCrashes)},
+		{"storm-front", "a fifth of the fleet dies in id order over half a minute, and returns at random", onRandomTerrain(stormFront(false))},
+		{"storm-weather", "the same, with half the fleet on degraded links for a minute", onRandomTerrain(stormFront(true))},
+		{"slow-survivors", "a fifth of the fleet dies, but for a few gateways on satellite links", onRandomTerrain(slowSurvivors)},
 		{"rejoin", "8,000 with empty disks rejoin through three hubs in two minutes", rejoin},
 		{"rejoin-at-once", "8,000 with empty disks rejoin through one hub at once", rejoinAtOnce},
 		{"hub-pointers", "a hub is handed 10,000 pointers, among them the only ones to 8,000 gateways", hubPointers},
@@ -64,6 +68,7 @@ func Kinds() []Kind {
 		{"slow-radio", "the district storm on 128 kbit/s radios, 120 ms one way", slowRadio},
 		{"slow-radio-sized", "the same, with a budget of 12", sizedSlowRadio},
 		{"mixed-links", "the district storm on a mix of fiber, field, cellular and slow radio links", mixedLinks},
+		{"radio-feeders", "no fault, and a fifth of the feeders on slow radios with heavy jitter", onRandomTerrain(radioFeeders)},
 		{"acceptance", "start from a line of seeds, lose 20%, have them swap addresses, then replace every table", acceptance},
 		{"mixed", "every kind of fault, overlapping", mixed},
 	}

@@ -1,6 +1,8 @@
 package generate
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -37,4 +39,21 @@ func sizedSlowRadio(b *builder) {
 
 func mixedLinks(b *builder) {
 	b.stormOn(fiberLink, fiberLink, fieldLink, fieldLink, fieldLink, cellularLink, cellularLink, cellularLink, radioLink, radioLink)
+}
+
+// putOn moves gateways to a link.
+func (b *builder) putOn(gateways []int, name string, link scenario.Link) {
+	b.Links[name] = link
+	for _, gateway := range gateways {
+		b.fleet[gateway].Link = name
+	}
+}
+
+// radioFeeders has no fault at all, and a fifth to a quarter of the feeders on poor radios.
+func radioFeeders(b *builder) {
+	feeders := b.someFeeders(int(math.Ceil(b.between(0.2, 0.25) * float64(len(b.feeders)))))
+	b.putOn(b.group("radio", slices.Concat(feeders...)), "radio", scenario.Link{
+		Delay: b.millis(100, 120), Jitter: b.millis(140, 160), Loss: b.percent(2, 2.5), KbitPerSecond: float64(88 + b.random.IntN(9)),
+	})
+	b.repair("load", 2*time.Minute, func(time.Duration) {})
 }

@@ -22,7 +22,7 @@ type load struct {
 
 func (b *builder) fieldLoad(from, to time.Duration, times float64) load {
 	perSecond := times * float64(len(b.fleet)) / scenario.GatewaysPerFieldRequest
-	return load{from: from, to: to, perSecond: perSecond, pick: (*clients).fieldRequest}
+	return load{from: from, to: to, perSecond: perSecond, pick: b.usualRequest}
 }
 
 func lookup(id skipplus.ID, tag string) scenario.Request {
@@ -61,6 +61,34 @@ func (c *clients) fieldRequest() scenario.Request {
 		return lookup(c.fleet[c.order[c.running+c.random.IntN(dead)]].ID, "dead")
 	default:
 		return lookup(c.ghostNear(c.random.IntN(len(c.fleet)), c.random), "absent")
+	}
+}
+
+// isolationRequest has the shares of fieldRequest, but half the lookups and all else
+// come from a gateway near their subject, and that is anyone, dead or alive.
+func (c *clients) isolationRequest() (request scenario.Request) {
+	subject := c.random.IntN(len(c.fleet))
+	switch share := c.random.Float64(); {
+	case share < 0.425:
+		return lookup(c.fleet[c.popularIDs.draw(c.random)].ID, "popular")
+	case share < 0.85:
+		request = lookup(c.fleet[subject].ID, "nearby")
+	case share < 0.95:
+		request = rangeOf(c.feederOf(subject), "feeder")
+	default:
+		request = lookup(c.ghostNear(subject, c.random), "absent")
+	}
+	request.Origin = c.runningNear(subject)
+	return request
+}
+
+// runningNear looks for a running gateway near another, and farther off each time it draws a dead one.
+func (c *clients) runningNear(gateway int) skipplus.ID {
+	for reach := 50; ; reach = min(2*reach, len(c.fleet)) {
+		first, last := max(0, gateway-reach), min(len(c.fleet)-1, gateway+reach)
+		if id := c.fleet[first+c.random.IntN(last-first+1)].ID; c.places[id] < c.running {
+			return id
+		}
 	}
 }
 

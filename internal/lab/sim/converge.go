@@ -12,6 +12,8 @@ import (
 
 const (
 	convergeLimit = 90 * time.Second
+	// refusalLimit is how long a warm-up waits for ranges to be served.
+	refusalLimit = 15 * time.Second
 	// calmPeriod lets the tail of the repair traffic die away.
 	calmPeriod = 5 * time.Second
 
@@ -22,6 +24,25 @@ const (
 // that has long been running: exact SKIP+, all joined, ranges complete, peers
 // saved. To save time it plants the true neighbors, which the gateways then prove.
 func (w *World) Converge(nodes []*Node) error {
+	return w.converge(nodes, func(expected *Expectation) error { return w.Settle(expected, convergeLimit) })
+}
+
+// warmUp is Converge for a run that is to be judged. It demands only that all have
+// joined: a fleet whose links keep it inexact or refusing shows that on the record.
+func (w *World) warmUp(nodes []*Node) error {
+	return w.converge(nodes, func(expected *Expectation) error {
+		unjoined := func(n *Node) bool { return !n.Status().Joined }
+		if !w.RunUntil(convergeLimit, expected.Settled) && slices.ContainsFunc(nodes, unjoined) {
+			return fmt.Errorf("not all joined after %v:\n%s", convergeLimit, expected.Differences())
+		}
+		if s := w.confirm(expected, w.now+refusalLimit); s != nil && s.call.Answer.Outcome != gateway.Retry {
+			return s.mismatch()
+		}
+		return nil
+	})
+}
+
+func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	expected := Expect(nodes)
 	w.startPlanted(expected.Nodes, func(i int) (planted []gateway.Planted) {
 		for _, pointer := range expected.Neighbors(i) {
@@ -29,7 +50,7 @@ func (w *World) Converge(nodes []*Node) error {
 		}
 		return planted
 	})
-	if err := w.Settle(expected, convergeLimit); err != nil {
+	if err := settle(expected); err != nil {
 		return err
 	}
 	w.RunFor(calmPeriod)
@@ -46,6 +67,14 @@ func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 	if !w.RunUntil(limit, expected.Settled) {
 		return fmt.Errorf("not settled after %v:\n%s", limit, expected.Differences())
 	}
+	if s := w.confirm(expected, deadline); s != nil {
+		return fmt.Errorf("settled, but after %v: %w", limit, s.mismatch())
+	}
+	return nil
+}
+
+// confirm asks for each stretch of the line until it is complete and true. It returns one that was not by the deadline, or nil.
+func (w *World) confirm(expected *Expectation, deadline time.Duration) *stretch {
 	for open := tile(expected.Nodes); len(open) > 0; w.RunFor(time.Second) {
 		for _, s := range open {
 			s.call = RangeCall(s.ids)
@@ -55,10 +84,7 @@ func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 			w.Await(s.call)
 		}
 		if open = slices.DeleteFunc(open, (*stretch).confirmed); len(open) > 0 && w.now >= deadline {
-			s := open[0]
-			return fmt.Errorf("settled, but after %v: range %v..%v from %v: %v (%s) with %d gateways, want complete with its %d",
-				limit, s.ids.From, s.ids.To, s.call.Origin.ID(), s.call.Answer.Outcome, s.call.Answer.Reason,
-				len(s.call.Answer.Members), len(s.members))
+			return open[0]
 		}
 	}
 	return nil
@@ -89,4 +115,10 @@ func tile(sorted []*Node) (stretches []*stretch) {
 func (s *stretch) confirmed() bool {
 	return s.call.Answer.Outcome == gateway.Complete &&
 		slices.EqualFunc(s.call.Answer.Members, s.members, func(p wire.Pointer, n *Node) bool { return p == n.Pointer() })
+}
+
+func (s *stretch) mismatch() error {
+	answer := &s.call.Answer
+	return fmt.Errorf("range %v..%v from %v: %v (%s) with %d gateways, want complete with its %d",
+		s.ids.From, s.ids.To, s.call.Origin.ID(), answer.Outcome, answer.Reason, len(answer.Members), len(s.members))
 }

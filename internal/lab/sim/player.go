@@ -82,7 +82,7 @@ func (p *Player) prepare() error {
 		p.observe()
 		p.startCold(up)
 	} else {
-		if err := w.Converge(up); err != nil {
+		if err := w.warmUp(up); err != nil {
 			return fmt.Errorf("%w: %w", ErrNoWarmUp, err)
 		}
 		p.observe()
