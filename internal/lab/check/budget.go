@@ -19,11 +19,12 @@ const (
 
 // judgeTraffic is P5 for datagrams.
 func (c *checker) judgeTraffic(gateway int32, t record.Traffic) {
-	if t.PeakDatagrams > c.budget.Datagrams {
-		c.violatef("P5", t.From, "%s sent %d datagrams in a round, over its %d", t.Gateway, t.PeakDatagrams, c.budget.Datagrams)
+	budget := c.budgets[gateway]
+	if t.PeakDatagrams > budget.Datagrams {
+		c.violatef("P5", t.From, "%s sent %d datagrams in a round, over its %d", t.Gateway, t.PeakDatagrams, budget.Datagrams)
 	}
-	if t.PeakBytes > c.budget.Bytes {
-		c.violatef("P5", t.From, "%s sent %d bytes in a round, over its %d", t.Gateway, t.PeakBytes, c.budget.Bytes)
+	if t.PeakBytes > budget.Bytes {
+		c.violatef("P5", t.From, "%s sent %d bytes in a round, over its %d", t.Gateway, t.PeakBytes, budget.Bytes)
 	}
 	if t.LargestBytes > record.MaxDatagramBytes {
 		c.violatef("P5", t.From, "%s sent a datagram of %d bytes, over %d", t.Gateway, t.LargestBytes, record.MaxDatagramBytes)
@@ -32,7 +33,7 @@ func (c *checker) judgeTraffic(gateway int32, t record.Traffic) {
 	peak.DatagramsPerRound, peak.BytesPerRound = max(peak.DatagramsPerRound, t.PeakDatagrams), max(peak.BytesPerRound, t.PeakBytes)
 
 	// Half the budget is kept for repair, so requests may be shed from there on.
-	busy := 2*t.PeakDatagrams >= c.budget.Datagrams || 2*t.PeakBytes >= c.budget.Bytes
+	busy := 2*t.PeakDatagrams >= budget.Datagrams || 2*t.PeakBytes >= budget.Bytes
 	if busy {
 		c.lives[gateway].busy = append(c.lives[gateway].busy, span{t.From, t.To})
 	}

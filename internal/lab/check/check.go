@@ -28,6 +28,7 @@ type checker struct {
 	scenario *scenario.Scenario
 	parts    []*record.Part
 	budget   scenario.Budget
+	budgets  []scenario.Budget
 	ids      []skipplus.ID
 	places   map[skipplus.ID]int32
 	// end is when the scenario ended, or the run if that came first.
@@ -92,6 +93,10 @@ func newChecker(s *scenario.Scenario, parts []*record.Part) *checker {
 	}
 	for place, id := range c.ids {
 		c.places[id] = int32(place)
+	}
+	c.budgets = make([]scenario.Budget, len(c.ids))
+	for _, g := range s.Fleet {
+		c.budgets[c.places[g.ID]] = s.BudgetOf(g)
 	}
 	c.fieldLinks = !slices.ContainsFunc(s.Fleet, func(g scenario.Gateway) bool { return worseThanField(s.Links[g.Link]) })
 	return c

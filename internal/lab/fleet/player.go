@@ -156,10 +156,11 @@ func (p *Player) Close() error {
 
 // start begins a new life of a gateway that is down.
 func (p *Player) start(ctx context.Context, m *member, slot scenario.Slot, seeds []scenario.Slot) error {
-	l := &life{watch: newWatch(m.ID, p.layout, p.recorder), conditions: m.wantedConditions()}
+	budget := p.scenario.BudgetOf(m.Gateway)
+	l := &life{watch: newWatch(m.ID, budget.Round, p.layout, p.recorder), conditions: m.wantedConditions()}
 	spec := instance.Spec{
 		ID: m.ID, Address: p.layout.Endpoint(slot), API: p.layout.API(m.ID), DataDir: string(m.disk),
-		Budget: p.scenario.Budget(), Conditions: l.conditions, Observe: l.watch.observe,
+		Budget: budget, Conditions: l.conditions, Observe: l.watch.observe,
 	}
 	for _, seed := range seeds {
 		spec.Seeds = append(spec.Seeds, p.layout.Endpoint(seed))

@@ -25,7 +25,6 @@ const (
 type recorder struct {
 	*record.Writer
 
-	round       time.Duration
 	startUnixNs int64
 	routines    sync.WaitGroup
 	cancel      context.CancelFunc
@@ -68,7 +67,7 @@ func (p *Player) beginRecord(ctx context.Context, start time.Time, since time.Du
 		return err
 	}
 	routinesCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	p.recorder = &recorder{Writer: writer, round: p.scenario.Budget().Round, startUnixNs: start.UnixNano(), cancel: cancel}
+	p.recorder = &recorder{Writer: writer, startUnixNs: start.UnixNano(), cancel: cancel}
 	for _, m := range p.members {
 		if l := m.life.Load(); l != nil {
 			l.watch.begin(p.recorder, !p.scenario.Cold)

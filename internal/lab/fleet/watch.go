@@ -18,6 +18,7 @@ import (
 // and, between begin and end, records each change.
 type watch struct {
 	id     skipplus.ID
+	round  time.Duration
 	layout *layout.Layout
 
 	mu sync.Mutex
@@ -36,10 +37,10 @@ type watch struct {
 }
 
 // newWatch takes a nil recorder for a life that begins before the record does.
-func newWatch(id skipplus.ID, l *layout.Layout, r *recorder) *watch {
-	w := &watch{id: id, layout: l}
+func newWatch(id skipplus.ID, round time.Duration, l *layout.Layout, r *recorder) *watch {
+	w := &watch{id: id, round: round, layout: l}
 	if r != nil {
-		w.recorder, w.sizes, w.bornAt = r, record.NewMeter(id, r.round, r.Write), new(r.now())
+		w.recorder, w.sizes, w.bornAt = r, record.NewMeter(id, w.round, r.Write), new(r.now())
 	}
 	return w
 }
@@ -55,7 +56,7 @@ func (w *watch) born() (at time.Duration, onRecord bool) {
 func (w *watch) begin(r *recorder, presumedJoined bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.recorder, w.sizes = r, record.NewMeter(w.id, r.round, r.Write)
+	w.recorder, w.sizes = r, record.NewMeter(w.id, w.round, r.Write)
 	now := r.now()
 	r.Write(record.Table{At: now, Gateway: w.id, Neighbors: w.neighbors})
 	w.sizes.Sizes(now, w.stable, w.temporary)
@@ -69,7 +70,7 @@ func (w *watch) end() {
 	defer w.mu.Unlock()
 	if w.recorder != nil && w.risen {
 		now := w.recorder.now()
-		w.writeTraffic(record.Traffic{From: now - w.recorder.round, To: now})
+		w.writeTraffic(record.Traffic{From: now - w.round, To: now})
 	}
 	w.recorder = nil
 }
@@ -90,7 +91,7 @@ func (w *watch) writeTraffic(t record.Traffic) {
 	if w.risen {
 		t.LargestBytes, w.risen = w.peaks.DatagramBytes, false
 	} else {
-		rounds := int((t.To-t.From)/w.recorder.round) + 1
+		rounds := int((t.To-t.From)/w.round) + 1
 		t.PeakDatagrams, t.PeakBytes = min(t.PeakDatagrams, t.Datagrams/rounds), min(t.PeakBytes, t.Bytes/rounds)
 	}
 	w.recorder.Write(t)

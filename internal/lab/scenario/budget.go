@@ -16,30 +16,33 @@ const (
 	minDatagrams, maxDatagrams = 8, 65536
 )
 
-// Budget is the most that each gateway sends in a round.
+// Budget is the most that a gateway sends in a round.
 type Budget struct {
 	Round            time.Duration
 	Datagrams, Bytes int
 }
 
-// Budget returns the budget that the scenario's gateways run with, and are held to.
-func (s *Scenario) Budget() Budget {
-	datagrams := cmp.Or(s.RoundDatagrams, defaultDatagrams)
-	return Budget{Round: cmp.Or(s.Round, DefaultRound), Datagrams: datagrams, Bytes: defaultBytes * datagrams / defaultDatagrams}
+// Budget returns the budget of a gateway that has no settings of its own.
+func (s *Scenario) Budget() Budget { return s.BudgetOf(Gateway{}) }
+
+// BudgetOf returns the budget that a gateway runs with, and is held to.
+func (s *Scenario) BudgetOf(g Gateway) Budget {
+	datagrams := cmp.Or(g.RoundDatagrams, s.RoundDatagrams, defaultDatagrams)
+	return Budget{Round: cmp.Or(g.Round, s.Round, DefaultRound), Datagrams: datagrams, Bytes: defaultBytes * datagrams / defaultDatagrams}
 }
 
-// budget reads the manifest's settings, if it has them, and refuses those that a gateway would.
-func (f *fields) budget(manifest manifestJSON) {
-	s := f.scenario
-	if manifest.RoundMS != nil {
-		if s.Round = f.millis("round_ms", *manifest.RoundMS); s.Round < minRound || s.Round > maxRound {
-			f.failf("round_ms", "%v is not from %v to %v", *manifest.RoundMS, Millis(minRound), Millis(maxRound))
+// budget reads the settings that are given, and refuses those that a gateway would.
+func (f *fields) budget(roundMS, budget *float64) (round time.Duration, datagrams int) {
+	if roundMS != nil {
+		if round = f.millis("round_ms", *roundMS); round < minRound || round > maxRound {
+			f.failf("round_ms", "%v is not from %v to %v", *roundMS, Millis(minRound), Millis(maxRound))
 		}
 	}
-	if manifest.Budget != nil {
-		if *manifest.Budget < minDatagrams || *manifest.Budget > maxDatagrams {
-			f.failf("budget", "%v is not from %d to %d datagrams a round", *manifest.Budget, minDatagrams, maxDatagrams)
+	if budget != nil {
+		if *budget < minDatagrams || *budget > maxDatagrams {
+			f.failf("budget", "%v is not from %d to %d datagrams a round", *budget, minDatagrams, maxDatagrams)
 		}
-		s.RoundDatagrams = f.whole("budget", *manifest.Budget, maxDatagrams)
+		datagrams = f.whole("budget", *budget, maxDatagrams)
 	}
+	return round, datagrams
 }

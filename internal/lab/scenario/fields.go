@@ -60,6 +60,14 @@ func (f *fields) number(name, text string) float64 {
 	return value
 }
 
+// optional reads a cell that holds a number or nothing.
+func (f *fields) optional(name, text string) *float64 {
+	if text == "" {
+		return nil
+	}
+	return new(f.number(name, text))
+}
+
 func (f *fields) upTo(name string, value, most float64) float64 {
 	if inside := value >= 0 && value <= most; !inside {
 		f.failf(name, "%v is not between 0 and %.0f", value, most)

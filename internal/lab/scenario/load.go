@@ -22,10 +22,13 @@ const (
 )
 
 var (
-	fleetColumns    = []string{"id", "district", "feeder", "prefix_bits", "link", "addr", "at_start"}
+	fleetColumns    = []string{"id", "district", "feeder", "prefix_bits", "link", "addr", "at_start", "round_ms", "budget"}
 	groupsColumns   = []string{"group", "id"}
 	pointersColumns = []string{"holder", "id", "addr"}
 	traceColumns    = []string{"t_ms", "origin", "op", "lo", "hi", "tag"}
+
+	// optionalColumns may be missing from a file, and then read as empty cells.
+	optionalColumns = []string{"round_ms", "budget"}
 
 	upWords      = words{"off", "up"}
 	requestWords = words{"lookup", "range"}
@@ -69,6 +72,7 @@ func (f *fields) readFleet(path string) error {
 			PrefixBits: f.whole("prefix_bits", f.number("prefix_bits", cells[3]), 64),
 			Link:       cells[4], Slot: f.slot("addr", f.number("addr", cells[5])), Up: f.flag("at_start", cells[6], upWords),
 		}
+		gateway.Round, gateway.RoundDatagrams = f.budget(f.optional("round_ms", cells[7]), f.optional("budget", cells[8]))
 		if _, ok := f.scenario.Links[gateway.Link]; !ok {
 			f.failf("link", "%.40q is not among the links in %s", gateway.Link, manifestFile)
 		}

@@ -154,3 +154,24 @@ func TestSavingReplacesAnEarlierScenario(t *testing.T) {
 		s.Cold, s.Pointers, want.Cold, want.Pointers = false, nil, false, nil
 	}
 }
+
+func TestAGatewayMayHaveItsOwnBudget(t *testing.T) {
+	withSettings := func(cells string) string {
+		return edited(t, func(name, text string) string {
+			if name == "manifest.json" {
+				return strings.Replace(text, "{", `{"budget": 16,`, 1)
+			}
+			return strings.NewReplacer("at_start", "at_start,budget,round_ms", "field,1,up", "field,1,up,"+cells).Replace(text)
+		})
+	}
+	c := load(t, withSettings("8,1000"))
+	got := [2]scenario.Budget{c.BudgetOf(c.Fleet[0]), c.BudgetOf(c.Fleet[1])}
+	if want := [2]scenario.Budget{
+		{Round: 100 * time.Millisecond, Datagrams: 16, Bytes: 5000}, {Round: time.Second, Datagrams: 8, Bytes: 2500},
+	}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if _, err := scenario.Load(withSettings("7,")); err == nil || !strings.Contains(err.Error(), "fleet.csv:3: budget: 7 is not from 8") {
+		t.Errorf("a budget of 7: %v", err)
+	}
+}

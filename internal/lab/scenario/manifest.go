@@ -58,7 +58,7 @@ func (f *fields) manifest(manifest manifestJSON) {
 	seconds := f.upTo("length_s", f.required("length_s", manifest.LengthS), MaxLength.Seconds())
 	s.Length = f.millis("length_s", seconds*1000)
 	s.Slots = f.whole("addr_slots", f.required("addr_slots", manifest.AddrSlots), MaxSlots)
-	f.budget(manifest)
+	s.Round, s.RoundDatagrams = f.budget(manifest.RoundMS, manifest.Budget)
 	for _, name := range slices.Sorted(maps.Keys(manifest.Links)) {
 		s.Links[name] = f.link("links."+name+".", manifest.Links[name])
 	}

@@ -29,10 +29,18 @@ func (s *Scenario) Save(dir string) error {
 func (s *Scenario) fleetRows(yield func([]string) bool) {
 	for _, g := range s.Fleet {
 		bits, slot := strconv.Itoa(g.PrefixBits), strconv.Itoa(int(g.Slot))
-		if !yield([]string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up)}) {
+		round, budget := optionalCell(Millis(g.Round)), optionalCell(float64(g.RoundDatagrams))
+		if !yield([]string{g.ID.String(), g.District, g.Feeder.String(), bits, g.Link, slot, upWords.of(g.Up), round, budget}) {
 			return
 		}
 	}
+}
+
+func optionalCell(value float64) string {
+	if value == 0 {
+		return ""
+	}
+	return strconv.FormatFloat(value, 'f', -1, 64)
 }
 
 func (s *Scenario) groupRows(yield func([]string) bool) {

@@ -26,7 +26,7 @@ type Scenario struct {
 	Slots  int
 	Links  map[string]Link
 	Phases []Phase
-	// Round and RoundDatagrams are every gateway's settings, or zero for the default. Budget is the way to read them.
+	// Round and RoundDatagrams are the fleet's settings, or zero for the default. BudgetOf is the way to read them.
 	Round          time.Duration
 	RoundDatagrams int
 	Fleet          []Gateway
@@ -79,6 +79,9 @@ type Gateway struct {
 	Slot       Slot
 	// Up says that it runs at t=0.
 	Up bool
+	// Round and RoundDatagrams are its own settings, or zero for the fleet's.
+	Round          time.Duration
+	RoundDatagrams int
 }
 
 // Pointer names a gateway and an address, truly or not.

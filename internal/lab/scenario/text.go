@@ -74,18 +74,21 @@ func findColumns(table *csv.Reader, columns []string) ([]int, error) {
 		places[i] = slices.IndexFunc(header, func(name string) bool {
 			return strings.EqualFold(strings.TrimSpace(name), column)
 		})
-		if places[i] < 0 {
-			return nil, fmt.Errorf("no column %q: the first line must name %s", column, strings.Join(columns, ","))
+		if places[i] < 0 && !isOptional(column) {
+			required := slices.DeleteFunc(slices.Clone(columns), isOptional)
+			return nil, fmt.Errorf("no column %q: the first line must name %s", column, strings.Join(required, ","))
 		}
 	}
 	return places, nil
 }
 
+func isOptional(column string) bool { return slices.Contains(optionalColumns, column) }
+
 // pick fills cells from row. It reports false for the empty rows that spreadsheets leave.
 func pick(cells, row []string, places []int) (filled bool) {
 	for i, place := range places {
 		cells[i] = ""
-		if place < len(row) {
+		if place >= 0 && place < len(row) {
 			cells[i] = strings.TrimSpace(row[place])
 		}
 		filled = filled || cells[i] != ""

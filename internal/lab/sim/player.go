@@ -67,10 +67,10 @@ func (p *Player) write(event record.Event) {
 
 // prepare builds the fleet and brings it to its state at t=0.
 func (p *Player) prepare() error {
-	w, budget := p.world, p.scenario.Budget()
+	w := p.world
 	var up []*Node
 	for _, g := range p.scenario.Fleet {
-		n := w.Add(g.ID, p.scenario.Links[g.Link].Profile())
+		n, budget := w.Add(g.ID, p.scenario.Links[g.Link].Profile()), p.scenario.BudgetOf(g)
 		n.Config.Round, n.Config.Budget = budget.Round, budget.Datagrams
 		n.Readdress(p.address(g.Slot))
 		p.nodes[g.ID] = n
