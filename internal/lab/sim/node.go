@@ -48,7 +48,6 @@ type Node struct {
 
 	baseProfile  link.Profile
 	degradations []*link.Profile
-	pausedAt     time.Duration
 	// onGone is told when a clean stop is over.
 	onGone func(at time.Duration)
 	// backlog is what a paused process does on waking; buffered counts the datagrams in it.
@@ -134,7 +133,7 @@ func (n *Node) halt() {
 // Pause freezes the process. Its clock runs on, and its socket keeps the first datagrams to arrive.
 func (n *Node) Pause() {
 	if n.Up() && !n.paused {
-		n.paused, n.pausedAt, n.wakeAt = true, n.world.now, never
+		n.paused, n.wakeAt = true, never
 		for _, call := range n.openCalls() {
 			n.expire(call)
 		}
@@ -214,10 +213,6 @@ func (n *Node) SetKeys(keys ...wire.Key) {
 func (n *Node) Status() gateway.Status {
 	if n.core == nil {
 		return gateway.Status{}
-	}
-	if n.paused {
-		// Showing it the time would tell it of the pause.
-		return n.core.Status(n.pausedAt + n.clockOffset)
 	}
 	return n.core.Status(max(n.now, n.world.now) + n.clockOffset)
 }

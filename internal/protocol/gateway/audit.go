@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -111,10 +112,13 @@ func (g *Gateway) auditNeighbors() {
 		if !plausible(n.roundTrip) {
 			n.roundTrip = 0
 		}
+		if n.slack < 0 || n.slack > math.MaxUint8*wire.SlackUnit {
+			n.slack = 0
+		}
 		n.heardAt, n.floodedAt = min(n.heardAt, g.now), min(n.floodedAt, g.now)
 		n.probeAt = min(n.probeAt, n.heardAt+2*sweepEvery)
 		if !n.inOrder() || n.challenge.open() || n.told != g.view {
-			n.probeAt = min(n.probeAt, g.now+max(adjacentEvery, g.timing.timeout(n.roundTrip)))
+			n.probeAt = min(n.probeAt, g.now+max(adjacentEvery, g.timing.timeout(n.echoTakes())))
 		}
 	}
 	for _, side := range bothSides {

@@ -34,7 +34,8 @@ func (g *Gateway) try(c *challenge) uint32 {
 }
 
 // closeChallenge ends a challenge that has been echoed, and returns the round trip if it can be told.
-func (g *Gateway) closeChallenge(c *challenge, echo uint32) (roundTrip Time) {
+// One that a peer's budget may have held back says nothing about this gateway's own link.
+func (g *Gateway) closeChallenge(c *challenge, echo uint32, held bool) (roundTrip Time) {
 	switch number := uint8(echo & tryMask); {
 	case number == 0:
 		roundTrip = g.now - c.firstAt
@@ -44,7 +45,9 @@ func (g *Gateway) closeChallenge(c *challenge, echo uint32) (roundTrip Time) {
 	if !plausible(roundTrip) || c.deaf > lateWake {
 		roundTrip = 0
 	}
-	g.timing.observe(roundTrip)
+	if !held {
+		g.timing.observe(roundTrip)
+	}
 	g.liveness.echoAt = max(g.liveness.echoAt, c.firstAt)
 	*c = challenge{}
 	return roundTrip
@@ -53,7 +56,9 @@ func (g *Gateway) closeChallenge(c *challenge, echo uint32) (roundTrip Time) {
 const (
 	// unknownRoundTrip stands in until one has been measured.
 	unknownRoundTrip = 200 * time.Millisecond
-	maxRoundTrip     = 5 * time.Second
+	// promisedRoundTrip is the longest on which the promises hold.
+	promisedRoundTrip = 3 * time.Second
+	maxRoundTrip      = 5 * time.Second
 )
 
 func plausible(roundTrip Time) bool { return roundTrip > 0 && roundTrip < maxRoundTrip }

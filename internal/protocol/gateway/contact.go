@@ -74,6 +74,9 @@ func (g *Gateway) contact(l *lead, share share) {
 	// A reply repeats the challenge, since the first may have been lost.
 	if l.challenged() {
 		if l.dueAt <= g.now || !l.challenge.open() {
+			if !l.challenge.open() {
+				l.challenge = challenge{nonce: g.cookie(l.Address), firstAt: g.now}
+			}
 			g.try(&l.challenge)
 			l.dueAt = g.now + min(g.timing.timeout(0)*Time(l.challenge.tries+1)/2, max(maxTryGap, g.timing.timeout(0)))
 			if l.challenge.tries == 2 {

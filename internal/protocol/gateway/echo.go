@@ -14,19 +14,24 @@ func (g *Gateway) onEcho(from *sender, m *wire.Sync) bool {
 		return true
 	}
 	if l := g.leads.find(from.Pointer); l != nil && l.challenge.matches(m.Echo) {
-		g.closeChallenge(&l.challenge, m.Echo)
-		g.prove(from, l.standing)
+		g.prove(from, l.standing, g.closeChallenge(&l.challenge, m.Echo, m.Slack > 0))
 		return true
 	}
 	asked, standing, ok := g.withdrawChallenge(from, m.Echo)
 	if !ok {
-		return false
+		// However long ago its lead was given up, an echo counts.
+		age := g.cookieAge(from.Address, m.Echo)
+		if age == 0 || g.neighbors.at(from.Pointer) != nil {
+			return false
+		}
+		g.prove(from, hearsay, age)
+		return true
 	}
 	if asked != from.Address {
 		g.noteAlias(from, asked)
 		return false
 	}
-	g.prove(from, standing)
+	g.prove(from, standing, 0)
 	return true
 }
 
@@ -46,8 +51,10 @@ func (g *Gateway) noteAlias(from *sender, asked netip.AddrPort) {
 
 // confirm notes that a neighbor has echoed.
 func (g *Gateway) confirm(n *neighbor, echo uint32) {
-	g.timing.observeLoss(echo & tryMask)
-	if roundTrip := g.closeChallenge(&n.challenge, echo); roundTrip > 0 {
+	if n.slack == 0 {
+		g.timing.observeLoss(echo & tryMask)
+	}
+	if roundTrip := g.closeChallenge(&n.challenge, echo, n.slack > 0); roundTrip > 0 {
 		n.roundTrip = roundTrip
 	}
 	if !n.confirmed {
@@ -61,8 +68,8 @@ func (g *Gateway) confirm(n *neighbor, echo uint32) {
 	}
 }
 
-// prove takes in a gateway that has just echoed at its address.
-func (g *Gateway) prove(from *sender, standing standing) {
+// prove takes in a gateway that has just echoed at its address, after a round trip that is zero if unknown.
+func (g *Gateway) prove(from *sender, standing standing, roundTrip Time) {
 	if g.regain(from) {
 		standing = held // it is the link that the lost set was keeping
 	}
@@ -92,7 +99,7 @@ func (g *Gateway) prove(from *sender, standing standing) {
 	}
 	g.leads.remove(from.Pointer)
 	n := g.addNeighbor(from.Pointer, bits)
-	n.confirmed, n.echo = true, echo
+	n.confirmed, n.echo, n.roundTrip = true, echo, roundTrip
 }
 
 // replaceAddress drops a neighbor whose id has been proved elsewhere. The old
@@ -114,7 +121,7 @@ func (g *Gateway) withdrawChallenge(from *sender, echo uint32) (netip.AddrPort, 
 		}
 	}
 	for _, l := range g.leads.entries {
-		if l.challenge.matches(echo) {
+		if l.challenge.matches(echo) && (l.Address == from.Address || g.cookieAge(from.Address, echo) == 0) {
 			g.leads.remove(l.Pointer)
 			g.distrustHint(l.Pointer)
 			return l.Address, max(l.standing, passing), true

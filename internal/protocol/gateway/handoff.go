@@ -104,7 +104,7 @@ func (g *Gateway) sendHandoff(heir *neighbor, leads []*lead, keep bool, share sh
 		m.Nonce = nonce
 	}
 	g.begin()
-	retryAt := g.now + 2*g.timing.timeout(heir.roundTrip)
+	retryAt := g.now + 2*g.timing.timeout(heir.echoTakes())
 	for room := g.room() - handoffReserve; len(leads) > 0 && room >= wire.MaxPointerBytes; leads = leads[1:] {
 		l := leads[0]
 		room -= l.BytesAfter(m.Pointers)

@@ -69,7 +69,7 @@ func (g *Gateway) knock(k *knock, longest Time, share share) {
 	if len(g.neighbors) == 0 && k.wait < isolatedKnock {
 		growth = min(growth, firstKnock/4) // a full hub takes in as many whatever their pace, and the last should not wait long
 	}
-	k.nonce, k.sentAt, k.wait, k.stretch = g.nonce(), g.now, min(max(k.wait+growth, firstKnock), 2*longest), g.stretch()
+	k.nonce, k.sentAt, k.wait, k.stretch = g.cookie(k.Address), g.now, min(max(k.wait+growth, firstKnock), 2*longest), g.stretch()
 	if k.wait >= longest && len(g.neighbors) > 0 {
 		k.wait = never
 	}
@@ -91,15 +91,17 @@ func (g *Gateway) stretch() uint8 { return uint8(32 + g.random.IntN(41)) }
 // whoever answered must be held. A seed stays, so its answer need only be passed on.
 func (g *Gateway) answerKnock(echo uint32) (netip.AddrPort, standing, bool) {
 	for _, k := range g.lost {
-		if k.nonce == echo {
+		if g.answers(k, echo) {
 			k.nonce = 0
 			return k.Address, held, true
 		}
 	}
 	for _, k := range g.seeds {
-		if k.nonce == echo {
-			if g.timing.smooth == 0 {
+		if g.answers(k, echo) {
+			if g.timing.smooth == 0 && k.nonce == echo {
 				g.timing.observe(g.now - k.sentAt)
+			} else if g.timing.smooth == 0 {
+				g.timing.observe(g.cookieAge(k.Address, echo))
 			}
 			k.nonce, k.wait = 0, never
 			if !g.joined {
@@ -109,6 +111,11 @@ func (g *Gateway) answerKnock(echo uint32) (netip.AddrPort, standing, bool) {
 		}
 	}
 	return netip.AddrPort{}, rumor, false
+}
+
+// answers reports whether an echo is that of an open knock's last try, or of one not long before.
+func (g *Gateway) answers(k *knock, echo uint32) bool {
+	return k.nonce != 0 && (k.nonce == echo || g.cookieAge(k.Address, echo) > 0)
 }
 
 // knockSoon brings a knock forward, to no sooner than this long after the last.

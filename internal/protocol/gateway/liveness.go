@@ -47,11 +47,11 @@ func (g *Gateway) probe(n *neighbor) {
 func (g *Gateway) nextProbe(n *neighbor) Time {
 	if !n.inOrder() {
 		n.unrest = min(n.unrest+1, 5)
-		return g.now + min(g.timing.timeout(n.roundTrip)<<n.unrest, adjacentEvery)
+		return g.now + min(g.timing.timeout(n.echoTakes())<<n.unrest, max(adjacentEvery, n.slack))
 	}
 	n.unrest = 0
 	if n == g.adjacent(sideOf(g.id, n.ID)) {
-		return g.now + adjacentEvery
+		return g.now + max(adjacentEvery, n.slack)
 	}
 	return g.now + g.jitter(sweepEvery)
 }
@@ -80,7 +80,7 @@ func (g *Gateway) leastTryGap(n *neighbor) Time {
 	timeout := g.timing.timeout(0)
 	switch {
 	case !n.doubted && n.challenge.tries == g.timing.doubtTries():
-		return g.timing.timeout(n.roundTrip)
+		return g.timing.timeout(n.echoTakes())
 	case !n.doubted && (g.gate.link.slowed() || g.flooded()):
 		return timeout
 	case !n.doubted:
@@ -107,7 +107,7 @@ func (g *Gateway) judgeNeighbors() {
 	}
 	for _, side := range bothSides {
 		if n := g.adjacent(side); n != nil {
-			n.probeAt = min(n.probeAt, g.now+adjacentEvery+g.timing.timeout(n.roundTrip))
+			n.probeAt = min(n.probeAt, g.now+adjacentEvery+g.timing.timeout(n.echoTakes()))
 		}
 	}
 	var dead, unproved []*neighbor
@@ -219,7 +219,7 @@ func (g *Gateway) onSuspect(m *wire.Suspect) {
 	for _, id := range m.IDs {
 		g.shun(id)
 		g.discredit(id)
-		if n := g.neighbors.find(id); n != nil && g.now-n.heardAt > g.timing.timeout(n.roundTrip) {
+		if n := g.neighbors.find(id); n != nil && g.now-n.heardAt > g.timing.timeout(n.echoTakes()) {
 			n.shunnedUntil = g.now + shunFor
 			g.probe(n)
 		}

@@ -49,7 +49,9 @@ type neighbor struct {
 	addedAt   Time
 	heardAt   Time
 	roundTrip Time
-	lag       lagMeter
+	// slack is how long it says that its budget may hold an echo back.
+	slack Time
+	lag   lagMeter
 	// floodedAt is when it last said that its link was full, or was heard while it did not answer.
 	floodedAt Time
 	// shunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.
@@ -77,6 +79,9 @@ type neighbor struct {
 
 // inOrder reports whether nothing about this edge is left to repair.
 func (n *neighbor) inOrder() bool { return n.confirmed && n.mutual && n.viewCurrent && !n.doubted }
+
+// echoTakes is how long an echo of its own may take.
+func (n *neighbor) echoTakes() Time { return n.roundTrip + n.slack }
 
 // selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
 func (n *neighbor) selectedBy(walk *skipplus.Walk) bool {

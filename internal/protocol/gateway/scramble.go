@@ -21,7 +21,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
 			presumedDead: s.flag(), joining: s.flag(), addedAt: s.time(), shunnedUntil: s.time(),
 			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
-			heardCounter: s.Uint32(),
+			heardCounter: s.Uint32(), slack: s.time(),
 		}
 	}
 	for _, l := range g.leads.entries {

@@ -25,14 +25,13 @@ func (g *Gateway) warned(code WarningCode, within Time) bool {
 // TableSize returns the sizes of the stable and temporary sets, at no cost.
 func (g *Gateway) TableSize() (stable, temporary int) { return len(g.neighbors), len(g.leads.entries) }
 
-// Status returns a snapshot.
+// Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now Time) Status {
-	g.setClock(now)
 	status := Status{
 		ID: g.id, Bits: g.bits, Address: g.address.current, Joined: g.joined, Stable: g.calm(),
 		Temporary: len(g.leads.entries), Lost: len(g.lost), Hints: len(g.hints.entries),
 		Round: g.config.Round, Budget: g.config.Budget, Peak: g.gate.peak,
-		Counters: g.counters, Warnings: g.currentWarnings(),
+		Counters: g.counters, Warnings: g.currentWarnings(now),
 	}
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.neighbors))
 	for _, n := range g.neighbors {
@@ -41,14 +40,14 @@ func (g *Gateway) Status(now Time) Status {
 	return status
 }
 
-func (g *Gateway) currentWarnings() (warnings []Warning) {
+func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 	isolated := !slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return !n.doubted })
 	if isolated && !g.twin.yielded {
 		warnings = append(warnings, Warning{Code: WarnIsolated})
 	}
 	for _, code := range slices.Sorted(maps.Keys(g.warnings)) {
 		// Every advertising gateway is told that it was heard. That is trouble only if nothing else arrives.
-		if g.warned(code, warnFor) && (code != WarnUnreachableAddress || isolated) {
+		if g.warned(code, warnFor-(now-g.now)) && (code != WarnUnreachableAddress || isolated) {
 			warnings = append(warnings, Warning{Code: code, Peer: g.warnings[code].peer})
 		}
 	}

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"math"
+
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -95,7 +97,16 @@ func (g *Gateway) sendSync(n *neighbor, share share) {
 
 // newSync returns a Sync with what every receiver is told about this gateway.
 func (g *Gateway) newSync(echo uint32) *wire.Sync {
-	return &wire.Sync{Echo: echo, Joined: g.joined, Settled: g.settled(), Flooded: g.flooded()}
+	return &wire.Sync{Echo: echo, Joined: g.joined, Settled: g.settled(), Flooded: g.flooded(), Slack: g.slack()}
+}
+
+// slack is how much longer than on the default settings repair's half of the budget takes to answer all neighbors once.
+func (g *Gateway) slack() uint8 {
+	takes := func(round Time, budget int) Time {
+		return round + round*Time(2*(len(g.neighbors)+MinBudget))/Time(budget)
+	}
+	longer := takes(g.config.Round, g.config.Budget) - takes(DefaultRound, DefaultBudget)
+	return uint8(min(max(longer/wire.SlackUnit, 0), math.MaxUint8))
 }
 
 func (g *Gateway) onSync(from *sender, m *wire.Sync) {
@@ -139,7 +150,7 @@ func (g *Gateway) onSync(from *sender, m *wire.Sync) {
 		g.onNeighborSync(n, m, echoed)
 	} else {
 		// Overtaken by a newer Sync, which knew better. But this one may have carried news.
-		n.probeAt = min(g.now+g.timing.timeout(n.roundTrip), g.nextProbe(n))
+		n.probeAt = min(g.now+g.timing.timeout(n.echoTakes()), g.nextProbe(n))
 	}
 }
 
@@ -149,6 +160,7 @@ const reorderReach = 1 << 10
 // onNeighborSync takes in a neighbor's newest word.
 func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
 	n.mutual, n.welcome, n.joining, n.heardAt = m.Neighbor, m.Wanted, !m.Joined, g.now
+	n.slack = Time(m.Slack) * wire.SlackUnit
 	if m.Flooded {
 		n.floodedAt = g.now
 	}
@@ -175,7 +187,7 @@ func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
 		n.probeAt = g.nextProbe(n)
 	case n.inOrder() && m.Nonce != 0:
 		// It probes, so this end need not, unless its next probe fails to come.
-		n.probeAt = g.nextProbe(n) + g.timing.timeout(n.roundTrip)
+		n.probeAt = g.nextProbe(n) + g.timing.timeout(n.echoTakes())
 	case !n.inOrder():
 		n.probeAt = min(n.probeAt, g.nextProbe(n))
 	}

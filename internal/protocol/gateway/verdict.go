@@ -29,10 +29,13 @@ func (g *Gateway) isDead(n *neighbor) bool {
 	if !g.ownLinkWorked(n) || n.likelyBusy() {
 		needed *= 2
 	}
+	if n.roundTrip == 0 {
+		needed = max(needed, minSilence/2+promisedRoundTrip)
+	}
 	if g.silenceExcused(n) || g.now < g.liveness.catchUpUntil {
 		needed = maxPatience
 	}
-	return silence >= min(needed+n.challenge.deaf, maxPatience) && n.challenge.tries >= g.timing.verdictTries()
+	return silence >= min(needed+n.challenge.deaf, maxPatience)+n.slack && n.challenge.tries >= g.timing.verdictTries()
 }
 
 // seemsDead asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.
@@ -40,7 +43,7 @@ func (g *Gateway) seemsDead(n *neighbor) bool {
 	if !n.doubted || n.presumedDead || !n.challenge.open() || !g.ownLinkWorked(n) || g.silenceExcused(n) {
 		return false
 	}
-	if g.timing.lossy() || g.now-n.challenge.firstAt < 2*g.timing.timeout(n.roundTrip) {
+	if g.timing.lossy() || g.now-n.challenge.firstAt < 2*g.timing.timeout(n.echoTakes()) {
 		return false
 	}
 	return g.now < g.liveness.alarmingUntil && g.liveness.reach > 0 || n.challenge.tries > 2*g.timing.doubtTries()

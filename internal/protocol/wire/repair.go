@@ -38,6 +38,8 @@ type Sync struct {
 	Flooded bool
 	// NeedView asks for the receiver's whole view.
 	NeedView bool
+	// Slack is how long the sender's budget may hold an echo back, beyond what the default would, in units of SlackUnit.
+	Slack uint8
 
 	// The rest travels only with Neighbor. Stamp is the sender's clock in wrapping milliseconds,
 	// and Quiet says that its link has carried too little of late to have a queue.
@@ -59,12 +61,17 @@ type Sync struct {
 // LagUnit is the unit of Sync.Lag.
 const LagUnit = 4 * time.Millisecond
 
+// SlackUnit is the unit of Sync.Slack.
+const SlackUnit = 50 * time.Millisecond
+
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Settled, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
 	integer(c, &m.Nonce, 4)
 	integer(c, &m.Echo, 4)
+	slow := m.Slack > 0
 	if !m.Neighbor {
-		c.flags(&m.Knock, &m.Relayed)
+		c.flags(&m.Knock, &m.Relayed, &slow)
+		m.slackField(c, slow)
 		c.address(&m.At)
 		if m.Relayed {
 			c.address(&m.Hub)
@@ -76,12 +83,22 @@ func (m *Sync) fields(c *codec) {
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&m.Quiet, &m.Rerouted)
+	c.flags(&m.Quiet, &m.Rerouted, &slow)
+	m.slackField(c, slow)
 	integer(c, &m.Stamp, 2)
 	integer(c, &m.Lag, 1)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
+}
+
+// slackField costs a gateway on the default budget nothing.
+func (m *Sync) slackField(c *codec, present bool) {
+	if present {
+		integer(c, &m.Slack, 1)
+	} else {
+		m.Slack = 0
+	}
 }
 
 // BoundKind says where a claim ends.
