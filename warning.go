@@ -8,7 +8,7 @@ import (
 
 // Warning is trouble that holds now.
 type Warning struct {
-	// Code is stable: isolated, wrong_key, duplicate_id, unreachable_address, over_budget or high_degree.
+	// Code is stable: isolated, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget or high_degree.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -30,7 +30,14 @@ func explain(w gateway.Warning) Warning {
 			"and that the seeds, network name and key match the fleet's. It keeps trying by itself."
 	case gateway.WarnWrongKey:
 		warning.Explanation = "This gateway cannot read " + peer + ", which uses a key that is not in this one's key file."
-		warning.NextStep = "Compare the two key files and add the missing key. No restart is needed."
+		warning.NextStep = "Check both key files against the fleet's current one, and replace whichever is out of date. No restart is needed. " +
+			"Never take a key from the other gateway: it may be a retired one."
+	case gateway.WarnRetiredKey:
+		warning.Explanation = "This gateway refuses " + peer + ", which still uses a key that has been retired."
+		warning.NextStep = "If that gateway is yours, give it the current key file. If it was lost or stolen, it is locked out. Keep the old key retired."
+	case gateway.WarnOtherVersion:
+		warning.Explanation = "This gateway cannot talk to " + peer + ", which speaks another wire version. Each version sees only its own part of the fleet."
+		warning.NextStep = "Finish the upgrade as the changelog describes. Until then, not-found may be wrong about gateways of the other version."
 	case gateway.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
 		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause."

@@ -47,7 +47,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: fernmoor_warning{code=~"isolated|wrong_key|unreachable_address|over_budget"} == 1
+        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|over_budget"} == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -313,7 +313,7 @@ func TestFieldAKeyIsRotatedWhileSomeGatewaysAreOff(t *testing.T) {
 	}
 
 	late.Start(nodes[0].Address())
-	f.mustWarn(nodes[0], gateway.WarnWrongKey)
+	f.mustWarn(nodes[0], gateway.WarnRetiredKey)
 	f.mustWarn(late, gateway.WarnWrongKey)
 	late.SetKeys(newKey)
 	f.mustSettle(nodes)

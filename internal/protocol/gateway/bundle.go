@@ -91,7 +91,7 @@ func (g *Gateway) bundle(m *wire.Report, to asker) bool {
 	if i < 0 {
 		b := &bundle{Bundle: wire.Bundle{Report: m.For(wire.Asker{}), Final: to.passed}, lane: to.lane}
 		b.Report.Run, b.Report.Profile = slices.Clone(m.Run), slices.Clone(m.Profile)
-		b.bytes = len(g.port.encoder.Append(nil, &b.Bundle))
+		b.bytes = g.port.encoder.Room(&b.Bundle)
 		if b.reportBytes = b.bytes + wire.SealBytes; !b.takes(&to.Asker) {
 			return false
 		}

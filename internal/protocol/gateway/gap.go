@@ -28,7 +28,7 @@ type gaps struct {
 
 // voidClaims forgets the claims. The new boot number makes every earlier grant worthless.
 func (g *Gateway) voidClaims() {
-	g.port.header.Boot = g.random.Uint64()
+	g.port.header.Reboot(&g.random)
 	g.gaps = gaps{calmSince: never}
 }
 

@@ -73,6 +73,14 @@ func newGate(round Time, budget int) gate {
 	}
 }
 
+// spend counts the last round as full. A new gateway cannot know what its last run has just sent.
+func (g *gate) spend(now Time) {
+	for i := range g.recent {
+		g.recent[i] = sending{at: now}
+	}
+	g.total = usage{datagrams: len(g.recent)}
+}
+
 // admits reports whether a datagram of any size may go now.
 func (g *gate) admits(now Time, s share) bool {
 	open := g.opensAt(now, s) <= now

@@ -95,8 +95,9 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	}
 	g.unpinAddress()
 	g.auditAt = now + g.jitter(auditEvery)
-	g.port.header = wire.Header{Sender: g.id, Boot: g.random.Uint64()}
-	g.SetKeys(config.Keys)
+	g.port.header.Sender, g.port.sealer = g.id, wire.NewSealer(config.Network, config.Keys)
+	g.port.header.Reboot(&g.random)
+	g.gate.spend(now)
 	g.SetSeeds(now, config.Seeds)
 	for _, pointer := range config.Remembered[:min(len(config.Remembered), maxRemembered)] {
 		// Each is tried from here, so that the dead among them are not handed around.

@@ -8,7 +8,7 @@ import (
 )
 
 // handoffReserve is the size of a Handoff without its pointers.
-const handoffReserve = 34
+const handoffReserve = 33 + wire.MaxFrameBytes
 
 // heir returns the neighbor to hand a pointer to, or nil if there is none yet.
 //

@@ -10,7 +10,7 @@ import (
 
 const (
 	// fromBytes is the room that every datagram leaves at its start for a wire.From.
-	fromBytes       = 20
+	fromBytes       = 21
 	maxMessageBytes = wire.MaxPayloadBytes - fromBytes
 )
 
@@ -39,7 +39,7 @@ type sender struct {
 }
 
 // SetKeys replaces Config.Keys.
-func (g *Gateway) SetKeys(keys []wire.Key) { g.port.sealer = wire.NewSealer(g.config.Network, keys) }
+func (g *Gateway) SetKeys(keys []wire.Key) { g.port.sealer.SetKeys(keys) }
 
 // Receive takes in one datagram. It may overwrite the bytes, and does not keep them.
 func (g *Gateway) Receive(now Time, from netip.AddrPort, datagram []byte) {
@@ -52,7 +52,7 @@ func (g *Gateway) Receive(now Time, from netip.AddrPort, datagram []byte) {
 	who := sender{Pointer: wire.Pointer{ID: header.Sender, Address: from}, boot: header.Boot, counter: header.Counter, source: from}
 	for err == nil && len(payload) > 0 && !g.farewell.begun {
 		var message wire.Message
-		if message, payload, err = g.port.decoder.Next(payload); err == nil {
+		if message, payload, err = g.port.decoder.Next(payload); message != nil {
 			g.dispatch(&who, message)
 		}
 	}
@@ -116,6 +116,16 @@ func (g *Gateway) reject(from netip.AddrPort, size int, err error) {
 		g.counters.Oversized++
 	case errors.Is(err, wire.ErrForeign):
 		g.counters.Foreign++
+	case errors.Is(err, wire.ErrDamaged):
+		g.counters.Damaged++
+	case errors.Is(err, wire.ErrOtherVersion):
+		g.counters.OtherVersion++
+		g.warn(WarnOtherVersion, from)
+		g.protest(from, size)
+	case errors.Is(err, wire.ErrRetiredKey):
+		g.counters.RetiredKey++
+		g.warn(WarnRetiredKey, from)
+		g.protest(from, size)
 	case errors.Is(err, wire.ErrWrongKey):
 		g.counters.WrongKey++
 		g.warn(WarnWrongKey, from)
@@ -125,7 +135,7 @@ func (g *Gateway) reject(from netip.AddrPort, size int, err error) {
 	}
 }
 
-// protest answers a wrongly keyed datagram with an empty one, which its sender
+// protest answers a datagram of another key or version with an empty one, which its sender
 // cannot open either and so reports. It is too short to be answered in turn.
 func (g *Gateway) protest(to netip.AddrPort, size int) {
 	if size > wire.SealBytes && g.now >= g.port.mayProtestAt && g.gate.admits(g.now, lookups) {
@@ -151,9 +161,7 @@ func (g *Gateway) room() int { return maxMessageBytes - len(g.port.payload) }
 // send is the only way out. The caller has asked the gate.
 func (g *Gateway) send(to netip.AddrPort, share share) {
 	p := &g.port
-	if p.header.Counter++; p.header.Counter == 0 {
-		p.header.Boot = g.random.Uint64()
-	}
+	p.header.Advance(&g.random)
 	if len(p.payload) > 0 && g.address.mustBeStated(to) {
 		from := p.encoder.Append(p.scratch[:0], &wire.From{Address: g.address.current})
 		p.payload = p.outgoing[fromBytes-len(from) : fromBytes+len(p.payload)]

@@ -45,7 +45,8 @@ type Counters struct {
 	SentDatagrams, SentBytes         uint64
 	ReceivedDatagrams, ReceivedBytes uint64
 	// Datagrams dropped on arrival, by cause.
-	Truncated, Oversized, Foreign, WrongKey, Malformed uint64
+	Truncated, Oversized, Damaged, Malformed    uint64
+	Foreign, OtherVersion, WrongKey, RetiredKey uint64
 	// Requests of this gateway's own clients, by outcome.
 	Found, NotFound, Complete, Retry uint64
 	// Forwarded counts requests passed on, Hedged the repeats of requests along
@@ -66,6 +67,10 @@ const (
 	WarnIsolated WarningCode = "isolated"
 	// WarnWrongKey: datagrams of this network arrive from Peer under a key not held here.
 	WarnWrongKey WarningCode = "wrong_key"
+	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.
+	WarnRetiredKey WarningCode = "retired_key"
+	// WarnOtherVersion: they arrive in a wire version that this build does not speak.
+	WarnOtherVersion WarningCode = "other_version"
 	// WarnDuplicateID: a gateway with this id runs at Peer too.
 	WarnDuplicateID WarningCode = "duplicate_id"
 	// WarnUnreachableAddress: peers hear this gateway but cannot reach its advertised address.

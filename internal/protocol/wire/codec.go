@@ -2,7 +2,6 @@ package wire
 
 import (
 	"net/netip"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -14,41 +13,7 @@ type Message interface {
 	fields(*codec)
 }
 
-// Encoder appends messages to a payload. Its zero value is ready.
-type Encoder struct{ codec codec }
-
-// Append adds a message to payload. Lists hold at most 255 items.
-func (e *Encoder) Append(payload []byte, message Message) []byte {
-	e.codec = codec{bytes: payload}
-	e.codec.message(message)
-	return e.codec.bytes
-}
-
-// Decoder reads the messages of a payload. Its zero value is ready.
-type Decoder struct {
-	codec  codec
-	reused [kinds]Message
-}
-
-// Next decodes the first message of a payload that is not empty, and returns
-// the rest. The message is valid until the next call.
-func (d *Decoder) Next(payload []byte) (Message, []byte, error) {
-	k := kind(payload[0])
-	if k >= kinds {
-		return nil, nil, ErrMalformed
-	}
-	if d.reused[k] == nil {
-		d.reused[k] = blank[k]()
-	}
-	d.codec = codec{bytes: payload[1:], reading: true}
-	d.reused[k].fields(&d.codec)
-	if d.codec.failed {
-		return nil, nil, ErrMalformed
-	}
-	return d.reused[k], d.codec.bytes, nil
-}
-
-// codec either appends to bytes or consumes them.
+// codec either appends to bytes or consumes them. Past their end it reads zeros.
 type codec struct {
 	bytes           []byte
 	reading, failed bool
@@ -56,14 +21,13 @@ type codec struct {
 
 // raw moves a field of fixed size.
 func (c *codec) raw(field []byte) {
-	switch {
-	case !c.reading:
+	if !c.reading {
 		c.bytes = append(c.bytes, field...)
-	case len(c.bytes) < len(field):
-		c.failed, c.bytes = true, nil
-	default:
-		c.bytes = c.bytes[copy(field, c.bytes):]
+		return
 	}
+	read := copy(field, c.bytes)
+	clear(field[read:])
+	c.bytes = c.bytes[read:]
 }
 
 // tail moves the last size bytes of a word. It returns the word, with those bytes replaced if they were read.
@@ -75,14 +39,14 @@ func (c *codec) tail(word uint64, size int) uint64 {
 			bytes = append(bytes, byte(word>>shift))
 		}
 		c.bytes = bytes
-	case len(bytes) < size:
-		c.failed, c.bytes = true, nil
 	default:
+		read := min(size, len(bytes))
 		word >>= 8 * size
-		for _, next := range bytes[:size] {
+		for _, next := range bytes[:read] {
 			word = word<<8 | uint64(next)
 		}
-		c.bytes = bytes[size:]
+		word <<= 8 * (size - read)
+		c.bytes = bytes[read:]
 	}
 	return word
 }
@@ -162,9 +126,17 @@ func count[T any](c *codec, items *[]T) int {
 	length := uint8(len(*items))
 	integer(c, &length, 1)
 	if c.reading {
-		*items = slices.Grow((*items)[:0], int(length))[:length]
+		resize(items, int(length))
 	}
 	return int(length)
+}
+
+// resize does without slices.Grow, which would move the lists of every message sent to the heap.
+func resize[T any](items *[]T, length int) {
+	if cap(*items) < length {
+		*items = make([]T, length, 2*length)
+	}
+	*items = (*items)[:length]
 }
 
 func (c *codec) ids(ids *[]skipplus.ID) {
@@ -181,7 +153,7 @@ func (c *codec) profile(profile *[]byte) {
 		return
 	}
 	if c.reading {
-		*profile = slices.Grow((*profile)[:0], int(length))[:length]
+		resize(profile, int(length))
 	}
 	c.raw(*profile)
 }

@@ -1,84 +1,75 @@
 package wire
 
-// kind is a message's first byte.
-type kind uint8
+// To add a message, give its type a fields method, a case below with an unused
+// kind, and a line in blanks. Kind 63 is set aside for a gateway's credential.
+//
+// A released message may gain fields only at its end, and zero must mean what
+// their absence meant. A released kind is never used for anything else.
 
-const (
-	kindFrom kind = iota
-	kindSync
-	kindGap
-	kindRefer
-	kindSuspect
-	kindHandoff
-	kindTaken
-	kindGoodbye
-	kindTwin
-	kindHeard
-	kindQuery
-	kindReport
-	kindReceipt
-	kindShield
-	kindBundle
-	kinds
-)
-
-var blank = [kinds]func() Message{
-	kindFrom:    func() Message { return new(From) },
-	kindSync:    func() Message { return new(Sync) },
-	kindGap:     func() Message { return new(Gap) },
-	kindRefer:   func() Message { return new(Refer) },
-	kindSuspect: func() Message { return new(Suspect) },
-	kindHandoff: func() Message { return new(Handoff) },
-	kindTaken:   func() Message { return new(Taken) },
-	kindGoodbye: func() Message { return new(Goodbye) },
-	kindTwin:    func() Message { return new(Twin) },
-	kindHeard:   func() Message { return new(Heard) },
-	kindQuery:   func() Message { return new(Query) },
-	kindReport:  func() Message { return new(Report) },
-	kindReceipt: func() Message { return new(Receipt) },
-	kindShield:  func() Message { return new(Shield) },
-	kindBundle:  func() Message { return new(Bundle) },
-}
-
-// message writes a message with its kind. A call through the interface would move every message sent to the heap.
+// message writes a message's kind and fields. A call through the interface would move every message sent to the heap.
 func (c *codec) message(message Message) {
 	switch m := message.(type) {
 	case *From:
-		m.fields(c.begin(kindFrom))
+		m.fields(c.begin(0))
 	case *Sync:
-		m.fields(c.begin(kindSync))
+		m.fields(c.begin(1))
 	case *Gap:
-		m.fields(c.begin(kindGap))
+		m.fields(c.begin(2))
 	case *Refer:
-		m.fields(c.begin(kindRefer))
+		m.fields(c.begin(3))
 	case *Suspect:
-		m.fields(c.begin(kindSuspect))
+		m.fields(c.begin(4))
 	case *Handoff:
-		m.fields(c.begin(kindHandoff))
+		m.fields(c.begin(5))
 	case *Taken:
-		m.fields(c.begin(kindTaken))
+		m.fields(c.begin(6))
 	case *Goodbye:
-		m.fields(c.begin(kindGoodbye))
+		m.fields(c.begin(7))
 	case *Twin:
-		m.fields(c.begin(kindTwin))
+		m.fields(c.begin(8))
 	case *Heard:
-		m.fields(c.begin(kindHeard))
+		m.fields(c.begin(9))
 	case *Query:
-		m.fields(c.begin(kindQuery))
+		m.fields(c.begin(10))
 	case *Report:
-		m.fields(c.begin(kindReport))
+		m.fields(c.begin(11))
 	case *Receipt:
-		m.fields(c.begin(kindReceipt))
+		m.fields(c.begin(12))
 	case *Shield:
-		m.fields(c.begin(kindShield))
+		m.fields(c.begin(13))
 	case *Bundle:
-		m.fields(c.begin(kindBundle))
+		m.fields(c.begin(14))
 	default:
 		panic("wire: a message type has no kind")
 	}
 }
 
-func (c *codec) begin(k kind) *codec {
-	c.bytes = append(c.bytes, byte(k))
-	return c
+var blanks = byKind(
+	blank[From],
+	blank[Sync],
+	blank[Gap],
+	blank[Refer],
+	blank[Suspect],
+	blank[Handoff],
+	blank[Taken],
+	blank[Goodbye],
+	blank[Twin],
+	blank[Heard],
+	blank[Query],
+	blank[Report],
+	blank[Receipt],
+	blank[Shield],
+	blank[Bundle],
+)
+
+// kinds is the number of kinds that this build has room for. It skips higher ones like any that it does not know.
+const kinds = 64
+
+func blank[T any]() Message { return any(new(T)).(Message) }
+
+func byKind(makers ...func() Message) (table [kinds]func() Message) {
+	for _, makeBlank := range makers {
+		table[new(Encoder).Append(nil, makeBlank())[0]] = makeBlank
+	}
+	return table
 }

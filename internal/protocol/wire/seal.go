@@ -1,10 +1,11 @@
-// Package wire is the datagram format, version 2. Each datagram is usable alone:
+// Package wire is the datagram format, version 3. Each datagram is usable alone:
 //
-//	version(1) network(2) sender(8) boot(8) counter(4) messages... tag(16)
+//	revision and version(1) network(1) check(2) sender(8) boot(6) counter(4) messages... tag(16)
 //
 // The messages are sealed with XChaCha20-Poly1305. Its nonce is sender, boot
 // and counter, and the cipher derives a subkey from the first two, so every run
 // of every gateway has a key of its own while receivers keep no state for it.
+// The check needs no key, and tells why a datagram does not open.
 // Integers are big-endian. docs/wire-format.md lists the messages.
 package wire
 
@@ -14,54 +15,76 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Version is the first byte of every datagram.
-const Version = 2
+// Where each part of the header starts. Every later version keeps all that comes before the sender.
+const (
+	checkAt     = 2
+	senderAt    = checkAt + 2
+	bootAt      = senderAt + 8
+	counterAt   = bootAt + BootBytes
+	headerBytes = counterAt + 4
+)
 
 const (
-	prefixBytes = 3
-	headerBytes = prefixBytes + 8 + 8 + 4
 	// SealBytes is what sealing adds to the messages of a datagram.
 	SealBytes = headerBytes + chacha20poly1305.Overhead
 	// MaxPayloadBytes is the room for messages in a datagram.
 	MaxPayloadBytes = MaxDatagramBytes - SealBytes
+	// maxRetiredKeys bounds the work that a datagram under an unknown key can cause.
+	maxRetiredKeys = 8
 )
 
 // The reasons for dropping a datagram.
 var (
-	ErrTruncated = errors.New("datagram is truncated")
-	ErrOversized = errors.New("datagram is oversized")
-	ErrForeign   = errors.New("datagram is of another network or version")
-	ErrWrongKey  = errors.New("datagram is damaged or sealed with a key not held")
-	ErrMalformed = errors.New("datagram holds a malformed message")
+	ErrTruncated    = errors.New("datagram is truncated")
+	ErrOversized    = errors.New("datagram is oversized")
+	ErrDamaged      = errors.New("datagram was damaged on the way")
+	ErrForeign      = errors.New("datagram is not of this network")
+	ErrOtherVersion = errors.New("datagram is of another wire version")
+	ErrWrongKey     = errors.New("datagram is sealed with a key not held")
+	ErrRetiredKey   = errors.New("datagram is sealed with a retired key")
+	ErrMalformed    = errors.New("datagram holds a malformed message")
 )
 
-// Header says who sealed a datagram. No two datagrams may share one.
-type Header struct {
-	Sender skipplus.ID
-	// Boot is drawn at random at each start, and whenever Counter wraps.
-	Boot    uint64
-	Counter uint32
-}
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Sealer seals and opens the datagrams of one network. It is not safe for concurrent use.
 type Sealer struct {
-	prefix  [prefixBytes]byte
-	nonce   [chacha20poly1305.NonceSizeX]byte
-	ciphers []cipher.AEAD
+	network string
+	// name starts the hash of the network's name.
+	name   [4]byte
+	prefix [checkAt]byte
+	nonce  [chacha20poly1305.NonceSizeX]byte
+	// retired keys, the newest first, only tell why a datagram is refused.
+	held, retired []keyed
+}
+
+type keyed struct {
+	key Key
+	cipher.AEAD
 }
 
 // NewSealer returns a Sealer that seals with the first key and opens with any.
 func NewSealer(network string, keys []Key) *Sealer {
 	name := sha256.Sum256([]byte(network))
-	s := &Sealer{prefix: [prefixBytes]byte{Version, name[0], name[1]}}
+	s := &Sealer{network: network, name: [4]byte(name[:]), prefix: [checkAt]byte{Revision<<versionBits | Version, name[0]}}
+	s.SetKeys(keys)
+	return s
+}
+
+// SetKeys replaces the keys. Those that it leaves out are retired.
+func (s *Sealer) SetKeys(keys []Key) {
+	s.retired = slices.DeleteFunc(append(s.held, s.retired...), func(k keyed) bool { return slices.Contains(keys, k.key) })
+	s.held, s.retired = nil, s.retired[:min(len(s.retired), maxRetiredKeys)]
 	for _, key := range keys {
-		derived, err := hkdf.Key(sha256.New, key[:], nil, "fernmoor datagram 2 "+network, chacha20poly1305.KeySize)
+		derived, err := hkdf.Key(sha256.New, key[:], nil, "fernmoor datagram 3 "+s.network, chacha20poly1305.KeySize)
 		if err != nil {
 			panic(err) // only for an impossible key length
 		}
@@ -69,41 +92,79 @@ func NewSealer(network string, keys []Key) *Sealer {
 		if err != nil {
 			panic(err) // likewise
 		}
-		s.ciphers = append(s.ciphers, aead)
+		s.held = append(s.held, keyed{key, aead})
 	}
-	return s
 }
 
 // Seal builds the datagram in buffer, which must not overlap payload.
 func (s *Sealer) Seal(buffer []byte, header Header, payload []byte) []byte {
-	out := buffer[:0]
-	out = append(out, s.prefix[:]...)
-	out = binary.BigEndian.AppendUint64(out, uint64(header.Sender))
-	out = binary.BigEndian.AppendUint64(out, header.Boot)
-	out = binary.BigEndian.AppendUint32(out, header.Counter)
-	copy(s.nonce[:], out[prefixBytes:])
-	return s.ciphers[0].Seal(out, s.nonce[:], payload, s.prefix[:])
+	c := codec{bytes: append(buffer[:0], s.prefix[0], s.prefix[1], 0, 0)}
+	c.id(&header.Sender)
+	integer(&c, &header.Boot, BootBytes)
+	integer(&c, &header.Counter, 4)
+	s.setNonce(c.bytes)
+	out := s.held[0].Seal(c.bytes, s.nonce[:], payload, s.prefix[:])
+	binary.BigEndian.PutUint16(out[checkAt:], s.check(out[0], out))
+	return out
 }
 
 // Open puts a datagram's payload in buffer, which must not overlap it.
 func (s *Sealer) Open(buffer, datagram []byte) (Header, []byte, error) {
-	switch {
-	case len(datagram) < SealBytes:
-		return Header{}, nil, ErrTruncated
-	case len(datagram) > MaxDatagramBytes:
-		return Header{}, nil, ErrOversized
-	case [prefixBytes]byte(datagram) != s.prefix:
-		return Header{}, nil, ErrForeign
+	if err := s.screen(datagram); err != nil {
+		return Header{}, nil, err
 	}
-	copy(s.nonce[:], datagram[prefixBytes:headerBytes])
-	for _, aead := range s.ciphers {
-		if payload, err := aead.Open(buffer[:0], s.nonce[:], datagram[headerBytes:], s.prefix[:]); err == nil {
-			return Header{
-				Sender:  skipplus.ID(binary.BigEndian.Uint64(s.nonce[:])),
-				Boot:    binary.BigEndian.Uint64(s.nonce[8:]),
-				Counter: binary.BigEndian.Uint32(s.nonce[16:]),
-			}, payload, nil
-		}
+	s.setNonce(datagram)
+	if payload, ok := s.openWith(s.held, buffer, datagram); ok {
+		return Header{
+			Sender:   skipplus.ID(binary.BigEndian.Uint64(s.nonce[:])),
+			Boot:     binary.BigEndian.Uint64(s.nonce[8:]),
+			Counter:  binary.BigEndian.Uint32(s.nonce[16:]),
+			Revision: datagram[0] >> versionBits,
+		}, payload, nil
+	}
+	if _, ok := s.openWith(s.retired, buffer, datagram); ok {
+		return Header{}, nil, ErrRetiredKey
 	}
 	return Header{}, nil, ErrWrongKey
+}
+
+// screen finds all that can be wrong with a datagram but its key.
+func (s *Sealer) screen(datagram []byte) error {
+	switch {
+	case len(datagram) < SealBytes:
+		return ErrTruncated
+	case len(datagram) > MaxDatagramBytes:
+		return ErrOversized
+	}
+	check, ours := binary.BigEndian.Uint16(datagram[checkAt:]), datagram[1] == s.name[0]
+	switch intact := check == s.check(datagram[0], datagram); {
+	case intact && ours && datagram[0]&versionMask == Version:
+		return nil
+	case intact && ours:
+		return ErrOtherVersion
+	case !intact && !ours:
+		return ErrForeign
+	case ours && datagram[0] < Version && datagram[checkAt] == s.name[1] && check != s.check(s.prefix[0], datagram):
+		return ErrOtherVersion // earlier versions had more of the name where the check is
+	}
+	return ErrDamaged
+}
+
+// check returns the checksum that a datagram of this network has if it starts with the given byte.
+func (s *Sealer) check(first byte, datagram []byte) uint16 {
+	return uint16(crc32.Update(binary.BigEndian.Uint32(s.name[:])^uint32(first), castagnoli, datagram[senderAt:]))
+}
+
+func (s *Sealer) setNonce(datagram []byte) {
+	copy(s.nonce[:8], datagram[senderAt:])
+	copy(s.nonce[16-BootBytes:], datagram[bootAt:headerBytes])
+}
+
+func (s *Sealer) openWith(keys []keyed, buffer, datagram []byte) ([]byte, bool) {
+	for _, key := range keys {
+		if payload, err := key.Open(buffer[:0], s.nonce[:], datagram[headerBytes:], datagram[:checkAt]); err == nil {
+			return payload, true
+		}
+	}
+	return nil, false
 }

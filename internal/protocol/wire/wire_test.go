@@ -2,11 +2,9 @@ package wire
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -51,11 +49,11 @@ func samples() []Message {
 func TestMessagesSurviveTheWire(t *testing.T) {
 	var encoder Encoder
 	var decoder Decoder
-	seen := map[kind]bool{}
+	seen := map[uint8]bool{}
 	for _, message := range samples() {
 		want := fmt.Sprintf("%+v", message)
 		encoded := encoder.Append(nil, message)
-		seen[kind(encoded[0])] = true
+		seen[encoded[0]] = true
 		got, rest, err := decoder.Next(encoded)
 		if err != nil || len(rest) > 0 || fmt.Sprintf("%+v", got) != want {
 			t.Errorf("sent %s\n got %+v, %d bytes over, error %v", want, got, len(rest), err)
@@ -66,48 +64,9 @@ func TestMessagesSurviveTheWire(t *testing.T) {
 			}
 		}
 	}
-	if len(seen) != int(kinds) {
-		t.Errorf("the samples cover %d kinds of %d", len(seen), kinds)
-	}
-}
-
-func TestDatagramBytesArePinned(t *testing.T) {
-	payload := new(Encoder).Append(nil, &Sync{Nonce: 1, At: four.Address, Wanted: true})
-	if got, want := hex.EncodeToString(payload), "010200000001000000000004c00002011f0a"; got != want {
-		t.Errorf("payload = %s, want %s", got, want)
-	}
-	datagram := NewSealer("fernmoor", []Key{{1}}).Seal(nil, Header{Sender: 2, Boot: 3, Counter: 4}, payload)
-	if got, want := hex.EncodeToString(datagram), "02e1740000000000000002000000000000000300000004c7c3310e3447e6394002bbbf17501405e0dc8586ef7ff5ca3ac90070e644cf5b7945"; got != want {
-		t.Errorf("datagram = %s, want %s", got, want)
-	}
-}
-
-func TestOnlyIntactDatagramsOfTheFleetOpen(t *testing.T) {
-	header, payload := Header{Sender: 1, Boot: 2, Counter: 3}, []byte("payload")
-	datagram := NewSealer("north", []Key{{1}}).Seal(nil, header, payload)
-	rotating := NewSealer("north", []Key{{2}, {1}})
-	if gotHeader, got, err := rotating.Open(nil, datagram); err != nil || gotHeader != header || !bytes.Equal(got, payload) {
-		t.Fatalf("opened as %+v, %q, %v", gotHeader, got, err)
-	}
-	for _, c := range []struct {
-		sealer   *Sealer
-		datagram []byte
-		want     error
-	}{
-		{NewSealer("south", []Key{{1}}), datagram, ErrForeign},
-		{NewSealer("north", []Key{{2}}), datagram, ErrWrongKey},
-		{rotating, datagram[:SealBytes-1], ErrTruncated},
-		{rotating, make([]byte, MaxDatagramBytes+1), ErrOversized},
-	} {
-		if _, _, err := c.sealer.Open(nil, c.datagram); !errors.Is(err, c.want) {
-			t.Errorf("error %v, want %v", err, c.want)
-		}
-	}
-	for i := range datagram {
-		damaged := slices.Clone(datagram)
-		damaged[i] ^= 1
-		if _, _, err := rotating.Open(nil, damaged); err == nil {
-			t.Errorf("opened with byte %d damaged", i)
+	for kind, makeBlank := range blanks {
+		if makeBlank != nil && !seen[uint8(kind)] {
+			t.Errorf("no sample covers %T", makeBlank())
 		}
 	}
 }
@@ -124,12 +83,14 @@ func FuzzDecoder(f *testing.F) {
 			if err != nil {
 				return
 			}
+			if payload = rest; message == nil {
+				continue
+			}
 			first := new(Encoder).Append(nil, message)
 			again, _, err := new(Decoder).Next(first)
 			if err != nil || !bytes.Equal(first, new(Encoder).Append(nil, again)) {
 				t.Fatalf("%+v came back as %+v, error %v", message, again, err)
 			}
-			payload = rest
 		}
 	})
 }

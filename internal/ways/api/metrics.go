@@ -18,7 +18,7 @@ const waitsName = "fernmoor_api_request_duration_seconds"
 var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []gateway.WarningCode{
-		gateway.WarnIsolated, gateway.WarnWrongKey, gateway.WarnDuplicateID,
+		gateway.WarnIsolated, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
 		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree,
 	}
 )
@@ -111,7 +111,10 @@ func (p metricsPage) traffic(c gateway.Counters) {
 	dropped("truncated", c.Truncated)
 	dropped("oversized", c.Oversized)
 	dropped("foreign", c.Foreign)
+	dropped("damaged", c.Damaged)
+	dropped("other_version", c.OtherVersion)
 	dropped("wrong_key", c.WrongKey)
+	dropped("retired_key", c.RetiredKey)
 	dropped("malformed", c.Malformed)
 	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's own clients.")
 	requests(gateway.Found.String(), c.Found)

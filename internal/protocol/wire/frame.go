@@ -1,0 +1,79 @@
+package wire
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A message is framed as kind(1) length(1 or 2) fields. The length is a varint, and
+// trailing zeros are left out of the fields, since that is what missing bytes read as.
+const (
+	// MaxFrameBytes is the most that kind and length add to a message's fields.
+	MaxFrameBytes = 3
+	shortFrame    = 2
+	longLength    = 0x80
+)
+
+// Encoder appends messages to a payload. Its zero value is ready.
+type Encoder struct {
+	codec    codec
+	measured []byte
+}
+
+// Append adds a message to payload. Lists hold at most 255 items.
+func (e *Encoder) Append(payload []byte, message Message) []byte {
+	e.codec = codec{bytes: payload}
+	e.codec.message(message)
+	out, fieldsAt := e.codec.bytes, len(payload)+shortFrame
+	for len(out) > fieldsAt && out[len(out)-1] == 0 {
+		out = out[:len(out)-1]
+	}
+	length := len(out) - fieldsAt
+	if length >= longLength {
+		out = slices.Insert(out, fieldsAt, 0)
+	}
+	binary.PutUvarint(out[fieldsAt-1:], uint64(length))
+	return out
+}
+
+// Room returns the most that a message can take, zeros included. An item added to one of its lists adds only its own size.
+func (e *Encoder) Room(message Message) int {
+	e.codec = codec{bytes: e.measured[:0]}
+	e.codec.message(message)
+	e.measured = e.codec.bytes
+	return len(e.measured) - shortFrame + MaxFrameBytes
+}
+
+// begin writes a kind, and leaves a place for the length.
+func (c *codec) begin(kind uint8) *codec {
+	c.bytes = append(c.bytes, kind, 0)
+	return c
+}
+
+// Decoder reads the messages of a payload. Its zero value is ready.
+type Decoder struct {
+	codec  codec
+	reused [kinds]Message
+}
+
+// Next decodes the first message of a payload that is not empty, and returns the rest.
+// The message is valid until the next call. It is nil if this build does not know its kind.
+func (d *Decoder) Next(payload []byte) (Message, []byte, error) {
+	kind, payload := payload[0], payload[1:]
+	length, lengthBytes := binary.Uvarint(payload)
+	if lengthBytes <= 0 || length > uint64(len(payload)-lengthBytes) {
+		return nil, nil, ErrMalformed
+	}
+	fields, rest := payload[lengthBytes:][:length], payload[lengthBytes:][length:]
+	if kind >= kinds || blanks[kind] == nil {
+		return nil, rest, nil
+	}
+	if d.reused[kind] == nil {
+		d.reused[kind] = blanks[kind]()
+	}
+	d.codec = codec{bytes: fields, reading: true}
+	if d.reused[kind].fields(&d.codec); d.codec.failed {
+		return nil, nil, ErrMalformed
+	}
+	return d.reused[kind], rest, nil
+}

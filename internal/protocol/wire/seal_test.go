@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestDatagramBytesArePinned(t *testing.T) {
+	payload := new(Encoder).Append(nil, &Taken{Nonce: 0x01020300})
+	if got, want := hex.EncodeToString(payload), "0603010203"; got != want {
+		t.Errorf("payload = %s, want %s", got, want)
+	}
+	datagram := NewSealer("fernmoor", []Key{{1}}).Seal(nil, Header{Sender: 2, Boot: 3, Counter: 4}, payload)
+	if got, want := hex.EncodeToString(datagram), "03e15f06000000000000000200000000000300000004b777877e9bf1ea708a1979dbeb6d92bf5845a54bad"; got != want {
+		t.Errorf("datagram = %s, want %s", got, want)
+	}
+}
+
+func TestADatagramThatDoesNotOpenIsRefusedForItsCause(t *testing.T) {
+	header, payload := Header{Sender: 1, Boot: 2, Counter: 3, Revision: Revision}, []byte("payload")
+	datagram := NewSealer("fernmoor", []Key{{1}}).Seal(nil, header, payload)
+	rotating := NewSealer("fernmoor", []Key{{2}, {1}})
+	if gotHeader, got, err := rotating.Open(nil, datagram); err != nil || gotHeader != header || !bytes.Equal(got, payload) {
+		t.Fatalf("opened as %+v, %q, %v", gotHeader, got, err)
+	}
+	rotated := NewSealer("fernmoor", []Key{{1}})
+	rotated.SetKeys([]Key{{2}})
+	rotated.SetKeys([]Key{{3}})
+	earlier, _ := hex.DecodeString("02e1740000000000000002000000000000000300000004c7c3310e3447e6394002bbbf17501405e0dc8586ef7ff5ca3ac90070e644cf5b7945")
+	later := slices.Clone(datagram)
+	later[0] = Version + 1
+	binary.BigEndian.PutUint16(later[checkAt:], rotating.check(later[0], later))
+	for _, c := range []struct {
+		sealer   *Sealer
+		datagram []byte
+		want     error
+	}{
+		{NewSealer("south", []Key{{1}}), datagram, ErrForeign},
+		{NewSealer("south", []Key{{1}}), earlier, ErrForeign},
+		{NewSealer("fernmoor", []Key{{2}}), datagram, ErrWrongKey},
+		{rotated, datagram, ErrRetiredKey},
+		{rotating, earlier, ErrOtherVersion},
+		{rotating, later, ErrOtherVersion},
+		{rotating, datagram[:SealBytes-1], ErrTruncated},
+		{rotating, datagram[:SealBytes+1], ErrDamaged},
+		{rotating, make([]byte, MaxDatagramBytes+1), ErrOversized},
+	} {
+		if _, _, err := c.sealer.Open(nil, c.datagram); !errors.Is(err, c.want) {
+			t.Errorf("error %v, want %v", err, c.want)
+		}
+	}
+	rotated.SetKeys([]Key{{3}, {1}})
+	if _, _, err := rotated.Open(nil, datagram); err != nil {
+		t.Errorf("with the key put back: %v", err)
+	}
+}
+
+func TestAnyFlippedBitIsDamage(t *testing.T) {
+	sealer := NewSealer("fernmoor", []Key{{1}})
+	for counter := range uint32(1000) {
+		datagram := sealer.Seal(nil, Header{Sender: 1, Counter: counter}, []byte("payload"))
+		for bit := range 8 * len(datagram) {
+			datagram[bit/8] ^= 1 << (bit % 8)
+			if _, _, err := sealer.Open(nil, datagram); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("datagram %d, bit %d: error %v", counter, bit, err)
+			}
+			datagram[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
+func TestALaterRevisionOpensAndIsLearned(t *testing.T) {
+	later := NewSealer("fernmoor", []Key{{1}})
+	later.prefix[0] += 5 << versionBits
+	header, _, err := NewSealer("fernmoor", []Key{{1}}).Open(nil, later.Seal(nil, Header{}, nil))
+	if err != nil || header.Revision != Revision+5 {
+		t.Errorf("revision %d, error %v", header.Revision, err)
+	}
+}
+
+func TestAWrappingCounterChangesTheBoot(t *testing.T) {
+	header := Header{Boot: 1, Counter: math.MaxUint32}
+	header.Advance(rand.New(rand.NewPCG(1, 2)))
+	sealer := NewSealer("fernmoor", []Key{{1}})
+	if got, _, err := sealer.Open(nil, sealer.Seal(nil, header, nil)); err != nil || got.Boot != header.Boot || got.Boot == 1 {
+		t.Errorf("sent %+v, got %+v, error %v", header, got, err)
+	}
+}
