@@ -81,12 +81,21 @@ func (b *builder) repair(name string, length time.Duration, script func(from tim
 // steady adds a phase with the ordinary rollout, and with more load if there is any.
 func (b *builder) steady(name string, length time.Duration, more ...load) {
 	b.phase(name, length, func(from, to time.Duration) {
-		b.roll(from, to, fleetRollout/time.Duration(len(b.fleet)))
+		b.usualRollout(from, to)
 		for _, extra := range more {
 			extra.from, extra.to = from, to
 			b.loads = append(b.loads, extra)
 		}
 	})
+}
+
+func (b *builder) usualRollout(from, to time.Duration) {
+	b.roll(from, to, fleetRollout/time.Duration(len(b.fleet)))
+}
+
+// quiet adds a phase with no fault, not even the rollout.
+func (b *builder) quiet(name string, length time.Duration) {
+	b.phase(name, length, func(_, _ time.Duration) {})
 }
 
 func (b *builder) calm() { b.steady("calm", calmLength) }
@@ -180,8 +189,9 @@ func (b *builder) sample(gateways []int, count int) []int {
 	return shuffled[:min(count, len(shuffled))]
 }
 
-func (b *builder) shuffled() []int { return b.random.Perm(len(b.fleet)) }
-func (b *builder) anyone() int     { return b.random.IntN(len(b.fleet)) }
+func (b *builder) shuffled() []int  { return b.random.Perm(len(b.fleet)) }
+func (b *builder) oneIn(n int) bool { return b.random.IntN(n) == 0 }
+func (b *builder) anyone() int      { return b.random.IntN(len(b.fleet)) }
 
 func (b *builder) others(gateways []int) []int { return without(b.everyone(), gateways) }
 

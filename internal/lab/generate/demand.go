@@ -15,7 +15,7 @@ const hotLength = 20 * time.Second
 func calm(b *builder) { b.steady("calm", repairLength) }
 
 // faultless has time for three faults from outside, each undone, and for all six repairs.
-func faultless(b *builder) { b.phase("load", 3*time.Minute, func(_, _ time.Duration) {}) }
+func faultless(b *builder) { b.quiet("load", 3*time.Minute) }
 
 // idle is long enough for two slow sweeps of every neighbor.
 func idle(b *builder) {

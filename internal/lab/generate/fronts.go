@@ -71,13 +71,12 @@ func stormFront(weather bool) func(*builder) {
 
 // singleCrashes takes one gateway from each of several feeders. Clients ask for it and its feeder from that moment.
 func singleCrashes(b *builder) {
-	b.phase("calm", calmLength, func(_, _ time.Duration) {})
+	b.quiet("calm", calmLength)
 	b.repair("crashes", 3*repairLength, func(at time.Duration) {
 		for _, feeder := range b.someFeeders(min(8+b.random.IntN(3), len(b.fleet)/3)) {
 			victim := b.group("crashed", b.sample(feeder, 1))
 			b.cutPower(at, victim)
-			b.askFor(at, at+calmLength, 20, victim, "crashed")
-			b.listFeeders(at, at+calmLength, 5, victim)
+			b.askAbout(at, at+calmLength, 20, victim, "crashed")
 			at += b.millis(4000, 5000)
 		}
 	})
@@ -88,7 +87,7 @@ func slowSurvivors(b *builder) {
 	dark := b.darkArea()
 	survivors := b.group("survivors", b.sample(dark, min(6+b.random.IntN(3), (len(dark)+1)/2)))
 	b.putOn(survivors, "satellite", scenario.Link{Delay: b.millis(330, 380), Jitter: b.millis(60, 80), Loss: b.percent(2, 2.5), KbitPerSecond: 64})
-	b.phase("calm", calmLength, func(_, _ time.Duration) {})
+	b.quiet("calm", calmLength)
 	b.repair("storm", 3*repairLength, func(from time.Duration) {
 		b.cutPower(from, without(dark, survivors))
 		b.listFeeders(from, from+80*time.Second, float64(len(b.fleet))/200, dark)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -192,6 +193,61 @@ func TestReplacedTablesStayWeaklyConnected(t *testing.T) {
 		}
 		if len(attached) != len(s.Fleet) {
 			t.Errorf("%s: %d of %d are connected", name, len(attached), len(s.Fleet))
+		}
+	}
+}
+
+func TestRandomKindsAreSensibleOnAnySeed(t *testing.T) {
+	for _, name := range []string{"storm-random", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash"} {
+		for seed := range uint64(150) {
+			s, err := generate.New(name, generate.MinGateways+int(seed*seed%500), seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			requireSensibleFaults(t, s)
+			for i, g := range s.Fleet {
+				if i > 0 && g.ID <= s.Fleet[i-1].ID || !skipplus.Prefix(g.Feeder, g.PrefixBits).Contains(g.ID) {
+					t.Fatalf("%s, seed %d: %s is out of order, or not on its feeder %s/%d", name, seed, g.ID, g.Feeder, g.PrefixBits)
+				}
+			}
+			if len(s.Faults) > 0 && s.Faults[len(s.Faults)-1].At > s.Length-30*time.Second {
+				t.Fatalf("%s, seed %d: the last fault leaves no time for repair", name, seed)
+			}
+		}
+	}
+}
+
+func TestRandomStormsHaveEachTwistOftenButNotAlways(t *testing.T) {
+	const seeds = 60
+	seen := map[string]int{}
+	for seed := range uint64(seeds) {
+		s, err := generate.New("storm-random", 1000, seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		homes, stops, twists := map[skipplus.ID]scenario.Slot{}, map[skipplus.ID]int{}, map[string]bool{}
+		note := func(twist string, present bool) { twists[twist] = twists[twist] || present }
+		for _, g := range s.Fleet {
+			homes[g.ID] = g.Slot
+			note("newcomer", !g.Up)
+		}
+		for _, f := range s.Faults {
+			if f.Op == scenario.OpStop {
+				stops[f.ID]++
+			}
+			note("second trip", stops[f.ID] > 1)
+			note("dead seed", slices.Contains(s.Groups["hubs"], f.ID))
+			note("reused address", f.Op == scenario.OpStart && f.Slot != homes[f.ID])
+			note("flapping backhaul", f.Op == scenario.OpHeal)
+			note("fade", f.Op == scenario.OpUndegrade)
+		}
+		for twist, present := range twists {
+			seen[twist] += map[bool]int{true: 1}[present]
+		}
+	}
+	for twist, count := range seen {
+		if count < seeds/6 || count > 5*seeds/6 {
+			t.Errorf("%d of %d storms have a %s", count, seeds, twist)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -56,4 +57,46 @@ func radioFeeders(b *builder) {
 		Delay: b.millis(100, 120), Jitter: b.millis(140, 160), Loss: b.percent(2, 2.5), KbitPerSecond: float64(88 + b.random.IntN(9)),
 	})
 	b.repair("load", 2*time.Minute, func(time.Duration) {})
+}
+
+// randomLink is anything from 64 kbit/s up, with up to 250 ms of jitter and 5% loss. Each figure is at its worst one time in five.
+func (b *builder) randomLink() scenario.Link {
+	badness := func() float64 { return min(1, b.between(0, 1.25)) }
+	upTo := func(most time.Duration) time.Duration {
+		return time.Duration(badness() * float64(most)).Truncate(time.Millisecond)
+	}
+	return scenario.Link{
+		Delay: 5*time.Millisecond + upTo(pickOne[time.Duration](b.random, 100, 100, 350)*time.Millisecond), Jitter: upTo(250 * time.Millisecond),
+		Loss: math.Round(500*badness()) / 10000, KbitPerSecond: math.Round(64 * math.Pow(32, 1-badness())),
+	}
+}
+
+// linksAtRandom puts whole feeders on one to four random kinds of link, for five minutes. A third
+// of the seeds have no fault, a third have the rollout, and a third have a few crashes too.
+func linksAtRandom(b *builder) {
+	const length, rest = 5 * time.Minute, 3 * repairLength
+	b.usualRequest = (*clients).fieldRequest
+	feeders := b.someFeeders(int(math.Ceil(b.between(0.1, 1) * float64(len(b.feeders)))))
+	for kinds := 1 + b.random.IntN(4); kinds > 0 && len(feeders) > 0; kinds-- {
+		name, count := fmt.Sprintf("class%d", kinds), len(feeders)
+		if kinds > 1 {
+			count = 1 + b.random.IntN(len(feeders))
+		}
+		b.putOn(b.group(name, slices.Concat(feeders[:count]...)), name, b.randomLink())
+		feeders = feeders[count:]
+	}
+	b.repair("load", length, func(time.Duration) {
+		trouble := b.random.IntN(3)
+		if trouble > 1 {
+			b.spared = b.group("crashed", b.sample(b.others(b.hubs), 2+b.scaled(120)))
+		}
+		for _, gateway := range b.spared {
+			at := b.within(length - rest - time.Minute)
+			b.cutPower(at, []int{gateway})
+			b.add(gateway, b.start(at+b.millis(1000, 60_000), gateway, scenario.DiskKept))
+		}
+		if trouble > 0 {
+			b.usualRollout(0, length-rest)
+		}
+	})
 }

@@ -78,7 +78,7 @@ func (b *builder) someFeeders(count int) (feeders [][]int) {
 // eitherWay returns gateways in their order, or in reverse.
 func (b *builder) eitherWay(gateways []int) []int {
 	gateways = slices.Clone(gateways)
-	if b.random.IntN(2) == 0 {
+	if b.oneIn(2) {
 		slices.Reverse(gateways)
 	}
 	return gateways

@@ -12,8 +12,10 @@ const (
 	defaultDatagrams = 32
 	defaultBytes     = 10000
 
-	minRound, maxRound         = time.Millisecond, time.Second
-	minDatagrams, maxDatagrams = 8, 65536
+	MinRound     = time.Millisecond
+	MaxRound     = time.Second
+	MinDatagrams = 8
+	MaxDatagrams = 65536
 )
 
 // Budget is the most that a gateway sends in a round.
@@ -34,15 +36,15 @@ func (s *Scenario) BudgetOf(g Gateway) Budget {
 // budget reads the settings that are given, and refuses those that a gateway would.
 func (f *fields) budget(roundMS, budget *float64) (round time.Duration, datagrams int) {
 	if roundMS != nil {
-		if round = f.millis("round_ms", *roundMS); round < minRound || round > maxRound {
-			f.failf("round_ms", "%v is not from %v to %v", *roundMS, Millis(minRound), Millis(maxRound))
+		if round = f.millis("round_ms", *roundMS); round < MinRound || round > MaxRound {
+			f.failf("round_ms", "%v is not from %v to %v", *roundMS, Millis(MinRound), Millis(MaxRound))
 		}
 	}
 	if budget != nil {
-		if *budget < minDatagrams || *budget > maxDatagrams {
-			f.failf("budget", "%v is not from %d to %d datagrams a round", *budget, minDatagrams, maxDatagrams)
+		if *budget < MinDatagrams || *budget > MaxDatagrams {
+			f.failf("budget", "%v is not from %d to %d datagrams a round", *budget, MinDatagrams, MaxDatagrams)
 		}
-		datagrams = f.whole("budget", *budget, maxDatagrams)
+		datagrams = f.whole("budget", *budget, MaxDatagrams)
 	}
 	return round, datagrams
 }

@@ -31,7 +31,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	at, passed := n.link.Out(n.now, packetBytes, n.random)
 	slot := w.Slot(to)
 	receiver := w.lastAt(slot)
-	if !passed || receiver == nobody || w.blocked(n.index, receiver) {
+	if !passed || receiver == nobody || n.blockedFrom(receiver) {
 		return
 	}
 	for range w.Mischief.copies(n.random) {

@@ -44,13 +44,17 @@ func (w *World) setOf(nodes []*Node) nodeSet {
 
 func (s nodeSet) has(index int) bool { return index < len(s) && s[index] }
 
-type block struct{ from, to nodeSet }
-
 // Block drops what one group sends to another, until the returned function is called.
 func (w *World) Block(from, to []*Node) (unblock func()) {
-	b := &block{w.setOf(from), w.setOf(to)}
-	w.blocks = append(w.blocks, b)
-	return func() { w.blocks = without(w.blocks, b) }
+	from, deaf := slices.Clone(from), new(w.setOf(to))
+	for _, n := range from {
+		n.blocks = append(n.blocks, deaf)
+	}
+	return func() {
+		for _, n := range from {
+			n.blocks = without(n.blocks, deaf)
+		}
+	}
 }
 
 // Partition cuts a group off from the rest, until the returned function is called.
@@ -65,12 +69,12 @@ func (w *World) Partition(group []*Node) (heal func()) {
 }
 
 // Blocked reports whether datagrams from one gateway to another are dropped.
-func (w *World) Blocked(from, to *Node) bool { return w.blocked(from.index, to.index) }
+func (w *World) Blocked(from, to *Node) bool { return from.blockedFrom(to.index) }
 
-func (w *World) blocked(from, to int) bool {
-	for _, b := range w.blocks {
-		if b.from.has(from) && b.to.has(to) {
-			return from != to
+func (n *Node) blockedFrom(receiver int) bool {
+	for _, deaf := range n.blocks {
+		if deaf.has(receiver) {
+			return receiver != n.index
 		}
 	}
 	return false

@@ -40,6 +40,8 @@ type Node struct {
 	disk            disk
 	meter           record.Meter
 	measured        Meter
+	// blocks are the sets that its datagrams do not reach.
+	blocks []*nodeSet
 
 	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
 	OnSend func(to netip.AddrPort, datagram []byte)

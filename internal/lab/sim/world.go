@@ -80,7 +80,6 @@ type World struct {
 
 	// routes has, by slot, the index of the node that last listened there.
 	routes []int32
-	blocks []*block
 	// expected is the target of Exact, or nil once the running gateways have changed.
 	expected *Expectation
 }

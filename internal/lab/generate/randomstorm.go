@@ -1,0 +1,211 @@
+package generate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+// forGood is the end of an outage from which a gateway does not return.
+const forGood = scenario.MaxLength
+
+// outage is a time without power. One that begins before t=0 makes the gateway a newcomer.
+type outage struct{ from, to time.Duration }
+
+// randomStorm draws a storm's outages, which may overlap, and then turns them into faults.
+type randomStorm struct {
+	*builder
+	// outages are by gateway.
+	outages [][]outage
+}
+
+func stormAtRandom(b *builder) {
+	b.quiet("calm", calmLength)
+	s, from := randomStorm{b, make([][]outage, len(b.fleet))}, b.Length
+	fronts, share := 1+b.random.IntN(3), b.between(0.1, 0.3)
+	for i := range fronts {
+		s.front(from+time.Duration(min(i, 1))*b.within(20*time.Second), b.stretch(share/float64(fronts)))
+	}
+	if b.oneIn(2) {
+		s.scatteredFeeders(from)
+	}
+	if b.oneIn(2) {
+		s.secondTrips()
+	}
+	if b.oneIn(2) {
+		s.outages[b.hubs[0]] = []outage{{from + b.within(time.Minute), forGood}}
+	}
+	struck := b.group("storm", slices.DeleteFunc(b.everyone(), func(gateway int) bool { return s.outages[gateway] == nil }))
+	s.switchPower(pickOne(b.random, 0, 0, 0.2, 1))
+	if b.oneIn(2) {
+		s.flap(from)
+	}
+	last := from
+	for _, fault := range b.Faults {
+		last = max(last, fault.At)
+	}
+	b.repair("storm", (last-from).Truncate(calmLength)+calmLength+longRepairLength, func(time.Duration) {})
+	b.Phases[len(b.Phases)-1].LastFault = last
+	if len(struck) > 0 {
+		b.rollCall(from, last+calmLength, struck)
+	}
+}
+
+// lose adds an outage. The hubs are spared, so that there is always a way in.
+func (s *randomStorm) lose(gateway int, o outage) {
+	if !slices.Contains(s.hubs, gateway) {
+		s.outages[gateway] = append(s.outages[gateway], o)
+	}
+}
+
+// front passes over an area. It may leave survivors, and new ids may appear in the dark behind it.
+func (s *randomStorm) front(begins time.Duration, area []int) {
+	passage := pickOne(s.random, 0, s.millis(1000, 10_000), s.millis(10_000, 45_000), s.millis(10_000, 45_000))
+	reached, ragged := s.course(area, passage), pickOne(s.random, time.Millisecond, 300*time.Millisecond, 3*time.Second)
+	restored := s.recovery(begins + passage + ragged)
+	surviving, fresh, lost := s.maybe(0.02), s.maybe(0.03), s.maybe(0.1)
+	for _, gateway := range area {
+		down := begins + reached(gateway) + s.within(ragged)
+		switch up, fate := restored(gateway, down), s.random.Float64(); {
+		case fate < surviving:
+		case fate < surviving+fresh:
+			s.lose(gateway, outage{-1, down + s.within(up-down)})
+		case fate < surviving+fresh+lost:
+			s.lose(gateway, outage{down, forGood})
+		default:
+			s.lose(gateway, outage{down, up})
+		}
+	}
+}
+
+// maybe returns a share of up to most, or half the time none.
+func (s *randomStorm) maybe(most float64) float64 { return pickOne(s.random, 0, s.between(0, most)) }
+
+// course returns when a front reaches each gateway. It runs up or down the line, outward from a
+// middle or inward to it, and takes gateways one by one or a feeder at a time.
+func (s *randomStorm) course(area []int, passage time.Duration) func(gateway int) time.Duration {
+	first, last := area[0], area[len(area)-1]
+	middle := pickOne(s.random, first, last, pickOne(s.random, area...), pickOne(s.random, area...))
+	farthest, inward, byFeeder := max(middle-first, last-middle), s.oneIn(3), s.oneIn(2)
+	return func(gateway int) time.Duration {
+		for byFeeder && gateway > first && s.fleet[gateway-1].Feeder == s.fleet[gateway].Feeder {
+			gateway--
+		}
+		distance := max(gateway-middle, middle-gateway)
+		if inward {
+			distance = farthest - distance
+		}
+		return turn(distance, farthest+1, passage)
+	}
+}
+
+// recovery returns when each gateway is back: right behind the front or, once that
+// is over, all together, a feeder at a time, or in no order.
+func (s *randomStorm) recovery(over time.Duration) func(gateway int, down time.Duration) time.Duration {
+	lag, spread, work := s.millis(1000, 12_000), s.millis(20_000, 60_000), over+s.millis(2000, 25_000)
+	crews := map[uint64]time.Duration{}
+	return pickOne(s.random,
+		func(_ int, down time.Duration) time.Duration { return down + lag + s.within(bootSpread) },
+		func(int, time.Duration) time.Duration { return work + s.within(bootSpread) },
+		func(int, time.Duration) time.Duration { return work + s.within(spread) },
+		func(gateway int, _ time.Duration) time.Duration {
+			feeder := uint64(s.fleet[gateway].Feeder)
+			crews[feeder] = cmp.Or(crews[feeder], work+s.within(spread))
+			return crews[feeder] + s.within(bootSpread)
+		})
+}
+
+// trip takes a feeder's power for a while.
+func (s *randomStorm) trip(feeder []int, at time.Duration) {
+	back := at + s.millis(1000, 25_000)
+	for _, gateway := range feeder {
+		s.lose(gateway, outage{at, back + s.within(bootSpread)})
+	}
+}
+
+func (s *randomStorm) scatteredFeeders(from time.Duration) {
+	for _, feeder := range s.someFeeders(1 + int(s.between(0, 0.08)*float64(len(s.feeders)))) {
+		s.trip(feeder, from+s.within(time.Minute))
+	}
+}
+
+// secondTrips strikes some feeders again, soon after one of their gateways is back.
+func (s *randomStorm) secondTrips() {
+	share := s.between(0.1, 0.5)
+	for _, feeder := range s.feeders {
+		if earlier := s.outages[pickOne(s.random, feeder...)]; earlier != nil && earlier[0].to != forGood && s.random.Float64() < share {
+			s.trip(feeder, earlier[0].to+s.millis(100, 10_000))
+		}
+	}
+}
+
+// flap has a few feeders lose their backhaul again and again for a minute, or a few gateways fade for up to 1.5 s.
+func (s *randomStorm) flap(from time.Duration) {
+	for i, feeder := range s.someFeeders(1 + s.scaled(6)) {
+		name, breaks, mends, longest := fmt.Sprintf("flapping%d", i), scenario.OpPartition, scenario.OpHeal, 5000
+		var extra scenario.Link
+		if s.oneIn(2) {
+			feeder, breaks, mends, longest, extra.Loss = s.sample(feeder, 3), scenario.OpDegrade, scenario.OpUndegrade, 1500, 1
+		}
+		s.group(name, feeder)
+		for at := from + s.within(calmLength); at < from+time.Minute; at += s.millis(2000, 15_000) {
+			s.onLinks(at, breaks, name).Extra = extra
+			at += s.millis(200, longest)
+			s.onLinks(at, mends, name)
+		}
+	}
+}
+
+// merged returns outages in time order, with those that overlap made one.
+func merged(outages []outage) (apart []outage) {
+	slices.SortFunc(outages, func(x, y outage) int { return cmp.Compare(x.from, y.from) })
+	for _, o := range outages {
+		if last := len(apart) - 1; last >= 0 && o.from <= apart[last].to {
+			apart[last].to = max(apart[last].to, o.to)
+		} else {
+			apart = append(apart, o)
+		}
+	}
+	return apart
+}
+
+// switchPower adds the outages' faults. A share of the starts take any address that is vacant, and so do those whose own is taken.
+func (s *randomStorm) switchPower(moving float64) {
+	type change struct {
+		at      time.Duration
+		gateway int
+		on      bool
+	}
+	var changes []change
+	var vacant []scenario.Slot
+	for gateway, outages := range s.outages {
+		for _, o := range merged(outages) {
+			if changes = append(changes, change{o.from, gateway, false}); o.to != forGood {
+				changes = append(changes, change{o.to, gateway, true})
+			}
+		}
+	}
+	slices.SortStableFunc(changes, func(x, y change) int { return cmp.Compare(x.at, y.at) })
+	for _, c := range changes {
+		switch {
+		case c.on:
+			place := slices.Index(vacant, s.slotOf(c.gateway))
+			if place < 0 || s.random.Float64() < moving {
+				place = s.random.IntN(len(vacant))
+			}
+			start := s.start(c.at, c.gateway, pickOne(s.random, scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskTorn))
+			start.Slot, s.moved[c.gateway] = vacant[place], vacant[place]
+			vacant = slices.Delete(vacant, place, place+1)
+			s.add(c.gateway, start)
+			continue
+		case c.at < 0:
+			s.fleet[c.gateway].Up = false
+		default:
+			s.cutPower(c.at, []int{c.gateway})
+		}
+		vacant = append(vacant, s.slotOf(c.gateway))
+	}
+}
