@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,19 +21,24 @@ func newChaosCommand() *cobra.Command {
 		seed uint64
 		mode string
 		log  bool
+		vary string
 	)
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Search small simulated fleets for a broken promise",
 		Long: "Search small simulated fleets for a broken promise, on all cores.\n\n" +
 			"Each seed is one run of random faults and then quiet. Mode garbage has every fault and\n" +
-			"scrambled state; mode clean has only joins, restarts, crashes and pauses, and demands more.",
+			"scrambled state; mode clean has only joins, restarts, crashes and pauses, and demands more.\n" +
+			"Gateways differ as --vary allows. With --vary pairs, a clean run has field links only, and blocked pairs.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			modes := map[string][]chaos.Mode{
 				"both": {chaos.Garbage, chaos.Clean}, string(chaos.Garbage): {chaos.Garbage}, string(chaos.Clean): {chaos.Clean},
 			}[mode]
+			varieties, err := parseVarieties(vary)
 			switch {
+			case err != nil:
+				return badInput(err)
 			case modes == nil:
 				return badInput(fmt.Errorf("--mode must be garbage, clean or both, not %q", mode))
 			case runs < 1:
@@ -41,12 +47,12 @@ func newChaosCommand() *cobra.Command {
 			// A seed has the same mode in any search, whatever the first seed was.
 			modeOf := func(seed uint64) chaos.Mode { return modes[seed%uint64(len(modes))] }
 			if log {
-				return searchAll(command, 1, func(int) error { return chaos.Run(modeOf(seed), seed, command.OutOrStdout()) }, nil)
+				return searchAll(command, 1, func(int) error { return chaos.Run(modeOf(seed), seed, command.OutOrStdout(), varieties...) }, nil)
 			}
 			return searchAll(command, runs,
-				func(i int) error { return chaos.Run(modeOf(seed+uint64(i)), seed+uint64(i), nil) },
+				func(i int) error { return chaos.Run(modeOf(seed+uint64(i)), seed+uint64(i), nil, varieties...) },
 				func(i int) string {
-					return fmt.Sprintf("fernlab chaos --mode %s --seed %d --log", modeOf(seed+uint64(i)), seed+uint64(i))
+					return fmt.Sprintf("fernlab chaos --mode %s --vary %s --seed %d --log", modeOf(seed+uint64(i)), vary, seed+uint64(i))
 				})
 		},
 	}
@@ -54,9 +60,23 @@ func newChaosCommand() *cobra.Command {
 	flags.IntVar(&runs, "runs", 1000, "how many seeds to try")
 	flags.Uint64Var(&seed, "seed", 1, "the first seed")
 	flags.StringVar(&mode, "mode", "both", "garbage, clean, or both in turn")
+	flags.StringVar(&vary, "vary", "links,budgets,pairs", "what may differ from gateway to gateway: any of links, budgets and pairs, or none")
 	flags.BoolVar(&log, "log", false, "replay one seed and print all that happens")
 	command.MarkFlagsMutuallyExclusive("log", "runs")
 	return command
+}
+
+func parseVarieties(list string) (varieties []chaos.Variety, err error) {
+	if list == "none" {
+		return nil, nil
+	}
+	for name := range strings.SplitSeq(list, ",") {
+		if !slices.Contains(chaos.Varieties(), chaos.Variety(name)) {
+			return nil, fmt.Errorf("--vary must be none, or any of %v with commas between, not %q", chaos.Varieties(), name)
+		}
+		varieties = append(varieties, chaos.Variety(name))
+	}
+	return varieties, nil
 }
 
 func newGraphsCommand() *cobra.Command {
@@ -95,8 +115,14 @@ func newGraphsCommand() *cobra.Command {
 func searchAll(command *cobra.Command, count int, trial func(int) error, replay func(int) string) error {
 	sim.PrepareHeap(0)
 	out, lastProgress, made, failed := command.OutOrStdout(), time.Now(), 0, 0
+	wrong, denied := 0, 0
 	chaos.Search(command.Context(), count, trial, func(index int, err error) {
 		made++
+		if errors.Is(err, chaos.ErrWrongAnswer) {
+			wrong++
+		} else if errors.Is(err, chaos.ErrFalseDenial) {
+			denied++
+		}
 		if err != nil && replay == nil {
 			failed++
 			fmt.Fprintln(out, "FAILED:", err)
@@ -110,7 +136,8 @@ func searchAll(command *cobra.Command, count int, trial func(int) error, replay 
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d runs, %d failed\n", made, count, failed)
 		}
 	})
-	fmt.Fprintf(out, "%d runs, %d failed\n", made, failed)
+	fmt.Fprintf(out, "%d runs, %d failed: %d with a wrong answer, %d with a false denial, %d otherwise\n",
+		made, failed, wrong, denied, failed-wrong-denied)
 	if failed > 0 {
 		return errBroken
 	}

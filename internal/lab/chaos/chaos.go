@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
+	"strings"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -24,14 +26,21 @@ const (
 	// Garbage has every fault, bad links and scrambled state. While faults
 	// last, only P1 and P5 are demanded: they hold whatever happens.
 	Garbage Mode = "garbage"
-	// Clean has joins, restarts, crashes and pauses on field links, and demands every promise.
+	// Clean has joins, restarts, crashes and pauses, and demands every promise.
 	Clean Mode = "clean"
 )
 
-// Run plays one seed, and describes what broke. It tells the run's story on log, unless that is nil.
-func Run(mode Mode, seed uint64, log io.Writer) (err error) {
+// The gravest failures, which a run's error wraps.
+var (
+	ErrWrongAnswer = errors.New("wrong answer")
+	ErrFalseDenial = errors.New("false denial")
+)
+
+// Run plays one seed, with some of the given varieties, and describes what broke.
+// It tells the run's story on log, unless that is nil.
+func Run(mode Mode, seed uint64, log io.Writer, varieties ...Variety) (err error) {
 	defer recoverInto(&err)
-	plan := newPlan(mode, seed)
+	plan := newPlan(mode, varieties, seed)
 	options := sim.Options{Settings: plan.settings, Mischief: plan.mischief}
 	story := storyteller{plan: plan, out: log}
 	if log != nil {
@@ -67,11 +76,11 @@ func play(player *sim.Player, plan *plan) error {
 		}
 		player.Node(s.id).Scramble(plan.junkIn(player.World()))
 	}
-	if err := player.PlayTo(plan.quietAt); err != nil {
+	if err := player.PlayTo(plan.mendedAt); err != nil {
 		return err
 	}
 	player.World().Mischief = sim.Mischief{}
-	quiet := beginQuiet(player.World())
+	quiet := beginQuiet(player.World(), plan.stretch)
 	if err := player.Play(context.Background()); err != nil {
 		return err
 	}
@@ -87,11 +96,17 @@ func judge(plan *plan, recorded []byte) error {
 	if err != nil {
 		return err
 	}
-	var broken []error
+	var wrong, denied, broken []error
 	for _, v := range report.Violations {
-		if plan.mode == Clean || v.Promise == "P1" || v.Promise == "P5" {
-			broken = append(broken, fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail))
+		switch err := fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail); {
+		case v.Promise == "P1":
+			wrong = append(wrong, fmt.Errorf("%w: %w", ErrWrongAnswer, err))
+		case plan.mode != Clean && v.Promise != "P5":
+		case v.Promise == "P8" || v.Promise == "P4" && !strings.Contains(v.Detail, "refused"):
+			denied = append(denied, fmt.Errorf("%w: %w", ErrFalseDenial, err))
+		default:
+			broken = append(broken, err)
 		}
 	}
-	return errors.Join(broken...)
+	return errors.Join(slices.Concat(wrong, denied, broken)...)
 }

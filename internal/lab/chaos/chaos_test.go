@@ -1,8 +1,12 @@
 package chaos
 
 import (
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
 func search(t *testing.T, count int, trial func(int) error) {
@@ -70,5 +74,46 @@ func TestASeedReplaysTheSameStory(t *testing.T) {
 	}
 	if !strings.Contains(first.String(), "FAULT") {
 		t.Errorf("the story has no fault:\n%s", &first)
+	}
+}
+
+func TestVarietiesStayWithinThePromises(t *testing.T) {
+	var longest time.Duration
+	for seed := range uint64(500) {
+		p := newPlan(Clean, Varieties(), seed)
+		s := p.scenario
+		var ways []time.Duration
+		for _, g := range s.Fleet {
+			ways = append(ways, s.Links[g.Link].Delay+s.Links[g.Link].Jitter)
+		}
+		slices.Sort(ways)
+		roundTrip := 2 * (ways[len(ways)-1] + ways[len(ways)-2])
+		if longest = max(longest, roundTrip); roundTrip > 3*time.Second || roundTrip.Seconds() > p.stretch {
+			t.Errorf("seed %d has a round trip of %v, and stretches bounds by %v", seed, roundTrip, p.stretch)
+		}
+		if last := len(s.Faults) - 1; last >= 0 && s.Faults[last].At > p.mendedAt {
+			t.Errorf("seed %d has a fault after %v", seed, p.mendedAt)
+		}
+	}
+	if longest < 2900*time.Millisecond {
+		t.Errorf("the longest round trip is only %v", longest)
+	}
+}
+
+func TestPairsAloneLeaveFieldLinksAndDefaults(t *testing.T) {
+	blocking := 0
+	for seed := range uint64(100) {
+		s := newPlan(Clean, []Variety{Pairs}, seed).scenario
+		for _, g := range s.Fleet {
+			if s.Links[g.Link] != scenario.FieldLink() || s.BudgetOf(g) != s.Budget() {
+				t.Fatalf("seed %d has %+v", seed, g)
+			}
+		}
+		if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Op == scenario.OpBlock }) {
+			blocking++
+		}
+	}
+	if blocking < 60 {
+		t.Errorf("only %d of 100 runs block a pair", blocking)
 	}
 }

@@ -37,7 +37,11 @@ type plan struct {
 	// scrambles are faults that a scenario cannot express. Each has an empty
 	// corrupt at the same time, so the checker knows that garbage was planted.
 	scrambles []scramble
-	quietAt   time.Duration
+	// quietAt is when faults stop, and mendedAt when the last blocked pair is mended.
+	quietAt, mendedAt time.Duration
+	varieties         []Variety
+	// stretch multiplies the promises' bounds, which are for round trips of up to 1 s.
+	stretch float64
 }
 
 type scramble struct {
@@ -45,8 +49,8 @@ type scramble struct {
 	id skipplus.ID
 }
 
-func newPlan(mode Mode, seed uint64) *plan {
-	p := &plan{mode: mode, random: rand.New(rand.NewPCG(seed, uint64(len(mode))))}
+func newPlan(mode Mode, varieties []Variety, seed uint64) *plan {
+	p := &plan{mode: mode, stretch: 1, random: rand.New(rand.NewPCG(seed, uint64(len(mode))))}
 	p.settings = sim.Settings{Seed: seed, IPv6: p.oneIn(3)}
 	p.quietAt = p.between(2*time.Second, 40*time.Second)
 	p.scenario = &scenario.Scenario{Length: p.quietAt + time.Second, Links: links, Groups: map[string][]skipplus.ID{}}
@@ -61,6 +65,8 @@ func newPlan(mode Mode, seed uint64) *plan {
 	}
 	p.planFaults()
 	p.planRequests()
+	p.mendedAt = p.quietAt
+	p.vary(varieties, seed)
 	return p
 }
 

@@ -1,12 +1,14 @@
 package chaos
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -28,6 +30,8 @@ const (
 	idleWakeupsPerSecond = 10
 )
 
+var errRefused = errors.New("refusal")
+
 // tie says that one gateway has held the address of another.
 type tie struct{ holder, held *sim.Node }
 
@@ -37,13 +41,18 @@ type tie struct{ holder, held *sim.Node }
 // they may join more than the visible ties do. Hence the demand is twofold: no
 // tie may end up between two components, and each component must settle.
 type quiet struct {
-	world *sim.World
-	began time.Duration
-	ties  []tie
+	world   *sim.World
+	began   time.Duration
+	ties    []tie
+	stretch float64
 }
 
-func beginQuiet(world *sim.World) *quiet {
-	return &quiet{world: world, began: world.Now(), ties: tiesOf(world, neighborsOf)}
+func beginQuiet(world *sim.World, stretch float64) *quiet {
+	return &quiet{world: world, began: world.Now(), ties: tiesOf(world, neighborsOf), stretch: stretch}
+}
+
+func (q *quiet) allow(limit time.Duration) time.Duration {
+	return time.Duration(q.stretch * float64(limit))
 }
 
 func neighborsOf(n *sim.Node) (pointers []wire.Pointer) {
@@ -111,7 +120,7 @@ func (q *quiet) settle(deadline time.Duration) ([]*sim.Expectation, error) {
 func (q *quiet) elapsed() time.Duration { return (q.world.Now() - q.began).Round(time.Second) }
 
 func (q *quiet) demandRepair() error {
-	if _, err := q.settle(q.began + repairLimit); err != nil {
+	if _, err := q.settle(q.began + q.allow(repairLimit)); err != nil {
 		return fmt.Errorf("P2: %w", err)
 	}
 	for {
@@ -130,19 +139,19 @@ func (q *quiet) demandRepair() error {
 // demandCalm wants settled overlays to answer rightly, stay as they are, and fall idle.
 func (q *quiet) demandCalm(overlays []*sim.Expectation) error {
 	for _, overlay := range overlays {
-		if err := q.world.Settle(overlay, findLimit); err != nil {
+		if err := q.world.Settle(overlay, q.allow(findLimit)); err != nil {
 			return fmt.Errorf("P4: %w", err)
 		}
-		if err := demandLookups(q.world, overlay.Nodes); err != nil {
+		if err := demandLookups(q.world, overlay.Nodes, q.allow(record.Patience)); err != nil {
 			return fmt.Errorf("P4: %w", err)
 		}
 	}
-	q.world.RunFor(coolDown)
+	q.world.RunFor(q.allow(coolDown))
 	return q.demandIdle()
 }
 
 // demandLookups has each member find the one half way round, and be told that an absent id is absent.
-func demandLookups(world *sim.World, members []*sim.Node) error {
+func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration) error {
 	if len(members) < 2 {
 		return nil
 	}
@@ -153,7 +162,7 @@ func demandLookups(world *sim.World, members []*sim.Node) error {
 		target := members[(i+len(members)/2)%len(members)].ID()
 		for _, id := range []skipplus.ID{target, unusedAfter(world, target)} {
 			call := sim.LookupCall(id)
-			call.Timeout = 10 * time.Second
+			call.Timeout = timeout
 			origin.Ask(0, call)
 			calls = append(calls, call)
 		}
@@ -165,8 +174,9 @@ func demandLookups(world *sim.World, members []*sim.Node) error {
 			want = gateway.Answer{Outcome: gateway.Found, Gateway: target.Pointer()}
 		}
 		if got := call.Answer; got.Outcome != want.Outcome || got.Gateway != want.Gateway {
-			return fmt.Errorf("in a settled fleet, %v looked up %v: %v %v (%s), want %v",
-				call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome)
+			kind := cmp.Or(map[gateway.Outcome]error{gateway.Found: ErrWrongAnswer, gateway.NotFound: ErrFalseDenial}[got.Outcome], errRefused)
+			return fmt.Errorf("%w in a settled fleet: %v looked up %v: %v %v (%s), want %v",
+				kind, call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome)
 		}
 	}
 	return nil

@@ -25,12 +25,12 @@ type storyteller struct {
 func (s *storyteller) introduce() {
 	sc := s.plan.scenario
 	s.ids = slices.Sorted(slices.Values(sc.Members(scenario.GroupAll)))
-	fmt.Fprintf(s.out, "%s run %+v, mischief %+v, cold=%t, quiet from %v\n",
-		s.plan.mode, s.plan.settings, s.plan.mischief, sc.Cold, s.plan.quietAt)
+	fmt.Fprintf(s.out, "%s run varying %v, %+v, mischief %+v, cold=%t, quiet from %v\n",
+		s.plan.mode, s.plan.varieties, s.plan.settings, s.plan.mischief, sc.Cold, s.plan.quietAt)
 	for _, id := range s.ids {
 		g := sc.Fleet[slices.IndexFunc(sc.Fleet, func(g scenario.Gateway) bool { return g.ID == id })]
-		fmt.Fprintf(s.out, "%s is %v: bits %08b, slot %d, %s link, up=%t\n",
-			s.name(id), id, oracle.Bits(skipplus.DefaultNetwork, id)>>56, g.Slot, g.Link, g.Up)
+		fmt.Fprintf(s.out, "%s is %v: bits %08b, slot %d, up=%t, link %v, budget %v\n",
+			s.name(id), id, oracle.Bits(skipplus.DefaultNetwork, id)>>56, g.Slot, g.Up, sc.Links[g.Link], sc.BudgetOf(g))
 	}
 	for _, h := range sc.Pointers {
 		fmt.Fprintf(s.out, "%s holds %s\n", s.name(h.Holder), s.pointers(h.Pointer))

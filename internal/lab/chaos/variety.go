@@ -1,0 +1,136 @@
+package chaos
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Variety is a way in which the gateways of a run may differ from one another.
+type Variety string
+
+// The varieties. Without any, a clean run has field links and the default settings.
+const (
+	// Links go from 64 kbit/s up, with up to 5% loss at each end and a round trip of up to 3 s.
+	Links Variety = "links"
+	// Budgets are any allowed budget and round.
+	Budgets Variety = "budgets"
+	// Pairs of gateways cannot reach each other, though a third reaches both.
+	Pairs Variety = "pairs"
+)
+
+// Varieties returns all varieties.
+func Varieties() []Variety { return []Variety{Links, Budgets, Pairs} }
+
+const (
+	// longestOneWay is half of the longest round trip that the promises cover.
+	longestOneWay = 1500 * time.Millisecond
+	// frugalStretch is how much longer a fleet with budgets below the default may take. No promise sets a time for those.
+	frugalStretch = 3
+)
+
+// vary applies some of the allowed varieties, and at least one. It has its own
+// randomness, so that a seed has the same fleet, faults and requests with them as without.
+func (p *plan) vary(allowed []Variety, seed uint64) {
+	if len(allowed) == 0 {
+		return
+	}
+	defer func(usual *rand.Rand) { p.random = usual }(p.random)
+	p.random = rand.New(rand.NewPCG(seed, 0))
+	allowed = slices.Compact(slices.Sorted(slices.Values(allowed)))
+	certain := pick(p.random, allowed)
+	for _, variety := range allowed {
+		if variety == certain || p.oneIn(3) {
+			p.varieties = append(p.varieties, variety)
+			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs}[variety]()
+		}
+	}
+}
+
+// some returns one gateway of the fleet, a few, or all.
+func (p *plan) some() (chosen []*scenario.Gateway) {
+	fleet := p.scenario.Fleet
+	count := pick(p.random, []int{1, 1 + len(fleet)/4, 1 + len(fleet)/4, len(fleet)})
+	for _, place := range p.random.Perm(len(fleet))[:count] {
+		chosen = append(chosen, &fleet[place])
+	}
+	return chosen
+}
+
+// varyLinks gives the first gateway that it picks a share of the longest way, and the others at most the rest.
+func (p *plan) varyLinks() {
+	s, usual := p.scenario, links["slow"].Delay+links["slow"].Jitter
+	s.Links = maps.Clone(s.Links)
+	longest := pick(p.random, []time.Duration{usual, 2 * usual, longestOneWay / 3, longestOneWay / 2, longestOneWay - usual})
+	others := min(longest, longestOneWay-longest)
+	for i, g := range p.some() {
+		way := longest
+		if i > 0 {
+			way = p.between(0, others)
+		}
+		jitter := p.between(0, min(way, 250*time.Millisecond))
+		g.Link = fmt.Sprintf("link%d", i)
+		s.Links[g.Link] = scenario.Link{
+			Delay: way - jitter, Jitter: jitter, Loss: pick(p.random, []float64{0, 0.005, 0.02, 0.05}),
+			KbitPerSecond: pick(p.random, []float64{64, 64, 96, 128, 256, 1000, 0}),
+		}
+	}
+	p.stretch = max(p.stretch, 2*(longest+others).Seconds())
+}
+
+func (p *plan) varyBudgets() {
+	usual := p.scenario.Budget()
+	for _, g := range p.some() {
+		g.Round = pick(p.random, []time.Duration{10 * time.Millisecond, usual.Round, usual.Round, 250 * time.Millisecond, scenario.MaxRound})
+		g.RoundDatagrams = pick(p.random, []int{scenario.MinDatagrams, scenario.MinDatagrams, 16, usual.Datagrams, 256})
+		if g.Round > usual.Round || g.RoundDatagrams < usual.Datagrams {
+			p.stretch = max(p.stretch, frugalStretch)
+		}
+	}
+}
+
+// blockPairs blocks pairs at random, or one gateway from those nearest to it. The first
+// gateway, which a clean run never loses, reaches everyone. Most blocks last until the requests end.
+func (p *plan) blockPairs() {
+	s := p.scenario
+	ids := slices.Sorted(slices.Values(s.Members(scenario.GroupAll)[1:]))
+	if p.mode == Clean {
+		p.mendedAt = s.Length
+	}
+	place, share := p.random.IntN(len(ids)), pick(p.random, []float64{0.02, 0.05, 0.15})
+	reach := 1 + p.random.IntN(1+len(ids)/3)
+	p.part(ids[place], slices.Concat(ids[max(0, place-reach):place], ids[place+1:min(len(ids), place+1+p.random.IntN(reach+1))]))
+	if p.oneIn(3) {
+		share = 0
+	}
+	for i, id := range ids {
+		p.part(id, slices.DeleteFunc(slices.Clone(ids[i+1:]), func(skipplus.ID) bool { return p.random.Float64() >= share }))
+	}
+	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+}
+
+// part blocks one gateway from others, mostly both ways.
+func (p *plan) part(id skipplus.ID, others []skipplus.ID) {
+	if len(others) == 0 {
+		return
+	}
+	s := p.scenario
+	one, rest := fmt.Sprintf("blocked%d", len(s.Groups)), fmt.Sprintf("blocked%d", len(s.Groups)+1)
+	s.Groups[one], s.Groups[rest] = []skipplus.ID{id}, others
+	from, to := p.between(0, p.quietAt), p.mendedAt
+	if p.oneIn(4) {
+		to = p.between(from, to)
+	}
+	ways := [][2]string{{one, rest}, {rest, one}}
+	for _, way := range pick(p.random, [][][2]string{ways, ways, ways, ways[:1], ways[1:]}) {
+		s.Faults = append(s.Faults,
+			scenario.Fault{At: from, Op: scenario.OpBlock, Group: way[0], To: way[1]},
+			scenario.Fault{At: to, Op: scenario.OpUnblock, Group: way[0], To: way[1]})
+	}
+}
