@@ -3,6 +3,7 @@ package sim
 // Each test here is a way in which a similar directory has failed in the field.
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -124,7 +125,7 @@ func TestFieldAMachineMovesToAnotherFleet(t *testing.T) {
 
 func TestFieldANeighborListOutgrowsOnePacket(t *testing.T) {
 	t.Parallel()
-	const size, ipv6MTU = 80, 1280
+	const size, smallestMTU = 80, 576
 	f, _ := newFleet(t, Settings{Seed: 1, IPv6: true}, 0)
 	// With one value of the first bit missing, everyone is everyone's neighbor.
 	for id := skipplus.ID(0); len(f.Nodes()) < size; id += skipplus.MaxID / 1000 {
@@ -136,8 +137,8 @@ func TestFieldANeighborListOutgrowsOnePacket(t *testing.T) {
 	if stable, _ := f.Nodes()[0].TableSize(); stable != size-1 {
 		t.Errorf("a gateway has %d neighbors, want %d", stable, size-1)
 	}
-	if largest := link.PacketBytes(f.Address(0), f.Meter().LargestDatagram); largest > ipv6MTU {
-		t.Errorf("a packet had %d bytes", largest)
+	if largest := link.PacketBytes(netip.MustParseAddrPort("192.0.2.1:1"), f.Meter().LargestDatagram); largest > smallestMTU {
+		t.Errorf("over IPv4 a packet would have had %d bytes", largest)
 	}
 }
 

@@ -94,7 +94,7 @@ func (g *Gateway) contact(l *lead, share share) {
 	g.putAlarm(nil)
 	if l.owedReply || l.challenge.tries == 1 {
 		if referrals := g.referralsFor(l); len(referrals) > 0 {
-			g.put(&wire.Refer{Pointers: referrals})
+			g.put(&wire.Refer{Pointers: wire.Fitting(referrals, g.room()-wire.MaxFrameBytes-1)})
 		}
 	}
 	l.echo, l.owedReply = 0, false

@@ -11,7 +11,7 @@ import (
 const (
 	// fromBytes is the room that every datagram leaves at its start for a wire.From.
 	fromBytes       = 21
-	maxMessageBytes = wire.MaxPayloadBytes - fromBytes
+	maxMessageBytes = wire.PackedBytes - wire.SealBytes - fromBytes
 )
 
 // port turns messages into datagrams and back.

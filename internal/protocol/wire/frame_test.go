@@ -70,3 +70,15 @@ func TestEncodingDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations", allocations)
 	}
 }
+
+func TestAListIsCutToItsRoom(t *testing.T) {
+	var encoder Encoder
+	pointers := []Pointer{six, four, six, four}
+	for room := range 100 {
+		fitting := Fitting(pointers, room)
+		used := encoder.Room(&Refer{Pointers: fitting}) - encoder.Room(&Refer{})
+		if used > room || len(fitting) < len(pointers) && used+MaxPointerBytes <= room {
+			t.Errorf("%d pointers take %d bytes of %d", len(fitting), used, room)
+		}
+	}
+}

@@ -10,6 +10,9 @@ import (
 const (
 	// MaxDatagramBytes fits one IPv6 packet at the smallest MTU, 1280.
 	MaxDatagramBytes = 1200
+	// PackedBytes is how far a datagram is filled. It fits the 576 bytes that IPv4 paths carry
+	// whole, so no gateway has to find a path's MTU, which filtered ICMP would hide.
+	PackedBytes = 548
 	// MaxProfileBytes bounds what a gateway publishes about itself.
 	MaxProfileBytes = 256
 )

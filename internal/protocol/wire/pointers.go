@@ -85,6 +85,16 @@ func (p Pointer) BytesAfter(list []Pointer) int {
 	return max(1+id+ip+port, minPointerBytes)
 }
 
+// Fitting returns as many of the first pointers as a list can hold in room bytes, its count apart.
+func Fitting(pointers []Pointer, room int) []Pointer {
+	for i, pointer := range pointers {
+		if room -= pointer.BytesAfter(pointers[:i]); room < 0 {
+			return pointers[:i]
+		}
+	}
+	return pointers
+}
+
 func (c *codec) pointers(pointers *[]Pointer) {
 	flat := beforeFirst
 	for i := range count(c, pointers) {
