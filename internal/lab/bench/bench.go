@@ -32,7 +32,8 @@ type Figures struct {
 	LookupsPerCPUSecond float64
 }
 
-// String returns the five figures, one a line. A repair that never ended is "never".
+// String returns the figures, one a line: the measure over all answers, and then the
+// five that earlier commits print too. A repair that never ended is "never".
 func (f Figures) String() string {
 	r, repair := f.Storm.Report, "never"
 	i := slices.IndexFunc(r.Phases, func(p report.Phase) bool { return p.Name == stormPhase })
@@ -40,6 +41,12 @@ func (f Figures) String() string {
 		repair = fmt.Sprintf("%.0f", *r.Phases[i].RepairMS)
 	}
 	var text strings.Builder
+	fmt.Fprintf(&text, "answers_storm_p99_ms %.0f\n", r.Answers.StormP99MS)
+	for _, kind := range r.Answers.Kinds() {
+		fmt.Fprintf(&text, "%s_p99_ms %.0f\n", strings.ReplaceAll(kind.Name, " ", "_"), kind.StormP99MS)
+	}
+	fmt.Fprintf(&text, "answers_gave_up %d\nanswers_denied %d\n", r.Answers.GaveUp, r.Answers.Denied)
+	fmt.Fprintf(&text, "join_p99_ms %.0f\n", r.Joins.P99MS)
 	fmt.Fprintf(&text, "storm_p99_ms %.0f\n", r.Lookups.StormP99MS)
 	fmt.Fprintf(&text, "repair_ms %s\n", repair)
 	fmt.Fprintf(&text, "hops_mean %.2f\n", r.Lookups.HopsMean)

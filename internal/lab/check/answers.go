@@ -3,10 +3,10 @@ package check
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -28,7 +28,11 @@ func (f *finding) during(a *record.Attempt) span {
 // wrongf reports an answer that breaks a promise.
 func (j *requestJudge) wrongf(promise string, r *record.Request, a *record.Attempt, f *finding, format string, args ...any) {
 	f.wrong = true
-	j.violatef(promise, a.Answered, "%s sent at %v, %s", describe(r.Request), a.Sent, fmt.Sprintf(format, args...))
+	kind := report.Denial
+	if promise == "P1" {
+		kind = report.Wrong
+	}
+	j.violatef(promise, kind, a.Answered, "%s sent at %v, %s", describe(r.Request), a.Sent, fmt.Sprintf(format, args...))
 }
 
 // judgeDeadlineOf is P1's "every request ends by its deadline".
@@ -38,12 +42,13 @@ func (j *requestJudge) judgeDeadlineOf(r *record.Request, a *record.Attempt, f *
 		return
 	}
 	if j.lives[f.origin].awake.cover(span{a.Sent, min(a.Answered, deadline)}.widened(f.clockError)) {
-		j.violatef("P1", a.Answered, "%s sent at %v with a timeout of %v, had no answer after %v though its origin ran",
+		j.violatef("P1", report.Late, a.Answered, "%s sent at %v with a timeout of %v, had no answer after %v though its origin ran",
 			describe(r.Request), a.Sent, a.Timeout, min(a.Answered, deadline)-a.Sent)
 	}
 }
 
 func (j *requestJudge) judgeLookup(r *record.Request, a *record.Attempt, f *finding) {
+	j.judgeHops(r, a, f)
 	switch a.Outcome {
 	case record.Found:
 		if len(a.Gateways) != 1 || a.Gateways[0].ID != r.Range.From {
@@ -51,7 +56,6 @@ func (j *requestJudge) judgeLookup(r *record.Request, a *record.Attempt, f *find
 			return
 		}
 		j.judgeListed(r, a, f, a.Gateways[0])
-		j.judgeHops(r, a, f)
 	case record.NotFound:
 		j.judgeNotFound(r, a, f)
 	case record.Complete:
@@ -67,16 +71,29 @@ func (j *requestJudge) judgeListed(r *record.Request, a *record.Attempt, f *find
 	}
 }
 
-// judgeHops is P3's bound when stable, and P6's freedom from loops at any time.
+// loopHops is far above the 6 hops that SKIP+ takes among 60,000, and below where a gateway drops a lookup.
+const loopHops = 16
+
+// judgeHops is P3's bound when stable, and P6's freedom from loops at any time. The record has no paths,
+// so a lookup is held to have looped if it took more hops than a path without a loop has use for.
 func (j *requestJudge) judgeHops(r *record.Request, a *record.Attempt, f *finding) {
-	if a.Hops >= len(j.ids) {
-		j.violatef("P6", a.Answered, "%s took %d hops among %d gateways, so it looped", describe(r.Request), a.Hops, len(j.ids))
+	if a.Hops == 0 {
+		return
+	}
+	if a.Hops >= len(j.ids) || a.Hops > loopHops && !j.mayHaveWalked(r, a, f) {
+		j.violatef("P6", report.Detour, a.Answered, "%s took %d hops among %d gateways, so it looped", describe(r.Request), a.Hops, len(j.ids))
 		return
 	}
 	size := j.epochs[j.epochAt(a.Sent)].sizeAround(f.origin)
 	if limit := 3 * math.Log2(float64(size)); float64(a.Hops) > limit && j.exact.cover(f.during(a)) {
-		j.violatef("P3", a.Answered, "%s took %d hops in a stable overlay of %d, over %.1f", describe(r.Request), a.Hops, size, limit)
+		j.violatef("P3", report.Detour, a.Answered, "%s took %d hops in a stable overlay of %d, over %.1f", describe(r.Request), a.Hops, size, limit)
 	}
+}
+
+// mayHaveWalked allows for an overlay that is still little more than a line, on which each hop came nearer.
+func (j *requestJudge) mayHaveWalked(r *record.Request, a *record.Attempt, f *finding) bool {
+	target, _ := j.within(r.Range)
+	return a.Hops <= int(max(target-f.origin, f.origin-target))+1 && j.inUpheaval(f.origin, f.during(a), 1)
 }
 
 func (j *requestJudge) judgePage(r *record.Request, a *record.Attempt, f *finding) {
@@ -99,30 +116,29 @@ func (j *requestJudge) judgePage(r *record.Request, a *record.Attempt, f *findin
 		}
 		j.judgeListed(r, a, f, p)
 	}
-	if a.Outcome != record.Complete || j.judgeOmissions(r, a, f, page) {
+	if a.Outcome == record.Complete {
+		j.judgeOmissions(r, a, f, page)
+	}
+	if a.Outcome != record.Complete || f.missed {
 		j.noteRefusedRange(a, f)
 	}
 }
 
 // judgeOmissions looks at each gateway that a complete page leaves out.
-func (j *requestJudge) judgeOmissions(r *record.Request, a *record.Attempt, f *finding, page skipplus.Range) (missed bool) {
+func (j *requestJudge) judgeOmissions(r *record.Request, a *record.Attempt, f *finding, page skipplus.Range) {
 	listed := a.Gateways
-	first, _ := slices.BinarySearch(j.ids, page.From)
-	for place := int32(first); int(place) < len(j.ids) && j.ids[place] <= page.To; place++ {
+	for place, end := j.within(page); place < end; place++ {
 		for len(listed) > 0 && listed[0].ID < j.ids[place] {
 			listed = listed[1:]
 		}
 		if len(listed) > 0 && listed[0].ID == j.ids[place] {
 			continue
 		}
-		denied, promise := j.judgeDenial(f.origin, place, f.during(a), true)
-		missed, f.missed = missed || denied, f.missed || denied
-		if promise != "" {
+		if promise := j.judgeDenial(r, a, f, place); promise != "" {
 			j.wrongf(promise, r, a, f, "was complete without %s, %s", j.ids[place], j.standing(place, a.Sent))
 			break
 		}
 	}
-	return missed
 }
 
 // noteRefusedRange times how long ranges take to be complete again. Long after

@@ -93,7 +93,11 @@ func TestP4AcknowledgedJoinsAreFound(t *testing.T) {
 		{"not found across a partition", "", func(h *history) { merged(h); h.lookup(45*sec, 20, 5, notFound) }},
 		{"not found on its own side", "P4", func(h *history) { merged(h); h.lookup(45*sec, 0, 5, notFound) }},
 		{"refused for 10 s", "P4", func(h *history) { h.lookup(sec, 0, 5, retry) }},
-		{"refused by an origin out of budget", "", func(h *history) { h.add(busy); h.lookup(sec, 0, 5, retry) }},
+		{"an absent id refused for 10 s", "P4", func(h *history) { h.lookup(sec, 0, 99, retry) }},
+		{"a feeder refused for 10 s", "P4", func(h *history) { h.feeder(sec, retry) }},
+		{"refused by an origin that asks too much", "", func(h *history) { h.flood(sec, 0); h.lookup(sec, 0, 5, retry) }},
+		{"refused while only the target asks too much", "P4", func(h *history) { h.flood(sec, 5); h.lookup(sec, 0, 5, retry) }},
+		{"refused by an origin that only sends much", "P4", func(h *history) { h.add(busy); h.lookup(sec, 0, 5, retry) }},
 		{"refused while only a bystander is busy", "P4", func(h *history) { h.add(busy); h.lookup(sec, 1, 5, retry) }},
 		{"refused in a small burst of requests", "P4", func(h *history) {
 			h.add(busy)
@@ -101,7 +105,8 @@ func TestP4AcknowledgedJoinsAreFound(t *testing.T) {
 				h.lookup(2*sec, 1, 5, retry)
 			}
 		}},
-		{"refused during repair", "", func(h *history) { h.crash(); h.lookup(11*sec, 0, 6, retry); h.feeder(11*sec, retry) }},
+		{"a crashed id and its feeder, refused during repair", "", func(h *history) { h.crash(); h.lookup(11*sec, 0, 5, retry); h.feeder(11*sec, retry) }},
+		{"the same id, refused 30 s on", "P4", func(h *history) { h.crash(); h.lookup(40*sec, 0, 5, retry) }},
 		{"omitted once stable, soon after a merge", "P4", func(h *history) {
 			h.split()
 			h.settle(55*sec, allBut())
@@ -184,15 +189,27 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 	miss := func(h *history) { h.crash(); h.lookup(11*sec, 20, 16, notFound) }
 	runStories(t, []story{
-		{"garbage was planted", "", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); miss(h) }},
-		{"true pointers were introduced", "P8", func(h *history) { h.on(5*sec, scenario.OpIntroduce, 30); miss(h) }},
-		{"links are degraded", "", func(h *history) { h.west(5*sec, scenario.OpDegrade); miss(h) }},
-		{"a one-way block stands", "", func(h *history) { h.west(5*sec, scenario.OpBlock); miss(h) }},
-		{"links are worse than field links", "", func(h *history) { h.Links["field"] = scenario.Link{Loss: 0.1}; miss(h) }},
-		{"the fleet started cold", "", func(h *history) {
+		{"garbage was planted", "", func(h *history) { h.on(10*sec, scenario.OpCorrupt, 30); miss(h) }},
+		{"garbage was planted, and cleared", "P8", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); miss(h) }},
+		{"true pointers were introduced", "P8", func(h *history) { h.on(10*sec, scenario.OpIntroduce, 30); miss(h) }},
+		{"others' links are dead", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 1}, span(0, 10)...); miss(h) }},
+		{"others are blocked", "P8", func(h *history) { h.west(5*sec, scenario.OpBlock); miss(h) }},
+		{"all links are worse than field links", "P8", func(h *history) { h.Links["field"] = scenario.Link{Loss: 0.1}; miss(h) }},
+		{"its link loses 30%", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 0.3}, 16); miss(h) }},
+		{"its link loses 40%", "", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 0.4}, 16); miss(h) }},
+		{"its link faded for 1.5 s", "P8", func(h *history) { h.fade(9*sec, 1500*ms, 16); miss(h) }},
+		{"its link faded for longer", "", func(h *history) { h.fade(9*sec, 1600*ms, 16); miss(h) }},
+		{"its round trip has long been 3 s", "P8", func(h *history) { h.slow(16, 1480*ms); miss(h) }},
+		{"its round trip has long been 4 s", "", func(h *history) { h.slow(16, 2*sec); miss(h) }},
+		{"its round trip has just grown to 2 s", "", func(h *history) { h.degrade(5*sec, scenario.Link{Delay: sec}, 16); miss(h) }},
+		{"it is blocked from the origin", "P8", func(h *history) { h.block(5*sec, []int{16}, []int{20}); miss(h) }},
+		{"it is blocked from its neighbors", "P8", func(h *history) { h.block(5*sec, []int{16}, neighborsOf(16)); miss(h) }},
+		{"it is blocked from all but one neighbor", "P8", func(h *history) { h.block(5*sec, []int{16}, allBut(15, 16)); miss(h) }},
+		{"it is blocked from everyone", "", func(h *history) { h.block(5*sec, []int{16}, allBut(16)); miss(h) }},
+		{"the fleet started cold, and is not yet exact", "", func(h *history) {
 			h.coldLine(span(1, fleetSize))
 			h.join(sec, allBut()...)
-			h.settle(sec, allBut())
+			h.add(record.Neighbor{At: sec, Gateway: id(20), Peer: h.pointer(19)})
 			miss(h)
 		}},
 		{"the survivors are no longer one overlay", "", func(h *history) {

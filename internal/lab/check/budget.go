@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
@@ -21,22 +22,19 @@ const (
 func (c *checker) judgeTraffic(gateway int32, t record.Traffic) {
 	budget := c.budgets[gateway]
 	if t.PeakDatagrams > budget.Datagrams {
-		c.violatef("P5", t.From, "%s sent %d datagrams in a round, over its %d", t.Gateway, t.PeakDatagrams, budget.Datagrams)
+		c.violatef("P5", report.Flood, t.From, "%s sent %d datagrams in a round, over its %d", t.Gateway, t.PeakDatagrams, budget.Datagrams)
 	}
 	if t.PeakBytes > budget.Bytes {
-		c.violatef("P5", t.From, "%s sent %d bytes in a round, over its %d", t.Gateway, t.PeakBytes, budget.Bytes)
+		c.violatef("P5", report.Flood, t.From, "%s sent %d bytes in a round, over its %d", t.Gateway, t.PeakBytes, budget.Bytes)
 	}
 	if t.LargestBytes > record.MaxDatagramBytes {
-		c.violatef("P5", t.From, "%s sent a datagram of %d bytes, over %d", t.Gateway, t.LargestBytes, record.MaxDatagramBytes)
+		c.violatef("P5", report.Flood, t.From, "%s sent a datagram of %d bytes, over %d", t.Gateway, t.LargestBytes, record.MaxDatagramBytes)
 	}
 	peak := &c.report.Peak
 	peak.DatagramsPerRound, peak.BytesPerRound = max(peak.DatagramsPerRound, t.PeakDatagrams), max(peak.BytesPerRound, t.PeakBytes)
 
 	// Half the budget is kept for repair, so requests may be shed from there on.
 	busy := 2*t.PeakDatagrams >= budget.Datagrams || 2*t.PeakBytes >= budget.Bytes
-	if busy {
-		c.lives[gateway].busy = append(c.lives[gateway].busy, span{t.From, t.To})
-	}
 	c.spreadTraffic(t, busy)
 }
 
@@ -76,7 +74,7 @@ func (c *checker) judgeSize(s step, limit *tableCap) {
 	size := int(s.number)
 	c.report.Peak.Pointers = max(c.report.Peak.Pointers, size)
 	if allowed := record.MaxPointers + limit.excess; size > allowed {
-		c.violatef("P5", s.at, "the table of %s grew to %d pointers, past %d", c.ids[s.gateway], size, allowed)
+		c.violatef("P5", report.Flood, s.at, "the table of %s grew to %d pointers, past %d", c.ids[s.gateway], size, allowed)
 	}
 	if s.at > limit.plantedBy {
 		limit.excess = max(0, size-record.MaxPointers)

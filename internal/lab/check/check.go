@@ -1,4 +1,4 @@
-// Package check judges a run against promises P1 to P8, and measures it.
+// Package check judges a run against promises P1 to P9, and measures it.
 //
 // It first works out what was true: who ran where (lives), who could reach whom
 // (cuts), and for each stretch between faults which overlays the fleet had to
@@ -36,18 +36,19 @@ type checker struct {
 
 	faults []fault
 	lives  []life
-	cuts   []cut
-	epochs []epoch
+	links  *scenario.LinkPlan
+	// partitions are few. Blocks may be many, so each is listed with the lives that it names.
+	partitions []*cut
+	epochs     []epoch
 	// epochStarts repeats the start of each epoch's burst, for quick searching.
 	epochStarts []time.Duration
-	// impaired holds the times when a block or a degrade was in force.
-	impaired spans
+	// troubled holds the times when any gateway was.
+	troubled spans
+	// fleetNeighbors is SKIP+ over the whole fleet, worked out only if a block calls for it.
+	fleetNeighbors [][]int32
 	// exact holds the times when every stable set was right.
-	exact spans
-	// unsettled holds P4's time after each merge, cold start or planting.
-	unsettled spans
-	// fieldLinks says that no gateway's link is worse than a field link.
-	fieldLinks bool
+	exact     spans
+	upheavals []upheaval
 
 	seconds []second
 	report  *report.Report
@@ -68,8 +69,10 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	}
 	c.findLives(seen.joins)
 	c.findCuts()
+	c.judgeLinks()
 	c.findEpochs()
 	c.replay(seen)
+	c.finishLives()
 	requests, err := c.judgeRequests()
 	if err != nil {
 		return nil, err
@@ -82,11 +85,12 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 
 func newChecker(s *scenario.Scenario, parts []*record.Part) *checker {
 	c := &checker{
-		scenario: s, parts: parts, budget: s.Budget(),
+		scenario: s, parts: parts, links: s.LinkPlan(), budget: s.Budget(),
 		ids: slices.Sorted(slices.Values(s.Members(scenario.GroupAll))), places: make(map[skipplus.ID]int32, len(s.Fleet)),
 		seconds: make([]second, max(1, (s.Length+time.Second-1)/time.Second)),
 		listed:  map[string][]report.Violation{},
 		report: &report.Report{
+			Run: report.Run{Scenario: s.Name, Seed: s.Seed}, Excuses: map[report.Excuse]int{},
 			Gateways: len(s.Fleet), LengthS: s.Length.Seconds(), ViolationCounts: map[string]int{},
 			Violations: []report.Violation{}, Notes: []string{}, Phases: []report.Phase{}, Faults: []report.FaultMark{},
 		},
@@ -98,24 +102,17 @@ func newChecker(s *scenario.Scenario, parts []*record.Part) *checker {
 	for _, g := range s.Fleet {
 		c.budgets[c.places[g.ID]] = s.BudgetOf(g)
 	}
-	c.fieldLinks = !slices.ContainsFunc(s.Fleet, func(g scenario.Gateway) bool { return worseThanField(s.Links[g.Link]) })
 	return c
-}
-
-func worseThanField(link scenario.Link) bool {
-	field := scenario.FieldLink()
-	slower := link.KbitPerSecond > 0 && link.KbitPerSecond < field.KbitPerSecond
-	return slower || link.Loss > field.Loss || link.Delay+link.Jitter > field.Delay+field.Jitter
 }
 
 func (c *checker) notef(format string, args ...any) {
 	c.report.Notes = append(c.report.Notes, fmt.Sprintf(format, args...))
 }
 
-func (c *checker) violatef(promise string, at time.Duration, format string, args ...any) {
+func (c *checker) violatef(promise string, kind report.Kind, at time.Duration, format string, args ...any) {
 	c.report.ViolationCounts[promise]++
 	list := c.listed[promise]
-	list = append(list, report.Violation{Promise: promise, TimeMS: scenario.Millis(at), Detail: fmt.Sprintf(format, args...)})
+	list = append(list, report.Violation{Promise: promise, Kind: kind, TimeMS: scenario.Millis(at), Detail: fmt.Sprintf(format, args...)})
 	if len(list) == 2*violationsListed {
 		list = inTimeOrder(list)[:violationsListed]
 	}

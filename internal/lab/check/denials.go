@@ -1,19 +1,18 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
-// findableAfter is P4's time without faults.
-const findableAfter = 30 * time.Second
-
 func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *finding) {
 	if reason := j.unearned(f.origin, r.Range.From, f.during(a)); reason != "" {
+		f.denied = true
 		j.wrongf("P8", r, a, f, "was not found %s", reason)
 		return
 	}
@@ -21,30 +20,58 @@ func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *fi
 	if !inFleet {
 		return
 	}
-	denied, promise := j.judgeDenial(f.origin, target, f.during(a), false)
-	if f.missed = f.missed || denied; promise != "" {
+	if promise := j.judgeDenial(r, a, f, target); promise != "" {
 		j.wrongf(promise, r, a, f, "was not found, though it was %s", j.standing(target, a.Sent))
 	}
 }
 
-// judgeDenial is P4 and P8, for a not-found or a gap in a complete range. It says
-// whether the target was there to be found, and which promise, if any, that breaks.
-func (c *checker) judgeDenial(origin, target int32, during span, inRange bool) (denied bool, promise string) {
-	if !c.lives[target].findable(during) || !c.reachable(origin, target, during) {
-		return false, ""
+// judgeDenial is P4 and P8, for a not-found or a gap in a complete range. It returns the promise that broke, if any.
+// Denying a gateway whose join is overdue breaks none, and still counts against the measure.
+func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, target int32) (promise string) {
+	l, during := &c.lives[target], f.during(a)
+	if !l.awake.cover(during) || !l.counted.cover(during) || c.partitioned(f.origin, target, during) {
+		return ""
 	}
-	stable := c.exact.cover(during)
+	acknowledged, stretch := l.acknowledged.cover(during), c.links.Stretch(r.Request)
+	f.missed = f.missed || acknowledged && !c.blocked(f.origin, target, during)
+	if excuse := c.excuseDenial(f.origin, target, during, stretch); excuse != "" {
+		f.excuse = cmp.Or(f.excuse, excuse)
+		return ""
+	}
+	switch f.denied = true; {
+	case !acknowledged:
+		return ""
+	case c.rested(during), r.IsRange && c.exact.cover(during):
+		return "P4"
+	default:
+		return "P8"
+	}
+}
+
+func (c *checker) excuseDenial(origin, target int32, during span, stretch scenario.Stretch) report.Excuse {
+	from, to, recent := &c.lives[origin], &c.lives[target], lately(during, stretch)
 	switch {
 	case !c.connected(origin, target, during):
-		return true, ""
-	case c.owed(origin, target, during), inRange && stable:
-		return true, "P4"
-	case !c.fieldLinks || c.impaired.touch(during):
-		return true, ""
-	case !stable && (c.unsettled.touch(during) || c.lives[target].shaken.touch(during)):
-		return true, ""
+		return report.DeniedWhileCutOff
+	case c.walledOff(origin, target, during):
+		return report.DeniedBehindBlock
+	case from.badLink.touch(during), to.badLink.touch(during):
+		return report.DeniedOnBadLink
+	case c.exact.cover(during):
+		// What follows is time to recover, and the fleet has.
+		return ""
+	case to.shaken.touch(recent):
+		return report.DeniedAfterOwnOutage
+	case from.badLink.touch(recent), to.badLink.touch(recent):
+		return report.DeniedOnBadLink
+	case c.walledOff(origin, target, recent):
+		return report.DeniedBehindBlock
+	case from.adrift.touch(recent), to.adrift.touch(recent):
+		return report.DeniedWhileCutOff
+	case c.inUpheaval(origin, during, stretch):
+		return report.DeniedInUpheaval
 	default:
-		return true, "P8"
+		return ""
 	}
 }
 
@@ -59,11 +86,11 @@ func (c *checker) connected(a, b int32, during span) bool {
 	return true
 }
 
-// owed reports whether P4 was in force: no fault for 30 s, nor during the request.
-func (c *checker) owed(origin, target int32, during span) bool {
-	e := &c.epochs[c.epochAt(during.from)]
-	rested := e.calm || during.from >= e.quiet.from+findableAfter
-	return rested && during.to < e.quiet.to && !c.impaired.touch(during) && !e.separates(origin, target)
+// rested reports whether the whole fleet had had no fault for 30 s. That
+// excuses nothing: it only tells a breach of P4 from one of P8 or P9.
+func (c *checker) rested(during span) bool {
+	e, recent := &c.epochs[c.epochAt(during.to)], lately(during, 1)
+	return (e.calm || !e.burst.touches(recent)) && !c.troubled.touch(recent)
 }
 
 // standing words a findable gateway's state, for a violation's detail.
@@ -72,29 +99,4 @@ func (c *checker) standing(gateway int32, at time.Duration) string {
 		return fmt.Sprintf("live and acknowledged since %v", since)
 	}
 	return "live and acknowledged from the start"
-}
-
-// refusal is a lookup that ran out of patience while P4 was in force.
-type refusal struct {
-	request        scenario.Request
-	during         span
-	origin, target int32
-}
-
-// judgeRefusals is P4's "every lookup finds it". P5 lets a gateway that is out of
-// budget refuse, so this waits until the whole load is known.
-func (j *requestJudge) judgeRefusals() {
-	excused := 0
-	for _, r := range j.refused {
-		busy := func(gateway int32) bool { return slices.ContainsFunc(j.lives[gateway].busy, r.during.touches) }
-		if busy(r.origin) || busy(r.target) || j.overloaded(r.during) {
-			excused++
-			continue
-		}
-		j.violatef("P4", r.during.to, "%s sent at %v, was refused for %v with no recent fault, though its target was %s",
-			describe(r.request), r.request.At, record.Patience, j.standing(r.target, r.during.from))
-	}
-	if excused > 0 {
-		j.notef("%d lookups of live gateways were refused for %v while budgets were used up, which P5 allows", excused, record.Patience)
-	}
 }

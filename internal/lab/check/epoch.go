@@ -41,14 +41,23 @@ type epoch struct {
 	// healed partition's sides were still apart.
 	flaw     string
 	unhealed bool
+	// bystanderFlaw is a flaw that no standing block or bad link explains, and impaired says that one stood.
+	bystanderFlaw string
+	impaired      bool
+	// stretch is that of the slowest gateway that ran.
+	stretch scenario.Stretch
 }
 
 // sizeAround returns the size of a gateway's overlay.
 func (e *epoch) sizeAround(gateway int32) int {
+	return e.sizes[e.overlayOf(gateway)]
+}
+
+func (e *epoch) overlayOf(gateway int32) int32 {
 	if e.overlays != nil {
-		return e.sizes[e.overlays[gateway]]
+		return e.overlays[gateway]
 	}
-	return e.sizes[0]
+	return 0
 }
 
 func (e *epoch) separates(a, b int32) bool {

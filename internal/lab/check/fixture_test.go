@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -133,12 +134,20 @@ func (h *history) move(at time.Duration, op scenario.Op, gateway int, slot scena
 func (h *history) ask(request scenario.Request, takes time.Duration, replies ...record.Reply) {
 	request.Row, request.Tag = len(h.requests), "test"
 	h.requests = append(h.requests, request)
-	call := record.NewCall(request)
+	call := record.NewCall(request, h.stretch(request))
 	for now, done := request.At, false; !done; replies = replies[min(1, len(replies)-1):] {
 		call.Begin(now)
 		now, done = call.End(now+takes, replies[0])
 	}
 	h.add(call.Request)
+}
+
+// stretch spares a large history, whose links are all alike, a plan for each request.
+func (h *history) stretch(request scenario.Request) scenario.Stretch {
+	if len(h.Fleet) > fleetSize {
+		return 1
+	}
+	return h.LinkPlan().Stretch(request)
 }
 
 func lookupOf(at time.Duration, origin, target int) scenario.Request {
@@ -239,4 +248,46 @@ func (h *history) split() {
 	h.west(10*sec, scenario.OpPartition)
 	h.settle(15*sec, span(0, 10), span(10, fleetSize))
 	h.west(50*sec, scenario.OpHeal)
+}
+
+// group names some gateways.
+func (h *history) group(gateways []int) string {
+	name := fmt.Sprint(gateways)
+	h.Groups[name] = nil
+	for _, gateway := range gateways {
+		h.Groups[name] = append(h.Groups[name], id(gateway))
+	}
+	return name
+}
+
+func (h *history) degrade(at time.Duration, extra scenario.Link, gateways ...int) {
+	h.fault(scenario.Fault{At: at, Op: scenario.OpDegrade, Group: h.group(gateways), Extra: extra})
+}
+
+func (h *history) fade(at, length time.Duration, gateways ...int) {
+	h.degrade(at, scenario.Link{Loss: 1}, gateways...)
+	h.fault(scenario.Fault{At: at + length, Op: scenario.OpUndegrade, Group: h.group(gateways)})
+}
+
+func (h *history) block(at time.Duration, from, to []int) {
+	h.fault(scenario.Fault{At: at, Op: scenario.OpBlock, Group: h.group(from), To: h.group(to)})
+}
+
+// slow gives a gateway a long delay, from before t=0.
+func (h *history) slow(gateway int, delay time.Duration) {
+	h.Links["slow"], h.Fleet[gateway].Link = scenario.Link{Delay: delay}, "slow"
+}
+
+// flood has an origin ask more than its budget carries.
+func (h *history) flood(at time.Duration, origin int) {
+	for range 1000 {
+		h.lookup(at, origin, 20, h.found(20, 2))
+	}
+}
+
+func neighborsOf(gateway int) (neighbors []int) {
+	for _, neighbor := range oracle.Fleet(skipplus.DefaultNetwork, newHistory(fleetSize).Members(scenario.GroupAll))[gateway] {
+		neighbors = append(neighbors, int(neighbor))
+	}
+	return neighbors
 }

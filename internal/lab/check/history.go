@@ -142,6 +142,8 @@ func (c *checker) findObservers() error {
 			l := &c.lives[reader.place(id)]
 			if l.watched.add(watchOf(part)); part.Finished {
 				l.watchedOutFrom = min(l.watchedOutFrom, watchOf(part).from)
+			} else {
+				l.named(span{part.Until, part.Until + unmarkedAtMost})
 			}
 		}
 		if reader.err != nil {

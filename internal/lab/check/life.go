@@ -20,13 +20,12 @@ type life struct {
 	awake spans
 	// acknowledged holds the moments at which its join surely stood.
 	acknowledged spans
-	// shaken follows its own pauses and moves, after which it has P4's time to be found.
-	shaken spans
+	// counted adds those at which it has had time enough to join.
+	counted spans
+	trouble
 	// neighbored holds the times at which it had a stable neighbor below its id, and above.
 	neighbored [2]spans
 	boots      []boot
-	// busy holds the seconds in which it used all of a round's share for requests.
-	busy []span
 }
 
 // stay is a stretch at one address.
@@ -105,6 +104,9 @@ type biographer struct {
 }
 
 func (b *biographer) apply(f fault) {
+	if f.Op != scenario.OpIntroduce {
+		b.named(f.span)
+	}
 	switch {
 	case f.Op == scenario.OpStart:
 		b.stop(f.span)
@@ -118,11 +120,11 @@ func (b *biographer) apply(f fault) {
 		b.paused, b.mayFrom = true, f.span.from
 	case f.Op == scenario.OpResume && b.paused:
 		b.paused, b.mayFrom, b.sureFrom = false, f.span.from, f.span.to
-		b.shaken.add(span{f.span.from, f.span.to + findableAfter})
+		b.shaken.add(f.span)
 	case f.Op == scenario.OpReaddress:
 		b.stays = append(b.stays, stay{span{b.mayFrom, f.span.to}, b.slot, b.paused})
 		b.slot, b.mayFrom = f.Slot, f.span.from
-		b.shaken.add(span{f.span.from, f.span.to + findableAfter})
+		b.shaken.add(f.span)
 	}
 }
 

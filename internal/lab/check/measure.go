@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,30 +39,38 @@ func (c *checker) secondsOver(during span) []second {
 // measure fills in the report's figures.
 func (c *checker) measure(requests *requestJudge) {
 	r := c.report
-	r.Traffic, r.ByTag = requests.all.figures(0, len(c.seconds)), map[string]report.Traffic{}
+	all := traffic(slices.Collect(maps.Values(requests.byTag)))
+	all.sort()
+	r.Traffic, r.ByTag = all.figures(0, len(c.seconds)), map[string]report.Traffic{}
 	for tag, tagged := range requests.byTag {
-		r.ByTag[tag] = tagged.figures(0, len(c.seconds))
+		r.ByTag[tag] = traffic{tagged}.figures(0, len(c.seconds))
 	}
 	for i, phase := range c.scenario.Phases {
-		r.Phases = append(r.Phases, c.measurePhase(phase, &requests.all, requests.lastRefusedRange[i]))
+		r.Phases = append(r.Phases, c.measurePhase(phase, all, requests.lastRefusedRange[i]))
 	}
 	r.Peak.Pointers = max(r.Peak.Pointers, r.Peak.StableNeighbors)
 	r.Joins = c.measureJoins(span{0, forever})
 	r.IdleBytesPerGatewayS = c.measureIdle()
 	c.markFaults()
 	for i, s := range c.seconds {
-		s.TimeS = i
-		if w := requests.all.lookups.between(i, i+1).timedWaits(); len(w) > 0 {
+		s.TimeS, r.BytesSent = i, r.BytesSent+s.Bytes
+		if w := all.of(answerKinds...).timed(i, i+1); w.count() > 0 {
+			s.AnswerP99MS = new(w.percentile(99))
+		}
+		if w := all.of(deadID).timed(i, i+1); w.count() > 0 {
+			s.DeadP99MS = new(w.percentile(99))
+		}
+		if w := all.of(allLookups).timed(i, i+1); w.count() > 0 {
 			s.LookupP50MS, s.LookupP99MS, s.FoundIn3S = new(w.percentile(50)), new(w.percentile(99)), new(w.promptShare())
 		}
-		if w := requests.all.ranges.between(i, i+1).timedWaits(); len(w) > 0 {
+		if w := all.of(allRanges).timed(i, i+1); w.count() > 0 {
 			s.RangeP99MS, s.CompleteIn3S = new(w.percentile(99)), new(w.promptShare())
 		}
 		r.Timeline = append(r.Timeline, s.Second)
 	}
 }
 
-func (c *checker) measurePhase(phase scenario.Phase, requests *trafficSeries, lastRefusedRange time.Duration) report.Phase {
+func (c *checker) measurePhase(phase scenario.Phase, requests traffic, lastRefusedRange time.Duration) report.Phase {
 	index, lastFault := c.epochOf(phase)
 	e, from, to := &c.epochs[index], c.secondIndex(phase.From), c.secondIndex(max(phase.From, phase.To-1))+1
 	since := func(at time.Duration) *float64 {
@@ -104,7 +113,9 @@ func (c *checker) measureJoins(within span) (joins report.Joins) {
 			}
 		}
 	}
-	joins.P50MS, joins.P99MS, joins.MaxMS = all.percentile(50), all.percentile(99), all.percentile(100)
+	slices.Sort(all)
+	sorted := pool{all}
+	joins.P50MS, joins.P99MS, joins.MaxMS = sorted.percentile(50), sorted.percentile(99), sorted.percentile(100)
 	return joins
 }
 

@@ -18,15 +18,12 @@ const lingering = 10 * time.Second
 func (r *replayer) regroup(e *epoch, faults []*fault, presumed map[int32]bool) {
 	before := r.network
 	r.network = r.networkAt(e.quiet.from, presumed)
-	overlays, merging := r.findOverlays(e)
-	for _, f := range faults {
-		r.healing = r.healing || f.Op == scenario.OpHeal
-		_, undoing := undoes[f.Op]
-		merging = merging || undoing || f.Op == scenario.OpCorrupt
-	}
-	if merging {
-		r.unsettled.add(span{e.burst.from, e.burst.to + findableAfter})
-	}
+	overlays, pieces := r.findOverlays(e, faults)
+	r.healing = r.healing || slices.ContainsFunc(faults, func(f *fault) bool { return f.Op == scenario.OpHeal })
+	e.setOverlays(overlays)
+	r.noteUpheaval(e, faults, overlays, pieces)
+	r.overlays = overlays
+	r.noteStragglers(e, faults, pieces)
 
 	needed := 0
 	r.oracle.Regroup(overlays, func(gateway int32, old []int32) {
@@ -44,7 +41,6 @@ func (r *replayer) regroup(e *epoch, faults []*fault, presumed map[int32]bool) {
 			}
 		}
 	}
-	e.setOverlays(overlays)
 }
 
 // networkAt also brings the set of judged gateways up to date.
@@ -64,34 +60,46 @@ func (r *replayer) networkAt(at time.Duration, presumed map[int32]bool) *network
 	return n
 }
 
-// findOverlays also reports a merge: acknowledged gateways that belong in one
-// overlay are not joined by stable pointers, or an overlay has none to grow from.
-func (r *replayer) findOverlays(e *epoch) (overlays []int32, merging bool) {
-	var acknowledged []int32
-	for gateway, judged := range r.judged.members {
-		if judged && r.lives[gateway].acknowledged.cover(instant(e.quiet.from)) {
-			acknowledged = append(acknowledged, int32(gateway))
-		}
-	}
+// findOverlays numbers each running gateway's overlay. It also numbers the pieces
+// that stable pointers alone make of the acknowledged ones.
+func (r *replayer) findOverlays(e *epoch, faults []*fault) (overlays, pieces []int32) {
 	linked := newComponents(r.network)
 	linked.linkStable(r.tables)
-	standing := len(linked.rootsOf(acknowledged))
-	if e.calm {
-		// The scenario says that these are one overlay, whatever their tables say.
-		for _, gateway := range acknowledged {
-			linked.link(gateway, r.network.slots[acknowledged[0]])
+	pieces = linked.overlays()
+	first := scenario.NoSlot
+	for gateway, judged := range r.judged.members {
+		if !judged || !r.lives[gateway].acknowledged.cover(instant(e.quiet.from)) {
+			pieces[gateway] = oracle.Absent
+		} else if e.calm {
+			// The scenario says that these are one overlay, whatever their tables say.
+			if first == scenario.NoSlot {
+				first = r.network.slots[gateway]
+			}
+			linked.link(int32(gateway), first)
+		}
+	}
+	if !slices.ContainsFunc(faults, severs) && len(faults) > 0 {
+		// Any split is the gateways' own doing, and does not release them from being one overlay.
+		for gateway, root := range r.overlays {
+			if root != oracle.Absent && r.judged.members[gateway] {
+				linked.link(int32(gateway), r.network.slots[root])
+			}
 		}
 	}
 	later, _ := slices.BinarySearchFunc(r.pending, e.quiet.to-1, func(s step, at time.Duration) int { return startsAfter(s.at, at) })
 	linked.linkHidden(r.known, r.pending[:later], r.seen)
 	e.strays = linked.spare
-	overlays, grown := linked.overlays(), linked.rootsOf(acknowledged)
-	for gateway, overlay := range overlays {
-		if overlay != oracle.Absent && overlay != int32(gateway) && !grown[overlay] {
-			return overlays, true
-		}
+	return linked.overlays(), pieces
+}
+
+// severs reports whether a fault can by itself take away the last pointer between two gateways.
+func severs(f *fault) bool {
+	switch f.Op {
+	case scenario.OpStop, scenario.OpStart, scenario.OpPause, scenario.OpReaddress, scenario.OpPartition, scenario.OpCorrupt:
+		return true
+	default:
+		return false
 	}
-	return overlays, standing > len(grown)
 }
 
 func (e *epoch) setOverlays(overlays []int32) {
@@ -110,6 +118,9 @@ func (e *epoch) setOverlays(overlays []int32) {
 
 // conclude notes how an epoch ended.
 func (r *replayer) conclude(e *epoch) {
+	if e.quiet.to-e.quiet.from >= repairAtReference {
+		r.noteLinks(e)
+	}
 	if e.exactFrom == forever {
 		if gateway := slices.Index(r.wrong.members, true); gateway >= 0 {
 			e.flaw = fmt.Sprintf("%d stable sets are wrong: %s", r.wrong.count, r.describeTable(int32(gateway)))
@@ -132,6 +143,28 @@ func (r *replayer) conclude(e *epoch) {
 	r.measureDegrees(e)
 	for i := range r.known {
 		r.known[i].given = nil
+	}
+}
+
+// noteLinks finds what slow links, bad links and blocks mean for P2 at an epoch's end. A gateway that
+// is hard to reach may be in or out of its neighbors' tables. No other table depends on that.
+func (r *replayer) noteLinks(e *epoch) {
+	end, excused := e.quiet.to-1, make([]bool, len(r.ids))
+	for _, gateway := range r.judged.list() {
+		e.stretch = max(e.stretch, scenario.StretchFor(r.links.PathAt(int(gateway), end).RoundTrip()))
+		if !r.lives[gateway].impairedAt(end) {
+			continue
+		}
+		e.impaired, excused[gateway] = true, true
+		for _, neighbor := range r.oracle.Neighbors(gateway) {
+			excused[neighbor] = true
+		}
+	}
+	for _, gateway := range r.wrong.list() {
+		if !excused[gateway] {
+			e.bystanderFlaw = r.describeTable(gateway)
+			return
+		}
 	}
 }
 

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
@@ -17,30 +19,51 @@ const (
 )
 
 // judgeRepair is P2, P6 and P7. A fleet must be repaired within P2's bound of
-// any last fault, and by any deadline that the scenario sets.
+// any last fault. An earlier deadline that the scenario sets is a target.
 func (c *checker) judgeRepair() {
 	hubTerm := c.hubTerm()
 	failed := make([]bool, len(c.epochs))
+	for i := range c.epochs {
+		failed[i] = c.judgeBound(&c.epochs[i], hubTerm)
+	}
 	for _, phase := range c.scenario.Phases {
 		if by := phase.ConvergedBy; by != nil && *by <= c.end {
 			index, _ := c.epochOf(phase)
-			if e := &c.epochs[index]; e.strays > 0 {
+			e := &c.epochs[index]
+			if e.strays > 0 {
 				c.notef("phase %q left the fleet without weak connectivity, so it is judged as %d overlays", phase.Name, len(e.sizes))
 			}
-			failed[index] = failed[index] || c.judgeDeadline(&c.epochs[index], *by, fmt.Sprintf("the deadline of phase %q", phase.Name))
+			if _, flaw := c.flawAt(e, *by); flaw != "" && !failed[index] {
+				failed[index] = true
+				c.violatef(report.MissedTarget, report.Unrepaired, *by, "by the deadline of phase %q, %s", phase.Name, flaw)
+			}
 		}
 	}
-	for i := range c.epochs {
-		e, largest := &c.epochs[i], referenceFleet
-		for _, size := range e.sizes {
-			largest = max(largest, size)
-		}
-		growth := math.Log(float64(largest)) / math.Log(referenceFleet)
-		bound := time.Duration(growth*growth*float64(repairAtReference)).Round(time.Millisecond) + hubTerm
-		if deadline := e.quiet.from + bound; !failed[i] && deadline <= e.quiet.to && !c.impaired.touch(instant(deadline)) {
-			c.judgeDeadline(e, deadline, fmt.Sprintf("%v after the last fault", bound))
-		}
+}
+
+func (c *checker) judgeBound(e *epoch, hubTerm time.Duration) (failed bool) {
+	largest := referenceFleet
+	for _, size := range e.sizes {
+		largest = max(largest, size)
 	}
+	growth := math.Log(float64(largest)) / math.Log(referenceFleet)
+	bound := (scenario.Stretch(growth*growth) * max(e.stretch, 1)).Of(repairAtReference) + hubTerm
+	deadline := e.quiet.from + bound
+	if deadline > e.quiet.to {
+		return false
+	}
+	promise, flaw := c.flawAt(e, deadline)
+	switch {
+	case flaw == "":
+		return false
+	case e.impaired && e.bystanderFlaw == "":
+		c.report.Excuses[report.RepairBesideTrouble]++
+		return false
+	case e.impaired:
+		flaw = "a table far from any block or bad link was wrong: " + e.bystanderFlaw
+	}
+	c.violatef(promise, report.Unrepaired, deadline, "%v after the last fault, %s", bound, flaw)
+	return true
 }
 
 // hubTerm is P2's allowance for a gateway that alone holds, or is known by, many others.
@@ -80,27 +103,24 @@ func (c *checker) epochOf(phase scenario.Phase) (index int, lastFault time.Durat
 	return index, lastFault
 }
 
-func (c *checker) judgeDeadline(e *epoch, deadline time.Duration, which string) (failed bool) {
+// flawAt says what, if anything, was not repaired by a deadline, and which promise that falls under.
+func (c *checker) flawAt(e *epoch, deadline time.Duration) (promise, flaw string) {
 	if e.drainedAt <= deadline {
-		return c.judgeJoins(e, deadline, which)
+		return "P6", c.unacknowledgedAt(e, deadline)
 	}
-	flaw := e.flaw
-	if flaw == "" {
-		flaw = fmt.Sprintf("it was exact from %v, and drained at %v", e.exactFrom, e.drainedAt)
-	}
+	flaw = cmp.Or(e.flaw, fmt.Sprintf("it was exact from %v, and drained at %v", e.exactFrom, e.drainedAt))
 	switch {
 	case e.unhealed:
-		c.violatef("P7", deadline, "a healed partition had not merged by %s; %s", which, flaw)
+		return "P7", "a healed partition had not merged; " + flaw
 	case c.overloaded(span{e.quiet.from, deadline}):
-		c.violatef("P6", deadline, "under overload, the fleet was not repaired by %s; %s", which, flaw)
+		return "P6", "the overloaded fleet was not repaired; " + flaw
 	default:
-		c.violatef("P2", deadline, "the fleet was not repaired by %s; %s", which, flaw)
+		return "P2", "the fleet was not repaired; " + flaw
 	}
-	return true
 }
 
-// judgeJoins is P6's rejoin: a repaired fleet has acknowledged all who have company.
-func (c *checker) judgeJoins(e *epoch, deadline time.Duration, which string) (failed bool) {
+// unacknowledgedAt is P6's rejoin: a repaired fleet has acknowledged all who have company.
+func (c *checker) unacknowledgedAt(e *epoch, deadline time.Duration) (flaw string) {
 	var waiting []int32
 	during := span{e.quiet.from, min(deadline, e.quiet.to-1)}
 	for gateway := range int32(len(c.ids)) {
@@ -109,8 +129,8 @@ func (c *checker) judgeJoins(e *epoch, deadline time.Duration, which string) (fa
 			waiting = append(waiting, gateway)
 		}
 	}
-	if len(waiting) > 0 {
-		c.violatef("P6", deadline, "%d joins were not acknowledged by %s, such as that of %s", len(waiting), which, c.ids[waiting[0]])
+	if len(waiting) == 0 {
+		return ""
 	}
-	return len(waiting) > 0
+	return fmt.Sprintf("%d joins were not acknowledged, such as that of %s", len(waiting), c.ids[waiting[0]])
 }

@@ -23,7 +23,7 @@ func TestP2RepairsIntoExactlySkipPlus(t *testing.T) {
 		{"just too late", "P2", func(h *history) { stop(h); h.settle(100*sec+ms, allBut(5)) }},
 		{"never", "P2", stop},
 		{"the run is too short to tell", "", func(h *history) { stop(h); h.Length = 99 * sec }},
-		{"the scenario's own deadline", "P2", func(h *history) {
+		{"the scenario's own deadline", "target", func(h *history) {
 			h.crash()
 			h.Phases = []scenario.Phase{{Name: "storm", From: 10 * sec, To: 20 * sec, LastFault: 10 * sec, ConvergedBy: new(14 * sec)}}
 		}},

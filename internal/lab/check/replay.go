@@ -30,6 +30,10 @@ type replayer struct {
 	holdingFrom            []time.Duration
 	// healing says that a partition has healed since the fleet was last exact.
 	healing bool
+	current int
+	// overlays are those of the current epoch, and adrift marks who was apart from the bulk of its own.
+	overlays []int32
+	adrift   []bool
 }
 
 // tally is a set of gateways that knows its size.
@@ -61,6 +65,7 @@ func (c *checker) replay(seen *sightings) {
 	r.playThrough(0)
 	for i := range c.epochs {
 		e := &c.epochs[i]
+		r.current = i
 		r.playThrough(e.quiet.from)
 		r.regroup(e, faults[i], presumed[i])
 		r.playQuiet(e)
@@ -74,6 +79,7 @@ func (c *checker) newReplayer(seen *sightings) *replayer {
 	r := &replayer{
 		checker: c, seen: seen, pending: seen.steps,
 		tables: make([]table, size), known: make([]knowledge, size), caps: make([]tableCap, size),
+		adrift:  make([]bool, size),
 		oracle:  oracle.NewTracker(oracle.FleetBits(c.parts[0].Network, c.ids)),
 		network: &network{slots: slices.Repeat([]scenario.Slot{scenario.NoSlot}, size)},
 		judged:  newTally(), wrong: newTally(), holding: newTally(), holdingFrom: slices.Repeat([]time.Duration{forever}, size),

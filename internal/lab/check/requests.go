@@ -6,17 +6,19 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // requestJudge streams the requests past what is known of the fleet.
 type requestJudge struct {
 	*checker
-	all   trafficSeries
 	byTag map[string]*trafficSeries
 	// recorded marks the rows of the trace that have been seen.
 	recorded []bool
-	// refused are lookups that P4 owed an answer, unless P5 excuses them.
+	// refused are requests that were owed an answer, unless their origins turn out to have asked too much.
 	refused []refusal
+	demand  demand
 	// witnesses are the gateways that lately stood for each side of a gap.
 	witnesses [2][]int32
 	// lastRefusedRange is by phase.
@@ -30,11 +32,14 @@ type finding struct {
 	clockError time.Duration
 	// wrong: an answer broke a promise. missed: one denied a findable gateway.
 	wrong, missed bool
-	refusals      int
+	// denied: one denied a gateway that counts as acknowledged, with no excuse. excuse: one did so with this.
+	denied   bool
+	excuse   report.Excuse
+	refusals int
 }
 
 func (c *checker) judgeRequests() (*requestJudge, error) {
-	j := &requestJudge{checker: c, byTag: map[string]*trafficSeries{}, lastRefusedRange: make([]time.Duration, len(c.scenario.Phases))}
+	j := &requestJudge{checker: c, demand: make(demand, len(c.ids)), byTag: map[string]*trafficSeries{}, lastRefusedRange: make([]time.Duration, len(c.scenario.Phases))}
 	for _, part := range c.parts {
 		reader := partReader{checker: c, part: part}
 		err := part.EachRequest(func(request record.Request) {
@@ -81,42 +86,103 @@ func (j *requestJudge) judgeUnended() error {
 			continue
 		}
 		if request.At >= j.lives[j.places[request.Origin]].watchedOutFrom {
-			j.violatef("P1", request.At, "%s never ended", describe(request))
+			j.violatef("P1", report.Late, request.At, "%s never ended", describe(request))
 		}
 	}
 	return nil
+}
+
+// within returns the places of the gateways in a range, the last one left out.
+func (c *checker) within(r skipplus.Range) (first, end int32) {
+	from, _ := slices.BinarySearch(c.ids, r.From)
+	to, held := slices.BinarySearch(c.ids[from:], r.To)
+	return int32(from), int32(from + to + oneIf(held))
 }
 
 // count adds a request to the figures.
 func (j *requestJudge) count(request *record.Request, f finding) {
 	last := &request.Attempts[len(request.Attempts)-1]
 	during := span{request.At, last.Answered}.widened(f.clockError)
-	o := outcome{attempts: len(request.Attempts), wrong: f.wrong, missed: f.missed, hops: -1, gaveUp: last.Outcome <= record.Retry}
-	o.right = !o.gaveUp && !f.wrong && !f.missed && !last.More
+	first, end := j.within(request.Range)
+	gaveUp, wait := last.Outcome <= record.Retry, last.Answered-request.At
+	j.demand.add(f.origin, request.At, end-first)
+	if gaveUp {
+		j.noteRefusal(request, f.origin, during)
+	}
+	if f.excuse != "" && !f.denied && !f.wrong {
+		j.report.Excuses[f.excuse]++
+	}
+	second, tagged := j.secondIndex(request.At), j.tagged(request.Tag)
+	j.seconds[second].Requests++
+
+	if kind, measured := j.kindOf(request, f.origin, first, end, during); measured {
+		o := outcome{class: timed, hops: -1, missed: f.denied, gaveUp: gaveUp || wait > record.Patience, wait: wait}
+		if o.gaveUp || f.denied || f.wrong {
+			o.wait = record.Patience
+		} else if f.excuse != "" {
+			o.class = untimed
+		}
+		tagged[kind].add(second, o)
+	}
+
+	o := outcome{attempts: len(request.Attempts), wrong: f.wrong, missed: f.missed, hops: -1, gaveUp: gaveUp, wait: record.Patience}
+	o.class, o.right = j.classOf(request, f.origin, first, end, during), !gaveUp && !f.wrong && !f.missed && !last.More
 	if last.Outcome == record.Found {
 		o.hops = last.Hops
 	}
-	target, inFleet := j.places[request.Range.From]
-	switch {
-	case !j.lives[f.origin].awake.cover(during):
-	case request.IsRange:
-		o.class = timed
-	case !inFleet || !j.lives[target].mayHaveRun(during):
-		o.class = absent
-	case j.lives[target].findable(during) && j.reachable(f.origin, target, during):
-		o.class = timed
-		if o.gaveUp && j.owed(f.origin, target, during) {
-			j.refused = append(j.refused, refusal{request.Request, during, f.origin, target})
-		}
-	}
-	if o.wait = record.Patience; o.right {
-		o.wait = last.Answered - request.At
+	if o.right {
+		o.wait = wait
 		j.secondAt(last.Answered).RightAnswers++
 	}
-	index := j.secondIndex(request.At)
-	j.seconds[index].Requests++
-	j.all.of(request.IsRange).add(index, o)
-	j.tagged(request.Tag).of(request.IsRange).add(index, o)
+	tagged[[...]kind{allLookups, allRanges}[oneIf(request.IsRange)]].add(second, o)
+}
+
+// kindOf places a request in the measure over all answers. What it asked about is taken as
+// it was at the scheduled send, unless it was lost before the answer.
+func (c *checker) kindOf(r *record.Request, origin, first, end int32, during span) (_ kind, measured bool) {
+	during.to = min(during.to, during.from+record.Patience)
+	if l := &c.lives[origin]; !l.awake.cover(during) || !l.counted.cover(during) {
+		return 0, false
+	}
+	lost := func(gateway int32) bool {
+		return !c.lives[gateway].awake.cover(during) || c.partitioned(origin, gateway, during)
+	}
+	if r.IsRange {
+		if end-first > record.PageLimit {
+			return 0, false
+		}
+		for member := first; member < end; member++ {
+			if lost(member) {
+				return damagedFeeder, true
+			}
+		}
+		return wholeFeeder, true
+	}
+	if first == end {
+		return absentID, true
+	}
+	target, sent := &c.lives[first], instant(during.from)
+	joining := target.awake.cover(sent) && !target.counted.cover(sent) && !c.partitioned(origin, first, sent)
+	if joining || target.outOfSight(during.to) || c.blocked(origin, first, during) {
+		return 0, false
+	}
+	return [...]kind{liveID, deadID}[oneIf(lost(first))], true
+}
+
+// classOf places a request in the figures for all lookups or all ranges.
+func (c *checker) classOf(r *record.Request, origin, first, end int32, during span) class {
+	switch {
+	case !c.lives[origin].awake.cover(during):
+		return untimed
+	case r.IsRange:
+		return timed
+	case first == end || !c.lives[first].mayHaveRun(during):
+		return absent
+	case c.lives[first].findable(during) && c.reachable(origin, first, during):
+		return timed
+	default:
+		return untimed
+	}
 }
 
 // maxTags keeps a trace with a tag for each request from filling memory.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,15 @@ func (all *spans) add(s span) {
 	default:
 		*all = append(*all, s)
 	}
+}
+
+// merged puts spans that were gathered in any order into order.
+func merged(gathered []span) (all spans) {
+	slices.SortFunc(gathered, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, s := range gathered {
+		all.add(s)
+	}
+	return all
 }
 
 // set opens a span that runs on for ever, or closes the open one.

@@ -19,6 +19,7 @@ const deadlineSlack = 500 * time.Millisecond
 func (p *Player) playTrace(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	links := p.scenario.LinkPlan()
 	for request, err := range p.scenario.Requests() {
 		if err != nil {
 			return err
@@ -30,13 +31,13 @@ func (p *Player) playTrace(ctx context.Context) error {
 		if err := p.recorder.sleepUntil(ctx, request.At); err != nil {
 			return err
 		}
-		calls.Go(func() { p.call(ctx, origin, request) })
+		calls.Go(func() { p.call(ctx, origin, request, links.Stretch(request)) })
 	}
 	return nil
 }
 
-func (p *Player) call(ctx context.Context, origin *member, request scenario.Request) {
-	call := record.NewCall(request)
+func (p *Player) call(ctx context.Context, origin *member, request scenario.Request, stretch scenario.Stretch) {
+	call := record.NewCall(request, stretch)
 	p.costs.noteLag(p.recorder.now() - request.At)
 	for {
 		reply := p.attempt(ctx, origin, request.IsRange, call.Begin(p.recorder.now()))

@@ -95,7 +95,7 @@ func New(name string, gateways int, seed uint64) (*scenario.Scenario, error) {
 		b := newBuilder(gateways, rand.New(rand.NewPCG(seed, fleetStream)))
 		kind.build(b)
 		slices.SortStableFunc(b.Faults, func(x, y scenario.Fault) int { return cmp.Compare(x.At, y.At) })
-		b.Trace = b.trace(seed)
+		b.Name, b.Seed, b.Trace = name, seed, b.trace(seed)
 		return b.Scenario, nil
 	}
 	return nil, fmt.Errorf("there is no scenario %.40q: choose from %s", name, strings.Join(names, ", "))

@@ -81,7 +81,11 @@ func (b *builder) startBlank(at time.Duration, gateways []int, seeds ...scenario
 	}
 }
 
+// massJoinAllowance is for thousands of joins at one moment.
+const massJoinAllowance = 20 * time.Second
+
 func rejoinAtOnce(b *builder) {
+	b.JoinAllowance = massJoinAllowance
 	absentees := b.absentees()
 	b.calm()
 	b.repair("rejoin", hubLength(repairLength, len(absentees)), func(from time.Duration) {
@@ -119,6 +123,7 @@ func contiguousPartition(b *builder)  { b.partition(places(0, len(b.fleet)/3)) }
 func interleavedPartition(b *builder) { b.partition(b.shuffled()[:len(b.fleet)/3]) }
 
 func restart(b *builder) {
+	b.JoinAllowance = massJoinAllowance
 	b.calm()
 	b.repair("restart", hubLength(longRepairLength, len(b.fleet)/hubCount), func(from time.Duration) {
 		b.cutPower(from, b.everyone())

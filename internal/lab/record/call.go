@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// The client's policy.
+// The client's policy. Its times stretch with a round trip of over a second.
 const (
 	// Patience is how long a client retries: from the scheduled send, and for
 	// a wide range afresh from each complete page.
@@ -28,6 +28,7 @@ const (
 type Call struct {
 	Request Request
 
+	stretch  scenario.Stretch
 	from     skipplus.ID
 	giveUpAt time.Duration
 	pause    time.Duration
@@ -40,16 +41,16 @@ type Ask struct {
 }
 
 // NewCall returns a call that has made no attempt.
-func NewCall(request scenario.Request) *Call {
+func NewCall(request scenario.Request, stretch scenario.Stretch) *Call {
 	return &Call{
-		Request: Request{Request: request},
-		from:    request.Range.From, giveUpAt: request.At + Patience, pause: firstPause,
+		Request: Request{Request: request}, stretch: stretch,
+		from: request.Range.From, giveUpAt: request.At + stretch.Of(Patience), pause: firstPause,
 	}
 }
 
 // Begin starts an attempt.
 func (c *Call) Begin(now time.Duration) Ask {
-	timeout := max(min(AttemptTimeout, c.giveUpAt-now), shortestTimeout).Truncate(time.Millisecond)
+	timeout := max(min(c.stretch.Of(AttemptTimeout), c.giveUpAt-now), shortestTimeout).Truncate(time.Millisecond)
 	c.Request.Attempts = append(c.Request.Attempts, Attempt{Sent: now, Timeout: timeout, From: c.from})
 	return Ask{Range: skipplus.Range{From: c.from, To: c.Request.Range.To}, Timeout: timeout}
 }
@@ -65,7 +66,7 @@ func (c *Call) End(now time.Duration, reply Reply) (next time.Duration, done boo
 		c.pause = min(2*c.pause, longestPause)
 		return next, next+shortestTimeout > c.giveUpAt
 	case reply.More && reply.Next > c.from && reply.Next <= c.Request.Range.To:
-		c.from, c.giveUpAt, c.pause = reply.Next, now+Patience, firstPause
+		c.from, c.giveUpAt, c.pause = reply.Next, now+c.stretch.Of(Patience), firstPause
 		return now, false
 	default:
 		return now, true

@@ -117,7 +117,7 @@ func TestAnotherKindOfFileIsRefused(t *testing.T) {
 
 // play answers each attempt after it has taken takes, or its timeout if that is less.
 func play(request scenario.Request, takes time.Duration, reply func(record.Ask) record.Reply) []record.Attempt {
-	call := record.NewCall(request)
+	call := record.NewCall(request, 1)
 	for now, done := request.At, false; !done; {
 		ask := call.Begin(now)
 		now, done = call.End(now+min(takes, ask.Timeout), reply(ask))

@@ -12,11 +12,14 @@ import (
 // Report is the content of report.json. docs/checker.md defines each figure.
 type Report struct {
 	OK       bool    `json:"ok"`
+	Run      Run     `json:"run"`
 	Gateways int     `json:"gateways"`
 	LengthS  float64 `json:"length_s"`
 	// Violations lists the earliest of each promise. ViolationCounts counts them all.
 	Violations      []Violation    `json:"violations"`
 	ViolationCounts map[string]int `json:"violation_counts"`
+	// Excuses counts the requests, or for repair the deadlines, that each excuse kept from being a violation.
+	Excuses map[Excuse]int `json:"excuses"`
 	// Notes say what the record did not allow to be judged.
 	Notes []string `json:"notes"`
 
@@ -26,6 +29,8 @@ type Report struct {
 	Peak      Peak               `json:"peak"`
 	Joins     Joins              `json:"joins"`
 	Evictions Evictions          `json:"evictions"`
+	// BytesSent is by all gateways over the whole run, with IPv4 and UDP headers.
+	BytesSent int `json:"bytes_sent"`
 	// IdleBytesPerGatewayS includes IPv4 and UDP headers.
 	IdleBytesPerGatewayS *float64 `json:"idle_bytes_per_gateway_s"`
 
@@ -33,17 +38,68 @@ type Report struct {
 	Timeline []Second    `json:"timeline"`
 }
 
-// Violation is one breach of a promise, "P1" to "P8".
+// Run says what was played. A scenario that was not generated has no name or seed.
+type Run struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	Runner   string `json:"runner"`
+}
+
+// Violation is one breach of a promise, "P1" to "P9", or a MissedTarget or Mishap.
 type Violation struct {
 	Promise string  `json:"promise"`
+	Kind    Kind    `json:"kind"`
 	TimeMS  float64 `json:"t_ms"`
 	Detail  string  `json:"detail"`
 }
 
 // Traffic describes a set of requests.
 type Traffic struct {
+	Answers Answers  `json:"answers"`
 	Lookups Requests `json:"lookups"`
 	Ranges  Requests `json:"ranges"`
+}
+
+// Answers is the main measure: over all answers, and for each kind alone.
+type Answers struct {
+	Waits
+	Live   Waits `json:"live"`
+	Dead   Waits `json:"dead"`
+	Absent Waits `json:"absent"`
+	// A damaged feeder has a member that is down or across a partition.
+	WholeFeeders   Waits `json:"whole_feeders"`
+	DamagedFeeders Waits `json:"damaged_feeders"`
+}
+
+// Waits describes the waits for a right and definite answer.
+type Waits struct {
+	Count int `json:"count"`
+	// GaveUp had no definite answer in 10 s, and Denied a denial with no excuse. Both count as 10 s.
+	GaveUp int `json:"gave_up"`
+	Denied int `json:"denied"`
+	// ExcusedDenials are counted apart, and are not in Count.
+	ExcusedDenials int     `json:"excused_denials"`
+	P50MS          float64 `json:"p50_ms"`
+	P99MS          float64 `json:"p99_ms"`
+	// StormP99MS is that of the worst 10 s window, which starts at WorstWindowS.
+	StormP99MS   float64 `json:"storm_p99_ms"`
+	WorstWindowS int     `json:"worst_window_s"`
+	// WorstWindowIn3S is the lowest share, of any window, that was answered in 3 s.
+	WorstWindowIn3S float64 `json:"worst_window_in_3s"`
+}
+
+// NamedWaits is one kind of answer, for display.
+type NamedWaits struct {
+	Name string
+	Waits
+}
+
+// Kinds returns each kind alone.
+func (a Answers) Kinds() []NamedWaits {
+	return []NamedWaits{
+		{"live ids", a.Live}, {"dead ids", a.Dead}, {"absent ids", a.Absent},
+		{"whole feeders", a.WholeFeeders}, {"damaged feeders", a.DamagedFeeders},
+	}
 }
 
 // Requests describes lookups or ranges. Its figures are zero if Timed is.
@@ -134,6 +190,8 @@ type Second struct {
 	TimeS        int      `json:"t_s"`
 	Requests     int      `json:"requests"`
 	RightAnswers int      `json:"right_answers"`
+	AnswerP99MS  *float64 `json:"answer_p99_ms"`
+	DeadP99MS    *float64 `json:"dead_p99_ms"`
 	LookupP50MS  *float64 `json:"lookup_p50_ms"`
 	LookupP99MS  *float64 `json:"lookup_p99_ms"`
 	RangeP99MS   *float64 `json:"range_p99_ms"`

@@ -13,7 +13,9 @@ import (
 const markup = `<script>alert("x")</script>`
 
 func sample() *report.Report {
-	traffic := report.Traffic{Lookups: report.Requests{Count: 3, Timed: 3, StormP99MS: 1500}}
+	traffic := report.Traffic{
+		Answers: report.Answers{Waits: report.Waits{Count: 3, StormP99MS: 1500}}, Lookups: report.Requests{Count: 3, Timed: 3},
+	}
 	return &report.Report{
 		Gateways: 24, Traffic: traffic, ByTag: map[string]report.Traffic{markup: traffic},
 		Violations:      []report.Violation{{Promise: "P8", TimeMS: 1200, Detail: markup}},
@@ -46,6 +48,7 @@ func TestJSONKeepsThePublishedNames(t *testing.T) {
 		"ok": {"false"}, "gateways": {"24"},
 		"violations": {`"promise"`, `"t_ms"`, `"detail"`},
 		"lookups":    {`"count"`, `"wrong"`, `"p50_ms"`, `"p99_ms"`, `"storm_p99_ms"`, `"worst_window_found_in_3s"`, `"hops_mean"`, `"hops_max"`},
+		"answers":    {`"count"`, `"gave_up"`, `"denied"`, `"p50_ms"`, `"storm_p99_ms"`},
 		"ranges":     {`"count"`, `"wrong"`, `"p50_ms"`, `"p99_ms"`, `"storm_p99_ms"`},
 		"phases":     {`"name"`, `"repair_ms": null`},
 		"peak":       {`"datagrams_per_round"`, `"pointers"`, `"stable_neighbors"`},

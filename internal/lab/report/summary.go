@@ -17,6 +17,14 @@ func (r *Report) Summary() string {
 		lines = append(lines, fmt.Sprintf("%-10s ", label)+fmt.Sprintf(format, args...))
 	}
 	add("fleet", "%d gateways, %g s", r.Gateways, r.LengthS)
+	if a := r.Answers; a.Count > 0 {
+		add("answers", "%s", a.summary())
+		for _, kind := range a.Kinds() {
+			if kind.Count+kind.ExcusedDenials > 0 {
+				add("", "%s: %s", kind.Name, kind.summary())
+			}
+		}
+	}
 	if l := r.Lookups; l.Count > 0 {
 		add("lookups", "%s; hops mean %.2f, max %d", l.summary(), l.HopsMean, l.HopsMax)
 	}
@@ -27,15 +35,19 @@ func (r *Report) Summary() string {
 		add("phase", "%s", phase.summary())
 	}
 	if j := r.Joins; j.Count > 0 {
-		add("joins", "%d, %d unacknowledged; p50 %s, max %s", j.Count, j.Unacknowledged, span(j.P50MS), span(j.MaxMS))
+		add("joins", "%d, %d unacknowledged; p50 %s, p99 %s, max %s", j.Count, j.Unacknowledged, span(j.P50MS), span(j.P99MS), span(j.MaxMS))
 	}
 	if e := r.Evictions; e.Count > 0 {
 		add("evictions", "%d, %d of the living", e.Count, e.OfTheLiving)
 	}
 	add("peak", "%d datagrams and %d bytes a round, %d pointers, %d stable neighbors",
 		r.Peak.DatagramsPerRound, r.Peak.BytesPerRound, r.Peak.Pointers, r.Peak.StableNeighbors)
+	add("sent", "%d bytes with headers", r.BytesSent)
 	if r.IdleBytesPerGatewayS != nil {
 		add("idle", "%.0f bytes/s a gateway", *r.IdleBytesPerGatewayS)
+	}
+	for _, excuse := range slices.Sorted(maps.Keys(r.Excuses)) {
+		add("excused", "%d %s", r.Excuses[excuse], excuse.Meaning())
 	}
 	for _, note := range r.Notes {
 		add("note", "%s", note)
@@ -62,9 +74,13 @@ func (r *Report) Verdict() string {
 	return "broken: " + strings.Join(broken, ", ")
 }
 
+func (w Waits) summary() string {
+	return fmt.Sprintf("%d, %d gave up, %d denied, %d excused; p50 %s, storm p99 %s from t=%d s",
+		w.Count, w.GaveUp, w.Denied, w.ExcusedDenials, span(w.P50MS), span(w.StormP99MS), w.WorstWindowS)
+}
+
 func (r Requests) summary() string {
-	return fmt.Sprintf("%d, %d wrong, %d missed, %d gave up; p50 %s, p99 %s, storm p99 %s",
-		r.Count, r.Wrong, r.Missed, r.GaveUp, span(r.P50MS), span(r.P99MS), span(r.StormP99MS))
+	return fmt.Sprintf("%d, %d wrong; p50 %s, p99 %s", r.Count, r.Wrong, span(r.P50MS), span(r.P99MS))
 }
 
 func (p Phase) summary() string {

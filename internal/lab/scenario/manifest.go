@@ -13,6 +13,10 @@ import (
 )
 
 type manifestJSON struct {
+	Name            string  `json:"generated_as,omitempty"`
+	Seed            uint64  `json:"generated_from_seed,omitempty"`
+	JoinAllowanceMS float64 `json:"join_allowance_ms,omitempty"`
+
 	LengthS   *float64            `json:"length_s"`
 	AddrSlots *float64            `json:"addr_slots"`
 	RoundMS   *float64            `json:"round_ms,omitempty"`
@@ -57,6 +61,7 @@ func (f *fields) manifest(manifest manifestJSON) {
 	s := f.scenario
 	seconds := f.upTo("length_s", f.required("length_s", manifest.LengthS), MaxLength.Seconds())
 	s.Length = f.millis("length_s", seconds*1000)
+	s.Name, s.Seed, s.JoinAllowance = manifest.Name, manifest.Seed, f.millis("join_allowance_ms", manifest.JoinAllowanceMS)
 	s.Slots = f.whole("addr_slots", f.required("addr_slots", manifest.AddrSlots), MaxSlots)
 	s.Round, s.RoundDatagrams = f.budget(manifest.RoundMS, manifest.Budget)
 	for _, name := range slices.Sorted(maps.Keys(manifest.Links)) {
@@ -115,6 +120,7 @@ func plainJSONError(err error) error {
 
 func (s *Scenario) writeManifest(path string) error {
 	manifest := manifestJSON{
+		Name: s.Name, Seed: s.Seed, JoinAllowanceMS: Millis(s.JoinAllowance),
 		LengthS: new(s.Length.Seconds()), AddrSlots: new(float64(s.Slots)),
 		Links: map[string]linkJSON{}, Phases: []phaseJSON{},
 	}

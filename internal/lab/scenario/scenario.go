@@ -21,6 +21,12 @@ const GroupAll = "all"
 
 // Scenario is a whole folder. One built in memory works like a loaded one.
 type Scenario struct {
+	// Name and Seed say how it was generated, if it was.
+	Name string
+	Seed uint64
+	// JoinAllowance, unless zero, replaces the 5 s after which a gateway with a way in counts as acknowledged.
+	JoinAllowance time.Duration
+
 	Length time.Duration
 	// Slots is the number of addresses, which run from 0.
 	Slots  int

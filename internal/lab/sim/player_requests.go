@@ -13,6 +13,7 @@ import (
 type trafficState struct {
 	pull  func() (scenario.Request, error, bool)
 	close func()
+	links *scenario.LinkPlan
 	// The row read ahead, if there is one.
 	next scenario.Request
 	err  error
@@ -23,6 +24,7 @@ type trafficState struct {
 
 func (p *Player) openTrace() {
 	t := &p.traffic
+	t.links = p.scenario.LinkPlan()
 	t.pull, t.close = iter.Pull2(p.scenario.Requests())
 	t.next, t.err, t.more = t.pull()
 }
@@ -33,7 +35,7 @@ func (p *Player) sendRequestsBefore(end time.Duration) error {
 	t := &p.traffic
 	for ; t.more && t.err == nil && t.next.At < end; t.next, t.err, t.more = t.pull() {
 		t.open++
-		c := &client{Call: *record.NewCall(t.next), player: p}
+		c := &client{Call: *record.NewCall(t.next, t.links.Stretch(t.next)), player: p}
 		c.attempt(p.nodes[t.next.Origin], t.next.At, new(Call))
 	}
 	return t.err

@@ -26,7 +26,7 @@ func TestASweepChecksEveryTrial(t *testing.T) {
 
 func TestTheSweepTableShowsTheWorstSeed(t *testing.T) {
 	good, bad := &report.Report{OK: true}, &report.Report{ViolationCounts: map[string]int{"P8": 2, "P1": 1}}
-	good.Lookups.StormP99MS, bad.Lookups.StormP99MS = 777, 333
+	good.Answers.StormP99MS, bad.Answers.StormP99MS = 777, 333
 	var table strings.Builder
 	if err := WriteSweep(&table, []Outcome{{Trial{"storm", 10, 1}, good}, {Trial{"storm", 10, 2}, bad}}); err != nil {
 		t.Fatal(err)

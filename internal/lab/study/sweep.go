@@ -31,7 +31,7 @@ func Sweep(ctx context.Context, trials []Trial, memoryBytes int64, done func(Out
 func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Outcome, error) {
 	part, _, err := sim.RunInMemory(ctx, s, options)
 	if errors.Is(err, sim.ErrNoWarmUp) {
-		violation := report.Violation{Promise: "P2", Detail: err.Error()}
+		violation := report.Violation{Promise: "P2", Kind: report.Unrepaired, Detail: err.Error()}
 		return Outcome{t, &report.Report{Violations: []report.Violation{violation}, ViolationCounts: map[string]int{"P2": 1}}}, nil
 	}
 	if err != nil {
@@ -46,18 +46,32 @@ var columns = []struct {
 	title, format string
 	value         func(*report.Report) float64
 }{
-	{"p50 ms", "%.0f", func(r *report.Report) float64 { return r.Lookups.P50MS }},
-	{"p99", "%.0f", func(r *report.Report) float64 { return r.Lookups.P99MS }},
-	{"storm p99", "%.0f", func(r *report.Report) float64 { return r.Lookups.StormP99MS }},
+	{"storm p99 ms", "%.0f", func(r *report.Report) float64 { return r.Answers.StormP99MS }},
+	{"live", "%.0f", func(r *report.Report) float64 { return r.Answers.Live.StormP99MS }},
+	{"dead", "%.0f", func(r *report.Report) float64 { return r.Answers.Dead.StormP99MS }},
+	{"absent", "%.0f", func(r *report.Report) float64 { return r.Answers.Absent.StormP99MS }},
+	{"whole", "%.0f", func(r *report.Report) float64 { return r.Answers.WholeFeeders.StormP99MS }},
+	{"damaged", "%.0f", func(r *report.Report) float64 { return r.Answers.DamagedFeeders.StormP99MS }},
+	{"gave up", "%.0f", func(r *report.Report) float64 { return float64(r.Answers.GaveUp) }},
+	{"denied", "%.0f", func(r *report.Report) float64 { return float64(r.Answers.Denied) }},
+	{"excused", "%.0f", excused},
+	{"live p50", "%.0f", func(r *report.Report) float64 { return r.Answers.Live.P50MS }},
 	{"range p50", "%.0f", func(r *report.Report) float64 { return r.Ranges.P50MS }},
-	{"range storm p99", "%.0f", func(r *report.Report) float64 { return r.Ranges.StormP99MS }},
 	{"hops", "%.2f", func(r *report.Report) float64 { return r.Lookups.HopsMean }},
 	{"max", "%.0f", func(r *report.Report) float64 { return float64(r.Lookups.HopsMax) }},
 	{"repair s", "%.1f", slowestRepair},
-	{"join p50", "%.0f", func(r *report.Report) float64 { return r.Joins.P50MS }},
-	{"datagrams/round", "%.0f", func(r *report.Report) float64 { return float64(r.Peak.DatagramsPerRound) }},
+	{"join p99", "%.0f", func(r *report.Report) float64 { return r.Joins.P99MS }},
+	{"MB sent", "%.1f", func(r *report.Report) float64 { return float64(r.BytesSent) / 1e6 }},
+	{"peak/round", "%.0f", func(r *report.Report) float64 { return float64(r.Peak.DatagramsPerRound) }},
 	{"pointers", "%.0f", func(r *report.Report) float64 { return float64(r.Peak.Pointers) }},
 	{"false evictions", "%.0f", func(r *report.Report) float64 { return float64(r.Evictions.OfTheLiving) }},
+}
+
+func excused(r *report.Report) (total float64) {
+	for _, count := range r.Excuses {
+		total += float64(count)
+	}
+	return total
 }
 
 // slowestRepair leaves out the phases that never end exact: they are violations, or were not meant to.

@@ -1,0 +1,153 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+// What P8 covers on a gateway's own link. The limits leave room for a field link under the fault.
+const (
+	longestFade      = 1500 * time.Millisecond
+	longestRoundTrip = 3100 * time.Millisecond
+	// steadyAfter is how long a round trip above the assumed one must have held.
+	steadyAfter  = time.Minute
+	heaviestLoss = 0.31
+	// Up to ordinaryLoss, loss is no trouble: it excuses nothing, even beside a fade or a long round trip.
+	ordinaryLoss = 0.15
+	slowestKbit  = 64
+)
+
+const (
+	// findableAfter is P4's time without faults.
+	findableAfter = 30 * time.Second
+	// joinAllowance is how long after it has a way in a gateway counts as acknowledged, whether or not it is.
+	joinAllowance = 5 * time.Second
+)
+
+// trouble is all that names one gateway, and so may excuse requests from it or about it.
+type trouble struct {
+	// faults holds the times when a fault that names it struck or stood.
+	faults []span
+	// troubled is those in order. onsets keeps only what one crash and return would
+	// cause, since that is as long as P9 lets a gateway hold up its feeder.
+	troubled, onsets spans
+	blocks           []*cut
+	// shaken holds its own pauses and moves, and badLink the times that P8 does not cover its link.
+	shaken, badLink spans
+	// adrift holds the moments at which faults parted it from the bulk of its
+	// overlay, and alone the times at which it had no way in to any other gateway.
+	adrift, alone spans
+}
+
+func (t *trouble) named(when span) { t.faults = append(t.faults, when) }
+
+func (t *trouble) impairedAt(at time.Duration) bool {
+	return t.badLink.cover(instant(at)) || slices.ContainsFunc(t.blocks, func(k *cut) bool { return k.covers(instant(at)) })
+}
+
+// lately reaches back from a request over P4's time without faults.
+func lately(during span, stretch scenario.Stretch) span {
+	return span{during.from - stretch.Of(findableAfter) + 1, during.to}
+}
+
+// judgeLinks finds when each gateway's own link was a fault. One that is only slow is not.
+func (c *checker) judgeLinks() {
+	for place := range c.lives {
+		l, paths := &c.lives[place], c.links.Paths(place)
+		steadyFrom := longAgo
+		for i, path := range paths {
+			held := span{path.Since, forever}
+			if i+1 < len(paths) {
+				held.to = paths[i+1].Since
+			}
+			if i > 0 && path.RoundTrip() > paths[i-1].RoundTrip() {
+				steadyFrom = path.Since + steadyAfter
+			}
+			bad := held
+			if i > 0 && isFade(paths[i-1], path, held) || covered(path) {
+				if bad.to = longAgo; path.RoundTrip() > scenario.AssumedRoundTrip {
+					bad.to = min(held.to, steadyFrom)
+				}
+			}
+			if bad.from < bad.to {
+				l.badLink.add(bad)
+				l.named(bad)
+			}
+			if path.Loss() > ordinaryLoss && held.from < held.to {
+				l.named(held)
+			}
+		}
+	}
+}
+
+// covered reports whether P8 holds on a path that has lasted. It allows for one trouble at a time.
+func covered(p scenario.Path) bool {
+	slow, lossy := p.RoundTrip() > scenario.AssumedRoundTrip, p.Loss() > ordinaryLoss
+	narrow := p.Own.KbitPerSecond > 0 && p.Own.KbitPerSecond < slowestKbit
+	return !narrow && (!slow || !lossy) && p.RoundTrip() <= longestRoundTrip && p.Loss() <= heaviestLoss
+}
+
+// isFade reports whether a path is a brief break in one that had no other trouble.
+func isFade(before, fade scenario.Path, held span) bool {
+	sound := covered(before) && before.RoundTrip() <= scenario.AssumedRoundTrip && before.Loss() <= ordinaryLoss
+	return sound && fade.Since-before.Since >= longestFade && held.to-held.from <= longestFade
+}
+
+// finishLives works out what needs all of a gateway's troubles.
+func (c *checker) finishLives() {
+	var all []span
+	for place := range c.lives {
+		l := &c.lives[place]
+		l.troubled = merged(l.faults)
+		l.findOnsets()
+		c.findCounted(int32(place))
+		all, l.faults = append(all, l.troubled...), nil
+	}
+	c.troubled = merged(all)
+}
+
+// findOnsets takes the first two changes of each spell of trouble. A fault that stands is two changes.
+func (t *trouble) findOnsets() {
+	changes, last := 0, longAgo
+	note := func(at span) {
+		if at.from-last >= findableAfter {
+			changes = 0
+		}
+		if changes, last = changes+1, at.to; changes <= 2 {
+			t.onsets.add(at)
+		}
+	}
+	for _, s := range t.troubled {
+		if s.to-s.from <= unmarkedAtMost {
+			note(s)
+		} else {
+			note(instant(s.from))
+			note(instant(s.to))
+		}
+	}
+}
+
+// findCounted keeps slow joins from improving the measure.
+func (c *checker) findCounted(gateway int32) {
+	l, allowance := &c.lives[gateway], cmp.Or(c.scenario.JoinAllowance, joinAllowance)
+	noWayIn := slices.Concat(l.alone, l.badLink)
+	for _, k := range l.blocks {
+		if c.walledOff(gateway, gateway, instant(k.sure.from)) {
+			noWayIn = append(noWayIn, k.span)
+		}
+	}
+	gaps, counted := merged(noWayIn), slices.Clone(l.acknowledged)
+	for _, run := range l.awake {
+		from := max(run.from, 0)
+		for _, gap := range gaps {
+			if gap.touches(run) {
+				counted, from = append(counted, span{from + allowance, gap.from}), gap.to
+			}
+		}
+		counted = append(counted, span{from + allowance, run.to})
+	}
+	l.counted = merged(counted)
+}

@@ -1,0 +1,122 @@
+package check
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/lab/oracle"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+// upheaval is a heal, a planting of garbage or a cold start. These alone
+// excuse whole overlays: until they are exact, and for P4's 30 s at most.
+type upheaval struct {
+	epoch    int
+	overlays map[int32]bool
+}
+
+func (c *checker) inUpheaval(gateway int32, during span, stretch scenario.Stretch) bool {
+	if len(c.upheavals) == 0 || c.exact.cover(during) {
+		return false
+	}
+	recent := lately(during, stretch)
+	return slices.ContainsFunc(c.upheavals, func(u upheaval) bool {
+		e := &c.epochs[u.epoch]
+		if !e.burst.touches(recent) {
+			return false
+		}
+		if overlay := e.overlayOf(gateway); overlay != oracle.Absent && !u.overlays[overlay] {
+			return false
+		}
+		return !slices.ContainsFunc(c.epochs[u.epoch:max(u.epoch, c.epochAt(during.from))+1], func(later epoch) bool {
+			return later.exactFrom <= during.from
+		})
+	})
+}
+
+// countMembers counts the gateways with each number.
+func countMembers(numbers []int32) []int32 {
+	counts := make([]int32, len(numbers))
+	for _, number := range numbers {
+		if number != oracle.Absent {
+			counts[number]++
+		}
+	}
+	return counts
+}
+
+// noteUpheaval finds the overlays that an epoch's faults leave to be rebuilt.
+func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []int32) {
+	upset, mended := map[int32]bool{}, false
+	for _, f := range faults {
+		switch f.Op {
+		case scenario.OpCorrupt:
+			upset[e.overlayOf(r.places[f.ID])] = true
+		case scenario.OpHeal:
+			for _, id := range r.scenario.Members(f.Group) {
+				upset[e.overlayOf(r.places[id])] = true
+			}
+		case scenario.OpUnblock, scenario.OpUndegrade:
+			mended = true
+		default:
+		}
+	}
+	if mended {
+		// That is a heal if the trouble had split the overlay as a partition does.
+		noteMerges(e, overlays, pieces, upset)
+	}
+	noteMerges(e, overlays, r.overlays, upset)
+
+	// With nobody acknowledged to grow from, an overlay starts cold.
+	grown := make([]bool, len(overlays))
+	for gateway, piece := range pieces {
+		if piece != oracle.Absent {
+			grown[overlays[gateway]] = true
+		}
+	}
+	for gateway, overlay := range overlays {
+		if overlay != oracle.Absent && overlay != int32(gateway) && !grown[overlay] {
+			upset[e.overlayOf(int32(gateway))] = true
+		}
+	}
+	if len(upset) > 0 {
+		r.upheavals = append(r.upheavals, upheaval{r.current, upset})
+	}
+}
+
+// noteMerges marks the overlays that take in two parts with more than one gateway each.
+func noteMerges(e *epoch, overlays, parts []int32, upset map[int32]bool) {
+	sizes, taken := countMembers(parts), slices.Repeat([]int32{oracle.Absent}, len(parts))
+	for gateway, part := range parts {
+		overlay := overlays[gateway]
+		if part == oracle.Absent || overlay == oracle.Absent || sizes[part] < 2 {
+			continue
+		}
+		if taken[overlay] != oracle.Absent && taken[overlay] != part {
+			upset[e.overlayOf(int32(gateway))] = true
+		}
+		taken[overlay] = part
+	}
+}
+
+// noteStragglers finds who is alone, and whom the faults have just parted from the largest piece of its overlay.
+func (r *replayer) noteStragglers(e *epoch, faults []*fault, pieces []int32) {
+	sizes, overlaySizes := countMembers(pieces), countMembers(r.overlays)
+	largest := slices.Repeat([]int32{oracle.Absent}, len(pieces))
+	for gateway, piece := range pieces {
+		if overlay := r.overlays[gateway]; piece != oracle.Absent && (largest[overlay] == oracle.Absent || sizes[piece] > sizes[largest[overlay]]) {
+			largest[overlay] = piece
+		}
+	}
+	severed := slices.ContainsFunc(faults, severs)
+	for gateway, overlay := range r.overlays {
+		l := &r.lives[gateway]
+		adrift := pieces[gateway] != oracle.Absent && pieces[gateway] != largest[overlay]
+		if adrift && severed && !r.adrift[gateway] {
+			l.adrift.add(e.burst)
+		}
+		r.adrift[gateway] = adrift
+		if overlay != oracle.Absent && overlaySizes[overlay] == 1 {
+			l.alone.add(span{e.burst.from, e.quiet.to})
+		}
+	}
+}
