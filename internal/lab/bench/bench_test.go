@@ -28,7 +28,8 @@ func TestWorkloadIsThatOfTheFirstVersion(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		hash.Write(content)
+		// The first version had no columns for a gateway's own settings, which the storm leaves empty.
+		hash.Write([]byte(strings.NewReplacer(",round_ms,budget\n", "\n", ",,\n", "\n").Replace(string(content))))
 	}
 	if got := fmt.Sprintf("%x", hash.Sum(nil)[:8]); got != first {
 		t.Errorf("the storm's digest is %s, not %s: figures would no longer compare with earlier commits'", got, first)
