@@ -23,27 +23,27 @@ const (
 )
 
 // hedgeAfter is a little longer than nearly all queries take that meet no loss.
-func (g *Gateway) hedgeAfter() Time { return g.timing.timeout(0) + 9*g.timing.roundTrip()/4 }
+func (g *Gateway) hedgeAfter() Time { return g.pacer.Timeout(0) + 9*g.pacer.RoundTrip()/4 }
 
 // ask sends a query for each hole in the proof.
 func (g *Gateway) ask(s *search) {
-	if len(g.neighbors) == 0 && s.want.From != g.id {
-		g.searches.schedule(s, g.now+g.timing.floor)
+	if len(g.table.Neighbors) == 0 && s.want.From != g.self.ID {
+		g.searches.schedule(s, g.self.Now+g.self.Round)
 		return
 	}
 	holes, copies, wait := maxHolesAsked, g.copiesFor(s), g.hedgeAfter()
 	if s.attempts >= eagerAttempts || s.lookup && len(s.proof) > 0 && s.attempts > 1 {
 		// It is waiting for a repair, most likely. All holes must close, so watching the first two is enough.
-		holes, wait = 2, max(wait, g.jitter(slowRetry))
+		holes, wait = 2, max(wait, g.self.Jitter(slowRetry))
 	}
 	if s.resumed && s.lookup {
 		// Those who wait for one gap grow with the fleet, and the gateways beside it that they all ask do not.
-		wait = max(wait, min(Time(g.fleetSize())*retryPerGateway, DefaultTimeout))
+		wait = max(wait, min(Time(g.table.FleetSize())*retryPerGateway, DefaultTimeout))
 	}
 	if !s.lookup && len(s.proof) == 0 {
-		wait += 4 * g.timing.roundTrip() // a popular range takes that much longer
+		wait += 4 * g.pacer.RoundTrip() // a popular range takes that much longer
 	}
-	g.searches.schedule(s, g.now+wait)
+	g.searches.schedule(s, g.self.Now+wait)
 	s.attempts++
 	// Collected first, since a poll of this gateway's own range reports into the proof at once.
 	var open []skipplus.Range
@@ -65,7 +65,7 @@ func (g *Gateway) copiesFor(s *search) int {
 		return 1
 	case s.lookup && heard:
 		return 1 // a flank has answered, so the way there is not the trouble
-	case !s.lookup && (s.attempts == 1 && !heard || g.onSlowLink()):
+	case !s.lookup && (s.attempts == 1 && !heard || g.pacer.OnSlowLink()):
 		return 1 // it may only be slow, and the reports of a whole range are many
 	}
 	return 2
@@ -95,7 +95,7 @@ func (g *Gateway) askFor(s *search, hole skipplus.Range, copies int) {
 
 // waveSize keeps the reports of one wave within what the link and its queue take in three rounds.
 func (g *Gateway) waveSize() int {
-	return min(max(3*g.linkBytes()/reportBytes, fanOut), waveQuota)
+	return min(max(3*g.pacer.LinkBytes()/reportBytes, fanOut), waveQuota)
 }
 
 func (s *search) nextCopy() uint8 {
@@ -113,10 +113,10 @@ func (g *Gateway) sendOwn(s *search, q *wire.Query) {
 		i--
 	}
 	switch b := s.behalf; {
-	case b != nil && b.shield.Subject == g.id && len(s.proof) == 0:
-		q.To, q.Origin = wire.Pointer{ID: g.id, Address: g.address.current}, g.address.current
+	case b != nil && b.shield.Subject == g.self.ID && len(s.proof) == 0:
+		q.To, q.Origin = wire.Pointer{ID: g.self.ID, Address: g.port.Address()}, g.port.Address()
 		g.arrive(q)
-	case i >= 0 && s.proof[i].ID != g.id && !s.lookup && s.attempts <= eagerAttempts:
+	case i >= 0 && s.proof[i].ID != g.self.ID && !s.lookup && s.attempts <= eagerAttempts:
 		g.forward(q, s.proof[i].Pointer)
 	case b != nil:
 		g.sendPoll(b.shield, q)

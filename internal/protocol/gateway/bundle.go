@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -22,7 +25,7 @@ const (
 const (
 	heavyWeight = 8
 	// maxAskers is what a courier can send at once, with room for its own work.
-	maxAskers = DefaultBudget * 5 / 8
+	maxAskers = base.DefaultBudget * 5 / 8
 	// maxBundles may wait at the default budget.
 	maxBundles = 8
 )
@@ -48,7 +51,7 @@ type bundles struct {
 	waiting []*bundle
 	sentAt  Time
 	// spent counts what all replies take of the budget.
-	spent rate
+	spent base.Rate
 }
 
 // bundle is one report for many origins. It goes to one of them, its courier, which tells the rest.
@@ -69,17 +72,17 @@ func (g *Gateway) reply(m *wire.Report, to asker) {
 	if to.weight >= heavyWeight {
 		most = heavyLoad
 	}
-	queued := float64(g.queries.len()+g.notices.len()-g.gate.room(g.now)) / g.capacity()
-	if strained := queued >= longQueue || g.budgets(&g.bundles.spent) > most; !strained || !g.bundle(m, to) {
+	queued := float64(g.pacer.Waiting(pacer.Queries)+g.pacer.Waiting(pacer.Notices)-g.pacer.Room()) / g.pacer.Capacity()
+	if strained := queued >= longQueue || g.pacer.Budgets(&g.bundles.spent) > most; !strained || !g.bundle(m, to) {
 		g.replyDirectly(m, to)
 	}
 }
 
 func (g *Gateway) replyDirectly(m *wire.Report, to asker) {
 	addressed := m.For(to.Asker)
-	g.postQuery(&g.queries, to.Origin, &addressed, to.lossy || g.lossy())
+	g.postQuery(pacer.Queries, to.Origin, &addressed, to.lossy || g.lossy())
 	size := reportBytes + len(m.Profile) + 8*len(m.Run)
-	g.bundles.spent.add(g.now, max(1, float64(size)*DefaultBudget/DefaultRoundBytes))
+	g.bundles.spent.Add(g.self.Now, max(1, float64(size)*base.DefaultBudget/base.DefaultRoundBytes))
 }
 
 // bundle adds an origin to the bundle for a report, and reports whether it could.
@@ -91,11 +94,11 @@ func (g *Gateway) bundle(m *wire.Report, to asker) bool {
 	if i < 0 {
 		b := &bundle{Bundle: wire.Bundle{Report: m.For(wire.Asker{}), Final: to.passed}, lane: to.lane}
 		b.Report.Run, b.Report.Profile = slices.Clone(m.Run), slices.Clone(m.Profile)
-		b.bytes = g.port.encoder.Room(&b.Bundle)
+		b.bytes = g.port.SizeOf(&b.Bundle)
 		if b.reportBytes = b.bytes + wire.SealBytes; !b.takes(&to.Asker) {
 			return false
 		}
-		if len(*waiting) >= maxBundles*max(1, g.config.Budget/DefaultBudget) {
+		if len(*waiting) >= maxBundles*max(1, g.self.Budget/base.DefaultBudget) {
 			g.sendBundles()
 		}
 		i, *waiting = len(*waiting), append(*waiting, b)
@@ -117,20 +120,20 @@ func sameWord(a, b *wire.Report) bool {
 // takes reports whether a bundle with one more origin still fits a datagram, and its courier's round.
 func (b *bundle) takes(to *wire.Asker) bool {
 	count := len(b.Askers) + 1
-	return b.bytes+to.Bytes() <= maxMessageBytes && count <= maxAskers && count*b.reportBytes <= DefaultRoundBytes/2
+	return b.bytes+to.Bytes() <= session.MaxMessageBytes && count <= maxAskers && count*b.reportBytes <= base.DefaultRoundBytes/2
 }
 
 // advanceBundles sends the bundles if they are due, and returns when it is next needed.
 func (g *Gateway) advanceBundles() Time {
 	if len(g.bundles.waiting) == 0 {
-		return never
+		return base.Never
 	}
-	g.bundles.sentAt = min(g.bundles.sentAt, g.now)
-	if due := g.bundles.sentAt + g.interval(1, bundleLoad); due > g.now {
+	g.bundles.sentAt = min(g.bundles.sentAt, g.self.Now)
+	if due := g.bundles.sentAt + g.pacer.Interval(1, bundleLoad); due > g.self.Now {
 		return due
 	}
 	g.sendBundles()
-	return never
+	return base.Never
 }
 
 func (g *Gateway) sendBundles() {
@@ -138,11 +141,11 @@ func (g *Gateway) sendBundles() {
 		if len(b.Askers) == 1 {
 			g.replyDirectly(&b.Report, asker{Asker: b.Askers[0]})
 		} else {
-			g.postQuery(&g.notices, b.courier, &b.Bundle, g.lossy())
-			g.bundles.spent.add(g.now, 1)
+			g.postQuery(pacer.Notices, b.courier, &b.Bundle, g.lossy())
+			g.bundles.spent.Add(g.self.Now, 1)
 		}
 	}
-	g.bundles.waiting, g.bundles.sentAt = nil, g.now
+	g.bundles.waiting, g.bundles.sentAt = nil, g.self.Now
 }
 
 func (g *Gateway) onBundle(m *wire.Bundle) {

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -21,26 +24,21 @@ func TestEachTableStopsAtItsDocumentedCap(t *testing.T) {
 		add   func(g *Gateway, i int)
 		size  func(g *Gateway) int
 	}{
-		"lost peers": {48, func(g *Gateway, i int) { g.lose(stranger(i)) }, func(g *Gateway) int { return len(g.lost) }},
-		"seeds": {64, func(g *Gateway, i int) {
-			seeds := make([]netip.AddrPort, i)
-			for j := range seeds {
-				seeds[j] = stranger(j).Address
-			}
-			g.SetSeeds(0, seeds)
-		}, func(g *Gateway) int { return len(g.seeds) }},
+		"lost peers": {48, func(g *Gateway, i int) {
+			g.contacts.KeepLink(&overlay.Neighbor{Pointer: stranger(i)}, overlay.Silent)
+		}, func(g *Gateway) int { return g.contacts.Knocks.LostCount() }},
 		"entries of views": {32768, func(g *Gateway, i int) {
-			g.applyView(g.neighbors[0], &wire.Sync{Added: []wire.Pointer{stranger(i)}})
-		}, func(g *Gateway) int { return len(g.hints.entries) }},
+			g.table.ApplyView(g.table.Neighbors[0], &wire.Sync{Added: []wire.Pointer{stranger(i)}})
+		}, func(g *Gateway) int { return len(g.table.Hints.Entries) }},
 		"requests in flight": {1024, func(g *Gateway, i int) {
 			g.Lookup(0, LookupRequest{ID: stranger(i).ID, Timeout: time.Second})
-			g.queries.parcels = nil // as if sent, or a full lane would refuse the rest
+			g.pacer.Discard(pacer.Queries) // as if sent, or a full lane would refuse the rest
 		}, func(g *Gateway) int { return g.searches.Len() }},
 		"lookup lane": {64, func(g *Gateway, i int) {
-			g.post(&g.queries, stranger(i).Address, &wire.Receipt{Number: 1})
-		}, func(g *Gateway) int { return g.queries.len() }},
+			g.pacer.Post(pacer.Queries, stranger(i).Address, &wire.Receipt{Number: 1})
+		}, func(g *Gateway) int { return g.pacer.Waiting(pacer.Queries) }},
 		"shields": {64, func(g *Gateway, i int) {
-			g.onShield(&sender{Pointer: stranger(0)}, &wire.Shield{Subject: stranger(i).ID, LifeMillis: 1000})
+			g.onShield(&session.Sender{Pointer: stranger(0)}, &wire.Shield{Subject: stranger(i).ID, LifeMillis: 1000})
 		}, func(g *Gateway) int { return len(g.shields) }},
 		"gathered queries": {512, func(g *Gateway, i int) {
 			query := &wire.Query{Nonce: uint64(i)}

@@ -16,7 +16,7 @@ func (g *Gateway) onReport(m *wire.Report) {
 	last := m.Run[len(m.Run)-1]
 	if s.lookup && s.behalf == nil && len(m.Run) == 1 && last.ID == s.want.From {
 		answer := Answer{Outcome: Found, Gateway: last, Profile: slices.Clone(m.Profile)}
-		if last.ID != g.id {
+		if last.ID != g.self.ID {
 			answer.Hops, answer.Path = int(m.Hops), slices.Clone(m.Path)
 		}
 		g.end(s, answer)
@@ -27,7 +27,7 @@ func (g *Gateway) onReport(m *wire.Report) {
 		g.shareWithEarlierPolls(s, m)
 	}
 	if m.Hoping && s.hopeUntil == 0 && s.behalf == nil {
-		s.hopeUntil = g.now + g.timing.timeout(0)
+		s.hopeUntil = g.self.Now + g.pacer.Timeout(0)
 	}
 	heard := len(s.proof)
 	s.proof.addRun(m)
@@ -41,9 +41,9 @@ func (g *Gateway) onReport(m *wire.Report) {
 	if !s.lookup && len(s.proof) > heard {
 		// Reports come in a burst. Those that are missing a moment after it are lost.
 		s.attempts = min(s.attempts, eagerAttempts-1)
-		g.searches.schedule(s, g.now+g.timing.timeout(0)*2/3)
+		g.searches.schedule(s, g.self.Now+g.pacer.Timeout(0)*2/3)
 		if s.cutAt > last.ID && m.Cut {
-			g.searches.schedule(s, g.now+g.hedgeAfter())
+			g.searches.schedule(s, g.self.Now+g.hedgeAfter())
 		}
 	}
 }
@@ -63,11 +63,11 @@ func (g *Gateway) conclude(s *search, profile []byte) bool {
 	case s.behalf != nil:
 		heap.Remove(&g.searches, s.index)
 		g.serve(s, profile)
-	case !g.joined || len(g.neighbors) == 0 || s.lookup && len(members) > 0:
+	case !g.self.Joined || len(g.table.Neighbors) == 0 || s.lookup && len(members) > 0:
 		// What is absent from a part of the network, only a member of that part may say.
 		s.proof, s.open = nil, s.want.From
 		return false
-	case s.lookup && g.now < s.hopeUntil:
+	case s.lookup && g.self.Now < s.hopeUntil:
 		g.searches.schedule(s, s.hopeUntil)
 		return false
 	case s.lookup:
@@ -92,9 +92,9 @@ func pointersOf(witnesses proof, limit int) []wire.Pointer {
 
 func (g *Gateway) whyUnanswered(s *search) Reason {
 	switch {
-	case len(g.neighbors) == 0:
+	case len(g.table.Neighbors) == 0:
 		return ReasonIsolated
-	case !g.joined:
+	case !g.self.Joined:
 		return ReasonNotJoined
 	case len(s.proof) > 0:
 		return ReasonRepairing
@@ -122,7 +122,7 @@ func (g *Gateway) end(s *search, answer Answer) {
 }
 
 func (g *Gateway) answer(answer Answer) {
-	c := &g.counters
+	c := &g.self.Counters
 	*[...]*uint64{Retry: &c.Retry, Found: &c.Found, NotFound: &c.NotFound, Complete: &c.Complete}[answer.Outcome]++
 	g.driver.Answer(answer)
 }

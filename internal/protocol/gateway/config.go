@@ -4,22 +4,18 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Time is a reading of the driver's monotonic clock, from any fixed origin.
-// It must never go back, and must keep running while the process is paused.
-type Time = time.Duration
-
 // Defaults and limits of the settings and requests that a driver passes in.
 const (
-	DefaultRound  = 100 * time.Millisecond
-	DefaultBudget = 32
-	MinBudget     = 8
-	MaxBudget     = 65536
-	// DefaultRoundBytes goes with DefaultBudget, and scales with the budget.
-	DefaultRoundBytes = 10000
+	DefaultRound      = base.DefaultRound
+	DefaultBudget     = base.DefaultBudget
+	MinBudget         = base.MinBudget
+	DefaultRoundBytes = base.DefaultRoundBytes
+	MaxBudget         = 65536
 
 	DefaultTimeout = 3 * time.Second
 	MaxTimeout     = time.Minute
@@ -66,27 +62,4 @@ type Driver interface {
 	Answer(Answer)
 	// Notice reports a change that is worth logging or observing.
 	Notice(Event)
-}
-
-// EventKind says what an Event is about.
-type EventKind uint8
-
-// The kinds of event.
-const (
-	// EventJoined: the join was acknowledged.
-	EventJoined EventKind = iota + 1
-	// EventUnjoined: the gateway withdrew, because a twin has its id.
-	EventUnjoined
-	// EventNeighborAdded: Peer entered the stable set.
-	EventNeighborAdded
-	// EventNeighborRemoved: Peer left the stable set, for whatever reason.
-	EventNeighborRemoved
-	// EventPeerLost: Peer was a neighbor and stopped answering.
-	EventPeerLost
-)
-
-// Event is a change in a gateway's state.
-type Event struct {
-	Kind EventKind
-	Peer wire.Pointer
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"math/bits"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -26,9 +28,9 @@ func (g *Gateway) launch(q *wire.Query, failures uint8) {
 // do not share a fate. It need not be nearer than the origin.
 func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	target, choice := q.Range.From, int(q.Copy)
-	if target == g.id && (choice%2 == 0 || len(g.neighbors) == 0) && usable(g.address.current) {
+	if target == g.self.ID && (choice%2 == 0 || len(g.table.Neighbors) == 0) && base.Usable(g.port.Address()) {
 		// Even a gateway's own address is proved over the network: it may have changed unannounced.
-		return wire.Pointer{ID: g.id, Address: g.address.current}, true
+		return wire.Pointer{ID: g.self.ID, Address: g.port.Address()}, true
 	}
 	for first = range g.nearest(target) {
 		ok = true
@@ -43,7 +45,7 @@ func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	case choice%2 == 1 && q.Lookup:
 		return g.kin(target, first, choice/2%kinChoices), true
 	default:
-		return g.across(target, first, g.random.IntN(1<<min(choice/2, 5))), true
+		return g.across(target, first, g.self.Random.IntN(1<<min(choice/2, 5))), true
 	}
 }
 
@@ -51,40 +53,40 @@ func (g *Gateway) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 // It meets the target on more levels than any other, and so is as likely to know it as the nearest is.
 func (g *Gateway) kin(target skipplus.ID, nearest wire.Pointer, skip int) wire.Pointer {
 	type candidate struct {
-		*hint
+		*overlay.Hint
 		shared int
 	}
 	var best [kinChoices]candidate
-	wanted, now := topBits(g.bitsOf(target)), tickOf(g.now)
+	wanted, now := overlay.TopBits(g.self.BitsOf(target)), overlay.TickOf(g.self.Now)
 	better := func(c, than candidate) bool {
-		return than.hint == nil || c.shared > than.shared ||
-			c.shared == than.shared && skipplus.Distance(c.id, target) < skipplus.Distance(than.id, target)
+		return than.Hint == nil || c.shared > than.shared ||
+			c.shared == than.shared && skipplus.Distance(c.ID, target) < skipplus.Distance(than.ID, target)
 	}
-	passed := g.id
-	for i := range g.hints.entries {
-		h := &g.hints.entries[i]
-		c := candidate{h, bits.LeadingZeros16(h.topBits ^ wanted)}
-		if c.shared < best[skip].shared || h.id == passed || h.id == nearest.ID || h.id == g.id || h.shunned(now) {
+	passed := g.self.ID
+	for i := range g.table.Hints.Entries {
+		h := &g.table.Hints.Entries[i]
+		c := candidate{h, bits.LeadingZeros16(h.TopBits ^ wanted)}
+		if c.shared < best[skip].shared || h.ID == passed || h.ID == nearest.ID || h.ID == g.self.ID || h.Shunned(now) {
 			continue
 		}
-		passed = h.id
+		passed = h.ID
 		for place := range best[:skip+1] {
-			if c.hint != nil && better(c, best[place]) {
+			if c.Hint != nil && better(c, best[place]) {
 				c, best[place] = best[place], c
 			}
 		}
 	}
-	if best[skip].hint == nil {
+	if best[skip].Hint == nil {
 		return g.across(target, nearest, skip)
 	}
-	return g.hints.pointer(*best[skip].hint)
+	return g.table.Hints.Pointer(*best[skip].Hint)
 }
 
 // across returns a known gateway on the other side of a target from the nearest, after passing over some.
 // Failing that it looks on the same side, and at last settles for the nearest.
 func (g *Gateway) across(target skipplus.ID, nearest wire.Pointer, skip int) wire.Pointer {
-	chosen, near := nearest, sideOf(target, nearest.ID)
-	for _, side := range [...]side{1 - near, near} {
+	chosen, near := nearest, base.SideOf(target, nearest.ID)
+	for _, side := range [...]base.Side{1 - near, near} {
 		walk := g.walkKnown(target, side)
 		for pointer, more := walk.next(); more && skip >= 0; pointer, more = walk.next() {
 			if pointer.ID != nearest.ID {
@@ -100,8 +102,8 @@ func (g *Gateway) across(target skipplus.ID, nearest wire.Pointer, skip int) wir
 
 // anyWayIn returns a suspect, for a gateway that knows nobody else.
 func (g *Gateway) anyWayIn() (wire.Pointer, bool) {
-	if len(g.neighbors) == 0 {
+	if len(g.table.Neighbors) == 0 {
 		return wire.Pointer{}, false
 	}
-	return g.neighbors[g.random.IntN(len(g.neighbors))].Pointer, true
+	return g.table.Neighbors[g.self.Random.IntN(len(g.table.Neighbors))].Pointer, true
 }

@@ -3,6 +3,9 @@ package gateway
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -28,118 +31,119 @@ type gaps struct {
 
 // voidClaims forgets the claims. The new boot number makes every earlier grant worthless.
 func (g *Gateway) voidClaims() {
-	g.port.header.Reboot(&g.random)
-	g.gaps = gaps{calmSince: never}
+	g.port.Reboot()
+	g.gaps = gaps{calmSince: base.Never}
 }
 
 // calm reports whether the gateway is locally stable.
 func (g *Gateway) calm() bool {
-	return !g.disturbed() && !g.leads.blocked && g.viewsCurrent()
+	return !g.disturbed() && !g.contacts.Blocked() && g.viewsCurrent()
 }
 
 func (g *Gateway) viewsCurrent() bool {
-	return !slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return !n.viewCurrent })
+	return !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.ViewCurrent })
 }
 
 // disturbed reports whether the stable set may be about to change. A view that
 // is only being sent again after a loss is no such sign, and restarts no hold-down.
 func (g *Gateway) disturbed() bool {
-	return len(g.neighbors) == 0 || g.leads.gapBlocked ||
-		slices.ContainsFunc(g.neighbors, func(n *neighbor) bool { return !n.confirmed || !n.mutual || n.doubted }) ||
-		slices.ContainsFunc(g.leads.entries, g.promising)
+	return len(g.table.Neighbors) == 0 ||
+		slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Confirmed || !n.Mutual || n.Doubted }) ||
+		g.contacts.Unsettled()
 }
 
 // settled reports whether the gateway has been locally stable for the hold-down.
-func (g *Gateway) settled() bool { return g.now >= g.settlesAt() }
+func (g *Gateway) settled() bool { return g.self.Now >= g.settlesAt() }
 
 func (g *Gateway) settlesAt() Time { return g.gaps.calmSince + g.holdDown() }
 
 // holdDown is stretched on slow links and with long rounds, where a survivor needs longer to be heard.
 func (g *Gateway) holdDown() Time {
-	return max(holdDown, holdDown/DefaultRound*g.config.Round, 12*g.timing.roundTrip())
+	return max(holdDown, holdDown/base.DefaultRound*g.self.Round, 12*g.pacer.RoundTrip())
 }
 
 // reviewGaps keeps the claims in line with the stable set, and acknowledges the join.
 func (g *Gateway) reviewGaps() {
-	if len(g.neighbors) == 0 {
-		if g.gaps.calmSince = never; g.gaps.claims != [2]wire.Bound{} {
+	if len(g.table.Neighbors) == 0 {
+		if g.gaps.calmSince = base.Never; g.gaps.claims != [2]wire.Bound{} {
 			g.voidClaims()
 		}
 		return
 	}
 	if g.disturbed() {
-		g.gaps.calmSince = never
-	} else if g.gaps.calmSince > g.now && g.viewsCurrent() {
-		g.gaps.calmSince, g.gaps.announced = g.now, false
+		g.gaps.calmSince = base.Never
+	} else if g.gaps.calmSince > g.self.Now && g.viewsCurrent() {
+		g.gaps.calmSince, g.gaps.announced = g.self.Now, false
 	}
-	for _, side := range bothSides {
+	for _, side := range base.BothSides {
 		g.splitClaim(side)
 		g.mendClaim(side)
 	}
 	g.gaps.announced = g.settled()
-	if !g.joined && g.admitted(left) && g.admitted(right) {
-		g.joined = true
-		g.driver.Notice(Event{Kind: EventJoined})
+	if !g.self.Joined && g.admitted(base.Left) && g.admitted(base.Right) {
+		g.self.Joined = true
+		g.self.Notice(Event{Kind: EventJoined})
 	}
 }
 
 // admitted reports whether the gateway holds a claim on one side, and can be reached from there.
-func (g *Gateway) admitted(side side) bool {
-	n := g.adjacent(side)
-	return g.gaps.claims[side].Kind != wire.BoundNone && (n == nil || n.mutual)
+func (g *Gateway) admitted(side base.Side) bool {
+	n := g.table.Adjacent(side)
+	return g.gaps.claims[side].Kind != wire.BoundNone && (n == nil || n.Mutual)
 }
 
 // covers reports whether an id lies strictly inside the claim on its side.
 func (g *Gateway) covers(id skipplus.ID) bool {
-	claim := g.gaps.claims[sideOf(g.id, id)]
-	return claim.Kind == wire.BoundEnd || claim.Kind == wire.BoundGateway && skipplus.Between(g.id, id, claim.ID)
+	claim := g.gaps.claims[base.SideOf(g.self.ID, id)]
+	return claim.Kind == wire.BoundEnd || claim.Kind == wire.BoundGateway && skipplus.Between(g.self.ID, id, claim.ID)
 }
 
-func (g *Gateway) setClaim(side side, bound wire.Bound) {
+func (g *Gateway) setClaim(side base.Side, bound wire.Bound) {
 	if g.gaps.claims[side] != bound {
 		g.gaps.claims[side], g.gaps.sealed[side] = bound, false
 	}
 }
 
 // mendClaim acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
-func (g *Gateway) mendClaim(side side) {
-	n := g.adjacent(side)
+func (g *Gateway) mendClaim(side base.Side) {
+	n := g.table.Adjacent(side)
 	switch {
 	case n == nil && g.gaps.claims[side].Kind == wire.BoundEnd:
 	case n != nil && g.gaps.claims[side] == wire.BoundAt(n.ID):
 	case !g.settled():
-		g.repairBy(g.settlesAt())
+		g.self.RepairBy(g.settlesAt())
 	case n == nil:
 		g.setClaim(side, wire.Bound{Kind: wire.BoundEnd})
 	case !g.gaps.announced:
-		g.probe(n)
+		g.detector.Probe(n)
 	}
 }
 
 // claimByHoldDown claims the gap to a neighbor that says it has settled, if this end has too.
-func (g *Gateway) claimByHoldDown(n *neighbor) {
-	side := sideOf(g.id, n.ID)
-	if g.settled() && !g.disturbed() && n == g.adjacent(side) {
+func (g *Gateway) claimByHoldDown(n *overlay.Neighbor) {
+	side := base.SideOf(g.self.ID, n.ID)
+	if g.settled() && !g.disturbed() && n == g.table.Adjacent(side) {
 		g.setClaim(side, wire.BoundAt(n.ID))
 	}
 }
 
 // putGap adds what a neighbor must know of the claim toward it to the datagram.
-func (g *Gateway) putGap(n *neighbor) {
-	if side := sideOf(g.id, n.ID); g.gaps.claims[side] == wire.BoundAt(n.ID) {
-		g.put(&wire.Gap{To: n.ID, Adjoins: true, Sealed: g.gaps.sealed[side]})
+func (g *Gateway) putGap(n *overlay.Neighbor) {
+	if side := base.SideOf(g.self.ID, n.ID); g.gaps.claims[side] == wire.BoundAt(n.ID) {
+		g.port.Put(&wire.Gap{To: n.ID, Adjoins: true, Sealed: g.gaps.sealed[side]})
 	}
 }
 
-func (g *Gateway) onGap(from *sender, m *wire.Gap) {
-	if m.To != g.id {
+// onGap takes in a Gap. n is its sender, if the datagram began with that neighbor's newest Sync.
+func (g *Gateway) onGap(from *session.Sender, n *overlay.Neighbor, m *wire.Gap) {
+	if m.To != g.self.ID {
 		return
 	}
 	if m.Grant.Kind != wire.BoundNone {
 		g.takeGrant(from, m)
 	}
-	n, toward := from.neighbor, sideOf(g.id, from.ID)
-	if n == nil || !n.confirmed {
+	toward := base.SideOf(g.self.ID, from.ID)
+	if n == nil || !n.Confirmed {
 		return
 	}
 	// After a restart or a stall, the other end's half of a sealed gap restores this one.
@@ -148,7 +152,7 @@ func (g *Gateway) onGap(from *sender, m *wire.Gap) {
 	}
 	if m.Adjoins && g.gaps.claims[toward] == wire.BoundAt(n.ID) {
 		if !m.Sealed && !g.gaps.sealed[toward] {
-			n.tellAt = g.now
+			n.TellAt = g.self.Now
 		}
 		g.gaps.sealed[toward] = true
 	}
@@ -156,6 +160,6 @@ func (g *Gateway) onGap(from *sender, m *wire.Gap) {
 }
 
 // liesOn reports whether a bound could end this gateway's claim on that side.
-func (g *Gateway) liesOn(side side, bound wire.Bound) bool {
-	return bound.Kind == wire.BoundEnd || bound.Kind == wire.BoundGateway && bound.ID != g.id && sideOf(g.id, bound.ID) == side
+func (g *Gateway) liesOn(side base.Side, bound wire.Bound) bool {
+	return bound.Kind == wire.BoundEnd || bound.Kind == wire.BoundGateway && bound.ID != g.self.ID && base.SideOf(g.self.ID, bound.ID) == side
 }

@@ -10,45 +10,35 @@
 package gateway
 
 import (
-	"math"
 	"math/rand/v2"
 
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
-)
-
-// never is later than every deadline, and longAgo earlier than every event.
-// Both leave room for arithmetic.
-const (
-	never   Time = math.MaxInt64 / 4
-	longAgo Time = -never
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/exchange"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 )
 
 // Gateway is one member of the directory.
 type Gateway struct {
-	config  Config
-	driver  Driver
-	random  rand.Rand
-	id      skipplus.ID
-	bits    skipplus.Bits
-	address ownAddress
-	joined  bool
+	config Config
+	driver Driver
+	// wakeAt is what Advance last returned.
+	wakeAt Time
 
-	now Time
-	// wakeAt is what Advance last returned; repairAt and auditAt are parts of it.
-	wakeAt, repairAt, auditAt Time
+	// The layers of repair, from the bottom up.
+	self     base.Self
+	port     session.Port
+	pacer    pacer.Pacer
+	table    overlay.Table
+	detector detector.Detector
+	contacts contact.Contacts
+	exchange exchange.Exchange
 
-	neighbors neighborSet
-	view      *view
-	hints     hintIndex
-	leads     leadTable
-	lost      lostSet
-	seeds     []*knock
-	gaps      gaps
-	liveness  liveness
-	timing    timing
-	twin      twin
-	farewell  farewell
+	gaps     gaps
+	farewell farewell
 
 	searches   searchTable
 	requests   requests
@@ -59,52 +49,27 @@ type Gateway struct {
 	bundles    bundles
 	repeats    []queryKey
 
-	port     port
-	gate     gate
-	chores   outbox // short replies of the repair lane
-	notices  outbox // shields and bundles, which go ahead of the queries
-	queries  outbox
-	renewals outbox // shields that are no news, which trickle out
-	warnings map[WarningCode]raised
-	counters Counters
-	entropy  rand.ChaCha8
+	entropy rand.ChaCha8
 }
 
 // New returns a gateway that has sent nothing yet.
 func New(now Time, config Config, driver Driver) *Gateway {
-	g := &Gateway{
-		config:   config,
-		driver:   driver,
-		id:       config.ID,
-		bits:     skipplus.BitsOf(config.Network, config.ID),
-		address:  ownAddress{current: config.Address},
-		now:      now,
-		wakeAt:   never,
-		repairAt: now,
-		view:     &view{},
-		gaps:     gaps{calmSince: never},
-		liveness: newLiveness(now),
-		timing:   timing{floor: config.Round},
-		gate:     newGate(config.Round, config.Budget),
-		warnings: map[WarningCode]raised{},
-	}
+	g := &Gateway{config: config, driver: driver, wakeAt: base.Never, gaps: gaps{calmSince: base.Never}}
 	g.entropy.Seed(config.Entropy)
-	g.random = *rand.New(&g.entropy)
-	if g.Use(config.Workspace); config.Workspace == nil {
-		g.Use(new(Workspace))
+	g.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &g.entropy, driver.Notice)
+	g.self.AuditAt = now + g.self.Jitter(auditEvery)
+	g.port = session.New(&g.self, config.Address, config.Advertise, config.Keys, driver.Send)
+	g.pacer = pacer.New(&g.self, &g.port)
+	g.table = overlay.New(&g.self, (*hooks)(g))
+	g.detector = detector.New(&g.self, &g.port, &g.pacer, &g.table)
+	g.contacts.Init(&g.self, &g.port, &g.pacer, &g.table, &g.detector, (*hooks)(g))
+	g.exchange = exchange.New(&g.self, &g.port, &g.pacer, &g.table, &g.detector, &g.contacts, (*hooks)(g))
+	if config.Workspace == nil {
+		config.Workspace = new(Workspace)
 	}
-	g.unpinAddress()
-	g.auditAt = now + g.jitter(auditEvery)
-	g.port.header.Sender, g.port.sealer = g.id, wire.NewSealer(config.Network, config.Keys)
-	g.port.header.Reboot(&g.random)
-	g.gate.spend(now)
+	g.Use(config.Workspace)
 	g.SetSeeds(now, config.Seeds)
-	for _, pointer := range config.Remembered[:min(len(config.Remembered), maxRemembered)] {
-		// Each is tried from here, so that the dead among them are not handed around.
-		if l := g.addLead(pointer, held); l != nil {
-			l.direct = true
-		}
-	}
+	g.contacts.Recall(config.Remembered)
 	g.config.Remembered, g.config.Seeds, g.config.Keys = nil, nil, nil
 	return g
 }
@@ -116,97 +81,86 @@ func (g *Gateway) Advance(now Time) Time {
 		g.wakeAt = g.sendGoodbyes()
 		return g.wakeAt
 	}
-	if now >= g.auditAt || g.auditAt > now+auditEvery*5/4 {
+	if now >= g.self.AuditAt || g.self.AuditAt > now+auditEvery*5/4 {
 		g.audit()
 	}
 	next := min(g.advanceShields(), g.advanceReceipts())
 	next = min(next, g.advanceSearches(), g.advanceBundles(), g.advanceRenewals())
 
-	g.sampleLink()
+	g.detector.SampleLink()
 
 	// Repair goes first until it has had its half, then lookups, then repair again.
-	g.repair(reservedRepair)
-	g.drain(&g.notices, lookups)
-	g.drain(&g.queries, lookups)
-	g.repair(spareRepair)
-	g.echoUnpaced()
+	g.repair(pacer.ReservedRepair)
+	g.pacer.Drain(pacer.Notices, pacer.Lookups)
+	g.pacer.Drain(pacer.Queries, pacer.Lookups)
+	g.repair(pacer.SpareRepair)
+	g.exchange.EchoUnpaced()
 
-	next = min(next, g.auditAt, max(g.repairAt, g.gate.opensAt(now, spareRepair)))
-	if g.notices.len()+g.queries.len() > 0 {
-		next = min(next, g.gate.opensAt(now, lookups))
+	next = min(next, g.self.AuditAt, max(g.self.RepairAt, g.pacer.OpensAt(pacer.SpareRepair)))
+	if g.pacer.Waiting(pacer.Notices)+g.pacer.Waiting(pacer.Queries) > 0 {
+		next = min(next, g.pacer.OpensAt(pacer.Lookups))
 	}
 	g.wakeAt = max(next, now+minSleep)
 	return g.wakeAt
 }
 
 // repair sends what the tables call for, most urgent first, while the share lasts.
-func (g *Gateway) repair(share share) {
-	if g.now < g.repairAt || !g.gate.admits(g.now, share) {
+func (g *Gateway) repair(share pacer.Share) {
+	if g.self.Now < g.self.RepairAt || !g.pacer.Admits(share) {
 		return
 	}
-	g.repairAt = never
-	if g.twin.yielded {
-		g.awaitTwin(share)
+	g.self.RepairAt = base.Never
+	if g.contacts.Twin.Yielded() {
+		g.contacts.Twin.Await(share)
 		return
 	}
-	g.judgeNeighbors()
-	g.reviewLeads()
-	g.screenLeads()
+	g.detector.Judge()
+	g.contacts.Review()
 	g.reviewGaps()
 
-	g.syncNeighbors(share, (*neighbor).answerAt)
+	g.exchange.SendEchoes(share)
 	g.offerGrants(share)
-	if g.gate.link.slowed() && g.random.IntN(3) == 0 {
-		g.answerCallers(share) // probes alone can fill a slow link
+	if g.pacer.Slowed() && g.self.Random.IntN(3) == 0 {
+		g.contacts.AnswerCallers(share) // probes alone can fill a slow link
 	}
-	g.syncNeighbors(share, (*neighbor).probeDueAt)
-	g.drain(&g.chores, share)
-	g.passOnCallers(share)
-	if len(g.leads.entries) > hubLeads {
-		g.handOffLeads(share) // a datagram moves dozens, where a challenge settles one
+	g.exchange.SendProbes(share)
+	g.pacer.Drain(pacer.Chores, share)
+	g.contacts.Courier.PassOnCallers(share)
+	if g.contacts.IsHub() {
+		g.contacts.Courier.HandOff(share) // a datagram moves dozens, where a challenge settles one
 	}
-	g.contactLeads(share)
-	g.handOffLeads(share)
-	g.syncNeighbors(share, g.routineAt)
-	g.challengeLeads(share, true)
-	g.knockAll(share)
-	if g.chores.len() > 0 {
-		g.repairSoon()
+	g.contacts.Contact(share)
+	g.contacts.Courier.HandOff(share)
+	g.exchange.SendNews(share)
+	g.contacts.ChallengeUnlikely(share)
+	g.contacts.Knocks.Knock(share)
+	if g.pacer.Waiting(pacer.Chores) > 0 {
+		g.self.RepairSoon()
 	}
 }
-
-// maySend reports whether repair work that falls due at the given time can go
-// out now. If not, it sees to it that repair runs again when it can.
-func (g *Gateway) maySend(at Time, share share) bool {
-	if at <= g.now && g.gate.admits(g.now, share) {
-		return true
-	}
-	g.repairBy(at)
-	return false
-}
-
-func (g *Gateway) repairBy(at Time) { g.repairAt = min(g.repairAt, at) }
-
-func (g *Gateway) repairSoon() { g.repairBy(g.now) }
 
 // setClock begins every call. A call that comes long after the promised time
 // means that the process was paused or starved.
 func (g *Gateway) setClock(now Time) {
 	late := now - g.wakeAt
-	g.now = now
-	g.timing.forgetJunk()
-	if late > g.timing.floor/2 {
-		g.wakeAt = never
+	g.self.Now = now
+	g.pacer.ForgetJunk()
+	if late > g.self.Round/2 {
+		g.wakeAt = base.Never
 		g.wokeLate(late)
 	}
 }
 
-// jitter spreads a period over a quarter either way, so that gateways do not act in step.
-func (g *Gateway) jitter(period Time) Time {
-	return period*3/4 + Time(g.random.Int64N(int64(period/2)+1))
+// wokeLate distrusts what this gateway concluded, or would conclude, from time in which it was not listening.
+func (g *Gateway) wokeLate(late Time) {
+	g.pacer.WokeLate(late)
+	if late < base.Stall {
+		g.detector.AllowForDeafness(late)
+		return
+	}
+	g.voidClaims()
+	g.detector.UnconfirmAll()
+	g.contacts.ForgetChallenges()
+	g.contacts.Knocks.Forget()
+	g.self.RepairSoon()
 }
-
-// nonce returns a random number that is not zero, with its lowest bits free to number tries.
-func (g *Gateway) nonce() uint32 { return max(g.random.Uint32()&^tryMask, tryMask+1) }
-
-func (g *Gateway) bitsOf(id skipplus.ID) skipplus.Bits { return skipplus.BitsOf(g.config.Network, id) }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -23,7 +25,7 @@ const (
 	// reportBytes is about the size of a packet with one gateway's Report.
 	reportBytes = 110
 	// maxRunBytes leaves room in a datagram for the rest of a Report, and for some origins to bundle it for.
-	maxRunBytes = maxMessageBytes * 3 / 4
+	maxRunBytes = session.MaxMessageBytes * 3 / 4
 )
 
 // waiter is another gateway's query, waiting for the result of a poll.
@@ -82,9 +84,9 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 	if slices.ContainsFunc(s.recent(), func(w waiter) bool { return w.query.Nonce == q.Nonce && w.query.Range == q.Range }) {
 		return
 	}
-	if len(s.waiters) >= waitersPerDatagram*g.config.Budget {
+	if len(s.waiters) >= waitersPerDatagram*g.self.Budget {
 		// The oldest may be about to be served, so they give way only to a poll, which stands for many.
-		g.counters.Shed++
+		g.self.Counters.Shed++
 		single := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.query.Weight <= 1 })
 		if q.Weight <= 1 || single < 0 {
 			return
@@ -92,33 +94,33 @@ func (g *Gateway) enqueue(s *shield, q *wire.Query) {
 		s.waiters = slices.Delete(s.waiters, single, single+1)
 	}
 	s.tickets++
-	w := waiter{query: *q, ticket: s.tickets, until: g.now + g.waitFor(s), pollAt: g.now}
+	w := waiter{query: *q, ticket: s.tickets, until: g.self.Now + g.waitFor(s), pollAt: g.self.Now}
 	w.query.Path = slices.Clone(q.Path)
 	s.waiters = append(s.waiters, w)
 }
 
 // poll starts a search on behalf of the waiters, if one is due, and returns when the next may be.
 func (g *Gateway) poll(s *shield) Time {
-	for len(s.waiters) > 0 && (s.waiters[0].until <= g.now || s.waiters[0].until > g.now+g.waitFor(s)+DefaultTimeout) {
+	for len(s.waiters) > 0 && (s.waiters[0].until <= g.self.Now || s.waiters[0].until > g.self.Now+g.waitFor(s)+DefaultTimeout) {
 		s.waiters = s.waiters[1:]
 	}
 	if len(s.waiters) == 0 {
 		s.waiters = nil
-		return never
+		return base.Never
 	}
 	every := g.pollGap(s)
-	s.polledAt = min(s.polledAt, g.now)
-	if s.polledAt+every > g.now {
+	s.polledAt = min(s.polledAt, g.self.Now)
+	if s.polledAt+every > g.self.Now {
 		return s.polledAt + every
 	}
-	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= g.now })
-	if first < 0 || g.searches.Len() >= searchesPerDatagram*g.config.Budget {
-		return g.now + max(every, g.config.Round)/2
+	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= g.self.Now })
+	if first < 0 || g.searches.Len() >= searchesPerDatagram*g.self.Budget {
+		return g.self.Now + max(every, g.self.Round)/2
 	}
 	want := s.waiters[first].query.Range
-	overdueAt := g.now + g.timing.timeout(0)
+	overdueAt := g.self.Now + g.pacer.Timeout(0)
 	if want.From != want.To {
-		overdueAt = g.now + g.hedgeAfter()
+		overdueAt = g.self.Now + g.hedgeAfter()
 	}
 	for i := range s.waiters {
 		if w := &s.waiters[i]; want.Contains(w.query.Range.From) && w.query.Range.To <= want.To {
@@ -126,38 +128,38 @@ func (g *Gateway) poll(s *shield) Time {
 		}
 	}
 	search := &search{
-		nonce: g.random.Uint64(), want: want, limit: pollLimit, lookup: want.From == want.To,
+		nonce: g.self.Random.Uint64(), want: want, limit: pollLimit, lookup: want.From == want.To,
 		behalf: &behalf{shield: s, ticket: s.tickets, weight: uint16(min(s.unreported, math.MaxUint16))},
 	}
-	s.polledAt, s.unreported = g.now, 0
+	s.polledAt, s.unreported = g.self.Now, 0
 	copy(s.polls[:], s.polls[1:])
 	s.polls[len(s.polls)-1] = search.nonce
 	g.open(search, g.waitFor(s))
-	return g.now + every
+	return g.self.Now + every
 }
 
 // pollGap is the least time between two polls.
 func (g *Gateway) pollGap(s *shield) Time {
 	gap := Time(s.PollMillis) * time.Millisecond
 	switch {
-	case s.Subject == g.id:
+	case s.Subject == g.self.ID:
 		// The reports of its own polls may fill a third of the link.
-		gap = max(g.config.Round/2, g.config.Round*Time(s.members*3*reportBytes)/Time(g.linkBytes()))
+		gap = max(g.self.Round/2, g.self.Round*Time(s.members*3*reportBytes)/Time(g.pacer.LinkBytes()))
 	case s.Mending && s.deputy:
 		gap = max(gap, mendingPollGap)
 	case s.Mending:
 		gap = max(gap, mendingPollGap/3)
 	}
-	return min(max(gap, g.config.Round/10), maxPollGap)
+	return min(max(gap, g.self.Round/10), maxPollGap)
 }
 
 // sendPoll sends a poll one tier inward: to a deputy, or from there to the subject.
 func (g *Gateway) sendPoll(s *shield, q *wire.Query) {
-	if s.Subject != g.id && g.divert(s, q) {
+	if s.Subject != g.self.ID && g.divert(s, q) {
 		return
 	}
 	q.Direct = true
-	if subject, _ := g.nextHop(s.Subject, 0); subject.ID == s.Subject && s.inForce(g.now) {
+	if subject, _ := g.nextHop(s.Subject, 0); subject.ID == s.Subject && s.inForce(g.self.Now) {
 		g.forward(q, subject)
 	} else {
 		g.launch(q, 0)
@@ -178,7 +180,7 @@ func (g *Gateway) shareWithEarlierPolls(s *search, m *wire.Report) {
 // newest poll of its own range does. For all others, the next poll is the retry.
 func (g *Gateway) retries(s *search) bool {
 	b := s.behalf
-	return b == nil || b.shield.Subject == g.id && b.shield.polls[len(b.shield.polls)-1] == s.nonce && s.attempts < eagerAttempts
+	return b == nil || b.shield.Subject == g.self.ID && b.shield.polls[len(b.shield.polls)-1] == s.nonce && s.attempts < eagerAttempts
 }
 
 // behalf is what makes a search a poll.
@@ -192,7 +194,7 @@ type behalf struct {
 func (g *Gateway) serve(s *search, profile []byte) {
 	gathered := &s.behalf.shield.gathering
 	gathered.members = len(s.proof)
-	if s.behalf.shield.Subject != g.id {
+	if s.behalf.shield.Subject != g.self.ID {
 		s.behalf.shield.Mending = false // the edition that says so may never come here
 	}
 	for _, polls := range [...]bool{true, false} {
@@ -206,10 +208,10 @@ func (g *Gateway) serve(s *search, profile []byte) {
 // narrow ends another's gap at the nearest gateway that a poll has found inside it.
 func (g *Gateway) narrow(s *shield, found proof) {
 	inside := found.within(s.Topic)
-	if !s.Gap || s.Subject == g.id || len(inside) == 0 {
+	if !s.Gap || s.Subject == g.self.ID || len(inside) == 0 {
 		return
 	}
-	if s.side() == right {
+	if s.side() == base.Right {
 		s.Topic.To = inside[0].ID
 	} else {
 		s.Topic.From = inside[len(inside)-1].ID
@@ -266,7 +268,7 @@ func (g *Gateway) relayProof(q *wire.Query, run proof, cut bool, profile []byte)
 		m.Run = m.Run[:0]
 		for room := maxRunBytes; len(m.Run) < len(run) && room >= wire.MaxPointerBytes; {
 			pointer := run[len(m.Run)].Pointer
-			if pointer.ID == g.id {
+			if pointer.ID == g.self.ID {
 				pointer.Address = q.To.Address // only this query proves where it found this gateway
 			}
 			room -= pointer.BytesAfter(m.Run)

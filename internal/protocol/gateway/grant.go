@@ -3,6 +3,10 @@ package gateway
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -21,9 +25,9 @@ type grant struct {
 
 // splitClaim shares a claim out among the neighbors inside it. Each shares its
 // piece out in turn, so many joins into one gap take logarithmic time.
-func (g *Gateway) splitClaim(side side) {
-	var inside []*neighbor
-	for n := range g.neighbors.outward(g.id, side) {
+func (g *Gateway) splitClaim(side base.Side) {
+	var inside []*overlay.Neighbor
+	for n := range g.table.Neighbors.Outward(g.self.ID, side) {
 		if !g.covers(n.ID) {
 			break
 		}
@@ -31,10 +35,10 @@ func (g *Gateway) splitClaim(side side) {
 	}
 	for _, n := range slices.Backward(inside) {
 		if len(g.gaps.grants) < maxGrants {
-			offer := grant{to: n.Pointer, boot: n.boot, bound: g.gaps.claims[side], nonce: g.nonce(), dueAt: g.now, until: g.now + g.grantLife()}
+			offer := grant{to: n.Pointer, boot: n.Boot, bound: g.gaps.claims[side], nonce: g.self.Nonce(), dueAt: g.self.Now, until: g.self.Now + g.grantLife()}
 			g.gaps.grants = append(g.gaps.grants, offer)
 		}
-		n.tellAt = min(n.tellAt, g.now)
+		n.TellAt = min(n.TellAt, g.self.Now)
 		g.setClaim(side, wire.BoundAt(n.ID))
 	}
 }
@@ -43,32 +47,32 @@ func (g *Gateway) splitClaim(side side) {
 func (g *Gateway) grantLife() Time { return g.holdDown() / 2 }
 
 // offerGrants sends the grants that are due, the farthest piece of a claim first.
-func (g *Gateway) offerGrants(share share) {
+func (g *Gateway) offerGrants(share pacer.Share) {
 	g.gaps.grants = slices.DeleteFunc(g.gaps.grants, func(t grant) bool {
-		return t.until <= g.now || max(t.until, t.dueAt) > g.now+2*g.grantLife()
+		return t.until <= g.self.Now || max(t.until, t.dueAt) > g.self.Now+2*g.grantLife()
 	})
 	for i := range g.gaps.grants {
-		if t := &g.gaps.grants[i]; g.maySend(t.dueAt, share) {
-			t.dueAt = g.now + min(g.timing.timeout(0), g.grantLife()/8)
-			g.repairBy(t.dueAt)
-			g.begin()
-			g.put(&wire.Gap{To: t.to.ID, Grant: t.bound, Boot: t.boot, Nonce: t.nonce})
-			g.send(t.to.Address, share)
+		if t := &g.gaps.grants[i]; g.pacer.MaySend(t.dueAt, share) {
+			t.dueAt = g.self.Now + min(g.pacer.Timeout(0), g.grantLife()/8)
+			g.self.RepairBy(t.dueAt)
+			g.port.Begin()
+			g.port.Put(&wire.Gap{To: t.to.ID, Grant: t.bound, Boot: t.boot, Nonce: t.nonce})
+			g.pacer.Send(t.to.Address, share)
 		}
 	}
 }
 
 // takeGrant needs no edge: in a mass join the granter is often no neighbor, or no longer one.
-func (g *Gateway) takeGrant(from *sender, m *wire.Gap) {
-	if len(g.neighbors) == 0 {
+func (g *Gateway) takeGrant(from *session.Sender, m *wire.Gap) {
+	if len(g.table.Neighbors) == 0 {
 		return // a lone gateway holds no claim, so the offer must come again
 	}
-	away := sideOf(from.ID, g.id)
-	if m.Boot == g.port.header.Boot && g.gaps.claims[away].Kind == wire.BoundNone && g.liesOn(away, m.Grant) {
+	away := base.SideOf(from.ID, g.self.ID)
+	if m.Boot == g.port.Boot() && g.gaps.claims[away].Kind == wire.BoundNone && g.liesOn(away, m.Grant) {
 		g.setClaim(away, m.Grant)
 		g.splitClaim(away)
 	}
-	g.post(&g.chores, from.Address, &wire.Taken{Nonce: m.Nonce})
+	g.pacer.Post(pacer.Chores, from.Address, &wire.Taken{Nonce: m.Nonce})
 }
 
 func (g *Gateway) endGrant(nonce uint32) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -26,11 +27,11 @@ const (
 // heat measures the queries that end at this gateway.
 type heat struct {
 	// demand counts the requests behind them.
-	demand rate
+	demand base.Rate
 	// drainedAt is when they would all have come, at hotLoad. It runs ahead of the clock while they come faster.
 	drainedAt Time
 	// ranging counts the datagrams sent for ranges.
-	ranging rate
+	ranging base.Rate
 	// edition is that of the last shield issued.
 	edition uint8
 	// These pace the reminders, renewals and knocks that queries cause.
@@ -51,7 +52,7 @@ func (g *Gateway) terminate(q *wire.Query) {
 
 // costOf returns what it takes to answer a query for a topic, in datagrams.
 func (g *Gateway) costOf(topic skipplus.Range) float64 {
-	if topic == (skipplus.Range{From: g.id, To: g.id}) {
+	if topic == (skipplus.Range{From: g.self.ID, To: g.self.ID}) {
 		return 1
 	}
 	return costlyQuery
@@ -61,32 +62,32 @@ func (g *Gateway) costOf(topic skipplus.Range) float64 {
 func (g *Gateway) addHeat(q *wire.Query) {
 	h, cost := &g.heat, g.costOf(q.Range)
 	demand := cost * float64(max(q.Weight, 1))
-	h.demand.add(g.now, demand)
+	h.demand.Add(g.self.Now, demand)
 	var s *shield
-	if g.budgets(&h.demand) > warmLoad {
+	if g.pacer.Budgets(&h.demand) > warmLoad {
 		s = g.ownShield(q.Range)
 	}
-	shielded := s != nil && s.inForce(g.now)
+	shielded := s != nil && s.inForce(g.self.Now)
 	if !shielded {
 		cost = demand // the polls of another's deputies bring their whole crowd
 	}
-	spacing := g.interval(1, hotLoad)
-	h.drainedAt = min(max(h.drainedAt, g.now)+Time(cost*float64(spacing)), g.now+2*hotBacklog*spacing)
+	spacing := g.pacer.Interval(1, hotLoad)
+	h.drainedAt = min(max(h.drainedAt, g.self.Now)+Time(cost*float64(spacing)), g.self.Now+2*hotBacklog*spacing)
 	if s == nil {
 		return
 	}
-	s.load.add(g.now, demand)
-	crowded := h.drainedAt-g.now > hotBacklog*spacing && s.load.level > h.demand.level/4
+	s.load.Add(g.self.Now, demand)
+	crowded := h.drainedAt-g.self.Now > hotBacklog*spacing && s.load.Level > h.demand.Level/4
 	// If a shield is in force and the crowd still comes, some have not heard of it.
-	if crowded && len(g.neighbors) >= minDeputies && (!shielded || (g.now-s.toldAt).Abs() >= shieldRenewal/2) {
+	if crowded && len(g.table.Neighbors) >= minDeputies && (!shielded || (g.self.Now-s.toldAt).Abs() >= shieldRenewal/2) {
 		g.issueShield(s, shieldLife)
 	}
 }
 
 // ownShield returns this gateway's shield for what is asked, in force or not, or nil if there is no room.
 func (g *Gateway) ownShield(asked skipplus.Range) *shield {
-	m := wire.Shield{Subject: g.id, Topic: asked}
-	if gap := g.gapOn(sideOf(g.id, asked.From)); spans(gap, asked) {
+	m := wire.Shield{Subject: g.self.ID, Topic: asked}
+	if gap := g.gapOn(base.SideOf(g.self.ID, asked.From)); spans(gap, asked) {
 		m.Topic, m.Gap = gap, true
 	}
 	if s := g.shieldLike(&m); s != nil {
@@ -94,7 +95,7 @@ func (g *Gateway) ownShield(asked skipplus.Range) *shield {
 	}
 	own := 0
 	for _, s := range g.shields {
-		if s.Subject == g.id {
+		if s.Subject == g.self.ID {
 			own++
 		}
 	}

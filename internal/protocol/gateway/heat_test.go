@@ -12,7 +12,7 @@ import (
 func TestAPollIsGatheredButNotItsRetry(t *testing.T) {
 	for number, want := range []int{1, 0} {
 		g := New(0, Config{ID: 5, Keys: []wire.Key{{1}}, Round: DefaultRound, Budget: DefaultBudget}, unplugged{})
-		g.heat.ranging.add(0, 1000)
+		g.heat.ranging.Add(0, 1000)
 		g.terminate(&wire.Query{
 			Origin: netip.MustParseAddrPort("10.0.0.1:7470"), Range: skipplus.Range{From: 5, To: 9}, Hops: 1, Direct: true, Copy: uint8(number),
 		})

@@ -3,6 +3,8 @@ package gateway
 import (
 	"iter"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -11,57 +13,52 @@ import (
 // be sent to: the neighbors and the hints, less the suspects and this gateway.
 type knownWalk struct {
 	g              *Gateway
-	side           side
+	side           base.Side
 	neighbor, hint int
 }
 
 // walkKnown starts a walk. The id itself counts as lying on its right.
-func (g *Gateway) walkKnown(id skipplus.ID, side side) knownWalk {
-	neighbor, _ := g.neighbors.search(id)
-	back := min(side.step(), 0)
-	return knownWalk{g: g, side: side, neighbor: neighbor + back, hint: g.hints.search(id) + back}
+func (g *Gateway) walkKnown(id skipplus.ID, side base.Side) knownWalk {
+	neighbor, _ := g.table.Neighbors.Search(id)
+	back := min(side.Step(), 0)
+	return knownWalk{g: g, side: side, neighbor: neighbor + back, hint: g.table.Hints.Search(id) + back}
 }
 
 func (w *knownWalk) next() (wire.Pointer, bool) {
-	g, step, now := w.g, w.side.step(), tickOf(w.g.now)
+	g, step, now := w.g, w.side.Step(), overlay.TickOf(w.g.self.Now)
 	for {
-		var n *neighbor
-		if w.neighbor >= 0 && w.neighbor < len(g.neighbors) {
-			n = g.neighbors[w.neighbor]
+		var n *overlay.Neighbor
+		if w.neighbor >= 0 && w.neighbor < len(g.table.Neighbors) {
+			n = g.table.Neighbors[w.neighbor]
 		}
 		var id skipplus.ID
 		switch {
-		case g.hints.has(w.hint) && (n == nil || sideOf(g.hints.entries[w.hint].id, n.ID) == w.side && g.hints.entries[w.hint].id != n.ID):
-			id, n = g.hints.entries[w.hint].id, nil
+		case g.table.Hints.Has(w.hint) && (n == nil || base.SideOf(g.table.Hints.Entries[w.hint].ID, n.ID) == w.side && g.table.Hints.Entries[w.hint].ID != n.ID):
+			id, n = g.table.Hints.Entries[w.hint].ID, nil
 		case n != nil:
 			id, w.neighbor = n.ID, w.neighbor+step
 		default:
 			return wire.Pointer{}, false
 		}
-		var trusted *hint
-		for ; g.hints.has(w.hint) && g.hints.entries[w.hint].id == id; w.hint += step {
-			if h := &g.hints.entries[w.hint]; !h.shunned(now) {
+		var trusted *overlay.Hint
+		for ; g.table.Hints.Has(w.hint) && g.table.Hints.Entries[w.hint].ID == id; w.hint += step {
+			if h := &g.table.Hints.Entries[w.hint]; !h.Shunned(now) {
 				trusted = h
 			}
 		}
 		switch {
-		case n != nil && !n.suspect(g.now):
+		case n != nil && !n.Suspect(g.self.Now):
 			return n.Pointer, true
-		case n == nil && trusted != nil && id != g.id:
-			return g.hints.pointer(*trusted), true
+		case n == nil && trusted != nil && id != g.self.ID:
+			return g.table.Hints.Pointer(*trusted), true
 		}
 	}
-}
-
-// suspect reports whether queries should avoid a neighbor: sooner than it is doubted, as that costs little.
-func (n *neighbor) suspect(now Time) bool {
-	return n.doubted || n.boot == 0 && !n.confirmed || n.challenge.tries > 1 || n.challenge.open() && now < n.shunnedUntil
 }
 
 // nearest yields the known gateways, nearest to a target first.
 func (g *Gateway) nearest(target skipplus.ID) iter.Seq[wire.Pointer] {
 	return func(yield func(wire.Pointer) bool) {
-		lower, upper := g.walkKnown(target, left), g.walkKnown(target, right)
+		lower, upper := g.walkKnown(target, base.Left), g.walkKnown(target, base.Right)
 		low, hasLow := lower.next()
 		high, hasHigh := upper.next()
 		for hasLow || hasHigh {
@@ -82,7 +79,7 @@ func (g *Gateway) nearest(target skipplus.ID) iter.Seq[wire.Pointer] {
 
 // knownIn returns, in order, the first gateways known inside a range.
 func (g *Gateway) knownIn(r skipplus.Range, most int) (known []wire.Pointer) {
-	walk := g.walkKnown(r.From, right)
+	walk := g.walkKnown(r.From, base.Right)
 	for pointer, ok := walk.next(); ok && pointer.ID <= r.To && len(known) < most; pointer, ok = walk.next() {
 		known = append(known, pointer)
 	}
@@ -91,7 +88,7 @@ func (g *Gateway) knownIn(r skipplus.Range, most int) (known []wire.Pointer) {
 
 // knows reports whether queries may be sent to a gateway.
 func (g *Gateway) knows(id skipplus.ID) bool {
-	walk := g.walkKnown(id, right)
+	walk := g.walkKnown(id, base.Right)
 	pointer, ok := walk.next()
 	return ok && pointer.ID == id
 }

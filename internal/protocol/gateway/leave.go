@@ -3,6 +3,10 @@ package gateway
 import (
 	"net/netip"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -21,12 +25,12 @@ func (g *Gateway) Leave(now Time) {
 	g.farewell.begun = true
 	g.endAllSearches(ReasonStopping)
 	// The adjacent neighbors hear it twice, as a lost goodbye costs them a hold-down.
-	for _, side := range bothSides {
-		if n := g.adjacent(side); n != nil {
+	for _, side := range base.BothSides {
+		if n := g.table.Adjacent(side); n != nil {
 			g.farewell.remaining = append(g.farewell.remaining, n.Address)
 		}
 	}
-	for _, n := range g.neighbors {
+	for _, n := range g.table.Neighbors {
 		g.farewell.remaining = append(g.farewell.remaining, n.Address)
 	}
 }
@@ -36,27 +40,26 @@ func (g *Gateway) Left() bool { return g.farewell.begun && len(g.farewell.remain
 
 func (g *Gateway) sendGoodbyes() Time {
 	for f := &g.farewell; len(f.remaining) > 0; f.remaining = f.remaining[1:] {
-		if !g.gate.admits(g.now, lookups) {
-			return g.gate.opensAt(g.now, lookups)
+		if !g.pacer.Admits(pacer.Lookups) {
+			return g.pacer.OpensAt(pacer.Lookups)
 		}
-		g.begin()
-		g.put(&wire.Goodbye{Left: g.gaps.claims[left], Right: g.gaps.claims[right]})
-		g.send(f.remaining[0], lookups)
+		g.port.Begin()
+		g.port.Put(&wire.Goodbye{Left: g.gaps.claims[base.Left], Right: g.gaps.claims[base.Right]})
+		g.pacer.Send(f.remaining[0], pacer.Lookups)
 	}
-	return g.now + sweepEvery
+	return g.self.Now + base.SweepEvery
 }
 
 // onGoodbye drops a neighbor at once, and inherits its claim if that continues this gateway's own.
-func (g *Gateway) onGoodbye(from *sender, m *wire.Goodbye) {
-	n := g.neighbors.at(from.Pointer)
-	if n == nil || n.boot != from.boot {
+func (g *Gateway) onGoodbye(from *session.Sender, m *wire.Goodbye) {
+	n := g.table.Neighbors.At(from.Pointer)
+	if n == nil || n.Boot != from.Boot {
 		return
 	}
-	side := sideOf(g.id, n.ID)
-	if beyond := [...]wire.Bound{m.Left, m.Right}[side]; n.confirmed && g.gaps.claims[side] == wire.BoundAt(n.ID) && g.liesOn(side, beyond) {
+	side := base.SideOf(g.self.ID, n.ID)
+	if beyond := [...]wire.Bound{m.Left, m.Right}[side]; n.Confirmed && g.gaps.claims[side] == wire.BoundAt(n.ID) && g.liesOn(side, beyond) {
 		g.setClaim(side, beyond)
 	}
-	g.loseNeighbor(n)
-	g.lose(n.Pointer)
+	g.table.Remove(n, overlay.Departed)
 	g.splitClaim(side)
 }

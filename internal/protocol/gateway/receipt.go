@@ -3,6 +3,8 @@ package gateway
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -32,11 +34,11 @@ type receipts struct {
 func (g *Gateway) relay(q *wire.Query, to wire.Pointer, failures uint8) {
 	r := &g.receipts
 	// Nothing is gained by going around a query's own target, and a popular one would pay for the receipts.
-	if !q.Careful || to.ID == q.Range.From || g.busy() || len(r.awaited) >= maxAwaited*g.config.Budget/DefaultBudget {
+	if !q.Careful || to.ID == q.Range.From || g.busy() || len(r.awaited) >= maxAwaited*g.self.Budget/base.DefaultBudget {
 		g.forward(q, to)
 		return
 	}
-	a := awaited{query: *q, to: to, failures: failures, dueAt: g.now + g.timing.timeout(0)}
+	a := awaited{query: *q, to: to, failures: failures, dueAt: g.self.Now + g.pacer.Timeout(0)}
 	a.query.Path = slices.Clone(q.Path)
 	r.last = max(r.last+1, 1)
 	a.number, q.Receipt = r.last, r.last
@@ -47,7 +49,7 @@ func (g *Gateway) relay(q *wire.Query, to wire.Pointer, failures uint8) {
 }
 
 // busy reports whether lookups are waiting for budget. Nothing optional is sent then.
-func (g *Gateway) busy() bool { return g.queries.len() > g.config.Budget/4 }
+func (g *Gateway) busy() bool { return g.pacer.Waiting(pacer.Queries) > g.self.Budget/4 }
 
 func (g *Gateway) onReceipt(m *wire.Receipt) {
 	r := &g.receipts
@@ -56,7 +58,7 @@ func (g *Gateway) onReceipt(m *wire.Receipt) {
 			if s.entered = true; m.Parked {
 				// More copies would only crowd the gateways that have to do the mending.
 				s.attempts = max(s.attempts, eagerAttempts)
-				g.searches.schedule(s, g.now+mendingPollGap)
+				g.searches.schedule(s, g.self.Now+mendingPollGap)
 			}
 		}
 		r.awaited = slices.Delete(r.awaited, i, i+1)
@@ -66,7 +68,7 @@ func (g *Gateway) onReceipt(m *wire.Receipt) {
 // advanceReceipts goes around the hops that have stayed silent, and returns when the next is due.
 func (g *Gateway) advanceReceipts() Time {
 	r := &g.receipts
-	for len(r.awaited) > 0 && (r.awaited[0].dueAt <= g.now || r.awaited[0].dueAt > g.now+2*maxRoundTrip) {
+	for len(r.awaited) > 0 && (r.awaited[0].dueAt <= g.self.Now || r.awaited[0].dueAt > g.self.Now+2*pacer.MaxRoundTrip) {
 		a := r.awaited[0]
 		r.awaited = slices.Delete(r.awaited, 0, 1)
 		g.missedHop(a.to)
@@ -84,7 +86,7 @@ func (g *Gateway) advanceReceipts() Time {
 		}
 	}
 	if len(r.awaited) == 0 {
-		return never
+		return base.Never
 	}
 	return r.awaited[0].dueAt
 }
@@ -92,10 +94,9 @@ func (g *Gateway) advanceReceipts() Time {
 // missedHop takes a missing receipt as a first sign of failure. Lookups touch far
 // more gateways a second than probes do, so this is how most storms are noticed.
 func (g *Gateway) missedHop(hop wire.Pointer) {
-	if n := g.neighbors.at(hop); n != nil {
-		n.shunnedUntil = g.now + shunFor
-		g.probe(n)
+	if n := g.table.Neighbors.At(hop); n != nil {
+		g.detector.Shun(n)
 	} else {
-		g.distrustHint(hop)
+		g.contacts.Distrust(hop)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -20,16 +21,16 @@ type queryKey struct {
 
 // lossy reports whether queries and reports are to be sent twice. Under heavy loss no retry does as well,
 // and a range would hardly ever finish. But if a slow link explains the loss, sending more makes it worse.
-func (g *Gateway) lossy() bool { return g.timing.lossy() && !g.onSlowLink() }
+func (g *Gateway) lossy() bool { return g.pacer.Lossy() && !g.pacer.OnSlowLink() }
 
 // postQuery queues a message, in two datagrams if asked to and there is room to spare.
-func (g *Gateway) postQuery(lane *outbox, to netip.AddrPort, m wire.Message, twice bool) bool {
-	spare := twice && !g.flooded() && g.gate.room(g.now) > g.queries.len()+g.notices.len()+g.gate.budget()/8
-	if !g.post(lane, to, m) {
+func (g *Gateway) postQuery(lane pacer.Lane, to netip.AddrPort, m wire.Message, twice bool) bool {
+	spare := twice && !g.pacer.Flooded() && g.pacer.Room() > g.pacer.Waiting(pacer.Queries)+g.pacer.Waiting(pacer.Notices)+g.pacer.Budget()/8
+	if !g.pacer.Post(lane, to, m) {
 		return false
 	}
 	if spare {
-		lane.parcels = append(lane.parcels, parcel{to, g.port.encoder.Append(nil, m)})
+		g.pacer.PostApart(lane, to, m)
 	}
 	return true
 }

@@ -1,6 +1,10 @@
 package gateway
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -8,12 +12,12 @@ import (
 // maxHops backs up the rule that each hop gets strictly nearer, which already rules out loops.
 const maxHops = 24
 
-func (g *Gateway) onQuery(from *sender, q *wire.Query) {
-	if q.To.ID != g.id || q.Hops >= maxHops {
+func (g *Gateway) onQuery(from *session.Sender, q *wire.Query) {
+	if q.To.ID != g.self.ID || q.Hops >= maxHops {
 		return
 	}
 	if q.Receipt != 0 && !g.busy() { // it would come too late
-		g.post(&g.queries, from.Address, &wire.Receipt{Number: q.Receipt, Parked: g.parks(q)})
+		g.pacer.Post(pacer.Queries, from.Address, &wire.Receipt{Number: q.Receipt, Parked: g.parks(q)})
 	}
 	q.Receipt = 0
 	if g.isRepeat(q) {
@@ -27,7 +31,7 @@ func (g *Gateway) onQuery(from *sender, q *wire.Query) {
 	}
 	q.Hops++
 	if q.Trace {
-		q.Path = append(q.Path[:min(len(q.Path), maxHops)], g.id)
+		q.Path = append(q.Path[:min(len(q.Path), maxHops)], g.self.ID)
 	}
 	if g.searches.byNonce[q.Nonce] != nil {
 		// The query is back at its origin, and starts afresh. For a second copy, the first has gone that way already.
@@ -63,10 +67,10 @@ func (g *Gateway) route(q *wire.Query, failures uint8) {
 		g.arrive(q)
 		return
 	}
-	g.counters.Forwarded++
+	g.self.Counters.Forwarded++
 	if next.ID != target {
 		g.askLost(q)
-		if spans(g.gapOn(sideOf(g.id, target)), q.Range) {
+		if spans(g.gapOn(base.SideOf(g.self.ID, target)), q.Range) {
 			// The hop is a hint of a gateway that may have died with the neighbors, so a crowd here is this flank's to stop.
 			g.addHeat(q)
 		}
@@ -75,8 +79,8 @@ func (g *Gateway) route(q *wire.Query, failures uint8) {
 }
 
 // flankAcross returns the adjacent neighbor if an id lies in the gap to it.
-func (g *Gateway) flankAcross(id skipplus.ID) *neighbor {
-	if n := g.adjacent(sideOf(g.id, id)); n != nil && skipplus.Between(g.id, id, n.ID) {
+func (g *Gateway) flankAcross(id skipplus.ID) *overlay.Neighbor {
+	if n := g.table.Adjacent(base.SideOf(g.self.ID, id)); n != nil && skipplus.Between(g.self.ID, id, n.ID) {
 		return n
 	}
 	return nil
@@ -89,7 +93,7 @@ func (g *Gateway) detour(q *wire.Query, failures uint8) int {
 		return 1<<(2*failures-2) - 1
 	}
 	if q.Copy > 1 && !q.Careful {
-		return g.random.IntN(3)
+		return g.self.Random.IntN(3)
 	}
 	return 0
 }
@@ -97,11 +101,11 @@ func (g *Gateway) detour(q *wire.Query, failures uint8) int {
 // nextHop returns a known gateway that is nearer to the target than this one: the
 // target itself if it is known, or else the nearest after passing over some.
 func (g *Gateway) nextHop(target skipplus.ID, skip int) (next wire.Pointer, ok bool) {
-	if target == g.id {
+	if target == g.self.ID {
 		return next, false
 	}
 	for pointer := range g.nearest(target) {
-		if skipplus.Distance(pointer.ID, target) >= skipplus.Distance(g.id, target) {
+		if skipplus.Distance(pointer.ID, target) >= skipplus.Distance(g.self.ID, target) {
 			break
 		}
 		next, ok = pointer, true
@@ -113,9 +117,9 @@ func (g *Gateway) nextHop(target skipplus.ID, skip int) (next wire.Pointer, ok b
 		return next, true
 	}
 	// A neighbor that is only slow must not make this gateway stand in for it.
-	for n := range g.neighbors.outward(g.id, sideOf(g.id, target)) {
-		if !n.doubted {
-			return n.Pointer, skipplus.Distance(n.ID, target) < skipplus.Distance(g.id, target)
+	for n := range g.table.Neighbors.Outward(g.self.ID, base.SideOf(g.self.ID, target)) {
+		if !n.Doubted {
+			return n.Pointer, skipplus.Distance(n.ID, target) < skipplus.Distance(g.self.ID, target)
 		}
 	}
 	return next, false
@@ -126,7 +130,7 @@ func (g *Gateway) forward(q *wire.Query, to wire.Pointer) bool {
 	sent := *q
 	sent.To, sent.Lossy = to, q.Lossy || g.lossy()
 	if !q.Origin.IsValid() && g.busy() && g.asksLittle() {
-		return g.post(&g.notices, to.Address, &sent)
+		return g.pacer.Post(pacer.Notices, to.Address, &sent)
 	}
-	return g.postQuery(&g.queries, to.Address, &sent, sent.Lossy)
+	return g.postQuery(pacer.Queries, to.Address, &sent, sent.Lossy)
 }

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -68,22 +70,22 @@ func (g *Gateway) admit(now Time, s *search, timeout Time) {
 	switch {
 	case g.farewell.begun:
 		g.answer(Answer{Tag: s.tag, Reason: ReasonStopping})
-	case g.searches.Len() >= searchesPerDatagram*g.config.Budget || g.queries.len() >= g.config.Budget && !g.asksLittle():
-		g.counters.Shed++
-		g.warn(WarnOverBudget, netip.AddrPort{})
+	case g.searches.Len() >= searchesPerDatagram*g.self.Budget || g.pacer.Waiting(pacer.Queries) >= g.self.Budget && !g.asksLittle():
+		g.self.Counters.Shed++
+		g.self.Warn(WarnOverBudget, netip.AddrPort{})
 		g.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
 	default:
-		s.nonce, s.lavish = g.random.Uint64(), g.mayBeLavish()
+		s.nonce, s.lavish = g.self.Random.Uint64(), g.mayBeLavish()
 		if slices.ContainsFunc(g.unanswered, func(u unanswered) bool { return u.want == s.want && (now-u.at).Abs() < 2*slowRetry }) {
 			// A client's retry goes on where the last request left off, or a dead district's flanks would drown.
-			s.attempts, s.copies, s.lavish, s.resumed = eagerAttempts, uint8(2+g.random.IntN(4)), false, true
+			s.attempts, s.copies, s.lavish, s.resumed = eagerAttempts, uint8(2+g.self.Random.IntN(4)), false, true
 		}
 		g.open(s, min(timeout, MaxTimeout))
 	}
 }
 
 func (g *Gateway) open(s *search, timeout Time) {
-	s.open, s.deadline = s.want.From, g.now+timeout
+	s.open, s.deadline = s.want.From, g.self.Now+timeout
 	heap.Push(&g.searches, s)
 	g.ask(s)
 }
@@ -92,11 +94,11 @@ func (g *Gateway) open(s *search, timeout Time) {
 func (g *Gateway) advanceSearches() Time {
 	for g.searches.Len() > 0 {
 		switch s := g.searches.byTime[0]; {
-		case s.dueAt > g.now:
+		case s.dueAt > g.self.Now:
 			return s.dueAt
-		case s.deadline <= g.now:
+		case s.deadline <= g.self.Now:
 			if s.behalf == nil && s.attempts > 0 {
-				g.unanswered = append(g.unanswered[max(0, len(g.unanswered)-maxUnanswered+1):], unanswered{s.want, g.now})
+				g.unanswered = append(g.unanswered[max(0, len(g.unanswered)-maxUnanswered+1):], unanswered{s.want, g.self.Now})
 			}
 			g.giveUp(s, g.whyUnanswered(s))
 		case s.hopeUntil != 0 && g.conclude(s, nil):
@@ -104,11 +106,11 @@ func (g *Gateway) advanceSearches() Time {
 			g.searches.schedule(s, s.deadline)
 		case g.busy() && !g.asksLittle():
 			// A retry would only lengthen the queue that may have held up the first try.
-			g.searches.schedule(s, g.now+g.hedgeAfter())
+			g.searches.schedule(s, g.self.Now+g.hedgeAfter())
 		default:
 			g.countHedge()
 			g.ask(s)
 		}
 	}
-	return never
+	return base.Never
 }

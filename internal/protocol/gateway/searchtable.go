@@ -11,7 +11,8 @@ type searchTable struct {
 	byTime  []*search
 }
 
-func (t *searchTable) Len() int           { return len(t.byTime) }
+func (t *searchTable) Len() int { return len(t.byTime) }
+
 func (t *searchTable) Less(i, j int) bool { return t.byTime[i].dueAt < t.byTime[j].dueAt }
 
 func (t *searchTable) Swap(i, j int) {

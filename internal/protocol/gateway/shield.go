@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -27,7 +29,7 @@ type shield struct {
 	// teller last sent it here. It stands in for a deputy if none is known.
 	teller wire.Pointer
 	// load counts the requests that came here under it.
-	load rate
+	load base.Rate
 	// toldAt is when it was last sent out from here, and widenedAt when that was last done for a neighbor.
 	toldAt, widenedAt Time
 	// swampedAt is when it last came from a swamped neighbor.
@@ -39,7 +41,7 @@ type shield struct {
 func (s *shield) inForce(now Time) bool { return now < s.until }
 
 // side is where a shield's gap lies.
-func (s *shield) side() side { return sideOf(s.Subject, s.Topic.From) }
+func (s *shield) side() base.Side { return base.SideOf(s.Subject, s.Topic.From) }
 
 func (s *shield) covers(q *wire.Query) bool {
 	return s.Topic == q.Range || s.Gap && spans(s.Topic, q.Range)
@@ -48,7 +50,7 @@ func (s *shield) covers(q *wire.Query) bool {
 // shieldLike returns the shield of which m is an edition, or nil.
 func (g *Gateway) shieldLike(m *wire.Shield) *shield {
 	for _, s := range g.shields {
-		if s.Subject == m.Subject && s.Gap == m.Gap && (s.Topic == m.Topic || s.Gap && s.side() == sideOf(m.Subject, m.Topic.From)) {
+		if s.Subject == m.Subject && s.Gap == m.Gap && (s.Topic == m.Topic || s.Gap && s.side() == base.SideOf(m.Subject, m.Topic.From)) {
 			return s
 		}
 	}
@@ -60,8 +62,8 @@ func (g *Gateway) addShield(m *wire.Shield) *shield {
 	if len(g.shields) >= maxShields {
 		return nil
 	}
-	s := &shield{Shield: *m, until: longAgo, toldAt: longAgo, swampedAt: longAgo, widenedAt: longAgo}
-	s.polledAt = longAgo
+	s := &shield{Shield: *m, until: base.LongAgo, toldAt: base.LongAgo, swampedAt: base.LongAgo, widenedAt: base.LongAgo}
+	s.polledAt = base.LongAgo
 	g.shields = append(g.shields, s)
 	return s
 }
@@ -76,7 +78,7 @@ func (g *Gateway) shieldFor(q *wire.Query, hop skipplus.ID) (best *shield) {
 	target := q.Range.From
 	distance := func(s *shield) uint64 { return skipplus.Distance(s.Subject, target) }
 	for _, s := range g.shields {
-		if s.Subject == g.id || !s.inForce(g.now) || !s.covers(q) || distance(s) > skipplus.Distance(hop, target) {
+		if s.Subject == g.self.ID || !s.inForce(g.self.Now) || !s.covers(q) || distance(s) > skipplus.Distance(hop, target) {
 			continue
 		}
 		if q.Direct && s.Subject != hop {
@@ -95,15 +97,15 @@ func (g *Gateway) intercept(q *wire.Query, hop skipplus.ID) bool {
 	if s == nil && q.Diverted {
 		// A deputy need not be nearer than its asker, so routing on from here could go in a circle.
 		if s = g.standIn(q, hop); s == nil {
-			g.counters.Shed++
+			g.self.Counters.Shed++
 			return true
 		}
 	}
 	if s == nil {
 		return false
 	}
-	s.load.add(g.now, float64(max(q.Weight, 1)))
-	if s.deputy || q.Diverted || s.Mending || g.budgets(&s.load) > gatherLoad || (g.now-s.swampedAt).Abs() < swampedFor {
+	s.load.Add(g.self.Now, float64(max(q.Weight, 1)))
+	if s.deputy || q.Diverted || s.Mending || g.pacer.Budgets(&s.load) > gatherLoad || (g.self.Now-s.swampedAt).Abs() < swampedFor {
 		g.enqueue(s, q)
 		g.pushBack(s)
 		return true
@@ -124,7 +126,7 @@ func (g *Gateway) parks(q *wire.Query) bool {
 // covering returns any other gateway's shield that is in force for a query, or nil.
 func (g *Gateway) covering(q *wire.Query) *shield {
 	for _, s := range g.shields {
-		if s.Subject != g.id && s.inForce(g.now) && s.covers(q) {
+		if s.Subject != g.self.ID && s.inForce(g.self.Now) && s.covers(q) {
 			return s
 		}
 	}
@@ -136,7 +138,7 @@ func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
 	if s := g.covering(q); s != nil {
 		return s
 	}
-	m := &wire.Shield{Subject: hop, Topic: q.Range, PollMillis: uint16(g.config.Round.Milliseconds())}
+	m := &wire.Shield{Subject: hop, Topic: q.Range, PollMillis: uint16(g.self.Round.Milliseconds())}
 	s := g.shieldLike(m)
 	if s == nil {
 		s = g.addShield(m)
@@ -146,13 +148,13 @@ func (g *Gateway) standIn(q *wire.Query, hop skipplus.ID) *shield {
 
 // divert sends a query to a deputy, and reports whether it knows one.
 func (g *Gateway) divert(s *shield, q *wire.Query) bool {
-	if s.deputy || !s.inForce(g.now) {
+	if s.deputy || !s.inForce(g.self.Now) {
 		return false
 	}
 	var room [8]wire.Pointer
-	deputies, holders := room[:0], g.hints.withID(s.Subject)
-	for _, n := range g.neighbors {
-		if slices.ContainsFunc(holders, func(h hint) bool { return h.holder == n.slot }) && !n.suspect(g.now) && n.Address != q.Origin {
+	deputies, holders := room[:0], g.table.Hints.WithID(s.Subject)
+	for _, n := range g.table.Neighbors {
+		if slices.ContainsFunc(holders, func(h overlay.Hint) bool { return h.Holder == n.Slot }) && !n.Suspect(g.self.Now) && n.Address != q.Origin {
 			deputies = append(deputies, n.Pointer)
 		}
 	}
@@ -164,23 +166,23 @@ func (g *Gateway) divert(s *shield, q *wire.Query) bool {
 	}
 	diverted := *q
 	diverted.Diverted = true // no receipt is asked for, as it would double a deputy's load
-	g.forward(&diverted, deputies[g.random.IntN(len(deputies))])
+	g.forward(&diverted, deputies[g.self.Random.IntN(len(deputies))])
 	return true
 }
 
 // advanceShields polls for the gathered queries, drops old shields, and returns when it is next needed.
 func (g *Gateway) advanceShields() Time {
-	next := never
+	next := base.Never
 	for _, s := range g.shields {
-		if s.Subject == g.id {
+		if s.Subject == g.self.ID {
 			next = min(next, g.reviewOwnShield(s))
 		}
 		next = min(next, g.poll(s))
 	}
 	g.shields = slices.DeleteFunc(g.shields, func(s *shield) bool {
 		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.
-		idle := s.until+shieldGap <= g.now && len(s.waiters) == 0 && (g.now-s.load.at).Abs() > g.config.Round
-		return idle || s.until > g.now+shieldLife
+		idle := s.until+shieldGap <= g.self.Now && len(s.waiters) == 0 && (g.self.Now-s.load.At).Abs() > g.self.Round
+		return idle || s.until > g.self.Now+shieldLife
 	})
 	return next
 }

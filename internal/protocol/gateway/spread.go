@@ -3,6 +3,7 @@ package gateway
 import (
 	"math"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -18,41 +19,41 @@ const (
 
 // arrive handles a query whose routing ends here: it reports, and sees to it that the rest of the range does.
 func (g *Gateway) arrive(q *wire.Query) {
-	inside, routed := q.Range.Contains(g.id), !q.Arrived
+	inside, routed := q.Range.Contains(g.self.ID), !q.Arrived
 	var known []wire.Pointer
 	if inside && q.Range.From != q.Range.To {
 		known = g.cutToQuota(q)
 	}
 	if inside && !q.Lookup {
-		g.heat.ranging.add(g.now, 1)
+		g.heat.ranging.Add(g.self.Now, 1)
 	}
 	if routed && !inside {
 		g.askLost(q) // the other flank does not, since the query may have passed it already
 	}
 	q.Arrived, q.Careful, q.Diverted = true, false, false
-	toward := sideOf(g.id, q.Range.From)
+	toward := base.SideOf(g.self.ID, q.Range.From)
 	if !inside {
 		g.knockInGap(toward)
 	}
 	g.report(q)
 	if q.Weight = 1; inside {
 		g.spread(q, known)
-	} else if n := g.adjacent(toward); routed && n != nil {
+	} else if n := g.table.Adjacent(toward); routed && n != nil {
 		// This gateway is one flank. Its adjacent neighbor is the first member, or the other flank.
 		if g.opensRange(q) {
-			g.heat.ranging.add(g.now, fanOut) // for the first member, which cannot gather what comes this way
+			g.heat.ranging.Add(g.self.Now, fanOut) // for the first member, which cannot gather what comes this way
 		}
-		q.Low, q.High = q.Low && toward == left, q.High && toward == right
+		q.Low, q.High = q.Low && toward == base.Left, q.High && toward == base.Right
 		g.forward(q, n.Pointer)
 	}
 }
 
 func (g *Gateway) report(q *wire.Query) {
-	m := &wire.Report{Run: []wire.Pointer{q.To}, Hoping: q.Hoped, Cut: q.Cut && q.Range.To == g.id}
-	if q.Lookup && q.Range.From == g.id {
+	m := &wire.Report{Run: []wire.Pointer{q.To}, Hoping: q.Hoped, Cut: q.Cut && q.Range.To == g.self.ID}
+	if q.Lookup && q.Range.From == g.self.ID {
 		m.Profile, m.Hoping = g.config.Profile, false
 	} else {
-		m.Left, m.Right = g.gaps.claims[left], g.gaps.claims[right]
+		m.Left, m.Right = g.gaps.claims[base.Left], g.gaps.claims[base.Right]
 	}
 	if q.Hops == 0 && g.searches.byNonce[q.Nonce] != nil {
 		m.Nonce = q.Nonce
@@ -64,20 +65,20 @@ func (g *Gateway) report(q *wire.Query) {
 
 // opensRange reports whether a query that ends here is for a range with members: this gateway, or the one beside it.
 func (g *Gateway) opensRange(q *wire.Query) bool {
-	next := g.adjacent(right)
-	return q.Range.From != q.Range.To && (q.Range.Contains(g.id) || next != nil && q.Range.Contains(next.ID))
+	next := g.table.Adjacent(base.Right)
+	return q.Range.From != q.Range.To && (q.Range.Contains(g.self.ID) || next != nil && q.Range.Contains(next.ID))
 }
 
 // tiredOfRanges reports whether ranges take so much of the budget that they had better be gathered.
-func (g *Gateway) tiredOfRanges() bool { return g.budgets(&g.heat.ranging) > rangeLoad }
+func (g *Gateway) tiredOfRanges() bool { return g.pacer.Budgets(&g.heat.ranging) > rangeLoad }
 
 // maySpread reports whether a range can start here, a hop short of its first member.
 func (g *Gateway) maySpread(q *wire.Query) bool {
-	if !q.Range.Contains(g.id) || g.tiredOfRanges() {
+	if !q.Range.Contains(g.self.ID) || g.tiredOfRanges() {
 		return false
 	}
 	most := min(earlyReach, int(q.Quota)/2)
-	return len(g.knownIn(skipplus.Range{From: q.Range.From, To: g.id}, most+1)) <= most
+	return len(g.knownIn(skipplus.Range{From: q.Range.From, To: g.self.ID}, most+1)) <= most
 }
 
 // cutToQuota returns the gateways known in a query's range, having shortened a range
@@ -91,7 +92,7 @@ func (g *Gateway) cutToQuota(q *wire.Query) []wire.Pointer {
 	known := g.knownIn(q.Range, keep+1)
 	if q.Quota = 0; len(known) > keep {
 		known = known[:keep]
-		q.Range.To, q.High, q.Cut = max(known[keep-1].ID, g.id), false, true
+		q.Range.To, q.High, q.Cut = max(known[keep-1].ID, g.self.ID), false, true
 	}
 	return known
 }
@@ -99,30 +100,30 @@ func (g *Gateway) cutToQuota(q *wire.Query) []wire.Pointer {
 // spread splits a range among the gateways known inside it, and asks the flanks where there are none.
 func (g *Gateway) spread(q *wire.Query, known []wire.Pointer) {
 	middle := 0
-	for middle < len(known) && known[middle].ID < g.id {
+	for middle < len(known) && known[middle].ID < g.self.ID {
 		middle++
 	}
-	if q.Range.From < g.id {
+	if q.Range.From < g.self.ID {
 		part := *q
-		part.Range.To, part.High, part.Cut = g.id-1, false, false
-		g.delegate(part, known[:middle], left, q.Low)
+		part.Range.To, part.High, part.Cut = g.self.ID-1, false, false
+		g.delegate(part, known[:middle], base.Left, q.Low)
 	}
-	if g.id < q.Range.To {
+	if g.self.ID < q.Range.To {
 		part := *q
-		part.Range.From, part.Low = g.id+1, false
-		g.delegate(part, known[middle:], right, q.High)
+		part.Range.From, part.Low = g.self.ID+1, false
+		g.delegate(part, known[middle:], base.Right, q.High)
 	}
 }
 
-func (g *Gateway) delegate(q wire.Query, known []wire.Pointer, side side, flank bool) {
-	if n := g.adjacent(side); len(known) == 0 && flank && n != nil {
+func (g *Gateway) delegate(q wire.Query, known []wire.Pointer, side base.Side, flank bool) {
+	if n := g.table.Adjacent(side); len(known) == 0 && flank && n != nil {
 		g.forward(&q, n.Pointer)
 	}
 	parts := len(known)
 	if parts > fanOut {
 		parts = int(math.Ceil(math.Sqrt(float64(parts))))
 	}
-	g.heat.ranging.add(g.now, float64(parts))
+	g.heat.ranging.Add(g.self.Now, float64(parts))
 	for i := range parts {
 		from, to := i*len(known)/parts, (i+1)*len(known)/parts
 		part := q

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -15,12 +17,14 @@ func (unplugged) Notice(Event)                {}
 
 func TestOnlyALateWakeUpClearsTheBeliefInASlowLink(t *testing.T) {
 	g := New(0, Config{Keys: []wire.Key{{1}}, Round: DefaultRound, Budget: DefaultBudget}, unplugged{})
-	g.gate.link.up.believed = slowestLink
+	for s := (base.Scrambler{Rand: rand.New(rand.NewPCG(1, 2)), Junk: []wire.Pointer{{}}}); !g.pacer.Slowed(); {
+		g.pacer.Scramble(s)
+	}
 	next := g.Advance(g.Advance(0) + DefaultRound/4)
-	if !g.gate.link.slowed() {
+	if !g.pacer.Slowed() {
 		t.Fatal("a wake-up that was nearly on time cleared the belief")
 	}
-	if g.Advance(next + DefaultRound); g.gate.link.slowed() {
+	if g.Advance(next + DefaultRound); g.pacer.Slowed() {
 		t.Error("the link is still believed slow, though the gateway itself was late")
 	}
 }

@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
 
 // Rates of a gateway's own requests, in budgets.
 const (
@@ -18,33 +22,33 @@ const (
 
 // requests measures what this gateway's own clients ask.
 type requests struct {
-	rate
+	base.Rate
 	// streak counts those that came in quick succession since a query last had to be sent again.
 	streak uint8
 }
 
 func (g *Gateway) countRequest() {
 	r := &g.requests
-	if (g.now - r.at).Abs() > streakGap {
+	if (g.self.Now - r.At).Abs() > streakGap {
 		r.streak = 0
 	}
 	r.streak = min(r.streak, tellingStreak) + 1
-	r.add(g.now, 1)
+	r.Add(g.self.Now, 1)
 }
 
 func (g *Gateway) countHedge() {
-	g.counters.Hedged++
+	g.self.Counters.Hedged++
 	g.requests.streak = 0
 }
 
 // mayBeLavish reports whether a new request is worth copies and receipts, and can afford them.
 // On a local network they more than double its cost, and a busy origin learns of trouble at once without them.
 func (g *Gateway) mayBeLavish() bool {
-	needless := g.timing.roundTrip() < g.timing.floor/10 && g.requests.streak > tellingStreak
-	return !needless && g.budgets(&g.requests.rate) <= lavishLoad && !g.busy() && g.now >= g.liveness.distrustUntil
+	needless := g.pacer.RoundTrip() < g.self.Round/10 && g.requests.streak > tellingStreak
+	return !needless && g.pacer.Budgets(&g.requests.Rate) <= lavishLoad && !g.busy() && !g.pacer.Distrusted()
 }
 
 // asksLittle reports whether this gateway's own few requests go ahead of others', which could shut them out for good.
 func (g *Gateway) asksLittle() bool {
-	return g.gate.link.slowed() && g.searches.Len() < MinBudget || g.budgets(&g.requests.rate) <= fewRequestsLoad
+	return g.pacer.Slowed() && g.searches.Len() < base.MinBudget || g.pacer.Budgets(&g.requests.Rate) <= fewRequestsLoad
 }

@@ -1,0 +1,30 @@
+package base
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Usable reports whether an address could be one gateway's.
+func Usable(address netip.AddrPort) bool {
+	ip := address.Addr()
+	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && address.Port() != 0
+}
+
+// Unmapped gives an IPv4 address its one spelling.
+func Unmapped(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// Fingerprint is a pointer's part of a digest. Digests are sums, so a change costs one addition.
+func Fingerprint(pointer wire.Pointer) uint32 {
+	ip := pointer.Address.Addr().As16()
+	sum := uint64(pointer.Address.Port())
+	for _, word := range [...]uint64{uint64(pointer.ID), binary.BigEndian.Uint64(ip[:]), binary.BigEndian.Uint64(ip[8:])} {
+		sum = (sum ^ word) * 0x9e3779b97f4a7c15
+		sum ^= sum >> 29
+	}
+	return uint32(sum * 0x9e3779b97f4a7c15 >> 32)
+}

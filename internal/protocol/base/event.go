@@ -1,0 +1,44 @@
+package base
+
+import "fernmoor.example/fernmoor/internal/protocol/wire"
+
+// EventKind says what an Event is about.
+type EventKind uint8
+
+// The kinds of event.
+const (
+	// EventJoined: the join was acknowledged.
+	EventJoined EventKind = iota + 1
+	// EventUnjoined: the gateway withdrew, because a twin has its id.
+	EventUnjoined
+	// EventNeighborAdded: Peer entered the stable set.
+	EventNeighborAdded
+	// EventNeighborRemoved: Peer left the stable set, for whatever reason.
+	EventNeighborRemoved
+	// EventPeerLost: Peer was a neighbor and stopped answering.
+	EventPeerLost
+)
+
+// Event is a change in a gateway's state.
+type Event struct {
+	Kind EventKind
+	Peer wire.Pointer
+}
+
+// Counters only grow while a gateway runs.
+type Counters struct {
+	SentDatagrams, SentBytes         uint64
+	ReceivedDatagrams, ReceivedBytes uint64
+	// Datagrams dropped on arrival, by cause.
+	Truncated, Oversized, Damaged, Malformed    uint64
+	Foreign, OtherVersion, WrongKey, RetiredKey uint64
+	// Requests of this gateway's own clients, by outcome.
+	Found, NotFound, Complete, Retry uint64
+	// Forwarded counts requests passed on, Hedged the repeats of requests along
+	// other paths, and Shed the messages dropped for want of budget.
+	Forwarded, Hedged, Shed uint64
+	// NeighborChanges counts entries to and exits from the stable set.
+	NeighborChanges uint64
+	// Evictions counts neighbors given up for silence.
+	Evictions uint64
+}

@@ -1,0 +1,28 @@
+package base
+
+import (
+	"math"
+	"time"
+)
+
+// RateMemory is short, so that a rate follows a crowd within a few rounds.
+const RateMemory = 250 * time.Millisecond
+
+// Rate is a moving average of events.
+type Rate struct {
+	Level float64
+	At    Time
+}
+
+// Add counts events.
+func (r *Rate) Add(now Time, events float64) {
+	r.Level, r.At = r.LevelAt(now)+events, now
+}
+
+// LevelAt returns about how many events the last RateMemory held.
+func (r *Rate) LevelAt(now Time) float64 {
+	if elapsed := now - r.At; elapsed >= 0 && elapsed < 16*RateMemory && r.Level >= 0 && r.Level < math.MaxUint32 {
+		return r.Level * math.Exp(-float64(elapsed)/float64(RateMemory))
+	}
+	return 0
+}

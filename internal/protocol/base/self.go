@@ -1,0 +1,58 @@
+// Package base holds what all layers of the core share: time, sides, challenges,
+// and the gateway's own identity, counters and warnings.
+package base
+
+import (
+	"math/rand/v2"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Self is what every layer knows of the gateway that it is part of.
+type Self struct {
+	ID      skipplus.ID
+	Bits    skipplus.Bits
+	Network string
+	// Budget is the most datagrams sent in any stretch of time one Round long.
+	Round  Time
+	Budget int
+	// Joined: the join has been acknowledged.
+	Joined bool
+
+	// Now is the time of the call under way.
+	Now Time
+	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
+	RepairAt, AuditAt Time
+
+	// Random is the only source of chance, so that a run can be replayed.
+	Random   rand.Rand
+	Counters Counters
+	// Notice reports an event to the driver.
+	Notice   func(Event)
+	warnings map[WarningCode]raised
+}
+
+// NewSelf returns a gateway's common state, with repair due at once.
+func NewSelf(now Time, id skipplus.ID, network string, round Time, budget int, chance rand.Source, notice func(Event)) Self {
+	return Self{
+		ID: id, Bits: skipplus.BitsOf(network, id), Network: network, Round: round, Budget: budget,
+		Now: now, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
+	}
+}
+
+// RepairBy sees to it that repair runs again by this time.
+func (s *Self) RepairBy(at Time) { s.RepairAt = min(s.RepairAt, at) }
+
+// RepairSoon has repair run at the next Advance.
+func (s *Self) RepairSoon() { s.RepairBy(s.Now) }
+
+// Jitter spreads a period over a quarter either way, so that gateways do not act in step.
+func (s *Self) Jitter(period Time) Time {
+	return period*3/4 + Time(s.Random.Int64N(int64(period/2)+1))
+}
+
+// Nonce returns a random number that is not zero, with its lowest bits free to number tries.
+func (s *Self) Nonce() uint32 { return max(s.Random.Uint32()&^TryMask, TryMask+1) }
+
+// BitsOf returns the bits of an id in this network.
+func (s *Self) BitsOf(id skipplus.ID) skipplus.Bits { return skipplus.BitsOf(s.Network, id) }

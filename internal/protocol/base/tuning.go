@@ -1,0 +1,29 @@
+package base
+
+import "time"
+
+// The constants that several layers rely on.
+const (
+	// AdjacentEvery and SweepEvery are the probe periods for the two id-adjacent
+	// neighbors and for the rest. They make up nearly all idle traffic.
+	AdjacentEvery = 2 * time.Second
+	SweepEvery    = 60 * time.Second
+	// MinSilence is the least silence that ends in a verdict.
+	MinSilence = 2 * time.Second
+	// MaxPatience bounds how long a full link, at either end, can put a verdict off.
+	MaxPatience = 15 * time.Second
+	// ShunFor is how long a suspected hint is left unused. Its holder reaches a verdict sooner.
+	ShunFor = 4 * time.Second
+	// A wake-up later than LateWake spoils measurements, and one later than Stall voids all claims.
+	LateWake = 300 * time.Millisecond
+	Stall    = 2 * time.Second
+	// warnFor is how long a warning outlives its last cause.
+	warnFor       = 30 * time.Second
+	DefaultRound  = 100 * time.Millisecond
+	DefaultBudget = 32
+	MinBudget     = 8
+	// DefaultRoundBytes goes with DefaultBudget, and scales with the budget.
+	DefaultRoundBytes = 10000
+	// BriefTries are what a pointer of little worth gets, and after which a neighbor has doubts.
+	BriefTries = 3
+)

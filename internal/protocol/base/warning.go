@@ -1,0 +1,61 @@
+package base
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+)
+
+// raised is the last cause of a warning.
+type raised struct {
+	at   Time
+	peer netip.AddrPort
+}
+
+// Warn raises a warning, or renews it.
+func (s *Self) Warn(code WarningCode, peer netip.AddrPort) { s.warnings[code] = raised{s.Now, peer} }
+
+// Warned reports whether a warning has had a cause within this time.
+func (s *Self) Warned(code WarningCode, within Time) bool {
+	cause, ok := s.warnings[code]
+	return ok && cause.at <= s.Now && s.Now-cause.at < within
+}
+
+// RaisedWarnings returns those that have lately had a cause, in order of code.
+func (s *Self) RaisedWarnings(now Time) (warnings []Warning) {
+	for _, code := range slices.Sorted(maps.Keys(s.warnings)) {
+		if s.Warned(code, warnFor-(now-s.Now)) {
+			warnings = append(warnings, Warning{Code: code, Peer: s.warnings[code].peer})
+		}
+	}
+	return warnings
+}
+
+// WarningCode is a stable name for a kind of trouble.
+type WarningCode string
+
+// The kinds of trouble.
+const (
+	// WarnIsolated: no neighbor answers. A gateway that sends but cannot receive shows this.
+	WarnIsolated WarningCode = "isolated"
+	// WarnWrongKey: datagrams of this network arrive from Peer under a key not held here.
+	WarnWrongKey WarningCode = "wrong_key"
+	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.
+	WarnRetiredKey WarningCode = "retired_key"
+	// WarnOtherVersion: they arrive in a wire version that this build does not speak.
+	WarnOtherVersion WarningCode = "other_version"
+	// WarnDuplicateID: a gateway with this id runs at Peer too.
+	WarnDuplicateID WarningCode = "duplicate_id"
+	// WarnUnreachableAddress: peers hear this gateway but cannot reach its advertised address.
+	WarnUnreachableAddress WarningCode = "unreachable_address"
+	// WarnOverBudget: requests were shed lately.
+	WarnOverBudget WarningCode = "over_budget"
+	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.
+	WarnHighDegree WarningCode = "high_degree"
+)
+
+// Warning is trouble that holds now. Peer is the other party, if there is one.
+type Warning struct {
+	Code WarningCode
+	Peer netip.AddrPort
+}

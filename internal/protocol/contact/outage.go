@@ -1,0 +1,49 @@
+package contact
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// unlikely leads wait for all other repair. After a storm there are hundreds, and nearly all are dead.
+func (c *Contacts) unlikely(l *lead) bool {
+	return c.detector.Doubting() &&
+		(l.standing == rumor || l.standing == hearsay && (l.challenge.Open() || c.leads.outage.Contains(l.ID)))
+}
+
+// promising leads may yet change the stable set.
+func (c *Contacts) promising(l *lead) bool {
+	return (l.wanted || l.direct) && (l.standing == held || l.standing == hearsay && l.challenge.Tries <= base.BriefTries && !c.forsaken(l))
+}
+
+// forsaken leads are unlikely, and in no neighbor's view.
+func (c *Contacts) forsaken(l *lead) bool {
+	return c.unlikely(l) && len(c.table.Hints.WithID(l.ID)) == 0
+}
+
+// findOutage marks the stretch around this gateway in which every neighbor has lately fallen silent.
+// A fast link gains nothing by that, as it can try all the leads from there in a second.
+func (c *Contacts) findOutage() {
+	c.leads.outage = skipplus.Range{From: c.self.ID, To: c.self.ID}
+	if c.detector.Doubting() && c.pacer.Slowed() {
+		c.leads.outage = skipplus.Range{From: c.outageEnd(base.Left, 0), To: c.outageEnd(base.Right, skipplus.MaxID)}
+	}
+}
+
+// outageEnd returns the farthest suspect or newly lost peer on one side that has no answering neighbor before it.
+func (c *Contacts) outageEnd(side base.Side, bound skipplus.ID) skipplus.ID {
+	end := c.self.ID
+	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
+		if !n.Doubted {
+			bound = n.ID
+			break
+		}
+		end = n.ID
+	}
+	for _, k := range c.Knocks.lost {
+		if c.self.Now-k.lostAt < base.MaxPatience && skipplus.Between(end, k.ID, bound) {
+			end = k.ID
+		}
+	}
+	return end
+}

@@ -1,0 +1,103 @@
+package contact
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Review gives up the silent, takes what the hints offer, and marks whom to challenge.
+func (c *Contacts) Review() {
+	c.selectAllLeads()
+	c.screenLeads()
+}
+
+func (c *Contacts) selectAllLeads() {
+	c.dropSilentLeads()
+	if c.leads.rescanAt <= c.self.Now {
+		c.leads.rescanAt, c.leads.blocked, c.leads.gapBlocked = base.Never, false, false
+		for _, side := range base.BothSides {
+			c.scanHints(side)
+		}
+	}
+	c.self.RepairBy(c.leads.rescanAt)
+	if !c.leads.changed {
+		return
+	}
+	c.leads.changed = false
+	for _, side := range base.BothSides {
+		c.selectLeads(side)
+	}
+	c.leads.removeIf(func(l *lead) bool {
+		spent := l.standing == rumor && !l.first && !l.challenge.Open() || !l.wanted && l.standing != held && l.standing != passing
+		return spent && !l.owedReply && !l.direct
+	})
+}
+
+// scanHints makes leads of the hints that SKIP+ selects from the neighbors and their views together.
+// That does the work of the published rule that introduces all neighbors to each other.
+func (c *Contacts) scanHints(side base.Side) {
+	// One late receipt shuns a hint, which is too little to keep a wanted gateway out for long.
+	s, soon := c.table.Selector(side), overlay.TickOf(c.self.Now+base.ShunFor*3/4)
+	passed, unheard := c.self.ID, c.unheardHolders()
+	for i := c.table.Hints.Beside(c.self.ID, side); c.table.Hints.Has(i); i += side.Step() {
+		h := &c.table.Hints.Entries[i]
+		if len(unheard) > 0 && slices.Contains(unheard, h.Holder) {
+			continue
+		}
+		n := s.MoveTo(h.ID)
+		bits := c.table.HintBits(h)
+		if h.ID != passed && !s.Wants(bits) || n != nil && n.Address == c.table.Hints.Pointer(*h).Address {
+			continue
+		}
+		if h.Shunned(soon) {
+			adjacent := c.table.Adjacent(side)
+			c.leads.gapBlocked = c.leads.gapBlocked || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
+			c.leads.blocked, c.leads.rescanAt = true, min(c.leads.rescanAt, c.self.Now+base.ShunFor/8)
+			continue
+		}
+		if l := c.addLead(c.table.Hints.Pointer(*h), hearsay); l != nil && !l.overdue() && n == nil {
+			s.Pass(bits)
+			passed = h.ID
+		}
+	}
+}
+
+// unheardHolders returns the slots of the neighbors that have yet to answer in a storm. The views of the dead are full of the dead.
+func (c *Contacts) unheardHolders() (slots []uint16) {
+	if !c.detector.InStorm() {
+		return nil
+	}
+	for _, n := range c.table.Neighbors {
+		if c.detector.Unheard(n) {
+			slots = append(slots, n.Slot)
+			c.leads.rescanAt = min(c.leads.rescanAt, c.self.Now+c.pacer.Timeout(0))
+		}
+	}
+	return slots
+}
+
+// selectLeads marks the leads on one side. Runners-up wait for the leads that
+// would displace them, but once one of those is overdue all are tried at once.
+func (c *Contacts) selectLeads(side base.Side) {
+	proved, hoped := c.table.Selector(side), c.table.Selector(side)
+	impatient := false
+	for l := range c.leads.outward(c.self.ID, side) {
+		if l.ID == c.self.ID {
+			l.wanted, l.first = true, true
+			continue
+		}
+		known := proved.MoveTo(l.ID) != nil
+		hoped.MoveTo(l.ID)
+		l.wanted = proved.Wants(l.bits)
+		l.first = l.wanted && (hoped.Wants(l.bits) || impatient && l.standing != rumor)
+		switch {
+		case l.wanted && l.overdue():
+			impatient = true
+		case l.first && !known && l.standing != rumor:
+			hoped.Pass(l.bits)
+		}
+	}
+}

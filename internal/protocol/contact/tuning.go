@@ -1,0 +1,29 @@
+package contact
+
+import "time"
+
+// These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
+const (
+	// firstKnock grows by half each time, up to isolatedKnock while a gateway has no neighbor.
+	firstKnock    = 400 * time.Millisecond
+	isolatedKnock = 3 * time.Second
+	// lostKnock is the time between knocks on lost peers, over all of them;
+	// minKnock and maxKnock bound the time between two on the same address.
+	lostKnock = 2500 * time.Millisecond
+	minKnock  = 10 * time.Second
+	maxKnock  = 80 * time.Second
+	// seedKnock is the time between knocks that one seed gets from the whole fleet.
+	seedKnock = 200 * time.Millisecond
+	// With maxHeld pointers, stable and temporary, a table takes no more hand-offs, and with
+	// maxHeld+maxUnheld no more hearsay. The rest of MaxPointers is for knocks that are answered.
+	maxHeld   = 1664
+	maxUnheld = 256
+	// maxScreened is how many doubtful leads are challenged at a time. With over hubLeads, a gateway is a hub.
+	maxScreened   = 128
+	hubLeads      = 256
+	maxLost       = 48
+	maxRemembered = 128
+	maxSeeds      = 64
+	// maxAnsweredCallers is the backlog of strangers above which they are passed on, not answered.
+	maxAnsweredCallers = 48
+)

@@ -1,0 +1,13 @@
+package detector
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Scramble sets the detector's own state to junk. The table scrambles each neighbor's Watch.
+func (d *Detector) Scramble(s base.Scrambler) {
+	d.alarmAt, d.lastAlarm, d.alarmingUntil, d.reach = s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
+	d.echoAt, d.catchUpUntil, d.excuseAt, d.doubtingUntil = s.Time(), s.Time(), s.Time(), s.Time()
+	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()
+}

@@ -1,0 +1,192 @@
+package exchange
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// syncReserve is the room that a view leaves for the other messages of its datagram.
+const syncReserve = 64
+
+// answerAt puts echoes before all else, since a late one makes its receiver more patient with the dead.
+func answerAt(n *overlay.Neighbor) base.Time {
+	if n.Echo != 0 {
+		return base.LongAgo
+	}
+	return base.Never
+}
+
+// routineAt is when a neighbor should get news. One change is in flight at a
+// time, so changes arrive in order and those made meanwhile travel together.
+func (e *Exchange) routineAt(n *overlay.Neighbor) base.Time {
+	switch {
+	case n.Challenge.Open():
+		return base.Never
+	case n.WasTold() && e.pacer.Crowded():
+		// A gateway that serves a crowd leaves news to its neighbors for a while: they mostly have the same.
+		return n.TellAt + overlay.LazyView
+	}
+	return n.TellAt
+}
+
+// SendEchoes answers the neighbors that have asked.
+func (e *Exchange) SendEchoes(share pacer.Share) { e.syncNeighbors(share, answerAt) }
+
+// SendProbes challenges the neighbors that are due.
+func (e *Exchange) SendProbes(share pacer.Share) {
+	e.syncNeighbors(share, func(n *overlay.Neighbor) base.Time { return n.ProbeAt })
+}
+
+// SendNews tells the neighbors what has changed.
+func (e *Exchange) SendNews(share pacer.Share) { e.syncNeighbors(share, e.routineAt) }
+
+// syncNeighbors sends a Sync to each neighbor that is due one, starting anywhere, so that none is starved.
+func (e *Exchange) syncNeighbors(share pacer.Share, dueAt func(*overlay.Neighbor) base.Time) {
+	e.table.PublishView()
+	count := len(e.table.Neighbors)
+	start := e.self.Random.IntN(max(count, 1))
+	for i := range count {
+		if n := e.table.Neighbors[(start+i)%count]; e.pacer.MaySend(dueAt(n), share) {
+			e.sendSync(n, share)
+			e.self.RepairBy(n.ProbeAt)
+		}
+	}
+}
+
+// EchoUnpaced answers at once, and briefly, the neighbors that have tried often enough to doubt this gateway.
+// If the link is faster than believed, keeping to its pace could cost the gateway its place.
+func (e *Exchange) EchoUnpaced() {
+	if !e.pacer.Slowed() || e.self.RepairAt > e.self.Now {
+		return
+	}
+	for _, n := range e.table.Neighbors {
+		if n.Echo&base.TryMask >= base.BriefTries && e.pacer.Admits(pacer.Echoes) {
+			e.sendSync(n, pacer.Echoes)
+		}
+	}
+}
+
+func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
+	m := e.contacts.NewSync(n.Echo)
+	m.Neighbor, m.Wanted = true, true
+	var suspects []skipplus.ID
+	if !n.Doubted && share != pacer.Echoes {
+		suspects = e.detector.Suspects()
+	}
+	e.port.Begin()
+
+	// News goes only with a fresh nonce, whose echo then acknowledges it.
+	fresh := !n.Challenge.Open() && share != pacer.Echoes
+	ask := n.ProbeAt <= e.self.Now && share != pacer.Echoes
+	if fresh && n.Welcome && !e.table.ToldView(n) {
+		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*len(suspects))
+		ask = true
+	}
+	n.StateViews(&m)
+	if ask {
+		m.Nonce = e.self.Try(&n.Challenge)
+		n.ProbeAt = e.self.Now + e.detector.TryGap(n)
+	}
+	if fresh {
+		n.TellAt = base.Never
+	}
+	n.Echo = 0
+	e.pacer.StampSync(&n.Lag, &m)
+
+	e.port.Put(&m)
+	e.hooks.Accompany(n)
+	e.detector.PutAlarm(suspects)
+	e.pacer.Send(n.Address, share)
+}
+
+// OnSync takes in a Sync. It returns the neighbor that sent it, if it is that neighbor's newest word.
+func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor {
+	if from.ID == e.self.ID {
+		e.contacts.Twin.OnOwnID(from, m)
+		return nil
+	}
+	echoed := m.Echo != 0 && e.contacts.OnEcho(from, m)
+	if echoed && m.At.IsValid() {
+		e.detector.LearnAddress(m.At)
+	}
+	if m.Relayed && !e.self.Joined {
+		e.contacts.SpareHub(m.Hub)
+	}
+	n := e.table.Neighbors.At(from.Pointer)
+	if n == nil {
+		e.contacts.OnCaller(from, m)
+		return nil
+	}
+	if m.Nonce != 0 {
+		n.Echo = m.Nonce
+	}
+	if m.Knock && from.Boot == n.Boot {
+		return nil
+	}
+	// A fresh echo outranks whatever was stored.
+	if !echoed && (from.Boot != n.Boot || from.Counter <= n.Counter) {
+		if from.Boot != n.Boot || from.Counter+reorderReach < n.Counter {
+			e.detector.Probe(n)
+		}
+		return nil
+	}
+	if from.Boot != n.Boot || from.Counter > n.Counter || from.Counter+reorderReach < n.Counter {
+		if from.Boot != n.Boot {
+			n.Lag = pacer.LagMeter{} // another run, with another clock
+		}
+		n.Boot, n.Counter = from.Boot, from.Counter
+		e.onNeighborSync(n, m, echoed)
+		return n
+	}
+	// Overtaken by a newer Sync, which knew better. But this one may have carried news.
+	n.ProbeAt = min(e.self.Now+e.pacer.Timeout(n.EchoTakes()), e.detector.NextProbe(n))
+	return nil
+}
+
+// reorderReach is how many datagrams can plausibly overtake one.
+const reorderReach = 1 << 10
+
+// onNeighborSync takes in a neighbor's newest word.
+func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
+	n.Mutual, n.Welcome, n.Joining, n.HeardAt = m.Neighbor, m.Wanted, !m.Joined, e.self.Now
+	n.Slack = base.Time(m.Slack) * wire.SlackUnit
+	if m.Flooded {
+		n.FloodedAt = e.self.Now
+	}
+	if m.Neighbor {
+		if e.pacer.MeasureLag(&n.Lag, n.ID, n.RoundTrip, m, echoed) {
+			e.detector.NoteFlood()
+		}
+		e.table.ApplyView(n, m)
+	} else {
+		e.table.ForgetView(n)
+	}
+	if n.Challenge.Open() {
+		return
+	}
+	n.HearNeed(m, e.self.Now)
+	if m.Settled && n.InOrder() {
+		e.hooks.PeerSettled(n)
+	}
+	switch {
+	case echoed:
+		n.ProbeAt = e.detector.NextProbe(n)
+	case n.InOrder() && m.Nonce != 0:
+		// It probes, so this end need not, unless its next probe fails to come.
+		n.ProbeAt = e.detector.NextProbe(n) + e.pacer.Timeout(n.EchoTakes())
+	case !n.InOrder():
+		n.ProbeAt = min(n.ProbeAt, e.detector.NextProbe(n))
+	}
+}
+
+// Hooks lets the layers above take part in the exchange.
+type Hooks interface {
+	// Accompany may put further messages into the datagram of a Sync to a neighbor.
+	Accompany(n *overlay.Neighbor)
+	// PeerSettled is called when a neighbor whose edge is in order says that it has settled.
+	PeerSettled(n *overlay.Neighbor)
+}

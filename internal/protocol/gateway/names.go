@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+)
+
+// Time is a reading of the driver's monotonic clock.
+type Time = base.Time
+
+// Event is a change in a gateway's state.
+type Event = base.Event
+
+// EventKind says what an Event is about.
+type EventKind = base.EventKind
+
+// Counters only grow while a gateway runs.
+type Counters = base.Counters
+
+// Warning is trouble that holds now.
+type Warning = base.Warning
+
+// WarningCode is a stable name for a kind of trouble.
+type WarningCode = base.WarningCode
+
+// Planted is a pointer for Plant.
+type Planted = contact.Planted
+
+// The kinds of event and of trouble.
+const (
+	EventJoined          = base.EventJoined
+	EventUnjoined        = base.EventUnjoined
+	EventNeighborAdded   = base.EventNeighborAdded
+	EventNeighborRemoved = base.EventNeighborRemoved
+	EventPeerLost        = base.EventPeerLost
+
+	WarnIsolated           = base.WarnIsolated
+	WarnWrongKey           = base.WarnWrongKey
+	WarnRetiredKey         = base.WarnRetiredKey
+	WarnOtherVersion       = base.WarnOtherVersion
+	WarnDuplicateID        = base.WarnDuplicateID
+	WarnUnreachableAddress = base.WarnUnreachableAddress
+	WarnOverBudget         = base.WarnOverBudget
+	WarnHighDegree         = base.WarnHighDegree
+)

@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Workspace is the scratch memory that a gateway needs only during a call.
+// Gateways that are never called at the same time may share one, which keeps it in the processor's cache.
+type Workspace struct {
+	port  session.Workspace
+	table overlay.Workspace
+}
+
+// Use replaces Config.Workspace.
+func (g *Gateway) Use(workspace *Workspace) {
+	g.port.Use(&workspace.port)
+	g.table.Use(&workspace.table)
+}
+
+// SetKeys replaces Config.Keys.
+func (g *Gateway) SetKeys(keys []wire.Key) { g.port.SetKeys(keys) }
+
+// SetSeeds replaces Config.Seeds.
+func (g *Gateway) SetSeeds(now Time, addresses []netip.AddrPort) {
+	g.setClock(now)
+	g.contacts.Knocks.SetSeeds(addresses)
+}
+
+// Introduce adds pointers to be proved before use, and kept until then.
+func (g *Gateway) Introduce(now Time, pointers []wire.Pointer) {
+	g.setClock(now)
+	g.contacts.Introduce(pointers)
+}
+
+// Remembered returns the few peers worth keeping on disk, in a stable order.
+func (g *Gateway) Remembered() []wire.Pointer { return g.contacts.Remembered() }

@@ -1,0 +1,118 @@
+package overlay
+
+import (
+	"iter"
+	"math/bits"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Neighbor is a member of the stable set.
+type Neighbor struct {
+	wire.Pointer
+	Bits skipplus.Bits
+	// Slot marks its view's entries in the hint index.
+	Slot uint16
+
+	// Boot and counter are those of its newest Sync. Anything older is a replay.
+	Boot    uint64
+	Counter uint32
+	// Echo is its nonce, until answered.
+	Echo uint32
+
+	Watch
+	Lag pacer.LagMeter
+
+	// Mutual: it holds this gateway too. welcome: it does, or is about to.
+	Mutual, Welcome bool
+	// Joining: it has said that it is not acknowledged yet.
+	Joining bool
+	// viewDigest is that of its view as held here.
+	viewDigest               uint32
+	ViewCurrent, viewDamaged bool
+
+	// told is the view that it was last sent, or nil. TellAt is when to send it a Sync, if no probe comes first.
+	told   *view
+	TellAt base.Time
+}
+
+// InOrder reports whether nothing about this edge is left to repair.
+func (n *Neighbor) InOrder() bool { return n.Confirmed && n.Mutual && n.ViewCurrent && !n.Doubted }
+
+// selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
+func (n *Neighbor) selectedBy(walk *skipplus.Walk) bool {
+	if n.PresumedDead {
+		return walk.Wants(n.Bits)
+	}
+	return walk.Pass(n.Bits)
+}
+
+// Neighbors is sorted by id, and holds no id twice.
+type Neighbors []*Neighbor
+
+// Search returns the index at which an id is or would be. It counts instead of bisecting. Its loads do not wait for one another, so their cache misses overlap.
+func (s Neighbors) Search(id skipplus.ID) (int, bool) {
+	below := 0
+	for _, n := range s {
+		below += oneIfBelow(n.ID, id)
+	}
+	return below, below < len(s) && s[below].ID == id
+}
+
+// oneIfBelow has no branch, on which the processor would have to guess and wait.
+func oneIfBelow(a, b skipplus.ID) int {
+	_, borrow := bits.Sub64(uint64(a), uint64(b), 0)
+	return int(borrow)
+}
+
+// Find returns the neighbor with this id, or nil.
+func (s Neighbors) Find(id skipplus.ID) *Neighbor {
+	if i, found := s.Search(id); found {
+		return s[i]
+	}
+	return nil
+}
+
+// At returns the neighbor with this very id and address.
+func (s Neighbors) At(pointer wire.Pointer) *Neighbor {
+	if n := s.Find(pointer.ID); n != nil && n.Address == pointer.Address {
+		return n
+	}
+	return nil
+}
+
+// beside returns the index of the nearest neighbor on one side of an id. It may lie off either end.
+func (s Neighbors) beside(id skipplus.ID, side base.Side) int {
+	i, found := s.Search(id)
+	if side == base.Left {
+		return i - 1
+	}
+	if found {
+		i++
+	}
+	return i
+}
+
+// Outward yields the neighbors on one side of an id, nearest first.
+func (s Neighbors) Outward(id skipplus.ID, side base.Side) iter.Seq[*Neighbor] {
+	return func(yield func(*Neighbor) bool) {
+		for i := s.beside(id, side); i >= 0 && i < len(s); i += side.Step() {
+			if !yield(s[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (s Neighbors) presumedLiving() []wire.Pointer {
+	pointers := make([]wire.Pointer, 0, len(s))
+	for _, n := range s {
+		if !n.PresumedDead {
+			pointers = append(pointers, n.Pointer)
+		}
+	}
+	return pointers
+}

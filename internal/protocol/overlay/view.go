@@ -1,0 +1,195 @@
+package overlay
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// view is the stable set at one moment. It never changes, so all neighbors that were told it share it.
+type view struct {
+	pointers []wire.Pointer
+	digest   uint32
+	// partial marks a step on the way to a view that takes several datagrams.
+	partial bool
+}
+
+func newView(pointers []wire.Pointer) *view {
+	v := &view{pointers: pointers}
+	for _, pointer := range pointers {
+		v.digest += base.Fingerprint(pointer)
+	}
+	return v
+}
+
+// PublishView takes a new view after the stable set has changed, and decides who must hear of it at once.
+func (t *Table) PublishView() {
+	if t.view != nil {
+		return
+	}
+	t.view = newView(t.Neighbors.presumedLiving())
+	// Most neighbors were told the same view.
+	var told *view
+	untold := make([]*Neighbor, 0, 64)
+	for _, n := range t.Neighbors {
+		if !n.Welcome || n.TellAt <= t.self.Now {
+			continue
+		}
+		if n.told != nil && n.told != told {
+			told, untold = n.told, n.told.appendMissing(untold[:0], t.Neighbors)
+		}
+		if n.told == nil || t.hasNewsFor(n, untold) {
+			n.TellAt = t.self.Now
+		} else {
+			n.TellAt = min(n.TellAt, t.self.Now+LazyView)
+		}
+	}
+}
+
+// appendMissing appends the neighbors that a view lacks.
+func (v *view) appendMissing(missing []*Neighbor, neighbors Neighbors) []*Neighbor {
+	rest := v.pointers
+	for _, n := range neighbors {
+		for len(rest) > 0 && rest[0].ID < n.ID {
+			rest = rest[1:]
+		}
+		if len(rest) == 0 || rest[0] != n.Pointer {
+			missing = append(missing, n)
+		}
+	}
+	return missing
+}
+
+// hasNewsFor reports whether a neighbor lacks and may want one of those that it has not been told of.
+func (t *Table) hasNewsFor(n *Neighbor, untold []*Neighbor) bool {
+	if len(untold) == 0 {
+		return false
+	}
+	for other := range t.selectionFor(n.ID, n.Bits) {
+		if slices.Contains(untold, other) && !t.Hints.Holds(n.Slot, other.ID) {
+			return true
+		}
+	}
+	return false
+}
+
+// DescribeView fills in the change from the view that a neighbor was last told,
+// as far as it fits in room bytes, and notes what the neighbor will then hold.
+func (t *Table) DescribeView(n *Neighbor, m *wire.Sync, room int) {
+	var old []wire.Pointer
+	if m.Reset = n.told == nil; !m.Reset {
+		old = n.told.pointers
+	}
+	current := t.view.pointers
+	done, lists := 0, &t.lists.change
+	m.Removed, m.Added = lists.Removed[:0], lists.Added[:0]
+	for room >= wire.MaxPointerBytes && len(old)+len(current[done:]) > 0 {
+		switch {
+		case done == len(current) || len(old) > 0 && old[0].ID < current[done].ID:
+			m.Removed, old, room = append(m.Removed, old[0].ID), old[1:], room-8
+		case len(old) > 0 && old[0] == current[done]:
+			old, done = old[1:], done+1
+		default:
+			if len(old) > 0 && old[0].ID == current[done].ID {
+				old = old[1:]
+			}
+			room -= current[done].BytesAfter(m.Added)
+			m.Added, done = append(m.Added, current[done]), done+1
+		}
+	}
+	n.told, lists.Removed, lists.Added = t.view, m.Removed, m.Added
+	if len(old)+len(current[done:]) > 0 {
+		n.told = newView(slices.Concat(current[:done], old))
+		n.told.partial = true
+	}
+}
+
+// ApplyView brings the copy of a neighbor's view up to date.
+func (t *Table) ApplyView(n *Neighbor, m *wire.Sync) {
+	if m.Reset {
+		t.ForgetView(n)
+	}
+	for _, id := range m.Removed {
+		t.removeHint(n, id)
+	}
+	added := t.lists.sightings[:0]
+	for _, pointer := range m.Added[:min(len(m.Added), max(maxHints-len(t.Hints.Entries), 0))] {
+		if !m.Reset {
+			t.removeHint(n, pointer.ID)
+		}
+		bits := t.self.BitsOf(pointer.ID)
+		added = append(added, sighting{pointer, bits})
+		n.viewDigest += base.Fingerprint(pointer)
+		t.hooks.Sighted(pointer, bits)
+	}
+	t.makeRoomForViews(len(added))
+	t.Hints.insert(n.Slot, added)
+	t.lists.sightings = added
+	// A real view holds at least this gateway, so a zero digest means that none was sent yet.
+	n.viewDamaged = n.viewDigest != m.Digest || m.Digest == 0
+	n.ViewCurrent = !n.viewDamaged && !m.Partial
+}
+
+// makeRoomForViews grows a full index by enough for the views still to come, so that it need not grow for each.
+func (t *Table) makeRoomForViews(added int) {
+	size := len(t.Hints.Entries) + added
+	if size <= cap(t.Hints.Entries) {
+		return
+	}
+	held := 0
+	for _, n := range t.Neighbors {
+		if n.viewDigest != 0 {
+			held++
+		}
+	}
+	t.Hints.resize(min(size*len(t.Neighbors)/max(held, 1), 4*size, maxHints))
+}
+
+func (t *Table) removeHint(n *Neighbor, id skipplus.ID) {
+	if pointer, ok := t.Hints.remove(n.Slot, id); ok {
+		n.viewDigest -= base.Fingerprint(pointer)
+		t.hooks.Unsighted(id)
+	}
+}
+
+// ForgetView drops the copy of a neighbor's view.
+func (t *Table) ForgetView(n *Neighbor) {
+	if n.viewDigest != 0 {
+		t.Hints.removeView(n.Slot)
+	}
+	n.viewDigest, n.ViewCurrent = 0, false
+}
+
+// ToldView reports whether a neighbor has been sent the current view.
+func (t *Table) ToldView(n *Neighbor) bool { return n.told == t.view }
+
+// Acknowledged reports whether a neighbor holds the current view: it was sent with a nonce that has been echoed.
+func (t *Table) Acknowledged(n *Neighbor) bool {
+	return t.view != nil && n.told == t.view && n.Confirmed && n.Mutual && !n.Challenge.Open()
+}
+
+// ViewOf returns a copy of a neighbor's view, in id order.
+func (t *Table) ViewOf(n *Neighbor) []wire.Pointer { return t.Hints.viewOf(n.Slot) }
+
+// WasTold reports whether a neighbor has been sent any view, so that only changes need follow.
+func (n *Neighbor) WasTold() bool { return n.told != nil }
+
+// StateViews fills in how the two views stand, as far as this end knows.
+func (n *Neighbor) StateViews(m *wire.Sync) {
+	m.NeedView = n.viewDamaged
+	if n.told != nil {
+		m.Digest, m.Partial = n.told.digest, n.told.partial
+	}
+}
+
+// HearNeed takes in what a neighbor's Sync says of its copy of this gateway's view, while no change is in flight.
+func (n *Neighbor) HearNeed(m *wire.Sync, now base.Time) {
+	if m.NeedView || !m.Neighbor {
+		n.told = nil
+	}
+	if n.Welcome && (n.told == nil || n.told.partial) {
+		n.TellAt = now
+	}
+}

@@ -1,0 +1,103 @@
+package pacer
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// outboxRounds is how many rounds of budget an outbox holds. A message that
+	// waited longer would arrive after its origin had sent another.
+	outboxRounds = 2
+	// maxChores lets the repair lane hold a message for every neighbor, however small the budget.
+	maxChores = 128
+	// packingReach is how far back a message looks for a datagram to share.
+	packingReach = 64
+)
+
+// parcel is the messages waiting for one address.
+type parcel struct {
+	to      netip.AddrPort
+	payload []byte
+}
+
+// outbox queues parcels in order. Those sent are kept past the end of the slice for their buffers.
+type outbox struct{ parcels []parcel }
+
+// Lane is a queue of messages that wait for the gate.
+type Lane uint8
+
+const (
+	// Chores are the short replies of repair.
+	Chores Lane = iota
+	// Notices go ahead of the queries.
+	Notices
+	// Queries are the lookups, the ranges and their answers.
+	Queries
+	// Renewals are never sent from their lane. They trickle into the notices.
+	Renewals
+	laneCount
+)
+
+// Waiting returns how many datagrams wait in a lane.
+func (p *Pacer) Waiting(l Lane) int { return len(p.lanes[l].parcels) }
+
+// Discard empties a lane.
+func (p *Pacer) Discard(l Lane) { p.lanes[l].parcels = nil }
+
+// Promote moves the first datagram of a lane that is not empty to the end of another, if that has room.
+func (p *Pacer) Promote(from, to Lane) {
+	if p.Waiting(to) < maxChores {
+		p.lanes[to].parcels = append(p.lanes[to].parcels, p.lanes[from].parcels[0])
+		p.lanes[from].parcels = slices.Delete(p.lanes[from].parcels, 0, 1)
+	}
+}
+
+// PostApart queues a message in a datagram of its own. The caller has seen to it that there is room.
+func (p *Pacer) PostApart(l Lane, to netip.AddrPort, message wire.Message) {
+	p.lanes[l].parcels = append(p.lanes[l].parcels, parcel{to, slices.Clone(p.port.Encode(message))})
+}
+
+// Post queues a message, and reports false if it had to be shed.
+func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
+	if !base.Usable(to) {
+		return false
+	}
+	o, encoded := &p.lanes[l], p.port.Encode(message)
+	for i := len(o.parcels) - 1; i >= max(0, len(o.parcels)-packingReach); i-- {
+		if waiting := &o.parcels[i]; waiting.to == to && len(waiting.payload)+len(encoded) <= session.MaxMessageBytes {
+			waiting.payload = append(waiting.payload, encoded...)
+			return true
+		}
+	}
+	if len(o.parcels) >= outboxRounds*p.self.Budget && (l == Queries || len(o.parcels) >= maxChores) {
+		p.self.Counters.Shed++
+		p.self.Warn(base.WarnOverBudget, netip.AddrPort{})
+		return false
+	}
+	o.parcels = slices.Grow(o.parcels, 1)[:len(o.parcels)+1]
+	waiting := &o.parcels[len(o.parcels)-1]
+	waiting.to, waiting.payload = to, append(waiting.payload[:0], encoded...)
+	return true
+}
+
+// Drain sends parcels while the share lasts.
+func (p *Pacer) Drain(l Lane, share Share) {
+	o, sent := &p.lanes[l], 0
+	for ; sent < len(o.parcels) && p.Admits(share); sent++ {
+		p.port.Begin()
+		p.port.PutEncoded(o.parcels[sent].payload)
+		p.Send(o.parcels[sent].to, share)
+	}
+	if sent == 0 {
+		return
+	}
+	for i := sent; i < len(o.parcels); i++ {
+		o.parcels[i-sent], o.parcels[i] = o.parcels[i], o.parcels[i-sent]
+	}
+	o.parcels = o.parcels[:len(o.parcels)-sent]
+}

@@ -1,0 +1,71 @@
+// Package pacer holds every datagram to the budget. It owns the gate, the lanes in
+// which messages wait, and the estimates of the link's rate, round trip and loss.
+package pacer
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+)
+
+// Pacer decides when a datagram may leave, and keeps what is known of the gateway's own link.
+type Pacer struct {
+	self *base.Self
+	port *session.Port
+
+	timing
+	gate  gate
+	lanes [laneCount]outbox
+	// floodedUntil: the link was lately full. distrustUntil: a late wake-up has spoiled measured times.
+	floodedUntil, distrustUntil base.Time
+	// pathEpoch changes whenever what the lag meters have read is to be dropped.
+	pathEpoch uint32
+}
+
+// New returns a pacer whose first round counts as spent.
+func New(self *base.Self, port *session.Port) Pacer {
+	p := Pacer{
+		self: self, port: port, timing: timing{floor: self.Round}, gate: newGate(self.Round, self.Budget),
+		floodedUntil: self.Now, distrustUntil: self.Now,
+	}
+	p.gate.spend(self.Now)
+	return p
+}
+
+// Admits reports whether a datagram of any size may go now.
+func (p *Pacer) Admits(s Share) bool { return p.gate.admits(p.self.Now, s) }
+
+// OpensAt returns the earliest time at which a datagram could be admitted.
+func (p *Pacer) OpensAt(s Share) base.Time { return p.gate.opensAt(p.self.Now, s) }
+
+// Room returns how many more small datagrams the lookups could send at once.
+func (p *Pacer) Room() int { return p.gate.room(p.self.Now) }
+
+// Crowded reports whether lookups have lately taken over a quarter of the budget.
+func (p *Pacer) Crowded() bool { return p.gate.crowded(p.self.Now) }
+
+// Peak returns the most datagrams sent in any one round.
+func (p *Pacer) Peak() int { return p.gate.peak }
+
+// Audit recounts the gate, and lets each estimate drift toward what it would be afresh.
+func (p *Pacer) Audit() {
+	p.gate.audit(p.self.Now)
+	p.floodedUntil, p.distrustUntil = min(p.floodedUntil, p.self.Now+base.MinSilence), min(p.distrustUntil, p.self.Now+base.MinSilence)
+	p.quickest += (p.smooth - p.quickest) / 10
+}
+
+// MaySend reports whether repair work that falls due at the given time can go
+// out now. If not, it sees to it that repair runs again when it can.
+func (p *Pacer) MaySend(at base.Time, share Share) bool {
+	if at <= p.self.Now && p.Admits(share) {
+		return true
+	}
+	p.self.RepairBy(at)
+	return false
+}
+
+// Send meters the datagram under way and sends it. It is the only way out. The caller has asked the gate.
+func (p *Pacer) Send(to netip.AddrPort, share Share) {
+	p.gate.record(p.self.Now, share, p.port.Emit(to))
+}

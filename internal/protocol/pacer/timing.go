@@ -1,0 +1,101 @@
+package pacer
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+const (
+	// unknownRoundTrip stands in until one has been measured.
+	unknownRoundTrip = 200 * time.Millisecond
+	// MaxRoundTrip is more than any link takes.
+	MaxRoundTrip = 5 * time.Second
+)
+
+// Plausible reports whether a round trip could have been measured.
+func Plausible(roundTrip base.Time) bool { return roundTrip > 0 && roundTrip < MaxRoundTrip }
+
+// timing estimates round trip and loss over all peers, in the manner of TCP.
+type timing struct {
+	floor             base.Time
+	smooth, deviation base.Time
+	// quickest is the least round trip of late, or zero.
+	quickest base.Time
+	// delayed counts the round trips in a row that took a full queue longer than that.
+	delayed uint8
+	// loss is the share of tries to neighbors that went unanswered although the neighbor lived.
+	loss float64
+}
+
+// ForgetJunk cannot wait for the audit, since every deadline is derived from these estimates.
+func (t *timing) ForgetJunk() {
+	if !(t.smooth >= 0 && t.smooth <= MaxRoundTrip && t.deviation >= 0 && t.deviation <= MaxRoundTrip && t.loss >= 0 && t.loss <= 1) {
+		*t = timing{floor: t.floor}
+	}
+}
+
+// Observe takes in a round trip.
+func (t *timing) Observe(roundTrip base.Time) {
+	if Plausible(roundTrip) {
+		t.compareToQuickest(roundTrip)
+	}
+	switch {
+	case !Plausible(roundTrip):
+	case t.smooth == 0:
+		t.smooth, t.deviation = roundTrip, roundTrip/4
+	case t.smooth > MaxTryGap && roundTrip < t.smooth/4:
+		// An idle gateway takes a sample a second, too few to average a long delay away.
+		t.smooth, t.deviation = t.smooth/2, t.deviation/2
+	default:
+		t.deviation += ((roundTrip - t.smooth).Abs() - t.deviation) / 4
+		t.smooth += (roundTrip - t.smooth) / 8
+	}
+}
+
+func (t *timing) compareToQuickest(roundTrip base.Time) {
+	if roundTrip < t.quickest || t.quickest <= 0 {
+		t.quickest = roundTrip
+	}
+	if t.delayed = min(t.delayed, delayedEchoes-1) + 1; roundTrip < t.quickest+FullQueue {
+		t.delayed = 0
+	}
+}
+
+// ObserveLoss counts an exchange that succeeded after this many lost tries.
+func (t *timing) ObserveLoss(lost uint32) {
+	const weight = 1.0 / 24
+	for range min(lost, 4) {
+		t.loss += (1 - t.loss) * weight
+	}
+	t.loss -= t.loss * weight
+}
+
+// RoundTrip returns the mean over all peers.
+func (t *timing) RoundTrip() base.Time {
+	if t.smooth == 0 {
+		return unknownRoundTrip
+	}
+	return t.smooth
+}
+
+// Timeout is how long to wait for an echo from a peer whose last round trip is given, or zero.
+func (t *timing) Timeout(peer base.Time) base.Time {
+	return max(t.floor, max(t.RoundTrip(), peer)+min(4*t.deviation, time.Second)+t.floor/4)
+}
+
+// Lossy reports more loss than field links have, even for a while.
+func (t *timing) Lossy() bool { return t.loss >= 0.12 }
+
+// ObserveFirst takes in a round trip that is only better than none.
+func (t *timing) ObserveFirst(roundTrip base.Time) {
+	if t.smooth == 0 {
+		t.Observe(roundTrip)
+	}
+}
+
+// Loss returns the share of tries that living neighbors leave unanswered.
+func (t *timing) Loss() float64 { return t.loss }
+
+// Overflowing reports more loss than a link has unless its queue overflows.
+func (t *timing) Overflowing() bool { return t.loss > overflowLoss }

@@ -1,0 +1,54 @@
+package session
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+// pinWithin is how soon an address must come back to be taken for a second one.
+const pinWithin = base.SweepEvery
+
+// ownAddress is where peers reach this gateway. It is learned from them, since it can change unannounced.
+type ownAddress struct {
+	current, previous netip.AddrPort
+	changedAt         base.Time
+	// pinned: peers are told to use current, whatever address a datagram leaves from.
+	pinned bool
+}
+
+// mustBeStated reports whether a datagram to this peer would seem to come from another address.
+func (own *ownAddress) mustBeStated(to netip.AddrPort) bool {
+	return own.pinned || base.Usable(own.current) && own.current.Addr().Is4() != to.Addr().Is4()
+}
+
+// Address returns where peers reach this gateway, as far as it knows.
+func (p *Port) Address() netip.AddrPort { return p.address.current }
+
+// LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
+func (p *Port) LearnAddress(address netip.AddrPort) bool {
+	own := &p.address
+	if address == own.current || own.pinned || !base.Usable(address) {
+		return false
+	}
+	// Reached at two addresses in turn, it has both, and its peers must agree on one.
+	own.pinned = address == own.previous && (p.self.Now-own.changedAt).Abs() < pinWithin
+	own.previous, own.current, own.changedAt = own.current, address, p.self.Now
+	return true
+}
+
+// UnpinAddress gives up an address pinned by Learn, when nobody answers to it.
+func (p *Port) UnpinAddress() {
+	p.address.pinned = false
+	if p.advertise.IsValid() {
+		p.address = ownAddress{current: p.advertise, pinned: true}
+	}
+}
+
+// Audit restores the advertised address, and pulls the timers back into their range.
+func (p *Port) Audit() {
+	p.mayProtestAt = min(p.mayProtestAt, p.self.Now+protestEvery)
+	if p.advertise.IsValid() {
+		p.UnpinAddress()
+	}
+}

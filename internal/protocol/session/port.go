@@ -1,0 +1,176 @@
+// Package session turns messages into sealed datagrams and back. It owns the keys,
+// the boot number, the datagram counter and the gateway's own address.
+package session
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// fromBytes is the room that every datagram leaves at its start for a wire.From.
+	fromBytes = 21
+	// MaxMessageBytes is the room for messages in a datagram.
+	MaxMessageBytes = wire.PackedBytes - wire.SealBytes - fromBytes
+	// protestEvery limits the replies to datagrams that cannot be opened.
+	protestEvery = time.Second
+)
+
+// Port turns messages into datagrams and back.
+type Port struct {
+	self      *base.Self
+	work      *Workspace
+	transmit  func(to netip.AddrPort, datagram []byte)
+	address   ownAddress
+	advertise netip.AddrPort
+	sealer    *wire.Sealer
+	header    wire.Header
+	// payload is the datagram being put together, in outgoing.
+	payload []byte
+	// unread is the rest of the datagram being taken in, in scratch.
+	unread []byte
+	// mayProtestAt limits the replies to wrongly keyed datagrams.
+	mayProtestAt base.Time
+}
+
+// New returns a port with a fresh boot number. Advertise, if valid, is the only address that peers may use.
+func New(self *base.Self, listen, advertise netip.AddrPort, keys []wire.Key, transmit func(netip.AddrPort, []byte)) Port {
+	p := Port{self: self, transmit: transmit, advertise: advertise, address: ownAddress{current: listen}, sealer: wire.NewSealer(self.Network, keys)}
+	p.header.Sender = self.ID
+	p.Reboot()
+	p.UnpinAddress()
+	return p
+}
+
+// Use gives the port its scratch memory, without which it cannot be used.
+func (p *Port) Use(work *Workspace) { p.work = work }
+
+// Sender is who a datagram came from.
+type Sender struct {
+	wire.Pointer
+	Boot    uint64
+	Counter uint32
+	// Source differs from Address if the sender advertises.
+	Source netip.AddrPort
+}
+
+// SetKeys replaces the keys. All are accepted, and the first one seals.
+func (p *Port) SetKeys(keys []wire.Key) { p.sealer.SetKeys(keys) }
+
+// Open starts to take in a datagram. With an error, only the sender's source is known.
+func (p *Port) Open(source netip.AddrPort, datagram []byte) (Sender, error) {
+	p.self.Counters.ReceivedDatagrams++
+	p.self.Counters.ReceivedBytes += uint64(len(datagram))
+	source = base.Unmapped(source)
+	header, payload, err := p.sealer.Open(p.work.scratch[:], datagram)
+	p.unread = payload
+	return Sender{Pointer: wire.Pointer{ID: header.Sender, Address: source}, Boot: header.Boot, Counter: header.Counter, Source: source}, err
+}
+
+// HasNext reports whether the datagram holds more.
+func (p *Port) HasNext() bool { return len(p.unread) > 0 }
+
+// Next returns a message that is valid until the next call, or nil for one that concerns nobody above.
+func (p *Port) Next(from *Sender) (message wire.Message, err error) {
+	message, p.unread, err = p.work.decoder.Next(p.unread)
+	if m, ok := message.(*wire.From); ok {
+		from.Address = m.Address
+		return nil, nil
+	}
+	return message, err
+}
+
+// Boot returns the number of this run.
+func (p *Port) Boot() uint64 { return p.header.Boot }
+
+// Reboot draws a new boot number, which voids all that was tied to the last.
+func (p *Port) Reboot() { p.header.Reboot(&p.self.Random) }
+
+// Encode returns a message's bytes, which are valid until the port is next used. No datagram may be under way.
+func (p *Port) Encode(message wire.Message) []byte {
+	return p.work.encoder.Append(p.work.outgoing[:0], message)
+}
+
+// SizeOf returns the room to plan with for a message.
+func (p *Port) SizeOf(message wire.Message) int { return p.work.encoder.Room(message) }
+
+// PutEncoded adds messages to a datagram that has room for them.
+func (p *Port) PutEncoded(messages []byte) { p.payload = append(p.payload, messages...) }
+
+// Reject counts a datagram that could not be read, and reports whether its sender is due a protest.
+func (p *Port) Reject(from netip.AddrPort, size int, err error) (protest bool) {
+	switch {
+	case errors.Is(err, wire.ErrTruncated):
+		p.self.Counters.Truncated++
+	case errors.Is(err, wire.ErrOversized):
+		p.self.Counters.Oversized++
+	case errors.Is(err, wire.ErrForeign):
+		p.self.Counters.Foreign++
+	case errors.Is(err, wire.ErrDamaged):
+		p.self.Counters.Damaged++
+	case errors.Is(err, wire.ErrOtherVersion):
+		p.self.Counters.OtherVersion++
+		p.self.Warn(base.WarnOtherVersion, from)
+		protest = true
+	case errors.Is(err, wire.ErrRetiredKey):
+		p.self.Counters.RetiredKey++
+		p.self.Warn(base.WarnRetiredKey, from)
+		protest = true
+	case errors.Is(err, wire.ErrWrongKey):
+		p.self.Counters.WrongKey++
+		p.self.Warn(base.WarnWrongKey, from)
+		protest = true
+	default:
+		p.self.Counters.Malformed++
+	}
+	return protest && size > wire.SealBytes && p.self.Now >= p.mayProtestAt
+}
+
+// BeginProtest starts the answer to a datagram of another key or version: an empty one, which its sender
+// cannot open either and so reports. It is too short to be answered in turn.
+func (p *Port) BeginProtest() {
+	p.mayProtestAt = p.self.Now + protestEvery
+	p.Begin()
+}
+
+// Begin starts a datagram.
+func (p *Port) Begin() { p.payload = p.work.outgoing[fromBytes:fromBytes] }
+
+// Put adds a message to the datagram, or leaves it out if it does not fit.
+func (p *Port) Put(message wire.Message) {
+	if longer := p.work.encoder.Append(p.payload, message); len(longer) <= MaxMessageBytes {
+		p.payload = longer
+	}
+}
+
+// Room returns how many bytes the datagram can still take.
+func (p *Port) Room() int { return MaxMessageBytes - len(p.payload) }
+
+// Emit seals and sends the datagram under way, and returns its size. Only the pacer may call it.
+func (p *Port) Emit(to netip.AddrPort) int {
+	p.header.Advance(&p.self.Random)
+	if len(p.payload) > 0 && p.address.mustBeStated(to) {
+		from := p.work.encoder.Append(p.work.scratch[:0], &wire.From{Address: p.address.current})
+		p.payload = p.work.outgoing[fromBytes-len(from) : fromBytes+len(p.payload)]
+		copy(p.payload, from)
+	}
+	datagram := p.sealer.Seal(p.work.scratch[:], p.header, p.payload)
+	p.self.Counters.SentDatagrams++
+	p.self.Counters.SentBytes += uint64(len(datagram))
+	p.transmit(to, datagram)
+	return len(datagram)
+}
+
+// Workspace is the scratch memory that a port needs only during a call.
+type Workspace struct {
+	encoder wire.Encoder
+	decoder wire.Decoder
+	// outgoing holds the datagram being put together.
+	outgoing [wire.MaxPayloadBytes]byte
+	// scratch holds the datagram that was last opened or sealed.
+	scratch [wire.MaxDatagramBytes]byte
+}

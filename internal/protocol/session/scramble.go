@@ -1,0 +1,10 @@
+package session
+
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
+// Scramble sets the port's state to junk. The counter never goes back, as that would reuse a cipher nonce.
+func (p *Port) Scramble(s base.Scrambler) {
+	p.address = ownAddress{current: s.Pointer().Address, previous: s.Pointer().Address, changedAt: s.Time(), pinned: s.IntN(8) == 0}
+	p.mayProtestAt = s.Time()
+	p.header.Counter = max(p.header.Counter, uint32(s.Either(1<<32-2)))
+}
