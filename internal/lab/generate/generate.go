@@ -76,6 +76,8 @@ func Kinds() []Kind {
 		{"mixed-links", "the district storm on a mix of fiber, field, cellular and slow radio links", mixedLinks},
 		{"radio-feeders", "no fault, and a fifth of the feeders on slow radios with heavy jitter", onRandomTerrain(radioFeeders)},
 		{"links-random", "five minutes with whole feeders on links of the seed's choice", onRandomTerrain(linksAtRandom)},
+		{"shared-channel", "a storm, where most feeders divide 1 to 2 Mbit/s among their gateways (simulator only)", onRandomTerrain(sharedChannels)},
+		{"small-mtu", "a storm, where some feeders lose every packet over 576 to 1,175 bytes", onRandomTerrain(smallMTU)},
 		{"acceptance", "start from a line of seeds, lose 20%, have them swap addresses, then replace every table", acceptance},
 		{"mixed", "every kind of fault, overlapping", mixed},
 	}

@@ -52,7 +52,7 @@ func (b *builder) putOn(gateways []int, name string, link scenario.Link) {
 
 // radioFeeders has no fault at all, and a fifth to a quarter of the feeders on poor radios.
 func radioFeeders(b *builder) {
-	feeders := b.someFeeders(int(math.Ceil(b.between(0.2, 0.25) * float64(len(b.feeders)))))
+	feeders := b.shareOfFeeders(b.between(0.2, 0.25))
 	b.putOn(b.group("radio", slices.Concat(feeders...)), "radio", scenario.Link{
 		Delay: b.millis(100, 120), Jitter: b.millis(140, 160), Loss: b.percent(2, 2.5), KbitPerSecond: float64(88 + b.random.IntN(9)),
 	})
@@ -76,7 +76,7 @@ func (b *builder) randomLink() scenario.Link {
 func linksAtRandom(b *builder) {
 	const length, rest = 5 * time.Minute, 3 * repairLength
 	b.usualRequest = (*clients).fieldRequest
-	feeders := b.someFeeders(int(math.Ceil(b.between(0.1, 1) * float64(len(b.feeders)))))
+	feeders := b.shareOfFeeders(b.between(0.1, 1))
 	for kinds := 1 + b.random.IntN(4); kinds > 0 && len(feeders) > 0; kinds-- {
 		name, count := fmt.Sprintf("class%d", kinds), len(feeders)
 		if kinds > 1 {
@@ -99,4 +99,36 @@ func linksAtRandom(b *builder) {
 			b.usualRollout(0, length-rest)
 		}
 	})
+}
+
+// stormOnFeeders puts a share of the feeders on a link, and an area out at once. Clients call the roll of it.
+func (b *builder) stormOnFeeders(share float64, name string, link scenario.Link) {
+	b.putOn(b.group(name, slices.Concat(b.shareOfFeeders(share)...)), name, link)
+	dark := b.darkArea()
+	b.calm()
+	b.repair("storm", longRepairLength, func(from time.Duration) {
+		b.cutPower(from, dark)
+		b.rollCall(from, from+longRepairLength+calmLength, dark)
+	})
+	b.repair("return", longRepairLength, func(from time.Duration) { b.restorePower(from, dark, dark) })
+}
+
+// sharedChannels gives most feeders one channel each, of 1 to 2 Mbit/s.
+func sharedChannels(b *builder) {
+	link := scenario.FieldLink()
+	link.Shared, link.KbitPerSecond = true, math.Round(b.between(1000, 2000))
+	b.stormOnFeeders(b.between(0.5, 1), "channel", link)
+}
+
+// smallMTU has one gateway behind such a link ask enough to fill its datagrams.
+func smallMTU(b *builder) {
+	link := scenario.FieldLink()
+	link.MTU = pickOne(b.random, 576, 576+b.random.IntN(600))
+	b.stormOnFeeders(b.between(0.2, 0.5), "tunnel", link)
+	center := pickOne(b.random, b.Groups["tunnel"]...)
+	b.loads = append(b.loads, load{to: calmLength, perSecond: 120, pick: func(c *clients) scenario.Request {
+		request := lookup(c.fleet[c.random.IntN(len(c.fleet))].ID, "center")
+		request.Origin = center
+		return request
+	}})
 }

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -73,6 +74,10 @@ func (b *builder) someFeeders(count int) (feeders [][]int) {
 		feeders = append(feeders, b.feeders[feeder])
 	}
 	return feeders
+}
+
+func (b *builder) shareOfFeeders(share float64) [][]int {
+	return b.someFeeders(int(math.Ceil(share * float64(len(b.feeders)))))
 }
 
 // eitherWay returns gateways in their order, or in reverse.

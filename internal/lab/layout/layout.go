@@ -38,6 +38,11 @@ type Layout struct {
 
 // New lays a scenario out.
 func New(s *scenario.Scenario, site Site) (*Layout, error) {
+	for _, g := range s.Fleet {
+		if s.Links[g.Link].Shared {
+			return nil, fmt.Errorf("link %q is shared, and real gateways each shape their own link: run this scenario with --sim", g.Link)
+		}
+	}
 	l := &Layout{
 		Machines:  divide(unitsOf(s), max(len(site.Hosts), 1), site.Scatter),
 		endpoints: make([]netip.AddrPort, s.Slots),

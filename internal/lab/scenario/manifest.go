@@ -30,6 +30,8 @@ type linkJSON struct {
 	JitterMS float64 `json:"jitter_ms,omitempty"`
 	Loss     float64 `json:"loss,omitempty"`
 	KbitS    float64 `json:"kbit_s,omitempty"`
+	Shared   bool    `json:"shared,omitempty"`
+	MTU      float64 `json:"mtu,omitempty"`
 }
 
 type phaseJSON struct {
@@ -78,6 +80,8 @@ func (f *fields) link(prefix string, link linkJSON) Link {
 		Jitter:        f.millis(prefix+"jitter_ms", link.JitterMS),
 		Loss:          f.upTo(prefix+"loss", link.Loss, 1),
 		KbitPerSecond: f.upTo(prefix+"kbit_s", link.KbitS, math.MaxInt32),
+		Shared:        link.Shared,
+		MTU:           f.whole(prefix+"mtu", link.MTU, math.MaxUint16),
 	}
 }
 
@@ -148,5 +152,5 @@ func (s *Scenario) writeManifest(path string) error {
 }
 
 func (l Link) toJSON() linkJSON {
-	return linkJSON{DelayMS: Millis(l.Delay), JitterMS: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond}
+	return linkJSON{DelayMS: Millis(l.Delay), JitterMS: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, Shared: l.Shared, MTU: float64(l.MTU)}
 }

@@ -56,11 +56,15 @@ type Link struct {
 	Loss          float64
 	// KbitPerSecond caps each direction, behind a LinkQueue drop-tail queue. Zero is no cap.
 	KbitPerSecond float64
+	// Shared says that a feeder's gateways on this link divide that rate, and wait in one queue.
+	Shared bool
+	// MTU is the largest packet that passes, in bytes with headers. Zero is any.
+	MTU int
 }
 
 // Profile returns the link as the link model takes it.
 func (l Link) Profile() link.Profile {
-	return link.Profile{DelayMs: Millis(l.Delay), JitterMs: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond}
+	return link.Profile{DelayMs: Millis(l.Delay), JitterMs: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, MTU: l.MTU}
 }
 
 // LinkQueue is how much sending time a link queues before it drops.

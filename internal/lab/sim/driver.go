@@ -36,7 +36,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	}
 	for range w.Mischief.copies(n.random) {
 		arrival := happening{kind: reachesLink, datagram: bytes.Clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
-		n.shard.post(w.phase, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
+		n.shard.post(w, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
 	}
 }
 

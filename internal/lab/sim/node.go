@@ -25,6 +25,7 @@ type Node struct {
 	queue       agenda.Queue[happening]
 	now, wakeAt time.Duration
 	shard       *shard
+	channel     *Channel
 	// core is nil while the gateway is off.
 	core            *gateway.Gateway
 	slot            int32

@@ -41,7 +41,7 @@ func (w *World) report() {
 		return cmp.Or(cmp.Compare(a.node, b.node), cmp.Compare(a.place, b.place))
 	})
 	for _, r := range batch {
-		o := &w.shards[r.node%uint32(len(w.shards))].reported[r.place]
+		o := &w.shards[w.homes[r.node]].reported[r.place]
 		switch {
 		case o.call != nil:
 			o.call.report()

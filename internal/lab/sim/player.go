@@ -69,8 +69,9 @@ func (p *Player) write(event record.Event) {
 func (p *Player) prepare() error {
 	w := p.world
 	var up []*Node
+	sharing := channels{}
 	for _, g := range p.scenario.Fleet {
-		n, budget := w.Add(g.ID, p.scenario.Links[g.Link].Profile()), p.scenario.BudgetOf(g)
+		n, budget := sharing.add(w, g, p.scenario.Links[g.Link]), p.scenario.BudgetOf(g)
 		n.Config.Round, n.Config.Budget = budget.Round, budget.Datagrams
 		n.Readdress(p.address(g.Slot))
 		p.nodes[g.ID] = n
@@ -89,6 +90,25 @@ func (p *Player) prepare() error {
 	}
 	p.faults, w.Mischief = newFaultState(w), p.options.Mischief
 	return nil
+}
+
+// channels has one for each feeder and shared link.
+type channels map[channelName]*Channel
+
+type channelName struct {
+	feeder skipplus.ID
+	link   string
+}
+
+func (c channels) add(w *World, g scenario.Gateway, link scenario.Link) *Node {
+	if !link.Shared {
+		return w.Add(g.ID, link.Profile())
+	}
+	name := channelName{g.Feeder, g.Link}
+	if c[name] == nil {
+		c[name] = new(Channel)
+	}
+	return w.AddOn(c[name], g.ID, link.Profile())
 }
 
 func (p *Player) startCold(up []*Node) {

@@ -34,6 +34,12 @@ func TestTheRecordDependsOnTheSeedAndNotOnTheWorkers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	shared := scenario.FieldLink()
+	shared.Shared = true
+	storm.Links["shared"] = shared
+	for i := range storm.Fleet[:120] {
+		storm.Fleet[i].Link = "shared"
+	}
 	recordOf := func(settings Settings) []byte {
 		var buffer bytes.Buffer
 		if _, err := Run(t.Context(), storm, Options{Settings: settings}, record.NewWriter(&buffer, Header)); err != nil {

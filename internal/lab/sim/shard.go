@@ -37,9 +37,8 @@ func (s *shard) add(n *Node) {
 }
 
 // post hands a datagram to its receiver's shard, which collects it in the next window.
-func (s *shard) post(phase int, e event) {
-	boxes := s.outboxes[phase]
-	box := &boxes[uint32(e.What.receiver)%uint32(len(boxes))]
+func (s *shard) post(w *World, e event) {
+	box := &s.outboxes[w.phase][w.homes[e.What.receiver]]
 	*box = append(*box, e)
 	s.earliestSent = min(s.earliestSent, e.At)
 }
@@ -59,7 +58,7 @@ func (s *shard) run(w *World, end time.Duration) {
 			continue
 		}
 		for _, e := range *box {
-			s.nodes[uint32(e.What.receiver)/uint32(len(w.shards))].enqueue(e)
+			w.nodes[e.What.receiver].enqueue(e)
 		}
 		clear(*box)
 		*box = (*box)[:0]
@@ -70,10 +69,13 @@ func (s *shard) run(w *World, end time.Duration) {
 	earliest := never
 	for i, due := range s.due {
 		if due < end {
-			due = s.nodes[i].runTo(end)
-			s.due[i] = due
+			if n := s.nodes[i]; n.channel != nil {
+				n.channel.runTo(end)
+			} else {
+				s.due[i] = n.runTo(end)
+			}
 		}
-		earliest = min(earliest, due)
+		earliest = min(earliest, s.due[i])
 	}
 	s.earliestDue = earliest
 }

@@ -70,6 +70,10 @@ type World struct {
 	leastDelay time.Duration
 	nodes      []*Node
 	shards     []*shard
+	// homes has each node's shard, where a sender finds it without touching the node.
+	homes []uint16
+	// dealt counts the turns in which shards have taken nodes.
+	dealt int
 	// phase picks the outboxes being filled. The others are being collected.
 	phase        int
 	recentEvents int
@@ -99,6 +103,15 @@ func NewWorld(settings Settings) *World {
 
 // Add returns a new gateway that is switched off. The k-th one added has the address of slot k.
 func (w *World) Add(id skipplus.ID, profile link.Profile) *Node {
+	return w.add(w.nextShard(), id, profile)
+}
+
+func (w *World) nextShard() *shard {
+	w.dealt++
+	return w.shards[w.dealt%len(w.shards)]
+}
+
+func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 	index := len(w.nodes)
 	n := &Node{
 		Config: gateway.Config{
@@ -111,8 +124,8 @@ func (w *World) Add(id skipplus.ID, profile link.Profile) *Node {
 		wakeAt: never,
 	}
 	n.random = rand.New(&n.source)
-	w.shards[index%len(w.shards)].add(n)
-	w.nodes = append(w.nodes, n)
+	home.add(n)
+	w.nodes, w.homes = append(w.nodes, n), append(w.homes, uint16(home.index))
 	w.leastDelay = min(w.leastDelay, time.Duration(profile.DelayMs*float64(time.Millisecond)))
 	return n
 }

@@ -6,6 +6,7 @@
 package link
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
@@ -26,6 +27,8 @@ type Profile struct {
 	Loss float64 `json:"loss"`
 	// KbitS caps each direction, headers included. Zero means no cap.
 	KbitS float64 `json:"kbit_s"`
+	// MTU is the largest packet that passes, headers included. Larger ones vanish, as where ICMP is filtered. Zero means any.
+	MTU int `json:"mtu,omitempty"`
 }
 
 // Validate reports the first value that is out of range.
@@ -39,17 +42,22 @@ func (p Profile) Validate() error {
 		return errors.New("loss must be from 0 to 1")
 	case p.KbitS != 0 && !(p.KbitS >= 1):
 		return errors.New("kbit_s must be at least 1, or 0 for no cap")
+	case p.MTU < 0:
+		return errors.New("mtu must be a size in bytes, or 0 for no limit")
 	}
 	return nil
 }
 
 func within(value, most float64) bool { return value >= 0 && value <= most }
 
-// Degraded returns the profile with extra's delay, jitter and loss added.
+// Degraded returns the profile with extra's delay, jitter and loss added, and the lower MTU.
 func (p Profile) Degraded(extra Profile) Profile {
 	p.DelayMs += extra.DelayMs
 	p.JitterMs += extra.JitterMs
 	p.Loss = min(1, p.Loss+extra.Loss)
+	if extra.MTU > 0 {
+		p.MTU = min(cmp.Or(p.MTU, extra.MTU), extra.MTU)
+	}
 	return p
 }
 
@@ -62,26 +70,36 @@ func PacketBytes(peer netip.AddrPort, payloadBytes int) int {
 	return payloadBytes + udpHeader + ipv6Header
 }
 
+// Queues holds when each direction will have sent all that it has queued.
+type Queues struct{ outFreeAt, inFreeAt time.Duration }
+
 // Link is one gateway's link. Profile may be changed at any time.
 type Link struct {
 	Profile Profile
-	// When each direction will have sent all that it has queued.
-	outFreeAt, inFreeAt time.Duration
+	// Shared, if set, replaces the link's own queues. Links with the same ones divide
+	// one rate, first come first served, and all their calls must come in time order.
+	Shared *Queues
+	own    Queues
 }
+
+func (l *Link) queues() *Queues { return cmp.Or(l.Shared, &l.own) }
 
 // Out passes a packet that the gateway sends at now. It returns when the packet
 // leaves the link, or false if it is lost. Calls must come in time order.
 func (l *Link) Out(now time.Duration, packetBytes int, random *rand.Rand) (at time.Duration, ok bool) {
-	return l.pass(&l.outFreeAt, now, packetBytes, random)
+	return l.pass(&l.queues().outFreeAt, now, packetBytes, random)
 }
 
 // In is like Out, for a packet that reaches the link from the network at now.
 func (l *Link) In(now time.Duration, packetBytes int, random *rand.Rand) (at time.Duration, ok bool) {
-	return l.pass(&l.inFreeAt, now, packetBytes, random)
+	return l.pass(&l.queues().inFreeAt, now, packetBytes, random)
 }
 
 func (l *Link) pass(freeAt *time.Duration, now time.Duration, packetBytes int, random *rand.Rand) (time.Duration, bool) {
 	p := &l.Profile
+	if p.MTU > 0 && packetBytes > p.MTU {
+		return 0, false
+	}
 	sentAt := now
 	if p.KbitS > 0 {
 		if *freeAt-now > MaxQueueDelay {

@@ -53,19 +53,19 @@ func TestLossAndJitterFollowTheProfile(t *testing.T) {
 }
 
 func TestDegradedAddsAndKeepsTheRate(t *testing.T) {
-	got := Profile{20, 5, 0.5, 1000}.Degraded(Profile{300, 1, 0.7, 0})
-	if want := (Profile{320, 6, 1, 1000}); got != want {
+	got := Profile{20, 5, 0.5, 1000, 0}.Degraded(Profile{300, 1, 0.7, 0, 576}).Degraded(Profile{MTU: 900}).Degraded(Profile{})
+	if want := (Profile{320, 6, 1, 1000, 576}); got != want {
 		t.Errorf("got %+v", got)
 	}
 }
 
 func TestValidate(t *testing.T) {
-	for _, bad := range []Profile{{DelayMs: -1}, {JitterMs: 1e9}, {Loss: 1.5}, {Loss: math.NaN()}, {KbitS: -1}, {KbitS: 1e-9}} {
+	for _, bad := range []Profile{{DelayMs: -1}, {JitterMs: 1e9}, {Loss: 1.5}, {Loss: math.NaN()}, {KbitS: -1}, {MTU: -1}, {KbitS: 1e-9}} {
 		if bad.Validate() == nil {
 			t.Errorf("%+v passed", bad)
 		}
 	}
-	if err := (Profile{20, 5, 0.005, 1000}).Validate(); err != nil {
+	if err := (Profile{20, 5, 0.005, 1000, 576}).Validate(); err != nil {
 		t.Error(err)
 	}
 }
@@ -74,5 +74,24 @@ func TestPacketBytes(t *testing.T) {
 	v4, v6 := PacketBytes(netip.MustParseAddrPort("127.0.0.1:1"), 100), PacketBytes(netip.MustParseAddrPort("[::1]:1"), 100)
 	if v4 != 128 || v6 != 148 {
 		t.Errorf("got %d and %d", v4, v6)
+	}
+}
+
+func TestPacketsOverTheMTUVanishBothWays(t *testing.T) {
+	l := Link{Profile: Profile{MTU: 576}}
+	for bytes, want := range map[int]bool{576: true, 577: false} {
+		_, out := l.Out(0, bytes, nil)
+		if _, in := l.In(0, bytes, nil); out != want || in != want {
+			t.Errorf("%d bytes: out %t, in %t", bytes, out, in)
+		}
+	}
+}
+
+func TestSharingLinksWaitForOneAnother(t *testing.T) {
+	first := Link{Profile: Profile{KbitS: 1000}, Shared: new(Queues)}
+	second := first
+	first.Out(0, 1250, nil)
+	if at, ok := second.Out(0, 1250, nil); !ok || at != 20*time.Millisecond {
+		t.Errorf("got %v, %v", at, ok)
 	}
 }

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+func TestAChannelCarriesItsRateInAll(t *testing.T) {
+	const senders, packets, payload = 4, 10, 1250 - 28
+	// Each packet takes 10 ms, so a queue of 200 ms takes 21 of a burst.
+	profile := link.Profile{KbitS: 1000, DelayMs: 20}
+	for want, channelOf := range map[int]func(*Channel) *Channel{
+		21:                func(one *Channel) *Channel { return one },
+		senders * packets: func(*Channel) *Channel { return new(Channel) },
+	} {
+		w, one := NewWorld(Settings{Workers: 2}), new(Channel)
+		receiver := w.Add(0, link.Profile{DelayMs: 20})
+		receiver.Start()
+		receiver.Pause()
+		for id := range skipplus.ID(senders) {
+			sender := w.AddOn(channelOf(one), 1+id, profile)
+			sender.restartMeter()
+			for range packets {
+				driver{sender}.Send(receiver.Address(), make([]byte, payload))
+			}
+		}
+		if w.RunFor(time.Second); receiver.buffered != want {
+			t.Errorf("%d arrived, want %d", receiver.buffered, want)
+		}
+	}
+}
