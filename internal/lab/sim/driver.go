@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"net/netip"
 	"time"
 
@@ -35,7 +34,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	for range w.Mischief.copies(n.random) {
-		arrival := happening{kind: reachesLink, datagram: bytes.Clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
+		arrival := happening{kind: reachesLink, datagram: n.shard.buffers.clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
 		n.shard.post(w, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))
 	}
 }
@@ -110,6 +109,7 @@ func (n *Node) handle(e event) {
 		}
 	case !n.paused:
 		n.core.Receive(n.clock(), n.world.Address(int(what.from)), what.datagram)
+		n.shard.buffers.recycle(what.datagram)
 		n.advance()
 	case n.buffered < socketDatagrams:
 		n.buffered++

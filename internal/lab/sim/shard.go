@@ -21,6 +21,7 @@ type shard struct {
 	observations, reported []observation
 	// events counts what the last window handled.
 	events    int
+	buffers   buffers
 	workspace gateway.Workspace
 }
 
