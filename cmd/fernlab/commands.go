@@ -11,6 +11,7 @@ func commands() []*cobra.Command {
 		newRunCommand(),
 		newPlayCommand(),
 		newMergeCommand(),
+		newHistoryCommand(),
 		newBenchCommand(),
 		newSweepCommand(),
 		newScalingCommand(),

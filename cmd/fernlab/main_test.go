@@ -57,7 +57,7 @@ func TestBrokenPromiseExitsWithOne(t *testing.T) {
 	// No fleet gets from a line to SKIP+ in less than one trip over a link.
 	writeFile(t, dir, "manifest.json", `{"length_s": 40, "addr_slots": 100, "links": {"field": {"delay_ms": 20}},
 		"phases": [{"name": "build", "from_ms": 0, "to_ms": 40000, "last_fault_ms": 0, "converged_by_ms": 10}]}`)
-	if code, output := executeForTest(t, "run", dir, "--sim", "--out", filepath.Join(dir, "out")); code != exitBroken || !strings.Contains(output, "P2") {
+	if code, output := executeForTest(t, "run", dir, "--sim", "--out", filepath.Join(dir, "out")); code != exitBroken || !strings.Contains(output, "broken: target") {
 		t.Errorf("exit %d\n%s", code, output)
 	}
 }

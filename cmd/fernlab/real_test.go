@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 )
 
 const everyFault = "testdata/every-fault"
@@ -31,6 +33,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault on agents":     func(t *testing.T) { testEveryFault(t, p) },
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
+		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {
 		cases.Go(func() { t.Run(name, test) })
@@ -114,6 +117,41 @@ func testMachines(t *testing.T, p programs) {
 	if code != 0 || !slices.ContainsFunc(readReport(t, out).Notes, func(note string) bool { return strings.Contains(note, "in no record") }) {
 		t.Errorf("with a record lost: exit %d\n%s", code, output)
 	}
+}
+
+// testCrashIsReported kills one of the lab's own agents behind its back.
+func testCrashIsReported(t *testing.T, p programs) {
+	dir, out := t.TempDir(), t.TempDir()
+	writeFile(t, dir, "manifest.json", `{"length_s": 4, "addr_slots": 3, "links": {"plain": {}}}`)
+	writeFile(t, dir, "fleet.csv", "id,district,feeder,prefix_bits,link,addr,at_start\n"+
+		"1,a,0,32,plain,0,up\n2,a,0,32,plain,1,up\n3,a,0,32,plain,2,up\n")
+	writeFile(t, dir, "faults.jsonl", "")
+	writeFile(t, dir, "trace.csv", "t_ms,origin,op,lo,hi,tag\n")
+	lab := p.start(t, "run", dir, "--out", out)
+	await(t, "the run has begun", func() bool { return strings.Contains(lab.output.String(), "playing") })
+	if err := syscall.Kill(childOf(t, lab.Process.Pid), syscall.SIGKILL); err != nil {
+		t.Fatal(err)
+	}
+	_ = lab.Wait() // The exit code is looked at next.
+	r := readReport(t, out)
+	if lab.ProcessState.ExitCode() != exitBroken || r.OK || r.ViolationCounts[report.Crashed] != 1 || len(r.Timeline) == 0 {
+		t.Errorf("exit %d\n%s", lab.ProcessState.ExitCode(), lab.output.String())
+	}
+}
+
+func childOf(t *testing.T, parent int) int {
+	t.Helper()
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", parent))
+	for _, list := range lists {
+		var child int
+		if content, err := os.ReadFile(list); err == nil {
+			if _, err := fmt.Sscan(string(content), &child); err == nil {
+				return child
+			}
+		}
+	}
+	t.Skip("this kernel does not list a process's children")
+	return 0
 }
 
 func testNothingOutlivesTheLab(t *testing.T, p programs) {

@@ -89,11 +89,10 @@ func newChecker(s *scenario.Scenario, parts []*record.Part) *checker {
 		ids: slices.Sorted(slices.Values(s.Members(scenario.GroupAll))), places: make(map[skipplus.ID]int32, len(s.Fleet)),
 		seconds: make([]second, max(1, (s.Length+time.Second-1)/time.Second)),
 		listed:  map[string][]report.Violation{},
-		report: &report.Report{
-			Run: report.Run{Scenario: s.Name, Seed: s.Seed}, Excuses: map[report.Excuse]int{},
-			Gateways: len(s.Fleet), LengthS: s.Length.Seconds(), ViolationCounts: map[string]int{},
-			Violations: []report.Violation{}, Notes: []string{}, Phases: []report.Phase{}, Faults: []report.FaultMark{},
-		},
+		report:  report.New(s.Name, s.Seed, len(s.Fleet), s.Length),
+	}
+	if parts[0].Writer == record.Simulator {
+		c.report.Run.Runner = "simulator"
 	}
 	for place, id := range c.ids {
 		c.places[id] = int32(place)

@@ -31,6 +31,9 @@ const (
 	agentThreads = "GOMAXPROCS=1"
 )
 
+// ErrCrashed marks the error of an agent that ended without being told to.
+var ErrCrashed = errors.New("the agent ended by itself or failed")
+
 // FindAgent looks for the fernmoor program beside the running one, and then on PATH.
 func FindAgent() (string, error) {
 	if self, err := os.Executable(); err == nil {
@@ -119,7 +122,7 @@ func (p *process) attach(ctx context.Context, observe func(node.Observation)) er
 }
 
 func (p *process) crashed() error {
-	return errors.Join(fmt.Errorf("the agent ended by itself or failed: see %s", p.log), p.child.Wait())
+	return errors.Join(fmt.Errorf("%w: see %s", ErrCrashed, p.log), p.child.Wait())
 }
 
 func (p *process) Pause() error  { return p.child.Signal(syscall.SIGSTOP) }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Report is the content of report.json. docs/checker.md defines each figure.
@@ -38,6 +39,21 @@ type Report struct {
 	Timeline []Second    `json:"timeline"`
 }
 
+// New returns the report of a run in which nothing has been found yet.
+func New(scenario string, seed uint64, gateways int, length time.Duration) *Report {
+	return &Report{
+		OK: true, Run: Run{Scenario: scenario, Seed: seed}, Gateways: gateways, LengthS: length.Seconds(),
+		Violations: []Violation{}, ViolationCounts: map[string]int{}, Excuses: map[Excuse]int{},
+		Notes: []string{}, Phases: []Phase{}, Faults: []FaultMark{},
+	}
+}
+
+// Fail adds a violation that the record does not show, ahead of the others.
+func (r *Report) Fail(v Violation) {
+	r.OK, r.Violations = false, append([]Violation{v}, r.Violations...)
+	r.ViolationCounts[v.Promise]++
+}
+
 // Run says what was played. A scenario that was not generated has no name or seed.
 type Run struct {
 	Scenario string `json:"scenario"`
@@ -45,7 +61,7 @@ type Run struct {
 	Runner   string `json:"runner"`
 }
 
-// Violation is one breach of a promise, "P1" to "P9", or a MissedTarget or Mishap.
+// Violation is one breach of a promise, "P1" to "P9", or a MissedTarget or Crashed.
 type Violation struct {
 	Promise string  `json:"promise"`
 	Kind    Kind    `json:"kind"`

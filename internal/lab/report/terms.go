@@ -4,8 +4,8 @@ package report
 const (
 	// MissedTarget is a scenario's own deadline for repair, earlier than P2's.
 	MissedTarget = "target"
-	// Mishap is a gateway that crashed by itself, or a run that did not go as written.
-	Mishap = "mishap"
+	// Crashed is a gateway that ended without being told to.
+	Crashed = "crash"
 )
 
 // Kind says what sort of thing a violation is, whichever promise it falls under.

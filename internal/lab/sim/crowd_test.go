@@ -52,7 +52,7 @@ func TestAHotIDIsFoundWithinBudgetAndNeverAfterItsDeath(t *testing.T) {
 
 	f.mustKeepBudget()
 	f.mustMostlyGet(gateway.Found, 0, calls[:2*crowdRate])
-	f.mustNeverGet(gateway.Found, slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < diedAt }))
+	f.mustStayDead(hot, diedAt, calls)
 }
 
 func TestAHotDeadIDIsNotFound(t *testing.T) {

@@ -110,13 +110,25 @@ func (f fleet) finish(calls []*Call) []*Call {
 	return calls
 }
 
+// mustNeverGet wants no call to get an outcome, and some call to get a definite answer:
+// a gateway that only ever says retry is never wrong.
 func (f fleet) mustNeverGet(outcome gateway.Outcome, calls []*Call) {
 	f.t.Helper()
+	if !slices.ContainsFunc(calls, func(call *Call) bool { return !call.Aborted && call.Answer.Outcome != gateway.Retry }) {
+		f.t.Fatalf("none of %d calls got a definite answer", len(calls))
+	}
 	for _, call := range calls {
 		if call.Answer.Outcome == outcome {
 			f.t.Fatalf("%v looked up %v at %v: %+v", call.Origin.ID(), call.Range.From, call.Began, call.Answer)
 		}
 	}
+}
+
+// mustStayDead wants none of the calls made since a gateway died to find it, and goes on asking for 10 s.
+func (f fleet) mustStayDead(dead *Node, diedAt time.Duration, calls []*Call) {
+	f.t.Helper()
+	calls = slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Began < diedAt })
+	f.mustNeverGet(gateway.Found, append(calls, f.keepAsking(10*time.Second, f.Up(), dead.ID())...))
 }
 
 // bytesPerSecond runs for a while and returns the mean rate of the gateways that are up.

@@ -44,7 +44,7 @@ func TestAWarmIDAnswersInBundlesAndNeverAfterItsDeath(t *testing.T) {
 		t.Errorf("%d bundles were sent and %d replies shed, want some and none", *bundles, warm.Counters().Shed)
 	}
 	f.mustMostlyGet(gateway.Found, 0, calls[:2*perSecond])
-	f.mustNeverGet(gateway.Found, slices.DeleteFunc(calls, func(c *Call) bool { return c.Began < diedAt }))
+	f.mustStayDead(warm, diedAt, calls)
 }
 
 func TestAShieldedGapDoesNotHideAGatewayThatReturnsToIt(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 const gatewaysPerWorker = 250
 
 // Header describes the simulator's part of a record, which is all of it.
-var Header = record.Header{Writer: "sim"}
+var Header = record.Header{Writer: record.Simulator}
 
 // Options adjust a run.
 type Options struct {

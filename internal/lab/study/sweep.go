@@ -31,8 +31,9 @@ func Sweep(ctx context.Context, trials []Trial, memoryBytes int64, done func(Out
 func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Outcome, error) {
 	part, _, err := sim.RunInMemory(ctx, s, options)
 	if errors.Is(err, sim.ErrNoWarmUp) {
-		violation := report.Violation{Promise: "P2", Kind: report.Unrepaired, Detail: err.Error()}
-		return Outcome{t, &report.Report{Violations: []report.Violation{violation}, ViolationCounts: map[string]int{"P2": 1}}}, nil
+		unplayed := report.New(s.Name, s.Seed, len(s.Fleet), s.Length)
+		unplayed.Fail(report.Violation{Promise: "P2", Kind: report.Unrepaired, Detail: err.Error()})
+		return Outcome{t, unplayed}, nil
 	}
 	if err != nil {
 		return Outcome{}, err

@@ -88,6 +88,9 @@ func openParts(s *scenario.Scenario, dirs []string) (parts []*record.Part, err e
 	if len(loose)+len(packed) == 0 {
 		return nil, fmt.Errorf("no machine left a record in %v: did the run reach t=0?", dirs)
 	}
+	if len(packed) > 0 && s == nil {
+		return nil, fmt.Errorf("%s is packed, and cannot be read without its scenario", packed[0])
+	}
 	if len(loose) > 0 {
 		if parts, err = record.Open(loose...); err != nil {
 			return nil, err

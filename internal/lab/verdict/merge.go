@@ -27,7 +27,12 @@ func (m Merge) Judge(s *scenario.Scenario, out string) (Result, error) {
 	if err != nil {
 		return Result{}, invalid.Mark(err)
 	}
-	return judge(amended, out, parts, notes)
+	result, err := checkParts(amended, parts, notes)
+	if err != nil {
+		return Result{}, err
+	}
+	result.Report.Run.Runner = "real processes on many machines"
+	return result, result.save(out)
 }
 
 func (m Merge) read(s *scenario.Scenario) (*scenario.Scenario, []*record.Part, []fleet.Notes, error) {

@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
+	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -65,21 +66,47 @@ func Prepare(settings *fleet.Settings, out string) (err error) {
 	return err
 }
 
-// Play plays a scenario on this machine alone, and judges it. After a mishap it returns both a result and an error.
+// Play plays a scenario on this machine alone, and judges it. After a crash or
+// another mishap it returns both a result and an error.
 func Play(ctx context.Context, s *scenario.Scenario, settings fleet.Settings, out string, log io.Writer) (Result, error) {
 	if err := Prepare(&settings, out); err != nil {
 		return Result{}, err
 	}
 	runErr := fleet.Run(ctx, s, settings, log)
-	if runErr != nil && !errors.Is(runErr, fleet.ErrMishap) {
+	crashed := errors.Is(runErr, instance.ErrCrashed) && ctx.Err() == nil
+	if runErr != nil && !crashed && !errors.Is(runErr, fleet.ErrMishap) {
 		return Result{}, runErr
 	}
-	result, err := Judge(s, out, settings.RecordDir)
-	return result, errors.Join(runErr, err)
+	result, err := checkFolder(s, settings.RecordDir)
+	switch {
+	case crashed:
+		if err != nil {
+			result.Report = report.New(s.Name, s.Seed, len(s.Fleet), s.Length)
+			result.Report.Notes = append(result.Report.Notes, "nothing could be judged: "+err.Error())
+		}
+		result.Report.Fail(report.Violation{Promise: report.Crashed, Kind: report.Crash, Detail: runErr.Error()})
+	case err != nil:
+		return Result{}, errors.Join(runErr, err)
+	case runErr != nil:
+		result.Report.Notes = append(result.Report.Notes, runErr.Error())
+	}
+	result.Report.Run.Runner = "one agent process a gateway"
+	if settings.PerProcess > 0 {
+		result.Report.Run.Runner = fmt.Sprintf("%d gateways a process", settings.PerProcess)
+	}
+	return result, errors.Join(runErr, result.save(out))
 }
 
 // Judge checks the record in recordDir, and writes the report in out.
 func Judge(s *scenario.Scenario, out, recordDir string) (Result, error) {
+	result, err := checkFolder(s, recordDir)
+	if err != nil {
+		return Result{}, err
+	}
+	return result, result.save(out)
+}
+
+func checkFolder(s *scenario.Scenario, recordDir string) (Result, error) {
 	parts, err := record.Open(recordDir)
 	if err != nil {
 		return Result{}, err
@@ -88,16 +115,22 @@ func Judge(s *scenario.Scenario, out, recordDir string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return judge(s, out, parts, notes)
+	return checkParts(s, parts, notes)
 }
 
-func judge(s *scenario.Scenario, out string, parts []*record.Part, notes []fleet.Notes) (result Result, err error) {
+func checkParts(s *scenario.Scenario, parts []*record.Part, notes []fleet.Notes) (result Result, err error) {
 	if result.Report, err = check.Run(s, parts...); err != nil {
 		return Result{}, err
 	}
-	if err := result.Report.Save(out); err != nil || len(notes) == 0 {
-		return result, err
+	if len(notes) > 0 {
+		result.Usage = new(fleet.UsageOf(notes))
 	}
-	result.Usage = new(fleet.UsageOf(notes))
-	return result, result.Usage.Save(out)
+	return result, nil
+}
+
+func (r Result) save(out string) error {
+	if err := r.Report.Save(out); err != nil || r.Usage == nil {
+		return err
+	}
+	return r.Usage.Save(out)
 }

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/lab/verdict"
+)
+
+func newHistoryCommand() *cobra.Command {
+	var scenarioDir string
+	command := &cobra.Command{
+		Use:   "history OUT...",
+		Short: "Print a run's joins and requests as JSON Lines, to judge with other tools",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, dirs []string) (err error) {
+			var s *scenario.Scenario
+			if scenarioDir != "" {
+				if s, err = scenario.Load(scenarioDir); err != nil {
+					return badInput(err)
+				}
+			}
+			return verdict.WriteHistory(command.OutOrStdout(), s, dirs...)
+		},
+	}
+	command.Flags().StringVar(&scenarioDir, "scenario", "", "the scenario `folder`, needed for the packed records of 'fernlab play'")
+	return command
+}
