@@ -125,6 +125,36 @@ func TestP4AcknowledgedJoinsAreFound(t *testing.T) {
 	})
 }
 
+func TestP9TroubleStaysLocal(t *testing.T) {
+	crashLoop := func(h *history) {
+		for at := 10 * sec; at < h.Length; at += 10 * sec {
+			h.on(at, scenario.OpStop, 5)
+			h.move(at+5*sec, scenario.OpStart, 5, 5)
+		}
+	}
+	cutOff := func(h *history) { h.block(10*sec, []int{5}, []int{4, 6}) }
+	runStories(t, []story{
+		{"a crash stops answers about a live gateway", "P9", func(h *history) { h.crash(); h.lookup(11*sec, 0, 6, retry) }},
+		{"a crash stops answers about an absent id", "P9", func(h *history) { h.crash(); h.lookup(11*sec, 0, 99, retry) }},
+		{"a crash loop stops answers about itself", "", func(h *history) { crashLoop(h); h.lookup(100*sec, 0, 5, retry) }},
+		{"about its neighbor", "P9", func(h *history) { crashLoop(h); h.lookup(100*sec, 0, 6, retry) }},
+		{"about its feeder, as one crash would", "", func(h *history) { crashLoop(h); h.feeder(20*sec, retry) }},
+		{"about its feeder, for longer", "P9", func(h *history) { crashLoop(h); h.feeder(50*sec, retry) }},
+		{"a block stops answers about a feeder, as a crash would", "", func(h *history) { cutOff(h); h.feeder(20*sec, retry) }},
+		{"for longer", "P9", func(h *history) { cutOff(h); h.feeder(50*sec, retry) }},
+		{"a block from everyone does not name everyone", "P9", func(h *history) {
+			h.block(10*sec, []int{5}, allBut())
+			h.lookup(50*sec, 0, 20, retry)
+		}},
+		{"a slow link is no fault", "P4", func(h *history) { h.slow(5, sec); h.feeder(50*sec, retry) }},
+		{"nobody is left to ask", "", func(h *history) {
+			h.on(10*sec, scenario.OpStop, allBut(0)...)
+			h.settle(15*sec, []int{0})
+			h.lookup(50*sec, 0, 99, retry)
+		}},
+	})
+}
+
 func TestP8NotFoundIsEarned(t *testing.T) {
 	restart := func(h *history) {
 		h.crash()

@@ -69,7 +69,9 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	}
 	c.findLives(seen.joins)
 	c.findCuts()
-	c.judgeLinks()
+	for place := range c.lives {
+		c.lives[place].findBadLinks(c.links.Paths(place))
+	}
 	c.findEpochs()
 	c.replay(seen)
 	c.finishLives()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -54,13 +55,78 @@ func TestSmallWindowsArePooled(t *testing.T) {
 	requireFigures(t, map[string][2]float64{"storm p99": {h.check(t).Lookups.StormP99MS, 100}})
 }
 
-func TestAnExcusedNotFoundStillCountsAsTenSeconds(t *testing.T) {
+func TestAnExcusedNotFoundIsCountedApart(t *testing.T) {
 	h := newHistory(fleetSize)
 	h.split()
 	h.settle(55*sec, allBut())
 	h.lookup(51*sec, 20, 5, notFound)
-	r := h.check(t).Lookups
-	requireFigures(t, map[string][2]float64{"wait": {r.P50MS, 10000}, "missed": {float64(r.Missed), 1}, "wrong": {float64(r.Wrong), 0}})
+	r := h.check(t)
+	requireFigures(t, map[string][2]float64{
+		"answers": {float64(r.Answers.Count), 0}, "apart": {float64(r.Answers.ExcusedDenials), 1}, "uses": {float64(r.Excuses[report.DeniedInUpheaval]), 1},
+		"wait among lookups": {r.Lookups.P50MS, 10000}, "missed": {float64(r.Lookups.Missed), 1}, "wrong": {float64(r.Lookups.Wrong), 0},
+	})
+}
+
+func TestEachKindOfAnswerIsMeasured(t *testing.T) {
+	h := newHistory(fleetSize)
+	h.feeder(sec, h.complete(4, 5, 6, 7))
+	h.crash()
+	h.lookup(11*sec, 0, 6, h.found(6, 2))
+	h.ask(lookupOf(11*sec, 0, 5), 2*sec, notFound)
+	h.ask(lookupOf(11*sec, 0, 99), sec, notFound)
+	h.feeder(11*sec, retry)
+	h.west(20*sec, scenario.OpPartition)
+	h.settle(25*sec, allBut(append(span(10, fleetSize), 5)...), span(10, fleetSize))
+	h.ask(lookupOf(26*sec, 20, 6), 3*sec, notFound)
+	a := h.check(t).Answers
+	requireFigures(t, map[string][2]float64{
+		"count": {float64(a.Count), 6}, "gave up": {float64(a.GaveUp), 1}, "storm p99": {a.StormP99MS, 10000},
+		"live": {a.Live.StormP99MS, 100}, "dead, or across a partition": {a.Dead.StormP99MS, 3000}, "dead count": {float64(a.Dead.Count), 2},
+		"absent": {a.Absent.StormP99MS, 1000}, "whole": {a.WholeFeeders.StormP99MS, 100}, "damaged": {a.DamagedFeeders.StormP99MS, 10000},
+	})
+}
+
+func TestWindowsSlide(t *testing.T) {
+	h := newHistory(fleetSize)
+	for at := time.Duration(0); at < 40*sec; at += 100 * ms {
+		h.lookup(at, 0, 6, h.found(6, 2))
+	}
+	// Windows that follow one another would part these two, and each would hide in the last hundredth.
+	h.ask(lookupOf(19*sec, 0, 6), 2*sec, h.found(6, 2))
+	h.ask(lookupOf(21*sec, 0, 6), 2*sec, h.found(6, 2))
+	a := h.check(t).Answers
+	requireFigures(t, map[string][2]float64{"storm p99": {a.StormP99MS, 2000}, "from": {float64(a.WorstWindowS), 12}})
+}
+
+func TestSlowJoinsDoNotImproveTheMeasure(t *testing.T) {
+	for allowance, counted := range map[time.Duration]float64{0: 1, 20 * sec: 0} {
+		h := newHistory(fleetSize)
+		h.JoinAllowance = allowance
+		h.crash()
+		h.move(20*sec, scenario.OpStart, 5, 5)
+		h.lookup(21*sec, 0, 5, notFound)
+		h.lookup(21*sec, 5, 0, retry)
+		h.lookup(26*sec, 0, 5, notFound)
+		h.lookup(26*sec, 5, 0, retry)
+		h.settle(40*sec, allBut())
+		h.join(40*sec, 5)
+		r := h.check(t)
+		requireBroken(t, r, "")
+		requireFigures(t, map[string][2]float64{
+			"count": {float64(r.Answers.Count), 2 * counted}, "denied": {float64(r.Answers.Denied), counted},
+			"gave up": {float64(r.Answers.GaveUp), counted}, "p50": {r.Answers.P50MS, 10000 * counted},
+		})
+	}
+}
+
+func TestTheClientWaitsLongerOnALongRoundTrip(t *testing.T) {
+	h := newHistory(fleetSize)
+	h.slow(5, 1480*ms)
+	h.ask(lookupOf(sec, 0, 5), 8*sec, h.found(5, 2))
+	h.ask(lookupOf(sec, 5, 0), 8*sec, h.found(0, 2))
+	requireBroken(t, h.check(t), "")
+	h.ask(lookupOf(sec, 0, 6), 8*sec, h.found(6, 2))
+	requireBroken(t, h.check(t), "P1")
 }
 
 func TestPhaseFigures(t *testing.T) {

@@ -34,22 +34,35 @@ func (c *checker) excuseRefusal(r *record.Request, origin, first, end int32, dur
 	recent := lately(during, stretch)
 	named := func(gateway int32) bool {
 		l := &c.lives[gateway]
-		return l.troubled.touch(recent) || l.adrift.touch(recent) || l.alone.touch(recent) || l.outOfSight(during.to)
+		return l.troubled.touch(recent) || l.adrift.touch(recent) || l.outOfSight(during.to)
 	}
-	lookupOfMember := !r.IsRange && first < end
-	if named(origin) || lookupOfMember && named(first) {
+	if named(origin) || !r.IsRange && first < end && named(first) {
 		return report.RefusedAfterOwnFault
 	}
-	// The gateways on either side must vouch for a gap, so they count as part of what was asked.
-	for gateway := max(first-1, 0); !lookupOfMember && int(gateway) < min(int(end)+1, len(c.ids)); gateway++ {
-		if l := &c.lives[gateway]; l.onsets.touch(recent) || l.adrift.touch(recent) {
-			return report.RefusedBesideFault
+	for member := first; r.IsRange && member < end; member++ {
+		if l := &c.lives[member]; l.onsets.touch(recent) || l.adrift.touch(recent) {
+			return report.RefusedAfterMemberFault
 		}
 	}
-	if c.inUpheaval(origin, during, stretch) {
+	switch {
+	case c.inUpheaval(origin, during, stretch):
 		return report.RefusedInUpheaval
+	case c.lives[origin].alone.touch(recent), !c.hasCompany(origin, during):
+		return report.RefusedAlone
+	default:
+		return ""
 	}
-	return ""
+}
+
+// hasCompany reports whether any other gateway was there to ask throughout. Without one, P8 allows no not-found.
+func (c *checker) hasCompany(origin int32, during span) bool {
+	for other := range int32(len(c.ids)) {
+		l := &c.lives[other]
+		if other != origin && l.awake.cover(during) && l.counted.cover(during) && c.reachable(origin, other, during) && c.connected(origin, other, during) {
+			return true
+		}
+	}
+	return false
 }
 
 // judgeRefusals waits until the whole load is known, since an origin that asks too much may be refused.

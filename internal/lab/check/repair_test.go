@@ -40,6 +40,14 @@ func TestP2RepairsIntoExactlySkipPlus(t *testing.T) {
 		{"temporary pointers stay", "P2", func(h *history) { h.crash(); h.size(11*sec, 4, 3) }},
 		{"temporary pointers come back to stay", "P2", func(h *history) { h.size(11*sec, 4, 3) }},
 		{"a standing block is a fault that has not stopped", "", func(h *history) { h.west(5*sec, scenario.OpBlock); stop(h) }},
+		{"but only beside the gateways that it names", "P2", func(h *history) { h.block(5*sec, []int{30}, []int{31}); stop(h) }},
+		{"a slow link is no fault", "P2", func(h *history) { h.degrade(5*sec, scenario.Link{Delay: 100 * ms}, 4); stop(h) }},
+		{"a round trip of 1.5 s stretches the bound", "", func(h *history) { h.slow(20, 730*ms); stop(h); h.settle(140*sec, allBut(5)) }},
+		{"by no more than half", "P2", func(h *history) { h.slow(20, 730*ms); stop(h); h.settle(147*sec, allBut(5)) }},
+		{"a split of the gateways' own making", "P2", func(h *history) {
+			h.settle(5*sec, span(0, 10), span(10, fleetSize))
+			h.degrade(10*sec, scenario.Link{Delay: ms}, 4)
+		}},
 		{"an unblock starts the clock", "P2", func(h *history) {
 			h.west(5*sec, scenario.OpBlock)
 			stop(h)
@@ -154,6 +162,14 @@ func TestP6ScaleFailuresAreSurvived(t *testing.T) {
 			}
 		}},
 	})
+}
+
+func TestP6ALoopShowsInAFleetOfAnySize(t *testing.T) {
+	for hops, breaks := range map[int]string{16: "", 17: "P6"} {
+		h := newHistory(1000)
+		h.lookup(sec, 0, 600, h.found(600, hops))
+		requireBroken(t, h.check(t), breaks)
+	}
 }
 
 func TestP7PartitionsHeal(t *testing.T) {

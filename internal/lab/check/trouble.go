@@ -53,32 +53,33 @@ func lately(during span, stretch scenario.Stretch) span {
 	return span{during.from - stretch.Of(findableAfter) + 1, during.to}
 }
 
-// judgeLinks finds when each gateway's own link was a fault. One that is only slow is not.
-func (c *checker) judgeLinks() {
-	for place := range c.lives {
-		l, paths := &c.lives[place], c.links.Paths(place)
-		steadyFrom := longAgo
-		for i, path := range paths {
-			held := span{path.Since, forever}
-			if i+1 < len(paths) {
-				held.to = paths[i+1].Since
-			}
-			if i > 0 && path.RoundTrip() > paths[i-1].RoundTrip() {
-				steadyFrom = path.Since + steadyAfter
-			}
-			bad := held
-			if i > 0 && isFade(paths[i-1], path, held) || covered(path) {
-				if bad.to = longAgo; path.RoundTrip() > scenario.AssumedRoundTrip {
-					bad.to = min(held.to, steadyFrom)
-				}
-			}
-			if bad.from < bad.to {
-				l.badLink.add(bad)
-				l.named(bad)
-			}
-			if path.Loss() > ordinaryLoss && held.from < held.to {
-				l.named(held)
-			}
+// findBadLinks finds when the gateway's own link was a fault. One that is only slow is not.
+func (t *trouble) findBadLinks(paths []scenario.Path) {
+	steadyFrom := longAgo
+	for i, path := range paths {
+		held := span{path.Since, forever}
+		if i+1 < len(paths) {
+			held.to = paths[i+1].Since
+		}
+		if i > 0 && path.RoundTrip() > paths[i-1].RoundTrip() {
+			steadyFrom = path.Since + steadyAfter
+		}
+		bad := held
+		switch {
+		case i > 0 && isFade(paths[i-1], path, held):
+			bad.to = longAgo
+		case !covered(path):
+		case path.RoundTrip() > scenario.AssumedRoundTrip:
+			bad.to = min(held.to, steadyFrom)
+		default:
+			bad.to = longAgo
+		}
+		if bad.from < bad.to {
+			t.badLink.add(bad)
+			t.named(bad)
+		}
+		if path.Loss() > ordinaryLoss && held.from < held.to {
+			t.named(held)
 		}
 	}
 }

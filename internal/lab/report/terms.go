@@ -28,30 +28,32 @@ type Excuse string
 
 // The excuses. Meaning words each.
 const (
-	DeniedAfterOwnOutage Excuse = "denied_after_own_outage"
-	DeniedOnBadLink      Excuse = "denied_on_bad_link"
-	DeniedBehindBlock    Excuse = "denied_behind_block"
-	DeniedWhileCutOff    Excuse = "denied_while_cut_off"
-	DeniedInUpheaval     Excuse = "denied_in_upheaval"
-	RefusedAfterOwnFault Excuse = "refused_after_own_fault"
-	RefusedBesideFault   Excuse = "refused_beside_fault"
-	RefusedInUpheaval    Excuse = "refused_in_upheaval"
-	RefusedOverBudget    Excuse = "refused_over_budget"
-	RepairBesideTrouble  Excuse = "repair_beside_trouble"
+	DeniedAfterOwnOutage    Excuse = "denied_after_own_outage"
+	DeniedOnBadLink         Excuse = "denied_on_bad_link"
+	DeniedBehindBlock       Excuse = "denied_behind_block"
+	DeniedWhileCutOff       Excuse = "denied_while_cut_off"
+	DeniedInUpheaval        Excuse = "denied_in_upheaval"
+	RefusedAfterOwnFault    Excuse = "refused_after_own_fault"
+	RefusedAfterMemberFault Excuse = "refused_after_member_fault"
+	RefusedAlone            Excuse = "refused_alone"
+	RefusedInUpheaval       Excuse = "refused_in_upheaval"
+	RefusedOverBudget       Excuse = "refused_over_budget"
+	RepairBesideTrouble     Excuse = "repair_beside_trouble"
 )
 
 // Meaning completes a count of the excuse's uses.
 func (e Excuse) Meaning() string {
 	return map[Excuse]string{
-		DeniedAfterOwnOutage: "denials within 30 s of the target's own pause or move",
-		DeniedOnBadLink:      "denials with the origin or target on a link worse than P8 covers",
-		DeniedBehindBlock:    "denials of a target that blocks kept from its neighbors and from two thirds of the fleet",
-		DeniedWhileCutOff:    "denials with no stable pointer left between the origin or target and the rest",
-		DeniedInUpheaval:     "denials while an overlay rebuilt after a heal, planted garbage or a cold start",
-		RefusedAfterOwnFault: "refusals within 30 s of a fault that named the origin or target",
-		RefusedBesideFault:   "refusals within 30 s of a fault in or next to the feeder or absent id",
-		RefusedInUpheaval:    "refusals while an overlay rebuilt after a heal, planted garbage or a cold start",
-		RefusedOverBudget:    "refusals at an origin that asked more than its budget or link carries",
-		RepairBesideTrouble:  "repairs left unfinished only next to a standing block or bad link",
+		DeniedAfterOwnOutage:    "denials within 30 s of the target's own pause or move",
+		DeniedOnBadLink:         "denials with the origin or target on a link worse than P8 covers",
+		DeniedBehindBlock:       "denials of a target that blocks kept from its neighbors and from two thirds of the fleet",
+		DeniedWhileCutOff:       "denials with no stable pointer left between the origin or target and the rest",
+		DeniedInUpheaval:        "denials while an overlay rebuilt after a heal, planted garbage or a cold start",
+		RefusedAfterOwnFault:    "refusals within 30 s of a fault that named the origin or target",
+		RefusedAfterMemberFault: "refusals of a range within 30 s of a member's crash, return or the like",
+		RefusedAlone:            "refusals at an origin with no other gateway to ask",
+		RefusedInUpheaval:       "refusals while an overlay rebuilt after a heal, planted garbage or a cold start",
+		RefusedOverBudget:       "refusals at an origin that asked more than its budget or link carries",
+		RepairBesideTrouble:     "repairs left unfinished only next to a standing block or bad link",
 	}[e]
 }
