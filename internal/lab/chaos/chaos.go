@@ -11,10 +11,10 @@ import (
 	"io"
 	"runtime/debug"
 	"slices"
-	"strings"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
@@ -24,7 +24,7 @@ type Mode string
 // The modes.
 const (
 	// Garbage has every fault, bad links and scrambled state. While faults
-	// last, only P1 and P5 are demanded: they hold whatever happens.
+	// last, it demands P1, P5 and no false denial.
 	Garbage Mode = "garbage"
 	// Clean has joins, restarts, crashes and pauses, and demands every promise.
 	Clean Mode = "clean"
@@ -92,19 +92,18 @@ func judge(plan *plan, recorded []byte) error {
 	if err != nil {
 		return err
 	}
-	report, err := check.Run(plan.scenario, part)
+	verdict, err := check.Run(plan.scenario, part)
 	if err != nil {
 		return err
 	}
 	var wrong, denied, broken []error
-	for _, v := range report.Violations {
+	for _, v := range verdict.Violations {
 		switch err := fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail); {
-		case v.Promise == "P1":
+		case v.Kind == report.Wrong:
 			wrong = append(wrong, fmt.Errorf("%w: %w", ErrWrongAnswer, err))
-		case plan.mode != Clean && v.Promise != "P5":
-		case v.Promise == "P8" || v.Promise == "P4" && !strings.Contains(v.Detail, "refused"):
+		case v.Kind == report.Denial && plan.mischief.MaxHoldUp <= briefHoldUp:
 			denied = append(denied, fmt.Errorf("%w: %w", ErrFalseDenial, err))
-		default:
+		case plan.mode == Clean || v.Promise == "P1" || v.Promise == "P5":
 			broken = append(broken, err)
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	maxGateways = 40
 	// cleanTail keeps requests coming past P4's 30 s without faults.
 	cleanTail = 40 * time.Second
+	// briefHoldUp is mere jitter. A longer one is a bad link that the checker cannot see, so denials are not judged under it.
+	briefHoldUp = 50 * time.Millisecond
 	// crowdReach is how long before and after its fault a crowd asks.
 	crowdReach = 2 * time.Second
 )
@@ -60,7 +62,7 @@ func newPlan(mode Mode, varieties []Variety, seed uint64) *plan {
 	} else if p.oneIn(2) {
 		p.mischief = sim.Mischief{
 			Duplicate: 0.3 * p.random.Float64(), Reorder: 0.3 * p.random.Float64(),
-			MaxHoldUp: pick(p.random, []time.Duration{50 * time.Millisecond, time.Second, 10 * time.Second}),
+			MaxHoldUp: pick(p.random, []time.Duration{briefHoldUp, time.Second, 10 * time.Second}),
 		}
 	}
 	p.planFaults()
