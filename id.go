@@ -12,7 +12,7 @@ type ID = skipplus.ID
 type Range = skipplus.Range
 
 // ParseID reads a hex id. It may have a 0x prefix, either case and fewer than
-// 16 digits or, with all 16, one of ':', '-' and '_' between groups.
+// 16 digits or, with all 16, one of ':', '-', '_' and space between groups.
 func ParseID(text string) (ID, error) {
 	id, err := skipplus.ParseID(text)
 	return id, invalid.Mark(err)

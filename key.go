@@ -45,7 +45,7 @@ func ReadKeyFile(path string) ([]Key, error) {
 // lines are skipped, and '#' starts a comment. Errors never quote the content.
 func ParseKeys(text string) ([]Key, error) {
 	var keys []Key
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range strings.Split(textfile.UnixLines(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		if line = strings.TrimSpace(line); line == "" {
 			continue

@@ -11,7 +11,7 @@ import (
 
 func TestKeyFileKeepsOrderAndSkipsNotes(t *testing.T) {
 	a, b := fernmoor.NewKey(), fernmoor.NewKey()
-	text := "# rotation under way\r\n\r\n " + fernmoor.FormatKey(a) + " # new\r\n" + fernmoor.FormatKey(b) + "\n" + fernmoor.FormatKey(a)
+	text := "# rotation under way\r\n\r\n# saved with CR\r " + fernmoor.FormatKey(a) + " # new\r\n" + fernmoor.FormatKey(b) + "\n" + fernmoor.FormatKey(a)
 	if keys, err := fernmoor.ParseKeys(text); err != nil || a == b || !slices.Equal(keys, []fernmoor.Key{a, b}) {
 		t.Errorf("got %d keys, %v", len(keys), err)
 	}

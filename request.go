@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
@@ -40,20 +41,35 @@ type Record struct {
 	Profile
 }
 
+// Caveats say what else is known about the ids of a request. They come with
+// [ErrNotFound] and with a [*RetryError] too, in a result that is otherwise empty.
+type Caveats struct {
+	// Silent lists those that are known to have stopped answering lately, in id order. It may lack some.
+	Silent []Peer `json:"silent,omitempty"`
+	// Partitioned says that the gateway that was asked reaches less than half of
+	// the fleet it knew. What it calls absent may well be running in the rest.
+	Partitioned bool `json:"partitioned,omitempty"`
+}
+
 // Found is the answer to a lookup. The gateway itself gave it, after the lookup began.
 type Found struct {
 	Gateway Record `json:"gateway"`
 	Hops    int    `json:"hops"`
 	// Path lists the gateways that a traced lookup passed after its origin, the target last.
 	Path []ID `json:"path,omitempty"`
+	Caveats
 }
 
 // Page is a stretch of a range from which no gateway is missing.
-type Page struct {
+type Page = PageOf[Peer]
+
+// PageOf is a [Page] of addresses alone, or of whole records.
+type PageOf[Member Peer | Record] struct {
 	// Gateways are in id order.
-	Gateways []Peer `json:"gateways"`
+	Gateways []Member `json:"gateways"`
 	// Next is where the following page starts, or nil on the last page.
 	Next *ID `json:"next"`
+	Caveats
 }
 
 // Lookup finds the gateway with an id. It hedges and retries until the
@@ -68,11 +84,27 @@ func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) 
 	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
 		g.node().Lookup(gateway.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
 	})
-	if err != nil {
-		return Found{}, err
+	return foundOf(answer), err
+}
+
+func foundOf(answer gateway.Answer) Found {
+	found := Found{Caveats: caveatsOf(answer)}
+	if answer.Outcome == gateway.Found {
+		found.Gateway = Record{Peer: Peer(answer.Gateway), Profile: Profile(profile.Decode(answer.Profile))}
+		found.Hops, found.Path = answer.Hops, answer.Path
 	}
-	record := Record{Peer: Peer(answer.Gateway), Profile: Profile(profile.Decode(answer.Profile))}
-	return Found{Gateway: record, Hops: answer.Hops, Path: answer.Path}, nil
+	return found
+}
+
+func caveatsOf(answer gateway.Answer) Caveats {
+	return Caveats{Silent: appendPeers(nil, answer.Silent), Partitioned: answer.Partitioned}
+}
+
+func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {
+	for _, pointer := range pointers {
+		peers = append(peers, Peer(pointer))
+	}
+	return peers
 }
 
 // Range returns the first page of a range: at most limit gateways, or
@@ -90,10 +122,7 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
 		g.node().Range(gateway.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
 	})
-	page := Page{Gateways: make([]Peer, len(answer.Members))}
-	for i, member := range answer.Members {
-		page.Gateways[i] = Peer(member)
-	}
+	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
 		page.Next = &answer.Next
 	}
@@ -111,15 +140,21 @@ func await(ctx context.Context, start func(time.Duration, func(gateway.Answer)))
 		case <-ctx.Done():
 		}
 	}
-	switch {
-	case answer.Outcome == gateway.NotFound:
-		return answer, ErrNotFound
-	case answer.Outcome != gateway.Retry:
-		return answer, nil
-	case errors.Is(ctx.Err(), context.Canceled):
+	if answer.Outcome == gateway.Retry && errors.Is(ctx.Err(), context.Canceled) {
 		return answer, ctx.Err()
 	}
-	return answer, &RetryError{Reason: string(answer.Reason), After: retryAfter}
+	return answer, errorOf(answer)
+}
+
+func errorOf(answer gateway.Answer) error {
+	switch answer.Outcome {
+	case gateway.NotFound:
+		return ErrNotFound
+	case gateway.Retry:
+		return &RetryError{Reason: string(answer.Reason), After: retryAfter}
+	default:
+		return nil
+	}
 }
 
 func timeoutOf(ctx context.Context) time.Duration {

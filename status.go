@@ -3,14 +3,18 @@ package fernmoor
 import (
 	"net/netip"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/build"
 )
 
 // Status is a snapshot of a gateway. It marshals as the HTTP API's status.
 type Status struct {
 	ID ID `json:"id"`
 	// Bits, as 16 hex digits, place the gateway in the overlay's levels.
-	Bits    string         `json:"bits"`
-	Network string         `json:"network"`
+	Bits    string `json:"bits"`
+	Network string `json:"network"`
+	// Version names the build, as 'fernmoor --version' does.
+	Version string         `json:"version"`
 	Address netip.AddrPort `json:"address"`
 	Profile
 	// Joined says that the join was acknowledged, so that others find this gateway.
@@ -61,7 +65,7 @@ func (g *Gateway) Status() Status {
 	core := g.node().Status()
 	network, published := g.node().Published()
 	status := Status{
-		ID: core.ID, Bits: core.Bits.String(), Network: network, Address: core.Address,
+		ID: core.ID, Bits: core.Bits.String(), Network: network, Version: build.Version(), Address: core.Address,
 		Profile: Profile(published),
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),

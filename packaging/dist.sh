@@ -2,7 +2,7 @@
 # Builds a static binary and a Debian package for each kind of gateway, in dist/.
 # Needs Go and dpkg-deb. The same commit and Go release give the same bytes.
 #
-#   VERSION=1.2.0    overrides the version taken from git
+#   VERSION=1.2.0    overrides the version that the source states
 #   TARGETS="arm64"  builds only some of amd64, arm64 and armv7
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -10,21 +10,12 @@ umask 022
 
 command -v dpkg-deb >/dev/null || { echo "dist.sh: dpkg-deb is missing: install the dpkg package" >&2; exit 1; }
 
-# v0.1.0-7-gabc1234 becomes 0.1.0+7.gabc1234, which dpkg sorts after 0.1.0.
-git_version() {
-	local described
-	described=$(git describe --tags --match 'v[0-9]*' --dirty 2>/dev/null) ||
-		described=v0.0.0-$(git rev-list --count HEAD 2>/dev/null || echo 0)
-	sed 's/^v//; s/-/+/; s/-/./g' <<<"$described"
-}
-
-version=${VERSION:-$(git_version)}
 export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
 build() {
-	go build -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/ways/cli.version=$version" -o "$1" ./cmd/fernmoor
+	go build -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/base/build.override=${VERSION:-}" -o "$1" ./cmd/fernmoor
 }
 
 # The licenses of all that is linked in must travel with it.
@@ -47,7 +38,7 @@ stage_common() {
 	install -Dm644 packaging/agent.toml "$root/etc/fernmoor/agent.toml"
 	install -Dm644 -t "$root/usr/share/doc/fernmoor" docs/*.*
 	notices >"$root/usr/share/doc/fernmoor/copyright"
-	build "$stage/fernmoor"
+	gzip -9n <CHANGELOG.md >"$root/usr/share/doc/fernmoor/changelog.gz"
 	"$stage/fernmoor" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
 	"$stage/fernmoor" completion zsh | install -Dm644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_fernmoor"
 	"$stage/fernmoor" completion fish | install -Dm644 /dev/stdin "$root/usr/share/fish/vendor_completions.d/fernmoor.fish"
@@ -66,6 +57,8 @@ package() {
 
 rm -rf dist
 mkdir dist
+build "$stage/fernmoor"
+version=$("$stage/fernmoor" --version | awk '{print $NF}')
 stage_common
 for target in ${TARGETS:-amd64 arm64 armv7}; do
 	case $target in

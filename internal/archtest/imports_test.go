@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"cmd"},
 	{"internal/lab"},
 	{"internal/ways/cli", "internal/ways/agent", "internal/ways/config", "internal/ways/audit"},
-	{"internal/ways/api", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
+	{"internal/ways/api", "internal/ways/answer", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
 	{".", "client"},
 	{"internal/runtime/node"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/protocol/base"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/skipplus"},
-	{"internal/base/agenda", "internal/base/invalid", "internal/base/loopback", "internal/base/textfile"},
+	{"internal/base/agenda", "internal/base/build", "internal/base/invalid", "internal/base/loopback", "internal/base/textfile"},
 }
 
 func under(path string, folders ...string) bool {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -13,7 +14,7 @@ import (
 // MaxBytes bounds a file, so that a wrong path is refused quickly.
 const MaxBytes = 1 << 20
 
-// Read returns a file's text. A byte order mark, as Windows tools write, is honored and removed.
+// Read returns a file's text, with LF line ends. A byte order mark, as Windows tools write, is honored and removed.
 func Read(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -28,5 +29,10 @@ func Read(path string) (string, error) {
 	if len(text) > MaxBytes {
 		return "", fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxBytes)
 	}
-	return string(text), nil
+	return UnixLines(string(text)), nil
 }
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// UnixLines returns text with each line end, be it CRLF or CR, as LF.
+func UnixLines(text string) string { return lineEnds.Replace(text) }

@@ -76,4 +76,6 @@ type Answer struct {
 	// Silent lists, in id order, the gateways asked about that are known to have
 	// stopped answering lately. It may lack some. It is empty with Found.
 	Silent []wire.Pointer
+	// Partitioned, with NotFound or Complete, says that this gateway reaches less than half of the fleet it knew.
+	Partitioned bool
 }

@@ -7,14 +7,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// version is set by the linker in releases.
-var version string
+	"fernmoor.example/fernmoor/internal/base/build"
+)
 
 // Main runs the program until it is done or interrupted, and returns its exit code.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -31,7 +29,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		Short: "A directory of gateways, with no central server",
 		Long: "A directory of gateways, with no central server.\n\n" +
 			"Exit codes: 0 found or complete, 1 not found, 2 bad usage, 3 retry, 4 any other failure.",
-		Version:       buildVersion(),
+		Version:       build.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -67,11 +65,4 @@ func noteStart(command *cobra.Command, started *bool) {
 	for _, child := range command.Commands() {
 		noteStart(child, started)
 	}
-}
-
-func buildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		return info.Main.Version
-	}
-	return version
 }

@@ -70,7 +70,7 @@ key_file = "fleet.key"
 func TestFilesAsWindowsSavesThem(t *testing.T) {
 	const text = "id = \"1a\"\r\nname = \"Süd\"\r\n"
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	for _, file := range []string{"\ufeff" + text, utf16} {
+	for _, file := range []string{"\ufeff" + text, utf16, "# Bay 3\r" + strings.ReplaceAll(text, "\n", "")} {
 		if s, err := resolve(t, file, nil); err != nil || s.ID != "1a" || s.Name != "Süd" {
 			t.Errorf("got %+v, %v", s, err)
 		}
@@ -79,19 +79,25 @@ func TestFilesAsWindowsSavesThem(t *testing.T) {
 
 func TestBadFilesNameTheCause(t *testing.T) {
 	for file, want := range map[string]string{
-		`seeds = ["a:1"]`:          "seeds: there is no such setting: did you mean seed?",
-		`key-file = "k"`:           "did you mean key_file?",
-		`flavor = "mint"`:          "flavor: there is no such setting",
-		"[agent]\nid = '1'":        "agent: there is no such setting",
-		`id = 10`:                  "id: the value must be text in quotes",
-		`id = ["1"]`:               "id: the value must be text in quotes",
-		`data = []`:                "data: the value must be text in quotes",
-		`budget = "32"`:            "a whole number",
-		`round = "100"`:            `"100" is not a valid duration, such as 100ms`,
-		"\nid = 1a":                "line 2",
-		"id = '1'\nid = '2'":       "already defined",
-		`config = "b.toml"`:        "cannot name another",
-		strings.Repeat("#", 2<<20): "larger than the limit",
+		`seeds = ["a:1"]`:             "seeds: there is no such setting: did you mean seed?",
+		`key-file = "k"`:              "did you mean key_file?",
+		`flavor = "mint"`:             "flavor: there is no such setting",
+		"[agent]\nid = '1'":           "agent: there is no such setting",
+		`id = 10`:                     "id: the value must be text in quotes",
+		`id = ["1"]`:                  "id: the value must be text in quotes",
+		`data = []`:                   "data: the value must be text in quotes",
+		`budget = "32"`:               "a whole number",
+		`round = "100"`:               `"100" is not a valid duration, such as 100ms`,
+		"\nid = 1a":                   "line 2",
+		"id = '1'\nid = '2'":          "already defined",
+		"id\u00a0= '1'":               "line 1, column 3: a non-breaking or other special space (U+00A0)",
+		"name = 'Süd'\nid =\u00a0'1'": "line 2, column 5: a non-breaking",
+		"name = 'Süd'\u202f":          "column 13: a non-breaking",
+		"\u200bid = '1'":              "an invisible character (U+200B)",
+		"id = “1”":                    "a typographic quote (U+201C)",
+		"name = 'S\xfcd'":             "not UTF-8 text",
+		`config = "b.toml"`:           "cannot name another",
+		strings.Repeat("#", 2<<20):    "larger than the limit",
 	} {
 		_, err := resolve(t, file, nil)
 		wantInvalid(t, err, want)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/agnivade/levenshtein"
 	"github.com/pelletier/go-toml/v2"
@@ -66,8 +68,7 @@ func (s *Settings) readFile() error {
 	var values map[string]any
 	if err := toml.Unmarshal([]byte(text), &values); err != nil {
 		if syntax := new(toml.DecodeError); errors.As(err, &syntax) {
-			line, column := syntax.Position()
-			return fmt.Errorf(`line %d, column %d: %w (want lines such as id = "01ab", with text in quotes)`, line, column, err)
+			return explainSyntax(text, syntax)
 		}
 		return err
 	}
@@ -77,6 +78,41 @@ func (s *Settings) readFile() error {
 		}
 	}
 	return nil
+}
+
+// explainSyntax names a character that came with text pasted from a mail or a
+// manual. It looks like a space or a quote, and the parser reports only its first byte.
+func explainSyntax(text string, syntax *toml.DecodeError) error {
+	number, column := syntax.Position()
+	if lines := strings.Split(text, "\n"); number <= len(lines) {
+		line := lines[number-1]
+		for offset, r := range line {
+			if name := lookalike(r); name != "" && offset+utf8.RuneLen(r) >= column-1 {
+				return fmt.Errorf("line %d, column %d: %s (%U) is not allowed here: type that part of the line again",
+					number, utf8.RuneCountInString(line[:offset])+1, name, r)
+			}
+			if offset >= column {
+				break
+			}
+		}
+	}
+	return fmt.Errorf(`line %d, column %d: %w (want lines such as id = "01ab", with text in quotes)`, number, column, syntax)
+}
+
+func lookalike(r rune) string {
+	switch {
+	case r < utf8.RuneSelf:
+		return ""
+	case r == utf8.RuneError:
+		return "a byte that is not UTF-8 text"
+	case unicode.IsSpace(r):
+		return "a non-breaking or other special space"
+	case unicode.Is(unicode.Quotation_Mark, r):
+		return "a typographic quote"
+	case !unicode.IsGraphic(r):
+		return "an invisible character"
+	}
+	return fmt.Sprintf("the character %q", r)
 }
 
 func (s *Settings) setFromFile(key string, value any) error {
