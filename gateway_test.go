@@ -57,6 +57,48 @@ func TestEmbeddedGateway(t *testing.T) {
 	}
 }
 
+func TestBatchesAndRecords(t *testing.T) {
+	t.Parallel()
+	fleet, ctx := nodetest.Fleet(t, 40, node.Config{}), t.Context()
+	g := start(t, fernmoor.Config{ID: 0x45, Seeds: nodetest.Seeds(fleet[0]), Profile: fernmoor.Profile{Tags: []string{"recloser"}}})
+	<-g.Ready()
+	origin, ids := (*fernmoor.Gateway)(fleet[20]), make([]fernmoor.ID, 0x300)
+	for i := range ids {
+		ids[i] = fernmoor.ID(i)
+	}
+	found, err := settled(t, func() (found []fernmoor.ID, unsure error) {
+		count := 0
+		for result, err := range origin.Lookups(ctx, fernmoor.Batch{IDs: ids}) {
+			if count++; err != nil || result.Err != nil && !errors.Is(result.Err, fernmoor.ErrNotFound) {
+				return nil, errors.Join(err, result.Err)
+			} else if result.Err == nil && result.Gateway.ID == result.ID && result.Gateway.Tags == nil {
+				found = append(found, result.ID)
+			}
+		}
+		if count != len(ids) {
+			t.Errorf("%d results for %d ids", count, len(ids))
+		}
+		return found, nil
+	})
+	if err != nil || len(found) != len(fleet)+1 || !slices.Contains(found, 0x45) {
+		t.Errorf("found %v, %v", found, err)
+	}
+
+	for tag, want := range map[string]int{"": len(fleet) + 1, "recloser": 1, "Recloser": 0} {
+		var records []fernmoor.Record
+		for page, err := range fernmoor.Follow(fernmoor.Prefix(0, 0), func(rest fernmoor.Range) (fernmoor.PageOf[fernmoor.Record], error) {
+			return settled(t, func() (fernmoor.PageOf[fernmoor.Record], error) { return origin.Records(ctx, rest, 16, tag) })
+		}) {
+			if records = append(records, page.Gateways...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if tagged := slices.ContainsFunc(records, func(r fernmoor.Record) bool { return len(r.Tags) == 1 }); len(records) != want || tagged != (want > 0) {
+			t.Errorf("tag %q: got %+v", tag, records)
+		}
+	}
+}
+
 func TestLoneGatewaySaysRetryAndWhy(t *testing.T) {
 	t.Parallel()
 	g := start(t, fernmoor.Config{ID: 1})

@@ -35,9 +35,14 @@ func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 // Pages yields a range page by page. A page that fails is the last: it holds the
 // gateways confirmed so far, and its Next is the id from which to ask again.
 func Pages(ctx context.Context, pager Pager, r Range) iter.Seq2[Page, error] {
-	return func(yield func(Page, error) bool) {
+	return Follow(r, func(rest Range) (Page, error) { return pager.Range(ctx, rest, DefaultLimit) })
+}
+
+// Follow is [Pages] for any way of asking for the first page of a range, such as [Gateway.Records].
+func Follow[Member Peer | Record](r Range, first func(Range) (PageOf[Member], error)) iter.Seq2[PageOf[Member], error] {
+	return func(yield func(PageOf[Member], error) bool) {
 		for rest := r; ; {
-			page, err := pager.Range(ctx, rest, DefaultLimit)
+			page, err := first(rest)
 			if err != nil {
 				page.Next = &rest.From
 			}

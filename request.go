@@ -146,6 +146,14 @@ func await(ctx context.Context, start func(time.Duration, func(gateway.Answer)))
 	return answer, errorOf(answer)
 }
 
+// ended returns nil while a context lasts. A deadline that has passed is a retry, as in the core.
+func ended(ctx context.Context) error {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		return errorOf(gateway.Answer{Reason: gateway.ReasonTimeout})
+	}
+	return ctx.Err()
+}
+
 func errorOf(answer gateway.Answer) error {
 	switch answer.Outcome {
 	case gateway.NotFound:

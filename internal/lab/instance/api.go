@@ -33,8 +33,9 @@ func newAPI(address netip.AddrPort) *api {
 
 // answerBody is any answer to a lookup or a range.
 type answerBody struct {
-	fernmoor.Found
 	fernmoor.Page
+	Gateway fernmoor.Record `json:"gateway"`
+	Hops    int             `json:"hops"`
 
 	Status string `json:"status"`
 	Reason string `json:"reason"`

@@ -1,0 +1,106 @@
+package fernmoor
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/batch"
+)
+
+// MaxBatch is the most ids in one [Batch].
+const MaxBatch = 65536
+
+// Batch is many lookups.
+type Batch struct {
+	// IDs may be in any order. One that is repeated is answered once.
+	IDs []ID
+	// Profiles asks for each gateway's profile too. That is several times slower,
+	// since ids that lie close together can then not be asked as one range.
+	Profiles bool
+	// Timeout bounds each of up to three tries for an id, not the batch. The default is [DefaultTimeout].
+	Timeout time.Duration
+}
+
+// Check reports whether the batch is within the limits.
+func (b Batch) Check() error {
+	switch {
+	case len(b.IDs) > MaxBatch:
+		return invalid.Errorf("a batch of %d ids is larger than the limit of %d: split it", len(b.IDs), MaxBatch)
+	case b.Timeout < 0 || b.Timeout > MaxTimeout:
+		return invalid.Errorf("timeout %s is not from 0 to %s", b.Timeout, MaxTimeout)
+	}
+	return nil
+}
+
+// Result is the answer for one id of a batch.
+type Result struct {
+	ID ID
+	// Err is nil if the gateway was found, and else [ErrNotFound] or a [*RetryError].
+	Err error
+	// Gateway ran at its address at some moment between the start of the batch and this result.
+	Gateway Record
+	Caveats
+}
+
+// Lookups yields a result for each id, in the order in which they are answered.
+// It goes as fast as the budget allows while leaving room for other requests, and
+// waits for a slow caller. If the context ends first, it yields that as its last error.
+func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error] {
+	return func(yield func(Result, error) bool) {
+		if err := cmp.Or(b.Check(), ended(ctx)); err != nil {
+			yield(Result{}, err)
+			return
+		}
+		began, status := time.Now(), g.node().Status()
+		plan := batch.New(b.IDs, b.Profiles, 0, status)
+		// The node answers under its mutex, so there is room for all that can be under way.
+		replies := make(chan reply, min(len(b.IDs), batch.MaxInFlight))
+		rounds := time.NewTicker(status.Round)
+		defer rounds.Stop()
+		g.startAll(plan.Round(0, status), b.Timeout, replies)
+		for !plan.Done() {
+			select {
+			case <-rounds.C:
+				g.startAll(plan.Round(time.Since(began), g.node().Status()), b.Timeout, replies)
+			case r := <-replies:
+				for _, result := range plan.Answer(r.request, *r.answer) {
+					if !yield(resultOf(result, b.Profiles), nil) {
+						return
+					}
+				}
+			case <-ctx.Done():
+				yield(Result{}, ended(ctx))
+				return
+			}
+		}
+	}
+}
+
+type reply struct {
+	request *batch.Request
+	answer  *gateway.Answer
+}
+
+func (g *Gateway) startAll(requests []*batch.Request, timeout time.Duration, replies chan<- reply) {
+	timeout = cmp.Or(timeout, DefaultTimeout)
+	for _, request := range requests {
+		done := func(answer gateway.Answer) { replies <- reply{request, &answer} }
+		if request.Limit == 0 {
+			g.node().Lookup(gateway.LookupRequest{ID: request.Range.From, Timeout: timeout}, done)
+		} else {
+			g.node().Range(gateway.RangeRequest{Range: request.Range, Limit: request.Limit, Timeout: timeout}, done)
+		}
+	}
+}
+
+func resultOf(result batch.Result, withProfile bool) Result {
+	if !withProfile {
+		result.Profile = nil // Or a gateway would seem to have one only when it happened to be asked alone.
+	}
+	found := foundOf(result.Answer)
+	return Result{ID: result.ID, Err: errorOf(result.Answer), Gateway: found.Gateway, Caveats: found.Caveats}
+}

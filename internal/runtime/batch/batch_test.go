@@ -1,0 +1,231 @@
+package batch_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/batch"
+)
+
+var (
+	benchGateways = flag.Int("gateways", 8000, "the size of the benchmark's fleet")
+	benchSeed     = flag.Uint64("seed", 1, "the benchmark's seed")
+)
+
+// fleet is simulated gateways on field links, with the ids of a generated utility.
+type fleet struct {
+	*sim.World
+	tb     testing.TB
+	random *rand.Rand
+	byID   map[skipplus.ID]*sim.Node
+}
+
+// newFleet gives evenly spaced gateways the budgets of control centers, with links to match.
+func newFleet(tb testing.TB, size int, seed uint64, budgets ...int) fleet {
+	calm, err := generate.New("calm", size, seed)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	f := fleet{sim.NewWorld(sim.Settings{Seed: seed, Workers: 1 + size/20000}), tb, rand.New(rand.NewPCG(seed, 0)), map[skipplus.ID]*sim.Node{}}
+	for i, member := range calm.Fleet {
+		link, budget := sim.FieldLink, gateway.DefaultBudget
+		if center := i / (size / (len(budgets) + 1)); i%(size/(len(budgets)+1)) == 0 && center < len(budgets) {
+			budget = budgets[center]
+			link.KbitS *= float64(max(1, budget/gateway.DefaultBudget))
+		}
+		n := f.Add(member.ID, link)
+		f.byID[member.ID], n.Config.Budget = n, budget
+	}
+	if err := f.Converge(f.Nodes()); err != nil {
+		tb.Fatal(err)
+	}
+	return f
+}
+
+func idsOf(nodes []*sim.Node) (ids []skipplus.ID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID())
+	}
+	return ids
+}
+
+func (f fleet) sample(count int) []skipplus.ID {
+	ids := idsOf(f.Nodes())
+	f.random.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids[:min(count, len(ids))]
+}
+
+// outcome is how a batch fared, and the lookups that another client made meanwhile, one a round.
+type outcome struct {
+	took                               time.Duration
+	requests, listed, retries, refused int
+	othersFailed                       int
+}
+
+// ask runs a batch, and fails unless each id gets one result and no result is wrong.
+func (f fleet) ask(origin *sim.Node, ids []skipplus.ID, profiles bool) (o outcome) {
+	began, open := f.Now(), map[skipplus.ID]bool{}
+	for _, id := range ids {
+		open[id] = true
+	}
+	b := batch.New(ids, profiles, began, origin.Status())
+	for !b.Done() {
+		for _, request := range b.Round(f.Now(), origin.Status()) {
+			o.requests++
+			origin.Ask(f.Now(), &sim.Call{IsRange: request.Limit > 0, Range: request.Range, Limit: request.Limit, Done: func(call *sim.Call) {
+				o.listed += len(call.Answer.Members)
+				if call.Answer.Reason == gateway.ReasonBusy {
+					o.refused++
+				}
+				for _, result := range b.Answer(request, call.Answer) {
+					f.judge(result, open, &o)
+				}
+			}})
+		}
+		other := sim.LookupCall(origin.Status().Neighbors[0].ID)
+		other.Done = func(call *sim.Call) {
+			if call.Answer.Reason == gateway.ReasonBusy {
+				o.othersFailed++
+			}
+		}
+		origin.Ask(f.Now()+time.Millisecond, other)
+		f.RunFor(origin.Config.Round)
+		if o.took = f.Now() - began; o.took > time.Hour {
+			f.tb.Fatalf("the batch does not end: %+v", o)
+		}
+	}
+	if len(open) > 0 {
+		f.tb.Fatalf("%d ids got no result", len(open))
+	}
+	return o
+}
+
+func (f fleet) judge(result batch.Result, open map[skipplus.ID]bool, o *outcome) {
+	target := f.byID[result.ID]
+	switch up := target != nil && target.Up(); {
+	case !open[result.ID]:
+		f.tb.Errorf("%s got a second result", result.ID)
+	case result.Outcome == gateway.Retry:
+		o.retries++
+	case up != (result.Outcome == gateway.Found), up && result.Gateway != target.Pointer():
+		f.tb.Errorf("%s is up: %v, but got %+v", result.ID, up, result.Answer)
+	}
+	delete(open, result.ID)
+}
+
+func TestBatchIsRightAndFitsTheBudget(t *testing.T) {
+	f := newFleet(t, 600, 1)
+	origin, ids := f.Nodes()[7], idsOf(f.Nodes())
+	for _, id := range f.sample(50) {
+		ids = append(ids, id, id+1<<20, 0, skipplus.MaxID) // repeated, and absent
+	}
+	if o := f.ask(origin, ids, false); o.retries+o.othersFailed > 0 || o.requests > len(ids)/8 {
+		t.Errorf("a dense batch: %+v", o)
+	}
+	if o := f.ask(origin, ids, true); o.retries+o.othersFailed+o.listed > 0 {
+		t.Errorf("a batch with profiles: %+v", o)
+	}
+
+	for _, n := range f.Nodes()[200:300] {
+		n.PowerCut()
+	}
+	f.ask(origin, ids, false)
+	f.RunFor(30 * time.Second)
+	if o := f.ask(origin, ids, false); o.retries > 0 {
+		t.Errorf("after a storm: %+v", o)
+	}
+}
+
+// A model directory shows what a batch asks of a fleet that is too large to simulate in a test.
+func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
+	const size, every = 60000, 50
+	var ids []skipplus.ID
+	for id := skipplus.ID(0); id < size; id += every {
+		ids = append(ids, id)
+	}
+	status, listed, found := gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget}, 0, 0
+	for b := batch.New(ids, false, 0, status); !b.Done(); {
+		for _, request := range b.Round(0, status) {
+			answer := gateway.Answer{Outcome: gateway.Found}
+			if request.Limit > 0 {
+				answer = pageOfEveryID(request)
+			}
+			listed += len(answer.Members)
+			found += len(b.Answer(request, answer))
+		}
+	}
+	if found != len(ids) || listed > size/10 {
+		t.Errorf("%d results for %d ids took lists of %d", found, len(ids), listed)
+	}
+}
+
+func pageOfEveryID(request *batch.Request) gateway.Answer {
+	page := gateway.Answer{Outcome: gateway.Complete, Next: request.Range.From}
+	for ; page.Next <= request.Range.To && len(page.Members) < request.Limit; page.Next++ {
+		page.Members = append(page.Members, wire.Pointer{ID: page.Next})
+	}
+	page.More = page.Next <= request.Range.To
+	return page
+}
+
+func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
+	status := gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget}
+	ids := make([]skipplus.ID, 65536)
+	for i := range ids {
+		ids[i] = skipplus.ID(i)
+	}
+	for _, reason := range []gateway.Reason{gateway.ReasonNotJoined, gateway.ReasonIsolated, gateway.ReasonStopping, gateway.ReasonBusy} {
+		var results []batch.Result
+		b := batch.New(ids, false, 0, status)
+		for range 200 {
+			for _, request := range b.Round(0, status) {
+				results = append(results, b.Answer(request, gateway.Answer{Reason: reason})...)
+			}
+		}
+		other := func(r batch.Result) bool { return r.Outcome != gateway.Retry || r.Reason != reason }
+		if !b.Done() || len(results) != len(ids) || slices.ContainsFunc(results, other) {
+			t.Errorf("%s: %d results", reason, len(results))
+		}
+	}
+}
+
+// BenchmarkBatch reports, in simulated seconds, what one gateway gets at each budget.
+func BenchmarkBatch(b *testing.B) {
+	budgets := []int{8, 32, 128, 512}
+	f := newFleet(b, *benchGateways, *benchSeed, budgets...)
+	all := idsOf(f.Nodes())
+	for i, budget := range budgets {
+		for _, kind := range []struct {
+			name     string
+			ids      []skipplus.ID
+			profiles bool
+		}{
+			{"scattered5000", f.sample(5000), false},
+			{"adjacent5000", all[:min(5000, len(all))], false},
+			{"profiles5000", f.sample(5000), true},
+			{"all", all, false},
+		} {
+			b.Run(fmt.Sprintf("budget%d/%s", budget, kind.name), func(b *testing.B) {
+				for b.Loop() {
+					f.tb = b
+					o := f.ask(f.Nodes()[i*(len(all)/(len(budgets)+1))], kind.ids, kind.profiles)
+					b.ReportMetric(o.took.Seconds(), "s")
+					for unit, count := range map[string]int{
+						"requests": o.requests, "listed": o.listed, "retry": o.retries, "refused": o.refused, "others-refused": o.othersFailed,
+					} {
+						b.ReportMetric(float64(count), unit)
+					}
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package batch
+
+import "fernmoor.example/fernmoor/internal/protocol/gateway"
+
+const (
+	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
+	share = 0.75
+	// Windows, in gateways listed.
+	minWindow          = 64
+	firstWindowPerSlot = 16
+	maxWindowPerSlot   = 256
+)
+
+// pace holds a batch to the gateway's budget. It goes by the gateway's own
+// counters, so it yields to repair, to other clients and to other batches.
+//
+// What is sent shows within the round, so that sets the requests a round. What
+// is received shows a round trip later, so that sets a window.
+type pace struct {
+	budget int
+	// burst is how many requests may start in a round, and window how many gateways may be expected at once.
+	burst, window float64
+	expected      int
+	// busyRounds counts those in a row in which the gateway refused, and answered nothing.
+	busyRounds int
+
+	reviewedAt gateway.Time
+	counters   gateway.Counters
+	lastRound  roundLog
+}
+
+// roundLog is what happened since the last review.
+type roundLog struct {
+	heldByBurst, heldByWindow bool
+	refused, timedOut         bool
+	answered                  int
+}
+
+func newPace(now gateway.Time, status gateway.Status) pace {
+	return pace{
+		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(firstWindowPerSlot * status.Budget),
+		reviewedAt: now, counters: status.Counters,
+	}
+}
+
+func (p *pace) allows(startedInRound int) bool {
+	p.lastRound.heldByBurst = float64(startedInRound) >= p.burst
+	p.lastRound.heldByWindow = float64(p.expected) >= p.window
+	return !p.lastRound.heldByBurst && !p.lastRound.heldByWindow
+}
+
+func (p *pace) pageLimit() int { return min(gateway.DefaultLimit, int(p.window)/2) }
+
+func (p *pace) started(weight int) { p.expected += weight }
+
+func (p *pace) ended(weight int, answer gateway.Answer) {
+	p.expected -= weight
+	switch {
+	case answer.Outcome != gateway.Retry:
+		p.lastRound.answered += weight
+	case answer.Reason == gateway.ReasonBusy:
+		p.lastRound.refused = true
+	case answer.Reason == gateway.ReasonTimeout:
+		p.lastRound.timedOut = true
+	}
+}
+
+func (p *pace) review(now gateway.Time, status gateway.Status) {
+	rounds := max(1, float64(now-p.reviewedAt)/float64(status.Round))
+	datagrams := rounds * float64(p.budget)
+	bytes := datagrams * gateway.DefaultRoundBytes / gateway.DefaultBudget
+	before, after, last := p.counters, status.Counters, p.lastRound
+	sent := max(float64(after.SentDatagrams-before.SentDatagrams)/datagrams, float64(after.SentBytes-before.SentBytes)/bytes)
+	// A budget is chosen to fit a link, which carries as much in as out.
+	received := float64(after.ReceivedBytes-before.ReceivedBytes) / bytes
+
+	switch {
+	case last.refused:
+		p.burst /= 2
+	case sent > share:
+		p.burst *= 0.9
+	case last.heldByBurst:
+		p.burst += 1 + p.burst/16
+	}
+	switch {
+	case received > share || last.timedOut:
+		p.window *= 0.9
+	case last.heldByWindow:
+		p.window += float64(last.answered) / 2
+	}
+	// However busy others keep the gateway, a batch gets a part.
+	p.burst = max(p.burst, float64(p.budget)/8)
+	p.window = min(max(p.window, minWindow), float64(maxWindowPerSlot*p.budget))
+
+	if last.answered > 0 {
+		p.busyRounds = 0
+	} else if last.refused {
+		p.busyRounds++
+	}
+	p.reviewedAt, p.counters, p.lastRound = now, after, roundLog{}
+}
