@@ -1,19 +1,22 @@
-// Package client asks a running agent, over its HTTP API, where gateways are.
+// Package client asks running agents, over their HTTP API, where gateways are.
 //
 // A [Client] has the same methods, results and errors as an embedded
 // [fernmoor.Gateway]. It also asks again when the agent says retry, backing off
-// for at least as long as the agent's Retry-After, until its time is up.
+// for at least as long as the agent's Retry-After, until its time is up. Given
+// several agents, it turns to the next when one fails, lags or has no sure answer.
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -34,36 +37,36 @@ type Config struct {
 	// Address is HOST:PORT, or an http or https URL. HOST:PORT means https unless it
 	// is loopback, since an agent that listens anywhere else speaks only TLS.
 	Address string
-	// Token is the agent's API token, if it has one.
+	// Fallbacks are the addresses of other agents of the same fleet, in the order in which to turn to them.
+	Fallbacks []string
+	// Token is the agents' API token, if they have one.
 	Token string
-	// TLS, if set, makes the client use https, and verify the agent by these settings.
+	// TLS verifies the agents. If no address is https without it, it makes loopback https.
 	TLS *tls.Config
 	// Timeout is the longest that one lookup or page takes, retries included.
 	// A context's deadline can shorten it.
 	Timeout time.Duration
 }
 
-// Client asks one agent. Its methods are safe for concurrent use, and share connections.
+// Client asks agents. Its methods are safe for concurrent use, and share connections.
 type Client struct {
-	base    *url.URL
-	token   string
-	timeout time.Duration
-	http    *http.Client
+	agents []agent
+	// favorite is the agent that gave the last sure answer. It is asked first.
+	favorite atomic.Int32
+	timeout  time.Duration
+	http     *http.Client
 }
 
 // New checks the settings. It makes no connection yet.
 func New(config Config) (*Client, error) {
-	base, err := baseURL(config)
+	bases, err := baseURLs(config)
 	if err != nil {
 		return nil, err
 	}
-	switch {
-	case config.Timeout < 0:
+	if config.Timeout < 0 {
 		return nil, invalid.Errorf("timeout %s is negative", config.Timeout)
-	case config.Timeout == 0:
-		config.Timeout = DefaultTimeout
 	}
-	return &Client{base: base, token: config.Token, timeout: config.Timeout, http: &http.Client{
+	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), http: &http.Client{
 		// Neither a proxy nor a redirect gets to see the token.
 		Transport: &http.Transport{
 			TLSClientConfig:     config.TLS,
@@ -72,32 +75,33 @@ func New(config Config) (*Client, error) {
 			DisableCompression:  true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}}, nil
+	}}
+	for _, base := range bases {
+		c.agents = append(c.agents, agent{base: base, token: config.Token, http: c.http})
+	}
+	return c, nil
 }
 
-func baseURL(config Config) (*url.URL, error) {
-	text := config.Address
-	if text == "" {
-		text = DefaultAddress
+func baseURLs(config Config) (bases []*url.URL, err error) {
+	addresses := append([]string{cmp.Or(config.Address, DefaultAddress)}, config.Fallbacks...)
+	schemes := loopback.Schemes(addresses, config.TLS != nil)
+	for i, address := range addresses {
+		text, bare := address, !strings.Contains(address, "://")
+		if bare {
+			text = schemes[i] + "://" + address
+		}
+		switch base, err := url.Parse(text); {
+		case err != nil || base.Host == "" || (bare && base.Port() == "") || (base.Scheme != "http" && base.Scheme != "https"):
+			return nil, invalid.Errorf("agent address %.80q is neither HOST:PORT nor an http or https URL", address)
+		case config.TLS != nil && !slices.Contains(schemes, "https"):
+			return nil, invalid.Errorf("agent address %.80q is plain http, but TLS settings were given", address)
+		case base.Scheme == "http" && config.Token != "" && !loopback.IsHost(base.Hostname()):
+			return nil, invalid.Errorf("agent address %.80q is plain http and not loopback, so the token would travel in the clear: use https", address)
+		default:
+			bases = append(bases, base)
+		}
 	}
-	bare := !strings.Contains(text, "://")
-	if bare {
-		text = "http://" + text
-	}
-	base, err := url.Parse(text)
-	if err != nil || base.Host == "" || (bare && base.Port() == "") || (base.Scheme != "http" && base.Scheme != "https") {
-		return nil, invalid.Errorf("agent address %.80q is neither HOST:PORT nor an http or https URL", config.Address)
-	}
-	switch local := loopback.IsHost(base.Hostname()); {
-	case bare && (config.TLS != nil || !local):
-		base.Scheme = "https"
-	case base.Scheme == "https":
-	case config.TLS != nil:
-		return nil, invalid.Errorf("agent address %.80q is plain http, but TLS settings were given", config.Address)
-	case config.Token != "" && !local:
-		return nil, invalid.Errorf("agent address %.80q is plain http and not loopback, so the token would travel in the clear: use https", config.Address)
-	}
-	return base, nil
+	return bases, nil
 }
 
 // Close drops idle connections.
@@ -115,20 +119,31 @@ func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, err
 }
 
 func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
-	answer, err := c.ask(ctx, "v1/gateways/"+id.String(), query, "found")
-	return answer.Found, err
+	return ask[fernmoor.Found](ctx, c, question{"v1/gateways/" + id.String(), query, "found"})
 }
 
 // Range returns the first page of a range: at most limit gateways, or
 // [fernmoor.DefaultLimit] if limit is zero. With a [*fernmoor.RetryError], the
 // page holds the gateways confirmed so far, and others may be missing.
 func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
+	return ask[fernmoor.Page](ctx, c, rangeQuestion(r, limit))
+}
+
+// Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
+func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
+	q := rangeQuestion(r, limit)
+	if q.query.Set("include", "profile"); tag != "" {
+		q.query.Set("tag", tag)
+	}
+	return ask[fernmoor.PageOf[fernmoor.Record]](ctx, c, q)
+}
+
+func rangeQuestion(r fernmoor.Range, limit int) question {
 	query := url.Values{"from": {r.From.String()}, "to": {r.To.String()}}
 	if limit != 0 {
 		query.Set("limit", strconv.Itoa(limit))
 	}
-	answer, err := c.ask(ctx, "v1/gateways", query, "complete")
-	return answer.Page, err
+	return question{"v1/gateways", query, "complete"}
 }
 
 // All yields every gateway of a range in id order. See [fernmoor.Members].
@@ -136,20 +151,18 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 	return fernmoor.Members(ctx, c, r)
 }
 
-// Status returns a snapshot of the agent's own gateway.
+// Status returns a snapshot of an agent's own gateway: of the first that answers.
 func (c *Client) Status(ctx context.Context) (fernmoor.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	var body struct {
-		verdict
-		fernmoor.Status
-	}
-	response, err := c.get(ctx, "v1/status", nil, &body)
-	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		err = errors.New(c.silence())
-	case err == nil && (response.code != http.StatusOK || body.Bits == ""):
-		err = c.refusal(response, body.verdict)
-	}
-	return body.Status, err
+	return failOver(ctx, c, func(ctx context.Context, a agent) (r attempt[fernmoor.Status]) {
+		response, err := a.get(ctx, "v1/status", nil, &r.value)
+		if err == nil && (response.code != http.StatusOK || r.value.Bits == "") {
+			err = a.refusal(response)
+		}
+		if r.err = err; err == nil {
+			r.worth = sure
+		}
+		return r
+	})
 }

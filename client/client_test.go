@@ -172,8 +172,8 @@ func TestOnlyLoopbackDefaultsToPlainHTTP(t *testing.T) {
 	for address, want := range map[string]string{
 		"": "http", "localhost:1": "http", "[::1]:1": "http", ":1": "http", "192.0.2.1:1": "https", "gateway.example:1": "https",
 	} {
-		if base, err := baseURL(Config{Address: address, Token: "secret"}); err != nil || base.Scheme != want {
-			t.Errorf("%q gives %v, %v; want %s", address, base, err, want)
+		if bases, err := baseURLs(Config{Address: address, Token: "secret"}); err != nil || bases[0].Scheme != want {
+			t.Errorf("%q gives %v, %v; want %s", address, bases, err, want)
 		}
 	}
 }

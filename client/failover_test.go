@@ -1,0 +1,119 @@
+package client
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+const cutOffBody = `{"status":"not_found","partitioned":true,"silent":[{"id":"0000000000000007","address":"10.0.0.7:7470"}]}`
+
+func frozen(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+
+// pair returns a client of two agents, and the count of requests that the first has had.
+func pair(t *testing.T, first, second inMemory) (*Client, *atomic.Int32) {
+	var asked atomic.Int32
+	config := Config{Address: "localhost:1", Fallbacks: []string{"localhost:2"}, Timeout: 3 * time.Second}
+	return newClient(t, config, func(w http.ResponseWriter, r *http.Request) {
+		if r.Host == "localhost:2" {
+			second(w, r)
+			return
+		}
+		asked.Add(1)
+		first(w, r)
+	}), &asked
+}
+
+func TestAnyTroubleTurnsToTheNextAgentAndStaysThere(t *testing.T) {
+	for name, first := range map[string]inMemory{
+		"frozen": frozen, "not an agent": reply(502, "", "bad gateway"), "retry": reply(503, "5", retryBody),
+		"cut off": reply(404, "", cutOffBody), "wrong token": reply(401, "", `{"status":"error"}`),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, asked := pair(t, first, reply(200, "", foundBody))
+			for range 2 {
+				if found, err := client.Lookup(t.Context(), 7); err != nil || found.Gateway.ID != 7 || asked.Load() != 1 {
+					t.Errorf("%s: got %+v, %v after %d requests to the first", name, found, err, asked.Load())
+				}
+			}
+		})
+	}
+}
+
+func TestBestAnswerOfAllAgentsIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, _ := pair(t, reply(404, "", `{"status":"not_found"}`), reply(200, "", foundBody))
+		if _, err := client.Lookup(t.Context(), 7); !errors.Is(err, fernmoor.ErrNotFound) {
+			t.Errorf("a sure not-found: got %v", err)
+		}
+		client, _ = pair(t, reply(404, "", cutOffBody), frozen)
+		if found, err := client.Lookup(t.Context(), 7); !errors.Is(err, fernmoor.ErrNotFound) || !found.Partitioned || len(found.Silent) != 1 {
+			t.Errorf("cut off, and frozen: got %+v, %v", found, err)
+		}
+		client, _ = pair(t, reply(502, "", ""), frozen)
+		if _, err := client.Status(t.Context()); err == nil || strings.Count(err.Error(), "localhost:") != 2 {
+			t.Errorf("both fail: got %v", err)
+		}
+	})
+}
+
+// batchAgent answers each id with the line for its number, and breaks off where there is none.
+func batchAgent(lines map[fernmoor.ID]string) inMemory {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var body struct{ IDs []fernmoor.ID }
+		_ = json.NewDecoder(r.Body).Decode(&body)
+		for _, id := range body.IDs {
+			if lines[id] == "" {
+				return
+			}
+			fmt.Fprintf(w, "{\"id\":%q,%s}\n", id, lines[id])
+		}
+	}
+}
+
+func TestBatchGoesOnAtTheNextAgent(t *testing.T) {
+	const found, retry, cutOff = `"status":"found"`, `"status":"retry","reason":"busy"`, `"status":"not_found","partitioned":true`
+	all := batchAgent(map[fernmoor.ID]string{1: found, 2: found, 3: found, 4: found})
+	some := batchAgent(map[fernmoor.ID]string{1: found, 2: retry, 3: cutOff})
+	for _, c := range []struct {
+		first, second inMemory
+		want          string
+	}{
+		{frozen, all, "1 <nil>, 2 <nil>, 3 <nil>, 4 <nil>"},
+		{some, batchAgent(map[fernmoor.ID]string{2: found, 3: retry, 4: retry}), "1 <nil>, 2 <nil>, 3 not found, 4 retry: busy"},
+		{some, frozen, "1 <nil>, 2 retry: busy, 3 not found, error"},
+		{reply(200, "", "{}\n"), reply(200, "", `{"id":"9","status":"not_found"}`), "error"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, _ := pair(t, c.first, c.second)
+			var got []string
+			for result, err := range client.Lookups(t.Context(), fernmoor.Batch{IDs: []fernmoor.ID{4, 3, 2, 1, 1}}) {
+				if got = append(got, fmt.Sprint(int(result.ID), " ", result.Err)); err != nil {
+					got[len(got)-1] = "error"
+				}
+			}
+			if slices.Sort(got); strings.Join(got, ", ") != c.want {
+				t.Errorf("got %q, want %s", got, c.want)
+			}
+		})
+	}
+}
+
+func TestLoopbackStaysPlainBesideARemoteAgent(t *testing.T) {
+	for fallback, want := range map[string]string{"192.0.2.1:1": "http", "https://localhost:2": "http", "localhost:2": "https"} {
+		bases, err := baseURLs(Config{Fallbacks: []string{fallback}, TLS: &tls.Config{}})
+		if err != nil || bases[0].Scheme != want || bases[1].Scheme != "https" {
+			t.Errorf("beside %s: got %v, %v", fallback, bases, err)
+		}
+	}
+}
