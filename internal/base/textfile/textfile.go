@@ -14,15 +14,14 @@ import (
 // MaxBytes bounds a file, so that a wrong path is refused quickly.
 const MaxBytes = 1 << 20
 
-// Read returns a file's text, with LF line ends. A byte order mark, as Windows tools write, is honored and removed.
+// Read returns a file's text, with LF line ends.
 func Read(path string) (string, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return "", err
 	}
 	defer func() { _ = file.Close() }()
-	decoded := transform.NewReader(file, unicode.BOMOverride(transform.Nop))
-	text, err := io.ReadAll(io.LimitReader(decoded, MaxBytes+1))
+	text, err := io.ReadAll(io.LimitReader(Decode(file), MaxBytes+1))
 	if err != nil {
 		return "", err
 	}
@@ -30,6 +29,11 @@ func Read(path string) (string, error) {
 		return "", fmt.Errorf("%s is larger than the limit of %d bytes", path, MaxBytes)
 	}
 	return UnixLines(string(text)), nil
+}
+
+// Decode honors and removes a byte order mark, as Windows tools write.
+func Decode(saved io.Reader) io.Reader {
+	return transform.NewReader(saved, unicode.BOMOverride(transform.Nop))
 }
 
 var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")

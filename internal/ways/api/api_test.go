@@ -12,12 +12,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 var onePeer = fernmoor.Peer{ID: 0x1a, Address: netip.MustParseAddrPort("[fd00::1]:7470")}
 
 // scripted answers everything with err, or else with onePeer, and notes what it was asked.
 type scripted struct {
+	Directory
 	err    error
 	hold   func()
 	joined bool
@@ -70,7 +72,7 @@ func call(h http.Handler, request, body string, headers ...string) *httptest.Res
 
 func wantRefusal(t *testing.T, w *httptest.ResponseRecorder, code int, reason string) {
 	t.Helper()
-	var got outcome
+	var got answer.Outcome
 	if err := json.Unmarshal(w.Body.Bytes(), &got); err != nil || w.Code != code || got.Status != "error" || !strings.Contains(got.Reason, reason) {
 		t.Errorf("want %d with %q, got %d %.200s", code, reason, w.Code, w.Body)
 	}
@@ -87,10 +89,10 @@ func TestAnswers(t *testing.T) {
 	}{
 		{"/v1/gateways/0x1A", nil, 200, `{"status":"found","gateway":` + peer + `,"name":"\u003cb\u003e"},"hops":2}`},
 		{"/v1/gateways/1a?trace=1", nil, 200, `{"status":"found","gateway":` + peer + `},"hops":1,"path":["000000000000001a"]}`},
-		{"/v1/gateways/1a", fernmoor.ErrNotFound, 404, `{"status":"not_found"}`},
+		{"/v1/gateways/000000000000001a", fernmoor.ErrNotFound, 404, `{"status":"not_found"}`},
 		{"/v1/gateways/1a", retry, 503, `{"status":"retry","reason":"why"}`},
 		{"/v1/gateways?prefix=0/8", nil, 200, `{"status":"complete","gateways":[` + peer + `}],"next":null}`},
-		{"/v1/gateways?from=1&to=2", nil, 200, `{"status":"complete","gateways":[],"next":null}`},
+		{"/v1/gateways?from=0000000000000001&to=0000000000000002", nil, 200, `{"status":"complete","gateways":[],"next":null}`},
 		{"/v1/gateways?prefix=0/8", retry, 503, `{"status":"retry","reason":"why","gateways":[` + peer + `}]}`},
 		{"/v1/gateways?from=1&to=2", retry, 503, `{"status":"retry","reason":"why","gateways":[]}`},
 	} {
@@ -135,6 +137,8 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		"?prefix=0102/16":          "did you mean 0102000000000000/16",
 		"?prefix=100/56&from=200":  "outside prefix",
 		"?prefix=100/56&to=180":    "cannot go together",
+		"?prefix=0/0&include=name": "must be profile",
+		"?prefix=0/0&tag=":         "tag is empty",
 		"?prefix=0/0&limit=0":      "from 1 to 4096",
 		"?prefix=0/0&limit=100000": "from 1 to 4096",
 	} {

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"encoding/json"
-	"errors"
 	"net/http"
 	"net/netip"
 
@@ -12,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 // maxBodyBytes holds a pointer to each gateway of a fleet of 60,000.
@@ -21,26 +20,13 @@ const maxBodyBytes = 8 << 20
 func hook[Body any](apply func(Body) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var body Body
-		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-		decoder.DisallowUnknownFields()
-		switch err := decoder.Decode(&body); {
-		case errors.As(err, new(*http.MaxBytesError)):
-			refuse(w, http.StatusRequestEntityTooLarge, "the body is larger than the limit of %d bytes", maxBodyBytes)
-		case err != nil:
-			refuse(w, http.StatusBadRequest, "the body is not the JSON that this path takes: %.200s", err)
-		default:
+		if decode(w, r, maxBodyBytes, &body) {
 			done(w, apply(body))
 		}
 	}
 }
 
-func done(w http.ResponseWriter, err error) {
-	if err != nil {
-		fail(w, err, nil)
-		return
-	}
-	reply(w, http.StatusOK, outcome{Status: "ok"})
-}
+func done(w http.ResponseWriter, err error) { conclude(w, err, answer.OutcomeOf(err, "ok")) }
 
 type pointersBody struct {
 	Mode     string        `json:"mode"`

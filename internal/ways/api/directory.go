@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 var errTooMany = &fernmoor.RetryError{
@@ -23,7 +25,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	timeout, timeoutErr := q.timeout()
 	trace, traceErr := q.trace()
 	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr); err != nil {
-		fail(w, err, nil)
+		fail(w, err)
 		return
 	}
 	find := h.Directory.Lookup
@@ -35,41 +37,34 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 		found, err = find(ctx, id)
 		return err
 	})
-	if err != nil {
-		fail(w, err, nil)
-		return
-	}
-	reply(w, http.StatusOK, struct {
-		outcome
-		fernmoor.Found
-	}{outcome{Status: "found"}, found})
+	conclude(w, err, answer.Lookup(r.PathValue("id"), found, err))
 }
 
 func (h *handler) list(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout")
+	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag")
 	ids, rangeErr := q.idRange()
 	limit, limitErr := q.limit()
 	timeout, timeoutErr := q.timeout()
-	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr); err != nil {
-		fail(w, err, nil)
+	profiles, includeErr := q.profiles()
+	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr, includeErr); err != nil {
+		fail(w, err)
 		return
 	}
 	var page fernmoor.Page
+	var records fernmoor.PageOf[fernmoor.Record]
 	err := h.ask(r.Context(), timeout, h.metrics.ranges, func(ctx context.Context) (err error) {
-		page, err = h.Directory.Range(ctx, ids, limit)
+		if profiles {
+			records, err = h.Directory.Records(ctx, ids, limit, q.Get("tag"))
+		} else {
+			page, err = h.Directory.Range(ctx, ids, limit)
+		}
 		return err
 	})
-	if page.Gateways == nil {
-		page.Gateways = []fernmoor.Peer{}
+	if profiles {
+		conclude(w, err, answer.Page(q.typedRange(), records, err))
+	} else {
+		conclude(w, err, answer.Page(q.typedRange(), page, err))
 	}
-	if err != nil {
-		fail(w, err, page.Gateways)
-		return
-	}
-	reply(w, http.StatusOK, struct {
-		outcome
-		fernmoor.Page
-	}{outcome{Status: "complete"}, page})
 }
 
 // ask runs one request of the directory, within the limits on their number and time.
@@ -84,7 +79,10 @@ func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics
 	defer waits.UpdateDuration(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return request(ctx)
+	if err := request(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return &fernmoor.RetryError{Reason: "the caller closed its side of the connection, or the agent is stopping"}
 }
 
 func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
@@ -93,8 +91,8 @@ func (h *handler) status(w http.ResponseWriter, _ *http.Request) {
 
 func (h *handler) ready(w http.ResponseWriter, _ *http.Request) {
 	if !h.Directory.Status().Joined {
-		fail(w, &fernmoor.RetryError{Reason: "this gateway's join is not acknowledged"}, nil)
+		fail(w, &fernmoor.RetryError{Reason: "this gateway's join is not acknowledged"})
 		return
 	}
-	reply(w, http.StatusOK, outcome{Status: "ready"})
+	reply(w, http.StatusOK, answer.Outcome{Status: "ready"})
 }

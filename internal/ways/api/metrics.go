@@ -9,6 +9,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -42,6 +43,7 @@ func newRequestMetrics() *requestMetrics {
 func (h *handler) writeMetrics(w http.ResponseWriter, _ *http.Request) {
 	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
 	page := metricsPage{w}
+	page.family("fernmoor_build_info", "gauge", "version", "Always 1. The label names the build.")(build.Version(), 1)
 	if h.Node != nil {
 		status := h.Node.Status()
 		page.health(status)

@@ -68,6 +68,25 @@ func (q query) trace() (bool, error) {
 	return trace, nil
 }
 
+// profiles reports whether the gateways' profiles are wanted. Only they can be filtered by tag.
+func (q query) profiles() (bool, error) {
+	switch {
+	case q.Has("include") && q.Get("include") != "profile":
+		return false, invalid.Errorf("include %.40q must be profile", q.Get("include"))
+	case q.Has("tag") && q.Get("tag") == "":
+		return false, invalid.Errorf("tag is empty: leave it out to list every gateway")
+	}
+	return q.Has("include") || q.Has("tag"), nil
+}
+
+// typedRange returns the prefix or the two ends, as the caller spelled them.
+func (q query) typedRange() []string {
+	if q.Has("prefix") {
+		return []string{q.Get("prefix")}
+	}
+	return []string{q.Get("from"), q.Get("to")}
+}
+
 // idRange reads from and to, or a prefix. With a prefix, from asks for a later page.
 func (q query) idRange() (fernmoor.Range, error) {
 	switch {

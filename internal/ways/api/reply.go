@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,13 +9,8 @@ import (
 	"strconv"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
-
-// outcome begins every answer but the status.
-type outcome struct {
-	Status string `json:"status"`
-	Reason string `json:"reason,omitempty"`
-}
 
 func setHeaders(w http.ResponseWriter, contentType string) {
 	header := w.Header()
@@ -33,27 +27,41 @@ func reply(w http.ResponseWriter, code int, body any) {
 }
 
 func refuse(w http.ResponseWriter, code int, format string, args ...any) {
-	reply(w, code, outcome{"error", fmt.Sprintf(format, args...)})
+	reply(w, code, answer.Outcome{Status: "error", Reason: fmt.Sprintf(format, args...)})
 }
 
-// fail answers with an error. Confirmed, unless it is nil, goes with a retry.
-func fail(w http.ResponseWriter, err error, confirmed []fernmoor.Peer) {
-	if errors.Is(err, context.Canceled) {
-		err = &fernmoor.RetryError{Reason: "the caller closed its side of the connection, or the agent is stopping"}
-	}
+func fail(w http.ResponseWriter, err error) { conclude(w, err, answer.OutcomeOf(err, "")) }
+
+// conclude sends a body with the code that goes with the request's error.
+func conclude(w http.ResponseWriter, err error, body any) {
+	code := http.StatusInternalServerError
 	var retry *fernmoor.RetryError
 	switch {
+	case err == nil:
+		code = http.StatusOK
 	case errors.Is(err, fernmoor.ErrNotFound):
-		reply(w, http.StatusNotFound, outcome{Status: "not_found"})
+		code = http.StatusNotFound
 	case errors.As(err, &retry):
+		code = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(retry.After.Seconds())))))
-		reply(w, http.StatusServiceUnavailable, struct {
-			outcome
-			Gateways []fernmoor.Peer `json:"gateways,omitzero"`
-		}{outcome{"retry", retry.Reason}, confirmed})
 	case errors.Is(err, fernmoor.ErrInvalid):
-		refuse(w, http.StatusBadRequest, "%v", err)
-	default:
-		refuse(w, http.StatusInternalServerError, "%v", err)
+		code = http.StatusBadRequest
 	}
+	reply(w, code, body)
+}
+
+// decode reads a JSON body of up to so many bytes. If it cannot, it has answered.
+func decode(w http.ResponseWriter, r *http.Request, maxBytes int64, body any) bool {
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(body)
+	if err == nil && decoder.More() {
+		err = errors.New("there is more after the first value")
+	}
+	if errors.As(err, new(*http.MaxBytesError)) {
+		refuse(w, http.StatusRequestEntityTooLarge, "the body is larger than the limit of %d bytes", maxBytes)
+	} else if err != nil {
+		refuse(w, http.StatusBadRequest, "the body is not the JSON that this path takes: %.200s", err)
+	}
+	return err == nil
 }

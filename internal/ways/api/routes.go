@@ -4,6 +4,7 @@ package api
 
 import (
 	"context"
+	"iter"
 	"net/http"
 
 	"fernmoor.example/fernmoor"
@@ -20,6 +21,8 @@ type Directory interface {
 	Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
 	Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
 	Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error)
+	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
+	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Status() fernmoor.Status
 }
 
@@ -46,6 +49,7 @@ func Handler(config Config) http.Handler {
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, "/v1/gateways/{id...}", h.lookup)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
+	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/readyz", h.ready)
 	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)

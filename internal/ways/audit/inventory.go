@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
-	"unicode/utf8"
-
-	"golang.org/x/text/unicode/norm"
+	"regexp"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -26,90 +24,136 @@ const DefaultFeederBits = 16
 
 const maxProblemsShown = 10
 
+// totalLabel matches what staff and spreadsheets call a row of sums.
+var totalLabel = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s(sub)?total:?$|^(sum|count):?$`)
+
+// Inventory is a file that has been read.
+type Inventory struct {
+	Entries []Entry
+	BadRows []BadRow
+	// Notes say how anything that could be read in two ways was read.
+	Notes []string
+
+	*table
+	idColumn, feederColumn int
+	feederBits             int
+}
+
 // Entry is one gateway of an inventory.
 type Entry struct {
 	// Row is the row number that a spreadsheet shows.
 	Row    int
 	ID     skipplus.ID
 	Feeder string
-	// Doubt, if set, says why ID may not be the id that was typed.
+	// Doubt, if set, says why ID may not be the id that was meant.
 	Doubt string
+}
+
+// BadRow is a row that should name a gateway and does not.
+type BadRow struct {
+	Row     int    `json:"row"`
+	Problem string `json:"problem"`
 }
 
 // ReadOptions settle what an inventory leaves open.
 type ReadOptions struct {
-	// IDColumn names the column of ids. If empty, the usual names are tried.
-	IDColumn string
+	// IDColumn and FeederColumn name those columns. If empty, the usual names are tried.
+	IDColumn, FeederColumn string
 	// FeederBits groups the rows that name no feeder.
 	FeederBits int
 	// TrustIDs accepts ids that only look as if a spreadsheet had rounded them.
 	TrustIDs bool
 }
 
-// Read reads a CSV file with a column of ids, or a list with one id a line.
-// If any row is bad, it returns no entries and an error that lists such rows.
-func Read(file io.Reader, options ReadOptions) ([]Entry, error) {
-	rows, err := readRows(file, options.IDColumn)
+// Read reads a CSV file with a column of ids, or a list with one id a line. It fails unless some row is good.
+func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
+	text, err := readText(file)
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 {
-		return nil, errors.New("the file holds no ids")
+	v := &Inventory{table: findTable(text, keysOr(options.IDColumn, idKeys)), feederBits: options.FeederBits}
+	if err := v.chooseColumns(options); err != nil {
+		return nil, err
 	}
-	column := inspectColumn(rows)
-	entries := make([]Entry, 0, len(rows))
-	var problems []error
-	bad := 0
-	for _, row := range rows {
-		entry, err := row.entry(column, options)
-		if err == nil {
-			entries = append(entries, entry)
-		} else if bad++; bad <= maxProblemsShown {
-			problems = append(problems, fmt.Errorf("row %d: %w", row.number, err))
-		}
-	}
-	if bad > maxProblemsShown {
-		problems = append(problems, fmt.Errorf("and %d more bad rows", bad-maxProblemsShown))
-	}
-	if bad > 0 {
-		return nil, errors.Join(problems...)
-	}
-	return entries, nil
-}
-
-func (r row) entry(column columnEvidence, options ReadOptions) (Entry, error) {
-	if r.id == "" {
-		return Entry{}, errors.New("the id is empty, though other cells are filled")
-	}
-	if err := checkNotNumber("id", r.id); err != nil {
-		return Entry{}, err
-	}
-	if !options.TrustIDs {
-		if err := column.checkLastDigit(r.id); err != nil {
-			return Entry{}, err
-		}
-	}
-	id, err := skipplus.ParseID(r.id)
+	evidence, err := v.inspect()
 	if err != nil {
-		return Entry{}, err
+		return nil, err
 	}
-	feeder, err := feederName(r.feeder, id, options.FeederBits)
-	return Entry{Row: r.number, ID: id, Feeder: feeder, Doubt: column.doubt(r.id)}, err
+	v.readEntries(evidence, options.TrustIDs)
+	if len(v.Entries) == 0 {
+		return nil, v.whyEmpty()
+	}
+	return v, nil
 }
 
-// feederName returns the name under which a row is counted.
-func feederName(cell string, id skipplus.ID, feederBits int) (string, error) {
-	switch {
-	case cell == "":
-		return fmt.Sprintf("%s/%d", skipplus.Prefix(id, feederBits).From, feederBits), nil
-	case !utf8.ValidString(cell):
-		return "", fmt.Errorf("feeder %.40q is not UTF-8 text: save the file as \"CSV UTF-8\"", cell)
-	case scientific.MatchString(cell):
-		return "", checkNotNumber("feeder", cell)
-	case isDecimal(cell) && len(cell) == idDigits-1:
-		// A feeder written as an id, whose leading zero a spreadsheet dropped.
-		return "0" + cell, nil
+func (v *Inventory) note(format string, args ...any) {
+	v.Notes = append(v.Notes, fmt.Sprintf(format, args...))
+}
+
+// inspect finds what is wrong with the file as a whole, and what its ids show of their past.
+func (v *Inventory) inspect() (evidence columnEvidence, err error) {
+	count := 0
+	for row := range v.rows() {
+		switch count++; {
+		case count > MaxRows:
+			return evidence, fmt.Errorf("the file has more than %d rows: split it", MaxRows)
+		case v.headerRow == 0 && filled(row.cells) > 1 && !v.isSummary(row):
+			return evidence, fmt.Errorf("row %d has several cells, but no column is named id: "+
+				"add a header row, or name the column with --column", row.number)
+		}
+		evidence.add(cellAt(row.cells, v.idColumn))
 	}
-	// Names that look the same must count as one feeder.
-	return norm.NFC.String(strings.Join(strings.Fields(cell), " ")), nil
+	return evidence, v.failure
+}
+
+// isSummary reports whether a row is a total, or the header again. A total may have its count where an id would be.
+func (v *Inventory) isSummary(r row) bool {
+	id := cellAt(r.cells, v.idColumn)
+	if contentOf(id) >= shortIDs {
+		return false
+	}
+	label := r.cells[slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })]
+	return totalLabel.MatchString(label) || v.headerRow > 0 && id == v.names[v.idColumn]
+}
+
+func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
+	feeders := feederNamer{prefixBits: v.feederBits, spellings: map[string]string{}}
+	var summaries []int
+	for row := range v.rows() {
+		if v.isSummary(row) {
+			summaries = append(summaries, row.number)
+			feeders.endBlock()
+			continue
+		}
+		cell, feeder := cellAt(row.cells, v.idColumn), feeders.resolve(cellAt(row.cells, v.feederColumn))
+		id, err := evidence.parse(cell, trustIDs)
+		if err == nil {
+			feeder, err = feeders.name(feeder, id)
+		}
+		if err != nil {
+			v.BadRows = append(v.BadRows, BadRow{row.number, err.Error()})
+			continue
+		}
+		v.Entries = append(v.Entries, Entry{Row: row.number, ID: id, Feeder: feeder, Doubt: evidence.doubt(cell)})
+	}
+	if feeders.inherited > 0 {
+		v.note("Rows with an empty feeder took the one above, as merged cells do: %d in all.", feeders.inherited)
+	}
+	if len(summaries) > 0 {
+		v.note("Totals and repeated headers were left out: %d in all, the first in row %d.", len(summaries), summaries[0])
+	}
+}
+
+func (v *Inventory) whyEmpty() error {
+	if len(v.BadRows) == 0 {
+		return errors.New("the file holds no ids")
+	}
+	var problems []error
+	for _, bad := range v.BadRows[:min(len(v.BadRows), maxProblemsShown)] {
+		problems = append(problems, fmt.Errorf("row %d: %s", bad.Row, bad.Problem))
+	}
+	if more := len(v.BadRows) - maxProblemsShown; more > 0 {
+		problems = append(problems, fmt.Errorf("and %d more bad rows", more))
+	}
+	return errors.Join(problems...)
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"encoding/csv"
 	"fmt"
 	"io"
 	"strings"
@@ -9,8 +10,20 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-func read(text string) ([]Entry, error) {
+func readInventory(text string) (*Inventory, error) {
 	return Read(strings.NewReader(text), ReadOptions{FeederBits: DefaultFeederBits})
+}
+
+// read returns an error for a bad row too.
+func read(text string) ([]Entry, error) {
+	inventory, err := readInventory(text)
+	if err != nil {
+		return nil, err
+	}
+	if len(inventory.BadRows) > 0 {
+		return nil, inventory.whyEmpty()
+	}
+	return inventory.Entries, nil
 }
 
 func summary(entries []Entry) string {
@@ -37,6 +50,11 @@ func TestSavedFilesReadLikeCleanOnes(t *testing.T) {
 		"title":            "Gateway,\nInventory, May\n\n" + clean,
 		"spaces":           "id , feeder\n 0101000000000001 , \"Süd\"\n   \n01020000000000a2\u00a0,North",
 		"other columns":    "ID,Note,Feeder Name,Gateway ID\n1,\"two\nlines\",Süd,0101000000000001\n2,12\" mast \xe9,North,01020000000000A2\n",
+		"row numbers":      "ID,Gateway,Feeder\n1,0101000000000001,Süd\n2,01020000000000a2,North\n",
+		"EUI":              "ID,Gateway EUI,Feeder No.\n1,01-01-00-00-00-00-00-01,Süd\n2,0102 0000 0000 00A2,North\n",
+		"asset tags":       "ID;Feeder #;Gateway\nGW-1;Süd;0101000000000001\nGW-2;North;01020000000000a2\n",
+		"totals":           "id,feeder\n0101000000000001,Süd\nSüd Total,1\nid,feeder\n01020000000000a2,North\nTotal: 2 gateways\n",
+		"count under id":   "feeder,id\nSüd,0101000000000001\nNorth,01020000000000a2\nGrand total,2\n",
 		"text guards":      "id,feeder\n=\"0101000000000001\",Süd\n'01020000000000a2,North\n",
 		"zeros dropped":    "id,feeder\n101000000000001,Süd\n01020000000000a2,North\n",
 		"other spellings":  "id,feeder\n0x0101000000000001,Süd\n0102:0000:0000:00a2,North\n",
@@ -49,7 +67,7 @@ func TestSavedFilesReadLikeCleanOnes(t *testing.T) {
 }
 
 func TestListIsGroupedByPrefix(t *testing.T) {
-	entries, err := read("# May, north; all\n0101000000000001\n\n\"0102000000000001\"\n1e10\n")
+	entries, err := read("# Gateway\n# May, north; all\n0101000000000001\n\n\"0102000000000001\"\n1e10\n")
 	want := "0101000000000001 0101000000000000/16, 0102000000000001 0102000000000000/16, 0000000000001e10 0000000000000000/16"
 	if err != nil || summary(entries) != want {
 		t.Fatalf("got %s, %v; want %s", summary(entries), err, want)
@@ -72,6 +90,8 @@ func TestBadFilesAreRefusedWithRowAndCause(t *testing.T) {
 		"id,feeder\n,North\n":                      "row 2: the id is empty",
 		"id,feeder\na1,S\xfcd\n":                   `save the file as "CSV UTF-8"`,
 		"id,ID\n1,2\n":                             "two columns named",
+		"ID,Serial\n1,0101000000000001\n":          `column "ID" or in "Serial"`,
+		"ID,Gateway\n1,17\n2,18\n":                 `column "ID" or in "Gateway"`,
 		"serial,feeder\na1,North\n":                "--column",
 		"id,feeder\n":                              "no ids",
 		"":                                         "no ids",
@@ -103,9 +123,68 @@ func TestShortDecimalIDAmongFullOnesIsDoubted(t *testing.T) {
 }
 
 func TestNamedColumn(t *testing.T) {
-	entries, err := Read(strings.NewReader("id,Serial No\n1,a7\n"), ReadOptions{IDColumn: "serial no"})
-	if err != nil || entries[0].ID != 0xa7 {
-		t.Fatalf("got %+v, %v", entries, err)
+	const file = "id,Serial No,Circuit\n1,a7,North\n"
+	inventory, err := Read(strings.NewReader(file), ReadOptions{IDColumn: "serial no", FeederColumn: "circuit"})
+	if err != nil || summary(inventory.Entries) != "00000000000000a7 North" {
+		t.Fatalf("got %+v, %v", inventory, err)
+	}
+	for _, options := range []ReadOptions{{IDColumn: "bay"}, {FeederColumn: "bay"}} {
+		if _, err := Read(strings.NewReader(file), options); err == nil || !strings.Contains(err.Error(), `no column is named "bay"`) {
+			t.Errorf("%+v: got %v", options, err)
+		}
+	}
+}
+
+func TestFeedersAreGroupedAsStaffMeanThem(t *testing.T) {
+	const ungrouped = "0000000000000000/16"
+	for cells, want := range map[string]string{
+		"North Ridge,NORTH RIDGE,north  ridge": "North Ridge,North Ridge,North Ridge",
+		"North,,,Mill,":                        "North,North,North,Mill,Mill",
+		"North,North,,Mill":                    "North,North," + ungrouped + ",Mill",
+		",North":                               ungrouped + ",North",
+		"Total Energy Park,":                   "Total Energy Park,Total Energy Park",
+	} {
+		file := "feeder,id\n"
+		for i, cell := range strings.Split(cells, ",") {
+			file += fmt.Sprintf("%s,a%d\n", cell, i)
+		}
+		entries, err := read(file)
+		var got []string
+		for _, entry := range entries {
+			got = append(got, entry.Feeder)
+		}
+		if err != nil || strings.Join(got, ",") != want {
+			t.Errorf("%s: got %q, %v", cells, got, err)
+		}
+	}
+}
+
+func TestBadRowsAreListedAndTheRestRead(t *testing.T) {
+	inventory, err := readInventory("Feeder,Gateway ID\nNorth,TBD\n,0101000000000001\nMill,\n,1.01E+14\n,0102000000000001\n")
+	if err != nil || summary(inventory.Entries) != "0101000000000001 North, 0102000000000001 Mill" {
+		t.Fatalf("got %+v, %v", inventory, err)
+	}
+	if bad := inventory.BadRows; len(bad) != 3 || bad[0].Row != 2 || bad[1].Row != 4 || bad[2].Row != 5 {
+		t.Errorf("bad rows: %+v", bad)
+	}
+}
+
+func TestEveryGuessIsNoted(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,feeder\na1,North\n":            "",
+		"ID,Gateway\n1,a1\n":               `from column "Gateway", since "ID"`,
+		"ID,Gateway EUI\nb1,a1\n":          `those in "Gateway EUI"`,
+		"id,Feeder voltage\na1,11\n":       `"Feeder voltage", name it with --feeder-column`,
+		"id,feeder\na1,North\na2,\n":       "as merged cells do: 1 in all",
+		"id,feeder\na1,North\n\nTotal,1\n": "the first in row 4",
+	} {
+		inventory, err := readInventory(text)
+		if err != nil {
+			t.Fatalf("%q: %v", text, err)
+		}
+		if notes := strings.Join(inventory.Notes, " "); !strings.Contains(notes, want) || (notes == "") != (want == "") {
+			t.Errorf("%q: got %q, want %q", text, notes, want)
+		}
 	}
 }
 
@@ -128,8 +207,17 @@ func TestLimits(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add("id;feeder\n=\"0101\";\"a\nb\"\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if entries, err := read(text); (err == nil) == (len(entries) == 0) {
-			t.Fatalf("got %d entries and error %v", len(entries), err)
+		inventory, err := readInventory(text)
+		if err != nil {
+			return
+		}
+		var file strings.Builder
+		if err := inventory.WriteCSV(&file, newReport(inventory, nil)); err != nil {
+			t.Fatal(err)
+		}
+		lines, err := csv.NewReader(strings.NewReader(file.String())).ReadAll()
+		if err != nil || len(inventory.Entries) == 0 || len(lines) != 1+len(inventory.Entries)+len(inventory.BadRows) {
+			t.Fatalf("%+v gave %d lines, %v", inventory, len(lines), err)
 		}
 	})
 }

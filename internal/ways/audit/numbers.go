@@ -1,9 +1,12 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // A spreadsheet takes an id for a number if it has only decimal digits, or one
@@ -43,21 +46,30 @@ type columnEvidence struct {
 	padded bool
 }
 
-func inspectColumn(rows []row) (column columnEvidence) {
-	for _, row := range rows {
-		if len(row.id) != idDigits {
-			continue
-		}
-		column.padded = true
-		if isDecimal(row.id) && (row.id[0] == '0' || row.id[idDigits-1] != '0') {
-			column.keptAsText = true
-		}
+func (c *columnEvidence) add(cell string) {
+	if len(cell) == idDigits {
+		c.padded = true
+		c.keptAsText = c.keptAsText || isDecimal(cell) && (cell[0] == '0' || cell[idDigits-1] != '0')
 	}
-	return column
+}
+
+// parse reads an id, unless a spreadsheet has changed it.
+func (c *columnEvidence) parse(cell string, trusted bool) (skipplus.ID, error) {
+	if cell == "" {
+		return 0, errors.New("the id is empty, though other cells are filled")
+	}
+	err := checkNotNumber("id", cell)
+	if err == nil && !trusted {
+		err = c.checkLastDigit(cell)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return skipplus.ParseID(cell)
 }
 
 // checkLastDigit refuses an id whose sixteenth digit may have been zeroed.
-func (c columnEvidence) checkLastDigit(cell string) error {
+func (c *columnEvidence) checkLastDigit(cell string) error {
 	if c.keptAsText || len(cell) != idDigits || !isDecimal(cell) {
 		return nil
 	}
@@ -65,11 +77,15 @@ func (c columnEvidence) checkLastDigit(cell string) error {
 		"and no id in the file escaped that; %s, or pass --trust-ids if the ids are right", cell, formatAsText)
 }
 
-// doubt warns of an id that has lost leading zeros. That alone changes nothing,
-// but 01010000000001e2 read as a number looks just the same.
-func (c columnEvidence) doubt(cell string) string {
-	if c.keptAsText || !c.padded || len(cell) >= idDigits || !isDecimal(cell) {
+// doubt warns of a short id. One that has only lost leading zeros is still
+// right, but 01010000000001e2 read as a number looks just the same.
+func (c *columnEvidence) doubt(cell string) string {
+	_, prefix := skipplus.Beginning(cell)
+	switch {
+	case prefix == "":
 		return ""
+	case !c.keptAsText && c.padded && isDecimal(cell):
+		return "the file has " + cell + ": a spreadsheet may have read the id as a number"
 	}
-	return "the file has " + cell + ": a spreadsheet may have read the id as a number"
+	return "the file has only " + cell + ": a short id gains zeros on the left, and does not stand for " + prefix
 }

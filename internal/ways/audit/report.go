@@ -2,23 +2,26 @@ package audit
 
 import (
 	"cmp"
-	"encoding/csv"
-	"io"
 	"slices"
-	"strconv"
-	"strings"
 
 	"fernmoor.example/fernmoor"
 )
 
 // Report is the result of an audit. It marshals as the command's JSON output.
 type Report struct {
+	// Partitioned says that the agent is cut off from most of the fleet. What it does not find is then undecided.
+	Partitioned bool `json:"partitioned,omitempty"`
 	// Total and Feeders count an id once, however many rows repeat it.
 	Total Tally `json:"total"`
 	// Feeders are in the order of their lowest ids.
 	Feeders []Feeder `json:"feeders"`
-	// Gateways has an item for each row of the inventory, in its order.
+	// Gateways has an item for each good row of the inventory, in its order.
 	Gateways []Result `json:"gateways"`
+	BadRows  []BadRow `json:"bad_rows,omitempty"`
+	// Unlisted are live gateways that the inventory lacks, in id order.
+	Unlisted []fernmoor.Peer `json:"unlisted,omitempty"`
+	// Notes say how the file was read, and where Unlisted may fall short.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Tally counts gateways by outcome.
@@ -59,14 +62,15 @@ func (t *Tally) add(outcome Outcome) {
 	}
 }
 
-func newReport(entries []Entry, findings map[fernmoor.ID]Finding) Report {
-	report := Report{Gateways: make([]Result, len(entries))}
+func newReport(inventory *Inventory, findings map[fernmoor.ID]Finding) Report {
+	entries := inventory.Entries
+	report := Report{Gateways: make([]Result, len(entries)), BadRows: inventory.BadRows, Notes: slices.Clone(inventory.Notes)}
 	firstRows := make(map[fernmoor.ID]int, len(entries))
 	feederIndex := map[string]int{}
 	for i, entry := range entries {
 		finding := findings[entry.ID]
 		if finding.Outcome == NotFound {
-			finding.Note = entry.Doubt
+			finding.Note = cmp.Or(finding.Note, entry.Doubt)
 		}
 		report.Gateways[i] = Result{entry.Row, entry.ID, entry.Feeder, finding, firstRows[entry.ID]}
 		if firstRows[entry.ID] != 0 {
@@ -84,42 +88,4 @@ func newReport(entries []Entry, findings map[fernmoor.ID]Finding) Report {
 	}
 	slices.SortFunc(report.Feeders, func(a, b Feeder) int { return cmp.Compare(a.lowestID, b.lowestID) })
 	return report
-}
-
-// WriteCSV writes a line for each row of the inventory. The file survives a
-// spreadsheet: a byte order mark declares UTF-8, ids carry 0x so that they are
-// not taken for numbers, and no cell is a formula. Read accepts it in turn.
-func (r Report) WriteCSV(w io.Writer) error {
-	if _, err := io.WriteString(w, "\ufeff"); err != nil {
-		return err
-	}
-	lines := [][]string{{"row", "id", "feeder", "status", "address", "note", "repeats_row"}}
-	for _, result := range r.Gateways {
-		address, repeats := "", ""
-		if result.Address.IsValid() {
-			address = result.Address.String()
-		}
-		if result.Repeats != 0 {
-			repeats = strconv.Itoa(result.Repeats)
-		}
-		lines = append(lines, []string{
-			strconv.Itoa(result.Row), "0x" + result.ID.String(), asText(result.Feeder),
-			string(result.Outcome), address, asText(result.Note), repeats,
-		})
-	}
-	return csv.NewWriter(w).WriteAll(lines)
-}
-
-// asText puts an apostrophe wherever a spreadsheet could start a formula: at the
-// start of the cell, and after a semicolon, where some locales split cells. It
-// does the same for a name that would be read as a number and lose digits.
-func asText(cell string) string {
-	parts := strings.Split(cell, ";")
-	for i, part := range parts {
-		bare := strings.TrimLeft(part, " \t\r\n\"")
-		if strings.IndexAny(bare, "=+-@") == 0 || (i == 0 && len(part) >= idDigits-1 && isDecimal(strings.Replace(part, "e", "", 1))) {
-			parts[i] = "'" + part
-		}
-	}
-	return strings.Join(parts, ";")
 }

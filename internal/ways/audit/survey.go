@@ -5,38 +5,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
 )
 
-// A page costs the asking gateway a few datagrams and settles every id in its
-// stretch, absent ones too. A lookup costs a datagram or more for one id.
 const (
-	pageLimit    = fernmoor.DefaultLimit
-	pagesAtOnce  = 2
-	pagePasses   = 2
-	minIDsToPage = 8
-	// maxMembersPerID: a page that lists more gateways than this for each id it
-	// settles burdens the fleet more than lookups would.
-	maxMembersPerID = 16
-
-	lookupsAtOnce = 64
-	// budgetShare of the gateway's datagrams goes to lookups, which leaves room for its other clients.
-	budgetShare = 0.25
+	// idsPerPage leaves room in a page for gateways that the inventory lacks.
+	idsPerPage  = fernmoor.DefaultLimit * 7 / 8
+	pagesAtOnce = 2
 )
+
+// errPartial ends the listing of a scope of which the inventory is the smaller part.
+var errPartial = errors.New("the inventory does not cover this scope")
 
 // Directory is what an audit asks: a client of an agent.
 type Directory interface {
 	fernmoor.Pager
-	Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
-	Status(ctx context.Context) (fernmoor.Status, error)
+	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 }
 
 // Outcome is what an audit learned of one id.
@@ -56,7 +48,8 @@ type Finding struct {
 	Note    string         `json:"note,omitempty"`
 }
 
-// survey is one audit in progress.
+// survey is one audit in progress. It lists what the inventory covers, which
+// settles its ids and shows what it lacks, and asks for the rest as batches.
 type survey struct {
 	directory Directory
 	progress  func(done, total int)
@@ -64,48 +57,41 @@ type survey struct {
 
 	mutex    sync.Mutex
 	findings map[fernmoor.ID]Finding
-	// sparse holds the ids that are left to lookups.
-	sparse map[fernmoor.ID]bool
+	unlisted []fernmoor.Peer
+	// caveat, if set, says why unlisted may fall short.
+	caveat      string
+	partitioned bool
 }
 
 // Run asks the directory about every entry, and calls progress, from one
 // goroutine at a time, as distinct ids are settled. If the context ends or the
 // agent fails, it returns that error with a report in which the rest is undecided.
-func Run(ctx context.Context, directory Directory, entries []Entry, progress func(done, total int)) (Report, error) {
-	distinct := make(map[fernmoor.ID]bool, len(entries))
-	for _, entry := range entries {
+func Run(ctx context.Context, directory Directory, inventory *Inventory, progress func(done, total int)) (Report, error) {
+	distinct := make(map[fernmoor.ID]bool, len(inventory.Entries))
+	for _, entry := range inventory.Entries {
 		distinct[entry.ID] = true
 	}
 	s := &survey{
 		directory: directory, progress: progress, ids: slices.Sorted(maps.Keys(distinct)),
-		findings: make(map[fernmoor.ID]Finding, len(distinct)), sparse: map[fernmoor.ID]bool{},
+		findings: make(map[fernmoor.ID]Finding, len(distinct)),
 	}
-	err := s.run(ctx)
+	err := s.listWidest(ctx, inventory.scopes())
+	if err == nil {
+		err = s.lookUp(ctx, s.open())
+	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	for _, id := range s.open() {
 		s.findings[id] = undecided(err)
 	}
-	return newReport(entries, s.findings), err
-}
-
-func (s *survey) run(ctx context.Context) error {
-	status, err := s.directory.Status(ctx)
-	if err != nil {
-		return err
+	report := newReport(inventory, s.findings)
+	report.Partitioned, report.Unlisted = s.partitioned, s.unlisted
+	slices.SortFunc(report.Unlisted, func(a, b fernmoor.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	if s.caveat != "" {
+		report.Notes = append(report.Notes, s.caveat)
 	}
-	if !status.Joined || len(status.Neighbors) == 0 {
-		return &fernmoor.RetryError{Reason: "the agent's gateway is not in touch with the fleet: see 'fernmoor status'"}
-	}
-	// A stretch that was under repair has had time to settle by the second pass.
-	for range pagePasses {
-		dense := slices.DeleteFunc(s.open(), func(id fernmoor.ID) bool { return s.sparse[id] })
-		if err := s.pageAll(ctx, dense); err != nil {
-			return err
-		}
-	}
-	return s.lookUpAll(ctx, s.open(), status.Budget)
+	return report, err
 }
 
 // open returns the ids without a finding, in order. No request may be running.
@@ -113,107 +99,102 @@ func (s *survey) open() []fernmoor.ID {
 	return slices.DeleteFunc(slices.Clone(s.ids), func(id fernmoor.ID) bool { return s.findings[id].Outcome != "" })
 }
 
-func (s *survey) pageAll(ctx context.Context, ids []fernmoor.ID) error {
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(pagesAtOnce)
-	// A batch leaves room in its page for gateways that the inventory lacks.
-	for batch := range slices.Chunk(ids, pageLimit*7/8) {
-		group.Go(func() error { return s.page(groupCtx, batch) })
-	}
-	return group.Wait()
-}
-
-// page settles sorted ids by listing the stretch that they span, for as long as that pays.
-func (s *survey) page(ctx context.Context, ids []fernmoor.ID) error {
-	for len(ids) >= minIDsToPage {
-		if err := ctx.Err(); err != nil {
-			return err
+// listWidest lists the first of the scopes that is not mostly gateways which the inventory lacks.
+func (s *survey) listWidest(ctx context.Context, scopes [][]fernmoor.Range) error {
+	for _, scope := range scopes {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(pagesAtOnce)
+		for _, prefix := range scope {
+			for _, stretch := range tile(prefix, s.ids, idsPerPage) {
+				group.Go(func() error { return s.list(groupCtx, stretch) })
+			}
 		}
-		page, err := s.directory.Range(ctx, fernmoor.Range{From: ids[0], To: ids[len(ids)-1]}, pageLimit)
-		if isRetry(err) {
-			s.settle(ids, page.Gateways, false)
+		var retry *fernmoor.RetryError
+		switch err := group.Wait(); {
+		case errors.Is(err, errPartial):
+			s.unlisted, s.caveat = nil, "The file is part of the fleet, so live gateways that it lacks were sought only in its feeders."
+		case errors.As(err, &retry):
+			// Listing is slow where nothing is sure, and a batch copes with that.
+			s.caveat = "The search for live gateways that the file lacks was not finished: " + retry.Reason + "."
 			return nil
-		}
-		if err != nil {
+		default:
 			return err
 		}
-		covered := len(ids)
-		if page.Next != nil {
-			covered, _ = slices.BinarySearch(ids, *page.Next)
-		}
-		s.settle(ids[:covered], page.Gateways, true)
-		ids = ids[covered:]
-		if covered == 0 || covered*maxMembersPerID < len(page.Gateways) {
-			s.leaveToLookups(ids)
-			break
-		}
 	}
+	s.caveat = "The file is a sample of the fleet, so live gateways that it lacks were not sought."
 	return nil
 }
 
-// settle records which ids are among the members. Only a complete list shows that the others are absent.
-func (s *survey) settle(ids []fernmoor.ID, members []fernmoor.Peer, complete bool) {
-	addresses := make(map[fernmoor.ID]netip.AddrPort, len(members))
-	for _, member := range members {
-		addresses[member.ID] = member.Address
-	}
-	for _, id := range ids {
-		if address, listed := addresses[id]; listed {
-			s.record(id, Finding{Outcome: Found, Address: address})
-		} else if complete {
-			s.record(id, Finding{Outcome: NotFound})
-		}
-	}
-}
-
-func (s *survey) leaveToLookups(ids []fernmoor.ID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, id := range ids {
-		s.sparse[id] = true
-	}
-}
-
-func (s *survey) lookUpAll(ctx context.Context, ids []fernmoor.ID, budget fernmoor.Budget) error {
-	gap := budget.RoundMs * float64(time.Millisecond) / (budgetShare * float64(max(budget.Datagrams, 1)))
-	pace := time.NewTicker(max(time.Duration(gap), time.Microsecond))
-	defer pace.Stop()
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupsAtOnce)
-	for _, id := range ids {
-		select {
-		case <-pace.C:
-			group.Go(func() error { return s.lookUp(groupCtx, id) })
-		case <-groupCtx.Done():
-			return cmp.Or(group.Wait(), ctx.Err())
-		}
-	}
-	return group.Wait()
-}
-
-func (s *survey) lookUp(ctx context.Context, id fernmoor.ID) error {
-	found, err := s.directory.Lookup(ctx, id)
-	switch {
-	case err == nil:
-		s.record(id, Finding{Outcome: Found, Address: found.Gateway.Address})
-	case errors.Is(err, fernmoor.ErrNotFound):
-		s.record(id, Finding{Outcome: NotFound})
-	case isRetry(err):
-		s.record(id, undecided(err))
-	default:
+func (s *survey) list(ctx context.Context, stretch fernmoor.Range) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
+	for page, err := range fernmoor.Pages(ctx, s.directory, stretch) {
+		covered := stretch
+		if page.Next != nil && err == nil {
+			covered.To, stretch.From = *page.Next-1, *page.Next
+		}
+		if err := cmp.Or(s.settle(covered, page, err == nil), err); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func (s *survey) record(id fernmoor.ID, finding Finding) {
+// settle records which ids are on a page. Only a complete one shows that the others are absent.
+func (s *survey) settle(covered fernmoor.Range, page fernmoor.Page, complete bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.findings[id] = finding
+	for _, member := range page.Gateways {
+		if _, listed := slices.BinarySearch(s.ids, member.ID); listed {
+			s.record(fernmoor.Result{ID: member.ID, Gateway: fernmoor.Record{Peer: member}, Caveats: page.Caveats})
+		} else {
+			s.unlisted = append(s.unlisted, member)
+		}
+	}
+	for _, id := range within(s.ids, covered) {
+		if complete && s.findings[id].Outcome == "" {
+			s.record(fernmoor.Result{ID: id, Err: fernmoor.ErrNotFound, Caveats: page.Caveats})
+		}
+	}
+	if len(s.unlisted) > max(len(s.ids), fernmoor.DefaultLimit) {
+		return errPartial
+	}
+	return nil
+}
+
+func (s *survey) lookUp(ctx context.Context, ids []fernmoor.ID) error {
+	for part := range slices.Chunk(ids, fernmoor.MaxBatch) {
+		for result, err := range s.directory.Lookups(ctx, fernmoor.Batch{IDs: part}) {
+			if err != nil {
+				return err
+			}
+			s.record(result)
+		}
+	}
+	return nil
+}
+
+func (s *survey) record(result fernmoor.Result) {
+	s.partitioned = s.partitioned || result.Partitioned
+	s.findings[result.ID] = findingOf(result)
 	s.progress(len(s.findings), len(s.ids))
 }
 
-func isRetry(err error) bool { return errors.As(err, new(*fernmoor.RetryError)) }
+func findingOf(result fernmoor.Result) Finding {
+	switch {
+	case result.Err == nil:
+		return Finding{Outcome: Found, Address: result.Gateway.Address}
+	case !errors.Is(result.Err, fernmoor.ErrNotFound):
+		return undecided(result.Err)
+	case result.Partitioned:
+		return Finding{Outcome: Undecided, Note: "not reachable from the agent, which is itself cut off"}
+	}
+	if i := slices.IndexFunc(result.Silent, func(p fernmoor.Peer) bool { return p.ID == result.ID }); i >= 0 {
+		return Finding{Outcome: NotFound, Note: "it has lately gone silent at " + result.Silent[i].Address.String()}
+	}
+	return Finding{Outcome: NotFound}
+}
 
 func undecided(cause error) Finding {
 	var retry *fernmoor.RetryError

@@ -4,16 +4,15 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
-// agent gives the fake a client's Status, and can fail after some pages.
+// agent is a fake that fails after some pages.
 type agent struct {
 	*directorytest.Fake
 	failAfterPages int64
@@ -21,10 +20,8 @@ type agent struct {
 
 var errAgentGone = errors.New("the agent is gone")
 
-func (a agent) Status(context.Context) (fernmoor.Status, error) { return a.Self, nil }
-
 func (a agent) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
-	if a.failAfterPages > 0 && a.Pages.Load() >= a.failAfterPages {
+	if a.Pages.Load() >= a.failAfterPages {
 		return fernmoor.Page{}, errAgentGone
 	}
 	return a.Fake.Range(ctx, r, limit)
@@ -37,21 +34,15 @@ func inventoryOf(members []fernmoor.Peer, every int) (entries []Entry) {
 	return entries
 }
 
-// audit runs on a fake clock, and returns how long the pacing made it take.
-func audit(t *testing.T, directory Directory, entries []Entry) (report Report, took time.Duration, err error) {
-	synctest.Test(t, func(t *testing.T) {
-		start := time.Now()
-		report, err = Run(t.Context(), directory, entries, func(int, int) {})
-		took = time.Since(start)
-	})
-	return report, took, err
+func audit(t *testing.T, directory Directory, entries []Entry) (Report, error) {
+	return Run(t.Context(), directory, &Inventory{Entries: entries, feederBits: DefaultFeederBits}, func(int, int) {})
 }
 
 func TestWholeFleetTakesPagesNotLookups(t *testing.T) {
 	fleet := directorytest.NewFake(1500, 40)
 	entries := inventoryOf(fleet.Members, 1)
 	fleet.Remove(directorytest.FeederID(1, 1), directorytest.FeederID(2, 40), directorytest.FeederID(1500, 40))
-	report, _, err := audit(t, agent{Fake: fleet}, entries)
+	report, err := audit(t, fleet, entries)
 	if want := (Tally{Found: 59997, NotFound: 3}); err != nil || report.Total != want {
 		t.Fatalf("got %+v, %v; want %+v", report.Total, err, want)
 	}
@@ -61,22 +52,34 @@ func TestWholeFleetTakesPagesNotLookups(t *testing.T) {
 	if got := report.Gateways[1]; got.Address != fleet.Members[0].Address {
 		t.Errorf("second row: %+v", got)
 	}
-	if fleet.Pages.Load() > 300 || fleet.Lookups.Load() > minIDsToPage {
-		t.Errorf("took %d pages and %d lookups", fleet.Pages.Load(), fleet.Lookups.Load())
+	if fleet.Pages.Load() > 300 || fleet.Singles.Load() > 0 {
+		t.Errorf("took %d pages and %d lookups", fleet.Pages.Load(), fleet.Singles.Load())
 	}
 }
 
-func TestSampleTakesPacedLookupsNotTheWholeFleet(t *testing.T) {
+func TestSampleTakesABatchNotTheWholeFleet(t *testing.T) {
 	fleet := directorytest.NewFake(1500, 40)
-	report, took, err := audit(t, agent{Fake: fleet}, inventoryOf(fleet.Members, 100))
-	if err != nil || report.Total != (Tally{Found: 600}) {
-		t.Fatalf("got %+v, %v", report.Total, err)
+	report, err := audit(t, fleet, inventoryOf(fleet.Members, 100))
+	if err != nil || report.Total != (Tally{Found: 600}) || len(report.Unlisted) > 0 || !strings.Contains(report.Notes[0], "sample") {
+		t.Fatalf("got %+v, %q, %v", report.Total, report.Notes, err)
 	}
-	if listed := fleet.Listed.Load(); listed > 1000 {
+	if listed := fleet.Listed.Load(); listed > int64(len(fleet.Members)/20) {
 		t.Errorf("pages listed %d gateways to settle 600", listed)
 	}
-	if rate := float64(fleet.Lookups.Load()) / took.Seconds(); rate > 80.01 {
-		t.Errorf("%.0f lookups a second, of a budget of 320", rate)
+}
+
+func TestLiveGatewaysThatTheFileLacksAreReported(t *testing.T) {
+	fleet := directorytest.NewFake(100, 40)
+	m := fleet.Members
+	for name, c := range map[string]struct{ listed, lacking []fernmoor.Peer }{
+		"the ends and a whole feeder": {slices.Concat(m[1:400], m[440:3999]), slices.Concat(m[:1], m[400:440], m[3999:])},
+		"one feeder":                  {m[40:79], m[79:80]},
+		"two feeders far apart":       {slices.Concat(m[1:40], m[3960:3999]), slices.Concat(m[:1], m[3999:])},
+	} {
+		report, err := audit(t, fleet, inventoryOf(c.listed, 1))
+		if err != nil || report.Total != (Tally{Found: len(c.listed)}) || !slices.Equal(report.Unlisted, c.lacking) {
+			t.Errorf("%s: got %+v, %v, %v", name, report.Total, report.Unlisted, err)
+		}
 	}
 }
 
@@ -86,7 +89,7 @@ func TestOnlyWhatIsUnsureStaysUndecided(t *testing.T) {
 	unsure, absent := directorytest.FeederID(2, 5), directorytest.FeederID(3, 5)
 	fleet.Remove(unsure, absent)
 	fleet.Repairing = []fernmoor.Range{fernmoor.Prefix(unsure, 16)}
-	report, _, err := audit(t, agent{Fake: fleet}, entries)
+	report, err := audit(t, fleet, entries)
 	if err != nil || report.Total != (Tally{Found: 58, NotFound: 1, Undecided: 1}) {
 		t.Fatalf("got %+v, %v", report.Total, err)
 	}
@@ -97,44 +100,70 @@ func TestOnlyWhatIsUnsureStaysUndecided(t *testing.T) {
 
 func TestFindingsSurviveALostAgent(t *testing.T) {
 	fleet := directorytest.NewFake(100, 40)
-	report, _, err := audit(t, agent{fleet, 3}, inventoryOf(fleet.Members, 1))
+	report, err := audit(t, agent{fleet, 3}, inventoryOf(fleet.Members, 1))
 	if total := report.Total; !errors.Is(err, errAgentGone) || total.Found == 0 || total.NotFound != 0 || total.All() != 4000 {
 		t.Fatalf("got %+v, %v", total, err)
 	}
 }
 
-func TestIsolatedAgentIsNotAsked(t *testing.T) {
-	fleet := directorytest.NewFake(1, 10)
-	fleet.Self.Neighbors = nil
-	report, _, err := audit(t, agent{Fake: fleet}, inventoryOf(fleet.Members, 1))
-	if !isRetry(err) || report.Total != (Tally{Undecided: 10}) || fleet.Pages.Load()+fleet.Lookups.Load() != 0 {
+func TestCutOffAgentDeniesNobody(t *testing.T) {
+	fleet := directorytest.NewFake(4, 40)
+	entries := inventoryOf(fleet.Members, 1)
+	fleet.Members, fleet.Partitioned = fleet.Members[:2], true
+	if report, err := audit(t, fleet, entries); err != nil || !report.Partitioned || report.Total != (Tally{Found: 2, Undecided: 158}) {
 		t.Fatalf("got %+v, %v", report.Total, err)
 	}
 }
 
 func TestRepeatedIDCountsOnceAndKeepsItsRow(t *testing.T) {
-	report := newReport([]Entry{{Row: 2, ID: 7}, {Row: 3, ID: 7}}, map[fernmoor.ID]Finding{7: {Outcome: Found}})
+	report := newReport(&Inventory{Entries: []Entry{{Row: 2, ID: 7}, {Row: 3, ID: 7}}}, map[fernmoor.ID]Finding{7: {Outcome: Found}})
 	if report.Total.All() != 1 || report.Gateways[1].Repeats != 2 {
 		t.Fatalf("got %+v", report)
 	}
 }
 
+func csvOf(t *testing.T, text string, unlisted ...fernmoor.Peer) string {
+	inventory, err := readInventory(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var file strings.Builder
+	report := newReport(inventory, nil)
+	report.Unlisted = unlisted
+	if err := inventory.WriteCSV(&file, report); err != nil {
+		t.Fatal(err)
+	}
+	return file.String()
+}
+
 func TestCSVHoldsNoFormulaAndReadsBack(t *testing.T) {
-	for feeder, want := range map[string]string{
-		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@SUM(A1)": "'@SUM(A1)", "a;=1+1": "a;'=1+1",
+	for cell, want := range map[string]string{
+		"=1+1": "'=1+1", "+1+1": "'+1+1", "-1+1": "'-1+1", "@SUM(A1)": "'@SUM(A1)", "a;=1+1": "a;'=1+1",
 		"0101000000000000": "'0101000000000000", "North-East": "North-East",
 	} {
-		var file strings.Builder
-		entry := Entry{Row: 2, ID: 0x1234567890123450, Feeder: feeder}
-		if err := newReport([]Entry{entry}, nil).WriteCSV(&file); err != nil {
-			t.Fatal(err)
+		file := csvOf(t, "id,feeder,"+cell+"\n0x1234567890123450,"+cell+","+cell)
+		lines, err := csv.NewReader(strings.NewReader(file)).ReadAll()
+		if err != nil || lines[1][2] != want || lines[0][7] != want || lines[1][7] != want {
+			t.Errorf("%q: got %q, %v; want %q", cell, lines, err, want)
 		}
-		lines, err := csv.NewReader(strings.NewReader(file.String())).ReadAll()
-		if err != nil || lines[1][2] != want {
-			t.Errorf("feeder %q: got %q, %v; want %q", feeder, lines, err, want)
-		}
-		if again, err := read(file.String()); err != nil || again[0].ID != entry.ID {
+		if again, err := read(file); err != nil || again[0].ID != 0x1234567890123450 {
 			t.Errorf("read back %+v, %v", again, err)
 		}
+	}
+}
+
+func TestCSVKeepsTheUsersColumns(t *testing.T) {
+	live := directorytest.NewFake(1, 2).Members[1]
+	file := csvOf(t, "ID,Gateway ID,Feeder,Status,Longitude\n1,0101000000000001,North,in service,-3.19\n2,TBD,North,planned\nTotal,2\n", live)
+	const want = "\ufeff" + `row,id,feeder,status,address,note,repeats_row,ID (inventory),Gateway ID,Status (inventory),Longitude
+2,0x0101000000000001,North,,,,,1,'0101000000000001,in service,-3.19
+3,,North,bad_row,,"id ""TBD"" holds 't', which is not a hex digit",,2,TBD,planned,
+,0x0101000000000002,0101000000000000/16,unlisted,10.0.0.2:7470,,,,0x0101000000000002,,
+`
+	if file != want {
+		t.Errorf("got\n%s", file)
+	}
+	if again, err := readInventory(file); err != nil || len(again.Entries) != 2 || again.Entries[1].ID != live.ID || again.Entries[1].Feeder == "North" {
+		t.Errorf("read back %+v, %v", again, err)
 	}
 }

@@ -4,85 +4,70 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
+	"unicode"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
 // maxTitleRows is how far down the column names may stand.
 const maxTitleRows = 50
 
-// Column names as columnKey gives them, the most telling first: beside
-// "gateway id", a plain "id" is usually a record number.
-var (
-	idColumnNames     = []string{"gatewayid", "id", "gateway"}
-	feederColumnNames = []string{"feeder", "feedername", "feederid"}
-	separators        = []rune{',', ';', '\t', '|'}
-)
+var separators = []rune{',', ';', '\t', '|'}
 
-// row holds the two cells of a data row that matter.
+// table is a file as rows of cells. It keeps only the text, and reads that again for each use.
+type table struct {
+	text      string
+	separator rune
+	// headerRow is zero for a plain list, which has no names.
+	headerRow int
+	names     []string
+	// failure is why the rows ended early, if they did.
+	failure error
+}
+
+// row is a data row. Its cells last until the next is read.
 type row struct {
-	number     int
-	id, feeder string
+	number int
+	cells  []string
 }
 
-// layout says where those cells are. A plain list has no header row.
-type layout struct {
-	separator              rune
-	headerRow              int
-	idColumn, feederColumn int
-}
-
-func readRows(file io.Reader, idColumn string) ([]row, error) {
-	text, err := readText(file)
-	if err != nil {
-		return nil, err
-	}
-	layout, err := findLayout(text, idColumn)
-	if err != nil {
-		return nil, err
-	}
-	var rows []row
-	records := newRecordReader(text, layout.separator)
-	for {
-		number, cells, err := records.next()
-		switch {
-		case errors.Is(err, io.EOF):
-			return rows, nil
-		case err != nil:
-			return nil, err
-		case number <= layout.headerRow || filled(cells) == 0:
-			continue
-		case layout.headerRow == 0 && strings.HasPrefix(cells[0], "#"):
-			continue
-		case layout.headerRow == 0 && filled(cells) > 1:
-			return nil, fmt.Errorf("row %d has several cells, but no column is named id: "+
-				"add a header row, or name the column with --column", number)
-		case len(rows) == MaxRows:
-			return nil, fmt.Errorf("the file has more than %d rows: split it", MaxRows)
+// rows yields those below the header that hold anything.
+func (t *table) rows() iter.Seq[row] {
+	return func(yield func(row) bool) {
+		records := newRecordReader(t.text, t.separator)
+		for {
+			number, cells, err := records.next()
+			switch {
+			case errors.Is(err, io.EOF):
+				return
+			case err != nil:
+				t.failure = err
+				return
+			case number <= t.headerRow || filled(cells) == 0:
+			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#"):
+			case !yield(row{number, cells}):
+				return
+			}
 		}
-		rows = append(rows, row{number, cellAt(cells, layout.idColumn), cellAt(cells, layout.feederColumn)})
 	}
 }
 
 func readText(file io.Reader) (string, error) {
-	saved, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	saved, err := io.ReadAll(io.LimitReader(textfile.Decode(file), MaxFileBytes+1))
 	if err != nil {
 		return "", err
 	}
 	if len(saved) > MaxFileBytes {
 		return "", fmt.Errorf("the file is larger than %d MiB: split it, or keep only the id and feeder columns", MaxFileBytes>>20)
 	}
-	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(saved))
-	if err != nil {
-		return "", err
-	}
+	text := string(saved)
 	if strings.HasPrefix(text, "PK\x03\x04") || strings.HasPrefix(text, "\xd0\xcf\x11\xe0") {
 		return "", errors.New(`the file is a workbook, not text: save the sheet as "CSV UTF-8"`)
 	}
-	text = strings.ReplaceAll(strings.ReplaceAll(text, "\r\n", "\n"), "\r", "\n")
+	text = textfile.UnixLines(text)
 	number := 0
 	for line := range strings.Lines(text) {
 		if number++; len(line) > MaxLineBytes {
@@ -92,73 +77,51 @@ func readText(file io.Reader) (string, error) {
 	return text, nil
 }
 
-// findLayout looks for the header row under each separator, and takes the one
-// with the most telling name for its ids.
-func findLayout(text, idColumn string) (layout, error) {
-	names := idColumnNames
-	if idColumn != "" {
-		names = []string{columnKey(idColumn)}
-	}
-	for _, name := range names {
+// findTable looks under each separator for a header row with one of these keys, the first that it can. Without one the file is a list.
+func findTable(text string, keys []string) *table {
+	for _, key := range keys {
 		for _, separator := range separators {
-			number, keys := findHeader(text[:min(len(text), MaxLineBytes)], separator, name)
-			if number == 0 {
-				continue
+			if number, names := findHeader(text[:min(len(text), MaxLineBytes)], separator, key); number > 0 {
+				return &table{text: text, separator: separator, headerRow: number, names: names}
 			}
-			column := slices.Index(keys, name)
-			if slices.Contains(keys[column+1:], name) {
-				return layout{}, fmt.Errorf("row %d has two columns named %q: rename one", number, name)
-			}
-			return layout{separator, number, column, indexOfFirst(keys, feederColumnNames)}, nil
 		}
 	}
-	if idColumn != "" {
-		return layout{}, fmt.Errorf("no column is named %q in the first %d rows", idColumn, maxTitleRows)
-	}
-	return listLayout(text), nil
-}
-
-// listLayout reads one id a line, which a spreadsheet may follow with empty cells.
-func listLayout(text string) layout {
-	list := layout{separator: ',', feederColumn: -1}
+	// A spreadsheet may follow each id of a list with empty cells.
 	for line := range strings.Lines(text) {
 		if i := strings.IndexAny(line, ";\t"); i >= 0 && !strings.HasPrefix(line, "#") {
-			list.separator = rune(line[i])
-			break
+			return &table{text: text, separator: rune(line[i])}
 		}
 	}
-	return list
+	return &table{text: text, separator: ','}
 }
 
 // findHeader returns the first row that has a column with this key, or zero.
-func findHeader(text string, separator rune, key string) (number int, keys []string) {
+func findHeader(text string, separator rune, key string) (number int, names []string) {
 	records := newRecordReader(text, separator)
 	for {
 		number, cells, err := records.next()
 		if err != nil || number > maxTitleRows {
 			return 0, nil
 		}
-		for i, cell := range cells {
-			cells[i] = columnKey(cell)
-		}
-		if slices.Contains(cells, key) {
+		if indexOf(cells, key) >= 0 && !strings.HasPrefix(cells[indexOf(cells, key)], "# ") {
 			return number, cells
 		}
 	}
 }
 
-var keyCleaner = strings.NewReplacer(" ", "", "\u00a0", "", "_", "", "-", "")
-
-// columnKey makes "Gateway ID" and "gateway_id" the same name.
-func columnKey(name string) string { return keyCleaner.Replace(strings.ToLower(name)) }
-
-func indexOfFirst(keys, wanted []string) int {
-	for _, key := range wanted {
-		if i := slices.Index(keys, key); i >= 0 {
-			return i
+// columnKey makes "Feeder No." and "feeder_no" the same name. It keeps
+// separators, or a row that was split at the wrong one could pass for a name.
+func columnKey(name string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) || slices.Contains(separators, r) {
+			return unicode.ToLower(r)
 		}
-	}
-	return -1
+		return -1
+	}, name)
+}
+
+func indexOf(names []string, key string) int {
+	return slices.IndexFunc(names, func(name string) bool { return columnKey(name) == key })
 }
 
 func cellAt(cells []string, column int) string {

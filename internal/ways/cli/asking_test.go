@@ -20,6 +20,8 @@ func stormyFleet() *directorytest.Fake {
 	fleet.Profiles[directorytest.FeederID(1, 7)] = fernmoor.Profile{
 		Name: "<b>=1+1", Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"\u202eevil"},
 	}
+	fleet.Profiles[directorytest.FeederID(1, 299)] = fernmoor.Profile{Tags: []string{"recloser"}}
+	fleet.Silent = []fernmoor.Peer{{ID: directorytest.FeederID(1, 0x200), Address: fleet.Members[0].Address}}
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Explanation: "Another key.", NextStep: "Compare them."}}
 	return fleet
 }
@@ -57,27 +59,47 @@ func TestAskingCommands(t *testing.T) {
 		{"lookup 0101000000000008 --trace", exitOK, "hop 1 0101000000000002 hop 2 0101000000000008"},
 		{"lookup 0101000000000008 --json", exitOK, `{"status":"found","gateway":{"id":"0101000000000008","address":"10.0.0.8:7470"},"hops":2}`},
 		{"lookup ff", exitNotFound, "00000000000000ff not found"},
-		{"lookup ff --json", exitNotFound, `{"status":"not_found"}`},
+		{"lookup 00000000000000ff --json", exitNotFound, `{"status":"not_found"}`},
+		{"lookup 0101", exitNotFound, "asked for 0000000000000101. For the gateways whose ids begin so: fernmoor range 0101000000000000/16"},
+		{"lookup 0101 --json", exitNotFound, `"suggestion":"0101000000000000/16"`},
+		{"lookup 0101 0000 0000 0008", exitOK, "10.0.0.8:7470"},
+		{"lookup 0101000000000200", exitNotFound, "0101000000000200 has gone silent at 10.0.0.1:7470"},
+		{"lookup 0101000000000200 --json", exitNotFound, `{"status":"not_found","silent":[{"id":"0101000000000200",`},
 		{"lookup 010300000000ffff --json", exitRetry, `{"status":"retry","reason":"that part`},
 		{"lookup north", exitUsage, "not a hex digit"},
 		{"lookup ff --timeout 2m", exitUsage, "at most 1m0s"},
 		{"lookup ff --api nowhere", exitUsage, "neither HOST:PORT nor"},
 
 		{"range 0101000000000000/16", exitOK, "0101000000000100 10.0.1.0:7470 0101000000000101 10.0.1.1:7470"},
-		{"range 0101000000000000/16 --json", exitOK, `{"id":"010100000000012c","address":"10.0.1.44:7470"}],"next":null}`},
-		{"range 0 ff --json", exitOK, `{"status":"complete","gateways":[],"next":null}`},
+		{"range 0101000000000000/16 --json", exitOK, `{"id":"010100000000012c","address":"10.0.1.44:7470"}],"next":null,"silent":[{`},
+		{"range 0101000000000000 / 16", exitOK, "10.0.1.44:7470 0101000000000200 has gone silent"},
+		{"range 0101 0000 0000 0002 0101 0000 0000 0003", exitOK, "10.0.0.3:7470"},
+		{"range 0101 0102", exitOK, "fernmoor range 0101000000000000 0102ffffffffffff"},
+		{"range 0101", exitUsage, "did you mean 0101000000000000/16"},
+		{"range 0101000000000000/16 --profile", exitOK, `10.0.0.7:7470 <b>=1+1 dnp3=20000 #"\u202eevil" 0101000000000008`},
+		{"range 0101000000000000/16 --tag recloser --json", exitOK, `"gateways":[{"id":"010100000000012b","address":"10.0.1.43:7470","tags":["recloser"]}]`},
+		{"range 0/0 --tag recloser", exitRetry, "ffffffffffffffff --tag 'recloser'"},
+		{"range 0 00000000000000ff --json", exitOK, `{"status":"complete","gateways":[],"next":null}`},
 		{"range 0 ff", exitOK, "There is no gateway"},
 		{"range 0/0", exitRetry, "Go on with: fernmoor range 01020000000000d5 ffffffffffffffff"},
-		{"range 0/0 --json", exitRetry, `"next":"01020000000000d5"}`},
+		{"range 0/0 --json", exitRetry, `"next":"01020000000000d5"`},
 		{"range 0101/16", exitUsage, "did you mean 0101000000000000/16"},
 		{"range ff 0", exitUsage, "swap them"},
 
+		{"lookups 0101000000000007 0101000000000008", exitOK, "0101000000000007 10.0.0.7:7470 0101000000000008 10.0.0.8:7470"},
+		{"lookups 0101000000000007 0102 --profile", exitNotFound, "range 0102000000000000/16 0101000000000007 10.0.0.7:7470 <b>=1+1"},
+		{"lookups 0102 010300000000ffff --json", exitRetry, `{"id":"010300000000ffff","status":"retry","reason":"that part`},
+		{"lookups 1 north", exitUsage, "not a hex digit"},
+
+		{"status", exitOK, "version 1.2.3"},
 		{"status", exitOK, "Warning (wrong_key): Another key. Next step: Compare them."},
 		{"status --neighbors", exitOK, "0101000000000002 10.0.0.2:7470 2 80.0 ms"},
 		{"status --json", exitOK, `"joined":true`},
 
 		{"audit " + saved(t, "0101000000000001\n"), exitOK, "0101000000000000/16 1 0 0"},
 		{"audit " + absent, exitNotFound, `3 010100000000ffff "=North\x1b[2J" not found 2 in all: 1 found, 1 not found, 0 undecided.`},
+		{"audit " + saved(t, "id\n0101000000000001\nTBD\nTotal\n"), exitUsage, `NOT AUDITED 3 id "TBD"`},
+		{"audit " + saved(t, "0101\n"), exitNotFound, "does not stand for 0101000000000000/16"},
 		{"audit --csv " + absent, exitNotFound, "3,0x010100000000ffff,'=North"},
 		{"audit --json " + absent, exitNotFound, `{"total":{"found":1,"not_found":1,"undecided":0}`},
 		{"audit " + saved(t, "ff\n010300000000ffff\n"), exitRetry, "undecided: that part of the directory is being repaired"},
@@ -104,4 +126,24 @@ func TestAskingNamesWhatIsMissing(t *testing.T) {
 	server.Close()
 	expect("lookup ff", exitFailure, "Start the agent")
 	expect("audit "+saved(t, "ff"), exitFailure, "Start the agent")
+}
+
+func TestCutOffAgentSaysSoAndGivesWayToAnother(t *testing.T) {
+	island := stormyFleet()
+	island.Members, island.Partitioned = island.Members[:2], true
+	cutOff := httptest.NewServer(api.Handler(api.Config{Directory: island}))
+	defer cutOff.Close()
+	whole := httptest.NewServer(api.Handler(api.Config{Directory: stormyFleet()}))
+	defer whole.Close()
+	for command, code := range map[string]int{
+		"lookup 0101000000000009": exitNotFound, "lookups 0101000000000009": exitNotFound,
+		"range 0101000000000008/61": exitOK, "audit " + saved(t, "0101000000000009"): exitRetry,
+	} {
+		if got, output := askAgent(t, cutOff.URL, command); got != code || !strings.Contains(output, cutOffText) {
+			t.Errorf("%s: exit code %d, %s", command, got, output)
+		}
+		if got, output := askAgent(t, cutOff.URL, command+" --json --api "+whole.URL); got != exitOK || !strings.Contains(output, "10.0.0.9:7470") {
+			t.Errorf("%s, with a second agent: exit code %d, %.300s", command, got, output)
+		}
+	}
 }

@@ -7,6 +7,7 @@ func commands() []*cobra.Command {
 		newAgentCommand(),
 		newKeygenCommand(),
 		newLookupCommand(),
+		newLookupsCommand(),
 		newRangeCommand(),
 		newStatusCommand(),
 		newAuditCommand(),

@@ -20,17 +20,18 @@ import (
 
 // connection holds the flags of every command that asks an agent.
 type connection struct {
-	address, tokenFile, caFile string
-	timeout                    time.Duration
-	json                       bool
+	addresses         []string
+	tokenFile, caFile string
+	timeout           time.Duration
+	json              bool
 }
 
 // askingCommand gives a command those flags, and a client made from them.
 // A timeout that is already set is that flag's default.
 func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	flags := command.Flags()
-	flags.StringVar(&c.address, "api", cmp.Or(os.Getenv("FERNMOOR_API"), client.DefaultAddress),
-		"the agent's `HOST:PORT` or URL [$FERNMOOR_API]")
+	flags.StringSliceVar(&c.addresses, "api", strings.Split(cmp.Or(os.Getenv("FERNMOOR_API"), client.DefaultAddress), ","),
+		"the agent's `HOST:PORT` or URL; repeat it for agents to fail over to [$FERNMOOR_API]")
 	flags.StringVar(&c.tokenFile, "token-file", os.Getenv("FERNMOOR_TOKEN_FILE"),
 		"`FILE` that holds the agent's token [$FERNMOOR_TOKEN_FILE, or the token itself in $FERNMOOR_TOKEN]")
 	flags.StringVar(&c.caFile, "ca-file", os.Getenv("FERNMOOR_CA_FILE"),
@@ -52,7 +53,14 @@ func (c *connection) open() (*client.Client, error) {
 	if c.timeout <= 0 || c.timeout > fernmoor.MaxTimeout {
 		return nil, fmt.Errorf("--timeout %s must be above zero and at most %s", c.timeout, fernmoor.MaxTimeout)
 	}
-	config := client.Config{Address: c.address, Token: os.Getenv("FERNMOOR_TOKEN"), Timeout: c.timeout}
+	config := client.Config{Token: os.Getenv("FERNMOOR_TOKEN"), Timeout: c.timeout}
+	for i, address := range c.addresses {
+		if address = strings.TrimSpace(address); i == 0 {
+			config.Address = address
+		} else {
+			config.Fallbacks = append(config.Fallbacks, address)
+		}
+	}
 	if c.tokenFile != "" {
 		text, err := textfile.Read(c.tokenFile)
 		if err != nil {

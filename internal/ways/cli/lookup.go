@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 func newLookupCommand() *cobra.Command {
@@ -19,10 +21,11 @@ func newLookupCommand() *cobra.Command {
 		Use:               "lookup ID",
 		Short:             "Find the gateway with an id",
 		Example:           "  fernmoor lookup 0101000000000007\n  fernmoor lookup 0101:0000:0000:0007 --trace",
-		Args:              cobra.ExactArgs(1),
+		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
-		id, err := fernmoor.ParseID(args[0])
+		typed := strings.Join(args, " ") // An id may be written in groups.
+		id, err := fernmoor.ParseID(typed)
 		if err != nil {
 			return err
 		}
@@ -33,27 +36,17 @@ func newLookupCommand() *cobra.Command {
 		found, err := lookup(cmd.Context(), id)
 		switch {
 		case flags.json:
-			return cmp.Or(printFoundJSON(cmd.OutOrStdout(), found, err), err)
+			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), err)
 		case errors.Is(err, fernmoor.ErrNotFound):
-			return fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
+			err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
+			return withRemarks(err, remarks(found.Caveats, answer.ForAbsent(typed)))
 		case err != nil:
-			return err
+			return withRemarks(err, remarks(found.Caveats, answer.Advice{}))
 		}
 		return printFound(cmd.OutOrStdout(), found, trace)
 	})
 	command.Flags().BoolVar(&trace, "trace", false, "show the gateways that the lookup passed")
 	return command
-}
-
-func printFoundJSON(w io.Writer, found fernmoor.Found, err error) error {
-	body := struct {
-		outcome
-		*fernmoor.Found
-	}{outcome: outcomeOf(err, "found")}
-	if err == nil {
-		body.Found = &found
-	}
-	return printJSON(w, body)
 }
 
 func printFound(w io.Writer, found fernmoor.Found, trace bool) error {

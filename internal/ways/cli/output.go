@@ -2,7 +2,6 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,27 +11,8 @@ import (
 	"text/tabwriter"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
-
-// outcome begins JSON output as it begins the HTTP API's answers.
-type outcome struct {
-	Status string `json:"status"`
-	Reason string `json:"reason,omitempty"`
-}
-
-// outcomeOf names the end of a request: success if there is no error.
-func outcomeOf(err error, success string) outcome {
-	var retry *fernmoor.RetryError
-	switch {
-	case err == nil:
-		return outcome{Status: success}
-	case errors.Is(err, fernmoor.ErrNotFound):
-		return outcome{Status: "not_found"}
-	case errors.As(err, &retry):
-		return outcome{"retry", retry.Reason}
-	}
-	return outcome{"error", err.Error()}
-}
 
 func printJSON(w io.Writer, value any) error { return json.NewEncoder(w).Encode(value) }
 
@@ -57,4 +37,32 @@ func printProfile(table io.Writer, profile fernmoor.Profile) {
 	for _, tag := range profile.Tags {
 		fmt.Fprintf(table, "tag\t%s\n", printable(tag))
 	}
+}
+
+const cutOffText = "The agent's gateway is cut off from most of the fleet, so this holds only for its own side. See 'fernmoor status'."
+
+// remarks returns a line for each thing that a reader of a negative or partial answer should know.
+func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
+	var lines strings.Builder
+	if caveats.Partitioned {
+		fmt.Fprintln(&lines, cutOffText)
+	}
+	for _, peer := range caveats.Silent {
+		fmt.Fprintf(&lines, "%s has gone silent at %s.\n", peer.ID, peer.Address)
+	}
+	if advice.Hint != "" {
+		fmt.Fprintln(&lines, advice.Hint)
+	}
+	if advice.Suggestion != "" {
+		fmt.Fprintf(&lines, "For the gateways whose ids begin so: fernmoor range %s\n", advice.Suggestion)
+	}
+	return lines.String()
+}
+
+// withRemarks puts lines below an error's message.
+func withRemarks(err error, lines string) error {
+	if lines == "" {
+		return err
+	}
+	return fmt.Errorf("%w\n%s", err, strings.TrimSuffix(lines, "\n"))
 }

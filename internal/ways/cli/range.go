@@ -3,73 +3,138 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"fmt"
-	"io"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
+
+type recordPage = fernmoor.PageOf[fernmoor.Record]
+
+type rangeFlags struct {
+	connection
+	profiles bool
+	tag      string
+}
 
 func newRangeCommand() *cobra.Command {
 	// A long list has many pages, so each gets time for several tries.
-	flags := connection{timeout: client.DefaultTimeout}
-	return askingCommand(&cobra.Command{
+	f := rangeFlags{connection: connection{timeout: client.DefaultTimeout}}
+	command := askingCommand(&cobra.Command{
 		Use:   "range {PREFIX | FROM TO}",
 		Short: "List the gateways of a feeder, or of any stretch of ids",
 		Long: "List the gateways with a prefix, written ID/BITS, or from one id to another, both included.\n" +
 			"The list is complete only if the exit code is 0.",
-		Example:           "  fernmoor range 0101000000000000/16\n  fernmoor range 0101000000000001 01010000000000ff",
-		Args:              cobra.RangeArgs(1, 2),
+		Example: "  fernmoor range 0101000000000000/16\n  fernmoor range 0101000000000001 01010000000000ff\n" +
+			"  fernmoor range 0101000000000000/16 --tag recloser",
+		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
-		r, err := parseRangeArguments(args)
-		if err != nil {
-			return err
-		}
-		if flags.json {
-			return printRangeJSON(cmd.Context(), cmd.OutOrStdout(), agent, r)
-		}
-		return printRange(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr(), agent, r)
-	})
+	}, &f.connection, f.run)
+	command.Flags().BoolVar(&f.profiles, "profile", false, "show each gateway's name, ports and tags")
+	command.Flags().StringVar(&f.tag, "tag", "", "list only the gateways with this `TAG`, with their profiles")
+	return command
 }
 
-func parseRangeArguments(args []string) (fernmoor.Range, error) {
-	if len(args) == 1 {
-		return fernmoor.ParsePrefix(args[0])
+func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
+	typed, r, err := parseRangeArguments(args)
+	if err != nil {
+		return err
 	}
-	return fernmoor.ParseRange(args[0], args[1])
+	pages := fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) {
+		if f.profiles || f.tag != "" {
+			return agent.Records(cmd.Context(), rest, 0, f.tag)
+		}
+		page, err := agent.Range(cmd.Context(), rest, 0)
+		records := recordPage{Next: page.Next, Caveats: page.Caveats}
+		for _, peer := range page.Gateways {
+			records.Gateways = append(records.Gateways, fernmoor.Record{Peer: peer})
+		}
+		return records, err
+	})
+	if !f.json {
+		return f.print(cmd, pages, typed, r)
+	}
+	var all recordPage
+	for page, pageErr := range pages {
+		all.Gateways, all.Next, err = append(all.Gateways, page.Gateways...), page.Next, pageErr
+		addCaveats(&all.Caveats, page.Caveats)
+	}
+	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err)
 }
 
-func printRange(ctx context.Context, stdout, stderr io.Writer, pager fernmoor.Pager, r fernmoor.Range) error {
-	lines, count := bufio.NewWriter(stdout), 0
-	for page, err := range fernmoor.Pages(ctx, pager, r) {
-		for _, peer := range page.Gateways {
-			fmt.Fprintf(lines, "%s  %s\n", peer.ID, peer.Address)
+// parseRangeArguments puts together what a shell has split: ids written in groups, and spaces around a slash.
+func parseRangeArguments(args []string) (typed []string, r fernmoor.Range, err error) {
+	if whole := strings.Join(args, " "); strings.Contains(whole, "/") || len(args)%2 == 1 {
+		r, err = fernmoor.ParsePrefix(whole)
+		return []string{whole}, r, err
+	}
+	typed = []string{strings.Join(args[:len(args)/2], " "), strings.Join(args[len(args)/2:], " ")}
+	r, err = fernmoor.ParseRange(typed[0], typed[1])
+	return typed, r, err
+}
+
+func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {
+	all.Silent = append(all.Silent, more.Silent...)
+	all.Partitioned = all.Partitioned || more.Partitioned
+}
+
+func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error], typed []string, r fernmoor.Range) error {
+	lines, count := bufio.NewWriter(cmd.OutOrStdout()), 0
+	var caveats fernmoor.Caveats
+	for page, err := range pages {
+		for _, record := range page.Gateways {
+			fmt.Fprintln(lines, recordLine(record))
 		}
 		count += len(page.Gateways)
+		addCaveats(&caveats, page.Caveats)
 		if err != nil && count > 0 {
-			err = fmt.Errorf("%w\nThe list may lack gateways from %s on. Go on with: fernmoor range %[2]s %s", err, *page.Next, r.To)
+			err = fmt.Errorf("%w\nThe list may lack gateways from %s on. Go on with: fernmoor range %[2]s %s%s", err, *page.Next, r.To, f.filter())
 		}
 		if err := cmp.Or(lines.Flush(), err); err != nil {
-			return err
+			return withRemarks(err, remarks(caveats, answer.Advice{}))
 		}
 	}
+	var advice answer.Advice
 	if count == 0 {
-		fmt.Fprintf(stderr, "There is no gateway from %s to %s in this part of the network.\n", r.From, r.To)
+		tagged := ""
+		if f.tag != "" {
+			tagged = fmt.Sprintf(" with tag %q", f.tag)
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "There is no gateway%s from %s to %s in this part of the network.\n", tagged, r.From, r.To)
+		advice = answer.ForAbsent(typed...)
 	}
+	fmt.Fprint(cmd.ErrOrStderr(), remarks(caveats, advice))
 	return nil
 }
 
-func printRangeJSON(ctx context.Context, w io.Writer, pager fernmoor.Pager, r fernmoor.Range) (err error) {
-	all := fernmoor.Page{Gateways: []fernmoor.Peer{}}
-	for page, pageErr := range fernmoor.Pages(ctx, pager, r) {
-		all.Gateways, all.Next, err = append(all.Gateways, page.Gateways...), page.Next, pageErr
+// filter returns the flags that ask the same of another range.
+func (f *rangeFlags) filter() string {
+	switch {
+	case f.tag != "":
+		return " --tag '" + strings.ReplaceAll(f.tag, "'", `'\''`) + "'"
+	case f.profiles:
+		return " --profile"
 	}
-	return cmp.Or(printJSON(w, struct {
-		outcome
-		fernmoor.Page
-	}{outcomeOf(err, "complete"), all}), err)
+	return ""
+}
+
+func recordLine(record fernmoor.Record) string {
+	parts := []string{record.ID.String(), record.Address.String()}
+	if record.Name != "" {
+		parts = append(parts, printable(record.Name))
+	}
+	for _, service := range slices.Sorted(maps.Keys(record.Ports)) {
+		parts = append(parts, fmt.Sprintf("%s=%d", printable(service), record.Ports[service]))
+	}
+	for _, tag := range record.Tags {
+		parts = append(parts, "#"+printable(tag))
+	}
+	return strings.Join(parts, "  ")
 }

@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 
 func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error {
 	table := newTable(w)
-	fmt.Fprintf(table, "id\t%s\naddress\t%s\nnetwork\t%s\n", status.ID, status.Address, printable(status.Network))
+	fmt.Fprintf(table, "id\t%s\naddress\t%s\nnetwork\t%s\nversion\t%s\n", status.ID, status.Address, printable(status.Network), printable(status.Version))
 	printProfile(table, status.Profile)
 	fmt.Fprintf(table, "state\t%s\n", describeState(status))
 	fmt.Fprintf(table, "neighbors\t%d stable, %d temporary, %d lost\n", len(status.Neighbors), status.Temporary, status.Lost)

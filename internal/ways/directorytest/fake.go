@@ -5,6 +5,7 @@ package directorytest
 import (
 	"cmp"
 	"context"
+	"iter"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -22,11 +23,15 @@ type Fake struct {
 	Profiles map[fernmoor.ID]fernmoor.Profile
 	// Repairing lists stretches about which nothing is sure.
 	Repairing []fernmoor.Range
+	// Silent are gateways that have stopped answering, in id order.
+	Silent []fernmoor.Peer
+	// Partitioned marks every not-found and complete page.
+	Partitioned bool
 	// Self is what Status returns.
 	Self fernmoor.Status
 
-	// Lookups and Pages count requests, and Listed the gateways in all pages.
-	Lookups, Pages, Listed atomic.Int64
+	// Singles and Pages count requests, and Listed the gateways in all pages.
+	Singles, Pages, Listed atomic.Int64
 }
 
 // FeederID returns the id of a gateway in the layout of NewFake. Both numbers start at 1.
@@ -46,7 +51,7 @@ func NewFake(feeders, gatewaysEach int) *Fake {
 		}
 	}
 	fake.Self = fernmoor.Status{
-		ID: fake.Members[0].ID, Bits: "8000000000000000", Network: "fernmoor", Address: fake.Members[0].Address,
+		ID: fake.Members[0].ID, Bits: "8000000000000000", Network: "fernmoor", Version: "1.2.3", Address: fake.Members[0].Address,
 		Joined: true, Stable: true,
 		Neighbors: []fernmoor.Neighbor{{Peer: fake.Members[1], Level: 2, RoundTripMs: 80}},
 		Budget:    fernmoor.Budget{RoundMs: 100, Datagrams: 32, Peak: 9},
@@ -72,12 +77,27 @@ func (f *Fake) unsure(r fernmoor.Range) error {
 	return nil
 }
 
+func (f *Fake) caveats(r fernmoor.Range) fernmoor.Caveats {
+	silent := slices.DeleteFunc(slices.Clone(f.Silent), func(p fernmoor.Peer) bool { return !r.Contains(p.ID) })
+	return fernmoor.Caveats{Silent: silent, Partitioned: f.Partitioned && f.unsure(r) == nil}
+}
+
+// Silence takes gateways out of the fleet, and remembers them.
+func (f *Fake) Silence(ids ...fernmoor.ID) {
+	for _, id := range ids {
+		i, _ := f.search(id)
+		f.Silent = append(f.Silent, f.Members[i])
+	}
+	f.Remove(ids...)
+}
+
 // Lookup finds a member in two hops.
 func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error) {
-	f.Lookups.Add(1)
+	f.Singles.Add(1)
 	i, found := f.search(id)
 	if !found {
-		return fernmoor.Found{}, cmp.Or(f.unsure(fernmoor.Range{From: id, To: id}), fernmoor.ErrNotFound)
+		r := fernmoor.Range{From: id, To: id}
+		return fernmoor.Found{Caveats: f.caveats(r)}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
 	}
 	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2}, nil
 }
@@ -106,11 +126,39 @@ func (f *Fake) Range(_ context.Context, r fernmoor.Range, limit int) (fernmoor.P
 		page.Gateways = append(page.Gateways, f.Members[i])
 	}
 	f.Listed.Add(int64(len(page.Gateways)))
+	page.Caveats = f.caveats(r)
 	err := f.unsure(r)
 	if err != nil {
 		page.Next = nil
 	}
 	return page, err
+}
+
+// Records is Range with profiles.
+func (f *Fake) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
+	page, err := f.Range(ctx, r, limit)
+	records := fernmoor.PageOf[fernmoor.Record]{Next: page.Next, Caveats: page.Caveats}
+	for _, member := range page.Gateways {
+		if profile := f.Profiles[member.ID]; tag == "" || slices.Contains(profile.Tags, tag) {
+			records.Gateways = append(records.Gateways, fernmoor.Record{Peer: member, Profile: profile})
+		}
+	}
+	return records, err
+}
+
+// Lookups looks the ids up in turn.
+func (f *Fake) Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
+	return func(yield func(fernmoor.Result, error) bool) {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(batch.IDs))) {
+			found, err := f.Lookup(ctx, id)
+			if !batch.Profiles {
+				found.Gateway.Profile = fernmoor.Profile{}
+			}
+			if !yield(fernmoor.Result{ID: id, Err: err, Gateway: found.Gateway, Caveats: found.Caveats}, nil) {
+				return
+			}
+		}
+	}
 }
 
 // Status returns Self.

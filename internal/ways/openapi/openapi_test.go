@@ -1,10 +1,16 @@
 package openapi_test
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -15,6 +21,10 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
+
+const jsonLines = "application/x-ndjson"
+
+var refusals = []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestEntityTooLarge}
 
 // contract sends requests to the real handler, and checks each exchange against the document that it serves.
 type contract struct {
@@ -27,6 +37,7 @@ type contract struct {
 
 func newContract(t *testing.T, fleet *directorytest.Fake) *contract {
 	handler := api.Handler(api.Config{Directory: fleet, Token: func() string { return "secret" }})
+	openapi3filter.RegisterBodyDecoder(jsonLines, openapi3filter.JSONBodyDecoder)
 	served := httptest.NewRecorder()
 	handler.ServeHTTP(served, httptest.NewRequest(http.MethodGet, "/openapi.json", nil))
 	document, err := openapi3.NewLoader().LoadFromData(served.Body.Bytes())
@@ -43,17 +54,24 @@ func newContract(t *testing.T, fleet *directorytest.Fake) *contract {
 	return &contract{t, handler, document, map[string]bool{}}
 }
 
+// expect takes a path, and after a space the body of a batch.
 func (c *contract) expect(code int, target string, headers ...string) {
 	c.t.Helper()
-	request := httptest.NewRequest(http.MethodGet, target, nil)
+	path, body, _ := strings.Cut(target, " ")
+	request := httptest.NewRequest(http.MethodGet, path, strings.NewReader(body))
+	if strings.HasPrefix(path, "/v1/lookups") {
+		request.Method = http.MethodPost
+		request.Header.Set("Content-Type", "application/json")
+	}
 	request.Header.Set("Authorization", "Bearer secret")
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	response := httptest.NewRecorder()
 	c.handler.ServeHTTP(response, request)
+	request.Body = io.NopCloser(strings.NewReader(body))
 	if response.Code != code {
-		c.t.Errorf("%s: got %d %s, want %d", target, response.Code, response.Body, code)
+		c.t.Errorf("%.80s: got %d %s, want %d", target, response.Code, response.Body, code)
 	}
 	if err := c.validate(request, response); err != nil {
 		c.t.Errorf("%s: %v", target, err)
@@ -72,13 +90,20 @@ func (c *contract) validate(request *http.Request, response *httptest.ResponseRe
 	c.seen[route.Path+" "+strconv.Itoa(response.Code)] = true
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
 	asked := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
-	if err := openapi3filter.ValidateRequest(c.t.Context(), asked); err != nil && response.Code != http.StatusBadRequest {
+	if err := openapi3filter.ValidateRequest(c.t.Context(), asked); err != nil && !slices.Contains(refusals, response.Code) {
 		return fmt.Errorf("the server took a request that the document forbids: %w", err)
 	}
 	answered := &openapi3filter.ResponseValidationInput{
 		RequestValidationInput: asked, Status: response.Code, Header: response.Header(), Options: options,
 	}
-	return openapi3filter.ValidateResponse(c.t.Context(), answered.SetBodyBytes(response.Body.Bytes()))
+	bodies := slices.Values([][]byte{response.Body.Bytes()})
+	if response.Header().Get("Content-Type") == jsonLines {
+		bodies = bytes.Lines(response.Body.Bytes())
+	}
+	for body := range bodies {
+		err = errors.Join(err, openapi3filter.ValidateResponse(c.t.Context(), answered.SetBodyBytes(body)))
+	}
+	return err
 }
 
 func TestServerKeepsToTheDocument(t *testing.T) {
@@ -87,22 +112,30 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	fleet.Self.Profile = fernmoor.Profile{Name: "North", Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"recloser"}}
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Peer: fleet.Members[1].Address}, {Code: "isolated"}}
 	fleet.Profiles[fleet.Self.ID] = fleet.Self.Profile
+	fleet.Silence(directorytest.FeederID(1, 4), directorytest.FeederID(2, 4))
+	fleet.Partitioned = true
 	c := newContract(t, fleet)
 
 	for target, code := range map[string]int{
-		"/v1/gateways/0101000000000001?trace=true&timeout=500ms": 200,
-		"/v1/gateways/0x0101000000000002":                        200,
-		"/v1/gateways/ff":                                        404,
-		"/v1/gateways/01020000000000ff":                          503,
-		"/v1/gateways/north":                                     400,
-		"/v1/gateways/ff?timeout=61s":                            400,
-		"/v1/gateways?prefix=0101000000000000/16&limit=2":        200,
-		"/v1/gateways?from=0&to=ff":                              200,
-		"/v1/gateways?prefix=0102000000000000/16":                503,
-		"/v1/gateways?prefix=0101/16":                            400,
-		"/v1/status":                                             200,
-		"/readyz":                                                200,
-		"/metrics":                                               200,
+		"/v1/gateways/0101000000000001?trace=true&timeout=500ms":               200,
+		"/v1/gateways/0x0101000000000002":                                      200,
+		"/v1/gateways/ff":                                                      404,
+		"/v1/gateways/01020000000000ff":                                        503,
+		"/v1/gateways/north":                                                   400,
+		"/v1/gateways/ff?timeout=61s":                                          400,
+		"/v1/gateways?prefix=0101000000000000/16&limit=2":                      200,
+		"/v1/gateways?from=0&to=ff":                                            200,
+		"/v1/gateways?prefix=0102000000000000/16":                              503,
+		"/v1/gateways?prefix=0101/16":                                          400,
+		"/v1/gateways/0101000000000004":                                        404,
+		"/v1/gateways/0102000000000004":                                        503,
+		"/v1/gateways?prefix=0101000000000000/16&include=profile&tag=recloser": 200,
+		`/v1/lookups?include=profile {"ids":["0101000000000001","0101000000000004","0102000000000004","ff"]}`: 200,
+		`/v1/lookups {"ids":["north"]}`:             400,
+		"/v1/lookups " + strings.Repeat(" ", 4<<20): 413,
+		"/v1/status": 200,
+		"/readyz":    200,
+		"/metrics":   200,
 	} {
 		c.expect(code, target)
 	}
@@ -115,7 +148,7 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	for path, item := range c.document.Paths.Map() {
 		c.expect(401, path, "Authorization", "Bearer wrong")
 		c.expect(403, path, "Sec-Fetch-Site", "cross-site")
-		for code := range item.Get.Responses.Map() {
+		for code := range cmp.Or(item.Get, item.Post).Responses.Map() {
 			if !c.seen[path+" "+code] {
 				t.Errorf("%s documents %s, which never occurred", path, code)
 			}

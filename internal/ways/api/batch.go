@@ -1,0 +1,75 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/ways/answer"
+)
+
+const (
+	// maxBatchBytes holds a full batch in any spelling, indented.
+	maxBatchBytes = 48 * fernmoor.MaxBatch
+	// stalledReader is how long one line may wait for the caller to read.
+	stalledReader = 30 * time.Second
+)
+
+// lookups streams a line for each id. The status is sent before any is answered, so a stream that breaks off shows only by its missing lines.
+func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
+	q, queryErr := parseQuery(r, "timeout", "include")
+	timeout, timeoutErr := q.timeout()
+	profiles, includeErr := q.profiles()
+	if err := cmp.Or(queryErr, timeoutErr, includeErr); err != nil {
+		fail(w, err)
+		return
+	}
+	var body struct {
+		IDs []string `json:"ids"`
+	}
+	if !decode(w, r, maxBatchBytes, &body) {
+		return
+	}
+	batch, short, err := parseBatch(body.IDs)
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	batch.Profiles, batch.Timeout = profiles, timeout
+
+	setHeaders(w, "application/x-ndjson")
+	control, lines := http.NewResponseController(w), json.NewEncoder(w)
+	_ = control.SetReadDeadline(time.Time{}) // The batch outlasts the time allowed for its body.
+	if control.Flush() != nil {
+		return
+	}
+	for result, err := range h.Directory.Lookups(r.Context(), batch) {
+		_ = control.SetWriteDeadline(time.Now().Add(stalledReader)) // A writer without deadlines cannot stall.
+		if err != nil || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
+			return
+		}
+	}
+}
+
+// parseBatch also returns the spellings of the short ids, for advice if they are not found.
+func parseBatch(texts []string) (batch fernmoor.Batch, short map[fernmoor.ID]string, err error) {
+	if texts == nil {
+		return batch, nil, invalid.Errorf(`ids is missing: send {"ids":["0101000000000007"]}`)
+	}
+	batch.IDs, short = make([]fernmoor.ID, len(texts)), map[fernmoor.ID]string{}
+	if err := batch.Check(); err != nil {
+		return batch, nil, err
+	}
+	for i, text := range texts {
+		if batch.IDs[i], err = fernmoor.ParseID(text); err != nil {
+			return batch, nil, invalid.Errorf("ids[%d]: %w", i, err)
+		}
+		if len(text) < len("0x0123456789abcdef") && text != batch.IDs[i].String() {
+			short[batch.IDs[i]] = text
+		}
+	}
+	return batch, short, nil
+}

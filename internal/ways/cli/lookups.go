@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/ways/answer"
+)
+
+func newLookupsCommand() *cobra.Command {
+	var flags connection
+	var profiles bool
+	command := askingCommand(&cobra.Command{
+		Use:   "lookups [ID...]",
+		Short: "Find many gateways, and print a line for each as it is answered",
+		Long: fmt.Sprintf("Find up to %d gateways. Without arguments, the ids are read from standard input, one a line.\n", fernmoor.MaxBatch) +
+			"For a spreadsheet's file, use 'fernmoor audit'.",
+		Example:           "  fernmoor lookups 0101000000000007 0102000000000003\n  fernmoor lookups --json < ids.txt",
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
+		typed, ids, err := readIDs(args, cmd.InOrStdin())
+		if err != nil {
+			return usageError(err)
+		}
+		var unsure, absent error
+		for result, err := range agent.Lookups(cmd.Context(), fernmoor.Batch{IDs: ids, Profiles: profiles, Timeout: flags.timeout}) {
+			if err == nil {
+				err = printResult(cmd.OutOrStdout(), typed[result.ID], result, flags.json)
+			}
+			if err != nil {
+				return err
+			}
+			if errors.Is(result.Err, fernmoor.ErrNotFound) {
+				absent = reported(result.Err)
+			} else if result.Err != nil {
+				unsure = reported(result.Err)
+			}
+		}
+		return cmp.Or(unsure, absent)
+	})
+	command.Flags().BoolVar(&profiles, "profile", false, "show each gateway's name, ports and tags, which is slower")
+	return command
+}
+
+// readIDs returns the ids, and how each was typed.
+func readIDs(texts []string, input io.Reader) (typed map[fernmoor.ID]string, ids []fernmoor.ID, err error) {
+	if len(texts) == 0 {
+		lines := bufio.NewScanner(textfile.Decode(input))
+		for len(texts) <= fernmoor.MaxBatch && lines.Scan() {
+			if line := strings.TrimSpace(lines.Text()); line != "" {
+				texts = append(texts, line)
+			}
+		}
+		if err := lines.Err(); err != nil {
+			return nil, nil, fmt.Errorf("standard input is not one id a line: %w", err)
+		}
+	}
+	if len(texts) == 0 || len(texts) > fernmoor.MaxBatch {
+		return nil, nil, fmt.Errorf("give from 1 to %d ids", fernmoor.MaxBatch)
+	}
+	typed = map[fernmoor.ID]string{}
+	for _, text := range texts {
+		id, err := fernmoor.ParseID(text)
+		if err != nil {
+			return nil, nil, err
+		}
+		ids, typed[id] = append(ids, id), text
+	}
+	return typed, ids, nil
+}
+
+func printResult(w io.Writer, typed string, result fernmoor.Result, asJSON bool) (err error) {
+	switch {
+	case asJSON:
+		return printJSON(w, answer.Line(typed, result))
+	case result.Err == nil:
+		_, err = fmt.Fprintln(w, recordLine(result.Gateway))
+		return err
+	}
+	var advice answer.Advice
+	if errors.Is(result.Err, fernmoor.ErrNotFound) {
+		advice = answer.ForAbsent(typed)
+	}
+	parts := strings.Split(remarks(result.Caveats, advice), "\n")
+	_, err = fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("%s  %v  %s", result.ID, result.Err, strings.Join(parts, " "))))
+	return err
+}
