@@ -36,6 +36,24 @@ comes of that meeting for another link's delay. So it is now handled that much l
 window spans both links (677f710). A gateway is visited once for most datagrams instead of twice. Random draws fall in another
 order, so seeds from before that commit replay differently. [What a gateway costs](gateway-cost.md) has the figures.
 
+### Where the time goes
+
+A datagram costs 3.7 µs of `storm` at 200 gateways, and about 9.5 µs at 3,000: most of a large run is the core's
+state missing the cache. The simulator's own code is about a tenth of a profile. `storm` at 3,000 on one worker, run side by side, twice:
+
+| Change | CPU-seconds | Verdict |
+|---|---|---|
+| None | 28.2, 28.6 | |
+| Reuse datagram buffers, last in first out | 25.7, 26.8 | Kept |
+| Profile-guided build | 29.1, 30.8 | No gain. Only a build flag, so it has no commit |
+| None, on four workers | 34.6 | So a sweep does better with many trials than with many workers |
+
+### Shared channels
+
+A feeder's gateways meet in one queue, which breaks their independence within a window. Giving each a fixed share
+of the rate would hide what matters, that a burst of one delays the others. Making the channel a hop of its own would
+halve every window. So its members live in one shard, and run in time order. Real gateways would need a queue across processes, so real runs refuse such a link.
+
 ## Warm-up
 
 - **Introduce the true neighbors** (the last commit with it is ad98675), or **plant them**. Hearsay
@@ -44,7 +62,9 @@ order, so seeds from before that commit replay differently. [What a gateway cost
 - A wrong guess: we first demanded one pass in which all ranges over the line were complete. At
   60,000 that is 1,875 ranges, one of which nearly always times out, and the run never began. Now only
   the missing ones are asked for again.
-- That failed run held 8.8 GB live and peaked at 18.6 GiB under Go's default collector. With the
+- That still kept a large fleet with poor radios from starting, since some range was always refused, and so hid the very
+  failure that the run was for. A warm-up now demands only that all have joined, and the record shows the rest.
+- The first failed run held 8.8 GB live and peaked at 18.6 GiB under Go's default collector. With the
   collector at 35% for large fleets, and planting, `calm` at 60,000 peaks at 10 GiB.
 
 ## What the chaos search judges
