@@ -115,29 +115,25 @@ func newGraphsCommand() *cobra.Command {
 func searchAll(command *cobra.Command, count int, trial func(int) error, replay func(int) string) error {
 	sim.PrepareHeap(0)
 	out, lastProgress, made, failed := command.OutOrStdout(), time.Now(), 0, 0
-	wrong, denied := 0, 0
+	var byGravity [chaos.Gravities]int
 	chaos.Search(command.Context(), count, trial, func(index int, err error) {
-		made++
-		if errors.Is(err, chaos.ErrWrongAnswer) {
-			wrong++
-		} else if errors.Is(err, chaos.ErrFalseDenial) {
-			denied++
-		}
-		if err != nil && replay == nil {
+		if made++; err != nil {
 			failed++
-			fmt.Fprintln(out, "FAILED:", err)
-		} else if err != nil {
-			failed++
-			headline, _, _ := strings.Cut(err.Error(), "\n")
-			fmt.Fprintf(out, "FAILED: %s\n    replay: %s\n", headline, replay(index))
+			gravity := chaos.GravityOf(err)
+			byGravity[gravity]++
+			if headline, _, _ := strings.Cut(err.Error(), "\n"); replay != nil {
+				fmt.Fprintf(out, "FAILED: %v: %s\n    replay: %s\n", gravity, headline, replay(index))
+			} else {
+				fmt.Fprintln(out, "FAILED:", err)
+			}
 		}
 		if time.Since(lastProgress) >= chaosProgressPause {
 			lastProgress = time.Now()
 			fmt.Fprintf(command.ErrOrStderr(), "%d of %d runs, %d failed\n", made, count, failed)
 		}
 	})
-	fmt.Fprintf(out, "%d runs, %d failed: %d with a wrong answer, %d with a false denial, %d otherwise\n",
-		made, failed, wrong, denied, failed-wrong-denied)
+	fmt.Fprintf(out, "%d runs, %d failed: %d with a wrong answer, %d with a false denial, %d with breakage, %d with refusals alone\n",
+		made, failed, byGravity[chaos.WrongAnswer], byGravity[chaos.FalseDenial], byGravity[chaos.Breakage], byGravity[chaos.Refusal])
 	if failed > 0 {
 		return errBroken
 	}

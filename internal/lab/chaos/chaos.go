@@ -6,11 +6,9 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"runtime/debug"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -28,12 +26,6 @@ const (
 	Garbage Mode = "garbage"
 	// Clean has joins, restarts, crashes and pauses, and demands every promise.
 	Clean Mode = "clean"
-)
-
-// The gravest failures, which a run's error wraps.
-var (
-	ErrWrongAnswer = errors.New("wrong answer")
-	ErrFalseDenial = errors.New("false denial")
 )
 
 // Run plays one seed, with some of the given varieties, and describes what broke.
@@ -59,7 +51,7 @@ func Run(mode Mode, seed uint64, log io.Writer, varieties ...Variety) (err error
 	if err := player.Close(); err != nil {
 		return err
 	}
-	return errors.Join(judge(plan, recorded.Bytes()), repairErr)
+	return gravestFirst(append(judge(plan, recorded.Bytes()), repairErr)...)
 }
 
 // recoverInto makes a panic in the core a finding like any other.
@@ -87,25 +79,24 @@ func play(player *sim.Player, plan *plan) error {
 	return quiet.demandRepair()
 }
 
-func judge(plan *plan, recorded []byte) error {
+func judge(plan *plan, recorded []byte) (findings []error) {
 	part, err := record.FromBytes(recorded)
 	if err != nil {
-		return err
+		return []error{err}
 	}
 	verdict, err := check.Run(plan.scenario, part)
 	if err != nil {
-		return err
+		return []error{err}
 	}
-	var wrong, denied, broken []error
+	gravities := map[report.Kind]Gravity{report.Wrong: WrongAnswer, report.Denial: FalseDenial, report.Refusal: Refusal}
 	for _, v := range verdict.Violations {
-		switch err := fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail); {
-		case v.Kind == report.Wrong:
-			wrong = append(wrong, fmt.Errorf("%w: %w", ErrWrongAnswer, err))
-		case v.Kind == report.Denial && plan.mischief.MaxHoldUp <= briefHoldUp:
-			denied = append(denied, fmt.Errorf("%w: %w", ErrFalseDenial, err))
-		case plan.mode == Clean || v.Promise == "P1" || v.Promise == "P5":
-			broken = append(broken, err)
+		gravity, isAnswer := gravities[v.Kind]
+		if !isAnswer {
+			gravity = Breakage
+		}
+		if plan.mode == Clean || v.Promise == "P1" || v.Promise == "P5" || gravity == FalseDenial && plan.mischief.MaxHoldUp <= briefHoldUp {
+			findings = append(findings, finding{fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail), gravity})
 		}
 	}
-	return errors.Join(slices.Concat(wrong, denied, broken)...)
+	return findings
 }

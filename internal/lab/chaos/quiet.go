@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -29,8 +28,6 @@ const (
 	idleBytesPerSecond   = 400
 	idleWakeupsPerSecond = 10
 )
-
-var errRefused = errors.New("refusal")
 
 // tie says that one gateway has held the address of another.
 type tie struct{ holder, held *sim.Node }
@@ -174,9 +171,9 @@ func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration)
 			want = gateway.Answer{Outcome: gateway.Found, Gateway: target.Pointer()}
 		}
 		if got := call.Answer; got.Outcome != want.Outcome || got.Gateway != want.Gateway {
-			kind := cmp.Or(map[gateway.Outcome]error{gateway.Found: ErrWrongAnswer, gateway.NotFound: ErrFalseDenial}[got.Outcome], errRefused)
-			return fmt.Errorf("%w in a settled fleet: %v looked up %v: %v %v (%s), want %v",
-				kind, call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome)
+			gravity := map[gateway.Outcome]Gravity{gateway.Found: WrongAnswer, gateway.NotFound: FalseDenial, gateway.Retry: Refusal}[got.Outcome]
+			return finding{fmt.Errorf("in a settled fleet, %v looked up %v: %v %v (%s), want %v",
+				call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome), gravity}
 		}
 	}
 	return nil
