@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 
@@ -27,4 +28,12 @@ func Fingerprint(pointer wire.Pointer) uint32 {
 		sum ^= sum >> 29
 	}
 	return uint32(sum * 0x9e3779b97f4a7c15 >> 32)
+}
+
+// ComparePointers orders pointers by id, and then by address.
+func ComparePointers(a, b wire.Pointer) int {
+	if a.ID != b.ID {
+		return cmp.Compare(a.ID, b.ID)
+	}
+	return a.Address.Compare(b.Address)
 }

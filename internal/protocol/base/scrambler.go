@@ -2,6 +2,7 @@ package base
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -53,9 +54,24 @@ func (s Scrambler) Challenge() Challenge {
 	return Challenge{Nonce: uint32(s.Either(0)), Tries: uint8(s.Either(0)), FirstAt: s.Time(), LastAt: s.Time(), Deaf: s.Time()}
 }
 
+// Disorder swaps two entries of a table, half the time, and as often puts a double of one anywhere.
+func Disorder[Table ~[]Entry, Entry any](s Scrambler, table Table, double func(Entry) Entry) Table {
+	if len(table) > 0 && s.Flag() {
+		i, j := s.IntN(len(table)), s.IntN(len(table))
+		table[i], table[j] = table[j], table[i]
+	}
+	if len(table) > 0 && s.Flag() {
+		table = slices.Insert(table, s.IntN(len(table)+1), double(table[s.IntN(len(table))]))
+	}
+	return table
+}
+
 // Scramble sets the common state to junk. It may withdraw a join, but never makes one up, since the driver is told of each.
 func (s *Self) Scramble(junk Scrambler) {
 	s.Bits, s.RepairAt, s.AuditAt = skipplus.Bits(junk.Either(uint64(s.Bits))), junk.Time(), junk.Time()
+	for _, code := range [...]WarningCode{WarnDuplicateID, WarnOverBudget} {
+		s.warnings[code] = raised{junk.Time(), junk.Pointer().Address}
+	}
 	if s.Joined && junk.Flag() {
 		s.Joined = false
 		s.Notice(Event{Kind: EventUnjoined})

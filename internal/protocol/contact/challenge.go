@@ -115,7 +115,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Nonce == 0 {
 		return
 	}
-	if m.Knock && m.Joined && !c.table.Wants(from.ID, c.self.BitsOf(from.ID)) {
+	if m.Knock && m.Joined && !c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
 		// A seed is knocked on for ever, and keeps nothing of it. If the two are apart, the echo lets the caller join them.
 		// A busy one stays silent, and is knocked on again.
 		if c.pacer.Waiting(pacer.Chores) == 0 && len(c.leads.entries) <= maxAnsweredCallers {
@@ -128,7 +128,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Neighbor && m.Nonce&base.TryMask >= base.BriefTries {
 		// It is on its way to a verdict, and cannot wait its turn among the callers.
 		reply := c.NewSync(m.Nonce)
-		reply.At, reply.Wanted = from.Address, c.table.Wants(from.ID, c.self.BitsOf(from.ID))
+		reply.At, reply.Wanted = from.Address, c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID))
 		c.pacer.Post(pacer.Chores, from.Address, &reply)
 	}
 	if l := c.addLead(from.Pointer, caller); l != nil {

@@ -65,6 +65,7 @@ func (c *Contacts) prove(from *session.Sender, joined bool, standing standing, r
 	switch {
 	case old == nil:
 	case old.Address == from.Address:
+		c.leads.remove(from.Pointer)
 		return
 	case old.Boot == from.Boot && old.Confirmed || old.Doubted:
 		c.table.Remove(old, overlay.Moved)
@@ -76,7 +77,7 @@ func (c *Contacts) prove(from *session.Sender, joined bool, standing standing, r
 		return
 	}
 	bits := c.self.BitsOf(from.ID)
-	if !c.table.Wants(from.ID, bits) {
+	if !c.table.Rule().Wants(from.ID, bits) {
 		l := c.insertLead(from.Pointer, standing)
 		l.direct, l.alive, l.dueAt, c.leads.changed = false, true, c.self.Now, true
 		return

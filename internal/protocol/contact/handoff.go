@@ -52,7 +52,7 @@ func (co *Courier) handOff(share pacer.Share, keep bool, chosen func(*lead) bool
 		if keep && !co.pacer.MaySend(l.dueAt, share) {
 			continue
 		}
-		if heir := co.table.Heir(l.ID); heir != nil {
+		if heir := co.table.Rule().Heir(l.ID); heir != nil {
 			if batches == nil {
 				batches = map[*overlay.Neighbor][]*lead{}
 			}

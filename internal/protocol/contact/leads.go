@@ -1,7 +1,6 @@
 package contact
 
 import (
-	"cmp"
 	"iter"
 	"net/netip"
 	"slices"
@@ -76,15 +75,8 @@ type leadTable struct {
 	outage skipplus.Range
 }
 
-func comparePointers(a, b wire.Pointer) int {
-	if a.ID != b.ID {
-		return cmp.Compare(a.ID, b.ID)
-	}
-	return a.Address.Compare(b.Address)
-}
-
 func (t *leadTable) search(pointer wire.Pointer) (int, bool) {
-	return slices.BinarySearchFunc(t.entries, pointer, func(l *lead, p wire.Pointer) int { return comparePointers(l.Pointer, p) })
+	return slices.BinarySearchFunc(t.entries, pointer, func(l *lead, p wire.Pointer) int { return base.ComparePointers(l.Pointer, p) })
 }
 
 func (t *leadTable) find(pointer wire.Pointer) *lead {
@@ -200,7 +192,7 @@ func (c *Contacts) isNews(pointer wire.Pointer, bits skipplus.Bits) bool {
 	if pointer.ID == c.self.ID {
 		return pointer.Address != c.port.Address()
 	}
-	return c.table.Wants(pointer.ID, bits) && c.table.Neighbors.At(pointer) == nil
+	return c.table.Rule().Wants(pointer.ID, bits) && c.table.Neighbors.At(pointer) == nil
 }
 
 // hearOf takes in pointers that nobody relies on this gateway to keep.

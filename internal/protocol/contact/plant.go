@@ -33,7 +33,7 @@ func (c *Contacts) Plant(pointers []Planted, replace bool) {
 		}
 		switch {
 		case !base.Usable(p.Address) || c.table.Neighbors.At(p.Pointer) != nil:
-		case p.ID != c.self.ID && c.table.Neighbors.Find(p.ID) == nil && c.table.Wants(p.ID, bits):
+		case p.ID != c.self.ID && c.table.Neighbors.Find(p.ID) == nil && c.table.Rule().Wants(p.ID, bits):
 			c.leads.remove(p.Pointer)
 			c.table.Add(p.Pointer, bits)
 		default:

@@ -36,44 +36,31 @@ func (c *Contacts) selectAllLeads() {
 	})
 }
 
-// scanHints makes leads of the hints that SKIP+ selects from the neighbors and their views together.
-// That does the work of the published rule that introduces all neighbors to each other.
+// scanHints makes leads of the hints that the rule picks.
 func (c *Contacts) scanHints(side base.Side) {
 	// One late receipt shuns a hint, which is too little to keep a wanted gateway out for long.
-	s, soon := c.table.Selector(side), overlay.TickOf(c.self.Now+base.ShunFor*3/4)
-	passed, unheard := c.self.ID, c.unheardHolders()
-	for i := c.table.Hints.Beside(c.self.ID, side); c.table.Hints.Has(i); i += side.Step() {
-		h := &c.table.Hints.Entries[i]
-		if len(unheard) > 0 && slices.Contains(unheard, h.Holder) {
-			continue
-		}
-		n := s.MoveTo(h.ID)
-		bits := c.table.HintBits(h)
-		if h.ID != passed && !s.Wants(bits) || n != nil && n.Address == c.table.Hints.Pointer(*h).Address {
-			continue
-		}
-		if h.Shunned(soon) {
+	soon, unheard := overlay.TickOf(c.self.Now+base.ShunFor*3/4), c.unheardHolders()
+	c.table.Rule().Picks(side, func(h *overlay.Hint) bool {
+		switch {
+		case slices.Contains(unheard, h.Holder):
+			c.leads.rescanAt = min(c.leads.rescanAt, c.self.Now+c.pacer.Timeout(0))
+			return false
+		case h.Shunned(soon):
 			adjacent := c.table.Adjacent(side)
 			c.leads.gapBlocked = c.leads.gapBlocked || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
 			c.leads.blocked, c.leads.rescanAt = true, min(c.leads.rescanAt, c.self.Now+base.ShunFor/8)
-			continue
+			return false
 		}
-		if l := c.addLead(c.table.Hints.Pointer(*h), hearsay); l != nil && !l.overdue() && n == nil {
-			s.Pass(bits)
-			passed = h.ID
-		}
-	}
+		l := c.addLead(c.table.Hints.Pointer(*h), hearsay)
+		return l != nil && !l.overdue()
+	})
 }
 
 // unheardHolders returns the slots of the neighbors that have yet to answer in a storm. The views of the dead are full of the dead.
 func (c *Contacts) unheardHolders() (slots []uint16) {
-	if !c.detector.InStorm() {
-		return nil
-	}
 	for _, n := range c.table.Neighbors {
 		if c.detector.Unheard(n) {
 			slots = append(slots, n.Slot)
-			c.leads.rescanAt = min(c.leads.rescanAt, c.self.Now+c.pacer.Timeout(0))
 		}
 	}
 	return slots
@@ -82,7 +69,7 @@ func (c *Contacts) unheardHolders() (slots []uint16) {
 // selectLeads marks the leads on one side. Runners-up wait for the leads that
 // would displace them, but once one of those is overdue all are tried at once.
 func (c *Contacts) selectLeads(side base.Side) {
-	proved, hoped := c.table.Selector(side), c.table.Selector(side)
+	proved, hoped := c.table.Rule().Selector(side), c.table.Rule().Selector(side)
 	impatient := false
 	for l := range c.leads.outward(c.self.ID, side) {
 		if l.ID == c.self.ID {

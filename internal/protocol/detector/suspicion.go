@@ -209,7 +209,7 @@ func (d *Detector) Disprove(pointer wire.Pointer) {
 	entries := d.table.Hints.WithID(pointer.ID)
 	told := false
 	for _, n := range d.table.Neighbors {
-		if !n.Mutual || slices.ContainsFunc(entries, func(h overlay.Hint) bool { return h.Holder == n.Slot && d.table.Hints.Pointer(h) == pointer }) {
+		if !n.Mutual() || slices.ContainsFunc(entries, func(h overlay.Hint) bool { return h.Holder == n.Slot && d.table.Hints.Pointer(h) == pointer }) {
 			n.TellAt, told = min(n.TellAt, d.self.Now), true
 		}
 	}

@@ -15,7 +15,7 @@ func (d *Detector) ownLinkWorked(n *overlay.Neighbor) bool {
 func (d *Detector) silenceExcused(n *overlay.Neighbor) bool {
 	// A link can be full and drop nothing, as the others' echoes then show. A hub says that it is full only to those that it holds.
 	dropping := d.pacer.Flooded() && (d.pacer.Overflowing() || d.self.Now-d.echoAt > base.MinSilence/2)
-	return dropping || d.self.Now-n.FloodedAt < 2*base.MinSilence || !n.Mutual && n.FloodedAt == n.HeardAt
+	return dropping || d.self.Now-n.FloodedAt < 2*base.MinSilence || !n.Mutual() && n.FloodedAt == n.HeardAt
 }
 
 // likelyBusy reports whether a suspect was last seen in the thick of a repair: the edge was new, or it was joining on a slow link.

@@ -8,6 +8,10 @@ import (
 
 // Audit checks the address against the neighbors' views.
 func (e *Exchange) Audit() {
+	if len(e.table.Neighbors) == 0 {
+		e.port.ForgetAddress()
+		return
+	}
 	own := e.table.Hints.WithID(e.self.ID)
 	agrees := slices.ContainsFunc(own, func(h overlay.Hint) bool { return e.table.Hints.Pointer(h).Address == e.port.Address() })
 	if !agrees {

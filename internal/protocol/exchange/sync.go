@@ -82,7 +82,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
 	fresh := !n.Challenge.Open() && share != pacer.Echoes
 	ask := n.ProbeAt <= e.self.Now && share != pacer.Echoes
-	if fresh && n.Welcome && !e.table.ToldView(n) {
+	if fresh && n.Welcome() && !e.table.ToldView(n) {
 		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*len(suspects))
 		ask = true
 	}
@@ -152,19 +152,15 @@ const reorderReach = 1 << 10
 
 // onNeighborSync takes in a neighbor's newest word.
 func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
-	n.Mutual, n.Welcome, n.Joining, n.HeardAt = m.Neighbor, m.Wanted, !m.Joined, e.self.Now
+	n.HeardAt = e.self.Now
 	n.Slack = base.Time(m.Slack) * wire.SlackUnit
 	if m.Flooded {
 		n.FloodedAt = e.self.Now
 	}
-	if m.Neighbor {
-		if e.pacer.MeasureLag(&n.Lag, n.ID, n.RoundTrip, m, echoed) {
-			e.detector.NoteFlood()
-		}
-		e.table.ApplyView(n, m)
-	} else {
-		e.table.ForgetView(n)
+	if m.Neighbor && e.pacer.MeasureLag(&n.Lag, n.ID, n.RoundTrip, m, echoed) {
+		e.detector.NoteFlood()
 	}
+	e.table.ApplyView(n, m)
 	if n.Challenge.Open() {
 		return
 	}

@@ -9,7 +9,7 @@ import (
 // its range. It is what lets repair start from any state, not only from any pointers.
 func (g *Gateway) audit() {
 	g.self.AuditAt = g.self.Now + g.self.Jitter(auditEvery)
-	g.self.Bits = g.self.BitsOf(g.self.ID)
+	g.self.Audit()
 	g.port.Audit()
 	g.pacer.Audit()
 	damaged := g.table.Audit()

@@ -28,7 +28,7 @@ func TestEachTableStopsAtItsDocumentedCap(t *testing.T) {
 			g.contacts.KeepLink(&overlay.Neighbor{Pointer: stranger(i)}, overlay.Silent)
 		}, func(g *Gateway) int { return g.contacts.Knocks.LostCount() }},
 		"entries of views": {32768, func(g *Gateway, i int) {
-			g.table.ApplyView(g.table.Neighbors[0], &wire.Sync{Added: []wire.Pointer{stranger(i)}})
+			g.table.ApplyView(g.table.Neighbors[0], &wire.Sync{Neighbor: true, Added: []wire.Pointer{stranger(i)}})
 		}, func(g *Gateway) int { return len(g.table.Hints.Entries) }},
 		"requests in flight": {1024, func(g *Gateway, i int) {
 			g.Lookup(0, LookupRequest{ID: stranger(i).ID, Timeout: time.Second})

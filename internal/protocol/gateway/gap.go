@@ -41,14 +41,14 @@ func (g *Gateway) calm() bool {
 }
 
 func (g *Gateway) viewsCurrent() bool {
-	return !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.ViewCurrent })
+	return !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.ViewCurrent() })
 }
 
 // disturbed reports whether the stable set may be about to change. A view that
 // is only being sent again after a loss is no such sign, and restarts no hold-down.
 func (g *Gateway) disturbed() bool {
 	return len(g.table.Neighbors) == 0 ||
-		slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Confirmed || !n.Mutual || n.Doubted }) ||
+		slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Confirmed || !n.Mutual() || n.Doubted }) ||
 		g.contacts.Unsettled()
 }
 
@@ -89,7 +89,7 @@ func (g *Gateway) reviewGaps() {
 // admitted reports whether the gateway holds a claim on one side, and can be reached from there.
 func (g *Gateway) admitted(side base.Side) bool {
 	n := g.table.Adjacent(side)
-	return g.gaps.claims[side].Kind != wire.BoundNone && (n == nil || n.Mutual)
+	return g.gaps.claims[side].Kind != wire.BoundNone && (n == nil || n.Mutual())
 }
 
 // covers reports whether an id lies strictly inside the claim on its side.

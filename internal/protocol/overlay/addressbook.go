@@ -39,12 +39,16 @@ func (b *addressBook) room() int { return (cap(b.packed) - len(b.packed)) / b.wi
 
 func (b *addressBook) add(address netip.AddrPort) addressLine {
 	line, ip := len(b.packed)/b.width(), address.Addr().As16()
-	b.packed = append(b.packed, ip[wideAddressBytes-b.width():]...)
+	b.packed = append(b.packed[:line*b.width()], ip[wideAddressBytes-b.width():]...)
 	b.packed = binary.BigEndian.AppendUint16(b.packed, address.Port())
 	return addressLine(line)
 }
 
+// at returns an unusable address for a line that is not in the book.
 func (b *addressBook) at(line addressLine) netip.AddrPort {
+	if (int(line)+1)*b.width() > len(b.packed) {
+		return netip.AddrPort{}
+	}
 	packed := b.packed[int(line)*b.width():]
 	if b.wide {
 		return netip.AddrPortFrom(netip.AddrFrom16([16]byte(packed)).Unmap(), binary.BigEndian.Uint16(packed[16:]))

@@ -185,14 +185,6 @@ func (x *Hints) removeView(holder uint16) {
 // TopBits returns the part of a gateway's bits that its hints keep.
 func TopBits(bits skipplus.Bits) uint16 { return uint16(bits >> 48) }
 
-// HintBits returns bits that share as many levels with this gateway's as the hint's true bits do.
-func (t *Table) HintBits(h *Hint) skipplus.Bits {
-	if h.TopBits == TopBits(t.self.Bits) {
-		return t.self.BitsOf(h.ID)
-	}
-	return skipplus.Bits(h.TopBits) << 48
-}
-
 // Shun keeps a suspected id out of use for a while.
 func (t *Table) Shun(id skipplus.ID) {
 	entries := t.Hints.WithID(id)

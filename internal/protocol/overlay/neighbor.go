@@ -17,7 +17,7 @@ type Neighbor struct {
 	// Slot marks its view's entries in the hint index.
 	Slot uint16
 
-	// Boot and counter are those of its newest Sync. Anything older is a replay.
+	// Boot and Counter are those of its newest Sync. Anything older is a replay.
 	Boot    uint64
 	Counter uint32
 	// Echo is its nonce, until answered.
@@ -26,13 +26,11 @@ type Neighbor struct {
 	Watch
 	Lag pacer.LagMeter
 
-	// Mutual: it holds this gateway too. welcome: it does, or is about to.
-	Mutual, Welcome bool
+	edge edge
 	// Joining: it has said that it is not acknowledged yet.
 	Joining bool
 	// viewDigest is that of its view as held here.
-	viewDigest               uint32
-	ViewCurrent, viewDamaged bool
+	viewDigest uint32
 
 	// told is the view that it was last sent, or nil. TellAt is when to send it a Sync, if no probe comes first.
 	told   *view
@@ -40,7 +38,10 @@ type Neighbor struct {
 }
 
 // InOrder reports whether nothing about this edge is left to repair.
-func (n *Neighbor) InOrder() bool { return n.Confirmed && n.Mutual && n.ViewCurrent && !n.Doubted }
+func (n *Neighbor) InOrder() bool { return n.answers() && n.ViewCurrent() }
+
+// answers reports whether a neighbor has echoed, and is no suspect.
+func (n *Neighbor) answers() bool { return n.Confirmed && !n.Doubted }
 
 // selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
 func (n *Neighbor) selectedBy(walk *skipplus.Walk) bool {
@@ -53,7 +54,8 @@ func (n *Neighbor) selectedBy(walk *skipplus.Walk) bool {
 // Neighbors is sorted by id, and holds no id twice.
 type Neighbors []*Neighbor
 
-// Search returns the index at which an id is or would be. It counts instead of bisecting. Its loads do not wait for one another, so their cache misses overlap.
+// Search returns the index at which an id is or would be. It counts instead of bisecting:
+// its loads do not wait for one another, so their cache misses overlap.
 func (s Neighbors) Search(id skipplus.ID) (int, bool) {
 	below := 0
 	for _, n := range s {

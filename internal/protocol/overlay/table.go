@@ -20,6 +20,8 @@ type Table struct {
 	Hints     Hints
 	// view is the stable set as last published, or nil if that has changed.
 	view *view
+	// audits counts them, wrapping.
+	audits uint8
 }
 
 // New returns an empty table.
@@ -27,6 +29,11 @@ func New(self *base.Self, hooks Hooks) Table { return Table{self: self, hooks: h
 
 // Use gives the table its scratch memory, without which it cannot be used.
 func (t *Table) Use(work *Workspace) { t.lists = work }
+
+// Rule returns the rule as it applies now. It holds until the table changes.
+func (t *Table) Rule() Rule {
+	return Rule{t.self.ID, t.self.Bits, t.self.Network, t.Neighbors, &t.Hints}
+}
 
 // Adjacent returns the nearest neighbor on one side, or nil.
 func (t *Table) Adjacent(side base.Side) *Neighbor {
@@ -50,25 +57,21 @@ func (t *Table) Add(pointer wire.Pointer, bits skipplus.Bits) *Neighbor {
 
 // displace removes the neighbors that SKIP+ no longer selects.
 func (t *Table) displace(side base.Side) {
-	walk := skipplus.NewWalk(t.self.Bits)
-	var displaced []*Neighbor
-	for n := range t.Neighbors.Outward(t.self.ID, side) {
-		if !n.selectedBy(&walk) {
-			displaced = append(displaced, n)
-		}
-	}
-	for _, n := range displaced {
+	for _, n := range t.Rule().Displaced(side) {
 		t.Remove(n, Displaced)
 	}
 }
 
 // Remove takes a neighbor out of the stable set. If it is gone, others are looked for to fill in.
 func (t *Table) Remove(n *Neighbor, why Removal) {
+	if !slices.Contains(t.Neighbors, n) {
+		return // it was in the set twice
+	}
 	if why == Silent || why == Departed || why == Misnamed {
 		t.PresumeDead(n)
 	}
-	t.Neighbors = slices.DeleteFunc(t.Neighbors, func(other *Neighbor) bool { return other == n })
-	t.ForgetView(n)
+	t.Neighbors = slices.DeleteFunc(t.Neighbors, func(other *Neighbor) bool { return other.Pointer == n.Pointer })
+	t.forgetView(n)
 	t.neighborsChanged(base.EventNeighborRemoved, n)
 	t.hooks.Removed(n, why)
 }
@@ -108,42 +111,6 @@ func (t *Table) Erase() {
 	t.Hints.Entries = nil
 }
 
-// Removal says why a neighbor left the stable set.
-type Removal uint8
-
-// The causes of a removal.
-const (
-	// Displaced: SKIP+ no longer selects it.
-	Displaced Removal = iota
-	// Unproved: it was stored without proof, and has never answered.
-	Unproved
-	// Silent: a verdict.
-	Silent
-	// Departed: it said goodbye.
-	Departed
-	// Moved: its id has been proved at another address.
-	Moved
-	// Misnamed: another id answers at its address.
-	Misnamed
-	// Yielded: this gateway has given its own id up to a twin.
-	Yielded
-	// Erased: a fault has emptied the table.
-	Erased
-)
-
-// Hooks is told of each change, once the table is in order again.
-type Hooks interface {
-	Added(n *Neighbor)
-	Removed(n *Neighbor, why Removal)
-	// PresumedDead comes with the neighbor's last view, which the table has dropped.
-	PresumedDead(n *Neighbor, lastView []wire.Pointer)
-	Reinstated(n *Neighbor)
-	// Sighted is called for each pointer that is about to enter a neighbor's view.
-	Sighted(pointer wire.Pointer, bits skipplus.Bits)
-	// Unsighted is called for each id that a neighbor has taken out of its view.
-	Unsighted(id skipplus.ID)
-}
-
 // Workspace is the scratch memory that a table needs only during a call.
 type Workspace struct {
 	// change lends its lists to the Sync being sent, and sightings are those of the Sync being applied.
@@ -160,7 +127,7 @@ func (t *Table) PresumeDead(n *Neighbor) {
 	}
 	legacy := t.Hints.viewOf(n.Slot)
 	n.PresumedDead, t.view = true, nil
-	t.ForgetView(n)
+	t.forgetView(n)
 	t.Shun(n.ID)
 	t.hooks.PresumedDead(n, legacy)
 }

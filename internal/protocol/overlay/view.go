@@ -34,7 +34,7 @@ func (t *Table) PublishView() {
 	var told *view
 	untold := make([]*Neighbor, 0, 64)
 	for _, n := range t.Neighbors {
-		if !n.Welcome || n.TellAt <= t.self.Now {
+		if !n.Welcome() || n.TellAt <= t.self.Now {
 			continue
 		}
 		if n.told != nil && n.told != told {
@@ -67,7 +67,7 @@ func (t *Table) hasNewsFor(n *Neighbor, untold []*Neighbor) bool {
 	if len(untold) == 0 {
 		return false
 	}
-	for other := range t.selectionFor(n.ID, n.Bits) {
+	for other := range t.Rule().Referrals(n.ID, n.Bits) {
 		if slices.Contains(untold, other) && !t.Hints.Holds(n.Slot, other.ID) {
 			return true
 		}
@@ -82,34 +82,55 @@ func (t *Table) DescribeView(n *Neighbor, m *wire.Sync, room int) {
 	if m.Reset = n.told == nil; !m.Reset {
 		old = n.told.pointers
 	}
-	current := t.view.pointers
+	latest := t.view.pointers
 	done, lists := 0, &t.lists.change
 	m.Removed, m.Added = lists.Removed[:0], lists.Added[:0]
-	for room >= wire.MaxPointerBytes && len(old)+len(current[done:]) > 0 {
+	for room >= wire.MaxPointerBytes && len(old)+len(latest[done:]) > 0 {
 		switch {
-		case done == len(current) || len(old) > 0 && old[0].ID < current[done].ID:
+		case done == len(latest) || len(old) > 0 && old[0].ID < latest[done].ID:
 			m.Removed, old, room = append(m.Removed, old[0].ID), old[1:], room-8
-		case len(old) > 0 && old[0] == current[done]:
+		case len(old) > 0 && old[0] == latest[done]:
 			old, done = old[1:], done+1
 		default:
-			if len(old) > 0 && old[0].ID == current[done].ID {
+			if len(old) > 0 && old[0].ID == latest[done].ID {
 				old = old[1:]
 			}
-			room -= current[done].BytesAfter(m.Added)
-			m.Added, done = append(m.Added, current[done]), done+1
+			room -= latest[done].BytesAfter(m.Added)
+			m.Added, done = append(m.Added, latest[done]), done+1
 		}
 	}
 	n.told, lists.Removed, lists.Added = t.view, m.Removed, m.Added
-	if len(old)+len(current[done:]) > 0 {
-		n.told = newView(slices.Concat(current[:done], old))
+	if len(old)+len(latest[done:]) > 0 {
+		n.told = newView(slices.Concat(latest[:done], old))
 		n.told.partial = true
 	}
 }
 
-// ApplyView brings the copy of a neighbor's view up to date.
+// ApplyView takes in what a neighbor's newest Sync says of the edge, and brings the copy of its view up to date.
 func (t *Table) ApplyView(n *Neighbor, m *wire.Sync) {
+	n.Joining = !m.Joined
+	if m.Neighbor {
+		t.changeView(n, m)
+	} else {
+		t.forgetView(n)
+	}
+	switch {
+	case !m.Neighbor && !m.Wanted:
+		n.edge = oneWay
+	case !m.Neighbor:
+		n.edge = invited
+	case n.viewDigest != m.Digest || m.Digest == 0: // a real view holds at least this gateway
+		n.edge = damaged
+	case m.Partial:
+		n.edge = loading
+	default:
+		n.edge = current
+	}
+}
+
+func (t *Table) changeView(n *Neighbor, m *wire.Sync) {
 	if m.Reset {
-		t.ForgetView(n)
+		t.forgetView(n)
 	}
 	for _, id := range m.Removed {
 		t.removeHint(n, id)
@@ -127,9 +148,6 @@ func (t *Table) ApplyView(n *Neighbor, m *wire.Sync) {
 	t.makeRoomForViews(len(added))
 	t.Hints.insert(n.Slot, added)
 	t.lists.sightings = added
-	// A real view holds at least this gateway, so a zero digest means that none was sent yet.
-	n.viewDamaged = n.viewDigest != m.Digest || m.Digest == 0
-	n.ViewCurrent = !n.viewDamaged && !m.Partial
 }
 
 // makeRoomForViews grows a full index by enough for the views still to come, so that it need not grow for each.
@@ -154,12 +172,13 @@ func (t *Table) removeHint(n *Neighbor, id skipplus.ID) {
 	}
 }
 
-// ForgetView drops the copy of a neighbor's view.
-func (t *Table) ForgetView(n *Neighbor) {
+// forgetView drops the copy of a neighbor's view.
+func (t *Table) forgetView(n *Neighbor) {
 	if n.viewDigest != 0 {
 		t.Hints.removeView(n.Slot)
 	}
-	n.viewDigest, n.ViewCurrent = 0, false
+	n.viewDigest = 0
+	n.outdateView()
 }
 
 // ToldView reports whether a neighbor has been sent the current view.
@@ -167,7 +186,7 @@ func (t *Table) ToldView(n *Neighbor) bool { return n.told == t.view }
 
 // Acknowledged reports whether a neighbor holds the current view: it was sent with a nonce that has been echoed.
 func (t *Table) Acknowledged(n *Neighbor) bool {
-	return t.view != nil && n.told == t.view && n.Confirmed && n.Mutual && !n.Challenge.Open()
+	return t.view != nil && n.told == t.view && n.Confirmed && n.Mutual() && !n.Challenge.Open()
 }
 
 // ViewOf returns a copy of a neighbor's view, in id order.
@@ -178,7 +197,7 @@ func (n *Neighbor) WasTold() bool { return n.told != nil }
 
 // StateViews fills in how the two views stand, as far as this end knows.
 func (n *Neighbor) StateViews(m *wire.Sync) {
-	m.NeedView = n.viewDamaged
+	m.NeedView = n.edge == damaged
 	if n.told != nil {
 		m.Digest, m.Partial = n.told.digest, n.told.partial
 	}
@@ -189,7 +208,7 @@ func (n *Neighbor) HearNeed(m *wire.Sync, now base.Time) {
 	if m.NeedView || !m.Neighbor {
 		n.told = nil
 	}
-	if n.Welcome && (n.told == nil || n.told.partial) {
+	if n.Welcome() && (n.told == nil || n.told.partial) {
 		n.TellAt = now
 	}
 }

@@ -37,12 +37,19 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	return true
 }
 
-// UnpinAddress gives up an address pinned by Learn, when nobody answers to it.
+// UnpinAddress gives up an address pinned by LearnAddress, when nobody answers to it.
 func (p *Port) UnpinAddress() {
 	p.address.pinned = false
 	if p.advertise.IsValid() {
 		p.address = ownAddress{current: p.advertise, pinned: true}
 	}
+}
+
+// ForgetAddress goes back to the address of the start. A wrong one of the other IP family
+// would be stated in every datagram, so that no peer could answer and correct it.
+func (p *Port) ForgetAddress() {
+	p.address = ownAddress{current: p.listen}
+	p.UnpinAddress()
 }
 
 // Audit restores the advertised address, and pulls the timers back into their range.

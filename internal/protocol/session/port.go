@@ -22,13 +22,13 @@ const (
 
 // Port turns messages into datagrams and back.
 type Port struct {
-	self      *base.Self
-	work      *Workspace
-	transmit  func(to netip.AddrPort, datagram []byte)
-	address   ownAddress
-	advertise netip.AddrPort
-	sealer    *wire.Sealer
-	header    wire.Header
+	self              *base.Self
+	work              *Workspace
+	transmit          func(to netip.AddrPort, datagram []byte)
+	address           ownAddress
+	listen, advertise netip.AddrPort
+	sealer            *wire.Sealer
+	header            wire.Header
 	// payload is the datagram being put together, in outgoing.
 	payload []byte
 	// unread is the rest of the datagram being taken in, in scratch.
@@ -39,10 +39,10 @@ type Port struct {
 
 // New returns a port with a fresh boot number. Advertise, if valid, is the only address that peers may use.
 func New(self *base.Self, listen, advertise netip.AddrPort, keys []wire.Key, transmit func(netip.AddrPort, []byte)) Port {
-	p := Port{self: self, transmit: transmit, advertise: advertise, address: ownAddress{current: listen}, sealer: wire.NewSealer(self.Network, keys)}
+	p := Port{self: self, transmit: transmit, advertise: advertise, listen: listen, sealer: wire.NewSealer(self.Network, keys)}
 	p.header.Sender = self.ID
 	p.Reboot()
-	p.UnpinAddress()
+	p.ForgetAddress()
 	return p
 }
 
