@@ -119,9 +119,9 @@ func newMergeCommand() *cobra.Command {
 			"against the scenario in DIR. If records are missing or cut short, the rest is judged.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := load(args[0])
 			if err != nil {
-				return badInput(err)
+				return err
 			}
 			if merge.ClockError < 0 {
 				return badInput(fmt.Errorf("--clock-error %v is negative", merge.ClockError))

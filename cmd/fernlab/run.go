@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -29,9 +30,9 @@ func newRunCommand() *cobra.Command {
 			"Writes OUT/report.json, OUT/report.html and OUT/record, in place of any earlier ones.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := load(args[0])
 			if err != nil {
-				return badInput(err)
+				return err
 			}
 			if !simulated {
 				settings := fleet.Settings{}
@@ -48,7 +49,7 @@ func newRunCommand() *cobra.Command {
 			if err := simulator.play(command, s, seed, recordDir); err != nil {
 				return err
 			}
-			result, err := verdict.Judge(s, out, recordDir)
+			result, err := verdict.Judge(s, report.Simulator(seed), out, recordDir)
 			return announce(command, result, err)
 		},
 	}
@@ -60,6 +61,16 @@ func newRunCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("sim", "per-process")
 	command.MarkFlagsMutuallyExclusive("sim", "profile")
 	return command
+}
+
+// load reads a scenario that is to be judged.
+func load(dir string) (*scenario.Scenario, error) {
+	s, err := scenario.Load(dir)
+	if err != nil {
+		return nil, badInput(err)
+	}
+	s.Folder = filepath.Base(dir)
+	return s, nil
 }
 
 func registerOut(command *cobra.Command, out *string, purpose string) {

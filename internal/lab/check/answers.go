@@ -66,9 +66,13 @@ func (j *requestJudge) judgeLookup(r *record.Request, a *record.Attempt, f *find
 
 // judgeListed is P1: a returned gateway ran at that address at some moment of the attempt.
 func (j *requestJudge) judgeListed(r *record.Request, a *record.Attempt, f *finding, p scenario.Pointer) {
-	if place, inFleet := j.places[p.ID]; !inFleet || !j.lives[place].mayHaveRunAt(p.Slot, f.during(a)) {
+	if place, inFleet := j.places[p.ID]; !inFleet || !j.atHome(place, p.Slot) && !j.lives[place].mayHaveRunAt(p.Slot, f.during(a)) {
 		j.wrongf("P1", r, a, f, "returned %s at slot %d, where it did not run then", p.ID, p.Slot)
 	}
+}
+
+func (c *checker) atHome(gateway int32, slot scenario.Slot) bool {
+	return slot != scenario.NoSlot && c.homes[gateway] == slot
 }
 
 // loopHops is far above the 6 hops that SKIP+ takes among 60,000, and below where a gateway drops a lookup.

@@ -36,7 +36,10 @@ type checker struct {
 
 	faults []fault
 	lives  []life
-	links  *scenario.LinkPlan
+	// homes holds the slot of each gateway that surely ran there throughout, or else NoSlot.
+	// It settles most of what a request asks without a look at the much larger life.
+	homes []scenario.Slot
+	links *scenario.LinkPlan
 	// partitions are few. Blocks may be many, so each is listed with the lives that it names.
 	partitions []*cut
 	epochs     []epoch
@@ -91,10 +94,7 @@ func newChecker(s *scenario.Scenario, parts []*record.Part) *checker {
 		ids: slices.Sorted(slices.Values(s.Members(scenario.GroupAll))), places: make(map[skipplus.ID]int32, len(s.Fleet)),
 		seconds: make([]second, max(1, (s.Length+time.Second-1)/time.Second)),
 		listed:  map[string][]report.Violation{},
-		report:  report.New(s.Name, s.Seed, len(s.Fleet), s.Length),
-	}
-	if parts[0].Writer == record.Simulator {
-		c.report.Run.Runner = "simulator"
+		report:  report.New(s),
 	}
 	for place, id := range c.ids {
 		c.places[id] = int32(place)

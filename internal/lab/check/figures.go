@@ -144,10 +144,15 @@ func (all selection) worstWindow(from, to, step int) worstWindow {
 			first -= step
 		}
 		window := all.timed(from+first, from+end)
-		if p99 := window.percentile(99); p99 > worst.p99 {
+		for before[first+1] == before[first] {
+			first++
+		}
+		// Many windows may reach the cap of 10 s. The worst of those has the fewest prompt answers.
+		p99, share := window.percentile(99), window.promptShare()
+		if p99 > worst.p99 || p99 == worst.p99 && share < worst.promptShare {
 			worst.p99, worst.start = p99, from+first
 		}
-		worst.promptShare = min(worst.promptShare, window.promptShare())
+		worst.promptShare = min(worst.promptShare, share)
 	}
 	return worst
 }

@@ -54,12 +54,13 @@ func (c *checker) measure(requests *requestJudge) {
 	c.markFaults()
 	for i, s := range c.seconds {
 		s.TimeS, r.BytesSent = i, r.BytesSent+s.Bytes
-		if w := all.of(answerKinds...).timed(i, i+1); w.count() > 0 {
-			s.AnswerP99MS = new(w.percentile(99))
+		p99 := func(kinds ...kind) *float64 {
+			if w := all.of(kinds...).timed(i, i+1); w.count() > 0 {
+				return new(w.percentile(99))
+			}
+			return nil
 		}
-		if w := all.of(deadID).timed(i, i+1); w.count() > 0 {
-			s.DeadP99MS = new(w.percentile(99))
-		}
+		s.AnswerP99MS, s.LiveP99MS, s.NotFoundP99MS = p99(answerKinds...), p99(liveID), p99(deadID, absentID)
 		if w := all.of(allLookups).timed(i, i+1); w.count() > 0 {
 			s.LookupP50MS, s.LookupP99MS, s.FoundIn3S = new(w.percentile(50)), new(w.percentile(99)), new(w.promptShare())
 		}

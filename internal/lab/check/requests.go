@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -145,7 +146,7 @@ func (c *checker) kindOf(r *record.Request, origin, first, end int32, during spa
 		return 0, false
 	}
 	lost := func(gateway int32) bool {
-		return !c.lives[gateway].awake.cover(during) || c.partitioned(origin, gateway, during)
+		return c.homes[gateway] == scenario.NoSlot && !c.lives[gateway].awake.cover(during) || c.partitioned(origin, gateway, during)
 	}
 	if r.IsRange {
 		if end-first > record.PageLimit {

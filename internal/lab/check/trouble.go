@@ -105,6 +105,9 @@ func (c *checker) finishLives() {
 		l.troubled = merged(l.faults)
 		l.findOnsets()
 		c.findCounted(int32(place))
+		if c.homes = append(c.homes, scenario.NoSlot); len(l.stays) == 1 && l.awake.cover(span{0, c.end}) && l.stays[0].to == forever {
+			c.homes[place] = l.stays[0].slot
+		}
 		all, l.faults = append(all, l.troubled...), nil
 	}
 	c.troubled = merged(all)

@@ -43,7 +43,7 @@ func Run(ctx context.Context, gateways int, seed uint64, out string, screen io.W
 		return verdict.Result{}, err
 	}
 	n.heading("Checking every answer that clients got meanwhile against each promise")
-	return verdict.Judge(s, out, settings.RecordDir)
+	return verdict.Judge(s, verdict.Agents, out, settings.RecordDir)
 }
 
 type narrator struct {

@@ -38,9 +38,6 @@ type Header struct {
 	Network string
 }
 
-// Simulator is the Writer of a simulated run.
-const Simulator = "sim"
-
 // The limits that P5 promises.
 const (
 	MaxDatagramBytes = 1200

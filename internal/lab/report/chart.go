@@ -3,8 +3,10 @@ package report
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // The plotting area of a chart, in SVG units. page.html puts margins around it.
@@ -19,7 +21,11 @@ type chart struct {
 	Lines                  []line
 	Times, Values          []tick
 	Phases, Faults, Broken []tick
+	// Worst marks the window of storm p99.
+	Worst *band
 }
+
+type band struct{ At, Width float64 }
 
 type line struct{ Name, Path string }
 
@@ -44,12 +50,12 @@ func (r *Report) charts() []chart {
 		return new(100 * *share)
 	}
 	return []chart{
-		r.chart("Wait for a right answer, ms",
-			measure{"lookup p99", func(s Second) *float64 { return s.LookupP99MS }},
-			measure{"range p99", func(s Second) *float64 { return s.RangeP99MS }},
-			measure{"lookup p50", func(s Second) *float64 { return s.LookupP50MS }}),
+		r.waitChart("p99 of the wait for a right answer",
+			measure{"live ids", func(s Second) *float64 { return s.LiveP99MS }},
+			measure{"ranges", func(s Second) *float64 { return s.RangeP99MS }},
+			measure{"dead and absent ids", func(s Second) *float64 { return s.NotFoundP99MS }}),
 		r.chart("Right within 3 s, %",
-			measure{"lookups", func(s Second) *float64 { return percent(s.FoundIn3S) }},
+			measure{"live ids", func(s Second) *float64 { return percent(s.FoundIn3S) }},
 			measure{"ranges", func(s Second) *float64 { return percent(s.CompleteIn3S) }}),
 		r.chart("Requests a second",
 			measure{"sent", func(s Second) *float64 { return count(s.Requests) }},
@@ -64,22 +70,58 @@ func (r *Report) charts() []chart {
 }
 
 func (r *Report) chart(title string, measures ...measure) chart {
-	highest := 1.0
-	for _, m := range measures {
-		for _, second := range r.Timeline {
-			if value := m.value(second); value != nil {
-				highest = max(highest, *value)
-			}
-		}
-	}
+	highest := slices.Max(append(r.values(measures), 1))
 	step := roundStep(highest / 4)
 	top := step * math.Ceil(highest/step)
 	y := func(value float64) float64 { return math.Round(10*chartHeight*(1-value/top)) / 10 }
-	c := r.timeAxis()
-	c.Title = title
+	c := r.plot(title, measures, y)
 	for value := 0.0; value <= top; value += step {
 		c.Values = append(c.Values, tick{y(value), strconv.FormatFloat(value, 'f', -1, 64)})
 	}
+	return c
+}
+
+// waitChart has a logarithmic axis, so that calm waits show beside those that gave up.
+func (r *Report) waitChart(title string, measures ...measure) chart {
+	const longest = 10000.0
+	shortest := 100.0
+	for _, value := range r.values(measures) {
+		for value < shortest && shortest > 1 {
+			shortest /= 10
+		}
+	}
+	y := func(ms float64) float64 {
+		return math.Round(10*chartHeight*math.Log(longest/min(max(ms, shortest), longest))/math.Log(longest/shortest)) / 10
+	}
+	c := r.plot(title, measures, y)
+	for ms := shortest; ms <= longest; ms *= 10 {
+		c.Values = append(c.Values, tick{y(ms), roundSpan(ms)})
+		if ms < longest {
+			c.Values = append(c.Values, tick{y(3 * ms), roundSpan(3 * ms)})
+		}
+	}
+	if from := float64(r.Answers.WorstWindowS); r.Answers.Count > 0 {
+		c.Worst = &band{r.x(from), r.x(min(10, float64(len(r.Timeline))-from))}
+	}
+	return c
+}
+
+func roundSpan(ms float64) string { return (time.Duration(ms) * time.Millisecond).String() }
+
+func (r *Report) values(measures []measure) (values []float64) {
+	for _, m := range measures {
+		for _, second := range r.Timeline {
+			if value := m.value(second); value != nil {
+				values = append(values, *value)
+			}
+		}
+	}
+	return values
+}
+
+func (r *Report) plot(title string, measures []measure, y func(float64) float64) chart {
+	c := r.timeAxis()
+	c.Title = title
 	for _, m := range measures {
 		c.Lines = append(c.Lines, line{m.name, r.path(m, y)})
 	}

@@ -5,6 +5,7 @@ import (
 	_ "embed" // for the page's template
 	"fmt"
 	"html/template"
+	"slices"
 )
 
 //go:embed page.html
@@ -14,9 +15,10 @@ var pageText string
 func (r *Report) page() ([]byte, error) {
 	layout, err := template.New("page").Funcs(template.FuncMap{
 		"span": span, "after": after,
-		"whole":   func(value float64) string { return fmt.Sprintf("%.0f", value) },
-		"percent": func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
-		"row":     func(name string, requests Requests) any { return requestsRow{name, requests} },
+		"whole":     func(value float64) string { return fmt.Sprintf("%.0f", value) },
+		"percent":   func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
+		"row":       func(name string, waits Waits) NamedWaits { return NamedWaits{name, waits} },
+		"megabytes": func(bytes int) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) },
 	}).Parse(pageText)
 	if err != nil {
 		return nil, err
@@ -24,12 +26,28 @@ func (r *Report) page() ([]byte, error) {
 	var page bytes.Buffer
 	err = layout.Execute(&page, struct {
 		*Report
-		Charts []chart
-	}{r, r.charts()})
+		Charts   []chart
+		Promises []promiseRow
+	}{r, r.charts(), r.promiseRows()})
 	return page.Bytes(), err
 }
 
-type requestsRow struct {
-	Name string
-	Requests
+type promiseRow struct {
+	ID, Name string
+	Broken   int
+	// FirstMS is the time of the first violation.
+	FirstMS float64
+}
+
+func (r *Report) promiseRows() (rows []promiseRow) {
+	for _, promise := range promises {
+		row := promiseRow{ID: promise.id, Name: promise.name, Broken: r.ViolationCounts[promise.id]}
+		if first := slices.IndexFunc(r.Violations, func(v Violation) bool { return v.Promise == promise.id }); first >= 0 {
+			row.FirstMS = r.Violations[first].TimeMS
+		}
+		if row.Broken > 0 || promise.id != MissedTarget && promise.id != Crashed {
+			rows = append(rows, row)
+		}
+	}
+	return rows
 }

@@ -3,11 +3,14 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
-	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
 // Report is the content of report.json. docs/checker.md defines each figure.
@@ -40,9 +43,13 @@ type Report struct {
 }
 
 // New returns the report of a run in which nothing has been found yet.
-func New(scenario string, seed uint64, gateways int, length time.Duration) *Report {
+func New(s *scenario.Scenario) *Report {
+	run := Run{Scenario: cmp.Or(s.Name, s.Folder)}
+	if s.Name != "" {
+		run.Seed = &s.Seed
+	}
 	return &Report{
-		OK: true, Run: Run{Scenario: scenario, Seed: seed}, Gateways: gateways, LengthS: length.Seconds(),
+		OK: true, Run: run, Gateways: len(s.Fleet), LengthS: s.Length.Seconds(),
 		Violations: []Violation{}, ViolationCounts: map[string]int{}, Excuses: map[Excuse]int{},
 		Notes: []string{}, Phases: []Phase{}, Faults: []FaultMark{},
 	}
@@ -54,12 +61,15 @@ func (r *Report) Fail(v Violation) {
 	r.ViolationCounts[v.Promise]++
 }
 
-// Run says what was played. A scenario that was not generated has no name or seed.
+// Run says what was played. A scenario that was not generated goes by its folder, and has no seed.
 type Run struct {
-	Scenario string `json:"scenario"`
-	Seed     uint64 `json:"seed"`
-	Runner   string `json:"runner"`
+	Scenario string  `json:"scenario"`
+	Seed     *uint64 `json:"seed"`
+	Runner   string  `json:"runner"`
 }
+
+// Simulator is the Runner of a simulated run.
+func Simulator(seed uint64) string { return fmt.Sprintf("simulator, seed %d", seed) }
 
 // Violation is one breach of a promise, "P1" to "P9", or a MissedTarget or Crashed.
 type Violation struct {
@@ -203,16 +213,17 @@ type FaultMark struct {
 // Second is one second of the run. Waits belong to the second of the scheduled
 // send, right answers to the one they arrived in, and tables to its end.
 type Second struct {
-	TimeS        int      `json:"t_s"`
-	Requests     int      `json:"requests"`
-	RightAnswers int      `json:"right_answers"`
-	AnswerP99MS  *float64 `json:"answer_p99_ms"`
-	DeadP99MS    *float64 `json:"dead_p99_ms"`
-	LookupP50MS  *float64 `json:"lookup_p50_ms"`
-	LookupP99MS  *float64 `json:"lookup_p99_ms"`
-	RangeP99MS   *float64 `json:"range_p99_ms"`
-	FoundIn3S    *float64 `json:"found_in_3s"`
-	CompleteIn3S *float64 `json:"complete_in_3s"`
+	TimeS         int      `json:"t_s"`
+	Requests      int      `json:"requests"`
+	RightAnswers  int      `json:"right_answers"`
+	AnswerP99MS   *float64 `json:"answer_p99_ms"`
+	LiveP99MS     *float64 `json:"live_p99_ms"`
+	NotFoundP99MS *float64 `json:"dead_or_absent_p99_ms"`
+	LookupP50MS   *float64 `json:"lookup_p50_ms"`
+	LookupP99MS   *float64 `json:"lookup_p99_ms"`
+	RangeP99MS    *float64 `json:"range_p99_ms"`
+	FoundIn3S     *float64 `json:"found_in_3s"`
+	CompleteIn3S  *float64 `json:"complete_in_3s"`
 
 	Running          int `json:"running"`
 	WrongTables      int `json:"wrong_tables"`

@@ -14,15 +14,17 @@ const markup = `<script>alert("x")</script>`
 
 func sample() *report.Report {
 	traffic := report.Traffic{
-		Answers: report.Answers{Waits: report.Waits{Count: 3, StormP99MS: 1500}}, Lookups: report.Requests{Count: 3, Timed: 3},
+		Answers: report.Answers{Waits: report.Waits{Count: 3, StormP99MS: 1500}, Dead: report.Waits{Count: 1, StormP99MS: 2500}},
+		Lookups: report.Requests{Count: 3, Timed: 3},
 	}
 	return &report.Report{
+		Run: report.Run{Scenario: markup, Seed: new(uint64(42)), Runner: report.Simulator(3)}, Excuses: map[report.Excuse]int{report.DeniedOnBadLink: 2},
 		Gateways: 24, Traffic: traffic, ByTag: map[string]report.Traffic{markup: traffic},
 		Violations:      []report.Violation{{Promise: "P8", TimeMS: 1200, Detail: markup}},
 		ViolationCounts: map[string]int{"P8": 7},
 		Phases:          []report.Phase{{Name: markup}},
 		Faults:          []report.FaultMark{{TimeS: 1, Op: "stop", Count: 200}},
-		Timeline:        []report.Second{{LookupP99MS: new(400.0)}, {TimeS: 1}, {TimeS: 2, LookupP99MS: new(100.0)}},
+		Timeline:        []report.Second{{LiveP99MS: new(10000.0)}, {TimeS: 1}, {TimeS: 2, LiveP99MS: new(1000.0)}},
 	}
 }
 
@@ -69,7 +71,10 @@ func TestPageStandsAloneAndKeepsTextAsText(t *testing.T) {
 		}
 	}
 	// The path has a gap for the second with nothing to measure.
-	for _, wanted := range []string{"&lt;script&gt;", "broken: P8 (7)", "1 s: 200 × stop", `d="M0 0H300M600 97.5H900"`} {
+	for _, wanted := range []string{
+		"&lt;script&gt;", "broken: P8 (7)", "1 s: 200 × stop", `d="M0 0H300M600 65H900"`, "Not-found is earned", "broken 7 ×<br>from 1.20 s",
+		"generated from seed 42; simulator, seed 3", report.DeniedOnBadLink.Meaning(), "dead ids</dt><dd>2.50 s",
+	} {
 		if !strings.Contains(page, wanted) {
 			t.Errorf("the page lacks %s", wanted)
 		}

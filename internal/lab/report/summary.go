@@ -16,7 +16,7 @@ func (r *Report) Summary() string {
 	add := func(label, format string, args ...any) {
 		lines = append(lines, fmt.Sprintf("%-10s ", label)+fmt.Sprintf(format, args...))
 	}
-	add("fleet", "%d gateways, %g s", r.Gateways, r.LengthS)
+	add("run", "%s", r.Subject())
 	if a := r.Answers; a.Count > 0 {
 		add("answers", "%s", a.summary())
 		for _, kind := range a.Kinds() {
@@ -60,6 +60,21 @@ func (r *Report) Summary() string {
 	}
 	add("verdict", "%s", r.Verdict())
 	return strings.Join(lines, "\n") + "\n"
+}
+
+// Subject says in one line what was run.
+func (r *Report) Subject() string {
+	text := fmt.Sprintf("%d gateways for %g s", r.Gateways, r.LengthS)
+	if r.Run.Scenario != "" {
+		text = fmt.Sprintf("%s, %s", r.Run.Scenario, text)
+	}
+	if r.Run.Seed != nil {
+		text += fmt.Sprintf(", generated from seed %d", *r.Run.Seed)
+	}
+	if r.Run.Runner != "" {
+		text += "; " + r.Run.Runner
+	}
+	return text
 }
 
 // Verdict says in one line which promises broke, and how often.

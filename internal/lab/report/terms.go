@@ -8,6 +8,21 @@ const (
 	Crashed = "crash"
 )
 
+// promises are in the order of the page. The last two are no promises, and show only if they failed.
+var promises = []struct{ id, name string }{
+	{"P1", "Never a wrong gateway, and every request ends"},
+	{"P2", "Any connected state repairs into exact SKIP+"},
+	{"P3", "Few hops and few neighbors"},
+	{"P4", "An acknowledged gateway is found, and a calm fleet answers"},
+	{"P5", "A gateway never floods"},
+	{"P6", "Mass rejoins, stale pointers and overload are survived"},
+	{"P7", "A partition heals by itself"},
+	{"P8", "Not-found is earned"},
+	{"P9", "Trouble stays local"},
+	{MissedTarget, "Repair by the scenario's own deadline"},
+	{Crashed, "No gateway ends by itself"},
+}
+
 // Kind says what sort of thing a violation is, whichever promise it falls under.
 type Kind string
 

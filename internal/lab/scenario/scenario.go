@@ -24,6 +24,8 @@ type Scenario struct {
 	// Name and Seed say how it was generated, if it was.
 	Name string
 	Seed uint64
+	// Folder is the name of the one that a command read it from, for reports.
+	Folder string
 	// JoinAllowance, unless zero, replaces the 5 s after which a gateway with a way in counts as acknowledged.
 	JoinAllowance time.Duration
 

@@ -17,7 +17,7 @@ import (
 const gatewaysPerWorker = 250
 
 // Header describes the simulator's part of a record, which is all of it.
-var Header = record.Header{Writer: record.Simulator}
+var Header = record.Header{Writer: "sim"}
 
 // Options adjust a run.
 type Options struct {

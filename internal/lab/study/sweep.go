@@ -31,7 +31,7 @@ func Sweep(ctx context.Context, trials []Trial, memoryBytes int64, done func(Out
 func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Outcome, error) {
 	part, _, err := sim.RunInMemory(ctx, s, options)
 	if errors.Is(err, sim.ErrNoWarmUp) {
-		unplayed := report.New(s.Name, s.Seed, len(s.Fleet), s.Length)
+		unplayed := report.New(s)
 		unplayed.Fail(report.Violation{Promise: "P2", Kind: report.Unrepaired, Detail: err.Error()})
 		return Outcome{t, unplayed}, nil
 	}
@@ -39,6 +39,9 @@ func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options si
 		return Outcome{}, err
 	}
 	verdict, err := check.Run(s, part)
+	if err == nil {
+		verdict.Run.Runner = report.Simulator(t.Seed)
+	}
 	return Outcome{t, verdict}, err
 }
 

@@ -23,6 +23,9 @@ import (
 // dataPrefix begins the name of the folder of the gateways' disks. Only a run that was killed leaves one.
 const dataPrefix = "fernlab-data-"
 
+// Agents is the runner that starts a process for each gateway.
+const Agents = "one agent process a gateway"
+
 // Result is what came of a run. Usage is nil for a simulated one.
 type Result struct {
 	Report *report.Report
@@ -81,7 +84,7 @@ func Play(ctx context.Context, s *scenario.Scenario, settings fleet.Settings, ou
 	switch {
 	case crashed:
 		if err != nil {
-			result.Report = report.New(s.Name, s.Seed, len(s.Fleet), s.Length)
+			result.Report = report.New(s)
 			result.Report.Notes = append(result.Report.Notes, "nothing could be judged: "+err.Error())
 		}
 		result.Report.Fail(report.Violation{Promise: report.Crashed, Kind: report.Crash, Detail: runErr.Error()})
@@ -90,7 +93,7 @@ func Play(ctx context.Context, s *scenario.Scenario, settings fleet.Settings, ou
 	case runErr != nil:
 		result.Report.Notes = append(result.Report.Notes, runErr.Error())
 	}
-	result.Report.Run.Runner = "one agent process a gateway"
+	result.Report.Run.Runner = Agents
 	if settings.PerProcess > 0 {
 		result.Report.Run.Runner = fmt.Sprintf("%d gateways a process", settings.PerProcess)
 	}
@@ -98,11 +101,12 @@ func Play(ctx context.Context, s *scenario.Scenario, settings fleet.Settings, ou
 }
 
 // Judge checks the record in recordDir, and writes the report in out.
-func Judge(s *scenario.Scenario, out, recordDir string) (Result, error) {
+func Judge(s *scenario.Scenario, runner, out, recordDir string) (Result, error) {
 	result, err := checkFolder(s, recordDir)
 	if err != nil {
 		return Result{}, err
 	}
+	result.Report.Run.Runner = runner
 	return result, result.save(out)
 }
 
