@@ -110,7 +110,7 @@ func TestVarietiesStayWithinThePromises(t *testing.T) {
 		}
 		slices.Sort(ways)
 		roundTrip := 2 * (ways[len(ways)-1] + ways[len(ways)-2])
-		if longest = max(longest, roundTrip); roundTrip > 3*time.Second || roundTrip.Seconds() > p.stretch {
+		if longest = max(longest, roundTrip); roundTrip > 3*time.Second || roundTrip > p.stretch.Of(time.Second) {
 			t.Errorf("seed %d has a round trip of %v, and stretches bounds by %v", seed, roundTrip, p.stretch)
 		}
 		if last := len(s.Faults) - 1; last >= 0 && s.Faults[last].At > p.mendedAt {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -41,15 +42,11 @@ type quiet struct {
 	world   *sim.World
 	began   time.Duration
 	ties    []tie
-	stretch float64
+	stretch scenario.Stretch
 }
 
-func beginQuiet(world *sim.World, stretch float64) *quiet {
+func beginQuiet(world *sim.World, stretch scenario.Stretch) *quiet {
 	return &quiet{world: world, began: world.Now(), ties: tiesOf(world, neighborsOf), stretch: stretch}
-}
-
-func (q *quiet) allow(limit time.Duration) time.Duration {
-	return time.Duration(q.stretch * float64(limit))
 }
 
 func neighborsOf(n *sim.Node) (pointers []wire.Pointer) {
@@ -117,7 +114,7 @@ func (q *quiet) settle(deadline time.Duration) ([]*sim.Expectation, error) {
 func (q *quiet) elapsed() time.Duration { return (q.world.Now() - q.began).Round(time.Second) }
 
 func (q *quiet) demandRepair() error {
-	if _, err := q.settle(q.began + q.allow(repairLimit)); err != nil {
+	if _, err := q.settle(q.began + q.stretch.Of(repairLimit)); err != nil {
 		return fmt.Errorf("P2: %w", err)
 	}
 	for {
@@ -136,14 +133,14 @@ func (q *quiet) demandRepair() error {
 // demandCalm wants settled overlays to answer rightly, stay as they are, and fall idle.
 func (q *quiet) demandCalm(overlays []*sim.Expectation) error {
 	for _, overlay := range overlays {
-		if err := q.world.Settle(overlay, q.allow(findLimit)); err != nil {
+		if err := q.world.Settle(overlay, q.stretch.Of(findLimit)); err != nil {
 			return fmt.Errorf("P4: %w", err)
 		}
-		if err := demandLookups(q.world, overlay.Nodes, q.allow(record.Patience)); err != nil {
+		if err := demandLookups(q.world, overlay.Nodes, q.stretch.Of(record.Patience)); err != nil {
 			return fmt.Errorf("P4: %w", err)
 		}
 	}
-	q.world.RunFor(q.allow(coolDown))
+	q.world.RunFor(q.stretch.Of(coolDown))
 	return q.demandIdle()
 }
 
@@ -158,13 +155,10 @@ func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration)
 		byID[origin.ID()] = origin
 		target := members[(i+len(members)/2)%len(members)].ID()
 		for _, id := range []skipplus.ID{target, unusedAfter(world, target)} {
-			call := sim.LookupCall(id)
-			call.Timeout = timeout
-			origin.Ask(0, call)
-			calls = append(calls, call)
+			calls = append(calls, insist(origin, id, world.Now(), world.Now()+timeout))
 		}
 	}
-	world.Await(calls...)
+	world.RunUntil(timeout+time.Second, func() bool { return !slices.ContainsFunc(calls, func(c *sim.Call) bool { return !c.Finished }) })
 	for _, call := range calls {
 		want := gateway.Answer{Outcome: gateway.NotFound}
 		if target := byID[call.Range.From]; target != nil {
@@ -177,6 +171,21 @@ func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration)
 		}
 	}
 	return nil
+}
+
+// insist looks an id up, and asks again after each refusal until a deadline. The call is that of the latest attempt.
+func insist(origin *sim.Node, id skipplus.ID, now, deadline time.Duration) *sim.Call {
+	const pause = time.Second
+	call := sim.LookupCall(id)
+	call.Timeout = deadline - now
+	call.Done = func(*sim.Call) {
+		if next := call.Ended + pause; call.Answer.Outcome == gateway.Retry && next < deadline {
+			*call = sim.Call{Range: call.Range, Timeout: deadline - next, Done: call.Done}
+			origin.Ask(next, call)
+		}
+	}
+	origin.Ask(now, call)
+	return call
 }
 
 // unusedAfter returns the next id that no running gateway has. One of another overlay may rightly be found.

@@ -29,8 +29,9 @@ func (s *storyteller) introduce() {
 		s.plan.mode, s.plan.varieties, s.plan.settings, s.plan.mischief, sc.Cold, s.plan.quietAt)
 	for _, id := range s.ids {
 		g := sc.Fleet[slices.IndexFunc(sc.Fleet, func(g scenario.Gateway) bool { return g.ID == id })]
-		fmt.Fprintf(s.out, "%s is %v: bits %08b, slot %d, up=%t, link %v, budget %v\n",
-			s.name(id), id, oracle.Bits(skipplus.DefaultNetwork, id)>>56, g.Slot, g.Up, sc.Links[g.Link], sc.BudgetOf(g))
+		fmt.Fprintf(s.out, "%s is %v: bits %08b, slot %d, up=%t, %s, %v kbit/s, %d datagrams in %v\n",
+			s.name(id), id, oracle.Bits(skipplus.DefaultNetwork, id)>>56, g.Slot, g.Up,
+			describeLink(sc.Links[g.Link]), sc.Links[g.Link].KbitPerSecond, sc.BudgetOf(g).Datagrams, sc.BudgetOf(g).Round)
 	}
 	for _, h := range sc.Pointers {
 		fmt.Fprintf(s.out, "%s holds %s\n", s.name(h.Holder), s.pointers(h.Pointer))
@@ -74,8 +75,10 @@ func (s *storyteller) request(r record.Request) {
 func (s *storyteller) fault(f scenario.Fault) string {
 	subject := fmt.Sprintf("%s %s", f.Op, s.name(f.ID))
 	switch {
+	case f.Op == scenario.OpDegrade:
+		return fmt.Sprintf("%s %s by %s", f.Op, s.group(f.Group), describeLink(f.Extra))
 	case f.Op.OnGroup():
-		return fmt.Sprintf("%s %s %s %+v", f.Op, s.group(f.Group), s.group(f.To), f.Extra)
+		return fmt.Sprintf("%s %s %s", f.Op, s.group(f.Group), s.group(f.To))
 	case f.Op == scenario.OpStop:
 		return fmt.Sprintf("%s clean=%t", subject, f.Clean)
 	case f.Op == scenario.OpStart:
@@ -124,4 +127,8 @@ func (s *storyteller) pointers(pointers ...scenario.Pointer) string {
 		texts[i] = fmt.Sprintf("%s@%d", s.name(p.ID), p.Slot)
 	}
 	return strings.Join(texts, " ")
+}
+
+func describeLink(l scenario.Link) string {
+	return fmt.Sprintf("%v+%v, loss %v", l.Delay, l.Jitter, l.Loss)
 }

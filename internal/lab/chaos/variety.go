@@ -81,7 +81,7 @@ func (p *plan) varyLinks() {
 			KbitPerSecond: pick(p.random, []float64{64, 64, 96, 128, 256, 1000, 0}),
 		}
 	}
-	p.stretch = max(p.stretch, 2*(longest+others).Seconds())
+	p.stretch = max(p.stretch, scenario.StretchFor(2*(longest+others)))
 }
 
 func (p *plan) varyBudgets() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -75,9 +76,11 @@ func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 
 // confirm asks for each stretch of the line until it is complete and true. It returns one that was not by the deadline, or nil.
 func (w *World) confirm(expected *Expectation, deadline time.Duration) *stretch {
+	timeout := patience(expected.Nodes)
 	for open := tile(expected.Nodes); len(open) > 0; w.RunFor(time.Second) {
 		for _, s := range open {
 			s.call = RangeCall(s.ids)
+			s.call.Timeout = timeout
 			s.members[0].Ask(0, s.call)
 		}
 		for _, s := range open {
@@ -88,6 +91,16 @@ func (w *World) confirm(expected *Expectation, deadline time.Duration) *stretch 
 		}
 	}
 	return nil
+}
+
+// patience is the usual timeout, grown in proportion to a round trip of over a second.
+func patience(nodes []*Node) time.Duration {
+	var longest, second float64
+	for _, n := range nodes {
+		oneWayMs := n.link.Profile.DelayMs + n.link.Profile.JitterMs
+		longest, second = max(longest, oneWayMs), max(second, min(longest, oneWayMs))
+	}
+	return scenario.StretchFor(2 * time.Duration(longest+second) * time.Millisecond).Of(gateway.DefaultTimeout)
 }
 
 // stretch is a part of the line, with the last request for it.
