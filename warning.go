@@ -4,11 +4,13 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // Warning is trouble that holds now.
 type Warning struct {
-	// Code is stable: isolated, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget or high_degree.
+	// Code is stable: isolated, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
+	// cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -47,6 +49,12 @@ func explain(w gateway.Warning) Warning {
 	case gateway.WarnOverBudget:
 		warning.Explanation = "This gateway was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise the budget if the link can carry it."
+	case node.WarnCannotSave:
+		warning.Explanation = "This gateway cannot write its data folder. It works, but a restart may depend on its seeds."
+		warning.NextStep = "The log has the cause. Make the folder writable: the gateway tries again by itself."
+	case node.WarnAddressGone:
+		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
+		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."
 	case gateway.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/lab/loops"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -49,7 +50,9 @@ func (c *crowd) start(s *scenario.Scenario, site layout.Site, profile link.Profi
 	ids, keys := slices.Sorted(slices.Values(s.Members(scenario.GroupAll))), []wire.Key{fernmoor.NewKey()}
 	for i, id := range ids {
 		address := l.Endpoint(scenario.Slot(i))
-		started, err := node.Start(node.Config{ID: id, Keys: keys, Listen: address.String(), Faults: node.Faults{Link: profile}})
+		started, err := node.Start(node.Config{
+			ID: id, Keys: keys, Listen: address.String(), Faults: node.Faults{Link: profile}, TakeSeat: loops.TakeSeat,
+		})
 		if err != nil {
 			return err
 		}

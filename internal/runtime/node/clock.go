@@ -19,12 +19,12 @@ var (
 	suspended, suspendCheckedAt atomic.Int64
 )
 
-// clock never reads the time of day, so setting that changes nothing.
+// Clock is the time of all nodes. It never reads the time of day, so setting that changes nothing.
 //
 // Go's monotonic clock runs while the process is paused, but on Linux not while
 // the machine is suspended, after which a gateway would trust its old view. The
 // boot clock runs on. Reading it is a system call, so it only corrects the other.
-func clock() gateway.Time {
+func Clock() gateway.Time {
 	awake := time.Since(origin)
 	if awake-time.Duration(suspendCheckedAt.Load()) > suspendCheckPause {
 		// In this order, a stall between the two readings cannot pass for a suspension.

@@ -4,5 +4,5 @@ package node
 
 import "time"
 
-// sinceBoot is not known here, so clock makes no correction.
+// sinceBoot is not known here, so Clock makes no correction.
 func sinceBoot() time.Duration { return 0 }

@@ -47,6 +47,8 @@ type Config struct {
 
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
 	SkipLock bool
+	// TakeSeat defaults to SitAlone.
+	TakeSeat func(Occupant) (Seat, error)
 	// Faults apply from the first datagram.
 	Faults Faults
 	// Observer, if set, sees the node from its start. See Node.Observe.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +28,7 @@ var writeSlots = make(chan struct{}, 8)
 // disk is a node's data folder.
 type disk struct {
 	saves, saveErrors atomic.Uint64
+	failing           atomic.Bool
 
 	// These are under the node's mutex.
 	timer   *time.Timer
@@ -49,10 +49,14 @@ func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
 		open = store.OpenUnlocked
 	}
 	folder, err := open(dir)
-	if err != nil {
+	if folder == nil {
 		return nil, err
 	}
 	n.disk = &disk{folder: folder, pause: firstSavePause}
+	if err != nil {
+		n.disk.failing.Store(true)
+		n.log.Warn("cannot write the data folder: going on without", "error", err)
+	}
 	peers, err := folder.Load()
 	if err != nil {
 		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(peers))
@@ -86,9 +90,6 @@ func (n *Node) saveAsPlanned() {
 	if !paused {
 		err = n.Save()
 	}
-	if err != nil {
-		n.log.Warn("will try again later", "error", err)
-	}
 	if paused || err != nil {
 		n.turn(n.planSave)
 	}
@@ -108,10 +109,19 @@ func (n *Node) putOffSave() bool {
 // Save writes the peers to the data folder now, if they have changed.
 func (n *Node) Save() error {
 	var peers []wire.Pointer
-	if n.disk == nil || !n.turn(func() { peers = n.core.Remembered() }) {
+	n.turn(func() { peers = n.core.Remembered() })
+	return n.save(peers)
+}
+
+func (n *Node) save(peers []wire.Pointer) error {
+	if n.disk == nil {
 		return nil
 	}
-	return n.disk.save(peers)
+	err := n.disk.save(peers)
+	if err != nil {
+		n.log.Warn("going on without a save", "error", err)
+	}
+	return err
 }
 
 // save never writes an empty list: old peers are a better way back in than none.
@@ -123,10 +133,11 @@ func (d *disk) save(peers []wire.Pointer) error {
 	defer func() { <-writeSlots }()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.folder == nil || slices.Equal(peers, d.saved) {
+	if d.folder == nil || slices.Equal(peers, d.saved) && !d.failing.Load() {
 		return nil
 	}
-	if err := d.folder.Save(peers); err != nil {
+	err := d.folder.Save(peers)
+	if d.failing.Store(err != nil); err != nil {
 		d.saveErrors.Add(1)
 		return fmt.Errorf("cannot save the peers: %w", err)
 	}
@@ -135,18 +146,17 @@ func (d *disk) save(peers []wire.Pointer) error {
 	return nil
 }
 
-// close saves the peers and releases the folder. The node must have stopped.
-func (d *disk) close(peers []wire.Pointer) error {
+// close releases the folder. The node must have stopped.
+func (d *disk) close() error {
 	if d == nil {
 		return nil
 	}
 	if d.timer != nil {
 		d.timer.Stop()
 	}
-	err := d.save(peers)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	folder := d.folder
 	d.folder = nil
-	return errors.Join(err, folder.Close())
+	return folder.Close()
 }

@@ -10,12 +10,6 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
-// A visit that comes starvedAfter its time shows a starved processor, which is taken to last starvedFor.
-const (
-	starvedAfter = 50 * time.Millisecond
-	starvedFor   = 2 * time.Second
-)
-
 // workspaces are lent to a core for one turn, so a process needs few, and those stay in the cache.
 var workspaces = sync.Pool{New: func() any { return new(gateway.Workspace) }}
 
@@ -27,7 +21,8 @@ func (n *Node) turn(work func()) bool {
 	if n.stopped {
 		return false
 	}
-	n.now = clock()
+	n.now = Clock()
+	n.noticeLateness()
 	work()
 	n.endTurn()
 	return true
@@ -62,11 +57,15 @@ func (n *Node) call(work func()) bool {
 	})
 }
 
-func (n *Node) ring(a alarm) {
+// occupant is the node as its seat sees it.
+type occupant Node
+
+func (o *occupant) Ring(a Alarm) {
+	n := (*Node)(o)
 	n.turn(func() {
 		switch n.alarms[a] = unknownAlarm; {
 		case n.paused:
-		case a == deadlineAlarm:
+		case a == DeadlineAlarm:
 			n.stir()
 			n.receive()
 			n.waiting.passDeadline(n.now)
@@ -76,15 +75,13 @@ func (n *Node) ring(a alarm) {
 	})
 }
 
-// visit does nothing while the node is paused: datagrams pile up in the kernel, as they do for a stopped process.
-func (n *Node) visit(read bool) {
+// Visit does nothing while the node is paused: datagrams pile up in the kernel, as they do for a stopped process.
+func (o *occupant) Visit(read bool) {
+	n := (*Node)(o)
 	n.turn(func() {
-		due := n.alarms[coreAlarm] <= n.now
+		due := n.alarms[CoreAlarm] <= n.now
 		if due {
-			if at := n.alarms[coreAlarm]; at != unknownAlarm && n.now-at > starvedAfter {
-				n.starvedUntil = n.now + starvedFor
-			}
-			n.alarms[coreAlarm] = unknownAlarm
+			n.alarms[CoreAlarm] = unknownAlarm
 		}
 		if n.paused {
 			return
@@ -127,17 +124,18 @@ const unknownAlarm = -agenda.Never
 
 func (n *Node) setAlarms() {
 	wanted := [...]gateway.Time{
-		coreAlarm:     min(n.coreDueAt, n.shaper.Next(transport.In)),
-		linkAlarm:     n.shaper.Next(transport.Out),
-		deadlineAlarm: n.waiting.deadline,
+		CoreAlarm:     min(n.coreDueAt, n.shaper.Next(transport.In)),
+		LinkAlarm:     n.shaper.Next(transport.Out),
+		DeadlineAlarm: n.waiting.deadline,
 	}
+	n.expectTurn(wanted[CoreAlarm])
 	for a, at := range wanted {
 		if at != n.alarms[a] {
 			n.alarms[a] = at
-			n.seat.set(alarm(a), at)
+			n.seat.Set(Alarm(a), at)
 		}
 	}
-	if n.left != nil && n.core.Left() && wanted[linkAlarm] == agenda.Never {
+	if n.left != nil && n.core.Left() && wanted[LinkAlarm] == agenda.Never {
 		close(n.left)
 		n.left = nil
 	}
@@ -145,7 +143,8 @@ func (n *Node) setAlarms() {
 
 // transmit only counts a failure: to the protocol it is one more lost datagram.
 func (n *Node) transmit(to netip.AddrPort, datagram []byte) {
-	if err := n.socket.Send(to, datagram); err != nil {
+	err := n.socket.Send(to, datagram)
+	if n.sendFailing = err != nil; n.sendFailing {
 		// Logging the 1st, 2nd, 4th... keeps a dead link from filling the disk.
 		if n.sendErrors++; n.sendErrors&(n.sendErrors-1) == 0 {
 			n.log.Warn("cannot send", "to", to, "error", err, "failures", n.sendErrors)
@@ -165,6 +164,9 @@ func (d *driver) Send(to netip.AddrPort, datagram []byte) {
 	})
 }
 
-func (d *driver) Answer(answer gateway.Answer) { d.waiting.answer(answer) }
+func (d *driver) Answer(answer gateway.Answer) {
+	(*Node)(d).noticeRefusal(answer)
+	d.waiting.answer(answer)
+}
 
 func (d *driver) Notice(event gateway.Event) { (*Node)(d).notice(event) }

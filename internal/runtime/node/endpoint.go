@@ -80,8 +80,7 @@ func canReach(local, peer netip.Addr) bool {
 }
 
 // resolve returns at least one address that a socket bound to local can reach.
-// All are of one IP version, since a gateway that used both would have two
-// addresses to choose between. The resolver lists first the version that has a route.
+// Those of the IP version that the system prefers come first.
 func (e endpoint) resolve(ctx context.Context, local netip.Addr) ([]netip.AddrPort, error) {
 	if e.name == "" {
 		return []netip.AddrPort{netip.AddrPortFrom(e.ip, e.port)}, nil
@@ -96,14 +95,26 @@ func (e endpoint) resolve(ctx context.Context, local netip.Addr) ([]netip.AddrPo
 	for _, ip := range ips {
 		if ip = ip.Unmap(); canReach(local, ip) {
 			addresses = append(addresses, netip.AddrPortFrom(ip, e.port))
-			local = ip
 		}
 	}
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("%s has no address of the same IP version as %s", e.name, local)
 	}
+	preferred := addresses[0].Addr()
 	slices.SortFunc(addresses, netip.AddrPort.Compare)
-	return addresses, nil
+	same, other := splitByVersion(addresses, preferred)
+	return append(same, other...), nil
+}
+
+func splitByVersion(addresses []netip.AddrPort, like netip.Addr) (same, other []netip.AddrPort) {
+	for _, address := range addresses {
+		if address.Addr().Is4() == like.Is4() {
+			same = append(same, address)
+		} else {
+			other = append(other, address)
+		}
+	}
+	return same, other
 }
 
 // resolvePeers is resolve for a name that must stand for gateways.

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-func TestNameResolvesToOneIPVersion(t *testing.T) {
+func TestNameResolvesToAllThatTheSocketReaches(t *testing.T) {
 	system := lookupHost
 	t.Cleanup(func() { lookupHost = system })
 	lookupHost = func(context.Context, string, string) (ips []netip.Addr, _ error) {
@@ -16,7 +16,7 @@ func TestNameResolvesToOneIPVersion(t *testing.T) {
 		}
 		return ips, nil
 	}
-	for local, want := range map[string]string{"::": "[[fd00::1]:9 [fd00::2]:9]", "0.0.0.0": "[10.0.0.1:9]"} {
+	for local, want := range map[string]string{"::": "[[fd00::1]:9 [fd00::2]:9 10.0.0.1:9]", "0.0.0.0": "[10.0.0.1:9]"} {
 		got, err := endpoint{name: "seeds.test", port: 9}.resolvePeers(t.Context(), netip.MustParseAddr(local))
 		if err != nil || fmt.Sprint(got) != want {
 			t.Errorf("from %s: got %v, %v", local, got, err)

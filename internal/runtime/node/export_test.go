@@ -1,4 +1,4 @@
 package node
 
 // LookupHost lets tests stand in for DNS.
-var LookupHost = &lookupHost
+var LookupHost, IsLocal = &lookupHost, &isLocal

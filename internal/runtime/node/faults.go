@@ -68,7 +68,7 @@ func (n *Node) Readdress(address netip.AddrPort) error {
 func (n *Node) Pause() {
 	n.turn(func() {
 		n.paused = true
-		n.seat.forget(n.socket)
+		n.seat.Forget(n.socket)
 	})
 }
 
@@ -79,7 +79,7 @@ func (n *Node) Resume() {
 			return
 		}
 		n.paused = false
-		if err := n.seat.watch(n.socket); err != nil {
+		if err := n.seat.Watch(n.socket); err != nil {
 			n.log.Error("cannot receive again after a pause", "error", err)
 		}
 	})

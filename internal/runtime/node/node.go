@@ -2,7 +2,7 @@
 // clock and a data folder. The public package wraps it. The lab uses it
 // directly, for the fault hooks and to run thousands of gateways in a process.
 //
-// Whoever has work for the core, be it a client or the loop that serves sockets
+// Whoever has work for the core, be it a client or the seat that waits for its socket
 // and alarms, takes the node's mutex and runs the core on the spot. Callbacks run
 // under that mutex, so they must be quick and must not call the node.
 package node
@@ -50,17 +50,19 @@ type Node struct {
 	starvedUntil gateway.Time
 	// workspace is set during a turn in which the core is called.
 	workspace *gateway.Workspace
-	seat      seat
-	// alarms are the times that the loop was last told.
-	alarms          [alarmKinds]gateway.Time
+	seat      Seat
+	// alarms are the times that the seat was last told.
+	alarms          [AlarmKinds]gateway.Time
 	paused, stopped bool
 
-	socket     *transport.Socket
-	meter      transport.Meter
-	shaper     *transport.Shaper // Nil until a fault needs it.
-	sendErrors uint64
+	socket      *transport.Socket
+	meter       transport.Meter
+	shaper      *transport.Shaper // Nil until a fault needs it.
+	sendErrors  uint64
+	sendFailing bool
 
-	waiting waitingRoom
+	waiting  waitingRoom
+	priority priority
 
 	seen      seen
 	observers []*observer
@@ -85,14 +87,14 @@ func Start(config Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	// The loop may call at once, and must find the core.
+	// The seat may call at once, and must find the core.
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if err = n.listen(core.Address); err != nil {
-		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close(nil))
+	if err = n.listen(core.Address, config.TakeSeat); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close())
 	}
 	core.Address, core.Seeds = n.socket.Address(), seeds.addresses()
-	n.now, n.workspace = clock(), workspaces.Get().(*gateway.Workspace)
+	n.now, n.workspace = Clock(), workspaces.Get().(*gateway.Workspace)
 	core.Workspace = n.workspace
 	n.core = gateway.New(n.now, core, (*driver)(n))
 	n.endTurn()
@@ -100,14 +102,17 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// listen opens the socket, and has a loop serve it.
-func (n *Node) listen(address netip.AddrPort) (err error) {
-	if n.seat, err = takeSeat(n); err != nil {
+// listen opens the socket, and has a seat serve it.
+func (n *Node) listen(address netip.AddrPort, takeSeat func(Occupant) (Seat, error)) (err error) {
+	if takeSeat == nil {
+		takeSeat = SitAlone
+	}
+	if n.seat, err = takeSeat((*occupant)(n)); err != nil {
 		return err
 	}
 	if err = n.bind(address); err != nil {
 		n.stopped = true
-		n.seat.leave()
+		n.seat.Leave()
 	}
 	return err
 }
@@ -122,7 +127,7 @@ func (n *Node) bind(address netip.AddrPort) error {
 		socket.StampArrivals()
 	}
 	if !n.paused {
-		if err := n.seat.watch(socket); err != nil {
+		if err := n.seat.Watch(socket); err != nil {
 			return errors.Join(err, socket.Close())
 		}
 	}
@@ -135,7 +140,7 @@ func (n *Node) unbind() error {
 	if n.socket == nil {
 		return nil
 	}
-	n.seat.forget(n.socket)
+	n.seat.Forget(n.socket)
 	return n.socket.Close()
 }
 
@@ -149,7 +154,7 @@ func newNode(config Config, core gateway.Config) *Node {
 		waiting: newWaitingRoom(),
 		meter: transport.Meter{
 			Round:        core.Round,
-			Clock:        clock,
+			Clock:        Clock,
 			MaxDatagrams: core.Budget,
 			MaxBytes:     core.Budget * gateway.DefaultRoundBytes / gateway.DefaultBudget,
 		},
@@ -180,6 +185,7 @@ func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
 }
 
 func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64)) {
+	n.Attend()
 	running := n.call(func() {
 		if n.paused {
 			done(gateway.Answer{Outcome: gateway.Retry, Reason: reasonPaused})
@@ -196,8 +202,9 @@ func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start f
 func (n *Node) Status() gateway.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := n.core.Status(clock())
+	status := n.core.Status(Clock())
 	status.Joined = status.Joined && !n.stopped
+	status.Warnings = append(status.Warnings, n.troubles()...)
 	return status
 }
 
@@ -262,8 +269,9 @@ func (n *Node) release(peers []wire.Pointer) error {
 	n.mu.Lock()
 	n.stopped = true
 	err := n.unbind()
-	n.seat.leave()
+	n.seat.Leave()
 	n.waiting.dismissAll(gateway.ReasonStopping)
 	n.mu.Unlock()
-	return errors.Join(err, n.disk.close(peers))
+	_ = n.save(peers) // It is logged, and costs only time at the next start.
+	return errors.Join(err, n.disk.close())
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -58,6 +59,7 @@ func TestOnRealSockets(t *testing.T) {
 		"foreign datagrams":        testForeignDatagrams,
 		"unreachable address":      testUnreachableAdvertisedAddress,
 		"seed by name":             testSeedNameIsResolvedAgain,
+		"unwritable data folder":   testUnwritableDataFolder,
 		"blocked from the start":   testBlockedFromTheStart,
 		"goodbye over a slow link": testGoodbyeCrossesASlowLink,
 		"readdress":                testReaddress,
@@ -159,6 +161,89 @@ func testSeedNameIsResolvedAgain(t *testing.T) {
 	}
 	_, port, _ := net.SplitHostPort(fleet[0].Address().String())
 	nodetest.AwaitFound(t, fleet[1], nodetest.Start(t, node.Config{ID: 1, Seeds: []string{"seed.test:" + port}}))
+}
+
+// A file in the folder's way stops even root from writing.
+func testUnwritableDataFolder(t *testing.T) {
+	seed, obstacle := nodetest.Start(t, node.Config{ID: 1}), filepath.Join(t.TempDir(), "obstacle")
+	must(t, os.WriteFile(obstacle, nil, 0o600))
+	n := nodetest.Start(t, node.Config{ID: 2, DataDir: filepath.Join(obstacle, "data"), Seeds: nodetest.Seeds(seed)})
+	if nodetest.AwaitFound(t, seed, n); !warns(n, node.WarnCannotSave) {
+		t.Error("it does not warn")
+	}
+	must(t, os.Remove(obstacle))
+	nodetest.Eventually(t, "it saves", func() bool { return n.Save() == nil && !warns(n, node.WarnCannotSave) })
+
+	nodetest.AwaitFound(t, n, nodetest.Start(t, node.Config{ID: 3, Seeds: nodetest.Seeds(seed)}))
+	must(t, errors.Join(os.RemoveAll(obstacle), os.WriteFile(obstacle, nil, 0o600)))
+	must(t, n.Close())
+}
+
+func TestASeedIsReachedByTheOtherIPVersionOfItsName(t *testing.T) {
+	needIPv6(t)
+	seed, system := nodetest.Start(t, node.Config{ID: 1}), *node.LookupHost
+	t.Cleanup(func() { *node.LookupHost = system })
+	*node.LookupHost = func(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+		return []netip.Addr{netip.IPv6Loopback(), seed.Address().Addr()}, ctx.Err()
+	}
+	_, port, _ := net.SplitHostPort(seed.Address().String())
+	dropsIPv6 := node.Faults{Blocks: transport.Blocks{To: func(to netip.AddrPort) bool { return to.Addr().Is6() }}}
+	n := nodetest.Start(t, node.Config{ID: 2, Listen: ":0", Seeds: []string{"seed.test:" + port}, Faults: dropsIPv6})
+	nodetest.AwaitStable(t, []*node.Node{seed, n})
+}
+
+func TestAGatewayBoundToALostAddressSaysSo(t *testing.T) {
+	// Sending fails here because the peer is of another IP version, and in the field because the address is gone.
+	n := nodetest.Start(t, node.Config{ID: 1})
+	n.Introduce([]wire.Pointer{{ID: 2, Address: netip.MustParseAddrPort("[::1]:9")}})
+	nodetest.Eventually(t, "a send fails", func() bool { return n.Counters().SendErrors > 0 })
+	if warns(n, node.WarnAddressGone) {
+		t.Error("it warns while it has its address")
+	}
+	t.Cleanup(func() { *node.IsLocal = transport.IsLocal })
+	if *node.IsLocal = func(netip.Addr) bool { return false }; !warns(n, node.WarnAddressGone) {
+		t.Error("it does not warn")
+	}
+}
+
+// absentSeat never calls its occupant, like one that waits behind clients for good.
+type absentSeat struct{}
+
+func (absentSeat) Watch(*transport.Socket) error { return nil }
+func (absentSeat) Forget(*transport.Socket)      {}
+func (absentSeat) Set(node.Alarm, gateway.Time)  {}
+func (absentSeat) Leave()                        {}
+
+func takeAbsentSeat(node.Occupant) (node.Seat, error) { return absentSeat{}, nil }
+
+func TestClientsThatStarveTheSeatDoItsWork(t *testing.T) {
+	seed := nodetest.Start(t, node.Config{ID: 1})
+	n := nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(seed), TakeSeat: takeAbsentSeat})
+	nodetest.Eventually(t, "it joins", func() bool {
+		for range 100 {
+			n.Attend()
+		}
+		return n.Status().Joined
+	})
+}
+
+func TestAStarvedNodeIsBusyOnlyWithACrowd(t *testing.T) {
+	n := nodetest.Start(t, node.Config{ID: 2, Seeds: []string{silentAddress(t)}, Budget: 1024, TakeSeat: takeAbsentSeat})
+	request := gateway.LookupRequest{ID: 1, Timeout: 300 * time.Millisecond}
+	lookup(n, request)
+	if time.Sleep(2 * request.Timeout); n.Busy() {
+		t.Error("one request made it busy")
+	}
+	for request.ID = range 40 {
+		lookup(n, request)
+	}
+	nodetest.Eventually(t, "it is busy", n.Busy)
+	nodetest.Eventually(t, "that passes", func() bool {
+		for range 100 {
+			n.Attend()
+		}
+		return !n.Busy()
+	})
 }
 
 func testBlockedFromTheStart(t *testing.T) {

@@ -72,7 +72,7 @@ func (n *Node) Observe(observe func(Observation)) (stop func()) {
 		observe(Observation{UnixNs: n.seen.joinedAt.UnixNano(), Kind: Joined})
 	}
 	now := time.Now().UnixNano()
-	for _, neighbor := range n.core.Status(clock()).Neighbors {
+	for _, neighbor := range n.core.Status(Clock()).Neighbors {
 		observe(Observation{UnixNs: now, Kind: NeighborAdded, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	observe(Observation{UnixNs: now, Kind: Table, Stable: n.seen.stable, Temporary: n.seen.temporary})

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -15,21 +16,23 @@ const (
 	firstResolvePause = time.Second
 	lastResolvePause  = 30 * time.Second
 	settledResolveAge = 10 * time.Minute
+	// headStart is how long one IP version is tried alone. Peers then know the gateway by an address of that version, if it works.
+	headStart = 2 * time.Second
 )
 
 // seedList is the seeds as given, and what each last stood for.
 type seedList struct {
 	endpoints []endpoint
 	resolved  [][]netip.AddrPort
-	// like is an address of the IP version that names must resolve to, or [::] for either.
-	like netip.Addr
+	// local is the socket's address. Like, if it is valid, has the IP version that gets the head start.
+	local, like netip.Addr
 }
 
 func parseSeeds(texts []string, local netip.Addr) (seeds seedList, err error) {
 	if len(texts) > MaxSeeds {
 		return seeds, invalid.Errorf("there are %d seeds: the most is %d, and three are plenty", len(texts), MaxSeeds)
 	}
-	seeds = seedList{make([]endpoint, len(texts)), make([][]netip.AddrPort, len(texts)), local}
+	seeds = seedList{endpoints: make([]endpoint, len(texts)), resolved: make([][]netip.AddrPort, len(texts)), local: local}
 	for i, text := range texts {
 		e, err := parsePeerEndpoint(text, local)
 		if err != nil {
@@ -43,12 +46,14 @@ func parseSeeds(texts []string, local netip.Addr) (seeds seedList, err error) {
 	return seeds, nil
 }
 
-// addresses takes from each seed in turn, so that one name with many addresses cannot crowd out the rest.
-func (s seedList) addresses() (all []netip.AddrPort) {
+func (s seedList) addresses() []netip.AddrPort { return interleave(s.resolved...) }
+
+// interleave takes up to MaxSeeds from each list in turn, so that a long one cannot crowd out the rest.
+func interleave(lists ...[]netip.AddrPort) (all []netip.AddrPort) {
 	for turn := range MaxSeeds {
-		for _, resolved := range s.resolved {
-			if turn < len(resolved) && len(all) < MaxSeeds && !slices.Contains(all, resolved[turn]) {
-				all = append(all, resolved[turn])
+		for _, list := range lists {
+			if turn < len(list) && len(all) < MaxSeeds && !slices.Contains(all, list[turn]) {
+				all = append(all, list[turn])
 			}
 		}
 	}
@@ -62,7 +67,7 @@ func (n *Node) followSeedNames(seeds seedList) (stop func()) {
 		if seed.name == "" {
 			continue
 		}
-		go n.followSeedName(ctx, seed, seeds.like, func(addresses []netip.AddrPort) {
+		go n.followSeedName(ctx, seed, seeds.local, withHeadStart(ctx, seeds.like, func(addresses []netip.AddrPort) {
 			n.call(func() {
 				if !slices.Equal(addresses, seeds.resolved[i]) {
 					n.log.Info("seed resolved", "name", seed.name, "addresses", addresses)
@@ -70,9 +75,27 @@ func (n *Node) followSeedNames(seeds seedList) (stop func()) {
 					n.core.SetSeeds(n.now, seeds.addresses())
 				}
 			})
-		})
+		}))
 	}
 	return stop
+}
+
+// withHeadStart passes a name's addresses on to use. The first time, those of one IP version go ahead.
+func withHeadStart(ctx context.Context, like netip.Addr, use func([]netip.AddrPort)) func([]netip.AddrPort) {
+	begun := false
+	return func(addresses []netip.AddrPort) {
+		same, other := splitByVersion(addresses, cmp.Or(like, addresses[0].Addr()))
+		if !begun && len(same) > 0 && len(other) > 0 {
+			use(same)
+			select {
+			case <-time.After(headStart):
+			case <-ctx.Done():
+				return
+			}
+		}
+		begun = true
+		use(interleave(same, other))
+	}
 }
 
 // followSeedName reports only successes, so a name keeps its addresses while DNS is down.

@@ -33,25 +33,37 @@ type Folder struct {
 }
 
 // Open creates the folder if need be, and locks it until Close or the end of the process.
+// Only with ErrLocked is the folder nil. After any other error it may still be read, and Save tries again.
 func Open(dir string) (*Folder, error) { return open(dir, flock.New(filepath.Join(dir, lockName))) }
 
 // OpenUnlocked is Open for a caller that keeps others out itself. It holds no file descriptor.
 func OpenUnlocked(dir string) (*Folder, error) { return open(dir, nil) }
 
 func open(dir string, lock *flock.Flock) (*Folder, error) {
-	err := os.MkdirAll(dir, 0o700)
-	if err == nil && lock != nil {
+	folder := &Folder{dir: dir, lock: lock}
+	err := folder.claim()
+	if errors.Is(err, ErrLocked) {
+		return nil, err
+	}
+	if err == nil {
+		folder.removeUnfinishedSaves()
+	}
+	return folder, err
+}
+
+// claim creates and locks the folder, unless that is done.
+func (f *Folder) claim() error {
+	err := os.MkdirAll(f.dir, 0o700)
+	if err == nil && f.lock != nil {
 		var locked bool
-		if locked, err = lock.TryLock(); err == nil && !locked {
+		if locked, err = f.lock.TryLock(); err == nil && !locked {
 			err = ErrLocked
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+		return fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
-	folder := &Folder{dir: dir, lock: lock}
-	folder.removeUnfinishedSaves()
-	return folder, nil
+	return nil
 }
 
 // removeUnfinishedSaves clears what power cuts left: files named ".peers" and some digits.
@@ -85,6 +97,9 @@ func (f *Folder) Load() ([]wire.Pointer, error) {
 
 // Save replaces the saved peers, atomically and durably.
 func (f *Folder) Save(peers []wire.Pointer) error {
+	if err := f.claim(); err != nil {
+		return err
+	}
 	return replaceFile(filepath.Join(f.dir, peersName), formatPeers(peers))
 }
 

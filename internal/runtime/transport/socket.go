@@ -1,11 +1,13 @@
-// Package transport carries a gateway's datagrams: the UDP socket and its poller, a meter
+// Package transport carries a gateway's datagrams: the UDP socket, a meter
 // that holds sending to the budget by the real clock, and, for fault tests, a
 // shaper that delays, drops and blocks.
 package transport
 
 import (
+	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -17,16 +19,15 @@ const (
 	// kernelBufferBytes is asked for in each direction, and costs nothing until it is used.
 	// Datagrams to dead hosts on the same subnet hold send space for seconds, waiting for ARP.
 	kernelBufferBytes = 1 << 20
-	// The most datagrams that one Receive takes, and the most sockets that a poller reports at once.
+	// receiveDatagrams is the most that one Receive takes.
 	receiveDatagrams = 128
-	pollerBatch      = 4096
 )
 
 // Receiver takes a datagram, whose bytes are valid only during the call.
 // Waited is how long it lay in the socket, or zero without StampArrivals.
 type Receiver func(from netip.AddrPort, datagram []byte, waited time.Duration)
 
-// Socket is a bound UDP socket. It is not safe for concurrent use.
+// Socket is a bound UDP socket. Only Wait and SetDeadline may be called beside other methods.
 type Socket struct {
 	address netip.AddrPort
 	calls   systemCalls
@@ -51,6 +52,15 @@ func Listen(address netip.AddrPort) (*Socket, error) {
 	return s, nil
 }
 
+// IsLocal reports whether a socket could be bound to an IP address now.
+func IsLocal(ip netip.Addr) bool {
+	probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err == nil {
+		_ = probe.Close() // Nothing was sent.
+	}
+	return !errors.Is(err, syscall.EADDRNOTAVAIL)
+}
+
 // Canonical spells an IPv4 address as such, also when it came through an IPv6 socket.
 func Canonical(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
@@ -65,8 +75,14 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls
 // StampArrivals has Linux note when each datagram arrives, by the time of day.
 func (s *Socket) StampArrivals() { s.calls.stampArrivals() }
 
-// Receive passes on some of the datagrams that have arrived. It does not wait: a Poller does.
+// Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }
+
+// Wait returns once a datagram has arrived, the deadline has passed or the socket is closed.
+func (s *Socket) Wait() { s.calls.wait() }
+
+// SetDeadline applies also to a Wait that is under way.
+func (s *Socket) SetDeadline(at time.Time) { s.calls.setDeadline(at) }
 
 // Close releases the address.
 func (s *Socket) Close() error { return s.calls.close() }

@@ -2,10 +2,10 @@ package transport
 
 import (
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -15,24 +15,47 @@ import (
 const batchDatagrams = 16
 
 // systemCalls uses the socket directly, for two things that the net package cannot
-// do: fail a send instead of blocking the gateway on a full queue, and leave the
-// waiting to a Poller. No call can block, so none needs to tell the scheduler.
+// do: fail a send instead of blocking the gateway on a full queue, and read only
+// what is there. No call can block, so none needs to tell the scheduler.
 type systemCalls struct {
+	// conn owns fd until Detach, and is nil after it.
+	conn *net.UDPConn
+	raw  syscall.RawConn
 	fd   int
 	ipv4 bool
 }
 
-// takeOver closes conn, and keeps a descriptor of its socket that Go's scheduler does not watch.
-func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) error {
-	defer conn.Close()
-	c.ipv4 = address.Addr().Is4()
-	raw, err := conn.SyscallConn()
-	if err != nil {
+func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) (err error) {
+	c.conn, c.ipv4 = conn, address.Addr().Is4()
+	if c.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
-	controlErr := raw.Control(func(fd uintptr) { c.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	return errors.Join(controlErr, err)
+	return c.raw.Control(func(fd uintptr) { c.fd = int(fd) })
 }
+
+// Detach returns a descriptor that Go's scheduler does not watch, for a caller that does its own
+// waiting. The socket still owns it. Wait and SetDeadline must not be called from then on.
+func (s *Socket) Detach() (fd int, err error) {
+	c := &s.calls
+	if c.conn == nil {
+		return c.fd, nil
+	}
+	if fd, err = unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0); err != nil {
+		return 0, err
+	}
+	err = c.conn.Close()
+	c.conn, c.raw, c.fd = nil, nil, fd
+	return fd, err
+}
+
+func (c *systemCalls) wait() { _ = c.raw.Read(hasDatagram) }
+
+func hasDatagram(fd uintptr) bool {
+	_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
+	return errno != unix.EAGAIN
+}
+
+func (c *systemCalls) setDeadline(at time.Time) { _ = c.conn.SetReadDeadline(at) }
 
 func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	if !to.IsValid() || c.ipv4 && !to.Addr().Unmap().Is4() {
@@ -93,7 +116,9 @@ func (b *batch) clear(i int) {
 // close leaves no number behind that another file could take.
 func (c *systemCalls) close() error {
 	fd := c.fd
-	c.fd = -1
+	if c.fd = -1; c.conn != nil {
+		return c.conn.Close()
+	}
 	return unix.Close(fd)
 }
 

@@ -7,11 +7,16 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"sync/atomic"
+	"time"
 )
 
-// inboxDatagrams stands in for the kernel's buffer, which a goroutine empties.
-const inboxDatagrams = 256
+const (
+	// inboxDatagrams stands in for the kernel's buffer, which a goroutine empties.
+	inboxDatagrams = 256
+	// A read may fail for one datagram's sake, as on Windows. After so many failures in a row, each is followed by errorPause.
+	patientFailures = 64
+	errorPause      = 10 * time.Millisecond
+)
 
 type arrival struct {
 	from     netip.AddrPort
@@ -20,33 +25,54 @@ type arrival struct {
 
 // systemCalls moves one datagram at a time, through the net package.
 type systemCalls struct {
-	conn   *net.UDPConn
-	inbox  chan arrival
-	poller atomic.Pointer[Poller]
+	conn  *net.UDPConn
+	inbox chan arrival
+	// stirred is signaled by each arrival, and closed with the socket.
+	stirred  chan struct{}
+	deadline *time.Timer
 }
 
 func (c *systemCalls) takeOver(conn *net.UDPConn, _ netip.AddrPort) error {
 	c.conn, c.inbox = conn, make(chan arrival, inboxDatagrams)
+	c.stirred, c.deadline = make(chan struct{}, 1), time.NewTimer(time.Hour)
 	go c.fillInbox()
 	return nil
 }
 
 func (c *systemCalls) fillInbox() {
+	defer close(c.stirred)
 	buffer := make([]byte, bufferBytes)
-	for {
+	for failures := 0; ; {
 		size, from, err := c.conn.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if failures++; err == nil {
+			failures = 0
+		} else if failures > patientFailures {
+			time.Sleep(errorPause)
 		}
 		if err != nil || len(c.inbox) == inboxDatagrams {
 			continue
 		}
 		c.inbox <- arrival{Canonical(from), bytes.Clone(buffer[:size])}
-		if poller := c.poller.Load(); poller != nil {
-			poller.notify()
+		select {
+		case c.stirred <- struct{}{}:
+		default:
 		}
 	}
 }
+
+func (c *systemCalls) wait() {
+	if len(c.inbox) == 0 {
+		select {
+		case <-c.stirred:
+		case <-c.deadline.C:
+		}
+	}
+}
+
+func (c *systemCalls) setDeadline(at time.Time) { c.deadline.Reset(time.Until(at)) }
 
 func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	_, err := c.conn.WriteToUDPAddrPort(datagram, to)

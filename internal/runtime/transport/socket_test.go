@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"net/netip"
-	"slices"
 	"testing"
 	"time"
 )
@@ -21,20 +20,6 @@ func listen(t testing.TB, address string) *Socket {
 	return socket
 }
 
-func watch(t testing.TB, socket *Socket, token int) *Poller {
-	t.Helper()
-	poller, err := NewPoller()
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = poller.Close() })
-	if err := poller.Watch(socket, token); err != nil {
-		t.Fatal(err)
-	}
-	poller.SetDeadline(time.Now().Add(time.Minute))
-	return poller
-}
-
 type received struct {
 	From   netip.AddrPort
 	Bytes  []byte
@@ -44,8 +29,9 @@ type received struct {
 // arrivals waits for so many datagrams.
 func arrivals(t testing.TB, socket *Socket, count int) (all []received) {
 	t.Helper()
-	for poller := watch(t, socket, 0); len(all) < count; {
-		if len(poller.Wait()) == 0 {
+	deadline := time.Now().Add(time.Minute)
+	for socket.SetDeadline(deadline); len(all) < count; {
+		if socket.Wait(); time.Now().After(deadline) {
 			t.Fatalf("%d of %d datagrams arrived", len(all), count)
 		}
 		socket.Receive(func(from netip.AddrPort, datagram []byte, waited time.Duration) {
@@ -100,21 +86,17 @@ func TestBacklogArrivesWholeAndOversizeShows(t *testing.T) {
 	}
 }
 
-func TestDatagramsWaitInASocketThatIsNotWatched(t *testing.T) {
-	const token = 7
+func TestWaitLeavesTheDatagramAndEndsAtTheDeadline(t *testing.T) {
 	server := listen(t, "127.0.0.1:0")
-	poller := watch(t, server, token)
+	deadline := time.Now().Add(time.Millisecond)
+	server.SetDeadline(deadline)
+	if server.Wait(); time.Now().Before(deadline) {
+		t.Error("the wait ended early")
+	}
+	server.SetDeadline(time.Now().Add(time.Hour))
 	send(t, listen(t, "127.0.0.1:0"), server.Address(), []byte("once"))
-	for range 2 {
-		if got := poller.Wait(); !slices.Equal(got, []int{token}) {
-			t.Fatalf("an unread datagram was reported as %v", got)
-		}
-	}
-	poller.Forget(server)
-	poller.SetDeadline(time.Now().Add(time.Millisecond))
-	if got := poller.Wait(); len(got) > 0 {
-		t.Errorf("a forgotten socket was reported as %v", got)
-	}
+	server.Wait()
+	server.Wait()
 	if got := arrivals(t, server, 1); len(got) != 1 || string(got[0].Bytes) != "once" {
 		t.Errorf("got %v", got)
 	}
@@ -131,13 +113,13 @@ func TestUnusableDestinationsFail(t *testing.T) {
 
 func BenchmarkRoundTrip(b *testing.B) {
 	client, server := listen(b, "127.0.0.1:0"), listen(b, "127.0.0.1:0")
-	serverPoller, clientPoller, datagram := watch(b, server, 0), watch(b, client, 0), make([]byte, 100)
+	datagram := make([]byte, 100)
 	b.ReportAllocs()
 	for b.Loop() {
 		send(b, client, server.Address(), datagram)
-		serverPoller.Wait()
+		server.Wait()
 		server.Receive(func(from netip.AddrPort, datagram []byte, _ time.Duration) { send(b, server, from, datagram) })
-		clientPoller.Wait()
+		client.Wait()
 		client.Receive(func(netip.AddrPort, []byte, time.Duration) {})
 	}
 }

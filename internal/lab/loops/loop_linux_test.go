@@ -1,9 +1,11 @@
-package node
+package loops
 
 import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // bell is an occupant that reports its number when an alarm rings.
@@ -12,8 +14,8 @@ type bell struct {
 	rung   chan<- int
 }
 
-func (b *bell) visit(bool) { b.rung <- b.number }
-func (b *bell) ring(alarm) { b.rung <- b.number }
+func (b *bell) Visit(bool)      { b.rung <- b.number }
+func (b *bell) Ring(node.Alarm) { b.rung <- b.number }
 
 func seatBell(t *testing.T, number int, rung chan<- int) seat {
 	t.Helper()
@@ -28,24 +30,24 @@ func TestAlarmsRingAtTheirLatestSetting(t *testing.T) {
 	rung, seats := make(chan int, 4), make([]seat, 4)
 	for i := range seats {
 		seats[i] = seatBell(t, i, rung)
-		seats[i].set(coreAlarm, clock()+time.Hour)
+		seats[i].Set(node.CoreAlarm, node.Clock()+time.Hour)
 	}
-	seats[3].leave()
+	seats[3].Leave()
 	for _, i := range []int{2, 0, 1} {
-		due := clock() + time.Millisecond
-		seats[i].set(alarm(i%2), due)
-		if got := <-rung; got != i || clock() < due {
-			t.Errorf("alarm %d rang %v after alarm %d was due", got, clock()-due, i)
+		due := node.Clock() + time.Millisecond
+		seats[i].Set(node.Alarm(i%2), due)
+		if got := <-rung; got != i || node.Clock() < due {
+			t.Errorf("alarm %d rang %v after alarm %d was due", got, node.Clock()-due, i)
 		}
 	}
 
 	// A process that has lost all its nodes serves the next one too.
 	for _, s := range seats[:3] {
-		s.leave()
+		s.Leave()
 	}
 	last := seatBell(t, 9, rung)
-	defer last.leave()
-	last.set(coreAlarm, 0)
+	defer last.Leave()
+	last.Set(node.CoreAlarm, 0)
 	if got := <-rung; got != 9 {
 		t.Errorf("alarm %d rang again", got)
 	}
@@ -71,29 +73,29 @@ type counter struct {
 	rungWith chan<- int
 }
 
-func (o *counter) visit(bool) {
+func (o *counter) Visit(bool) {
 	if *o.visits++; *o.visits == 1 {
 		o.onVisit()
 	}
 }
 
-func (o *counter) ring(alarm) { o.rungWith <- *o.visits }
+func (o *counter) Ring(node.Alarm) { o.rungWith <- *o.visits }
 
 func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
 	const crowd = 10 * visitsBetweenRings
 	visits, rungWith, seats := 0, make(chan int, 1), make([]seat, crowd)
 	for i := range seats {
 		var err error
-		if seats[i], err = takeSeat(&counter{&visits, func() { seats[crowd-1].set(deadlineAlarm, 0) }, rungWith}); err != nil {
+		if seats[i], err = takeSeat(&counter{&visits, func() { seats[crowd-1].Set(node.DeadlineAlarm, 0) }, rungWith}); err != nil {
 			t.Fatal(err)
 		}
-		defer seats[i].leave()
+		defer seats[i].Leave()
 	}
 	// All fall due at once.
 	l := seats[0].loop
 	l.mu.Lock()
 	for _, s := range seats {
-		l.alarms[coreAlarm].set(s.index, 0)
+		l.alarms[node.CoreAlarm].set(s.index, 0)
 	}
 	l.sleepUntil(0)
 	l.mu.Unlock()

@@ -1,21 +1,8 @@
-package node
+package loops
 
 import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
-)
-
-// alarm names one of a node's timers.
-type alarm uint8
-
-const (
-	// coreAlarm is for the core's next turn, or a datagram that the shaper holds for it.
-	coreAlarm alarm = iota
-	// linkAlarm is for a datagram that the shaper holds on its way out.
-	linkAlarm
-	// deadlineAlarm gives the core a turn out of line, when a request must end.
-	deadlineAlarm
-	alarmKinds
 )
 
 // alarmList holds one kind of alarm for each seat of a loop. They are set far

@@ -1,4 +1,4 @@
-package transport
+package loops
 
 import (
 	"errors"
@@ -7,27 +7,33 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
-// Poller tells one goroutine which of many sockets have datagrams waiting.
+// poller tells one goroutine which of many sockets have datagrams waiting.
 // Only that goroutine may call Ready and Wait.
 //
 // It is an epoll set that Go's scheduler does not watch. So a datagram for a poller that is busy wakes nobody.
-type Poller struct {
+type poller struct {
 	fd, timer int
 	events    [pollerBatch]unix.EpollEvent
 	ready     []int
 }
 
-const timerToken = -1
+const (
+	timerToken = -1
+	// pollerBatch is the most sockets that are reported at once.
+	pollerBatch = 4096
+)
 
-// NewPoller returns a poller that watches nothing yet.
-func NewPoller() (*Poller, error) {
+// newPoller returns a poller that watches nothing yet.
+func newPoller() (*poller, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	p := &Poller{fd: fd}
+	p := &poller{fd: fd}
 	if p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC); err == nil {
 		err = unix.EpollCtl(fd, unix.EPOLL_CTL_ADD, p.timer, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: timerToken})
 	}
@@ -38,18 +44,24 @@ func NewPoller() (*Poller, error) {
 }
 
 // Watch has the poller report a socket by this token, for as long as datagrams wait in it.
-func (p *Poller) Watch(s *Socket, token int) error {
+func (p *poller) Watch(s *transport.Socket, token int) error {
+	fd, err := s.Detach()
+	if err != nil {
+		return err
+	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, s.calls.fd, &event))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &event))
 }
 
 // Forget undoes Watch, and must come before the socket's Close. The token may still be reported once.
-func (p *Poller) Forget(s *Socket) {
-	_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, s.calls.fd, nil) // It fails only if the socket is not watched.
+func (p *poller) Forget(s *transport.Socket) {
+	if fd, err := s.Detach(); err == nil {
+		_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) // It fails only if the socket is not watched.
+	}
 }
 
 // Ready returns the tokens of some sockets that have datagrams. They are valid until the next call.
-func (p *Poller) Ready() []int {
+func (p *poller) Ready() []int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), pollerBatch, 0, 0, 0)
 	if errno != 0 {
 		return nil
@@ -58,7 +70,7 @@ func (p *Poller) Ready() []int {
 }
 
 // Wait is like Ready, but returns none only once the deadline has passed.
-func (p *Poller) Wait() []int {
+func (p *poller) Wait() []int {
 	for {
 		if count, err := unix.EpollWait(p.fd, p.events[:], -1); err == nil {
 			return p.tokens(count)
@@ -66,7 +78,7 @@ func (p *Poller) Wait() []int {
 	}
 }
 
-func (p *Poller) tokens(count int) []int {
+func (p *poller) tokens(count int) []int {
 	p.ready = p.ready[:0]
 	for _, event := range p.events[:count] {
 		if event.Fd != timerToken {
@@ -77,10 +89,10 @@ func (p *Poller) tokens(count int) []int {
 }
 
 // SetDeadline applies also to a Wait that is under way.
-func (p *Poller) SetDeadline(at time.Time) {
+func (p *poller) SetDeadline(at time.Time) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(time.Until(at)), 1))}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
 }
 
 // Close releases the poller.
-func (p *Poller) Close() error { return errors.Join(unix.Close(p.timer), unix.Close(p.fd)) }
+func (p *poller) Close() error { return errors.Join(unix.Close(p.timer), unix.Close(p.fd)) }

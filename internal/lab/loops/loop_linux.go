@@ -1,4 +1,4 @@
-package node
+package loops
 
 import (
 	"runtime"
@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
@@ -26,30 +27,22 @@ const (
 	longestSleep = time.Hour
 )
 
-// occupant is a node as its loop sees it. Any of these may be called with nothing to do.
-type occupant interface {
-	// visit is called when the core's alarm is due, and with read while datagrams wait in the socket.
-	visit(read bool)
-	// ring is called when another alarm is due. An alarm that is due is no longer set.
-	ring(alarm)
-}
-
 // loop is the goroutine that serves the sockets and alarms of up to thousands of nodes. It lasts while it has any.
 //
 // Nodes are visited in line, so a loop that falls behind finds more to do at
 // each visit, and gets cheaper as it gets later. Only datagrams on their way
 // out and the deadlines of requests go ahead of the line.
 type loop struct {
-	poller *transport.Poller
+	poller *poller
 	// seated is under the mutex of loops.
 	seated int
 	// These belong to the goroutine.
-	urgent    []occupant
+	urgent    []node.Occupant
 	yieldedAt gateway.Time
 
 	mu        sync.Mutex
-	occupants []occupant
-	alarms    [alarmKinds]alarmList
+	occupants []node.Occupant
+	alarms    [node.AlarmKinds]alarmList
 	// sleepsUntil is the poller's deadline. While the loop is awake, it looks at the alarms again by itself.
 	sleepsUntil gateway.Time
 	awake, over bool
@@ -66,8 +59,10 @@ type seat struct {
 	index int
 }
 
-// takeSeat chooses the emptiest loop, of at most one for each thread.
-func takeSeat(o occupant) (seat, error) {
+// TakeSeat chooses the emptiest loop, of at most one for each thread.
+func TakeSeat(o node.Occupant) (node.Seat, error) { return takeSeat(o) }
+
+func takeSeat(o node.Occupant) (seat, error) {
 	loops.Lock()
 	defer loops.Unlock()
 	var l *loop
@@ -75,11 +70,11 @@ func takeSeat(o occupant) (seat, error) {
 		l = slices.MinFunc(loops.running, func(a, b *loop) int { return a.seated - b.seated })
 	}
 	if l == nil || l.seated >= seatsPerLoop && len(loops.running) < runtime.GOMAXPROCS(0) {
-		poller, err := transport.NewPoller()
+		p, err := newPoller()
 		if err != nil {
 			return seat{}, err
 		}
-		l = &loop{poller: poller, awake: true}
+		l = &loop{poller: p, awake: true}
 		loops.running = append(loops.running, l)
 		go l.run()
 	}
@@ -96,8 +91,8 @@ func takeSeat(o occupant) (seat, error) {
 	return seat{l, index}, nil
 }
 
-// leave gives the seat up. Its occupant may still be called once for each reason.
-func (s seat) leave() {
+// Leave gives the seat up. Its occupant may still be called once for each reason.
+func (s seat) Leave() {
 	l := s.loop
 	loops.Lock()
 	defer loops.Unlock()
@@ -114,12 +109,12 @@ func (s seat) leave() {
 	}
 }
 
-func (s seat) watch(socket *transport.Socket) error { return s.loop.poller.Watch(socket, s.index) }
+func (s seat) Watch(socket *transport.Socket) error { return s.loop.poller.Watch(socket, s.index) }
 
-func (s seat) forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
+func (s seat) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
 
-// set replaces the time at which an alarm rings.
-func (s seat) set(a alarm, at gateway.Time) {
+// Set replaces the time at which an alarm rings.
+func (s seat) Set(a node.Alarm, at gateway.Time) {
 	l := s.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -130,28 +125,28 @@ func (s seat) set(a alarm, at gateway.Time) {
 
 func (l *loop) sleepUntil(at gateway.Time) {
 	l.sleepsUntil = at
-	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - clock()))
+	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - node.Clock()))
 }
 
 func (l *loop) run() {
-	var line []occupant
+	var line []node.Occupant
 	for {
 		tokens, over := l.poll()
 		if over {
 			_ = l.poller.Close() // Nobody is left to tell.
 			return
 		}
-		began := clock()
+		began := node.Clock()
 		l.mu.Lock()
 		l.awake = true
 		line = l.appendOccupants(line[:0], tokens)
 		readable := len(line)
-		line = l.appendOccupants(line, l.alarms[coreAlarm].takeDue(began))
+		line = l.appendOccupants(line, l.alarms[node.CoreAlarm].takeDue(began))
 		l.mu.Unlock()
 
 		now := l.ringUrgent()
 		for i, o := range line {
-			o.visit(i < readable || now-began > staleAfter)
+			o.Visit(i < readable || now-began > staleAfter)
 			if (i+1)%visitsBetweenRings == 0 {
 				now = l.ringUrgent()
 			}
@@ -162,13 +157,13 @@ func (l *loop) run() {
 
 // ringUrgent rings the alarms that do not wait in line, and returns the time.
 func (l *loop) ringUrgent() gateway.Time {
-	now := clock()
-	for _, a := range [...]alarm{linkAlarm, deadlineAlarm} {
+	now := node.Clock()
+	for _, a := range [...]node.Alarm{node.LinkAlarm, node.DeadlineAlarm} {
 		l.mu.Lock()
 		l.urgent = l.appendOccupants(l.urgent[:0], l.alarms[a].takeDue(now))
 		l.mu.Unlock()
 		for _, o := range l.urgent {
-			o.ring(a)
+			o.Ring(a)
 		}
 		clear(l.urgent)
 	}
@@ -182,7 +177,7 @@ func (l *loop) ringUrgent() gateway.Time {
 // poll returns the seats whose sockets have datagrams. It waits for one only while no alarm is due.
 func (l *loop) poll() (tokens []int, over bool) {
 	l.mu.Lock()
-	now := clock()
+	now := node.Clock()
 	next := now + longestSleep
 	for kind := range l.alarms {
 		next = min(next, l.alarms[kind].earliest())
@@ -198,7 +193,7 @@ func (l *loop) poll() (tokens []int, over bool) {
 	return l.poller.Ready(), over
 }
 
-func (l *loop) appendOccupants(list []occupant, seats []int) []occupant {
+func (l *loop) appendOccupants(list []node.Occupant, seats []int) []node.Occupant {
 	for _, index := range seats {
 		if o := l.occupants[index]; o != nil {
 			list = append(list, o)

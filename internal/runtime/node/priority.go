@@ -1,0 +1,76 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+const (
+	// attendEvery spreads the cost of a look at the socket, which is mostly empty, over so many pieces of clients' work.
+	attendEvery = 16
+	// busyRoundShare: after the core has refused a request, others are refused unasked for this share of a round.
+	busyRoundShare = 10
+	// crowdOfClients is how many requests must be under way for refusing more to spare the processor.
+	crowdOfClients = 32
+	// A turn that comes starvedAfter its time shows a starved processor, which is taken to last starvedFor.
+	starvedAfter = 50 * time.Millisecond
+	starvedFor   = 2 * time.Second
+)
+
+// priority puts the protocol before the node's clients. It is read without the mutex.
+type priority struct {
+	clientWork atomic.Uint32
+	// The node is busy before busyUntil, and after overdueAt.
+	busyUntil, overdueAt atomic.Int64
+}
+
+// Attend is called by whoever is about to work for a client, and now and then
+// does the seat's work instead. Go has no priorities, so in a process that
+// clients keep busy the seat would wait behind them all, and repair with it.
+func (n *Node) Attend() {
+	if n.priority.clientWork.Add(1)%attendEvery == 0 {
+		(*occupant)(n).Ring(LinkAlarm)
+		(*occupant)(n).Visit(true)
+	}
+}
+
+// Busy reports whether a request should be refused unasked: the core has just refused
+// one for want of budget, or many are under way and the processor cannot keep up.
+func (n *Node) Busy() bool {
+	now := int64(Clock())
+	return now < n.priority.busyUntil.Load() || now > n.priority.overdueAt.Load()
+}
+
+func (n *Node) stayBusy(pause time.Duration) {
+	n.priority.busyUntil.Store(max(n.priority.busyUntil.Load(), int64(n.now+pause)))
+}
+
+func (n *Node) noticeRefusal(answer gateway.Answer) {
+	if answer.Reason == gateway.ReasonBusy {
+		n.stayBusy(n.meter.Round / busyRoundShare)
+	}
+}
+
+func (n *Node) crowded() bool { return len(n.waiting.clients) >= crowdOfClients }
+
+// noticeLateness begins a turn. Requests that have waited out a stall in their
+// sockets could no longer end on time, so they are refused for as long again.
+func (n *Node) noticeLateness() {
+	if at := n.alarms[CoreAlarm]; at != unknownAlarm && !n.paused && n.now-at > starvedAfter {
+		if n.starvedUntil = n.now + starvedFor; n.crowded() {
+			n.stayBusy(min(n.now-at, starvedFor))
+		}
+	}
+}
+
+// expectTurn ends a turn.
+func (n *Node) expectTurn(at gateway.Time) {
+	overdueAt := agenda.Never
+	if n.crowded() && at < agenda.Never-starvedAfter {
+		overdueAt = at + starvedAfter
+	}
+	n.priority.overdueAt.Store(int64(overdueAt))
+}

@@ -1,0 +1,128 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/agenda"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+// Alarm names one of a node's timers.
+type Alarm uint8
+
+// The alarms.
+const (
+	// CoreAlarm is for the core's next turn, or a datagram that the shaper holds for it.
+	CoreAlarm Alarm = iota
+	// LinkAlarm is for a datagram that the shaper holds on its way out.
+	LinkAlarm
+	// DeadlineAlarm is for a request that must end, which cannot wait for other nodes.
+	DeadlineAlarm
+	AlarmKinds
+)
+
+// Occupant is a node as its Seat sees it. Either method may be called with nothing to do. An alarm that is due is no longer set.
+type Occupant interface {
+	// Visit is called when the core's alarm is due, and with read while datagrams wait in the socket.
+	Visit(read bool)
+	// Ring is called when another alarm is due.
+	Ring(Alarm)
+}
+
+// Seat waits for a node's socket and alarms. The node calls it with its mutex held.
+// The lab has one that serves thousands of nodes from one goroutine.
+type Seat interface {
+	Watch(*transport.Socket) error
+	// Forget undoes Watch, and comes before the socket's Close.
+	Forget(*transport.Socket)
+	// Set replaces the time, by Clock, at which an alarm rings. It need not ring while no socket is watched.
+	Set(Alarm, gateway.Time)
+	// Leave gives the seat up. Its occupant may still be called once for each reason.
+	Leave()
+}
+
+// alone is the Seat of an ordinary gateway: a goroutine that reads the socket, with the next alarm as its deadline.
+type alone struct {
+	occupant Occupant
+
+	mu     sync.Mutex
+	socket *transport.Socket
+	// watches counts the calls of Watch, each of which ends the goroutine of the one before.
+	watches int
+	alarms  [AlarmKinds]gateway.Time
+}
+
+// SitAlone returns a seat with a goroutine of its own.
+func SitAlone(o Occupant) (Seat, error) {
+	return &alone{occupant: o, alarms: [...]gateway.Time{agenda.Never, agenda.Never, agenda.Never}}, nil
+}
+
+func (s *alone) Watch(socket *transport.Socket) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.socket, s.watches = socket, s.watches+1
+	s.arm()
+	go s.serve(socket, s.watches)
+	return nil
+}
+
+func (s *alone) Forget(socket *transport.Socket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.socket == socket {
+		s.socket = nil
+	}
+	socket.SetDeadline(time.Now())
+}
+
+func (s *alone) Set(a Alarm, at gateway.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.alarms[a] = at
+	s.arm()
+}
+
+// Leave has nothing to do: the goroutine ends with the watch.
+func (s *alone) Leave() {}
+
+func (s *alone) arm() {
+	const longestSleep = time.Hour
+	if s.socket != nil {
+		s.socket.SetDeadline(time.Now().Add(min(slices.Min(s.alarms[:])-Clock(), longestSleep)))
+	}
+}
+
+func (s *alone) serve(socket *transport.Socket, watch int) {
+	for {
+		socket.Wait()
+		due, watching := s.takeDue(watch)
+		if !watching {
+			return
+		}
+		for _, a := range [...]Alarm{LinkAlarm, DeadlineAlarm} {
+			if due[a] {
+				s.occupant.Ring(a)
+			}
+		}
+		s.occupant.Visit(true)
+	}
+}
+
+func (s *alone) takeDue(watch int) (due [AlarmKinds]bool, watching bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.socket == nil || s.watches != watch {
+		return due, false
+	}
+	now := Clock()
+	for a, at := range s.alarms {
+		if due[a] = at <= now; due[a] {
+			s.alarms[a] = agenda.Never
+		}
+	}
+	s.arm()
+	return due, true
+}

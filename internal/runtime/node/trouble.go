@@ -1,0 +1,27 @@
+package node
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/transport"
+)
+
+// The kinds of trouble that the runtime finds, beside the core's.
+const (
+	// WarnCannotSave: the data folder could not be written when that was last tried.
+	WarnCannotSave gateway.WarningCode = "cannot_save"
+	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
+	WarnAddressGone gateway.WarningCode = "address_gone"
+)
+
+// isLocal is replaced in tests.
+var isLocal = transport.IsLocal
+
+func (n *Node) troubles() (warnings []gateway.Warning) {
+	if n.disk != nil && n.disk.failing.Load() {
+		warnings = append(warnings, gateway.Warning{Code: WarnCannotSave})
+	}
+	if address := n.socket.Address(); n.sendFailing && !isLocal(address.Addr()) {
+		warnings = append(warnings, gateway.Warning{Code: WarnAddressGone, Peer: address})
+	}
+	return warnings
+}
