@@ -23,6 +23,7 @@ var layers = [][]string{
 	{"internal/lab"},
 	{"internal/ways/cli", "internal/ways/agent", "internal/ways/config", "internal/ways/audit"},
 	{"internal/ways/api", "internal/ways/answer", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
+	{"internal/ways/door"},
 	{".", "client"},
 	{"internal/runtime/node", "internal/runtime/batch"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},

@@ -1,0 +1,264 @@
+package door
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const (
+	// smallBuffer is all that an idle connection holds. A larger one is charged to the server's memory.
+	smallBuffer = 512
+	// busyBuffer is how much of a pipeline is handled before others get a turn.
+	busyBuffer = 4 << 10
+	// lingerTimeout lets a client read its last answer before what it is still sending causes a reset.
+	lingerTimeout = 500 * time.Millisecond
+)
+
+// caller is one connection to a Server.
+type caller struct {
+	server *Server
+	guest  *Guest
+	// conn is the guest, or TLS over it.
+	conn net.Conn
+	// ctx ends when the client has gone.
+	ctx    context.Context
+	hangUp context.CancelFunc
+
+	// These belong to the goroutine that reads. Unread lies within buffer.
+	buffer, unread []byte
+	// filled: the last read used all the room, so more is probably waiting.
+	filled bool
+	// owed counts the refusals that are not yet written or queued.
+	owed int
+
+	mu sync.Mutex
+	// newest is the last of the exchanges under way, which write in turn. It is nil if there are none.
+	newest *exchange
+}
+
+func (s *Server) serveGuest(guest *Guest) {
+	c := &caller{server: s, guest: guest, conn: guest, buffer: make([]byte, smallBuffer)}
+	if s.tls != nil {
+		if c.conn = s.handshake(guest); c.conn == nil {
+			return
+		}
+	}
+	c.ctx, c.hangUp = context.WithCancel(s.ctx)
+	ended := c.readRequests()
+	c.hangUp()
+	c.awaitAnswers()
+	c.unread = nil
+	c.resize(smallBuffer)
+	if ended {
+		c.linger()
+	}
+}
+
+// readRequests returns true after a request that ends the connection, and false if the client ends it.
+func (c *caller) readRequests() bool {
+	for headBy := time.Now().Add(readTimeout); ; {
+		c.unread = bytes.TrimLeft(c.unread, "\r\n")
+		h := scanHead(c.unread)
+		switch {
+		case h.simple:
+			c.startSimple(h)
+			headBy = time.Time{}
+			continue
+		case h.length > 0:
+			c.serveLast(h)
+			return true
+		case len(c.unread) > 0 && (c.unread[0] < 'A' || c.unread[0] > 'z'):
+			c.endWith(http.StatusBadRequest, "this port speaks plain HTTP")
+			return true
+		case len(c.unread) >= MaxHeadBytes:
+			c.endWith(http.StatusRequestHeaderFieldsTooLarge, fmt.Sprintf("the request's head is larger than the limit of %d bytes", MaxHeadBytes))
+			return true
+		case len(c.unread) == len(c.buffer) && !c.resize(2*len(c.buffer)):
+			c.refuseLast()
+			return true
+		case len(c.unread) > 0 && headBy.IsZero():
+			headBy = time.Now().Add(readTimeout)
+		}
+		if c.settleRefusals(); c.fill(headBy) != nil {
+			return false
+		}
+	}
+}
+
+// fill reads more. Between requests, headBy is zero.
+func (c *caller) fill(headBy time.Time) error {
+	if c.filled {
+		c.resize(max(busyBuffer, len(c.buffer)))
+	} else if len(c.unread) == 0 {
+		c.resize(smallBuffer)
+	}
+	// Go would let a client that keeps the socket full have the thread for 10 ms.
+	runtime.Gosched()
+	kept := copy(c.buffer, c.unread)
+	for {
+		deadline := headBy
+		if deadline.IsZero() {
+			deadline = time.Now().Add(idleTimeout)
+		}
+		_ = c.conn.SetReadDeadline(deadline) // If it fails, so does the read.
+		count, err := c.conn.Read(c.buffer[kept:])
+		c.server.config.Gateway.Attend()
+		if c.unread = c.buffer[:kept+count]; count > 0 {
+			c.filled = len(c.unread) == len(c.buffer)
+			return nil
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || !headBy.IsZero() || c.lastUnderWay() == nil {
+			return err
+		}
+	}
+}
+
+func (c *caller) resize(size int) bool {
+	if size == len(c.buffer) {
+		return true
+	}
+	if account := &c.server.accounts[arriving]; size < len(c.buffer) {
+		account.release(len(c.buffer) - size)
+	} else if !account.reserve(size - len(c.buffer)) {
+		return false
+	}
+	c.buffer = make([]byte, size)
+	c.unread = c.buffer[:copy(c.buffer, c.unread)]
+	return true
+}
+
+// admit returns an exchange for the request that is next, or nil if it is refused.
+func (c *caller) admit(h head) *exchange {
+	s := c.server
+	class := s.config.Classify(c.unread[:h.length])
+	if class == Question && s.config.Gateway.Busy() || !s.accounts[class].reserve(h.costBytes()) {
+		return nil
+	}
+	e := &exchange{Conn: c.conn, caller: c, account: &s.accounts[class], last: !h.simple, done: make(chan struct{})}
+	e.heldBytes.Store(int64(h.costBytes()))
+	return e
+}
+
+func (c *caller) startSimple(h head) {
+	if e := c.admit(h); e == nil {
+		c.server.refused.Add(1)
+		c.owed++
+	} else {
+		c.settleRefusals()
+		e.unread = bytes.Clone(c.unread[:h.length])
+		c.lend(e)
+		// Letting it reach the gateway shows whether the next would be refused.
+		runtime.Gosched()
+		c.server.config.Gateway.Attend()
+	}
+	c.unread = c.unread[h.length:]
+}
+
+// serveLast gives net/http the rest of the connection, for one request.
+func (c *caller) serveLast(h head) {
+	e := c.admit(h)
+	if e == nil {
+		c.refuseLast()
+		return
+	}
+	c.settleRefusals()
+	c.awaitAnswers()
+	e.unread = c.unread
+	c.lend(e)
+	<-e.done
+}
+
+func (c *caller) refuseLast() {
+	c.server.refused.Add(1)
+	c.endWith(http.StatusServiceUnavailable, "")
+}
+
+func (c *caller) endWith(code int, reason string) {
+	c.settleRefusals()
+	c.awaitAnswers()
+	_, _ = c.write(c.server.response(code, reason, "close"))
+}
+
+func (c *caller) lend(e *exchange) {
+	c.mu.Lock()
+	if c.newest != nil {
+		e.turn = c.newest.done
+	}
+	c.newest = e
+	c.guest.SetIdle(false)
+	c.mu.Unlock()
+	c.server.lent.exchanges <- e
+}
+
+// settleRefusals writes those that are owed, or leaves that to the exchange that they must follow.
+func (c *caller) settleRefusals() {
+	owed := c.owed
+	if c.owed = 0; owed == 0 {
+		return
+	}
+	c.mu.Lock()
+	if c.newest != nil {
+		c.newest.refusalsAfter, owed = c.newest.refusalsAfter+owed, 0
+	} else {
+		c.guest.SetIdle(true)
+	}
+	c.mu.Unlock()
+	c.writeRefusals(owed)
+}
+
+func (c *caller) writeRefusals(count int) {
+	for s := c.server; count > 0; count -= refusalsPerWrite {
+		if _, err := c.write(s.refusals[:min(count, refusalsPerWrite)*len(s.refusals)/refusalsPerWrite]); err != nil {
+			return
+		}
+	}
+}
+
+// write closes the connection if it fails, as the client could no longer tell which answer is whose.
+func (c *caller) write(data []byte) (int, error) {
+	_ = c.conn.SetWriteDeadline(time.Now().Add(stallTimeout)) // If it fails, so does the write.
+	count, err := c.conn.Write(data)
+	if err != nil {
+		c.abort()
+	}
+	return count, err
+}
+
+func (c *caller) abort() {
+	c.hangUp()
+	_ = c.guest.Close()
+}
+
+func (c *caller) lastUnderWay() *exchange {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newest
+}
+
+func (c *caller) awaitAnswers() {
+	if e := c.lastUnderWay(); e != nil {
+		<-e.done
+	}
+}
+
+func (c *caller) linger() {
+	conn := c.conn
+	if conn == net.Conn(c.guest) {
+		conn = c.guest.Conn
+	}
+	if half, ok := conn.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
+		_ = c.guest.SetReadDeadline(time.Now().Add(lingerTimeout))
+		for err := error(nil); err == nil; runtime.Gosched() {
+			_, err = io.ReadFull(c.guest, c.buffer)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package door
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// exchange is one request and its answer, in the shape of a connection for net/http to serve.
+type exchange struct {
+	net.Conn
+
+	caller *caller
+	// unread is the request's head or, if it is the last, all that the door has read.
+	unread []byte
+	// last: the request may have a body, and the connection ends with it.
+	last bool
+	// answered: net/http has written the whole answer, and would keep the connection.
+	answered atomic.Bool
+
+	account   *account
+	heldBytes atomic.Int64
+
+	// turn is closed when the answers before this one are written. It is nil if there are none.
+	turn    <-chan struct{}
+	done    chan struct{}
+	closing sync.Once
+	// refusalsAfter is under the caller's mutex.
+	refusalsAfter int
+}
+
+func (e *exchange) Read(into []byte) (int, error) {
+	switch {
+	case len(e.unread) > 0:
+		count := copy(into, e.unread)
+		e.unread = e.unread[count:]
+		return count, nil
+	case e.answered.Load():
+		return 0, io.EOF
+	case e.last:
+		e.caller.server.config.Gateway.Attend()
+		return e.Conn.Read(into)
+	}
+	// net/http is looking whether the client has gone, which the request's context tells it.
+	return 0, nil
+}
+
+func (e *exchange) Write(data []byte) (int, error) {
+	if !e.awaitTurn() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	e.caller.server.config.Gateway.Attend()
+	return e.caller.write(data)
+}
+
+func (e *exchange) awaitTurn() bool {
+	if e.turn == nil {
+		return true
+	}
+	select {
+	case <-e.turn:
+		e.turn = nil
+		return true
+	case <-time.After(turnTimeout):
+		e.caller.abort()
+		return false
+	}
+}
+
+// Close writes the refusals that follow this answer, and passes the turn on.
+func (e *exchange) Close() error {
+	e.closing.Do(func() {
+		c := e.caller
+		if e.turn != nil {
+			<-e.turn
+		}
+		if !e.last && !e.answered.Load() {
+			c.abort()
+		}
+		for count := e.takeRefusals(); count > 0; count = e.takeRefusals() {
+			c.writeRefusals(count)
+		}
+		e.account.release(int(e.heldBytes.Load()))
+		close(e.done)
+	})
+	return nil
+}
+
+// takeRefusals returns 0 only once no more can be added.
+func (e *exchange) takeRefusals() (count int) {
+	c := e.caller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if count, e.refusalsAfter = e.refusalsAfter, 0; count == 0 && c.newest == e {
+		c.newest = nil
+		c.guest.SetIdle(true)
+	}
+	return count
+}
+
+func (e *exchange) SetReadDeadline(at time.Time) error {
+	if e.last {
+		return e.Conn.SetReadDeadline(at)
+	}
+	return nil
+}
+
+// SetWriteDeadline does nothing: each write has its own, so a stream lasts while it is read.
+func (e *exchange) SetWriteDeadline(time.Time) error { return nil }
+
+func (e *exchange) SetDeadline(at time.Time) error { return e.SetReadDeadline(at) }

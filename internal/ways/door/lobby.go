@@ -1,0 +1,201 @@
+// Package door stands between a gateway and its clients, so that whatever they
+// do costs it bounded memory and never comes before its protocol work.
+//
+// A Lobby admits TCP connections. A Server reads HTTP requests off them, refuses
+// the excess unparsed, and lends net/http the rest one request at a time.
+package door
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// evictAfter gives a new connection time to send its request.
+	evictAfter = time.Second
+	// roomPause is how often a full lobby looks for room.
+	roomPause = 20 * time.Millisecond
+
+	firstErrorPause, lastErrorPause = 5 * time.Millisecond, time.Second
+)
+
+// Gateway is what a door protects: a *node.Node.
+type Gateway interface {
+	// Attend gives the protocol its turn. It is called before each small piece of work for a client.
+	Attend()
+	// Busy reports whether a lookup or a range would be refused just now.
+	Busy() bool
+}
+
+// Unattended is the Gateway of a door that has none to protect.
+type Unattended struct{}
+
+// Attend does nothing.
+func (Unattended) Attend() {}
+
+// Busy is never true.
+func (Unattended) Busy() bool { return false }
+
+// Persist calls try until it succeeds, the socket is closed or ctx ends. The
+// pauses between grow, since a want of file descriptors or buffers fails each try at once.
+func Persist(ctx context.Context, log *slog.Logger, try func() error) error {
+	for pause := firstErrorPause; ; pause = min(2*pause, lastErrorPause) {
+		err := try()
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		if pause < lastErrorPause && 2*pause >= lastErrorPause {
+			log.Warn("cannot take in clients, and will keep trying", "error", err)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, pause time.Duration) error {
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Guest is a connection that a Lobby has admitted.
+type Guest struct {
+	net.Conn
+
+	// idleSince is by the monotonic clock since opening, or notIdle.
+	idleSince atomic.Int64
+}
+
+const notIdle = -1
+
+var opening = time.Now()
+
+// SetIdle says whether the guest has no request under way. Only an idle guest may be closed to make room.
+func (g *Guest) SetIdle(idle bool) {
+	if idle {
+		g.idleSince.Store(int64(time.Since(opening)))
+	} else {
+		g.idleSince.Store(notIdle)
+	}
+}
+
+// Lobby serves a bounded number of connections. When it is full, a newcomer takes
+// the place of the guest that has been idle longest, or else waits in the kernel's queue.
+type Lobby struct {
+	listener net.Listener
+	running  sync.WaitGroup
+	cancel   context.CancelFunc
+	// places has an entry for each guest whose serve has not returned.
+	places chan struct{}
+
+	mu     sync.Mutex
+	guests map[*Guest]struct{}
+}
+
+// OpenLobby calls serve for each connection, and closes that when serve returns.
+func OpenLobby(listener net.Listener, places int, log *slog.Logger, serve func(*Guest)) *Lobby {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Lobby{listener: listener, cancel: cancel, places: make(chan struct{}, places), guests: map[*Guest]struct{}{}}
+	l.running.Go(func() {
+		for {
+			guest := new(Guest)
+			if Persist(ctx, log, func() (err error) { guest.Conn, err = listener.Accept(); return err }) != nil {
+				return
+			}
+			if !l.admit(ctx, guest) {
+				_ = guest.Close()
+				return
+			}
+			l.running.Go(func() {
+				defer l.dismiss(guest)
+				serve(guest)
+			})
+		}
+	})
+	return l
+}
+
+func (l *Lobby) admit(ctx context.Context, guest *Guest) bool {
+	select {
+	case l.places <- struct{}{}:
+	default:
+		if !l.makeRoom(ctx) {
+			return false
+		}
+	}
+	guest.SetIdle(true)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.guests[guest] = struct{}{}
+	return ctx.Err() == nil
+}
+
+func (l *Lobby) makeRoom(ctx context.Context) bool {
+	for {
+		l.evictOne()
+		select {
+		case l.places <- struct{}{}:
+			return true
+		case <-time.After(roomPause):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (l *Lobby) evictOne() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var oldest *Guest
+	before := int64(time.Since(opening) - evictAfter)
+	for guest := range l.guests {
+		if since := guest.idleSince.Load(); since != notIdle && since < before {
+			oldest, before = guest, since
+		}
+	}
+	if oldest != nil {
+		delete(l.guests, oldest)
+		_ = oldest.Close()
+	}
+}
+
+func (l *Lobby) dismiss(guest *Guest) {
+	_ = guest.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.guests, guest)
+	<-l.places
+}
+
+// Close admits nobody more, gives requests under way the grace to be answered, and closes every connection.
+func (l *Lobby) Close(grace time.Duration) error {
+	l.cancel()
+	err := l.listener.Close()
+	for deadline := time.Now().Add(grace); l.closeGuests(time.Now().After(deadline)) > 0; {
+		time.Sleep(firstErrorPause)
+	}
+	l.running.Wait()
+	return err
+}
+
+func (l *Lobby) closeGuests(evenBusy bool) (left int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for guest := range l.guests {
+		if evenBusy || guest.idleSince.Load() != notIdle {
+			_ = guest.Close()
+		} else {
+			left++
+		}
+	}
+	return left
+}

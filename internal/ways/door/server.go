@@ -1,0 +1,135 @@
+package door
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// Limits on connections. One with TLS can hold ten times the memory of one without.
+const (
+	MaxConnections    = 2048
+	MaxTLSConnections = 256
+	MaxHeadBytes      = 32 << 10
+
+	readTimeout = 10 * time.Second
+	// stallTimeout ends a connection whose client takes in nothing.
+	stallTimeout = 10 * time.Second
+	// turnTimeout ends one that has pipelined a request behind a stream. It outlasts any lookup.
+	turnTimeout  = 90 * time.Second
+	idleTimeout  = 2 * time.Minute
+	closeTimeout = time.Second
+
+	refusalsPerWrite = 64
+)
+
+// Config says what a Server serves.
+type Config struct {
+	Handler http.Handler
+	Gateway Gateway
+	// Classify sorts a request by the first bytes of its head.
+	Classify func(head []byte) Class
+	// Explain returns the JSON body of an answer that the door gives by itself.
+	Explain func(code int, reason string) []byte
+	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
+	Scale int
+	// Certificate, if set, turns on TLS and is called for each handshake.
+	Certificate func() *tls.Certificate
+	Log         *slog.Logger
+}
+
+// Server serves HTTP/1.1. Pipelined GETs run at the same time, and are answered in order.
+type Server struct {
+	config Config
+	// refusals are refusalsPerWrite whole responses.
+	refusals []byte
+	tls      *tls.Config
+
+	lobby       *Lobby
+	lent        lender
+	ctx         context.Context
+	endRequests context.CancelFunc
+
+	accounts [classes]account
+	refused  atomic.Uint64
+}
+
+// Serve starts serving.
+func Serve(listener net.Listener, config Config) *Server {
+	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}}
+	s.refusals = bytes.Repeat(s.response(http.StatusServiceUnavailable, "", "keep-alive"), refusalsPerWrite)
+	for class, bytes := range classBytes {
+		s.accounts[class].freeBytes.Store(bytes)
+	}
+	s.accounts[Question].freeBytes.Store(classBytes[Question] * int64(max(1, config.Scale)))
+	s.ctx, s.endRequests = context.WithCancel(context.Background())
+	places := MaxConnections
+	if config.Certificate != nil {
+		places, s.tls = MaxTLSConnections, &tls.Config{
+			MinVersion:     tls.VersionTLS12,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return config.Certificate(), nil },
+		}
+	}
+	go func() { _ = s.inner().Serve(s.lent) }() // It ends only when Close ends the lending.
+	s.lobby = OpenLobby(listener, places, config.Log, s.serveGuest)
+	return s
+}
+
+func (s *Server) response(code int, reason, connection string) []byte {
+	text := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nConnection: %s\r\n", code, http.StatusText(code), connection)
+	if code == http.StatusServiceUnavailable {
+		text = append(text, "Retry-After: 1\r\n"...)
+	}
+	body := s.config.Explain(code, reason)
+	return fmt.Appendf(text, "Content-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}
+
+type exchangeKey struct{}
+
+func (s *Server) inner() *http.Server {
+	return &http.Server{
+		MaxHeaderBytes: MaxHeadBytes, ReadTimeout: readTimeout,
+		ErrorLog: slog.NewLogLogger(s.config.Log.Handler(), slog.LevelDebug),
+		ConnContext: func(_ context.Context, conn net.Conn) context.Context {
+			return context.WithValue(conn.(*exchange).caller.ctx, exchangeKey{}, conn)
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				conn.(*exchange).answered.Store(true)
+			}
+		},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Context().Value(exchangeKey{}).(*exchange).last {
+				w.Header().Set("Connection", "close")
+			}
+			s.config.Handler.ServeHTTP(w, r)
+		}),
+	}
+}
+
+// lender is the listener that net/http takes exchanges from.
+type lender struct {
+	net.Listener
+
+	exchanges chan net.Conn
+}
+
+func (l lender) Accept() (net.Conn, error) {
+	if conn, open := <-l.exchanges; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+// Close cancels all requests, gives their answers a moment to be written, then closes all connections.
+func (s *Server) Close() error {
+	s.endRequests()
+	defer close(s.lent.exchanges)
+	return s.lobby.Close(closeTimeout)
+}
