@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/miekg/dns"
+	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 // refusal is a query that this server will never answer.
@@ -21,50 +25,92 @@ type refusal struct {
 
 func (r refusal) Error() string { return r.reason }
 
+const (
+	// feederSlots is what the query for a feeder takes of MaxQueries, as it may hold hundreds of gateways.
+	feederSlots = 4
+	// busyPause is about how long a query over TCP waits before it asks a busy gateway again.
+	busyPause = 100 * time.Millisecond
+)
+
+var (
+	errTooMany = errors.New("too many queries are already waiting")
+	errBusy    = errors.New(string(gateway.ReasonBusy))
+)
+
 // handler turns queries into questions for the resolver, and its results into replies that fit.
 type handler struct {
 	// ctx ends when the server closes.
 	ctx       context.Context
 	allow     []netip.Prefix
-	slots     chan struct{}
+	gateway   door.Gateway
+	slots     *semaphore.Weighted
 	resolver  resolver
 	oversized oversized
 }
 
-// ServeDNS answers one query.
-func (h *handler) ServeDNS(w dns.ResponseWriter, query *dns.Msg) {
-	reply := new(dns.Msg).SetReply(query)
-	reply.Compress = true
-	room := dns.MinMsgSize
-	options := query.IsEdns0()
-	if options != nil {
-		room = min(max(room, int(options.UDPSize())), MaxUDPBytes)
-		reply.SetEdns0(MaxUDPBytes, options.Do())
-	}
-	var client netip.Addr
-	switch remote := w.RemoteAddr().(type) {
-	case *net.UDPAddr:
-		client = remote.AddrPort().Addr()
-	case *net.TCPAddr:
-		client, room = remote.AddrPort().Addr(), dns.MaxMsgSize
-	}
-
+// serve has a query answered, and returns false if the text is none. Only a query that
+// has slots gets a goroutine. One over TCP waits for them, which slows its client down.
+func (h *handler) serve(text []byte, from asker) bool {
+	h.gateway.Attend()
+	q := parseQuery(text, from)
 	switch {
-	case query.Opcode != dns.OpcodeQuery:
-		reply.Rcode = dns.RcodeNotImplemented
-	case len(query.Question) != 1:
-		reply.Rcode = dns.RcodeFormatError
-	case options != nil && options.Version() != 0:
-		reply.Rcode = dns.RcodeBadVers
-	case !h.allows(client):
-		h.fill(reply, records{}, refusal{dns.ExtendedErrorCodeProhibited, "not in dns-allow"}, room)
-	case room < dns.MaxMsgSize && h.oversized.exceeds(query.Question[0], room):
-		reply.Authoritative, reply.Truncated = true, true
+	case q == nil:
+		return false
+	case q.reply.Rcode != dns.RcodeSuccess:
+	case !h.allows(from.remote):
+		h.fill(q, records{}, refusal{dns.ExtendedErrorCodeProhibited, "not in dns-allow"})
+	case !from.overTCP && h.oversized.exceeds(q.question(), q.room):
+		q.reply.Authoritative, q.reply.Truncated = true, true
 	default:
-		found, err := h.admit(query.Question[0])
-		h.fill(reply, found, err, room)
+		err := h.start(q)
+		if err == nil {
+			return true
+		}
+		h.fill(q, records{}, err)
 	}
-	_ = w.WriteMsg(reply) // A client that misses its reply asks again.
+	q.finish()
+	return true
+}
+
+func (h *handler) start(q *query) error {
+	slots := int64(1)
+	if h.resolver.isFeeder(q.question().Name) {
+		slots = feederSlots
+	}
+	switch {
+	case q.overTCP:
+		if err := h.slots.Acquire(h.ctx, slots); err != nil {
+			return err
+		}
+	case h.gateway.Busy():
+		return errBusy
+	case !h.slots.TryAcquire(slots):
+		return errTooMany
+	}
+	go func() {
+		defer h.slots.Release(slots)
+		found, err := h.resolve(q)
+		h.fill(q, found, err)
+		q.finish()
+	}()
+	return nil
+}
+
+// resolve spreads a burst over TCP out in time. Over UDP, the client asks again by itself.
+func (h *handler) resolve(q *query) (records, error) {
+	ctx, cancel := context.WithTimeout(h.ctx, Timeout)
+	defer cancel()
+	for {
+		found, err := h.resolver.resolve(ctx, q.question(), q.local)
+		if retry, ok := errors.AsType[*fernmoor.RetryError](err); !ok || !q.overTCP || retry.Reason != string(gateway.ReasonBusy) {
+			return found, err
+		}
+		select {
+		case <-time.After(busyPause/2 + rand.N(busyPause)):
+		case <-ctx.Done():
+			return found, err
+		}
+	}
 }
 
 func (h *handler) allows(client netip.Addr) bool {
@@ -72,20 +118,8 @@ func (h *handler) allows(client netip.Addr) bool {
 	return client.IsLoopback() || slices.ContainsFunc(h.allow, func(p netip.Prefix) bool { return p.Contains(client) })
 }
 
-// admit resolves a question within the limits on the number and time of queries.
-func (h *handler) admit(question dns.Question) (records, error) {
-	select {
-	case h.slots <- struct{}{}:
-		defer func() { <-h.slots }()
-	default:
-		return records{}, fmt.Errorf("%d queries are already waiting", MaxQueries)
-	}
-	ctx, cancel := context.WithTimeout(h.ctx, Timeout)
-	defer cancel()
-	return h.resolver.resolve(ctx, question)
-}
-
-func (h *handler) fill(reply *dns.Msg, found records, err error, room int) {
+func (h *handler) fill(q *query, found records, err error) {
+	reply := q.reply
 	var refused refusal
 	switch {
 	case errors.As(err, &refused):
@@ -106,7 +140,7 @@ func (h *handler) fill(reply *dns.Msg, found records, err error, room int) {
 	if len(found.answers) == 0 {
 		reply.Ns = []dns.RR{soa(h.resolver.zone, h.resolver.zone)}
 	}
-	h.oversized.note(reply.Question[0], fit(reply, found, room))
+	h.oversized.note(reply.Question[0], fit(reply, found, q.room))
 }
 
 // fit adds the records that there is room for. Addresses of SRV targets are a

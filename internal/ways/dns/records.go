@@ -24,9 +24,23 @@ func header(name string, recordType uint16) dns.RR_Header {
 // soa has a minimum of zero, which keeps resolvers from caching negative answers (RFC 2308).
 func soa(name, zone string) dns.RR {
 	return &dns.SOA{
-		Hdr: header(name, dns.TypeSOA), Ns: zone, Mbox: "hostmaster." + zone,
+		Hdr: header(name, dns.TypeSOA), Ns: serverLabel + "." + zone, Mbox: "hostmaster." + zone,
 		Serial: 1, Refresh: 3600, Retry: 600, Expire: 86400, Minttl: 0,
 	}
+}
+
+// apexRecords names the agent that was asked as the zone's only server, since every agent has all of it.
+func (r resolver) apexRecords(question dns.Question, local netip.Addr) (found records) {
+	server := &dns.NS{Hdr: header(question.Name, dns.TypeNS), Ns: serverLabel + "." + r.zone}
+	found.answers = ofType(question.Qtype, soa(question.Name, r.zone), server)
+	if question.Qtype == dns.TypeNS {
+		found.additional = []dns.RR{addressRecord(server.Ns, local)}
+	}
+	return found
+}
+
+func ofType(asked uint16, all ...dns.RR) []dns.RR {
+	return slices.DeleteFunc(all, func(record dns.RR) bool { return asked != record.Header().Rrtype && asked != dns.TypeANY })
 }
 
 // peerRecords answers for a name that stands for these peers. With labels below
@@ -45,9 +59,8 @@ func (r resolver) peerRecords(question dns.Question, below []string, peers ...fe
 		seen := map[netip.Addr]bool{} // gateways may share a host, and a record set has no duplicates
 		for _, peer := range peers {
 			address := peer.Address.Addr()
-			record := addressRecord(question.Name, address)
-			if !seen[address] && (question.Qtype == record.Header().Rrtype || question.Qtype == dns.TypeANY) {
-				found.answers = append(found.answers, record)
+			if !seen[address] {
+				found.answers = append(found.answers, ofType(question.Qtype, addressRecord(question.Name, address))...)
 			}
 			seen[address] = true
 		}

@@ -3,6 +3,7 @@ package dns
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"strings"
 
@@ -12,7 +13,11 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
-const feederLabel = "feeder"
+const (
+	feederLabel = "feeder"
+	// serverLabel is unlike any host name, in case the zone is in a search list.
+	serverLabel = "fernmoor-ns"
+)
 
 // directoryService is the SRV name of the directory's own port.
 const directoryService = "fernmoor"
@@ -26,7 +31,12 @@ type resolver struct {
 	directory Directory
 }
 
-func (r resolver) resolve(ctx context.Context, question dns.Question) (records, error) {
+func (r resolver) isFeeder(name string) bool {
+	return strings.HasSuffix(strings.ToLower(name), "."+feederLabel+"."+r.zone)
+}
+
+// resolve answers a question that was sent to the address local.
+func (r resolver) resolve(ctx context.Context, question dns.Question, local netip.Addr) (records, error) {
 	switch {
 	case !dns.IsSubDomain(r.zone, question.Name):
 		return records{}, refusal{dns.ExtendedErrorCodeNotAuthoritative, "only " + r.zone + " is served"}
@@ -37,9 +47,11 @@ func (r resolver) resolve(ctx context.Context, question dns.Question) (records, 
 	labels = labels[:len(labels)-dns.CountLabel(r.zone)]
 	last := len(labels) - 1
 	switch {
-	case last < 0 && question.Qtype == dns.TypeSOA:
-		return records{answers: []dns.RR{soa(question.Name, r.zone)}}, nil
-	case last < 0, last == 0 && labels[0] == feederLabel:
+	case last < 0:
+		return r.apexRecords(question, local), nil
+	case last == 0 && labels[0] == serverLabel:
+		return records{answers: ofType(question.Qtype, addressRecord(question.Name, local))}, nil
+	case last == 0 && labels[0] == feederLabel:
 		return records{}, nil
 	case labels[last] == feederLabel:
 		return r.resolveFeeder(ctx, question, labels[last-1], labels[:last-1])

@@ -3,6 +3,7 @@
 //
 //	ID                             A, AAAA, TXT, and SRV for the directory port
 //	_SERVICE._tcp.ID               SRV for a port that the gateway publishes (or _udp)
+//	fernmoor-ns                    A or AAAA of this server, which the zone's NS record names
 //	ID-BITS.feeder                 A, AAAA and SRV for every gateway with that prefix
 //
 // Not-found is NXDOMAIN and retry is SERVFAIL. Every TTL is zero, because an
@@ -21,10 +22,13 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
-	"golang.org/x/net/netutil"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 // DefaultZone lies under .internal, which is reserved for private networks.
@@ -34,9 +38,9 @@ const DefaultZone = "fernmoor.internal"
 const (
 	// MaxMembers is the most gateways in one answer. So many SRV records fit a TCP message.
 	MaxMembers = 512
-	// MaxQueries is the most queries that wait for the directory at once.
+	// MaxQueries is the most queries that wait for the directory at once. A feeder counts as several.
 	MaxQueries = 256
-	// MaxConnections is the most TCP connections served at once. Others wait their turn.
+	// MaxConnections is the most TCP connections served at once.
 	MaxConnections = 128
 	// MaxUDPBytes avoids fragmentation at the smallest IPv6 MTU.
 	MaxUDPBytes = 1232
@@ -62,16 +66,21 @@ type Config struct {
 	// Address that is not loopback needs this.
 	Allow     []netip.Prefix
 	Directory Directory
+	// Gateway, if set, is given its turn ahead of queries.
+	Gateway door.Gateway
 	// Logger defaults to slog's.
 	Logger *slog.Logger
 }
 
 // Server is a running DNS server.
 type Server struct {
-	address    netip.AddrPort
-	transports []*dns.Server
-	cancel     context.CancelFunc
-	serving    sync.WaitGroup
+	address netip.AddrPort
+	log     *slog.Logger
+	handler *handler
+	packets *net.UDPConn
+	streams *door.Lobby
+	cancel  context.CancelFunc
+	reading sync.WaitGroup
 }
 
 // Listen starts a server.
@@ -94,15 +103,19 @@ func Listen(config Config) (*Server, error) {
 	}
 
 	ctx, cancel := context.WithCancel(context.Background())
-	handler := &handler{
-		ctx: ctx, allow: config.Allow, slots: make(chan struct{}, MaxQueries),
-		resolver: resolver{zone: zone, directory: config.Directory},
+	s := &Server{
+		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: cmp.Or(config.Logger, slog.Default()), packets: packets, cancel: cancel,
+		handler: &handler{
+			ctx: ctx, allow: config.Allow, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
+			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
+		},
 	}
-	server := &Server{address: stream.Addr().(*net.TCPAddr).AddrPort(), cancel: cancel}
-	logger := cmp.Or(config.Logger, slog.Default())
-	server.serve(&dns.Server{PacketConn: packets, Handler: handler, UDPSize: MaxUDPBytes}, logger)
-	server.serve(&dns.Server{Listener: netutil.LimitListener(stream, MaxConnections), Handler: handler}, logger)
-	return server, nil
+	// On a wildcard address, a reply must leave from the address that was asked. Windows cannot say which that was.
+	_ = ipv4.NewPacketConn(packets).SetControlMessage(ipv4.FlagDst, true)
+	_ = ipv6.NewPacketConn(packets).SetControlMessage(ipv6.FlagDst, true)
+	s.reading.Go(s.serveUDP)
+	s.streams = door.OpenLobby(stream, MaxConnections, s.log, s.serveTCP)
+	return s, nil
 }
 
 // listenOnBoth opens the same port for TCP and UDP. A port that the kernel
@@ -124,29 +137,15 @@ func listenOnBoth(address *net.TCPAddr) (*net.TCPListener, *net.UDPConn, error) 
 	}
 }
 
-// serve returns once the transport has started, because only then can it be shut down.
-func (s *Server) serve(transport *dns.Server, logger *slog.Logger) {
-	started := make(chan struct{})
-	transport.NotifyStartedFunc = sync.OnceFunc(func() { close(started) })
-	s.transports = append(s.transports, transport)
-	s.serving.Go(func() {
-		defer transport.NotifyStartedFunc()
-		if err := transport.ActivateAndServe(); err != nil {
-			logger.Error("the DNS server stopped", "error", err)
-		}
-	})
-	<-started
-}
-
 // Address returns where the server listens, with the port chosen if it was 0.
 func (s *Server) Address() netip.AddrPort { return s.address }
 
 // Close fails the queries in progress and releases the sockets.
-func (s *Server) Close() (err error) {
+func (s *Server) Close() error {
 	s.cancel()
-	for _, transport := range s.transports {
-		err = errors.Join(err, transport.Shutdown())
-	}
-	s.serving.Wait()
-	return err
+	// With every slot back, each query under way has had its reply.
+	_ = s.handler.slots.Acquire(context.Background(), MaxQueries)
+	defer s.handler.slots.Release(MaxQueries)
+	defer s.reading.Wait()
+	return errors.Join(s.packets.Close(), s.streams.Close(0))
 }

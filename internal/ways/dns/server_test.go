@@ -6,17 +6,20 @@ import (
 	"net"
 	"net/netip"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/miekg/dns"
+	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const suffix = "." + DefaultZone + "."
@@ -189,61 +192,65 @@ func TestDig(t *testing.T) {
 	}
 }
 
-// stuck holds every lookup until its context ends.
-type stuck struct {
-	Directory
-	waiting chan struct{}
-}
+// stuck holds a lookup of the id dead until its context ends.
+type stuck struct{ Directory }
 
-func (s stuck) Lookup(ctx context.Context, _ fernmoor.ID) (fernmoor.Found, error) {
-	s.waiting <- struct{}{}
+func (s stuck) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+	if id != 0xdead {
+		return s.Directory.Lookup(ctx, id)
+	}
 	<-ctx.Done()
 	return fernmoor.Found{}, ctx.Err()
 }
 
-func TestQueriesPastTheLimitFailAtOnce(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	directory := stuck{waiting: make(chan struct{})}
-	h := &handler{ctx: ctx, slots: make(chan struct{}, MaxQueries), resolver: resolver{suffix[1:], directory}}
-	admit := func() error {
-		_, err := h.admit(question("0xa1", dns.TypeA).Question[0])
-		return err
+func newHandler(t *testing.T, directory Directory) *handler {
+	return &handler{ctx: t.Context(), gateway: door.Unattended{}, slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{suffix[1:], directory}}
+}
+
+func pack(t *testing.T, query *dns.Msg) []byte {
+	t.Helper()
+	text, err := query.Pack()
+	if err != nil {
+		t.Fatal(err)
 	}
-	var queries sync.WaitGroup
+	return text
+}
+
+// handOver gives a handler a datagram from an address, with no socket.
+func handOver(t *testing.T, h *handler, address string, text []byte) <-chan *dns.Msg {
+	replies := make(chan *dns.Msg, 1)
+	h.serve(text, asker{remote: netip.MustParseAddr(address), send: func(text []byte) {
+		reply := new(dns.Msg)
+		if err := reply.Unpack(text); err != nil {
+			t.Error(err)
+		}
+		replies <- reply
+	}})
+	return replies
+}
+
+func TestQueriesPastTheLimitFailAtOnceAndTakeNoGoroutine(t *testing.T) {
+	h, query := newHandler(t, stuck{testFleet()}), pack(t, question("0xdead", dns.TypeA).SetEdns0(MaxUDPBytes, false))
 	for range MaxQueries {
-		queries.Go(func() { _ = admit() })
-		<-directory.waiting
+		if len(handOver(t, h, "::1", query)) > 0 {
+			t.Fatal("a query within the limit was refused")
+		}
 	}
-	if err := admit(); err == nil || !strings.Contains(err.Error(), "already waiting") {
-		t.Errorf("got %v", err)
+	replies := handOver(t, h, "::1", query)
+	if len(replies) == 0 {
+		t.Fatal("the refusal was left for later")
 	}
-	cancel()
-	queries.Wait()
-}
-
-// caller is a query's sender, with no socket.
-type caller struct {
-	dns.ResponseWriter
-	address string
-	reply   *dns.Msg
-}
-
-func (c *caller) RemoteAddr() net.Addr { return &net.UDPAddr{IP: net.ParseIP(c.address)} }
-
-func (c *caller) WriteMsg(reply *dns.Msg) error {
-	c.reply = reply
-	return nil
+	if reply := <-replies; reply.Rcode != dns.RcodeServerFailure || !strings.Contains(reply.String(), "already waiting") {
+		t.Error(reply)
+	}
 }
 
 func TestOnlyAllowedClientsAreAnswered(t *testing.T) {
-	h := &handler{
-		ctx: t.Context(), slots: make(chan struct{}, 1), resolver: resolver{suffix[1:], testFleet()},
-		allow: []netip.Prefix{netip.MustParsePrefix("192.0.2.0/25")},
-	}
+	h := newHandler(t, testFleet())
+	h.allow = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/25")}
 	for address, want := range map[string]int{"::1": dns.RcodeSuccess, "192.0.2.1": dns.RcodeSuccess, "192.0.2.200": dns.RcodeRefused} {
-		client := &caller{address: address}
-		if h.ServeDNS(client, question("0101000000000001", dns.TypeA)); client.reply.Rcode != want {
-			t.Errorf("%s: got\n%s", address, client.reply)
+		if reply := <-handOver(t, h, address, pack(t, question("0101000000000001", dns.TypeA))); reply.Rcode != want {
+			t.Errorf("%s: got\n%s", address, reply)
 		}
 	}
 }
@@ -251,19 +258,117 @@ func TestOnlyAllowedClientsAreAnswered(t *testing.T) {
 func TestKnownBigAnswerGoesToTCPUnasked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := testFleet()
-		h := &handler{ctx: t.Context(), slots: make(chan struct{}, 1), resolver: resolver{suffix[1:], fleet}}
-		client, query := &caller{address: "::1"}, question("0102000000000000-16.feeder", dns.TypeA)
+		h, query := newHandler(t, fleet), pack(t, question("0102000000000000-16.feeder", dns.TypeA))
 		for range 3 {
-			if h.ServeDNS(client, query); !client.reply.Truncated || fleet.Pages.Load() != 1 {
-				t.Fatalf("after %d pages:\n%s", fleet.Pages.Load(), client.reply)
+			if reply := <-handOver(t, h, "::1", query); !reply.Truncated || fleet.Pages.Load() != 1 {
+				t.Fatalf("after %d pages:\n%s", fleet.Pages.Load(), reply)
 			}
 		}
 		fleet.Members = fleet.Members[:MaxMembers+2]
 		time.Sleep(oversizedFor)
-		if h.ServeDNS(client, query); len(client.reply.Answer) != 2 {
-			t.Fatalf("after the feeder shrank:\n%s", client.reply)
+		if reply := <-handOver(t, h, "::1", query); len(reply.Answer) != 2 {
+			t.Fatalf("after the feeder shrank:\n%s", reply)
 		}
 	})
+}
+
+func TestErrorsKeepToRFC6891(t *testing.T) {
+	h := newHandler(t, testFleet())
+	spoiled := func(spoil func(*dns.Msg)) []byte {
+		query := question("0101000000000001", dns.TypeA).SetEdns0(MaxUDPBytes, false)
+		spoil(query)
+		return pack(t, query)
+	}
+	withOption := spoiled(func(m *dns.Msg) {
+		m.IsEdns0().Option = []dns.EDNS0{&dns.EDNS0_LOCAL{Code: 65001, Data: []byte("data")}}
+	})
+	for name, c := range map[string]struct {
+		text          []byte
+		code, options int
+	}{
+		"an unknown option": {withOption, dns.RcodeSuccess, 1},
+		"a cut option":      {withOption[:len(withOption)-2], dns.RcodeFormatError, 1},
+		"two OPT":           {spoiled(func(m *dns.Msg) { m.SetEdns0(512, false) }), dns.RcodeFormatError, 1},
+		"a named OPT":       {spoiled(func(m *dns.Msg) { m.Extra[0].Header().Name = "x." }), dns.RcodeFormatError, 1},
+		"OPT as an answer":  {spoiled(func(m *dns.Msg) { m.Answer, m.Extra = m.Extra, nil }), dns.RcodeFormatError, 1},
+		"no question":       {spoiled(func(m *dns.Msg) { m.Question = nil }), dns.RcodeFormatError, 1},
+		"two questions":     {spoiled(func(m *dns.Msg) { m.Question = append(m.Question, m.Question...) }), dns.RcodeFormatError, 1},
+		"an update":         {spoiled(func(m *dns.Msg) { m.Opcode = dns.OpcodeUpdate }), dns.RcodeNotImplemented, 1},
+		"version 1":         {spoiled(func(m *dns.Msg) { m.IsEdns0().SetVersion(1) }), dns.RcodeBadVers, 1},
+		"no EDNS":           {spoiled(func(m *dns.Msg) { m.Question, m.Extra = nil, nil }), dns.RcodeFormatError, 0},
+	} {
+		if reply := <-handOver(t, h, "::1", c.text); reply.Rcode != c.code || countOptions(reply) != c.options {
+			t.Errorf("%s: got\n%s", name, reply)
+		}
+	}
+}
+
+func FuzzAnyDatagramGetsAReplyThatParses(f *testing.F) {
+	seed, _ := question("0101000000000000-62.feeder", dns.TypeSRV).SetEdns0(MaxUDPBytes, true).Pack()
+	f.Add(seed)
+	fleet := testFleet()
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if replies := handOver(t, newHandler(t, fleet), "::1", text); parseQuery(text, asker{}) != nil && !(<-replies).Response {
+			t.Error("the reply is none")
+		}
+	})
+}
+
+func TestPipelinedQueriesPassThoseThatWaitAndHaveNoLimit(t *testing.T) {
+	const waiting, live = 3, 4 * MaxQueries
+	conn, err := dns.Dial("tcp", listen(t, &sometimesBusy{Directory: stuck{testFleet()}}).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	go func() {
+		for i := range waiting + live {
+			name := "0101000000000001"
+			if i < waiting {
+				name = "0xdead"
+			}
+			_ = conn.WriteMsg(question(name, dns.TypeA)) // A failure shows as a missing reply.
+		}
+	}()
+	for i := range live {
+		if reply, err := conn.ReadMsg(); err != nil || data(reply.Answer) != "10.0.0.1" {
+			t.Fatalf("reply %d: %v, %v", i, reply, err)
+		}
+	}
+}
+
+// sometimesBusy refuses its tenth lookup.
+type sometimesBusy struct {
+	Directory
+	lookups atomic.Int64
+}
+
+func (s *sometimesBusy) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+	if s.lookups.Add(1) == 10 {
+		return fernmoor.Found{}, &fernmoor.RetryError{Reason: errBusy.Error()}
+	}
+	return s.Directory.Lookup(ctx, id)
+}
+
+func TestTheZoneNamesTheServerThatWasAsked(t *testing.T) {
+	server, err := Listen(Config{Address: ":0", Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}, Directory: testFleet()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	local := "127.0.0.1"
+	if runtime.GOOS == "linux" {
+		local = "127.0.0.2" // Not the address that a reply would leave from by itself.
+	}
+	address := netip.AddrPortFrom(netip.MustParseAddr(local), server.Address().Port())
+	for _, network := range []string{"udp", "tcp"} {
+		if reply := ask(t, address, network, question("", dns.TypeNS)); data(reply.Answer) != serverLabel+suffix || data(reply.Extra) != local {
+			t.Errorf("over %s:\n%s", network, reply)
+		}
+		if reply := ask(t, address, network, question(serverLabel, dns.TypeA)); data(reply.Answer) != local {
+			t.Errorf("over %s:\n%s", network, reply)
+		}
+	}
 }
 
 func TestBadSettings(t *testing.T) {
