@@ -10,7 +10,9 @@ groups:
           summary: More than a tenth of the gateways do not answer scrapes.
 
       - alert: FernmoorLookupsUndecided
-        expr: sum(rate(fernmoor_requests_total{outcome="retry"}[10m])) / sum(rate(fernmoor_requests_total[10m])) > 0.02
+        expr: >
+          (sum(rate(fernmoor_requests_total{outcome="retry"}[10m])) + sum(rate(fernmoor_api_refused_total[10m])))
+          / (sum(rate(fernmoor_requests_total[10m])) + sum(rate(fernmoor_api_refused_total[10m]))) > 0.02
         for: 10m
         labels: {severity: page}
         annotations:
@@ -47,21 +49,21 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|over_budget"} == 1
+        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|address_gone|over_budget"} == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run 'fernmoor status' there for the next step."
 
       - alert: FernmoorRepairStuck
-        expr: max_over_time(fernmoor_stable[15m]) == 0 and fernmoor_joined == 1
+        expr: fernmoor_stable == 0 and fernmoor_joined == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not been stable for a quarter of an hour. Check its link for heavy loss."
 
       - alert: FernmoorCannotSavePeers
-        expr: increase(fernmoor_peer_save_errors_total[3h]) > 0
+        expr: fernmoor_warning{code="cannot_save"} == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write its data folder, so a restart may depend on its seeds."

@@ -1,0 +1,16 @@
+rule_files: [../../../docs/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'fernmoor_stable{instance="a"}', values: 1x9 0x60}
+      - {series: 'fernmoor_joined{instance="a"}', values: 1x70}
+    promql_expr_test:
+      - {eval_time: 24m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: []}
+      - {eval_time: 25m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorRepairStuck"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'fernmoor_requests_total{outcome="found"}', values: 0+100x30}
+      - {series: 'fernmoor_requests_total{outcome="retry"}', values: '0x30'}
+      - {series: 'fernmoor_api_refused_total', values: 0+10x30}
+    promql_expr_test:
+      - {eval_time: 15m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorLookupsUndecided"}', value: 1}]}
