@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
 	"fernmoor.example/fernmoor/internal/ways/dns"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 // agent is a running gateway and its ways in.
@@ -28,7 +29,6 @@ type agent struct {
 	logQueue *logQueue
 	node     *node.Node
 	secrets  *secrets
-	api      *api.Server
 	// servers are closed after the node, which ends their requests.
 	servers    []io.Closer
 	apiAddress net.Addr
@@ -52,9 +52,9 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 		return err
 	}
 	a.logStart(settings)
-	err = a.supervise(ctx, hangups)
+	a.supervise(ctx, hangups)
 	a.log.Info("stopping")
-	return errors.Join(err, a.close())
+	return a.close()
 }
 
 func (a *agent) start(settings *config.Settings) error {
@@ -73,7 +73,7 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	a.secrets.followKeys(settings.KeyFile, a.node)
-	if err = a.serveAPI(apiAddress, settings.AllowFaults); err == nil {
+	if err = a.serveAPI(apiAddress, settings); err == nil {
 		err = a.serveDNS(dnsConfig)
 	}
 	if err != nil {
@@ -95,16 +95,18 @@ func (a *agent) logStart(settings *config.Settings) {
 
 func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
 
-func (a *agent) serveAPI(address *net.TCPAddr, allowFaults bool) error {
+func (a *agent) serveAPI(address *net.TCPAddr, settings *config.Settings) error {
 	listener, err := net.ListenTCP("tcp", address)
 	if err != nil {
 		return fmt.Errorf("cannot open the API's port: %w", err)
 	}
 	handler := api.Handler(api.Config{
-		Directory: a.gateway(), Node: a.node, AllowFaults: allowFaults, Token: a.secrets.token,
+		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
 	})
-	a.api, a.apiAddress = api.Serve(listener, handler, a.secrets.certificate, a.log), listener.Addr()
-	a.servers = append(a.servers, a.api)
+	a.servers = append(a.servers, api.Serve(listener, door.Config{
+		Handler: handler, Gateway: a.node, Scale: scaleOf(settings), Certificate: a.secrets.certificate, Log: a.log,
+	}))
+	a.apiAddress = listener.Addr()
 	return nil
 }
 
@@ -112,7 +114,7 @@ func (a *agent) serveDNS(settings dns.Config) error {
 	if settings.Address == "" {
 		return nil
 	}
-	settings.Directory, settings.Logger = a.gateway(), a.log
+	settings.Directory, settings.Gateway, settings.Logger = a.gateway(), a.node, a.log
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"time"
 
@@ -16,7 +15,7 @@ const checkPause = 5 * time.Second
 
 // supervise tells systemd that the agent is ready as soon as the API serves.
 // Waiting for the join would fail the unit just when the network is down.
-func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) error {
+func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 	pause := checkPause
 	watchdog, err := daemon.SdWatchdogEnabled(false)
 	if err != nil {
@@ -33,9 +32,7 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) error {
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
-		case err := <-a.api.Failed():
-			return fmt.Errorf("the API stopped: %w", err)
+			return
 		case <-hangups:
 			a.secrets.reload(a.log, true)
 		case <-checks.C:

@@ -21,7 +21,6 @@ var onePeer = fernmoor.Peer{ID: 0x1a, Address: netip.MustParseAddrPort("[fd00::1
 type scripted struct {
 	Directory
 	err    error
-	hold   func()
 	joined bool
 
 	mu      sync.Mutex
@@ -40,9 +39,6 @@ func (s *scripted) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, e
 }
 
 func (s *scripted) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
-	if s.hold != nil {
-		s.hold()
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	deadline, _ := ctx.Deadline()
@@ -193,33 +189,6 @@ func TestTokenGuardsAllButTheStaticPage(t *testing.T) {
 	}
 	if w := call(h, "GET /", ""); w.Code != 200 {
 		t.Errorf("the status page gave %d", w.Code)
-	}
-}
-
-func TestRequestsPastTheLimitAreRefusedWhileOthersWait(t *testing.T) {
-	var entered, finished sync.WaitGroup
-	release := make(chan struct{})
-	directory := &scripted{hold: func() {
-		entered.Done()
-		<-release
-	}}
-	h := Handler(Config{Directory: directory})
-	entered.Add(MaxRequests)
-	for range MaxRequests {
-		finished.Go(func() { call(h, "GET /v1/gateways/1a", "") })
-	}
-	entered.Wait()
-	if w := call(h, "GET /v1/gateways/1a", ""); w.Code != 503 || !strings.Contains(w.Body.String(), "limit of 2048") {
-		t.Errorf("got %d %s", w.Code, w.Body)
-	}
-	if w := call(h, "GET /metrics", ""); !strings.Contains(w.Body.String(), "\nfernmoor_api_refused_total 1\n") {
-		t.Errorf("got %d %s", w.Code, w.Body)
-	}
-	close(release)
-	finished.Wait()
-	directory.hold = nil
-	if w := call(h, "GET /v1/gateways/1a", ""); w.Code != 200 {
-		t.Errorf("afterwards: got %d", w.Code)
 	}
 }
 

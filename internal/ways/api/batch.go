@@ -1,22 +1,21 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-const (
-	// maxBatchBytes holds a full batch in any spelling, indented.
-	maxBatchBytes = 48 * fernmoor.MaxBatch
-	// stalledReader is how long one line may wait for the caller to read.
-	stalledReader = 30 * time.Second
-)
+// maxBatchBytes holds a full batch in any spelling, indented.
+const maxBatchBytes = 48 * fernmoor.MaxBatch
 
 // lookups streams a line for each id. The status is sent before any is answered, so a stream that breaks off shows only by its missing lines.
 func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
@@ -27,8 +26,12 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
+	if !door.Reserve(r.Context(), batchCostBytes(r.ContentLength)) {
+		fail(w, errTooMany)
+		return
+	}
 	var body struct {
-		IDs []string `json:"ids"`
+		IDs idTexts `json:"ids"`
 	}
 	if !decode(w, r, maxBatchBytes, &body) {
 		return
@@ -47,11 +50,29 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	for result, err := range h.Directory.Lookups(r.Context(), batch) {
-		_ = control.SetWriteDeadline(time.Now().Add(stalledReader)) // A writer without deadlines cannot stall.
 		if err != nil || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
 			return
 		}
 	}
+}
+
+// batchCostBytes is about the most that a body of this length comes to, as text, as ids and as their answers.
+func batchCostBytes(length int64) int {
+	const growth, most = 12, 11 << 20
+	if length < 0 {
+		return most
+	}
+	return int(min(growth*min(length, maxBatchBytes), most))
+}
+
+// idTexts counts before it decodes, since a body of empty strings would take many times its size.
+type idTexts []string
+
+func (t *idTexts) UnmarshalJSON(text []byte) error {
+	if count := bytes.Count(text, []byte(",")) + 1; count > fernmoor.MaxBatch {
+		return fmt.Errorf("%d ids are more than the limit of %d: split them", count, fernmoor.MaxBatch)
+	}
+	return json.Unmarshal(text, (*[]string)(t))
 }
 
 // parseBatch also returns the spellings of the short ids, for advice if they are not found.
@@ -60,9 +81,6 @@ func parseBatch(texts []string) (batch fernmoor.Batch, short map[fernmoor.ID]str
 		return batch, nil, invalid.Errorf(`ids is missing: send {"ids":["0101000000000007"]}`)
 	}
 	batch.IDs, short = make([]fernmoor.ID, len(texts)), map[fernmoor.ID]string{}
-	if err := batch.Check(); err != nil {
-		return batch, nil, err
-	}
 	for i, text := range texts {
 		if batch.IDs[i], err = fernmoor.ParseID(text); err != nil {
 			return batch, nil, invalid.Errorf("ids[%d]: %w", i, err)

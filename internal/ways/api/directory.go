@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -12,12 +11,13 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-var errTooMany = &fernmoor.RetryError{
-	Reason: fmt.Sprintf("this gateway already has its limit of %d requests under way", MaxRequests),
-	After:  time.Second,
-}
+// What a range holds for one gateway, in the core, in the page and as JSON: without its profile, and with it.
+const memberBytes, recordBytes = 400, 2500
+
+var errTooMany = &fernmoor.RetryError{Reason: reasonTooMany, After: time.Second}
 
 func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "timeout", "trace")
@@ -50,9 +50,16 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
+	bytesEach := memberBytes
+	if profiles {
+		bytesEach = recordBytes
+	}
 	var page fernmoor.Page
 	var records fernmoor.PageOf[fernmoor.Record]
 	err := h.ask(r.Context(), timeout, h.metrics.ranges, func(ctx context.Context) (err error) {
+		if !door.Reserve(ctx, limit*bytesEach) {
+			return errTooMany
+		}
 		if profiles {
 			records, err = h.Directory.Records(ctx, ids, limit, q.Get("tag"))
 		} else {
@@ -67,15 +74,8 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// ask runs one request of the directory, within the limits on their number and time.
+// ask runs one request of the directory, within its time.
 func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics.PrometheusHistogram, request func(context.Context) error) error {
-	select {
-	case h.slots <- struct{}{}:
-		defer func() { <-h.slots }()
-	default:
-		h.metrics.refused.Add(1)
-		return errTooMany
-	}
 	defer waits.UpdateDuration(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"sync"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -44,7 +43,6 @@ func (b *backlog) take() (taken []node.Observation, overflowed bool) {
 // falls too far behind, the stream ends, and a new one starts from the present state.
 func (h *handler) streamEvents(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Time{}) // A writer without deadlines needs none lifted.
 	setHeaders(w, "application/x-ndjson")
 	events := &backlog{filled: make(chan struct{}, 1)}
 	defer h.Node.Observe(events.add)()

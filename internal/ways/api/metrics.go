@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const waitsName = "fernmoor_api_request_duration_seconds"
@@ -20,7 +21,7 @@ var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []gateway.WarningCode{
 		gateway.WarnIsolated, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
-		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree,
+		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnAddressGone,
 	}
 )
 
@@ -28,7 +29,7 @@ var (
 type requestMetrics struct {
 	waits           *metrics.Set
 	lookups, ranges *metrics.PrometheusHistogram
-	refused, denied atomic.Uint64
+	denied          atomic.Uint64
 }
 
 func newRequestMetrics() *requestMetrics {
@@ -40,7 +41,7 @@ func newRequestMetrics() *requestMetrics {
 	}
 }
 
-func (h *handler) writeMetrics(w http.ResponseWriter, _ *http.Request) {
+func (h *handler) writeMetrics(w http.ResponseWriter, r *http.Request) {
 	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
 	page := metricsPage{w}
 	page.family("fernmoor_build_info", "gauge", "version", "Always 1. The label names the build.")(build.Version(), 1)
@@ -51,7 +52,7 @@ func (h *handler) writeMetrics(w http.ResponseWriter, _ *http.Request) {
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())
 	}
-	page.counter("fernmoor_api_refused_total", "API requests refused because too many were under way.", h.metrics.refused.Load())
+	page.counter("fernmoor_api_refused_total", "API requests refused at once, for want of budget or memory.", door.Refused(r.Context()))
 	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
 	page.describe(waitsName, "histogram", "Time taken by lookups and ranges through the API.")
 	h.metrics.waits.WritePrometheus(w)

@@ -13,9 +13,6 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/statuspage"
 )
 
-// MaxRequests is the most lookups and ranges under way at once. More are told to retry.
-const MaxRequests = 2048
-
 // Directory answers the API's questions. A *fernmoor.Gateway is one.
 type Directory interface {
 	Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
@@ -38,14 +35,12 @@ type Config struct {
 
 type handler struct {
 	Config
-	// slots holds one entry for each request under way.
-	slots   chan struct{}
 	metrics *requestMetrics
 }
 
 // Handler returns the whole API.
 func Handler(config Config) http.Handler {
-	h := &handler{Config: config, slots: make(chan struct{}, MaxRequests), metrics: newRequestMetrics()}
+	h := &handler{Config: config, metrics: newRequestMetrics()}
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, "/v1/gateways/{id...}", h.lookup)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)

@@ -2,11 +2,9 @@ package cli
 
 import (
 	"os"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/ways/agent"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
@@ -26,16 +24,8 @@ func newAgentCommand() *cobra.Command {
 		if err := settings.Resolve(os.Environ()); err != nil {
 			return err
 		}
-		limitThreads(settings.Budget)
+		agent.FitProcess(settings)
 		return agent.Run(cmd.Context(), settings, cmd.ErrOrStderr())
 	}
 	return command
-}
-
-// limitThreads keeps an ordinary gateway to one running thread. Its core runs
-// under one mutex anyway, and each idle thread that Go wakes costs CPU time.
-func limitThreads(budget int) {
-	if os.Getenv("GOMAXPROCS") == "" && budget <= gateway.DefaultBudget {
-		runtime.GOMAXPROCS(1)
-	}
 }

@@ -1,0 +1,76 @@
+//go:build !race
+
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+	"github.com/prometheus/procfs"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// stall opens connections that send text and then read nothing.
+func stall(t *testing.T, address string, connections int, text string) {
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for range connections {
+		conn, err := net.Dial("tcp", address)
+		must(t, err)
+		t.Cleanup(func() { _ = conn.Close() })
+		must(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
+		writes.Go(func() { _, _ = io.WriteString(conn, text) }) // The agent is free to stop reading.
+	}
+}
+
+func TestClientsCannotSwellTheAgent(t *testing.T) {
+	const limitBytes, host = 64 << 20, " HTTP/1.1\r\nHost: localhost\r\n"
+	// A seed that never answers keeps every question waiting.
+	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	p := newProcess(t, nodetest.Key).start(t, 1, nil, "--dns", "127.0.0.1:0", "--seed", silent.LocalAddr().String())
+	var served struct{ Address string }
+	must(t, json.Unmarshal([]byte(p.awaitLog(t, "serving DNS")), &served))
+
+	var headers strings.Builder
+	for i := range 4000 {
+		fmt.Fprintf(&headers, "%x:\r\n", i)
+	}
+	batch := `{"ids":["1"` + strings.Repeat(`,"0101000000000007"`, fernmoor.MaxBatch-1) + "]}"
+	stall(t, p.API, 10, fmt.Sprintf("POST /v1/lookups?timeout=60s%sContent-Length: %d\r\n\r\n%s", host, len(batch), batch))
+	stall(t, p.API, 100, "POST /v1/lookups"+host+"Content-Length: 1000\r\n\r\n{")
+	stall(t, p.API, 600, "GET /v1/gateways/2?timeout=60s"+host+"\r\n")
+	stall(t, p.API, 300, "GET /v1/gateways/2?timeout=60s"+host+headers.String()+"\r\n")
+	stall(t, p.API, 20, strings.Repeat("GET /openapi.json"+host+"\r\n", 1000))
+	stall(t, p.API, 300, "GET /v1/gateways/2"+host+headers.String())
+	stall(t, p.API, 2000, "GET /v1/status")
+
+	query, err := new(dns.Msg).SetQuestion("0101000000000000-16.feeder.fernmoor.internal.", dns.TypeA).Pack()
+	must(t, err)
+	stall(t, served.Address, 200, strings.Repeat(string([]byte{0, byte(len(query))})+string(query), 500))
+	flood, err := net.Dial("udp", served.Address)
+	must(t, err)
+	defer flood.Close()
+	for range 200_000 {
+		_, _ = flood.Write(query)
+	}
+
+	p.await(t, "GET /v1/status", "", `"id":"0000000000000001"`)
+	agent, err := procfs.NewProc(p.Process.Pid)
+	must(t, err)
+	status, err := agent.NewStatus()
+	must(t, err)
+	if t.Logf("%.1f MiB resident at most", float64(status.VmHWM)/(1<<20)); status.VmHWM > limitBytes {
+		t.Fail()
+	}
+}
