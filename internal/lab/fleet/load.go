@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -17,8 +19,8 @@ const deadlineSlack = 500 * time.Millisecond
 
 // playTrace is an open loop: each request leaves on time, whatever is outstanding.
 func (p *Player) playTrace(ctx context.Context) error {
-	var calls sync.WaitGroup
-	defer calls.Wait()
+	clients := &clients{Player: p, ctx: ctx}
+	defer clients.underWay.Wait()
 	links := p.scenario.LinkPlan()
 	for request, err := range p.scenario.Requests() {
 		if err != nil {
@@ -31,38 +33,90 @@ func (p *Player) playTrace(ctx context.Context) error {
 		if err := p.recorder.sleepUntil(ctx, request.At); err != nil {
 			return err
 		}
-		calls.Go(func() { p.call(ctx, origin, request, links.Stretch(request)) })
+		p.costs.noteLag(p.recorder.now() - request.At)
+		clients.underWay.Add(1)
+		(&client{clients: clients, origin: origin, call: record.NewCall(request, links.Stretch(request))}).attempt()
 	}
 	return nil
 }
 
-func (p *Player) call(ctx context.Context, origin *member, request scenario.Request, stretch scenario.Stretch) {
-	call := record.NewCall(request, stretch)
-	p.costs.noteLag(p.recorder.now() - request.At)
-	for {
-		reply := p.attempt(ctx, origin, request.IsRange, call.Begin(p.recorder.now()))
-		next, done := call.End(p.recorder.now(), reply)
-		if done {
-			p.recorder.Write(call.Request)
-			return
-		}
-		if p.recorder.sleepUntil(ctx, next) != nil {
-			return
-		}
+// clients is what the requests of a trace share.
+type clients struct {
+	*Player
+
+	ctx      context.Context
+	underWay sync.WaitGroup
+	// retries is several, so that threads seldom meet at a mutex.
+	retries [8]retries
+}
+
+// client is one request. It has no goroutine, since a flood keeps a million of them waiting to retry.
+type client struct {
+	*clients
+
+	origin *member
+	call   *record.Call
+}
+
+func (c *client) attempt() {
+	if c.ctx.Err() != nil {
+		c.underWay.Done()
+		return
+	}
+	ask := c.call.Begin(c.recorder.now())
+	if l := c.origin.life.Load(); l != nil {
+		deadline := time.Now().Add(ask.Timeout + deadlineSlack)
+		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Deadline: deadline, Done: c.answered})
+	} else {
+		c.answered(gateway.Answer{}, errDown)
 	}
 }
 
-func (p *Player) attempt(ctx context.Context, origin *member, isRange bool, ask record.Ask) record.Reply {
-	l := origin.life.Load()
-	if l == nil {
-		return record.Reply{Outcome: record.NoAnswer}
+var errDown = errors.New("the gateway is down")
+
+func (c *client) answered(answer gateway.Answer, err error) {
+	reply := record.Reply{Outcome: record.NoAnswer}
+	if err == nil {
+		reply = c.reply(answer)
 	}
-	ctx, cancel := context.WithTimeout(ctx, ask.Timeout+deadlineSlack)
-	defer cancel()
-	answer, err := l.Ask(ctx, isRange, ask)
-	if err != nil {
-		return record.Reply{Outcome: record.NoAnswer}
+	now := c.recorder.now()
+	if next, done := c.call.End(now, reply); done {
+		c.recorder.Write(c.call.Request)
+		c.underWay.Done()
+	} else {
+		c.retries[c.call.Request.Row%len(c.retries)].add(c, now, next)
 	}
+}
+
+// retries holds clients until their next attempt. Those of one millisecond share a timer.
+type retries struct {
+	mu  sync.Mutex
+	due map[time.Duration][]*client
+}
+
+func (r *retries) add(c *client, now, at time.Duration) {
+	at = (at + time.Millisecond - 1).Truncate(time.Millisecond)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.due == nil {
+		r.due = map[time.Duration][]*client{}
+	}
+	if r.due[at] = append(r.due[at], c); len(r.due[at]) == 1 {
+		time.AfterFunc(at-now, func() { r.release(at) })
+	}
+}
+
+func (r *retries) release(at time.Duration) {
+	r.mu.Lock()
+	due := r.due[at]
+	delete(r.due, at)
+	r.mu.Unlock()
+	for _, c := range due {
+		c.attempt()
+	}
+}
+
+func (p *Player) reply(answer gateway.Answer) record.Reply {
 	listed := answer.Members
 	if answer.Outcome == gateway.Found {
 		listed = []wire.Pointer{answer.Gateway}

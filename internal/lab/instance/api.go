@@ -11,16 +11,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
-// hookTimeout bounds every call but a request, which has its own deadline.
 const hookTimeout = 30 * time.Second
 
-// api calls one agent. Unlike the client package it never retries, as each attempt goes on record.
+// api calls one agent's status and fault hooks.
 type api struct {
 	base   string
 	client *http.Client
@@ -29,40 +27,6 @@ type api struct {
 func newAPI(address netip.AddrPort) *api {
 	transport := &http.Transport{DisableCompression: true, ResponseHeaderTimeout: hookTimeout}
 	return &api{base: "http://" + address.String(), client: &http.Client{Transport: transport}}
-}
-
-// answerBody is any answer to a lookup or a range.
-type answerBody struct {
-	fernmoor.Page
-	Gateway fernmoor.Record `json:"gateway"`
-	Hops    int             `json:"hops"`
-
-	Status string `json:"status"`
-	Reason string `json:"reason"`
-}
-
-func (a *api) Ask(ctx context.Context, isRange bool, ask record.Ask) (gateway.Answer, error) {
-	path := fmt.Sprintf("/v1/gateways/%s?timeout=%s", ask.Range.From, ask.Timeout)
-	if isRange {
-		path = fmt.Sprintf("/v1/gateways?from=%s&to=%s&timeout=%s", ask.Range.From, ask.Range.To, ask.Timeout)
-	}
-	var body answerBody
-	if _, err := a.call(ctx, http.MethodGet, path, nil, &body); err != nil {
-		return gateway.Answer{}, err
-	}
-	answer := gateway.Answer{Reason: gateway.Reason(body.Reason), Gateway: wire.Pointer(body.Gateway.Peer), Hops: body.Hops}
-	for _, member := range body.Gateways {
-		answer.Members = append(answer.Members, wire.Pointer(member))
-	}
-	if body.Next != nil {
-		answer.More, answer.Next = true, *body.Next
-	}
-	for _, answer.Outcome = range [...]gateway.Outcome{gateway.Found, gateway.NotFound, gateway.Complete, gateway.Retry} {
-		if answer.Outcome.String() == body.Status {
-			return answer, nil
-		}
-	}
-	return gateway.Answer{}, fmt.Errorf("GET %s: status %q: %s", path, body.Status, body.Reason)
 }
 
 func (a *api) Sent(ctx context.Context) (Sent, error) {

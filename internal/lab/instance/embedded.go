@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync/atomic"
 
+	"fernmoor.example/fernmoor/internal/lab/loops"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -24,7 +25,7 @@ func (e Embedder) Launch(_ context.Context, spec Spec) (Instance, error) {
 	config := node.Config{
 		ID: spec.ID, Keys: []wire.Key{e.Key}, Listen: spec.Address.String(),
 		Round: spec.Budget.Round, Budget: spec.Budget.Datagrams,
-		DataDir: spec.DataDir, SkipLock: true, Faults: spec.Conditions.faults(), Observer: spec.Observe,
+		DataDir: spec.DataDir, SkipLock: true, TakeSeat: loops.TakeSeat, Faults: spec.Conditions.faults(), Observer: spec.Observe,
 	}
 	for _, seed := range spec.Seeds {
 		config.Seeds = append(config.Seeds, seed.String())
@@ -45,8 +46,16 @@ type embedded struct {
 
 var errPowerCut = errors.New("the gateway lost power")
 
-// Ask shows a client what a process would: silence during a pause, and after a power cut.
-func (e *embedded) Ask(ctx context.Context, isRange bool, ask record.Ask) (gateway.Answer, error) {
+func (e *embedded) Ask(attempt Attempt) {
+	go func() {
+		ctx, cancel := context.WithDeadline(context.Background(), attempt.Deadline)
+		defer cancel()
+		attempt.Done(e.await(ctx, attempt.IsRange, attempt.Ask))
+	}()
+}
+
+// await shows a client what a process would: silence during a pause, and after a power cut.
+func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (gateway.Answer, error) {
 	if thawed := e.thawed.Load(); thawed != nil {
 		select {
 		case <-*thawed:

@@ -5,6 +5,7 @@ package instance
 import (
 	"context"
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -18,8 +19,8 @@ import (
 
 // Instance is a running gateway. While it is paused, only Ask, Resume and Stop may be called.
 type Instance interface {
-	// Ask makes one attempt at a request. An error means that no answer came.
-	Ask(ctx context.Context, isRange bool, ask record.Ask) (gateway.Answer, error)
+	// Ask starts an attempt, and does not wait for it.
+	Ask(attempt Attempt)
 	// Sent returns what the gateway has sent since it started.
 	Sent(ctx context.Context) (Sent, error)
 	// Save writes the gateway's peers to its disk.
@@ -37,6 +38,17 @@ type Instance interface {
 
 	// PID is the gateway's own process, or 0 if it has none.
 	PID() int
+}
+
+// Attempt is one try at a request.
+type Attempt struct {
+	record.Ask
+
+	IsRange bool
+	// Deadline is when the client stops waiting.
+	Deadline time.Time
+	// Done is called once, and must be quick. An error means that no answer came.
+	Done func(gateway.Answer, error)
 }
 
 // Launcher starts instances of one kind.

@@ -84,7 +84,7 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 		return nil, err
 	}
 	started.Yield()
-	p := &process{api: newAPI(spec.API), child: started, log: s.Log.Name(), drained: make(chan struct{})}
+	p := &process{api: newAPI(spec.API), asker: asker{address: spec.API}, child: started, log: s.Log.Name(), drained: make(chan struct{})}
 	if err := p.attach(ctx, spec.Observe); err != nil {
 		_ = started.Kill() // It may be gone already.
 		<-started.Exited()
@@ -95,6 +95,7 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 
 type process struct {
 	*api
+	asker
 
 	child *child.Process
 	log   string
@@ -143,6 +144,7 @@ func (p *process) Stop(clean bool) error {
 	<-p.child.Exited()
 	<-p.drained
 	p.client.CloseIdleConnections()
+	p.closeIdle()
 	if err != nil {
 		return p.crashed()
 	}
