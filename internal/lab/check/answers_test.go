@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -183,10 +184,11 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 		}},
 		{"before its acknowledgement", "", func(h *history) { restart(h); h.lookup(21*sec-ms, 0, 5, notFound) }},
 		{"after its acknowledgement", "P8", func(h *history) { restart(h); h.lookup(21*sec, 0, 5, notFound) }},
-		{"after it withdrew", "", func(h *history) {
-			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})
-			h.lookup(2*sec, 0, 5, notFound)
-			h.join(3*sec, 5)
+		{"after it withdrew because a neighbor crashed", "P8", func(h *history) {
+			h.crash()
+			h.add(record.Join{At: 11 * sec, Gateway: id(6), Withdrawn: true})
+			h.lookup(12*sec, 0, 6, notFound)
+			h.join(13*sec, 6)
 		}},
 		{"after its own pause", "", func(h *history) { pause(h); h.lookup(21*sec, 0, 5, notFound) }},
 		{"after its own pause, once stable", "P8", func(h *history) { pause(h); h.lookup(26*sec, 0, 5, notFound) }},
@@ -218,9 +220,14 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 
 func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 	miss := func(h *history) { h.crash(); h.lookup(11*sec, 20, 16, notFound) }
+	plant := func(h *history, at time.Duration) {
+		h.fault(scenario.Fault{At: at, Op: scenario.OpCorrupt, ID: id(30), Pointers: []scenario.Planted{{Pointer: h.pointer(2)}}})
+	}
 	runStories(t, []story{
-		{"garbage was planted", "", func(h *history) { h.on(10*sec, scenario.OpCorrupt, 30); miss(h) }},
-		{"garbage was planted, and cleared", "P8", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); miss(h) }},
+		{"garbage was planted", "", func(h *history) { plant(h, 10*sec); miss(h) }},
+		{"garbage was planted, and cleared", "P8", func(h *history) { plant(h, 5*sec); miss(h) }},
+		{"other variables were scrambled", "", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); h.lookup(34*sec, 20, 16, notFound) }},
+		{"30 s ago", "P4", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); h.lookup(35*sec, 20, 16, notFound) }},
 		{"true pointers were introduced", "P8", func(h *history) { h.on(10*sec, scenario.OpIntroduce, 30); miss(h) }},
 		{"others' links are dead", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 1}, span(0, 10)...); miss(h) }},
 		{"others are blocked", "P8", func(h *history) { h.west(5*sec, scenario.OpBlock); miss(h) }},

@@ -26,20 +26,21 @@ func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *fi
 }
 
 // judgeDenial is P4 and P8, for a not-found or a gap in a complete range. It returns the promise that broke, if any.
-// Denying a gateway whose join is overdue breaks none, and still counts against the measure.
+// Denying a gateway whose join is overdue breaks none, and still counts against the measure. Withdrawing
+// a join excuses nothing, or else a gateway could escape P8 by giving up.
 func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, target int32) (promise string) {
 	l, during := &c.lives[target], f.during(a)
 	if !l.awake.cover(during) || !l.counted.cover(during) || c.partitioned(f.origin, target, during) {
 		return ""
 	}
-	acknowledged, stretch := l.acknowledged.cover(during), c.links.Stretch(r.Request)
-	f.missed = f.missed || acknowledged && !c.blocked(f.origin, target, during)
+	stretch := c.links.Stretch(r.Request)
+	f.missed = f.missed || l.acknowledged.cover(during) && !c.blocked(f.origin, target, during)
 	if excuse := c.excuseDenial(f.origin, target, during, stretch); excuse != "" {
 		f.excuse = cmp.Or(f.excuse, excuse)
 		return ""
 	}
 	switch f.denied = true; {
-	case !acknowledged:
+	case !l.joinedBy(during.from):
 		return ""
 	case c.rested(during), r.IsRange && c.exact.cover(during):
 		return "P4"
@@ -57,6 +58,8 @@ func (c *checker) excuseDenial(origin, target int32, during span, stretch scenar
 		return report.DeniedBehindBlock
 	case from.badLink.touch(during), to.badLink.touch(during):
 		return report.DeniedOnBadLink
+	case c.inUpheaval(origin, during, stretch):
+		return report.DeniedInUpheaval
 	case c.exact.cover(during):
 		// What follows is time to recover, and the fleet has.
 		return ""
@@ -68,8 +71,6 @@ func (c *checker) excuseDenial(origin, target int32, during span, stretch scenar
 		return report.DeniedBehindBlock
 	case from.adrift.touch(recent), to.adrift.touch(recent):
 		return report.DeniedWhileCutOff
-	case c.inUpheaval(origin, during, stretch):
-		return report.DeniedInUpheaval
 	default:
 		return ""
 	}
@@ -95,8 +96,12 @@ func (c *checker) rested(during span) bool {
 
 // standing words a findable gateway's state, for a violation's detail.
 func (c *checker) standing(gateway int32, at time.Duration) string {
-	if since := c.lives[gateway].acknowledged.lastFrom(at).from; since > 0 {
-		return fmt.Sprintf("live and acknowledged since %v", since)
+	switch held := c.lives[gateway].acknowledged.lastFrom(at); {
+	case held.to <= at:
+		return fmt.Sprintf("live, and had withdrawn its join at %v for no fault of its own", held.to)
+	case held.from > 0:
+		return fmt.Sprintf("live and acknowledged since %v", held.from)
+	default:
+		return "live and acknowledged from the start"
 	}
-	return "live and acknowledged from the start"
 }

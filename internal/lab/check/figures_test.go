@@ -1,6 +1,8 @@
 package check_test
 
 import (
+	"errors"
+	"flag"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -188,26 +190,41 @@ func TestIdleBytesIncludeHeadersAndLeaveOutLoad(t *testing.T) {
 	}
 }
 
-// BenchmarkFullFleet checks 100 s of 60,000 gateways, with 2 million requests and a rollout.
+var benchRequests = flag.Int("requests", 2_000_000, "how many requests BenchmarkFullFleet checks")
+
+// BenchmarkFullFleet checks 100 s of 60,000 gateways under a rollout, from a record on disk.
 func BenchmarkFullFleet(b *testing.B) {
-	const size, requests, feederSize = 60000, 2_000_000, 40
-	h, random := newHistory(size), rand.New(rand.NewPCG(1, 1))
+	const size, feederSize = 60000, 40
+	h, random, dir := newHistory(size), rand.New(rand.NewPCG(1, 1)), b.TempDir()
 	h.Length = 100 * sec
 	for at := sec; at < h.Length; at += 1200 * ms {
 		h.move(at, scenario.OpStart, int(at/ms)%100, scenario.Slot(at/ms%100))
 	}
-	for i := range time.Duration(requests) {
+	out, err := record.Create(dir, h.header)
+	if err != nil {
+		b.Fatal(err)
+	}
+	for row := range *benchRequests {
 		target := 100 + random.IntN(size-100-feederSize)
-		request, reply := lookupOf(h.Length*i/requests, random.IntN(size), target), h.found(target, 3)
-		if i%10 == 0 {
+		request, reply := lookupOf(h.Length/time.Duration(*benchRequests)*time.Duration(row), random.IntN(size), target), h.found(target, 3)
+		if request.Row = row; row%10 == 0 {
 			request.IsRange, request.Range = true, skipplus.Range{From: id(target), To: id(target + feederSize - 1)}
 			reply = h.complete(span(target, target+feederSize)...)
 		}
-		h.ask(request, time.Duration(random.Int64N(int64(sec))), reply)
+		call := record.NewCall(request, 1)
+		call.Begin(request.At)
+		call.End(request.At+time.Duration(random.Int64N(int64(sec))), reply)
+		for _, event := range append(h.events, call.Request) {
+			out.Write(event)
+		}
+		h.events = nil
 	}
-	whole := part(b, h.header, h.events, h.Length, true)
-	h.events = nil
+	closeErr := out.Close(h.Length)
+	parts, err := record.Open(dir)
+	if err := errors.Join(closeErr, err); err != nil {
+		b.Fatal(err)
+	}
 	for b.Loop() {
-		h.check(b, whole)
+		h.check(b, parts...)
 	}
 }

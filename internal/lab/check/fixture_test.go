@@ -134,20 +134,12 @@ func (h *history) move(at time.Duration, op scenario.Op, gateway int, slot scena
 func (h *history) ask(request scenario.Request, takes time.Duration, replies ...record.Reply) {
 	request.Row, request.Tag = len(h.requests), "test"
 	h.requests = append(h.requests, request)
-	call := record.NewCall(request, h.stretch(request))
+	call := record.NewCall(request, h.LinkPlan().Stretch(request))
 	for now, done := request.At, false; !done; replies = replies[min(1, len(replies)-1):] {
 		call.Begin(now)
 		now, done = call.End(now+takes, replies[0])
 	}
 	h.add(call.Request)
-}
-
-// stretch spares a large history, whose links are all alike, a plan for each request.
-func (h *history) stretch(request scenario.Request) scenario.Stretch {
-	if len(h.Fleet) > fleetSize {
-		return 1
-	}
-	return h.LinkPlan().Stretch(request)
 }
 
 func lookupOf(at time.Duration, origin, target int) scenario.Request {

@@ -63,6 +63,11 @@ func (l *life) findable(during span) bool {
 	return l.awake.cover(during) && l.acknowledged.cover(during)
 }
 
+// joinedBy reports whether the gateway's join had been acknowledged since it last started.
+func (l *life) joinedBy(at time.Duration) bool {
+	return slices.ContainsFunc(l.boots, func(b boot) bool { return b.covers(instant(at)) && b.acknowledgedAt <= at })
+}
+
 // slotAt returns the last address that the gateway had taken by then.
 func (l *life) slotAt(at time.Duration) scenario.Slot {
 	for _, s := range slices.Backward(l.stays) {

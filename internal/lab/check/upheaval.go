@@ -12,13 +12,12 @@ import (
 type upheaval struct {
 	epoch    int
 	overlays map[int32]bool
+	// unseen marks garbage in variables other than pointers. The record cannot show when those are right again.
+	unseen bool
 }
 
 func (c *checker) inUpheaval(gateway int32, during span, stretch scenario.Stretch) bool {
-	if len(c.upheavals) == 0 || c.exact.cover(during) {
-		return false
-	}
-	recent := lately(during, stretch)
+	recent, exact := lately(during, stretch), c.exact.cover(during)
 	return slices.ContainsFunc(c.upheavals, func(u upheaval) bool {
 		e := &c.epochs[u.epoch]
 		if !e.burst.touches(recent) {
@@ -27,7 +26,7 @@ func (c *checker) inUpheaval(gateway int32, during span, stretch scenario.Stretc
 		if overlay := e.overlayOf(gateway); overlay != oracle.Absent && !u.overlays[overlay] {
 			return false
 		}
-		return !slices.ContainsFunc(c.epochs[u.epoch:max(u.epoch, c.epochAt(during.from))+1], func(later epoch) bool {
+		return u.unseen || !exact && !slices.ContainsFunc(c.epochs[u.epoch:max(u.epoch, c.epochAt(during.from))+1], func(later epoch) bool {
 			return later.exactFrom <= during.from
 		})
 	})
@@ -79,8 +78,13 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 		}
 	}
 	if len(upset) > 0 {
-		r.upheavals = append(r.upheavals, upheaval{r.current, upset})
+		r.upheavals = append(r.upheavals, upheaval{r.current, upset, slices.ContainsFunc(faults, scrambles)})
 	}
+}
+
+// scrambles reports whether a fault is a corrupt that touches no pointer, which is how the chaos search declares junk elsewhere.
+func scrambles(f *fault) bool {
+	return f.Op == scenario.OpCorrupt && !f.Replace && len(f.Pointers) == 0
 }
 
 // noteMerges marks the overlays that take in two parts with more than one gateway each.
