@@ -133,6 +133,19 @@ func TestP5NeverFloods(t *testing.T) {
 	runStories(t, []story{
 		{"the whole budget, round after round", "", func(h *history) { send(h, sec, scenario.DefaultRound/32, 3200, 312) }},
 		{"a datagram too many", "P5", func(h *history) { send(h, sec, ms, 33, 100) }},
+		{"too many across the turn of a round", "P5", func(h *history) { send(h, sec-16*ms, ms, 33, 100) }},
+		{"too many across a restart", "P5", func(h *history) {
+			meter := &record.Meter{}
+			for boot := range time.Duration(2) {
+				previous := meter
+				meter = record.NewMeter(id(3), scenario.DefaultRound, func(e record.Event) { h.add(e) })
+				meter.Follow(previous)
+				for range 17 {
+					meter.Sent(sec+boot*50*ms, 100)
+				}
+				meter.Flush()
+			}
+		}},
 		{"too many before t=0", "P5", func(h *history) { send(h, -sec, ms, 33, 100) }},
 		{"a raised budget", "", func(h *history) { h.RoundDatagrams = 64; send(h, sec, ms, 64, 312) }},
 		{"a lowered budget", "P5", func(h *history) { h.RoundDatagrams = 8; send(h, sec, ms, 9, 100) }},

@@ -9,18 +9,25 @@ import (
 // trafficPeriod is the stretch that one Traffic event covers.
 const trafficPeriod = time.Second
 
-// Meter turns one run of one gateway into few Traffic and TableSize events.
-// Each start takes a new one. It is not safe for concurrent use.
+// Meter turns one gateway's doings into few Traffic and TableSize events. Its
+// peaks are over any stretch as long as a round, wherever that begins. It is not safe for concurrent use.
 type Meter struct {
 	write func(Event)
 	round time.Duration
 
-	traffic                    Traffic
-	roundEnd                   time.Duration
-	roundDatagrams, roundBytes int
+	traffic Traffic
+	// recent holds, from oldest on, what was sent within the last round.
+	recent      []sending
+	oldest      int
+	recentBytes int
 
 	size     TableSize
 	peakSize int
+}
+
+type sending struct {
+	at    time.Duration
+	bytes int
 }
 
 // NewMeter returns a meter that hands its events to write.
@@ -38,16 +45,27 @@ func (m *Meter) Sent(now time.Duration, bytes int) {
 		t.From = floorTo(now, trafficPeriod)
 		t.To = t.From + trafficPeriod
 	}
-	if now >= m.roundEnd || m.roundDatagrams == 0 {
-		m.roundEnd, m.roundDatagrams, m.roundBytes = floorTo(now, m.round)+m.round, 0, 0
-	}
-	m.roundDatagrams++
-	m.roundBytes += bytes
+	m.slideTo(now)
+	m.recent, m.recentBytes = append(m.recent, sending{now, bytes}), m.recentBytes+bytes
 	t.Datagrams++
 	t.Bytes += bytes
-	t.PeakDatagrams = max(t.PeakDatagrams, m.roundDatagrams)
-	t.PeakBytes = max(t.PeakBytes, m.roundBytes)
+	t.PeakDatagrams = max(t.PeakDatagrams, len(m.recent)-m.oldest)
+	t.PeakBytes = max(t.PeakBytes, m.recentBytes)
 	t.LargestBytes = max(t.LargestBytes, bytes)
+}
+
+func (m *Meter) slideTo(now time.Duration) {
+	for ; m.oldest < len(m.recent) && m.recent[m.oldest].at <= now-m.round; m.oldest++ {
+		m.recentBytes -= m.recent[m.oldest].bytes
+	}
+	if 2*m.oldest >= len(m.recent) {
+		m.recent, m.oldest = m.recent[:copy(m.recent, m.recent[m.oldest:])], 0
+	}
+}
+
+// Follow makes m go on from the meter of the gateway's previous process, since the budget holds across a restart.
+func (m *Meter) Follow(previous *Meter) {
+	m.recent, m.oldest, m.recentBytes = previous.recent, previous.oldest, previous.recentBytes
 }
 
 // Sizes notes the table's size, and is cheap enough to call after every step.

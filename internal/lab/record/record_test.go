@@ -166,7 +166,7 @@ func TestMeterRecordsWhatThePromisesNeed(t *testing.T) {
 		record.TableSize{At: 0, Gateway: 1, Stable: 9},
 		record.TableSize{At: 2, Gateway: 1, Stable: 9, Temporary: 5},
 		record.TableSize{At: 5, Gateway: 1, Stable: 9},
-		record.Traffic{To: time.Second, Gateway: 1, Datagrams: 3, Bytes: 150, PeakDatagrams: 2, PeakBytes: 100, LargestBytes: 50},
+		record.Traffic{To: time.Second, Gateway: 1, Datagrams: 3, Bytes: 150, PeakDatagrams: 3, PeakBytes: 150, LargestBytes: 50},
 		record.Traffic{From: 2 * time.Second, To: 3 * time.Second, Gateway: 1, Datagrams: 1, Bytes: 50, PeakDatagrams: 1, PeakBytes: 50, LargestBytes: 50},
 	}
 	if !reflect.DeepEqual(got, want) {

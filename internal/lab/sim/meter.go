@@ -13,13 +13,13 @@ type Meter struct {
 	Datagrams, PacketBytes uint64
 	// Wakeups counts the timers that fired.
 	Wakeups uint64
-	// The most sent in one fixed round, and in one datagram, without headers.
+	// The most sent in any one round, and in one datagram, without headers.
 	PeakDatagrams, PeakBytes, LargestDatagram int
 	// PeakPointers is the largest table seen, stable and temporary pointers together.
 	PeakPointers int
 }
 
-// restartMeter begins a new count, because a new process cannot know what the last one sent.
+// restartMeter begins a new count.
 func (n *Node) restartMeter() {
 	n.meter = *record.NewMeter(n.ID(), n.Config.Round, func(event record.Event) {
 		n.measured.include(event)

@@ -92,7 +92,9 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	}
 	// Half the clocks start at zero, as the agent's does, and the others anywhere.
 	n.clockOffset = time.Duration(n.random.Int64N(2)*n.random.Int64N(int64(maxClockOrigin))) - n.now
+	previous := n.meter
 	n.restartMeter()
+	n.meter.Follow(&previous)
 	n.disk.boot()
 	n.core = gateway.New(n.clock(), config, driver{n})
 	n.advance()

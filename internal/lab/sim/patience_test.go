@@ -32,7 +32,9 @@ func TestASurvivorIsTimedByItsOwnRoundTrip(t *testing.T) {
 				t.Fatal(f.Differences())
 			}
 			f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
-			f.mustNeverGet(gateway.NotFound, f.keepAsking(time.Minute, except(f.Up(), survivor), survivor.ID()))
+			lookup := *LookupCall(survivor.ID())
+			lookup.Timeout = gateway.DefaultTimeout * (roundTrip / time.Second)
+			f.mustNeverGet(gateway.NotFound, f.finish(f.schedule(time.Minute, 10, except(f.Up(), survivor), lookup)))
 		})
 	}
 }
