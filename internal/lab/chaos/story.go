@@ -130,5 +130,5 @@ func (s *storyteller) pointers(pointers ...scenario.Pointer) string {
 }
 
 func describeLink(l scenario.Link) string {
-	return fmt.Sprintf("%v+%v, loss %v", l.Delay, l.Jitter, l.Loss)
+	return fmt.Sprintf("%v+%v, loss %v, mtu %d", l.Delay, l.Jitter, l.Loss, l.MTU)
 }

@@ -17,7 +17,7 @@ type Variety string
 
 // The varieties. Without any, a clean run has field links and the default settings.
 const (
-	// Links go from 64 kbit/s up, with up to 5% loss at each end and a round trip of up to 3 s.
+	// Links go from 64 kbit/s up, with up to 5% loss at each end and a round trip of up to 3 s. Some have a small MTU, and some fade.
 	Links Variety = "links"
 	// Budgets are any allowed budget and round.
 	Budgets Variety = "budgets"
@@ -31,6 +31,7 @@ func Varieties() []Variety { return []Variety{Links, Budgets, Pairs} }
 const (
 	// longestOneWay is half of the longest round trip that the promises cover.
 	longestOneWay = 1500 * time.Millisecond
+	longestFade   = 1500 * time.Millisecond
 	// frugalStretch is how much longer a fleet with budgets below the default may take. No promise sets a time for those.
 	frugalStretch = 3
 )
@@ -51,6 +52,7 @@ func (p *plan) vary(allowed []Variety, seed uint64) {
 			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs}[variety]()
 		}
 	}
+	slices.SortStableFunc(p.scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
 // some returns one gateway of the fleet, a few, or all.
@@ -78,10 +80,27 @@ func (p *plan) varyLinks() {
 		g.Link = fmt.Sprintf("link%d", i)
 		s.Links[g.Link] = scenario.Link{
 			Delay: way - jitter, Jitter: jitter, Loss: pick(p.random, []float64{0, 0.005, 0.02, 0.05}),
-			KbitPerSecond: pick(p.random, []float64{64, 64, 96, 128, 256, 1000, 0}),
+			KbitPerSecond: pick(p.random, []float64{64, 64, 96, 128, 256, 1000, 0}), MTU: pick(p.random, []int{0, 0, 0, 576}),
 		}
 	}
 	p.stretch = max(p.stretch, scenario.StretchFor(2*(longest+others)))
+	for range p.random.IntN(4) {
+		p.fade(pick(p.random, s.Fleet).ID)
+	}
+}
+
+// fade has a gateway's own link suffer what P8 says it may: silence for up to 1.5 s, or a long spell of heavy loss.
+func (p *plan) fade(id skipplus.ID) {
+	s := p.scenario
+	group, from := fmt.Sprintf("fading%d", len(s.Groups)), p.between(0, p.quietAt)
+	s.Groups[group] = []skipplus.ID{id}
+	loss, to := 1.0, min(p.quietAt, from+p.between(time.Second, longestFade))
+	if p.oneIn(3) {
+		loss, to = 0.25, p.quietAt
+	}
+	s.Faults = append(s.Faults,
+		scenario.Fault{At: from, Op: scenario.OpDegrade, Group: group, Extra: scenario.Link{Loss: loss}},
+		scenario.Fault{At: to, Op: scenario.OpUndegrade, Group: group})
 }
 
 func (p *plan) varyBudgets() {
@@ -112,7 +131,6 @@ func (p *plan) blockPairs() {
 	for i, id := range ids {
 		p.part(id, slices.DeleteFunc(slices.Clone(ids[i+1:]), func(skipplus.ID) bool { return p.random.Float64() >= share }))
 	}
-	slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
 // part blocks one gateway from others, mostly both ways.
