@@ -1,6 +1,6 @@
 # One checker for simulated and real runs
 
-The problem: eight promises, most of them conditional ("once faults stop", "from its component",
+The problem: nine promises, most of them conditional ("once faults stop", "from its component",
 "while the rest stays one overlay"), must be judged from a record that may come from hundreds of
 machines, with some missing. A checker that excuses too much proves nothing. One that excuses too
 little gets ignored. [docs/checker.md](../docs/checker.md) has the rules; this page says why.
@@ -13,8 +13,7 @@ little gets ignored. [docs/checker.md](../docs/checker.md) has the rules; this p
 | Merge all events by time, and judge in one pass | One read | A verdict on an answer needs facts from up to 10 s later, and a fault's end from another machine |
 | Read the fleet's events, work out what was true, then stream the requests (chosen) | Requests need no order and almost no memory | Changes of neighbors are held in memory, 40 bytes each |
 
-Only the last was built. It checks 60,000 gateways, 2 million requests and 83 restarts in 5.7 s on
-one core (`go test ./internal/lab/check -run - -bench .`, at f0431e7).
+Only the last was built. [Its cost](../docs/checker.md#cost) is mostly the requests'.
 
 A whole oracle for 60,000 takes 0.33 s. One for each fault would be 44 minutes for a rejoin of 8,000.
 So faults are grouped in bursts, and the oracle walks again only for the neighbors of gateways that
@@ -33,6 +32,32 @@ It hid one mistake all the same. The `acceptance` scenario built its garbage tre
 that had since been swapped. The checker judged three overlays and passed them, and only the
 "3 overlays" in the summary gave it away. Since 812e3f2 such a phase gets a note.
 
+## Excuses that name a gateway
+
+The first checker passed four broken gateways. One that never said not-found or `complete` passed `calm`, with every range given up.
+One that denied 3,691 of 13,338 live lookups passed `lossy`. The cause was the same each time: an excuse was a property of the run
+("some link is slow", "a fault under 30 s ago"), and a fleet under a rollout always has one.
+
+Now each gateway has its own list of troubles, a request may draw only on those of its origin and target, and the report counts every use.
+`broken_test.go` plays real gateways and changes their answers. Its late survivor also trips a core whose hold-down is really taken out.
+That took some aim: a fade of 1.5 s that began 1 to 2 s after the storm caught it (about 100 violations), and one at 0 s or from 2.5 s on did not.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Does a fault at a flank excuse a refusal? | Yes (d4a3e84): the old core failed 17 of 1,000 clean chaos runs, and passed `slow-radio` at 300 with 249 requests given up. No (bbfe129): it fails about 13% | No. The promises excuse only an origin or target, and P9 is about just this |
+| A refusal with nobody left to ask? | In 7 of those 17, all the origin's peers were in crash loops. P8 then forbids any definite answer | Excused, and counted |
+| A survivor whose every pointer died? | P8's words cover it, since a third of the fleet could reach it. But nobody knows its address | Excused for 30 s, for that gateway only. It used to excuse the fleet |
+| A join that is withdrawn? | It used to end P8's cover, so a gateway could pass by giving up | The cover lasts until the gateway stops |
+| What is a loop? | The record has no paths, and n hops can never be reached where lookups stop at 24. Over 16 hops is nearly three times the most that a stable fleet takes, but a sorted line takes 23 with no loop | Over 16, unless the overlay is being rebuilt and as many gateways lie between the ends. A loop that is cut short shows only as a refusal |
+
+## The measure
+
+Storm p99 covered live lookups alone. In `storm` at 1,000 that was 151 ms, while dead ids waited 7.9 s. It even improved when a mechanism
+was taken out and ranges gave up. It now covers all answers, and each kind is shown alone.
+
+Windows slide, since fixed ones can split a burst in two. Copying and sorting each window would be ten times the work. So each
+second's waits are sorted once, and a percentile is a binary search on the value across the seconds of a window.
+
 ## Where the checker was wrong
 
 | First rule | How it showed | Now |
@@ -50,5 +75,5 @@ packed, and a budget carries about 200 a second. A true flood of 1,000 gateways 
 rows. So 50 adjacent gateways flood one another, at any size, and about 73% of their lookups give up.
 
 Phases last 20 to 40 s, because the scenarios are run hundreds of times. P2's 90 s would never
-elapse in them, so each timed phase sets its end as a deadline. A miss there is a reason to look,
-and is not always a breach of the 90 s.
+elapse in them, so each timed phase sets its end as a deadline. A miss there fails the run,
+and is reported as `target`, not as P2.
