@@ -230,6 +230,8 @@ func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 		{"30 s ago", "P4", func(h *history) { h.on(5*sec, scenario.OpCorrupt, 30); h.lookup(35*sec, 20, 16, notFound) }},
 		{"true pointers were introduced", "P8", func(h *history) { h.on(10*sec, scenario.OpIntroduce, 30); miss(h) }},
 		{"others' links are dead", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 1}, span(0, 10)...); miss(h) }},
+		{"most links are dead, but not theirs", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 1}, allBut(16, 20)...); miss(h) }},
+		{"garbage was meant for a gateway that is off", "P8", func(h *history) { h.crash(); h.on(20*sec, scenario.OpCorrupt, 5); h.lookup(21*sec, 20, 16, notFound) }},
 		{"others are blocked", "P8", func(h *history) { h.west(5*sec, scenario.OpBlock); miss(h) }},
 		{"all links are worse than field links", "P8", func(h *history) { h.Links["field"] = scenario.Link{Loss: 0.1}; miss(h) }},
 		{"its link loses 30%", "P8", func(h *history) { h.degrade(5*sec, scenario.Link{Loss: 0.3}, 16); miss(h) }},

@@ -57,6 +57,9 @@ func lately(during span, stretch scenario.Stretch) span {
 func (t *trouble) findBadLinks(paths []scenario.Path) {
 	steadyFrom := longAgo
 	for i, path := range paths {
+		if path.Own == paths[0].Own {
+			path.Peer = paths[0].Peer // A degrade of others, however many, does not name this gateway.
+		}
 		held := span{path.Since, forever}
 		if i+1 < len(paths) {
 			held.to = paths[i+1].Since

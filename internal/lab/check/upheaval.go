@@ -49,7 +49,9 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 	for _, f := range faults {
 		switch f.Op {
 		case scenario.OpCorrupt:
-			upset[e.overlayOf(r.places[f.ID])] = true
+			if gateway := r.places[f.ID]; overlays[gateway] != oracle.Absent {
+				upset[e.overlayOf(gateway)] = true
+			}
 		case scenario.OpHeal:
 			for _, id := range r.scenario.Members(f.Group) {
 				upset[e.overlayOf(r.places[id])] = true
