@@ -52,6 +52,12 @@ func TestEmbeddedGateway(t *testing.T) {
 	if err != nil || len(page.Gateways) != 3 || page.Gateways[2] != want.Peer || page.Next == nil || *page.Next <= 0x45 || *page.Next > 0x50 {
 		t.Errorf("got %+v, %v", page, err)
 	}
+	for _, origin := range []*fernmoor.Gateway{(*fernmoor.Gateway)(fleet[7]), g} {
+		far, err := settled(t, func() (fernmoor.Condition, error) { return origin.StatusOf(ctx, 0x45) })
+		if own := g.Status(); err != nil || !reflect.DeepEqual(far.Gateway, want) || far.Version != own.Version || !slices.Equal(far.Keys, own.Keys) || !far.Joined {
+			t.Errorf("got %+v, %v", far, err)
+		}
+	}
 	if s := g.Status(); s.ID != 0x45 || !s.Joined || len(s.Neighbors) < 2 || s.Name != "bay 3" || s.Budget.RoundMs != 100 || s.Sent.Bytes == 0 {
 		t.Errorf("got %+v", s)
 	}

@@ -29,6 +29,7 @@ type Status struct {
 	Lost int `json:"lost"`
 	// Hints counts the entries of its neighbors' own tables, which shorten lookups.
 	Hints    int       `json:"hints"`
+	Reach    Reach     `json:"reach"`
 	Budget   Budget    `json:"budget"`
 	Sent     Traffic   `json:"sent"`
 	Received Traffic   `json:"received"`
@@ -44,6 +45,14 @@ type Neighbor struct {
 	Level int `json:"level"`
 	// RoundTripMs is zero until it has been measured.
 	RoundTripMs float64 `json:"round_trip_ms"`
+}
+
+// Reach counts the gateways that one can reach, itself included. Beyond a few dozen the
+// figures are estimates, mostly within a quarter. Under half of Before is the warning partitioned.
+type Reach struct {
+	Now int `json:"now"`
+	// Before is the most that it has reached in the last day.
+	Before int `json:"before"`
 }
 
 // Budget is a gateway's cap on sending, and how near it has come.
@@ -69,7 +78,7 @@ func (g *Gateway) Status() Status {
 		Profile: Profile(published),
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
-		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints,
+		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach(core.Reach),
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},
 		Sent:     Traffic{core.Counters.SentDatagrams, core.Counters.SentBytes},
 		Received: Traffic{core.Counters.ReceivedDatagrams, core.Counters.ReceivedBytes},

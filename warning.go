@@ -9,7 +9,7 @@ import (
 
 // Warning is trouble that holds now.
 type Warning struct {
-	// Code is stable: isolated, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
+	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
 	// cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
@@ -30,6 +30,10 @@ func explain(w gateway.Warning) Warning {
 		warning.Explanation = "No other gateway answers this one, so it can neither find nor be found."
 		warning.NextStep = "Check the link, that UDP can come in as well as go out, " +
 			"and that the seeds, network name and key match the fleet's. It keeps trying by itself."
+	case gateway.WarnPartitioned:
+		warning.Explanation = "This gateway reaches less than half of the fleet it knew. It is cut off, or most of the fleet is down. " +
+			"Its not-found and its lists hold only for its own side."
+		warning.NextStep = "Check the links that lead from this site to the rest, and ask a gateway elsewhere before taking any for dark. It rejoins by itself."
 	case gateway.WarnWrongKey:
 		warning.Explanation = "This gateway cannot read " + peer + ", which uses a key that is not in this one's key file."
 		warning.NextStep = "Check both key files against the fleet's current one, and replace whichever is out of date. No restart is needed. " +
@@ -58,6 +62,9 @@ func explain(w gateway.Warning) Warning {
 	case gateway.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."
+	default:
+		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."
+		warning.NextStep = "Run 'fernmoor status' on the gateway itself."
 	}
 	return warning
 }

@@ -151,6 +151,11 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 	return fernmoor.Members(ctx, c, r)
 }
 
+// StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
+func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
+	return ask[fernmoor.Condition](ctx, c, question{"v1/gateways/" + id.String() + "/status", url.Values{}, "found"})
+}
+
 // Status returns a snapshot of an agent's own gateway: of the first that answers.
 func (c *Client) Status(ctx context.Context) (fernmoor.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)

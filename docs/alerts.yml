@@ -41,6 +41,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has the same id as another gateway. Stop the copy."
 
+      - alert: FernmoorPartitioned
+        expr: fernmoor_warning{code="partitioned"} == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} reaches less than half of its fleet. Do not take its not-found for an outage."
+
       - alert: FernmoorNotJoined
         expr: fernmoor_joined == 0
         for: 10m

@@ -28,6 +28,7 @@ var layers = [][]string{
 	{"internal/runtime/node", "internal/runtime/batch"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
 	{"internal/protocol/gateway"},
+	{"internal/protocol/census", "internal/protocol/inquiry"},
 	{"internal/protocol/exchange"},
 	{"internal/protocol/contact"},
 	{"internal/protocol/detector"},

@@ -38,6 +38,8 @@ type WarningCode string
 const (
 	// WarnIsolated: no neighbor answers. A gateway that sends but cannot receive shows this.
 	WarnIsolated WarningCode = "isolated"
+	// WarnPartitioned: this gateway reaches less than half of the fleet it knew.
+	WarnPartitioned WarningCode = "partitioned"
 	// WarnWrongKey: datagrams of this network arrive from Peer under a key not held here.
 	WarnWrongKey WarningCode = "wrong_key"
 	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.

@@ -17,6 +17,8 @@ func (g *Gateway) audit() {
 		g.detector.RaiseAlarm()
 	}
 	g.table.Reselect()
+	g.census.Audit()
+	g.inquiries.Audit()
 	g.exchange.Audit()
 	g.contacts.Audit()
 	g.contacts.Knocks.Audit()

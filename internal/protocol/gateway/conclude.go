@@ -124,5 +124,6 @@ func (g *Gateway) end(s *search, answer Answer) {
 func (g *Gateway) answer(answer Answer) {
 	c := &g.self.Counters
 	*[...]*uint64{Retry: &c.Retry, Found: &c.Found, NotFound: &c.NotFound, Complete: &c.Complete}[answer.Outcome]++
+	answer.Partitioned = (answer.Outcome == NotFound || answer.Outcome == Complete) && g.census.Reach().Partitioned()
 	g.driver.Answer(answer)
 }

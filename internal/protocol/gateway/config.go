@@ -43,6 +43,8 @@ type Config struct {
 	Remembered []wire.Pointer
 	// Profile is returned, unread, with each found answer about this gateway.
 	Profile []byte
+	// Version names the build to those who inquire.
+	Version string
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  time.Duration
 	Budget int

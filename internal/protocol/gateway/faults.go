@@ -24,6 +24,8 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	g.port.Scramble(s)
 	g.pacer.Scramble(s)
 	g.table.Scramble(s)
+	g.census.Scramble(s)
+	g.inquiries.Scramble(s)
 	g.detector.Scramble(s)
 	g.contacts.Scramble(s)
 	g.gaps = gaps{claims: [2]wire.Bound{s.Bound(), s.Bound()}, sealed: [2]bool{s.Flag(), s.Flag()}, calmSince: s.Time(), announced: s.Flag()}

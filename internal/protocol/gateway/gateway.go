@@ -13,9 +13,11 @@ import (
 	"math/rand/v2"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/exchange"
+	"fernmoor.example/fernmoor/internal/protocol/inquiry"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -36,6 +38,9 @@ type Gateway struct {
 	detector detector.Detector
 	contacts contact.Contacts
 	exchange exchange.Exchange
+
+	census    census.Census
+	inquiries inquiry.Inquiries
 
 	gaps     gaps
 	farewell farewell
@@ -64,13 +69,15 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	g.detector = detector.New(&g.self, &g.port, &g.pacer, &g.table)
 	g.contacts.Init(&g.self, &g.port, &g.pacer, &g.table, &g.detector, (*hooks)(g))
 	g.exchange = exchange.New(&g.self, &g.port, &g.pacer, &g.table, &g.detector, &g.contacts, (*hooks)(g))
+	g.census = census.New(&g.self, &g.table, len(config.Remembered))
+	g.inquiries = inquiry.New(&g.self, &g.pacer, (*hooks)(g))
 	if config.Workspace == nil {
 		config.Workspace = new(Workspace)
 	}
 	g.Use(config.Workspace)
 	g.SetSeeds(now, config.Seeds)
 	g.contacts.Recall(config.Remembered)
-	g.config.Remembered, g.config.Seeds, g.config.Keys = nil, nil, nil
+	g.config.Remembered, g.config.Seeds = nil, nil
 	return g
 }
 
@@ -86,6 +93,7 @@ func (g *Gateway) Advance(now Time) Time {
 	}
 	next := min(g.advanceShields(), g.advanceReceipts())
 	next = min(next, g.advanceSearches(), g.advanceBundles(), g.advanceRenewals())
+	next = min(next, g.inquiries.Advance())
 
 	g.detector.SampleLink()
 

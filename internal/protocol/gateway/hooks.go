@@ -22,6 +22,7 @@ func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 }
 
 func (h *hooks) PresumedDead(_ *overlay.Neighbor, lastView []wire.Pointer) {
+	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
 }
 

@@ -23,6 +23,7 @@ func (g *Gateway) Leave(now Time) {
 		return
 	}
 	g.farewell.begun = true
+	g.inquiries.EndAll()
 	g.endAllSearches(ReasonStopping)
 	// The adjacent neighbors hear it twice, as a lost goodbye costs them a hold-down.
 	for _, side := range base.BothSides {

@@ -35,6 +35,7 @@ const (
 	EventPeerLost        = base.EventPeerLost
 
 	WarnIsolated           = base.WarnIsolated
+	WarnPartitioned        = base.WarnPartitioned
 	WarnWrongKey           = base.WarnWrongKey
 	WarnRetiredKey         = base.WarnRetiredKey
 	WarnOtherVersion       = base.WarnOtherVersion

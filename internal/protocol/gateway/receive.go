@@ -73,6 +73,10 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 		g.onGoodbye(from, m)
 	case *wire.Twin:
 		g.contacts.Twin.OnTwin(m)
+	case *wire.Inquiry:
+		g.inquiries.OnInquiry(from, m)
+	case *wire.Condition:
+		g.inquiries.OnCondition(from, m)
 	case *wire.Heard:
 		g.self.Warn(WarnUnreachableAddress, from.Address)
 	}

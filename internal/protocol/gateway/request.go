@@ -78,4 +78,7 @@ type Answer struct {
 	Silent []wire.Pointer
 	// Partitioned, with NotFound or Complete, says that this gateway reaches less than half of the fleet it knew.
 	Partitioned bool
+
+	// Condition is what an inquiry has found.
+	Condition *wire.Condition
 }

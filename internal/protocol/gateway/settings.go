@@ -22,7 +22,10 @@ func (g *Gateway) Use(workspace *Workspace) {
 }
 
 // SetKeys replaces Config.Keys.
-func (g *Gateway) SetKeys(keys []wire.Key) { g.port.SetKeys(keys) }
+func (g *Gateway) SetKeys(keys []wire.Key) {
+	g.config.Keys = keys
+	g.port.SetKeys(keys)
+}
 
 // SetSeeds replaces Config.Seeds.
 func (g *Gateway) SetSeeds(now Time, addresses []netip.AddrPort) {

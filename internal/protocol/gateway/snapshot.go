@@ -19,7 +19,10 @@ func (g *Gateway) Status(now Time) Status {
 		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.calm(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
 		Round: g.self.Round, Budget: g.self.Budget, Peak: g.pacer.Peak(),
-		Counters: g.self.Counters, Warnings: g.currentWarnings(now),
+		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
+	}
+	if status.Reach.Partitioned() {
+		status.Warnings = slices.Insert(status.Warnings, 0, Warning{Code: WarnPartitioned})
 	}
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.table.Neighbors))
 	for _, n := range g.table.Neighbors {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -23,6 +24,7 @@ type Status struct {
 	Temporary int
 	Lost      int
 	Hints     int
+	Reach     census.Reach
 	Round     time.Duration
 	Budget    int
 	// Peak is the most datagrams sent in any one round since the start.

@@ -39,6 +39,10 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(13))
 	case *Bundle:
 		m.fields(c.begin(14))
+	case *Inquiry:
+		m.fields(c.begin(48))
+	case *Condition:
+		m.fields(c.begin(49))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -55,6 +59,8 @@ var blanks = byKind(
 	blank[Goodbye],
 	blank[Twin],
 	blank[Heard],
+	blank[Inquiry],
+	blank[Condition],
 	blank[Query],
 	blank[Report],
 	blank[Receipt],

@@ -29,6 +29,8 @@ func samples() []Message {
 		&Goodbye{Left: Bound{Kind: BoundEnd}},
 		&Twin{Address: four.Address},
 		&Heard{},
+		&Inquiry{To: 1, Nonce: 2},
+		&Condition{Nonce: 1, Stable: true, Reachable: 2, Version: "0.2.0", Keys: []uint32{3}, Troubles: []Trouble{{"a", six.Address}, {Code: "b"}}},
 		&Query{
 			To: four, Origin: six.Address, Nonce: 1, Range: skipplus.Range{From: 2, To: 3}, Hops: 4, Quota: 5, Copy: 6, Weight: 7,
 			Receipt: 8, Low: true, Direct: true, Trace: true, Path: []skipplus.ID{9},

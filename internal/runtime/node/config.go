@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode"
 
+	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -61,6 +62,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 func (c Config) core() (core gateway.Config, err error) {
 	core = gateway.Config{
 		ID:      c.ID,
+		Version: build.Version(),
 		Keys:    slices.Clone(c.Keys),
 		Network: cmp.Or(c.Network, skipplus.DefaultNetwork),
 		Round:   cmp.Or(c.Round, gateway.DefaultRound),

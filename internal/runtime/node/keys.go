@@ -1,8 +1,7 @@
 package node
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
+	"fmt"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -49,7 +48,7 @@ func (n *Node) KeyFingerprints() []string {
 }
 
 // Fingerprint names a key without giving it away, so that operators can compare gateways.
-func Fingerprint(key wire.Key) string {
-	sum := sha256.Sum256(append([]byte("fernmoor key fingerprint\x00"), key[:]...))
-	return hex.EncodeToString(sum[:4])
-}
+func Fingerprint(key wire.Key) string { return FormatFingerprint(wire.KeyFingerprint(key)) }
+
+// FormatFingerprint spells a fingerprint as operators see it.
+func FormatFingerprint(fingerprint uint32) string { return fmt.Sprintf("%08x", fingerprint) }

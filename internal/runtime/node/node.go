@@ -184,6 +184,14 @@ func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
 	})
 }
 
+// Inquire is like Lookup, for the condition of a gateway that has been found.
+func (n *Node) Inquire(request gateway.InquiryRequest, done func(gateway.Answer)) {
+	n.request(request.Timeout, done, func(tag uint64) {
+		request.Tag = tag
+		n.core.Inquire(n.now, request)
+	})
+}
+
 func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64)) {
 	n.Attend()
 	running := n.call(func() {

@@ -43,17 +43,31 @@ func lookupOutcome(typed string, err error) Outcome {
 
 // Lookup returns the answer to a lookup of the id that was typed.
 func Lookup(typed string, found fernmoor.Found, err error) any {
-	outcome := lookupOutcome(typed, err)
-	if err == nil {
-		return struct {
-			Outcome
-			fernmoor.Found
-		}{outcome, found}
+	if err != nil {
+		return miss(typed, found.Caveats, err)
 	}
 	return struct {
 		Outcome
+		fernmoor.Found
+	}{Outcome{Status: "found"}, found}
+}
+
+// Condition returns the answer to a request for the status of the id that was typed.
+func Condition(typed string, condition fernmoor.Condition, err error) any {
+	if err != nil {
+		return miss(typed, condition.Caveats, err)
+	}
+	return struct {
+		Outcome
+		fernmoor.Condition
+	}{Outcome{Status: "found"}, condition}
+}
+
+func miss(typed string, caveats fernmoor.Caveats, err error) any {
+	return struct {
+		Outcome
 		fernmoor.Caveats
-	}{outcome, found.Caveats}
+	}{lookupOutcome(typed, err), caveats}
 }
 
 // Page returns the answer to a range, given the prefix or the two ends that were typed.

@@ -40,6 +40,21 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	conclude(w, err, answer.Lookup(r.PathValue("id"), found, err))
 }
 
+func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {
+	q, queryErr := parseQuery(r, "timeout")
+	id, idErr := fernmoor.ParseID(r.PathValue("id"))
+	timeout, timeoutErr := q.timeout()
+	var condition fernmoor.Condition
+	err := cmp.Or(idErr, queryErr, timeoutErr)
+	if err == nil {
+		err = h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
+			condition, err = h.Directory.StatusOf(ctx, id)
+			return err
+		})
+	}
+	conclude(w, err, answer.Condition(r.PathValue("id"), condition, err))
+}
+
 func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag")
 	ids, rangeErr := q.idRange()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
@@ -15,13 +16,14 @@ import (
 // pages of other sites that it runs are kept out too.
 func (h *handler) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		needsToken := h.Token != nil && r.Context().Value(tokenWaived{}) == nil
 		switch {
 		case fromOtherOrigin(r):
 			refuse(w, http.StatusForbidden, "a web page from another origin may not use this API")
-		case h.Token == nil && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
+		case !needsToken && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
 			refuse(w, http.StatusForbidden, "host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
-		case h.Token != nil && !hasToken(r, h.Token()):
+		case needsToken && !hasToken(r, h.Token()):
 			w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
 			refuse(w, http.StatusUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
 		default:
@@ -29,6 +31,15 @@ func (h *handler) guard(next http.Handler) http.Handler {
 			return
 		}
 		h.metrics.denied.Add(1)
+	})
+}
+
+type tokenWaived struct{}
+
+// WithoutToken returns a [Handler] as it would be with no token, for a loopback listener beside one that needs it.
+func WithoutToken(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), tokenWaived{}, true)))
 	})
 }
 

@@ -20,7 +20,7 @@ const waitsName = "fernmoor_api_request_duration_seconds"
 var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []gateway.WarningCode{
-		gateway.WarnIsolated, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
+		gateway.WarnIsolated, gateway.WarnPartitioned, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
 		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnAddressGone,
 	}
 )
@@ -97,6 +97,7 @@ func (p metricsPage) health(s gateway.Status) {
 	p.gauge("fernmoor_temporary_pointers", "Pointers that repair has yet to prove or hand on.", float64(s.Temporary))
 	p.gauge("fernmoor_lost_peers", "Silent peers that are still probed slowly.", float64(s.Lost))
 	p.gauge("fernmoor_hints", "Entries of the neighbors' own tables, kept for routing.", float64(s.Hints))
+	p.gauge("fernmoor_reachable_gateways", "Gateways that this one reaches, by its own estimate.", float64(s.Reach.Now))
 	p.gauge("fernmoor_round_seconds", "Length of a round.", s.Round.Seconds())
 	p.gauge("fernmoor_budget_datagrams", "Most datagrams that may be sent in a round.", float64(s.Budget))
 	warning := p.family("fernmoor_warning", "gauge", "code", "1 while this trouble holds.")

@@ -20,6 +20,7 @@ type Directory interface {
 	Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error)
 	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
+	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Status() fernmoor.Status
 }
 
@@ -43,6 +44,7 @@ func Handler(config Config) http.Handler {
 	h := &handler{Config: config, metrics: newRequestMetrics()}
 	guarded := http.NewServeMux()
 	route(guarded, http.MethodGet, "/v1/gateways/{id...}", h.lookup)
+	guarded.HandleFunc("GET /v1/gateways/{id}/status", h.statusOf)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/status", h.status)

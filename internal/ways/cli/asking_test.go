@@ -91,6 +91,10 @@ func TestAskingCommands(t *testing.T) {
 		{"lookups 0102 010300000000ffff --json", exitRetry, `{"id":"010300000000ffff","status":"retry","reason":"that part`},
 		{"lookups 1 north", exitUsage, "not a hex digit"},
 
+		{"status 0101000000000007", exitOK, "version 1.2.3 state joined, with warnings below reaches about 900 gateways"},
+		{"status 0101000000000007 --json", exitOK, `"keys":["0123abcd"]`},
+		{"status 0101", exitNotFound, "range 0101000000000000/16"},
+		{"status 1 --neighbors", exitUsage, "own gateway"},
 		{"status", exitOK, "version 1.2.3"},
 		{"status", exitOK, "Warning (wrong_key): Another key. Next step: Compare them."},
 		{"status --neighbors", exitOK, "0101000000000002 10.0.0.2:7470 2 80.0 ms"},

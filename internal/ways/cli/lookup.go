@@ -34,19 +34,23 @@ func newLookupCommand() *cobra.Command {
 			lookup = agent.Trace
 		}
 		found, err := lookup(cmd.Context(), id)
-		switch {
-		case flags.json:
+		if flags.json {
 			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), err)
-		case errors.Is(err, fernmoor.ErrNotFound):
-			err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
-			return withRemarks(err, remarks(found.Caveats, answer.ForAbsent(typed)))
-		case err != nil:
-			return withRemarks(err, remarks(found.Caveats, answer.Advice{}))
+		} else if err != nil {
+			return explainMiss(typed, id, found.Caveats, err)
 		}
 		return printFound(cmd.OutOrStdout(), found, trace)
 	})
 	command.Flags().BoolVar(&trace, "trace", false, "show the gateways that the lookup passed")
 	return command
+}
+
+func explainMiss(typed string, id fernmoor.ID, caveats fernmoor.Caveats, err error) error {
+	if !errors.Is(err, fernmoor.ErrNotFound) {
+		return withRemarks(err, remarks(caveats, answer.Advice{}))
+	}
+	err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
+	return withRemarks(err, remarks(caveats, answer.ForAbsent(typed)))
 }
 
 func printFound(w io.Writer, found fernmoor.Found, trace bool) error {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -9,39 +11,76 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
+type statusFlags struct {
+	connection
+	neighbors bool
+}
+
 func newStatusCommand() *cobra.Command {
-	var flags connection
-	var listNeighbors bool
+	var f statusFlags
 	command := askingCommand(&cobra.Command{
-		Use:               "status",
-		Short:             "Show how the agent's gateway is doing, and what to do about any trouble",
-		Args:              cobra.NoArgs,
+		Use:               "status [ID]",
+		Short:             "Show how the agent's gateway, or any other, is doing, and what to do about any trouble",
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, &flags, func(cmd *cobra.Command, agent *client.Client, _ []string) error {
+	}, &f.connection, func(cmd *cobra.Command, agent *client.Client, args []string) error {
+		if len(args) > 0 {
+			return f.showFar(cmd, agent, strings.Join(args, " "))
+		}
 		status, err := agent.Status(cmd.Context())
 		switch {
 		case err != nil:
 			return err
-		case flags.json:
+		case f.json:
 			return printJSON(cmd.OutOrStdout(), status)
 		}
-		return printStatus(cmd.OutOrStdout(), status, listNeighbors)
+		return printStatus(cmd.OutOrStdout(), status, f.neighbors)
 	})
-	command.Flags().BoolVar(&listNeighbors, "neighbors", false, "list the neighbors")
+	command.Flags().BoolVar(&f.neighbors, "neighbors", false, "list the neighbors")
 	return command
+}
+
+func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed string) error {
+	if f.neighbors {
+		return usageError(errors.New("only the agent's own gateway lists its neighbors: leave out the id or --neighbors"))
+	}
+	id, err := fernmoor.ParseID(typed)
+	if err != nil {
+		return err
+	}
+	far, err := agent.StatusOf(cmd.Context(), id)
+	if f.json {
+		return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Condition(typed, far, err)), err)
+	} else if err != nil {
+		return explainMiss(typed, id, far.Caveats, err)
+	}
+	table := newTable(cmd.OutOrStdout())
+	printCondition(table, far)
+	fmt.Fprintf(table, "neighbors\t%d stable\n", far.Neighbors)
+	printWarnings(table, far.Warnings)
+	return table.Flush()
+}
+
+func printCondition(table io.Writer, c fernmoor.Condition) {
+	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", c.Gateway.ID, c.Gateway.Address)
+	printProfile(table, c.Gateway.Profile)
+	fmt.Fprintf(table, "version\t%s\nstate\t%s\n", printable(c.Version), describeState(c))
+	fmt.Fprintf(table, "reaches\tabout %d gateways, of %d within the last day\n", c.Reach.Now, c.Reach.Before)
+	fmt.Fprintf(table, "keys\t%s\n", strings.Join(c.Keys, ", "))
 }
 
 func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error {
 	table := newTable(w)
-	fmt.Fprintf(table, "id\t%s\naddress\t%s\nnetwork\t%s\nversion\t%s\n", status.ID, status.Address, printable(status.Network), printable(status.Version))
-	printProfile(table, status.Profile)
-	fmt.Fprintf(table, "state\t%s\n", describeState(status))
+	printCondition(table, fernmoor.Condition{
+		Gateway: fernmoor.Record{Peer: fernmoor.Peer{ID: status.ID, Address: status.Address}, Profile: status.Profile},
+		Version: status.Version, Joined: status.Joined, Stable: status.Stable, Reach: status.Reach, Warnings: status.Warnings, Keys: status.Keys,
+	})
+	fmt.Fprintf(table, "network\t%s\n", printable(status.Network))
 	fmt.Fprintf(table, "neighbors\t%d stable, %d temporary, %d lost\n", len(status.Neighbors), status.Temporary, status.Lost)
 	fmt.Fprintf(table, "budget\t%d datagrams in %g ms; the busiest round sent %d\n",
 		status.Budget.Datagrams, status.Budget.RoundMs, status.Budget.Peak)
-	fmt.Fprintf(table, "keys\t%s\n", strings.Join(status.Keys, ", "))
 	fmt.Fprintf(table, "sent\t%d datagrams, %d bytes\n", status.Sent.Datagrams, status.Sent.Bytes)
 	fmt.Fprintf(table, "received\t%d datagrams, %d bytes\n", status.Received.Datagrams, status.Received.Bytes)
 	if listNeighbors {
@@ -50,13 +89,17 @@ func printStatus(w io.Writer, status fernmoor.Status, listNeighbors bool) error 
 			fmt.Fprintf(table, "%s\t%s\t%d\t%.1f ms\n", n.ID, n.Address, n.Level, n.RoundTripMs)
 		}
 	}
-	for _, warning := range status.Warnings {
-		fmt.Fprintf(table, "\nWarning (%s): %s\nNext step: %s\n", warning.Code, warning.Explanation, warning.NextStep)
-	}
+	printWarnings(table, status.Warnings)
 	return table.Flush()
 }
 
-func describeState(status fernmoor.Status) string {
+func printWarnings(w io.Writer, warnings []fernmoor.Warning) {
+	for _, warning := range warnings {
+		fmt.Fprintf(w, "\nWarning (%s): %s\nNext step: %s\n", printable(warning.Code), warning.Explanation, warning.NextStep)
+	}
+}
+
+func describeState(status fernmoor.Condition) string {
 	switch {
 	case !status.Joined && len(status.Warnings) > 0:
 		return "not joined: others cannot find this gateway, see below"

@@ -52,7 +52,7 @@ func NewFake(feeders, gatewaysEach int) *Fake {
 	}
 	fake.Self = fernmoor.Status{
 		ID: fake.Members[0].ID, Bits: "8000000000000000", Network: "fernmoor", Version: "1.2.3", Address: fake.Members[0].Address,
-		Joined: true, Stable: true,
+		Joined: true, Stable: true, Reach: fernmoor.Reach{Now: len(fake.Members), Before: len(fake.Members)},
 		Neighbors: []fernmoor.Neighbor{{Peer: fake.Members[1], Level: 2, RoundTripMs: 80}},
 		Budget:    fernmoor.Budget{RoundMs: 100, Datagrams: 32, Peak: 9},
 		Warnings:  []fernmoor.Warning{},
@@ -159,6 +159,15 @@ func (f *Fake) Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fern
 			}
 		}
 	}
+}
+
+// StatusOf says of every member what Self says.
+func (f *Fake) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
+	found, err := f.Lookup(ctx, id)
+	return fernmoor.Condition{
+		Gateway: found.Gateway, Caveats: found.Caveats, Version: f.Self.Version, Joined: f.Self.Joined, Stable: f.Self.Stable,
+		Neighbors: len(f.Self.Neighbors), Reach: f.Self.Reach, Warnings: f.Self.Warnings, Keys: f.Self.Keys,
+	}, err
 }
 
 // Status returns Self.

@@ -1,0 +1,53 @@
+package fernmoor
+
+import (
+	"context"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+)
+
+// Condition is the part of a far gateway's [Status] that crosses the overlay.
+type Condition struct {
+	Gateway Record `json:"gateway"`
+	Version string `json:"version"`
+	Joined  bool   `json:"joined"`
+	Stable  bool   `json:"stable"`
+	// Neighbors counts its stable neighbors.
+	Neighbors int       `json:"neighbors"`
+	Reach     Reach     `json:"reach"`
+	Warnings  []Warning `json:"warnings"`
+	Keys      []string  `json:"keys"`
+	Caveats
+}
+
+// StatusOf finds a gateway and asks how it is doing. It fails as [Gateway.Lookup] does.
+func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
+	defer cancel()
+	found, err := g.Lookup(ctx, id)
+	if err != nil {
+		return Condition{Caveats: found.Caveats}, err
+	}
+	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
+		g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
+	})
+	if err != nil {
+		return Condition{}, err
+	}
+	far := answer.Condition
+	condition := Condition{
+		Gateway: found.Gateway, Caveats: found.Caveats, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
+		Neighbors: int(far.Neighbors), Reach: Reach{int(far.Reachable), int(far.Remembered)},
+		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
+	}
+	for i, trouble := range far.Troubles {
+		condition.Warnings[i] = explain(gateway.Warning{Code: gateway.WarningCode(trouble.Code), Peer: trouble.Peer})
+	}
+	for i, fingerprint := range far.Keys {
+		condition.Keys[i] = node.FormatFingerprint(fingerprint)
+	}
+	return condition, nil
+}

@@ -1,0 +1,88 @@
+package census
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+)
+
+const (
+	// mates is how many gateways share a neighbor's cell at the depth that is counted.
+	// With fewer the count is noisy, and with more the views begin to miss some.
+	mates = 4
+	// overlooked makes up for those that the views miss even so, as measured in the simulator.
+	overlooked = 1.14
+	// maxDepth is the length of a hint's top bits. Beyond 260,000 gateways the count grows noisy.
+	maxDepth = 16
+)
+
+// count estimates how many gateways the overlay has, this one included.
+//
+// Bits are hashes, so the first d of them sort the fleet evenly into 2^d cells.
+// A gateway's top levels link it to all of its own cell, if that is small enough,
+// wherever their ids lie. So the neighbors' views are a head count of a few dozen
+// cells from all over the fleet, and cost no message.
+func count(table *overlay.Table) int {
+	if len(table.Neighbors) == 0 {
+		return 1
+	}
+	s := sampleOf(table)
+	depth := 0
+	for depth < maxDepth && s.matesAt(depth+1) >= mates {
+		depth++
+	}
+	estimate := s.fleetAt(depth)
+	if above := s.matesAt(depth); above >= mates && depth < maxDepth {
+		// Blending two depths keeps the estimate from jumping where the choice does.
+		deeper := (above - mates) / (above - s.matesAt(depth+1))
+		estimate += deeper * (s.fleetAt(depth+1) - estimate)
+	}
+	return max(int(math.Round(estimate)), 1+len(table.Neighbors))
+}
+
+// sample holds, for each depth, the cells that have a neighbor and the gateways known in them.
+type sample struct{ cells, known [maxDepth + 1]int }
+
+func sampleOf(table *overlay.Table) (s sample) {
+	tops := make([]uint16, len(table.Neighbors))
+	for i, n := range table.Neighbors {
+		tops[i] = overlay.TopBits(n.Bits)
+	}
+	slices.Sort(tops)
+	s.cells[0] = 1
+	for i := 1; i < len(tops); i++ {
+		if parted := shared(tops[i-1], tops[i]) + 1; parted <= maxDepth {
+			s.cells[parted]++
+		}
+	}
+	s.known[maxDepth] = len(tops)
+	neighbors, hints := table.Neighbors, table.Hints.Entries
+	for i, hint := range hints {
+		for len(neighbors) > 0 && neighbors[0].ID < hint.ID {
+			neighbors = neighbors[1:]
+		}
+		if i > 0 && hints[i-1].ID == hint.ID || len(neighbors) > 0 && neighbors[0].ID == hint.ID {
+			continue
+		}
+		after, _ := slices.BinarySearch(tops, hint.TopBits)
+		s.known[max(shared(tops[max(after-1, 0)], hint.TopBits), shared(tops[min(after, len(tops)-1)], hint.TopBits))]++
+	}
+	for depth := range maxDepth {
+		s.cells[depth+1] += s.cells[depth]
+		s.known[maxDepth-1-depth] += s.known[maxDepth-depth]
+	}
+	return s
+}
+
+func shared(a, b uint16) int { return bits.LeadingZeros16(a ^ b) }
+
+// matesAt leaves out one gateway a cell, since the cells were chosen for having one.
+func (s *sample) matesAt(depth int) float64 {
+	return float64(s.known[depth]-s.cells[depth]) / float64(s.cells[depth])
+}
+
+func (s *sample) fleetAt(depth int) float64 {
+	return float64(s.known[depth]) + overlooked*s.matesAt(depth)*float64(1<<depth-s.cells[depth])
+}

@@ -1,0 +1,128 @@
+package census_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+var (
+	gateways = flag.Int("gateways", 600, "the size of the fleet that is split")
+	seed     = flag.Uint64("seed", 1, "the seed of the fleets' ids")
+)
+
+// counted is long enough for a fleet's size to be remembered.
+const counted = 41 * time.Second
+
+func converged(t *testing.T, size int) (*sim.World, []*sim.Node) {
+	t.Parallel()
+	world := sim.NewWorld(sim.Settings{Seed: *seed, Workers: 1 + size/4000})
+	for i := range size {
+		world.Add(skipplus.ID(*seed<<32)+skipplus.ID(i+1)*1000, sim.FieldLink)
+	}
+	if err := world.Converge(world.Nodes()); err != nil {
+		t.Fatal(err)
+	}
+	return world, world.Nodes()
+}
+
+func settle(t *testing.T, world *sim.World, parts ...[]*sim.Node) {
+	t.Helper()
+	for _, part := range parts {
+		if err := world.Settle(sim.Expect(part), 5*time.Minute); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func warned(nodes []*sim.Node) (count int) {
+	for _, n := range nodes {
+		if slices.Contains(n.Status().Warnings, gateway.Warning{Code: gateway.WarnPartitioned}) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOnlyTheSmallSideOfASplitIsWarned(t *testing.T) {
+	world, nodes := converged(t, *gateways)
+	world.RunFor(counted)
+	var counts []int
+	for _, n := range nodes {
+		counts = append(counts, n.Status().Reach.Now)
+	}
+	slices.Sort(counts)
+	low, median, high := counts[len(counts)/100], counts[len(counts)/2], counts[len(counts)*99/100]
+	if low < len(nodes)*2/3 || high > len(nodes)*3/2 {
+		t.Errorf("estimates of %d run from %d to %d", len(nodes), low, high)
+	}
+
+	third, rest := nodes[:len(nodes)/3], nodes[len(nodes)/3:]
+	heal := world.Partition(third)
+	settle(t, world, third, rest)
+	t.Logf("of %d: estimates %d, %d, %d (p1, p50, p99); warned %d of %d and %d of %d",
+		len(nodes), low, median, high, warned(third), len(third), warned(rest), len(rest))
+	if warned(third) < len(third)*98/100 || warned(rest) > len(rest)*2/100 {
+		t.Error("over 2% of one side are wrong")
+	}
+	heal()
+	if settle(t, world, nodes); warned(nodes) > 0 {
+		t.Errorf("%d are still warned after the heal", warned(nodes))
+	}
+}
+
+func TestCutOffControlCenterSaysSoEvenAfterARestart(t *testing.T) {
+	world, nodes := converged(t, 162)
+	center, grid := nodes[:2], nodes[2:]
+	feeder := skipplus.Range{From: grid[10].ID(), To: grid[40].ID()}
+	world.Partition(center)
+	for _, restart := range []bool{false, true} {
+		if restart {
+			center[0].Stop()
+			world.RunFor(time.Second)
+			center[0].Start()
+		}
+		settle(t, world, center, grid)
+		world.RunFor(10 * time.Second)
+		lookup, page := center[0].Lookup(feeder.From), center[0].Range(feeder)
+		if lookup.Outcome != gateway.NotFound || !lookup.Partitioned || page.Outcome != gateway.Complete || !page.Partitioned || warned(center) != 2 {
+			t.Errorf("restarted %v: got %+v and %+v", restart, lookup, page)
+		}
+	}
+	if denial := grid[5].Lookup(center[0].ID()); denial.Outcome != gateway.NotFound || denial.Partitioned || warned(grid) > 0 {
+		t.Errorf("the grid: got %+v, and %d warned", denial, warned(grid))
+	}
+	center[0].JumpClock(25 * time.Hour)
+	if world.RunFor(counted); warned(center[:1]) > 0 {
+		t.Error("the fall is never forgotten")
+	}
+}
+
+func TestJunkLeavesNoWarning(t *testing.T) {
+	world, nodes := converged(t, 12)
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for round := range 20 {
+		for _, n := range nodes {
+			var junk []wire.Pointer
+			var planted []gateway.Planted
+			for range 32 {
+				junk = append(junk, wire.Pointer{ID: skipplus.ID(random.Uint64()), Address: world.Address(100 + random.IntN(1000))})
+				planted = append(planted, gateway.Planted{Pointer: junk[len(junk)-1]})
+			}
+			if n.Plant(planted, false); round%2 == 1 {
+				n.Scramble(junk)
+			}
+		}
+		settle(t, world, nodes)
+		if world.RunFor(counted); warned(nodes) > 0 {
+			t.Fatalf("round %d: %d are warned", round, warned(nodes))
+		}
+	}
+}
