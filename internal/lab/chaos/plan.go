@@ -17,7 +17,7 @@ const (
 	maxGateways = 40
 	// cleanTail keeps requests coming past P4's 30 s without faults.
 	cleanTail = 40 * time.Second
-	// briefHoldUp is mere jitter. A longer one makes a bad link.
+	// briefHoldUp is mere jitter. A longer one makes a bad link that the checker cannot see, so denials are not judged under it.
 	briefHoldUp = 50 * time.Millisecond
 	// crowdReach is how long before and after its fault a crowd asks.
 	crowdReach = 2 * time.Second
@@ -70,15 +70,6 @@ func newPlan(mode Mode, varieties []Variety, seed uint64) *plan {
 	p.mendedAt = p.quietAt
 	p.vary(varieties, seed)
 	return p
-}
-
-// excusesDenial adds what the checker cannot see: datagrams that are held up for long, and
-// scrambled state, which is planted garbage even where it leaves the stable sets exact.
-func (p *plan) excusesDenial(atMS float64) bool {
-	return p.mischief.MaxHoldUp > briefHoldUp || slices.ContainsFunc(p.scrambles, func(s scramble) bool {
-		since := atMS - scenario.Millis(s.at)
-		return since >= 0 && since <= scenario.Millis(p.stretch.Of(findLimit))
-	})
 }
 
 func (p *plan) planFleet() {
