@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"fmt"
 	"net"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -83,19 +85,23 @@ func TestKeysFollowTheirFileAndABadFileChangesNothing(t *testing.T) {
 	p.await(t, "GET /v1/status", "", fmt.Sprintf(`"keys":[%q,%q]`, node.Fingerprint(fresh), node.Fingerprint(old)))
 }
 
-func TestTokenAndTLS(t *testing.T) {
+func TestTokenAndTLSBesidePlainLoopback(t *testing.T) {
 	// httptest has a certificate for 127.0.0.1, and a client that trusts it.
 	lender := httptest.NewTLSServer(nil)
 	defer lender.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
 	must(t, err)
 	p := newProcess(t, nodetest.Key)
-	p.start(t, 1, nil, "--token-file", p.write(t, "token", "the-first-long-token\r\n"),
+	p.start(t, 1, nil, "--api", "https://127.0.0.1:0", "--token-file", p.write(t, "token", "the-first-long-token\r\n"),
 		"--tls-cert", p.write(t, "cert", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}))),
 		"--tls-key", p.write(t, "tlskey", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))))
+	p.await(t, "GET /metrics", "", `fernmoor_build_info{version="`+build.Version()+`"} 1`) // on the plain address beside it
+	p.awaitLog(t, `"version":"`+build.Version())
+	var secure struct{ Address string }
+	must(t, json.Unmarshal([]byte(p.awaitLog(t, `"tls":true`)), &secure))
 	status := func(scheme, token string) int {
 		r := p.request(t, "GET /v1/status", "")
-		r.URL.Scheme = scheme
+		r.URL.Scheme, r.URL.Host = scheme, secure.Address
 		r.Header.Set("Authorization", "Bearer "+token)
 		code, _ := send(lender.Client(), r)
 		return code

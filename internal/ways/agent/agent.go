@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
@@ -30,8 +31,9 @@ type agent struct {
 	node     *node.Node
 	secrets  *secrets
 	// servers are closed after the node, which ends their requests.
-	servers    []io.Closer
-	apiAddress net.Addr
+	servers []io.Closer
+	// apiAddress is the first of the API's.
+	apiAddress string
 	warned     []fernmoor.Warning
 }
 
@@ -59,7 +61,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 
 func (a *agent) start(settings *config.Settings) error {
 	nodeConfig, nodeErr := settings.Node()
-	apiAddress, apiErr := settings.APIAddress()
+	listeners, apiErr := settings.Listeners()
 	dnsConfig, dnsErr := settings.DNSServer()
 	err := cmp.Or(nodeErr, apiErr, dnsErr)
 	if err != nil {
@@ -73,7 +75,7 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	a.secrets.followKeys(settings.KeyFile, a.node)
-	if err = a.serveAPI(apiAddress, settings); err == nil {
+	if err = a.serveAPI(listeners, settings); err == nil {
 		err = a.serveDNS(dnsConfig)
 	}
 	if err != nil {
@@ -83,8 +85,8 @@ func (a *agent) start(settings *config.Settings) error {
 }
 
 func (a *agent) logStart(settings *config.Settings) {
-	a.log.Info("started", "id", a.node.Status().ID, "network", settings.Network,
-		"listen", a.node.Address(), "api", a.apiAddress.String(), "keys", a.node.KeyFingerprints())
+	a.log.Info("started", "id", a.node.Status().ID, "version", build.Version(), "network", settings.Network,
+		"listen", a.node.Address(), "api", a.apiAddress, "keys", a.node.KeyFingerprints())
 	for _, name := range settings.Ignored {
 		a.log.Warn("ignoring an environment variable that is no setting", "name", name)
 	}
@@ -95,18 +97,27 @@ func (a *agent) logStart(settings *config.Settings) {
 
 func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
 
-func (a *agent) serveAPI(address *net.TCPAddr, settings *config.Settings) error {
-	listener, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return fmt.Errorf("cannot open the API's port: %w", err)
-	}
+func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings) error {
 	handler := api.Handler(api.Config{
 		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
 	})
-	a.servers = append(a.servers, api.Serve(listener, door.Config{
-		Handler: handler, Gateway: a.node, Scale: scaleOf(settings), Certificate: a.secrets.certificate, Log: a.log,
-	}))
-	a.apiAddress = listener.Addr()
+	var server *door.Server
+	for _, wanted := range listeners {
+		listener, err := net.ListenTCP("tcp", wanted.Address)
+		if err != nil {
+			return fmt.Errorf("cannot open the API's port: %w", err)
+		}
+		served := door.Config{Handler: handler, Gateway: a.node, Scale: scaleOf(settings), Beside: server, Log: a.log}
+		if wanted.TLS {
+			served.Certificate = a.secrets.certificate
+		}
+		if !wanted.Token {
+			served.Handler = api.WithoutToken(handler)
+		}
+		server = api.Serve(listener, served)
+		a.servers, a.apiAddress = append(a.servers, server), cmp.Or(a.apiAddress, listener.Addr().String())
+		a.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
+	}
 	return nil
 }
 

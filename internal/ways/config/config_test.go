@@ -130,17 +130,44 @@ func TestBadValuesNameTheCause(t *testing.T) {
 		"--api=7471":                      "HOST:PORT",
 		"--api=:7471":                     "needs a token",
 		"--api=10.0.0.1:1 --token-file=t": "must not travel in the clear",
-		"--tls-cert=c":                    "give both",
-		"--dns-allow=10.0.0.1":            "is not a network",
-		"--log-level=loud":                "log level",
-		"--log-format=xml":                "log format",
+		"--api=":                          "api is missing",
+		"--api=ftp://localhost:1":         "http:// or https://",
+		"--api=https://localhost:1":       "give --tls-cert",
+		"--api=localhost:1 --api=:2":      "needs a token",
+		"--api=http://:1 --token-file=t --tls-cert=c --tls-key=k": "in the clear",
+		"--api=:1,:2,:3,:4,:5": "the most is 4",
+		"--tls-cert=c":         "give both",
+		"--dns-allow=10.0.0.1": "is not a network",
+		"--log-level=loud":     "log level",
+		"--log-format=xml":     "log format",
 		"--allow-faults --faults=" + write(t, "f", `{"link":{"loss":2}}`): "loss must be",
 	} {
 		s, err := resolve(t, "", nil, append([]string{"--id=1", "--key-file", keyFile}, strings.Fields(args)...)...)
 		_, nodeErr := s.Node()
-		_, apiErr := s.APIAddress()
+		_, apiErr := s.Listeners()
 		_, dnsErr := s.DNSServer()
 		_, logErr := s.Logger(io.Discard)
 		wantInvalid(t, errors.Join(err, nodeErr, apiErr, dnsErr, logErr), want)
+	}
+}
+
+func TestWhichListenersHaveTLSAndTheToken(t *testing.T) {
+	const secrets = " --token-file=t --tls-cert=c --tls-key=k"
+	for args, want := range map[string]string{
+		"--api=127.0.0.1:1": "plain",
+		"--api=127.0.0.1:1 --api=[::1]:1 --token-file=t":        "plain+token plain+token",
+		"--api=127.0.0.1:1" + secrets:                           "tls+token",
+		"--api=127.0.0.1:1 --api=:2" + secrets:                  "plain tls+token",
+		"--api=127.0.0.1:1 --api=https://127.0.0.1:2" + secrets: "plain tls+token",
+	} {
+		s, _ := resolve(t, "", nil, strings.Fields(args)...)
+		listeners, err := s.Listeners()
+		var got []string
+		for _, l := range listeners {
+			got = append(got, map[bool]string{false: "plain", true: "tls"}[l.TLS]+map[bool]string{true: "+token"}[l.Token])
+		}
+		if err != nil || strings.Join(got, " ") != want {
+			t.Errorf("%s: got %q, %v", args, got, err)
+		}
 	}
 }

@@ -2,11 +2,8 @@ package config
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -26,7 +23,7 @@ func (s *Settings) Node() (config node.Config, err error) {
 		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget,
 		Profile: profile.Profile{Name: s.Name, Tags: s.Tags},
 	}
-	for _, name := range []string{"id", "key-file", "data", "network", "listen", "api"} {
+	for _, name := range []string{"id", "key-file", "data", "network", "listen"} {
 		if flag := s.flags.Lookup(name); flag.Value.String() == "" {
 			return config, invalid.Errorf("%s is missing: give --%s, %s%s, or %s in the config file",
 				name, name, envPrefix, strings.ToUpper(keyOf(flag)), keyOf(flag))
@@ -83,26 +80,6 @@ func (s *Settings) faults() (node.Faults, error) {
 		return node.Faults{}, invalid.Errorf("faults file %s: %w", s.FaultsFile, err)
 	}
 	return spec.Faults()
-}
-
-// APIAddress returns where the API is to listen, if it is protected well enough to listen there.
-func (s *Settings) APIAddress() (*net.TCPAddr, error) {
-	address, err := net.ResolveTCPAddr("tcp", s.API)
-	switch {
-	case errors.As(err, new(*net.DNSError)):
-		return nil, fmt.Errorf("API address %.80q: %w", s.API, err)
-	case err != nil:
-		return nil, invalid.Errorf("API address %.80q is not a usable HOST:PORT: %w", s.API, err)
-	case (s.TLSCert == "") != (s.TLSKey == ""):
-		return nil, invalid.Errorf("--tls-cert and --tls-key go together: give both")
-	case address.IP.IsLoopback():
-		return address, nil
-	case s.TokenFile == "":
-		return nil, invalid.Errorf("API address %s is not loopback, so it needs a token and TLS: give --token-file, --tls-cert and --tls-key", s.API)
-	case s.TLSCert == "":
-		return nil, invalid.Errorf("API address %s is not loopback, so its token must not travel in the clear: give --tls-cert and --tls-key", s.API)
-	}
-	return address, nil
 }
 
 // DNSServer returns the DNS server's settings. Its Address is empty if there is to be none.

@@ -35,7 +35,8 @@ type Settings struct {
 	Name        string
 	Ports, Tags []string
 
-	API, TokenFile  string
+	API             []string
+	TokenFile       string
 	TLSCert, TLSKey string
 	DNS, DNSZone    string
 	DNSAllow        []string
@@ -74,7 +75,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringSliceVar(&s.Ports, "port", nil, "`SERVICE=PORT` to publish, such as dnp3=20000 (repeatable)")
 	flags.StringArrayVar(&s.Tags, "tag", nil, "`TAG` to publish (repeatable)")
 
-	flags.StringVar(&s.API, "api", client.DefaultAddress, "`HOST:PORT` of the HTTP API; off loopback it needs a token and TLS")
+	flags.StringSliceVar(&s.API, "api", []string{client.DefaultAddress}, "`HOST:PORT` of the HTTP API; off loopback it needs a token and TLS (repeatable)")
 	path(&s.TokenFile, "token-file", "", "`FILE` with the token that API callers must send")
 	path(&s.TLSCert, "tls-cert", "", "PEM `FILE` with the API's certificate chain")
 	path(&s.TLSKey, "tls-key", "", "PEM `FILE` with that certificate's key")

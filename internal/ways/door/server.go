@@ -39,6 +39,8 @@ type Config struct {
 	Explain func(code int, reason string) []byte
 	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
 	Scale int
+	// Beside, if set, is a Server whose memory for requests this one shares.
+	Beside *Server
 	// Certificate, if set, turns on TLS and is called for each handshake.
 	Certificate func() *tls.Certificate
 	Log         *slog.Logger
@@ -56,18 +58,31 @@ type Server struct {
 	ctx         context.Context
 	endRequests context.CancelFunc
 
+	*ledger
+}
+
+// ledger is what Servers beside one another have in common.
+type ledger struct {
 	accounts [classes]account
 	refused  atomic.Uint64
+}
+
+func newLedger(scale int) *ledger {
+	l := &ledger{}
+	for class, bytes := range classBytes {
+		l.accounts[class].freeBytes.Store(bytes)
+	}
+	l.accounts[Question].freeBytes.Store(classBytes[Question] * int64(max(1, scale)))
+	return l
 }
 
 // Serve starts serving.
 func Serve(listener net.Listener, config Config) *Server {
 	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}}
 	s.refusals = bytes.Repeat(s.response(http.StatusServiceUnavailable, "", "keep-alive"), refusalsPerWrite)
-	for class, bytes := range classBytes {
-		s.accounts[class].freeBytes.Store(bytes)
+	if s.ledger = newLedger(config.Scale); config.Beside != nil {
+		s.ledger = config.Beside.ledger
 	}
-	s.accounts[Question].freeBytes.Store(classBytes[Question] * int64(max(1, config.Scale)))
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
 	places := MaxConnections
 	if config.Certificate != nil {
