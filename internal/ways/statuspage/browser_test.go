@@ -2,13 +2,18 @@ package statuspage_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/base64"
 	"flag"
 	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,7 +34,8 @@ type phone struct {
 	ctx context.Context
 }
 
-func openPhone(t *testing.T) phone {
+// openPhone trusts the certificate with the key that has this hash.
+func openPhone(t *testing.T, trustedKey string) phone {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
@@ -40,6 +46,7 @@ func openPhone(t *testing.T) phone {
 		chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
 		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("ignore-certificate-errors-spki-list", trustedKey),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 	})...)
 	t.Cleanup(cancel)
@@ -106,42 +113,123 @@ func testFleet() *directorytest.Fake {
 		fleet.Self.Neighbors = append(fleet.Self.Neighbors, fernmoor.Neighbor{Peer: fleet.Members[i], Level: level})
 	}
 	slices.SortFunc(fleet.Self.Neighbors, func(a, b fernmoor.Neighbor) int { return a.Address.Compare(b.Address) })
+	fleet.Self.Lost, fleet.Self.Received = 3, fernmoor.Traffic{Datagrams: 1187, Bytes: 97035}
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Explanation: "A peer uses another key.", NextStep: "Compare the key files."}}
 	return fleet
 }
 
-func TestPageOnAPhone(t *testing.T) {
-	p := openPhone(t)
-	server := httptest.NewServer(api.Handler(api.Config{Directory: testFleet(), Token: func() string { return "secret" }}))
-	defer server.Close()
+// agent serves a fleet over TLS. A test can swap the fleet, or break some paths.
+type agent struct {
+	*httptest.Server
+	handler atomic.Pointer[http.Handler]
+	// broken, if set, is the start of the paths that get no answer. Frozen ones hang, and others fail at once.
+	broken atomic.Pointer[string]
+	frozen atomic.Bool
+}
 
-	p.do(chromedp.Navigate(server.URL))
+func (a *agent) serve(fleet *directorytest.Fake) {
+	a.handler.Store(new(api.Handler(api.Config{Directory: fleet, Token: func() string { return "secret" }})))
+}
+
+func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	for a.frozen.Load() && r.Context().Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if broken := a.broken.Load(); broken != nil && strings.HasPrefix(r.URL.Path, *broken) {
+		panic(http.ErrAbortHandler)
+	}
+	(*a.handler.Load()).ServeHTTP(w, r)
+}
+
+func openPage(t *testing.T) (phone, *agent) {
+	t.Parallel()
+	a := &agent{}
+	a.serve(testFleet())
+	a.Server = httptest.NewTLSServer(a)
+	t.Cleanup(a.Close)
+	key := sha256.Sum256(a.Certificate().RawSubjectPublicKeyInfo)
+	p := openPhone(t, base64.StdEncoding.EncodeToString(key[:]))
+	p.do(chromedp.Navigate(a.URL))
 	p.sees("locked", "token-help", "needs its API token")
 	p.enter("#token", "wrong")
 	p.sees("refused", "token-help", "refused")
 	p.enter("#token", "secret")
 	p.sees("warning", "troubles", "Compare the key files.")
+	return p, a
+}
+
+const green = `document.querySelector("#result:not(.stale) .good")`
+
+func TestPageOnAPhone(t *testing.T) {
+	p, _ := openPage(t)
 	p.sees("name", "self-about", markup)
+	for _, fact := range []string{"1.2.3", "0123abcd", "3 silent neighbors", "1,187 datagrams", "about 600 gateways"} {
+		p.sees("facts", "content", fact)
+	}
 	p.await(`[...document.querySelectorAll("#levels g")].map((g) => g.querySelectorAll("circle").length).join() === "5,3,2,1"`)
 
 	for _, test := range []struct{ step, query, want string }{
 		{"found", "0101:0000:0000:0007", markup},
-		{"not-found", "ff", "Not found"},
+		{"not-found", "00000000000000ff", "Not found"},
+		{"groups", "0101 0000 0000 0004", "10.0.0.4:7470"},
 		{"retry", "010200000000ffff", "being repaired"},
 		{"bad-id", "<b>x</b>", "not a hex digit"},
-		{"bad-prefix", "0101/16", "did you mean 0101000000000000/16"},
-		{"partial", "0102000000000000/61", "7 gateways confirmed so far"},
-		{"between", "0101000000000002 0101000000000004", "3 gateways, complete"},
-		{"first-page", "0101000000000000/16", "The first 256 gateways"},
+		{"partial", "0102000000000000 / 61", "7 gateways confirmed so far"},
+		{"between", "0101000000000002 0101000000000004", "3 gateways reachable from here"},
+		{"between-groups", "0101 0000 0000 0002 0101 0000 0000 0005", "4 gateways reachable from here"},
+		{"empty", "0103000000000000/16", "No gateway is reachable from here"},
 	} {
 		p.enter("#query", test.query)
 		p.sees(test.step, "result", test.want)
 	}
-	p.do(chromedp.Click(chromedp.CSS("#result button")))
-	p.sees("last-page", "result", "300 gateways, complete")
+	p.await("!" + green)
+	for query, want := range map[string]string{"0101/16": "bits set past", "0101": "asked for 0000000000000101", "0101 0101": "to 0000000000000101"} {
+		p.enter("#query", query)
+		p.sees("suggestion", "result", want)
+		p.do(chromedp.Click(chromedp.CSS("#result .suggestion a")))
+		p.sees("first-page", "result", "The first 256 gateways")
+	}
+	p.do(chromedp.Click(chromedp.CSS("#more")))
+	p.sees("last-page", "result", "300 gateways reachable from here")
 	p.do(chromedp.Click(chromedp.CSS("#result a")))
-	p.sees("linked", "result", "10.0.0.1:7470")
+	p.sees("linked", "result", "Show its status")
+	p.do(chromedp.Click(chromedp.CSS("#result .suggestion a")))
+	p.sees("far-status", "result", "Needs attention")
+}
 
-	server.Close()
-	p.sees("outage", "health", "No answer")
+func TestResultsFollowTheFleetAndErrorsClear(t *testing.T) {
+	p, a := openPage(t)
+	p.enter("#query", "0101000000000000/61")
+	p.sees("whole", "result", "7 gateways reachable from here")
+	p.sees("age", "result-age", "As of 1 s ago")
+	p.await(green)
+
+	storm := testFleet()
+	storm.Silence(directorytest.FeederID(1, 2))
+	storm.Remove(directorytest.FeederID(1, 3))
+	storm.Partitioned, storm.Self.Warnings = true, []fernmoor.Warning{{Code: "partitioned", Explanation: "Less than half."}}
+	a.serve(storm)
+	for _, want := range []string{"5 gateways reachable", "1 gateway went silent", "1 gateway dropped out", "only for its own side"} {
+		p.sees("storm", "result", want)
+	}
+	p.sees("storm", "health", "Cut off")
+	p.await("!" + green)
+
+	a.serve(testFleet())
+	a.broken.Store(new("/v1/gateways"))
+	p.enter("#query", "0101000000000000/16")
+	p.sees("unasked", "result-problem", "The gateway that serves this page did not answer")
+	a.broken.Store(nil)
+	p.await(green + ` && !document.getElementById("result-problem").innerText`)
+
+	a.broken.Store(new("/v1/gateways"))
+	p.do(chromedp.Click(chromedp.CSS("#more")))
+	p.await(`(box => box.height > 0 && box.top >= 0 && box.bottom <= innerHeight + 1)(document.getElementById("more-problem").getBoundingClientRect())`)
+	a.broken.Store(nil)
+
+	a.frozen.Store(true)
+	p.sees("frozen", "health", "No answer")
+	p.await("!" + green)
+	a.frozen.Store(false)
+	p.await(green + ` && !document.getElementById("outage").innerText`)
 }

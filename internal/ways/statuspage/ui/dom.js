@@ -30,7 +30,10 @@ export const table = (headings, rows) =>
     html("thead", {}, tableRow(headings, "th")),
     html("tbody", {}, ...rows.map((cells) => tableRow(cells))));
 
-export const idLink = (id) => html("a", { href: `#${id}`, class: "mono" }, id);
+export const queryLink = (query, text) =>
+  html("a", { href: `#${encodeURIComponent(query)}`, class: text ? "" : "mono" }, text ?? query);
+
+export const idLink = (id) => queryLink(id);
 
 export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 

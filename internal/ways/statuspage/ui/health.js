@@ -1,7 +1,8 @@
 // Shows one status snapshot: identity, trouble, neighbors and budget use.
 
-import { byId, count, idLink, notice, redrawIfChanged, table, terms } from "./dom.js";
+import { byId, count, idLink, redrawIfChanged, table, terms } from "./dom.js";
 import { drawLevels } from "./levels.js";
+import { conditionTerms, profileTerms, stateOf, warningNotice } from "./views.js";
 
 let previous;
 
@@ -10,34 +11,37 @@ export function showHealth(tone, text) {
   if (byId("health").textContent !== text) byId("health").textContent = text;
 }
 
-export function showTroubles(troubles) {
-  redrawIfChanged(byId("troubles"), troubles, () =>
-    troubles.map(({ tone, title, text }) => notice(tone, title, text)));
-}
-
 export function showStatus(status) {
   document.title = `${status.name || status.id} · Fernmoor`;
   redrawIfChanged(byId("self-id"), status.id, (id) => [id]);
   redrawIfChanged(byId("self-about"), [status.name, status.address], (parts) => [parts.filter(Boolean).join(" · ")]);
-  const warnings = status.warnings ?? [];
-  showTroubles(warnings.map((warning) => ({ tone: "warn", title: warning.explanation, text: warning.next_step })));
-  if (!status.joined) showHealth("bad", "Not joined");
-  else if (warnings.length) showHealth("warn", "Needs attention");
-  else if (!status.stable) showHealth("warn", "Repairing");
-  else showHealth("good", "Healthy");
+  redrawIfChanged(byId("troubles"), status.warnings, (warnings) => warnings.map(warningNotice));
+  showHealth(...stateOf(status));
+  showFacts(status);
   showNeighbors(status);
   showBudget(status);
+}
+
+function showFacts({ network, name, ports, tags, version, reach, keys, temporary, lost }) {
+  redrawIfChanged(byId("about"), { network, name, ports, tags, version, reach, keys, temporary, lost }, (facts) => terms([
+    ["Network", network], ...profileTerms(facts), ...conditionTerms(facts),
+    ["In repair", count(temporary, "temporary pointer")],
+    ["Lost", count(lost, "silent neighbor")],
+  ]));
 }
 
 function showNeighbors(status) {
   const neighbors = status.neighbors.map(({ id, address, level }) => ({ id, address, level }));
   byId("neighbor-count").textContent = neighbors.length;
   redrawIfChanged(byId("levels"), { id: status.id, neighbors }, drawLevels);
-  redrawIfChanged(byId("neighbor-list"), neighbors, () =>
-    [table(["Id", "Address", "Level"], neighbors.map((n) => [idLink(n.id), n.address, `${n.level}`]))]);
+  const rows = status.neighbors.map((n) => [n.id, n.address, `${n.level}`, `${Math.round(n.round_trip_ms)}`]);
+  redrawIfChanged(byId("neighbor-list"), rows, () =>
+    [table(["Id", "Address", "Level", "ms"], rows.map(([id, ...cells]) => [idLink(id), ...cells]))]);
 }
 
-function showBudget({ budget, sent, temporary }) {
+const traffic = ({ datagrams, bytes }) => `${count(datagrams, "datagram")}, ${count(bytes, "byte")}`;
+
+function showBudget({ budget, sent, received }) {
   const now = { ms: performance.now(), ...sent };
   const perSecond = (key) => (now[key] - previous[key]) * 1000 / (now.ms - previous.ms);
   const measured = previous !== undefined && now.datagrams >= previous.datagrams; // else it has restarted
@@ -51,8 +55,8 @@ function showBudget({ budget, sent, temporary }) {
   byId("use-peak-text").textContent = `${budget.peak} of ${budget.datagrams} in ${budget.round_ms} ms`;
   byId("facts").replaceChildren(...terms([
     ["Sending", measured ? `${count(Math.round(perSecond("bytes")), "byte")} a second` : "measuring…"],
-    ["Since start", `${count(sent.datagrams, "datagram")}, ${count(sent.bytes, "byte")}`],
-    ["In repair", count(temporary, "temporary pointer")],
+    ["Sent", traffic(sent)],
+    ["Received", traffic(received)],
   ]));
   previous = now;
 }

@@ -1,39 +1,60 @@
 // Polls the agent's status while the page is in view, and asks for a token when one is needed.
 
 import { get, hasToken, setToken, Unauthorized } from "./api.js";
-import { byId } from "./dom.js";
-import { showHealth, showStatus, showTroubles } from "./health.js";
-import { search, watchSearch } from "./search.js";
+import { byId, notice, redrawIfChanged } from "./dom.js";
+import { showHealth, showStatus } from "./health.js";
+import { search, tickSearch, watchSearch } from "./search.js";
 
 // Polls cross the gateway's radio link too, so they are few and stop in a hidden tab.
-const pollMs = 3000;
-let timer;
+const pollMs = 2000;
+// A frozen agent refuses nothing, so trust goes by the age of its last answer.
+const silentMs = 3000;
+const tickMs = 250;
+
+let polling = false;
+let locked = false;
+let polledAt = -Infinity;
+let answeredAt = performance.now();
+let refusal;
 
 async function poll() {
-  clearTimeout(timer);
+  polling = true;
+  polledAt = performance.now();
   try {
     const status = await get("v1/status");
-    if (status.status === "error") showOutage(`The agent refused: ${status.reason}.`);
-    else showContent(status);
+    refusal = status.reason;
+    if (!refusal) showContent(status);
   } catch (error) {
-    if (error instanceof Unauthorized) return askForToken();
-    showOutage("What is shown below is old. Check your connection to the gateway, and that its agent runs.");
+    if (error instanceof Unauthorized) askForToken();
   }
-  clearTimeout(timer);
-  if (!document.hidden) timer = setTimeout(poll, pollMs);
+  polling = false;
 }
 
 function showContent(status) {
+  answeredAt = performance.now();
+  locked = false;
   showStatus(status);
-  byId("content").classList.remove("stale");
+  showOutage(false);
   reveal();
 }
 
-function showOutage(text) {
-  showHealth("bad", "No answer");
-  showTroubles([{ tone: "bad", title: "This gateway does not answer", text }]);
-  byId("content").classList.add("stale");
-  reveal();
+function tick() {
+  if (document.hidden || locked) return;
+  if (!polling && performance.now() - polledAt >= pollMs) poll();
+  const silent = performance.now() - answeredAt > silentMs;
+  if (silent) {
+    showHealth("bad", "No answer");
+    showOutage(true);
+    reveal();
+  }
+  tickSearch(silent);
+}
+
+function showOutage(silent) {
+  byId("content").classList.toggle("silent", silent);
+  redrawIfChanged(byId("outage"), [silent, refusal], () => !silent ? [] : [notice("bad",
+    "The gateway that serves this page does not answer",
+    refusal ? `Its agent refused: ${refusal}.` : "What is shown below is old. Check your connection to it, and that its agent runs.")]);
 }
 
 function reveal() {
@@ -44,6 +65,7 @@ function reveal() {
 }
 
 function askForToken() {
+  locked = true;
   showHealth("warn", "Locked");
   byId("token-help").textContent = hasToken()
     ? "That token was refused."
@@ -59,6 +81,6 @@ byId("token-form").addEventListener("submit", (event) => {
   byId("token").value = "";
   poll();
 });
-document.addEventListener("visibilitychange", () => document.hidden || poll());
 watchSearch();
-poll();
+setInterval(tick, tickMs);
+tick();

@@ -1,9 +1,16 @@
 // The search box. The query lives in the URL's fragment, so links and Back work.
+// A result shows its age, and is asked for again while the page is in view.
 
 import { get, Unauthorized } from "./api.js";
-import { byId, count, html, idLink, notice, table, tableRow, terms } from "./dom.js";
+import { byId, html, notice, redrawIfChanged } from "./dom.js";
+import { conditionView, lookupView, moreProblem, rangeView } from "./views.js";
 
-let latest = 0;
+const refreshMs = 5000;
+// A result that has missed its refresh no longer looks sure.
+const staleMs = refreshMs + 3000;
+
+// The search on show. Each new one replaces it, so an answer to an old one changes nothing.
+let current;
 
 function currentQuery() {
   try {
@@ -11,6 +18,20 @@ function currentQuery() {
   } catch {
     return location.hash.slice(1);
   }
+}
+
+// questionOf reads a query. Ids may be written in groups, so two of them are told from one by their digits.
+function questionOf(query) {
+  const words = query.split(/\s+/);
+  const half = words.length / 2;
+  if (words[0] === "status" && words.length > 1) {
+    return { path: `v1/gateways/${encodeURIComponent(words.slice(1).join(" "))}/status`, view: conditionView };
+  }
+  if (query.includes("/")) return { range: { prefix: query }, view: rangeView };
+  if (words.length === 2 || (Number.isInteger(half) && words.join("").length >= 32)) {
+    return { range: { from: words.slice(0, half).join(" "), to: words.slice(half).join(" ") }, view: rangeView };
+  }
+  return { path: `v1/gateways/${encodeURIComponent(query)}?trace=true`, view: lookupView };
 }
 
 export function watchSearch() {
@@ -24,82 +45,101 @@ export function watchSearch() {
     search();
     byId("search-form").scrollIntoView({ block: "nearest" });
   });
+  byId("more").addEventListener("click", () => showMore(current));
 }
 
-export async function search() {
+export function search() {
   const query = currentQuery();
-  const ticket = ++latest;
   byId("query").value = query;
-  byId("result").replaceChildren(query && html("p", { class: "muted" }, "Asking…"));
-  if (!query) return;
-  const view = await answer(query).catch((error) => [failure(error)]);
-  if (ticket === latest) byId("result").replaceChildren(...view);
+  current = { query, ...questionOf(query), seen: new Map(), pages: 1 };
+  draw(current);
+  if (query) refresh(current);
 }
 
-async function answer(query) {
-  const words = query.split(/\s+/);
-  if (query.includes("/")) return rangeView({ prefix: query });
-  if (words.length === 2) return rangeView({ from: words[0], to: words[1] });
-  return lookupView(await get(`v1/gateways/${encodeURIComponent(query)}?trace=true`));
+// tickSearch keeps the age true, and refreshes what is due. A list of several pages would cost the fleet too much.
+export function tickSearch(agentSilent) {
+  if (!current?.query) return;
+  const age = performance.now() - current.answeredAt;
+  const dated = current.answer !== undefined && current.answer.status !== "error";
+  byId("result").classList.toggle("stale", dated && (agentSilent || age > staleMs));
+  byId("result-age").textContent = !dated ? ""
+    : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.` +
+      (current.pages > 1 ? " Press Find to ask again." : "");
+  const due = performance.now() - current.askedAt > (current.failure ? 1000 : refreshMs);
+  if (due && !current.asking && current.pages === 1 && current.answer?.status !== "error" && !agentSilent) refresh(current);
 }
 
-const failure = (error) => error instanceof Unauthorized
-  ? notice("bad", "Sign in first")
-  : notice("bad", "This gateway did not answer", "Check your connection to it, then try again.");
+const pagePath = (range) => `v1/gateways?${new URLSearchParams(range)}`;
 
-const refusal = ({ status, reason }) => status === "retry"
-  ? notice("warn", "No sure answer yet", `Cause: ${reason}.`, "Try again in a few seconds.")
-  : notice("bad", "Cannot ask that", reason);
-
-function lookupView(answer) {
-  if (answer.status === "not_found") {
-    return [notice("bad", "Not found",
-      "No gateway with that id is in this part of the network. It may be cut off, so do not take it for switched off.")];
+// ask returns the answer, or else a failure in words.
+async function ask(s, path) {
+  s.asking = true;
+  try {
+    return { answer: await get(path) };
+  } catch (error) {
+    return { failure: error instanceof Unauthorized ? "Sign in first." : "The gateway that serves this page did not answer." };
+  } finally {
+    s.asking = false;
+    s.askedAt = performance.now();
   }
-  if (answer.status !== "found") return [refusal(answer)];
-  const { gateway, hops, path = [] } = answer;
-  return [notice("good", "Found"), html("dl", {}, ...terms([
-    ["Id", html("span", { class: "mono" }, gateway.id)],
-    ["Address", html("span", { class: "mono" }, gateway.address)],
-    ["Name", gateway.name],
-    ["Ports", Object.entries(gateway.ports ?? {}).map(([name, port]) => `${name} ${port}`).join(", ")],
-    ["Tags", (gateway.tags ?? []).join(", ")],
-    ["Hops", `${hops}`],
-    ["Path", path.length ? html("ol", {}, ...path.map((id) => html("li", {}, idLink(id)))) : ""],
-  ]))];
 }
 
-const getPage = (parameters) => get(`v1/gateways?${new URLSearchParams(parameters)}`);
-
-async function rangeView(parameters) {
-  const first = await getPage(parameters);
-  if (first.status === "error") return [refusal(first)];
-  const summary = html("div");
-  const list = table(["Id", "Address"], []);
-  const more = html("button", { type: "button" }, "Show more");
-  const rows = list.tBodies[0];
-  let next = null;
-
-  function add(page) {
-    const complete = page.status === "complete";
-    if (complete) next = page.next;
-    // A later page that is incomplete will be asked for again, so it adds no rows.
-    if (complete || !next) rows.append(...(page.gateways ?? []).map((g) => tableRow([idLink(g.id), g.address])));
-    const total = count(rows.rows.length, "gateway");
-    summary.replaceChildren(complete
-      ? notice("good", next ? `The first ${total}` : `${total}, complete`)
-      : refusal(page));
-    if (!complete && rows.rows.length) summary.append(html("p", {}, `${total} confirmed so far. There may be more.`));
-    list.hidden = rows.rows.length === 0;
-    more.hidden = !next;
+async function refresh(s) {
+  const { answer, failure } = await ask(s, s.path ?? pagePath(s.range));
+  if (s.pages > 1) return; // Show more has been pressed meanwhile
+  s.failure = failure;
+  if (answer) {
+    s.answer = answer;
+    s.answeredAt = performance.now();
+    for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
   }
+  draw(s);
+}
 
-  more.addEventListener("click", async () => {
-    more.disabled = true;
-    await getPage({ ...parameters, from: next })
-      .then(add, (error) => summary.replaceChildren(failure(error)));
-    more.disabled = false;
+async function showMore(s) {
+  s.pages++;
+  byId("more").disabled = true;
+  const { answer, failure } = await ask(s, pagePath({ ...s.range, from: s.answer.next }));
+  if (answer?.status === "complete") {
+    const before = s.answer;
+    s.answer = {
+      ...answer,
+      gateways: [...before.gateways, ...answer.gateways],
+      silent: [...before.silent ?? [], ...answer.silent ?? []],
+      partitioned: before.partitioned || answer.partitioned,
+    };
+    s.moreFailure = undefined;
+  } else {
+    s.pages--;
+    s.moreFailure = failure ?? `Cause: ${answer.reason}.`;
+  }
+  draw(s);
+}
+
+// vanished returns those that this search has listed before, and that a complete answer now lacks.
+function vanished({ answer, seen }) {
+  if (answer?.status !== "complete") return [];
+  const listed = new Set([...answer.gateways, ...answer.silent ?? []].map((gateway) => gateway.id));
+  return [...seen.values()].filter(({ id }) => !listed.has(id) && (answer.next === null || id < answer.next));
+}
+
+function draw(s) {
+  if (s !== current) return;
+  const { query, answer, failure } = s;
+  redrawIfChanged(byId("result-problem"), [query, failure], () => !failure ? [] :
+    [notice("bad", `Could not ask about ${query}`, failure, "That says nothing about the gateways you asked for. Trying again.")]);
+  redrawIfChanged(byId("result"), [query, answer, vanished(s), Boolean(failure)], ([, , gone]) => {
+    if (answer) return s.view(answer, gone);
+    return query && !failure ? [html("p", { class: "muted" }, "Asking…")] : [];
   });
-  add(first);
-  return [summary, list, more];
+  if (!answer) {
+    byId("result").classList.remove("stale");
+    byId("result-age").textContent = "";
+  }
+  byId("more").hidden = !answer?.next;
+  byId("more").disabled = false;
+  redrawIfChanged(byId("more-problem"), s.moreFailure ?? "", (text) => {
+    if (text) requestAnimationFrame(() => byId("more-problem").scrollIntoView({ block: "nearest" }));
+    return text ? [moreProblem(text)] : [];
+  });
 }
