@@ -27,11 +27,12 @@ func TestASweepChecksEveryTrial(t *testing.T) {
 func TestTheSweepTableShowsTheWorstSeed(t *testing.T) {
 	good, bad := &report.Report{OK: true}, &report.Report{ViolationCounts: map[string]int{"P8": 2, "P1": 1}}
 	good.Answers.StormP99MS, bad.Answers.StormP99MS = 777, 333
+	bad.Violations, bad.Phases = []report.Violation{{Kind: report.Unrepaired}}, []report.Phase{{Name: "storm"}}
 	var table strings.Builder
 	if err := WriteSweep(&table, []Outcome{{Trial{"storm", 10, 1}, good}, {Trial{"storm", 10, 2}, bad}}); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"1/2", "777", "P1:1 P8:2"} {
+	for _, want := range []string{"1/2", "777", "never", "P1:1 P8:2"} {
 		if !strings.Contains(table.String(), want) {
 			t.Errorf("the table lacks %q:\n%s", want, &table)
 		}

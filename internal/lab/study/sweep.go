@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -78,13 +79,18 @@ func excused(r *report.Report) (total float64) {
 	return total
 }
 
-// slowestRepair leaves out the phases that never end exact: they are violations, or were not meant to.
+// slowestRepair is infinite if a repair that was due never ended. Other phases that do not end exact were not meant to.
 func slowestRepair(r *report.Report) float64 {
+	unrepaired := slices.ContainsFunc(r.Violations, func(v report.Violation) bool { return v.Kind == report.Unrepaired })
 	return worst(r.Phases, func(phase report.Phase) float64 {
-		if phase.RepairMS == nil {
+		switch {
+		case phase.RepairMS != nil:
+			return *phase.RepairMS / 1000
+		case unrepaired:
+			return math.Inf(1)
+		default:
 			return 0
 		}
-		return *phase.RepairMS / 1000
 	})
 }
 
@@ -100,7 +106,11 @@ func WriteSweep(out io.Writer, outcomes []Outcome) error {
 		passed, violations := tally(group)
 		fmt.Fprintf(table, "%s\t%d\t%d/%d\t", group[0].Scenario, group[0].Gateways, passed, len(group))
 		for _, column := range columns {
-			fmt.Fprintf(table, column.format+"\t", worst(group, func(o Outcome) float64 { return column.value(o.Report) }))
+			if value := worst(group, func(o Outcome) float64 { return column.value(o.Report) }); math.IsInf(value, 1) {
+				fmt.Fprint(table, "never\t")
+			} else {
+				fmt.Fprintf(table, column.format+"\t", value)
+			}
 		}
 		fmt.Fprintln(table, " ", violations)
 	}
