@@ -14,8 +14,11 @@ export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --forma
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
+# The version names the commit wherever git can tell it, whatever GOFLAGS says.
+buildvcs=$(git rev-parse HEAD >/dev/null 2>&1 && echo auto || echo false)
+
 build() {
-	go build -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/base/build.override=${VERSION:-}" -o "$1" ./cmd/fernmoor
+	go build -buildvcs="$buildvcs" -trimpath -ldflags "-s -w -X fernmoor.example/fernmoor/internal/base/build.override=${VERSION:-}" -o "$1" ./cmd/fernmoor
 }
 
 # The licenses of all that is linked in must travel with it.
