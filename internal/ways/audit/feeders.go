@@ -65,4 +65,6 @@ func prefixName(id skipplus.ID, bits int) string {
 func tidy(name string) string { return norm.NFC.String(strings.Join(strings.Fields(name), " ")) }
 
 // fold makes names that staff read as one the same.
-func fold(name string) string { return strings.ToLower(strings.ToUpper(tidy(name))) }
+func fold(name string) string {
+	return strings.ToLower(strings.ToUpper(strings.TrimRight(tidy(norm.NFKC.String(name)), ". ")))
+}

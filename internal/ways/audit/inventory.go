@@ -24,8 +24,11 @@ const DefaultFeederBits = 16
 
 const maxProblemsShown = 10
 
-// totalLabel matches what staff and spreadsheets call a row of sums.
-var totalLabel = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s(sub)?total:?$|^(sum|count):?$`)
+// What staff and spreadsheets call a row of sums: the word alone in any cell, or among others in the first.
+var (
+	totalWord   = regexp.MustCompile(`(?i)^(((grand|sub)[ -]?)?totals?|sum|count):?$`)
+	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s(sub)?total:?$`)
+)
 
 // Inventory is a file that has been read.
 type Inventory struct {
@@ -113,7 +116,7 @@ func (v *Inventory) isSummary(r row) bool {
 		return false
 	}
 	label := r.cells[slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })]
-	return totalLabel.MatchString(label) || v.headerRow > 0 && id == v.names[v.idColumn]
+	return totalPhrase.MatchString(label) || slices.ContainsFunc(r.cells, totalWord.MatchString) || v.headerRow > 0 && id == v.names[v.idColumn]
 }
 
 func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {

@@ -54,6 +54,7 @@ func TestSavedFilesReadLikeCleanOnes(t *testing.T) {
 		"EUI":              "ID,Gateway EUI,Feeder No.\n1,01-01-00-00-00-00-00-01,Süd\n2,0102 0000 0000 00A2,North\n",
 		"asset tags":       "ID;Feeder #;Gateway\nGW-1;Süd;0101000000000001\nGW-2;North;01020000000000a2\n",
 		"totals":           "id,feeder\n0101000000000001,Süd\nSüd Total,1\nid,feeder\n01020000000000a2,North\nTotal: 2 gateways\n",
+		"count first":      "id,feeder\n0101000000000001,Süd\x00\n01020000000000a2,North\n2,TOTAL\n",
 		"count under id":   "feeder,id\nSüd,0101000000000001\nNorth,01020000000000a2\nGrand total,2\n",
 		"text guards":      "id,feeder\n=\"0101000000000001\",Süd\n'01020000000000a2,North\n",
 		"zeros dropped":    "id,feeder\n101000000000001,Süd\n01020000000000a2,North\n",
@@ -141,6 +142,7 @@ func TestFeedersAreGroupedAsStaffMeanThem(t *testing.T) {
 		"North Ridge,NORTH RIDGE,north  ridge": "North Ridge,North Ridge,North Ridge",
 		"North,,,Mill,":                        "North,North,North,Mill,Mill",
 		"North,North,,Mill":                    "North,North," + ungrouped + ",Mill",
+		"North,North.,Ｎｏｒｔｈ":                   "North,North,North",
 		",North":                               ungrouped + ",North",
 		"Total Energy Park,":                   "Total Energy Park,Total Energy Park",
 	} {

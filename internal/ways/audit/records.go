@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"unicode"
 )
 
 // recordReader reads CSV records and numbers them as a spreadsheet does: an
@@ -41,7 +42,7 @@ func (r *recordReader) next() (number int, cells []string, err error) {
 	breaks := 0
 	for i, cell := range cells {
 		breaks += strings.Count(cell, "\n")
-		cells[i] = unguard(strings.TrimSpace(cell))
+		cells[i] = unguard(strings.TrimFunc(cell, isPadding))
 	}
 	r.breaksInCells += breaks
 	if breaks > 0 {
@@ -53,6 +54,9 @@ func (r *recordReader) next() (number int, cells []string, err error) {
 	}
 	return number, cells, nil
 }
+
+// isPadding includes the NULs of fixed-width exports.
+func isPadding(r rune) bool { return r == 0 || unicode.IsSpace(r) }
 
 // unguard removes the marks that keep a cell as text: ="0101" and '0101.
 func unguard(cell string) string {
