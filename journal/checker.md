@@ -48,6 +48,7 @@ That took some aim: a fade of 1.5 s that began 1 to 2 s after the storm caught i
 | A refusal with nobody left to ask? | In 7 of those 17, all the origin's peers were in crash loops. P8 then forbids any definite answer | Excused, and counted |
 | A survivor whose every pointer died? | P8's words cover it, since a third of the fleet could reach it. But nobody knows its address | Excused for 30 s, for that gateway only. It used to excuse the fleet |
 | A join that is withdrawn? | It used to end P8's cover, so a gateway could pass by giving up | The cover lasts until the gateway stops |
+| Must each side of a gap have a witness? | That was how the first core earned not-found, and no promise. It flagged a former neighbor that rightly denied a gateway beyond the end of a partitioned line | A witness, or 1.5 s of silence, or a goodbye. That is looser after 1.5 s, and for ids that no gateway has, where not-found is true anyway. For the living it is stricter: denying a paused or partitioned gateway used to pass whenever there were witnesses |
 | What is a loop? | The record has no paths, and n hops can never be reached where lookups stop at 24. Over 16 hops is nearly three times the most that a stable fleet takes, but a sorted line takes 23 with no loop | Over 16, unless the overlay is being rebuilt and as many gateways lie between the ends. A loop that is cut short shows only as a refusal |
 
 ## The measure

@@ -168,6 +168,10 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 		h.on(10*sec, scenario.OpStop, allBut(0)...)
 		h.settle(15*sec, []int{0})
 	}
+	lastGoes := func(h *history, clean bool) {
+		h.fault(scenario.Fault{At: 10 * sec, Op: scenario.OpStop, ID: id(31), Clean: clean})
+		h.settle(15*sec, allBut(31))
+	}
 	pause := func(h *history) {
 		h.on(10*sec, scenario.OpPause, 5)
 		h.settle(15*sec, allBut(5))
@@ -201,9 +205,25 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 		{"from the last survivor, for its own end of the line", "", func(h *history) { lastSurvivor(h); h.lookup(11*sec, 0, -1, notFound) }},
 		{"across a partition that has only just begun", "P8", func(h *history) {
 			h.west(10*sec, scenario.OpPartition)
-			h.lookup(11*sec, 0, 99, notFound)
+			h.lookup(11*sec, 0, 31, notFound)
 			h.west(13*sec, scenario.OpHeal)
 		}},
+		{"across a partition, after a verdict's silence", "", func(h *history) {
+			h.split()
+			h.lookup(12*sec, 20, 5, notFound)
+			h.lookup(12*sec, 0, 99, notFound)
+			h.settle(55*sec, allBut())
+		}},
+		{"with witnesses, across a partition that may yet be a fade", "P8", func(h *history) {
+			h.fault(scenario.Fault{At: 10 * sec, Op: scenario.OpPartition, Group: h.group([]int{5, 6})})
+			h.lookup(11*sec, 20, 5, notFound)
+			h.settle(15*sec, allBut(5, 6), []int{5, 6})
+		}},
+		{"in a pause that may yet be a fade", "P8", func(h *history) { pause(h); h.feeder(11*sec, h.complete(4, 6, 7)) }},
+		{"in a longer pause", "", func(h *history) { pause(h); h.feeder(12*sec, h.complete(4, 6, 7)) }},
+		{"the last of the line has only just died", "P8", func(h *history) { lastGoes(h, false); h.lookup(11*sec, 0, 31, notFound) }},
+		{"the last of the line said goodbye", "", func(h *history) { lastGoes(h, true); h.lookup(11*sec, 0, 31, notFound) }},
+		{"from the last survivor, however long the silence", "P8", func(h *history) { lastSurvivor(h); h.lookup(14*sec, 0, 9, notFound) }},
 		{"from a gateway that has not joined", "P8", func(h *history) {
 			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})
 			h.lookup(2*sec, 5, 99, notFound)

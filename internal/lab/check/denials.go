@@ -30,7 +30,14 @@ func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *fi
 // a join excuses nothing, or else a gateway could escape P8 by giving up.
 func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, target int32) (promise string) {
 	l, during := &c.lives[target], f.during(a)
-	if !l.awake.cover(during) || !l.counted.cover(during) || c.partitioned(f.origin, target, during) {
+	if !l.awake.cover(during) || c.partitioned(f.origin, target, during) {
+		if !l.acknowledged.cover(during) || !c.deniedTooSoon(f.origin, target, during, c.links.Stretch(r.Request)) {
+			return ""
+		}
+		f.denied = true
+		return "P8"
+	}
+	if !l.counted.cover(during) {
 		return ""
 	}
 	stretch := c.links.Stretch(r.Request)

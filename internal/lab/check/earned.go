@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -26,12 +27,46 @@ func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span) (
 		return "by a gateway that had not joined"
 	case !l.neighbored[below].touch(during) && !l.neighbored[above].touch(during):
 		return "by a gateway with no neighbor"
-	case !j.hasWitness(below, origin, target, during):
-		return "with no gateway below it to vouch for the gap"
-	case !j.hasWitness(above, origin, target, during):
-		return "with no gateway above it to vouch for the gap"
+	case j.hasWitness(below, origin, target, during) && j.hasWitness(above, origin, target, during):
+		return ""
+	case j.surelyAlone(origin, during):
+		return "by a gateway that could not tell the others' outage from its own"
+	case j.heardLately(origin, target, during):
+		return "with nobody left on one side of it to vouch, and too soon for a verdict on the silence"
 	}
 	return ""
+}
+
+func (c *checker) surelyAlone(origin int32, during span) bool {
+	for other := range int32(len(c.ids)) {
+		if other != origin && c.lives[other].mayHaveRun(during) && !c.surelyParted(origin, other, during) {
+			return false
+		}
+	}
+	return true
+}
+
+// beforeFade is a request's time up to a fade's length before its answer. Silence that began
+// later may yet turn out to be a fade, so no verdict can rest on it.
+func beforeFade(during span) span {
+	return span{min(during.from, during.to-longestFade), during.to - longestFade}
+}
+
+// heardLately reports whether a target had been silent for less than a fade, and had said no goodbye.
+func (c *checker) heardLately(origin int32, id skipplus.ID, during span) bool {
+	target, inFleet := c.places[id]
+	l, before := &c.lives[target], beforeFade(during)
+	return inFleet && l.findable(before) && c.reachable(origin, target, before) && !l.goodbyes.touch(span{before.to, during.to})
+}
+
+// deniedTooSoon reports whether a target that lives on, paused or across a partition, was denied before that could be told from a fade.
+func (c *checker) deniedTooSoon(origin, target int32, during span, stretch scenario.Stretch) bool {
+	l, before := &c.lives[target], beforeFade(during)
+	since := span{before.from, during.to}
+	if !l.findable(before) || !l.acknowledged.cover(since) || !l.watched.cover(since) || c.partitioned(origin, target, before) {
+		return false
+	}
+	return !l.shaken.touch(since) && c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, since, stretch)
 }
 
 // hasWitness reports whether anyone could have given the origin fresh word of one side of the

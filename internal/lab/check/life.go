@@ -22,6 +22,8 @@ type life struct {
 	acknowledged spans
 	// counted adds those at which it has had time enough to join.
 	counted spans
+	// goodbyes holds its clean stops.
+	goodbyes spans
 	trouble
 	// neighbored holds the times at which it had a stable neighbor below its id, and above.
 	neighbored [2]spans
@@ -118,6 +120,9 @@ func (b *biographer) apply(f fault) {
 		b.slot = f.Slot
 		b.start(f.seen.from, f.span)
 	case f.Op == scenario.OpStop:
+		if f.Clean {
+			b.goodbyes.add(f.span)
+		}
 		b.stop(f.span)
 	case !b.running:
 	case f.Op == scenario.OpPause && !b.paused:
