@@ -50,6 +50,14 @@ const (
 	WarnDuplicateID WarningCode = "duplicate_id"
 	// WarnUnreachableAddress: peers hear this gateway but cannot reach its advertised address.
 	WarnUnreachableAddress WarningCode = "unreachable_address"
+	// WarnRelayed: Peer and this gateway reach each other only through a third.
+	WarnRelayed WarningCode = "relayed"
+	// WarnLinkOutage: all neighbors fell silent together, and have come back.
+	WarnLinkOutage WarningCode = "link_outage"
+	// WarnSlowLink: even the quickest round trip takes a second.
+	WarnSlowLink WarningCode = "slow_link"
+	// WarnLossyLink: over a third of the probes of living neighbors go unanswered.
+	WarnLossyLink WarningCode = "lossy_link"
 	// WarnOverBudget: requests were shed lately.
 	WarnOverBudget WarningCode = "over_budget"
 	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.

@@ -1,8 +1,6 @@
 package contact
 
 import (
-	"math"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -99,7 +97,10 @@ func (c *Contacts) contact(l *lead, share pacer.Share) {
 	}
 	c.port.Begin()
 	c.port.Put(&m)
-	c.detector.PutAlarm(nil)
+	c.detector.Put(c.detector.Alarm())
+	if tries := l.challenge.Tries; l.challenged() && tries > base.BriefTries && tries%2 == 0 {
+		c.port.Via(c.detector.RelayFor(l.Pointer, c.unlikely(l))) // the direct way may be blocked
+	}
 	if l.owedReply || l.challenge.Tries == 1 {
 		if referrals := c.table.ReferralsFor(l.ID, l.bits, c.detector.Unheard); len(referrals) > 0 {
 			c.port.Put(&wire.Refer{Pointers: wire.Fitting(referrals, c.port.Room()-wire.MaxFrameBytes-1)})
@@ -177,7 +178,7 @@ func (c *Contacts) dropSilentLeads() {
 
 // reconsiderRival challenges a proved lead again once the neighbor with its id has gone quiet.
 func (c *Contacts) reconsiderRival(l *lead) {
-	if n := c.table.Neighbors.Find(l.ID); n == nil || n.Doubted || l.dueAt <= c.self.Now {
+	if n := c.table.Neighbors.Find(l.ID); n == nil || n.Doubted() || l.dueAt <= c.self.Now {
 		l.proved, l.dueAt, c.leads.changed = false, c.self.Now, true
 	}
 	c.self.RepairBy(l.dueAt)
@@ -185,14 +186,5 @@ func (c *Contacts) reconsiderRival(l *lead) {
 
 // NewSync returns a Sync with what every receiver is told about this gateway.
 func (c *Contacts) NewSync(echo uint32) wire.Sync {
-	return wire.Sync{Echo: echo, Joined: c.self.Joined, Settled: c.hooks.Settled(), Flooded: c.pacer.Flooded(), Slack: c.slack()}
-}
-
-// slack is how much longer than on the default settings repair's half of the budget takes to answer all neighbors once.
-func (c *Contacts) slack() uint8 {
-	takes := func(round base.Time, budget int) base.Time {
-		return round + round*base.Time(2*(len(c.table.Neighbors)+base.MinBudget))/base.Time(budget)
-	}
-	longer := takes(c.self.Round, c.self.Budget) - takes(base.DefaultRound, base.DefaultBudget)
-	return uint8(min(max(longer/wire.SlackUnit, 0), math.MaxUint8))
+	return wire.Sync{Echo: echo, Joined: c.self.Joined, Settled: c.hooks.Settled(), Flooded: c.pacer.Flooded(), Slack: c.detector.Slack()}
 }

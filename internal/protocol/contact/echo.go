@@ -14,14 +14,14 @@ import (
 // OnEcho finds the challenge that a Sync answers, and reports whether it proves the sender's address.
 func (c *Contacts) OnEcho(from *session.Sender, m *wire.Sync) bool {
 	if n := c.table.Neighbors.At(from.Pointer); n != nil && n.Challenge.Matches(m.Echo) {
-		c.detector.Confirm(n, m.Echo)
+		c.detector.Confirm(n, m, from.Via.IsValid())
 		if i := slices.IndexFunc(c.leads.entries, func(l *lead) bool { return l.ID == n.ID && l.proved }); i >= 0 {
 			c.foundTwins(n, c.leads.entries[i])
 		}
 		return true
 	}
 	if l := c.leads.find(from.Pointer); l != nil && l.challenge.Matches(m.Echo) {
-		c.prove(from, m.Joined, l.standing, c.detector.Close(&l.challenge, m.Echo, m.Slack > 0))
+		c.prove(from, m.Joined, l.standing, c.detector.Close(&l.challenge, m, from.Via.IsValid()))
 		return true
 	}
 	asked, standing, ok := c.withdrawChallenge(from, m.Echo)
@@ -67,7 +67,7 @@ func (c *Contacts) prove(from *session.Sender, joined bool, standing standing, r
 	case old.Address == from.Address:
 		c.leads.remove(from.Pointer)
 		return
-	case old.Boot == from.Boot && old.Confirmed || old.Doubted:
+	case old.Boot == from.Boot && old.Confirmed || old.Doubted():
 		c.table.Remove(old, overlay.Moved)
 	default:
 		// A restart elsewhere, or a twin: whether the old address still answers will tell.

@@ -16,13 +16,13 @@ func (c *Contacts) KeepLink(n *overlay.Neighbor, why overlay.Removal) {
 	case overlay.Displaced:
 		// It is told, along with who took its place.
 		l := c.insertLead(n.Pointer, held)
-		l.echo, l.owedReply, l.alive = n.Echo, n.Mutual() || n.Echo != 0, n.Confirmed && !n.Doubted
+		l.echo, l.owedReply, l.alive = n.Echo, n.Mutual() || n.Echo != 0, n.Confirmed && !n.Doubted()
 	case overlay.Unproved:
 		c.insertLead(n.Pointer, held).challenge = n.Challenge
 		c.leads.rescanAt = c.self.Now
 	case overlay.Yielded:
 		c.insertLead(n.Pointer, held)
-	case overlay.Silent, overlay.Departed, overlay.Moved:
+	case overlay.Silent, overlay.Abandoned, overlay.Departed, overlay.Moved:
 		// Whoever has the address now may be known to nobody else.
 		c.Knocks.lose(n.Pointer)
 	case overlay.Misnamed, overlay.Erased:

@@ -90,6 +90,9 @@ func (ks *Knocks) knock(k *knock, longest base.Time, share pacer.Share) {
 	m.Nonce, m.At, m.Knock = k.nonce, k.Address, true
 	ks.port.Begin()
 	ks.port.Put(&m)
+	if k.lostAt != 0 && ks.self.Now-k.lostAt < base.SweepEvery && !k.hub && ks.self.Random.IntN(3) == 0 {
+		ks.port.Via(ks.detector.RelayFor(k.Pointer, false)) // the direct way may be blocked
+	}
 	ks.pacer.Send(k.Address, share)
 }
 

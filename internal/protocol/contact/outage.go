@@ -34,7 +34,7 @@ func (c *Contacts) findOutage() {
 func (c *Contacts) outageEnd(side base.Side, bound skipplus.ID) skipplus.ID {
 	end := c.self.ID
 	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
-		if !n.Doubted {
+		if !n.Doubted() {
 			bound = n.ID
 			break
 		}

@@ -1,32 +1,25 @@
 package detector
 
 import (
-	"math"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Audit pulls every timer back into its range.
 func (d *Detector) Audit() {
-	for _, past := range []*base.Time{&d.lastAlarm, &d.echoAt} {
+	for _, past := range []*base.Time{&d.lastAlarm, &d.controlledAt, &d.calledAt, &d.refutedAt, &d.accusedAt} {
 		*past = min(*past, d.self.Now)
 	}
 	for _, soon := range []*base.Time{&d.alarmingUntil, &d.catchUpUntil, &d.excuseAt, &d.disprovedUntil} {
 		*soon = min(*soon, d.self.Now+base.MinSilence)
 	}
+	d.link.Audit(d.self.Now)
+	d.doubtingUntil = min(d.doubtingUntil, d.self.Now+base.MaxPatience)
 	for _, n := range d.table.Neighbors {
-		n.Challenge.Audit(d.self.Now)
-		if !pacer.Plausible(n.RoundTrip) {
-			n.RoundTrip = 0
+		if n.Doubted() {
+			d.doubtingUntil = max(d.doubtingUntil, d.self.Now+base.MinSilence)
 		}
-		if n.Slack < 0 || n.Slack > math.MaxUint8*wire.SlackUnit {
-			n.Slack = 0
-		}
-		n.HeardAt, n.FloodedAt = min(n.HeardAt, d.self.Now), min(n.FloodedAt, d.self.Now)
-		n.ProbeAt = min(n.ProbeAt, n.HeardAt+2*base.SweepEvery)
+		n.Audit(d.self.Now)
 		if !n.InOrder() || n.Challenge.Open() || !d.table.ToldView(n) {
 			n.ProbeAt = min(n.ProbeAt, d.self.Now+max(base.AdjacentEvery, d.pacer.Timeout(n.EchoTakes())))
 		}

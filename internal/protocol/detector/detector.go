@@ -1,11 +1,12 @@
-// Package detector decides when to probe each neighbor, and turns silence into
-// suspicion, alarms and verdicts. It owns each neighbor's overlay.Watch.
+// Package detector decides when to probe each neighbor, has other gateways try those that stay silent,
+// and carries out what package peer concludes. It owns each neighbor's peer.Watch.
 package detector
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -17,13 +18,21 @@ type Detector struct {
 	pacer *pacer.Pacer
 	table *overlay.Table
 
+	link peer.OwnLink
+	// dark: several neighbors fell silent, and nobody has answered since.
+	dark bool
+	// toldDelay is the delay of that link which all neighbors were last probed with.
+	toldDelay base.Time
+	// When a neighbor was last probed to prove the link, others were last called, and this gateway last answered a suspicion.
+	controlledAt, calledAt, refutedAt base.Time
+	// accusedAt is when it last learned that it is suspected.
+	accusedAt base.Time
+
 	// alarmAt is when all neighbors are next to be probed; lastAlarm, when they last were.
 	alarmAt, lastAlarm base.Time
 	// alarmingUntil: this gateway asks its neighbors to do the same, and those up to reach hops away.
 	alarmingUntil base.Time
 	reach         uint8
-	// echoAt is when the latest challenge that was answered began: a time at which this gateway's own link worked.
-	echoAt base.Time
 	// After a late wake-up, echoes may lie unread until catchUpUntil.
 	catchUpUntil base.Time
 	// excuseAt is when the neighbors may next be told of a flood.
@@ -38,7 +47,23 @@ type Detector struct {
 // New returns a detector that suspects nobody.
 func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.Table) Detector {
 	return Detector{
-		self: self, port: port, pacer: link, table: table,
-		alarmAt: base.Never, lastAlarm: base.LongAgo, echoAt: self.Now, alarmingUntil: self.Now, catchUpUntil: self.Now,
+		self: self, port: port, pacer: link, table: table, link: peer.NewOwnLink(self.Now),
+		controlledAt: base.LongAgo, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo,
+		alarmAt: base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
 	}
+}
+
+func (d *Detector) conditions() peer.Conditions {
+	c := peer.Conditions{
+		Now: d.self.Now, Link: &d.link, Loss: d.pacer.Loss(), Usual: d.pacer.Timeout(0),
+		Flooded: d.pacer.Flooded(), Storm: d.self.Now < d.alarmingUntil && d.reach > 0,
+	}
+	if d.Doubting() {
+		for _, n := range d.table.Neighbors {
+			if n.Doubted() {
+				c.Suspects++
+			}
+		}
+	}
+	return c
 }

@@ -8,6 +8,9 @@ import (
 // Scramble sets the detector's own state to junk. The table scrambles each neighbor's Watch.
 func (d *Detector) Scramble(s base.Scrambler) {
 	d.alarmAt, d.lastAlarm, d.alarmingUntil, d.reach = s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
-	d.echoAt, d.catchUpUntil, d.excuseAt, d.doubtingUntil = s.Time(), s.Time(), s.Time(), s.Time()
+	d.catchUpUntil, d.excuseAt, d.doubtingUntil = s.Time(), s.Time(), s.Time()
+	d.link.Scramble(s)
+	d.dark, d.toldDelay = s.Flag(), s.Time()
+	d.controlledAt, d.calledAt, d.refutedAt, d.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()
 }

@@ -4,8 +4,8 @@ import "time"
 
 // These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
 const (
-	// floodedPatience times that is granted to a neighbor that keeps saying that its link is full.
-	floodedPatience = 4
+	// floodedPatience is how long a neighbor that keeps saying that its link is full may leave tries unanswered.
+	floodedPatience = time.Minute
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.
@@ -13,6 +13,20 @@ const (
 	// maxReach is how many hops an alarm travels on the word of one gateway.
 	maxReach    = 2
 	maxSuspects = 24
-	// promisedRoundTrip is the longest on which the promises hold.
-	promisedRoundTrip = 3 * time.Second
+
+	// leastControlGap is the time between the probes that prove a fast link of one's own.
+	leastControlGap = 120 * time.Millisecond
+	// Two helpers are called about a suspect at a time, at most every callEvery: loneCalls times, or
+	// stormCalls times among other suspects, and half as often if another witness is calling too.
+	callEvery             = 300 * time.Millisecond
+	loneCalls, stormCalls = 4, 2
+	// outerNeighbors on each side count as far off.
+	outerNeighbors = 4
+	// fewWitnesses are told of a suspect that others tell of too.
+	fewWitnesses = 2
+
+	// A link's own round trip is stated to peers from notableDelay, and warned of from slowLink.
+	notableDelay, slowLink = 400 * time.Millisecond, time.Second
+	// lossyLink is the share of unanswered tries that is warned of.
+	lossyLink = 0.35
 )

@@ -3,74 +3,137 @@ package detector
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// ownLinkWorked reports whether anybody has echoed a challenge that began after this suspect's.
-func (d *Detector) ownLinkWorked(n *overlay.Neighbor) bool {
-	return d.LinkWorkedSince(n.Challenge.FirstAt)
+// VerdictTries is how many tries a living peer all but never fails, at the loss that this gateway sees.
+func (d *Detector) VerdictTries() uint8 { return peer.VerdictTries(d.pacer.Loss()) }
+
+// VerdictAt returns when a neighbor will be found dead if it stays silent, or never if it is not being tried.
+func (d *Detector) VerdictAt(n *overlay.Neighbor) base.Time {
+	if !n.Challenge.Open() {
+		return base.Never
+	}
+	c := d.conditions()
+	return max(n.VerdictAt(&c), d.self.Now)
 }
 
-// silenceExcused reports whether a full link, at either end, may be why a suspect does not answer.
-func (d *Detector) silenceExcused(n *overlay.Neighbor) bool {
-	// A link can be full and drop nothing, as the others' echoes then show. A hub says that it is full only to those that it holds.
-	dropping := d.pacer.Flooded() && (d.pacer.Overflowing() || d.self.Now-d.echoAt > base.MinSilence/2)
-	return dropping || d.self.Now-n.FloodedAt < 2*base.MinSilence || !n.Mutual() && n.FloodedAt == n.HeardAt
-}
+// Doubting reports whether there may be suspects.
+func (d *Detector) Doubting() bool { return d.self.Now < d.doubtingUntil }
 
-// likelyBusy reports whether a suspect was last seen in the thick of a repair: the edge was new, or it was joining on a slow link.
-func likelyBusy(n *overlay.Neighbor) bool {
-	began := n.Challenge.FirstAt
-	return (began-n.AddedAt).Abs() < base.MinSilence || n.Joining && n.RoundTrip > pacer.FullQueue && began-n.HeardAt < base.MinSilence
-}
-
-// isDead counts only the silence that this gateway was awake to hear.
-func (d *Detector) isDead(n *overlay.Neighbor) bool {
-	silence := d.self.Now - n.Challenge.FirstAt
-	if n.FloodedAt == n.HeardAt {
-		// One whose link drops nine probes in ten can miss them all, and still say why.
-		silence = max(min(silence, d.self.Now-n.HeardAt), silence/floodedPatience)
+// Judge turns silence into suspicion, and long silence into a verdict.
+func (d *Detector) Judge() {
+	d.link.ForgetJunk(d.self.Now)
+	d.soundAlarm()
+	for _, side := range base.BothSides {
+		if n := d.table.Adjacent(side); n != nil {
+			n.ProbeAt = min(n.ProbeAt, d.self.Now+max(base.AdjacentEvery, n.Slack)+d.pacer.Timeout(n.EchoTakes()))
+		}
 	}
-	needed := max(base.MinSilence, 6*d.pacer.RoundTrip()+2*d.pacer.Timeout(0), base.MinSilence/2+2*n.RoundTrip)
-	if !d.ownLinkWorked(n) || likelyBusy(n) {
-		needed *= 2
-	}
-	if n.RoundTrip == 0 {
-		needed = max(needed, base.MinSilence/2+promisedRoundTrip)
-	}
-	if d.silenceExcused(n) || d.self.Now < d.catchUpUntil {
-		needed = base.MaxPatience
-	}
-	return silence >= min(needed+n.Challenge.Deaf, base.MaxPatience)+n.Slack && n.Challenge.Tries >= d.VerdictTries()
-}
-
-// seemsDead asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.
-func (d *Detector) seemsDead(n *overlay.Neighbor) bool {
-	if !n.Doubted || n.PresumedDead || !n.Challenge.Open() || !d.ownLinkWorked(n) || d.silenceExcused(n) {
-		return false
-	}
-	if d.pacer.Lossy() || d.self.Now-n.Challenge.FirstAt < 2*d.pacer.Timeout(n.EchoTakes()) {
-		return false
-	}
-	return d.self.Now < d.alarmingUntil && d.reach > 0 || n.Challenge.Tries > 2*d.doubtTries()
-}
-
-// AllowForDeafness keeps a late wake-up from counting as the neighbors' silence.
-func (d *Detector) AllowForDeafness(late base.Time) {
-	d.catchUpUntil = d.self.Now + d.self.Round/2
+	c := d.conditions()
+	var gone []*overlay.Neighbor
 	for _, n := range d.table.Neighbors {
-		if n.Challenge.Open() {
-			n.Challenge.Deaf += late
+		if n.Challenge.Open() && d.judge(n, &c) {
+			gone = append(gone, n)
+		}
+	}
+	for _, n := range gone {
+		d.remove(n)
+	}
+	if c.Suspects > 0 {
+		d.inquire(&c)
+	}
+}
+
+// judge moves one neighbor on, and reports whether it must leave the stable set.
+func (d *Detector) judge(n *overlay.Neighbor, c *peer.Conditions) (gone bool) {
+	for {
+		event, next := n.Judge(c)
+		switch {
+		case event == peer.Nothing:
+			d.self.RepairBy(next)
+			return false
+		case event == peer.Missed && n.Unproved():
+			return true
+		case event == peer.Missed:
+			d.doubt(n, c)
+		case event == peer.Lingered:
+			d.table.PresumeDead(n)
+		case d.self.Now < d.catchUpUntil:
+			d.self.RepairBy(d.catchUpUntil)
+			return false
+		default:
+			d.table.PresumeDead(n)
+			n.Apply(event)
+			return true
 		}
 	}
 }
 
-// UnconfirmAll has every neighbor prove itself again, after a stall.
-func (d *Detector) UnconfirmAll() {
-	for _, n := range d.table.Neighbors {
-		n.Challenge, n.Confirmed, n.Doubted, n.ProbeAt = base.Challenge{}, false, false, d.self.Now
+func (d *Detector) remove(n *overlay.Neighbor) {
+	why := overlay.Silent
+	switch n.State {
+	case peer.Dead:
+	case peer.Abandoned:
+		why = overlay.Abandoned
+	default:
+		// One that has never been heard is junk, most likely. It is tried further, but displaces nobody meanwhile.
+		d.table.Remove(n, overlay.Unproved)
+		d.RaiseAlarm()
+		return
+	}
+	d.self.Counters.Evictions++
+	d.self.Notice(base.Event{Kind: base.EventPeerLost, Peer: n.Pointer})
+	d.table.Remove(n, why)
+}
+
+// doubt makes a neighbor a suspect. Failures come in groups, so all the others are probed, and told.
+func (d *Detector) doubt(n *overlay.Neighbor, c *peer.Conditions) {
+	n.Apply(peer.Missed)
+	n.HeardCounter, d.doubtingUntil = n.Counter, d.self.Now+base.MaxPatience
+	worked := d.link.WorkedAfter(n.Challenge.FirstAt)
+	if c.Suspects++; c.Suspects >= stormSuspects && worked && !c.Flooded {
+		d.spreadAlarm(maxReach, 4*c.Usual)
+	} else if c.Suspects > 1 {
+		d.spreadAlarm(1, 4*c.Usual)
+	}
+	if !worked {
+		d.port.UnpinAddress()
+		d.dark = d.dark || c.Suspects >= stormSuspects && c.Suspects == len(d.table.Neighbors)
+	}
+	d.port.Retest(n.Address)
+	d.table.Shun(n.ID)
+	if n.Challenge.FirstAt > d.lastAlarm+alarmEvery/4 {
+		d.RaiseAlarm()
+	}
+	for _, other := range d.table.Neighbors {
+		other.TellAt = min(other.TellAt, d.self.Now+base.DefaultRound)
 	}
 }
 
-// LinkWorkedSince reports whether anybody has echoed a challenge that began after this time.
-func (d *Detector) LinkWorkedSince(at base.Time) bool { return d.echoAt > at }
+// HeardFrom notes any fresh datagram from a suspect.
+func (d *Detector) HeardFrom(from *session.Sender) {
+	if !d.Doubting() {
+		return
+	}
+	if n := d.table.Neighbors.At(from.Pointer); n != nil && n.Doubted() && from.Boot == n.Boot && from.Counter > n.HeardCounter {
+		n.HeardCounter = from.Counter
+		n.Heard(d.self.Now, base.MaxPatience)
+	}
+}
+
+// OnSync takes in what a neighbor's newest Sync says about its silences.
+func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
+	n.HeardAt, n.Slack = d.self.Now, base.Time(m.Slack)*wire.SlackUnit
+	switch {
+	case m.Flooded && !m.Neighbor:
+		// A hub goes on saying that its link is full only to those that it holds.
+		n.Heard(d.self.Now+base.MaxPatience-base.MinSilence, floodedPatience)
+	case m.Flooded:
+		n.Heard(d.self.Now+base.MinSilence, floodedPatience)
+	case !n.Challenge.Open():
+		n.Unexcuse(d.self.Now)
+	}
+}

@@ -2,10 +2,10 @@ package exchange
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -36,8 +36,11 @@ func (e *Exchange) routineAt(n *overlay.Neighbor) base.Time {
 // SendEchoes answers the neighbors that have asked.
 func (e *Exchange) SendEchoes(share pacer.Share) { e.syncNeighbors(share, answerAt) }
 
-// SendProbes challenges the neighbors that are due.
+// SendProbes challenges the neighbors that are due, first those that a verdict waits for.
 func (e *Exchange) SendProbes(share pacer.Share) {
+	if e.detector.Doubting() {
+		e.syncNeighbors(share, detector.UrgentAt)
+	}
 	e.syncNeighbors(share, func(n *overlay.Neighbor) base.Time { return n.ProbeAt })
 }
 
@@ -73,9 +76,9 @@ func (e *Exchange) EchoUnpaced() {
 func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	m := e.contacts.NewSync(n.Echo)
 	m.Neighbor, m.Wanted = true, true
-	var suspects []skipplus.ID
-	if !n.Doubted && share != pacer.Echoes {
-		suspects = e.detector.Suspects()
+	suspicions := e.detector.Alarm()
+	if !n.Doubted() && share != pacer.Echoes {
+		suspicions = e.detector.Suspicions()
 	}
 	e.port.Begin()
 
@@ -83,13 +86,12 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	fresh := !n.Challenge.Open() && share != pacer.Echoes
 	ask := n.ProbeAt <= e.self.Now && share != pacer.Echoes
 	if fresh && n.Welcome() && !e.table.ToldView(n) {
-		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*len(suspects))
+		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*(len(suspicions.IDs)+len(suspicions.Unsure)))
 		ask = true
 	}
 	n.StateViews(&m)
 	if ask {
-		m.Nonce = e.self.Try(&n.Challenge)
-		n.ProbeAt = e.self.Now + e.detector.TryGap(n)
+		e.detector.Try(n, &m)
 	}
 	if fresh {
 		n.TellAt = base.Never
@@ -99,7 +101,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 
 	e.port.Put(&m)
 	e.hooks.Accompany(n)
-	e.detector.PutAlarm(suspects)
+	e.detector.Put(suspicions)
 	e.pacer.Send(n.Address, share)
 }
 
@@ -139,7 +141,9 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 			n.Lag = pacer.LagMeter{} // another run, with another clock
 		}
 		n.Boot, n.Counter = from.Boot, from.Counter
-		e.onNeighborSync(n, m, echoed)
+		if e.onNeighborSync(n, m, echoed); m.Suspected || m.Nonce&base.TryMask >= base.BriefTries {
+			e.detector.OnAccused(n)
+		}
 		return n
 	}
 	// Overtaken by a newer Sync, which knew better. But this one may have carried news.
@@ -152,11 +156,7 @@ const reorderReach = 1 << 10
 
 // onNeighborSync takes in a neighbor's newest word.
 func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
-	n.HeardAt = e.self.Now
-	n.Slack = base.Time(m.Slack) * wire.SlackUnit
-	if m.Flooded {
-		n.FloodedAt = e.self.Now
-	}
+	e.detector.OnSync(n, m)
 	if m.Neighbor && e.pacer.MeasureLag(&n.Lag, n.ID, n.RoundTrip, m, echoed) {
 		e.detector.NoteFlood()
 	}

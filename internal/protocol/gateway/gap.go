@@ -48,7 +48,7 @@ func (g *Gateway) viewsCurrent() bool {
 // is only being sent again after a loss is no such sign, and restarts no hold-down.
 func (g *Gateway) disturbed() bool {
 	return len(g.table.Neighbors) == 0 ||
-		slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Confirmed || !n.Mutual() || n.Doubted }) ||
+		slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Confirmed || !n.Mutual() || n.Doubted() }) ||
 		g.contacts.Unsettled()
 }
 

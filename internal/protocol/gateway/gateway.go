@@ -140,6 +140,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.contacts.Contact(share)
 	g.contacts.Courier.HandOff(share)
 	g.exchange.SendNews(share)
+	g.detector.TestPaths(share)
 	g.contacts.ChallengeUnlikely(share)
 	g.contacts.Knocks.Knock(share)
 	if g.pacer.Waiting(pacer.Chores) > 0 {

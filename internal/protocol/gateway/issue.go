@@ -66,7 +66,7 @@ func (g *Gateway) issueShield(s *shield, life Time) {
 func (g *Gateway) gapOn(side base.Side) skipplus.Range {
 	end := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[side]
 	for n := range g.table.Neighbors.Outward(g.self.ID, side) {
-		if !n.Doubted {
+		if !n.Doubted() {
 			end = n.ID - skipplus.ID(side.Step())
 			break
 		}
@@ -88,7 +88,7 @@ func spans(outer, inner skipplus.Range) bool {
 // vouches reports whether the claim on one side reaches the adjacent neighbor, and that one answers.
 func (g *Gateway) vouches(side base.Side) bool {
 	if n := g.table.Adjacent(side); n != nil {
-		return !n.Doubted && g.gaps.claims[side] == wire.BoundAt(n.ID)
+		return !n.Doubted() && g.gaps.claims[side] == wire.BoundAt(n.ID)
 	}
 	return g.gaps.claims[side].Kind == wire.BoundEnd
 }

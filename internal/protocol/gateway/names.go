@@ -41,6 +41,10 @@ const (
 	WarnOtherVersion       = base.WarnOtherVersion
 	WarnDuplicateID        = base.WarnDuplicateID
 	WarnUnreachableAddress = base.WarnUnreachableAddress
+	WarnRelayed            = base.WarnRelayed
+	WarnLinkOutage         = base.WarnLinkOutage
+	WarnSlowLink           = base.WarnSlowLink
+	WarnLossyLink          = base.WarnLossyLink
 	WarnOverBudget         = base.WarnOverBudget
 	WarnHighDegree         = base.WarnHighDegree
 )

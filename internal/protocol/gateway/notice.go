@@ -66,7 +66,7 @@ func (g *Gateway) tell(neighbors []*overlay.Neighbor, m *wire.Shield, news bool)
 		lane = pacer.Notices
 	}
 	for _, n := range neighbors {
-		if !n.Doubted && n.ID != m.Subject {
+		if !n.Doubted() && n.ID != m.Subject {
 			g.pacer.Post(lane, n.Address, m)
 		}
 	}

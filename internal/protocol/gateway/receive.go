@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
@@ -16,18 +17,46 @@ func (g *Gateway) Receive(now Time, source netip.AddrPort, datagram []byte) {
 		g.detector.NoteFlood()
 	}
 	from, err := g.port.Open(source, datagram)
+	if err == nil {
+		err = g.read(&from)
+	}
+	if err != nil && g.port.Reject(from.Source, len(datagram), err) && g.pacer.Admits(pacer.Lookups) {
+		g.port.BeginProtest()
+		g.pacer.Send(from.Source, pacer.Lookups)
+	}
+}
+
+// read takes in the messages of the datagram that is open.
+func (g *Gateway) read(from *session.Sender) (err error) {
 	var synced *overlay.Neighbor
 	for err == nil && g.port.HasNext() && !g.farewell.begun {
 		var message wire.Message
-		if message, err = g.port.Next(&from); message != nil && (!g.contacts.Twin.Yielded() || from.ID == g.self.ID) && !g.dispatchLookup(&from, message) {
-			synced = g.dispatchRepair(&from, synced, message)
+		if message, err = g.port.Next(from); message != nil && (!g.contacts.Twin.Yielded() || from.ID == g.self.ID) && !g.dispatchLookup(from, message) {
+			synced = g.dispatchRepair(from, synced, message)
 		}
 	}
 	if err == nil {
-		g.detector.HeardFrom(&from)
-	} else if g.port.Reject(from.Source, len(datagram), err) && g.pacer.Admits(pacer.Lookups) {
-		g.port.BeginProtest()
-		g.pacer.Send(from.Source, pacer.Lookups)
+		g.detector.HeardFrom(from)
+	}
+	return err
+}
+
+// onRelay takes in messages that come through a relay, or is that relay.
+func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
+	if !m.To.IsValid() {
+		g.port.Unwrap(from, m, func(origin session.Sender) {
+			if g.read(&origin) != nil {
+				g.self.Counters.Malformed++
+			}
+		})
+		return
+	}
+	lane := pacer.Queries
+	if m.Repair {
+		lane = pacer.Chores
+	}
+	if next, ok := g.port.PassOn(from, m); ok {
+		g.pacer.Post(lane, next, m)
 	}
 }
 
@@ -60,10 +89,18 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 	case *wire.Refer:
 		g.contacts.OnRefer(m)
 	case *wire.Suspect:
-		for _, id := range m.IDs {
+		for _, id := range slices.Concat(m.IDs, m.Unsure) {
 			g.contacts.Discredit(id)
 		}
 		g.detector.OnSuspect(m)
+	case *wire.Seek:
+		g.detector.OnSeek(from, m)
+	case *wire.Sought:
+		g.detector.OnSought(from, m)
+	case *wire.Relay:
+		g.onRelay(from, m)
+	case *wire.Direct:
+		g.port.OnDirect(from, m)
 	case *wire.Handoff:
 		g.contacts.Courier.OnHandoff(from, m)
 	case *wire.Taken:

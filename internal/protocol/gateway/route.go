@@ -118,7 +118,7 @@ func (g *Gateway) nextHop(target skipplus.ID, skip int) (next wire.Pointer, ok b
 	}
 	// A neighbor that is only slow must not make this gateway stand in for it.
 	for n := range g.table.Neighbors.Outward(g.self.ID, base.SideOf(g.self.ID, target)) {
-		if !n.Doubted {
+		if !n.Doubted() {
 			return n.Pointer, skipplus.Distance(n.ID, target) < skipplus.Distance(g.self.ID, target)
 		}
 	}

@@ -32,7 +32,7 @@ func (g *Gateway) Status(now Time) Status {
 }
 
 func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
-	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted })
+	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
 	if isolated && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, Warning{Code: WarnIsolated})
 	}
@@ -41,6 +41,9 @@ func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 		if warning.Code != WarnUnreachableAddress || isolated {
 			warnings = append(warnings, warning)
 		}
+	}
+	if peer, ok := g.port.Relayed(now); ok {
+		warnings = append(warnings, Warning{Code: WarnRelayed, Peer: peer})
 	}
 	if degree := float64(len(g.table.Neighbors)); g.calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
 		warnings = append(warnings, Warning{Code: WarnHighDegree})

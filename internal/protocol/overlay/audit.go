@@ -14,7 +14,6 @@ func (t *Table) Audit() (found bool) {
 	found = t.auditHints()
 	t.auditTopBits(found)
 	for _, n := range t.Neighbors {
-		n.PresumedDead = n.PresumedDead && n.Doubted
 		n.Bits = t.self.BitsOf(n.ID)
 	}
 	if v := t.view; v != nil && (v.partial || newView(v.pointers).digest != v.digest || !slices.Equal(v.pointers, t.Neighbors.presumedLiving())) {

@@ -16,6 +16,8 @@ const (
 	Unproved
 	// Silent: a verdict.
 	Silent
+	// Abandoned: it is silent, but this gateway's own link may be why.
+	Abandoned
 	// Departed: it said goodbye.
 	Departed
 	// Moved: its id has been proved at another address.

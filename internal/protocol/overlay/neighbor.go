@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ type Neighbor struct {
 	// Echo is its nonce, until answered.
 	Echo uint32
 
-	Watch
+	peer.Watch
 	Lag pacer.LagMeter
 
 	edge edge
@@ -41,11 +42,11 @@ type Neighbor struct {
 func (n *Neighbor) InOrder() bool { return n.answers() && n.ViewCurrent() }
 
 // answers reports whether a neighbor has echoed, and is no suspect.
-func (n *Neighbor) answers() bool { return n.Confirmed && !n.Doubted }
+func (n *Neighbor) answers() bool { return n.Confirmed && !n.Doubted() }
 
 // selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
 func (n *Neighbor) selectedBy(walk *skipplus.Walk) bool {
-	if n.PresumedDead {
+	if n.PresumedDead() {
 		return walk.Wants(n.Bits)
 	}
 	return walk.Pass(n.Bits)
@@ -112,7 +113,7 @@ func (s Neighbors) Outward(id skipplus.ID, side base.Side) iter.Seq[*Neighbor] {
 func (s Neighbors) presumedLiving() []wire.Pointer {
 	pointers := make([]wire.Pointer, 0, len(s))
 	for _, n := range s {
-		if !n.PresumedDead {
+		if !n.PresumedDead() {
 			pointers = append(pointers, n.Pointer)
 		}
 	}

@@ -40,11 +40,11 @@ func (r Rule) Wants(id skipplus.ID, bits skipplus.Bits) bool {
 	return true
 }
 
-// Displaced returns the neighbors on one side that SKIP+ no longer selects.
+// Displaced returns the neighbors on one side that SKIP+ no longer selects. One presumed dead stays for its verdict.
 func (r Rule) Displaced(side base.Side) (displaced []*Neighbor) {
 	walk := skipplus.NewWalk(r.bits)
 	for n := range r.neighbors.Outward(r.id, side) {
-		if !n.selectedBy(&walk) {
+		if !n.selectedBy(&walk) && !n.PresumedDead() {
 			displaced = append(displaced, n)
 		}
 	}

@@ -18,7 +18,7 @@ func (t *Table) Scramble(s base.Scrambler) {
 			edge: edge(s.Either(s.Uint64N(uint64(edgeStates)))), Joining: s.Flag(),
 			viewDigest: uint32(s.Either(uint64(n.viewDigest))), told: junkView(s), TellAt: s.Time(),
 		}
-		n.scramble(s)
+		n.Scramble(s)
 		n.Lag.Scramble(s)
 	}
 	t.Neighbors = base.Disorder(s, t.Neighbors, func(n *Neighbor) *Neighbor {

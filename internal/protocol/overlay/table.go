@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -46,7 +47,7 @@ func (t *Table) Adjacent(side base.Side) *Neighbor {
 // Add puts a wanted pointer into the stable set. Those that it displaces are removed.
 func (t *Table) Add(pointer wire.Pointer, bits skipplus.Bits) *Neighbor {
 	n := &Neighbor{Pointer: pointer, Bits: bits, Slot: t.freeSlot(), TellAt: t.self.Now}
-	n.Watch = Watch{AddedAt: t.self.Now, ProbeAt: t.self.Now, FloodedAt: base.LongAgo}
+	n.Watch = peer.NewWatch(t.self.Now)
 	i, _ := t.Neighbors.Search(pointer.ID)
 	t.Neighbors = slices.Insert(t.Neighbors, i, n)
 	t.neighborsChanged(base.EventNeighborAdded, n)
@@ -78,7 +79,7 @@ func (t *Table) Remove(n *Neighbor, why Removal) {
 
 func (t *Table) neighborsChanged(kind base.EventKind, n *Neighbor) {
 	t.self.Counters.NeighborChanges++
-	if !n.PresumedDead {
+	if !n.PresumedDead() {
 		t.view = nil
 	}
 	t.self.RepairSoon()
@@ -122,21 +123,20 @@ type Workspace struct {
 // PresumeDead starts to fill a suspect's place, so that its verdict is the last step of the repair and not the first.
 // It stays a neighbor meanwhile, and keeps its claims. Being wrong costs a few changes of neighbor and one view.
 func (t *Table) PresumeDead(n *Neighbor) {
-	if n.PresumedDead {
+	if n.PresumedDead() {
 		return
 	}
 	legacy := t.Hints.viewOf(n.Slot)
-	n.PresumedDead, t.view = true, nil
+	n.Apply(peer.Lingered)
+	t.view = nil
 	t.forgetView(n)
 	t.Shun(n.ID)
 	t.hooks.PresumedDead(n, legacy)
 }
 
-// Reinstate gives a neighbor that has answered after all its place back.
+// Reinstate gives a neighbor that was presumed dead its place back.
 func (t *Table) Reinstate(n *Neighbor) {
-	if n.PresumedDead {
-		n.PresumedDead, t.view = false, nil
-		t.hooks.Reinstated(n)
-		t.displace(base.SideOf(t.self.ID, n.ID))
-	}
+	t.view = nil
+	t.hooks.Reinstated(n)
+	t.displace(base.SideOf(t.self.ID, n.ID))
 }

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -203,7 +204,7 @@ func TestAnAuditAndAFewSyncsMendAnyJunk(t *testing.T) {
 	for seed := range uint64(300) {
 		f.Scramble(coretest.Scrambler(seed, f.self.Now))
 		for _, n := range f.Neighbors {
-			n.Watch = Watch{Confirmed: true} // the detector's to mend
+			n.Watch = peer.Watch{Confirmed: true} // the detector's to mend
 		}
 		f.Audit()
 		f.Reselect()

@@ -67,5 +67,5 @@ func (p *Pacer) MaySend(at base.Time, share Share) bool {
 
 // Send meters the datagram under way and sends it. It is the only way out. The caller has asked the gate.
 func (p *Pacer) Send(to netip.AddrPort, share Share) {
-	p.gate.record(p.self.Now, share, p.port.Emit(to))
+	p.gate.record(p.self.Now, share, p.port.Emit(to, share != Lookups))
 }

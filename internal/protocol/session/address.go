@@ -37,6 +37,9 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	return true
 }
 
+// StatesAddress reports whether a datagram to this peer says where it is from, which may be wrong.
+func (p *Port) StatesAddress(to netip.AddrPort) bool { return p.address.mustBeStated(to) }
+
 // UnpinAddress gives up an address pinned by LearnAddress, when nobody answers to it.
 func (p *Port) UnpinAddress() {
 	p.address.pinned = false
@@ -54,6 +57,7 @@ func (p *Port) ForgetAddress() {
 
 // Audit restores the advertised address, and pulls the timers back into their range.
 func (p *Port) Audit() {
+	p.auditPaths()
 	p.mayProtestAt = min(p.mayProtestAt, p.self.Now+protestEvery)
 	if p.advertise.IsValid() {
 		p.UnpinAddress()

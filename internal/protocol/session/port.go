@@ -1,5 +1,5 @@
 // Package session turns messages into sealed datagrams and back. It owns the keys,
-// the boot number, the datagram counter and the gateway's own address.
+// the boot number, the datagram counter, the gateway's own address and the path to each peer.
 package session
 
 import (
@@ -14,8 +14,10 @@ import (
 const (
 	// fromBytes is the room that every datagram leaves at its start for a wire.From.
 	fromBytes = 21
+	// wrappingBytes is what a Relay adds on IPv4, or a From on any. IPv6 paths have room for their longer addresses.
+	wrappingBytes = 21
 	// MaxMessageBytes is the room for messages in a datagram.
-	MaxMessageBytes = wire.PackedBytes - wire.SealBytes - fromBytes
+	MaxMessageBytes = wire.PackedBytes - wire.SealBytes - wrappingBytes
 	// protestEvery limits the replies to datagrams that cannot be opened.
 	protestEvery = time.Second
 )
@@ -31,6 +33,9 @@ type Port struct {
 	header            wire.Header
 	// payload is the datagram being put together, in outgoing.
 	payload []byte
+	// via is its first hop, if the caller has chosen one.
+	via   netip.AddrPort
+	paths []path
 	// unread is the rest of the datagram being taken in, in scratch.
 	unread []byte
 	// mayProtestAt limits the replies to wrongly keyed datagrams.
@@ -56,6 +61,8 @@ type Sender struct {
 	Counter uint32
 	// Source differs from Address if the sender advertises.
 	Source netip.AddrPort
+	// Via is the relay that it came through. It is not valid if there was none.
+	Via netip.AddrPort
 }
 
 // SetKeys replaces the keys. All are accepted, and the first one seals.
@@ -79,6 +86,11 @@ func (p *Port) Next(from *Sender) (message wire.Message, err error) {
 	message, p.unread, err = p.work.decoder.Next(p.unread)
 	if m, ok := message.(*wire.From); ok {
 		from.Address = m.Address
+		return nil, nil
+	}
+	if _, ok := message.(*wire.Relay); ok && from.Via.IsValid() {
+		// Relays are not nested, and decoding this one has overwritten the one around it.
+		p.unread = nil
 		return nil, nil
 	}
 	return message, err
@@ -138,7 +150,7 @@ func (p *Port) BeginProtest() {
 }
 
 // Begin starts a datagram.
-func (p *Port) Begin() { p.payload = p.work.outgoing[fromBytes:fromBytes] }
+func (p *Port) Begin() { p.payload, p.via = p.work.outgoing[fromBytes:fromBytes], netip.AddrPort{} }
 
 // Put adds a message to the datagram, or leaves it out if it does not fit.
 func (p *Port) Put(message wire.Message) {
@@ -151,7 +163,8 @@ func (p *Port) Put(message wire.Message) {
 func (p *Port) Room() int { return MaxMessageBytes - len(p.payload) }
 
 // Emit seals and sends the datagram under way, and returns its size. Only the pacer may call it.
-func (p *Port) Emit(to netip.AddrPort) int {
+func (p *Port) Emit(to netip.AddrPort, repair bool) int {
+	to = p.route(to, repair)
 	p.header.Advance(&p.self.Random)
 	if len(p.payload) > 0 && p.address.mustBeStated(to) {
 		from := p.work.encoder.Append(p.work.scratch[:0], &wire.From{Address: p.address.current})
@@ -169,6 +182,7 @@ func (p *Port) Emit(to netip.AddrPort) int {
 type Workspace struct {
 	encoder wire.Encoder
 	decoder wire.Decoder
+	wrapped wire.Relay
 	// outgoing holds the datagram being put together.
 	outgoing [wire.MaxPayloadBytes]byte
 	// scratch holds the datagram that was last opened or sealed.

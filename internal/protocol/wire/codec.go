@@ -145,15 +145,17 @@ func (c *codec) ids(ids *[]skipplus.ID) {
 	}
 }
 
-func (c *codec) profile(profile *[]byte) {
-	length := uint16(len(*profile))
+func (c *codec) profile(profile *[]byte) { c.blob(profile, MaxProfileBytes) }
+
+func (c *codec) blob(bytes *[]byte, most uint16) {
+	length := uint16(len(*bytes))
 	integer(c, &length, 2)
-	if length > MaxProfileBytes {
+	if length > most {
 		c.failed = true
 		return
 	}
 	if c.reading {
-		resize(profile, int(length))
+		resize(bytes, int(length))
 	}
-	c.raw(*profile)
+	c.raw(*bytes)
 }

@@ -43,6 +43,14 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(48))
 	case *Condition:
 		m.fields(c.begin(49))
+	case *Relay:
+		m.fields(c.begin(relayKind))
+	case *Direct:
+		m.fields(c.begin(17))
+	case *Seek:
+		m.fields(c.begin(18))
+	case *Sought:
+		m.fields(c.begin(19))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -61,6 +69,10 @@ var blanks = byKind(
 	blank[Heard],
 	blank[Inquiry],
 	blank[Condition],
+	blank[Relay],
+	blank[Direct],
+	blank[Seek],
+	blank[Sought],
 	blank[Query],
 	blank[Report],
 	blank[Receipt],

@@ -38,13 +38,15 @@ type Sync struct {
 	Flooded bool
 	// NeedView asks for the receiver's whole view.
 	NeedView bool
-	// Slack is how long the sender's budget may hold an echo back, beyond what the default would, in units of SlackUnit.
+	// Slack is how long the sender's echoes may take, if its budget is small or its link slow, in units of SlackUnit.
 	Slack uint8
 
 	// The rest travels only with Neighbor. Stamp is the sender's clock in wrapping milliseconds,
 	// and Quiet says that its link has carried too little of late to have a queue.
 	Stamp uint16
 	Quiet bool
+	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
+	Suspected bool
 	// Rerouted: the sender has just seen its paths grow longer or shorter, with no queue to blame.
 	Rerouted bool
 	// Lag, unless zero, is how long the echoed Sync waited in queues, in units of LagUnit.
@@ -78,12 +80,12 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Stamp, m.Quiet, m.Rerouted, m.Lag = 0, false, false, 0
+		m.Stamp, m.Quiet, m.Suspected, m.Rerouted, m.Lag = 0, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&m.Quiet, &m.Rerouted, &slow)
+	c.flags(&m.Quiet, &m.Rerouted, &slow, &m.Suspected)
 	m.slackField(c, slow)
 	integer(c, &m.Stamp, 2)
 	integer(c, &m.Lag, 1)
@@ -158,12 +160,14 @@ type Suspect struct {
 	// Reach, unless zero, is an alarm: several have just failed together, so all
 	// gateways within that many hops should probe all their neighbors.
 	Reach uint8
-	IDs   []skipplus.ID
+	// IDs have missed several tries while others answered. Against Unsure there is less evidence.
+	IDs, Unsure []skipplus.ID
 }
 
 func (m *Suspect) fields(c *codec) {
 	integer(c, &m.Reach, 1)
 	c.ids(&m.IDs)
+	c.ids(&m.Unsure)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the

@@ -31,6 +31,11 @@ func samples() []Message {
 		&Heard{},
 		&Inquiry{To: 1, Nonce: 2},
 		&Condition{Nonce: 1, Stable: true, Reachable: 2, Version: "0.2.0", Keys: []uint32{3}, Troubles: []Trouble{{"a", six.Address}, {Code: "b"}}},
+		&Relay{To: six.Address, Repair: true, Messages: []byte{9, 0}},
+		&Relay{From: six, Boot: 1, Counter: 2, Messages: []byte{6, 1, 1}},
+		&Direct{Step: 2},
+		&Seek{Answering: true, Pointers: []Pointer{four, six}},
+		&Sought{By: four, Answering: true},
 		&Query{
 			To: four, Origin: six.Address, Nonce: 1, Range: skipplus.Range{From: 2, To: 3}, Hops: 4, Quota: 5, Copy: 6, Weight: 7,
 			Receipt: 8, Low: true, Direct: true, Trace: true, Path: []skipplus.ID{9},

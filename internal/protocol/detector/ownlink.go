@@ -1,0 +1,137 @@
+package detector
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// LinkWorkedSince reports whether anybody has echoed a try that was sent after this time.
+func (d *Detector) LinkWorkedSince(at base.Time) bool { return d.link.WorkedAfter(at) }
+
+// noteEcho takes an echo from anybody as a sign of how this gateway's own link is doing.
+func (d *Detector) noteEcho(sentAt base.Time, retried bool) {
+	d.link.Echoed(sentAt, 5*d.controlGap()/2+d.link.Delay()*5/4)
+	if d.pacer.Flooded() && (retried || d.pacer.Overflowing()) {
+		d.link.Dropped(d.self.Now)
+	}
+	if d.dark && d.self.Joined {
+		d.self.Warn(base.WarnLinkOutage, netip.AddrPort{})
+	}
+	d.dark = false
+	delay := d.statedDelay()
+	if delay >= slowLink {
+		d.self.Warn(base.WarnSlowLink, netip.AddrPort{})
+	}
+	if d.pacer.Loss() >= lossyLink {
+		d.self.Warn(base.WarnLossyLink, netip.AddrPort{})
+	}
+	// A far neighbor's last measurement is up to a sweep old, and it would not wait long enough.
+	if d.toldDelay = min(d.toldDelay, delay); delay > max(d.toldDelay*3/2, slowLink) {
+		d.toldDelay = delay
+		for _, n := range d.table.Neighbors {
+			d.Probe(n)
+		}
+	}
+}
+
+// controlGap is the time between the probes that prove this gateway's own link.
+func (d *Detector) controlGap() base.Time {
+	return max(leastControlGap, d.pacer.AirTime(8*pacer.SmallPacket), 8*d.self.Round/base.Time(d.self.Budget))
+}
+
+// proveLink keeps probing neighbors that should answer. A suspect's silence counts only while they do.
+func (d *Detector) proveLink(since base.Time) {
+	if at := d.controlledAt + d.controlGap(); at > d.self.Now && d.controlledAt <= d.self.Now {
+		d.self.RepairBy(at)
+		return
+	}
+	d.controlledAt = d.self.Now
+	d.self.RepairBy(d.self.Now + d.controlGap())
+	idle := func(n *overlay.Neighbor) bool { return !n.Challenge.Open() && n.ProbeAt != base.LongAgo }
+	prompt := func(n *overlay.Neighbor) bool {
+		return idle(n) && n.HeardAt > since && n.EchoTakes() <= d.pacer.Timeout(0)
+	}
+	if n := d.anyNeighbor(prompt, idle); n != nil {
+		n.ProbeAt = base.LongAgo
+	}
+}
+
+// anyNeighbor returns a neighbor at random that passes the first of the tests that any passes, or nil.
+func (d *Detector) anyNeighbor(tests ...func(*overlay.Neighbor) bool) (drawn *overlay.Neighbor) {
+	for _, passes := range tests {
+		passed := 0
+		for _, n := range d.table.Neighbors {
+			if !passes(n) {
+				continue
+			}
+			if passed++; d.self.Random.IntN(passed) == 0 {
+				drawn = n
+			}
+		}
+		if drawn != nil {
+			break
+		}
+	}
+	return drawn
+}
+
+// statedDelay leaves out a delay that no peer need be warned of.
+func (d *Detector) statedDelay() base.Time {
+	if delay := d.link.Delay(); delay >= notableDelay {
+		return delay
+	}
+	return 0
+}
+
+// Slack is how long this gateway tells its peers that an echo may take: the delay of its link, and how much longer
+// than on the default settings repair's half of the budget takes to answer all neighbors once.
+func (d *Detector) Slack() uint8 {
+	takes := func(round base.Time, budget int) base.Time {
+		return round + round*base.Time(2*(len(d.table.Neighbors)+base.MinBudget))/base.Time(budget)
+	}
+	longer := max(takes(d.self.Round, d.self.Budget)-takes(base.DefaultRound, base.DefaultBudget), 0)
+	return uint8(min((longer+d.statedDelay())/wire.SlackUnit, math.MaxUint8))
+}
+
+// NoteFlood notes that the link is full, in either direction, and has the neighbors told if that lasts.
+func (d *Detector) NoteFlood() {
+	if !d.pacer.Flooded() {
+		d.excuseAt = d.self.Now + d.pacer.Timeout(0) // a burst is over by then
+	}
+	d.pacer.NoteFlood()
+	if d.self.Now < d.excuseAt {
+		return
+	}
+	// Their probes may not be getting through, so they are told why, with a small part of the uplink.
+	every := min(max(time.Second/2, d.pacer.AirTime(4*pacer.SmallPacket*len(d.table.Neighbors))), base.MinSilence)
+	d.excuseAt = d.self.Now + every
+	for _, n := range d.table.Neighbors {
+		n.TellAt = min(n.TellAt, d.self.Now+base.Time(d.self.Random.Int64N(int64(every))))
+	}
+	d.self.RepairSoon()
+}
+
+// AllowForDeafness keeps verdicts back until what arrived during a late wake-up has been read.
+func (d *Detector) AllowForDeafness(late base.Time) {
+	d.catchUpUntil = d.self.Now + d.self.Round/2
+	for _, n := range d.table.Neighbors {
+		if n.Challenge.Open() {
+			n.Challenge.Deaf += late
+		}
+	}
+}
+
+// UnconfirmAll has every neighbor prove itself again, after a stall.
+func (d *Detector) UnconfirmAll() {
+	for _, n := range slices.Clone(d.table.Neighbors) {
+		n.Confirmed, n.ProbeAt = false, d.self.Now
+		d.acquit(n)
+	}
+}

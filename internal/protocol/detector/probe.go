@@ -1,0 +1,165 @@
+package detector
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Probe challenges a neighbor now, unless that is under way.
+func (d *Detector) Probe(n *overlay.Neighbor) {
+	if !n.Challenge.Open() {
+		n.ProbeAt = min(n.ProbeAt, d.self.Now)
+		d.self.RepairSoon()
+	}
+}
+
+// Shun keeps queries from a neighbor that may be gone, until it has answered a probe.
+func (d *Detector) Shun(n *overlay.Neighbor) {
+	n.ShunnedUntil = d.self.Now + base.ShunFor
+	d.Probe(n)
+}
+
+// SampleLink keeps readings coming while the link is in use, since lookups bring none.
+func (d *Detector) SampleLink() {
+	if len(d.table.Neighbors) > 0 && d.pacer.WantsSample() {
+		d.Probe(d.table.Neighbors[d.self.Random.IntN(len(d.table.Neighbors))])
+	}
+}
+
+// NextProbe is when to challenge a neighbor that has just been heard.
+func (d *Detector) NextProbe(n *overlay.Neighbor) base.Time {
+	if !n.InOrder() {
+		n.Unrest = min(n.Unrest+1, 5)
+		return d.self.Now + min(d.pacer.Timeout(n.EchoTakes())<<n.Unrest, max(base.AdjacentEvery, n.Slack))
+	}
+	n.Unrest = 0
+	if n == d.table.Adjacent(base.SideOf(d.self.ID, n.ID)) {
+		return d.self.Now + max(base.AdjacentEvery, n.Slack)
+	}
+	return d.self.Now + d.self.Jitter(base.SweepEvery)
+}
+
+// UrgentAt is when a probe is due that a verdict waits for, or never.
+func UrgentAt(n *overlay.Neighbor) base.Time {
+	if n.Doubted() || n.ProbeAt == base.LongAgo {
+		return n.ProbeAt
+	}
+	return base.Never
+}
+
+// Try makes the Sync that is under way one more try of a neighbor.
+func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
+	c := d.conditions()
+	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Accused() || n.Reported
+	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
+	if n.Doubted() {
+		d.port.Via(d.wayTo(n))
+	}
+}
+
+// wayTo varies the first hop of a suspect's tries, since the direct way or a relay may be what has failed.
+// An address that is not valid stands for the usual path.
+func (d *Detector) wayTo(n *overlay.Neighbor) netip.AddrPort {
+	turn := int(n.Challenge.Tries)
+	if turn > base.TryMask {
+		turn = d.self.Random.Int()
+	}
+	switch helper := n.Helper(); {
+	case turn%3 == 0:
+		return n.Address
+	case helper.IsValid():
+		return helper
+	case turn%3 == 1:
+		return d.port.AnyRelay()
+	}
+	return netip.AddrPort{}
+}
+
+// leastGap is the time between tries that the link allows. On a slow one, the tries of all
+// neighbors together leave room for other repair, or those who wait for that would give this gateway up.
+func (d *Detector) leastGap(n *overlay.Neighbor) (gap base.Time) {
+	if !n.Doubted() && (d.pacer.Slowed() || d.pacer.Flooded()) {
+		gap = d.pacer.Timeout(0)
+	}
+	if !d.pacer.Slowed() {
+		return gap
+	}
+	// Those that are still heard from go slowest, so that the silent can have all the tries of a verdict.
+	heard := func(n *overlay.Neighbor) bool { return d.self.Now-n.HeardAt < base.MaxPatience/2 }
+	open, cost, longest := 0, 2*pacer.SmallPacket, time.Second
+	if heard(n) && d.pacer.Overflowing() {
+		cost, longest = 2*cost, 3*longest
+	}
+	for _, other := range d.table.Neighbors {
+		if other.Challenge.Tries > 1 && (heard(n) || !heard(other)) {
+			open++
+		}
+	}
+	return max(gap, min(d.pacer.AirTime(open*cost), longest))
+}
+
+// Close ends a challenge that has been echoed, and returns the round trip if it can be told.
+func (d *Detector) Close(c *base.Challenge, m *wire.Sync, relayed bool) (roundTrip base.Time) {
+	sentAt, number := c.FirstAt, uint8(m.Echo&base.TryMask)
+	last := number == c.Tries-1 && number < base.TryMask
+	if last {
+		sentAt = c.LastAt
+	}
+	if took := d.self.Now - sentAt; (number == 0 || last) && pacer.Plausible(took) && c.Deaf <= base.LateWake {
+		roundTrip = took
+		d.link.Measured(d.self.Now, roundTrip)
+		if !relayed && !d.slowerThanUs(m) {
+			d.pacer.Observe(roundTrip)
+		}
+	}
+	d.noteEcho(sentAt, number > 0)
+	*c = base.Challenge{}
+	return roundTrip
+}
+
+// slowerThanUs reports whether a peer says that it is slow, so that its echoes tell nothing of other peers.
+func (d *Detector) slowerThanUs(m *wire.Sync) bool {
+	return base.Time(m.Slack)*wire.SlackUnit > d.link.Delay()*3/2
+}
+
+// Confirm notes that a neighbor has echoed.
+func (d *Detector) Confirm(n *overlay.Neighbor, m *wire.Sync, relayed bool) {
+	// Tries that met a block, or another's trouble, are not this link's loss.
+	if !relayed && !n.Reported && !d.slowerThanUs(m) {
+		d.pacer.ObserveLoss(m.Echo & base.TryMask)
+	}
+	atLeast, atMost := d.self.Now-n.Challenge.LastAt, d.self.Now-n.Challenge.FirstAt
+	if roundTrip := d.Close(&n.Challenge, m, relayed); roundTrip > 0 {
+		n.Measured(roundTrip)
+	} else if atLeast > 0 && pacer.Plausible(atMost) {
+		n.Measured(max(cmp.Or(n.RoundTrip, atMost), atLeast))
+	}
+	if !n.Confirmed {
+		d.rederiveBits(n)
+	}
+	n.Confirmed = true
+	d.acquit(n)
+	d.refute(n)
+	n.ProbeAt = d.NextProbe(n)
+}
+
+func (d *Detector) acquit(n *overlay.Neighbor) {
+	presumed := n.PresumedDead()
+	if n.Apply(peer.Answered); presumed {
+		d.table.Reinstate(n)
+	}
+}
+
+// LearnAddress notes where a peer has just reached this gateway. If that has changed, all neighbors must hear from there.
+func (d *Detector) LearnAddress(address netip.AddrPort) {
+	if d.port.LearnAddress(address) {
+		d.RaiseAlarm()
+	}
+}

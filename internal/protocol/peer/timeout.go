@@ -1,0 +1,200 @@
+package peer
+
+import (
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+// The one timeout: a neighbor is dead once it has been silent for longer than a fade, and has then missed the
+// closing tries, sent while this gateway's own link worked and each given the neighbor's own round trip.
+const (
+	// fade is the longest silence that a living gateway may keep, and a little for a try on its way.
+	fade         = 1550 * time.Millisecond
+	closingTries = 3
+	// closingGap is the time between closing tries, and the least between any two tries of a suspect.
+	closingGap = 150 * time.Millisecond
+	// longestGap is the most time between two tries, unless a round trip or the link calls for more.
+	longestGap = 400 * time.Millisecond
+	// callTakes is how long other gateways get to try a suspect, beyond the round trips to them and to it.
+	callTakes = 650 * time.Millisecond
+	// fewestTries are needed for a verdict on a link with little loss.
+	fewestTries = 9
+	// promisedRoundTrip is the longest on which the promises hold.
+	promisedRoundTrip = 3 * time.Second
+	longestRoundTrip  = 5 * time.Second
+)
+
+// The odds, as natural logarithms, against a living peer failing the tries that lead to a verdict, and to
+// being presumed dead. Alone it is presumed only after many, but those come quickly.
+const (
+	verdictOdds, stormOdds, loneOdds = -16.0, -12.0, -28.0
+	// leastLoss is assumed however little has been seen.
+	leastLoss = 0.04
+)
+
+// Conditions are what the observer knows of itself.
+type Conditions struct {
+	Now  base.Time
+	Link *OwnLink
+	// Loss is the share of its tries that living peers leave unanswered.
+	Loss float64
+	// Usual is how long it waits for an echo from a peer that it knows nothing of.
+	Usual base.Time
+	// Suspects is how many it has. The more there are, the fewer spare tries each gets.
+	Suspects int
+	// Flooded: its link is full. Storm: many have failed together.
+	Flooded, Storm bool
+}
+
+// triesFor returns how many tries a living peer fails with these odds, as a natural logarithm, if each is lost with this chance.
+func triesFor(odds, loss float64) uint8 {
+	return uint8(min(math.Ceil(odds/math.Log(min(max(loss, leastLoss), 0.9))), base.TryMask))
+}
+
+// VerdictTries returns how many tries must go unanswered, if each is lost with this chance.
+func VerdictTries(loss float64) uint8 {
+	if loss < 1.0/6 {
+		return fewestTries
+	}
+	return triesFor(verdictOdds, loss)
+}
+
+// DoubtTries is how many unanswered tries make a suspect.
+func (c *Conditions) DoubtTries() uint8 { return VerdictTries(c.Loss) / 3 }
+
+// wait is how long an echo is waited for.
+func (w *Watch) wait(c *Conditions) base.Time {
+	return max(max(w.EchoTakes(), c.Link.Delay())*5/4+base.DefaultRound/4, base.DefaultRound)
+}
+
+// lastWait is how long the echo of the last closing try is waited for.
+func (w *Watch) lastWait(c *Conditions) base.Time {
+	if w.RoundTrip == 0 {
+		return max(w.wait(c), promisedRoundTrip-fade)
+	}
+	return w.wait(c)
+}
+
+func (w *Watch) silentSince() base.Time { return max(w.Challenge.FirstAt, w.excusedUntil) }
+
+// ClosesAt is the earliest time for the closing tries.
+func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
+
+// Tried notes the try that has just been sent, and returns how long to wait before the next.
+func (w *Watch) Tried(c *Conditions) base.Time {
+	tries, wait := w.Challenge.Tries, w.wait(c)
+	if !w.Doubted() {
+		switch {
+		case tries >= c.DoubtTries():
+			return max(wait, c.Usual)
+		case tries == 1:
+			return wait - wait/8
+		}
+		return max(base.DefaultRound, wait/3) // any try's echo will do
+	}
+	q, left := w.inquire(), w.ClosesAt()-c.Now
+	wanted := int(VerdictTries(c.Loss)) - closingTries - int(tries)
+	switch {
+	case left > 0:
+		gap := min(base.Time(c.Suspects)*closingGap/3, longestGap, left/base.Time(max(wanted, 0)+1))
+		if gap = max(gap, closingGap, w.Slack/8, left-fade); gap+closingGap/2 > left {
+			return left
+		}
+		return gap
+	case wanted >= 0:
+		return closingGap
+	case q.closed < closingTries:
+		q.closing[q.closed] = c.Now
+		if q.closed++; q.closed < closingTries {
+			return closingGap
+		}
+	}
+	return longestGap
+}
+
+// VerdictAt returns when a neighbor that is being tried will be found dead, if it stays silent and others answer.
+func (w *Watch) VerdictAt(c *Conditions) base.Time {
+	q := w.inquiry
+	if q == nil {
+		q = &inquiry{}
+	}
+	last := q.closing[closingTries-1]
+	if q.closed < closingTries {
+		left := max(closingTries-int(q.closed), int(VerdictTries(c.Loss))-int(w.Challenge.Tries))
+		last = max(w.ClosesAt()+(closingTries-1)*closingGap, max(w.ProbeAt, c.Now)+base.Time(left-1)*closingGap)
+	}
+	firstCallAt := q.firstCallAt
+	if q.calls == 0 {
+		firstCallAt = c.Now
+	}
+	return max(last+w.lastWait(c), firstCallAt+callTakes+2*w.wait(c))
+}
+
+// Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
+func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
+	if !w.Doubted() {
+		if w.Challenge.Tries >= c.DoubtTries() && w.ProbeAt <= c.Now {
+			return Missed, c.Now
+		}
+		return Nothing, base.Never
+	}
+	verdictAt, presumeAt, expiresAt := w.condemnAt(c), w.presumeAt(c), w.expiresAt(c)
+	switch {
+	case verdictAt <= c.Now:
+		return Condemned, c.Now
+	case expiresAt <= c.Now:
+		return Expired, c.Now
+	case presumeAt <= c.Now:
+		return Lingered, c.Now
+	}
+	return Nothing, min(verdictAt, presumeAt, expiresAt)
+}
+
+// condemnAt is never, until all the evidence but the last wait is in.
+func (w *Watch) condemnAt(c *Conditions) base.Time {
+	q := w.inquire()
+	if q.closed == 0 {
+		return base.Never
+	}
+	provedFrom := q.closing[0]
+	if c.Flooded {
+		provedFrom -= fade * 2 / 3 // a few echoes get through a link that drops most
+	}
+	switch {
+	case q.covered:
+	case c.Link.since > provedFrom:
+		q.closed = 0
+	case q.closed >= closingTries-1 && c.Link.until >= q.closing[closingTries-2]:
+		q.covered = true
+	}
+	if !q.covered || q.closed < closingTries || q.calls == 0 {
+		return base.Never
+	}
+	return w.VerdictAt(c)
+}
+
+// presumeAt asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.
+func (w *Watch) presumeAt(c *Conditions) base.Time {
+	odds := loneOdds
+	if c.Storm && w.excusedUntil <= w.Challenge.FirstAt+longestGap {
+		odds = stormOdds
+	}
+	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, c.Loss) || c.Flooded && c.Link.since > w.Challenge.FirstAt+longestGap {
+		return base.Never
+	}
+	return max(w.silentSince()+2*max(w.lastWait(c), c.Usual), w.inquiry.firstCallAt+w.wait(c))
+}
+
+// expiresAt comes early if nobody else answers either, since repair must then look beyond the neighbors.
+func (w *Watch) expiresAt(c *Conditions) base.Time {
+	if w.Challenge.Tries < VerdictTries(c.Loss) {
+		return base.Never
+	}
+	latest := w.silentSince() + base.MaxPatience + 2*w.wait(c)
+	if c.Flooded {
+		return latest
+	}
+	return min(latest, max(w.silentSince(), c.Link.until)+2*(base.MinSilence+w.lastWait(c)))
+}

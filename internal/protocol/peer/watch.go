@@ -1,0 +1,165 @@
+package peer
+
+import (
+	"math"
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Watch is what failure detection knows of one neighbor. Only the detector and the Sync exchange write it.
+type Watch struct {
+	State State
+	// Confirmed: it has echoed since this gateway last stalled.
+	Confirmed bool
+	// Reported: another gateway suspects it, and it has not echoed since.
+	Reported bool
+	// Unrest counts the probes since the edge was last in order, for backoff.
+	Unrest uint8
+	// HeardCounter is that of its newest datagram of any kind, while it is doubted.
+	HeardCounter uint32
+
+	Challenge base.Challenge
+	ProbeAt   base.Time
+	HeardAt   base.Time
+	// ShunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.
+	ShunnedUntil base.Time
+	// RoundTrip is zero until it has been measured. Slack is how long it says that its echoes may take.
+	RoundTrip, Slack base.Time
+
+	// excusedUntil is when its silence begins to count, if that is after the first try.
+	excusedUntil base.Time
+	// inquiry is nil while it is Alive, which saves each gateway some kilobytes.
+	inquiry *inquiry
+}
+
+// inquiry is the evidence against a suspect.
+type inquiry struct {
+	// closing holds the times of the first closed of the closing tries.
+	closing [closingTries]base.Time
+	closed  uint8
+	// covered: this gateway's own link is known to have worked while they were sent.
+	covered bool
+	// calls counts the times that other gateways were asked to try it, from firstCallAt to calledAt.
+	calls                 uint8
+	firstCallAt, calledAt base.Time
+	// helper is a gateway that has lately heard it, if there is one.
+	helper netip.AddrPort
+}
+
+// NewWatch returns the watch on a new neighbor, whose first probe is due.
+func NewWatch(now base.Time) Watch { return Watch{ProbeAt: now, excusedUntil: now} }
+
+// Doubted reports whether it is a suspect, or worse.
+func (w *Watch) Doubted() bool { return w.State != Alive }
+
+// PresumedDead reports whether its place is being filled.
+func (w *Watch) PresumedDead() bool { return w.State >= Presumed }
+
+// EchoTakes is how long an echo of its own may take.
+func (w *Watch) EchoTakes() base.Time { return max(w.RoundTrip, w.Slack) }
+
+// Measured takes in a round trip. A short one counts at once, and one that a passing queue may explain, by degrees.
+func (w *Watch) Measured(roundTrip base.Time) {
+	if w.RoundTrip > 0 && roundTrip > w.RoundTrip && roundTrip < longestGap {
+		roundTrip = w.RoundTrip + (roundTrip-w.RoundTrip)/4
+	}
+	w.RoundTrip = roundTrip
+}
+
+// Apply changes the state.
+func (w *Watch) Apply(event Event) {
+	if w.State = w.State.After(event); w.State == Alive {
+		w.inquiry = nil
+	}
+	if event == Answered {
+		w.Challenge, w.Reported = base.Challenge{}, false
+	}
+}
+
+func (w *Watch) inquire() *inquiry {
+	if w.inquiry == nil {
+		w.inquiry = new(inquiry)
+	}
+	return w.inquiry
+}
+
+// Heard starts its silence anew, from a time that may lie ahead. That proves less than an echo, since a gateway
+// may send and not receive, so it puts a verdict off only until limit after the first try.
+func (w *Watch) Heard(until, limit base.Time) {
+	if w.Challenge.Open() {
+		until = min(until, w.Challenge.FirstAt+limit)
+	}
+	if until <= w.excusedUntil {
+		return
+	}
+	if w.excusedUntil = until; w.inquiry != nil {
+		w.inquiry.closed, w.inquiry.covered = 0, false
+	}
+}
+
+// Unexcuse has its next silence count from the first try.
+func (w *Watch) Unexcuse(now base.Time) { w.excusedUntil = min(w.excusedUntil, now) }
+
+// Helper returns the gateway through which it was last heard of as a suspect. That is not valid if there is none.
+func (w *Watch) Helper() netip.AddrPort {
+	if w.inquiry == nil {
+		return netip.AddrPort{}
+	}
+	return w.inquiry.helper
+}
+
+// FoundBy notes a gateway that hears this suspect.
+func (w *Watch) FoundBy(helper netip.AddrPort) { w.inquire().helper = helper }
+
+// Calls returns how often other gateways have been asked to try this suspect, and when last.
+func (w *Watch) Calls() (count uint8, lastAt base.Time) {
+	return w.inquire().calls, w.inquire().calledAt
+}
+
+// Accused reports whether others have been asked to try it.
+func (w *Watch) Accused() bool { return w.inquiry != nil && w.inquiry.calls > 0 }
+
+// Called notes that other gateways have been asked to try this suspect.
+func (w *Watch) Called(now base.Time) {
+	q := w.inquire()
+	if q.calls == 0 {
+		q.firstCallAt = now
+	}
+	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, now
+}
+
+// Audit pulls every time back into its range.
+func (w *Watch) Audit(now base.Time) {
+	w.Challenge.Audit(now)
+	if w.RoundTrip < 0 || w.RoundTrip > longestRoundTrip {
+		w.RoundTrip = 0
+	}
+	if w.Slack < 0 || w.Slack > math.MaxUint8*wire.SlackUnit {
+		w.Slack = 0
+	}
+	if w.excusedUntil > now+base.MaxPatience {
+		w.excusedUntil = now
+	}
+	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
+	w.ProbeAt = min(w.ProbeAt, w.HeardAt+2*base.SweepEvery)
+	if q := w.inquiry; !w.Doubted() {
+		w.inquiry = nil
+	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {
+		w.inquiry = nil
+	}
+}
+
+// Scramble sets the state to junk. The last two states are left out, as a neighbor leaves the table on entering them.
+func (w *Watch) Scramble(s base.Scrambler) {
+	*w = Watch{
+		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Unrest: uint8(s.Uint32()), HeardCounter: s.Uint32(),
+		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
+		excusedUntil: s.Time(),
+		inquiry: &inquiry{
+			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), covered: s.Flag(),
+			calls: uint8(s.Either(0)), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
+		},
+	}
+}

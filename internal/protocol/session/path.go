@@ -1,0 +1,231 @@
+package session
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	maxPaths = 256
+	// pathLife is how long a relay is used after it last brought something. An edge is probed more often.
+	pathLife = 5 * base.SweepEvery / 2
+	// The direct way is tested after firstTest, and then twice as seldom each time, up to 2^maxTests as seldom.
+	firstTest = 250 * time.Millisecond
+	maxTests  = 7
+	// quietRelay is how long a relay may bring nothing before each use of it has the direct way tested.
+	quietRelay = 3 * time.Second
+	// lastingTests that fail show a block, and not a few lost datagrams.
+	lastingTests = 4
+	// straggleFor is how long relayed datagrams may go on arriving after the direct way has been restored.
+	straggleFor = 4 * time.Second
+)
+
+// path is the way to an address that has lately needed a relay. All others are sent to directly.
+type path struct {
+	to netip.AddrPort
+	// via is not valid once the direct way works again.
+	via netip.AddrPort
+	// until is when the path is forgotten, and testedAt when the direct way was last tested.
+	until, testedAt base.Time
+	tests           uint8
+	// owed is the step of a test that is to be sent at once, or zero.
+	owed uint8
+}
+
+func (p *Port) pathTo(address netip.AddrPort) *path {
+	for i := range p.paths {
+		if w := &p.paths[i]; w.to == address && p.self.Now < w.until {
+			return w
+		}
+	}
+	return nil
+}
+
+// addPath takes the place of the path that is nearest its end, if there is no room.
+func (p *Port) addPath(to netip.AddrPort) *path {
+	fresh := path{to: to, until: p.self.Now + straggleFor, testedAt: p.self.Now}
+	if len(p.paths) < maxPaths {
+		p.paths = append(p.paths, fresh)
+		return &p.paths[len(p.paths)-1]
+	}
+	oldest := &p.paths[0]
+	for i := range p.paths {
+		if p.paths[i].until < oldest.until {
+			oldest = &p.paths[i]
+		}
+	}
+	*oldest = fresh
+	return oldest
+}
+
+// learnPath has a peer answered by the way that its datagram came.
+func (p *Port) learnPath(to, via netip.AddrPort) {
+	w := p.pathTo(to)
+	if w == nil {
+		w = p.addPath(to)
+	} else if !w.via.IsValid() && w.tests > 0 {
+		return // a straggler
+	}
+	w.via, w.until = via, p.self.Now+pathLife
+	p.self.RepairBy(w.testAt())
+}
+
+// nextHop returns where a datagram for an address goes first.
+func (p *Port) nextHop(to netip.AddrPort) netip.AddrPort {
+	if w := p.pathTo(to); w != nil && w.via.IsValid() {
+		// A relay that has brought nothing for a while may be gone.
+		if min((p.self.Now+pathLife-w.until).Abs(), (p.self.Now-w.testedAt).Abs()) > quietRelay {
+			p.Retest(to)
+		}
+		return w.via
+	}
+	return to
+}
+
+// AnyRelay returns the relay that last brought something. It is not valid if none is in use.
+func (p *Port) AnyRelay() (via netip.AddrPort) {
+	latest := p.self.Now
+	for _, w := range p.paths {
+		if w.via.IsValid() && w.until > latest {
+			via, latest = w.via, w.until
+		}
+	}
+	return via
+}
+
+// Via sends the datagram under way through this gateway, or through that one's relay. If that is its receiver, it goes directly.
+func (p *Port) Via(address netip.AddrPort) { p.via = address }
+
+// Wrap returns a message that has its receiver pass another on. It is valid until the port is next used.
+func (p *Port) Wrap(to netip.AddrPort, message wire.Message) *wire.Relay {
+	p.work.wrapped = wire.Relay{To: to, Messages: p.work.encoder.Append(p.work.wrapped.Messages[:0], message)}
+	return &p.work.wrapped
+}
+
+// route wraps the datagram under way if it needs a relay, and returns where it goes first.
+func (p *Port) route(to netip.AddrPort, repair bool) netip.AddrPort {
+	via := p.via
+	if via != to {
+		via = p.nextHop(cmp.Or(via, to))
+	}
+	// A Relay is never wrapped in another, or junk paths could pass it round in circles.
+	if via == to || len(p.payload) == 0 || len(p.payload) > wire.MaxPayloadBytes-fromBytes-wire.MaxRelayBytes || wire.HoldsRelay(p.payload) {
+		return to
+	}
+	wrapped := p.work.encoder.Append(p.work.scratch[:0], &wire.Relay{To: to, Repair: repair, Messages: p.payload})
+	p.payload = append(p.payload[:0], wrapped...)
+	return via
+}
+
+// PassOn readies a Relay that is for another gateway, and returns where it goes next, if anywhere.
+// Only its first relay may hand it to a second, so it cannot go round in circles.
+func (p *Port) PassOn(from *Sender, m *wire.Relay) (next netip.AddrPort, ok bool) {
+	if next = m.To; !m.From.Address.IsValid() {
+		m.From, m.Boot, m.Counter = from.Pointer, from.Boot, from.Counter
+		next = p.nextHop(m.To)
+	}
+	if next == m.To {
+		m.To = netip.AddrPort{}
+	}
+	return next, p.SizeOf(m) <= wire.MaxPayloadBytes-fromBytes
+}
+
+// Unwrap has read take in the messages of a Relay that is for this gateway, as if they were a datagram.
+func (p *Port) Unwrap(from *Sender, m *wire.Relay, read func(origin Sender)) {
+	if !base.Usable(m.From.Address) {
+		return
+	}
+	if m.From.ID != p.self.ID {
+		p.learnPath(m.From.Address, from.Address)
+	}
+	rest := p.unread
+	p.unread = m.Messages
+	read(Sender{Pointer: m.From, Boot: m.Boot, Counter: m.Counter, Source: m.From.Address, Via: from.Address})
+	p.unread = rest
+}
+
+// testAt is when the next Direct is due.
+func (w *path) testAt() base.Time {
+	switch {
+	case w.owed != 0:
+		return base.LongAgo
+	case w.via.IsValid():
+		return w.testedAt + firstTest<<min(w.tests, maxTests)
+	}
+	return base.Never
+}
+
+// BeginTest starts a datagram that tests a direct way, if one is due and may be sent.
+func (p *Port) BeginTest(maySend func(dueAt base.Time) bool) (to netip.AddrPort, ok bool) {
+	p.paths = slices.DeleteFunc(p.paths, func(w path) bool { return w.until <= p.self.Now })
+	for i := range p.paths {
+		w := &p.paths[i]
+		if !maySend(w.testAt()) {
+			continue
+		}
+		if w.owed == 0 {
+			w.testedAt, w.tests = p.self.Now, min(w.tests, maxTests)+1
+		}
+		p.Begin()
+		p.Via(w.to)
+		p.Put(&wire.Direct{Step: max(w.owed, 1)})
+		w.owed = 0
+		return w.to, true
+	}
+	return netip.AddrPort{}, false
+}
+
+// OnDirect takes a test one step on, and gives up the relay once both directions have been seen to work.
+func (p *Port) OnDirect(from *Sender, m *wire.Direct) {
+	if from.Via.IsValid() {
+		return
+	}
+	w := p.pathTo(from.Address)
+	if w == nil {
+		w = p.addPath(from.Address)
+	}
+	if m.Step == 1 || m.Step == 2 {
+		w.owed = m.Step + 1
+	}
+	if m.Step > 1 {
+		w.via, w.tests, w.until = netip.AddrPort{}, 1, p.self.Now+straggleFor
+	}
+}
+
+// Retest has the direct way to an address tested soon, as its relay may be gone.
+func (p *Port) Retest(address netip.AddrPort) {
+	if w := p.pathTo(address); w != nil && w.via.IsValid() && (p.self.Now-w.testedAt).Abs() >= firstTest {
+		w.testedAt, w.owed = p.self.Now, max(w.owed, 1)
+		p.self.RepairSoon()
+	}
+}
+
+// Relayed returns a peer that has needed a relay for some seconds, if there is one.
+func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {
+	for _, w := range p.paths {
+		if w.via.IsValid() && w.tests > lastingTests && now < w.until {
+			return w.to, true
+		}
+	}
+	return netip.AddrPort{}, false
+}
+
+func (p *Port) auditPaths() {
+	for i := range p.paths {
+		w, life := &p.paths[i], pathLife
+		if p.pathTo(w.to) != w {
+			life = 0
+		} else if !w.via.IsValid() {
+			life = straggleFor
+		}
+		w.until, w.testedAt = min(w.until, p.self.Now+life), min(w.testedAt, p.self.Now)
+	}
+	if len(p.paths) == 0 {
+		p.paths = nil
+	}
+}

@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"encoding/binary"
+	"net/netip"
+)
+
+const relayKind = 16
+
+// Relay carries one gateway's messages to another through a third.
+// On its way to a relay it has To, and on its way from one it has From.
+type Relay struct {
+	To netip.AddrPort
+	// From, Boot and Counter stand in for the header and the source of the datagram that the messages began in.
+	From    Pointer
+	Boot    uint64
+	Counter uint32
+	// Repair: the messages must not wait behind lookups.
+	Repair   bool
+	Messages []byte
+}
+
+// MaxRelayBytes is the most that a Relay with only one of To and From adds to its messages.
+const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
+
+func (m *Relay) fields(c *codec) {
+	passed := m.From.Address.IsValid()
+	c.flags(&m.Repair, &passed)
+	c.address(&m.To)
+	if passed {
+		c.pointer(&m.From)
+		integer(c, &m.Boot, BootBytes)
+		integer(c, &m.Counter, 4)
+	} else {
+		m.From, m.Boot, m.Counter = Pointer{}, 0, 0
+	}
+	c.blob(&m.Messages, MaxPayloadBytes)
+}
+
+// HoldsRelay reports whether one of some well-formed messages is a Relay.
+func HoldsRelay(messages []byte) bool {
+	for len(messages) > 0 && messages[0] != relayKind {
+		length, lengthBytes := binary.Uvarint(messages[1:])
+		messages = messages[1+lengthBytes+int(length):]
+	}
+	return len(messages) > 0
+}
+
+// Direct tests whether two gateways that use a relay still need it. It never goes through one.
+// Step 1 is answered with 2, and that with 3. Whoever gets 2 or 3 knows that both directions work.
+type Direct struct{ Step uint8 }
+
+func (m *Direct) fields(c *codec) { integer(c, &m.Step, 1) }
+
+// Seek asks the receiver to send a Sought to each of these gateways.
+type Seek struct {
+	// Answering: the sender is the one that was missed. Otherwise they are.
+	Answering bool
+	Pointers  []Pointer
+}
+
+func (m *Seek) fields(c *codec) {
+	c.flags(&m.Answering)
+	c.pointers(&m.Pointers)
+}
+
+// Sought says that the sender has just had a Seek for the receiver, and so is a way to the gateway By.
+type Sought struct {
+	By        Pointer
+	Answering bool
+}
+
+func (m *Sought) fields(c *codec) {
+	c.pointer(&m.By)
+	c.flags(&m.Answering)
+}
