@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// cannot_save or address_gone.
+	// relayed, link_outage, slow_link, lossy_link, cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -24,7 +24,7 @@ func explain(w gateway.Warning) Warning {
 	if w.Peer.IsValid() {
 		peer = "the gateway at " + w.Peer.String()
 	}
-	warning := Warning{Code: string(w.Code), Peer: w.Peer}
+	warning := explainLink(w, peer)
 	switch w.Code {
 	case gateway.WarnIsolated:
 		warning.Explanation = "No other gateway answers this one, so it can neither find nor be found."
@@ -65,6 +65,26 @@ func explain(w gateway.Warning) Warning {
 	default:
 		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."
 		warning.NextStep = "Run 'fernmoor status' on the gateway itself."
+	}
+	return warning
+}
+
+// explainLink explains trouble with the link or a path, and leaves other warnings without words.
+func explainLink(w gateway.Warning, peer string) Warning {
+	warning := Warning{Code: string(w.Code), Peer: w.Peer}
+	switch w.Code {
+	case gateway.WarnRelayed:
+		warning.Explanation = "This gateway and " + peer + " reach each other only through a third, so answers may be slower."
+		warning.NextStep = "Let UDP pass both ways between the two. A firewall that passes only replies is not enough."
+	case gateway.WarnLinkOutage:
+		warning.Explanation = "All neighbors fell silent together and have just come back, so this gateway's own link was out."
+		warning.NextStep = "If it recurs, check the radio, its antenna and its power."
+	case gateway.WarnSlowLink:
+		warning.Explanation = "Even the quickest round trip from this gateway takes a second, so its answers are slow and its death is noticed late."
+		warning.NextStep = "Nothing on a satellite link. Otherwise look for a full queue on the backhaul. The promises hold up to 3 s."
+	case gateway.WarnLossyLink:
+		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
+		warning.NextStep = "Check the signal, and what else uses the link."
 	}
 	return warning
 }

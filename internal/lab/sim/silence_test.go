@@ -52,10 +52,12 @@ func TestAGatewayThatSomebodyStillReachesIsNeverEvicted(t *testing.T) {
 	}
 	// Each returns those that the gateway is cut from.
 	blocks := map[string]func(neighbors, others []*Node) []*Node{
-		"one neighbor":     func(neighbors, _ []*Node) []*Node { return neighbors[len(neighbors)/2:][:1] },
-		"all neighbors":    func(neighbors, _ []*Node) []*Node { return neighbors },
-		"all but one":      func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors[1:], others) },
-		"all but a third":  func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors, except(others, everyThird(others)...)) },
+		"one neighbor":  func(neighbors, _ []*Node) []*Node { return neighbors[len(neighbors)/2:][:1] },
+		"all neighbors": func(neighbors, _ []*Node) []*Node { return neighbors },
+		"all but one":   func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors[1:], others) },
+		"all but a third": func(neighbors, others []*Node) []*Node {
+			return slices.Concat(neighbors, except(others, everyThird(others)...))
+		},
 		"all but far away": func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors, others[:len(others)*2/3]) },
 	}
 	for name, blocked := range blocks {

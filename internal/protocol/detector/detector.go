@@ -55,7 +55,7 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 
 func (d *Detector) conditions() peer.Conditions {
 	c := peer.Conditions{
-		Now: d.self.Now, Link: &d.link, Loss: d.pacer.Loss(), Usual: d.pacer.Timeout(0),
+		Now: d.self.Now, Link: &d.link, Loss: d.pacer.Loss(), Typical: d.pacer.RoundTrip(), Usual: d.pacer.Timeout(0),
 		Flooded: d.pacer.Flooded(), Storm: d.self.Now < d.alarmingUntil && d.reach > 0,
 	}
 	if d.Doubting() {

@@ -126,7 +126,7 @@ func (d *Detector) Close(c *base.Challenge, m *wire.Sync, relayed bool) (roundTr
 
 // slowerThanUs reports whether a peer says that it is slow, so that its echoes tell nothing of other peers.
 func (d *Detector) slowerThanUs(m *wire.Sync) bool {
-	return base.Time(m.Slack)*wire.SlackUnit > d.link.Delay()*3/2
+	return base.Time(m.Slack)*wire.SlackUnit > max(d.link.Delay()*3/2, slowLink)
 }
 
 // Confirm notes that a neighbor has echoed.

@@ -43,7 +43,7 @@ func (d *Detector) Judge() {
 		d.remove(n)
 	}
 	if c.Suspects > 0 {
-		d.inquire(&c)
+		d.gatherEvidence(&c)
 	}
 }
 

@@ -40,8 +40,8 @@ type Conditions struct {
 	Link *OwnLink
 	// Loss is the share of its tries that living peers leave unanswered.
 	Loss float64
-	// Usual is how long it waits for an echo from a peer that it knows nothing of.
-	Usual base.Time
+	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
+	Typical, Usual base.Time
 	// Suspects is how many it has. The more there are, the fewer spare tries each gets.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together.
@@ -86,7 +86,7 @@ func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
 func (w *Watch) Tried(c *Conditions) base.Time {
 	tries, wait := w.Challenge.Tries, w.wait(c)
 	if !w.Doubted() {
-		switch {
+		switch wait = max(wait, c.Typical*5/4); {
 		case tries >= c.DoubtTries():
 			return max(wait, c.Usual)
 		case tries == 1:
@@ -94,7 +94,7 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 		}
 		return max(base.DefaultRound, wait/3) // any try's echo will do
 	}
-	q, left := w.inquire(), w.ClosesAt()-c.Now
+	q, left := w.gathered(), w.ClosesAt()-c.Now
 	wanted := int(VerdictTries(c.Loss)) - closingTries - int(tries)
 	switch {
 	case left > 0:
@@ -116,9 +116,9 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 
 // VerdictAt returns when a neighbor that is being tried will be found dead, if it stays silent and others answer.
 func (w *Watch) VerdictAt(c *Conditions) base.Time {
-	q := w.inquiry
+	q := w.evidence
 	if q == nil {
-		q = &inquiry{}
+		q = &evidence{}
 	}
 	last := q.closing[closingTries-1]
 	if q.closed < closingTries {
@@ -154,7 +154,7 @@ func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
 
 // condemnAt is never, until all the evidence but the last wait is in.
 func (w *Watch) condemnAt(c *Conditions) base.Time {
-	q := w.inquire()
+	q := w.gathered()
 	if q.closed == 0 {
 		return base.Never
 	}
@@ -184,7 +184,7 @@ func (w *Watch) presumeAt(c *Conditions) base.Time {
 	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, c.Loss) || c.Flooded && c.Link.since > w.Challenge.FirstAt+longestGap {
 		return base.Never
 	}
-	return max(w.silentSince()+2*max(w.lastWait(c), c.Usual), w.inquiry.firstCallAt+w.wait(c))
+	return max(w.silentSince()+2*max(w.lastWait(c), c.Usual), w.evidence.firstCallAt+w.wait(c))
 }
 
 // expiresAt comes early if nobody else answers either, since repair must then look beyond the neighbors.

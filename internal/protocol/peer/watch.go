@@ -30,12 +30,12 @@ type Watch struct {
 
 	// excusedUntil is when its silence begins to count, if that is after the first try.
 	excusedUntil base.Time
-	// inquiry is nil while it is Alive, which saves each gateway some kilobytes.
-	inquiry *inquiry
+	// evidence is nil while it is Alive, which saves each gateway some kilobytes.
+	evidence *evidence
 }
 
-// inquiry is the evidence against a suspect.
-type inquiry struct {
+// evidence is what has been gathered against a suspect.
+type evidence struct {
 	// closing holds the times of the first closed of the closing tries.
 	closing [closingTries]base.Time
 	closed  uint8
@@ -71,18 +71,18 @@ func (w *Watch) Measured(roundTrip base.Time) {
 // Apply changes the state.
 func (w *Watch) Apply(event Event) {
 	if w.State = w.State.After(event); w.State == Alive {
-		w.inquiry = nil
+		w.evidence = nil
 	}
 	if event == Answered {
 		w.Challenge, w.Reported = base.Challenge{}, false
 	}
 }
 
-func (w *Watch) inquire() *inquiry {
-	if w.inquiry == nil {
-		w.inquiry = new(inquiry)
+func (w *Watch) gathered() *evidence {
+	if w.evidence == nil {
+		w.evidence = new(evidence)
 	}
-	return w.inquiry
+	return w.evidence
 }
 
 // Heard starts its silence anew, from a time that may lie ahead. That proves less than an echo, since a gateway
@@ -94,8 +94,8 @@ func (w *Watch) Heard(until, limit base.Time) {
 	if until <= w.excusedUntil {
 		return
 	}
-	if w.excusedUntil = until; w.inquiry != nil {
-		w.inquiry.closed, w.inquiry.covered = 0, false
+	if w.excusedUntil = until; w.evidence != nil {
+		w.evidence.closed, w.evidence.covered = 0, false
 	}
 }
 
@@ -104,26 +104,26 @@ func (w *Watch) Unexcuse(now base.Time) { w.excusedUntil = min(w.excusedUntil, n
 
 // Helper returns the gateway through which it was last heard of as a suspect. That is not valid if there is none.
 func (w *Watch) Helper() netip.AddrPort {
-	if w.inquiry == nil {
+	if w.evidence == nil {
 		return netip.AddrPort{}
 	}
-	return w.inquiry.helper
+	return w.evidence.helper
 }
 
 // FoundBy notes a gateway that hears this suspect.
-func (w *Watch) FoundBy(helper netip.AddrPort) { w.inquire().helper = helper }
+func (w *Watch) FoundBy(helper netip.AddrPort) { w.gathered().helper = helper }
 
 // Calls returns how often other gateways have been asked to try this suspect, and when last.
 func (w *Watch) Calls() (count uint8, lastAt base.Time) {
-	return w.inquire().calls, w.inquire().calledAt
+	return w.gathered().calls, w.gathered().calledAt
 }
 
 // Accused reports whether others have been asked to try it.
-func (w *Watch) Accused() bool { return w.inquiry != nil && w.inquiry.calls > 0 }
+func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 0 }
 
 // Called notes that other gateways have been asked to try this suspect.
 func (w *Watch) Called(now base.Time) {
-	q := w.inquire()
+	q := w.gathered()
 	if q.calls == 0 {
 		q.firstCallAt = now
 	}
@@ -144,10 +144,10 @@ func (w *Watch) Audit(now base.Time) {
 	}
 	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
 	w.ProbeAt = min(w.ProbeAt, w.HeardAt+2*base.SweepEvery)
-	if q := w.inquiry; !w.Doubted() {
-		w.inquiry = nil
+	if q := w.evidence; !w.Doubted() {
+		w.evidence = nil
 	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {
-		w.inquiry = nil
+		w.evidence = nil
 	}
 }
 
@@ -157,7 +157,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Unrest: uint8(s.Uint32()), HeardCounter: s.Uint32(),
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		excusedUntil: s.Time(),
-		inquiry: &inquiry{
+		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), covered: s.Flag(),
 			calls: uint8(s.Either(0)), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},

@@ -17,8 +17,8 @@ import (
 // not its neighbors. Nobody reports a failure: a living suspect that any of them reaches answers to all its
 // neighbors, through the one that reached it. So the dead cost only the tries.
 
-// inquire gathers the evidence that the suspects' verdicts need.
-func (d *Detector) inquire(c *peer.Conditions) {
+// gatherEvidence sees to what the suspects' verdicts need.
+func (d *Detector) gatherEvidence(c *peer.Conditions) {
 	var uncalled []*overlay.Neighbor
 	controlAt, since := base.Never, base.LongAgo
 	for _, n := range d.table.Neighbors {
