@@ -85,6 +85,7 @@ func explainLink(w gateway.Warning, peer string) Warning {
 	case gateway.WarnLossyLink:
 		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
 		warning.NextStep = "Check the signal, and what else uses the link."
+	default:
 	}
 	return warning
 }

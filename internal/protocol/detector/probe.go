@@ -59,18 +59,22 @@ func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
 	c := d.conditions()
 	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Accused() || n.Reported
 	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
-	if n.Doubted() {
-		d.port.Via(d.wayTo(n))
+}
+
+// Steer picks the first hop of the Sync that is under way, if that is to a suspect.
+func (d *Detector) Steer(n *overlay.Neighbor, m *wire.Sync) {
+	switch {
+	case !n.Doubted():
+	case m.Nonce != 0 && n.Challenge.Tries <= base.TryMask:
+		d.port.Via(d.wayTo(n, int(n.Challenge.Tries)))
+	default:
+		d.port.Via(d.wayTo(n, d.self.Random.Int()))
 	}
 }
 
-// wayTo varies the first hop of a suspect's tries, since the direct way or a relay may be what has failed.
+// wayTo varies the first hop, since the direct way or a relay may be what has failed.
 // An address that is not valid stands for the usual path.
-func (d *Detector) wayTo(n *overlay.Neighbor) netip.AddrPort {
-	turn := int(n.Challenge.Tries)
-	if turn > base.TryMask {
-		turn = d.self.Random.Int()
-	}
+func (d *Detector) wayTo(n *overlay.Neighbor, turn int) netip.AddrPort {
 	switch helper := n.Helper(); {
 	case turn%3 == 0:
 		return n.Address

@@ -99,6 +99,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	n.Echo = 0
 	e.pacer.StampSync(&n.Lag, &m)
 
+	e.detector.Steer(n, &m)
 	e.port.Put(&m)
 	e.hooks.Accompany(n)
 	e.detector.Put(suspicions)

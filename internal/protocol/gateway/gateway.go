@@ -131,6 +131,9 @@ func (g *Gateway) repair(share pacer.Share) {
 	if g.pacer.Slowed() && g.self.Random.IntN(3) == 0 {
 		g.contacts.AnswerCallers(share) // probes alone can fill a slow link
 	}
+	if g.detector.Doubting() && !g.pacer.Slowed() {
+		g.pacer.Drain(pacer.Chores, share) // verdicts wait for them, here and elsewhere
+	}
 	g.exchange.SendProbes(share)
 	g.pacer.Drain(pacer.Chores, share)
 	g.contacts.Courier.PassOnCallers(share)

@@ -98,7 +98,10 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 	wanted := int(VerdictTries(c.Loss)) - closingTries - int(tries)
 	switch {
 	case left > 0:
-		gap := min(base.Time(c.Suspects)*closingGap/3, longestGap, left/base.Time(max(wanted, 0)+1))
+		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
+		if !w.Reported {
+			gap = min(gap, base.Time(c.Suspects)*closingGap/3) // nobody else may be trying it
+		}
 		if gap = max(gap, closingGap, w.Slack/8, left-fade); gap+closingGap/2 > left {
 			return left
 		}
