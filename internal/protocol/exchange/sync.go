@@ -97,7 +97,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 		n.TellAt = base.Never
 	}
 	n.Echo = 0
-	e.pacer.StampSync(&n.Lag, &m)
+	m.Tally = e.pacer.Tally(&n.Lag)
 
 	e.detector.Steer(n, &m)
 	e.port.Put(&m)
@@ -139,7 +139,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	}
 	if from.Boot != n.Boot || from.Counter > n.Counter || from.Counter+reorderReach < n.Counter {
 		if from.Boot != n.Boot {
-			n.Lag = pacer.LagMeter{} // another run, with another clock
+			n.Lag.Restart()
 		}
 		n.Boot, n.Counter = from.Boot, from.Counter
 		if e.onNeighborSync(n, m, echoed); m.Suspected || m.Nonce&base.TryMask >= base.BriefTries {
@@ -158,8 +158,10 @@ const reorderReach = 1 << 10
 // onNeighborSync takes in a neighbor's newest word.
 func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
 	e.detector.OnSync(n, m)
-	if m.Neighbor && e.pacer.MeasureLag(&n.Lag, n.ID, n.RoundTrip, m, echoed) {
-		e.detector.NoteFlood()
+	if m.Neighbor {
+		e.pacer.ReadTally(&n.Lag, m.Tally)
+	} else {
+		n.Lag.Restart()
 	}
 	e.table.ApplyView(n, m)
 	if n.Challenge.Open() {

@@ -57,3 +57,9 @@ func TestEachTableStopsAtItsDocumentedCap(t *testing.T) {
 		})
 	}
 }
+
+type unplugged struct{}
+
+func (unplugged) Send(netip.AddrPort, []byte) {}
+func (unplugged) Answer(Answer)               {}
+func (unplugged) Notice(Event)                {}

@@ -25,7 +25,7 @@ type Neighbor struct {
 	Echo uint32
 
 	peer.Watch
-	Lag pacer.LagMeter
+	Lag pacer.Edge
 
 	edge edge
 	// Joining: it has said that it is not acknowledged yet.

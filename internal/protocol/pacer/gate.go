@@ -1,7 +1,6 @@
 package pacer
 
 import (
-	"math"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -31,6 +30,8 @@ const (
 	packetOverhead = 28
 	// SmallPacket is the room on a link that a query or a report needs, with some to spare.
 	SmallPacket = 200
+	// promptLag is the queue that lookups may build on a slow link.
+	promptLag = 45 * time.Millisecond
 	// maxAirTime is more than the slowest link takes over the longest datagram.
 	maxAirTime = 500 * time.Millisecond
 )
@@ -52,8 +53,7 @@ type gate struct {
 	recent        []sending
 	head          int
 	total, lookup usage
-	link          capacity
-	// idleAt estimates when the link will have sent all the repair that it was given, and drainedAt all of both lanes.
+	// idleAt estimates when the link will have sent all the repair that it was given, and drainedAt all of both lanes, if it is slow.
 	idleAt, drainedAt base.Time
 	// owedUntil holds lookups to their half, because repair was lately refused its own.
 	owedUntil base.Time
@@ -67,7 +67,6 @@ func newGate(round base.Time, budget int) gate {
 	return gate{
 		round:     round,
 		limit:     usage{budget, bytes},
-		link:      newCapacity(perSecond(float64(bytes)/budgetShare, round)),
 		drainedAt: base.LongAgo,
 		recent:    make([]sending, budget),
 		idleAt:    base.LongAgo,
@@ -92,7 +91,7 @@ func (g *gate) admits(now base.Time, s Share) bool {
 	return open
 }
 
-// OpensAt returns the earliest time at which admits could hold.
+// opensAt returns the earliest time at which admits could hold.
 func (g *gate) opensAt(now base.Time, s Share) base.Time {
 	g.expire(now)
 	lane, part, at := g.lookup, eighths[s], now
@@ -105,8 +104,8 @@ func (g *gate) opensAt(now base.Time, s Share) base.Time {
 		if s != Echoes {
 			at = max(now, g.idleAt-g.round/10)
 		}
-	} else if g.link.holdsLookups(now) {
-		// What waits here can be packed or shed. What waits on the link pushes probes off it.
+	} else {
+		// What waits here can be packed or shed. What waits on a slow link pushes probes off it.
 		at = max(now, g.drainedAt-promptLag)
 	}
 	if g.total.datagrams == g.limit.datagrams || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
@@ -135,14 +134,11 @@ func (g *gate) record(now base.Time, s Share, bytes int) {
 	if g.lookup.datagrams*4 > g.limit.datagrams {
 		g.crowdedAt = now
 	}
-	g.pace(now, s, bytes+packetOverhead)
 }
 
 // pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
-func (g *gate) pace(now base.Time, s Share, bytes int) {
-	g.link.up.traffic.Add(now, float64(bytes))
-	airTime := g.airTime(bytes)
-	if g.link.slowed() {
+func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow bool) {
+	if slow {
 		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
 		airTime = airTime * 8 / base.Time(eighths[SpareRepair])
 	}
@@ -151,25 +147,7 @@ func (g *gate) pace(now base.Time, s Share, bytes int) {
 	}
 }
 
-// AirTime is how long the uplink is believed to take over so many bytes.
-func (g *gate) airTime(bytes int) base.Time {
-	return base.Time(float64(bytes) / g.link.bounded(g.link.up.believed) * float64(time.Second))
-}
-
 func (g *gate) crowded(now base.Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }
-
-// LinkBytes is what the link is believed to carry in a round, in its slower direction.
-func (g *gate) linkBytes() int {
-	return max(1, int(math.Round(g.link.bounded(min(g.link.up.believed, g.link.down.believed))*g.round.Seconds())))
-}
-
-// budget is how many datagrams a round may hold: those configured, or fewer if the link is too slow for them.
-func (g *gate) budget() int {
-	if min(g.link.up.believed, g.link.down.believed) >= g.link.most {
-		return g.limit.datagrams
-	}
-	return min(max(g.linkBytes()/SmallPacket, base.MinBudget/2), g.limit.datagrams)
-}
 
 func (g *gate) count(sent sending, sign int) {
 	g.total.datagrams += sign
@@ -190,7 +168,6 @@ func (g *gate) audit(now base.Time) {
 		g.count(*sent, 1)
 	}
 	g.idleAt, g.drainedAt = min(g.idleAt, now+maxAirTime), min(g.drainedAt, now+maxAirTime)
-	g.link.audit()
 }
 
 // room returns how many more small datagrams the lookup lane would admit at once.
@@ -199,5 +176,5 @@ func (g *gate) room(now base.Time) int {
 		return 0
 	}
 	room := min(g.limit.datagrams*eighths[Lookups]/8-g.lookup.datagrams, g.limit.datagrams-g.total.datagrams)
-	return min(room, (g.limit.bytes-g.total.bytes)/SmallPacket, g.budget())
+	return min(room, (g.limit.bytes-g.total.bytes)/SmallPacket)
 }

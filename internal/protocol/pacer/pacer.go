@@ -14,19 +14,18 @@ type Pacer struct {
 	self *base.Self
 	port *session.Port
 
-	timing
+	gauge
 	gate  gate
 	lanes [laneCount]outbox
 	// floodedUntil: the link was lately full. distrustUntil: a late wake-up has spoiled measured times.
 	floodedUntil, distrustUntil base.Time
-	// pathEpoch changes whenever what the lag meters have read is to be dropped.
-	pathEpoch uint32
 }
 
 // New returns a pacer whose first round counts as spent.
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
-		self: self, port: port, timing: timing{floor: self.Round}, gate: newGate(self.Round, self.Budget),
+		self: self, port: port, gate: newGate(self.Round, self.Budget),
+		gauge:        newGauge(self.Round, float64(self.Budget*linkBytesPerDatagram)/self.Round.Seconds()),
 		floodedUntil: self.Now, distrustUntil: self.Now,
 	}
 	p.gate.spend(self.Now)
@@ -40,7 +39,7 @@ func (p *Pacer) Admits(s Share) bool { return p.gate.admits(p.self.Now, s) }
 func (p *Pacer) OpensAt(s Share) base.Time { return p.gate.opensAt(p.self.Now, s) }
 
 // Room returns how many more small datagrams the lookups could send at once.
-func (p *Pacer) Room() int { return p.gate.room(p.self.Now) }
+func (p *Pacer) Room() int { return min(p.gate.room(p.self.Now), p.Budget()) }
 
 // Crowded reports whether lookups have lately taken over a quarter of the budget.
 func (p *Pacer) Crowded() bool { return p.gate.crowded(p.self.Now) }
@@ -51,8 +50,8 @@ func (p *Pacer) Peak() int { return p.gate.peak }
 // Audit recounts the gate, and lets each estimate drift toward what it would be afresh.
 func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
+	p.audit()
 	p.floodedUntil, p.distrustUntil = min(p.floodedUntil, p.self.Now+base.MinSilence), min(p.distrustUntil, p.self.Now+base.MinSilence)
-	p.quickest += (p.smooth - p.quickest) / 10
 }
 
 // MaySend reports whether repair work that falls due at the given time can go
@@ -67,5 +66,8 @@ func (p *Pacer) MaySend(at base.Time, share Share) bool {
 
 // Send meters the datagram under way and sends it. It is the only way out. The caller has asked the gate.
 func (p *Pacer) Send(to netip.AddrPort, share Share) {
-	p.gate.record(p.self.Now, share, p.port.Emit(to, share != Lookups))
+	bytes := p.port.Emit(to, share != Lookups)
+	p.gate.record(p.self.Now, share, bytes)
+	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
+	p.gate.pace(p.self.Now, share, p.airTime(bytes+packetOverhead), p.up.slow())
 }

@@ -1,33 +1,45 @@
 package pacer
 
 import (
+	"math"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Scramble sets the estimates and timers to junk, and fills the lanes with it.
 func (p *Pacer) Scramble(s base.Scrambler) {
-	p.gate.link = capacity{
-		most: p.gate.link.most, up: junkDirection(s), down: junkDirection(s), carried: s.Rate().Level,
-		sampledAt: s.Time(), forgotAt: s.Time(), queuedAt: s.Time(), reroutedAt: s.Time(), reroutedPeer: s.Pointer().ID,
-	}
+	p.up.scramble(s)
+	p.down.scramble(s)
+	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
+	p.passes = uint8(s.Uint32())
+	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
-	p.timing = timing{floor: p.floor, quickest: s.Time(), delayed: uint8(s.Uint32()), smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
-	p.floodedUntil, p.distrustUntil, p.pathEpoch = s.Time(), s.Time(), s.Uint32N(2)
+	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
 	for range s.IntN(32) {
 		p.Post(Queries, s.Pointer().Address, &wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64()})
 		p.Post(Chores, s.Pointer().Address, &wire.Taken{Nonce: s.Uint32()})
 	}
 }
 
-// Scramble sets a meter to junk.
-func (l *LagMeter) Scramble(s base.Scrambler) {
-	*l = LagMeter{offset: uint16(s.Uint32()), started: s.Flag(), calibrated: s.Flag(), owed: s.Time(), load: s.Rate().Level, epoch: s.Uint32N(2)}
+func (b *belief) scramble(s base.Scrambler) {
+	// Most of the weight goes to one rate and weather, which is harder to recover from than noise.
+	b.chances[s.IntN(rungs)][s.IntN(len(weathers))] = junk(s) * 1000
+	b.atMost[s.IntN(rungs)], b.named, b.changedAt = junk(s), uint8(s.Either(s.Uint64N(rungs))), s.Time()
 }
 
-func junkDirection(s base.Scrambler) direction {
-	return direction{
-		believed: s.NormFloat64() * 1e5, traffic: s.Rate(), queued: uint8(s.Uint32()), lastQueued: s.Pointer().ID,
-		cleared: s.Rate().Level, changedAt: s.Time(),
+// Scramble sets an edge to junk.
+func (e *Edge) Scramble(s base.Scrambler) {
+	small := func() uint8 { return uint8(s.Either(s.Uint64N(wire.TallyNumbers))) }
+	*e = Edge{
+		number: small(), judged: small(), got: small(), missed: small(), lag: small(), paths: small(),
+		started: s.Flag(), calibrated: s.Flag(), offset: uint16(s.Uint32()), numberedAt: s.Time(),
 	}
+	for i := range e.loads {
+		e.loads[i] = junk(s) * 1e5
+	}
+}
+
+func junk(s base.Scrambler) float32 {
+	return float32([...]float64{s.Float64(), s.Float64(), s.NormFloat64(), math.NaN(), math.Inf(1)}[s.IntN(5)])
 }

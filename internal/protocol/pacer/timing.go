@@ -11,6 +11,12 @@ const (
 	unknownRoundTrip = 200 * time.Millisecond
 	// MaxRoundTrip is more than any link takes.
 	MaxRoundTrip = 5 * time.Second
+	// MaxTryGap bounds the time between tries, so that slow links lengthen a verdict only by their round trip.
+	MaxTryGap = 500 * time.Millisecond
+	// FullQueue is about the longest that a radio holds a datagram.
+	FullQueue = 250 * time.Millisecond
+	// overflowLoss is more than a link loses unless its queue overflows.
+	overflowLoss = 0.25
 )
 
 // Plausible reports whether a round trip could have been measured.
@@ -20,10 +26,6 @@ func Plausible(roundTrip base.Time) bool { return roundTrip > 0 && roundTrip < M
 type timing struct {
 	floor             base.Time
 	smooth, deviation base.Time
-	// quickest is the least round trip of late, or zero.
-	quickest base.Time
-	// delayed counts the round trips in a row that took a full queue longer than that.
-	delayed uint8
 	// loss is the share of tries to neighbors that went unanswered although the neighbor lived.
 	loss float64
 }
@@ -37,9 +39,6 @@ func (t *timing) ForgetJunk() {
 
 // Observe takes in a round trip.
 func (t *timing) Observe(roundTrip base.Time) {
-	if Plausible(roundTrip) {
-		t.compareToQuickest(roundTrip)
-	}
 	switch {
 	case !Plausible(roundTrip):
 	case t.smooth == 0:
@@ -50,15 +49,6 @@ func (t *timing) Observe(roundTrip base.Time) {
 	default:
 		t.deviation += ((roundTrip - t.smooth).Abs() - t.deviation) / 4
 		t.smooth += (roundTrip - t.smooth) / 8
-	}
-}
-
-func (t *timing) compareToQuickest(roundTrip base.Time) {
-	if roundTrip < t.quickest || t.quickest <= 0 {
-		t.quickest = roundTrip
-	}
-	if t.delayed = min(t.delayed, delayedEchoes-1) + 1; roundTrip < t.quickest+FullQueue {
-		t.delayed = 0
 	}
 }
 

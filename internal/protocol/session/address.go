@@ -2,12 +2,17 @@ package session
 
 import (
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
-// pinWithin is how soon an address must come back to be taken for a second one.
-const pinWithin = base.SweepEvery
+const (
+	// pinWithin is how soon an address must come back to be taken for a second one.
+	pinWithin = time.Minute
+	// reachedWithin is several times the period at which the adjacent neighbors are heard.
+	reachedWithin = 8 * time.Second
+)
 
 // ownAddress is where peers reach this gateway. It is learned from them, since it can change unannounced.
 type ownAddress struct {
@@ -15,11 +20,24 @@ type ownAddress struct {
 	changedAt         base.Time
 	// pinned: peers are told to use current, whatever address a datagram leaves from.
 	pinned bool
+	// reachedAt is when a datagram last came over the IP version of current.
+	reachedAt base.Time
 }
 
 // mustBeStated reports whether a datagram to this peer would seem to come from another address.
-func (own *ownAddress) mustBeStated(to netip.AddrPort) bool {
-	return own.pinned || base.Usable(own.current) && own.current.Addr().Is4() != to.Addr().Is4()
+// An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
+func (own *ownAddress) mustBeStated(now base.Time, to netip.AddrPort) bool {
+	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (now-own.reachedAt).Abs() < reachedWithin
+}
+
+func (own *ownAddress) sameVersion(other netip.AddrPort) bool {
+	return own.current.Addr().Is4() == other.Addr().Is4()
+}
+
+func (own *ownAddress) heardFrom(now base.Time, source netip.AddrPort) {
+	if own.sameVersion(source) {
+		own.reachedAt = now
+	}
 }
 
 // Address returns where peers reach this gateway, as far as it knows.
@@ -38,7 +56,7 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 }
 
 // StatesAddress reports whether a datagram to this peer says where it is from, which may be wrong.
-func (p *Port) StatesAddress(to netip.AddrPort) bool { return p.address.mustBeStated(to) }
+func (p *Port) StatesAddress(to netip.AddrPort) bool { return p.address.mustBeStated(p.self.Now, to) }
 
 // UnpinAddress gives up an address pinned by LearnAddress, when nobody answers to it.
 func (p *Port) UnpinAddress() {
@@ -48,8 +66,7 @@ func (p *Port) UnpinAddress() {
 	}
 }
 
-// ForgetAddress goes back to the address of the start. A wrong one of the other IP family
-// would be stated in every datagram, so that no peer could answer and correct it.
+// ForgetAddress goes back to the address of the start.
 func (p *Port) ForgetAddress() {
 	p.address = ownAddress{current: p.listen}
 	p.UnpinAddress()

@@ -73,6 +73,7 @@ func (p *Port) Open(source netip.AddrPort, datagram []byte) (Sender, error) {
 	p.self.Counters.ReceivedDatagrams++
 	p.self.Counters.ReceivedBytes += uint64(len(datagram))
 	source = base.Unmapped(source)
+	p.address.heardFrom(p.self.Now, source)
 	header, payload, err := p.sealer.Open(p.work.scratch[:], datagram)
 	p.unread = payload
 	return Sender{Pointer: wire.Pointer{ID: header.Sender, Address: source}, Boot: header.Boot, Counter: header.Counter, Source: source}, err
@@ -166,7 +167,7 @@ func (p *Port) Room() int { return MaxMessageBytes - len(p.payload) }
 func (p *Port) Emit(to netip.AddrPort, repair bool) int {
 	to = p.route(to, repair)
 	p.header.Advance(&p.self.Random)
-	if len(p.payload) > 0 && p.address.mustBeStated(to) {
+	if len(p.payload) > 0 && p.address.mustBeStated(p.self.Now, to) {
 		from := p.work.encoder.Append(p.work.scratch[:0], &wire.From{Address: p.address.current})
 		p.payload = p.work.outgoing[fromBytes-len(from) : fromBytes+len(p.payload)]
 		copy(p.payload, from)

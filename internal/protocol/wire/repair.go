@@ -41,16 +41,10 @@ type Sync struct {
 	// Slack is how long the sender's echoes may take, if its budget is small or its link slow, in units of SlackUnit.
 	Slack uint8
 
-	// The rest travels only with Neighbor. Stamp is the sender's clock in wrapping milliseconds,
-	// and Quiet says that its link has carried too little of late to have a queue.
-	Stamp uint16
-	Quiet bool
+	// The rest travels only with Neighbor.
+	Tally Tally
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
-	// Rerouted: the sender has just seen its paths grow longer or shorter, with no queue to blame.
-	Rerouted bool
-	// Lag, unless zero, is how long the echoed Sync waited in queues, in units of LagUnit.
-	Lag uint8
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -59,9 +53,6 @@ type Sync struct {
 	Removed        []skipplus.ID
 	Added          []Pointer
 }
-
-// LagUnit is the unit of Sync.Lag.
-const LagUnit = 4 * time.Millisecond
 
 // SlackUnit is the unit of Sync.Slack.
 const SlackUnit = 50 * time.Millisecond
@@ -80,15 +71,14 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Stamp, m.Quiet, m.Suspected, m.Rerouted, m.Lag = 0, false, false, false, 0
+		m.Tally, m.Suspected = Tally{}, false
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&m.Quiet, &m.Rerouted, &slow, &m.Suspected)
+	c.flags(&slow, &m.Suspected)
 	m.slackField(c, slow)
-	integer(c, &m.Stamp, 2)
-	integer(c, &m.Lag, 1)
+	m.Tally.fields(c)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)

@@ -1,0 +1,88 @@
+package pacer
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestTheFirstRoundCountsAsSpent(t *testing.T) {
+	p := newPacer(1, nil)
+	for _, s := range []Share{ReservedRepair, SpareRepair, Echoes, Lookups} {
+		if opensAt := p.OpensAt(s); p.MaySend(0, s) || p.Room() > 0 || opensAt < base.DefaultRound || opensAt > 2*base.DefaultRound {
+			t.Errorf("share %d opens at %v", s, opensAt)
+		}
+	}
+	if p.self.Now = p.OpensAt(Lookups); !p.MaySend(0, ReservedRepair) || p.Room() < base.DefaultBudget/2 || p.Peak() > 0 {
+		t.Errorf("after it there is room for %d, and the peak is %d", p.Room(), p.Peak())
+	}
+}
+
+func TestASlowLinkPacesAllButEchoes(t *testing.T) {
+	p := newPacer(1, func(netip.AddrPort, []byte) {})
+	p.self.Now, p.up.named = time.Second, 0
+	p.port.Begin()
+	p.port.Put(&wire.Suspect{IDs: append(make([]skipplus.ID, 50), 1)})
+	p.Send(coretest.Peer(2).Address, ReservedRepair)
+	if p.self.Now += 2 * base.DefaultRound; p.Admits(ReservedRepair) || p.Admits(Lookups) || !p.Admits(Echoes) {
+		t.Errorf("%+v", p.gate)
+	}
+}
+
+func TestMessagesForOneAddressShareDatagramsThatEveryPathCarries(t *testing.T) {
+	var sizes []int
+	p := newPacer(1, func(_ netip.AddrPort, datagram []byte) { sizes = append(sizes, len(datagram)) })
+	for range 100 {
+		p.Post(Chores, coretest.Peer(2).Address, &wire.Taken{Nonce: 1})
+	}
+	p.self.Now = time.Second
+	if p.Drain(Chores, Lookups); len(sizes) != 2 || sizes[0] > wire.PackedBytes || sizes[0]+sizes[1] != 2*wire.SealBytes+100*6 {
+		t.Errorf("datagrams of %v bytes", sizes)
+	}
+}
+
+func TestAFullLaneShedsAndKeepsItsOrder(t *testing.T) {
+	var sent []netip.AddrPort
+	p := newPacer(1, func(to netip.AddrPort, _ []byte) { sent = append(sent, to) })
+	const offered, held = 100, outboxRounds * base.DefaultBudget
+	for id := range skipplus.ID(offered) {
+		if posted := p.Post(Queries, coretest.Peer(id).Address, &wire.Taken{}); posted != (id < held) {
+			t.Fatalf("message %d posted: %v", id, posted)
+		}
+	}
+	if p.Post(Chores, netip.AddrPort{}, &wire.Taken{}) || p.self.Counters.Shed != offered-held {
+		t.Errorf("%d shed", p.self.Counters.Shed)
+	}
+	for p.Waiting(Queries) > 0 {
+		p.self.Now = p.OpensAt(Lookups)
+		p.Drain(Queries, Lookups)
+	}
+	for id, to := range sent {
+		if to != coretest.Peer(skipplus.ID(id)).Address {
+			t.Fatalf("datagram %d went to %v", id, to)
+		}
+	}
+	if len(sent) != held || !p.Crowded() {
+		t.Errorf("%d sent, crowded: %v", len(sent), p.Crowded())
+	}
+}
+
+func TestScrambleCoversThePacer(t *testing.T) {
+	p := newPacer(1, nil)
+	p.Post(Queries, coretest.Peer(2).Address, &wire.Taken{})
+	const sent = "what has been sent is a fact: forgetting it would break the budget"
+	coretest.MustScrambleAll(t, p, func(s base.Scrambler) {
+		p.Discard(Queries)
+		p.Scramble(s)
+	}, map[string]string{
+		"timing.floor": "a setting", "belief.rates": "settings", "gate.round": "a setting", "gate.limit": "a setting",
+		"gate.recent": sent, "gate.head": sent, "gate.total": sent, "gate.lookup": sent, "gate.peak": "a statistic",
+	})
+	var edge Edge
+	coretest.MustScrambleAll(t, &edge, edge.Scramble, nil)
+}
