@@ -1,30 +1,55 @@
-// Package contact holds every pointer outside the stable set, and sees each to its
-// end: proved and made a neighbor, handed off toward its place, or knocked on for ever.
+// Package contact holds the candidates: every pointer outside the stable set. It sees each to
+// its end, which is to be proved and made a neighbor, handed off toward its place, or knocked on for ever.
+//
+// What is to be done follows from overlay.Rule. This package decides only when.
 package contact
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
+
+// Hooks is what this package needs of the layers above.
+type Hooks interface {
+	// Settled reports whether this gateway has been locally stable for the hold-down.
+	Settled() bool
+	// Yielded is called when this gateway has given its id up to a twin.
+	Yielded()
+}
 
 // parts are what the types of this package work with.
 type parts struct {
-	self     *base.Self
-	port     *session.Port
-	pacer    *pacer.Pacer
-	table    *overlay.Table
-	detector *detector.Detector
-	contacts *Contacts
-	hooks    Hooks
+	self       *base.Self
+	port       *session.Port
+	pacer      *pacer.Pacer
+	table      *overlay.Table
+	detector   *detector.Detector
+	candidates *table
+	hooks      Hooks
 }
 
-// Contacts holds the leads, and proves those that the stable set wants.
+// Contacts takes pointers in, and proves those that the stable set wants.
 type Contacts struct {
 	parts
-	leads leadTable
+	// own is what parts.candidates points at.
+	own table
+
+	// rescanAt is when the rule is next applied to the hints.
+	rescanAt base.Time
+	// blocked: the hints hold a wanted gateway that does not answer.
+	// gapBlocked: it lies nearer than the adjacent neighbor, so the gap may not be empty.
+	blocked, gapBlocked bool
+	// retried is the last candidate to get a second try, or a later one.
+	retried wire.Pointer
+	// outage is derived anew while there may be suspects.
+	outage skipplus.Range
 
 	Knocks  Knocks
 	Courier Courier
@@ -32,15 +57,45 @@ type Contacts struct {
 }
 
 // Init readies an empty set of contacts in place, since its parts point at it.
-func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.Table, watch *detector.Detector, hooks Hooks) {
-	shared := parts{self, port, link, table, watch, c, hooks}
-	*c = Contacts{parts: shared, Knocks: Knocks{parts: shared}, Courier: Courier{shared}, Twin: Twin{parts: shared}}
+func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, stable *overlay.Table, watch *detector.Detector, hooks Hooks) {
+	shared := parts{self, port, link, stable, watch, &c.own, hooks}
+	*c = Contacts{
+		parts: shared, own: table{self: self, stable: stable},
+		Knocks: Knocks{shared}, Courier: Courier{parts: shared}, Twin: Twin{parts: shared, contacts: c},
+	}
 }
 
-// Hooks is what first contact needs of the layers above.
-type Hooks interface {
-	// Settled reports whether this gateway has been locally stable for the hold-down.
-	Settled() bool
-	// Yielded is called when this gateway has given its id up to a twin.
-	Yielded()
+// NewSync returns a Sync with what every receiver is told about this gateway.
+func (p *parts) NewSync(echo uint32) wire.Sync {
+	return wire.Sync{Echo: echo, Joined: p.self.Joined, Settled: p.hooks.Settled(), Flooded: p.pacer.Flooded(), Slack: p.detector.Slack()}
+}
+
+// Len returns the number of candidates, leaving out seeds and lost peers.
+func (c *Contacts) Len() int { return len(c.candidates.active) }
+
+// IsHub reports whether this gateway has far more candidates than it can challenge.
+func (c *Contacts) IsHub() bool { return c.Len() > hubCandidates }
+
+// Blocked reports whether the hints hold a wanted gateway that does not answer.
+func (c *Contacts) Blocked() bool { return c.blocked }
+
+// Unsettled reports whether a candidate, or a silent hint inside a gap, may yet change the stable set.
+func (c *Contacts) Unsettled() bool {
+	return c.gapBlocked || slices.ContainsFunc(c.candidates.active, c.promising)
+}
+
+// Remembered returns the few peers worth keeping on disk, in a stable order.
+func (c *Contacts) Remembered() []wire.Pointer {
+	peers := slices.Grow([]wire.Pointer(nil), len(c.table.Neighbors)+len(c.candidates.lost))
+	for _, n := range c.table.Neighbors[:min(len(c.table.Neighbors), maxRemembered-maxLost)] {
+		peers = append(peers, n.Pointer)
+	}
+	for _, shelf := range [...][]*candidate{c.candidates.lost, c.candidates.active} {
+		for _, k := range shelf {
+			if k.duty == held && len(peers) < maxRemembered {
+				peers = append(peers, k.Pointer)
+			}
+		}
+	}
+	return peers
 }

@@ -19,21 +19,22 @@ const (
 	cookieTickShift = 25
 )
 
-func (c *Contacts) cookie(address netip.AddrPort) uint32 {
-	return c.cookieAt(address, c.self.Now/cookieTick)
+// openChallenge returns a challenge for an address, with a cookie as its nonce.
+func (p *parts) openChallenge(address netip.AddrPort) base.Challenge {
+	return base.Challenge{Nonce: p.cookieAt(address, p.self.Now/cookieTick), FirstAt: p.self.Now}
 }
 
-func (c *Contacts) cookieAt(address netip.AddrPort, tick base.Time) uint32 {
-	digest := base.Fingerprint(wire.Pointer{ID: skipplus.ID(c.port.Boot() + uint64(tick)), Address: address})
+func (p *parts) cookieAt(address netip.AddrPort, tick base.Time) uint32 {
+	digest := base.Fingerprint(wire.Pointer{ID: skipplus.ID(p.port.Boot() + uint64(tick)), Address: address})
 	return uint32(tick)<<cookieTickShift | max(digest&(1<<cookieTickShift-1)&^base.TryMask, base.TryMask+1)
 }
 
 // cookieAge returns at most how long ago an echoed nonce was made for an address, or zero if it was not.
-func (c *Contacts) cookieAge(address netip.AddrPort, echo uint32) base.Time {
-	tick := c.self.Now / cookieTick
+func (p *parts) cookieAge(address netip.AddrPort, echo uint32) base.Time {
+	tick := p.self.Now / cookieTick
 	tick -= (tick - base.Time(echo>>cookieTickShift)) & (cookieTicks - 1)
-	if c.cookieAt(address, tick) != echo&^base.TryMask {
+	if p.cookieAt(address, tick) != echo&^base.TryMask {
 		return 0
 	}
-	return max(c.self.Now-tick*cookieTick, 1)
+	return max(p.self.Now-tick*cookieTick, 1)
 }

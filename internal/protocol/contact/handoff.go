@@ -10,8 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Courier moves the leads that are not wanted here toward their place on the line.
-type Courier struct{ parts }
+// Courier moves the candidates that are not wanted here toward their place on the line.
+type Courier struct {
+	parts
+	// passedAt is when a crowd of callers was last passed on.
+	passedAt base.Time
+}
 
 // handoffReserve is the size of a Handoff without its pointers.
 const handoffReserve = 33 + wire.MaxFrameBytes
@@ -20,43 +24,43 @@ const handoffReserve = 33 + wire.MaxFrameBytes
 // and with them those that others passed on. Nothing is kept: a stranger calls again.
 func (co *Courier) PassOnCallers(share pacer.Share) {
 	callers := 0
-	for _, l := range co.contacts.leads.entries {
-		if l.standing == caller && l.owedReply && !l.challenged() {
+	for _, k := range co.candidates.active {
+		if k.duty == caller && k.owed && !k.challenged() {
 			callers++
 		}
 	}
 	crowded := callers > maxAnsweredCallers
 	if crowded {
 		// Waiting a little fills the batches, and leaves the hub budget for its own repair.
-		if co.contacts.leads.passedAt = min(co.contacts.leads.passedAt, co.self.Now); !co.pacer.MaySend(co.contacts.leads.passedAt+co.self.Round/2, share) {
+		if co.passedAt = min(co.passedAt, co.self.Now); !co.pacer.MaySend(co.passedAt+co.self.Round/2, share) {
 			return
 		}
-		co.contacts.leads.passedAt = co.self.Now
+		co.passedAt = co.self.Now
 	}
-	co.handOff(share, false, func(l *lead) bool { return l.standing == passing || crowded && l.standing == caller && l.owedReply })
-	co.contacts.leads.removeIf(func(l *lead) bool { return l.standing == passing && l.handoff != 0 })
+	co.handOff(share, false, func(k *candidate) bool { return k.duty == passing || crowded && k.duty == caller && k.owed })
+	co.candidates.dropIf(func(k *candidate) bool { return k.duty == passing && k.state == offered })
 }
 
-// HandOff offers the held leads that are not wanted here to their heirs.
+// HandOff offers the held candidates that are not wanted here to their heirs.
 func (co *Courier) HandOff(share pacer.Share) {
-	co.handOff(share, true, func(l *lead) bool { return l.standing == held && !l.wanted && !l.owedReply })
+	co.handOff(share, true, func(k *candidate) bool { return k.duty == held && k.leaving() && !k.owed })
 }
 
-// handOff sends the chosen leads to their heirs, one datagram for each run of leads with the same heir.
-func (co *Courier) handOff(share pacer.Share, keep bool, chosen func(*lead) bool) {
-	var batches map[*overlay.Neighbor][]*lead
-	for _, l := range co.contacts.leads.entries {
-		if !chosen(l) || l.challenged() || l.proved {
+// handOff sends the candidates that are due to their heirs, one datagram for each run of candidates with the same heir.
+func (co *Courier) handOff(share pacer.Share, keep bool, due func(*candidate) bool) {
+	var batches map[*overlay.Neighbor][]*candidate
+	for _, k := range co.candidates.active {
+		if !due(k) || !k.leaving() && k.state != runnerUp {
 			continue
 		}
-		if keep && !co.pacer.MaySend(l.dueAt, share) {
+		if keep && !co.pacer.MaySend(k.dueAt, share) {
 			continue
 		}
-		if heir := co.table.Rule().Heir(l.ID); heir != nil {
+		if heir := co.table.Rule().Heir(k.ID); heir != nil {
 			if batches == nil {
-				batches = map[*overlay.Neighbor][]*lead{}
+				batches = map[*overlay.Neighbor][]*candidate{}
 			}
-			batches[heir] = append(batches[heir], l)
+			batches[heir] = append(batches[heir], k)
 		}
 	}
 	for len(batches) > 0 && co.pacer.MaySend(co.self.Now, share) {
@@ -72,36 +76,37 @@ func (co *Courier) handOff(share pacer.Share, keep bool, chosen func(*lead) bool
 	}
 }
 
-// sendHandoff sends as many leads as fit in a datagram, and returns the rest.
-func (co *Courier) sendHandoff(heir *overlay.Neighbor, leads []*lead, keep bool, share pacer.Share) []*lead {
+// sendHandoff sends as many candidates as fit in a datagram, and returns the rest.
+func (co *Courier) sendHandoff(heir *overlay.Neighbor, batch []*candidate, keep bool, share pacer.Share) []*candidate {
 	m, nonce := &wire.Handoff{To: heir.ID, Alive: true}, co.self.Nonce()
 	if keep {
 		m.Nonce = nonce
 	}
 	co.port.Begin()
 	retryAt := co.self.Now + 2*co.pacer.Timeout(heir.EchoTakes())
-	for room := co.port.Room() - handoffReserve; len(leads) > 0 && room >= wire.MaxPointerBytes; leads = leads[1:] {
-		l := leads[0]
-		room -= l.BytesAfter(m.Pointers)
-		m.Pointers = append(m.Pointers, l.Pointer)
-		m.Alive = m.Alive && l.alive
-		if l.standing == caller {
-			l.hub = co.port.Address()
+	for room := co.port.Room() - handoffReserve; len(batch) > 0 && room >= wire.MaxPointerBytes; batch = batch[1:] {
+		k := batch[0]
+		room -= k.BytesAfter(m.Pointers)
+		m.Pointers = append(m.Pointers, k.Pointer)
+		m.Alive = m.Alive && k.alive
+		if k.duty == caller {
+			k.via = co.port.Address()
 		}
 		if len(m.Pointers) == 1 {
-			m.Hub = l.hub
-		} else if m.Hub != l.hub {
+			m.Hub = k.via
+		} else if m.Hub != k.via {
 			m.Hub = netip.AddrPort{}
 		}
-		if l.handoff != 0 {
+		if k.state == offered {
 			co.detector.Probe(heir) // the last offer went unanswered
 		}
-		l.handoff, l.dueAt, l.challenge, l.standing = nonce, retryAt, base.Challenge{}, max(l.standing, passing)
+		k.on(offer)
+		k.handoff, k.dueAt, k.challenge, k.duty = nonce, retryAt, base.Challenge{}, max(k.duty, passing)
 	}
 	co.port.Put(m)
 	co.pacer.Send(heir.Address, share)
 	co.self.RepairBy(retryAt)
-	return leads
+	return batch
 }
 
 // OnHandoff takes in pointers, and confirms them if all found room.
@@ -109,16 +114,16 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 	if m.To != co.self.ID {
 		return
 	}
-	standing := held
+	owed := held
 	if m.Nonce == 0 {
-		standing = passing
+		owed = passing
 	}
 	all := true
 	for _, pointer := range m.Pointers {
-		if l := co.contacts.addLead(pointer, standing); l != nil {
-			l.alive, l.relayed = l.alive || m.Alive, l.relayed || m.Nonce == 0
+		if k := co.candidates.add(pointer, owed); k != nil {
+			k.alive, k.relayed = k.alive || m.Alive, k.relayed || m.Nonce == 0
 			if m.Nonce == 0 && m.Hub.IsValid() {
-				l.hub = m.Hub
+				k.via = m.Hub
 			}
 		} else if co.table.Neighbors.At(pointer) == nil && base.Usable(pointer.Address) {
 			all = false
@@ -129,7 +134,7 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 	}
 }
 
-// OnTaken lets go of the leads of one hand-off. The nonce was issued for exactly those.
+// OnTaken lets go of the candidates of one hand-off. The nonce was issued for exactly those.
 func (co *Courier) OnTaken(m *wire.Taken) {
-	co.contacts.leads.removeIf(func(l *lead) bool { return m.Nonce != 0 && l.handoff == m.Nonce && !l.wanted && !l.owedReply })
+	co.candidates.dropIf(func(k *candidate) bool { return m.Nonce != 0 && k.state == offered && k.handoff == m.Nonce && !k.owed })
 }

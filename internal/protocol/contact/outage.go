@@ -5,28 +5,28 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// unlikely leads wait for all other repair. After a storm there are hundreds, and nearly all are dead.
-func (c *Contacts) unlikely(l *lead) bool {
+// unlikely candidates wait for all other repair. After a storm there are hundreds, and nearly all are dead.
+func (c *Contacts) unlikely(k *candidate) bool {
 	return c.detector.Doubting() &&
-		(l.standing == rumor || l.standing == hearsay && (l.challenge.Open() || c.leads.outage.Contains(l.ID)))
+		(k.duty == rumor || k.duty == hearsay && (k.challenge.Open() || c.outage.Contains(k.ID)))
 }
 
-// promising leads may yet change the stable set.
-func (c *Contacts) promising(l *lead) bool {
-	return (l.wanted || l.direct) && (l.standing == held || l.standing == hearsay && l.challenge.Tries <= base.BriefTries && !c.forsaken(l))
+// promising candidates may yet change the stable set.
+func (c *Contacts) promising(k *candidate) bool {
+	return !k.leaving() && (k.duty == held || k.duty == hearsay && k.challenge.Tries <= base.BriefTries && !c.forsaken(k))
 }
 
-// forsaken leads are unlikely, and in no neighbor's view.
-func (c *Contacts) forsaken(l *lead) bool {
-	return c.unlikely(l) && len(c.table.Hints.WithID(l.ID)) == 0
+// forsaken candidates are unlikely, and in no neighbor's view.
+func (c *Contacts) forsaken(k *candidate) bool {
+	return c.unlikely(k) && len(c.table.Hints.WithID(k.ID)) == 0
 }
 
 // findOutage marks the stretch around this gateway in which every neighbor has lately fallen silent.
-// A fast link gains nothing by that, as it can try all the leads from there in a second.
+// A fast link gains nothing by that, as it can try all the candidates from there in a second.
 func (c *Contacts) findOutage() {
-	c.leads.outage = skipplus.Range{From: c.self.ID, To: c.self.ID}
+	c.outage = skipplus.Range{From: c.self.ID, To: c.self.ID}
 	if c.detector.Doubting() && c.pacer.Slowed() {
-		c.leads.outage = skipplus.Range{From: c.outageEnd(base.Left, 0), To: c.outageEnd(base.Right, skipplus.MaxID)}
+		c.outage = skipplus.Range{From: c.outageEnd(base.Left, 0), To: c.outageEnd(base.Right, skipplus.MaxID)}
 	}
 }
 
@@ -40,7 +40,7 @@ func (c *Contacts) outageEnd(side base.Side, bound skipplus.ID) skipplus.ID {
 		}
 		end = n.ID
 	}
-	for _, k := range c.Knocks.lost {
+	for _, k := range c.candidates.lost {
 		if c.self.Now-k.lostAt < base.MaxPatience && skipplus.Between(end, k.ID, bound) {
 			end = k.ID
 		}

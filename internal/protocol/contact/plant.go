@@ -20,7 +20,7 @@ type Planted struct {
 func (c *Contacts) Plant(pointers []Planted, replace bool) {
 	if replace {
 		c.table.Erase()
-		c.leads.entries, c.Knocks.lost, c.Knocks.seeds = nil, nil, nil
+		c.candidates.active, c.candidates.lost, c.candidates.seeds = nil, nil, nil
 	}
 	// In order of distance, so that a long list displaces nothing of its own.
 	pointers = slices.SortedStableFunc(slices.Values(pointers), func(a, b Planted) int {
@@ -34,10 +34,10 @@ func (c *Contacts) Plant(pointers []Planted, replace bool) {
 		switch {
 		case !base.Usable(p.Address) || c.table.Neighbors.At(p.Pointer) != nil:
 		case p.ID != c.self.ID && c.table.Neighbors.Find(p.ID) == nil && c.table.Rule().Wants(p.ID, bits):
-			c.leads.remove(p.Pointer)
+			c.candidates.remove(c.candidates.find(p.Pointer))
 			c.table.Add(p.Pointer, bits)
 		default:
-			c.insertLead(p.Pointer, held).bits = bits
+			c.candidates.insert(p.Pointer, held).bits = bits
 		}
 	}
 }

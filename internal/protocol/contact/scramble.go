@@ -1,29 +1,39 @@
 package contact
 
 import (
-	"slices"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Scramble sets all but the pointers to junk.
+// Scramble sets all but the pointers to junk, and swaps and doubles candidates.
 func (c *Contacts) Scramble(s base.Scrambler) {
-	for _, l := range c.leads.entries {
-		*l = lead{
-			Pointer: l.Pointer, standing: l.standing, bits: skipplus.Bits(s.Uint64()), direct: s.Flag(), wanted: s.Flag(), first: s.Flag(),
-			proved: s.Flag(), alive: s.Flag(), relayed: s.Flag(), hub: s.Pointer().Address, challenge: s.Challenge(), dueAt: s.Time(),
-			handoff: s.Uint32(), owedReply: s.Flag(), echo: s.Uint32(),
-		}
+	t := c.candidates
+	for k := range t.all {
+		k.scramble(s)
 	}
-	c.leads = leadTable{
-		entries: c.leads.entries, retried: s.Pointer(), passedAt: s.Time(), changed: s.Flag(), rescanAt: s.Time(),
-		blocked: s.Flag(), gapBlocked: s.Flag(), outage: s.Range(),
+	for _, shelf := range [...]*[]*candidate{&t.active, &t.lost, &t.seeds} {
+		*shelf = base.Disorder(s, *shelf, func(k *candidate) *candidate {
+			twice := *k
+			twice.scramble(s)
+			return [...]*candidate{k, &twice}[s.IntN(2)]
+		})
 	}
-	for _, k := range slices.Concat(c.Knocks.seeds, c.Knocks.lost) {
-		*k = knock{Pointer: k.Pointer, lostAt: s.Time(), nonce: s.Uint32(), sentAt: s.Time(), wait: s.Time(), stretch: uint8(s.Uint32()), early: s.Flag(), hub: s.Flag()}
-	}
+	t.changed, c.rescanAt, c.blocked, c.gapBlocked = s.Flag(), s.Time(), s.Flag(), s.Flag()
+	c.retried, c.outage, c.Courier.passedAt = s.Pointer(), s.Range(), s.Time()
 	if s.IntN(8) == 0 {
-		c.Twin = Twin{parts: c.parts, yielded: true, address: s.Pointer().Address, challenge: s.Challenge(), dueAt: s.Time()}
+		c.Twin.yielding = yielding{yielded: s.IntN(8) > 0, address: s.Pointer().Address, challenge: s.Challenge(), dueAt: s.Time()}
+	}
+}
+
+// scramble gives a held candidate no lower duty, which would be to erase a link.
+func (c *candidate) scramble(s base.Scrambler) {
+	owed := duty(s.Either(s.Uint64N(uint64(held) + 1)))
+	if c.duty >= held {
+		owed = max(owed, held)
+	}
+	*c = candidate{
+		Pointer: c.Pointer, bits: skipplus.Bits(s.Uint64()), duty: owed, state: state(s.Either(s.Uint64N(uint64(states)))),
+		alive: s.Flag(), relayed: s.Flag(), owed: s.Flag(), echo: s.Uint32(), handoff: s.Uint32(), via: s.Pointer().Address,
+		challenge: s.Challenge(), dueAt: s.Time(), pace: pace{lostAt: s.Time(), sentAt: s.Time(), wait: s.Time(), stretch: uint8(s.Uint32())},
 	}
 }

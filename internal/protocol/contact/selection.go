@@ -8,51 +8,54 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Review gives up the silent, takes what the hints offer, and marks whom to challenge.
+// Review gives up the silent, takes what the hints offer, and decides whom to challenge.
 func (c *Contacts) Review() {
-	c.selectAllLeads()
-	c.screenLeads()
-}
-
-func (c *Contacts) selectAllLeads() {
-	c.dropSilentLeads()
-	if c.leads.rescanAt <= c.self.Now {
-		c.leads.rescanAt, c.leads.blocked, c.leads.gapBlocked = base.Never, false, false
+	c.giveUpSilent()
+	if c.rescanAt <= c.self.Now {
+		c.rescanAt, c.blocked, c.gapBlocked = base.Never, false, false
 		for _, side := range base.BothSides {
 			c.scanHints(side)
 		}
 	}
-	c.self.RepairBy(c.leads.rescanAt)
-	if !c.leads.changed {
-		return
+	c.self.RepairBy(c.rescanAt)
+	if c.candidates.changed {
+		c.candidates.changed = false
+		for _, side := range base.BothSides {
+			c.choose(side)
+		}
+		c.candidates.dropIf((*candidate).spent)
 	}
-	c.leads.changed = false
-	for _, side := range base.BothSides {
-		c.selectLeads(side)
-	}
-	c.leads.removeIf(func(l *lead) bool {
-		spent := l.standing == rumor && !l.first && !l.challenge.Open() || !l.wanted && l.standing != held && l.standing != passing
-		return spent && !l.owedReply && !l.direct
-	})
+	c.screen()
 }
 
-// scanHints makes leads of the hints that the rule picks.
+// reconsider has the rule applied afresh, to the hints and to the candidates.
+func (c *Contacts) reconsider() { c.candidates.changed, c.rescanAt = true, c.self.Now }
+
+func (c *Contacts) rescanBy(at base.Time) { c.rescanAt = min(c.rescanAt, at) }
+
+// spent reports whether nothing more is owed to a candidate. A rumor is not worth waiting with.
+func (c *candidate) spent() bool {
+	return !c.owed && (c.leaving() && c.duty < held && c.duty != passing || c.state == runnerUp && c.duty == rumor && !c.challenge.Open())
+}
+
+// scanHints makes candidates of the hints that the rule picks. Those that are likely dead are put off.
 func (c *Contacts) scanHints(side base.Side) {
 	// One late receipt shuns a hint, which is too little to keep a wanted gateway out for long.
 	soon, unheard := overlay.TickOf(c.self.Now+base.ShunFor*3/4), c.unheardHolders()
 	c.table.Rule().Picks(side, func(h *overlay.Hint) bool {
 		switch {
 		case slices.Contains(unheard, h.Holder):
-			c.leads.rescanAt = min(c.leads.rescanAt, c.self.Now+c.pacer.Timeout(0))
+			c.rescanBy(c.self.Now + c.pacer.Timeout(0))
 			return false
 		case h.Shunned(soon):
 			adjacent := c.table.Adjacent(side)
-			c.leads.gapBlocked = c.leads.gapBlocked || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
-			c.leads.blocked, c.leads.rescanAt = true, min(c.leads.rescanAt, c.self.Now+base.ShunFor/8)
+			c.blocked = true
+			c.gapBlocked = c.gapBlocked || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
+			c.rescanBy(c.self.Now + base.ShunFor/8)
 			return false
 		}
-		l := c.addLead(c.table.Hints.Pointer(*h), hearsay)
-		return l != nil && !l.overdue()
+		k := c.candidates.add(c.table.Hints.Pointer(*h), hearsay)
+		return k != nil && !k.overdue()
 	})
 }
 
@@ -66,25 +69,50 @@ func (c *Contacts) unheardHolders() (slots []uint16) {
 	return slots
 }
 
-// selectLeads marks the leads on one side. Runners-up wait for the leads that
+// choose sorts the candidates on one side. Runners-up wait for those that
 // would displace them, but once one of those is overdue all are tried at once.
-func (c *Contacts) selectLeads(side base.Side) {
+func (c *Contacts) choose(side base.Side) {
 	proved, hoped := c.table.Rule().Selector(side), c.table.Rule().Selector(side)
 	impatient := false
-	for l := range c.leads.outward(c.self.ID, side) {
-		if l.ID == c.self.ID {
-			l.wanted, l.first = true, true
+	for k := range c.candidates.outward(c.self.ID, side) {
+		if k.ID == c.self.ID {
+			k.on(wantedNow) // it may be a twin
 			continue
 		}
-		known := proved.MoveTo(l.ID) != nil
-		hoped.MoveTo(l.ID)
-		l.wanted = proved.Wants(l.bits)
-		l.first = l.wanted && (hoped.Wants(l.bits) || impatient && l.standing != rumor)
+		known := proved.MoveTo(k.ID) != nil
+		hoped.MoveTo(k.ID)
 		switch {
-		case l.wanted && l.overdue():
-			impatient = true
-		case l.first && !known && l.standing != rumor:
-			hoped.Pass(l.bits)
+		case !proved.Wants(k.bits):
+			k.on(unwanted)
+			continue
+		case hoped.Wants(k.bits) || impatient && k.duty != rumor:
+			if k.on(wantedNow); !k.overdue() && !known && k.duty != rumor {
+				hoped.Pass(k.bits)
+			}
+		default:
+			k.on(wantedLater)
+		}
+		impatient = impatient || k.overdue()
+	}
+}
+
+// screen challenges held candidates that nobody has heard from, before they are handed off.
+// Junk would otherwise travel to where its ids point, and pile up there. Only a
+// hub has more than it can screen at once, and passes the rest on for others to.
+func (c *Contacts) screen() {
+	room := maxScreened
+	if c.IsHub() {
+		room /= 8
+	}
+	for _, k := range c.candidates.active {
+		if k.state == screened {
+			room--
+		}
+	}
+	for _, k := range c.candidates.active {
+		if room > 0 && k.duty == held && !k.alive && k.leaving() && k.dueAt <= c.self.Now {
+			k.on(unvouched)
+			room--
 		}
 	}
 }

@@ -18,9 +18,9 @@ const (
 	// maxHeld+maxUnheld no more hearsay. The rest of MaxPointers is for knocks that are answered.
 	maxHeld   = 1664
 	maxUnheld = 256
-	// maxScreened is how many doubtful leads are challenged at a time. With over hubLeads, a gateway is a hub.
+	// maxScreened is how many unvouched candidates are challenged at a time. With over hubCandidates, a gateway is a hub.
 	maxScreened   = 128
-	hubLeads      = 256
+	hubCandidates = 256
 	maxLost       = 48
 	maxRemembered = 128
 	maxSeeds      = 64

@@ -15,19 +15,32 @@ import (
 // twinEvery is how often a gateway that has yielded checks that its twin still runs.
 const twinEvery = time.Second
 
-// Twin is the state of a gateway that has given its id up to another that uses it.
-// It then speaks only to that twin, and starts afresh if the twin goes silent.
+// Twin settles which of two gateways with one id keeps it.
 type Twin struct {
 	parts
+	contacts *Contacts
+	yielding
+}
+
+// yielding is the state of a gateway that has given its id up to another that uses it.
+// It then speaks only to that twin, and starts afresh if the twin goes silent.
+type yielding struct {
 	yielded   bool
 	address   netip.AddrPort
 	challenge base.Challenge
 	dueAt     base.Time
 }
 
+// introduce tells two gateways that both just echoed for one id about each other.
+func (tw *Twin) introduce(n *overlay.Neighbor, other *candidate) {
+	tw.pacer.Post(pacer.Chores, n.Address, &wire.Twin{Address: other.Address})
+	tw.pacer.Post(pacer.Chores, other.Address, &wire.Twin{Address: n.Address})
+	tw.candidates.giveUp(other)
+}
+
 // OnTwin takes in word of another gateway with this id.
 func (tw *Twin) OnTwin(m *wire.Twin) {
-	tw.contacts.addLead(wire.Pointer{ID: tw.self.ID, Address: m.Address}, hearsay)
+	tw.candidates.add(wire.Pointer{ID: tw.self.ID, Address: m.Address}, hearsay)
 }
 
 // OnOwnID takes in a Sync that bears this gateway's id: its own come back, or a twin's.
@@ -39,7 +52,7 @@ func (tw *Twin) OnOwnID(from *session.Sender, m *wire.Sync) {
 		return
 	}
 	if m.Nonce != 0 {
-		reply := tw.contacts.NewSync(m.Nonce)
+		reply := tw.NewSync(m.Nonce)
 		reply.Wanted = !tw.yielded
 		tw.pacer.Post(pacer.Chores, from.Address, &reply)
 	}
@@ -54,7 +67,7 @@ func (tw *Twin) OnOwnID(from *session.Sender, m *wire.Sync) {
 			tw.meetTwin(from, m)
 		}
 	case !tw.self.Warned(base.WarnDuplicateID, twinEvery*5):
-		tw.contacts.addLead(from.Pointer, hearsay)
+		tw.candidates.add(from.Pointer, hearsay)
 	}
 }
 
@@ -68,7 +81,7 @@ func (tw *Twin) meetTwin(from *session.Sender, m *wire.Sync) {
 	if stays || !m.Wanted {
 		return
 	}
-	*tw = Twin{parts: tw.parts, yielded: true, address: from.Address, dueAt: tw.self.Now}
+	tw.yielding = yielding{yielded: true, address: from.Address, dueAt: tw.self.Now}
 	for _, n := range slices.Clone(tw.table.Neighbors) {
 		tw.table.Remove(n, overlay.Yielded)
 	}
@@ -87,14 +100,14 @@ func (tw *Twin) Await(share pacer.Share) {
 		return
 	}
 	if tw.challenge.Tries >= hearsayTries {
-		*tw = Twin{parts: tw.parts}
+		tw.yielding = yielding{}
 		tw.self.RepairSoon()
 		return
 	}
-	m, pass := tw.contacts.NewSync(0), &wire.Handoff{To: tw.self.ID}
+	m, pass := tw.NewSync(0), &wire.Handoff{To: tw.self.ID}
 	m.Nonce, tw.dueAt = tw.self.Try(&tw.challenge), tw.self.Now+twinEvery
-	if count := len(tw.contacts.leads.entries); count > 0 {
-		pass.Pointers = append(pass.Pointers, tw.contacts.leads.entries[tw.self.Random.IntN(count)].Pointer)
+	if count := len(tw.candidates.active); count > 0 {
+		pass.Pointers = append(pass.Pointers, tw.candidates.active[tw.self.Random.IntN(count)].Pointer)
 	}
 	tw.port.Begin()
 	tw.port.Put(&m)
@@ -106,5 +119,4 @@ func (tw *Twin) Await(share pacer.Share) {
 // Yielded reports whether this gateway has given its id up.
 func (tw *Twin) Yielded() bool { return tw.yielded }
 
-// Audit pulls the timer back into its range.
-func (tw *Twin) Audit() { tw.dueAt = min(tw.dueAt, tw.self.Now+base.MinSilence) }
+func (tw *Twin) audit() { tw.dueAt = min(tw.dueAt, tw.self.Now+base.MinSilence) }

@@ -14,12 +14,24 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// IDs returns the arguments of a scenario's command that are bare numbers.
-func IDs(d *datadriven.TestData) (ids []skipplus.ID) {
+// Pointers returns the arguments of a scenario's command that are pointers, as Name writes them.
+func Pointers(d *datadriven.TestData) (pointers []wire.Pointer) {
 	for _, arg := range d.CmdArgs {
-		if id, err := strconv.ParseUint(arg.Key, 10, 64); err == nil {
-			ids = append(ids, skipplus.ID(id))
+		var id, place skipplus.ID
+		switch read, _ := fmt.Sscanf(arg.Key, "%d@%d", &id, &place); read {
+		case 1:
+			pointers = append(pointers, Peer(id))
+		case 2:
+			pointers = append(pointers, wire.Pointer{ID: id, Address: Peer(place).Address})
 		}
+	}
+	return pointers
+}
+
+// IDs returns the ids of those arguments.
+func IDs(d *datadriven.TestData) (ids []skipplus.ID) {
+	for _, pointer := range Pointers(d) {
+		ids = append(ids, pointer.ID)
 	}
 	return ids
 }

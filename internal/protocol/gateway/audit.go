@@ -21,8 +21,6 @@ func (g *Gateway) audit() {
 	g.inquiries.Audit()
 	g.exchange.Audit()
 	g.contacts.Audit()
-	g.contacts.Knocks.Audit()
-	g.contacts.Twin.Audit()
 	for _, side := range base.BothSides {
 		if !g.liesOn(side, g.gaps.claims[side]) {
 			g.setClaim(side, wire.Bound{})

@@ -173,6 +173,5 @@ func (g *Gateway) wokeLate(late Time) {
 	g.voidClaims()
 	g.detector.UnconfirmAll()
 	g.contacts.ForgetChallenges()
-	g.contacts.Knocks.Forget()
 	g.self.RepairSoon()
 }

@@ -1,0 +1,66 @@
+package contact
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// AnswerCallers replies to the strangers that have called, starting anywhere.
+func (c *Contacts) AnswerCallers(share pacer.Share) {
+	active := c.candidates.active
+	start := c.self.Random.IntN(max(len(active), 1))
+	for i := range active {
+		if k := active[(start+i)%len(active)]; k.owed && c.pacer.MaySend(c.self.Now, share) {
+			c.contact(k, share)
+		}
+	}
+}
+
+// OnCaller takes in a Sync from a gateway that is not a neighbor.
+func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
+	c.hearOf(m.Added, hearsay)
+	if m.Nonce == 0 {
+		return
+	}
+	if m.Knock && m.Joined && !c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
+		// A seed is knocked on for ever, and keeps nothing of it. If the two are apart, the echo lets the caller join them.
+		// A busy one stays silent, and is knocked on again.
+		if c.pacer.Waiting(pacer.Chores) == 0 && c.Len() <= maxAnsweredCallers {
+			reply := c.NewSync(m.Nonce)
+			reply.At, reply.Knock = from.Address, true
+			c.pacer.Post(pacer.Chores, from.Address, &reply)
+		}
+		return
+	}
+	if m.Neighbor && m.Nonce&base.TryMask >= base.BriefTries {
+		// It is on its way to a verdict, and cannot wait its turn among the callers.
+		reply := c.NewSync(m.Nonce)
+		reply.At, reply.Wanted = from.Address, c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID))
+		c.pacer.Post(pacer.Chores, from.Address, &reply)
+	}
+	if k := c.candidates.add(from.Pointer, caller); k != nil {
+		k.echo, k.owed = m.Nonce, true
+	}
+	if from.Source != from.Address && !m.Joined && m.Echo == 0 && !c.pacer.Flooded() {
+		c.pacer.Post(pacer.Chores, from.Source, &wire.Heard{})
+	}
+}
+
+// SpareHub stops trying an address that is known to have heard this gateway and passed it on.
+// Thousands may hold it as their only pointer, and all their tries would fill its link for ever.
+func (c *Contacts) SpareHub(address netip.AddrPort) {
+	if i := slices.IndexFunc(c.candidates.active, func(k *candidate) bool { return k.Address == address && k.duty == held && k.overdue() }); i >= 0 {
+		c.candidates.giveUp(c.candidates.active[i])
+	}
+	for _, k := range c.candidates.lost {
+		if k.Address == address {
+			k.on(heardByHub)
+			k.wait = base.Never
+		}
+	}
+}
