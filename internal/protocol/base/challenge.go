@@ -1,13 +1,5 @@
 package base
 
-// Audit makes a challenge one that could have been sent.
-func (c *Challenge) Audit(now Time) {
-	if c.Nonce &^= TryMask; !c.Open() {
-		*c = Challenge{}
-	}
-	c.FirstAt, c.LastAt, c.Deaf = min(c.FirstAt, now), min(c.LastAt, now), max(c.Deaf, 0)
-}
-
 // TryMask covers the bits of a nonce that number its tries, so that an echo
 // says which try got through.
 const TryMask = 31
@@ -36,4 +28,12 @@ func (s *Self) Try(c *Challenge) uint32 {
 	number := min(c.Tries, TryMask)
 	c.Tries, c.LastAt = number+1, s.Now
 	return c.Nonce | uint32(number)
+}
+
+// Audit makes a challenge one that could have been sent.
+func (c *Challenge) Audit(now Time) {
+	if c.Nonce &^= TryMask; !c.Open() {
+		*c = Challenge{}
+	}
+	c.FirstAt, c.LastAt, c.Deaf = min(c.FirstAt, now), min(c.LastAt, now), max(c.Deaf, 0)
 }

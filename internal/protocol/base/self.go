@@ -3,6 +3,7 @@
 package base
 
 import (
+	"maps"
 	"math/rand/v2"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -56,3 +57,9 @@ func (s *Self) Nonce() uint32 { return max(s.Random.Uint32()&^TryMask, TryMask+1
 
 // BitsOf returns the bits of an id in this network.
 func (s *Self) BitsOf(id skipplus.ID) skipplus.Bits { return skipplus.BitsOf(s.Network, id) }
+
+// Audit derives the bits again, and drops the warnings whose cause lies in the future.
+func (s *Self) Audit() {
+	s.Bits = s.BitsOf(s.ID)
+	maps.DeleteFunc(s.warnings, func(_ WarningCode, cause raised) bool { return cause.at > s.Now })
+}

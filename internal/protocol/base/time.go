@@ -11,7 +11,7 @@ import (
 // It must never go back, and must keep running while the process is paused.
 type Time = time.Duration
 
-// never is later than every deadline, and LongAgo earlier than every event.
+// Never is later than every deadline, and LongAgo earlier than every event.
 // Both leave room for arithmetic.
 const (
 	Never   Time = math.MaxInt64 / 4

@@ -69,9 +69,3 @@ type Warning struct {
 	Code WarningCode
 	Peer netip.AddrPort
 }
-
-// Audit derives the bits again, and drops the warnings whose cause lies in the future.
-func (s *Self) Audit() {
-	s.Bits = s.BitsOf(s.ID)
-	maps.DeleteFunc(s.warnings, func(_ WarningCode, cause raised) bool { return cause.at > s.Now })
-}

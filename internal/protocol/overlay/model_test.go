@@ -20,7 +20,8 @@ func (s set) has(i int) bool { return s>>i&1 == 1 }
 
 func (s set) all() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for ; s != 0 && yield(bits.TrailingZeros8(uint8(s))); s &= s - 1 {
+		for s != 0 && yield(bits.TrailingZeros8(uint8(s))) {
+			s &= s - 1
 		}
 	}
 }
