@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"internal/protocol/contact"},
 	{"internal/protocol/detector"},
 	{"internal/protocol/overlay"},
+	{"internal/protocol/peer"},
 	{"internal/protocol/pacer"},
 	{"internal/protocol/session"},
 	{"internal/protocol/coretest"},
