@@ -56,7 +56,7 @@ func TestADeputyIsSentNoOlderEditionAfterANewer(t *testing.T) {
 	for seed := range uint64(4) {
 		f, nodes := newFleet(t, Settings{Seed: seed + 1}, crowdFleet)
 		f.must(f.Converge(nodes))
-		district, older, undone := nodes[60:100], 0, 0
+		district, older := nodes[60:100], 0
 		for _, flank := range []*Node{nodes[59], nodes[100]} {
 			newest := map[netip.AddrPort]wire.Shield{}
 			flank.OnSend = func(to netip.AddrPort, datagram []byte) {
@@ -67,8 +67,8 @@ func TestADeputyIsSentNoOlderEditionAfterANewer(t *testing.T) {
 					}
 					if last, told := newest[to]; !told || int8(s.Edition-last.Edition) >= 0 {
 						newest[to] = *s
-					} else if older++; s.Mending != last.Mending {
-						undone++
+					} else {
+						older++
 					}
 				})
 			}
@@ -78,7 +78,7 @@ func TestADeputyIsSentNoOlderEditionAfterANewer(t *testing.T) {
 		}
 		f.finish(f.schedule(18*time.Second, crowdRate, except(nodes, district...), *LookupCall(district[10].ID())))
 		if older > 0 {
-			t.Errorf("seed %d: %d older editions followed a newer, and %d of them changed Mending back", seed+1, older, undone)
+			t.Errorf("seed %d: %d older editions followed a newer", seed+1, older)
 		}
 	}
 }

@@ -18,8 +18,6 @@ import (
 
 // Hooks is what this package needs of the layers above.
 type Hooks interface {
-	// Settled reports whether this gateway has been locally stable for the hold-down.
-	Settled() bool
 	// Yielded is called when this gateway has given its id up to a twin.
 	Yielded()
 }
@@ -67,7 +65,7 @@ func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, 
 
 // NewSync returns a Sync with what every receiver is told about this gateway.
 func (p *parts) NewSync(echo uint32) wire.Sync {
-	return wire.Sync{Echo: echo, Joined: p.self.Joined, Settled: p.hooks.Settled(), Flooded: p.pacer.Flooded(), Slack: p.detector.Slack()}
+	return wire.Sync{Echo: echo, Joined: p.self.Joined, Flooded: p.pacer.Flooded(), Slack: p.detector.Slack()}
 }
 
 // Len returns the number of candidates, leaving out seeds and lost peers.
@@ -98,4 +96,12 @@ func (c *Contacts) Remembered() []wire.Pointer {
 		}
 	}
 	return peers
+}
+
+// Encroached reports whether a candidate, or a silent hint, may yet prove to lie before the adjacent neighbor on one side.
+func (c *Contacts) Encroached(side base.Side) bool {
+	adjacent := c.table.Adjacent(side)
+	return c.gapBlocked || slices.ContainsFunc(c.candidates.active, func(k *candidate) bool {
+		return c.promising(k) && base.SideOf(c.self.ID, k.ID) == side && (adjacent == nil || skipplus.Between(c.self.ID, k.ID, adjacent.ID))
+	})
 }

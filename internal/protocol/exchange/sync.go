@@ -168,9 +168,6 @@ func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool
 		return
 	}
 	n.HearNeed(m, e.self.Now)
-	if m.Settled && n.InOrder() {
-		e.hooks.PeerSettled(n)
-	}
 	switch {
 	case echoed:
 		n.ProbeAt = e.detector.NextProbe(n)
@@ -186,6 +183,4 @@ func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool
 type Hooks interface {
 	// Accompany may put further messages into the datagram of a Sync to a neighbor.
 	Accompany(n *overlay.Neighbor)
-	// PeerSettled is called when a neighbor whose edge is in order says that it has settled.
-	PeerSettled(n *overlay.Neighbor)
 }

@@ -1,10 +1,5 @@
 package gateway
 
-import (
-	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
-)
-
 // audit derives again all that can be derived, and pulls every timer back into
 // its range. It is what lets repair start from any state, not only from any pointers.
 func (g *Gateway) audit() {
@@ -21,10 +16,7 @@ func (g *Gateway) audit() {
 	g.inquiries.Audit()
 	g.exchange.Audit()
 	g.contacts.Audit()
-	for _, side := range base.BothSides {
-		if !g.liesOn(side, g.gaps.claims[side]) {
-			g.setClaim(side, wire.Bound{})
-		}
-	}
+	g.claims.Audit()
+	g.witness.Audit()
 	g.self.RepairSoon()
 }

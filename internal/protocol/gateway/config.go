@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -18,9 +19,9 @@ const (
 	MaxBudget         = 65536
 
 	DefaultTimeout = 3 * time.Second
-	MaxTimeout     = time.Minute
+	MaxTimeout     = search.MaxTimeout
 	DefaultLimit   = 256
-	MaxLimit       = 4096
+	MaxLimit       = search.MaxLimit
 
 	// MaxPointers caps the table of stable and temporary pointers on insertion.
 	MaxPointers = 2048

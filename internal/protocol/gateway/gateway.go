@@ -14,13 +14,20 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/census"
+	"fernmoor.example/fernmoor/internal/protocol/claims"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/crowd"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/exchange"
+	"fernmoor.example/fernmoor/internal/protocol/inquest"
 	"fernmoor.example/fernmoor/internal/protocol/inquiry"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/route"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
 // Gateway is one member of the directory.
@@ -42,24 +49,22 @@ type Gateway struct {
 	census    census.Census
 	inquiries inquiry.Inquiries
 
-	gaps     gaps
+	// The layers that answer, likewise.
+	claims   claims.Claims
+	witness  witness.Witness
+	replier  reply.Replier
+	router   route.Router
+	crowds   crowd.Crowds
+	inquests inquest.Inquests
+	searches search.Searches
+
 	farewell farewell
-
-	searches   searchTable
-	requests   requests
-	unanswered []unanswered
-	receipts   receipts
-	shields    []*shield
-	heat       heat
-	bundles    bundles
-	repeats    []queryKey
-
-	entropy rand.ChaCha8
+	entropy  rand.ChaCha8
 }
 
 // New returns a gateway that has sent nothing yet.
 func New(now Time, config Config, driver Driver) *Gateway {
-	g := &Gateway{config: config, driver: driver, wakeAt: base.Never, gaps: gaps{calmSince: base.Never}}
+	g := &Gateway{config: config, driver: driver, wakeAt: base.Never}
 	g.entropy.Seed(config.Entropy)
 	g.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &g.entropy, driver.Notice)
 	g.self.AuditAt = now + g.self.Jitter(auditEvery)
@@ -71,6 +76,7 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	g.exchange = exchange.New(&g.self, &g.port, &g.pacer, &g.table, &g.detector, &g.contacts, (*hooks)(g))
 	g.census = census.New(&g.self, &g.table, len(config.Remembered))
 	g.inquiries = inquiry.New(&g.self, &g.pacer, (*hooks)(g))
+	g.wireAnswering()
 	if config.Workspace == nil {
 		config.Workspace = new(Workspace)
 	}
@@ -79,6 +85,42 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	g.contacts.Recall(config.Remembered)
 	g.config.Remembered, g.config.Seeds = nil, nil
 	return g
+}
+
+// wireAnswering joins the layers above repair.
+func (g *Gateway) wireAnswering() {
+	g.claims = claims.New(&g.self, &g.port, &g.pacer, &g.table, &g.detector, &g.contacts)
+	g.witness = witness.New(&g.self, &g.pacer, &g.table, &g.contacts)
+	g.replier = reply.New(&g.self, &g.port, &g.pacer, (*hooks)(g))
+	g.router = route.New(route.Parts{
+		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Contacts: &g.contacts,
+		Claims: &g.claims, Witness: &g.witness, Replier: &g.replier, Home: (*hooks)(g), Crowds: &g.crowds, Profile: g.config.Profile,
+	})
+	g.crowds = crowd.New(crowd.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Replier: &g.replier, Router: &g.router})
+	g.inquests = inquest.New(inquest.Parts{
+		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Contacts: &g.contacts, Claims: &g.claims, Witness: &g.witness, Router: &g.router,
+	})
+	g.searches = search.New(search.Parts{
+		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
+	})
+}
+
+// deliver ends a request.
+func (g *Gateway) deliver(answer Answer) {
+	answer.Partitioned = (answer.Outcome == NotFound || answer.Outcome == Complete) && g.census.Reach().Partitioned()
+	g.driver.Answer(answer)
+}
+
+// Lookup starts a lookup. The answer may be given before it returns.
+func (g *Gateway) Lookup(now Time, request LookupRequest) {
+	g.setClock(now)
+	g.searches.Lookup(request)
+}
+
+// Range starts a range request. The answer may be given before it returns.
+func (g *Gateway) Range(now Time, request RangeRequest) {
+	g.setClock(now)
+	g.searches.Range(request)
 }
 
 // Advance does the work that is due, sends what the budget allows, and returns when to call it next.
@@ -91,25 +133,31 @@ func (g *Gateway) Advance(now Time) Time {
 	if now >= g.self.AuditAt || g.self.AuditAt > now+auditEvery*5/4 {
 		g.audit()
 	}
-	next := min(g.advanceShields(), g.advanceReceipts())
-	next = min(next, g.advanceSearches(), g.advanceBundles(), g.advanceRenewals())
-	next = min(next, g.inquiries.Advance())
-
 	g.detector.SampleLink()
 
 	// Repair goes first until it has had its half, then lookups, then repair again.
 	g.repair(pacer.ReservedRepair)
+	next := g.answer()
 	g.pacer.Drain(pacer.Notices, pacer.Lookups)
 	g.pacer.Drain(pacer.Queries, pacer.Lookups)
 	g.repair(pacer.SpareRepair)
 	g.exchange.EchoUnpaced()
 
 	next = min(next, g.self.AuditAt, max(g.self.RepairAt, g.pacer.OpensAt(pacer.SpareRepair)))
+	if g.replier.Owes() || g.inquests.Due() {
+		next = now
+	}
 	if g.pacer.Waiting(pacer.Notices)+g.pacer.Waiting(pacer.Queries) > 0 {
 		next = min(next, g.pacer.OpensAt(pacer.Lookups))
 	}
 	g.wakeAt = max(next, now+minSleep)
 	return g.wakeAt
+}
+
+// answer moves every search and query on, and returns when it is next needed.
+func (g *Gateway) answer() Time {
+	g.replier.HandOver()
+	return min(g.router.Advance(), g.crowds.Advance(), g.inquests.Advance(), g.searches.Advance(), g.inquiries.Advance(), g.replier.Advance())
 }
 
 // repair sends what the tables call for, most urgent first, while the share lasts.
@@ -124,10 +172,12 @@ func (g *Gateway) repair(share pacer.Share) {
 	}
 	g.detector.Judge()
 	g.contacts.Review()
-	g.reviewGaps()
+	g.claims.Review()
+	g.inquests.Review()
+	g.witness.SpeakForSurvivors()
 
 	g.exchange.SendEchoes(share)
-	g.offerGrants(share)
+	g.claims.OfferGrants(share)
 	if g.pacer.Slowed() && g.self.Random.IntN(3) == 0 {
 		g.contacts.AnswerCallers(share) // probes alone can fill a slow link
 	}
@@ -170,7 +220,9 @@ func (g *Gateway) wokeLate(late Time) {
 		g.detector.AllowForDeafness(late)
 		return
 	}
-	g.voidClaims()
+	g.claims.Void()
+	g.witness.Forget()
+	g.inquests.Forget()
 	g.detector.UnconfirmAll()
 	g.contacts.ForgetChallenges()
 	g.self.RepairSoon()

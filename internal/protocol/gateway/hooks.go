@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -12,21 +11,28 @@ type hooks Gateway
 
 func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
-	h.gaps.calmSince = base.Never
-	(*Gateway)(h).shareShields(n)
+	h.claims.Disturb()
+	h.crowds.Share(n)
 }
 
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	h.contacts.KeepLink(n, why)
-	h.gaps.calmSince = base.Never
+	h.claims.Disturb()
+	if h.witness.Removed(n, why) {
+		h.router.Gone(n.ID)
+	}
 }
 
-func (h *hooks) PresumedDead(_ *overlay.Neighbor, lastView []wire.Pointer) {
+func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
+	h.witness.PresumedDead(n, lastView)
 }
 
-func (h *hooks) Reinstated(*overlay.Neighbor) { h.contacts.StableSetChanged() }
+func (h *hooks) Reinstated(n *overlay.Neighbor) {
+	h.contacts.StableSetChanged()
+	h.witness.Reinstated(n)
+}
 
 func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	if pointer.ID == h.self.ID {
@@ -37,10 +43,16 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 
 func (h *hooks) Unsighted(id skipplus.ID) { h.contacts.Unsighted(id) }
 
-func (h *hooks) Settled() bool { return (*Gateway)(h).settled() }
+func (h *hooks) Yielded() { h.claims.Forget() }
 
-func (h *hooks) Yielded() { h.gaps = gaps{calmSince: base.Never} }
+func (h *hooks) Accompany(n *overlay.Neighbor) { h.claims.Accompany(n) }
 
-func (h *hooks) Accompany(n *overlay.Neighbor) { (*Gateway)(h).putGap(n) }
+func (h *hooks) Awaits(nonce uint64) bool {
+	return h.searches.Awaits(nonce) || h.crowds.Awaits(nonce) || h.inquests.Awaits(nonce)
+}
 
-func (h *hooks) PeerSettled(n *overlay.Neighbor) { (*Gateway)(h).claimByHoldDown(n) }
+func (h *hooks) OnReport(m *wire.Report) {
+	h.searches.OnReport(m)
+	h.crowds.OnReport(m)
+	h.inquests.OnReport(m)
+}

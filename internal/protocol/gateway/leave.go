@@ -24,8 +24,8 @@ func (g *Gateway) Leave(now Time) {
 	}
 	g.farewell.begun = true
 	g.inquiries.EndAll()
-	g.endAllSearches(ReasonStopping)
-	// The adjacent neighbors hear it twice, as a lost goodbye costs them a hold-down.
+	g.searches.Stop()
+	// The adjacent neighbors hear it twice, as a lost goodbye costs them a verdict.
 	for _, side := range base.BothSides {
 		if n := g.table.Adjacent(side); n != nil {
 			g.farewell.remaining = append(g.farewell.remaining, n.Address)
@@ -45,7 +45,7 @@ func (g *Gateway) sendGoodbyes() Time {
 			return g.pacer.OpensAt(pacer.Lookups)
 		}
 		g.port.Begin()
-		g.port.Put(&wire.Goodbye{Left: g.gaps.claims[base.Left], Right: g.gaps.claims[base.Right]})
+		g.port.Put(&wire.Goodbye{Bounds: g.claims.Bounds()})
 		g.pacer.Send(f.remaining[0], pacer.Lookups)
 	}
 	return g.self.Now + base.SweepEvery
@@ -57,10 +57,7 @@ func (g *Gateway) onGoodbye(from *session.Sender, m *wire.Goodbye) {
 	if n == nil || n.Boot != from.Boot {
 		return
 	}
-	side := base.SideOf(g.self.ID, n.ID)
-	if beyond := [...]wire.Bound{m.Left, m.Right}[side]; n.Confirmed && g.gaps.claims[side] == wire.BoundAt(n.ID) && g.liesOn(side, beyond) {
-		g.setClaim(side, beyond)
-	}
+	g.witness.Record(n, m.Bounds)
+	g.claims.Inherit(n, m)
 	g.table.Remove(n, overlay.Departed)
-	g.splitClaim(side)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // Time is a reading of the driver's monotonic clock.
@@ -47,4 +48,34 @@ const (
 	WarnLossyLink          = base.WarnLossyLink
 	WarnOverBudget         = base.WarnOverBudget
 	WarnHighDegree         = base.WarnHighDegree
+)
+
+// LookupRequest asks where one gateway is.
+type LookupRequest = search.LookupRequest
+
+// RangeRequest asks for the first gateways of a range.
+type RangeRequest = search.RangeRequest
+
+// Answer ends a request.
+type Answer = search.Answer
+
+// Outcome is the kind of an Answer.
+type Outcome = search.Outcome
+
+// Reason says why an Answer is Retry.
+type Reason = search.Reason
+
+// The outcomes and the reasons.
+const (
+	Retry    = search.Retry
+	Found    = search.Found
+	NotFound = search.NotFound
+	Complete = search.Complete
+
+	ReasonNotJoined = search.ReasonNotJoined
+	ReasonIsolated  = search.ReasonIsolated
+	ReasonBusy      = search.ReasonBusy
+	ReasonRepairing = search.ReasonRepairing
+	ReasonTimeout   = search.ReasonTimeout
+	ReasonStopping  = search.ReasonStopping
 )

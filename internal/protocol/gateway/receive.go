@@ -29,6 +29,9 @@ func (g *Gateway) Receive(now Time, source netip.AddrPort, datagram []byte) {
 // read takes in the messages of the datagram that is open.
 func (g *Gateway) read(from *session.Sender) (err error) {
 	var synced *overlay.Neighbor
+	if from.ID != g.self.ID {
+		g.searches.Heard()
+	}
 	for err == nil && g.port.HasNext() && !g.farewell.begun {
 		var message wire.Message
 		if message, err = g.port.Next(from); message != nil && (!g.contacts.Twin.Yielded() || from.ID == g.self.ID) && !g.dispatchLookup(from, message) {
@@ -37,6 +40,7 @@ func (g *Gateway) read(from *session.Sender) (err error) {
 	}
 	if err == nil {
 		g.detector.HeardFrom(from)
+		g.witness.HeardFrom(from)
 	}
 	return err
 }
@@ -64,15 +68,17 @@ func (g *Gateway) onRelay(from *session.Sender, m *wire.Relay) {
 func (g *Gateway) dispatchLookup(from *session.Sender, message wire.Message) bool {
 	switch m := message.(type) {
 	case *wire.Query:
-		g.onQuery(from, m)
+		g.router.OnQuery(from, m)
 	case *wire.Report:
-		g.onReport(m)
+		(*hooks)(g).OnReport(m)
 	case *wire.Receipt:
-		g.onReceipt(m)
+		g.router.OnReceipt(m)
 	case *wire.Bundle:
-		g.onBundle(m)
+		g.replier.OnBundle(m)
 	case *wire.Shield:
-		g.onShield(from, m)
+		g.crowds.OnShield(from, m)
+	case *wire.Arrived:
+		g.witness.Arrived(m.ID, false)
 	default:
 		return false
 	}
@@ -84,8 +90,15 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 	switch m := message.(type) {
 	case *wire.Sync:
 		synced = g.exchange.OnSync(from, m)
-	case *wire.Gap:
-		g.onGap(from, synced, m)
+	case *wire.Claims:
+		if synced != nil {
+			g.witness.Record(synced, m.Bounds)
+			g.claims.OnClaims(synced, m)
+		}
+	case *wire.Grant:
+		g.claims.OnGrant(from, m)
+	case *wire.Survivor:
+		g.witness.OnSurvivor(m)
 	case *wire.Refer:
 		g.contacts.OnRefer(m)
 	case *wire.Suspect:
@@ -104,7 +117,7 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 	case *wire.Handoff:
 		g.contacts.Courier.OnHandoff(from, m)
 	case *wire.Taken:
-		g.endGrant(m.Nonce)
+		g.claims.OnTaken(m)
 		g.contacts.Courier.OnTaken(m)
 	case *wire.Goodbye:
 		g.onGoodbye(from, m)

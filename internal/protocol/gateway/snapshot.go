@@ -16,7 +16,7 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now Time) Status {
 	status := Status{
-		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.calm(),
+		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.claims.Calm(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
 		Round: g.self.Round, Budget: g.self.Budget, Peak: g.pacer.Peak(),
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
@@ -45,7 +45,7 @@ func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 	if peer, ok := g.port.Relayed(now); ok {
 		warnings = append(warnings, Warning{Code: WarnRelayed, Peer: peer})
 	}
-	if degree := float64(len(g.table.Neighbors)); g.calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
+	if degree := float64(len(g.table.Neighbors)); g.claims.Calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
 		warnings = append(warnings, Warning{Code: WarnHighDegree})
 	}
 	return warnings

@@ -62,12 +62,6 @@ func integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *codec, value *T, size in
 
 func (c *codec) id(id *skipplus.ID) { integer(c, id, 8) }
 
-func (c *codec) idRange(r *skipplus.Range) {
-	c.id(&r.From)
-	c.id(&r.To)
-	c.failed = c.failed || r.From > r.To
-}
-
 // flags moves up to eight booleans as one byte, the first in the lowest bit.
 func (c *codec) flags(flags ...*bool) {
 	var packed uint8
@@ -107,18 +101,6 @@ func (c *codec) address(address *netip.AddrPort) {
 func (c *codec) pointer(p *Pointer) {
 	c.id(&p.ID)
 	c.address(&p.Address)
-}
-
-func (c *codec) bound(b *Bound) {
-	integer(c, &b.Kind, 1)
-	switch b.Kind {
-	case BoundGateway:
-		c.id(&b.ID)
-	case BoundNone, BoundEnd:
-		b.ID = 0
-	default:
-		c.failed = true
-	}
 }
 
 // count moves the one-byte length of a list, and makes room for a list being read.

@@ -13,7 +13,7 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(0))
 	case *Sync:
 		m.fields(c.begin(1))
-	case *Gap:
+	case *Claims:
 		m.fields(c.begin(2))
 	case *Refer:
 		m.fields(c.begin(3))
@@ -51,6 +51,12 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(18))
 	case *Sought:
 		m.fields(c.begin(19))
+	case *Grant:
+		m.fields(c.begin(32))
+	case *Arrived:
+		m.fields(c.begin(33))
+	case *Survivor:
+		m.fields(c.begin(34))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -59,7 +65,7 @@ func (c *codec) message(message Message) {
 var blanks = byKind(
 	blank[From],
 	blank[Sync],
-	blank[Gap],
+	blank[Claims],
 	blank[Refer],
 	blank[Suspect],
 	blank[Handoff],
@@ -78,6 +84,9 @@ var blanks = byKind(
 	blank[Receipt],
 	blank[Shield],
 	blank[Bundle],
+	blank[Grant],
+	blank[Arrived],
+	blank[Survivor],
 )
 
 // kinds is the number of kinds that this build has room for. It skips higher ones like any that it does not know.

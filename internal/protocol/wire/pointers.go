@@ -95,22 +95,36 @@ func Fitting(pointers []Pointer, room int) []Pointer {
 	return pointers
 }
 
-func (c *codec) pointers(pointers *[]Pointer) {
-	flat := beforeFirst
+func (c *codec) pointers(pointers *[]Pointer) { c.pointerList(pointers) }
+
+// pointersThen moves a list and one more pointer, which is written as its difference from the list's last.
+func (c *codec) pointersThen(pointers *[]Pointer, last *Pointer) {
+	flat := c.pointerList(pointers)
+	c.pointerAfter(last, &flat)
+}
+
+func (c *codec) pointerList(pointers *[]Pointer) (last flatPointer) {
+	last = beforeFirst
 	for i := range count(c, pointers) {
-		p, s := &(*pointers)[i], shape(0)
-		if !c.reading {
-			previous := flat
-			flat = flatten(p)
-			s = flat.shapeAfter(&previous)
-		}
-		id, ip, port := shape(c.tail(uint64(s), 1)).sizes()
-		flat.id = c.tail(flat.id, id)
-		flat.high = c.tail(flat.high, max(ip-8, 0))
-		flat.low = c.tail(flat.low, min(ip, 8))
-		flat.port = c.tail(flat.port, port)
-		if c.reading {
-			p.ID, p.Address = skipplus.ID(flat.id), flat.address()
-		}
+		c.pointerAfter(&(*pointers)[i], &last)
+	}
+	return last
+}
+
+// pointerAfter moves a pointer as its difference from flat, which then stands for it.
+func (c *codec) pointerAfter(p *Pointer, flat *flatPointer) {
+	s := shape(0)
+	if !c.reading {
+		previous := *flat
+		*flat = flatten(p)
+		s = flat.shapeAfter(&previous)
+	}
+	id, ip, port := shape(c.tail(uint64(s), 1)).sizes()
+	flat.id = c.tail(flat.id, id)
+	flat.high = c.tail(flat.high, max(ip-8, 0))
+	flat.low = c.tail(flat.low, min(ip, 8))
+	flat.port = c.tail(flat.port, port)
+	if c.reading {
+		p.ID, p.Address = skipplus.ID(flat.id), flat.address()
 	}
 }

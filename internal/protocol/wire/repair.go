@@ -32,8 +32,6 @@ type Sync struct {
 	// Wanted: it does, or will once the receiver is proved.
 	Wanted bool
 	Joined bool
-	// Settled: the sender has been locally stable for the whole hold-down.
-	Settled bool
 	// Flooded: the sender's link is full, so its silence means little.
 	Flooded bool
 	// NeedView asks for the receiver's whole view.
@@ -58,7 +56,7 @@ type Sync struct {
 const SlackUnit = 50 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
-	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Settled, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
+	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
 	integer(c, &m.Nonce, 4)
 	integer(c, &m.Echo, 4)
 	slow := m.Slack > 0
@@ -90,53 +88,6 @@ func (m *Sync) slackField(c *codec, present bool) {
 		integer(c, &m.Slack, 1)
 	} else {
 		m.Slack = 0
-	}
-}
-
-// BoundKind says where a claim ends.
-type BoundKind uint8
-
-// The kinds of Bound.
-const (
-	// BoundNone: there is no claim.
-	BoundNone BoundKind = iota
-	// BoundGateway: the claim ends at the gateway ID.
-	BoundGateway
-	// BoundEnd: the claim runs to the end of the line.
-	BoundEnd
-)
-
-// Bound ends a gateway's claim that no acknowledged gateway lies between it and there.
-type Bound struct {
-	Kind BoundKind
-	ID   skipplus.ID
-}
-
-// BoundAt returns the bound of a claim that ends at a gateway.
-func BoundAt(id skipplus.ID) Bound { return Bound{Kind: BoundGateway, ID: id} }
-
-// Gap speaks of the sender's claim toward the gateway To. It follows a Sync, unless it is a grant.
-type Gap struct {
-	To skipplus.ID
-	// Adjoins: the claim ends at the receiver.
-	Adjoins bool
-	// Sealed: the receiver's claim was once seen to end at the sender as well.
-	Sealed bool
-	// Grant hands over the part of the claim that lay beyond the receiver,
-	// if that still runs under the number Boot. A Taken with the Nonce confirms it.
-	Grant Bound
-	Boot  uint64
-	Nonce uint32
-}
-
-func (m *Gap) fields(c *codec) {
-	c.id(&m.To)
-	c.flags(&m.Adjoins, &m.Sealed)
-	if c.bound(&m.Grant); m.Grant.Kind != BoundNone {
-		integer(c, &m.Boot, 8)
-		integer(c, &m.Nonce, 4)
-	} else {
-		m.Boot, m.Nonce = 0, 0
 	}
 }
 
@@ -184,14 +135,6 @@ func (m *Handoff) fields(c *codec) {
 type Taken struct{ Nonce uint32 }
 
 func (m *Taken) fields(c *codec) { integer(c, &m.Nonce, 4) }
-
-// Goodbye announces a clean stop, and leaves the sender's claims to its neighbors.
-type Goodbye struct{ Left, Right Bound }
-
-func (m *Goodbye) fields(c *codec) {
-	c.bound(&m.Left)
-	c.bound(&m.Right)
-}
 
 // Twin says that the receiver's id answers at Address too.
 type Twin struct{ Address netip.AddrPort }

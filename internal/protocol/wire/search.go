@@ -2,131 +2,211 @@ package wire
 
 import (
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Query asks each gateway in Range, and those on either side, for a Report.
-// A lookup is a Query for a range of one id.
+// NonceBytes is the size of a search's nonce.
+const NonceBytes = 6
+
+// Way says what the receiver of a Query is to do with it.
+type Way uint8
+
+// The ways.
+const (
+	// ByBits: pass it on toward those who share the most bits with Subject. They know it, living or dead.
+	ByBits Way = iota
+	// Referred: the receiver is thought to hold Subject as a neighbor.
+	Referred
+	// Aside: the best kin knew nothing of Subject, so the next best are tried.
+	Aside
+	// ByID: pass it on along the line, toward the start of Range.
+	ByID
+	// Beside: the receiver is next to Range, and is to have it covered.
+	Beside
+	// Along: the receiver is a member of Range that covers it, or a flank that only reports.
+	Along
+	ways
+)
+
+// Query asks for the word of each gateway in Range and of its flanks, or for word of one Subject.
 type Query struct {
 	// To is the intended receiver, at the address that this datagram was sent to.
 	To Pointer
 	// Origin gets the reports. The first hop fills it in from the datagram.
 	Origin netip.AddrPort
 	Nonce  uint64
+	Way    Way
 	Range  skipplus.Range
-	Hops   uint8
-	// Quota is roughly how many gateways the origin wants to hear from.
-	Quota uint8
+	// Subject is the start of Range, unless the query is a Canvass.
+	Subject skipplus.ID
+	Hops    uint8
+	// Asides counts the hops made Aside.
+	Asides uint8
 	// Copy numbers the copies of one query, so that they take different paths.
 	Copy uint8
+	// Quota, unless zero, is roughly how many gateways the origin wants to hear from.
+	Quota uint8
 	// Weight is the number of requests that the query stands for.
 	Weight uint16
 	// Receipt, unless zero, asks the receiver for a Receipt with this number.
 	Receipt uint16
 
-	// Arrived: routing is over. The receiver reports and, if it is in Range, covers the rest of it.
-	Arrived bool
+	// Lookup: Range is one id, whose profile is wanted. Trace asks for the Path.
+	Lookup, Trace bool
+	// Canvass asks about Subject, and for the ids known in and around Range.
+	Canvass bool
+	// Arrival: the gateway whose id is Range is joining, so no obituary may cover it any more.
+	Arrival bool
+	// Doubt: an earlier try met silence.
+	Doubt bool
+	// Detour: reports are also to go back by way of the last hop, in case the direct path is blocked.
+	Detour bool
+	// Careful asks every hop to get a Receipt from the next, or try another.
+	Careful bool
+	// Lossy: it has met a link that loses much, so it and its reports are sent twice.
+	Lossy bool
+	// Diverted: the receiver is asked as a deputy of Shielded. Direct: a deputy asks, so no other may gather it.
+	Diverted, Direct bool
+	Shielded         skipplus.ID
 	// Low and High: the gateway beyond that end of Range must report too.
 	Low, High bool
 	// Cut: the origin's range goes on past this one, which was cut to fit Quota.
 	Cut bool
-	// Careful asks every hop to get a Receipt from the next, or try another.
-	Careful bool
-	// Diverted: the receiver is asked as a deputy. Direct: the query may be diverted only on its last hop.
-	Diverted, Direct bool
-	// Hoped: it has been sent to its target's last known address as well.
-	Hoped bool
-	// Lossy: it has met a link that loses much, so it and its reports are sent twice.
-	Lossy bool
-	// Lookup: Range is one id, whose profile is wanted. Trace asks for the path.
-	Lookup, Trace bool
-	Path          []skipplus.ID
+
+	// Run lists the members that the query has passed Along, and Left is the first one's claim.
+	Run  []Pointer
+	Left Bound
+	Path []skipplus.ID
 }
 
 func (m *Query) fields(c *codec) {
-	single, receipt, weighted := m.Range.From == m.Range.To, m.Receipt != 0, m.Weight > 1
-	aimed := single && m.Range.From == m.To.ID
-	c.flags(&single, &receipt, &weighted, &m.Arrived, &m.Low, &m.High, &m.Cut, &m.Careful)
-	c.flags(&m.Diverted, &m.Direct, &m.Lookup, &m.Trace, &m.Hoped, &aimed, &m.Lossy)
-	c.pointer(&m.To)
+	receipt, weighted := m.Receipt != 0, m.Weight > 1
+	c.flags(&m.Lookup, &m.Careful, &receipt, &m.Low, &m.High, &m.Cut, &m.Doubt, &m.Canvass)
+	c.flags(&m.Trace, &m.Arrival, &m.Detour, &m.Lossy, &m.Diverted, &m.Direct, &weighted)
+	route := uint8(m.Way) | m.Asides<<4
+	integer(c, &route, 1)
+	m.Way, m.Asides = Way(route&15), route>>4
+	integer(c, &m.Nonce, NonceBytes)
 	c.address(&m.Origin)
-	integer(c, &m.Nonce, 8)
 	integer(c, &m.Hops, 1)
+	c.pointersThen(&m.Run, &m.To)
+	c.idNear(&m.Range.From, m.To.ID)
+	c.idNear(&m.Range.To, m.Range.From)
+	c.failed = c.failed || m.Range.From > m.Range.To || m.Way >= ways
+	if len(m.Run) > 0 {
+		c.boundFrom(&m.Left, m.Run[0].ID)
+	} else {
+		m.Left = Bound{}
+	}
+	optional(c, receipt, &m.Receipt, 0)
+	optional(c, weighted, &m.Weight, 1)
+	if m.Canvass {
+		c.idNear(&m.Subject, m.Range.From)
+	} else {
+		m.Subject = m.Range.From
+	}
+	if m.Diverted {
+		c.idNear(&m.Shielded, m.Range.From)
+	} else {
+		m.Shielded = 0
+	}
 	integer(c, &m.Copy, 1)
-	switch {
-	case aimed:
-		m.Range, m.Quota = skipplus.Range{From: m.To.ID, To: m.To.ID}, 1
-	case single:
-		c.id(&m.Range.From)
-		m.Range.To, m.Quota = m.Range.From, 1
-	default:
-		c.idRange(&m.Range)
-		integer(c, &m.Quota, 1)
-	}
-	if receipt {
-		integer(c, &m.Receipt, 2)
+	integer(c, &m.Quota, 1)
+	c.ids(&m.Path)
+}
+
+// optional moves a field of two bytes if it is present.
+func optional(c *codec, present bool, value *uint16, otherwise uint16) {
+	if present {
+		integer(c, value, 2)
 	} else {
-		m.Receipt = 0
-	}
-	if weighted {
-		integer(c, &m.Weight, 2)
-	} else {
-		m.Weight = 1
-	}
-	if m.Trace {
-		c.ids(&m.Path)
-	} else {
-		m.Path = m.Path[:0]
+		*value = otherwise
 	}
 }
 
 // Receipt says that the Query with this number has arrived.
-type Receipt struct {
-	Number uint16
-	// Parked: it asks about a gap that is being mended, and is kept until that is done.
-	Parked bool
-}
+type Receipt struct{ Number uint16 }
 
-func (m *Receipt) fields(c *codec) {
-	integer(c, &m.Number, 2)
-	c.flags(&m.Parked)
-}
+func (m *Receipt) fields(c *codec) { integer(c, &m.Number, 2) }
 
-// Report is the word, given after the query with this Nonce began, of a run of
-// gateways: each ran at its address, and each two in a row vouched for the gap
-// between them. A gateway reports a run of one, itself. A deputy relays longer ones.
+// Fate is what a Report says of its gateways.
+type Fate uint8
+
+// The fates. All but Alive are a witness's word about one gateway.
+const (
+	// Alive: each ran at its address after the query began.
+	Alive Fate = iota
+	// Unknown: no witness was found.
+	Unknown
+	// Suspected: it is being tried, and another Report follows the verdict.
+	Suspected
+	// Dead: it stayed silent until a verdict.
+	Dead
+	// Departed: it said goodbye.
+	Departed
+)
+
+// Gone reports whether a gateway with this fate may be denied.
+func (f Fate) Gone() bool { return f == Dead || f == Departed }
+
+// PaceUnit is the unit of Report.Pace and Report.Verdict.
+const PaceUnit = 32 * time.Millisecond
+
+// InPaceUnits rounds a time up to what a Report can say.
+func InPaceUnits(d time.Duration) uint8 { return uint8(min(max(d+PaceUnit-1, 0)/PaceUnit, 255)) }
+
+// Report answers a Query. It speaks for a run of gateways, of which each two in a row vouched for the gap between them.
 type Report struct {
 	Nonce uint64
+	Fate  Fate
 	Run   []Pointer
 	// Left and Right are the outer claims of the run.
 	Left, Right Bound
 	Hops        uint8
+	// Pace is the sender's usual round trip, and Verdict how long a Suspected gateway has left.
+	Pace, Verdict uint8
 	// Cut: the Query went no further to the right than this run.
 	Cut bool
-	// Hoping: the Query has also been sent to the address where the target was last seen.
-	Hoping  bool
+	// Hoping: the Query has also been sent to the address where its target was last seen.
+	Hoping bool
+	// Dark: the dead are in the way, so the origin had better canvass. Crowded: ranges take much of the sender's budget.
+	Dark, Crowded bool
+	// Near lists ids, in order, that are worth a Canvass. They may be living or dead.
+	Near []skipplus.ID
+	// Silent lists gateways beside the run that are known to have stopped answering.
+	Silent  []Pointer
 	Profile []byte
 	Path    []skipplus.ID
 }
 
 func (m *Report) fields(c *codec) {
-	described := len(m.Profile)+len(m.Path) > 0
-	c.flags(&m.Cut, &m.Hoping, &described)
-	integer(c, &m.Nonce, 8)
+	integer(c, &m.Nonce, NonceBytes)
 	integer(c, &m.Hops, 1)
+	integer(c, &m.Pace, 1)
 	c.pointers(&m.Run)
-	c.bound(&m.Left)
-	c.bound(&m.Right)
-	if described {
-		c.profile(&m.Profile)
-		c.ids(&m.Path)
-	} else {
-		m.Profile, m.Path = m.Profile[:0], m.Path[:0]
+	if len(m.Run) == 0 {
+		c.failed = true
+		return
 	}
+	c.boundFrom(&m.Left, m.Run[0].ID)
+	c.boundFrom(&m.Right, m.Run[len(m.Run)-1].ID)
+	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded)
+	integer(c, &m.Fate, 1)
+	c.failed = c.failed || m.Fate > Departed
+	integer(c, &m.Verdict, 1)
+	previous := m.Run[0].ID
+	for i := range count(c, &m.Near) {
+		c.idNear(&m.Near[i], previous)
+		previous = m.Near[i]
+	}
+	c.pointers(&m.Silent)
+	c.profile(&m.Profile)
+	c.ids(&m.Path)
 }
 
-// Bundle asks its receiver to send one Report to many origins, for a sender that lacks the budget.
+// Bundle asks its receiver to send one Report to many origins, for a sender that cannot.
 type Bundle struct {
 	// Report is the same for all, but for what each Asker says.
 	Report Report
@@ -151,18 +231,18 @@ func (m *Report) For(a Asker) Report {
 }
 
 // Bytes returns the room that an Asker takes.
-func (a *Asker) Bytes() int { return 3 + a.Origin.Addr().BitLen()/8 + 8 + 2 + 8*len(a.Path) }
+func (a *Asker) Bytes() int { return 3 + a.Origin.Addr().BitLen()/8 + NonceBytes + 2 + 8*len(a.Path) }
 
 func (m *Bundle) fields(c *codec) {
 	c.flags(&m.Final)
-	m.Report.fields(c)
 	for i := range count(c, &m.Askers) {
 		a := &m.Askers[i]
 		c.address(&a.Origin)
-		integer(c, &a.Nonce, 8)
+		integer(c, &a.Nonce, NonceBytes)
 		integer(c, &a.Hops, 1)
 		c.ids(&a.Path)
 	}
+	m.Report.fields(c)
 }
 
 // Shield asks that the queries for Topic go to a neighbor of Subject, and not to
@@ -173,23 +253,21 @@ type Shield struct {
 	// Gap: Topic is the gap on one side of Subject, and covers each query that lies within it.
 	// Otherwise it covers only those for exactly Topic.
 	Gap bool
-	// Mending: Subject cannot vouch for that gap yet, so polls are futile.
-	Mending bool
-	// Swamped: the sender gets too many of these queries, so the receiver is to gather them first.
-	Swamped bool
-	// Widen: those queries are for many different ids, so the receiver is to tell its own neighbors as well.
-	Widen bool
 	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
 	Deputize bool
-	Edition  uint8
+	// Swamped: the sender is a deputy with too many of these queries, so the receiver is to gather them first.
+	Swamped bool
+	Edition uint8
 	// LifeMillis is how long it stays in force. PollMillis is the least time between two polls of one gateway.
 	LifeMillis, PollMillis uint16
 }
 
 func (m *Shield) fields(c *codec) {
-	c.flags(&m.Gap, &m.Mending, &m.Swamped, &m.Deputize, &m.Widen)
+	c.flags(&m.Gap, &m.Deputize, &m.Swamped)
 	c.id(&m.Subject)
-	c.idRange(&m.Topic)
+	c.idNear(&m.Topic.From, m.Subject)
+	c.idNear(&m.Topic.To, m.Topic.From)
+	c.failed = c.failed || m.Topic.From > m.Topic.To
 	integer(c, &m.Edition, 1)
 	integer(c, &m.LifeMillis, 2)
 	integer(c, &m.PollMillis, 2)

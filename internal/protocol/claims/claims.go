@@ -1,0 +1,160 @@
+// Package claims holds a gateway's two claims: that no acknowledged gateway lies
+// between it and a bound on its left, and likewise on its right.
+//
+// No two rightward claims overlap, nor two leftward ones. A joiner is acknowledged
+// once neither kind passes over it: it was granted a piece, which its granter gave
+// up, or its acknowledged neighbor says that its claim stops short. A claim that dies
+// with its owner is taken over on evidence, or failing that made anew after the hold-down.
+package claims
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Claims is a gateway's share of the line, and its progress toward being acknowledged.
+type Claims struct {
+	self     *base.Self
+	port     *session.Port
+	pacer    *pacer.Pacer
+	table    *overlay.Table
+	detector *detector.Detector
+	contacts *contact.Contacts
+
+	gaps [2]gap
+	// calmSince is when the gateway became locally stable, or never.
+	calmSince base.Time
+	// untold lists the neighbors that have yet to be sent the claims as they now are, which is due at tellAt.
+	untold    []skipplus.ID
+	tellAt    base.Time
+	grants    []grant
+	admission admission
+}
+
+// gap is one side of the gateway.
+type gap struct {
+	bound wire.Bound
+	// sealed: the gateway at the bound was seen to claim the same gap.
+	sealed bool
+	// across is the adjacent neighbor, and quietSince is when the gap to it last gave any sign of holding others, or never.
+	across     wire.Bound
+	quietSince base.Time
+	// announced: that neighbor has been told that the hold-down is over.
+	announced bool
+	// spared: that neighbor is acknowledged, and its claim does not pass over this gateway.
+	spared bool
+}
+
+// New returns the claims of a gateway that has none.
+func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.Table, watch *detector.Detector, contacts *contact.Contacts) Claims {
+	c := Claims{self: self, port: port, pacer: link, table: table, detector: watch, contacts: contacts}
+	c.Forget()
+	return c
+}
+
+// Forget drops the claims and all progress toward others.
+func (c *Claims) Forget() {
+	c.gaps = [2]gap{{quietSince: base.Never}, {quietSince: base.Never}}
+	c.calmSince, c.tellAt, c.untold, c.grants, c.admission = base.Never, base.Never, nil, nil, admission{since: base.Never}
+}
+
+// Void is Forget with a new boot number, which makes every earlier grant worthless.
+func (c *Claims) Void() {
+	c.port.Reboot()
+	c.Forget()
+}
+
+// Bound returns where the claim on one side ends.
+func (c *Claims) Bound(side base.Side) wire.Bound { return c.gaps[side].bound }
+
+// Vouches reports whether the claim on one side reaches the adjacent neighbor, and that one answers.
+func (c *Claims) Vouches(side base.Side) bool {
+	n := c.table.Adjacent(side)
+	return c.gaps[side].bound == boundAt(n) && (n == nil || !n.Doubted())
+}
+
+// boundAt returns the bound of a claim that ends at a neighbor, or with none at the end of the line.
+func boundAt(n *overlay.Neighbor) wire.Bound {
+	if n == nil {
+		return wire.Bound{Kind: wire.BoundEnd}
+	}
+	return wire.BoundAt(n.ID)
+}
+
+// Passes reports whether the claim of owner, on the side where an id lies, passes over that id.
+func Passes(owner skipplus.ID, bound wire.Bound, id skipplus.ID) bool {
+	return bound.Kind == wire.BoundEnd && id != owner || bound.Kind == wire.BoundGateway && skipplus.Between(owner, id, bound.ID)
+}
+
+// Covers reports whether an id lies strictly inside one of the claims.
+func (c *Claims) Covers(id skipplus.ID) bool {
+	return Passes(c.self.ID, c.gaps[base.SideOf(c.self.ID, id)].bound, id)
+}
+
+// liesOn reports whether a bound could end the claim on that side.
+func (c *Claims) liesOn(side base.Side, bound wire.Bound) bool {
+	return bound.Kind == wire.BoundEnd || bound.Kind == wire.BoundGateway && bound.ID != c.self.ID && base.SideOf(c.self.ID, bound.ID) == side
+}
+
+// Extend lengthens a claim that falls short of the adjacent neighbor. The caller has evidence that nobody acknowledged lies before the new bound.
+func (c *Claims) Extend(side base.Side, bound wire.Bound) {
+	old := c.gaps[side].bound
+	longer := old.Kind == wire.BoundNone || old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID)
+	if longer && c.liesOn(side, bound) && (old.Kind == wire.BoundNone || !c.Vouches(side)) {
+		c.set(side, bound)
+		c.split(side)
+		c.self.RepairSoon()
+	}
+}
+
+func (c *Claims) set(side base.Side, bound wire.Bound) {
+	if g := &c.gaps[side]; g.bound != bound {
+		g.bound, g.sealed = bound, false
+		c.publish()
+	}
+}
+
+// Review keeps the claims in line with the stable set, and acknowledges the join.
+func (c *Claims) Review() {
+	if len(c.table.Neighbors) == 0 {
+		if c.calmSince = base.Never; c.gaps[base.Left].bound.Kind != wire.BoundNone || c.gaps[base.Right].bound.Kind != wire.BoundNone {
+			c.Void()
+		}
+		return
+	}
+	c.reviewCalm()
+	for _, side := range base.BothSides {
+		c.split(side)
+		c.reviewQuiet(side)
+		c.mend(side)
+	}
+	c.tellUntold()
+	c.admit()
+}
+
+// Audit drops a bound that lies on the wrong side, and pulls the timers back into their range.
+func (c *Claims) Audit() {
+	for _, side := range base.BothSides {
+		if !c.liesOn(side, c.gaps[side].bound) {
+			c.set(side, wire.Bound{})
+		}
+		c.gaps[side].announced = false
+	}
+	c.tellAt = min(c.tellAt, c.self.Now+publishAfter)
+}
+
+// Scramble sets all state to junk.
+func (c *Claims) Scramble(s base.Scrambler) {
+	for side := range c.gaps {
+		c.gaps[side] = gap{bound: s.Bound(), sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag()}
+	}
+	c.calmSince, c.tellAt, c.untold = s.Time(), s.Time(), []skipplus.ID{s.Pointer().ID}
+	c.grants = []grant{{to: s.Pointer(), boot: s.Uint64(), bound: s.Bound(), nonce: s.Uint32(), dueAt: s.Time(), until: s.Time()}}
+	c.admission = admission{since: s.Time(), cleared: s.Flag(), bequest: [2]wire.Bound{s.Bound(), s.Bound()}}
+}

@@ -1,0 +1,174 @@
+package crowd
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxPollGap bounds the time between polls.
+	maxPollGap = 2 * time.Second
+	// waitersPerDatagram times the budget caps the queries gathered under one shield.
+	waitersPerDatagram = 16
+	// recentWaiters is how far back a new waiter is compared.
+	recentWaiters = 16
+	// pollQuota is the page size of a poll, and pollsKept how many may be under way.
+	pollQuota = 96
+	pollsKept = 8
+	// ownPollLoad is what the polls of a gateway's own range may take of its budget, at a datagram for every membersPerDatagram.
+	ownPollLoad        = 0.4
+	membersPerDatagram = 3
+)
+
+// waiter is another gateway's query, waiting for the result of a poll.
+type waiter struct {
+	query  wire.Query
+	ticket uint64
+	until  base.Time
+	// pollAt is when it next needs a poll: at once, or when the last one for its range is overdue.
+	pollAt base.Time
+	// told: its origin has heard that a verdict is pending.
+	told bool
+}
+
+// gathering is the queries waiting under one shield, oldest first.
+type gathering struct {
+	waiters []waiter
+	// tickets numbers the waiters. A poll serves only those that came before it
+	// began, so each answer still rests on word given after its request was made.
+	tickets uint64
+	// unreported is the weight of the waiters that came since the last poll.
+	unreported int
+	polledAt   base.Time
+	// members is how many gateways the last poll heard from.
+	members int
+	// polls are those under way, the newest last.
+	polls []*poll
+}
+
+// poll is a query made on behalf of the waiters. It is never repeated: the next poll fills its holes.
+type poll struct {
+	nonce  uint64
+	want   skipplus.Range
+	ticket uint64
+	proof  proof.Proof
+}
+
+// waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
+func (c *Crowds) waitFor(s *shield) base.Time {
+	return base.MinSilence + 2*canvass.Hedge(c.Pacer) + c.pollGap(s)
+}
+
+func (c *Crowds) gather(s *shield, q *wire.Query) {
+	s.unreported += int(max(q.Weight, 1))
+	c.pushBack(s)
+	recent := s.waiters[max(0, len(s.waiters)-recentWaiters):]
+	if slices.ContainsFunc(recent, func(w waiter) bool { return w.query.Nonce == q.Nonce && w.query.Range == q.Range }) {
+		return
+	}
+	if len(s.waiters) >= waitersPerDatagram*c.Self.Budget {
+		// The oldest may be about to be served, so they give way only to a poll, which stands for many.
+		c.Self.Counters.Shed++
+		single := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.query.Weight <= 1 })
+		if q.Weight <= 1 || single < 0 {
+			return
+		}
+		s.waiters = slices.Delete(s.waiters, single, single+1)
+	}
+	s.tickets++
+	w := waiter{query: *q, ticket: s.tickets, until: c.Self.Now + c.waitFor(s), pollAt: c.Self.Now}
+	w.query.Path, w.query.Run = slices.Clone(q.Path), nil
+	s.waiters = append(s.waiters, w)
+}
+
+// poll sends a query on behalf of the waiters, if one is due, and returns when the next may be.
+func (c *Crowds) poll(s *shield) base.Time {
+	now := c.Self.Now
+	for len(s.waiters) > 0 && (s.waiters[0].until <= now || s.waiters[0].until > now+2*c.waitFor(s)) {
+		s.waiters = s.waiters[1:]
+	}
+	if len(s.waiters) == 0 {
+		s.waiters, s.polls = nil, nil
+		return base.Never
+	}
+	every := c.pollGap(s)
+	if s.polledAt = min(s.polledAt, now); s.polledAt+every > now {
+		return s.polledAt + every
+	}
+	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= now })
+	if first < 0 {
+		return now + max(every, c.Self.Round)/2
+	}
+	asked := s.waiters[first].query
+	overdueAt := now + c.Pacer.Timeout(0)
+	if !asked.Lookup {
+		overdueAt = now + 2*c.Pacer.Timeout(0)
+	}
+	for i := range s.waiters {
+		if w := &s.waiters[i]; spans(asked.Range, w.query.Range) {
+			w.pollAt = overdueAt
+		}
+	}
+	p := &poll{nonce: c.Self.SearchNonce(), want: asked.Range, ticket: s.tickets}
+	q := wire.Query{
+		Nonce: p.nonce, Way: wire.ByID, Range: p.want, Subject: p.want.From, Low: true, High: true, Lookup: asked.Lookup,
+		Weight: uint16(min(s.unreported, math.MaxUint16)), Doubt: asked.Lookup && len(s.polls) > 1,
+	}
+	if q.Lookup && !s.Gap {
+		q.Way = wire.ByBits
+	} else if !q.Lookup {
+		q.Quota = pollQuota
+	}
+	s.polledAt, s.unreported, s.polls = now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
+	c.sendPoll(s, &q)
+	return now + every
+}
+
+// pollGap is the least time between two polls.
+func (c *Crowds) pollGap(s *shield) base.Time {
+	gap := base.Time(s.PollMillis) * time.Millisecond
+	if s.Subject == c.Self.ID {
+		gap = max(c.Self.Round/2, c.Pacer.Interval(float64(s.members)/membersPerDatagram, ownPollLoad))
+	}
+	return min(max(gap, c.Self.Round/10), maxPollGap)
+}
+
+// sendPoll sends a poll one tier inward: to a deputy, from there to the subject, and from the subject over its range.
+func (c *Crowds) sendPoll(s *shield, q *wire.Query) {
+	if s.Subject != c.Self.ID && c.divert(s, q) {
+		return
+	}
+	q.Direct, q.To = true, wire.Pointer{ID: c.Self.ID, Address: c.Port.Address()}
+	if subject, ok := c.known.Find(s.Subject); ok && (!q.Lookup || s.Subject != q.Subject) {
+		c.Router.Forward(q, subject)
+		return
+	}
+	if s.Subject == c.Self.ID {
+		q.Way = wire.Beside
+	}
+	c.Router.Handle(q, 0)
+}
+
+func (c *Crowds) findPoll(nonce uint64) (*shield, int) {
+	for _, s := range c.shields {
+		for i, p := range s.polls {
+			if p.nonce == nonce {
+				return s, i
+			}
+		}
+	}
+	return nil, 0
+}
+
+// Awaits reports whether a poll with this nonce is under way.
+func (c *Crowds) Awaits(nonce uint64) bool {
+	s, _ := c.findPoll(nonce)
+	return s != nil
+}

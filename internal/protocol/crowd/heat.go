@@ -1,0 +1,193 @@
+package crowd
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Loads, in budgets. Queries are small, so a link takes in about 3.7 budgets of them.
+const (
+	// Above warmLoad a gateway keeps track of what it is asked about, and above hotLoad it issues shields.
+	warmLoad, hotLoad = 0.25, 2.4
+	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
+	pollLoad, coolLoad = 2.2, 1.2
+	// Above rangeLoad the ranges that a gateway opens are gathered. Above memberLoad for those of others, it leaves the opening to the first member.
+	rangeLoad, memberLoad = 0.35, 0.06
+)
+
+const (
+	// hotBacklog is how many queries above hotLoad make a crowd. Chance seldom gives so many.
+	hotBacklog = 12
+	// A lookup of this gateway costs one datagram. These are the costs of one for another id, and of a range with members.
+	costlyQuery, costlyRange = 2, 4
+	// With fewer than minDeputies the fleet is too small for a shield to be worth its hop.
+	minDeputies  = 8
+	maxOwnTopics = 8
+	// A shield outlives two lost renewals, and is changed at most every shieldGap.
+	shieldRenewal = shieldLife / 3
+	shieldGap     = 400 * time.Millisecond
+)
+
+// heat measures the queries that end at this gateway.
+type heat struct {
+	// demand counts the requests behind them.
+	demand base.Rate
+	// drainedAt is when they would all have come, at hotLoad. It runs ahead of the clock while they come faster.
+	drainedAt base.Time
+	// ranging counts the datagrams sent for ranges, and waves the ranges that it has been a member of.
+	ranging, waves base.Rate
+	// edition is that of the last shield issued.
+	edition uint8
+}
+
+// Ranged counts datagrams sent for a range.
+func (c *Crowds) Ranged(datagrams int) {
+	c.heat.ranging.Add(c.Self.Now, float64(datagrams))
+	c.heat.waves.Add(c.Self.Now, 1)
+}
+
+// Popular reports whether ranges come by so often, or take so much of the budget, that they had better be gathered at their first member.
+func (c *Crowds) Popular() bool {
+	return c.Pacer.Budgets(&c.heat.ranging) > rangeLoad || c.Pacer.Budgets(&c.heat.waves) > memberLoad
+}
+
+// Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
+func (c *Crowds) Ending(q *wire.Query) bool {
+	if !q.Origin.IsValid() {
+		return false
+	}
+	c.addHeat(q)
+	if !c.opensRange(q) || !c.Popular() {
+		return false
+	}
+	s := c.ownShield(q.Range)
+	if s != nil {
+		c.gather(s, q)
+	}
+	return s != nil
+}
+
+// opensRange reports whether a query that ends here is for a range with members: this gateway, or the one beside it.
+func (c *Crowds) opensRange(q *wire.Query) bool {
+	next := c.Table.Adjacent(base.Right)
+	return !q.Lookup && (q.Range.Contains(c.Self.ID) || next != nil && q.Range.Contains(next.ID))
+}
+
+// costOf returns what it takes to answer a query for a topic, in datagrams.
+func (c *Crowds) costOf(topic skipplus.Range) float64 {
+	if topic == (skipplus.Range{From: c.Self.ID, To: c.Self.ID}) {
+		return 1
+	}
+	if topic.From != topic.To && c.opensRange(&wire.Query{Range: topic}) {
+		return costlyRange
+	}
+	return costlyQuery
+}
+
+// addHeat counts a query, and shields this gateway from the crowd if it is part of one.
+func (c *Crowds) addHeat(q *wire.Query) {
+	h, now, cost := &c.heat, c.Self.Now, c.costOf(q.Range)
+	demand := cost * float64(max(q.Weight, 1))
+	h.demand.Add(now, demand)
+	var s *shield
+	if c.Pacer.Budgets(&h.demand) > warmLoad {
+		s = c.ownShield(q.Range)
+	}
+	shielded := s != nil && s.inForce(now)
+	if !shielded {
+		cost = demand // the polls of another's deputies bring their whole crowd
+	}
+	spacing := c.Pacer.Interval(1, hotLoad)
+	h.drainedAt = min(max(h.drainedAt, now)+base.Time(cost*float64(spacing)), now+2*hotBacklog*spacing)
+	if s == nil {
+		return
+	}
+	s.load.Add(now, demand)
+	crowded := h.drainedAt-now > hotBacklog*spacing && s.load.Level > h.demand.Level/4
+	// If a shield is in force and the crowd still comes, some have not heard of it.
+	if crowded && len(c.Table.Neighbors) >= minDeputies && (!shielded || (now-s.toldAt).Abs() >= shieldRenewal/2) {
+		c.issue(s, shieldLife)
+	}
+}
+
+// ownShield returns this gateway's shield for what is asked, in force or not, or nil if there is no room.
+func (c *Crowds) ownShield(asked skipplus.Range) *shield {
+	m := wire.Shield{Subject: c.Self.ID, Topic: asked}
+	if gap := c.gapOn(base.SideOf(c.Self.ID, asked.From)); spans(gap, asked) {
+		m.Topic, m.Gap = gap, true
+	}
+	own := 0
+	for _, s := range c.shields {
+		if s.Subject == c.Self.ID {
+			own++
+		}
+	}
+	if own >= maxOwnTopics {
+		return c.shieldLike(&m)
+	}
+	return c.placeFor(&m)
+}
+
+// gapOn returns the ids between this gateway and the nearest neighbor that answers. It may hold none.
+func (c *Crowds) gapOn(side base.Side) skipplus.Range {
+	self, end := c.Self.ID, [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[side]
+	for n := range c.Table.Neighbors.Outward(self, side) {
+		if !n.Doubted() {
+			end = n.ID - skipplus.ID(side.Step())
+			break
+		}
+	}
+	switch {
+	case end == self:
+		return skipplus.Range{From: skipplus.MaxID}
+	case side == base.Left:
+		return skipplus.Range{From: end, To: self - 1}
+	default:
+		return skipplus.Range{From: self + 1, To: end}
+	}
+}
+
+// reviewOwn renews, corrects or withdraws a shield that is in force, and returns when to look again.
+func (c *Crowds) reviewOwn(s *shield) base.Time {
+	now := c.Self.Now
+	if !s.inForce(now) {
+		return base.Never
+	}
+	age := (now - s.toldAt).Abs()
+	if age < shieldGap {
+		return now + shieldGap - age
+	}
+	if s.Gap && s.Topic != c.gapOn(s.side()) || age >= shieldRenewal {
+		life := shieldLife
+		if c.Pacer.Budgets(&s.load) < coolLoad {
+			life = 0
+		}
+		c.issue(s, life)
+	}
+	return now + c.Self.Round
+}
+
+// issue sends a new edition to the neighbors. One with no life withdraws the shield.
+func (c *Crowds) issue(s *shield, life base.Time) {
+	now, before, wasInForce := c.Self.Now, s.Topic, s.inForce(c.Self.Now)
+	if gap := c.gapOn(s.side()); s.Gap && gap.From <= gap.To {
+		s.Topic = gap
+	} else if s.Gap {
+		life = 0
+	}
+	pollCost := float64(len(c.Table.Neighbors)) * c.costOf(s.Topic)
+	c.heat.edition++
+	s.Edition, s.toldAt, s.until = c.heat.edition, now, now+life
+	s.LifeMillis, s.PollMillis = uint16(life.Milliseconds()), uint16(min(c.Pacer.Interval(pollCost, pollLoad), maxPollGap).Milliseconds())
+	m := s.Shield
+	m.Deputize = true
+	// A gap that has shrunk is no news, since those who learn of the gateways inside it go to them anyway.
+	news := !wasInForce || !spans(before, s.Topic)
+	if news {
+		c.dropRenewals() // or an older edition would follow. A shield can spare a renewal
+	}
+	c.tell(c.Table.Neighbors, &m, news)
+}

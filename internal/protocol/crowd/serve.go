@@ -1,0 +1,122 @@
+package crowd
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// maxRunBytes leaves room in a datagram for the rest of a Report, and for some origins to bundle it for.
+const maxRunBytes = session.MaxMessageBytes * 3 / 4
+
+// OnReport takes in a report, if it is for a poll. Later word is always fresh enough, so it fills the holes of earlier polls too.
+func (c *Crowds) OnReport(m *wire.Report) {
+	s, newest := c.findPoll(m.Nonce)
+	if s == nil {
+		return
+	}
+	want := s.polls[newest].want
+	if subject := m.Run[0].ID; len(m.Run) == 1 && subject != c.Self.ID && (want == skipplus.Range{From: subject, To: subject} || s.Gap && m.Dark) {
+		c.passOn(s, s.polls[newest], m)
+		return
+	}
+	for i := newest; i >= 0; i-- {
+		p := s.polls[i]
+		if p.want != want || p.proof.Len() > 4*pollQuota || !p.proof.Add(m) {
+			continue
+		}
+		if part, some := p.proof.Proved(want); some && (part == want || p.proof.Living(part) >= pollQuota) {
+			c.serve(s, p, m)
+			s.finish(p)
+			return
+		}
+	}
+}
+
+// finish drops a poll that has served its waiters, and the earlier ones for the same.
+func (s *shield) finish(p *poll) {
+	s.polls = slices.DeleteFunc(s.polls, func(other *poll) bool { return other.want == p.want && other.ticket <= p.ticket })
+}
+
+// passOn hands a report to the waiters as it is: word of the one gateway that they ask about, or a flank's that it cannot vouch.
+func (c *Crowds) passOn(s *shield, p *poll, m *wire.Report) {
+	if m.Fate == wire.Suspected {
+		// The waiters stay for the verdict. Their origins are told, so that they do not ask again meanwhile.
+		for i := range s.waiters {
+			if w := &s.waiters[i]; w.query.Range == p.want && w.ticket <= p.ticket && !w.told {
+				w.told = true
+				c.Replier.Reply(m, askerOf(&w.query))
+			}
+		}
+		return
+	}
+	c.release(s, p, func(q *wire.Query) bool {
+		if q.Range != p.want {
+			return false
+		}
+		to := askerOf(q)
+		if q.Trace && m.Fate == wire.Alive {
+			to.Path = slices.Concat(q.Path, []skipplus.ID{m.Run[0].ID})
+		}
+		c.Replier.Reply(m, to)
+		return true
+	})
+	s.finish(p)
+}
+
+func askerOf(q *wire.Query) reply.Asker {
+	to := reply.AskerOf(q, netip.AddrPort{})
+	to.Hops++
+	return to
+}
+
+// release removes the waiters that came before a poll and that answer has satisfied, other gateways' polls first.
+func (c *Crowds) release(s *shield, p *poll, answer func(*wire.Query) bool) {
+	for _, polls := range [...]bool{true, false} {
+		s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+			return w.query.Weight > 1 == polls && w.ticket <= p.ticket && answer(&w.query)
+		})
+	}
+}
+
+// serve answers the waiters whom a finished poll's proof satisfies.
+func (c *Crowds) serve(s *shield, p *poll, last *wire.Report) {
+	s.members = p.proof.Len()
+	c.release(s, p, func(q *wire.Query) bool {
+		part, some := p.proof.Proved(q.Range)
+		whole := some && part == q.Range
+		if !whole && (!some || q.Range != p.want) || q.Lookup && p.proof.Living(part) > 0 {
+			return false
+		}
+		c.relay(q, p.proof.Around(part), wire.Report{Pace: last.Pace, Cut: !whole, Crowded: true})
+		return true
+	})
+}
+
+// relay sends a proof's statements to a query's origin, in as few reports as it takes.
+func (c *Crowds) relay(q *wire.Query, statements []proof.Statement, model wire.Report) {
+	to, m := askerOf(q), model
+	for len(statements) > 0 {
+		m.Fate, m.Run = statements[0].Fate, m.Run[:0]
+		for room := maxRunBytes; len(m.Run) < len(statements) && room >= wire.MaxPointerBytes; {
+			next := statements[len(m.Run)]
+			if len(m.Run) > 0 && !statements[len(m.Run)-1].Adjoins(&next) {
+				break
+			}
+			if next.ID == c.Self.ID {
+				next.Address = q.To.Address // only this query proves where it found this gateway
+			}
+			room -= next.BytesAfter(m.Run)
+			m.Run = append(m.Run, next.Pointer)
+		}
+		last := len(m.Run) - 1
+		m.Left, m.Right, m.Cut = statements[0].Left, statements[last].Right, model.Cut && last == len(statements)-1
+		c.Replier.Reply(&m, to)
+		statements = statements[last+1:]
+	}
+}

@@ -1,0 +1,114 @@
+package inquest
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxEstate is the most dead in a row that a flank looks into. A wider gap waits for the hold-down.
+	maxEstate = 192
+	// An estate is given estateSilences to be proved, and after a failure is left for as long.
+	estateSilences = 2
+)
+
+// estate is the canvass into the gateways that have died on one side. With a verdict on each and their
+// claims unbroken up to a living gateway, the claim on that side can pass over them with no hold-down.
+type estate struct {
+	inquest
+	side base.Side
+	// want runs from this gateway to the nearest that is known to live.
+	want skipplus.Range
+}
+
+func (is *Inquests) estateFor(nonce uint64) *estate {
+	if i := slices.IndexFunc(is.estates[:], func(e *estate) bool { return e != nil && e.nonce == nonce }); i >= 0 {
+		return is.estates[i]
+	}
+	return nil
+}
+
+func (is *Inquests) estateLasts() base.Time {
+	return estateSilences*base.MinSilence + 2*canvass.Hedge(is.Pacer)
+}
+
+func (is *Inquests) reviewEstate(side base.Side) {
+	now, bound := is.Self.Now, is.Claims.Bound(side)
+	if bound.Kind != wire.BoundGateway || is.Claims.Vouches(side) {
+		is.estates[side], is.restUntil[side] = nil, base.LongAgo
+		return
+	}
+	if rest := is.restUntil[side]; is.estates[side] != nil || now < rest && rest <= now+longestInquest {
+		if is.estates[side] == nil {
+			is.Self.RepairBy(rest)
+		}
+		return
+	}
+	e := &estate{inquest: is.begin(wire.Query{}, is.estateLasts()), side: side, want: skipplus.Range{To: skipplus.MaxID}}
+	e.endAt(1-side, is.Self.ID)
+	for n := range is.Table.Neighbors.Outward(is.Self.ID, side) {
+		if !n.Doubted() {
+			e.endAt(side, n.ID)
+			break
+		}
+	}
+	e.proof.Add(&wire.Report{Run: []wire.Pointer{{ID: is.Self.ID}}, Left: is.Claims.Bound(base.Left), Right: is.Claims.Bound(base.Right)})
+	e.canvass.Leftward = side == base.Left
+	e.canvass.Follow(append(is.Witness.Near(e.want), bound.ID)...)
+	is.estates[side] = e
+}
+
+func (e *estate) endAt(side base.Side, id skipplus.ID) {
+	if side == base.Left {
+		e.want.From = id
+	} else {
+		e.want.To = id
+	}
+}
+
+func (e *estate) farEnd() skipplus.ID { return [...]skipplus.ID{e.want.From, e.want.To}[e.side] }
+
+func (is *Inquests) hearOfEstate(e *estate, m *wire.Report) {
+	if e.proof.Len() > canvass.MaxClues {
+		return
+	}
+	if e.proof.Add(m); m.Fate == wire.Alive && e.want.Contains(m.Run[0].ID) && m.Run[0].ID != is.Self.ID {
+		e.endAt(e.side, m.Run[0].ID)
+		if is.Table.Rule().Wants(m.Run[0].ID, is.Self.BitsOf(m.Run[0].ID)) {
+			is.Contacts.Introduce(m.Run[:1])
+		}
+	}
+	e.canvass.Learn(m)
+	e.stepAt = is.Self.Now
+}
+
+func (is *Inquests) advanceEstate(side base.Side) base.Time {
+	e, now := is.estates[side], is.Self.Now
+	switch {
+	case e == nil:
+		return base.Never
+	case e.over(now) || e.canvass.Inside(e.want) > maxEstate:
+		is.estates[side], is.restUntil[side] = nil, now+is.estateLasts()
+		is.Self.RepairSoon()
+		return base.Never
+	case e.stepAt > now:
+		return min(e.stepAt, e.until)
+	}
+	if part, some := e.proof.Proved(e.want); some && part == e.want {
+		bound := wire.Bound{Kind: wire.BoundEnd}
+		if _, heard := e.proof.Search(e.farEnd()); heard {
+			bound = wire.BoundAt(e.farEnd())
+		}
+		// If the far end has died as well, the next inquest starts from there.
+		is.estates[side], is.restUntil[side] = nil, now+is.Self.Round
+		is.Claims.Extend(side, bound)
+		is.Self.RepairSoon()
+		return base.Never
+	}
+	e.stepAt = e.canvass.Step(&e.proof, e.want)
+	return min(e.stepAt, e.until)
+}

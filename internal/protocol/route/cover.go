@@ -1,0 +1,214 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A query passes runLength members in a row before the last reports for all. That takes a
+	// third of the bytes of a query and a report for each, and a leg more.
+	runLength = 3
+	// On links slower than slowRoundTrip a leg costs more than the bytes do.
+	slowRoundTrip = 250 * time.Millisecond
+	// fanOut is the most runs that one gateway starts. Longer ones are split again.
+	fanOut = 24
+	// A range may start at any of its first earlyReach members, which all know one another.
+	earlyReach = 24
+	// maxKnown bounds the members that one gateway shares a range out among.
+	maxKnown = 256
+)
+
+// mayCover reports whether a range can start here, a hop short of its first member.
+func (r *Router) mayCover(q *wire.Query) bool {
+	if !q.Range.Contains(r.Self.ID) || r.Crowds.Popular() {
+		return false
+	}
+	var room [earlyReach + 1]wire.Pointer
+	most := min(earlyReach, int(q.Quota)/2)
+	return len(r.known.Within(room[:0], skipplus.Range{From: q.Range.From, To: r.Self.ID}, most+1)) <= most
+}
+
+// cover gives this gateway's word on a range, and sees to it that the rest of the range does.
+func (r *Router) cover(q *wire.Query) {
+	inside, flank := q.Range.Contains(r.Self.ID), q.Way == wire.Along
+	if inside && q.Lookup {
+		r.speak(q)
+		return
+	}
+	word := r.join(q)
+	if !inside && flank {
+		r.report(q, &word)
+		return
+	}
+	var room [2 * fanOut]wire.Pointer
+	members := r.cutToQuota(q, room[:0])
+	q.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
+	part := *q
+	part.Way, part.Careful, part.Weight, part.Run = wire.Along, false, 1, nil
+	if inside {
+		r.coverFromInside(q, part, &word, members)
+		return
+	}
+	toward := base.SideOf(r.Self.ID, q.Range.From)
+	if q.Doubt {
+		r.doubtAdjacent(toward)
+	}
+	word.Hoping = r.askLost(q)
+	r.report(q, &word)
+	part.Low, part.High = part.Low && toward == base.Left, part.High && toward == base.Right
+	r.delegate(part, members, toward)
+}
+
+// join returns the run that a query has gathered, with this gateway added. A run that it does not continue is reported as it is.
+func (r *Router) join(q *wire.Query) wire.Report {
+	word := wire.Report{Left: r.Claims.Bound(base.Left), Right: r.Claims.Bound(base.Right)}
+	if len(q.Run) > 0 && word.Left != wire.BoundAt(q.Run[len(q.Run)-1].ID) {
+		r.answer(q, &wire.Report{Run: q.Run, Left: q.Left, Right: wire.BoundAt(r.Self.ID)})
+	} else if len(q.Run) > 0 {
+		word.Run, word.Left = q.Run, q.Left
+	}
+	word.Run = append(word.Run, q.To)
+	word.Dark = q.Range.From < r.Self.ID && !r.Claims.Vouches(base.Left) || r.Self.ID < q.Range.To && !r.Claims.Vouches(base.Right)
+	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
+	return word
+}
+
+// claimedPart returns the part of a range that this gateway's claims span.
+func (r *Router) claimedPart(asked skipplus.Range) skipplus.Range {
+	end := func(side base.Side, ofLine skipplus.ID) skipplus.ID {
+		return [...]skipplus.ID{wire.BoundNone: r.Self.ID, wire.BoundGateway: r.Claims.Bound(side).ID, wire.BoundEnd: ofLine}[r.Claims.Bound(side).Kind]
+	}
+	return skipplus.Range{From: max(asked.From, end(base.Left, 0)), To: min(asked.To, end(base.Right, skipplus.MaxID))}
+}
+
+func (r *Router) report(q *wire.Query, word *wire.Report) {
+	word.Cut = q.Cut && q.Range.To == r.Self.ID
+	r.answer(q, word)
+}
+
+// coverFromInside shares out what lies to the left and far to the right, and carries the run on to the next member.
+func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Report, members []wire.Pointer) {
+	self := r.Self.ID
+	middle, _ := slices.BinarySearchFunc(members, self, func(p wire.Pointer, id skipplus.ID) int { return int(base.SideOf(id, p.ID))*2 - 1 })
+	if q.Range.From < self {
+		before := part
+		before.Range.To, before.High, before.Cut = self-1, false, false
+		r.delegate(before, members[:middle], base.Left)
+	}
+	r.Crowds.Ranged(1)
+	after := members[middle:]
+	if part.Low = false; self == q.Range.To {
+		r.report(q, word)
+		return
+	}
+	if room := max(r.runLength(q)-len(word.Run), 0); len(after) > room {
+		rest := part
+		rest.Range.From = after[room].ID
+		r.delegate(rest, after[room:], base.Right)
+		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
+	}
+	next, ok := r.nextInRun(&part, after)
+	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil {
+		part.Run, part.Left = word.Run, word.Left
+	} else {
+		r.report(q, word)
+	}
+	if ok {
+		part.Range.From = min(next.ID, part.Range.To)
+		r.Forward(&part, next)
+	}
+}
+
+// nextInRun returns the next member, or the flank if it must report.
+func (r *Router) nextInRun(part *wire.Query, after []wire.Pointer) (wire.Pointer, bool) {
+	if len(after) > 0 {
+		return after[0], true
+	}
+	if !part.High {
+		return wire.Pointer{}, false
+	}
+	return r.beyond(base.Right)
+}
+
+// beyond returns the nearest neighbor on one side that is not doubted.
+func (r *Router) beyond(side base.Side) (wire.Pointer, bool) {
+	for n := range r.Table.Neighbors.Outward(r.Self.ID, side) {
+		if !n.Doubted() {
+			return n.Pointer, true
+		}
+	}
+	return wire.Pointer{}, false
+}
+
+func (r *Router) runLength(q *wire.Query) int {
+	if q.Doubt || r.Pacer.RoundTrip() > slowRoundTrip {
+		return 1
+	}
+	return runLength
+}
+
+// cutToQuota returns the gateways known in a query's range, having shortened a range
+// that holds more than the origin can take in at once. Hints thin out with distance,
+// so the first few dozen of them stand for a bounded number of gateways.
+func (r *Router) cutToQuota(q *wire.Query, room []wire.Pointer) []wire.Pointer {
+	if q.Quota == 0 {
+		return r.known.Within(room, q.Range, maxKnown)
+	}
+	keep := int(q.Quota)
+	members := r.known.Within(room, q.Range, keep+1)
+	if q.Quota = 0; len(members) > keep {
+		members = members[:keep]
+		q.Range.To, q.High, q.Cut = members[keep-1].ID, false, true
+		if q.Range.From <= r.Self.ID {
+			q.Range.To = max(q.Range.To, r.Self.ID)
+		}
+	}
+	return members
+}
+
+// delegate splits a range into runs among the members known inside it. With none, the flank on that side is asked.
+func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) {
+	if len(members) == 0 {
+		if flank, ok := r.beyond(side); ok && [...]bool{q.Low, q.High}[side] {
+			r.Forward(&q, flank)
+		}
+		return
+	}
+	length := r.runLength(&q)
+	runs := min((len(members)+length-1)/length, max(fanOut*r.Self.Budget/base.DefaultBudget, 2), fanOut*runLength)
+	r.Crowds.Ranged(runs)
+	for i := range runs {
+		// The last run is the shortest, as the flank may have to be added to it.
+		first, next := (i*len(members)+runs-1)/runs, ((i+1)*len(members)+runs-1)/runs
+		part := q
+		if i > 0 {
+			part.Range.From, part.Low = members[first].ID, false
+		}
+		if i < runs-1 {
+			part.Range.To, part.High, part.Cut = members[next].ID-1, false, false
+		}
+		r.Forward(&part, members[first])
+	}
+}
+
+// doubtAdjacent probes the neighbor that an origin has failed to hear from.
+func (r *Router) doubtAdjacent(side base.Side) {
+	if n := r.Table.Adjacent(side); n != nil && r.Self.Now-n.HeardAt > justHeard {
+		r.Detector.Probe(n)
+	}
+}
+
+// askLost sends a lookup to the lost peer that it asks for, and reports whether there is one.
+// A peer that is back is so found at once, and not denied until the next knock.
+func (r *Router) askLost(q *wire.Query) bool {
+	if !q.Lookup || r.Replier.Busy() {
+		return false
+	}
+	pointer, ok := r.Contacts.Knocks.FindLost(q.Subject)
+	return ok && r.Forward(q, pointer)
+}

@@ -1,0 +1,182 @@
+// Package route takes each query one step further, or answers it.
+//
+// A query about one gateway goes by bits, to its kin. They are its neighbors, so they reach
+// it if it lives and can speak for it if it does not, and they lie all over the line. A range,
+// or an id that no kin has heard of, goes by id to its place, where members and flanks report.
+package route
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/claims"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/known"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/protocol/witness"
+)
+
+const (
+	// maxHops backs up the rule that each hop of a way gets strictly nearer, which already rules out loops.
+	maxHops = 24
+	// repeatsKept is plenty, since a repeat leaves right behind the first.
+	repeatsKept = 8
+)
+
+// Crowds keeps popular gateways from being swamped.
+type Crowds interface {
+	// Intercept is asked before a query is sent on to a hop, and reports whether it has taken the query instead.
+	Intercept(q *wire.Query, hop skipplus.ID) bool
+	// Ending is told of a query whose routing ends here, and reports whether it has taken the query.
+	Ending(q *wire.Query) bool
+	// OnDiverted takes a query that was sent to this gateway as a deputy.
+	OnDiverted(q *wire.Query)
+	// Ranged counts datagrams sent for a range.
+	Ranged(datagrams int)
+	// Popular reports that ranges had better all start at their first member.
+	Popular() bool
+}
+
+// Parts are the layers that routing works with.
+type Parts struct {
+	Self     *base.Self
+	Port     *session.Port
+	Pacer    *pacer.Pacer
+	Table    *overlay.Table
+	Detector *detector.Detector
+	Contacts *contact.Contacts
+	Claims   *claims.Claims
+	Witness  *witness.Witness
+	Replier  *reply.Replier
+	Home     reply.Home
+	Crowds   Crowds
+	// Profile is returned with each answer to a lookup of this gateway.
+	Profile []byte
+}
+
+// Router handles the queries that pass this gateway.
+type Router struct {
+	Parts
+	known known.Gateways
+	// lastHop sent the query that is being handled, if it has just arrived.
+	lastHop  netip.AddrPort
+	receipts receipts
+	parked   []parked
+	repeats  []queryKey
+}
+
+// New returns a router with no query in hand.
+func New(parts Parts) Router { return Router{Parts: parts, known: known.In(parts.Self, parts.Table)} }
+
+// OnQuery takes in a query.
+func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
+	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
+		return
+	}
+	if q.Receipt != 0 && !r.Replier.Busy() { // it would come too late
+		r.Pacer.Post(pacer.Queries, from.Address, &wire.Receipt{Number: q.Receipt})
+	}
+	if q.Receipt = 0; r.isRepeat(q) {
+		return
+	}
+	if !q.Origin.IsValid() {
+		q.Origin = from.Address
+	}
+	if q.Hops++; q.Trace {
+		q.Path = append(q.Path[:min(len(q.Path), maxHops)], r.Self.ID)
+	}
+	if r.Home.Awaits(q.Nonce) {
+		q.Hops, q.Path = 0, q.Path[:0] // it is back at its origin, and starts afresh
+	}
+	if q.Diverted {
+		r.Crowds.OnDiverted(q)
+		return
+	}
+	r.lastHop = from.Address
+	r.Handle(q, 0)
+	r.lastHop = netip.AddrPort{}
+}
+
+// Handle takes a query one step, after some hops have failed to give a receipt for it.
+func (r *Router) Handle(q *wire.Query, failures uint8) {
+	switch q.Way {
+	case wire.ByBits, wire.Referred, wire.Aside:
+		r.seek(q, failures)
+	case wire.ByID:
+		r.follow(q, failures)
+	case wire.Beside, wire.Along:
+		r.cover(q)
+	}
+}
+
+// queryKey tells a query from all others but its repeat.
+type queryKey struct {
+	nonce      uint64
+	subject    skipplus.ID
+	copy, hops uint8
+}
+
+// isRepeat reports whether a query that was sent twice has been here already.
+func (r *Router) isRepeat(q *wire.Query) bool {
+	if !q.Lossy {
+		return false
+	}
+	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
+	if slices.Contains(r.repeats, key) {
+		return true
+	}
+	r.repeats = append(r.repeats[max(0, len(r.repeats)-repeatsKept+1):], key)
+	return false
+}
+
+// Forward sends a query, and forgets it. It reports false if the query was shed.
+func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
+	sent := *q
+	sent.To, sent.Lossy = to, q.Lossy || r.Replier.Lossy()
+	if (!q.Origin.IsValid() || q.Direct) && r.Replier.Busy() && r.Pacer.Waiting(pacer.Notices) < r.Self.Budget {
+		// A poll stands for many, and this gateway's own few queries could be shut out for good by others'.
+		return r.Pacer.Post(pacer.Notices, to.Address, &sent)
+	}
+	return r.Replier.Post(pacer.Queries, to.Address, &sent, sent.Lossy)
+}
+
+// answer sends a report to a query's origin.
+func (r *Router) answer(q *wire.Query, m *wire.Report) {
+	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
+	if q.Canvass || m.Dark {
+		m.Near = r.near(q)
+	}
+	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))
+}
+
+// near returns the ids that the origin of a query may go on to ask about.
+func (r *Router) near(q *wire.Query) []skipplus.ID {
+	if q.Arrival {
+		return r.Witness.Buried(q.Range)
+	}
+	return r.Witness.Near(q.Range)
+}
+
+// Advance goes around the hops that have stayed silent, and returns when it is next needed.
+func (r *Router) Advance() base.Time {
+	r.dropOverdueParked()
+	return r.advanceReceipts()
+}
+
+// Scramble sets all state to junk.
+func (r *Router) Scramble(s base.Scrambler) {
+	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID}}
+	r.receipts.last = uint16(s.Uint32())
+	for range 1 + s.IntN(3) {
+		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
+		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), dueAt: s.Time()})
+		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
+	}
+}

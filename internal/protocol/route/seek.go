@@ -1,0 +1,188 @@
+package route
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/known"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxAsides is how many lesser kin are tried. The best is no witness for a few in a hundred of a dead district.
+	maxAsides = 3
+	// A neighbor heard within justHeard is not probed on another gateway's doubt.
+	justHeard = 400 * time.Millisecond
+)
+
+// seek takes a query toward those who know its subject.
+func (r *Router) seek(q *wire.Query, failures uint8) {
+	joining := q.Arrival && q.Subject == q.Range.From
+	switch {
+	case q.Subject == r.Self.ID && !joining:
+		r.speak(q)
+		return
+	case q.Arrival && r.bequeath(q):
+		return
+	case !joining && r.reach(q, failures):
+		return
+	case q.Way == wire.Referred:
+		return // it came by no rule that rules out a loop
+	case q.Lookup && r.Claims.Covers(q.Subject) && r.Claims.Vouches(base.SideOf(r.Self.ID, q.Subject)):
+		r.end(q)
+		return
+	}
+	subject := r.known.Subject(q.Subject)
+	own := r.known.Own(subject)
+	if q.Way == wire.ByBits {
+		if next, kinship, ok := r.known.Kin(subject, known.Unbounded, 0); ok && kinship.Above(own) {
+			r.pass(q, next, failures)
+			return
+		}
+	}
+	if (q.Doubt || q.Arrival) && q.Asides < maxAsides {
+		if next, _, ok := r.known.Kin(subject, own, 0); ok {
+			aside := *q
+			aside.Way, aside.Asides = wire.Aside, q.Asides+1
+			r.pass(&aside, next, failures)
+			return
+		}
+	}
+	if q.Canvass {
+		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}})
+		return
+	}
+	r.Crowds.Ending(q) // the crowd for an absent id all comes this way
+	q.Way = wire.ByID
+	r.follow(q, failures)
+}
+
+// pass sends a query on to another gateway than its subject.
+func (r *Router) pass(q *wire.Query, next wire.Pointer, failures uint8) {
+	if !r.Crowds.Intercept(q, next.ID) {
+		r.Self.Counters.Forwarded++
+		r.relay(q, next, failures)
+	}
+}
+
+// reach acts on what this gateway knows of a query's subject, and reports false if that is nothing.
+func (r *Router) reach(q *wire.Query, failures uint8) bool {
+	if r.testify(q) {
+		return true
+	}
+	n := r.Table.Neighbors.Find(q.Subject)
+	if n != nil && q.Canvass && n.Suspect(r.Self.Now) && !r.Witness.HasClaims(n.ID) {
+		return false // it died as the edge was made, so another witness must speak for it
+	}
+	if n == nil && len(r.Table.Hints.WithID(q.Subject)) == 0 {
+		return false
+	}
+	subject, trusted := r.known.Find(q.Subject)
+	switch {
+	case r.Crowds.Intercept(q, q.Subject):
+	case trusted && !q.Doubt:
+		r.Self.Counters.Forwarded++
+		r.Forward(q, subject) // nothing is gained by going around it, and a popular one would pay for the receipts
+	case n != nil:
+		r.try(q, n)
+	case q.Way != wire.Referred && r.refer(q, failures):
+	case trusted:
+		r.Forward(q, subject)
+	default:
+		return false
+	}
+	return true
+}
+
+// refer sends a query to a neighbor that holds its subject, and so can judge it. The farthest from it is likeliest to have outlived it.
+func (r *Router) refer(q *wire.Query, failures uint8) bool {
+	var best *overlay.Neighbor
+	for n := range r.known.Holders(q.Subject) {
+		if best == nil || skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) {
+			best = n
+		}
+	}
+	if best != nil {
+		referred := *q
+		referred.Way = wire.Referred
+		if !r.Crowds.Intercept(&referred, best.ID) {
+			r.relayAs(q, &referred, best.Pointer, failures)
+		}
+	}
+	return best != nil
+}
+
+// try sends a query to a neighbor that may be dead, and keeps it for the verdict.
+func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
+	silent := r.Self.Now-n.HeardAt > justHeard
+	if silent {
+		r.Detector.Probe(n)
+	}
+	if n.Doubted() && !q.Canvass {
+		r.Crowds.Ending(q)
+	}
+	if !n.Doubted() || !r.Replier.Busy() {
+		r.Forward(q, n.Pointer)
+	}
+	r.park(q)
+	if n.Doubted() || q.Canvass && silent {
+		m := r.Witness.Suspicion(n)
+		m.Verdict = wire.InPaceUnits(r.verdictIn(n))
+		r.answer(q, &m)
+	}
+}
+
+// verdictIn is how long a neighbor has left at least, if it stays silent.
+func (r *Router) verdictIn(n *overlay.Neighbor) base.Time {
+	if !n.Challenge.Open() {
+		return base.MinSilence
+	}
+	return min(r.Detector.VerdictAt(n)-r.Self.Now, base.MinSilence)
+}
+
+// testify answers a query from its subject's obituary, and reports whether there is one to go by.
+func (r *Router) testify(q *wire.Query) bool {
+	m, ok := r.Witness.Verdict(q.Subject)
+	if !ok || q.Canvass && !r.Witness.HasClaims(q.Subject) {
+		return false
+	}
+	if !q.Canvass {
+		r.Crowds.Ending(q)
+	}
+	if m.Hoping = m.Hoping && !r.Replier.Busy(); m.Hoping {
+		hope := *q
+		hope.Way, hope.Receipt = wire.Referred, 1<<15 // any datagram from it ends the denials
+		r.Forward(&hope, m.Run[0])
+	}
+	r.answer(q, &m)
+	return true
+}
+
+// bequeath gives a joiner the obituary that it asks for, and then amends all that cover the joiner.
+func (r *Router) bequeath(q *wire.Query) bool {
+	m, ok := r.Witness.Bequest(q.Subject)
+	if ok {
+		r.answer(q, &m)
+	}
+	r.Witness.Arrived(q.Range.From, true)
+	return ok
+}
+
+// speak gives this gateway's own word to a query that asks for it by id.
+func (r *Router) speak(q *wire.Query) {
+	m := wire.Report{Run: []wire.Pointer{q.To}}
+	if q.Range == (skipplus.Range{From: r.Self.ID, To: r.Self.ID}) {
+		m.Profile = r.Profile
+	}
+	if q.Lookup {
+		r.Crowds.Ending(q)
+	} else {
+		m.Left, m.Right = r.Claims.Bound(base.Left), r.Claims.Bound(base.Right)
+	}
+	if q.Arrival {
+		r.Witness.Arrived(q.Range.From, true)
+	}
+	r.answer(q, &m)
+}

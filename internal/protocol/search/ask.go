@@ -1,0 +1,158 @@
+package search
+
+import (
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// waveQuota is how many known gateways one query is spread over, and leastQuota how many on the slowest link.
+	waveQuota, leastQuota = 72, 24
+	// memberBytes is about what one member of a range takes of its origin's link.
+	memberBytes = 40
+	// maxHolesAsked bounds the queries that one attempt sends.
+	maxHolesAsked = 8
+	// eagerAttempts follow each other closely. Later ones come every slowRetry.
+	eagerAttempts = 3
+	slowRetry     = time.Second
+	// A search canvasses after unheardHedges even with no sign of the dead. A popular range may take nearly that long.
+	unheardHedges = 4
+	// signCredit is how many gateways it may ask about on such a sign.
+	signCredit = 8
+)
+
+// ask makes one attempt: a lookup asks again, and a range asks for its holes.
+func (ss *Searches) ask(s *search) {
+	now, hedge := ss.Self.Now, canvass.Hedge(ss.Pacer)
+	if len(ss.Table.Neighbors) == 0 && s.want.From != ss.Self.ID {
+		s.askAt = now + ss.Self.Round
+		return
+	}
+	wait := max(hedge, 2*s.pace)
+	switch {
+	case s.attempts >= eagerAttempts || s.canvass != nil && s.attempts > 0:
+		wait = max(wait, ss.Self.Jitter(slowRetry))
+	case !s.lookup && (s.proof.Len() == 0 || s.crowded):
+		wait += 7 * ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
+	case !s.lookup && s.lavish:
+		wait = max(2*ss.Pacer.Timeout(0), 3*s.pace/2)
+	}
+	if s.askAt = now + wait; !s.crowded && s.attempts > 1 && s.proof.Living(s.want) > 0 {
+		ss.allowCanvass(s, signCredit)
+	} else if now-s.began >= unheardHedges*hedge {
+		ss.allowCanvass(s, 1)
+	}
+	if s.lookup {
+		ss.launch(s, s.want)
+	} else {
+		ss.askForHoles(s)
+	}
+	s.attempts = min(s.attempts, math.MaxUint8-1) + 1
+}
+
+func (ss *Searches) askForHoles(s *search) {
+	left := maxHolesAsked
+	if s.attempts >= eagerAttempts {
+		left = 2 // all must close, and they are most likely waiting for the same repair
+	}
+	page := ss.page(s)
+	if s.crowded && s.cutAt == 0 {
+		ss.launch(s, s.want) // that is gathered with the rest of the crowd, where a query for a hole would add to it
+		return
+	}
+	for hole := range s.proof.Holes(page) {
+		if s.canvass != nil && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {
+			ss.launch(s, hole)
+		}
+		if left--; left == 0 {
+			return
+		}
+	}
+}
+
+// page returns the part of a range up to where its limit is reached.
+func (ss *Searches) page(s *search) skipplus.Range {
+	if s.proof.Len() >= s.limit {
+		if members := s.proof.Members(s.want, s.limit); len(members) == s.limit {
+			return skipplus.Range{From: s.want.From, To: members[s.limit-1].ID}
+		}
+	}
+	return s.want
+}
+
+// query returns the next query of a search, for one hole.
+func (ss *Searches) query(s *search, hole skipplus.Range) wire.Query {
+	before := s.proof.Living(skipplus.Range{From: s.want.From, To: hole.From})
+	quota := min(max(3*ss.Pacer.LinkBytes()/memberBytes, leastQuota), waveQuota, max(s.limit-before, 1))
+	q := wire.Query{
+		Nonce: s.nonce, Way: wire.ByID, Range: hole, Subject: hole.From, Quota: uint8(quota), Low: true, High: true,
+		Doubt: s.attempts > 0, Detour: s.attempts > 1, Copy: s.copies,
+	}
+	if s.copies++; s.copies == 0 {
+		s.copies = math.MaxUint8 / 2
+	}
+	if s.lookup {
+		q.Way, q.Lookup, q.Trace, q.Quota = wire.ByBits, true, s.trace, 0
+	}
+	return q
+}
+
+// launch sends a query through the overlay. A lookup goes two ways at first, since then no single loss delays it.
+func (ss *Searches) launch(s *search, hole skipplus.Range) {
+	copies := 1
+	if s.lookup && s.lavish && s.attempts < 2 && s.proof.Len() == 0 {
+		copies = 2
+	}
+	for range copies {
+		q := ss.query(s, hole)
+		q.Careful = s.lavish
+		if !s.lookup && (s.crowded || s.proof.Len() == 0 && s.attempts < 2) {
+			q.Doubt = false // the way there failed, which is no reason to ask the members apart
+		}
+		ss.Router.Launch(&q)
+	}
+}
+
+// askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
+func (ss *Searches) askBeside(s *search, hole skipplus.Range) bool {
+	var sides []wire.Pointer
+	for _, beside := range s.proof.Around(hole) {
+		if beside.Fate == wire.Alive && !hole.Contains(beside.ID) {
+			sides = append(sides, beside.Pointer)
+		}
+	}
+	q := ss.query(s, hole)
+	q.Way = wire.Beside
+	if len(sides) == 2 && (!s.lavish || ss.Pacer.OnSlowLink()) {
+		sides = sides[s.attempts%2:][:1]
+	} else if len(sides) == 2 {
+		q.Low, q.High = false, false
+	}
+	for _, side := range sides {
+		ss.Router.Forward(&q, side)
+	}
+	return len(sides) > 0
+}
+
+// allowCanvass lets the search's canvass ask about more gateways, and starts it if there is none.
+func (ss *Searches) allowCanvass(s *search, credit int) {
+	if s.canvassAt = ss.Self.Now; s.canvass != nil {
+		s.canvass.Allow(credit)
+		return
+	}
+	s.canvass = canvass.New(ss.Self, ss.Pacer, ss.Router, wire.Query{Nonce: s.nonce, Trace: s.trace}, credit)
+	s.canvass.Follow(ss.Witness.Near(s.want)...)
+	for _, heard := range s.proof.Statements() {
+		s.canvass.FollowBounds(heard.Left, heard.Right)
+	}
+}
+
+// burstGap is how long after a report the next of its burst may come. Those still missing then are lost.
+func (ss *Searches) burstGap(s *search) base.Time {
+	return max(ss.Pacer.Timeout(0)*2/3, s.pace*3/4)
+}

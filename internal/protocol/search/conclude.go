@@ -1,0 +1,159 @@
+package search
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// spareStatements is the room in a proof for the dead, the flanks and a wave past the limit.
+const spareStatements = 1024
+
+// OnReport takes in a report, if it is for one of these searches.
+func (ss *Searches) OnReport(m *wire.Report) {
+	s := ss.table.byNonce[m.Nonce]
+	if s == nil || s.proof.Len() > 2*s.limit+spareStatements {
+		return
+	}
+	if s.lookup && m.Fate == wire.Alive && len(m.Run) == 1 && m.Run[0].ID == s.want.From {
+		ss.found(s, m)
+		return
+	}
+	now, news := ss.Self.Now, s.proof.Add(m)
+	s.pace = max(s.pace, base.Time(m.Pace)*wire.PaceUnit)
+	if len(s.silent) < spareStatements {
+		s.silent = append(s.silent, m.Silent...)
+	}
+	if m.Hoping && news {
+		s.hopeUntil = now + ss.Pacer.Timeout(0)
+	}
+	if ss.conclude(s) {
+		return
+	}
+	if s.crowded = s.crowded || m.Crowded; m.Dark {
+		ss.allowCanvass(s, signCredit)
+	}
+	if s.canvass != nil {
+		s.canvass.Learn(m)
+		s.canvassAt = now
+	}
+	switch {
+	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
+		// Its witness will give the verdict unasked.
+		s.askAt = max(s.askAt, now+base.Time(m.Verdict)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
+	case !s.lookup && m.Fate == wire.Alive && news && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
+		ss.advanceWave(s, m)
+	}
+	ss.schedule(s)
+}
+
+func (ss *Searches) found(s *search, m *wire.Report) {
+	answer := Answer{Outcome: Found, Gateway: m.Run[0], Profile: slices.Clone(m.Profile)}
+	if answer.Gateway.ID != ss.Self.ID {
+		answer.Hops, answer.Path = int(m.Hops), slices.Clone(m.Path)
+	}
+	ss.end(s, answer)
+}
+
+// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
+func (ss *Searches) advanceWave(s *search, m *wire.Report) {
+	s.attempts = min(s.attempts, eagerAttempts-1)
+	if s.canvass == nil || s.attempts <= 1 {
+		s.askAt = ss.Self.Now + ss.burstGap(s)
+	}
+	last := m.Run[len(m.Run)-1]
+	if m.Cut && last.ID < ss.page(s).To && last.ID >= s.cutAt {
+		s.cutAt = last.ID + 1
+		q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
+		q.Way, q.Doubt, q.Detour = wire.Beside, false, false
+		ss.Router.Forward(&q, last)
+	}
+	if s.cutAt > last.ID {
+		s.askAt = ss.Self.Now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
+	}
+}
+
+// conclude ends a search if its proof covers the range, or a full page of it.
+func (ss *Searches) conclude(s *search) bool {
+	// What is absent from a part of the network, only a member of that part may say, and only on word that it had as one.
+	if member := ss.Self.Joined && len(ss.Table.Neighbors) > 0; !member || s.outsider {
+		if s.outsider = !member; member {
+			s.proof.Reset()
+			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.askAt = nil, base.Never, 0, 0, ss.Self.Now
+		}
+		return false
+	}
+	part, some := s.proof.Proved(s.want)
+	if !some || part != s.want && s.proof.Living(part) < s.limit || ss.Self.Now < s.hopeUntil || ss.heardAt <= s.began || ss.heardAt > ss.Self.Now {
+		return false
+	}
+	members := s.proof.Members(part, s.limit+1)
+	switch {
+	case s.lookup && len(members) > 0:
+		return false // it needs the word that comes with the profile
+	case s.lookup:
+		ss.end(s, Answer{Outcome: NotFound, Silent: s.silentIn(part)})
+	default:
+		answer := Answer{Outcome: Complete, Members: members[:min(len(members), s.limit)]}
+		if answer.More = part != s.want || len(members) > s.limit; answer.More {
+			answer.Next = members[s.limit-1].ID + 1
+			part.To = answer.Next - 1
+		}
+		answer.Silent = s.silentIn(part)
+		ss.end(s, answer)
+	}
+	return true
+}
+
+// silentIn lists the gateways of a range that somebody has found silent, and that have not reported.
+func (s *search) silentIn(r skipplus.Range) []wire.Pointer {
+	silent := s.silent
+	for _, heard := range s.proof.Within(r) {
+		if heard.Fate == wire.Dead || heard.Fate == wire.Suspected {
+			silent = append(silent, heard.Pointer)
+		}
+	}
+	silent = slices.DeleteFunc(silent, func(p wire.Pointer) bool {
+		return !r.Contains(p.ID) || s.proof.Living(skipplus.Range{From: p.ID, To: p.ID}) > 0
+	})
+	slices.SortStableFunc(silent, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(silent, func(a, b wire.Pointer) bool { return a.ID == b.ID })
+}
+
+func (ss *Searches) whyUnanswered(s *search) Reason {
+	switch {
+	case len(ss.Table.Neighbors) == 0:
+		return ReasonIsolated
+	case !ss.Self.Joined:
+		return ReasonNotJoined
+	case s.proof.Len() > 0:
+		return ReasonRepairing
+	default:
+		return ReasonTimeout
+	}
+}
+
+func (ss *Searches) giveUp(s *search, reason Reason) {
+	answer := Answer{Reason: reason, Silent: s.silentIn(s.want)}
+	if !s.lookup {
+		answer.Members = s.proof.Members(s.want, s.limit)
+	}
+	ss.end(s, answer)
+}
+
+func (ss *Searches) end(s *search, answer Answer) {
+	heap.Remove(&ss.table, s.index)
+	answer.Tag = s.tag
+	ss.answer(answer)
+}
+
+func (ss *Searches) answer(answer Answer) {
+	c := &ss.Self.Counters
+	*[...]*uint64{Retry: &c.Retry, Found: &c.Found, NotFound: &c.NotFound, Complete: &c.Complete}[answer.Outcome]++
+	ss.Answer(answer)
+}

@@ -1,0 +1,84 @@
+package search
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// LookupRequest asks where one gateway is.
+type LookupRequest struct {
+	// Tag is the driver's own, and comes back in the Answer.
+	Tag     uint64
+	ID      skipplus.ID
+	Timeout time.Duration
+	// Trace asks for Answer.Path.
+	Trace bool
+}
+
+// RangeRequest asks for the first Limit gateways of a range.
+type RangeRequest struct {
+	Tag     uint64
+	Range   skipplus.Range
+	Limit   int
+	Timeout time.Duration
+}
+
+// Outcome is the kind of an Answer.
+type Outcome uint8
+
+// The outcomes. A lookup ends Found, NotFound or Retry; a range, Complete or Retry.
+const (
+	Retry Outcome = iota
+	Found
+	NotFound
+	Complete
+)
+
+// String returns the outcome's name in the HTTP API.
+func (o Outcome) String() string {
+	return [...]string{"retry", "found", "not_found", "complete"}[o]
+}
+
+// Reason says, in plain words, why an Answer is Retry.
+type Reason string
+
+// The reasons.
+const (
+	ReasonNotJoined Reason = "this gateway has not joined yet"
+	ReasonIsolated  Reason = "this gateway has no neighbors"
+	ReasonBusy      Reason = "this gateway is over its message budget"
+	ReasonRepairing Reason = "that part of the directory is being repaired"
+	ReasonTimeout   Reason = "no answer in time"
+	ReasonStopping  Reason = "this gateway is stopping"
+)
+
+// Answer ends a request. Its slices belong to the driver.
+type Answer struct {
+	Tag     uint64
+	Outcome Outcome
+	Reason  Reason
+
+	// Gateway, Profile, Hops and Path describe a Found answer. Path lists the
+	// gateways that the lookup passed after its origin, the target last.
+	Gateway wire.Pointer
+	Profile []byte
+	Hops    int
+	Path    []skipplus.ID
+
+	// Members are a range's gateways in id order; with Retry, those confirmed so far.
+	Members []wire.Pointer
+	// More says that a Complete page ends before the range does. The next starts at Next.
+	More bool
+	Next skipplus.ID
+
+	// Silent lists, in id order, the gateways asked about that are known to have
+	// stopped answering lately. It may lack some. It is empty with Found.
+	Silent []wire.Pointer
+	// Partitioned, with NotFound or Complete, says that this gateway reaches less than half of the fleet it knew.
+	Partitioned bool
+
+	// Condition is what an inquiry has found.
+	Condition *wire.Condition
+}

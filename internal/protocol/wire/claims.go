@@ -1,0 +1,116 @@
+package wire
+
+import (
+	"encoding/binary"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// BoundKind says where a claim ends.
+type BoundKind uint8
+
+// The kinds of Bound.
+const (
+	// BoundNone: there is no claim.
+	BoundNone BoundKind = iota
+	// BoundGateway: the claim ends at the gateway ID.
+	BoundGateway
+	// BoundEnd: the claim runs to the end of the line.
+	BoundEnd
+)
+
+// Bound ends a gateway's claim that no acknowledged gateway lies between it and there.
+type Bound struct {
+	Kind BoundKind
+	ID   skipplus.ID
+}
+
+// BoundAt returns the bound of a claim that ends at a gateway.
+func BoundAt(id skipplus.ID) Bound { return Bound{Kind: BoundGateway, ID: id} }
+
+// Shifted returns the bound with a number added to its id, which may wrap.
+func (b Bound) Shifted(by skipplus.ID) Bound {
+	if b.Kind == BoundGateway {
+		b.ID += by
+	}
+	return b
+}
+
+// idNear moves an id as its difference from another, in as few bytes as that takes.
+func (c *codec) idNear(id *skipplus.ID, base skipplus.ID) {
+	if !c.reading {
+		c.bytes = binary.AppendVarint(c.bytes, int64(*id-base))
+		return
+	}
+	var padded [binary.MaxVarintLen64]byte
+	copy(padded[:], c.bytes)
+	difference, size := binary.Varint(padded[:])
+	c.failed = c.failed || size <= 0
+	*id, c.bytes = base+skipplus.ID(difference), c.bytes[min(max(size, 0), len(c.bytes)):]
+}
+
+// boundFrom moves the bound of the claim of the gateway with this id.
+func (c *codec) boundFrom(b *Bound, owner skipplus.ID) {
+	integer(c, &b.Kind, 1)
+	switch b.Kind {
+	case BoundGateway:
+		c.idNear(&b.ID, owner)
+	case BoundNone, BoundEnd:
+		b.ID = 0
+	default:
+		c.failed = true
+	}
+}
+
+// Claims follows each Sync to a neighbor, which so can speak for the sender once that is dead.
+type Claims struct {
+	// Bounds are left and right, less the sender's id.
+	Bounds [2]Bound
+	// Sealed: the gateway at that bound was once seen to claim the same gap.
+	Sealed [2]bool
+	// Settled: the gap on that side has been quiet for the whole hold-down.
+	Settled [2]bool
+}
+
+func (m *Claims) fields(c *codec) {
+	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1])
+	c.boundFrom(&m.Bounds[0], 0)
+	c.boundFrom(&m.Bounds[1], 0)
+}
+
+// Grant hands the gateway To the part of a claim that lay beyond it, if it still
+// runs under the number Boot. A Taken with the Nonce confirms it.
+type Grant struct {
+	To    skipplus.ID
+	Bound Bound
+	Boot  uint64
+	Nonce uint32
+}
+
+func (m *Grant) fields(c *codec) {
+	c.id(&m.To)
+	integer(c, &m.Boot, BootBytes)
+	integer(c, &m.Nonce, 4)
+	c.boundFrom(&m.Bound, m.To)
+}
+
+// Arrived tells a witness that a gateway is joining, so that no obituary covers it any more.
+type Arrived struct{ ID skipplus.ID }
+
+func (m *Arrived) fields(c *codec) { c.id(&m.ID) }
+
+// Survivor travels toward a slow gateway that has lost its neighbors, and tells the flanks around it that it lives.
+type Survivor struct{ Pointer Pointer }
+
+func (m *Survivor) fields(c *codec) { c.pointer(&m.Pointer) }
+
+// Goodbye announces a clean stop, and leaves the sender's claims to its neighbors.
+type Goodbye struct {
+	// Bounds are left and right, less the sender's id.
+	Bounds [2]Bound
+}
+
+func (m *Goodbye) fields(c *codec) {
+	c.boundFrom(&m.Bounds[0], 0)
+	c.boundFrom(&m.Bounds[1], 0)
+}

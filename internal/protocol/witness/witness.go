@@ -1,0 +1,231 @@
+// Package witness lets a gateway speak for its dead neighbors.
+//
+// A gateway's upper neighbors lie far from it on the line, so some outlive any storm. Each
+// keeps its last claims and view as an obituary. Between them they answer for a dead
+// district long before its flanks could, and with the work spread over the whole fleet.
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/claims"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// obituaryLife is long enough to carry a dead district's lookups until most of it is back.
+	obituaryLife = 10 * time.Minute
+	// returnedLife keeps the claims of a gateway that is back until it has asked for them.
+	returnedLife = 10 * time.Second
+	// recently is how long the dead are listed as silent.
+	recently = time.Minute
+
+	maxObituaries = 96
+	maxViewKept   = 96
+)
+
+// Witness holds the claims of the living neighbors, and the obituaries of the dead.
+type Witness struct {
+	self     *base.Self
+	pacer    *pacer.Pacer
+	table    *overlay.Table
+	contacts *contact.Contacts
+
+	// wills and obituaries are sorted by id.
+	wills      []will
+	obituaries []*obituary
+	survivors  []survivor
+}
+
+// will is a gateway's claims as last heard.
+type will struct {
+	id     skipplus.ID
+	bounds [2]wire.Bound
+}
+
+// obituary is what is left of a neighbor that is presumed dead, has had its verdict, or has said goodbye.
+type obituary struct {
+	will
+	pointer wire.Pointer
+	boot    uint64
+	fate    wire.Fate
+	// view is its last: the other witnesses, and the way on among the dead.
+	view []wire.Pointer
+	at   base.Time
+	// returned: it has been heard from since, so it may not be denied.
+	returned bool
+}
+
+// New returns a witness to nothing.
+func New(self *base.Self, link *pacer.Pacer, table *overlay.Table, contacts *contact.Contacts) Witness {
+	return Witness{self: self, pacer: link, table: table, contacts: contacts}
+}
+
+func (w *Witness) findWill(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(w.wills, id, func(t will, id skipplus.ID) int { return cmp.Compare(t.id, id) })
+}
+
+func (w *Witness) findObituary(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(w.obituaries, id, func(o *obituary, id skipplus.ID) int { return cmp.Compare(o.id, id) })
+}
+
+func (w *Witness) willOf(id skipplus.ID) will {
+	if i, found := w.findWill(id); found {
+		return w.wills[i]
+	}
+	return will{id: id}
+}
+
+// Record notes a neighbor's claims, which are given less its id.
+func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
+	i, found := w.findWill(n.ID)
+	if !found {
+		w.wills = slices.Insert(w.wills, i, will{id: n.ID})
+	}
+	w.wills[i].bounds = [2]wire.Bound{bounds[base.Left].Shifted(n.ID), bounds[base.Right].Shifted(n.ID)}
+}
+
+// PresumedDead starts an obituary, which denies nobody until the verdict.
+func (w *Witness) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
+	w.watchOverSurvivors(n, lastView)
+	o := &obituary{
+		will: w.willOf(n.ID), pointer: n.Pointer, boot: n.Boot, fate: wire.Suspected,
+		view: slices.Clone(lastView[:min(len(lastView), maxViewKept)]), at: w.self.Now,
+	}
+	w.drop(n.ID)
+	if len(w.obituaries) >= maxObituaries {
+		w.drop(slices.MinFunc(w.obituaries, func(a, b *obituary) int { return cmp.Compare(a.at, b.at) }).id)
+	}
+	i, _ := w.findObituary(n.ID)
+	w.obituaries = slices.Insert(w.obituaries, i, o)
+}
+
+// Reinstated drops the obituary of a neighbor that has answered after all.
+func (w *Witness) Reinstated(n *overlay.Neighbor) { w.drop(n.ID) }
+
+func (w *Witness) drop(id skipplus.ID) {
+	if i, found := w.findObituary(id); found {
+		w.obituaries = slices.Delete(w.obituaries, i, i+1)
+	}
+}
+
+// Removed completes the obituary of a neighbor that has left the stable set for good, and reports whether it did.
+func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) {
+	last := w.willOf(n.ID)
+	if i, found := w.findWill(n.ID); found {
+		w.wills = slices.Delete(w.wills, i, i+1)
+	}
+	i, found := w.findObituary(n.ID)
+	if !found || w.obituaries[i].fate != wire.Suspected {
+		return false
+	}
+	o := w.obituaries[i]
+	switch why {
+	case overlay.Silent:
+		o.fate = wire.Dead
+	case overlay.Departed:
+		o.fate = wire.Departed
+	default:
+		w.drop(n.ID)
+		return false
+	}
+	o.will, o.at = last, w.self.Now
+	return true
+}
+
+// HeardFrom notes a datagram's sender, which may be back from the dead.
+func (w *Witness) HeardFrom(from *session.Sender) {
+	i, found := w.findObituary(from.ID)
+	if !found {
+		return
+	}
+	switch o := w.obituaries[i]; {
+	case from.Boot != o.boot || from.Address != o.pointer.Address:
+		if !o.returned {
+			o.returned, o.at = true, w.self.Now
+		}
+	case o.fate == wire.Dead:
+		// It ran all along, so this gateway was cut off from it, and maybe from the others.
+		w.Forget()
+	}
+}
+
+// Forget drops every verdict, when this gateway may have missed what became of their subjects.
+func (w *Witness) Forget() {
+	w.obituaries = slices.DeleteFunc(w.obituaries, func(o *obituary) bool { return o.fate != wire.Suspected })
+}
+
+// Arrived shortens every claim that passes over a joiner, and stops denying it. With tell, the other witnesses are told to.
+func (w *Witness) Arrived(id skipplus.ID, tell bool) {
+	for i := range w.wills {
+		w.wills[i].shorten(id)
+	}
+	for _, o := range w.obituaries {
+		changed := o.shorten(id)
+		if o.id == id {
+			changed, o.returned, o.at = true, true, w.self.Now
+		}
+		if changed && tell {
+			w.tellFellows(o, id)
+		}
+	}
+}
+
+func (t *will) shorten(id skipplus.ID) (changed bool) {
+	bound := &t.bounds[base.SideOf(t.id, id)]
+	if changed = claims.Passes(t.id, *bound, id); changed {
+		*bound = wire.BoundAt(id)
+	}
+	return changed
+}
+
+func (w *Witness) tellFellows(o *obituary, arrived skipplus.ID) {
+	for _, fellow := range o.view {
+		if fellow.ID != w.self.ID {
+			w.pacer.Post(pacer.Notices, fellow.Address, &wire.Arrived{ID: arrived})
+		}
+	}
+	if o.id == arrived {
+		o.view = nil // so that a repeated query does not tell them again
+	}
+}
+
+// Audit drops what has expired or belongs to no neighbor, and restores the order.
+func (w *Witness) Audit() {
+	w.wills = slices.DeleteFunc(w.wills, func(t will) bool { return w.table.Neighbors.Find(t.id) == nil })
+	slices.SortFunc(w.wills, func(a, b will) int { return cmp.Compare(a.id, b.id) })
+	w.wills = slices.CompactFunc(w.wills, func(a, b will) bool { return a.id == b.id })
+	w.obituaries = slices.DeleteFunc(w.obituaries, func(o *obituary) bool {
+		age, n := w.self.Now-o.at, w.table.Neighbors.Find(o.id)
+		if o.fate == wire.Suspected {
+			return n == nil || !n.PresumedDead()
+		}
+		return age < 0 || age > obituaryLife || (o.returned || n != nil) && age > returnedLife || o.id != o.pointer.ID || !o.fate.Gone()
+	})
+	slices.SortFunc(w.obituaries, func(a, b *obituary) int { return cmp.Compare(a.id, b.id) })
+}
+
+// Scramble sets all state to junk.
+func (w *Witness) Scramble(s base.Scrambler) {
+	junk := func() will { return will{id: s.Pointer().ID, bounds: [2]wire.Bound{s.Bound(), s.Bound()}} }
+	for i := range w.wills {
+		w.wills[i].bounds = junk().bounds
+	}
+	w.wills = append(w.wills, junk())
+	for range 1 + s.IntN(3) {
+		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag()}
+		if s.Flag() {
+			o.id = o.pointer.ID
+		}
+		w.obituaries = append(w.obituaries[:min(len(w.obituaries), maxObituaries-1)], o)
+	}
+	w.survivors = []survivor{{pointer: s.Pointer(), left: uint8(s.Uint32()), dueAt: s.Time()}}
+}
