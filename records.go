@@ -29,7 +29,8 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tag string) (
 			return page, cmp.Or(result.Err, err)
 		case !answered || result.Err != nil:
 			page.Next = &member.ID
-			page.Silent = slices.DeleteFunc(page.Silent, func(p Peer) bool { return p.ID >= member.ID })
+			later := func(p Peer) bool { return p.ID >= member.ID }
+			page.Silent, page.Conflict = slices.DeleteFunc(page.Silent, later), slices.DeleteFunc(page.Conflict, later)
 			return page, nil
 		case tag == "" || slices.Contains(result.Gateway.Tags, tag):
 			page.Gateways = append(page.Gateways, result.Gateway)

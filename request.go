@@ -46,6 +46,9 @@ type Record struct {
 type Caveats struct {
 	// Silent lists those that are known to have stopped answering lately, in id order. It may lack some.
 	Silent []Peer `json:"silent,omitempty"`
+	// Conflict has both addresses of each id that two gateways are using, in id order.
+	// The first is the one in the answer, which may be the copy.
+	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned says that the gateway that was asked reaches less than half of
 	// the fleet it knew. What it calls absent may well be running in the rest.
 	Partitioned bool `json:"partitioned,omitempty"`
@@ -97,7 +100,7 @@ func foundOf(answer gateway.Answer) Found {
 }
 
 func caveatsOf(answer gateway.Answer) Caveats {
-	return Caveats{Silent: appendPeers(nil, answer.Silent), Partitioned: answer.Partitioned}
+	return Caveats{Silent: appendPeers(nil, answer.Silent), Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned}
 }
 
 func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {

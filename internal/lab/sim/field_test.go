@@ -270,6 +270,37 @@ func TestFieldTwinsMeetInAMerge(t *testing.T) {
 	}
 }
 
+func TestFieldACloneThatTakesOverIsNeverAPlainAnswer(t *testing.T) {
+	f, nodes := convergedFleet(t, fieldFleet)
+	original, clone := nodes[7], f.Add(nodes[7].ID(), FieldLink)
+	feeder := skipplus.Range{From: nodes[2].ID(), To: nodes[20].ID()}
+	expect := func(want ...wire.Pointer) {
+		t.Helper()
+		f.RunFor(time.Minute)
+		var calls []*Call
+		for i := range 4000 { // enough to be gathered
+			calls = append(calls, [...]*Call{LookupCall(original.ID()), RangeCall(feeder)}[i%2])
+			nodes[8+i/2%(len(nodes)-8)].Ask(f.Now()+time.Duration(i)*4*time.Millisecond, calls[i])
+		}
+		f.Await(calls...)
+		sure := slices.DeleteFunc(calls, func(call *Call) bool { return call.Answer.Outcome == gateway.Retry })
+		wrong := slices.IndexFunc(sure, func(call *Call) bool { return !slices.Equal(call.Answer.Conflict, want) })
+		if wrong >= 0 {
+			t.Fatalf("got %+v, want the conflict %v", sure[wrong].Answer, want)
+		} else if len(sure) < 3000 {
+			t.Fatalf("only %d sure answers", len(sure))
+		}
+	}
+	clone.Start(nodes[0].Address())
+	expect(original.Pointer(), clone.Pointer())
+	original.PowerCut()
+	f.RunFor(15 * time.Second)
+	original.Start()
+	expect(clone.Pointer(), original.Pointer())
+	clone.Stop()
+	expect()
+}
+
 func TestFieldTheAdvertisedAddressIsUnusable(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	hidden := f.Add(nodes[7].ID()+1, FieldLink)

@@ -21,6 +21,14 @@ func (s *Self) Warned(code WarningCode, within Time) bool {
 	return ok && cause.at <= s.Now && s.Now-cause.at < within
 }
 
+// TwinAt returns where another gateway has lately been proved to use this id, if anywhere.
+func (s *Self) TwinAt() netip.AddrPort {
+	if !s.Warned(WarnDuplicateID, warnFor) {
+		return netip.AddrPort{}
+	}
+	return s.warnings[WarnDuplicateID].peer
+}
+
 // RaisedWarnings returns those that have lately had a cause, in order of code.
 func (s *Self) RaisedWarnings(now Time) (warnings []Warning) {
 	for _, code := range slices.Sorted(maps.Keys(s.warnings)) {

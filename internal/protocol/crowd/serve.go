@@ -93,17 +93,17 @@ func (c *Crowds) serve(s *shield, p *poll, last *wire.Report) {
 		if !whole && (!some || q.Range != p.want) || q.Lookup && p.proof.Living(part) > 0 {
 			return false
 		}
-		c.relay(q, p.proof.Around(part), wire.Report{Pace: last.Pace, Cut: !whole, Crowded: true})
+		c.relay(q, &p.proof, part, wire.Report{Pace: last.Pace, Cut: !whole, Crowded: true})
 		return true
 	})
 }
 
-// relay sends a proof's statements to a query's origin, in as few reports as it takes.
-func (c *Crowds) relay(q *wire.Query, statements []proof.Statement, model wire.Report) {
-	to, m := askerOf(q), model
+// relay sends a proof's statements around a part to a query's origin, in as few reports as it takes.
+func (c *Crowds) relay(q *wire.Query, p *proof.Proof, part skipplus.Range, model wire.Report) {
+	to, m, statements := askerOf(q), model, p.Around(part)
 	for len(statements) > 0 {
-		m.Fate, m.Run = statements[0].Fate, m.Run[:0]
-		for room := maxRunBytes; len(m.Run) < len(statements) && room >= wire.MaxPointerBytes; {
+		m.Fate, m.Run, m.Twin = statements[0].Fate, m.Run[:0], netip.AddrPort{}
+		for room := maxRunBytes; len(m.Run) < len(statements) && room >= wire.MaxPointerBytes && !m.Twin.IsValid(); {
 			next := statements[len(m.Run)]
 			if len(m.Run) > 0 && !statements[len(m.Run)-1].Adjoins(&next) {
 				break
@@ -112,7 +112,7 @@ func (c *Crowds) relay(q *wire.Query, statements []proof.Statement, model wire.R
 				next.Address = q.To.Address // only this query proves where it found this gateway
 			}
 			room -= next.BytesAfter(m.Run)
-			m.Run = append(m.Run, next.Pointer)
+			m.Run, m.Twin = append(m.Run, next.Pointer), p.TwinOf(next.ID)
 		}
 		last := len(m.Run) - 1
 		m.Left, m.Right, m.Cut = statements[0].Left, statements[last].Right, model.Cut && last == len(statements)-1

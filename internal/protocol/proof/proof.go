@@ -7,6 +7,7 @@ package proof
 import (
 	"cmp"
 	"iter"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -33,6 +34,8 @@ type Proof struct {
 	statements []Statement
 	// endClosed: the ids past the last statement are accounted for.
 	endClosed bool
+	// twins holds the other address of each living gateway that has told of one. That is too rare for a field in each statement.
+	twins map[skipplus.ID]netip.AddrPort
 }
 
 // Len returns the number of statements.
@@ -61,11 +64,20 @@ func (p *Proof) Add(m *wire.Report) (news bool) {
 		}
 		news = p.put(s) || news
 	}
+	if m.Twin.IsValid() {
+		if p.twins == nil {
+			p.twins = map[skipplus.ID]netip.AddrPort{}
+		}
+		p.twins[m.Run[len(m.Run)-1].ID] = m.Twin
+	}
 	if news {
 		p.derive()
 	}
 	return news
 }
+
+// TwinOf returns where another gateway runs with this one's id, if it has said so.
+func (p *Proof) TwinOf(id skipplus.ID) netip.AddrPort { return p.twins[id] }
 
 // weight orders the fates: a gateway's own word outranks a verdict, and that a suspicion.
 var weight = [...]int{wire.Suspected: 1, wire.Dead: 2, wire.Departed: 2, wire.Alive: 3}

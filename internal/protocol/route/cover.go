@@ -66,7 +66,7 @@ func (r *Router) cover(q *wire.Query) {
 
 // join returns the run that a query has gathered, with this gateway added. A run that it does not continue is reported as it is.
 func (r *Router) join(q *wire.Query) wire.Report {
-	word := wire.Report{Left: r.Claims.Bound(base.Left), Right: r.Claims.Bound(base.Right)}
+	word := wire.Report{Left: r.Claims.Bound(base.Left), Right: r.Claims.Bound(base.Right), Twin: r.Self.TwinAt()}
 	if len(q.Run) > 0 && word.Left != wire.BoundAt(q.Run[len(q.Run)-1].ID) {
 		r.answer(q, &wire.Report{Run: q.Run, Left: q.Left, Right: wire.BoundAt(r.Self.ID)})
 	} else if len(q.Run) > 0 {
@@ -113,7 +113,7 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil {
+	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)

@@ -172,7 +172,7 @@ func (r *Router) bequeath(q *wire.Query) bool {
 
 // speak gives this gateway's own word to a query that asks for it by id.
 func (r *Router) speak(q *wire.Query) {
-	m := wire.Report{Run: []wire.Pointer{q.To}}
+	m := wire.Report{Run: []wire.Pointer{q.To}, Twin: r.Self.TwinAt()}
 	if q.Range == (skipplus.Range{From: r.Self.ID, To: r.Self.ID}) {
 		m.Profile = r.Profile
 	}

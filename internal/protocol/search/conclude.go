@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"container/heap"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -53,11 +54,18 @@ func (ss *Searches) OnReport(m *wire.Report) {
 }
 
 func (ss *Searches) found(s *search, m *wire.Report) {
-	answer := Answer{Outcome: Found, Gateway: m.Run[0], Profile: slices.Clone(m.Profile)}
+	answer := Answer{Outcome: Found, Gateway: m.Run[0], Profile: slices.Clone(m.Profile), Conflict: conflictOf(m.Run[0], m.Twin)}
 	if answer.Gateway.ID != ss.Self.ID {
 		answer.Hops, answer.Path = int(m.Hops), slices.Clone(m.Path)
 	}
 	ss.end(s, answer)
+}
+
+func conflictOf(listed wire.Pointer, twin netip.AddrPort) []wire.Pointer {
+	if !twin.IsValid() {
+		return nil
+	}
+	return []wire.Pointer{listed, {ID: listed.ID, Address: twin}}
 }
 
 // advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
@@ -149,6 +157,9 @@ func (ss *Searches) giveUp(s *search, reason Reason) {
 func (ss *Searches) end(s *search, answer Answer) {
 	heap.Remove(&ss.table, s.index)
 	answer.Tag = s.tag
+	for _, member := range answer.Members {
+		answer.Conflict = append(answer.Conflict, conflictOf(member, s.proof.TwinOf(member.ID))...)
+	}
 	ss.answer(answer)
 }
 

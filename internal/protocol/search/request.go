@@ -76,6 +76,8 @@ type Answer struct {
 	// Silent lists, in id order, the gateways asked about that are known to have
 	// stopped answering lately. It may lack some. It is empty with Found.
 	Silent []wire.Pointer
+	// Conflict has two entries for each gateway of the answer whose id another uses too: itself, then the other.
+	Conflict []wire.Pointer
 	// Partitioned, with NotFound or Complete, says that this gateway reaches less than half of the fleet it knew.
 	Partitioned bool
 

@@ -179,6 +179,8 @@ type Report struct {
 	Silent  []Pointer
 	Profile []byte
 	Path    []skipplus.ID
+	// Twin, if valid, is where another gateway runs with the id of the run's last.
+	Twin netip.AddrPort
 }
 
 func (m *Report) fields(c *codec) {
@@ -204,6 +206,7 @@ func (m *Report) fields(c *codec) {
 	c.pointers(&m.Silent)
 	c.profile(&m.Profile)
 	c.ids(&m.Path)
+	c.address(&m.Twin)
 }
 
 // Bundle asks its receiver to send one Report to many origins, for a sender that cannot.

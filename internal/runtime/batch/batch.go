@@ -161,7 +161,7 @@ func (b *Batch) settlePage(request *Request, page gateway.Answer) (results []Res
 	complete, rest := page.Outcome == gateway.Complete, stretch{tries: request.tries}
 	for _, id := range request.ids {
 		if member := about(id, page.Members); len(member) > 0 {
-			results = append(results, Result{id, gateway.Answer{Outcome: gateway.Found, Gateway: member[0]}})
+			results = append(results, Result{id, gateway.Answer{Outcome: gateway.Found, Gateway: member[0], Conflict: about(id, page.Conflict)}})
 		} else if complete && (!page.More || id < page.Next) {
 			absent := gateway.Answer{Outcome: gateway.NotFound, Silent: about(id, page.Silent), Partitioned: page.Partitioned}
 			results = append(results, Result{id, absent})

@@ -9,9 +9,9 @@ import (
 
 const (
 	// maxStrangers is how many gateways that nobody asked about a range may list to save one request.
-	maxStrangers = 8
+	maxStrangers = 1
 	// benefitOfDoubt keeps one crowded gap from condemning all of its width.
-	benefitOfDoubt = 4 * maxStrangers
+	benefitOfDoubt = 32
 )
 
 // gapCosts learns which gaps between asked ids are worth listing. Ids do not

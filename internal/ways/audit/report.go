@@ -29,6 +29,8 @@ type Tally struct {
 	Found     int `json:"found"`
 	NotFound  int `json:"not_found"`
 	Undecided int `json:"undecided"`
+	// Conflicts counts those of the found whose id two gateways use.
+	Conflicts int `json:"conflicts,omitempty"`
 }
 
 // Feeder is the tally of one feeder.
@@ -51,8 +53,11 @@ type Result struct {
 // All returns the number of gateways counted.
 func (t Tally) All() int { return t.Found + t.NotFound + t.Undecided }
 
-func (t *Tally) add(outcome Outcome) {
-	switch outcome {
+func (t *Tally) add(finding Finding) {
+	if len(finding.Conflict) > 0 {
+		t.Conflicts++
+	}
+	switch finding.Outcome {
 	case Found:
 		t.Found++
 	case NotFound:
@@ -83,8 +88,8 @@ func newReport(inventory *Inventory, findings map[fernmoor.ID]Finding) Report {
 		}
 		feeder := &report.Feeders[feederIndex[entry.Feeder]]
 		feeder.lowestID = min(feeder.lowestID, entry.ID)
-		feeder.add(finding.Outcome)
-		report.Total.add(finding.Outcome)
+		feeder.add(finding)
+		report.Total.add(finding)
 	}
 	slices.SortFunc(report.Feeders, func(a, b Feeder) int { return cmp.Compare(a.lowestID, b.lowestID) })
 	return report

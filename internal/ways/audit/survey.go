@@ -45,7 +45,9 @@ const (
 type Finding struct {
 	Outcome Outcome        `json:"status"`
 	Address netip.AddrPort `json:"address,omitzero"`
-	Note    string         `json:"note,omitempty"`
+	// Conflict has both addresses if two gateways use the id.
+	Conflict []fernmoor.Peer `json:"conflict,omitempty"`
+	Note     string          `json:"note,omitempty"`
 }
 
 // survey is one audit in progress. It lists what the inventory covers, which
@@ -184,16 +186,29 @@ func (s *survey) record(result fernmoor.Result) {
 func findingOf(result fernmoor.Result) Finding {
 	switch {
 	case result.Err == nil:
-		return Finding{Outcome: Found, Address: result.Gateway.Address}
+		finding := Finding{Outcome: Found, Address: result.Gateway.Address, Conflict: about(result.ID, result.Conflict)}
+		if both := finding.Conflict; len(both) > 1 {
+			finding.Note = fmt.Sprintf("conflict: two gateways use this id, at %s and at %s", both[0].Address, both[1].Address)
+		}
+		return finding
 	case !errors.Is(result.Err, fernmoor.ErrNotFound):
 		return undecided(result.Err)
 	case result.Partitioned:
 		return Finding{Outcome: Undecided, Note: "not reachable from the agent, which is itself cut off"}
 	}
-	if i := slices.IndexFunc(result.Silent, func(p fernmoor.Peer) bool { return p.ID == result.ID }); i >= 0 {
-		return Finding{Outcome: NotFound, Note: "it has lately gone silent at " + result.Silent[i].Address.String()}
+	if silent := about(result.ID, result.Silent); len(silent) > 0 {
+		return Finding{Outcome: NotFound, Note: "it has lately gone silent at " + silent[0].Address.String()}
 	}
 	return Finding{Outcome: NotFound}
+}
+
+func about(id fernmoor.ID, peers []fernmoor.Peer) (named []fernmoor.Peer) {
+	for _, peer := range peers {
+		if peer.ID == id {
+			named = append(named, peer)
+		}
+	}
+	return named
 }
 
 func undecided(cause error) Finding {

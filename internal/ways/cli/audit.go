@@ -33,7 +33,7 @@ func newAuditCommand() *cobra.Command {
 		Long: "Report which gateways of an inventory are found, not found or undecided, by feeder.\n\n" +
 			"FILE is a CSV file with an id column and perhaps a feeder column, or a list with one id a line.\n" +
 			"A FILE of - is standard input.\n\n" +
-			"Exit codes: 0 all found, 1 some not found, 2 bad file or rows, 3 some undecided or the agent cut off, 4 any other failure.",
+			"Exit codes: 0 all found, 1 some not found, 2 bad file or rows, 3 some undecided or in conflict, or the agent cut off, 4 any other failure.",
 		Example: "  fernmoor audit inventory.csv\n  fernmoor audit inventory.csv --csv > report.csv",
 		Args:    cobra.ExactArgs(1),
 	}, &f.connection, f.run)
@@ -108,7 +108,7 @@ func newProgress(w io.Writer) (update func(done, total int), remove func()) {
 
 func auditVerdict(report audit.Report) error {
 	switch {
-	case report.Total.Undecided > 0 || report.Partitioned:
+	case report.Total.Undecided > 0 || report.Total.Conflicts > 0 || report.Partitioned:
 		return reported(&fernmoor.RetryError{Reason: "some gateways are undecided"})
 	case report.Total.NotFound > 0:
 		return reported(fernmoor.ErrNotFound)

@@ -43,6 +43,9 @@ func printAudit(w io.Writer, report audit.Report) error {
 	})
 	total := report.Total
 	fmt.Fprintf(table, "\n%d in all: %d found, %d not found, %d undecided.", total.All(), total.Found, total.NotFound, total.Undecided)
+	if total.Conflicts > 0 {
+		fmt.Fprintf(table, " Found, but in conflict: %d.", total.Conflicts)
+	}
 	if count := len(report.BadRows); count > 0 {
 		fmt.Fprintf(table, " Bad rows: %d.", count)
 	}

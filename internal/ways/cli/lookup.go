@@ -39,6 +39,7 @@ func newLookupCommand() *cobra.Command {
 		} else if err != nil {
 			return explainMiss(typed, id, found.Caveats, err)
 		}
+		fmt.Fprint(cmd.ErrOrStderr(), remarks(found.Caveats, answer.Advice{}))
 		return printFound(cmd.OutOrStdout(), found, trace)
 	})
 	command.Flags().BoolVar(&trace, "trace", false, "show the gateways that the lookup passed")

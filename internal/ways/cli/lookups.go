@@ -78,19 +78,17 @@ func readIDs(texts []string, input io.Reader) (typed map[fernmoor.ID]string, ids
 	return typed, ids, nil
 }
 
-func printResult(w io.Writer, typed string, result fernmoor.Result, asJSON bool) (err error) {
-	switch {
-	case asJSON:
+func printResult(w io.Writer, typed string, result fernmoor.Result, asJSON bool) error {
+	if asJSON {
 		return printJSON(w, answer.Line(typed, result))
-	case result.Err == nil:
-		_, err = fmt.Fprintln(w, recordLine(result.Gateway))
-		return err
 	}
-	var advice answer.Advice
+	line, advice := recordLine(result.Gateway), answer.Advice{}
+	if result.Err != nil {
+		line = fmt.Sprintf("%s  %v", result.ID, result.Err)
+	}
 	if errors.Is(result.Err, fernmoor.ErrNotFound) {
 		advice = answer.ForAbsent(typed)
 	}
-	parts := strings.Split(remarks(result.Caveats, advice), "\n")
-	_, err = fmt.Fprintln(w, strings.TrimSpace(fmt.Sprintf("%s  %v  %s", result.ID, result.Err, strings.Join(parts, " "))))
+	_, err := fmt.Fprintln(w, strings.TrimSpace(line+"  "+strings.ReplaceAll(remarks(result.Caveats, advice), "\n", " ")))
 	return err
 }

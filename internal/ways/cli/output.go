@@ -41,7 +41,7 @@ func printProfile(table io.Writer, profile fernmoor.Profile) {
 
 const cutOffText = "The agent's gateway is cut off from most of the fleet, so this holds only for its own side. See 'fernmoor status'."
 
-// remarks returns a line for each thing that a reader of a negative or partial answer should know.
+// remarks returns a line for each thing that a reader of an answer should know.
 func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 	var lines strings.Builder
 	if caveats.Partitioned {
@@ -49,6 +49,10 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 	}
 	for _, peer := range caveats.Silent {
 		fmt.Fprintf(&lines, "%s has gone silent at %s.\n", peer.ID, peer.Address)
+	}
+	for i := 1; i < len(caveats.Conflict); i += 2 {
+		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]
+		fmt.Fprintf(&lines, "Conflict: two gateways use the id %s, at %s and at %s. Either may be the copy.\n", shown.ID, shown.Address, other.Address)
 	}
 	if advice.Hint != "" {
 		fmt.Fprintln(&lines, advice.Hint)

@@ -82,6 +82,7 @@ func parseRangeArguments(args []string) (typed []string, r fernmoor.Range, err e
 
 func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {
 	all.Silent = append(all.Silent, more.Silent...)
+	all.Conflict = append(all.Conflict, more.Conflict...)
 	all.Partitioned = all.Partitioned || more.Partitioned
 }
 

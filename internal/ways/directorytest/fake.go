@@ -25,6 +25,8 @@ type Fake struct {
 	Repairing []fernmoor.Range
 	// Silent are gateways that have stopped answering, in id order.
 	Silent []fernmoor.Peer
+	// Conflict has both addresses of each id that two gateways use.
+	Conflict []fernmoor.Peer
 	// Partitioned marks every not-found and complete page.
 	Partitioned bool
 	// Self is what Status returns.
@@ -78,8 +80,10 @@ func (f *Fake) unsure(r fernmoor.Range) error {
 }
 
 func (f *Fake) caveats(r fernmoor.Range) fernmoor.Caveats {
-	silent := slices.DeleteFunc(slices.Clone(f.Silent), func(p fernmoor.Peer) bool { return !r.Contains(p.ID) })
-	return fernmoor.Caveats{Silent: silent, Partitioned: f.Partitioned && f.unsure(r) == nil}
+	within := func(peers []fernmoor.Peer) []fernmoor.Peer {
+		return slices.DeleteFunc(slices.Clone(peers), func(p fernmoor.Peer) bool { return !r.Contains(p.ID) })
+	}
+	return fernmoor.Caveats{Silent: within(f.Silent), Conflict: within(f.Conflict), Partitioned: f.Partitioned && f.unsure(r) == nil}
 }
 
 // Silence takes gateways out of the fleet, and remembers them.
@@ -91,6 +95,12 @@ func (f *Fake) Silence(ids ...fernmoor.ID) {
 	f.Remove(ids...)
 }
 
+// Clone has a second gateway use a member's id, at 10.9.9.9:7470.
+func (f *Fake) Clone(id fernmoor.ID) {
+	i, _ := f.search(id)
+	f.Conflict = append(f.Conflict, f.Members[i], fernmoor.Peer{ID: id, Address: netip.MustParseAddrPort("10.9.9.9:7470")})
+}
+
 // Lookup finds a member in two hops.
 func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error) {
 	f.Singles.Add(1)
@@ -99,7 +109,8 @@ func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error)
 		r := fernmoor.Range{From: id, To: id}
 		return fernmoor.Found{Caveats: f.caveats(r)}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
 	}
-	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2}, nil
+	caveats := fernmoor.Caveats{Conflict: f.caveats(fernmoor.Range{From: id, To: id}).Conflict}
+	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2, Caveats: caveats}, nil
 }
 
 // Trace is like Lookup, with a path through the second member.

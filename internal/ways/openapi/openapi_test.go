@@ -113,6 +113,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Peer: fleet.Members[1].Address}, {Code: "isolated"}}
 	fleet.Profiles[fleet.Self.ID] = fleet.Self.Profile
 	fleet.Silence(directorytest.FeederID(1, 4), directorytest.FeederID(2, 4))
+	fleet.Clone(directorytest.FeederID(1, 1))
+	fleet.Clone(directorytest.FeederID(2, 1))
 	fleet.Partitioned = true
 	c := newContract(t, fleet)
 

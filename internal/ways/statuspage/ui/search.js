@@ -106,6 +106,7 @@ async function showMore(s) {
       ...answer,
       gateways: [...before.gateways, ...answer.gateways],
       silent: [...before.silent ?? [], ...answer.silent ?? []],
+      conflict: before.conflict || answer.conflict ? [...before.conflict ?? [], ...answer.conflict ?? []] : undefined,
       partitioned: before.partitioned || answer.partitioned,
     };
     s.moreFailure = undefined;

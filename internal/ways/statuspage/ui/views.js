@@ -7,9 +7,10 @@ const cutOff = "The gateway that serves this page is cut off from most of the fl
 const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address]));
 
 // remarks are what any answer may carry besides its outcome.
-function remarks({ partitioned, hint, suggestion, silent = [] }, vanished = []) {
+function remarks({ partitioned, hint, suggestion, silent = [], conflict = [] }, vanished = []) {
   const parts = [];
   if (partitioned) parts.push(notice("bad", "Cut off", cutOff));
+  if (conflict.length) parts.push(notice("bad", "Two gateways use one id", "Either may be the copy."), gatewayTable(conflict));
   if (hint) parts.push(html("p", {}, hint));
   if (suggestion) parts.push(html("p", { class: "suggestion" }, "Ask for ", queryLink(suggestion), " instead"));
   if (silent.length) parts.push(notice("bad", `${count(silent.length, "gateway")} went silent`), gatewayTable(silent));
@@ -58,7 +59,7 @@ const gatewayTerms = (gateway) => [
 export function lookupView(answer) {
   if (answer.status !== "found") return [refusal(answer), ...remarks(answer)];
   const { gateway, hops, path = [] } = answer;
-  return [notice("good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
+  return [notice(answer.conflict ? "warn" : "good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
     ...gatewayTerms(gateway),
     ["Hops", `${hops}`],
     ["Path", path.length ? html("ol", {}, ...path.map((id) => html("li", {}, idLink(id)))) : ""],
@@ -80,7 +81,7 @@ export function rangeView(answer, vanished) {
     return [refusal(answer), ...remarks(answer),
       ...list.length ? [html("p", {}, `${total} confirmed so far. There may be more.`)] : [], ...list];
   }
-  const lacking = silent.length + vanished.length > 0;
+  const lacking = silent.length + vanished.length > 0 || answer.conflict;
   const tone = lacking || partitioned || gateways.length === 0 ? "warn" : "good";
   const title = gateways.length === 0 && !next ? "No gateway is reachable from here"
     : `${next ? "The first " : ""}${total} reachable from here`;
