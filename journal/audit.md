@@ -23,8 +23,9 @@ At full size the same code was run once against the simulator (core at 8129593, 
 other load). It took 268 pages and no lookup: 211 s of simulated time when calm, and 191 s when begun as 12,000
 gateways lost power. The counts were exact, none was undecided, and the asker sent under 16 datagrams a second.
 
-Ids do not show how dense an inventory is, since the fleet itself is sparse in 64 bits. So each batch tries one page,
-and goes over to lookups if that page listed more than 16 gateways for each row it settled.
+The lists also show the live gateways that the file lacks, so the audit keeps them and leaves only the rest to a
+[batch](batches.md). Nothing says what a file is meant to cover, so the audit tries the prefix that all its ids share,
+then its feeders, and gives each up once the strangers outnumber the file.
 
 **Wrong guess.** The commands first gave each page the API's 3 s. On that fleet, while calm, `fernmoor range 0/0`
 stopped at its second page. Pages now get 10 s, which is room for a second and third try.
@@ -35,3 +36,11 @@ stopped at its second page. Pages now get 10 s, which is room for a second and t
 would refuse clean files, and accepting them would report on the wrong gateway. The column decides: one decimal id
 that kept a leading zero or a sixteenth digit shows that the column was never read as numbers. Only without such a
 witness is the file refused.
+
+## Guessing, and saying so
+
+Names alone chose `ID` in a file headed `ID,Gateway`, where it numbered the rows, and every gateway was reported not found.
+Content alone would take a serial number for the id. So a column needs a known name and plausible content, and the
+audit stops when the two disagree. An empty feeder cell is a merged one or a missing one: it takes the name above only if
+that name is written once. One `TBD` used to refuse the whole file, which is no help in a storm. Now each guess and each
+bad row is listed, and the rest is audited.

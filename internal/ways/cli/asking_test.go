@@ -161,9 +161,9 @@ func TestTwinsAreNeverAPlainAnswer(t *testing.T) {
 		"lookup 0101000000000007": exitOK, "lookups 0101000000000007": exitOK, "range 0/0": exitOK, "range 0/0 --profile": exitOK,
 		"audit " + saved(t, "0101000000000007"): exitRetry,
 	} {
-		for form, want := range map[string]string{"": "at 10.0.0.7:7470 and at 10.9.9.9:7470", " --json": `"conflict":[{"id":"0101000000000007","address":"10.0.0.7:7470"},{`} {
-			if got, output := askAgent(t, server.URL, command+form); got != code || !strings.Contains(output, want) {
-				t.Errorf("%s: exit code %d, %s", command+form, got, output)
+		for form, want := range map[string]string{"": "at 10.0.0.7:7470 and at 10.9.9.9:7470", "--json": `"conflict":[{"id":"0101000000000007","address":"10.0.0.7:7470"},{`} {
+			if got, output := askAgent(t, server.URL, command+" "+form); got != code || !strings.Contains(output, want) {
+				t.Errorf("%s: exit code %d, %s", command+" "+form, got, output)
 			}
 		}
 	}

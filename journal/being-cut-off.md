@@ -1,0 +1,33 @@
+# Knowing that you are cut off
+
+**Problem.** Two control-center gateways, cut off from 160 others, repaired into a perfect overlay of two. They were
+healthy, every feeder was `complete` and empty, and the audit reported 160 not found. A gateway has to notice that it
+reaches under half of its fleet. The hard case is one third against two: the small side must warn and the large side
+must not, so the ratio of two counts has to be right within a quarter. Idle upkeep has no bytes to spare for a gossiped count.
+
+**Options.** All read only the neighbors' views. A throwaway script scored each on exact SKIP+ graphs of random bits, split at a
+third, over 3,000 gateways of each side: the share of the small side that misses it, and of the large side that warns.
+
+| Estimate | 600: missed, false | 60,000: missed, false |
+|---|---|---|
+| Mean degree of the neighbors, which the core already had | 13.7%, 14.7% | 21.1%, 16.1% |
+| Distance in bits from each neighbor to its nearest | 9.6%, 7.2% | 2.7%, 2.6% |
+| The same to its fourth nearest | 3.6%, 2.8% | 0.3%, 0.9% |
+| The same, fourth to tenth | 5.7%, 9.3% | 1.8%, 11.9% |
+| Head count of the neighbors' cells of bits, four to a cell, over all views | 0.6%, 0.3% | 0.0%, 0.2% |
+| The same, six to a cell | 0.6%, 0.8% | 0.1%, 0.9% |
+
+**Choice.** The head count. Pooling the views finds cell mates that one view lacks, counts a cell once however many
+neighbors share it, and is exact for small fleets with no special case. Larger samples are worse, since views miss more
+of them near the ends of the line. The fourth-nearest estimate was built first, and in the simulator had up to 4% of
+the large side warning. The head count, on 12 seeds at 600: 12 of 2,400 missed and 16 of 4,800 warned falsely.
+
+**Remembering.** The size before is the one variable that cannot be derived again, and junk in it would raise a false
+alarm. It has a checksum, and expires after a day. Junk in the views also inflates a small fleet's count:
+
+- Remembering what two audits agreed on left a false warning in 10 of 12 seeds, in a fleet of 12 that was scrambled.
+- The lowest of four audits left none, but takes about 30 s. So the proved neighbors and the saved peers count at once.
+
+**Wrong guess.** "With under 64 ids in all views, those are everyone." The gateway at the end of a line of 162 knew 63.
+
+**Left open.** Clean stops count as a fall too, since a goodbye tells only the neighbors.
