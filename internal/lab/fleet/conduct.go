@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
@@ -138,7 +139,7 @@ func (m *Machine) Play(ctx context.Context, start time.Time) error {
 	progress.Wait()
 	if len(m.settings.Site.Hosts) > 1 {
 		// Other machines' last requests may still need these gateways.
-		_ = Sleep(ctx, time.Until(start)+m.scenario.Length+record.Patience+deadlineSlack)
+		_ = Sleep(ctx, time.Until(start)+m.scenario.Length+record.Patience+instance.DeadlineSlack)
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -13,10 +13,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// deadlineSlack is how long past an attempt's timeout its client still waits.
-// It covers HTTP, and the scheduling of a thousand processes on a few cores.
-const deadlineSlack = 500 * time.Millisecond
-
 // playTrace is an open loop: each request leaves on time, whatever is outstanding.
 func (p *Player) playTrace(ctx context.Context) error {
 	clients := &clients{Player: p, ctx: ctx}
@@ -65,8 +61,7 @@ func (c *client) attempt() {
 	}
 	ask := c.call.Begin(c.recorder.now())
 	if l := c.origin.life.Load(); l != nil {
-		deadline := time.Now().Add(ask.Timeout + deadlineSlack)
-		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Deadline: deadline, Done: c.answered})
+		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Due: time.Now().Add(ask.Timeout), Done: c.answered})
 	} else {
 		c.answered(gateway.Answer{}, errDown)
 	}
@@ -81,7 +76,7 @@ func (c *client) answered(answer gateway.Answer, err error) {
 	}
 	now := c.recorder.now()
 	if next, done := c.call.End(now, reply); done {
-		c.recorder.Write(c.call.Request)
+		c.recorder.finish(&c.call.Request)
 		c.underWay.Done()
 	} else {
 		c.retries[c.call.Request.Row%len(c.retries)].add(c, now, next)

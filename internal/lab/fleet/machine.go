@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/child"
+	"fernmoor.example/fernmoor/internal/lab/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -121,6 +122,9 @@ func (m *Machine) writerName(piece int) string {
 func (m *Machine) late() bool { return !m.settings.Start.IsZero() && time.Since(m.settings.Start) > 0 }
 
 func (m *Machine) addAgents() (err error) {
+	// A flood fills this much within seconds, which on small pages takes a fifth of the clients' time.
+	const floodBytes = 2 << 30
+	hugepage.Advise(floodBytes)
 	share := m.Layout.Machines[m.settings.Machine]
 	most, err := child.MostGateways(instance.AgentFiles)
 	if err != nil {

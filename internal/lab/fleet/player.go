@@ -137,7 +137,7 @@ func (p *Player) Finish(ctx context.Context) error {
 		return nil
 	})
 	notes := p.notes()
-	return errors.Join(err, p.recorder.Close(p.recorder.now()), notes.save(p.settings.RecordDir), p.trouble.err())
+	return errors.Join(err, p.recorder.Close(p.recorder.catchUp()), notes.save(p.settings.RecordDir), p.trouble.err())
 }
 
 // Close cuts the power of all gateways. It reports those that had crashed.

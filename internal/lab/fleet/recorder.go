@@ -28,6 +28,30 @@ type recorder struct {
 	startUnixNs int64
 	routines    sync.WaitGroup
 	cancel      context.CancelFunc
+
+	mu sync.Mutex
+	// finished are the requests that are yet to be written.
+	finished []*record.Request
+}
+
+// finish leaves the writing to another goroutine. A client that waited for the
+// writer would be late for its next answer, and the gateway would get the blame.
+func (r *recorder) finish(request *record.Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.finished = append(r.finished, request)
+}
+
+// catchUp writes the finished requests, and returns a time before which none is missing.
+func (r *recorder) catchUp() time.Duration {
+	r.mu.Lock()
+	now, finished := r.now(), r.finished
+	r.finished = nil
+	r.mu.Unlock()
+	for _, request := range finished {
+		r.Write(request)
+	}
+	return now
 }
 
 func (r *recorder) at(unixNs int64) time.Duration { return time.Duration(unixNs - r.startUnixNs) }
@@ -61,7 +85,7 @@ func (p *Player) beginRecord(ctx context.Context, start time.Time, since time.Du
 	}
 	writer, err := record.Create(p.settings.RecordDir, record.Header{
 		Writer: p.name, Gateways: append([]skipplus.ID{}, slices.Sorted(maps.Keys(p.members))...),
-		Since: since, DeadlineSlack: deadlineSlack,
+		Since: since, DeadlineSlack: instance.DeadlineSlack,
 	})
 	if err != nil {
 		return err
@@ -82,7 +106,7 @@ func (p *Player) beginRecord(ctx context.Context, start time.Time, since time.Du
 // markRegularly bounds what the record loses with its machine.
 func (p *Player) markRegularly(ctx context.Context) {
 	for Sleep(ctx, markPeriod) == nil {
-		_ = p.recorder.Mark(p.recorder.now()) // Close reports the same error.
+		_ = p.recorder.Mark(p.recorder.catchUp()) // Close reports the same error.
 	}
 }
 

@@ -3,7 +3,6 @@ package instance
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -57,19 +56,19 @@ func (a *asker) sendGathered() {
 	a.gathered = nil
 	a.mu.Unlock()
 	// Answers come in order, so none may stand behind one that has longer.
-	slices.SortStableFunc(batch, func(x, y Attempt) int { return cmp.Compare(x.Timeout, y.Timeout) })
+	slices.SortStableFunc(batch, func(x, y Attempt) int { return x.Due.Compare(y.Due) })
 	a.send(batch)
 }
 
 func (a *asker) send(batch []Attempt) {
-	l, err := a.takeLine(batch[0].Deadline)
+	l, err := a.takeLine(batch[0].deadline())
 	if err == nil {
 		err = l.write(a.address, batch)
 	}
 	for _, attempt := range batch {
 		var answer gateway.Answer
 		if err == nil {
-			answer, err = l.read(attempt.Deadline)
+			answer, err = l.read(attempt.deadline())
 		}
 		attempt.Done(answer, err)
 	}
@@ -137,15 +136,17 @@ func (l *line) Read(into []byte) (int, error) {
 func (l *line) write(host netip.AddrPort, batch []Attempt) error {
 	const requestBytes = 100
 	text, tail := make([]byte, 0, len(batch)*requestBytes), " HTTP/1.1\r\nHost: "+host.String()+"\r\n\r\n"
+	now := time.Now()
 	for _, attempt := range batch {
 		if attempt.IsRange {
 			text = fmt.Appendf(text, "GET /v1/gateways?from=%s&to=%s&", attempt.Range.From, attempt.Range.To)
 		} else {
 			text = fmt.Appendf(text, "GET /v1/gateways/%016x?", uint64(attempt.Range.From))
 		}
-		text = append(fmt.Appendf(text, "timeout=%dms", attempt.Timeout.Milliseconds()), tail...)
+		// The time that it has waited here is not the agent's to spend.
+		text = append(fmt.Appendf(text, "timeout=%dms", max(attempt.Due.Sub(now).Milliseconds(), 1)), tail...)
 	}
-	_ = l.conn.SetWriteDeadline(batch[0].Deadline) // If it fails, so does the write.
+	_ = l.conn.SetWriteDeadline(batch[0].deadline()) // If it fails, so does the write.
 	_, err := l.conn.Write(text)
 	return err
 }

@@ -49,7 +49,7 @@ func TestEachPipelinedAttemptReachesTheAgentAndGetsItsOwnAnswer(t *testing.T) {
 	answers.Add(attempts)
 	for id := range skipplus.ID(attempts) {
 		ask := record.Ask{Range: skipplus.Range{From: id, To: id}, Timeout: time.Minute - time.Duration(id%7)*time.Second}
-		a.Ask(Attempt{Ask: ask, Deadline: time.Now().Add(time.Minute), Done: func(answer gateway.Answer, err error) {
+		a.Ask(Attempt{Ask: ask, Due: time.Now().Add(ask.Timeout), Done: func(answer gateway.Answer, err error) {
 			defer answers.Done()
 			if found := answer.Outcome == gateway.Found && answer.Gateway.ID == id; err != nil || found != (id%10 == 0) {
 				t.Errorf("%s: got %+v, %v", id, answer, err)

@@ -48,7 +48,7 @@ var errPowerCut = errors.New("the gateway lost power")
 
 func (e *embedded) Ask(attempt Attempt) {
 	go func() {
-		ctx, cancel := context.WithDeadline(context.Background(), attempt.Deadline)
+		ctx, cancel := context.WithDeadline(context.Background(), attempt.deadline())
 		defer cancel()
 		attempt.Done(e.await(ctx, attempt.IsRange, attempt.Ask))
 	}()

@@ -40,16 +40,22 @@ type Instance interface {
 	PID() int
 }
 
+// DeadlineSlack is how long past an attempt's timeout its client still waits.
+// It covers HTTP, and the scheduling of a thousand processes on a few cores.
+const DeadlineSlack = 500 * time.Millisecond
+
 // Attempt is one try at a request.
 type Attempt struct {
 	record.Ask
 
 	IsRange bool
-	// Deadline is when the client stops waiting.
-	Deadline time.Time
+	// Due is when its timeout ends.
+	Due time.Time
 	// Done is called once, and must be quick. An error means that no answer came.
 	Done func(gateway.Answer, error)
 }
+
+func (a Attempt) deadline() time.Time { return a.Due.Add(DeadlineSlack) }
 
 // Launcher starts instances of one kind.
 type Launcher interface {
