@@ -92,7 +92,7 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 // ask runs one request of the directory, within its time.
 func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics.PrometheusHistogram, request func(context.Context) error) error {
 	defer waits.UpdateDuration(time.Now())
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout-door.Waited(ctx))
 	defer cancel()
 	if err := request(ctx); !errors.Is(err, context.Canceled) {
 		return err

@@ -144,6 +144,7 @@ func (c *caller) admit(h head) *exchange {
 		return nil
 	}
 	e := &exchange{Conn: c.conn, caller: c, account: &s.accounts[class], last: !h.simple, done: make(chan struct{})}
+	e.arrivedAt = time.Now().Add(-sinceArrival(c.guest.Conn))
 	e.heldBytes.Store(int64(h.costBytes()))
 	return e
 }

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"context"
 	"io"
 	"net"
 	"os"
@@ -13,7 +14,8 @@ import (
 type exchange struct {
 	net.Conn
 
-	caller *caller
+	caller    *caller
+	arrivedAt time.Time
 	// unread is the request's head or, if it is the last, all that the door has read.
 	unread []byte
 	// last: the request may have a body, and the connection ends with it.
@@ -30,6 +32,14 @@ type exchange struct {
 	closing sync.Once
 	// refusalsAfter is under the caller's mutex.
 	refusalsAfter int
+}
+
+// Waited returns how long ago a request reached this machine, which is long if the process was kept from running.
+func Waited(ctx context.Context) time.Duration {
+	if e, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
+		return time.Since(e.arrivedAt)
+	}
+	return 0
 }
 
 func (e *exchange) Read(into []byte) (int, error) {
