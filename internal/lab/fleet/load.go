@@ -43,7 +43,7 @@ type clients struct {
 	ctx      context.Context
 	underWay sync.WaitGroup
 	// retries is several, so that threads seldom meet at a mutex.
-	retries [8]retries
+	retries [4]retries
 }
 
 // client is one request. It has no goroutine, since a flood keeps a million of them waiting to retry.
@@ -78,36 +78,50 @@ func (c *client) answered(answer gateway.Answer, err error) {
 	if next, done := c.call.End(now, reply); done {
 		c.recorder.finish(&c.call.Request)
 		c.underWay.Done()
+	} else if next <= now {
+		c.attempt()
 	} else {
 		c.retries[c.call.Request.Row%len(c.retries)].add(c, now, next)
 	}
 }
 
-// retries holds clients until their next attempt. Those of one millisecond share a timer.
+// retries holds clients until their next attempt. One goroutine lets them go, so when the lab
+// is short of CPU its backlog forms here, and not where an attempt's time is running.
 type retries struct {
-	mu  sync.Mutex
-	due map[time.Duration][]*client
+	mu sync.Mutex
+	// due is by the millisecond, up to but not including which all have been let go.
+	due  map[time.Duration][]*client
+	upTo time.Duration
+	// running: a goroutine is at work, as it is while any client waits.
+	running bool
 }
+
+const retryTick = time.Millisecond
 
 func (r *retries) add(c *client, now, at time.Duration) {
-	at = (at + time.Millisecond - 1).Truncate(time.Millisecond)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.due == nil {
-		r.due = map[time.Duration][]*client{}
+	if !r.running {
+		r.due, r.upTo, r.running = map[time.Duration][]*client{}, now.Truncate(retryTick), true
+		go r.run(c.recorder)
 	}
-	if r.due[at] = append(r.due[at], c); len(r.due[at]) == 1 {
-		time.AfterFunc(at-now, func() { r.release(at) })
-	}
+	at = max((at + retryTick - 1).Truncate(retryTick), r.upTo)
+	r.due[at] = append(r.due[at], c)
 }
 
-func (r *retries) release(at time.Duration) {
-	r.mu.Lock()
-	due := r.due[at]
-	delete(r.due, at)
-	r.mu.Unlock()
-	for _, c := range due {
-		c.attempt()
+func (r *retries) run(clock *recorder) {
+	for more := true; more; {
+		r.mu.Lock()
+		at := r.upTo
+		due := r.due[at]
+		delete(r.due, at)
+		more = len(r.due) > 0
+		r.upTo, r.running = at+retryTick, more
+		r.mu.Unlock()
+		time.Sleep(at - clock.now())
+		for _, c := range due {
+			c.attempt()
+		}
 	}
 }
 

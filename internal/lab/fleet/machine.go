@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -121,10 +122,21 @@ func (m *Machine) writerName(piece int) string {
 
 func (m *Machine) late() bool { return !m.settings.Start.IsZero() && time.Since(m.settings.Start) > 0 }
 
+// threads restores GOMAXPROCS when it is closed.
+type threads int
+
+func (t threads) Close() error {
+	runtime.GOMAXPROCS(int(t))
+	return nil
+}
+
 func (m *Machine) addAgents() (err error) {
 	// A flood fills this much within seconds, which on small pages takes a fifth of the clients' time.
 	const floodBytes = 2 << 30
 	hugepage.Advise(floodBytes)
+	// Go's collector takes every thread that it may have, and the agents yield to the lab.
+	const minThreads = 2
+	m.resources = append(m.resources, threads(runtime.GOMAXPROCS(max(minThreads, runtime.GOMAXPROCS(0)/2))))
 	share := m.Layout.Machines[m.settings.Machine]
 	most, err := child.MostGateways(instance.AgentFiles)
 	if err != nil {
