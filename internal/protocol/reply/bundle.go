@@ -25,6 +25,8 @@ const (
 type bundle struct {
 	wire.Bundle
 	lane uint8
+	// again: it is kept to the size that every path carries.
+	again bool
 	// The courier is the origin that stands for the fewest requests, which is courierWeight.
 	courier       netip.AddrPort
 	courierWeight uint16
@@ -35,12 +37,12 @@ type bundle struct {
 // bundle adds an origin to the bundle for a report, and reports whether it could.
 func (r *Replier) bundle(m *wire.Report, to Asker) bool {
 	i := slices.IndexFunc(r.bundles, func(b *bundle) bool {
-		return b.lane == to.lane && b.Final == to.passed && sameWord(&b.Report, m) && b.takes(&to.Asker)
+		return b.lane == to.lane && b.Final == to.passed && b.again == to.again && sameWord(&b.Report, m) && b.takes(&to)
 	})
 	if i < 0 {
-		b := &bundle{Bundle: wire.Bundle{Report: clone(m.For(wire.Asker{})), Final: to.passed}, lane: to.lane}
+		b := &bundle{Bundle: wire.Bundle{Report: clone(m.For(wire.Asker{})), Final: to.passed}, lane: to.lane, again: to.again}
 		b.bytes = r.port.SizeOf(&b.Bundle)
-		if b.reportBytes = b.bytes + wire.SealBytes; !b.takes(&to.Asker) {
+		if b.reportBytes = b.bytes + wire.SealBytes; !b.takes(&to) {
 			return false
 		}
 		if len(r.bundles) >= maxBundles*max(1, r.self.Budget/base.DefaultBudget) {
@@ -60,13 +62,16 @@ func (r *Replier) bundle(m *wire.Report, to Asker) bool {
 // sameWord leaves out the estimates, which may differ a little between two reports that say the same.
 func sameWord(a, b *wire.Report) bool {
 	return a.Fate == b.Fate && a.Left == b.Left && a.Right == b.Right && a.Cut == b.Cut && a.Hoping == b.Hoping && a.Dark == b.Dark && a.Twin == b.Twin &&
-		slices.Equal(a.Run, b.Run) && slices.Equal(a.Near, b.Near) && slices.Equal(a.Silent, b.Silent) && bytes.Equal(a.Profile, b.Profile)
+		slices.Equal(a.Run, b.Run) && slices.Equal(a.Near, b.Near) && slices.Equal(a.Silent, b.Silent) && slices.Equal(a.Roster, b.Roster) && bytes.Equal(a.Profile, b.Profile)
 }
 
 // takes reports whether a bundle with one more origin still fits a datagram, and its courier's round.
-func (b *bundle) takes(to *wire.Asker) bool {
-	count := len(b.Askers) + 1
-	return b.bytes+to.Bytes() <= session.MaxMessageBytes && count <= maxAskers && count*b.reportBytes <= base.DefaultRoundBytes/2
+func (b *bundle) takes(to *Asker) bool {
+	count, room := len(b.Askers)+1, session.MaxMessageBytes
+	if !b.again && b.reportBytes > room/2 {
+		room *= 2
+	}
+	return b.bytes+to.Bytes() <= room && count <= maxAskers && count*b.reportBytes <= base.DefaultRoundBytes/2
 }
 
 // Advance sends the bundles if they are due, and returns when it is next needed.

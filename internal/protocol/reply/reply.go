@@ -65,6 +65,8 @@ type Asker struct {
 	// weight is how many requests it stands for.
 	weight uint16
 	lossy  bool
+	// again: an earlier try failed, perhaps on a path that drops long datagrams.
+	again bool
 	// passed: another gateway has bundled it already.
 	passed bool
 	// detour, if valid, is a second way to it.
@@ -73,7 +75,7 @@ type Asker struct {
 
 // AskerOf returns the origin of a query that came here from lastHop. It shares the query's path.
 func AskerOf(q *wire.Query, lastHop netip.AddrPort) Asker {
-	a := Asker{Asker: wire.Asker{Origin: q.Origin, Nonce: q.Nonce, Hops: q.Hops, Path: q.Path}, lane: q.Copy % 2, weight: q.Weight, lossy: q.Lossy}
+	a := Asker{Asker: wire.Asker{Origin: q.Origin, Nonce: q.Nonce, Hops: q.Hops, Path: q.Path}, lane: q.Copy % 2, weight: q.Weight, lossy: q.Lossy, again: q.Doubt}
 	if q.Detour && lastHop != q.Origin {
 		a.detour = lastHop
 	}
@@ -93,7 +95,7 @@ func (r *Replier) waiting() int {
 
 // Post queues a message, in two datagrams if asked to and there is room to spare. It reports false if the message was shed.
 func (r *Replier) Post(lane pacer.Lane, to netip.AddrPort, m wire.Message, twice bool) bool {
-	spare := twice && !r.pacer.Flooded() && r.pacer.Room() > r.waiting()+r.pacer.Budget()/8
+	spare := twice && !r.pacer.Flooded() && r.pacer.Room()+r.pacer.Budget()/4 > r.waiting()
 	if !r.pacer.Post(lane, to, m) {
 		return false
 	}
@@ -127,13 +129,13 @@ func (r *Replier) Reply(m *wire.Report, to Asker) {
 func (r *Replier) sendDirectly(m *wire.Report, to Asker) {
 	addressed := m.For(to.Asker)
 	r.Post(pacer.Queries, to.Origin, &addressed, to.lossy || r.Lossy())
-	size := plainBytes + len(m.Profile) + 6*len(m.Run) + 2*len(m.Near)
+	size := plainBytes + len(m.Profile) + 6*(len(m.Run)+len(m.Roster)) + 2*len(m.Near)
 	r.spent.Add(r.self.Now, max(1, float64(size)*base.DefaultBudget/base.DefaultRoundBytes))
 }
 
 func clone(m wire.Report) wire.Report {
 	m.Run, m.Near, m.Silent = slices.Clone(m.Run), slices.Clone(m.Near), slices.Clone(m.Silent)
-	m.Profile, m.Path = slices.Clone(m.Profile), slices.Clone(m.Path)
+	m.Roster, m.Profile, m.Path = slices.Clone(m.Roster), slices.Clone(m.Profile), slices.Clone(m.Path)
 	return m
 }
 

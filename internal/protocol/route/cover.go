@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -48,6 +49,9 @@ func (r *Router) cover(q *wire.Query) {
 	var room [2 * fanOut]wire.Pointer
 	members := r.cutToQuota(q, room[:0])
 	q.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
+	if !flank && !q.Direct && len(members) > runLength {
+		word.Roster = r.roster(q, members)
+	}
 	part := *q
 	part.Way, part.Careful, part.Weight, part.Run = wire.Along, false, 1, nil
 	if inside {
@@ -76,6 +80,20 @@ func (r *Router) join(q *wire.Query) wire.Report {
 	word.Dark = q.Range.From < r.Self.ID && !r.Claims.Vouches(base.Left) || r.Self.ID < q.Range.To && !r.Claims.Vouches(base.Right)
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
 	return word
+}
+
+// roster returns the members with the gateway on either side of them, as far as they fit a report.
+func (r *Router) roster(q *wire.Query, members []wire.Pointer) []wire.Pointer {
+	roster := make([]wire.Pointer, 0, len(members)+2)
+	for flank := range r.known.Outward(q.Range.From, base.Left) {
+		roster = append(roster, flank)
+		break
+	}
+	roster = append(roster, members...)
+	if q.Range.To < skipplus.MaxID && !q.Cut {
+		roster = r.known.Within(roster, skipplus.Range{From: q.Range.To + 1, To: skipplus.MaxID}, len(roster)+1)
+	}
+	return wire.Fitting(roster, session.MaxMessageBytes*7/8)
 }
 
 // claimedPart returns the part of a range that this gateway's claims span.
@@ -113,7 +131,7 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && !word.Twin.IsValid() {
+	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)
@@ -146,7 +164,7 @@ func (r *Router) beyond(side base.Side) (wire.Pointer, bool) {
 }
 
 func (r *Router) runLength(q *wire.Query) int {
-	if q.Doubt || r.Pacer.RoundTrip() > slowRoundTrip {
+	if q.Doubt || q.Lossy || r.Pacer.RoundTrip() > slowRoundTrip {
 		return 1
 	}
 	return runLength
@@ -180,7 +198,11 @@ func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) 
 		return
 	}
 	length := r.runLength(&q)
-	runs := min((len(members)+length-1)/length, max(fanOut*r.Self.Budget/base.DefaultBudget, 2), fanOut*runLength)
+	most := max(fanOut*r.Self.Budget/base.DefaultBudget, 2)
+	if length == 1 {
+		most = max(most/2, 2) // it takes two tiers anyway, and a poor link has no room for a long burst
+	}
+	runs := min((len(members)+length-1)/length, most, fanOut*runLength)
 	r.Crowds.Ranged(runs)
 	for i := range runs {
 		// The last run is the shortest, as the flank may have to be added to it.

@@ -16,12 +16,14 @@ const (
 	// memberBytes is about what one member of a range takes of its origin's link.
 	memberBytes = 40
 	// maxHolesAsked bounds the queries that one attempt sends.
-	maxHolesAsked = 8
+	maxHolesAsked = 16
 	// eagerAttempts follow each other closely. Later ones come every slowRetry.
 	eagerAttempts = 3
 	slowRetry     = time.Second
 	// A search canvasses after unheardHedges even with no sign of the dead. A popular range may take nearly that long.
 	unheardHedges = 4
+	// slowPace is a round trip of which a request has only a handful.
+	slowPace = 250 * time.Millisecond
 	// signCredit is how many gateways it may ask about on such a sign.
 	signCredit = 8
 )
@@ -35,14 +37,14 @@ func (ss *Searches) ask(s *search) {
 	}
 	wait := max(hedge, 2*s.pace)
 	switch {
-	case s.attempts >= eagerAttempts || s.canvass != nil && s.attempts > 0:
+	case s.attempts >= s.eager() || s.canvass != nil && s.attempts > 0 && s.proof.Living(s.want) == 0:
 		wait = max(wait, ss.Self.Jitter(slowRetry))
 	case !s.lookup && (s.proof.Len() == 0 || s.crowded):
 		wait += 7 * ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
 	case !s.lookup && s.lavish:
-		wait = max(2*ss.Pacer.Timeout(0), 3*s.pace/2)
+		wait = max(ss.Pacer.Timeout(0), s.pace*2/3)
 	}
-	if s.askAt = now + wait; !s.crowded && s.attempts > 1 && s.proof.Living(s.want) > 0 {
+	if s.askAt = now + wait; !s.crowded && s.attempts > 1 && s.proof.Living(s.want) > 0 && (s.pace <= slowPace || s.attempts > eagerAttempts) {
 		ss.allowCanvass(s, signCredit)
 	} else if now-s.began >= unheardHedges*hedge {
 		ss.allowCanvass(s, 1)
@@ -57,7 +59,7 @@ func (ss *Searches) ask(s *search) {
 
 func (ss *Searches) askForHoles(s *search) {
 	left := maxHolesAsked
-	if s.attempts >= eagerAttempts {
+	if s.attempts >= s.eager() {
 		left = 2 // all must close, and they are most likely waiting for the same repair
 	}
 	page := ss.page(s)
@@ -66,13 +68,41 @@ func (ss *Searches) askForHoles(s *search) {
 		return
 	}
 	for hole := range s.proof.Holes(page) {
-		if s.canvass != nil && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {
+		switch {
+		case s.canvass != nil && s.proof.Living(page) == 0:
+			ss.launch(s, hole)
+		case s.attempts%eagerAttempts > 0 && s.attempts < s.eager() && ss.callRoll(s, hole):
+		case !ss.askBeside(s, hole):
 			ss.launch(s, hole)
 		}
 		if left--; left == 0 {
 			return
 		}
 	}
+}
+
+// eager is how many attempts follow each other closely. A range's are cheap, as they ask only for what is missing.
+func (s *search) eager() uint8 {
+	if s.lookup || s.proof.Len() == 0 {
+		return eagerAttempts
+	}
+	return 2 * eagerAttempts
+}
+
+// callRoll asks the gateways that the roster names in and beside a hole, and that have not been heard. It reports whether there are any.
+func (ss *Searches) callRoll(s *search, hole skipplus.Range) (called bool) {
+	for i, member := range s.roster {
+		beside := member.ID < hole.From && (i+1 == len(s.roster) || s.roster[i+1].ID >= hole.From) ||
+			member.ID > hole.To && (i == 0 || s.roster[i-1].ID <= hole.To)
+		if _, heard := s.proof.Search(member.ID); heard || !beside && !hole.Contains(member.ID) {
+			continue
+		}
+		q := ss.query(s, skipplus.Range{From: member.ID, To: member.ID})
+		q.Way, q.Quota = wire.Along, 0
+		q.Lossy = s.attempts > 1 || s.pace > slowPace // there is no time for many more rounds
+		called = ss.Router.Forward(&q, member) || called
+	}
+	return called
 }
 
 // page returns the part of a range up to where its limit is reached.
@@ -154,5 +184,13 @@ func (ss *Searches) allowCanvass(s *search, credit int) {
 
 // burstGap is how long after a report the next of its burst may come. Those still missing then are lost.
 func (ss *Searches) burstGap(s *search) base.Time {
-	return max(ss.Pacer.Timeout(0)*2/3, s.pace*3/4)
+	return max(ss.Pacer.Timeout(0)*2/3, s.pace*2/3)
+}
+
+// waveTakes is how long after a roster the last report of its wave is due. That has come three or four legs further, or on slow links two.
+func (ss *Searches) waveTakes(s *search) base.Time {
+	if s.pace > slowPace {
+		return s.pace * 3 / 2
+	}
+	return 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
 }

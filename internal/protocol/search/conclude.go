@@ -30,6 +30,9 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	if len(s.silent) < spareStatements {
 		s.silent = append(s.silent, m.Silent...)
 	}
+	if len(m.Roster) > 0 && (len(s.roster) == 0 || m.Roster[len(m.Roster)-1].ID > s.roster[len(s.roster)-1].ID) {
+		s.roster, s.lateAt = slices.Clone(m.Roster), now+ss.waveTakes(s)
+	}
 	if m.Hoping && news {
 		s.hopeUntil = now + ss.Pacer.Timeout(0)
 	}
@@ -70,9 +73,15 @@ func conflictOf(listed wire.Pointer, twin netip.AddrPort) []wire.Pointer {
 
 // advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
 func (ss *Searches) advanceWave(s *search, m *wire.Report) {
-	s.attempts = min(s.attempts, eagerAttempts-1)
-	if s.canvass == nil || s.attempts <= 1 {
-		s.askAt = ss.Self.Now + ss.burstGap(s)
+	switch now := ss.Self.Now; {
+	case len(m.Roster) > 0:
+		s.attempts, s.askAt = 1, s.lateAt
+	case s.attempts > 1:
+		s.attempts = min(s.attempts, s.eager()-1) // the mending goes on at its own pace
+	case now < s.lateAt:
+		s.askAt = s.lateAt
+	default:
+		s.askAt = now + ss.burstGap(s)
 	}
 	last := m.Run[len(m.Run)-1]
 	if m.Cut && last.ID < ss.page(s).To && last.ID >= s.cutAt {

@@ -75,6 +75,9 @@ type search struct {
 
 	proof  proof.Proof
 	silent []wire.Pointer
+	// roster is who is expected to report in the latest wave, and lateAt when all of them should have.
+	roster []wire.Pointer
+	lateAt base.Time
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
 	// pace is the longest usual round trip among those that have reported.

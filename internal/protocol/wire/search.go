@@ -175,6 +175,8 @@ type Report struct {
 	Dark, Crowded bool
 	// Near lists ids, in order, that are worth a Canvass. They may be living or dead.
 	Near []skipplus.ID
+	// Roster lists the members and flanks that the sender expects to report, so that the origin can ask any that do not.
+	Roster []Pointer
 	// Silent lists gateways beside the run that are known to have stopped answering.
 	Silent  []Pointer
 	Profile []byte
@@ -203,6 +205,7 @@ func (m *Report) fields(c *codec) {
 		c.idNear(&m.Near[i], previous)
 		previous = m.Near[i]
 	}
+	c.pointers(&m.Roster)
 	c.pointers(&m.Silent)
 	c.profile(&m.Profile)
 	c.ids(&m.Path)
