@@ -14,8 +14,8 @@ const (
 	warmLoad, hotLoad = 0.25, 2.4
 	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
 	pollLoad, coolLoad = 2.2, 1.2
-	// Above rangeLoad the ranges that a gateway opens are gathered. Above memberLoad for those of others, it leaves the opening to the first member.
-	rangeLoad, memberLoad = 0.35, 0.06
+	// Above rangeLoad the ranges that a gateway opens are gathered. From half of that, it leaves the opening to the first member.
+	rangeLoad = 0.35
 )
 
 const (
@@ -37,22 +37,17 @@ type heat struct {
 	demand base.Rate
 	// drainedAt is when they would all have come, at hotLoad. It runs ahead of the clock while they come faster.
 	drainedAt base.Time
-	// ranging counts the datagrams sent for ranges, and waves the ranges that it has been a member of.
-	ranging, waves base.Rate
+	// ranging counts the datagrams sent for ranges.
+	ranging base.Rate
 	// edition is that of the last shield issued.
 	edition uint8
 }
 
 // Ranged counts datagrams sent for a range.
-func (c *Crowds) Ranged(datagrams int) {
-	c.heat.ranging.Add(c.Self.Now, float64(datagrams))
-	c.heat.waves.Add(c.Self.Now, 1)
-}
+func (c *Crowds) Ranged(datagrams int) { c.heat.ranging.Add(c.Self.Now, float64(datagrams)) }
 
-// Popular reports whether ranges come by so often, or take so much of the budget, that they had better be gathered at their first member.
-func (c *Crowds) Popular() bool {
-	return c.Pacer.Budgets(&c.heat.ranging) > rangeLoad || c.Pacer.Budgets(&c.heat.waves) > memberLoad
-}
+// Popular reports whether ranges take so much of the budget that they had better all start at their first member.
+func (c *Crowds) Popular() bool { return c.Pacer.Budgets(&c.heat.ranging) > rangeLoad/2 }
 
 // Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
 func (c *Crowds) Ending(q *wire.Query) bool {
@@ -60,7 +55,7 @@ func (c *Crowds) Ending(q *wire.Query) bool {
 		return false
 	}
 	c.addHeat(q)
-	if !c.opensRange(q) || !c.Popular() {
+	if !c.opensRange(q) || c.Pacer.Budgets(&c.heat.ranging) <= rangeLoad {
 		return false
 	}
 	s := c.ownShield(q.Range)

@@ -34,6 +34,18 @@ func (r *Router) mayCover(q *wire.Query) bool {
 	return len(r.known.Within(room[:0], skipplus.Range{From: q.Range.From, To: r.Self.ID}, most+1)) <= most
 }
 
+// anyMember swaps a range's first hop inside it for any of its first members, so that they share the work of opening it.
+func (r *Router) anyMember(q *wire.Query, next wire.Pointer) wire.Pointer {
+	if q.Way != wire.ByID || q.Direct || !q.Range.Contains(next.ID) || q.Range.Contains(r.Self.ID) {
+		return next
+	}
+	var room [earlyReach]wire.Pointer
+	if members := r.known.Within(room[:0], q.Range, min(earlyReach, int(q.Quota)/2)); len(members) > 0 {
+		return members[r.Self.Random.IntN(len(members))]
+	}
+	return next
+}
+
 // cover gives this gateway's word on a range, and sees to it that the rest of the range does.
 func (r *Router) cover(q *wire.Query) {
 	inside, flank := q.Range.Contains(r.Self.ID), q.Way == wire.Along

@@ -31,7 +31,7 @@ func (r *Router) follow(q *wire.Query, failures uint8) {
 		r.cover(q)
 	default:
 		r.Self.Counters.Forwarded++
-		r.relay(q, next, failures)
+		r.relay(q, r.anyMember(q, next), failures)
 	}
 }
 

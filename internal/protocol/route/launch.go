@@ -28,7 +28,7 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	}
 	// Odd copies keep their own way, since the others may all go to one deputy.
 	if q.Copy%2 == 1 || !r.Crowds.Intercept(q, first.ID) {
-		r.relay(q, first, failures)
+		r.relay(q, r.anyMember(q, first), failures)
 	}
 }
 

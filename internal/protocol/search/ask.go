@@ -39,7 +39,7 @@ func (ss *Searches) ask(s *search) {
 	switch {
 	case s.attempts >= s.eager() || s.canvass != nil && s.attempts > 0 && s.proof.Living(s.want) == 0:
 		wait = max(wait, ss.Self.Jitter(slowRetry))
-	case !s.lookup && (s.proof.Len() == 0 || s.crowded):
+	case !s.lookup && (s.proof.Len() == 0 || s.thronged()):
 		wait += 7 * ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
 	case !s.lookup && s.lavish:
 		wait = max(ss.Pacer.Timeout(0), s.pace*2/3)
@@ -63,7 +63,7 @@ func (ss *Searches) askForHoles(s *search) {
 		left = 2 // all must close, and they are most likely waiting for the same repair
 	}
 	page := ss.page(s)
-	if s.crowded && s.cutAt == 0 {
+	if s.thronged() && s.cutAt == 0 {
 		ss.launch(s, s.want) // that is gathered with the rest of the crowd, where a query for a hole would add to it
 		return
 	}
@@ -80,6 +80,9 @@ func (ss *Searches) askForHoles(s *search) {
 		}
 	}
 }
+
+// thronged reports whether a crowded range has had the two rounds of mending that its members can spare.
+func (s *search) thronged() bool { return s.crowded && s.attempts > 2 }
 
 // eager is how many attempts follow each other closely. A range's are cheap, as they ask only for what is missing.
 func (s *search) eager() uint8 {
@@ -141,7 +144,7 @@ func (ss *Searches) launch(s *search, hole skipplus.Range) {
 	for range copies {
 		q := ss.query(s, hole)
 		q.Careful = s.lavish
-		if !s.lookup && (s.crowded || s.proof.Len() == 0 && s.attempts < 2) {
+		if !s.lookup && (s.thronged() || s.proof.Len() == 0 && s.attempts < 2) {
 			q.Doubt = false // the way there failed, which is no reason to ask the members apart
 		}
 		ss.Router.Launch(&q)
