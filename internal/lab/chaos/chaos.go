@@ -94,7 +94,7 @@ func judge(plan *plan, recorded []byte) (findings []error) {
 		if !isAnswer {
 			gravity = Breakage
 		}
-		if plan.mode == Clean || v.Promise == "P1" || v.Promise == "P5" || gravity == FalseDenial && plan.mischief.MaxHoldUp <= briefHoldUp {
+		if plan.demands(v.Promise, gravity) {
 			findings = append(findings, finding{fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail), gravity})
 		}
 	}
