@@ -30,8 +30,8 @@ type Counters struct {
 	SentDatagrams, SentBytes         uint64
 	ReceivedDatagrams, ReceivedBytes uint64
 	// Datagrams dropped on arrival, by cause.
-	Truncated, Oversized, Damaged, Malformed    uint64
-	Foreign, OtherVersion, WrongKey, RetiredKey uint64
+	Truncated, Oversized, Damaged, Stale, Malformed uint64
+	Foreign, OtherVersion, WrongKey, RetiredKey     uint64
 	// Requests of this gateway's own clients, by outcome.
 	Found, NotFound, Complete, Retry uint64
 	// Forwarded counts requests passed on, Hedged the repeats of requests along

@@ -8,6 +8,8 @@ const (
 	// neighbors and for the rest. They make up nearly all idle traffic.
 	AdjacentEvery = 2 * time.Second
 	SweepEvery    = 60 * time.Second
+	// LongestSweep is what SweepEvery grows to in the largest fleets.
+	LongestSweep = 150 * time.Second
 	// MinSilence is the least silence that ends in a verdict.
 	MinSilence = 2 * time.Second
 	// MaxPatience bounds how long a full link, at either end, can put a verdict off.

@@ -19,7 +19,7 @@ func (d *Detector) Audit() {
 		if n.Doubted() {
 			d.doubtingUntil = max(d.doubtingUntil, d.self.Now+base.MinSilence)
 		}
-		n.Audit(d.self.Now)
+		n.Audit(d.self.Now, d.sweepEvery())
 		if !n.InOrder() || n.Challenge.Open() || !d.table.ToldView(n) {
 			n.ProbeAt = min(n.ProbeAt, d.self.Now+max(base.AdjacentEvery, d.pacer.Timeout(n.EchoTakes())))
 		}

@@ -1,6 +1,8 @@
 package detector
 
 import (
+	"math"
+
 	"cmp"
 	"net/netip"
 	"time"
@@ -43,7 +45,15 @@ func (d *Detector) NextProbe(n *overlay.Neighbor) base.Time {
 	if n == d.table.Adjacent(base.SideOf(d.self.ID, n.ID)) {
 		return d.self.Now + max(base.AdjacentEvery, n.Slack)
 	}
-	return d.self.Now + d.self.Jitter(base.SweepEvery)
+	return d.self.Now + d.self.Jitter(d.sweepEvery())
+}
+
+// sweepEvery is how long a fault that nobody reports can last. It grows as the time allowed for repair does, with log² n.
+func (d *Detector) sweepEvery() base.Time {
+	// The estimate of n is rough, so the growth starts well above the 1,000 for which SweepEvery is sized.
+	const growsFrom = 2000
+	scale := max(math.Log(d.table.FleetSize())/math.Log(growsFrom), 1)
+	return base.Time(min(float64(base.SweepEvery)*scale*scale, float64(base.LongestSweep)))
 }
 
 // UrgentAt is when a probe is due that a verdict waits for, or never.

@@ -100,10 +100,19 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	m.Tally = e.pacer.Tally(&n.Lag)
 
 	e.detector.Steer(n, &m)
+	if routine(n, &m) {
+		e.port.Shorten()
+	}
 	e.port.Put(&m)
 	e.hooks.Accompany(n)
 	e.detector.Put(suspicions)
 	e.pacer.Send(n.Address, share)
+}
+
+// routine reports whether a Sync is a first try, or the echo of one, on an edge that is in order.
+func routine(n *overlay.Neighbor, m *wire.Sync) bool {
+	asked := m.Nonce | m.Echo
+	return n.InOrder() && asked != 0 && asked&base.TryMask == 0
 }
 
 // OnSync takes in a Sync. It returns the neighbor that sent it, if it is that neighbor's newest word.

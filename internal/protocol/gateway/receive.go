@@ -16,7 +16,7 @@ func (g *Gateway) Receive(now Time, source netip.AddrPort, datagram []byte) {
 	if g.pacer.MeterInbound(len(datagram)) {
 		g.detector.NoteFlood()
 	}
-	from, err := g.port.Open(source, datagram)
+	from, err := g.port.Open(source, datagram, &g.table.Neighbors)
 	if err == nil {
 		err = g.read(&from)
 	}

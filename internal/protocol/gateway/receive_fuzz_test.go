@@ -116,6 +116,9 @@ func (tr *trio) run(period gateway.Time) {
 func (m *member) Send(to netip.AddrPort, datagram []byte) {
 	tr := m.trio
 	header, payload, err := tr.sealer.Open(nil, datagram)
+	if wire.IsBrief(datagram) {
+		header, payload, err = tr.sealer.OpenBrief(nil, datagram, m.header)
+	}
 	kinds := ""
 	for rest, decoder := payload, new(wire.Decoder); err == nil && len(rest) > 0; {
 		var message wire.Message

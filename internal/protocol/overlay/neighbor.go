@@ -3,6 +3,7 @@ package overlay
 import (
 	"iter"
 	"math/bits"
+	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
@@ -85,6 +86,16 @@ func (s Neighbors) At(pointer wire.Pointer) *Neighbor {
 		return n
 	}
 	return nil
+}
+
+// LastHeader returns that of the newest Sync from the neighbor at an address.
+func (s Neighbors) LastHeader(source netip.AddrPort) (wire.Header, bool) {
+	for _, n := range s {
+		if n.Address == source {
+			return wire.Header{Sender: n.ID, Boot: n.Boot, Counter: n.Counter}, true
+		}
+	}
+	return wire.Header{}, false
 }
 
 // beside returns the index of the nearest neighbor on one side of an id. It may lie off either end.

@@ -130,8 +130,8 @@ func (w *Watch) Called(now base.Time) {
 	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, now
 }
 
-// Audit pulls every time back into its range.
-func (w *Watch) Audit(now base.Time) {
+// Audit pulls every time back into its range, given the period of routine probes.
+func (w *Watch) Audit(now, sweep base.Time) {
 	w.Challenge.Audit(now)
 	if w.RoundTrip < 0 || w.RoundTrip > longestRoundTrip {
 		w.RoundTrip = 0
@@ -143,7 +143,7 @@ func (w *Watch) Audit(now base.Time) {
 		w.excusedUntil = now
 	}
 	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
-	w.ProbeAt = min(w.ProbeAt, w.HeardAt+2*base.SweepEvery)
+	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*3/2)
 	if q := w.evidence; !w.Doubted() {
 		w.evidence = nil
 	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {

@@ -13,7 +13,7 @@ import (
 const (
 	maxPaths = 256
 	// pathLife is how long a relay is used after it last brought something. An edge is probed more often.
-	pathLife = 5 * base.SweepEvery / 2
+	pathLife = 3 * base.LongestSweep / 2
 	// The direct way is tested after firstTest, and then twice as seldom each time, up to 2^maxTests as seldom.
 	firstTest = 250 * time.Millisecond
 	maxTests  = 7

@@ -34,7 +34,9 @@ type Port struct {
 	// payload is the datagram being put together, in outgoing.
 	payload []byte
 	// via is its first hop, if the caller has chosen one.
-	via   netip.AddrPort
+	via netip.AddrPort
+	// brief: its receiver should know this run already.
+	brief bool
 	paths []path
 	// unread is the rest of the datagram being taken in, in scratch.
 	unread []byte
@@ -68,15 +70,31 @@ type Sender struct {
 // SetKeys replaces the keys. All are accepted, and the first one seals.
 func (p *Port) SetKeys(keys []wire.Key) { p.sealer.SetKeys(keys) }
 
+// Neighbors knows the senders of brief datagrams.
+type Neighbors interface {
+	// LastHeader returns that of the newest Sync from the neighbor at an address.
+	LastHeader(source netip.AddrPort) (wire.Header, bool)
+}
+
 // Open starts to take in a datagram. With an error, only the sender's source is known.
-func (p *Port) Open(source netip.AddrPort, datagram []byte) (Sender, error) {
+func (p *Port) Open(source netip.AddrPort, datagram []byte, neighbors Neighbors) (Sender, error) {
 	p.self.Counters.ReceivedDatagrams++
 	p.self.Counters.ReceivedBytes += uint64(len(datagram))
 	source = base.Unmapped(source)
 	p.address.heardFrom(p.self.Now, source)
-	header, payload, err := p.sealer.Open(p.work.scratch[:], datagram)
+	header, payload, err := p.unseal(source, datagram, neighbors)
 	p.unread = payload
 	return Sender{Pointer: wire.Pointer{ID: header.Sender, Address: source}, Boot: header.Boot, Counter: header.Counter, Source: source}, err
+}
+
+func (p *Port) unseal(source netip.AddrPort, datagram []byte, neighbors Neighbors) (wire.Header, []byte, error) {
+	if !wire.IsBrief(datagram) {
+		return p.sealer.Open(p.work.scratch[:], datagram)
+	}
+	if last, ok := neighbors.LastHeader(source); ok {
+		return p.sealer.OpenBrief(p.work.scratch[:], datagram, last)
+	}
+	return wire.Header{}, nil, wire.ErrStale
 }
 
 // HasNext reports whether the datagram holds more.
@@ -125,6 +143,8 @@ func (p *Port) Reject(from netip.AddrPort, size int, err error) (protest bool) {
 		p.self.Counters.Foreign++
 	case errors.Is(err, wire.ErrDamaged):
 		p.self.Counters.Damaged++
+	case errors.Is(err, wire.ErrStale):
+		p.self.Counters.Stale++
 	case errors.Is(err, wire.ErrOtherVersion):
 		p.self.Counters.OtherVersion++
 		p.self.Warn(base.WarnOtherVersion, from)
@@ -151,7 +171,13 @@ func (p *Port) BeginProtest() {
 }
 
 // Begin starts a datagram.
-func (p *Port) Begin() { p.payload, p.via = p.work.outgoing[fromBytes:fromBytes], netip.AddrPort{} }
+func (p *Port) Begin() {
+	p.payload, p.via, p.brief = p.work.outgoing[fromBytes:fromBytes], netip.AddrPort{}, false
+}
+
+// Shorten gives the datagram under way a brief header, if it goes directly. A receiver that has
+// restarted cannot read it, so it must be one that is tried again, in full, if it is not answered.
+func (p *Port) Shorten() { p.brief = true }
 
 // Put adds a message to the datagram, or leaves it out if it does not fit.
 func (p *Port) Put(message wire.Message) {
@@ -165,17 +191,21 @@ func (p *Port) Room() int { return MaxMessageBytes - len(p.payload) }
 
 // Emit seals and sends the datagram under way, and returns its size. Only the pacer may call it.
 func (p *Port) Emit(to netip.AddrPort, repair bool) int {
-	to = p.route(to, repair)
+	hop := p.route(to, repair)
+	seal := p.sealer.Seal
+	if p.brief && hop == to && !p.StatesAddress(to) {
+		seal = p.sealer.SealBrief
+	}
 	p.header.Advance(&p.self.Random)
-	if len(p.payload) > 0 && p.address.mustBeStated(p.self.Now, to) {
+	if len(p.payload) > 0 && p.StatesAddress(hop) {
 		from := p.work.encoder.Append(p.work.scratch[:0], &wire.From{Address: p.address.current})
 		p.payload = p.work.outgoing[fromBytes-len(from) : fromBytes+len(p.payload)]
 		copy(p.payload, from)
 	}
-	datagram := p.sealer.Seal(p.work.scratch[:], p.header, p.payload)
+	datagram := seal(p.work.scratch[:], p.header, p.payload)
 	p.self.Counters.SentDatagrams++
 	p.self.Counters.SentBytes += uint64(len(datagram))
-	p.transmit(to, datagram)
+	p.transmit(hop, datagram)
 	return len(datagram)
 }
 

@@ -60,6 +60,15 @@ func integer[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *codec, value *T, size in
 	}
 }
 
+// optional moves an integer as size bytes if a flag says that it is present.
+func optional[T ~uint8 | ~uint16 | ~uint32](c *codec, present bool, value *T, size int, otherwise T) {
+	if present {
+		integer(c, value, size)
+	} else {
+		*value = otherwise
+	}
+}
+
 func (c *codec) id(id *skipplus.ID) { integer(c, id, 8) }
 
 // flags moves up to eight booleans as one byte, the first in the lowest bit.

@@ -7,6 +7,8 @@ package wire
 // their absence meant. A released kind is never used for anything else.
 
 // message writes a message's kind and fields. A call through the interface would move every message sent to the heap.
+//
+//nolint:funlen // It is the list of kinds.
 func (c *codec) message(message Message) {
 	switch m := message.(type) {
 	case *From:

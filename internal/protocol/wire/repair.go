@@ -57,12 +57,12 @@ const SlackUnit = 50 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
-	integer(c, &m.Nonce, 4)
-	integer(c, &m.Echo, 4)
-	slow := m.Slack > 0
+	asks, echoes, slow := m.Nonce != 0, m.Echo != 0, m.Slack > 0
+	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed)
+	optional(c, asks, &m.Nonce, 4, 0)
+	optional(c, echoes, &m.Echo, 4, 0)
+	optional(c, slow, &m.Slack, 1, 0)
 	if !m.Neighbor {
-		c.flags(&m.Knock, &m.Relayed, &slow)
-		m.slackField(c, slow)
 		c.address(&m.At)
 		if m.Relayed {
 			c.address(&m.Hub)
@@ -74,21 +74,10 @@ func (m *Sync) fields(c *codec) {
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&slow, &m.Suspected)
-	m.slackField(c, slow)
 	m.Tally.fields(c)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
-}
-
-// slackField costs a gateway on the default budget nothing.
-func (m *Sync) slackField(c *codec, present bool) {
-	if present {
-		integer(c, &m.Slack, 1)
-	} else {
-		m.Slack = 0
-	}
 }
 
 // Refer is hearsay: gateways that the receiver may want as neighbors.

@@ -1,11 +1,12 @@
-// Package wire is the datagram format, version 3. Each datagram is usable alone:
+// Package wire is the datagram format, version 3:
 //
 //	revision and version(1) network(1) check(2) sender(8) boot(6) counter(4) messages... tag(16)
 //
 // The messages are sealed with XChaCha20-Poly1305. Its nonce is sender, boot
 // and counter, and the cipher derives a subkey from the first two, so every run
 // of every gateway has a key of its own while receivers keep no state for it.
-// The check needs no key, and tells why a datagram does not open.
+// The check needs no key, and tells why a datagram does not open. A routine
+// probe between neighbors has a brief header instead, which leaves out what they know.
 // Integers are big-endian. docs/wire-format.md lists the messages.
 package wire
 
@@ -50,6 +51,7 @@ var (
 	ErrOtherVersion = errors.New("datagram is of another wire version")
 	ErrWrongKey     = errors.New("datagram is sealed with a key not held")
 	ErrRetiredKey   = errors.New("datagram is sealed with a retired key")
+	ErrStale        = errors.New("brief datagram is not from a neighbor")
 	ErrMalformed    = errors.New("datagram holds a malformed message")
 )
 
@@ -59,9 +61,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Sealer struct {
 	network string
 	// name starts the hash of the network's name.
-	name   [4]byte
-	prefix [checkAt]byte
-	nonce  [chacha20poly1305.NonceSizeX]byte
+	name        [4]byte
+	prefix      [checkAt]byte
+	briefPrefix [1]byte
+	nonce       [chacha20poly1305.NonceSizeX]byte
 	// retired keys, the newest first, only tell why a datagram is refused.
 	held, retired []keyed
 }
@@ -75,6 +78,7 @@ type keyed struct {
 func NewSealer(network string, keys []Key) *Sealer {
 	name := sha256.Sum256([]byte(network))
 	s := &Sealer{network: network, name: [4]byte(name[:]), prefix: [checkAt]byte{Revision<<versionBits | Version, name[0]}}
+	s.briefPrefix[0] = s.prefix[0] | briefMark
 	s.SetKeys(keys)
 	return s
 }
@@ -98,12 +102,9 @@ func (s *Sealer) SetKeys(keys []Key) {
 
 // Seal builds the datagram in buffer, which must not overlap payload.
 func (s *Sealer) Seal(buffer []byte, header Header, payload []byte) []byte {
-	c := codec{bytes: append(buffer[:0], s.prefix[0], s.prefix[1], 0, 0)}
-	c.id(&header.Sender)
-	integer(&c, &header.Boot, BootBytes)
-	integer(&c, &header.Counter, 4)
-	s.setNonce(c.bytes)
-	out := s.held[0].Seal(c.bytes, s.nonce[:], payload, s.prefix[:])
+	s.setNonce(header)
+	out := append(append(buffer[:0], s.prefix[0], s.prefix[1], 0, 0), s.nonce[:8]...)
+	out = s.held[0].Seal(append(out, s.nonce[16-BootBytes:20]...), s.nonce[:], payload, s.prefix[:])
 	binary.BigEndian.PutUint16(out[checkAt:], s.check(out[0], out))
 	return out
 }
@@ -113,16 +114,18 @@ func (s *Sealer) Open(buffer, datagram []byte) (Header, []byte, error) {
 	if err := s.screen(datagram); err != nil {
 		return Header{}, nil, err
 	}
-	s.setNonce(datagram)
-	if payload, ok := s.openWith(s.held, buffer, datagram); ok {
-		return Header{
-			Sender:   skipplus.ID(binary.BigEndian.Uint64(s.nonce[:])),
-			Boot:     binary.BigEndian.Uint64(s.nonce[8:]),
-			Counter:  binary.BigEndian.Uint32(s.nonce[16:]),
-			Revision: datagram[0] >> versionBits,
-		}, payload, nil
+	header := Header{
+		Sender:   skipplus.ID(binary.BigEndian.Uint64(datagram[senderAt:])),
+		Boot:     binary.BigEndian.Uint64(datagram[bootAt:]) >> (64 - 8*BootBytes),
+		Counter:  binary.BigEndian.Uint32(datagram[counterAt:]),
+		Revision: datagram[0] >> versionBits,
 	}
-	if _, ok := s.openWith(s.retired, buffer, datagram); ok {
+	s.setNonce(header)
+	sealed, prefix := datagram[headerBytes:], datagram[:checkAt]
+	if payload, ok := s.openWith(s.held, buffer, sealed, prefix); ok {
+		return header, payload, nil
+	}
+	if _, ok := s.openWith(s.retired, buffer, sealed, prefix); ok {
 		return Header{}, nil, ErrRetiredKey
 	}
 	return Header{}, nil, ErrWrongKey
@@ -155,14 +158,15 @@ func (s *Sealer) check(first byte, datagram []byte) uint16 {
 	return uint16(crc32.Update(binary.BigEndian.Uint32(s.name[:])^uint32(first), castagnoli, datagram[senderAt:]))
 }
 
-func (s *Sealer) setNonce(datagram []byte) {
-	copy(s.nonce[:8], datagram[senderAt:])
-	copy(s.nonce[16-BootBytes:], datagram[bootAt:headerBytes])
+func (s *Sealer) setNonce(header Header) {
+	binary.BigEndian.PutUint64(s.nonce[:], uint64(header.Sender))
+	binary.BigEndian.PutUint64(s.nonce[8:], header.Boot&(1<<(8*BootBytes)-1))
+	binary.BigEndian.PutUint32(s.nonce[16:], header.Counter)
 }
 
-func (s *Sealer) openWith(keys []keyed, buffer, datagram []byte) ([]byte, bool) {
+func (s *Sealer) openWith(keys []keyed, buffer, sealed, associated []byte) ([]byte, bool) {
 	for _, key := range keys {
-		if payload, err := key.Open(buffer[:0], s.nonce[:], datagram[headerBytes:], datagram[:checkAt]); err == nil {
+		if payload, err := key.Open(buffer[:0], s.nonce[:], sealed, associated); err == nil {
 			return payload, true
 		}
 	}

@@ -92,3 +92,32 @@ func TestAWrappingCounterChangesTheBoot(t *testing.T) {
 		t.Errorf("sent %+v, got %+v, error %v", header, got, err)
 	}
 }
+
+func TestABriefDatagramOpensOnlyForThoseWhoKnowItsRun(t *testing.T) {
+	sealer, header := NewSealer("fernmoor", []Key{{1}}), Header{Sender: 2, Boot: 3, Counter: 0x05000004}
+	datagram := sealer.SealBrief(nil, header, []byte{0xab})
+	if got, want := hex.EncodeToString(datagram), "070000047acf23ac8db5b2ea5ef730eb2b3efab7ce"; got != want || !IsBrief(datagram) || IsBrief(sealer.Seal(nil, header, nil)) {
+		t.Errorf("datagram = %s, want %s", got, want)
+	}
+	for _, c := range []struct {
+		last Header
+		want error
+	}{
+		{Header{Sender: 2, Boot: 3, Counter: header.Counter - 1<<23 + 1}, nil},
+		{Header{Sender: 2, Boot: 3, Counter: header.Counter + 1000}, nil},
+		{Header{Sender: 2, Boot: 3, Counter: header.Counter - 1<<23 - 1}, ErrDamaged},
+		{Header{Sender: 2, Boot: 4, Counter: header.Counter}, ErrDamaged},
+		{Header{Sender: 1, Boot: 3, Counter: header.Counter}, ErrDamaged},
+	} {
+		if got, _, err := sealer.OpenBrief(nil, datagram, c.last); !errors.Is(err, c.want) || err == nil && got != header {
+			t.Errorf("after %+v it opened as %+v, error %v", c.last, got, err)
+		}
+	}
+	for i := range datagram {
+		damaged := slices.Clone(datagram)
+		damaged[i] ^= 8
+		if _, _, err := sealer.OpenBrief(nil, damaged, header); err == nil {
+			t.Errorf("opened with byte %d damaged", i)
+		}
+	}
+}

@@ -100,8 +100,8 @@ func (m *Query) fields(c *codec) {
 	} else {
 		m.Left = Bound{}
 	}
-	optional(c, receipt, &m.Receipt, 0)
-	optional(c, weighted, &m.Weight, 1)
+	optional(c, receipt, &m.Receipt, 2, 0)
+	optional(c, weighted, &m.Weight, 2, 1)
 	if m.Canvass {
 		c.idNear(&m.Subject, m.Range.From)
 	} else {
@@ -115,15 +115,6 @@ func (m *Query) fields(c *codec) {
 	integer(c, &m.Copy, 1)
 	integer(c, &m.Quota, 1)
 	c.ids(&m.Path)
-}
-
-// optional moves a field of two bytes if it is present.
-func optional(c *codec, present bool, value *uint16, otherwise uint16) {
-	if present {
-		integer(c, value, 2)
-	} else {
-		*value = otherwise
-	}
 }
 
 // Receipt says that the Query with this number has arrived.

@@ -117,6 +117,7 @@ func (p metricsPage) traffic(c gateway.Counters) {
 	dropped("oversized", c.Oversized)
 	dropped("foreign", c.Foreign)
 	dropped("damaged", c.Damaged)
+	dropped("stale", c.Stale)
 	dropped("other_version", c.OtherVersion)
 	dropped("wrong_key", c.WrongKey)
 	dropped("retired_key", c.RetiredKey)
