@@ -151,6 +151,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 			n.Lag.Restart()
 		}
 		n.Boot, n.Counter = from.Boot, from.Counter
+		e.readLink(n, from, m)
 		if e.onNeighborSync(n, m, echoed); m.Suspected || m.Nonce&base.TryMask >= base.BriefTries {
 			e.detector.OnAccused(n)
 		}
@@ -161,17 +162,24 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	return nil
 }
 
+// readLink passes a Sync's tally on, unless it tells of a fade or a block, which no slower pace would mend.
+func (e *Exchange) readLink(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
+	switch {
+	case !m.Neighbor:
+		n.Lag.Restart()
+	case from.Via.IsValid() || max(m.Nonce&base.TryMask, m.Echo&base.TryMask) >= pacer.OutageTries:
+		n.Lag.Skip(m.Tally)
+	default:
+		e.pacer.ReadTally(&n.Lag, m.Tally)
+	}
+}
+
 // reorderReach is how many datagrams can plausibly overtake one.
 const reorderReach = 1 << 10
 
 // onNeighborSync takes in a neighbor's newest word.
 func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
 	e.detector.OnSync(n, m)
-	if m.Neighbor {
-		e.pacer.ReadTally(&n.Lag, m.Tally)
-	} else {
-		n.Lag.Restart()
-	}
 	e.table.ApplyView(n, m)
 	if n.Challenge.Open() {
 		return

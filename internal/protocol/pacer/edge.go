@@ -19,6 +19,8 @@ const (
 	unsureLag = 2
 	// maxLateness keeps any one reading from deciding.
 	maxLateness = 3
+	// OutageTries in a row are seldom lost to a full link, so they show a fade or a block.
+	OutageTries = 6
 	// A link that loses more than calmLoss may have had a queue all along, which then shows no lag.
 	calmLoss = 0.3
 )
@@ -41,6 +43,13 @@ type Edge struct {
 
 // Restart forgets the neighbor's clock and numbers, since it has started anew.
 func (e *Edge) Restart() { e.started = false }
+
+// Skip takes a tally in without learning from it.
+func (e *Edge) Skip(t wire.Tally) {
+	if e.judged = t.Got; t.Stamp != 0 {
+		e.got, e.missed, e.lag = t.Number, 0, unsureLag
+	}
+}
 
 // Tally returns what a Sync that is about to go to a neighbor carries.
 func (p *Pacer) Tally(e *Edge) wire.Tally {

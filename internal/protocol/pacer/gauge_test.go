@@ -143,3 +143,17 @@ func TestEstimatesRecoverFromJunk(t *testing.T) {
 		})
 	}
 }
+
+func TestAFadeIsNoSlowLink(t *testing.T) {
+	onRigs(t, radio(1000), func(t *testing.T, r *rig) {
+		r.demand, r.up.loss, r.down.loss = heavy, 1, 1
+		for _, n := range r.peers {
+			n.probeAt = r.self.Now
+		}
+		r.run(1500 * ms)
+		r.up.loss, r.down.loss = 0.02, 0.02
+		if r.run(time.Second); r.Slowed() {
+			t.Errorf("%+v", r.Link())
+		}
+	})
+}
