@@ -110,14 +110,14 @@ func (cv *Canvass) Learn(m *wire.Report) {
 	}
 }
 
-// Inside counts the clues in a range.
+// Inside counts the clues in a range. One whose ends junk has crossed holds none.
 func (cv *Canvass) Inside(r skipplus.Range) int {
 	from, _ := cv.search(r.From)
 	to, found := cv.search(r.To)
 	if found {
 		to++
 	}
-	return to - from
+	return max(to-from, 0)
 }
 
 // step is one pass over the holes.
