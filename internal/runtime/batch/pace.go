@@ -80,7 +80,7 @@ func (p *pace) review(now gateway.Time, status gateway.Status) {
 	case sent > share:
 		p.burst *= 0.9
 	case last.heldByBurst:
-		p.burst += 1 + p.burst/16
+		p.burst += (float64(p.budget)/2 + p.burst) / 16
 	}
 	switch {
 	case received > share || last.timedOut:

@@ -19,7 +19,7 @@ import (
 const (
 	// idsPerPage leaves room in a page for gateways that the inventory lacks.
 	idsPerPage  = fernmoor.DefaultLimit * 7 / 8
-	pagesAtOnce = 2
+	pagesAtOnce = 4
 )
 
 // errPartial ends the listing of a scope of which the inventory is the smaller part.
