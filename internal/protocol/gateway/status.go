@@ -27,6 +27,8 @@ type Status struct {
 	Reach     census.Reach
 	Round     time.Duration
 	Budget    int
+	// LinkBytes is what the link is believed to carry in a round, with headers. It is at most what the budget is sized for.
+	LinkBytes int
 	// Peak is the most datagrams sent in any one round since the start.
 	Peak     int
 	Counters Counters

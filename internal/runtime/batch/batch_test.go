@@ -1,6 +1,7 @@
 package batch_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -29,21 +30,27 @@ type fleet struct {
 	byID   map[skipplus.ID]*sim.Node
 }
 
-// newFleet gives evenly spaced gateways the budgets of control centers, with links to match.
-func newFleet(tb testing.TB, size int, seed uint64, budgets ...int) fleet {
+// center is a gateway that asks batches.
+type center struct{ budget, kbitS int }
+
+// placeOf spaces centers evenly over a fleet.
+func placeOf(center, centers, size int) int { return (center + 1) * size / (centers + 1) }
+
+func newFleet(tb testing.TB, size int, seed uint64, centers ...center) fleet {
 	calm, err := generate.New("calm", size, seed)
 	if err != nil {
 		tb.Fatal(err)
 	}
 	f := fleet{sim.NewWorld(sim.Settings{Seed: seed, Workers: 1 + size/20000}), tb, rand.New(rand.NewPCG(seed, 0)), map[skipplus.ID]*sim.Node{}}
+	special := map[int]center{}
+	for i, c := range centers {
+		special[placeOf(i, len(centers), size)] = c
+	}
 	for i, member := range calm.Fleet {
-		link, budget := sim.FieldLink, gateway.DefaultBudget
-		if center := i / (size / (len(budgets) + 1)); i%(size/(len(budgets)+1)) == 0 && center < len(budgets) {
-			budget = budgets[center]
-			link.KbitS *= float64(max(1, budget/gateway.DefaultBudget))
-		}
+		c, link := cmp.Or(special[i], center{gateway.DefaultBudget, int(sim.FieldLink.KbitS)}), sim.FieldLink
+		link.KbitS = float64(c.kbitS)
 		n := f.Add(member.ID, link)
-		f.byID[member.ID], n.Config.Budget = n, budget
+		f.byID[member.ID], n.Config.Budget = n, c.budget
 	}
 	if err := f.Converge(f.Nodes()); err != nil {
 		tb.Fatal(err)
@@ -145,6 +152,17 @@ func TestBatchIsRightAndFitsTheBudget(t *testing.T) {
 	}
 }
 
+func TestBatchOnASlowRadioWaitsAndIsRight(t *testing.T) {
+	f := newFleet(t, 600, 1, center{gateway.DefaultBudget, 64})
+	for _, profiles := range []bool{false, true} {
+		if o := f.ask(f.Nodes()[placeOf(0, 1, 600)], idsOf(f.Nodes()), profiles); o.retries+o.othersFailed > 0 {
+			t.Errorf("profiles %v: %+v", profiles, o)
+		}
+	}
+}
+
+var idle = gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, LinkBytes: gateway.DefaultRoundBytes}
+
 // A model directory shows what a batch asks of a fleet that is too large to simulate in a test.
 func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
 	const size, every = 60000, 50
@@ -152,7 +170,7 @@ func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
 	for id := skipplus.ID(0); id < size; id += every {
 		ids = append(ids, id)
 	}
-	status, listed, found := gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget}, 0, 0
+	status, listed, found := idle, 0, 0
 	for b := batch.New(ids, false, 0, status); !b.Done(); {
 		for _, request := range b.Round(0, status) {
 			answer := gateway.Answer{Outcome: gateway.Found}
@@ -178,7 +196,7 @@ func pageOfEveryID(request *batch.Request) gateway.Answer {
 }
 
 func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
-	status := gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget}
+	status := idle
 	ids := make([]skipplus.ID, 65536)
 	for i := range ids {
 		ids[i] = skipplus.ID(i)
@@ -200,10 +218,10 @@ func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
 
 // BenchmarkBatch reports, in simulated seconds, what one gateway gets at each budget.
 func BenchmarkBatch(b *testing.B) {
-	budgets := []int{8, 32, 128, 512}
-	f := newFleet(b, *benchGateways, *benchSeed, budgets...)
+	centers := []center{{8, 1000}, {32, 1000}, {128, 4000}, {512, 16000}, {32, 64}}
+	f := newFleet(b, *benchGateways, *benchSeed, centers...)
 	all := idsOf(f.Nodes())
-	for i, budget := range budgets {
+	for i, c := range centers {
 		for _, kind := range []struct {
 			name     string
 			ids      []skipplus.ID
@@ -214,10 +232,10 @@ func BenchmarkBatch(b *testing.B) {
 			{"profiles5000", f.sample(5000), true},
 			{"all", all, false},
 		} {
-			b.Run(fmt.Sprintf("budget%d/%s", budget, kind.name), func(b *testing.B) {
+			b.Run(fmt.Sprintf("budget%d-%dkbit/%s", c.budget, c.kbitS, kind.name), func(b *testing.B) {
 				for b.Loop() {
 					f.tb = b
-					o := f.ask(f.Nodes()[i*(len(all)/(len(budgets)+1))], kind.ids, kind.profiles)
+					o := f.ask(f.Nodes()[placeOf(i, len(centers), len(all))], kind.ids, kind.profiles)
 					b.ReportMetric(o.took.Seconds(), "s")
 					for unit, count := range map[string]int{
 						"requests": o.requests, "listed": o.listed, "retry": o.retries, "refused": o.refused, "others-refused": o.othersFailed,

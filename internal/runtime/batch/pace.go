@@ -1,17 +1,23 @@
 package batch
 
-import "fernmoor.example/fernmoor/internal/protocol/gateway"
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
 
 const (
 	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
 	share = 0.75
-	// Windows, in gateways listed.
-	minWindow          = 64
-	firstWindowPerSlot = 16
-	maxWindowPerSlot   = 256
+	// minWindow is also the first, since a slow link shows only under load.
+	minWindow = 32
+	// backlog is how long the link may need for all that is expected, at about memberBytes a gateway.
+	backlog     = time.Second
+	memberBytes = 60
+	headerBytes = 28
 )
 
-// pace holds a batch to the gateway's budget. It goes by the gateway's own
+// pace holds a batch to the gateway's budget, and to its link if that is slower. It goes by the gateway's own
 // counters, so it yields to repair, to other clients and to other batches.
 //
 // What is sent shows within the round, so that sets the requests a round. What
@@ -38,7 +44,7 @@ type roundLog struct {
 
 func newPace(now gateway.Time, status gateway.Status) pace {
 	return pace{
-		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(firstWindowPerSlot * status.Budget),
+		budget: status.Budget, burst: float64(status.Budget) / 2, window: minWindow,
 		reviewedAt: now, counters: status.Counters,
 	}
 }
@@ -67,12 +73,13 @@ func (p *pace) ended(weight int, answer gateway.Answer) {
 
 func (p *pace) review(now gateway.Time, status gateway.Status) {
 	rounds := max(1, float64(now-p.reviewedAt)/float64(status.Round))
-	datagrams := rounds * float64(p.budget)
-	bytes := datagrams * gateway.DefaultRoundBytes / gateway.DefaultBudget
 	before, after, last := p.counters, status.Counters, p.lastRound
-	sent := max(float64(after.SentDatagrams-before.SentDatagrams)/datagrams, float64(after.SentBytes-before.SentBytes)/bytes)
-	// A budget is chosen to fit a link, which carries as much in as out.
-	received := float64(after.ReceivedBytes-before.ReceivedBytes) / bytes
+	sentDatagrams := after.SentDatagrams - before.SentDatagrams
+	load := func(datagrams, bytes uint64) float64 {
+		return float64(bytes+headerBytes*datagrams) / (rounds * float64(status.LinkBytes))
+	}
+	sent := max(float64(sentDatagrams)/(rounds*float64(p.budget)), load(sentDatagrams, after.SentBytes-before.SentBytes))
+	received := load(after.ReceivedDatagrams-before.ReceivedDatagrams, after.ReceivedBytes-before.ReceivedBytes)
 
 	switch {
 	case last.refused:
@@ -86,11 +93,11 @@ func (p *pace) review(now gateway.Time, status gateway.Status) {
 	case received > share || last.timedOut:
 		p.window *= 0.9
 	case last.heldByWindow:
-		p.window += float64(last.answered) / 2
+		p.window += float64(last.answered)
 	}
 	// However busy others keep the gateway, a batch gets a part.
-	p.burst = max(p.burst, float64(p.budget)/8)
-	p.window = min(max(p.window, minWindow), float64(maxWindowPerSlot*p.budget))
+	p.burst = max(p.burst, 1)
+	p.window = max(min(p.window, float64(status.LinkBytes)/memberBytes*float64(backlog)/float64(status.Round)), minWindow)
 
 	if last.answered > 0 {
 		p.busyRounds = 0
