@@ -200,8 +200,14 @@ func (t *Table) FleetSize() float64 {
 	return math.Exp2(min((degree+5)/3.2, 20))
 }
 
-// ShunPointer keeps one address of an id out of use for a while.
+// ShunPointer keeps one address of an id out of use for a while. A damaged copy of a view
+// loses it altogether, since on a bad link that copy may go on naming the dead for long.
 func (t *Table) ShunPointer(pointer wire.Pointer) {
+	for _, n := range t.Neighbors {
+		if n.edge == damaged {
+			t.dropHint(n, pointer.ID)
+		}
+	}
 	entries := t.Hints.WithID(pointer.ID)
 	for i := range entries {
 		if t.Hints.Pointer(entries[i]) == pointer {

@@ -166,10 +166,18 @@ func (t *Table) makeRoomForViews(added int) {
 }
 
 func (t *Table) removeHint(n *Neighbor, id skipplus.ID) {
-	if pointer, ok := t.Hints.remove(n.Slot, id); ok {
-		n.viewDigest -= base.Fingerprint(pointer)
+	if t.dropHint(n, id) {
 		t.hooks.Unsighted(id)
 	}
+}
+
+// dropHint takes an id out of the copy of a neighbor's view, and reports whether it was there.
+func (t *Table) dropHint(n *Neighbor, id skipplus.ID) bool {
+	pointer, held := t.Hints.remove(n.Slot, id)
+	if held {
+		n.viewDigest -= base.Fingerprint(pointer)
+	}
+	return held
 }
 
 // forgetView drops the copy of a neighbor's view.
