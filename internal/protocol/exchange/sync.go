@@ -85,12 +85,9 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
 	fresh := !n.Challenge.Open() && share != pacer.Echoes
 	ask := n.ProbeAt <= e.self.Now && share != pacer.Echoes
-	switch room := e.port.Room() - syncReserve - 8*(len(suspicions.IDs)+len(suspicions.Unsure)); {
-	case fresh && n.Welcome() && !e.table.ToldView(n):
-		e.table.DescribeView(n, &m, room)
+	if fresh && n.Welcome() && !e.table.ToldView(n) {
+		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*(len(suspicions.IDs)+len(suspicions.Unsure)))
 		ask = true
-	case ask && !fresh && !n.Doubted():
-		e.table.RepeatView(n, &m, room)
 	}
 	n.StateViews(&m)
 	if ask {

@@ -37,9 +37,6 @@ type Neighbor struct {
 	// told is the view that it was last sent, or nil. TellAt is when to send it a Sync, if no probe comes first.
 	told   *view
 	TellAt base.Time
-	// unconfirmed: the change from toldBefore to told is in flight.
-	toldBefore  *view
-	unconfirmed bool
 }
 
 // InOrder reports whether nothing about this edge is left to repair.

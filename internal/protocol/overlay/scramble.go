@@ -17,7 +17,6 @@ func (t *Table) Scramble(s base.Scrambler) {
 			Bits: skipplus.Bits(s.Uint64()), Boot: s.Either(n.Boot), Counter: uint32(s.Either(1<<32 - 1)), Echo: s.Uint32(),
 			edge: edge(s.Either(s.Uint64N(uint64(edgeStates)))), Joining: s.Flag(),
 			viewDigest: uint32(s.Either(uint64(n.viewDigest))), told: junkView(s), TellAt: s.Time(),
-			toldBefore: junkView(s), unconfirmed: s.Flag(),
 		}
 		n.Scramble(s)
 		n.Lag.Scramble(s)

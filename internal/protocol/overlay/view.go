@@ -78,25 +78,11 @@ func (t *Table) hasNewsFor(n *Neighbor, untold []*Neighbor) bool {
 // DescribeView fills in the change from the view that a neighbor was last told,
 // as far as it fits in room bytes, and notes what the neighbor will then hold.
 func (t *Table) DescribeView(n *Neighbor, m *wire.Sync, room int) {
-	n.toldBefore, n.unconfirmed = n.told, true
-	n.told = t.describe(n.toldBefore, t.view, m, room)
-}
-
-// RepeatView fills in the change again, for another try of the challenge that went with it. A change does
-// no harm twice, while one that is lost costs two more legs and the whole view.
-func (t *Table) RepeatView(n *Neighbor, m *wire.Sync, room int) {
-	if n.unconfirmed && n.told != nil {
-		t.describe(n.toldBefore, n.told, m, room)
-	}
-}
-
-// describe fills in as much of a change as fits, and returns the view that this leads to. Nil is none.
-func (t *Table) describe(from, to *view, m *wire.Sync, room int) *view {
 	var old []wire.Pointer
-	if m.Reset = from == nil; !m.Reset {
-		old = from.pointers
+	if m.Reset = n.told == nil; !m.Reset {
+		old = n.told.pointers
 	}
-	latest := to.pointers
+	latest := t.view.pointers
 	done, lists := 0, &t.lists.change
 	m.Removed, m.Added = lists.Removed[:0], lists.Added[:0]
 	for room >= wire.MaxPointerBytes && len(old)+len(latest[done:]) > 0 {
@@ -113,13 +99,11 @@ func (t *Table) describe(from, to *view, m *wire.Sync, room int) *view {
 			m.Added, done = append(m.Added, latest[done]), done+1
 		}
 	}
-	lists.Removed, lists.Added = m.Removed, m.Added
-	if len(old)+len(latest[done:]) == 0 {
-		return to
+	n.told, lists.Removed, lists.Added = t.view, m.Removed, m.Added
+	if len(old)+len(latest[done:]) > 0 {
+		n.told = newView(slices.Concat(latest[:done], old))
+		n.told.partial = true
 	}
-	part := newView(slices.Concat(latest[:done], old))
-	part.partial = true
-	return part
 }
 
 // ApplyView takes in what a neighbor's newest Sync says of the edge, and brings the copy of its view up to date.
@@ -229,7 +213,6 @@ func (n *Neighbor) StateViews(m *wire.Sync) {
 
 // HearNeed takes in what a neighbor's Sync says of its copy of this gateway's view, while no change is in flight.
 func (n *Neighbor) HearNeed(m *wire.Sync, now base.Time) {
-	n.toldBefore, n.unconfirmed = nil, false
 	if m.NeedView || !m.Neighbor {
 		n.told = nil
 	}
