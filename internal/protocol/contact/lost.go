@@ -31,20 +31,6 @@ func (ks *Knocks) regain(from wire.Pointer, joined bool) bool {
 	return len(ks.candidates.lost) < count
 }
 
-// KnockStalest brings forward the knock on the lost peer inside a stretch that has waited longest, and reports whether there is one.
-func (ks *Knocks) KnockStalest(inside func(skipplus.ID) bool) bool {
-	var stalest *candidate
-	for _, k := range ks.candidates.lost {
-		if inside(k.ID) && (stalest == nil || k.sentAt < stalest.sentAt) {
-			stalest = k
-		}
-	}
-	if stalest != nil {
-		ks.hurry(stalest, 2*ks.self.Round)
-	}
-	return stalest != nil
-}
-
 // FindLost returns the last address of a lost peer.
 func (ks *Knocks) FindLost(id skipplus.ID) (wire.Pointer, bool) {
 	if i := slices.IndexFunc(ks.candidates.lost, func(k *candidate) bool { return k.ID == id }); i >= 0 {

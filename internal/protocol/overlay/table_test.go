@@ -83,7 +83,7 @@ func (f *fixture) show() {
 	for _, n := range f.Neighbors {
 		due := "none"
 		if n.TellAt != base.Never {
-			due = "in " + (n.TellAt - f.self.Now).String()
+			due = "in " + max(n.TellAt-f.self.Now, 0).String()
 		}
 		f.say("%d: %s, view %s, news %s", n.ID, [...]string{"one-way", "invited", "loading", "damaged", "current"}[n.edge], coretest.Names(f.ViewOf(n)), due)
 	}

@@ -192,11 +192,6 @@ func (t *Table) forgetView(n *Neighbor) {
 // ToldView reports whether a neighbor has been sent the current view.
 func (t *Table) ToldView(n *Neighbor) bool { return n.told == t.view }
 
-// Acknowledged reports whether a neighbor holds the current view: it was sent with a nonce that has been echoed.
-func (t *Table) Acknowledged(n *Neighbor) bool {
-	return t.view != nil && n.told == t.view && n.Confirmed && n.Mutual() && !n.Challenge.Open()
-}
-
 // ViewOf returns a copy of a neighbor's view, in id order.
 func (t *Table) ViewOf(n *Neighbor) []wire.Pointer { return t.Hints.viewOf(n.Slot) }
 
