@@ -33,7 +33,7 @@ func busy() *fixture {
 
 func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
 	f := busy()
-	coretest.MustScrambleAll(t, &f.Contacts, f.Scramble, map[string]string{
+	coretest.MustScrambleAll(t, f.Contacts, f.Scramble, map[string]string{
 		"candidate.Pointer": "planting sets these, as a scrambled fleet must stay connected",
 	})
 }
@@ -60,7 +60,7 @@ func (f *fixture) runAmongTheLiving(period base.Time) map[wire.Pointer]bool {
 	for step := range period / base.DefaultRound {
 		if step%80 == 20 {
 			f.Audit()
-			f.self.RepairSoon()
+			f.Self.RepairSoon()
 		}
 		f.run(base.DefaultRound)
 		for ; len(inbox) > 0; inbox = inbox[1:] {
@@ -74,10 +74,10 @@ func (f *fixture) runAmongTheLiving(period base.Time) map[wire.Pointer]bool {
 func TestAfterAnyJunkEachPointerIsProvedOrHandedOff(t *testing.T) {
 	for seed := range uint64(300) {
 		f := busy()
-		f.Scramble(coretest.Scrambler(seed, f.self.Now))
+		f.Scramble(coretest.Scrambler(seed, f.Self.Now))
 		handed := f.runAmongTheLiving(time.Minute)
 		for _, id := range []skipplus.ID{5, 6, 7, 40, 50, 80, 90} {
-			if pointer := coretest.Peer(id); f.table.Neighbors.At(pointer) == nil && !handed[pointer] || f.Describe() != "[]" {
+			if pointer := coretest.Peer(id); f.Table.Neighbors.At(pointer) == nil && !handed[pointer] || f.Describe() != "[]" {
 				t.Fatalf("seed %d, gateway %d: %shanded off %v", seed, id, f.tables(), handed)
 			}
 		}
@@ -117,7 +117,7 @@ func TestLaterOutagesNeverFlushOutAnEarlierOne(t *testing.T) {
 	f := newFixture()
 	for outage := range skipplus.ID(10) {
 		f.lose(peers(1000*(outage+1), 1000*(outage+1)+99)...)
-		f.self.Now += 10 * time.Minute
+		f.Self.Now += 10 * time.Minute
 	}
 	for outage := range skipplus.ID(10) {
 		if !slices.ContainsFunc(f.Remembered(), func(p wire.Pointer) bool { return p.ID/1000 == outage+1 }) {
@@ -129,7 +129,7 @@ func TestLaterOutagesNeverFlushOutAnEarlierOne(t *testing.T) {
 func TestAHubPassesACrowdOfCallersOnAndKeepsNothing(t *testing.T) {
 	f := newFixture()
 	f.befriend(coretest.Peer(20), coretest.Peer(30))
-	crowd := slices.DeleteFunc(peers(1000, 1400), func(p wire.Pointer) bool { return f.table.Rule().Wants(p.ID, f.self.BitsOf(p.ID)) })
+	crowd := slices.DeleteFunc(peers(1000, 1400), func(p wire.Pointer) bool { return f.Table.Rule().Wants(p.ID, f.Self.BitsOf(p.ID)) })
 	served, datagrams := map[netip.AddrPort]bool{}, 0
 	f.sent = func(to netip.AddrPort, message wire.Message) {
 		switch m := message.(type) {
@@ -156,7 +156,7 @@ func TestASilentHintKeepsTheGatewayUnsettledUntilItLeavesTheView(t *testing.T) {
 	f := newFixture()
 	f.befriend(coretest.Peer(30))
 	f.showView(coretest.Peer(30), []wire.Pointer{coretest.Peer(own), coretest.Peer(20)})
-	for end := f.self.Now + 5*time.Second; !f.Blocked() && f.self.Now < end; {
+	for end := f.Self.Now + 5*time.Second; !f.Blocked() && f.Self.Now < end; {
 		f.run(10 * time.Millisecond)
 	}
 	if !f.Blocked() || !f.Unsettled() {

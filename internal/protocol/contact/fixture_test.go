@@ -1,17 +1,14 @@
 package contact_test
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
-	"fernmoor.example/fernmoor/internal/protocol/detector"
-	"fernmoor.example/fernmoor/internal/protocol/exchange"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -22,13 +19,8 @@ const own = 10
 
 // fixture is one gateway's contacts on the real layers below. Its neighbors are never probed, and so never fail.
 type fixture struct {
-	self     base.Self
-	port     session.Port
-	pacer    pacer.Pacer
-	table    overlay.Table
-	detector detector.Detector
-	contact.Contacts
-	exchange exchange.Exchange
+	*repairtest.Stack
+	*contact.Contacts
 
 	sealer *wire.Sealer
 	// sent is called for each message that leaves.
@@ -39,34 +31,14 @@ type fixture struct {
 }
 
 func newFixture() *fixture {
-	keys := []wire.Key{{1}}
 	f := &fixture{
-		sealer: wire.NewSealer(skipplus.DefaultNetwork, keys), sent: func(netip.AddrPort, wire.Message) {},
+		sealer: wire.NewSealer(skipplus.DefaultNetwork, repairtest.Keys), sent: func(netip.AddrPort, wire.Message) {},
 		asked: map[netip.AddrPort]uint32{}, offered: map[netip.AddrPort]uint32{},
 	}
-	f.self = base.NewSelf(time.Hour, own, skipplus.DefaultNetwork, base.DefaultRound, base.DefaultBudget, rand.NewPCG(1, 2), func(base.Event) {})
-	f.port = session.New(&f.self, coretest.Peer(own).Address, netip.AddrPort{}, keys, f.transmit)
-	f.pacer = pacer.New(&f.self, &f.port)
-	f.table = overlay.New(&f.self, hooks{f})
-	f.detector = detector.New(&f.self, &f.port, &f.pacer, &f.table)
-	f.Init(&f.self, &f.port, &f.pacer, &f.table, &f.detector, hooks{f})
-	f.exchange = exchange.New(&f.self, &f.port, &f.pacer, &f.table, &f.detector, &f.Contacts, hooks{f})
-	f.port.Use(new(session.Workspace))
-	f.table.Use(new(overlay.Workspace))
-	f.self.Now += time.Second // a gateway sends nothing in its first round
+	f.Stack = repairtest.New(coretest.Peer(own), 1, f.transmit)
+	f.Contacts = &f.Stack.Contacts
 	return f
 }
-
-type hooks struct{ *fixture }
-
-func (h hooks) Added(*overlay.Neighbor)                               { h.StableSetChanged() }
-func (h hooks) Reinstated(*overlay.Neighbor)                          { h.StableSetChanged() }
-func (h hooks) Removed(n *overlay.Neighbor, why overlay.Removal)      { h.KeepLink(n, why) }
-func (h hooks) PresumedDead(_ *overlay.Neighbor, last []wire.Pointer) { h.Inherit(last) }
-func (hooks) Settled() bool                                           { return false }
-func (hooks) Yielded()                                                {}
-func (hooks) Accompany(*overlay.Neighbor)                             {}
-func (hooks) PeerSettled(*overlay.Neighbor)                           {}
 
 func (f *fixture) transmit(to netip.AddrPort, datagram []byte) {
 	_, payload, err := f.sealer.Open(make([]byte, wire.MaxDatagramBytes), datagram)
@@ -99,18 +71,18 @@ func (f *fixture) deliver(to netip.AddrPort, payload []byte) {
 
 // run lets time pass, and does this package's part of repair whenever that is due.
 func (f *fixture) run(period base.Time) {
-	for end := f.self.Now + period; f.self.Now < end; f.self.Now += 5 * time.Millisecond {
-		if f.self.Now < f.self.RepairAt {
+	for end := f.Self.Now + period; f.Self.Now < end; f.Self.Now += 5 * time.Millisecond {
+		if f.Self.Now < f.Self.RepairAt {
 			continue // a try by another way, which is the detector's choice
 		}
-		f.self.RepairAt = base.Never
+		f.Self.RepairAt = base.Never
 		if f.Twin.Yielded() {
 			f.Twin.Await(pacer.SpareRepair)
 			continue // a try by another way, which is the detector's choice
 		}
 		f.Review()
-		if f.pacer.Drain(pacer.Chores, pacer.SpareRepair); f.pacer.Waiting(pacer.Chores) > 0 {
-			f.self.RepairSoon()
+		if f.Pacer.Drain(pacer.Chores, pacer.SpareRepair); f.Pacer.Waiting(pacer.Chores) > 0 {
+			f.Self.RepairSoon()
 		}
 		f.Courier.PassOnCallers(pacer.SpareRepair)
 		f.Contact(pacer.SpareRepair)
@@ -123,17 +95,17 @@ func (f *fixture) run(period base.Time) {
 // sender returns the header of the next datagram from a gateway. Each address has a boot number of its own.
 func (f *fixture) sender(from wire.Pointer) *session.Sender {
 	f.counter++
-	f.self.RepairSoon()
+	f.Self.RepairSoon()
 	return &session.Sender{Pointer: from, Source: from.Address, Boot: uint64(base.Fingerprint(from)), Counter: f.counter}
 }
 
-func (f *fixture) hear(from wire.Pointer, m wire.Sync) { f.exchange.OnSync(f.sender(from), &m) }
+func (f *fixture) hear(from wire.Pointer, m wire.Sync) { f.Exchange.OnSync(f.sender(from), &m) }
 
 // befriend makes neighbors that have proved themselves.
 func (f *fixture) befriend(pointers ...wire.Pointer) {
 	for _, pointer := range pointers {
-		n := f.table.Add(pointer, f.self.BitsOf(pointer.ID))
-		n.Confirmed, n.Boot, n.HeardAt = true, f.sender(pointer).Boot, f.self.Now
+		n := f.Table.Add(pointer, f.Self.BitsOf(pointer.ID))
+		n.Confirmed, n.Boot, n.HeardAt = true, f.sender(pointer).Boot, f.Self.Now
 	}
 }
 

@@ -53,7 +53,7 @@ func TestScenarios(t *testing.T) {
 
 func (f *fixture) tables() string {
 	var neighbors []wire.Pointer
-	for _, n := range f.table.Neighbors {
+	for _, n := range f.Table.Neighbors {
 		neighbors = append(neighbors, n.Pointer)
 	}
 	tables := fmt.Sprintf("neighbors %s, candidates %s", coretest.Names(neighbors), f.Describe())
@@ -68,7 +68,7 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, pointers []wire.Poi
 	switch d.Cmd {
 	case "wait":
 	case "joined":
-		f.self.Joined = true
+		f.Self.Joined = true
 	case "neighbors":
 		f.befriend(pointers...)
 	case "introduce":
@@ -84,9 +84,9 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, pointers []wire.Poi
 		}
 		f.Plant(planted, true)
 	case "evict":
-		f.table.Remove(f.table.Neighbors.At(pointers[0]), overlay.Silent)
+		f.Table.Remove(f.Table.Neighbors.At(pointers[0]), overlay.Silent)
 	case "probe":
-		f.asked[pointers[0].Address] = f.self.Try(&f.table.Neighbors.At(pointers[0]).Challenge)
+		f.asked[pointers[0].Address] = f.Self.Try(&f.Table.Neighbors.At(pointers[0]).Challenge)
 	case "stall":
 		f.ForgetChallenges()
 	default:
