@@ -23,15 +23,7 @@ type admission struct {
 
 // AwaitsClearance reports whether the gateway has found its place, and the obituaries that cover it are yet to be amended.
 func (c *Claims) AwaitsClearance() bool {
-	if c.admission.cleared || len(c.table.Neighbors) == 0 {
-		return false
-	}
-	for _, side := range base.BothSides {
-		if n := c.table.Adjacent(side); n != nil && !n.Mutual() {
-			return false
-		}
-	}
-	return true
+	return !c.admission.cleared && len(c.table.Neighbors) > 0 && c.uncovered(base.Left) && c.uncovered(base.Right)
 }
 
 // Clear notes that no obituary covers the gateway any more. It takes their claims once it is acknowledged, if it has no others.
@@ -70,19 +62,27 @@ func (c *Claims) admit() {
 	a.since, a.bequest = base.Never, [2]wire.Bound{}
 }
 
-// published reports whether an adjacent neighbor has lived long enough to publish its claims. If that is due, it is asked.
+// moved starts the wait anew when a joiner has another adjacent neighbor. If it has lost the last, that one has left an obituary.
+func (c *Claims) moved(from, to wire.Bound) {
+	if !c.self.Joined {
+		c.admission.since = base.Never
+		c.admission.cleared = c.admission.cleared && !(from.Kind == wire.BoundGateway && Passes(c.self.ID, to, from.ID))
+	}
+}
+
+// published reports whether the adjacent neighbors have lived long enough to publish their claims. If that is due, they are asked.
 func (c *Claims) published() bool {
 	at := c.admission.since + publishedAfter
 	if c.self.Now < at {
 		c.self.RepairBy(at)
 		return false
 	}
+	heard := true
 	for _, side := range base.BothSides {
-		if n := c.table.Adjacent(side); n != nil && n.HeardAt >= at {
-			return true
-		} else if n != nil {
+		if n := c.table.Adjacent(side); n != nil && n.HeardAt < at {
+			heard = false
 			c.detector.Probe(n)
 		}
 	}
-	return false
+	return heard
 }

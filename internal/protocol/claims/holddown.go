@@ -46,6 +46,7 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
+		c.moved(g.across, across)
 		g.across, g.quietSince, g.spared = across, base.Never, false
 	}
 	switch {

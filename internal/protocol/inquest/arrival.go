@@ -1,6 +1,8 @@
 package inquest
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/canvass"
 	"fernmoor.example/fernmoor/internal/protocol/claims"
@@ -20,25 +22,65 @@ type arrival struct {
 	askAt    base.Time
 	copies   uint8
 	bequest  [2]wire.Bound
+	// between lists those heard of between the joiner and an adjacent neighbor. Any may hold a claim over it that is in no obituary yet.
+	between []skipplus.ID
+	// unknown lists those of them that have no witness.
+	unknown []skipplus.ID
 }
 
 func (is *Inquests) place() skipplus.Range { return skipplus.Range{From: is.Self.ID, To: is.Self.ID} }
 
-func (is *Inquests) beginArrival() {
-	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, arrivalHedges*canvass.Hedge(is.Pacer)), askAt: is.Self.Now}
+func (is *Inquests) beginArrival(bequest [2]wire.Bound) {
+	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, arrivalHedges*canvass.Hedge(is.Pacer)), askAt: is.Self.Now, bequest: bequest}
+	is.hearOfBetween(is.Witness.Near(is.place())...)
 	// The adjacent neighbors know of the dead nearby, and the farthest of a whole dead district.
 	neighbors := is.Table.Neighbors
 	for _, side := range base.BothSides {
 		if n := is.Table.Adjacent(side); n != nil {
-			is.askNeighbor(n.ID)
+			is.arrival.canvass.Follow(n.ID)
+			is.hearOfBounds(is.Witness.Suspicion(n))
 			if farthest := neighbors[int(side)*(len(neighbors)-1)]; farthest != n {
-				is.askNeighbor(farthest.ID)
+				is.askOnArrival(farthest.ID, 0)
 			}
 		}
 	}
 }
 
-func (is *Inquests) askNeighbor(id skipplus.ID) { is.askOnArrival(id, 0) }
+// liesBetween reports whether a gateway lies short of the adjacent neighbor.
+func (is *Inquests) liesBetween(id skipplus.ID) bool {
+	n := is.Table.Adjacent(base.SideOf(is.Self.ID, id))
+	return id != is.Self.ID && (n == nil || skipplus.Between(is.Self.ID, id, n.ID))
+}
+
+// mayCover reports whether it does so on a side from which this gateway has been granted no claim.
+func (is *Inquests) mayCover(id skipplus.ID) bool {
+	return is.liesBetween(id) && is.Claims.Bound(1-base.SideOf(is.Self.ID, id)).Kind == wire.BoundNone
+}
+
+func (is *Inquests) hearOfBetween(ids ...skipplus.ID) {
+	for _, id := range ids {
+		if a := is.arrival; is.liesBetween(id) && len(a.between) < canvass.MaxClues && !slices.Contains(a.between, id) {
+			a.between = append(a.between, id)
+			a.canvass.Follow(id)
+		}
+	}
+}
+
+func (is *Inquests) hearOfBounds(m wire.Report) {
+	for _, bound := range [...]wire.Bound{m.Left, m.Right} {
+		if bound.Kind == wire.BoundGateway {
+			is.hearOfBetween(bound.ID)
+		}
+	}
+}
+
+// mayBeCovered reports whether the nearest gateway heard of on a side is neither a neighbor nor known to be gone.
+func (is *Inquests) mayBeCovered(a *arrival) bool {
+	return slices.ContainsFunc(a.between, func(id skipplus.ID) bool {
+		nearer := skipplus.Range{From: min(id, is.Self.ID), To: max(id, is.Self.ID)}
+		return is.mayCover(id) && len(a.proof.Within(nearer)) == 0 && !slices.Contains(a.unknown, id)
+	})
+}
 
 func (is *Inquests) askOnArrival(subject skipplus.ID, copy uint8) {
 	is.Router.Launch(&wire.Query{
@@ -50,7 +92,7 @@ func (is *Inquests) askOnArrival(subject skipplus.ID, copy uint8) {
 func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 	self, subject := is.Self.ID, m.Run[0].ID
 	a.answered, a.stepAt = a.answered || subject == self, is.Self.Now
-	if m.Fate.Gone() {
+	if m.Fate.Gone() || m.Fate == wire.Suspected {
 		bounds := [...]wire.Bound{m.Left, m.Right}
 		if side := base.SideOf(subject, self); subject == self {
 			a.bequest = bounds
@@ -62,10 +104,18 @@ func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 	switch {
 	case subject == self:
 	case m.Fate.Gone() && a.proof.Len() < canvass.MaxClues:
-		a.proof.Add(&wire.Report{Fate: m.Fate, Run: m.Run})
+		if a.proof.Add(&wire.Report{Fate: m.Fate, Run: m.Run}); is.liesBetween(subject) {
+			is.Witness.HeardGone(subject)
+		}
+	case m.Fate != wire.Unknown && is.mayCover(subject):
+		is.hearOfBetween(subject) // it is asked about until it is a neighbor, or has its verdict
 	default:
-		a.canvass.Drop(subject)
+		if a.canvass.Drop(subject); slices.Contains(a.between, subject) && !slices.Contains(a.unknown, subject) {
+			a.unknown = append(a.unknown, subject)
+		}
 	}
+	is.hearOfBounds(*m)
+	is.hearOfBetween(m.Near...)
 	for _, id := range m.Near {
 		if id != self && is.Table.Neighbors.Find(id) == nil {
 			a.canvass.Follow(id)
@@ -96,6 +146,9 @@ func (is *Inquests) advanceArrival() base.Time {
 		return min(a.askAt, a.stepAt)
 	case a.stepAt < base.Never:
 		return min(a.stepAt, a.until)
+	case is.mayBeCovered(a):
+		is.beginArrival(a.bequest)
+		return now
 	}
 	is.arrival = nil
 	is.Claims.Clear(a.bequest)

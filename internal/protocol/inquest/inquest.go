@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
@@ -83,7 +84,7 @@ func (is *Inquests) Review() {
 		is.reviewEstate(side)
 	}
 	if is.arrival == nil && is.Claims.AwaitsClearance() {
-		is.beginArrival()
+		is.beginArrival([2]wire.Bound{})
 	}
 }
 
@@ -118,4 +119,5 @@ func (is *Inquests) Scramble(s base.Scrambler) {
 		is.estates[side], is.restUntil[side] = &estate{inquest: junk(), side: side, want: s.Range()}, s.Time()
 	}
 	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), bequest: [2]wire.Bound{s.Bound(), s.Bound()}}
+	is.arrival.between, is.arrival.unknown = []skipplus.ID{s.Pointer().ID}, []skipplus.ID{s.Pointer().ID}
 }

@@ -69,7 +69,7 @@ func (r *Router) pass(q *wire.Query, next wire.Pointer, failures uint8) {
 
 // reach acts on what this gateway knows of a query's subject, and reports false if that is nothing.
 func (r *Router) reach(q *wire.Query, failures uint8) bool {
-	if r.testify(q) {
+	if !q.Arrival && r.testify(q) { // a joiner's own obituaries tell no other witness
 		return true
 	}
 	n := r.Table.Neighbors.Find(q.Subject)
@@ -126,7 +126,9 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 	if !n.Doubted() || !r.Replier.Busy() {
 		r.Forward(q, n.Pointer)
 	}
-	r.park(q)
+	if !q.Arrival { // a joiner must come again, to have the obituary amended
+		r.park(q)
+	}
 	if n.Doubted() || q.Canvass && silent {
 		m := r.Witness.Suspicion(n)
 		m.Verdict = wire.InPaceUnits(r.verdictIn(n))

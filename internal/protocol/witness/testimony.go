@@ -55,11 +55,17 @@ func (w *Witness) HasClaims(id skipplus.ID) bool {
 }
 
 // Bequest returns the obituary of a gateway, whether or not it is back, for a joiner that may inherit its claims.
+// Unless it is gone for good, it is given as a suspect.
 func (w *Witness) Bequest(id skipplus.ID) (wire.Report, bool) {
-	if i, found := w.findObituary(id); found {
-		return w.obituaries[i].report(w.obituaries[i].pointer, wire.Dead), true
+	i, found := w.findObituary(id)
+	if !found {
+		return wire.Report{}, false
 	}
-	return wire.Report{}, false
+	o := w.obituaries[i]
+	if o.returned {
+		return o.report(o.pointer, wire.Suspected), true
+	}
+	return o.report(o.pointer, o.fate), true
 }
 
 // Suspicion returns the report on a neighbor that is still being tried.
@@ -96,8 +102,16 @@ func (w *Witness) Near(r skipplus.Range) []skipplus.ID {
 	return nearest(ids, r)
 }
 
-// Buried is Near for the obituaries alone.
-func (w *Witness) Buried(r skipplus.Range) []skipplus.ID { return nearest(w.appendBuried(nil, r), r) }
+// Buried is Near for the obituaries alone, with the graves.
+func (w *Witness) Buried(r skipplus.Range) []skipplus.ID {
+	ids := nearest(w.appendBuried(nil, r), r)
+	for _, g := range w.graves {
+		if i, found := slices.BinarySearch(ids, g.id); g.kept(w.self.Now) && !found {
+			ids = slices.Insert(ids, i, g.id)
+		}
+	}
+	return ids
+}
 
 func (w *Witness) appendBuried(ids []skipplus.ID, r skipplus.Range) []skipplus.ID {
 	for _, o := range w.obituaries {

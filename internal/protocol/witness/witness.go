@@ -43,6 +43,23 @@ type Witness struct {
 	wills      []will
 	obituaries []*obituary
 	survivors  []survivor
+	// graves are the nearest dead on each side that it found on joining.
+	graves [2]grave
+}
+
+// grave leads later joiners to obituaries that this gateway is too young to hold.
+type grave struct {
+	id    skipplus.ID
+	until base.Time
+}
+
+func (g grave) kept(now base.Time) bool { return now < g.until && g.until <= now+obituaryLife }
+
+// HeardGone notes a gateway beside this one of which others hold obituaries.
+func (w *Witness) HeardGone(id skipplus.ID) {
+	if g := &w.graves[base.SideOf(w.self.ID, id)]; !g.kept(w.self.Now) || skipplus.Between(w.self.ID, id, g.id) {
+		*g = grave{id, w.self.Now + obituaryLife}
+	}
 }
 
 // will is a gateway's claims as last heard.
@@ -66,7 +83,7 @@ type obituary struct {
 
 // New returns a witness to nothing.
 func New(self *base.Self, link *pacer.Pacer, table *overlay.Table, contacts *contact.Contacts) Witness {
-	return Witness{self: self, pacer: link, table: table, contacts: contacts}
+	return Witness{self: self, pacer: link, table: table, contacts: contacts, graves: [2]grave{{until: base.LongAgo}, {until: base.LongAgo}}}
 }
 
 func (w *Witness) findWill(id skipplus.ID) (int, bool) {
@@ -99,6 +116,9 @@ func (w *Witness) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	o := &obituary{
 		will: w.willOf(n.ID), pointer: n.Pointer, boot: n.Boot, fate: wire.Suspected,
 		view: slices.Clone(lastView[:min(len(lastView), maxViewKept)]), at: w.self.Now,
+	}
+	if !w.self.Joined && n == w.table.Adjacent(base.SideOf(w.self.ID, n.ID)) {
+		w.tellFellows(o, w.self.ID) // it may have died before it could tell them
 	}
 	w.drop(n.ID)
 	if len(w.obituaries) >= maxObituaries {
@@ -227,5 +247,6 @@ func (w *Witness) Scramble(s base.Scrambler) {
 		}
 		w.obituaries = append(w.obituaries[:min(len(w.obituaries), maxObituaries-1)], o)
 	}
+	w.graves = [2]grave{{s.Pointer().ID, s.Time()}, {s.Pointer().ID, s.Time()}}
 	w.survivors = []survivor{{pointer: s.Pointer(), left: uint8(s.Uint32()), dueAt: s.Time()}}
 }
