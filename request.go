@@ -114,9 +114,9 @@ func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {
 // [DefaultLimit] if limit is zero. With a [*RetryError], the page holds the
 // gateways confirmed so far, and others may be missing.
 func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
-	switch {
-	case r.From > r.To:
-		return Page{}, invalid.Errorf("range starts at %s, after its end %s: swap them", r.From, r.To)
+	switch err := checkRange(r); {
+	case err != nil:
+		return Page{}, err
 	case limit < 0 || limit > MaxLimit:
 		return Page{}, invalid.Errorf("limit %d is not from 1 to %d: ask for further pages with next", limit, MaxLimit)
 	case limit == 0:
@@ -130,6 +130,13 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 		page.Next = &answer.Next
 	}
 	return page, err
+}
+
+func checkRange(r Range) error {
+	if r.From > r.To {
+		return invalid.Errorf("range starts at %s, after its end %s: swap them", r.From, r.To)
+	}
+	return nil
 }
 
 // await starts a request, waits for its answer, and turns the outcome into an error.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -82,6 +83,20 @@ func (a agent) get(ctx context.Context, path string, query url.Values, body any)
 	}
 	defer reply.Body.Close()
 	return a.read(ctx, reply, body)
+}
+
+// stream returns the body of an answer that comes line by line.
+func (a agent) stream(ctx context.Context, method, path string, query url.Values, body []byte) (io.ReadCloser, error) {
+	reply, err := a.send(ctx, method, path, query, body)
+	if err != nil {
+		return nil, err
+	}
+	if reply.StatusCode == http.StatusOK {
+		return reply.Body, nil
+	}
+	defer reply.Body.Close()
+	response, err := a.read(ctx, reply, new(struct{}))
+	return nil, cmp.Or(err, a.refusal(response))
 }
 
 func (a agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {

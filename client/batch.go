@@ -125,16 +125,7 @@ func (a agent) startBatch(ctx context.Context, b fernmoor.Batch, ids []fernmoor.
 	if err != nil {
 		return nil, err
 	}
-	reply, err := a.send(ctx, http.MethodPost, "v1/lookups", query, body)
-	if err != nil {
-		return nil, err
-	}
-	if reply.StatusCode == http.StatusOK {
-		return reply.Body, nil
-	}
-	defer reply.Body.Close()
-	response, err := a.read(ctx, reply, new(struct{}))
-	return nil, cmp.Or(err, a.refusal(response))
+	return a.stream(ctx, http.MethodPost, "v1/lookups", query, body)
 }
 
 func parseLine(text []byte) (result fernmoor.Result, known bool) {

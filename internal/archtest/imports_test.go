@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/runtime/node", "internal/runtime/batch"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
 	{"internal/protocol/gateway"},
-	{"internal/protocol/census", "internal/protocol/inquiry"},
+	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},
 	{"internal/protocol/search", "internal/protocol/crowd", "internal/protocol/inquest", "internal/protocol/route"},
 	{"internal/protocol/canvass", "internal/protocol/reply", "internal/protocol/known"},
 	{"internal/protocol/witness"},

@@ -57,6 +57,7 @@ type Node struct {
 	backlog  []func()
 	buffered int
 	calls    map[uint64]*Call
+	watch    *Watch
 	// earlierCounters sums the counters of the runs that have ended.
 	earlierCounters gateway.Counters
 }
@@ -97,6 +98,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	n.meter.Follow(&previous)
 	n.disk.boot()
 	n.core = gateway.New(n.clock(), config, driver{n})
+	n.openWatch()
 	n.advance()
 }
 
@@ -124,7 +126,7 @@ func (n *Node) PowerCut() {
 
 func (n *Node) halt() {
 	if n.leaving {
-		n.observe(observation{gone: n.onGone})
+		n.observe(observation{later: n.onGone})
 	}
 	n.meter.Flush()
 	n.earlierCounters = n.Counters()

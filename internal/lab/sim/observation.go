@@ -16,7 +16,7 @@ type observation struct {
 	event   gateway.Event
 	call    *Call
 	metered record.Event
-	gone    func(at time.Duration)
+	later   func(at time.Duration)
 }
 
 // report stands for an observation while they are sorted: its node's index, then its place in that node's shard.
@@ -47,8 +47,8 @@ func (w *World) report() {
 			o.call.report()
 		case o.metered != nil:
 			w.onMetered(o.metered)
-		case o.gone != nil:
-			o.gone(o.at)
+		case o.later != nil:
+			o.later(o.at)
 		case w.OnEvent != nil:
 			w.OnEvent(o.at, o.node, o.event)
 		}

@@ -18,5 +18,7 @@ func (g *Gateway) audit() {
 	g.contacts.Audit()
 	g.claims.Audit()
 	g.witness.Audit()
+	g.herald.Audit()
+	g.watcher.Audit()
 	g.self.RepairSoon()
 }

@@ -35,4 +35,6 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	g.crowds.Scramble(s)
 	g.inquests.Scramble(s)
 	g.searches.Scramble(s)
+	g.herald.Scramble(s)
+	g.watcher.Scramble(s)
 }

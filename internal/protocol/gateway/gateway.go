@@ -27,6 +27,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/route"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
@@ -57,6 +58,8 @@ type Gateway struct {
 	crowds   crowd.Crowds
 	inquests inquest.Inquests
 	searches search.Searches
+	herald   watch.Herald
+	watcher  watch.Watcher
 
 	farewell farewell
 	entropy  rand.ChaCha8
@@ -103,11 +106,17 @@ func (g *Gateway) wireAnswering() {
 	g.searches = search.New(search.Parts{
 		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
 	})
+	parts := &watch.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Claims: &g.claims, Searcher: &g.searches}
+	g.herald, g.watcher = watch.NewHerald(parts, g.config.Profile), watch.NewWatcher(parts)
 }
 
 // deliver ends a request.
 func (g *Gateway) deliver(answer Answer) {
 	answer.Partitioned = (answer.Outcome == NotFound || answer.Outcome == Complete) && g.census.Reach().Partitioned()
+	if answer.Tag&watch.TagBit != 0 {
+		g.watcher.OnAnswer(answer)
+		return
+	}
 	g.driver.Answer(answer)
 }
 
@@ -157,7 +166,9 @@ func (g *Gateway) Advance(now Time) Time {
 // answer moves every search and query on, and returns when it is next needed.
 func (g *Gateway) answer() Time {
 	g.replier.HandOver()
-	return min(g.router.Advance(), g.crowds.Advance(), g.inquests.Advance(), g.searches.Advance(), g.inquiries.Advance(), g.replier.Advance())
+	g.watcher.Advance()
+	return min(g.router.Advance(), g.crowds.Advance(), g.inquests.Advance(), g.searches.Advance(), g.inquiries.Advance(), g.replier.Advance(),
+		g.herald.Advance(), g.watcher.DueAt())
 }
 
 // repair sends what the tables call for, most urgent first, while the share lasts.
@@ -223,6 +234,7 @@ func (g *Gateway) wokeLate(late Time) {
 	g.claims.Void()
 	g.witness.Forget()
 	g.inquests.Forget()
+	g.watcher.Stalled()
 	g.detector.UnconfirmAll()
 	g.contacts.ForgetChallenges()
 	g.self.RepairSoon()

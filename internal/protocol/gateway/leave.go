@@ -34,6 +34,7 @@ func (g *Gateway) Leave(now Time) {
 	for _, n := range g.table.Neighbors {
 		g.farewell.remaining = append(g.farewell.remaining, n.Address)
 	}
+	g.farewell.remaining = append(g.farewell.remaining, g.herald.Farewells()...)
 }
 
 // Left reports whether the goodbyes are out, which takes a few rounds at most.
@@ -53,11 +54,13 @@ func (g *Gateway) sendGoodbyes() Time {
 
 // onGoodbye drops a neighbor at once, and inherits its claim if that continues this gateway's own.
 func (g *Gateway) onGoodbye(from *session.Sender, m *wire.Goodbye) {
+	g.watcher.OnGoodbye(from)
 	n := g.table.Neighbors.At(from.Pointer)
 	if n == nil || n.Boot != from.Boot {
 		return
 	}
 	g.witness.Record(n, m.Bounds)
 	g.claims.Inherit(n, m)
+	g.herald.Departing(n)
 	g.table.Remove(n, overlay.Departed)
 }

@@ -31,6 +31,7 @@ func (g *Gateway) read(from *session.Sender) (err error) {
 	var synced *overlay.Neighbor
 	if from.ID != g.self.ID {
 		g.searches.Heard()
+		g.watcher.Heard()
 	}
 	for err == nil && g.port.HasNext() && !g.farewell.begun {
 		var message wire.Message
@@ -79,6 +80,13 @@ func (g *Gateway) dispatchLookup(from *session.Sender, message wire.Message) boo
 		g.crowds.OnShield(from, m)
 	case *wire.Arrived:
 		g.witness.Arrived(m.ID, false)
+	case *wire.Hail:
+		g.herald.OnHail(from, m)
+	case *wire.Word:
+		g.watcher.OnWord(from, m)
+	case *wire.News:
+		g.herald.OnNews(m)
+		g.watcher.OnNews(m)
 	default:
 		return false
 	}

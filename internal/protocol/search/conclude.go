@@ -121,10 +121,21 @@ func (ss *Searches) conclude(s *search) bool {
 			answer.Next = members[s.limit-1].ID + 1
 			part.To = answer.Next - 1
 		}
-		answer.Silent = s.silentIn(part)
+		if answer.Silent = s.silentIn(part); len(members) == 0 {
+			answer.Flanks = s.flanks()
+		}
 		ss.end(s, answer)
 	}
 	return true
+}
+
+func (s *search) flanks() (flanks []wire.Pointer) {
+	for _, beside := range s.proof.Around(s.want) {
+		if beside.Fate == wire.Alive {
+			flanks = append(flanks, beside.Pointer)
+		}
+	}
+	return flanks
 }
 
 // silentIn lists the gateways of a range that somebody has found silent, and that have not reported.

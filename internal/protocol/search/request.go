@@ -9,7 +9,7 @@ import (
 
 // LookupRequest asks where one gateway is.
 type LookupRequest struct {
-	// Tag is the driver's own, and comes back in the Answer.
+	// Tag is the caller's own, and comes back in the Answer. A driver leaves its highest bit clear.
 	Tag     uint64
 	ID      skipplus.ID
 	Timeout time.Duration
@@ -72,6 +72,8 @@ type Answer struct {
 	// More says that a Complete page ends before the range does. The next starts at Next.
 	More bool
 	Next skipplus.ID
+	// Flanks, with a Complete range that is empty, are the living gateways beside it that have reported.
+	Flanks []wire.Pointer
 
 	// Silent lists, in id order, the gateways asked about that are known to have
 	// stopped answering lately. It may lack some. It is empty with Found.

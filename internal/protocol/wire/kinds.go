@@ -45,6 +45,12 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(48))
 	case *Condition:
 		m.fields(c.begin(49))
+	case *Hail:
+		m.fields(c.begin(50))
+	case *Word:
+		m.fields(c.begin(51))
+	case *News:
+		m.fields(c.begin(52))
 	case *Relay:
 		m.fields(c.begin(relayKind))
 	case *Direct:
@@ -77,6 +83,9 @@ var blanks = byKind(
 	blank[Heard],
 	blank[Inquiry],
 	blank[Condition],
+	blank[Hail],
+	blank[Word],
+	blank[News],
 	blank[Relay],
 	blank[Direct],
 	blank[Seek],

@@ -62,6 +62,7 @@ type Node struct {
 	sendFailing bool
 
 	waiting  waitingRoom
+	feeds    feeds
 	priority priority
 
 	seen      seen
@@ -152,6 +153,7 @@ func newNode(config Config, core gateway.Config) *Node {
 		log:     cmp.Or(config.Logger, discardLogger),
 		ready:   make(chan struct{}),
 		waiting: newWaitingRoom(),
+		feeds:   feeds{open: map[*Feed]bool{}},
 		meter: transport.Meter{
 			Round:        core.Round,
 			Clock:        Clock,
@@ -261,6 +263,7 @@ func (n *Node) Close() error {
 		n.call(func() {
 			peers, n.left = n.core.Remembered(), left
 			n.core.Leave(n.now)
+			n.feeds.endAll()
 		})
 		select {
 		case <-left:
@@ -279,6 +282,7 @@ func (n *Node) release(peers []wire.Pointer) error {
 	err := n.unbind()
 	n.seat.Leave()
 	n.waiting.dismissAll(gateway.ReasonStopping)
+	n.feeds.endAll()
 	n.mu.Unlock()
 	_ = n.save(peers) // It is logged, and costs only time at the next start.
 	return errors.Join(err, n.disk.close())

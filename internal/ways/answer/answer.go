@@ -102,3 +102,8 @@ func Line(typed string, result fernmoor.Result) any {
 		fernmoor.Caveats
 	}{result.ID, lookupOutcome(typed, result.Err), result.Gateway, result.Caveats}
 }
+
+// LastEvent returns the event that ends a watch which has failed.
+func LastEvent(err error) fernmoor.Event {
+	return fernmoor.Event{Kind: "error", Reason: OutcomeOf(err, "").Reason}
+}

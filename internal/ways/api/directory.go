@@ -17,7 +17,10 @@ import (
 // What a range holds for one gateway, in the core, in the page and as JSON: without its profile, and with it.
 const memberBytes, recordBytes = 400, 2500
 
-var errTooMany = &fernmoor.RetryError{Reason: reasonTooMany, After: time.Second}
+var (
+	errTooMany  = &fernmoor.RetryError{Reason: reasonTooMany, After: time.Second}
+	errCanceled = &fernmoor.RetryError{Reason: "the caller closed its side of the connection, or the agent is stopping"}
+)
 
 func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "timeout", "trace")
@@ -97,7 +100,7 @@ func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics
 	if err := request(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return &fernmoor.RetryError{Reason: "the caller closed its side of the connection, or the agent is stopping"}
+	return errCanceled
 }
 
 func (h *handler) status(w http.ResponseWriter, _ *http.Request) {

@@ -16,8 +16,19 @@ import (
 // query is a request's parameters.
 type query struct{ url.Values }
 
-// parseQuery refuses what it does not know, since a misspelled parameter would change the question unseen.
+// parseQuery is parseRepeatable for parameters that may be given only once.
 func parseQuery(r *http.Request, known ...string) (query, error) {
+	q, err := parseRepeatable(r, known...)
+	for _, name := range known {
+		if len(q.Values[name]) > 1 {
+			return query{}, invalid.Errorf("parameter %s is given more than once", name)
+		}
+	}
+	return q, err
+}
+
+// parseRepeatable refuses what it does not know, since a misspelled parameter would change the question unseen.
+func parseRepeatable(r *http.Request, known ...string) (query, error) {
 	values, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return query{}, invalid.Errorf("the query is malformed: %w", err)
@@ -25,9 +36,6 @@ func parseQuery(r *http.Request, known ...string) (query, error) {
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if !slices.Contains(known, name) {
 			return query{}, invalid.Errorf("unknown parameter %.40q: this path takes %s", name, strings.Join(known, ", "))
-		}
-		if len(values[name]) > 1 {
-			return query{}, invalid.Errorf("parameter %s is given more than once", name)
 		}
 	}
 	return query{values}, nil

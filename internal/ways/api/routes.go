@@ -1,4 +1,4 @@
-// Package api is a gateway's HTTP API: lookups, ranges, status, metrics and,
+// Package api is a gateway's HTTP API: lookups, ranges, watches, status, metrics and,
 // when they are allowed, the fault hooks.
 package api
 
@@ -20,6 +20,7 @@ type Directory interface {
 	Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error)
 	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
+	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Status() fernmoor.Status
 }
@@ -47,6 +48,7 @@ func Handler(config Config) http.Handler {
 	guarded.HandleFunc("GET /v1/gateways/{id}/status", h.statusOf)
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
+	route(guarded, http.MethodGet, "/v1/watch", h.watch)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/readyz", h.ready)
 	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)

@@ -9,6 +9,7 @@ func commands() []*cobra.Command {
 		newLookupCommand(),
 		newLookupsCommand(),
 		newRangeCommand(),
+		newWatchCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
 	}

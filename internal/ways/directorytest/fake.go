@@ -29,6 +29,9 @@ type Fake struct {
 	Conflict []fernmoor.Peer
 	// Partitioned marks every not-found and complete page.
 	Partitioned bool
+	// Changes are passed on by a watch. Full has watches refused.
+	Changes chan fernmoor.Event
+	Full    bool
 	// Self is what Status returns.
 	Self fernmoor.Status
 

@@ -150,6 +150,11 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(400, fmt.Sprint("/v1/gateways?from=0&to=ff&limit=", *limit.Max+1))
 	fleet.Self.Joined = false
 	c.expect(503, "/readyz")
+	c.expect(200, "/v1/watch?prefix=0101000000000000/16&from=0&to=ff")
+	c.expect(200, "/v1/watch?prefix=0101000000000000/16&prefix=0102000000000000/16")
+	c.expect(400, "/v1/watch?from=0")
+	fleet.Full = true
+	c.expect(503, "/v1/watch?from=0&to=ff")
 
 	for path, item := range c.document.Paths.Map() {
 		c.expect(401, path, "Authorization", "Bearer wrong")

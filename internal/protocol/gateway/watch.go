@@ -1,0 +1,15 @@
+package gateway
+
+import "fernmoor.example/fernmoor/internal/protocol/watch"
+
+// Watch opens a watch, unless the gateway is at a limit. Events may come before it returns.
+func (g *Gateway) Watch(now Time, request watch.Request) error {
+	g.setClock(now)
+	return g.watcher.Open(request)
+}
+
+// Unwatch closes the watch with this tag.
+func (g *Gateway) Unwatch(now Time, tag uint64) {
+	g.setClock(now)
+	g.watcher.Close(tag)
+}

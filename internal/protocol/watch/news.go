@@ -1,0 +1,91 @@
+package watch
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Of the members that a gateway passes over without vouching for the gap, the nearest fewSkipped are hailed.
+	// A joiner's first neighbors may lie anywhere.
+	fewSkipped = 4
+	// A member heard within justHeard is not doubted on another's word, which may be older.
+	justHeard = 200 * time.Millisecond
+	// From wideRoster members on, a storm's news can fill the link.
+	wideRoster = 256
+)
+
+// OnNews takes in a member's news.
+func (w *Watcher) OnNews(news *wire.News) {
+	if w.lapsed || w.roster.find(news.From) == nil {
+		return
+	}
+	if len(w.roster) >= wideRoster && w.Pacer.Flooded() {
+		w.disown(wholeLine, ReasonFlooded)
+		w.surveyLater(wholeLine)
+	}
+	w.consider(news.From, &news.Outlook, false)
+}
+
+// consider looks into whatever an outlook and the roster disagree on. Nothing of the outlook is
+// kept, so one that is late, repeated or wrong costs a few hails. With first, its sender is new to the roster.
+func (w *Watcher) consider(from skipplus.ID, outlook *wire.Outlook, first bool) {
+	spread := spreadFor(outlook.Watchers)
+	for _, side := range base.BothSides {
+		next := &outlook.Sides[side]
+		present := next.Address.IsValid()
+		if present && (next.ID == from || base.SideOf(from, next.ID) != side) {
+			continue
+		}
+		w.considerSkipped(w.skipped(from, side, next), next, spread)
+		switch m := w.roster.find(next.ID); {
+		case !present:
+		case m == nil:
+			// Two strangers in a row may be the first of thousands, which only a search finds quickly.
+			if gap := w.roster.gap(next.ID); !next.Doubted && w.enroll(next.Pointer, outlook.Watchers) && first {
+				w.survey(gap)
+			}
+		case next.Doubted:
+			m.doubted = true
+			w.summon(m, spread)
+		case next.Address != m.lead || next.Mark != uint16(m.boot) && m.run != 0:
+			m.watchers = max(m.watchers, outlook.Watchers)
+			w.resummon(m, next.Pointer, spread)
+		}
+	}
+}
+
+// skipped returns the members between a gateway and the one next to it, nearest first.
+func (w *Watcher) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent) roster {
+	begin, end := w.roster.bounds(only(from))
+	between := [...]roster{w.roster[:begin], w.roster[end:]}[side]
+	if next.Address.IsValid() {
+		begin, end = between.bounds(only(next.ID))
+		between = [...]roster{between[end:], between[:begin]}[side]
+	}
+	if !next.Vouched && len(between) > fewSkipped {
+		between = [...]roster{between[len(between)-fewSkipped:], between[:fewSkipped]}[side]
+	}
+	if between = slices.Clone(between); side == base.Left {
+		slices.Reverse(between)
+	}
+	return between
+}
+
+func (w *Watcher) considerSkipped(skipped roster, next *wire.Adjacent, spread base.Time) {
+	for i, m := range skipped {
+		if w.Self.Now-m.heardAt < justHeard {
+			continue
+		}
+		m.departed = m.departed || i == 0 && next.Departed
+		w.summon(m, spread)
+		if (next.Vouched || m.doubted || m.departed) && w.covered.contains(m.ID) {
+			m.doubted = true
+			w.accuse(m)
+		}
+	}
+}

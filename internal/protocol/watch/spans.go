@@ -1,0 +1,57 @@
+package watch
+
+import (
+	"slices"
+	"sort"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// spans is a set of ids, as ranges in order that neither overlap nor touch.
+type spans []skipplus.Range
+
+var wholeLine = skipplus.Range{To: skipplus.MaxID}
+
+func only(id skipplus.ID) skipplus.Range { return skipplus.Range{From: id, To: id} }
+
+func overlap(a, b skipplus.Range) bool { return a.From <= b.To && b.From <= a.To }
+
+func intersection(a, b skipplus.Range) skipplus.Range {
+	return skipplus.Range{From: max(a.From, b.From), To: min(a.To, b.To)}
+}
+
+// meeting returns the bounds of the spans that overlap a range.
+func (s spans) meeting(r skipplus.Range) (from, to int) {
+	from = sort.Search(len(s), func(i int) bool { return s[i].To >= r.From })
+	return from, from + sort.Search(len(s)-from, func(i int) bool { return s[from+i].From > r.To })
+}
+
+func (s spans) overlaps(r skipplus.Range) bool {
+	from, to := s.meeting(r)
+	return from < to
+}
+
+func (s spans) contains(id skipplus.ID) bool { return s.overlaps(only(id)) }
+
+func (s *spans) add(r skipplus.Range) {
+	from, to := s.meeting(skipplus.Range{From: max(r.From, 1) - 1, To: min(r.To, skipplus.MaxID-1) + 1})
+	if from < to {
+		r = skipplus.Range{From: min(r.From, (*s)[from].From), To: max(r.To, (*s)[to-1].To)}
+	}
+	*s = slices.Replace(*s, from, to, r)
+}
+
+func (s *spans) remove(r skipplus.Range) {
+	from, to := s.meeting(r)
+	if from == to {
+		return
+	}
+	var rest spans
+	if first := (*s)[from]; first.From < r.From {
+		rest = append(rest, skipplus.Range{From: first.From, To: r.From - 1})
+	}
+	if last := (*s)[to-1]; last.To > r.To {
+		rest = append(rest, skipplus.Range{From: r.To + 1, To: last.To})
+	}
+	*s = slices.Replace(*s, from, to, rest...)
+}

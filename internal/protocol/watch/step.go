@@ -1,0 +1,156 @@
+package watch
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+const (
+	// beatEvery is how often one member of each range is hailed, since a range that dies whole sends no news.
+	beatEvery = 2 * time.Second
+	// A gateway's watchers send it no more than beatsPerSecond of those.
+	beatsPerSecond = 40
+	// stepRest, for each member, lies between two passes over the roster, which keeps a wide one cheap.
+	stepRest = 2 * time.Microsecond
+)
+
+func (w *Watcher) wake() { w.dueAt = min(w.dueAt, w.Self.Now) }
+
+// Heard notes a datagram from another gateway.
+func (w *Watcher) Heard() {
+	if w.heardAt = w.Self.Now; w.lapsed {
+		w.wake()
+	}
+}
+
+// Stalled notes that the process has been deaf for a while.
+func (w *Watcher) Stalled() {
+	w.disown(wholeLine, ReasonStalled)
+	w.lapsed = true
+	w.wake()
+}
+
+// DueAt returns when Advance is next needed.
+func (w *Watcher) DueAt() base.Time {
+	if len(w.clients) == 0 {
+		return base.Never
+	}
+	return max(w.dueAt, w.steppedAt+min(base.Time(len(w.roster))*stepRest, w.Self.Round))
+}
+
+// Advance sends the hails and starts the searches that are due.
+func (w *Watcher) Advance() {
+	now := w.Self.Now
+	if now < w.DueAt() {
+		return
+	}
+	w.steppedAt, w.dueAt = now, now+beatEvery
+	if reason := w.whyCutOff(); reason != "" {
+		w.disown(wholeLine, reason)
+		w.lapsed = true
+		return
+	}
+	if w.lapsed {
+		w.lapsed = false
+		for _, r := range w.covered {
+			w.recheck(r)
+		}
+	}
+	w.prune()
+	if now >= w.beatAt {
+		w.beatAt = now + max(beatEvery, w.Pacer.Interval(float64(len(w.covered)), renewalLoad))
+		for _, r := range w.covered {
+			w.beat(r)
+		}
+	}
+	w.dueAt = min(w.beatAt, w.deafAt())
+	w.startSurveys(w.hailAll())
+	w.vouch()
+}
+
+// deafAt allows for the time between the probes of an idle overlay, and for a fade.
+func (w *Watcher) deafAt() base.Time {
+	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round)
+}
+
+func (w *Watcher) whyCutOff() string {
+	switch {
+	case len(w.Table.Neighbors) == 0:
+		return string(search.ReasonIsolated)
+	case !w.Self.Joined:
+		return string(search.ReasonNotJoined)
+	case w.Self.Now >= w.deafAt():
+		return ReasonDeaf
+	}
+	return ""
+}
+
+// beat hails the member of a range that was heard longest ago, so beats renew the leases in turn.
+func (w *Watcher) beat(r skipplus.Range) {
+	members := w.roster.within(r)
+	if len(members) == 0 {
+		members = w.roster.around(r, 1)
+	}
+	if len(members) == 0 && !w.surveys.touch(r) {
+		w.survey(r)
+	}
+	fresh := beatEvery / 4
+	if r.Contains(w.Self.ID) {
+		fresh = beatEvery * 3 / 2 // this gateway outlives whatever it is to see, and sends news itself
+	}
+	var oldest *member
+	for _, m := range members {
+		age := w.Self.Now - m.heardAt
+		if age < fresh {
+			return
+		}
+		if !m.hail.Open() && age > base.Time(m.watchers)*time.Second/beatsPerSecond && m.run != 0 && (oldest == nil || m.heardAt < oldest.heardAt) {
+			oldest = m
+		}
+	}
+	if oldest != nil {
+		w.summon(oldest, 0)
+	}
+}
+
+// hailAll sends the tries that are due, as far as the pace allows, and counts the members that have never been hailed.
+func (w *Watcher) hailAll() (unhailed int) {
+	var gone []*member
+	// Open hails go first, then new ones, and last those that a lapse or a search has called for by the thousand.
+	for rank := range 3 {
+		for _, m := range w.roster {
+			switch {
+			case m.hailAt > w.Self.Now || m.urgency() != rank:
+			case !w.pace.take(w.Parts, hailLoad):
+			case m.hail.Tries >= briefTries && !w.judgeSilence(m):
+				gone = append(gone, m)
+			default:
+				w.try(m)
+			}
+		}
+	}
+	for _, m := range gone {
+		w.drop(m)
+	}
+	next := base.Never
+	for _, m := range w.roster {
+		if next = min(next, m.hailAt); m.run == 0 && !m.hail.Open() {
+			unhailed++
+		}
+	}
+	w.dueAt = min(w.dueAt, max(next, w.pace.opensAt(w.Parts)))
+	return unhailed
+}
+
+func (m *member) urgency() int {
+	switch {
+	case m.hail.Open() && m.hail.Tries <= briefTries && m.accusedAt == base.Never:
+		return 0
+	case !m.hail.Open() && !m.owed && m.accusedAt == base.Never:
+		return 1
+	}
+	return 2
+}

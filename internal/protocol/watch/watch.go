@@ -1,0 +1,223 @@
+// Package watch follows the members of ranges as they come and go.
+//
+// A [Watcher] hails each member, and the gateway on either side of the range. The reply is the
+// member's own word, and starts a lease: its [Herald] sends news whenever the neighbors next to
+// it change. So two gateways announce each join, restart and death, and idle ones send nothing.
+//
+// News only says where to look. A gateway is up when it has answered a hail, and down when
+// it has said goodbye or a search has left it out, so a watch is as sure as a lookup.
+package watch
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/claims"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// The limits.
+const (
+	// MaxWatches may be open at one gateway. Together they may follow MaxRanges that do not touch, with MaxMembers in all.
+	MaxWatches = 1024
+	MaxRanges  = 256
+	MaxMembers = 1 << 17
+	// MaxWatchers is how many gateways may watch the same one.
+	MaxWatchers = 8192
+)
+
+// Kind is the kind of an Event.
+type Kind uint8
+
+// The kinds.
+const (
+	// Up: the gateway has answered, for the first time, after a suspicion, or from a new address or run.
+	Up Kind = iota
+	// Suspect: it has stopped answering.
+	Suspect
+	// Down: it has said goodbye, or a search has left it out.
+	Down
+	// Synced: the gateways that are up are all there are.
+	Synced
+	// Stale: that cannot be vouched for until the next Synced.
+	Stale
+)
+
+// The reasons for Down, and those for Stale that a search does not give.
+const (
+	ReasonLeft   = "left"
+	ReasonSilent = "silent"
+
+	ReasonDeaf    = "this gateway hears no other"
+	ReasonStalled = "this gateway was paused"
+	ReasonFlooded = "more changed at once than this gateway's link could carry"
+	ReasonPopular = "a gateway of the range already has the most watchers that it can serve"
+	ReasonTooWide = "the watched ranges hold more gateways than this one can follow"
+)
+
+// Event is a change in what a watch knows.
+type Event struct {
+	Kind Kind
+	// Gateway, Run and Profile come with Up, Suspect and Down. Run differs after each restart. The profile is read only.
+	Gateway wire.Pointer
+	Run     uint32
+	Profile []byte
+	Reason  string
+	// Partitioned, with Down and Synced, is as in a search's answer.
+	Partitioned bool
+}
+
+// Request opens a watch.
+type Request struct {
+	Tag    uint64
+	Ranges []skipplus.Range
+	// Emit must not call the gateway.
+	Emit func(Event)
+}
+
+// Searcher runs the searches. Their answers are to be handed to [Watcher.OnAnswer].
+type Searcher interface {
+	Lookup(search.LookupRequest)
+	Range(search.RangeRequest)
+}
+
+// Parts are the layers that watches work with.
+type Parts struct {
+	Self     *base.Self
+	Port     *session.Port
+	Pacer    *pacer.Pacer
+	Table    *overlay.Table
+	Detector *detector.Detector
+	Claims   *claims.Claims
+	Searcher Searcher
+}
+
+// Watcher serves the watches of this gateway's clients, all from one roster.
+type Watcher struct {
+	*Parts
+	clients []*client
+	// covered is the union of their ranges.
+	covered spans
+	roster  roster
+	surveys surveys
+
+	pace pace
+	// heardAt is when another gateway was last heard.
+	heardAt base.Time
+	// lapsed: this gateway is cut off or not acknowledged, and asks nobody.
+	lapsed bool
+	// partitioned is what the last search said.
+	partitioned bool
+	// dueAt is when there is work, and steppedAt when the roster was last gone through.
+	dueAt, steppedAt, beatAt base.Time
+}
+
+// client is one open watch, and what it has been told.
+type client struct {
+	tag           uint64
+	ranges        spans
+	emit          func(Event)
+	synced, stale bool
+}
+
+// NewWatcher returns a watcher with no watch open.
+func NewWatcher(parts *Parts) Watcher {
+	return Watcher{Parts: parts, heardAt: parts.Self.Now, steppedAt: base.LongAgo}
+}
+
+// ErrTooMany matches the refusals of [Watcher.Open].
+var ErrTooMany = errors.New("this gateway is at its limit")
+
+// Open starts a watch, and tells it at once of the members that other watches have found.
+func (w *Watcher) Open(request Request) error {
+	c, covered := &client{tag: request.Tag, emit: request.Emit}, slices.Clone(w.covered)
+	for _, r := range request.Ranges {
+		c.ranges.add(r)
+		covered.add(r)
+	}
+	switch {
+	case len(w.clients) >= MaxWatches:
+		return fmt.Errorf("%w of %d watches", ErrTooMany, MaxWatches)
+	case len(covered) > MaxRanges:
+		return fmt.Errorf("%w of %d watched ranges", ErrTooMany, MaxRanges)
+	}
+	fresh := slices.Clone(c.ranges)
+	for _, r := range w.covered {
+		fresh.remove(r)
+	}
+	w.clients, w.covered = append(w.clients, c), covered
+	for _, r := range fresh {
+		w.recheck(r)
+	}
+	for _, r := range c.ranges {
+		for _, m := range w.roster.within(r) {
+			if m.run != 0 {
+				c.emit(m.event(Up))
+			}
+			if m.suspect {
+				c.emit(m.event(Suspect))
+			}
+		}
+	}
+	w.wake()
+	return nil
+}
+
+// Close ends a watch. Its leases run out by themselves.
+func (w *Watcher) Close(tag uint64) {
+	w.clients = slices.DeleteFunc(w.clients, func(c *client) bool { return c.tag == tag })
+	w.cover()
+	w.wake()
+}
+
+func (w *Watcher) cover() {
+	w.covered = nil
+	for _, c := range w.clients {
+		for _, r := range c.ranges {
+			w.covered.add(r)
+		}
+	}
+	if len(w.clients) == 0 {
+		w.roster, w.surveys.wanted = nil, nil
+	}
+}
+
+// tell passes an event about a gateway to the watches whose ranges hold it.
+func (w *Watcher) tell(event Event) {
+	for _, c := range w.clients {
+		if c.ranges.contains(event.Gateway.ID) {
+			c.emit(event)
+		}
+	}
+}
+
+// disown tells the watches that touch a range that it cannot be vouched for.
+func (w *Watcher) disown(r skipplus.Range, reason string) {
+	for _, c := range w.clients {
+		if !c.stale && c.ranges.overlaps(r) {
+			c.synced, c.stale = false, true
+			c.emit(Event{Kind: Stale, Reason: reason})
+		}
+	}
+}
+
+// vouch tells the watches that were waiting for it that their lists are whole.
+func (w *Watcher) vouch() {
+	unsettled := func(r skipplus.Range) bool {
+		return w.surveys.touch(r) || slices.ContainsFunc(w.roster.within(r), (*member).unsettled)
+	}
+	for _, c := range w.clients {
+		if !c.synced && !slices.ContainsFunc(c.ranges, unsettled) {
+			c.synced, c.stale = true, false
+			c.emit(Event{Kind: Synced, Partitioned: w.partitioned})
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Hail asks a gateway for its Word, and for its News from now on.
+type Hail struct {
+	Nonce uint32
+	// LeaseSeconds is how long the News is wanted.
+	LeaseSeconds uint16
+	// Run is that of the last Word. While it lasts, the profile is left out.
+	Run uint32
+}
+
+func (m *Hail) fields(c *codec) {
+	integer(c, &m.Nonce, 4)
+	integer(c, &m.LeaseSeconds, 2)
+	integer(c, &m.Run, 4)
+}
+
+// Word answers a Hail.
+type Word struct {
+	Nonce uint32
+	// Run is drawn at each start, and is not zero. Unlike the header's boot number, it outlasts a stall.
+	Run uint32
+	// Full: there was no room for the lease.
+	Full    bool
+	Outlook Outlook
+	Profile []byte
+}
+
+func (m *Word) fields(c *codec) {
+	integer(c, &m.Nonce, 4)
+	integer(c, &m.Run, 4)
+	m.Outlook.fields(c)
+	c.flags(&m.Full)
+	c.profile(&m.Profile)
+}
+
+// News tells a watcher that a gateway's Outlook has changed. It proves nothing, and only says where to look.
+type News struct {
+	From    skipplus.ID
+	Outlook Outlook
+	// Others are more watchers, whom the receiver is to tell.
+	Others []netip.AddrPort
+}
+
+func (m *News) fields(c *codec) {
+	c.id(&m.From)
+	m.Outlook.fields(c)
+	for i := range count(c, &m.Others) {
+		c.address(&m.Others[i])
+	}
+}
+
+// Outlook is what a gateway sees on its left and on its right.
+type Outlook struct {
+	Sides [2]Adjacent
+	// Watchers counts the gateway's leases.
+	Watchers uint16
+}
+
+// Adjacent is the nearest neighbor on one side. With none, its address is not valid.
+type Adjacent struct {
+	Pointer
+	// Mark is the end of its boot number.
+	Mark uint16
+	// Doubted: it has stopped answering. Vouched: no acknowledged gateway lies before it.
+	Doubted, Vouched bool
+	// Departed: the one that was adjacent before it said goodbye.
+	Departed bool
+}
+
+func (m *Outlook) fields(c *codec) {
+	left, right := &m.Sides[0], &m.Sides[1]
+	present := [...]bool{left.Address.IsValid(), right.Address.IsValid()}
+	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched, &left.Departed, &right.Departed)
+	flat := beforeFirst
+	for side := range m.Sides {
+		if a := &m.Sides[side]; present[side] {
+			c.pointerAfter(&a.Pointer, &flat)
+			integer(c, &a.Mark, 2)
+		} else {
+			a.Pointer, a.Mark = Pointer{}, 0
+		}
+	}
+	integer(c, &m.Watchers, 2)
+}

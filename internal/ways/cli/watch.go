@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
+)
+
+func newWatchCommand() *cobra.Command {
+	flags := connection{timeout: client.DefaultTimeout}
+	command := askingCommand(&cobra.Command{
+		Use:   "watch {PREFIX... | FROM TO}",
+		Short: "Follow the gateways of feeders as they come and go",
+		Long: "List the gateways with some prefixes, or from one id to another, and then print each change until interrupted.\n" +
+			"The list is complete from a line that says synced until one that says stale.",
+		Example:           "  fernmoor watch 0101000000000000/16\n  fernmoor watch --json 0101000000000000/16 0102000000000000/16",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
+		ranges, err := parseWatchArguments(args)
+		if err != nil {
+			return err
+		}
+		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+		defer stop()
+		for event, err := range agent.Watch(ctx, ranges...) {
+			if err == nil {
+				err = printEvent(cmd.OutOrStdout(), event, flags.json)
+			}
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent, or stay with one that is stale"
+	return command
+}
+
+func parseWatchArguments(args []string) (ranges []fernmoor.Range, err error) {
+	if slices.ContainsFunc(args, func(arg string) bool { return !strings.Contains(arg, "/") }) {
+		_, r, err := parseRangeArguments(args)
+		return []fernmoor.Range{r}, err
+	}
+	for _, arg := range args {
+		r, err := fernmoor.ParsePrefix(arg)
+		if ranges = append(ranges, r); err != nil {
+			return nil, err
+		}
+	}
+	return ranges, nil
+}
+
+func printEvent(w io.Writer, event fernmoor.Event, asJSON bool) error {
+	if asJSON {
+		return printJSON(w, event)
+	}
+	if event.Kind == fernmoor.EventHeartbeat {
+		return nil
+	}
+	parts := []string{time.Now().Format("2006-01-02 15:04:05.000"), fmt.Sprintf("%-7s", printable(string(event.Kind)))}
+	if event.Gateway.Boot != 0 {
+		parts = append(parts, recordLine(event.Gateway.Record))
+	}
+	if event.Reason != "" {
+		parts = append(parts, "("+printable(event.Reason)+")")
+	}
+	if event.Partitioned {
+		parts = append(parts, "(cut off from most of the fleet)")
+	}
+	_, err := fmt.Fprintln(w, strings.TrimSpace(strings.Join(parts, "  ")))
+	return err
+}

@@ -1,0 +1,60 @@
+package directorytest
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// Watch lists the members, says synced or stale, and then passes on Changes. Without that channel it ends there, as a gateway that stops.
+func (f *Fake) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
+	return func(yield func(fernmoor.Event, error) bool) {
+		if f.Full {
+			yield(fernmoor.Event{}, &fernmoor.RetryError{Reason: "this gateway is at its limit of watches"})
+			return
+		}
+		for _, event := range f.listing(ranges) {
+			if !yield(event, nil) {
+				return
+			}
+		}
+		for f.Changes != nil && ctx.Err() == nil {
+			event := fernmoor.Event{Kind: fernmoor.EventHeartbeat}
+			select {
+			case event = <-f.Changes:
+			case <-time.After(fernmoor.HeartbeatEvery):
+			case <-ctx.Done():
+			}
+			if !yield(event, nil) {
+				return
+			}
+		}
+		yield(fernmoor.Event{}, &fernmoor.RetryError{Reason: "this gateway is stopping"})
+	}
+}
+
+func (f *Fake) listing(ranges []fernmoor.Range) (events []fernmoor.Event) {
+	for _, peer := range f.Members {
+		if slices.ContainsFunc(ranges, func(r fernmoor.Range) bool { return r.Contains(peer.ID) && f.unsure(fernmoor.Prefix(peer.ID, 64)) == nil }) {
+			events = append(events, f.Event(fernmoor.EventUp, peer))
+		}
+	}
+	for _, r := range ranges {
+		if err := f.unsure(r); err != nil {
+			return append(events, fernmoor.Event{Kind: fernmoor.EventStale, Reason: err.Error()})
+		}
+	}
+	return append(events, fernmoor.Event{Kind: fernmoor.EventSynced, Partitioned: f.Partitioned})
+}
+
+// Event returns an event about a gateway's first run.
+func (f *Fake) Event(kind fernmoor.EventKind, peer fernmoor.Peer) fernmoor.Event {
+	event := fernmoor.Event{Kind: kind, Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: peer, Profile: f.Profiles[peer.ID]}, Boot: 1}}
+	if kind == fernmoor.EventDown {
+		event.Reason = "silent"
+	}
+	return event
+}

@@ -1,0 +1,128 @@
+package fernmoor
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+)
+
+const (
+	// MaxWatches may be open at one gateway. Together they may follow MaxWatchedRanges that do not touch.
+	MaxWatches       = watch.MaxWatches
+	MaxWatchedRanges = watch.MaxRanges
+	// HeartbeatEvery is the longest that a watch goes without an event.
+	HeartbeatEvery = time.Second
+)
+
+// ErrSlowReader ends a watch whose events have waited for 30 s, or take too much memory.
+var ErrSlowReader = node.ErrSlowReader
+
+// EventKind says what an [Event] is about.
+type EventKind string
+
+// The kinds of event. Later versions may add others.
+const (
+	// EventUp comes for each member at first, then on each join, move or restart, and when a suspect answers.
+	EventUp EventKind = "up"
+	// EventSuspect says that a member has gone silent. EventUp or EventDown follows.
+	EventSuspect EventKind = "suspect"
+	// EventDown is as sure as [ErrNotFound]. Its reason is "left", after a clean stop, or "silent".
+	EventDown EventKind = "down"
+	// EventSynced says that the members so far are the complete list.
+	EventSynced EventKind = "synced"
+	// EventStale says that the list cannot be vouched for. The differences and EventSynced follow.
+	EventStale EventKind = "stale"
+	// EventHeartbeat says only that the watch goes on.
+	EventHeartbeat EventKind = "heartbeat"
+)
+
+// Member is one run of a gateway.
+type Member struct {
+	Record
+	// Boot is a random number that differs after each restart.
+	Boot uint32 `json:"boot"`
+}
+
+// Event is one step of a watch.
+type Event struct {
+	Kind EventKind `json:"event"`
+	// Gateway comes with up, suspect and down.
+	Gateway Member `json:"gateway,omitzero"`
+	// Reason comes with down, and in plain words with stale.
+	Reason string `json:"reason,omitempty"`
+	// Partitioned, with down and synced, is as in [Caveats].
+	Partitioned bool `json:"partitioned,omitempty"`
+}
+
+// CheckWatch reports whether one watch may follow these ranges.
+func CheckWatch(ranges []Range) error {
+	if len(ranges) == 0 || len(ranges) > MaxWatchedRanges {
+		return invalid.Errorf("a watch takes from 1 to %d ranges, not %d: one wide range may stand for many", MaxWatchedRanges, len(ranges))
+	}
+	for _, r := range ranges {
+		if err := checkRange(r); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Watch yields the members of some ranges, and then each change, until the caller stops. Otherwise it ends with
+// one error: the context's, [ErrInvalid], [ErrSlowReader], or a [*RetryError] if the gateway is at a limit or stopping.
+func (g *Gateway) Watch(ctx context.Context, ranges ...Range) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		err := CheckWatch(ranges)
+		if err == nil {
+			err = g.follow(ctx, ranges, func(event Event) bool { return yield(event, nil) })
+		}
+		if errors.Is(err, node.ErrStopping) || errors.Is(err, watch.ErrTooMany) {
+			err = &RetryError{Reason: err.Error(), After: retryAfter}
+		}
+		if err != nil {
+			yield(Event{}, err)
+		}
+	}
+}
+
+func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) bool) error {
+	feed, err := g.node().Watch(ranges)
+	if err != nil {
+		return err
+	}
+	defer feed.Close()
+	for idle := time.NewTimer(HeartbeatEvery); ; idle.Reset(HeartbeatEvery) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-idle.C:
+			if !yield(Event{Kind: EventHeartbeat}) {
+				return nil
+			}
+		case <-feed.Filled:
+			events, err := feed.Take()
+			for _, event := range events {
+				if !yield(eventOf(event)) {
+					return nil
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func eventOf(e watch.Event) Event {
+	kinds := [...]EventKind{watch.Up: EventUp, watch.Suspect: EventSuspect, watch.Down: EventDown, watch.Synced: EventSynced, watch.Stale: EventStale}
+	event := Event{Kind: kinds[e.Kind], Reason: e.Reason, Partitioned: e.Partitioned}
+	if e.Run != 0 {
+		event.Gateway = Member{Record{Peer(e.Gateway), Profile(profile.Decode(e.Profile))}, e.Run}
+	}
+	return event
+}
