@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
+// The limits and pace of watches.
 const (
 	// MaxWatches may be open at one gateway. Together they may follow MaxWatchedRanges that do not touch.
 	MaxWatches       = watch.MaxWatches

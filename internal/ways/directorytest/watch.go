@@ -38,7 +38,9 @@ func (f *Fake) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fe
 
 func (f *Fake) listing(ranges []fernmoor.Range) (events []fernmoor.Event) {
 	for _, peer := range f.Members {
-		if slices.ContainsFunc(ranges, func(r fernmoor.Range) bool { return r.Contains(peer.ID) && f.unsure(fernmoor.Prefix(peer.ID, 64)) == nil }) {
+		if slices.ContainsFunc(ranges, func(r fernmoor.Range) bool {
+			return r.Contains(peer.ID) && f.unsure(fernmoor.Prefix(peer.ID, 64)) == nil
+		}) {
 			events = append(events, f.Event(fernmoor.EventUp, peer))
 		}
 	}
