@@ -172,36 +172,37 @@ func newNode(config Config, core gateway.Config) *Node {
 
 // Lookup starts a lookup. It calls done once, perhaps before it returns. The request's Tag is ignored.
 func (n *Node) Lookup(request gateway.LookupRequest, done func(gateway.Answer)) {
-	n.request(request.Timeout, done, func(tag uint64) {
-		request.Tag = tag
+	n.request(request.Timeout, done, func(tag uint64, timeout time.Duration) {
+		request.Tag, request.Timeout = tag, timeout
 		n.core.Lookup(n.now, request)
 	})
 }
 
 // Range is like Lookup, for one page of a range.
 func (n *Node) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
-	n.request(request.Timeout, done, func(tag uint64) {
-		request.Tag = tag
+	n.request(request.Timeout, done, func(tag uint64, timeout time.Duration) {
+		request.Tag, request.Timeout = tag, timeout
 		n.core.Range(n.now, request)
 	})
 }
 
 // Inquire is like Lookup, for the condition of a gateway that has been found.
 func (n *Node) Inquire(request gateway.InquiryRequest, done func(gateway.Answer)) {
-	n.request(request.Timeout, done, func(tag uint64) {
-		request.Tag = tag
+	n.request(request.Timeout, done, func(tag uint64, timeout time.Duration) {
+		request.Tag, request.Timeout = tag, timeout
 		n.core.Inquire(n.now, request)
 	})
 }
 
-func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64)) {
+func (n *Node) request(timeout time.Duration, done func(gateway.Answer), start func(tag uint64, timeout time.Duration)) {
 	n.Attend()
 	running := n.call(func() {
 		if n.paused {
 			done(gateway.Answer{Outcome: gateway.Retry, Reason: reasonPaused})
 			return
 		}
-		start(n.waiting.admit(client{done, n.now + min(timeout, gateway.MaxTimeout)}))
+		timeout = n.timeToWork(min(timeout, gateway.MaxTimeout))
+		start(n.waiting.admit(client{done, n.now + timeout}), timeout)
 	})
 	if !running {
 		done(gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonStopping})

@@ -66,6 +66,15 @@ func (n *Node) noticeLateness() {
 	}
 }
 
+// timeToWork is how much of its timeout a request may use. When clients starve the
+// processor, a third is kept for the stall that may come just as it must end.
+func (n *Node) timeToWork(timeout time.Duration) time.Duration {
+	if n.crowded() && n.now < n.starvedUntil {
+		return timeout - timeout/3
+	}
+	return timeout
+}
+
 // expectTurn ends a turn.
 func (n *Node) expectTurn(at gateway.Time) {
 	overdueAt := agenda.Never

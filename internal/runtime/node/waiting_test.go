@@ -8,6 +8,18 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
+func TestOnlyAStarvedAndCrowdedNodeEndsRequestsEarly(t *testing.T) {
+	n := &Node{waiting: newWaitingRoom(), starvedUntil: 1}
+	alone := n.timeToWork(300)
+	for range crowdOfClients {
+		n.waiting.admit(client{})
+	}
+	crowded := n.timeToWork(300)
+	if n.now = n.starvedUntil; alone != 300 || crowded != 200 || n.timeToWork(300) != 300 {
+		t.Errorf("got %d alone, %d in a crowd and %d afterwards", alone, crowded, n.timeToWork(300))
+	}
+}
+
 func TestAWaitingRoomFollowsTheFirstDeadline(t *testing.T) {
 	room := newWaitingRoom()
 	var answered []uint64
