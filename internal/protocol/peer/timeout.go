@@ -21,6 +21,8 @@ const (
 	callTakes = 650 * time.Millisecond
 	// fewestTries are needed for a verdict on a link with little loss.
 	fewestTries = 9
+	// heardTries more are needed after a suspect was heard, since its link must be losing many.
+	heardTries = 13
 	// promisedRoundTrip is the longest on which the promises hold.
 	promisedRoundTrip = 3 * time.Second
 	longestRoundTrip  = 5 * time.Second
@@ -79,6 +81,15 @@ func (w *Watch) lastWait(c *Conditions) base.Time {
 
 func (w *Watch) silentSince() base.Time { return max(w.Challenge.FirstAt, w.excusedUntil) }
 
+// triesLeft is how many more tries a verdict needs.
+func (w *Watch) triesLeft(c *Conditions) int {
+	left := int(VerdictTries(c.Loss)) - int(w.Challenge.Tries)
+	if w.evidence != nil {
+		left = max(left, int(min(w.evidence.owed, heardTries)))
+	}
+	return left
+}
+
 // ClosesAt is the earliest time for the closing tries.
 func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
 
@@ -95,7 +106,8 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 		return max(base.DefaultRound, wait/3) // any try's echo will do
 	}
 	q, left := w.gathered(), w.ClosesAt()-c.Now
-	wanted := int(VerdictTries(c.Loss)) - closingTries - int(tries)
+	q.owed = min(max(q.owed, 1), heardTries) - 1
+	wanted := w.triesLeft(c) - closingTries
 	switch {
 	case left > 0:
 		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
@@ -125,7 +137,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	}
 	last := q.closing[closingTries-1]
 	if q.closed < closingTries {
-		left := max(closingTries-int(q.closed), int(VerdictTries(c.Loss))-int(w.Challenge.Tries))
+		left := max(closingTries-int(q.closed), w.triesLeft(c))
 		last = max(w.ClosesAt()+(closingTries-1)*closingGap, max(w.ProbeAt, c.Now)+base.Time(left-1)*closingGap)
 	}
 	firstCallAt := q.firstCallAt

@@ -39,6 +39,8 @@ type evidence struct {
 	// closing holds the times of the first closed of the closing tries.
 	closing [closingTries]base.Time
 	closed  uint8
+	// owed counts down the tries that it is due for having been heard.
+	owed uint8
 	// covered: this gateway's own link is known to have worked while they were sent.
 	covered bool
 	// calls counts the times that other gateways were asked to try it, from firstCallAt to calledAt.
@@ -94,8 +96,9 @@ func (w *Watch) Heard(until, limit base.Time) {
 	if until <= w.excusedUntil {
 		return
 	}
-	if w.excusedUntil = until; w.evidence != nil {
-		w.evidence.closed, w.evidence.covered = 0, false
+	if w.excusedUntil = until; w.Doubted() {
+		q := w.gathered()
+		q.closed, q.covered, q.owed = 0, false, heardTries
 	}
 }
 
@@ -158,7 +161,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		excusedUntil: s.Time(),
 		evidence: &evidence{
-			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), covered: s.Flag(),
+			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
 			calls: uint8(s.Either(0)), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},
 	}
