@@ -24,7 +24,7 @@ func explain(w gateway.Warning) Warning {
 	if w.Peer.IsValid() {
 		peer = "the gateway at " + w.Peer.String()
 	}
-	warning := explainLink(w, peer)
+	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
 	case gateway.WarnIsolated:
 		warning.Explanation = "No other gateway answers this one, so it can neither find nor be found."
@@ -63,13 +63,12 @@ func explain(w gateway.Warning) Warning {
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."
 	default:
-		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."
-		warning.NextStep = "Run 'fernmoor status' on the gateway itself."
+		return explainLink(w, peer)
 	}
 	return warning
 }
 
-// explainLink explains trouble with the link or a path, and leaves other warnings without words.
+// explainLink explains trouble with the link or a path, and says that it knows no other.
 func explainLink(w gateway.Warning, peer string) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
@@ -86,6 +85,8 @@ func explainLink(w gateway.Warning, peer string) Warning {
 		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
 		warning.NextStep = "Check the signal, and what else uses the link."
 	default:
+		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."
+		warning.NextStep = "Run 'fernmoor status' on the gateway itself."
 	}
 	return warning
 }

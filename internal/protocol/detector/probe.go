@@ -69,6 +69,9 @@ func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
 	c := d.conditions()
 	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Accused() || n.Reported
 	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
+	if n.Challenge.Tries == c.DoubtTries() {
+		d.self.RepairSoon() // to prove the link
+	}
 }
 
 // Steer picks the first hop of the Sync that is under way, if that is to a suspect.
@@ -99,7 +102,7 @@ func (d *Detector) wayTo(n *overlay.Neighbor, turn int) netip.AddrPort {
 // leastGap is the time between tries that the link allows. On a slow one, the tries of all
 // neighbors together leave room for other repair, or those who wait for that would give this gateway up.
 func (d *Detector) leastGap(n *overlay.Neighbor) (gap base.Time) {
-	if !n.Doubted() && (d.pacer.Slowed() || d.pacer.Flooded()) {
+	if !n.Doubted() && d.pacer.OnSlowLink() {
 		gap = d.pacer.Timeout(0)
 	}
 	if !d.pacer.Slowed() {

@@ -38,6 +38,10 @@ func (d *Detector) Judge() {
 		if n.Challenge.Open() && d.judge(n, &c) {
 			gone = append(gone, n)
 		}
+		// Others are called only once this link is proved, which so takes no round trip of its own.
+		if n.Challenge.Tries == c.DoubtTries() && !d.link.WorkedAfter(n.Challenge.FirstAt) && d.controlledAt < n.Challenge.FirstAt {
+			d.proveLink(d.self.Now - 2*alarmEvery)
+		}
 	}
 	for _, n := range gone {
 		d.remove(n)

@@ -17,8 +17,8 @@ const (
 	closingGap = 150 * time.Millisecond
 	// longestGap is the most time between two tries, unless a round trip or the link calls for more.
 	longestGap = 400 * time.Millisecond
-	// callTakes is how long other gateways get to try a suspect, beyond the round trips to them and to it.
-	callTakes = 650 * time.Millisecond
+	// callTakes is how long other gateways get to try a suspect, or the round trips to them and to it.
+	callTakes = 950 * time.Millisecond
 	// fewestTries are needed for a verdict on a link with little loss.
 	fewestTries = 9
 	// heardTries more are needed after a suspect was heard, since its link must be losing many.
@@ -28,10 +28,10 @@ const (
 	longestRoundTrip  = 5 * time.Second
 )
 
-// The odds, as natural logarithms, against a living peer failing the tries that lead to a verdict, and to
-// being presumed dead. Alone it is presumed only after many, but those come quickly.
+// The odds, as natural logarithms, against a living peer failing the tries that lead to doubt, to a verdict,
+// and to being presumed dead. Alone it is presumed only after many, but those come quickly.
 const (
-	verdictOdds, stormOdds, loneOdds = -16.0, -12.0, -28.0
+	doubtOdds, verdictOdds, stormOdds, loneOdds = -8.0, -16.0, -12.0, -28.0
 	// leastLoss is assumed however little has been seen.
 	leastLoss = 0.04
 )
@@ -64,7 +64,7 @@ func VerdictTries(loss float64) uint8 {
 }
 
 // DoubtTries is how many unanswered tries make a suspect.
-func (c *Conditions) DoubtTries() uint8 { return VerdictTries(c.Loss) / 3 }
+func (c *Conditions) DoubtTries() uint8 { return triesFor(doubtOdds, c.Loss) }
 
 // wait is how long an echo is waited for.
 func (w *Watch) wait(c *Conditions) base.Time {
@@ -99,11 +99,11 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 	if !w.Doubted() {
 		switch wait = max(wait, c.Typical*5/4); {
 		case tries >= c.DoubtTries():
-			return max(wait, c.Usual)
-		case tries == 1:
+			return max(wait, min(c.Usual, wait+closingGap))
+		case tries == 1 && !w.Reported:
 			return wait - wait/8
 		}
-		return max(base.DefaultRound, wait/3) // any try's echo will do
+		return max(base.DefaultRound, wait/6) // any try's echo will do
 	}
 	q, left := w.gathered(), w.ClosesAt()-c.Now
 	q.owed = min(max(q.owed, 1), heardTries) - 1
@@ -144,7 +144,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	if q.calls == 0 {
 		firstCallAt = c.Now
 	}
-	return max(last+w.lastWait(c), firstCallAt+callTakes+2*w.wait(c))
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*w.wait(c)))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
