@@ -158,7 +158,7 @@ func (d *Detector) OnSought(from *session.Sender, m *wire.Sought) {
 // OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.
 // Its tries may be arriving and the echoes not, so it is probed in turn.
 func (d *Detector) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
-	if m.Suspected && (m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid()) {
+	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() {
 		d.accusedAt = d.self.Now // others may not get through at all
 	}
 	d.Probe(n)

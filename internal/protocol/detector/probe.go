@@ -67,7 +67,7 @@ func UrgentAt(n *overlay.Neighbor) base.Time {
 // Try makes the Sync that is under way one more try of a neighbor.
 func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
 	c := d.conditions()
-	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Accused() || n.Reported
+	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Doubted() || n.Reported
 	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
 	if n.Challenge.Tries == c.DoubtTries() {
 		d.self.RepairSoon() // to prove the link

@@ -100,10 +100,12 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 		switch wait = max(wait, c.Typical*5/4); {
 		case tries >= c.DoubtTries():
 			return max(wait, min(c.Usual, wait+closingGap))
-		case tries == 1 && !w.Reported:
+		case w.Reported:
+			return max(base.DefaultRound, wait/5) // any try's echo will do
+		case tries == 1:
 			return wait - wait/8
 		}
-		return max(base.DefaultRound, wait/6) // any try's echo will do
+		return max(base.DefaultRound, wait/3)
 	}
 	q, left := w.gathered(), w.ClosesAt()-c.Now
 	q.owed = min(max(q.owed, 1), heardTries) - 1

@@ -15,7 +15,7 @@ const (
 	// fromBytes is the room that every datagram leaves at its start for a wire.From.
 	fromBytes = 21
 	// wrappingBytes is what a Relay adds on IPv4, or a From on any. IPv6 paths have room for their longer addresses.
-	wrappingBytes = 21
+	wrappingBytes = 32
 	// MaxMessageBytes is the room for messages in a datagram.
 	MaxMessageBytes = wire.PackedBytes - wire.SealBytes - wrappingBytes
 	// protestEvery limits the replies to datagrams that cannot be opened.
