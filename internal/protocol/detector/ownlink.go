@@ -36,7 +36,7 @@ func (d *Detector) noteEcho(sentAt base.Time, retried bool) {
 	if d.toldDelay = min(d.toldDelay, delay); delay > max(d.toldDelay*3/2, slowLink) {
 		d.toldDelay = delay
 		for _, n := range d.table.Neighbors {
-			d.Probe(n)
+			n.ProbeAt = min(n.ProbeAt, d.self.Now)
 		}
 	}
 }
@@ -111,6 +111,7 @@ func (d *Detector) NoteFlood() {
 	}
 	// Their probes may not be getting through, so they are told why, with a small part of the uplink.
 	every := min(max(time.Second/2, d.pacer.AirTime(4*pacer.SmallPacket*len(d.table.Neighbors))), base.MinSilence)
+	every = max(every, 2*base.Time(d.Slack())*wire.SlackUnit)
 	d.excuseAt = d.self.Now + every
 	for _, n := range d.table.Neighbors {
 		n.TellAt = min(n.TellAt, d.self.Now+base.Time(d.self.Random.Int64N(int64(every))))

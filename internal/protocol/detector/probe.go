@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"cmp"
+	"math"
 	"net/netip"
 	"time"
 
@@ -14,12 +15,20 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Probe challenges a neighbor now, unless that is under way.
+// Probe challenges a neighbor now, unless that is under way. One that is slow to answer and has just been heard is spared a while.
 func (d *Detector) Probe(n *overlay.Neighbor) {
 	if !n.Challenge.Open() {
-		n.ProbeAt = min(n.ProbeAt, d.self.Now)
+		n.ProbeAt = min(n.ProbeAt, max(d.self.Now, min(n.HeardAt, d.self.Now)+rest(n)))
 		d.self.RepairSoon()
 	}
+}
+
+// rest is the least time between probes of a neighbor. If all its neighbors kept to its slack, it could do nothing but echo.
+func rest(n *overlay.Neighbor) base.Time {
+	if n.Slack < slowLink || n.Slack > math.MaxUint8*wire.SlackUnit {
+		return 0
+	}
+	return 2 * n.Slack
 }
 
 // Shun keeps queries from a neighbor that may be gone, until it has answered a probe.
@@ -39,7 +48,7 @@ func (d *Detector) SampleLink() {
 func (d *Detector) NextProbe(n *overlay.Neighbor) base.Time {
 	if !n.InOrder() {
 		n.Unrest = min(n.Unrest+1, 5)
-		return d.self.Now + min(d.pacer.Timeout(n.EchoTakes())<<n.Unrest, max(base.AdjacentEvery, n.Slack))
+		return d.self.Now + min(d.pacer.Timeout(n.EchoTakes())<<n.Unrest, max(base.AdjacentEvery, rest(n)))
 	}
 	n.Unrest = 0
 	if n == d.table.Adjacent(base.SideOf(d.self.ID, n.ID)) {
