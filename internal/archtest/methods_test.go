@@ -14,7 +14,7 @@ import (
 const maxMethods = 50
 
 // allowances hold the types that are still over the limit to what they have.
-var allowances = map[string]int{"detector.Detector": 65}
+var allowances = map[string]int{}
 
 func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
 	paths, err := filepath.Glob(root + "/internal/protocol/*/*.go")

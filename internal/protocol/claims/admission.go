@@ -81,7 +81,7 @@ func (c *Claims) published() bool {
 	for _, side := range base.BothSides {
 		if n := c.table.Adjacent(side); n != nil && n.HeardAt < at {
 			heard = false
-			c.detector.Probe(n)
+			c.detector.ProbeNow(n)
 		}
 	}
 	return heard

@@ -86,6 +86,6 @@ func (c *Claims) mend(side base.Side) {
 		c.set(side, wire.Bound{Kind: wire.BoundEnd})
 	case !g.announced:
 		g.announced = true
-		c.detector.Probe(n)
+		c.detector.ProbeNow(n)
 	}
 }

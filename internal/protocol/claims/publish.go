@@ -30,7 +30,7 @@ func (c *Claims) tellUntold() {
 	}
 	for _, id := range c.untold {
 		if n := c.table.Neighbors.Find(id); n != nil {
-			c.detector.Probe(n) // a probe is repeated until it is echoed
+			c.detector.ProbeNow(n) // a probe is repeated until it is echoed
 		}
 	}
 	c.untold, c.tellAt = nil, base.Never

@@ -84,7 +84,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Put(&m)
 	c.detector.Put(c.detector.Alarm())
 	if tries := k.challenge.Tries; k.challenged() && tries > base.BriefTries && tries%2 == 0 {
-		c.port.Via(c.detector.RelayFor(k.Pointer, c.unlikely(k))) // the direct way may be blocked
+		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, c.unlikely(k))) // the direct way may be blocked
 	}
 	if k.owed || k.challenge.Tries == 1 {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {

@@ -108,7 +108,7 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	ks.port.Begin()
 	ks.port.Put(&m)
 	if k.lostAt != 0 && ks.self.Now-k.lostAt < base.SweepEvery && k.state != spared && ks.self.Random.IntN(3) == 0 {
-		ks.port.Via(ks.detector.RelayFor(k.Pointer, false)) // the direct way may be blocked
+		ks.port.Via(ks.detector.Helpers.RelayFor(k.Pointer, false)) // the direct way may be blocked
 	}
 	ks.pacer.Send(k.Address, share)
 }

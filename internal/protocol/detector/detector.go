@@ -11,22 +11,26 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Detector is what failure detection knows beyond the single neighbor.
-type Detector struct {
+// parts are what the types of this package work with.
+type parts struct {
 	self  *base.Self
 	port  *session.Port
 	pacer *pacer.Pacer
 	table *overlay.Table
+}
+
+// Detector is what failure detection knows beyond the single neighbor.
+type Detector struct {
+	parts
+	Helpers Helpers
 
 	link peer.OwnLink
 	// dark: several neighbors fell silent, and nobody has answered since.
 	dark bool
 	// toldDelay is the delay of that link which all neighbors were last probed with.
 	toldDelay base.Time
-	// When a neighbor was last probed to prove the link, others were last called, and this gateway last answered a suspicion.
-	controlledAt, calledAt, refutedAt base.Time
-	// accusedAt is when it last learned that it is suspected.
-	accusedAt base.Time
+	// controlledAt is when a neighbor was last probed to prove it.
+	controlledAt base.Time
 
 	// alarmAt is when all neighbors are next to be probed; lastAlarm, when they last were.
 	alarmAt, lastAlarm base.Time
@@ -46,9 +50,10 @@ type Detector struct {
 
 // New returns a detector that suspects nobody.
 func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.Table) Detector {
+	shared := parts{self, port, link, table}
 	return Detector{
-		self: self, port: port, pacer: link, table: table, link: peer.NewOwnLink(self.Now),
-		controlledAt: base.LongAgo, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo,
+		parts: shared, link: peer.NewOwnLink(self.Now), controlledAt: base.LongAgo,
+		Helpers: Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo},
 		alarmAt: base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
 	}
 }

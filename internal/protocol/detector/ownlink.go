@@ -36,14 +36,14 @@ func (d *Detector) noteEcho(sentAt base.Time, retried bool) {
 	if d.toldDelay = min(d.toldDelay, delay); delay > max(d.toldDelay*3/2, slowLink) {
 		d.toldDelay = delay
 		for _, n := range d.table.Neighbors {
-			n.ProbeAt = min(n.ProbeAt, d.self.Now)
+			d.ProbeNow(n)
 		}
 	}
 }
 
 // controlGap is the time between the probes that prove this gateway's own link.
-func (d *Detector) controlGap() base.Time {
-	return max(leastControlGap, d.pacer.AirTime(8*pacer.SmallPacket), 8*d.self.Round/base.Time(d.self.Budget))
+func (p parts) controlGap() base.Time {
+	return max(leastControlGap, p.pacer.AirTime(8*pacer.SmallPacket), 8*p.self.Round/base.Time(p.self.Budget))
 }
 
 // proveLink keeps probing neighbors that should answer. A suspect's silence counts only while they do.
@@ -64,14 +64,14 @@ func (d *Detector) proveLink(since base.Time) {
 }
 
 // anyNeighbor returns a neighbor at random that passes the first of the tests that any passes, or nil.
-func (d *Detector) anyNeighbor(tests ...func(*overlay.Neighbor) bool) (drawn *overlay.Neighbor) {
+func (p parts) anyNeighbor(tests ...func(*overlay.Neighbor) bool) (drawn *overlay.Neighbor) {
 	for _, passes := range tests {
 		passed := 0
-		for _, n := range d.table.Neighbors {
+		for _, n := range p.table.Neighbors {
 			if !passes(n) {
 				continue
 			}
-			if passed++; d.self.Random.IntN(passed) == 0 {
+			if passed++; p.self.Random.IntN(passed) == 0 {
 				drawn = n
 			}
 		}

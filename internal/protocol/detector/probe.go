@@ -23,6 +23,14 @@ func (d *Detector) Probe(n *overlay.Neighbor) {
 	}
 }
 
+// ProbeNow is Probe for what cannot wait, however slow the neighbor.
+func (p parts) ProbeNow(n *overlay.Neighbor) {
+	if !n.Challenge.Open() {
+		n.ProbeAt = min(n.ProbeAt, p.self.Now)
+		p.self.RepairSoon()
+	}
+}
+
 // rest is the least time between probes of a neighbor. If all its neighbors kept to its slack, it could do nothing but echo.
 func rest(n *overlay.Neighbor) base.Time {
 	if n.Slack < slowLink || n.Slack > math.MaxUint8*wire.SlackUnit {
@@ -172,7 +180,7 @@ func (d *Detector) Confirm(n *overlay.Neighbor, m *wire.Sync, relayed bool) {
 	}
 	n.Confirmed = true
 	d.acquit(n)
-	d.refute(n)
+	d.Helpers.refute(n, d.statedDelay())
 	n.ProbeAt = d.NextProbe(n)
 }
 

@@ -11,6 +11,6 @@ func (d *Detector) Scramble(s base.Scrambler) {
 	d.catchUpUntil, d.excuseAt, d.doubtingUntil = s.Time(), s.Time(), s.Time()
 	d.link.Scramble(s)
 	d.dark, d.toldDelay = s.Flag(), s.Time()
-	d.controlledAt, d.calledAt, d.refutedAt, d.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
+	d.controlledAt, d.Helpers.calledAt, d.Helpers.refutedAt, d.Helpers.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()
 }

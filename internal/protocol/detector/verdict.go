@@ -117,6 +117,39 @@ func (d *Detector) doubt(n *overlay.Neighbor, c *peer.Conditions) {
 	}
 }
 
+// gatherEvidence sees to what the suspects' verdicts need.
+func (d *Detector) gatherEvidence(c *peer.Conditions) {
+	var uncalled []*overlay.Neighbor
+	controlAt, since := base.Never, base.LongAgo
+	for _, n := range d.table.Neighbors {
+		if !n.Doubted() || !n.Challenge.Open() {
+			continue
+		}
+		d.doubtingUntil, since = max(d.doubtingUntil, d.self.Now+base.MinSilence), max(since, n.Challenge.FirstAt)
+		lately := d.self.Now - base.MinSilence - n.EchoTakes()
+		if n.Challenge.FirstAt < lately && !d.link.WorkedAfter(lately) && d.port.StatesAddress(n.Address) {
+			d.port.ForgetAddress() // the echoes may be going elsewhere
+		}
+		if !d.link.WorkedAfter(max(n.Challenge.FirstAt, lately)) || c.Flooded {
+			controlAt = d.self.Now
+		}
+		controlAt = min(controlAt, n.ClosesAt()-2*d.controlGap())
+		if at := d.Helpers.callAt(n, c); at <= d.self.Now {
+			uncalled = append(uncalled, n)
+		} else {
+			d.self.RepairBy(at)
+		}
+	}
+	if controlAt <= d.self.Now {
+		d.proveLink(since - alarmEvery)
+	} else {
+		d.self.RepairBy(controlAt)
+	}
+	if len(uncalled) > 0 {
+		d.Helpers.call(uncalled, c)
+	}
+}
+
 // HeardFrom notes any fresh datagram from a suspect.
 func (d *Detector) HeardFrom(from *session.Sender) {
 	if !d.Doubting() {

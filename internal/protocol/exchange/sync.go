@@ -153,7 +153,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 		n.Boot, n.Counter = from.Boot, from.Counter
 		e.readLink(n, from, m)
 		if e.onNeighborSync(n, m, echoed); m.Suspected {
-			e.detector.OnAccused(n, from, m)
+			e.detector.Helpers.OnAccused(n, from, m)
 		}
 		return n
 	}

@@ -115,9 +115,9 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 		}
 		g.detector.OnSuspect(m)
 	case *wire.Seek:
-		g.detector.OnSeek(from, m)
+		g.detector.Helpers.OnSeek(from, m)
 	case *wire.Sought:
-		g.detector.OnSought(from, m)
+		g.detector.Helpers.OnSought(from, m)
 	case *wire.Relay:
 		g.onRelay(from, m)
 	case *wire.Direct:
