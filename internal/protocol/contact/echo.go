@@ -13,7 +13,7 @@ import (
 // OnEcho finds the challenge that a Sync answers, and reports whether it proves the sender's address.
 func (c *Contacts) OnEcho(from *session.Sender, m *wire.Sync) bool {
 	if n := c.table.Neighbors.At(from.Pointer); n != nil && n.Challenge.Matches(m.Echo) {
-		c.detector.Confirm(n, m, from.Via.IsValid())
+		c.detector.Confirm(n, from, m)
 		if i := slices.IndexFunc(c.candidates.active, func(k *candidate) bool { return k.ID == n.ID && k.state == rival }); i >= 0 {
 			c.Twin.introduce(n, c.candidates.active[i])
 		}

@@ -20,6 +20,17 @@ type Helpers struct {
 	parts
 	// When others were last called, this gateway last learned that it is suspected, and it last answered that.
 	calledAt, accusedAt, refutedAt base.Time
+	// relay brought the last echo that came through one, at relayAt.
+	relay   netip.AddrPort
+	relayAt base.Time
+}
+
+// provedRelay returns a relay that has just worked both ways. It is not valid if there is none.
+func (h *Helpers) provedRelay() netip.AddrPort {
+	if (h.self.Now - h.relayAt).Abs() > base.MinSilence {
+		return netip.AddrPort{}
+	}
+	return h.relay
 }
 
 // callAt is when others are next to be asked about a suspect. Calls about all suspects go together.
@@ -63,7 +74,7 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	other := h.anyNeighbor(func(n *overlay.Neighbor) bool { return n != far && h.helpful(n) }, func(n *overlay.Neighbor) bool { return n != far && idle(n) })
 	for _, helper := range [...]*overlay.Neighbor{far, other} {
 		if helper != nil {
-			h.seek(helper.Address, sought, false)
+			h.seek(pacer.Chores, helper.Address, sought, false)
 		}
 	}
 }
@@ -96,11 +107,11 @@ func (h *Helpers) tellWitnesses(n *overlay.Neighbor, c *peer.Conditions) {
 	}
 }
 
-func (h *Helpers) seek(helper netip.AddrPort, pointers []wire.Pointer, answering bool) {
+func (h *Helpers) seek(lane pacer.Lane, helper netip.AddrPort, pointers []wire.Pointer, answering bool) {
 	for len(pointers) > 0 {
 		part := wire.Fitting(pointers, session.MaxMessageBytes-h.port.SizeOf(&wire.Seek{}))
 		pointers = pointers[len(part):]
-		h.pacer.Post(pacer.Chores, helper, &wire.Seek{Answering: answering, Pointers: part})
+		h.pacer.Post(lane, helper, &wire.Seek{Answering: answering, Pointers: part})
 	}
 }
 
@@ -122,15 +133,15 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		}
 		n.FoundBy(from.Address)
 	}
-	if !m.Answering {
-		h.seek(from.Address, []wire.Pointer{m.By}, true)
+	if !m.Answering && h.pacer.Waiting(pacer.Chores) < base.MinBudget {
+		h.seek(pacer.Chores, from.Address, []wire.Pointer{m.By}, true)
 	}
 }
 
 // OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.
 // Its tries may be arriving and the echoes not, so it is probed in turn.
 func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
-	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() {
+	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() || n.Doubted() {
 		h.accusedAt = h.self.Now // others may not get through at all
 	}
 	h.ProbeNow(n)
@@ -150,7 +161,7 @@ func (h *Helpers) refute(helper *overlay.Neighbor, ownDelay base.Time) {
 			told = append(told, n.Pointer)
 		}
 	}
-	h.seek(helper.Address, told, true)
+	h.seek(pacer.Notices, helper.Address, told, true) // repair's share may be full of echoes that do not arrive
 }
 
 // RelayFor returns a neighbor through which to try a stranger that does not answer, or an address that is not valid.

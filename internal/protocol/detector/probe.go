@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -105,15 +106,8 @@ func (d *Detector) Steer(n *overlay.Neighbor, m *wire.Sync) {
 // wayTo varies the first hop, since the direct way or a relay may be what has failed.
 // An address that is not valid stands for the usual path.
 func (d *Detector) wayTo(n *overlay.Neighbor, turn int) netip.AddrPort {
-	switch helper := n.Helper(); {
-	case turn%3 == 0:
-		return n.Address
-	case helper.IsValid():
-		return helper
-	case turn%3 == 1:
-		return d.port.AnyRelay()
-	}
-	return netip.AddrPort{}
+	relay := d.Helpers.provedRelay()
+	return [...]netip.AddrPort{n.Address, cmp.Or(relay, n.Helper()), cmp.Or(n.Helper(), relay)}[turn%3]
 }
 
 // leastGap is the time between tries that the link allows. On a slow one, the tries of all
@@ -164,7 +158,11 @@ func (d *Detector) slowerThanUs(m *wire.Sync) bool {
 }
 
 // Confirm notes that a neighbor has echoed.
-func (d *Detector) Confirm(n *overlay.Neighbor, m *wire.Sync, relayed bool) {
+func (d *Detector) Confirm(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
+	relayed := from.Via.IsValid()
+	if relayed {
+		d.Helpers.relay, d.Helpers.relayAt = from.Via, d.self.Now
+	}
 	// Tries that met a block, or another's trouble, are not this link's loss.
 	if !relayed && !n.Reported && !d.slowerThanUs(m) {
 		d.pacer.ObserveLoss(m.Echo & base.TryMask)

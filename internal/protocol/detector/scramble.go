@@ -10,6 +10,7 @@ func (d *Detector) Scramble(s base.Scrambler) {
 	d.alarmAt, d.lastAlarm, d.alarmingUntil, d.reach = s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
 	d.catchUpUntil, d.excuseAt, d.doubtingUntil = s.Time(), s.Time(), s.Time()
 	d.link.Scramble(s)
+	d.Helpers.relay, d.Helpers.relayAt = s.Pointer().Address, s.Time()
 	d.dark, d.toldDelay = s.Flag(), s.Time()
 	d.controlledAt, d.Helpers.calledAt, d.Helpers.refutedAt, d.Helpers.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()

@@ -130,7 +130,7 @@ func (d *Detector) gatherEvidence(c *peer.Conditions) {
 		if n.Challenge.FirstAt < lately && !d.link.WorkedAfter(lately) && d.port.StatesAddress(n.Address) {
 			d.port.ForgetAddress() // the echoes may be going elsewhere
 		}
-		if !d.link.WorkedAfter(max(n.Challenge.FirstAt, lately)) || c.Flooded {
+		if !d.link.WorkedAfter(max(n.Challenge.FirstAt, lately)) || c.Flooded || d.Helpers.accusedAt > d.Helpers.refutedAt {
 			controlAt = d.self.Now
 		}
 		controlAt = min(controlAt, n.ClosesAt()-2*d.controlGap())

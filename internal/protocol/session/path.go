@@ -87,17 +87,6 @@ func (p *Port) nextHop(to netip.AddrPort) netip.AddrPort {
 	return to
 }
 
-// AnyRelay returns the relay that last brought something. It is not valid if none is in use.
-func (p *Port) AnyRelay() (via netip.AddrPort) {
-	latest := p.self.Now
-	for _, w := range p.paths {
-		if w.via.IsValid() && w.until > latest {
-			via, latest = w.via, w.until
-		}
-	}
-	return via
-}
-
 // Via sends the datagram under way through this gateway, or through that one's relay. If that is its receiver, it goes directly.
 func (p *Port) Via(address netip.AddrPort) { p.via = address }
 
