@@ -62,29 +62,42 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	h.calledAt = h.self.Now
 	h.self.RepairBy(h.self.Now + callEvery)
 	var sought []wire.Pointer
+	takes := h.helperTakes()
 	for _, n := range suspects {
 		if calls, _ := n.Calls(); calls == 0 {
 			h.tellWitnesses(n, c)
 		}
-		n.Called(h.self.Now)
+		n.Called(c, takes)
 		sought = append(sought, n.Pointer)
 	}
-	// One helper lies far off in id, since blocks tend to follow districts.
-	far := h.anyNeighbor(func(n *overlay.Neighbor) bool { return h.helpful(n) && h.outermost(n) }, h.helpful, idle)
-	other := h.anyNeighbor(func(n *overlay.Neighbor) bool { return n != far && h.helpful(n) }, func(n *overlay.Neighbor) bool { return n != far && idle(n) })
-	for _, helper := range [...]*overlay.Neighbor{far, other} {
-		if helper != nil {
+	// The first helper lies far off in id, since blocks tend to follow districts. None is slower than is waited for.
+	var asked []*overlay.Neighbor
+	fresh := func(n *overlay.Neighbor) bool { return idle(n) && !slices.Contains(asked, n) }
+	helpful := func(n *overlay.Neighbor) bool {
+		return fresh(n) && h.self.Now-n.HeardAt < 2*alarmEvery && n.EchoTakes() <= max(takes, c.Usual)
+	}
+	far := func(n *overlay.Neighbor) bool { return len(asked) == 0 && helpful(n) && h.outermost(n) }
+	for range helpersAtOnce {
+		if helper := h.anyNeighbor(far, helpful, fresh); helper != nil {
+			asked = append(asked, helper)
 			h.seek(pacer.Chores, helper.Address, sought, false)
 		}
 	}
 }
 
-func idle(n *overlay.Neighbor) bool { return n.Confirmed && !n.Doubted() && n.Challenge.Tries <= 1 }
-
-// helpful neighbors have answered lately, and soon.
-func (h *Helpers) helpful(n *overlay.Neighbor) bool {
-	return idle(n) && h.self.Now-n.HeardAt < 2*alarmEvery && n.EchoTakes() <= h.pacer.Timeout(0)
+// helperTakes is a round trip that under a third of the neighbors exceed, so that any third of the fleet has some within it.
+func (h *Helpers) helperTakes() base.Time {
+	takes := append(make([]base.Time, 0, 128), 0)
+	for _, n := range h.table.Neighbors {
+		if !n.Doubted() {
+			takes = append(takes, n.EchoTakes())
+		}
+	}
+	slices.Sort(takes)
+	return takes[len(takes)*3/4]
 }
+
+func idle(n *overlay.Neighbor) bool { return n.Confirmed && !n.Doubted() && n.Challenge.Tries <= 1 }
 
 func (h *Helpers) outermost(n *overlay.Neighbor) bool {
 	i, _ := h.table.Neighbors.Search(n.ID)

@@ -4,7 +4,6 @@ import (
 	"math"
 
 	"cmp"
-	"math"
 	"net/netip"
 	"time"
 

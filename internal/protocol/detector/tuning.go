@@ -16,7 +16,8 @@ const (
 
 	// leastControlGap is the time between the probes that prove a fast link of one's own.
 	leastControlGap = 120 * time.Millisecond
-	// Two helpers are called about a suspect at a time, at most every callEvery: loneCalls times, or
+	helpersAtOnce   = 2
+	// Helpers are called about a suspect at most every callEvery: loneCalls times, or
 	// stormCalls times among other suspects, and half as often if another witness is calling too.
 	callEvery             = 300 * time.Millisecond
 	loneCalls, stormCalls = 4, 2

@@ -146,7 +146,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	if q.calls == 0 {
 		firstCallAt = c.Now
 	}
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*w.wait(c)))
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*w.wait(c), min(q.helperTakes, promisedRoundTrip)*9/4))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.

@@ -46,6 +46,8 @@ type evidence struct {
 	// calls counts the times that other gateways were asked to try it, from firstCallAt to calledAt.
 	calls                 uint8
 	firstCallAt, calledAt base.Time
+	// helperTakes is the round trip to the slowest of them that is waited for.
+	helperTakes base.Time
 	// helper is a gateway that has lately heard it, if there is one.
 	helper netip.AddrPort
 }
@@ -124,13 +126,15 @@ func (w *Watch) Calls() (count uint8, lastAt base.Time) {
 // Accused reports whether others have been asked to try it.
 func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 0 }
 
-// Called notes that other gateways have been asked to try this suspect.
-func (w *Watch) Called(now base.Time) {
+// Called notes that other gateways have been asked to try this suspect, some of them with this round trip.
+func (w *Watch) Called(c *Conditions, helperTakes base.Time) {
 	q := w.gathered()
 	if q.calls == 0 {
-		q.firstCallAt = now
+		// Tries that were sent before this link was seen to work may have met its own fade.
+		w.excusedUntil = max(w.excusedUntil, min(c.Link.since, c.Now)-2*closingGap)
+		q.firstCallAt, q.helperTakes, q.closed, q.covered = c.Now, helperTakes, 0, false
 	}
-	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, now
+	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, c.Now
 }
 
 // Audit pulls every time back into its range, given the period of routine probes.
@@ -162,7 +166,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		excusedUntil: s.Time(),
 		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
-			calls: uint8(s.Either(0)), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
+			calls: uint8(s.Either(0)), helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},
 	}
 }

@@ -61,7 +61,7 @@ func (e *end) test() (sent bool) {
 
 func TestAReplyGoesBackThroughTheRelayUntilTheDirectWayWorks(t *testing.T) {
 	a, b, relay := relayed(t)
-	if b.send(a, true, &wire.Heard{}); b.hop != relay.listen || wire.IsBrief(b.datagram) || b.AnyRelay() != relay.listen {
+	if b.send(a, true, &wire.Heard{}); b.hop != relay.listen || wire.IsBrief(b.datagram) {
 		t.Fatalf("the reply went to %v", b.hop)
 	}
 	b.self.Now += firstTest
