@@ -17,7 +17,7 @@ const (
 	closingGap = 150 * time.Millisecond
 	// longestGap is the most time between two tries, unless a round trip or the link calls for more.
 	longestGap = 400 * time.Millisecond
-	// callTakes is how long other gateways get to try a suspect, or the round trips to them and to it.
+	// callTakes is how long other gateways get to try a suspect, or else the round trips to them and on from there.
 	callTakes = 950 * time.Millisecond
 	// fewestTries are needed for a verdict on a link with little loss.
 	fewestTries = 9
@@ -146,7 +146,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	if q.calls == 0 {
 		firstCallAt = c.Now
 	}
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*w.wait(c), min(q.helperTakes, promisedRoundTrip)*9/4))
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, w.wait(c)+2*min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
