@@ -13,9 +13,6 @@ import (
 // maxMethods is about as many as a reader can keep in mind.
 const maxMethods = 50
 
-// allowances hold the types that are still over the limit to what they have.
-var allowances = map[string]int{}
-
 func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
 	paths, err := filepath.Glob(root + "/internal/protocol/*/*.go")
 	if err != nil || len(paths) == 0 {
@@ -37,13 +34,8 @@ func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
 		}
 	}
 	for name, count := range methods {
-		if limit := max(maxMethods, allowances[name]); count > limit {
-			t.Errorf("%s has %d methods, and the limit is %d: give a part of its job to another type", name, count, limit)
-		}
-	}
-	for name := range allowances {
-		if methods[name] <= maxMethods {
-			t.Errorf("%s is within the limit now: delete its allowance", name)
+		if count > maxMethods {
+			t.Errorf("%s has %d methods, and the limit is %d: give a part of its job to another type", name, count, maxMethods)
 		}
 	}
 }

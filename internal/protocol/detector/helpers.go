@@ -45,8 +45,8 @@ func (h *Helpers) callAt(n *overlay.Neighbor, c *peer.Conditions) base.Time {
 	}
 	at := min(h.calledAt, h.self.Now) + max(callEvery, 2*h.controlGap())
 	switch {
-	case !c.Link.WorkedAfter(n.Challenge.FirstAt):
-		return base.Never // its echo may be as late as everyone's
+	case calls == 0 && n.CallableAt(c) > h.self.Now:
+		return n.CallableAt(c)
 	case n.ClosesAt() > h.self.Now+base.MinSilence:
 		return n.ClosesAt() - base.MinSilence // it has said that its link is full
 	case calls >= wanted:
@@ -158,7 +158,9 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 		h.accusedAt = h.self.Now // others may not get through at all
 	}
 	h.ProbeNow(n)
-	h.port.Retest(n.Address)
+	if !from.Via.IsValid() {
+		h.port.DropPath(n.Address) // the echoes may be going to a relay that is gone
+	}
 }
 
 // refute has a neighbor that has just echoed tell all the others that this gateway lives, if that is in doubt.

@@ -177,7 +177,9 @@ func (d *Detector) Confirm(n *overlay.Neighbor, from *session.Sender, m *wire.Sy
 	}
 	n.Confirmed = true
 	d.acquit(n)
-	d.Helpers.refute(n, d.statedDelay())
+	if !m.Flooded {
+		d.Helpers.refute(n, d.statedDelay())
+	}
 	n.ProbeAt = d.NextProbe(n)
 }
 

@@ -90,6 +90,17 @@ func (w *Watch) triesLeft(c *Conditions) int {
 	return left
 }
 
+// CallableAt is when others may first be asked about a suspect: once it has missed a try while this gateway's link worked.
+func (w *Watch) CallableAt(c *Conditions) base.Time {
+	switch wait := w.wait(c); {
+	case !c.Link.WorkedAfter(w.Challenge.FirstAt):
+		return base.Never
+	case c.Link.since > w.Challenge.FirstAt+2*wait+longestGap:
+		return c.Link.since + longestGap + wait
+	}
+	return base.LongAgo
+}
+
 // ClosesAt is the earliest time for the closing tries.
 func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
 

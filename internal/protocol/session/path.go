@@ -194,6 +194,13 @@ func (p *Port) Retest(address netip.AddrPort) {
 	}
 }
 
+// DropPath sends to an address directly again, until something comes from there through a relay.
+func (p *Port) DropPath(address netip.AddrPort) {
+	if w := p.pathTo(address); w != nil && w.via.IsValid() {
+		w.until = p.self.Now
+	}
+}
+
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.
 func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {
 	for _, w := range p.paths {

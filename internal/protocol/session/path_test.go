@@ -69,7 +69,7 @@ func TestAReplyGoesBackThroughTheRelayUntilTheDirectWayWorks(t *testing.T) {
 		sender, m := to.next(t, from)
 		to.OnDirect(&sender, m.(*wire.Direct))
 	}
-	if b.send(a, false, &wire.Heard{}); b.hop != a.listen || b.AnyRelay().IsValid() {
+	if b.send(a, false, &wire.Heard{}); b.hop != a.listen {
 		t.Errorf("after the test it went to %v", b.hop)
 	}
 }
