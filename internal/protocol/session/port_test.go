@@ -195,7 +195,7 @@ func TestJunkIsScrambledEverywhereAndAuditedAway(t *testing.T) {
 	})
 	a.Audit()
 	a.self.Now += pathLife
-	if a.Address() != advertised || a.mayProtestAt > a.self.Now || a.AnyRelay().IsValid() {
+	if a.Address() != advertised || a.mayProtestAt > a.self.Now || slices.ContainsFunc(a.paths, func(w path) bool { return w.until > a.self.Now }) {
 		t.Errorf("%+v", a.Port)
 	}
 }
