@@ -22,8 +22,8 @@ const (
 	maxTries = 4
 	// approaches is how many clues on each side of a hole are followed at a time, until one lies inside it.
 	approaches = 2
-	// Each gateway found silent earns a canvass so many more questions. So a range that
-	// is only crowded costs few queries, and a dead one is covered in two waves.
+	// Each gateway found silent earns a canvass so many more questions, and each found living costs it half as many.
+	// So a dead range is covered in two waves, and one that can answer for itself is soon left to do so.
 	creditPerSilent = 8
 )
 
@@ -36,6 +36,8 @@ type clue struct {
 	tries uint8
 	// unknown: no witness was found at the last try.
 	unknown bool
+	// inside: it lay in a hole when it was first asked about.
+	inside bool
 	// dueAt is when to ask, or ask again.
 	dueAt base.Time
 }
@@ -51,6 +53,8 @@ type Canvass struct {
 	clues []clue
 	// credit is how many more clues may be taken up, apart from those that the silent have earned.
 	credit int
+	// Awaited, if set, reports the holes that are expected to close unasked.
+	Awaited func(skipplus.Range) bool
 	// Leftward has the clues inside a hole taken from its right end.
 	Leftward bool
 }
@@ -103,10 +107,14 @@ func (cv *Canvass) Learn(m *wire.Report) {
 	switch c := &cv.clues[i]; m.Fate {
 	case wire.Suspected:
 		// The verdict comes by itself, unless it is lost.
-		c.tries, c.dueAt = min(c.tries, 1), cv.self.Now+base.Time(m.Verdict)*wire.PaceUnit+Hedge(cv.pacer)/2
+		c.tries, c.dueAt = min(c.tries, 1), cv.self.Now+base.Time(m.Due)*wire.PaceUnit+Hedge(cv.pacer)/2
 	case wire.Unknown:
 		c.unknown = c.tries > 0
-	case wire.Alive, wire.Dead, wire.Departed:
+	case wire.Alive:
+		if c.inside && len(m.Near) > 0 {
+			cv.credit, c.inside = cv.credit-creditPerSilent/2, false
+		}
+	case wire.Dead, wire.Departed:
 	}
 }
 
@@ -137,6 +145,9 @@ func (cv *Canvass) Step(p *proof.Proof, want skipplus.Range) base.Time {
 	s := step{Canvass: cv, proof: p, room: cv.pacer.Room() - cv.pacer.Waiting(pacer.Queries), next: base.Never}
 	s.earned = creditPerSilent * (p.Len() - p.Living(skipplus.Range{To: skipplus.MaxID}))
 	for hole := range p.Holes(want) {
+		if cv.Awaited != nil && cv.Awaited(hole) {
+			continue
+		}
 		wanted := approaches
 		if s.askInside(hole) {
 			wanted = 1
@@ -197,7 +208,7 @@ func (s *step) ask(c *clue, hole skipplus.Range) bool {
 		return true
 	default:
 		if c.tries == 0 {
-			s.credit--
+			s.credit, c.inside = s.credit-1, hole.Contains(c.id)
 		}
 		q := s.model
 		q.Subject, q.Range, q.Copy, q.Detour = c.id, hole, c.tries, c.tries > 1

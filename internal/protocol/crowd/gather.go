@@ -34,7 +34,7 @@ type waiter struct {
 	until  base.Time
 	// pollAt is when it next needs a poll: at once, or when the last one for its range is overdue.
 	pollAt base.Time
-	// told: its origin has heard that a verdict is pending.
+	// told: its origin has heard that the answer will take a while.
 	told bool
 }
 
@@ -102,6 +102,7 @@ func (c *Crowds) poll(s *shield) base.Time {
 	if s.polledAt = min(s.polledAt, now); s.polledAt+every > now {
 		return s.polledAt + every
 	}
+	c.askForPatience(s)
 	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= now })
 	if first < 0 {
 		return now + max(every, c.Self.Round)/2
@@ -129,6 +130,20 @@ func (c *Crowds) poll(s *shield) base.Time {
 	s.polledAt, s.unreported, s.polls = now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
 	c.sendPoll(s, &q)
 	return now + every
+}
+
+// askForPatience tells the origins of a range that is slow to close that they are gathered, so that they do not set about it themselves.
+func (c *Crowds) askForPatience(s *shield) {
+	if _, living := c.known.Find(s.Subject); s.Gap || !living && s.Subject != c.Self.ID {
+		return
+	}
+	for i := range s.waiters {
+		w := &s.waiters[i]
+		if left := w.until - c.Self.Now; !w.told && !w.query.Lookup && w.query.Weight <= 1 && !w.query.Direct && c.waitFor(s)-left > 3*canvass.Hedge(c.Pacer)/2 {
+			w.told = true
+			c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: w.query.Range.From}}, Due: wire.InPaceUnits(base.MinSilence)}, askerOf(&w.query))
+		}
+	}
 }
 
 // pollGap is the least time between two polls.

@@ -15,7 +15,7 @@ const (
 	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
 	pollLoad, coolLoad = 2.2, 1.2
 	// Above rangeLoad the ranges that a gateway opens are gathered. From half of that, it leaves the opening to the first member.
-	rangeLoad = 0.35
+	rangeLoad = 0.3
 )
 
 const (
@@ -23,6 +23,7 @@ const (
 	hotBacklog = 12
 	// A lookup of this gateway costs one datagram. These are the costs of one for another id, and of a range with members.
 	costlyQuery, costlyRange = 2, 4
+	mourningCost             = 4
 	// With fewer than minDeputies the fleet is too small for a shield to be worth its hop.
 	minDeputies  = 8
 	maxOwnTopics = 8
@@ -47,7 +48,16 @@ type heat struct {
 func (c *Crowds) Ranged(datagrams int) { c.heat.ranging.Add(c.Self.Now, float64(datagrams)) }
 
 // Popular reports whether ranges take so much of the budget that they had better all start at their first member.
-func (c *Crowds) Popular() bool { return c.Pacer.Budgets(&c.heat.ranging) > rangeLoad/2 }
+func (c *Crowds) Popular() bool { return c.rangeLoad() > rangeLoad/2 }
+
+// rangeLoad is what ranges take of the budget. Among the dead each takes longer and is mended more, while repair has half of it.
+func (c *Crowds) rangeLoad() float64 {
+	load := c.Pacer.Budgets(&c.heat.ranging)
+	if load > rangeLoad/2/mourningCost && c.Witness.Mourning() {
+		return load * mourningCost
+	}
+	return load
+}
 
 // Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
 func (c *Crowds) Ending(q *wire.Query) bool {
@@ -55,7 +65,7 @@ func (c *Crowds) Ending(q *wire.Query) bool {
 		return false
 	}
 	c.addHeat(q)
-	if !c.opensRange(q) || c.Pacer.Budgets(&c.heat.ranging) <= rangeLoad {
+	if !c.opensRange(q) || c.rangeLoad() <= rangeLoad {
 		return false
 	}
 	s := c.ownShield(q.Range)

@@ -21,7 +21,12 @@ func (c *Crowds) OnReport(m *wire.Report) {
 		return
 	}
 	want := s.polls[newest].want
-	if subject := m.Run[0].ID; len(m.Run) == 1 && subject != c.Self.ID && (want == skipplus.Range{From: subject, To: subject} || s.Gap && m.Dark) {
+	if m.Dark && (s.Gap || s.Subject == c.Self.ID || m.Fate == wire.Unknown) {
+		// No poll will close that hole, so each origin must make its own way.
+		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true, Near: m.Near})
+		return
+	}
+	if subject := m.Run[0].ID; len(m.Run) == 1 && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
 		c.passOn(s, s.polls[newest], m)
 		return
 	}

@@ -42,9 +42,6 @@ func (s Subject) kinship(id skipplus.ID, topBits uint16) Kinship {
 // Own returns this gateway's kinship with a subject.
 func (k Gateways) Own(s Subject) Kinship { return s.kinship(k.self.ID, overlay.TopBits(k.self.Bits)) }
 
-// Unbounded is above every kinship.
-var Unbounded = Kinship{shared: 64}
-
 // podium keeps the best few kin, the best first.
 type podium struct {
 	places [MaxKin]struct {
@@ -70,12 +67,12 @@ func (p *podium) add(kinship Kinship, pointer wire.Pointer) {
 	p.places[place].Kinship, p.places[place].Pointer = kinship, pointer
 }
 
-// Kin returns the best kin of a subject that ranks below a ceiling, after passing over some. The subject is not its own kin.
-func (k Gateways) Kin(s Subject, ceiling Kinship, skip int) (wire.Pointer, Kinship, bool) {
+// Kin returns the best kin of a subject, after passing over some. The subject is not its own kin.
+func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
 	best, tick := podium{size: min(skip+1, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && ceiling.Above(kinship) && n.ID != s.id && !n.Suspect(k.self.Now) {
+		if best.wants(kinship) && n.ID != s.id && !n.Suspect(k.self.Now) {
 			best.add(kinship, n.Pointer)
 		}
 	}
@@ -93,7 +90,7 @@ func (k Gateways) Kin(s Subject, ceiling Kinship, skip int) (wire.Pointer, Kinsh
 			continue
 		}
 		kinship := s.kinship(h.ID, h.TopBits)
-		if best.wants(kinship) && ceiling.Above(kinship) && h.ID != s.id && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil {
+		if best.wants(kinship) && h.ID != s.id && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil {
 			best.add(kinship, k.table.Hints.Pointer(*h))
 			most = worst()
 		}

@@ -60,20 +60,17 @@ func (r *Router) cover(q *wire.Query) {
 	}
 	var room [2 * fanOut]wire.Pointer
 	members := r.cutToQuota(q, room[:0])
-	q.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
 	if !flank && !q.Direct && len(members) > runLength {
 		word.Roster = r.roster(q, members)
 	}
 	part := *q
 	part.Way, part.Careful, part.Weight, part.Run = wire.Along, false, 1, nil
+	part.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
 	if inside {
 		r.coverFromInside(q, part, &word, members)
 		return
 	}
 	toward := base.SideOf(r.Self.ID, q.Range.From)
-	if q.Doubt {
-		r.doubtAdjacent(toward)
-	}
 	word.Hoping = r.askLost(q)
 	r.report(q, &word)
 	part.Low, part.High = part.Low && toward == base.Left, part.High && toward == base.Right
@@ -89,7 +86,11 @@ func (r *Router) join(q *wire.Query) wire.Report {
 		word.Run, word.Left = q.Run, q.Left
 	}
 	word.Run = append(word.Run, q.To)
-	word.Dark = q.Range.From < r.Self.ID && !r.Claims.Vouches(base.Left) || r.Self.ID < q.Range.To && !r.Claims.Vouches(base.Right)
+	for _, side := range base.BothSides {
+		if faces(q.Range, r.Self.ID, side) {
+			r.forecast(q, side, &word)
+		}
+	}
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
 	return word
 }
@@ -136,14 +137,14 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		r.report(q, word)
 		return
 	}
-	if room := max(r.runLength(q)-len(word.Run), 0); len(after) > room {
+	if room := max(r.runLength(&part)-len(word.Run), 0); len(after) > room {
 		rest := part
 		rest.Range.From = after[room].ID
 		r.delegate(rest, after[room:], base.Right)
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
+	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Due == 0 && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)
@@ -159,18 +160,23 @@ func (r *Router) nextInRun(part *wire.Query, after []wire.Pointer) (wire.Pointer
 	if len(after) > 0 {
 		return after[0], true
 	}
-	if !part.High {
-		return wire.Pointer{}, false
-	}
-	return r.beyond(base.Right)
+	return r.flankToAsk(part, base.Right)
 }
 
-// beyond returns the nearest neighbor on one side that is not doubted.
-func (r *Router) beyond(side base.Side) (wire.Pointer, bool) {
+// flankToAsk returns the nearest neighbor on one side that is not doubted, if the query wants the flank there. For a slow
+// flank this gateway gives the claims that it last heard, so that the answer about others does not wait for it.
+func (r *Router) flankToAsk(q *wire.Query, side base.Side) (wire.Pointer, bool) {
 	for n := range r.Table.Neighbors.Outward(r.Self.ID, side) {
-		if !n.Doubted() {
-			return n.Pointer, true
+		if n.Doubted() || ![...]bool{q.Low, q.High}[side] {
+			continue
 		}
+		if r.slow(n) && !q.Range.Contains(n.ID) && n.InOrder() && r.Claims.Bound(side) == wire.BoundAt(n.ID) {
+			last := r.Witness.Suspicion(n)
+			if r.answer(q, &last); [...]wire.Bound{last.Right, last.Left}[side] == wire.BoundAt(r.Self.ID) {
+				break
+			}
+		}
+		return n.Pointer, true
 	}
 	return wire.Pointer{}, false
 }
@@ -204,7 +210,7 @@ func (r *Router) cutToQuota(q *wire.Query, room []wire.Pointer) []wire.Pointer {
 // delegate splits a range into runs among the members known inside it. With none, the flank on that side is asked.
 func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) {
 	if len(members) == 0 {
-		if flank, ok := r.beyond(side); ok && [...]bool{q.Low, q.High}[side] {
+		if flank, ok := r.flankToAsk(&q, side); ok {
 			r.Forward(&q, flank)
 		}
 		return
@@ -227,13 +233,6 @@ func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) 
 			part.Range.To, part.High, part.Cut = members[next].ID-1, false, false
 		}
 		r.Forward(&part, members[first])
-	}
-}
-
-// doubtAdjacent probes the neighbor that an origin has failed to hear from.
-func (r *Router) doubtAdjacent(side base.Side) {
-	if n := r.Table.Adjacent(side); n != nil && r.Self.Now-n.HeardAt > justHeard {
-		r.Detector.Probe(n)
 	}
 }
 

@@ -40,7 +40,7 @@ func (r *Router) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 		if !q.Lookup {
 			choice++
 		}
-		first, _, ok = r.known.Kin(r.known.Subject(q.Subject), known.Unbounded, (choice-1)%known.MaxKin)
+		first, _, ok = r.known.Kin(r.known.Subject(q.Subject), (choice-1)%known.MaxKin)
 		return first, ok
 	}
 	skip := 0

@@ -82,7 +82,7 @@ func (r *Router) goAround(q *wire.Query, failures uint8) {
 		return
 	}
 	r.Self.Counters.Hedged++
-	if q.Way == wire.ByID && r.Witness.Mourning() {
+	if q.Way == wire.ByID && failures > 1 && r.Witness.Mourning() {
 		// Beside a dead district every other hop is dead too, so this is the last that is watched.
 		r.scout(q)
 		q.Careful = false

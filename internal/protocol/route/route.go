@@ -107,7 +107,7 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 // Handle takes a query one step, after some hops have failed to give a receipt for it.
 func (r *Router) Handle(q *wire.Query, failures uint8) {
 	switch q.Way {
-	case wire.ByBits, wire.Referred, wire.Aside:
+	case wire.ByBits, wire.Referred:
 		r.seek(q, failures)
 	case wire.ByID:
 		r.follow(q, failures)
@@ -166,7 +166,7 @@ func (r *Router) near(q *wire.Query) []skipplus.ID {
 
 // Advance goes around the hops that have stayed silent, and returns when it is next needed.
 func (r *Router) Advance() base.Time {
-	r.dropOverdueParked()
+	r.reviewParked()
 	return r.advanceReceipts()
 }
 
@@ -175,8 +175,8 @@ func (r *Router) Scramble(s base.Scrambler) {
 	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID}}
 	r.receipts.last = uint16(s.Uint32())
 	for range 1 + s.IntN(3) {
-		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
+		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(5)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
 		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), dueAt: s.Time()})
-		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
+		r.parked = append(r.parked, parked{subject: s.Pointer(), side: base.Side(s.IntN(2)), bound: s.Bound(), asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
 	}
 }

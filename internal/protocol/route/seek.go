@@ -4,15 +4,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
-	// maxAsides is how many lesser kin are tried. The best is no witness for a few in a hundred of a dead district.
-	maxAsides = 3
+	// lesserKin are tried as well when the best knows nothing, as it is no witness for a few in a hundred of a dead district.
+	lesserKin = 3
 	// A neighbor heard within justHeard is not probed on another gateway's doubt.
 	justHeard = 400 * time.Millisecond
 )
@@ -35,28 +34,21 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		return
 	}
 	subject := r.known.Subject(q.Subject)
-	own := r.known.Own(subject)
-	if q.Way == wire.ByBits {
-		if next, kinship, ok := r.known.Kin(subject, known.Unbounded, 0); ok && kinship.Above(own) {
-			r.pass(q, next, failures)
-			return
-		}
-	}
-	if (q.Doubt || q.Arrival) && q.Asides < maxAsides {
-		if next, _, ok := r.known.Kin(subject, own, 0); ok {
-			aside := *q
-			aside.Way, aside.Asides = wire.Aside, q.Asides+1
-			r.pass(&aside, next, failures)
-			return
-		}
-	}
-	if q.Canvass {
-		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}})
+	if next, kinship, ok := r.known.Kin(subject, 0); ok && kinship.Above(r.known.Own(subject)) {
+		r.pass(q, next, failures)
 		return
 	}
-	r.Crowds.Ending(q) // the crowd for an absent id all comes this way
-	q.Way = wire.ByID
-	r.follow(q, failures)
+	if q.Lookup {
+		r.Crowds.Ending(q) // the crowd for an absent id all comes this way
+	}
+	for i := 0; i < lesserKin && (q.Doubt || q.Arrival) && !r.Replier.Busy(); i++ {
+		if next, _, ok := r.known.Kin(subject, i); ok && next.Address != r.lastHop {
+			aside := *q
+			aside.Way, aside.Careful = wire.Referred, false
+			r.Forward(&aside, next)
+		}
+	}
+	r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}})
 }
 
 // pass sends a query on to another gateway than its subject.
@@ -116,7 +108,12 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 
 // try sends a query to a neighbor that may be dead, and keeps it for the verdict.
 func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
-	silent := r.Self.Now-n.HeardAt > justHeard
+	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.slow(n) {
+		// The origin doubted too soon, and more queries would only fill a slow link.
+		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{n.Pointer}, Due: wire.InPaceUnits(pace)})
+		return
+	}
+	silent := r.silent(n)
 	if silent {
 		r.Detector.Probe(n)
 	}
@@ -127,13 +124,23 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 		r.Forward(q, n.Pointer)
 	}
 	if !q.Arrival { // a joiner must come again, to have the obituary amended
-		r.park(q)
+		r.park(q, parked{subject: n.Pointer})
 	}
 	if n.Doubted() || q.Canvass && silent {
 		m := r.Witness.Suspicion(n)
-		m.Verdict = wire.InPaceUnits(r.verdictIn(n))
+		m.Due = wire.InPaceUnits(r.verdictIn(n))
 		r.answer(q, &m)
 	}
+}
+
+// silent reports whether it is so long since a neighbor was heard that it may have died meanwhile.
+func (r *Router) silent(n *overlay.Neighbor) bool {
+	return r.Self.Now-n.HeardAt > justHeard+max(n.EchoTakes()-r.Pacer.RoundTrip(), 0)
+}
+
+// slow reports whether a neighbor answers, but takes much longer over it than this gateway's others.
+func (r *Router) slow(n *overlay.Neighbor) bool {
+	return !n.Doubted() && n.EchoTakes() > slowRoundTrip+r.Pacer.RoundTrip()
 }
 
 // verdictIn is how long a neighbor has left at least, if it stays silent.

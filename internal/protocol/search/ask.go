@@ -2,10 +2,12 @@ package search
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -37,17 +39,22 @@ func (ss *Searches) ask(s *search) {
 	}
 	wait := max(hedge, 2*s.pace)
 	switch {
+	case len(s.forecasts) > 0 && s.attempts > eagerAttempts:
+		wait = max(wait, slowRetry/2)
 	case s.attempts >= s.eager() || s.canvass != nil && s.attempts > 0 && s.proof.Living(s.want) == 0:
 		wait = max(wait, ss.Self.Jitter(slowRetry))
-	case !s.lookup && (s.proof.Len() == 0 || s.thronged()):
+	case !s.lookup && (!s.opened || s.thronged()):
 		wait += 7 * ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
 	case !s.lookup && s.lavish:
 		wait = max(ss.Pacer.Timeout(0), s.pace*2/3)
 	}
-	if s.askAt = now + wait; !s.crowded && s.attempts > 1 && s.proof.Living(s.want) > 0 && (s.pace <= slowPace || s.attempts > eagerAttempts) {
+	if s.askAt = now + wait; s.opened && s.attempts >= eagerAttempts && s.pace <= slowPace {
 		ss.allowCanvass(s, signCredit)
 	} else if now-s.began >= unheardHedges*hedge {
 		ss.allowCanvass(s, 1)
+	}
+	if s.canvass != nil {
+		s.canvassAt = now // a hole may no longer be awaited
 	}
 	if s.lookup {
 		ss.launch(s, s.want)
@@ -63,15 +70,17 @@ func (ss *Searches) askForHoles(s *search) {
 		left = 2 // all must close, and they are most likely waiting for the same repair
 	}
 	page := ss.page(s)
-	if s.thronged() && s.cutAt == 0 {
-		ss.launch(s, s.want) // that is gathered with the rest of the crowd, where a query for a hole would add to it
+	if !s.opened || s.thronged() && s.cutAt == 0 {
+		ss.launch(s, s.want) // that can be gathered with the rest of a crowd, where a query for a hole would add to it
 		return
 	}
 	for hole := range s.proof.Holes(page) {
 		switch {
+		case s.awaited(hole, ss.Self.Now):
+			continue
 		case s.canvass != nil && s.proof.Living(page) == 0:
 			ss.launch(s, hole)
-		case s.attempts%eagerAttempts > 0 && s.attempts < s.eager() && ss.callRoll(s, hole):
+		case s.attempts < s.eager() && ss.callRoll(s, hole) && (s.attempts == 1 || s.pace > slowPace && s.attempts%eagerAttempts > 0):
 		case !ss.askBeside(s, hole):
 			ss.launch(s, hole)
 		}
@@ -81,12 +90,29 @@ func (ss *Searches) askForHoles(s *search) {
 	}
 }
 
+// forecast is a gateway's promise to report again by some time.
+type forecast struct {
+	id    skipplus.ID
+	until base.Time
+}
+
+// awaited reports whether the living gateways on both sides of a hole have promised to report again.
+func (s *search) awaited(hole skipplus.Range, now base.Time) bool {
+	promised := 0
+	for _, f := range s.forecasts {
+		if f.until > now && slices.ContainsFunc(s.proof.Around(hole), func(beside proof.Statement) bool { return beside.ID == f.id }) {
+			promised++
+		}
+	}
+	return promised >= 2
+}
+
 // thronged reports whether a crowded range has had the two rounds of mending that its members can spare.
 func (s *search) thronged() bool { return s.crowded && s.attempts > 2 }
 
 // eager is how many attempts follow each other closely. A range's are cheap, as they ask only for what is missing.
 func (s *search) eager() uint8 {
-	if s.lookup || s.proof.Len() == 0 {
+	if s.lookup || !s.opened {
 		return eagerAttempts
 	}
 	return 2 * eagerAttempts
@@ -144,11 +170,19 @@ func (ss *Searches) launch(s *search, hole skipplus.Range) {
 	for range copies {
 		q := ss.query(s, hole)
 		q.Careful = s.lavish
-		if !s.lookup && (s.thronged() || s.proof.Len() == 0 && s.attempts < 2) {
+		if !s.lookup && (s.thronged() || !s.opened && s.attempts < 2) {
 			q.Doubt = false // the way there failed, which is no reason to ask the members apart
 		}
 		ss.Router.Launch(&q)
 	}
+}
+
+// askFlanks sends a lookup along the line, since its target's kin have not heard of it.
+func (ss *Searches) askFlanks(s *search) {
+	q := ss.query(s, s.want)
+	q.Way, q.Careful, q.Copy = wire.ByID, s.lavish, q.Copy&^3|q.Copy&1
+	ss.Router.Launch(&q)
+	s.askAt = max(s.askAt, ss.Self.Now+canvass.Hedge(ss.Pacer))
 }
 
 // askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
@@ -163,8 +197,6 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) bool {
 	q.Way = wire.Beside
 	if len(sides) == 2 && (!s.lavish || ss.Pacer.OnSlowLink()) {
 		sides = sides[s.attempts%2:][:1]
-	} else if len(sides) == 2 {
-		q.Low, q.High = false, false
 	}
 	for _, side := range sides {
 		ss.Router.Forward(&q, side)
@@ -179,6 +211,7 @@ func (ss *Searches) allowCanvass(s *search, credit int) {
 		return
 	}
 	s.canvass = canvass.New(ss.Self, ss.Pacer, ss.Router, wire.Query{Nonce: s.nonce, Trace: s.trace}, credit)
+	s.canvass.Awaited = func(hole skipplus.Range) bool { return s.awaited(hole, ss.Self.Now) }
 	s.canvass.Follow(ss.Witness.Near(s.want)...)
 	for _, heard := range s.proof.Statements() {
 		s.canvass.FollowBounds(heard.Left, heard.Right)

@@ -33,6 +33,12 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	if len(m.Roster) > 0 && (len(s.roster) == 0 || m.Roster[len(m.Roster)-1].ID > s.roster[len(s.roster)-1].ID) {
 		s.roster, s.lateAt = slices.Clone(m.Roster), now+ss.waveTakes(s)
 	}
+	if m.Fate == wire.Alive && m.Due > 0 && len(s.forecasts) < spareStatements {
+		promiser := m.Run[len(m.Run)-1].ID
+		s.forecasts = append(slices.DeleteFunc(s.forecasts, func(f forecast) bool { return f.id == promiser }), forecast{promiser, now + base.Time(m.Due)*wire.PaceUnit})
+	}
+	asked := len(m.Near) > 0 && !m.Dark // only a canvass is told who is near when nothing is wrong
+	s.opened = s.opened || m.Fate == wire.Alive && !asked
 	if m.Hoping && news {
 		s.hopeUntil = now + ss.Pacer.Timeout(0)
 	}
@@ -49,8 +55,14 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	switch {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
 		// Its witness will give the verdict unasked.
-		s.askAt = max(s.askAt, now+base.Time(m.Verdict)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
-	case !s.lookup && m.Fate == wire.Alive && news && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
+		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
+	case s.lookup && m.Fate == wire.Unknown && m.Due > 0:
+		s.askAt = max(s.askAt, s.began+2*base.Time(m.Due)*wire.PaceUnit) // its target is slow
+	case s.lookup && m.Fate == wire.Unknown && m.Run[0].ID == s.want.From && !m.Dark && len(m.Near) == 0:
+		ss.askFlanks(s)
+	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
+		s.askAt, s.crowded = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit), true // it has been gathered
+	case !s.lookup && m.Fate == wire.Alive && news && !asked && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
@@ -101,7 +113,7 @@ func (ss *Searches) conclude(s *search) bool {
 	if member := ss.Self.Joined && len(ss.Table.Neighbors) > 0; !member || s.outsider {
 		if s.outsider = !member; member {
 			s.proof.Reset()
-			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.askAt = nil, base.Never, 0, 0, ss.Self.Now
+			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.opened, s.askAt = nil, base.Never, 0, 0, false, ss.Self.Now
 		}
 		return false
 	}
@@ -113,6 +125,8 @@ func (ss *Searches) conclude(s *search) bool {
 	switch {
 	case s.lookup && len(members) > 0:
 		return false // it needs the word that comes with the profile
+	case part.Contains(ss.Self.ID) && s.proof.Living(skipplus.Range{From: ss.Self.ID, To: ss.Self.ID}) == 0:
+		return false // whoever says otherwise, this gateway is here
 	case s.lookup:
 		ss.end(s, Answer{Outcome: NotFound, Silent: s.silentIn(part)})
 	default:

@@ -68,6 +68,8 @@ type search struct {
 	lookup, trace bool
 	// lavish: there was budget to spare when it began.
 	lavish bool
+	// opened: the range has reached its members or flanks, so there are holes to ask for.
+	opened bool
 	// crowded: members have said that many others ask for the same.
 	crowded bool
 	// outsider: this gateway was not acknowledged when it heard some of the proof.
@@ -76,8 +78,9 @@ type search struct {
 	proof  proof.Proof
 	silent []wire.Pointer
 	// roster is who is expected to report in the latest wave, and lateAt when all of them should have.
-	roster []wire.Pointer
-	lateAt base.Time
+	roster    []wire.Pointer
+	lateAt    base.Time
+	forecasts []forecast
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
 	// pace is the longest usual round trip among those that have reported.

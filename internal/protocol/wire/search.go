@@ -17,10 +17,8 @@ type Way uint8
 const (
 	// ByBits: pass it on toward those who share the most bits with Subject. They know it, living or dead.
 	ByBits Way = iota
-	// Referred: the receiver is thought to hold Subject as a neighbor.
+	// Referred: the receiver is thought to know Subject. If not, the query ends there.
 	Referred
-	// Aside: the best kin knew nothing of Subject, so the next best are tried.
-	Aside
 	// ByID: pass it on along the line, toward the start of Range.
 	ByID
 	// Beside: the receiver is next to Range, and is to have it covered.
@@ -42,8 +40,6 @@ type Query struct {
 	// Subject is the start of Range, unless the query is a Canvass.
 	Subject skipplus.ID
 	Hops    uint8
-	// Asides counts the hops made Aside.
-	Asides uint8
 	// Copy numbers the copies of one query, so that they take different paths.
 	Copy uint8
 	// Quota, unless zero, is roughly how many gateways the origin wants to hear from.
@@ -85,9 +81,7 @@ func (m *Query) fields(c *codec) {
 	receipt, weighted := m.Receipt != 0, m.Weight > 1
 	c.flags(&m.Lookup, &m.Careful, &receipt, &m.Low, &m.High, &m.Cut, &m.Doubt, &m.Canvass)
 	c.flags(&m.Trace, &m.Arrival, &m.Detour, &m.Lossy, &m.Diverted, &m.Direct, &weighted)
-	route := uint8(m.Way) | m.Asides<<4
-	integer(c, &route, 1)
-	m.Way, m.Asides = Way(route&15), route>>4
+	integer(c, &m.Way, 1)
 	integer(c, &m.Nonce, NonceBytes)
 	c.address(&m.Origin)
 	integer(c, &m.Hops, 1)
@@ -142,7 +136,7 @@ const (
 // Gone reports whether a gateway with this fate may be denied.
 func (f Fate) Gone() bool { return f == Dead || f == Departed }
 
-// PaceUnit is the unit of Report.Pace and Report.Verdict.
+// PaceUnit is the unit of Report.Pace and Report.Due.
 const PaceUnit = 32 * time.Millisecond
 
 // InPaceUnits rounds a time up to what a Report can say.
@@ -156,8 +150,8 @@ type Report struct {
 	// Left and Right are the outer claims of the run.
 	Left, Right Bound
 	Hops        uint8
-	// Pace is the sender's usual round trip, and Verdict how long a Suspected gateway has left.
-	Pace, Verdict uint8
+	// Pace is the sender's usual round trip, and Due, unless zero, how long until more is heard without asking.
+	Pace, Due uint8
 	// Cut: the Query went no further to the right than this run.
 	Cut bool
 	// Hoping: the Query has also been sent to the address where its target was last seen.
@@ -190,7 +184,7 @@ func (m *Report) fields(c *codec) {
 	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded)
 	integer(c, &m.Fate, 1)
 	c.failed = c.failed || m.Fate > Departed
-	integer(c, &m.Verdict, 1)
+	integer(c, &m.Due, 1)
 	previous := m.Run[0].ID
 	for i := range count(c, &m.Near) {
 		c.idNear(&m.Near[i], previous)

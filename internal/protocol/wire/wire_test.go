@@ -46,10 +46,10 @@ func samples() []Message {
 			To: four, Origin: six.Address, Nonce: 1, Way: Along, Range: skipplus.Range{From: 2, To: 3}, Subject: 2, Hops: 4, Quota: 5, Copy: 6, Weight: 7,
 			Receipt: 8, Low: true, Direct: true, Trace: true, Path: []skipplus.ID{9}, Run: []Pointer{six}, Left: BoundAt(5),
 		},
-		&Query{To: six, Nonce: 1, Way: Aside, Asides: 2, Range: skipplus.Range{From: 2, To: 2}, Subject: 7, Canvass: true, Arrival: true, Weight: 1},
+		&Query{To: six, Nonce: 1, Way: Referred, Range: skipplus.Range{From: 2, To: 2}, Subject: 7, Canvass: true, Arrival: true, Weight: 1},
 		&Query{To: four, Nonce: 1, Range: skipplus.Range{To: skipplus.MaxID}, Weight: 300, Lossy: true, Diverted: true, Shielded: 9},
 		&Report{Nonce: 1, Run: []Pointer{four, six}, Left: BoundAt(1), Hops: 2, Profile: []byte("name"), Path: []skipplus.ID{3}},
-		&Report{Nonce: 1, Fate: Suspected, Run: []Pointer{four}, Cut: true, Pace: 1, Verdict: 2, Near: []skipplus.ID{1, 1 << 63}, Silent: []Pointer{six}, Twin: six.Address},
+		&Report{Nonce: 1, Fate: Suspected, Run: []Pointer{four}, Cut: true, Pace: 1, Due: 2, Near: []skipplus.ID{1, 1 << 63}, Silent: []Pointer{six}, Twin: six.Address},
 		&Receipt{Number: 1},
 		&Shield{Subject: 1, Edition: 2, Topic: skipplus.Range{From: 3, To: 4}, Gap: true, Deputize: true, PollMillis: 5},
 		&Bundle{

@@ -11,8 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// freshVerdict is how long the last tries of a verdict stand for a try made now.
-const freshVerdict = 300 * time.Millisecond
+// freshVerdict is how long the last tries of a verdict stand for a try made now. No join is acknowledged so soon after a start.
+const freshVerdict = 800 * time.Millisecond
 
 // Verdict returns the report that denies a former neighbor, if this gateway may give one.
 // With Hoping set, the caller is to try its last address as well.
@@ -41,8 +41,18 @@ func (w *Witness) seenElsewhere(o *obituary) bool {
 
 // Mourning reports whether a neighbor is under suspicion, or has just had its verdict.
 func (w *Witness) Mourning() bool {
-	return slices.ContainsFunc(w.table.Neighbors, func(n *overlay.Neighbor) bool { return n.Doubted() }) ||
-		slices.ContainsFunc(w.obituaries, func(o *obituary) bool { return o.fate == wire.Dead && w.self.Now-o.at < base.ShunFor })
+	return slices.ContainsFunc(w.table.Neighbors, (*overlay.Neighbor).Doubted) || w.self.Now-w.LastVerdict() < base.ShunFor
+}
+
+// LastVerdict returns when a neighbor was last found dead.
+func (w *Witness) LastVerdict() base.Time {
+	last := base.LongAgo
+	for _, o := range w.obituaries {
+		if o.fate == wire.Dead && o.at <= w.self.Now {
+			last = max(last, o.at)
+		}
+	}
+	return last
 }
 
 // HasClaims reports whether any claim of a neighbor, or of a former one, is on record.
