@@ -19,7 +19,9 @@ forwarding (core at 2d6d45b), auditing all of them. The variants differ only in 
 budget but the asker's inbound link. Four pages are quicker but already ask again for lost answers, and eight are
 slower than two. An audit runs after a storm, on a gateway that has other work.
 
-At full size the same code was run once against the simulator (core at 8129593, 60,000 gateways on field links, no
+Once members' reports came merged, four won clearly, and are now used: 5.8 and 6.3 s for 5,000 gateways, against 11.6 and 12.7 s.
+
+At full size the first code was run once against the simulator (core at 8129593, 60,000 gateways on field links, no
 other load). It took 268 pages and no lookup: 211 s of simulated time when calm, and 191 s when begun as 12,000
 gateways lost power. The counts were exact, none was undecided, and the asker sent under 16 datagrams a second.
 

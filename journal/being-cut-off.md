@@ -20,7 +20,7 @@ third, over 3,000 gateways of each side: the share of the small side that misses
 **Choice.** The head count. Pooling the views finds cell mates that one view lacks, counts a cell once however many
 neighbors share it, and is exact for small fleets with no special case. Larger samples are worse, since views miss more
 of them near the ends of the line. The fourth-nearest estimate was built first, and in the simulator had up to 4% of
-the large side warning. The head count, on 12 seeds at 600: 12 of 2,400 missed and 16 of 4,800 warned falsely.
+the large side warning. The head count, on 12 seeds at 600: 9 of 2,400 missed and 17 of 4,800 warned falsely. At 8,000, one seed: 1 of 2,666 and 19 of 5,334.
 
 **Remembering.** The size before is the one variable that cannot be derived again, and junk in it would raise a false
 alarm. It has a checksum, and expires after a day. Junk in the views also inflates a small fleet's count:
