@@ -65,9 +65,6 @@ func (m *member) sound(now base.Time) bool {
 
 // Scramble sets all state to junk, but for the clients and what they have been told.
 func (w *Watcher) Scramble(s base.Scrambler) {
-	if len(w.clients) == 0 {
-		return
-	}
 	if s.Flag() {
 		w.enroll(s.Pointer(), 0)
 	}
@@ -108,7 +105,7 @@ func (h *Herald) Audit() {
 // Scramble sets all state to junk, but for the run and the profile, which are settings.
 func (h *Herald) Scramble(s base.Scrambler) {
 	junk := func() wire.Adjacent {
-		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: s.Flag()}
+		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: s.Bound()}
 	}
 	for i := range h.leases {
 		h.leases[i].until, h.leases[i].hail = s.Time(), wire.Hail{Nonce: uint32(s.Either(0)), Run: s.Uint32()}
@@ -116,7 +113,7 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.owed = []netip.AddrPort{s.Pointer().Address}
 	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})
 	h.leases = base.Disorder(s, h.leases, func(l lease) lease { return l })
-	h.told, h.departed = [2]wire.Adjacent{junk(), junk()}, [2]bool{s.Flag(), s.Flag()}
+	h.told, h.departed = [2]wire.Adjacent{junk(), junk()}, [2]wire.Bound{s.Bound(), s.Bound()}
 	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time()}
 	h.errands = []wire.News{{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}, Others: []netip.AddrPort{s.Pointer().Address}}}
 }

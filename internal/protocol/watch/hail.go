@@ -111,7 +111,7 @@ func (w *Watcher) judgeSilence(m *member) (stays bool) {
 // OnWord takes in a gateway's own word.
 func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	m := w.roster.find(from.ID)
-	if m == nil || !m.hail.Matches(word.Nonce) || word.Run == 0 {
+	if m == nil || w.lapsed || !m.hail.Matches(word.Nonce) || word.Run == 0 {
 		return
 	}
 	now, first := w.Self.Now, m.run == 0

@@ -40,8 +40,8 @@ type Herald struct {
 
 	// told is the outlook that is being sent, or was last.
 	told [2]wire.Adjacent
-	// departed: the adjacent neighbor on that side is the successor of one that said goodbye.
-	departed [2]bool
+	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
+	departed [2]wire.Bound
 	// The round under way has untold leases to go, from the one at cursor.
 	cursor, untold int
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
@@ -115,6 +115,9 @@ func compareLeases(a, b lease) int { return a.to.Compare(b.to) }
 func (h *Herald) look() (sides [2]wire.Adjacent) {
 	for _, side := range base.BothSides {
 		a := &sides[side]
+		if gone := &h.departed[side]; gone.Kind != wire.BoundNone && h.Table.Neighbors.Find(gone.ID) != nil {
+			*gone = wire.Bound{}
+		}
 		a.Vouched, a.Departed = h.Self.Joined && h.Claims.Vouches(side), h.departed[side]
 		if n := h.Table.Adjacent(side); n != nil {
 			a.Pointer, a.Mark, a.Doubted = n.Pointer, uint16(n.Boot), n.Doubted()
@@ -126,7 +129,7 @@ func (h *Herald) look() (sides [2]wire.Adjacent) {
 // Departing notes a neighbor's goodbye, before it is removed.
 func (h *Herald) Departing(n *overlay.Neighbor) {
 	if side := base.SideOf(h.Self.ID, n.ID); n == h.Table.Adjacent(side) && len(h.leases) > 0 {
-		h.departed[side], h.told[side].Departed = true, false
+		h.departed[side] = wire.BoundAt(n.ID)
 	}
 }
 
@@ -172,8 +175,8 @@ func (h *Herald) review() {
 	case len(h.leases) == 0:
 		h.untold, h.repeatAt = 0, base.Never
 		return
-	case h.changed(&sides):
-		h.told, h.repeats = h.look(), 0
+	case sides != h.told:
+		h.told, h.repeats = sides, 0
 	case h.untold == 0 && h.repeatAt <= h.Self.Now:
 		h.repeats++
 	default:
@@ -185,16 +188,6 @@ func (h *Herald) review() {
 	if h.untold, h.repeatAt = len(h.leases), base.Never; int(h.repeats) < len(repeatGaps) {
 		h.repeatAt = h.Self.Now + h.Self.Jitter(repeatGaps[h.repeats])
 	}
-}
-
-// changed reports whether the outlook differs from the one told. A goodbye is news only until another neighbor is doubted or steps in.
-func (h *Herald) changed(sides *[2]wire.Adjacent) bool {
-	for side := range sides {
-		if told := &h.told[side]; told.Departed && (sides[side].Doubted || sides[side].ID != told.ID) {
-			h.departed[side] = false
-		}
-	}
-	return *sides != h.told
 }
 
 // announce sends one datagram of the round under way.

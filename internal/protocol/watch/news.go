@@ -1,7 +1,6 @@
 package watch
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -59,7 +58,7 @@ func (w *Watcher) consider(from skipplus.ID, outlook *wire.Outlook, first bool) 
 	}
 }
 
-// skipped returns the members between a gateway and the one next to it, nearest first.
+// skipped returns the members between a gateway and the one next to it.
 func (w *Watcher) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent) roster {
 	begin, end := w.roster.bounds(only(from))
 	between := [...]roster{w.roster[:begin], w.roster[end:]}[side]
@@ -70,18 +69,15 @@ func (w *Watcher) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent)
 	if !next.Vouched && len(between) > fewSkipped {
 		between = [...]roster{between[len(between)-fewSkipped:], between[:fewSkipped]}[side]
 	}
-	if between = slices.Clone(between); side == base.Left {
-		slices.Reverse(between)
-	}
 	return between
 }
 
 func (w *Watcher) considerSkipped(skipped roster, next *wire.Adjacent, spread base.Time) {
-	for i, m := range skipped {
+	for _, m := range skipped {
 		if w.Self.Now-m.heardAt < justHeard {
 			continue
 		}
-		m.departed = m.departed || i == 0 && next.Departed
+		m.departed = m.departed || next.Departed == wire.BoundAt(m.ID)
 		w.summon(m, spread)
 		if (next.Vouched || m.doubted || m.departed) && w.covered.contains(m.ID) {
 			m.doubted = true

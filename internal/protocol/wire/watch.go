@@ -70,14 +70,14 @@ type Adjacent struct {
 	Mark uint16
 	// Doubted: it has stopped answering. Vouched: no acknowledged gateway lies before it.
 	Doubted, Vouched bool
-	// Departed: the one that was adjacent before it said goodbye.
-	Departed bool
+	// Departed may name one that was adjacent before, and said goodbye.
+	Departed Bound
 }
 
 func (m *Outlook) fields(c *codec) {
 	left, right := &m.Sides[0], &m.Sides[1]
 	present := [...]bool{left.Address.IsValid(), right.Address.IsValid()}
-	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched, &left.Departed, &right.Departed)
+	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched)
 	flat := beforeFirst
 	for side := range m.Sides {
 		if a := &m.Sides[side]; present[side] {
@@ -88,4 +88,6 @@ func (m *Outlook) fields(c *codec) {
 		}
 	}
 	integer(c, &m.Watchers, 2)
+	c.boundFrom(&left.Departed, left.ID)
+	c.boundFrom(&right.Departed, right.ID)
 }

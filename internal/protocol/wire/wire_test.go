@@ -33,7 +33,7 @@ func samples() []Message {
 		&Twin{Address: four.Address},
 		&Heard{},
 		&Hail{Nonce: 1, LeaseSeconds: 2, Run: 3},
-		&Word{Nonce: 1, Run: 2, Full: true, Outlook: Outlook{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: true}}}, Profile: []byte("name")},
+		&Word{Nonce: 1, Run: 2, Full: true, Outlook: Outlook{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: BoundAt(4)}}}, Profile: []byte("name")},
 		&News{From: 1, Outlook: Outlook{Sides: [2]Adjacent{{Pointer: four, Doubted: true}, {Pointer: six}}, Watchers: 2}, Others: []netip.AddrPort{four.Address}},
 		&Inquiry{To: 1, Nonce: 2},
 		&Condition{Nonce: 1, Stable: true, Reachable: 2, Version: "0.2.0", Keys: []uint32{3}, Troubles: []Trouble{{"a", six.Address}, {Code: "b"}}},
