@@ -164,14 +164,6 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 		h.join(21*sec, 5)
 		h.settle(25*sec, allBut())
 	}
-	lastSurvivor := func(h *history) {
-		h.on(10*sec, scenario.OpStop, allBut(0)...)
-		h.settle(15*sec, []int{0})
-	}
-	lastGoes := func(h *history, clean bool) {
-		h.fault(scenario.Fault{At: 10 * sec, Op: scenario.OpStop, ID: id(31), Clean: clean})
-		h.settle(15*sec, allBut(31))
-	}
 	pause := func(h *history) {
 		h.on(10*sec, scenario.OpPause, 5)
 		h.settle(15*sec, allBut(5))
@@ -201,8 +193,6 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 			h.coldLine(nil)
 			h.lookup(sec, 0, 99, notFound)
 		}},
-		{"from the last survivor, whose table still names the dead", "P8", func(h *history) { lastSurvivor(h); h.lookup(11*sec, 0, 99, notFound) }},
-		{"from the last survivor, for its own end of the line", "", func(h *history) { lastSurvivor(h); h.lookup(11*sec, 0, -1, notFound) }},
 		{"across a partition that has only just begun", "P8", func(h *history) {
 			h.west(10*sec, scenario.OpPartition)
 			h.lookup(11*sec, 0, 31, notFound)
@@ -221,9 +211,6 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 		}},
 		{"in a pause that may yet be a fade", "P8", func(h *history) { pause(h); h.feeder(11*sec, h.complete(4, 6, 7)) }},
 		{"in a longer pause", "", func(h *history) { pause(h); h.feeder(12*sec, h.complete(4, 6, 7)) }},
-		{"the last of the line has only just died", "P8", func(h *history) { lastGoes(h, false); h.lookup(11*sec, 0, 31, notFound) }},
-		{"the last of the line said goodbye", "", func(h *history) { lastGoes(h, true); h.lookup(11*sec, 0, 31, notFound) }},
-		{"from the last survivor, however long the silence", "P8", func(h *history) { lastSurvivor(h); h.lookup(14*sec, 0, 9, notFound) }},
 		{"from a gateway that has not joined", "P8", func(h *history) {
 			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})
 			h.lookup(2*sec, 5, 99, notFound)
@@ -233,6 +220,34 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 			h.on(0, scenario.OpStop, allBut(0)...)
 			h.lookup(sec, 0, 99, notFound)
 			h.settle(5*sec, []int{0})
+		}},
+	})
+}
+
+func TestP8NotFoundWithNobodyLeftOnOneSide(t *testing.T) {
+	lastSurvivor := func(h *history) {
+		h.on(10*sec, scenario.OpStop, allBut(0)...)
+		h.settle(15*sec, []int{0})
+	}
+	lastGoes := func(h *history, clean bool) {
+		h.fault(scenario.Fault{At: 10 * sec, Op: scenario.OpStop, ID: id(31), Clean: clean})
+		h.settle(15*sec, allBut(31))
+	}
+	runStories(t, []story{
+		{"from the last survivor, whose table still names the dead", "P8", func(h *history) { lastSurvivor(h); h.lookup(11*sec, 0, 99, notFound) }},
+		{"from the last survivor, for its own end of the line", "", func(h *history) { lastSurvivor(h); h.lookup(11*sec, 0, -1, notFound) }},
+		{"the last of the line has only just died", "P8", func(h *history) { lastGoes(h, false); h.lookup(11*sec, 0, 31, notFound) }},
+		{"the last of the line said goodbye", "", func(h *history) { lastGoes(h, true); h.lookup(11*sec, 0, 31, notFound) }},
+		{"from the last survivor, however long the silence", "P8", func(h *history) { lastSurvivor(h); h.lookup(14*sec, 0, 9, notFound) }},
+		{"from the last survivor, with the others' datagrams on their way", "", func(h *history) {
+			lastSurvivor(h)
+			h.lookup(10*sec+400*ms, 0, 99, notFound)
+		}},
+		{"from the last survivor, once those have arrived", "P8", func(h *history) { lastSurvivor(h); h.lookup(10*sec+600*ms, 0, 99, notFound) }},
+		{"the last of the line had moved unannounced before it died", "", func(h *history) {
+			h.move(5*sec, scenario.OpReaddress, 31, 33)
+			lastGoes(h, false)
+			h.lookup(11*sec, 0, 31, notFound)
 		}},
 		{"from the last survivor, once it has no neighbor", "P8", func(h *history) { lastSurvivor(h); h.lookup(16*sec, 0, 99, notFound) }},
 	})

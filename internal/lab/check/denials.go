@@ -11,7 +11,7 @@ import (
 )
 
 func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *finding) {
-	if reason := j.unearned(f.origin, r.Range.From, f.during(a)); reason != "" {
+	if reason := j.unearned(f.origin, r.Range.From, f.during(a), j.links.Stretch(r.Request)); reason != "" {
 		f.denied = true
 		j.wrongf("P8", r, a, f, "was not found %s", reason)
 		return

@@ -18,7 +18,7 @@ const recentWitnesses = 8
 
 // unearned is P8's first sentence: it says why a gateway had no right to answer not-found, whatever
 // became of the target. Like the rest of the checker, it asks only what may have been so.
-func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span) (reason string) {
+func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span, stretch scenario.Stretch) (reason string) {
 	l := &j.lives[origin]
 	switch {
 	case !l.awake.cover(during):
@@ -29,15 +29,17 @@ func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span) (
 		return "by a gateway with no neighbor"
 	case j.hasWitness(below, origin, target, during) && j.hasWitness(above, origin, target, during):
 		return ""
-	case j.surelyAlone(origin, during):
+	case j.surelyAlone(origin, during, stretch):
 		return "by a gateway that could not tell the others' outage from its own"
-	case j.heardLately(origin, target, during):
+	case j.heardLately(origin, target, during, stretch):
 		return "with nobody left on one side of it to vouch, and too soon for a verdict on the silence"
 	}
 	return ""
 }
 
-func (c *checker) surelyAlone(origin int32, during span) bool {
+// surelyAlone reports whether an origin can have heard nobody, not even by a datagram that was already on its way.
+func (c *checker) surelyAlone(origin int32, during span, stretch scenario.Stretch) bool {
+	during.from -= stretch.Of(scenario.AssumedRoundTrip) / 2
 	for other := range int32(len(c.ids)) {
 		if other != origin && c.lives[other].mayHaveRun(during) && !c.surelyParted(origin, other, during) {
 			return false
@@ -53,10 +55,12 @@ func beforeFade(during span) span {
 }
 
 // heardLately reports whether a target had been silent for less than a fade, and had said no goodbye.
-func (c *checker) heardLately(origin int32, id skipplus.ID, during span) bool {
+// One that might have been denied even before its silence does not count.
+func (c *checker) heardLately(origin int32, id skipplus.ID, during span, stretch scenario.Stretch) bool {
 	target, inFleet := c.places[id]
 	l, before := &c.lives[target], beforeFade(during)
-	return inFleet && l.findable(before) && c.reachable(origin, target, before) && !l.goodbyes.touch(span{before.to, during.to})
+	return inFleet && l.findable(before) && c.reachable(origin, target, before) && !l.goodbyes.touch(span{before.to, during.to}) &&
+		c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, during, stretch)
 }
 
 // deniedTooSoon reports whether a target that lives on, paused or across a partition, was denied before that could be told from a fade.
