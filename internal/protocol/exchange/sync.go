@@ -151,7 +151,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 			n.Lag.Restart()
 		}
 		n.Boot, n.Counter = from.Boot, from.Counter
-		e.readLink(n, from, m)
+		e.pacer.ReadSync(&n.Lag, m, from.Via.IsValid())
 		if e.onNeighborSync(n, m, echoed); m.Suspected {
 			e.detector.Helpers.OnAccused(n, from, m)
 		}
@@ -160,18 +160,6 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	// Overtaken by a newer Sync, which knew better. But this one may have carried news.
 	n.ProbeAt = min(e.self.Now+e.pacer.Timeout(n.EchoTakes()), e.detector.NextProbe(n))
 	return nil
-}
-
-// readLink passes a Sync's tally on, unless it tells of a fade or a block, which no slower pace would mend.
-func (e *Exchange) readLink(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
-	switch {
-	case !m.Neighbor:
-		n.Lag.Restart()
-	case from.Via.IsValid() || max(m.Nonce&base.TryMask, m.Echo&base.TryMask) >= pacer.OutageTries:
-		n.Lag.Skip(m.Tally)
-	default:
-		e.pacer.ReadTally(&n.Lag, m.Tally)
-	}
 }
 
 // reorderReach is how many datagrams can plausibly overtake one.

@@ -158,6 +158,22 @@ func (b *belief) excuseLags() {
 	b.named = b.likely()
 }
 
+// limit rules out the rates above one.
+func (b *belief) limit(rate float64) {
+	var top uint8
+	for top < rungs-1 && float64(b.rates[top+1]) <= rate {
+		top++
+	}
+	for rung := top + 1; rung < rungs; rung++ {
+		for w, chance := range b.chances[rung] {
+			b.chances[top][w] += chance
+			b.chances[rung][w] = 0
+		}
+	}
+	b.settle()
+	b.named = min(b.named, top)
+}
+
 // settle makes the chances add up to one, and leaves room for change. Junk gives way to the prior.
 func (b *belief) settle() {
 	var rows [rungs]float32

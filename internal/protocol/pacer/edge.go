@@ -19,20 +19,20 @@ const (
 	unsureLag = 2
 	// maxLateness keeps any one reading from deciding.
 	maxLateness = 3
-	// OutageTries in a row are seldom lost to a full link, so they show a fade or a block.
-	OutageTries = 6
+	// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
+	outageTries = 6
 	// A link that loses more than calmLoss may have had a queue all along, which then shows no lag.
 	calmLoss = 0.3
 )
 
 // Edge turns the tallies exchanged with one neighbor into readings of this gateway's link. Its zero value is ready.
 type Edge struct {
-	// number is that of the last numbered Sync sent, and judged the last whose fate is known.
-	number, judged uint8
+	// number is that of the last numbered Sync sent, and judged the last that is known to have come. unheard counts those since.
+	number, judged, unheard uint8
 	// got, missed and lag are what the neighbor is told of its last one.
 	got, missed, lag uint8
 	// started: one has come, and offset is the usual difference between the two clocks, while paths held.
-	// calibrated: the offset was taken with no queue likely, so it hides none.
+	// calibrated: the offset was taken with both links quiet, so it hides no queue.
 	started, calibrated bool
 	paths               uint8
 	offset              uint16
@@ -44,13 +44,6 @@ type Edge struct {
 // Restart forgets the neighbor's clock and numbers, since it has started anew.
 func (e *Edge) Restart() { e.started = false }
 
-// Skip takes a tally in without learning from it.
-func (e *Edge) Skip(t wire.Tally) {
-	if e.judged = t.Got; t.Stamp != 0 {
-		e.got, e.missed, e.lag = t.Number, 0, unsureLag
-	}
-}
-
 // Tally returns what a Sync that is about to go to a neighbor carries.
 func (p *Pacer) Tally(e *Edge) wire.Tally {
 	now := p.self.Now
@@ -59,6 +52,7 @@ func (p *Pacer) Tally(e *Edge) wire.Tally {
 	// Numbered Syncs lie far enough apart that jitter seldom swaps them, which would read as a loss.
 	if e.numberedAt == 0 || (now-e.numberedAt).Abs() >= p.RoundTrip()*3/4 {
 		e.number, e.numberedAt = (e.number+1)%wire.TallyNumbers, now
+		e.unheard = min(e.unheard, wire.TallyNumbers) + 1
 		*e.loadOf(e.number) = float32(out)
 		t.Number, t.Stamp = e.number, max(1, uint8(now/tick>>8))
 	}
@@ -70,24 +64,40 @@ func (p *Pacer) Tally(e *Edge) wire.Tally {
 
 func (e *Edge) loadOf(number uint8) *float32 { return &e.loads[int(number)%len(e.loads)] }
 
-// ReadTally learns from the tally of a neighbor's newest Sync.
-func (p *Pacer) ReadTally(e *Edge, t wire.Tally) {
+// ReadSync learns from a neighbor's newest Sync.
+func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
+	if !m.Neighbor {
+		e.Restart()
+		return
+	}
+	t := m.Tally
+	// A fade or a block says nothing of the link's rate.
+	telling := !relayed && max(m.Nonce&base.TryMask, m.Echo&base.TryMask) < outageTries
 	strain := float32(max(t.Strain, 1)-1) / (wire.MaxStrain - 1)
 	excuse := 0.8 * strain * strain
 	if t.Stamp != 0 {
-		p.readInbound(p.self.Now, e, t, excuse)
+		if e.count(t.Number); telling {
+			p.readInbound(p.self.Now, e, t, excuse)
+		}
 	}
 	if t.Got != e.judged {
-		p.readOutbound(p.self.Now, e, t, excuse)
+		if e.judged, e.unheard = t.Got, (e.number-t.Got)%wire.TallyNumbers; telling {
+			p.readOutbound(p.self.Now, e, t, excuse)
+		}
 	}
+	p.watchForJam(p.self.Now, e.unheard > 2)
+}
+
+func (e *Edge) count(number uint8) {
+	if e.missed = 0; e.started && number != e.got {
+		e.missed = min((number-e.got-1)%wire.TallyNumbers, wire.MaxMissed)
+	}
+	e.got, e.lag = number, unsureLag
 }
 
 func (g *gauge) readInbound(now base.Time, e *Edge, t wire.Tally, excuse float32) {
 	in := load(&g.received, now)
-	if e.missed = 0; e.started && t.Number != e.got {
-		e.missed = min((t.Number-e.got-1)%wire.TallyNumbers, wire.MaxMissed)
-	}
-	e.got, e.lag = t.Number, g.readLag(now, e, t, in)
+	e.lag = g.readLag(now, e, t, in)
 	for range e.missed {
 		g.down.observe(now, reading{load: float32(in), inbound: true, lost: true, excuse: excuse})
 	}
@@ -95,14 +105,12 @@ func (g *gauge) readInbound(now base.Time, e *Edge, t wire.Tally, excuse float32
 }
 
 func (g *gauge) readOutbound(now base.Time, e *Edge, t wire.Tally, excuse float32) {
-	age := (e.number - t.Got) % wire.TallyNumbers
-	if age > wire.MaxMissed {
+	if e.unheard > wire.MaxMissed {
 		return
 	}
-	e.judged = t.Got
-	for back := range min(t.Missed, wire.MaxMissed-age) + 1 {
+	for back := range min(t.Missed, wire.MaxMissed-e.unheard) + 1 {
 		r := reading{load: *e.loadOf(t.Got - back), lost: back > 0, lateness: g.lateness(t.Lag), excuse: excuse}
-		if float64(r.load) > testedShare*g.up.rate() {
+		if float64(r.load) > testedShare*g.up.usable() {
 			g.test(!r.lost && t.Lag <= unsureLag)
 		}
 		g.up.observe(now, r)
@@ -122,9 +130,8 @@ func (g *gauge) lateness(lag uint8) float64 {
 func (g *gauge) readLag(now base.Time, e *Edge, t wire.Tally, in float64) uint8 {
 	offset, paths := uint16(now/tick)-uint16(t.Stamp)<<8, g.path*wire.TallyPaths+t.Path
 	quiet := t.Strain == 0 && in <= quietLoad
-	clean := g.loss < calmLoss && (quiet || t.Strain <= 2 && g.down.chanceBelow(2*in) < 0.05)
 	if !e.started || e.paths != paths {
-		e.started, e.calibrated, e.paths, e.offset = true, clean, paths, offset
+		e.started, e.calibrated, e.paths, e.offset = true, quiet, paths, offset
 		return unsureLag
 	}
 	lag, variance := float64(int16(offset-e.offset))/ticksPerMilli, g.variance
@@ -140,8 +147,7 @@ func (g *gauge) readLag(now base.Time, e *Edge, t wire.Tally, in float64) uint8 
 	}
 	e.follow(lag, variance, quiet)
 	stated := uint8(min(max(math.Round(lag/lagMillis), 0), wire.MaxLag))
-	if !e.calibrated {
-		e.calibrated = clean && (quiet || lag < queueLag/2)
+	if e.calibrated = e.calibrated || quiet; !e.calibrated && g.Lossy() {
 		return max(stated, unsureLag)
 	}
 	return stated

@@ -145,19 +145,12 @@ func (r *rig) probe(n *peer) {
 
 func (r *rig) echo(n *peer, m wire.Sync) {
 	const echoBytes, otherClock = 56, 12345 * ms
-	read := func(p *Pacer, e *Edge, t wire.Tally) {
-		if m.Nonce&base.TryMask >= OutageTries {
-			e.Skip(t)
-		} else {
-			p.ReadTally(e, t)
-		}
-	}
 	n.self.Now = r.self.Now + otherClock
-	read(n.Pacer, &n.far, m.Tally)
-	tally := n.Tally(&n.far)
+	n.ReadSync(&n.far, &m, false)
+	reply := wire.Sync{Neighbor: true, Echo: m.Nonce, Tally: n.Tally(&n.far)}
 	r.carry(&r.down, echoBytes, func() {
 		r.MeterInbound(echoBytes)
-		read(r.Pacer, &n.near, tally)
+		r.ReadSync(&n.near, &reply, false)
 		if n.challenge.Matches(m.Nonce) {
 			if r.ObserveLoss(m.Nonce & base.TryMask); m.Nonce&base.TryMask == 0 {
 				r.Observe(r.self.Now - n.challenge.FirstAt)

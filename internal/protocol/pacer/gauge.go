@@ -15,8 +15,11 @@ const (
 	idleClimb, testedClimb, maxPasses = 0.04, 0.008, 32
 	// sampleGap is the least time between two probes for readings, and they take at most a sampleShare of the link.
 	sampleGap   = 150 * time.Millisecond
-	sampleShare = 1.0 / 16
+	sampleShare = 0.1
 	probeBytes  = 90
+	// A link is jammed if over jamShare of the tallies that come are three numbers behind, for longer than a fade lasts.
+	jamShare = 0.25
+	jamLasts = 2 * time.Second
 	// firstJitter and maxJitter are in milliseconds.
 	firstJitter, maxJitter = 50, 800
 )
@@ -44,6 +47,9 @@ type gauge struct {
 	path      uint8
 	passes    uint8
 	sampledAt base.Time
+	// unheard is the share of tallies that are three numbers behind, and jamAt when that will have lasted long enough to act on.
+	unheard float64
+	jamAt   base.Time
 }
 
 func newGauge(round base.Time, most float64) gauge {
@@ -82,9 +88,8 @@ func (g *gauge) strain(out, in float64) float64 {
 
 // wantsSample reports that a reading is due: often while the link loses much or may be near its rate, seldom under other load, and never when quiet.
 func (g *gauge) wantsSample(now base.Time) bool {
-	since, rate := (now - g.sampledAt).Abs(), g.rate()
-	notable := min(quietLoad, testedShare*rate)
-	if since < sampleGap || max(g.sent.Level, g.received.Level) < notable*base.RateMemory.Seconds() || since.Seconds()*rate*sampleShare < probeBytes {
+	since, notable := (now - g.sampledAt).Abs(), min(quietLoad, testedShare*g.rate())
+	if since < sampleGap || max(g.sent.Level, g.received.Level) < notable*base.RateMemory.Seconds() || since < g.airTime(probeBytes/sampleShare) {
 		return false
 	}
 	out, in := load(&g.sent, now), load(&g.received, now)
@@ -103,6 +108,24 @@ func (g *gauge) test(passed bool) {
 	g.up.climb(testedClimb * float32(g.passes))
 }
 
+// watchForJam halves the uplink's rate for as long as the neighbors, who are heard, keep saying that they do not hear.
+// Too few datagrams get through such a link to give readings, and on a shared channel the loss hardly depends on one gateway's load.
+func (g *gauge) watchForJam(now base.Time, unheard bool) {
+	const weight = 1.0 / 8
+	if g.unheard -= g.unheard * weight; unheard {
+		g.unheard += weight
+	}
+	if g.unheard < jamShare || g.jamAt > now+jamLasts {
+		g.jamAt = now + jamLasts
+		return
+	}
+	g.up.changedAt = now // it does not rise meanwhile
+	if now >= g.jamAt && unheard {
+		g.up.limit(max(load(&g.sent, now)/2/usedShare, quietLoad))
+		g.jamAt = now + jamLasts/2
+	}
+}
+
 // wokeLate takes time spent waiting for the processor as jitter. It would pass for a slow link, and a gateway that then holds back is taken for dead.
 func (g *gauge) wokeLate(late base.Time) {
 	jitter := min(2*float64(late.Milliseconds()), maxJitter)
@@ -114,6 +137,9 @@ func (g *gauge) wokeLate(late base.Time) {
 }
 
 func (g *gauge) audit() {
+	if !(g.unheard >= 0 && g.unheard <= 1) {
+		g.unheard = 0
+	}
 	if !(g.variance >= 0 && g.variance <= maxJitter*maxJitter) {
 		g.variance = firstJitter * firstJitter
 	}

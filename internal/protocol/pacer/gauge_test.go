@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // heavy is a demand that a field link carries and no radio does.
@@ -155,5 +156,24 @@ func TestAFadeIsNoSlowLink(t *testing.T) {
 		if r.run(time.Second); r.Slowed() {
 			t.Errorf("%+v", r.Link())
 		}
+	})
+}
+
+// The others on a crowded channel cause most of a gateway's loss, so sending less hardly lessens it.
+func TestAJammedUplinkIsLeftToClear(t *testing.T) {
+	onRigs(t, radio(1000), func(t *testing.T, r *rig) {
+		r.demand, r.up.loss = heavy, 0.9
+		for range 100 {
+			n := r.peers[r.random.IntN(4)]
+			n.probeAt = min(n.probeAt, r.self.Now)
+			r.ReadSync(&n.near, &wire.Sync{Neighbor: true, Tally: n.Tally(&n.far)}, false)
+			r.run(100 * ms)
+		}
+		if rate := r.Link().Rate; rate > 40*kbit {
+			t.Errorf("jammed, it plans with %.0f kbit/s", rate/kbit)
+		}
+		r.up.loss = 0.02
+		r.run(15 * time.Second)
+		mustCarryDemand(t, r)
 	})
 }

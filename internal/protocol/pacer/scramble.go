@@ -12,7 +12,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.up.scramble(s)
 	p.down.scramble(s)
 	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
-	p.passes = uint8(s.Uint32())
+	p.passes, p.unheard, p.jamAt = uint8(s.Uint32()), float64(junk(s)), s.Time()
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
@@ -32,7 +32,7 @@ func (b *belief) scramble(s base.Scrambler) {
 func (e *Edge) Scramble(s base.Scrambler) {
 	small := func() uint8 { return uint8(s.Either(s.Uint64N(wire.TallyNumbers))) }
 	*e = Edge{
-		number: small(), judged: small(), got: small(), missed: small(), lag: small(), paths: small(),
+		number: small(), judged: small(), unheard: small(), got: small(), missed: small(), lag: small(), paths: small(),
 		started: s.Flag(), calibrated: s.Flag(), offset: uint16(s.Uint32()), numberedAt: s.Time(),
 	}
 	for i := range e.loads {
