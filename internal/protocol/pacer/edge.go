@@ -76,7 +76,8 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 	strain := float32(max(t.Strain, 1)-1) / (wire.MaxStrain - 1)
 	excuse := 0.8 * strain * strain
 	if t.Stamp != 0 {
-		if e.count(t.Number); telling {
+		e.count(t.Number)
+		if blend(&p.gaps, e.missed >= 2); telling {
 			p.readInbound(p.self.Now, e, t, excuse)
 		}
 	}

@@ -47,6 +47,8 @@ type gauge struct {
 	path      uint8
 	passes    uint8
 	sampledAt base.Time
+	// gaps is the share of numbered Syncs that come after two lost ones.
+	gaps float64
 	// unheard is the share of tallies that are three numbers behind, and jamAt when that will have lasted long enough to act on.
 	unheard float64
 	jamAt   base.Time
@@ -76,9 +78,9 @@ func (g *gauge) airTime(bytes int) base.Time {
 	return base.Time(float64(bytes) / g.up.usable() * float64(time.Second))
 }
 
-// pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that.
+// pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that. A jammed link is full at any load.
 func (g *gauge) pressure(now base.Time) float64 {
-	return max(load(&g.received, now)/(0.9*g.down.rate()), load(&g.sent, now)/(1.25*g.up.rate()))
+	return max(load(&g.received, now)/(0.9*g.down.rate()), load(&g.sent, now)/(1.25*g.up.rate()), max(g.unheard, g.gaps)/jamShare)
 }
 
 // strain returns the chance that these loads put either direction to the test.
@@ -108,13 +110,18 @@ func (g *gauge) test(passed bool) {
 	g.up.climb(testedClimb * float32(g.passes))
 }
 
+// blend moves a share toward the latest case.
+func blend(share *float64, holds bool) {
+	const weight = 1.0 / 8
+	if *share -= *share * weight; holds {
+		*share += weight
+	}
+}
+
 // watchForJam halves the uplink's rate for as long as the neighbors, who are heard, keep saying that they do not hear.
 // Too few datagrams get through such a link to give readings, and on a shared channel the loss hardly depends on one gateway's load.
 func (g *gauge) watchForJam(now base.Time, unheard bool) {
-	const weight = 1.0 / 8
-	if g.unheard -= g.unheard * weight; unheard {
-		g.unheard += weight
-	}
+	blend(&g.unheard, unheard)
 	if g.unheard < jamShare || g.jamAt > now+jamLasts {
 		g.jamAt = now + jamLasts
 		return
@@ -137,8 +144,8 @@ func (g *gauge) wokeLate(late base.Time) {
 }
 
 func (g *gauge) audit() {
-	if !(g.unheard >= 0 && g.unheard <= 1) {
-		g.unheard = 0
+	if !(min(g.unheard, g.gaps) >= 0 && max(g.unheard, g.gaps) <= 1) {
+		g.unheard, g.gaps = 0, 0
 	}
 	if !(g.variance >= 0 && g.variance <= maxJitter*maxJitter) {
 		g.variance = firstJitter * firstJitter
