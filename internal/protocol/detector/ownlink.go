@@ -91,12 +91,13 @@ func (d *Detector) statedDelay() base.Time {
 }
 
 // Slack is how long this gateway tells its peers that an echo may take: the delay of its link, and how much longer
-// than on the default settings repair's half of the budget takes to answer all neighbors once.
+// than usual its budget or its link's rate makes it take to answer all neighbors once.
 func (d *Detector) Slack() uint8 {
 	takes := func(round base.Time, budget int) base.Time {
 		return round + round*base.Time(2*(len(d.table.Neighbors)+base.MinBudget))/base.Time(budget)
 	}
 	longer := max(takes(d.self.Round, d.self.Budget)-takes(base.DefaultRound, base.DefaultBudget), 0)
+	longer = max(longer, d.pacer.AirTime(len(d.table.Neighbors)*pacer.SmallPacket)-slowLink)
 	return uint8(min((longer+d.statedDelay())/wire.SlackUnit, math.MaxUint8))
 }
 

@@ -197,6 +197,9 @@ func (g *Gateway) repair(share pacer.Share) {
 	}
 	g.exchange.SendProbes(share)
 	g.pacer.Drain(pacer.Chores, share)
+	if !g.contacts.IsHub() {
+		g.detector.Helpers.TestPaths(share) // each that succeeds halves the cost of an edge
+	}
 	g.contacts.Courier.PassOnCallers(share)
 	if g.contacts.IsHub() {
 		g.contacts.Courier.HandOff(share) // a datagram moves dozens, where a challenge settles one
@@ -204,7 +207,6 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.contacts.Contact(share)
 	g.contacts.Courier.HandOff(share)
 	g.exchange.SendNews(share)
-	g.detector.Helpers.TestPaths(share)
 	g.contacts.ChallengeUnlikely(share)
 	g.contacts.Knocks.Knock(share)
 	if g.pacer.Waiting(pacer.Chores) > 0 {

@@ -13,13 +13,15 @@ const delayWindow = 10 * time.Second
 type OwnLink struct {
 	// Challenges that were sent from since to until have been echoed, with no long pause between them.
 	since, until base.Time
+	// droppedAt is when it was last full and losing datagrams.
+	droppedAt base.Time
 	// least holds the quickest round trip of the window that began at windowAt, and of the one before.
 	least    [2]base.Time
 	windowAt base.Time
 }
 
 // NewOwnLink returns a link that has yet to be proved.
-func NewOwnLink(now base.Time) OwnLink { return OwnLink{since: now, until: now, windowAt: now} }
+func NewOwnLink(now base.Time) OwnLink { return OwnLink{since: now, until: now, droppedAt: base.LongAgo, windowAt: now} }
 
 // Echoed notes the echo of a try that was sent at this time. Tries over longestPause apart prove nothing of the time between.
 func (l *OwnLink) Echoed(sentAt, longestPause base.Time) {
@@ -30,7 +32,7 @@ func (l *OwnLink) Echoed(sentAt, longestPause base.Time) {
 }
 
 // Dropped notes that the link is losing too much for silence to mean anything.
-func (l *OwnLink) Dropped(now base.Time) { l.since = now }
+func (l *OwnLink) Dropped(now base.Time) { l.droppedAt = now }
 
 // WorkedAfter reports whether anybody has echoed a try that was sent after this time.
 func (l *OwnLink) WorkedAfter(at base.Time) bool { return l.until > at }
@@ -55,6 +57,7 @@ func (l *OwnLink) Delay() base.Time {
 
 // Audit pulls the times back into their range.
 func (l *OwnLink) Audit(now base.Time) {
+	l.droppedAt = min(l.droppedAt, now)
 	l.since, l.until, l.windowAt = min(l.since, now), min(l.until, now), min(l.windowAt, now)
 }
 
@@ -67,5 +70,5 @@ func (l *OwnLink) ForgetJunk(now base.Time) {
 
 // Scramble sets the state to junk.
 func (l *OwnLink) Scramble(s base.Scrambler) {
-	*l = OwnLink{since: s.Time(), until: s.Time(), least: [2]base.Time{s.Time(), s.Time()}, windowAt: s.Time()}
+	*l = OwnLink{since: s.Time(), until: s.Time(), droppedAt: s.Time(), least: [2]base.Time{s.Time(), s.Time()}, windowAt: s.Time()}
 }

@@ -112,11 +112,11 @@ func (w *Watch) Tried(c *Conditions) base.Time {
 		case tries >= c.DoubtTries():
 			return max(wait, min(c.Usual, wait+closingGap))
 		case w.Reported:
-			return max(base.DefaultRound, wait/5) // any try's echo will do
+			return max(base.DefaultRound, wait/base.Time(c.DoubtTries()+2)) // any try's echo will do
 		case tries == 1:
 			return wait - wait/8
 		}
-		return max(base.DefaultRound, wait/3)
+		return max(base.DefaultRound, wait/base.Time(c.DoubtTries()))
 	}
 	q, left := w.gathered(), w.ClosesAt()-c.Now
 	q.owed = min(max(q.owed, 1), heardTries) - 1
@@ -157,7 +157,9 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	if q.calls == 0 {
 		firstCallAt = c.Now
 	}
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, w.wait(c)+2*min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)))
+	// A call goes to a helper and back, and from there to the suspect and back, which this gateway's own link has no part in.
+	helper := min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay()))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
@@ -192,7 +194,7 @@ func (w *Watch) condemnAt(c *Conditions) base.Time {
 	}
 	switch {
 	case q.covered:
-	case c.Link.since > provedFrom:
+	case max(c.Link.since, c.Link.droppedAt) > provedFrom:
 		q.closed = 0
 	case q.closed >= closingTries-1 && c.Link.until >= q.closing[closingTries-2]:
 		q.covered = true
@@ -209,10 +211,14 @@ func (w *Watch) presumeAt(c *Conditions) base.Time {
 	if c.Storm && w.excusedUntil <= w.Challenge.FirstAt+longestGap {
 		odds = stormOdds
 	}
-	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, c.Loss) || c.Flooded && c.Link.since > w.Challenge.FirstAt+longestGap {
+	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, c.Loss) {
 		return base.Never
 	}
-	return max(w.silentSince()+2*max(w.lastWait(c), c.Usual), w.evidence.firstCallAt+w.wait(c))
+	silence := 2 * max(w.lastWait(c), c.Usual)
+	if c.Link.droppedAt > w.Challenge.FirstAt {
+		silence += base.MinSilence
+	}
+	return max(w.silentSince()+silence, w.evidence.firstCallAt+w.wait(c))
 }
 
 // expiresAt comes early if nobody else answers either, since repair must then look beyond the neighbors.
