@@ -189,10 +189,10 @@ func (h *Helpers) RelayFor(stranger wire.Pointer, onlyHolders bool) netip.AddrPo
 	return netip.AddrPort{}
 }
 
-// TestPaths tries the direct way to the peers that are reached through a relay.
-func (h *Helpers) TestPaths(share pacer.Share) {
+// TestPaths tries the direct way to the peers that are reached through a relay, or only answers their tests.
+func (h *Helpers) TestPaths(share pacer.Share, onlyAnswers bool) {
 	for {
-		to, due := h.port.BeginTest(func(at base.Time) bool { return h.pacer.MaySend(at, share) })
+		to, due := h.port.BeginTest(func(at base.Time) bool { return (at == base.LongAgo || !onlyAnswers) && h.pacer.MaySend(at, share) })
 		if !due {
 			return
 		}

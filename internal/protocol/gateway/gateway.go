@@ -198,7 +198,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.exchange.SendProbes(share)
 	g.pacer.Drain(pacer.Chores, share)
 	if !g.contacts.IsHub() {
-		g.detector.Helpers.TestPaths(share) // each that succeeds halves the cost of an edge
+		g.detector.Helpers.TestPaths(share, true) // each answer halves the cost of an edge
 	}
 	g.contacts.Courier.PassOnCallers(share)
 	if g.contacts.IsHub() {
@@ -207,6 +207,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.contacts.Contact(share)
 	g.contacts.Courier.HandOff(share)
 	g.exchange.SendNews(share)
+	g.detector.Helpers.TestPaths(share, false)
 	g.contacts.ChallengeUnlikely(share)
 	g.contacts.Knocks.Knock(share)
 	if g.pacer.Waiting(pacer.Chores) > 0 {

@@ -138,11 +138,13 @@ func (p *Port) Unwrap(from *Sender, m *wire.Relay, read func(origin Sender)) {
 	p.unread = rest
 }
 
-// testAt is when the next Direct is due.
+// testAt is when the next Direct is due: long ago, if it answers one.
 func (w *path) testAt() base.Time {
 	switch {
-	case w.owed != 0:
+	case w.owed > 1:
 		return base.LongAgo
+	case w.owed == 1:
+		return min(w.testedAt, w.until)
 	case w.via.IsValid():
 		return w.testedAt + firstTest<<min(w.tests, maxTests)
 	}
