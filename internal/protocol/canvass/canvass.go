@@ -53,8 +53,6 @@ type Canvass struct {
 	clues []clue
 	// credit is how many more clues may be taken up, apart from those that the silent have earned.
 	credit int
-	// Awaited, if set, reports the holes that are expected to close unasked.
-	Awaited func(skipplus.Range) bool
 	// Leftward has the clues inside a hole taken from its right end.
 	Leftward bool
 }
@@ -145,9 +143,6 @@ func (cv *Canvass) Step(p *proof.Proof, want skipplus.Range) base.Time {
 	s := step{Canvass: cv, proof: p, room: cv.pacer.Room() - cv.pacer.Waiting(pacer.Queries), next: base.Never}
 	s.earned = creditPerSilent * (p.Len() - p.Living(skipplus.Range{To: skipplus.MaxID}))
 	for hole := range p.Holes(want) {
-		if cv.Awaited != nil && cv.Awaited(hole) {
-			continue
-		}
 		wanted := approaches
 		if s.askInside(hole) {
 			wanted = 1

@@ -36,13 +36,14 @@ type Router interface {
 
 // Parts are the layers that crowds work with.
 type Parts struct {
-	Self    *base.Self
-	Port    *session.Port
-	Pacer   *pacer.Pacer
-	Table   *overlay.Table
-	Witness *witness.Witness
-	Replier *reply.Replier
-	Router  Router
+	Self     *base.Self
+	Port     *session.Port
+	Pacer    *pacer.Pacer
+	Table    *overlay.Table
+	Witness  *witness.Witness
+	Replier  *reply.Replier
+	Router   Router
+	Searches Searches
 }
 
 // Crowds holds the shields that this gateway has issued or been told of.
@@ -72,6 +73,7 @@ type shield struct {
 	toldAt, swampedAt base.Time
 
 	gathering
+	collection collection
 }
 
 func (s *shield) inForce(now base.Time) bool { return now < s.until }
@@ -90,7 +92,7 @@ func spans(outer, inner skipplus.Range) bool {
 // shieldLike returns the shield of which m is an edition, or nil.
 func (c *Crowds) shieldLike(m *wire.Shield) *shield {
 	for _, s := range c.shields {
-		if s.Subject == m.Subject && s.Gap == m.Gap && (s.Topic == m.Topic || s.Gap && s.side() == base.SideOf(m.Subject, m.Topic.From)) {
+		if s.Subject == m.Subject && s.Gap == m.Gap && s.Home == m.Home && (s.Topic == m.Topic || s.Gap && s.side() == base.SideOf(m.Subject, m.Topic.From)) {
 			return s
 		}
 	}
@@ -114,7 +116,9 @@ func (c *Crowds) Intercept(q *wire.Query, hop skipplus.ID) bool {
 		return false
 	}
 	now := c.Self.Now
-	i := slices.IndexFunc(c.shields, func(s *shield) bool { return s.inForce(now) && s.covers(q) && c.liesAhead(s, q, hop) })
+	i := slices.IndexFunc(c.shields, func(s *shield) bool {
+		return s.inForce(now) && s.covers(q) && s.Home == q.Collect && c.liesAhead(s, q, hop)
+	})
 	if i < 0 {
 		return false
 	}
@@ -142,11 +146,11 @@ func (c *Crowds) liesAhead(s *shield, q *wire.Query, hop skipplus.ID) bool {
 // OnDiverted gathers a query that was sent here as to a deputy. It may not be routed on, as that could lead in a circle.
 func (c *Crowds) OnDiverted(q *wire.Query) {
 	subject := q.Shielded
-	i := slices.IndexFunc(c.shields, func(s *shield) bool { return s.Subject == subject && s.covers(q) })
+	i := slices.IndexFunc(c.shields, func(s *shield) bool { return s.Subject == subject && s.covers(q) && s.Home == q.Collect })
 	var s *shield
 	if i >= 0 {
 		s = c.shields[i]
-	} else if s = c.placeFor(&wire.Shield{Subject: subject, Topic: q.Range, PollMillis: uint16(c.Self.Round.Milliseconds())}); s == nil {
+	} else if s = c.placeFor(&wire.Shield{Subject: subject, Topic: q.Range, Home: q.Collect, PollMillis: uint16(c.Self.Round.Milliseconds())}); s == nil {
 		c.Self.Counters.Shed++
 		return
 	}
@@ -186,11 +190,16 @@ func (c *Crowds) Advance() base.Time {
 		if s.Subject == c.Self.ID {
 			next = min(next, c.reviewOwn(s))
 		}
-		next = min(next, c.poll(s))
+		if s.dropOverdue(now, c.waitFor(s)); s.Home && s.Subject == c.Self.ID {
+			next = min(next, c.collect(s))
+		} else {
+			next = min(next, c.poll(s))
+		}
+		c.askForPatience(s)
 	}
 	c.shields = slices.DeleteFunc(c.shields, func(s *shield) bool {
 		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.
-		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.Self.Round
+		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.keptIdle(s)
 		return idle || s.until > now+shieldLife
 	})
 	return min(next, c.advanceRenewals())
@@ -203,7 +212,7 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 	for range 1 + s.IntN(3) {
 		junk := &shield{until: s.Time(), deputy: s.Flag(), teller: s.Pointer(), load: s.Rate(), toldAt: s.Time(), swampedAt: s.Time()}
 		junk.Shield = wire.Shield{
-			Subject: s.Pointer().ID, Edition: uint8(s.Uint32()), Topic: s.Range(), Gap: s.Flag(), Swamped: s.Flag(),
+			Subject: s.Pointer().ID, Edition: uint8(s.Uint32()), Topic: s.Range(), Gap: s.Flag(), Swamped: s.Flag(), Home: s.Flag(),
 			LifeMillis: uint16(s.Uint32()), PollMillis: uint16(s.Uint32()),
 		}
 		if c.tell(c.Table.Neighbors, &junk.Shield, s.Flag()); s.Flag() {
@@ -214,6 +223,7 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 			waiters: []waiter{{query: query, ticket: s.Uint64(), until: s.Time(), pollAt: s.Time(), told: s.Flag()}}, tickets: s.Uint64(),
 			unreported: s.IntN(1 << 20), polledAt: s.Time(), members: s.IntN(1 << 20), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64()}},
 		}
+		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, clues: []skipplus.ID{s.Pointer().ID}}
 		c.shields = append(slices.DeleteFunc(c.shields, func(old *shield) bool { return old.Subject == junk.Subject }), junk)
 	}
 }

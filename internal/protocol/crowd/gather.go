@@ -21,7 +21,7 @@ const (
 	recentWaiters = 16
 	// pollQuota is the page size of a poll, and pollsKept how many may be under way.
 	pollQuota = 96
-	pollsKept = 8
+	pollsKept = 16
 	// ownPollLoad is what the polls of a gateway's own range may take of its budget, at a datagram for every membersPerDatagram.
 	ownPollLoad        = 0.4
 	membersPerDatagram = 3
@@ -63,7 +63,7 @@ type poll struct {
 
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
 func (c *Crowds) waitFor(s *shield) base.Time {
-	return base.MinSilence + 2*canvass.Hedge(c.Pacer) + c.pollGap(s)
+	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + c.pollGap(s)
 }
 
 func (c *Crowds) gather(s *shield, q *wire.Query) {
@@ -88,12 +88,16 @@ func (c *Crowds) gather(s *shield, q *wire.Query) {
 	s.waiters = append(s.waiters, w)
 }
 
+// dropOverdue lets go of the waiters whose origins have asked again by now.
+func (g *gathering) dropOverdue(now, waitFor base.Time) {
+	for len(g.waiters) > 0 && (g.waiters[0].until <= now || g.waiters[0].until > now+2*waitFor) {
+		g.waiters = g.waiters[1:]
+	}
+}
+
 // poll sends a query on behalf of the waiters, if one is due, and returns when the next may be.
 func (c *Crowds) poll(s *shield) base.Time {
 	now := c.Self.Now
-	for len(s.waiters) > 0 && (s.waiters[0].until <= now || s.waiters[0].until > now+2*c.waitFor(s)) {
-		s.waiters = s.waiters[1:]
-	}
 	if len(s.waiters) == 0 {
 		s.waiters, s.polls = nil, nil
 		return base.Never
@@ -102,15 +106,16 @@ func (c *Crowds) poll(s *shield) base.Time {
 	if s.polledAt = min(s.polledAt, now); s.polledAt+every > now {
 		return s.polledAt + every
 	}
-	c.askForPatience(s)
 	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= now })
 	if first < 0 {
 		return now + max(every, c.Self.Round)/2
 	}
 	asked := s.waiters[first].query
 	overdueAt := now + c.Pacer.Timeout(0)
-	if !asked.Lookup {
-		overdueAt = now + 2*c.Pacer.Timeout(0)
+	if s.Home {
+		overdueAt = now + base.MinSilence // a home keeps the poll until it has the answer
+	} else if !asked.Lookup {
+		overdueAt = now + 3*c.Pacer.Timeout(0)
 	}
 	for i := range s.waiters {
 		if w := &s.waiters[i]; spans(asked.Range, w.query.Range) {
@@ -122,28 +127,15 @@ func (c *Crowds) poll(s *shield) base.Time {
 		Nonce: p.nonce, Way: wire.ByID, Range: p.want, Subject: p.want.From, Low: true, High: true, Lookup: asked.Lookup,
 		Weight: uint16(min(s.unreported, math.MaxUint16)), Doubt: asked.Lookup && len(s.polls) > 1,
 	}
-	if q.Lookup && !s.Gap {
-		q.Way = wire.ByBits
-	} else if !q.Lookup {
+	if q.Lookup && !s.Gap || s.Home {
+		q.Way, q.Collect, q.Subject = wire.ByBits, s.Home, asked.Subject
+	}
+	if !q.Lookup {
 		q.Quota = pollQuota
 	}
 	s.polledAt, s.unreported, s.polls = now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
 	c.sendPoll(s, &q)
 	return now + every
-}
-
-// askForPatience tells the origins of a range that is slow to close that they are gathered, so that they do not set about it themselves.
-func (c *Crowds) askForPatience(s *shield) {
-	if _, living := c.known.Find(s.Subject); s.Gap || !living && s.Subject != c.Self.ID {
-		return
-	}
-	for i := range s.waiters {
-		w := &s.waiters[i]
-		if left := w.until - c.Self.Now; !w.told && !w.query.Lookup && w.query.Weight <= 1 && !w.query.Direct && c.waitFor(s)-left > 3*canvass.Hedge(c.Pacer)/2 {
-			w.told = true
-			c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: w.query.Range.From}}, Due: wire.InPaceUnits(base.MinSilence)}, askerOf(&w.query))
-		}
-	}
 }
 
 // pollGap is the least time between two polls.

@@ -68,7 +68,7 @@ func (c *Crowds) Ending(q *wire.Query) bool {
 	if !c.opensRange(q) || c.rangeLoad() <= rangeLoad {
 		return false
 	}
-	s := c.ownShield(q.Range)
+	s := c.ownShield(q)
 	if s != nil {
 		c.gather(s, q)
 	}
@@ -86,7 +86,7 @@ func (c *Crowds) costOf(topic skipplus.Range) float64 {
 	if topic == (skipplus.Range{From: c.Self.ID, To: c.Self.ID}) {
 		return 1
 	}
-	if topic.From != topic.To && c.opensRange(&wire.Query{Range: topic}) {
+	if topic.From != topic.To && !spans(c.gapOn(base.SideOf(c.Self.ID, topic.From)), topic) {
 		return costlyRange
 	}
 	return costlyQuery
@@ -99,7 +99,7 @@ func (c *Crowds) addHeat(q *wire.Query) {
 	h.demand.Add(now, demand)
 	var s *shield
 	if c.Pacer.Budgets(&h.demand) > warmLoad {
-		s = c.ownShield(q.Range)
+		s = c.ownShield(q)
 	}
 	shielded := s != nil && s.inForce(now)
 	if !shielded {
@@ -119,9 +119,9 @@ func (c *Crowds) addHeat(q *wire.Query) {
 }
 
 // ownShield returns this gateway's shield for what is asked, in force or not, or nil if there is no room.
-func (c *Crowds) ownShield(asked skipplus.Range) *shield {
-	m := wire.Shield{Subject: c.Self.ID, Topic: asked}
-	if gap := c.gapOn(base.SideOf(c.Self.ID, asked.From)); spans(gap, asked) {
+func (c *Crowds) ownShield(q *wire.Query) *shield {
+	m := wire.Shield{Subject: c.Self.ID, Topic: q.Range, Home: q.Collect}
+	if gap := c.gapOn(base.SideOf(c.Self.ID, q.Range.From)); spans(gap, q.Range) && !q.Collect {
 		m.Topic, m.Gap = gap, true
 	}
 	own := 0

@@ -21,12 +21,12 @@ func (c *Crowds) OnReport(m *wire.Report) {
 		return
 	}
 	want := s.polls[newest].want
-	if m.Dark && (s.Gap || s.Subject == c.Self.ID || m.Fate == wire.Unknown) {
-		// No poll will close that hole, so each origin must make its own way.
-		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true, Near: m.Near})
+	if m.Dark {
+		// No poll will close that hole soon, so each origin must turn to those who can.
+		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true})
 		return
 	}
-	if subject := m.Run[0].ID; len(m.Run) == 1 && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
+	if subject := m.Run[0].ID; len(m.Run) == 1 && !m.Proved && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
 		c.passOn(s, s.polls[newest], m)
 		return
 	}
@@ -36,7 +36,7 @@ func (c *Crowds) OnReport(m *wire.Report) {
 			continue
 		}
 		if part, some := p.proof.Proved(want); some && (part == want || p.proof.Living(part) >= pollQuota) {
-			c.serve(s, p, m)
+			c.serve(s, p, wire.Report{Silent: m.Silent})
 			s.finish(p)
 			return
 		}
@@ -90,7 +90,7 @@ func (c *Crowds) release(s *shield, p *poll, answer func(*wire.Query) bool) {
 }
 
 // serve answers the waiters whom a finished poll's proof satisfies.
-func (c *Crowds) serve(s *shield, p *poll, last *wire.Report) {
+func (c *Crowds) serve(s *shield, p *poll, model wire.Report) {
 	s.members = p.proof.Len()
 	c.release(s, p, func(q *wire.Query) bool {
 		part, some := p.proof.Proved(q.Range)
@@ -98,30 +98,43 @@ func (c *Crowds) serve(s *shield, p *poll, last *wire.Report) {
 		if !whole && (!some || q.Range != p.want) || q.Lookup && p.proof.Living(part) > 0 {
 			return false
 		}
-		c.relay(q, &p.proof, part, wire.Report{Pace: last.Pace, Cut: !whole, Crowded: true})
+		model.Cut = !whole
+		c.relay(q, &p.proof, part, model)
 		return true
 	})
 }
 
-// relay sends a proof's statements around a part to a query's origin, in as few reports as it takes.
+// relay tells a query's origin who lives in a proved part and beside it, in as few reports as it takes.
 func (c *Crowds) relay(q *wire.Query, p *proof.Proof, part skipplus.Range, model wire.Report) {
-	to, m, statements := askerOf(q), model, p.Around(part)
-	for len(statements) > 0 {
-		m.Fate, m.Run, m.Twin = statements[0].Fate, m.Run[:0], netip.AddrPort{}
-		for room := maxRunBytes; len(m.Run) < len(statements) && room >= wire.MaxPointerBytes && !m.Twin.IsValid(); {
-			next := statements[len(m.Run)]
-			if len(m.Run) > 0 && !statements[len(m.Run)-1].Adjoins(&next) {
-				break
-			}
-			if next.ID == c.Self.ID {
-				next.Address = q.To.Address // only this query proves where it found this gateway
-			}
-			room -= next.BytesAfter(m.Run)
-			m.Run, m.Twin = append(m.Run, next.Pointer), p.TwinOf(next.ID)
+	var living []wire.Pointer
+	for _, heard := range p.Around(part) {
+		if heard.ID == c.Self.ID {
+			heard.Address = q.To.Address // only this query proves where it found this gateway
 		}
-		last := len(m.Run) - 1
-		m.Left, m.Right, m.Cut = statements[0].Left, statements[last].Right, model.Cut && last == len(statements)-1
-		c.Replier.Reply(&m, to)
-		statements = statements[last+1:]
+		if heard.Fate == wire.Alive {
+			living = append(living, heard.Pointer)
+		}
+	}
+	m := model
+	m.Crowded, m.Span = true, part
+	if len(living) == 0 {
+		m.Fate, living = wire.Unknown, []wire.Pointer{{ID: part.From}}
+	}
+	for len(living) > 0 {
+		m.Run = wire.Fitting(living, maxRunBytes)
+		if i := slices.IndexFunc(m.Run, func(member wire.Pointer) bool { return p.TwinOf(member.ID).IsValid() }); i >= 0 {
+			m.Run = m.Run[:i+1]
+		}
+		last := m.Run[len(m.Run)-1].ID
+		if living, m.Span.To = living[len(m.Run):], part.To; len(living) > 0 {
+			m.Span.To = min(last, part.To)
+		}
+		m.Proved = len(living) == 0 || last >= m.Span.From // a flank alone proves nothing
+		m.Cut, m.Twin = model.Cut && len(living) == 0, p.TwinOf(last)
+		m.Silent = wire.Fitting(model.Silent, max(maxRunBytes-6*len(m.Run), 0))
+		c.Replier.Reply(&m, askerOf(q))
+		if m.Proved && m.Span.To < part.To {
+			m.Span.From = m.Span.To + 1
+		}
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// maxProved caps the parts that are taken on the word of others.
+const maxProved = 256
+
 // Statement is one gateway's word, or a witness's word about it.
 type Statement struct {
 	wire.Pointer
@@ -34,6 +37,8 @@ type Proof struct {
 	statements []Statement
 	// endClosed: the ids past the last statement are accounted for.
 	endClosed bool
+	// proved are the parts that other gateways have had a proof of, sorted by their starts.
+	proved []skipplus.Range
 	// twins holds the other address of each living gateway that has told of one. That is too rare for a field in each statement.
 	twins map[skipplus.ID]netip.AddrPort
 }
@@ -51,18 +56,24 @@ func (p *Proof) Search(id skipplus.ID) (int, bool) {
 
 // Add takes in a report, and says whether it told anything new.
 func (p *Proof) Add(m *wire.Report) (news bool) {
+	if m.Proved && len(p.proved) < maxProved && !slices.Contains(p.proved, m.Span) {
+		i, _ := slices.BinarySearchFunc(p.proved, m.Span.From, func(r skipplus.Range, id skipplus.ID) int { return cmp.Compare(r.From, id) })
+		p.proved, news = slices.Insert(p.proved, i, m.Span), true
+	}
 	if m.Fate == wire.Unknown {
-		return false
+		return news
 	}
 	for i, pointer := range m.Run {
 		s := Statement{Pointer: pointer, Fate: m.Fate, Left: m.Left, Right: m.Right}
-		if i > 0 {
+		if i > 0 && !m.Proved {
 			s.Left = wire.BoundAt(m.Run[i-1].ID)
 		}
-		if i < len(m.Run)-1 {
+		if i < len(m.Run)-1 && !m.Proved {
 			s.Right = wire.BoundAt(m.Run[i+1].ID)
 		}
-		news = p.put(s) || news
+		if _, heard := p.Search(s.ID); !heard || !m.Proved || p.Living(skipplus.Range{From: s.ID, To: s.ID}) == 0 {
+			news = p.put(s) || news
+		}
 	}
 	if m.Twin.IsValid() {
 		if p.twins == nil {
@@ -154,8 +165,32 @@ func (p *Proof) Holes(r skipplus.Range) iter.Seq[skipplus.Range] {
 	}
 }
 
-// unaccounted yields each open gap and each suspect on its own.
+// unaccounted yields what is left of the open parts after those that others have proved.
 func (p *Proof) unaccounted(r skipplus.Range) iter.Seq[skipplus.Range] {
+	return func(yield func(skipplus.Range) bool) {
+	parts:
+		for part := range p.open(r) {
+			for _, proved := range p.proved {
+				if proved.To < part.From || proved.From > part.To {
+					continue
+				}
+				if proved.From > part.From && !yield(skipplus.Range{From: part.From, To: proved.From - 1}) {
+					return
+				}
+				if proved.To >= part.To {
+					continue parts
+				}
+				part.From = proved.To + 1
+			}
+			if !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+// open yields each open gap and each suspect on its own.
+func (p *Proof) open(r skipplus.Range) iter.Seq[skipplus.Range] {
 	return func(yield func(skipplus.Range) bool) {
 		from := r.From
 		for i, _ := p.Search(r.From); i < len(p.statements); i++ {
@@ -194,8 +229,3 @@ func (p *Proof) Around(r skipplus.Range) []Statement {
 
 // Reset drops all statements.
 func (p *Proof) Reset() { *p = Proof{} }
-
-// Adjoins reports whether this gateway and the next are both living, and claim the same gap.
-func (s *Statement) Adjoins(next *Statement) bool {
-	return s.Fate == wire.Alive && next.Fate == wire.Alive && s.Right == wire.BoundAt(next.ID) && next.Left == wire.BoundAt(s.ID)
-}

@@ -129,7 +129,7 @@ func (r *Replier) Reply(m *wire.Report, to Asker) {
 func (r *Replier) sendDirectly(m *wire.Report, to Asker) {
 	addressed := m.For(to.Asker)
 	r.Post(pacer.Queries, to.Origin, &addressed, to.lossy || r.Lossy())
-	size := plainBytes + len(m.Profile) + 6*(len(m.Run)+len(m.Roster)) + 2*len(m.Near)
+	size := plainBytes + len(m.Profile) + 6*(len(m.Run)+len(m.Roster)+len(m.Silent)) + 2*len(m.Near)
 	r.spent.Add(r.self.Now, max(1, float64(size)*base.DefaultBudget/base.DefaultRoundBytes))
 }
 

@@ -86,9 +86,10 @@ func (r *Router) join(q *wire.Query) wire.Report {
 		word.Run, word.Left = q.Run, q.Left
 	}
 	word.Run = append(word.Run, q.To)
-	for _, side := range base.BothSides {
-		if faces(q.Range, r.Self.ID, side) {
-			r.forecast(q, side, &word)
+	for side, asked := range [...]bool{base.Left: q.Range.From < r.Self.ID, base.Right: r.Self.ID < q.Range.To} {
+		word.Dark = word.Dark || asked && !r.Claims.Vouches(base.Side(side))
+		if n := r.Table.Adjacent(base.Side(side)); asked && q.Doubt && q.Way == wire.Beside && n != nil && r.silent(n) {
+			r.Detector.Probe(n)
 		}
 	}
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
@@ -144,7 +145,7 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Due == 0 && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
+	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)

@@ -12,11 +12,11 @@ func (r *Router) Launch(q *wire.Query) { r.launch(q, 0) }
 
 func (r *Router) launch(q *wire.Query, failures uint8) {
 	own := wire.Pointer{ID: r.Self.ID, Address: r.Port.Address()}
-	if q.Subject == own.ID && !q.Arrival && (q.Copy%2 == 0 || len(r.Table.Neighbors) == 0) && base.Usable(own.Address) {
+	if q.Subject == own.ID && !q.Arrival && !q.Collect && (q.Copy%2 == 0 || len(r.Table.Neighbors) == 0) && base.Usable(own.Address) {
 		r.Forward(q, own) // even a gateway's own address is proved over the network: it may have changed unannounced
 		return
 	}
-	if q.Way == wire.ByBits && q.Copy%2 == 0 && q.Subject != own.ID && r.reach(q, failures) {
+	if q.Way == wire.ByBits && q.Copy%2 == 0 && q.Subject != own.ID && !q.Collect && r.reach(q, failures) {
 		return
 	}
 	first, ok := r.firstHop(q)

@@ -38,6 +38,8 @@ type Crowds interface {
 	Ending(q *wire.Query) bool
 	// OnDiverted takes a query that was sent to this gateway as a deputy.
 	OnDiverted(q *wire.Query)
+	// Collect takes a query for a range whose home this gateway is.
+	Collect(q *wire.Query)
 	// Ranged counts datagrams sent for a range.
 	Ranged(datagrams int)
 	// Popular reports that ranges had better all start at their first member.
@@ -166,7 +168,7 @@ func (r *Router) near(q *wire.Query) []skipplus.ID {
 
 // Advance goes around the hops that have stayed silent, and returns when it is next needed.
 func (r *Router) Advance() base.Time {
-	r.reviewParked()
+	r.dropOverdueParked()
 	return r.advanceReceipts()
 }
 
@@ -177,6 +179,6 @@ func (r *Router) Scramble(s base.Scrambler) {
 	for range 1 + s.IntN(3) {
 		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(5)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
 		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), dueAt: s.Time()})
-		r.parked = append(r.parked, parked{subject: s.Pointer(), side: base.Side(s.IntN(2)), bound: s.Bound(), asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
+		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
 	}
 }

@@ -20,6 +20,7 @@ const (
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	joining := q.Arrival && q.Subject == q.Range.From
 	switch {
+	case q.Collect: // its subject is only a name for its home
 	case q.Subject == r.Self.ID && !joining:
 		r.speak(q)
 		return
@@ -36,6 +37,10 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 	subject := r.known.Subject(q.Subject)
 	if next, kinship, ok := r.known.Kin(subject, 0); ok && kinship.Above(r.known.Own(subject)) {
 		r.pass(q, next, failures)
+		return
+	}
+	if q.Collect {
+		r.Crowds.Collect(q)
 		return
 	}
 	if q.Lookup {
@@ -124,7 +129,7 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 		r.Forward(q, n.Pointer)
 	}
 	if !q.Arrival { // a joiner must come again, to have the obituary amended
-		r.park(q, parked{subject: n.Pointer})
+		r.park(q)
 	}
 	if n.Doubted() || q.Canvass && silent {
 		m := r.Witness.Suspicion(n)

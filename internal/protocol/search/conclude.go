@@ -33,21 +33,22 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	if len(m.Roster) > 0 && (len(s.roster) == 0 || m.Roster[len(m.Roster)-1].ID > s.roster[len(s.roster)-1].ID) {
 		s.roster, s.lateAt = slices.Clone(m.Roster), now+ss.waveTakes(s)
 	}
-	if m.Fate == wire.Alive && m.Due > 0 && len(s.forecasts) < spareStatements {
-		promiser := m.Run[len(m.Run)-1].ID
-		s.forecasts = append(slices.DeleteFunc(s.forecasts, func(f forecast) bool { return f.id == promiser }), forecast{promiser, now + base.Time(m.Due)*wire.PaceUnit})
-	}
 	asked := len(m.Near) > 0 && !m.Dark // only a canvass is told who is near when nothing is wrong
-	s.opened = s.opened || m.Fate == wire.Alive && !asked
+	s.opened = s.opened || m.Fate == wire.Alive && !asked || m.Proved
 	if m.Hoping && news {
 		s.hopeUntil = now + ss.Pacer.Timeout(0)
 	}
 	if ss.conclude(s) {
 		return
 	}
-	if s.crowded = s.crowded || m.Crowded; m.Dark {
+	s.crowded = s.crowded || m.Crowded
+	switch {
+	case m.Dark && s.canvasses():
 		ss.allowCanvass(s, signCredit)
+	case m.Dark && s.home == 0:
+		s.askAt = now + ss.askHome(s)
 	}
+	s.dark = s.dark || m.Dark
 	if s.canvass != nil {
 		s.canvass.Learn(m)
 		s.canvassAt = now
@@ -61,8 +62,8 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	case s.lookup && m.Fate == wire.Unknown && m.Run[0].ID == s.want.From && !m.Dark && len(m.Near) == 0:
 		ss.askFlanks(s)
 	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
-		s.askAt, s.crowded = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit), true // it has been gathered
-	case !s.lookup && m.Fate == wire.Alive && news && !asked && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
+		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit) // its home is at work
+	case !s.lookup && m.Fate == wire.Alive && news && !asked && (s.home == 0 || m.Cut) && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
@@ -83,37 +84,13 @@ func conflictOf(listed wire.Pointer, twin netip.AddrPort) []wire.Pointer {
 	return []wire.Pointer{listed, {ID: listed.ID, Address: twin}}
 }
 
-// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
-func (ss *Searches) advanceWave(s *search, m *wire.Report) {
-	switch now := ss.Self.Now; {
-	case len(m.Roster) > 0:
-		s.attempts, s.askAt = 1, s.lateAt
-	case s.attempts > 1:
-		s.attempts = min(s.attempts, s.eager()-1) // the mending goes on at its own pace
-	case now < s.lateAt:
-		s.askAt = s.lateAt
-	default:
-		s.askAt = now + ss.burstGap(s)
-	}
-	last := m.Run[len(m.Run)-1]
-	if m.Cut && last.ID < ss.page(s).To && last.ID >= s.cutAt {
-		s.cutAt = last.ID + 1
-		q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
-		q.Way, q.Doubt, q.Detour = wire.Beside, false, false
-		ss.Router.Forward(&q, last)
-	}
-	if s.cutAt > last.ID {
-		s.askAt = ss.Self.Now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
-	}
-}
-
 // conclude ends a search if its proof covers the range, or a full page of it.
 func (ss *Searches) conclude(s *search) bool {
 	// What is absent from a part of the network, only a member of that part may say, and only on word that it had as one.
 	if member := ss.Self.Joined && len(ss.Table.Neighbors) > 0; !member || s.outsider {
 		if s.outsider = !member; member {
 			s.proof.Reset()
-			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.opened, s.askAt = nil, base.Never, 0, 0, false, ss.Self.Now
+			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.opened, s.dark, s.askAt = nil, base.Never, 0, 0, false, false, ss.Self.Now
 		}
 		return false
 	}
@@ -127,6 +104,9 @@ func (ss *Searches) conclude(s *search) bool {
 		return false // it needs the word that comes with the profile
 	case part.Contains(ss.Self.ID) && s.proof.Living(skipplus.Range{From: ss.Self.ID, To: ss.Self.ID}) == 0:
 		return false // whoever says otherwise, this gateway is here
+	case s.collected != nil:
+		heap.Remove(&ss.table, s.index)
+		s.collected(&s.proof, s.silentIn(part))
 	case s.lookup:
 		ss.end(s, Answer{Outcome: NotFound, Silent: s.silentIn(part)})
 	default:
@@ -189,7 +169,10 @@ func (ss *Searches) giveUp(s *search, reason Reason) {
 }
 
 func (ss *Searches) end(s *search, answer Answer) {
-	heap.Remove(&ss.table, s.index)
+	if heap.Remove(&ss.table, s.index); s.collected != nil {
+		s.collected(nil, answer.Silent)
+		return
+	}
 	answer.Tag = s.tag
 	for _, member := range answer.Members {
 		answer.Conflict = append(answer.Conflict, conflictOf(member, s.proof.TwinOf(member.ID))...)

@@ -70,6 +70,11 @@ type search struct {
 	lavish bool
 	// opened: the range has reached its members or flanks, so there are holes to ask for.
 	opened bool
+	// dark: the dead are known to be in the way. home counts the times that it has turned to a home.
+	dark bool
+	home uint8
+	// collected is nil for a client's request, and otherwise takes the proof, or nil if there is none in time.
+	collected func(p *proof.Proof, silent []wire.Pointer)
 	// crowded: members have said that many others ask for the same.
 	crowded bool
 	// outsider: this gateway was not acknowledged when it heard some of the proof.
@@ -78,9 +83,8 @@ type search struct {
 	proof  proof.Proof
 	silent []wire.Pointer
 	// roster is who is expected to report in the latest wave, and lateAt when all of them should have.
-	roster    []wire.Pointer
-	lateAt    base.Time
-	forecasts []forecast
+	roster []wire.Pointer
+	lateAt base.Time
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
 	// pace is the longest usual round trip among those that have reported.
@@ -110,10 +114,29 @@ func (ss *Searches) Range(request RangeRequest) {
 	ss.admit(&search{tag: request.Tag, want: request.Range, limit: min(max(request.Limit, 1), MaxLimit)}, request.Timeout)
 }
 
+// Collect searches a range for other gateways, and reports false if there is no room. The clues are ids that an earlier search found silent.
+func (ss *Searches) Collect(want skipplus.Range, limit int, clues []skipplus.ID, timeout base.Time, done func(*proof.Proof, []wire.Pointer)) bool {
+	if ss.stopped || ss.table.Len() >= searchesPerDatagram*ss.Self.Budget {
+		return false
+	}
+	s := &search{want: want, limit: limit, lavish: true, collected: done}
+	ss.start(s, timeout)
+	ss.allowCanvass(s, signCredit+len(clues))
+	s.canvass.Follow(clues...)
+	ss.schedule(s)
+	return true
+}
+
+func (ss *Searches) start(s *search, timeout base.Time) {
+	s.nonce, s.began, s.deadline, s.canvassAt = ss.Self.SearchNonce(), ss.Self.Now, ss.Self.Now+min(timeout, MaxTimeout), base.Never
+	heap.Push(&ss.table, s)
+	ss.ask(s)
+	ss.schedule(s)
+}
+
 // admit refuses at once what could only wait. Work that is under way comes first.
 func (ss *Searches) admit(s *search, timeout base.Time) {
-	now := ss.Self.Now
-	ss.thrift.count(now)
+	ss.thrift.count(ss.Self.Now)
 	switch {
 	case ss.stopped:
 		ss.answer(Answer{Tag: s.tag, Reason: ReasonStopping})
@@ -122,11 +145,8 @@ func (ss *Searches) admit(s *search, timeout base.Time) {
 		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		ss.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
 	default:
-		s.nonce, s.lavish = ss.Self.SearchNonce(), ss.mayBeLavish()
-		s.began, s.deadline, s.canvassAt = now, now+min(timeout, MaxTimeout), base.Never
-		heap.Push(&ss.table, s)
-		ss.ask(s)
-		ss.schedule(s)
+		s.lavish = ss.mayBeLavish()
+		ss.start(s, timeout)
 	}
 }
 

@@ -37,7 +37,7 @@ type Query struct {
 	Nonce  uint64
 	Way    Way
 	Range  skipplus.Range
-	// Subject is the start of Range, unless the query is a Canvass.
+	// Subject is the start of Range, unless the query is to Canvass or Collect.
 	Subject skipplus.ID
 	Hops    uint8
 	// Copy numbers the copies of one query, so that they take different paths.
@@ -53,6 +53,8 @@ type Query struct {
 	Lookup, Trace bool
 	// Canvass asks about Subject, and for the ids known in and around Range.
 	Canvass bool
+	// Collect asks the best kin of Subject, the home of Range, to search it for all who ask.
+	Collect bool
 	// Arrival: the gateway whose id is Range is joining, so no obituary may cover it any more.
 	Arrival bool
 	// Doubt: an earlier try met silence.
@@ -80,7 +82,7 @@ type Query struct {
 func (m *Query) fields(c *codec) {
 	receipt, weighted := m.Receipt != 0, m.Weight > 1
 	c.flags(&m.Lookup, &m.Careful, &receipt, &m.Low, &m.High, &m.Cut, &m.Doubt, &m.Canvass)
-	c.flags(&m.Trace, &m.Arrival, &m.Detour, &m.Lossy, &m.Diverted, &m.Direct, &weighted)
+	c.flags(&m.Trace, &m.Arrival, &m.Detour, &m.Lossy, &m.Diverted, &m.Direct, &weighted, &m.Collect)
 	integer(c, &m.Way, 1)
 	integer(c, &m.Nonce, NonceBytes)
 	c.address(&m.Origin)
@@ -96,7 +98,7 @@ func (m *Query) fields(c *codec) {
 	}
 	optional(c, receipt, &m.Receipt, 2, 0)
 	optional(c, weighted, &m.Weight, 2, 1)
-	if m.Canvass {
+	if m.Canvass || m.Collect {
 		c.idNear(&m.Subject, m.Range.From)
 	} else {
 		m.Subject = m.Range.From
@@ -158,6 +160,9 @@ type Report struct {
 	Hoping bool
 	// Dark: the dead are in the way, so the origin had better canvass. Crowded: ranges take much of the sender's budget.
 	Dark, Crowded bool
+	// Proved: the sender has had a whole proof of Span, so nobody but the Run lives there. The Run then has no claims.
+	Proved bool
+	Span   skipplus.Range
 	// Near lists ids, in order, that are worth a Canvass. They may be living or dead.
 	Near []skipplus.ID
 	// Roster lists the members and flanks that the sender expects to report, so that the origin can ask any that do not.
@@ -181,7 +186,14 @@ func (m *Report) fields(c *codec) {
 	}
 	c.boundFrom(&m.Left, m.Run[0].ID)
 	c.boundFrom(&m.Right, m.Run[len(m.Run)-1].ID)
-	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded)
+	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded, &m.Proved)
+	if m.Proved {
+		c.idNear(&m.Span.From, m.Run[0].ID)
+		c.idNear(&m.Span.To, m.Span.From)
+		c.failed = c.failed || m.Span.From > m.Span.To
+	} else {
+		m.Span = skipplus.Range{}
+	}
 	integer(c, &m.Fate, 1)
 	c.failed = c.failed || m.Fate > Departed
 	integer(c, &m.Due, 1)
@@ -244,6 +256,8 @@ type Shield struct {
 	// Gap: Topic is the gap on one side of Subject, and covers each query that lies within it.
 	// Otherwise it covers only those for exactly Topic.
 	Gap bool
+	// Home: Subject is the home of Topic, and the shield covers only the queries that ask it to collect.
+	Home bool
 	// Deputize: the sender is Subject, and the receiver is to gather for it and tell its own neighbors.
 	Deputize bool
 	// Swamped: the sender is a deputy with too many of these queries, so the receiver is to gather them first.
@@ -254,7 +268,7 @@ type Shield struct {
 }
 
 func (m *Shield) fields(c *codec) {
-	c.flags(&m.Gap, &m.Deputize, &m.Swamped)
+	c.flags(&m.Gap, &m.Deputize, &m.Swamped, &m.Home)
 	c.id(&m.Subject)
 	c.idNear(&m.Topic.From, m.Subject)
 	c.idNear(&m.Topic.To, m.Topic.From)

@@ -48,7 +48,7 @@ func samples() []Message {
 		},
 		&Query{To: six, Nonce: 1, Way: Referred, Range: skipplus.Range{From: 2, To: 2}, Subject: 7, Canvass: true, Arrival: true, Weight: 1},
 		&Query{To: four, Nonce: 1, Range: skipplus.Range{To: skipplus.MaxID}, Weight: 300, Lossy: true, Diverted: true, Shielded: 9},
-		&Report{Nonce: 1, Run: []Pointer{four, six}, Left: BoundAt(1), Hops: 2, Profile: []byte("name"), Path: []skipplus.ID{3}},
+		&Report{Nonce: 1, Run: []Pointer{four, six}, Proved: true, Span: skipplus.Range{From: 1, To: 2}, Left: BoundAt(1), Hops: 2, Profile: []byte("name"), Path: []skipplus.ID{3}},
 		&Report{Nonce: 1, Fate: Suspected, Run: []Pointer{four}, Cut: true, Pace: 1, Due: 2, Near: []skipplus.ID{1, 1 << 63}, Silent: []Pointer{six}, Twin: six.Address},
 		&Receipt{Number: 1},
 		&Shield{Subject: 1, Edition: 2, Topic: skipplus.Range{From: 3, To: 4}, Gap: true, Deputize: true, PollMillis: 5},

@@ -41,11 +41,11 @@ func (w *Witness) seenElsewhere(o *obituary) bool {
 
 // Mourning reports whether a neighbor is under suspicion, or has just had its verdict.
 func (w *Witness) Mourning() bool {
-	return slices.ContainsFunc(w.table.Neighbors, (*overlay.Neighbor).Doubted) || w.self.Now-w.LastVerdict() < base.ShunFor
+	return slices.ContainsFunc(w.table.Neighbors, (*overlay.Neighbor).Doubted) || w.self.Now-w.lastVerdict() < base.ShunFor
 }
 
-// LastVerdict returns when a neighbor was last found dead.
-func (w *Witness) LastVerdict() base.Time {
+// lastVerdict returns when a neighbor was last found dead.
+func (w *Witness) lastVerdict() base.Time {
 	last := base.LongAgo
 	for _, o := range w.obituaries {
 		if o.fate == wire.Dead && o.at <= w.self.Now {

@@ -1,0 +1,104 @@
+package crowd
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A home has at most maxCollecting searches of one range under way, begun at least collectGap apart.
+	maxCollecting = 2
+	collectGap    = time.Second
+	// collectFor is how long each is given, and cluesKept how long what it learned is kept for the next.
+	collectFor = 3 * base.MinSilence
+	cluesKept  = 5 * time.Second
+)
+
+// Searches runs a whole search for other gateways.
+type Searches interface {
+	Collect(want skipplus.Range, limit int, clues []skipplus.ID, timeout base.Time, done func(p *proof.Proof, silent []wire.Pointer)) bool
+}
+
+// collection is what the home of a damaged range does for its crowd. Unlike a poll, each search mends its holes and canvasses the dead.
+type collection struct {
+	// startedAt is when each search under way began, or zero for a free place.
+	startedAt [maxCollecting]base.Time
+	// clues are the ids that the last search had to ask about.
+	clues []skipplus.ID
+}
+
+// Collect takes a query for a range whose home this gateway is.
+func (c *Crowds) Collect(q *wire.Query) {
+	c.addHeat(q)
+	if s := c.ownShield(q); s != nil && q.Origin.IsValid() {
+		s.load.Add(c.Self.Now, 0)
+		c.gather(s, q)
+	}
+}
+
+// keptIdle is how long a shield that is not in force outlasts its last query.
+func (c *Crowds) keptIdle(s *shield) base.Time {
+	if s.Home && s.Subject == c.Self.ID {
+		return cluesKept
+	}
+	return c.Self.Round
+}
+
+// collect starts a search for the waiters that none under way can serve, and returns when it is next needed.
+func (c *Crowds) collect(s *shield) base.Time {
+	now, k := c.Self.Now, &s.collection
+	if len(s.waiters) == 0 {
+		s.waiters = nil
+		return base.Never
+	}
+	place, latest := -1, base.LongAgo
+	for i, at := range k.startedAt {
+		if at == 0 || (now-at).Abs() > collectFor {
+			place = i
+		} else {
+			latest = max(latest, at)
+		}
+	}
+	if place < 0 || now < latest+collectGap || s.unreported == 0 && latest > base.LongAgo {
+		return now + c.Self.Round
+	}
+	p := &poll{want: s.Topic, ticket: s.tickets}
+	began := c.Searches.Collect(p.want, pollQuota, k.clues, collectFor, func(found *proof.Proof, silent []wire.Pointer) {
+		if k.startedAt[place] = 0; found != nil {
+			k.clues, p.proof = unliving(found, p.want), *found
+			c.serve(s, p, wire.Report{Silent: silent})
+		}
+	})
+	if began {
+		k.startedAt[place], s.unreported = now|1, 0
+	}
+	return now + c.Self.Round
+}
+
+func unliving(p *proof.Proof, want skipplus.Range) (ids []skipplus.ID) {
+	for _, heard := range p.Around(want) {
+		if heard.Fate != wire.Alive {
+			ids = append(ids, heard.ID)
+		}
+	}
+	return ids
+}
+
+// askForPatience tells the origins that wait for a home that it is at work, so that they do not turn to the other.
+func (c *Crowds) askForPatience(s *shield) {
+	if _, living := c.known.Find(s.Subject); !s.Home || !living && s.Subject != c.Self.ID {
+		return
+	}
+	for i := range s.waiters {
+		w := &s.waiters[i]
+		if waited := c.waitFor(s) - (w.until - c.Self.Now); !w.told && !w.query.Direct && w.query.Weight <= 1 && waited > canvass.Hedge(c.Pacer) {
+			w.told = true
+			c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: s.Topic.From}}, Due: wire.InPaceUnits(base.MinSilence)}, askerOf(&w.query))
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package search
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/canvass"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// waveQuota is how many known gateways one query is spread over, and leastQuota how many on the slowest link.
+	waveQuota, leastQuota = 72, 24
+	// memberBytes is about what one member of a range takes of its origin's link.
+	memberBytes = 40
+	// maxHolesAsked bounds the holes that one attempt asks for.
+	maxHolesAsked = 16
+	// slowPace is a round trip of which a request has only a handful.
+	slowPace = 250 * time.Millisecond
+	// A range has so many homes, so that one on a poor link does not hold up every request. homeStride sets their names apart.
+	homes      = 2
+	homeStride = 0x9e3779b97f4a7c15
+)
+
+// askForRange opens a range, then mends what was lost, and if holes remain turns to the range's home. It returns how long to wait.
+func (ss *Searches) askForRange(s *search) base.Time {
+	slow := s.pace > slowPace
+	mends := uint8(eagerAttempts)
+	if slow {
+		mends *= 2 // there each round mends only most of what the last lost
+	}
+	switch {
+	case !s.canvasses() && (s.dark || s.attempts >= mends || s.attempts > 1 && (s.crowded || !s.opened)):
+		return ss.askHome(s)
+	case !s.opened:
+		q := ss.query(s, s.want)
+		q.Doubt = false // the way there failed, which is no reason to ask the members apart
+		ss.launch(s, &q)
+		return ss.patience(s) + 7*ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
+	case s.attempts >= mends:
+		ss.allowCanvass(s, signCredit)
+		ss.mend(s, 2) // all must close, and they are most likely waiting for the same repair
+		return ss.patience(s)
+	}
+	if ss.mend(s, maxHolesAsked); !s.lavish {
+		return ss.patience(s)
+	}
+	return max(ss.Pacer.Timeout(0), s.pace*2/3)
+}
+
+// askHome leaves a range to the gateway that searches it for all who ask. That lies anywhere on the
+// line, so it outlives the range, and what it costs the range does not grow with the crowd.
+func (ss *Searches) askHome(s *search) base.Time {
+	q := ss.query(s, s.want)
+	s.home++
+	q.Way, q.Collect, q.Copy = wire.ByBits, true, 0
+	q.Subject = s.want.From + skipplus.ID((s.nonce+uint64(s.home))%homes)*homeStride
+	ss.launch(s, &q)
+	return max(ss.patience(s), slowRetry)
+}
+
+// mend asks for the first holes of the page.
+func (ss *Searches) mend(s *search, most int) {
+	page := ss.page(s)
+	for hole := range s.proof.Holes(page) {
+		// A second silence from a member is a reason to have its neighbors try it.
+		called := ss.callRoll(s, hole) && (s.attempts == 1 || s.pace > slowPace && s.attempts%eagerAttempts > 0)
+		if !called && (s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole)) {
+			q := ss.query(s, hole)
+			ss.launch(s, &q)
+		}
+		if most--; most == 0 {
+			return
+		}
+	}
+}
+
+// quota keeps the reports of one wave within the page, and within what the link and its queue take in three rounds.
+func (ss *Searches) quota(s *search, part skipplus.Range) uint8 {
+	before := s.proof.Living(skipplus.Range{From: s.want.From, To: part.From})
+	return uint8(min(max(3*ss.Pacer.LinkBytes()/memberBytes, leastQuota), waveQuota, max(s.limit-before, 1)))
+}
+
+// callRoll asks the gateways that the roster names in and beside a hole, and that have not been heard. It reports whether there are any.
+func (ss *Searches) callRoll(s *search, hole skipplus.Range) (called bool) {
+	for i, member := range s.roster {
+		beside := member.ID < hole.From && (i+1 == len(s.roster) || s.roster[i+1].ID >= hole.From) ||
+			member.ID > hole.To && (i == 0 || s.roster[i-1].ID <= hole.To)
+		if _, heard := s.proof.Search(member.ID); heard || !beside && !hole.Contains(member.ID) {
+			continue
+		}
+		q := ss.query(s, skipplus.Range{From: member.ID, To: member.ID})
+		q.Way, q.Quota = wire.Along, 0
+		q.Lossy = s.attempts > 1 || s.pace > slowPace // there is no time for many more rounds
+		called = ss.Router.Forward(&q, member) || called
+	}
+	return called
+}
+
+// askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
+func (ss *Searches) askBeside(s *search, hole skipplus.Range) bool {
+	var sides []wire.Pointer
+	for _, beside := range s.proof.Around(hole) {
+		if beside.Fate == wire.Alive && !hole.Contains(beside.ID) {
+			sides = append(sides, beside.Pointer)
+		}
+	}
+	q := ss.query(s, hole)
+	q.Way = wire.Beside
+	if len(sides) == 2 && (!s.lavish || ss.Pacer.OnSlowLink()) {
+		sides = sides[s.attempts%2:][:1]
+	}
+	for _, side := range sides {
+		ss.Router.Forward(&q, side)
+	}
+	return len(sides) > 0
+}
+
+// page returns the part of a range up to where its limit is reached.
+func (ss *Searches) page(s *search) skipplus.Range {
+	if s.proof.Len() >= s.limit {
+		if members := s.proof.Members(s.want, s.limit); len(members) == s.limit {
+			return skipplus.Range{From: s.want.From, To: members[s.limit-1].ID}
+		}
+	}
+	return s.want
+}
+
+// burstGap is how long after a report the next of its burst may come. Those still missing then are lost.
+func (ss *Searches) burstGap(s *search) base.Time {
+	return max(ss.Pacer.Timeout(0)*2/3, s.pace*2/3)
+}
+
+// waveTakes is how long after a roster the last report of its wave is due. That has come three or four legs further, or on slow links two.
+func (ss *Searches) waveTakes(s *search) base.Time {
+	if s.pace > slowPace {
+		return s.pace * 3 / 2
+	}
+	return 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
+}
+
+// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
+func (ss *Searches) advanceWave(s *search, m *wire.Report) {
+	switch now := ss.Self.Now; {
+	case len(m.Roster) > 0:
+		s.attempts, s.askAt = 1, s.lateAt
+	case s.attempts > 1:
+		// The mending goes on at its own pace.
+	case now < s.lateAt:
+		s.askAt = s.lateAt
+	default:
+		s.askAt = now + ss.burstGap(s)
+	}
+	last := m.Run[len(m.Run)-1]
+	if m.Cut && m.Fate == wire.Alive && last.ID < ss.page(s).To && last.ID >= s.cutAt {
+		s.cutAt, s.attempts = last.ID+1, 1
+		q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
+		q.Way, q.Doubt, q.Detour = wire.Beside, false, false
+		ss.Router.Forward(&q, last)
+	}
+	if s.cutAt > last.ID {
+		s.askAt = ss.Self.Now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
+	}
+}
