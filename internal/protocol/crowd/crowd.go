@@ -207,7 +207,7 @@ func (c *Crowds) Advance() base.Time {
 
 // Scramble sets all state to junk.
 func (c *Crowds) Scramble(s base.Scrambler) {
-	c.heat = heat{demand: s.Rate(), ranging: s.Rate(), drainedAt: s.Time(), edition: uint8(s.Uint32())}
+	c.heat = heat{demand: s.Rate(), ranging: s.Rate(), searches: s.Rate(), lately: [8]uint64{s.Uint64()}, drainedAt: s.Time(), edition: uint8(s.Uint32())}
 	c.renewAt = s.Time()
 	for range 1 + s.IntN(3) {
 		junk := &shield{until: s.Time(), deputy: s.Flag(), teller: s.Pointer(), load: s.Rate(), toldAt: s.Time(), swampedAt: s.Time()}

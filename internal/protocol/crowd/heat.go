@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -14,8 +15,11 @@ const (
 	warmLoad, hotLoad = 0.25, 2.4
 	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
 	pollLoad, coolLoad = 2.2, 1.2
-	// Above rangeLoad the ranges that a gateway opens are gathered. From half of that, it leaves the opening to the first member.
-	rangeLoad = 0.3
+	// A range is popular above popularLoad of distinct searches. Among the dead each takes
+	// longer and is mended more, while repair has half the budget, so there it is at mourningLoad.
+	popularLoad, mourningLoad = 0.09, 0.045
+	// Above openingLoad of datagrams for ranges, a gateway opens no more of them for others.
+	openingLoad = 0.35
 )
 
 const (
@@ -23,7 +27,6 @@ const (
 	hotBacklog = 12
 	// A lookup of this gateway costs one datagram. These are the costs of one for another id, and of a range with members.
 	costlyQuery, costlyRange = 2, 4
-	mourningCost             = 4
 	// With fewer than minDeputies the fleet is too small for a shield to be worth its hop.
 	minDeputies  = 8
 	maxOwnTopics = 8
@@ -40,24 +43,31 @@ type heat struct {
 	drainedAt base.Time
 	// ranging counts the datagrams sent for ranges.
 	ranging base.Rate
+	// searches counts the searches behind those, and lately has the nonces of the last few.
+	searches base.Rate
+	lately   [8]uint64
 	// edition is that of the last shield issued.
 	edition uint8
 }
 
-// Ranged counts datagrams sent for a range.
-func (c *Crowds) Ranged(datagrams int) { c.heat.ranging.Add(c.Self.Now, float64(datagrams)) }
-
-// Popular reports whether ranges take so much of the budget that they had better all start at their first member.
-func (c *Crowds) Popular() bool { return c.rangeLoad() > rangeLoad/2 }
-
-// rangeLoad is what ranges take of the budget. Among the dead each takes longer and is mended more, while repair has half of it.
-func (c *Crowds) rangeLoad() float64 {
-	load := c.Pacer.Budgets(&c.heat.ranging)
-	if load > rangeLoad/2/mourningCost && c.Witness.Mourning() {
-		return load * mourningCost
+// Ranged counts the datagrams that a search of a range has this gateway send.
+func (c *Crowds) Ranged(nonce uint64, datagrams int) {
+	h := &c.heat
+	if h.ranging.Add(c.Self.Now, float64(datagrams)); !slices.Contains(h.lately[:], nonce) {
+		copy(h.lately[:], h.lately[1:])
+		h.lately[len(h.lately)-1] = nonce
+		h.searches.Add(c.Self.Now, 1)
 	}
-	return load
 }
+
+// Popular reports whether so many search a range here that they had better be gathered.
+func (c *Crowds) Popular() bool {
+	load := c.Pacer.Budgets(&c.heat.searches)
+	return load > popularLoad || load > mourningLoad && c.Witness.Mourning()
+}
+
+// Tired reports whether this gateway had better leave the opening of ranges to their first members, or as that one gather them.
+func (c *Crowds) Tired() bool { return c.Popular() || c.Pacer.Budgets(&c.heat.ranging) > openingLoad }
 
 // Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
 func (c *Crowds) Ending(q *wire.Query) bool {
@@ -65,11 +75,12 @@ func (c *Crowds) Ending(q *wire.Query) bool {
 		return false
 	}
 	c.addHeat(q)
-	if !c.opensRange(q) || c.rangeLoad() <= rangeLoad {
+	if !c.opensRange(q) || !c.Tired() {
 		return false
 	}
 	s := c.ownShield(q)
 	if s != nil {
+		c.Ranged(q.Nonce, 0)
 		c.gather(s, q)
 	}
 	return s != nil

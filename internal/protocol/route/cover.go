@@ -26,7 +26,7 @@ const (
 
 // mayCover reports whether a range can start here, a hop short of its first member.
 func (r *Router) mayCover(q *wire.Query) bool {
-	if !q.Range.Contains(r.Self.ID) || r.Crowds.Popular() {
+	if !q.Range.Contains(r.Self.ID) || r.Crowds.Tired() {
 		return false
 	}
 	var room [earlyReach + 1]wire.Pointer
@@ -132,7 +132,7 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		before.Range.To, before.High, before.Cut = self-1, false, false
 		r.delegate(before, members[:middle], base.Left)
 	}
-	r.Crowds.Ranged(1)
+	r.Crowds.Ranged(q.Nonce, 1)
 	after := members[middle:]
 	if part.Low = false; self == q.Range.To {
 		r.report(q, word)
@@ -222,7 +222,7 @@ func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) 
 		most = max(most/2, 2) // it takes two tiers anyway, and a poor link has no room for a long burst
 	}
 	runs := min((len(members)+length-1)/length, most, fanOut*runLength)
-	r.Crowds.Ranged(runs)
+	r.Crowds.Ranged(q.Nonce, runs)
 	for i := range runs {
 		// The last run is the shortest, as the flank may have to be added to it.
 		first, next := (i*len(members)+runs-1)/runs, ((i+1)*len(members)+runs-1)/runs

@@ -40,10 +40,11 @@ type Crowds interface {
 	OnDiverted(q *wire.Query)
 	// Collect takes a query for a range whose home this gateway is.
 	Collect(q *wire.Query)
-	// Ranged counts datagrams sent for a range.
-	Ranged(datagrams int)
-	// Popular reports that ranges had better all start at their first member.
+	// Ranged counts the datagrams sent for a search of a range.
+	Ranged(nonce uint64, datagrams int)
+	// Popular reports that many search a range here, and Tired that this gateway should open no more.
 	Popular() bool
+	Tired() bool
 }
 
 // Parts are the layers that routing works with.
@@ -151,6 +152,9 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
 
 // answer sends a report to a query's origin.
 func (r *Router) answer(q *wire.Query, m *wire.Report) {
+	if q.Canvass {
+		r.Crowds.Ranged(q.Nonce, 1)
+	}
 	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
 	if q.Canvass || m.Dark {
 		m.Near = r.near(q)

@@ -42,13 +42,13 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		return
 	}
 	s.crowded = s.crowded || m.Crowded
+	s.dark = s.dark || m.Dark
 	switch {
 	case m.Dark && s.canvasses():
 		ss.allowCanvass(s, signCredit)
-	case m.Dark && s.home == 0:
-		s.askAt = now + ss.askHome(s)
+	case !s.canvasses() && (s.dark || s.canvass != nil) && s.home == 0:
+		s.canvass, s.canvassAt, s.askAt = nil, base.Never, now+ss.askHome(s)
 	}
-	s.dark = s.dark || m.Dark
 	if s.canvass != nil {
 		s.canvass.Learn(m)
 		s.canvassAt = now

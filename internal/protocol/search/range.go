@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -23,7 +24,7 @@ const (
 	homeStride = 0x9e3779b97f4a7c15
 )
 
-// askForRange opens a range, then mends what was lost, and if holes remain turns to the range's home. It returns how long to wait.
+// askForRange opens a range, then mends what was lost, and if holes remain canvasses or turns to the range's home. It returns how long to wait.
 func (ss *Searches) askForRange(s *search) base.Time {
 	slow := s.pace > slowPace
 	mends := uint8(eagerAttempts)
@@ -31,7 +32,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 		mends *= 2 // there each round mends only most of what the last lost
 	}
 	switch {
-	case !s.canvasses() && (s.dark || s.attempts >= mends || s.attempts > 1 && (s.crowded || !s.opened)):
+	case !s.canvasses() && (s.dark || s.attempts >= mends):
 		return ss.askHome(s)
 	case !s.opened:
 		q := ss.query(s, s.want)
@@ -65,7 +66,7 @@ func (ss *Searches) mend(s *search, most int) {
 	page := ss.page(s)
 	for hole := range s.proof.Holes(page) {
 		// A second silence from a member is a reason to have its neighbors try it.
-		called := ss.callRoll(s, hole) && (s.attempts == 1 || s.pace > slowPace && s.attempts%eagerAttempts > 0)
+		called := ss.callRoll(s, hole) && s.rosterCovers(hole) && (s.attempts == 1 || s.pace > slowPace && s.attempts%eagerAttempts > 0)
 		if !called && (s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole)) {
 			q := ss.query(s, hole)
 			ss.launch(s, &q)
@@ -96,6 +97,18 @@ func (ss *Searches) callRoll(s *search, hole skipplus.Range) (called bool) {
 		called = ss.Router.Forward(&q, member) || called
 	}
 	return called
+}
+
+// rosterCovers reports whether the roster has every gateway that those beside a hole name.
+func (s *search) rosterCovers(hole skipplus.Range) bool {
+	for _, beside := range s.proof.Around(hole) {
+		for _, bound := range [...]wire.Bound{beside.Left, beside.Right} {
+			if bound.Kind == wire.BoundGateway && hole.Contains(bound.ID) && !slices.ContainsFunc(s.roster, func(p wire.Pointer) bool { return p.ID == bound.ID }) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
