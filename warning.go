@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, link_outage, slow_link, lossy_link, cannot_save or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -74,7 +74,10 @@ func explainLink(w gateway.Warning, peer string) Warning {
 	switch w.Code {
 	case gateway.WarnRelayed:
 		warning.Explanation = "This gateway and " + peer + " reach each other only through a third, so answers may be slower."
-		warning.NextStep = "Let UDP pass both ways between the two. A firewall that passes only replies is not enough."
+		warning.NextStep = "Let UDP pass both ways between the two."
+	case gateway.WarnRepliesOnly:
+		warning.Explanation = "Only gateways that this one has written to can reach it, so the answers to many of its requests are lost."
+		warning.NextStep = "Let UDP in to its port from the whole fleet. A firewall that passes only replies is the usual cause."
 	case gateway.WarnLinkOutage:
 		warning.Explanation = "All neighbors fell silent together and have just come back, so this gateway's own link was out."
 		warning.NextStep = "If it recurs, check the radio, its antenna and its power."

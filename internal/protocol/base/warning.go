@@ -60,6 +60,8 @@ const (
 	WarnUnreachableAddress WarningCode = "unreachable_address"
 	// WarnRelayed: Peer and this gateway reach each other only through a third.
 	WarnRelayed WarningCode = "relayed"
+	// WarnRepliesOnly: strangers reach this gateway only through a relay, as behind a firewall that passes only replies.
+	WarnRepliesOnly WarningCode = "replies_only"
 	// WarnLinkOutage: all neighbors fell silent together, and have come back.
 	WarnLinkOutage WarningCode = "link_outage"
 	// WarnSlowLink: even the quickest round trip takes a second.

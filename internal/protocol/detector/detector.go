@@ -22,7 +22,8 @@ type parts struct {
 // Detector is what failure detection knows beyond the single neighbor.
 type Detector struct {
 	parts
-	Helpers Helpers
+	Helpers  Helpers
+	Firewall Firewall
 
 	link peer.OwnLink
 	// dark: several neighbors fell silent, and nobody has answered since.
@@ -53,8 +54,9 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 	shared := parts{self, port, link, table}
 	return Detector{
 		parts: shared, link: peer.NewOwnLink(self.Now), controlledAt: base.LongAgo,
-		Helpers: Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo},
-		alarmAt: base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
+		Firewall: Firewall{parts: shared, checkedAt: base.LongAgo},
+		Helpers:  Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo},
+		alarmAt:  base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
 	}
 }
 

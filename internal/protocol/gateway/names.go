@@ -43,6 +43,7 @@ const (
 	WarnDuplicateID        = base.WarnDuplicateID
 	WarnUnreachableAddress = base.WarnUnreachableAddress
 	WarnRelayed            = base.WarnRelayed
+	WarnRepliesOnly        = base.WarnRepliesOnly
 	WarnLinkOutage         = base.WarnLinkOutage
 	WarnSlowLink           = base.WarnSlowLink
 	WarnLossyLink          = base.WarnLossyLink

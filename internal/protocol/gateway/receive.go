@@ -116,6 +116,8 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 		g.detector.OnSuspect(m)
 	case *wire.Seek:
 		g.detector.Helpers.OnSeek(from, m)
+	case *wire.Dial:
+		g.detector.Firewall.OnDial(from, m)
 	case *wire.Sought:
 		g.detector.Helpers.OnSought(from, m)
 	case *wire.Relay:

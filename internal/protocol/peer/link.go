@@ -21,7 +21,9 @@ type OwnLink struct {
 }
 
 // NewOwnLink returns a link that has yet to be proved.
-func NewOwnLink(now base.Time) OwnLink { return OwnLink{since: now, until: now, droppedAt: base.LongAgo, windowAt: now} }
+func NewOwnLink(now base.Time) OwnLink {
+	return OwnLink{since: now, until: now, droppedAt: base.LongAgo, windowAt: now}
+}
 
 // Echoed notes the echo of a try that was sent at this time. Tries over longestPause apart prove nothing of the time between.
 func (l *OwnLink) Echoed(sentAt, longestPause base.Time) {

@@ -57,6 +57,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(17))
 	case *Seek:
 		m.fields(c.begin(18))
+	case *Dial:
+		m.fields(c.begin(20))
 	case *Sought:
 		m.fields(c.begin(19))
 	case *Grant:
@@ -90,6 +92,7 @@ var blanks = byKind(
 	blank[Direct],
 	blank[Seek],
 	blank[Sought],
+	blank[Dial],
 	blank[Query],
 	blank[Report],
 	blank[Receipt],

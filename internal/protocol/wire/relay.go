@@ -74,3 +74,8 @@ func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
 	c.flags(&m.Answering)
 }
+
+// Dial comes through a relay, and asks for a Dial with Back both by that way and directly.
+type Dial struct{ Back bool }
+
+func (m *Dial) fields(c *codec) { c.flags(&m.Back) }

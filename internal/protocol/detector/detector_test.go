@@ -1,0 +1,239 @@
+package detector_test
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// with accepts the messages whose description starts with the first word and holds the others.
+func with(kind string, words ...string) func(string) bool {
+	return func(message string) bool {
+		return strings.HasPrefix(message, kind) && !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(message, word) })
+	}
+}
+
+func inState(neighbors []*overlay.Neighbor, state peer.State) bool {
+	return !slices.ContainsFunc(neighbors, func(n *overlay.Neighbor) bool { return n.State != state })
+}
+
+func TestALoneCrashIsToldToAllWitnessesAndJudgedInTwoSeconds(t *testing.T) {
+	o := newObserver(t)
+	dead := o.silence(o.Table.Neighbors[3])[0]
+	view := o.Table.ViewOf(dead)
+	o.run(500 * ms)
+	told := o.receivers(with("Suspect", "IDs"))
+	for _, witness := range view {
+		if witness.ID != ownID && !slices.Contains(told, witness.Address) {
+			t.Errorf("witness %v was not told", witness)
+		}
+	}
+	expected := o.Detector.VerdictAt(dead)
+	if o.run(1450 * ms); dead.State != peer.Presumed || len(o.receivers(with("Seek"))) < 4 {
+		t.Fatalf("state %d, after calls to %v", dead.State, o.receivers(with("Seek")))
+	}
+	if o.run(100 * ms); dead.State != peer.Dead || o.Table.Neighbors.Find(dead.ID) != nil || (o.Self.Now-expected).Abs() > 100*ms {
+		t.Errorf("state %d at %v, with the verdict expected at %v", dead.State, o.Self.Now, expected)
+	}
+}
+
+func TestAStormSpreadsTheAlarmAndDelaysNoVerdict(t *testing.T) {
+	o := newObserver(t)
+	dead := o.silence(o.Table.Neighbors[2 : len(o.Table.Neighbors)-2]...)
+	if o.run(time.Second); !inState(dead, peer.Presumed) || !o.Detector.InStorm() || len(o.receivers(with("Suspect", "Reach"))) == 0 {
+		t.Fatalf("%d are silent, and it sent %v", len(dead), o.sent)
+	}
+	if o.run(1300 * ms); !inState(dead, peer.Dead) {
+		t.Errorf("%d of them are still neighbors", len(o.Table.Neighbors)-4)
+	}
+}
+
+func TestAnObserverThatNobodyAnswersGivesNoVerdictAndNamesItsOutage(t *testing.T) {
+	o := newObserver(t)
+	o.Self.Joined = true
+	all := o.silence(o.Table.Neighbors...)
+	o.run(3 * time.Second)
+	clear(o.silent)
+	if o.run(time.Second); !inState(all, peer.Alive) || !o.warns(base.WarnLinkOutage) || len(o.receivers(with("Seek"))) > 0 {
+		t.Fatalf("after an outage it warns of %v, and has called %v", o.Self.RaisedWarnings(o.Self.Now), o.receivers(with("Seek")))
+	}
+	o = newObserver(t)
+	all = o.silence(o.Table.Neighbors...)
+	if o.run(6 * time.Second); !inState(all, peer.Abandoned) {
+		t.Errorf("%d neighbors are left, the first in state %d", len(o.Table.Neighbors), all[0].State)
+	}
+}
+
+func TestASuspectThatAHelperReachesIsTriedThroughIt(t *testing.T) {
+	o := newObserver(t)
+	blocked, helper := o.silence(o.Table.Neighbors[3])[0], coretest.Peer(999)
+	o.run(time.Second)
+	o.Detector.Helpers.OnSought(o.sender(helper), &wire.Sought{By: blocked.Pointer, Answering: true})
+	if o.run(1500 * ms); blocked.State >= peer.Dead || !slices.Equal(o.receivers(with("Relay")), []netip.AddrPort{helper.Address}) {
+		t.Errorf("state %d, and tries through %v", blocked.State, o.receivers(with("Relay")))
+	}
+}
+
+func TestASuspectThatKeepsSendingIsSparedOnlyForAWhile(t *testing.T) {
+	for flooded, patience := range map[bool]base.Time{false: base.MaxPatience, true: time.Minute} {
+		o := newObserver(t)
+		deaf, began := o.silence(o.Table.Neighbors[3])[0], o.Self.Now
+		for ; deaf.State < peer.Dead && o.Self.Now < began+2*time.Minute; o.run(500 * ms) {
+			o.sync(deaf, wire.Sync{Flooded: flooded})
+			o.Detector.HeardFrom(o.sender(deaf.Pointer))
+		}
+		if took := o.Self.Now - began; took < patience || took > patience+4*time.Second {
+			t.Errorf("flooded %t: a verdict after %v", flooded, took)
+		}
+	}
+}
+
+func TestAnAccusedGatewayAnswersToAllThroughOneThatHearsIt(t *testing.T) {
+	o := newObserver(t)
+	accuser, far := o.Table.Neighbors[3], o.Table.Neighbors[0]
+	o.sync(accuser, wire.Sync{Nonce: 64, Suspected: true})
+	o.run(200 * ms)
+	if got := o.receivers(with("Seek", "Answering", coretest.Name(far.Pointer))); !slices.Equal(got, []netip.AddrPort{accuser.Address}) {
+		t.Errorf("it answered through %v", got)
+	}
+	helper, seeker := coretest.Peer(998), coretest.Peer(999)
+	o.Detector.Helpers.OnSought(o.sender(helper), &wire.Sought{By: seeker})
+	if o.run(100 * ms); !slices.Contains(o.receivers(with("Seek", "Answering", "999")), helper.Address) {
+		t.Errorf("it did not answer a seeker: %v", o.sent)
+	}
+}
+
+func TestAHelperTriesThoseThatItDoesNotSuspectItself(t *testing.T) {
+	o := newObserver(t)
+	suspect, stranger := o.silence(o.Table.Neighbors[3])[0], coretest.Peer(999)
+	o.run(500 * ms)
+	o.Detector.Helpers.OnSeek(o.sender(coretest.Peer(998)), &wire.Seek{Pointers: []wire.Pointer{stranger, suspect.Pointer, coretest.Peer(ownID)}})
+	if o.run(300 * ms); !slices.Equal(o.receivers(with("Sought")), []netip.AddrPort{stranger.Address}) {
+		t.Errorf("it tried %v", o.receivers(with("Sought")))
+	}
+}
+
+func TestAnothersSuspicionIsOnlyAReasonToProbe(t *testing.T) {
+	o := newObserver(t)
+	all, named := slices.Clone(o.Table.Neighbors), o.Table.Neighbors[0]
+	began := o.Self.Now
+	o.Detector.OnSuspect(&wire.Suspect{Reach: 2, IDs: []skipplus.ID{named.ID}})
+	o.run(3 * time.Second)
+	if !inState(all, peer.Alive) || slices.ContainsFunc(all, func(n *overlay.Neighbor) bool { return n.HeardAt <= began }) {
+		t.Error("the alarm did not end with all neighbors heard")
+	}
+	if got := o.receivers(with("Sync", "Suspected")); !slices.Equal(got, []netip.AddrPort{named.Address}) {
+		t.Errorf("it told %v that they are suspected", got)
+	}
+}
+
+func TestAHintThatFailsIsNamedToItsHolder(t *testing.T) {
+	o := newObserver(t)
+	holder := o.Table.Neighbors[0]
+	hint := o.Table.ViewOf(holder)[0]
+	o.Detector.Disprove(hint)
+	if o.run(100 * ms); !slices.Contains(o.receivers(with("Suspect", "Unsure")), holder.Address) || !o.Table.IsShunned(hint) {
+		t.Errorf("it sent %v", o.sent)
+	}
+}
+
+func TestAGatewayTellsAllNeighborsOfItsOwnLongDelay(t *testing.T) {
+	o := newObserver(t)
+	o.roundTrip = 1500 * ms
+	o.run(30 * time.Second)
+	if told := o.receivers(with("Sync", "Slack")); len(told) != len(o.Table.Neighbors) || !o.warns(base.WarnSlowLink) || o.Self.Counters.Evictions > 0 {
+		t.Errorf("it told %d of %d, and warns of %v", len(told), len(o.Table.Neighbors), o.Self.RaisedWarnings(o.Self.Now))
+	}
+}
+
+func TestASlowNeighborThatWasJustHeardIsSparedAProbe(t *testing.T) {
+	o := newObserver(t)
+	slow := o.Table.Neighbors[0]
+	o.sync(slow, wire.Sync{Slack: uint8(4 * time.Second / wire.SlackUnit)})
+	if o.Detector.Probe(slow); slow.ProbeAt != o.Self.Now+8*time.Second {
+		t.Errorf("it is probed in %v", slow.ProbeAt-o.Self.Now)
+	}
+	if o.Detector.ProbeNow(slow); slow.ProbeAt != o.Self.Now {
+		t.Errorf("what cannot wait waits %v", slow.ProbeAt-o.Self.Now)
+	}
+}
+
+func TestAFloodThatLastsIsToldToAllNeighbors(t *testing.T) {
+	o := newObserver(t)
+	for range 100 {
+		o.Detector.NoteFlood()
+		o.step()
+	}
+	if told := o.receivers(with("Sync", "Flooded")); len(told) != len(o.Table.Neighbors) {
+		t.Errorf("it told %d of %d", len(told), len(o.Table.Neighbors))
+	}
+}
+
+func TestAStallWithdrawsEverySuspicion(t *testing.T) {
+	o := newObserver(t)
+	suspect := o.silence(o.Table.Neighbors[3])[0]
+	o.run(1900 * ms)
+	o.Self.Now += 200 * ms
+	o.Detector.AllowForDeafness(200 * ms)
+	if o.step(); suspect.State >= peer.Dead {
+		t.Fatal("a verdict came before the socket could be read")
+	}
+	o.Self.Now += time.Minute
+	o.Detector.UnconfirmAll()
+	if o.run(time.Second); suspect.State >= peer.Dead || suspect.Confirmed {
+		t.Errorf("state %d, a second after a stall", suspect.State)
+	}
+}
+
+func TestAFirewallIsNamedOnlyIfNoStrangerGetsThrough(t *testing.T) {
+	for _, open := range []bool{false, true} {
+		o := newObserver(t)
+		o.Self.Counters.Retry++
+		o.Detector.Audit()
+		if o.run(100 * ms); len(o.receivers(with("Relay"))) == 0 {
+			t.Fatal("a failed request led to no check")
+		}
+		relayed := o.sender(coretest.Peer(999))
+		relayed.Via = o.Table.Neighbors[0].Address
+		for range 3 {
+			o.Detector.Firewall.OnDial(relayed, &wire.Dial{Back: true})
+		}
+		if open {
+			o.Detector.Firewall.OnDial(o.sender(relayed.Pointer), &wire.Dial{Back: true})
+		}
+		if o.Detector.Audit(); o.warns(base.WarnRepliesOnly) == open {
+			t.Errorf("open %t: it warns of %v", open, o.Self.RaisedWarnings(o.Self.Now))
+		}
+		o.Detector.Firewall.OnDial(relayed, &wire.Dial{})
+		if o.run(100 * ms); !slices.Equal(o.receivers(with("Dial", "Back")), []netip.AddrPort{relayed.Address}) {
+			t.Errorf("it dialed back to %v", o.receivers(with("Dial")))
+		}
+	}
+}
+
+func TestEveryFieldIsScrambled(t *testing.T) {
+	o := newObserver(t)
+	coretest.MustScrambleAll(t, &o.Detector, o.Detector.Scramble, nil)
+}
+
+func TestJunkInTheDetectorDelaysNoVerdictOnceAudited(t *testing.T) {
+	for seed := range uint64(50) {
+		o := newObserver(t)
+		o.Detector.Scramble(coretest.Scrambler(seed, o.Self.Now))
+		o.Detector.Audit()
+		o.run(3 * time.Second)
+		dead := o.silence(o.Table.Neighbors[3])[0]
+		if o.run(2500 * ms); dead.State != peer.Dead || o.Self.Counters.Evictions != 1 {
+			t.Errorf("seed %d: state %d, and %d evictions", seed, dead.State, o.Self.Counters.Evictions)
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+)
+
+const (
+	ms         = time.Millisecond
+	fieldTrip  = 90 * ms
+	controlGap = 120 * ms
+	began      = time.Hour
+)
+
+// trial is one challenge, with an observer that does for it what the detector does. Times count from the first try.
+type trial struct {
+	watch Watch
+	loss  float64
+	// roundTrip is the peer's. The observer's other peers are on field links.
+	roundTrip base.Time
+	// silent and cut say when the peer answers nothing, and when the observer's own link carries nothing.
+	silent, cut    func(at base.Time) bool
+	flooded, storm bool
+	// each, if set, runs before every step.
+	each func(w *Watch, c *Conditions)
+
+	presumedAt base.Time
+}
+
+func between(from, to base.Time) func(base.Time) bool {
+	return func(at base.Time) bool { return from <= at && at < to }
+}
+
+var always, never = between(0, base.Never), between(0, 0)
+
+// run returns the state in which the challenge ends, and when.
+func (t *trial) run() (State, base.Time) {
+	self, link, w := base.Self{Random: *rand.New(rand.NewPCG(1, 2))}, NewOwnLink(0), &t.watch
+	link.Measured(began, fieldTrip)
+	c := Conditions{Link: &link, Loss: t.loss, Typical: fieldTrip, Usual: 140 * ms, Suspects: 1, Flooded: t.flooded, Storm: t.storm}
+	echoAt := base.Never
+	for at := base.Time(0); at < 2*time.Minute; at += 10 * ms {
+		self.Now, c.Now = began+at, began+at
+		if sent := at - fieldTrip; sent >= 2*controlGap && sent%controlGap == 0 && !t.cut(sent) && !t.cut(at) {
+			link.Echoed(began+sent, 400*ms)
+		}
+		if t.each != nil {
+			t.each(w, &c)
+		}
+		if at >= echoAt {
+			return Alive, at
+		}
+		if w.Challenge.Open() && t.judge(&c) {
+			return w.State, at
+		}
+		if w.ProbeAt <= c.Now {
+			self.Try(&w.Challenge)
+			if w.ProbeAt = c.Now + w.Tried(&c); !t.silent(at+t.roundTrip/2) && !t.cut(at) && !t.cut(at+t.roundTrip) {
+				echoAt = min(echoAt, at+t.roundTrip)
+			}
+		}
+	}
+	return w.State, base.Never
+}
+
+func (t *trial) judge(c *Conditions) (over bool) {
+	w := &t.watch
+	event, _ := w.Judge(c)
+	if w.Apply(event); event == Lingered {
+		t.presumedAt = c.Now - began
+	}
+	if calls, _ := w.Calls(); w.Doubted() && calls == 0 && w.CallableAt(c) <= c.Now {
+		w.Called(c, fieldTrip)
+	}
+	return w.State >= Dead
+}
+
+func field(silent, cut func(base.Time) bool) trial {
+	return trial{watch: Watch{RoundTrip: fieldTrip}, roundTrip: fieldTrip, silent: silent, cut: cut}
+}
+
+func TestHowAChallengeEnds(t *testing.T) {
+	heardUntil := func(end base.Time) func(*Watch, *Conditions) {
+		return func(w *Watch, c *Conditions) {
+			if at := c.Now - began; at < end && at%(500*ms) == 0 {
+				w.Heard(c.Now, base.MaxPatience)
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		change   func(*trial)
+		want     State
+		from, to base.Time
+	}{
+		"a crash":                   {func(*trial) {}, Dead, 1950 * ms, 2050 * ms},
+		"a crash that others saw":   {func(t *trial) { t.watch.Reported = true }, Dead, 1950 * ms, 2050 * ms},
+		"a crash among 30":          {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 1950 * ms, 2050 * ms},
+		"a crash under heavy loss":  {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
+		"an unmeasured peer":        {func(t *trial) { t.watch.RoundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
+		"a peer on a small budget":  {func(t *trial) { t.watch.Slack = 4 * time.Second }, Dead, 10 * time.Second, 20 * time.Second},
+		"a peer heard for a while":  {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
+		"a peer that only sends":    {func(t *trial) { t.each = heardUntil(base.Never) }, Dead, base.MaxPatience, 18 * time.Second},
+		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
+		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
+		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
+		"an observer that drops": {func(t *trial) {
+			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
+		}, Abandoned, base.MaxPatience, 16 * time.Second},
+		"a peer that states 3 s": {func(t *trial) {
+			t.silent, t.roundTrip, t.watch.Slack = never, promisedRoundTrip, promisedRoundTrip
+		}, Alive, promisedRoundTrip, promisedRoundTrip},
+	} {
+		trial := field(always, never)
+		test.change(&trial)
+		if got, at := trial.run(); got != test.want || at < test.from || at > test.to {
+			t.Errorf("%s: state %d after %v, want %d after %v to %v", name, got, at, test.want, test.from, test.to)
+		}
+	}
+}
+
+func TestNoFadeAtEitherEndOrBothEndsInAVerdict(t *testing.T) {
+	const longest = 1500 * ms
+	for own := -longest; own < 4*time.Second; own += 20 * ms {
+		// The peer's fade begins with the first try, or just as the observer's ends.
+		for _, peers := range []base.Time{fieldTrip / 2, own + longest - 50*ms} {
+			trial := field(between(peers, peers+longest), between(own, own+longest))
+			if got, at := trial.run(); got == Dead {
+				t.Errorf("fades from %v at the observer and %v at the peer: a verdict at %v", own, peers, at)
+			}
+		}
+	}
+}
+
+func TestAPlaceIsFilledSoonerInAStorm(t *testing.T) {
+	lone, storm := field(always, never), field(always, never)
+	storm.storm = true
+	lone.run()
+	storm.run()
+	if storm.presumedAt == 0 || storm.presumedAt > 600*ms || lone.presumedAt < time.Second {
+		t.Errorf("presumed dead after %v in a storm and %v alone", storm.presumedAt, lone.presumedAt)
+	}
+}
+
+func TestAVerdictComesWhenItWasExpected(t *testing.T) {
+	var earliest, latest = base.Never, base.LongAgo
+	trial := field(always, never)
+	trial.each = func(w *Watch, c *Conditions) {
+		if w.Challenge.Open() {
+			earliest, latest = min(earliest, w.VerdictAt(c)-began), max(latest, w.VerdictAt(c)-began)
+		}
+	}
+	if _, at := trial.run(); at-earliest > 20*ms || latest-at > 20*ms {
+		t.Errorf("expected from %v to %v, and given at %v", earliest, latest, at)
+	}
+}
+
+func TestOnlyASuspectCanBeCondemnedAndAnEchoAcquitsAnyNeighbor(t *testing.T) {
+	if Alive.After(Condemned) != Alive || Alive.After(Expired) != Alive {
+		t.Error("a neighbor can leave without having been a suspect")
+	}
+	for state := range states {
+		for event := range events {
+			next := state.After(event)
+			if event == Answered && state < Dead && next != Alive || event != Answered && next < state || state >= Dead && next != state {
+				t.Errorf("event %d leads from state %d to %d", event, state, next)
+			}
+		}
+	}
+}
+
+func TestOneSlowEchoHardlyLengthensARoundTrip(t *testing.T) {
+	w := Watch{RoundTrip: fieldTrip}
+	if w.Measured(250 * ms); w.RoundTrip != 130*ms {
+		t.Errorf("after a passing queue: %v", w.RoundTrip)
+	}
+	if w.Measured(promisedRoundTrip); w.EchoTakes() != promisedRoundTrip {
+		t.Errorf("after a change of path: %v", w.RoundTrip)
+	}
+}
+
+func TestALinksDelayIgnoresSlowPeersAndFollowsAChange(t *testing.T) {
+	link := NewOwnLink(0)
+	for at := base.Time(0); at < time.Minute; at += time.Second {
+		if link.Measured(at, promisedRoundTrip); at < 30*time.Second && at%(5*time.Second) == 0 {
+			link.Measured(at, fieldTrip)
+		}
+		if got := link.Delay(); at < 30*time.Second && got != fieldTrip || at >= 45*time.Second && got != promisedRoundTrip {
+			t.Fatalf("after %v: %v", at, got)
+		}
+	}
+}
+
+func TestEveryFieldIsScrambled(t *testing.T) {
+	w, link := Watch{evidence: new(evidence)}, NewOwnLink(0)
+	coretest.MustScrambleAll(t, &w, w.Scramble, nil)
+	coretest.MustScrambleAll(t, &link, link.Scramble, nil)
+}
+
+func TestNoJunkKeepsADeadNeighbor(t *testing.T) {
+	for seed := range uint64(500) {
+		dead := field(always, never)
+		dead.watch.Scramble(coretest.Scrambler(seed, began))
+		dead.watch.Audit(began, base.SweepEvery)
+		dead.watch.ProbeAt = min(dead.watch.ProbeAt, began+base.AdjacentEvery) // as the detector's audit does
+		if got, at := dead.run(); got < Dead || at > time.Minute {
+			t.Errorf("seed %d: state %d after %v", seed, got, at)
+		}
+	}
+}
