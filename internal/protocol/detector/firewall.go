@@ -14,7 +14,7 @@ const (
 	// So many strangers are asked to dial back, and so many must answer by relay alone.
 	dialed, fewestDialedBack = 5, 3
 	// checkEvery is the least time between checks, unless the last found a firewall.
-	checkEvery = 10 * time.Minute
+	checkEvery = 2 * time.Minute
 )
 
 // Firewall finds out whether only replies reach this gateway. Its neighbors would never show that, since it
