@@ -17,3 +17,10 @@ Truncating every feeder query unasked would shut out clients without TCP, even f
 **Choice.** Remember for a minute which questions had big answers, and send those to TCP without asking the fleet.
 Only a size is kept, so a wrong note costs a TCP connection and never a stale address. The benchmark repeats its
 question, as polling software does. The first query for a big feeder still lists it twice.
+
+# Reading queries
+
+The library's server starts a goroutine for each datagram, spins when `accept` fails (a whole core, measured with no
+descriptors left), and answers a TCP connection in order. Its hooks can change none of these, so the package has its own
+two read loops and uses the library for messages. Running a connection's queries at once turned a burst, which used to be
+slow, into refusals. So over TCP a query waits for a slot, and asks a busy gateway again within its 3 s.

@@ -86,3 +86,19 @@ A spare thread for the clients and the disk, beside the loops, changed nothing: 
 | `partition`, before | 113 | 1.7 s | 10.1 s, 3.6 s | |
 
 The thinnest margin is the storm's last join, which has 20 s. Round trips measured during the rush stretch the hold-down after it.
+
+## The loops belong to the lab
+
+A device runs one gateway, so it now gets one goroutine that reads the socket with the next alarm as its deadline (5278193).
+The loops, their alarm lists and the epoll set (360 lines) are linked only into `fernlab`, and the poller for other systems is gone.
+Each pair below ran side by side on a busy machine:
+
+| | With the loop | With a goroutine |
+|---|---|---|
+| 50 idle agents: share of a core each; most resident | 0.081%; 11.9 MiB | 0.084%; 12.0 MiB |
+| 140 agents in `garbage`, share of a core each, two runs | 0.85%; 0.78% | 0.80%; 0.77% |
+
+The benchmark's lookups still run on loops: 10,733 and 8,773 a CPU-second before the move, and 11,402 and 8,919 after, at 140 gateways.
+
+Two other things that look like duplicates stay. `lab/pack` is a stored format, and half the size of zstd alone. The three send meters
+answer different questions: the core decides by the time it is told, the transport enforces by the real clock, and the record counts independently of both.

@@ -106,6 +106,4 @@ Their 100,000 requests a second are nearly all refused and retried, which makes 
 | 25 hosts with `--scatter`, both scenarios at once on 32 cores | 95,218 | 17.6 s | Each needs about 20 cores during the flood |
 | The same, one at a time on 24 cores | 0 | 2.5 s | |
 
-`loops-overload` went the same way. The last row shows that the protocol holds on real sockets. The others show a weakness of the runtime: Go has no priorities, so in a process whose CPU is used up by
-callers, the goroutine that reads the socket waits its turn among them. The budget keeps lookups from starving repair of the link, but nothing keeps them from starving it of the processor.
-Having each caller read the socket when that is overdue might. It was not tried.
+`loops-overload` went the same way. The last row shows that the protocol holds on real sockets. [Clients that flood or stall](clients.md) has what became of the first.

@@ -13,7 +13,7 @@ which took 3.4 hops a lookup at 1,000 gateways. Compare them within a table only
 
 A datagram, an alarm or a client takes the node's mutex and runs the core on the spot. An event-loop goroutine
 would add a channel and a switch to each datagram; it was not built. A node has one descriptor, and at first had one goroutine.
-[Loops](loops.md) have since replaced that goroutine and the alarm clocks below. Buffers are pooled across nodes. The allocation profile shows only the core.
+It has one again, and the lab uses [loops](loops.md) in place of the alarm clocks below. Buffers are pooled across nodes. The allocation profile shows only the core.
 
 The price is that callbacks and logging run under the mutex. A log reader that stalled would have frozen the
 gateway, so the agent logs through a bounded queue that drops and counts.
@@ -89,4 +89,5 @@ charges each datagram by the clock after its send has returned.
 The first version used every address of a seed's name. On a socket that takes both IP versions, a gateway was then
 known by two addresses. In a trial with five agents and seeds of both versions, peers kept switching between them
 and nobody joined. Refusing mixed seeds was the first answer, but it did nothing for a gateway with two interfaces.
-The core now pins one address (8129593), and the refusal is gone. A name still resolves to one version only.
+The core now pins one address (8129593), and the refusal is gone. A name then resolved to one version only, so a gateway whose IPv6 was routed but dropped
+never joined. Now one version has a head start of 2 s, which keeps a healthy fleet on one, and then all addresses are tried.
