@@ -55,7 +55,7 @@ measured only at 8,000. Those two and the held-back news, off together, gave 31.
 In `slow-survivors` a gateway held some 20 dead candidates for over a minute. They came from its copy of another survivor's view. That copy was damaged, and the whole view had to cross
 two links that were losing half their datagrams.
 
-| Option | Runs of four in which P2 broke | Decision |
+| Option | P2 violations in four runs | Decision |
 |---|---|---|
 | Before | 4 | |
 | A hint that fails is dropped from a damaged copy | 2 | Kept |
