@@ -18,7 +18,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
 const (
@@ -40,7 +39,6 @@ type Parts struct {
 	Port     *session.Port
 	Pacer    *pacer.Pacer
 	Table    *overlay.Table
-	Witness  *witness.Witness
 	Replier  *reply.Replier
 	Router   Router
 	Searches Searches
@@ -207,7 +205,7 @@ func (c *Crowds) Advance() base.Time {
 
 // Scramble sets all state to junk.
 func (c *Crowds) Scramble(s base.Scrambler) {
-	c.heat = heat{demand: s.Rate(), ranging: s.Rate(), searches: s.Rate(), lately: [8]uint64{s.Uint64()}, drainedAt: s.Time(), edition: uint8(s.Uint32())}
+	c.heat = heat{demand: s.Rate(), ranging: s.Rate(), searches: s.Rate(), lately: [16]uint64{s.Uint64()}, drainedAt: s.Time(), edition: uint8(s.Uint32())}
 	c.renewAt = s.Time()
 	for range 1 + s.IntN(3) {
 		junk := &shield{until: s.Time(), deputy: s.Flag(), teller: s.Pointer(), load: s.Rate(), toldAt: s.Time(), swampedAt: s.Time()}

@@ -15,9 +15,8 @@ const (
 	warmLoad, hotLoad = 0.25, 2.4
 	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
 	pollLoad, coolLoad = 2.2, 1.2
-	// A range is popular above popularLoad of distinct searches. Among the dead each takes
-	// longer and is mended more, while repair has half the budget, so there it is at mourningLoad.
-	popularLoad, mourningLoad = 0.09, 0.045
+	// A range is popular above popularLoad of distinct searches.
+	popularLoad = 0.1
 	// Above openingLoad of datagrams for ranges, a gateway opens no more of them for others.
 	openingLoad = 0.35
 )
@@ -45,7 +44,7 @@ type heat struct {
 	ranging base.Rate
 	// searches counts the searches behind those, and lately has the nonces of the last few.
 	searches base.Rate
-	lately   [8]uint64
+	lately   [16]uint64
 	// edition is that of the last shield issued.
 	edition uint8
 }
@@ -61,10 +60,7 @@ func (c *Crowds) Ranged(nonce uint64, datagrams int) {
 }
 
 // Popular reports whether so many search a range here that they had better be gathered.
-func (c *Crowds) Popular() bool {
-	load := c.Pacer.Budgets(&c.heat.searches)
-	return load > popularLoad || load > mourningLoad && c.Witness.Mourning()
-}
+func (c *Crowds) Popular() bool { return c.Pacer.Budgets(&c.heat.searches) > popularLoad }
 
 // Tired reports whether this gateway had better leave the opening of ranges to their first members, or as that one gather them.
 func (c *Crowds) Tired() bool { return c.Popular() || c.Pacer.Budgets(&c.heat.ranging) > openingLoad }

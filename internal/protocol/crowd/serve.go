@@ -23,7 +23,7 @@ func (c *Crowds) OnReport(m *wire.Report) {
 	want := s.polls[newest].want
 	if m.Dark {
 		// No poll will close that hole soon, so each origin must turn to those who can.
-		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true, Crowded: true})
+		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true, Crowded: s.inForce(c.Self.Now) || c.Popular()})
 		return
 	}
 	if subject := m.Run[0].ID; len(m.Run) == 1 && !m.Proved && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
@@ -116,7 +116,7 @@ func (c *Crowds) relay(q *wire.Query, p *proof.Proof, part skipplus.Range, model
 		}
 	}
 	m := model
-	m.Crowded, m.Span = true, part
+	m.Span = part
 	if len(living) == 0 {
 		m.Fate, living = wire.Unknown, []wire.Pointer{{ID: part.From}}
 	}
