@@ -7,6 +7,7 @@ package canvass
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
@@ -19,7 +20,8 @@ const (
 	// MaxClues caps the ids that one canvass keeps.
 	MaxClues = 640
 	// maxTries is how often a gateway is asked about while nothing at all comes back, or nobody knows it.
-	maxTries = 4
+	maxTries     = 4
+	longestHedge = 900 * time.Millisecond
 	// approaches is how many clues on each side of a hole are followed at a time, until one lies inside it.
 	approaches = 2
 	// Each gateway found silent earns a canvass so many more questions, and each found living costs it half as many.
@@ -63,8 +65,10 @@ func New(self *base.Self, link *pacer.Pacer, launcher Launcher, model wire.Query
 	return &Canvass{self: self, pacer: link, launcher: launcher, model: model, credit: credit}
 }
 
-// Hedge is a little longer than nearly all queries take that meet no loss.
-func Hedge(link *pacer.Pacer) base.Time { return link.Timeout(0) + 9*link.RoundTrip()/4 }
+// Hedge is a little longer than nearly all queries take that meet no loss. On a slow path it is shorter, or a request would have time for no second try.
+func Hedge(link *pacer.Pacer) base.Time {
+	return min(link.Timeout(0)+9*link.RoundTrip()/4, max(longestHedge, 3*link.RoundTrip()/2))
+}
 
 func (cv *Canvass) search(id skipplus.ID) (int, bool) {
 	return slices.BinarySearchFunc(cv.clues, id, func(c clue, id skipplus.ID) int { return cmp.Compare(c.id, id) })

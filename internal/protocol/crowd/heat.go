@@ -60,10 +60,15 @@ func (c *Crowds) Ranged(nonce uint64, datagrams int) {
 }
 
 // Popular reports whether so many search a range here that they had better be gathered.
-func (c *Crowds) Popular() bool { return c.Pacer.Budgets(&c.heat.searches) > popularLoad }
+// A slow link bears as many as a fast one, since it would take far longer over gathering them.
+func (c *Crowds) Popular() bool {
+	return c.Pacer.Budgets(&c.heat.searches)*c.Pacer.Capacity() > popularLoad*float64(c.Self.Budget)
+}
 
 // Tired reports whether this gateway had better leave the opening of ranges to their first members, or as that one gather them.
-func (c *Crowds) Tired() bool { return c.Popular() || c.Pacer.Budgets(&c.heat.ranging) > openingLoad }
+func (c *Crowds) Tired() bool {
+	return c.Popular() || c.Pacer.Budgets(&c.heat.ranging)*c.Pacer.Capacity() > openingLoad*float64(c.Self.Budget)
+}
 
 // Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
 func (c *Crowds) Ending(q *wire.Query) bool {

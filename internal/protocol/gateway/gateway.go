@@ -106,7 +106,7 @@ func (g *Gateway) wireAnswering() {
 		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Contacts: &g.contacts, Claims: &g.claims, Witness: &g.witness, Router: &g.router,
 	})
 	g.searches = search.New(search.Parts{
-		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
+		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
 	})
 	parts := &watch.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Claims: &g.claims, Searcher: &g.searches}
 	g.herald, g.watcher = watch.NewHerald(parts, g.config.Profile), watch.NewWatcher(parts)

@@ -61,7 +61,7 @@ func (r *Replier) bundle(m *wire.Report, to Asker) bool {
 
 // sameWord leaves out the estimates, which may differ a little between two reports that say the same.
 func sameWord(a, b *wire.Report) bool {
-	return a.Fate == b.Fate && a.Left == b.Left && a.Right == b.Right && a.Cut == b.Cut && a.Hoping == b.Hoping && a.Dark == b.Dark && a.Proved == b.Proved && a.Span == b.Span && a.Twin == b.Twin &&
+	return a.Fate == b.Fate && a.Left == b.Left && a.Right == b.Right && a.Cut == b.Cut && a.Hoping == b.Hoping && a.Dark == b.Dark && a.Proved == b.Proved && a.Unasked == b.Unasked && a.Span == b.Span && a.Twin == b.Twin &&
 		slices.Equal(a.Run, b.Run) && slices.Equal(a.Near, b.Near) && slices.Equal(a.Silent, b.Silent) && slices.Equal(a.Roster, b.Roster) && bytes.Equal(a.Profile, b.Profile)
 }
 

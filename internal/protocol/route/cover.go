@@ -63,6 +63,12 @@ func (r *Router) cover(q *wire.Query) {
 	if !flank && !q.Direct && len(members) > runLength {
 		word.Roster = r.roster(q, members)
 	}
+	if word.Roster != nil && (q.Way == wire.Muster || r.onPoorLink()) {
+		// A burst of queries would only overflow this link, and each leg among such gateways costs dearly.
+		word.Unasked, word.Cut, q.Lossy = true, q.Cut, true
+		r.answer(q, &word)
+		return
+	}
 	part := *q
 	part.Way, part.Careful, part.Weight, part.Run = wire.Along, false, 1, nil
 	part.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
@@ -96,15 +102,22 @@ func (r *Router) join(q *wire.Query) wire.Report {
 	return word
 }
 
+// onPoorLink reports a link that is slow in both senses. One that only takes long has the bandwidth to open a range.
+func (r *Router) onPoorLink() bool {
+	return r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.OnSlowLink() || r.Pacer.Timeout(0) > 3*r.Pacer.RoundTrip()/2 && !r.Pacer.Lossy())
+}
+
 // roster returns the members with the gateway on either side of them, as far as they fit a report.
 func (r *Router) roster(q *wire.Query, members []wire.Pointer) []wire.Pointer {
 	roster := make([]wire.Pointer, 0, len(members)+2)
 	for flank := range r.known.Outward(q.Range.From, base.Left) {
-		roster = append(roster, flank)
+		if q.Range.From <= r.Self.ID {
+			roster = append(roster, flank)
+		}
 		break
 	}
 	roster = append(roster, members...)
-	if q.Range.To < skipplus.MaxID && !q.Cut {
+	if q.Range.To < skipplus.MaxID && !q.Cut && r.Self.ID <= q.Range.To {
 		roster = r.known.Within(roster, skipplus.Range{From: q.Range.To + 1, To: skipplus.MaxID}, len(roster)+1)
 	}
 	return wire.Fitting(roster, session.MaxMessageBytes*7/8)

@@ -114,7 +114,7 @@ func (r *Router) Handle(q *wire.Query, failures uint8) {
 		r.seek(q, failures)
 	case wire.ByID:
 		r.follow(q, failures)
-	case wire.Beside, wire.Along:
+	case wire.Beside, wire.Muster, wire.Along:
 		r.cover(q)
 	}
 }
@@ -181,7 +181,7 @@ func (r *Router) Scramble(s base.Scrambler) {
 	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID}}
 	r.receipts.last = uint16(s.Uint32())
 	for range 1 + s.IntN(3) {
-		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(5)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
+		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
 		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), dueAt: s.Time()})
 		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
 	}

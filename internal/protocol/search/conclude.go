@@ -30,8 +30,8 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	if len(s.silent) < spareStatements {
 		s.silent = append(s.silent, m.Silent...)
 	}
-	if len(m.Roster) > 0 && (len(s.roster) == 0 || m.Roster[len(m.Roster)-1].ID > s.roster[len(s.roster)-1].ID) {
-		s.roster, s.lateAt = slices.Clone(m.Roster), now+ss.waveTakes(s)
+	if len(m.Roster) > 0 {
+		ss.hearRoster(s, m)
 	}
 	asked := len(m.Near) > 0 && !m.Dark // only a canvass is told who is near when nothing is wrong
 	s.opened = s.opened || m.Fate == wire.Alive && !asked || m.Proved
@@ -63,7 +63,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.askFlanks(s)
 	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
 		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit) // its home is at work
-	case !s.lookup && m.Fate == wire.Alive && news && !asked && (s.home == 0 || m.Cut) && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
+	case !s.lookup && m.Fate == wire.Alive && news && !asked && !m.Unasked && (s.home == 0 || m.Cut) && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
@@ -90,6 +90,7 @@ func (ss *Searches) conclude(s *search) bool {
 	if member := ss.Self.Joined && len(ss.Table.Neighbors) > 0; !member || s.outsider {
 		if s.outsider = !member; member {
 			s.proof.Reset()
+			s.roll = roll{callAt: base.Never}
 			s.canvass, s.canvassAt, s.cutAt, s.attempts, s.opened, s.dark, s.askAt = nil, base.Never, 0, 0, false, false, ss.Self.Now
 		}
 		return false

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -19,6 +18,8 @@ const (
 	maxHolesAsked = 16
 	// slowPace is a round trip of which a request has only a handful.
 	slowPace = 250 * time.Millisecond
+	// popularTakes is how long a range may take that is gathered with others.
+	popularTakes = 1100 * time.Millisecond
 	// A range has so many homes, so that one on a poor link does not hold up every request. homeStride sets their names apart.
 	homes      = 2
 	homeStride = 0x9e3779b97f4a7c15
@@ -26,28 +27,70 @@ const (
 
 // askForRange opens a range, then mends what was lost, and if holes remain canvasses or turns to the range's home. It returns how long to wait.
 func (ss *Searches) askForRange(s *search) base.Time {
-	slow := s.pace > slowPace
-	mends := uint8(eagerAttempts)
-	if slow {
-		mends *= 2 // there each round mends only most of what the last lost
-	}
 	switch {
-	case !s.canvasses() && (s.dark || s.attempts >= mends):
+	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= slowPace):
 		return ss.askHome(s)
+	case s.attempts == 0 && ss.musterNearby(s):
+		return ss.patience(s)
 	case !s.opened:
 		q := ss.query(s, s.want)
 		q.Doubt = false // the way there failed, which is no reason to ask the members apart
 		ss.launch(s, &q)
-		return ss.patience(s) + 7*ss.Pacer.RoundTrip() // a popular range takes that much longer, and receipts see to the way there
-	case s.attempts >= mends:
-		ss.allowCanvass(s, signCredit)
-		ss.mend(s, 2) // all must close, and they are most likely waiting for the same repair
+		return max(ss.patience(s), popularTakes) // receipts see to the way there
+	case s.attempts >= eagerAttempts:
+		if s.canvasses() && (s.pace <= slowPace || s.dark) {
+			ss.allowCanvass(s, signCredit)
+		}
+		ss.mend(s, maxHolesAsked/4) // all must close, and they are most likely waiting for the same repair
 		return ss.patience(s)
 	}
 	if ss.mend(s, maxHolesAsked); !s.lavish {
 		return ss.patience(s)
 	}
-	return max(ss.Pacer.Timeout(0), s.pace*2/3)
+	return max(ss.Pacer.Timeout(0)/2+ss.Pacer.RoundTrip()*3/4, s.pace*2/3)
+}
+
+// mend asks for the first holes of the page that the roll call is not about to close.
+func (ss *Searches) mend(s *search, most int) {
+	page := ss.page(s)
+	for hole := range s.proof.Holes(page) {
+		if s.roll.mends(hole, &s.proof, s.pace > slowPace) {
+			continue
+		}
+		if s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {
+			q := ss.query(s, hole)
+			ss.launch(s, &q)
+		}
+		if most--; most == 0 {
+			return
+		}
+	}
+}
+
+// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
+func (ss *Searches) advanceWave(s *search, m *wire.Report) {
+	now, last := ss.Self.Now, m.Run[len(m.Run)-1]
+	switch {
+	case s.attempts > 1: // the mending goes on at its own pace
+	case now < s.roll.lateAt:
+		s.askAt = s.roll.lateAt
+	default:
+		s.askAt = now + ss.burstGap(s)
+	}
+	if m.Cut && last.ID < ss.page(s).To && last.ID >= s.cutAt {
+		ss.askNextWave(s, last)
+	}
+	if s.cutAt > last.ID {
+		s.askAt = now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
+	}
+}
+
+// askNextWave has the last member of a wave open the next.
+func (ss *Searches) askNextWave(s *search, last wire.Pointer) {
+	s.cutAt, s.attempts = last.ID+1, 1
+	q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
+	q.Way, q.Doubt, q.Detour = wire.Beside, false, false
+	ss.Router.Forward(&q, last)
 }
 
 // askHome leaves a range to the gateway that searches it for all who ask. That lies anywhere on the
@@ -61,54 +104,10 @@ func (ss *Searches) askHome(s *search) base.Time {
 	return max(ss.patience(s), slowRetry)
 }
 
-// mend asks for the first holes of the page.
-func (ss *Searches) mend(s *search, most int) {
-	page := ss.page(s)
-	for hole := range s.proof.Holes(page) {
-		// A second silence from a member is a reason to have its neighbors try it.
-		called := ss.callRoll(s, hole) && s.rosterCovers(hole) && (s.attempts == 1 || s.pace > slowPace && s.attempts%eagerAttempts > 0)
-		if !called && (s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole)) {
-			q := ss.query(s, hole)
-			ss.launch(s, &q)
-		}
-		if most--; most == 0 {
-			return
-		}
-	}
-}
-
 // quota keeps the reports of one wave within the page, and within what the link and its queue take in three rounds.
 func (ss *Searches) quota(s *search, part skipplus.Range) uint8 {
 	before := s.proof.Living(skipplus.Range{From: s.want.From, To: part.From})
 	return uint8(min(max(3*ss.Pacer.LinkBytes()/memberBytes, leastQuota), waveQuota, max(s.limit-before, 1)))
-}
-
-// callRoll asks the gateways that the roster names in and beside a hole, and that have not been heard. It reports whether there are any.
-func (ss *Searches) callRoll(s *search, hole skipplus.Range) (called bool) {
-	for i, member := range s.roster {
-		beside := member.ID < hole.From && (i+1 == len(s.roster) || s.roster[i+1].ID >= hole.From) ||
-			member.ID > hole.To && (i == 0 || s.roster[i-1].ID <= hole.To)
-		if _, heard := s.proof.Search(member.ID); heard || !beside && !hole.Contains(member.ID) {
-			continue
-		}
-		q := ss.query(s, skipplus.Range{From: member.ID, To: member.ID})
-		q.Way, q.Quota = wire.Along, 0
-		q.Lossy = s.attempts > 1 || s.pace > slowPace // there is no time for many more rounds
-		called = ss.Router.Forward(&q, member) || called
-	}
-	return called
-}
-
-// rosterCovers reports whether the roster has every gateway that those beside a hole name.
-func (s *search) rosterCovers(hole skipplus.Range) bool {
-	for _, beside := range s.proof.Around(hole) {
-		for _, bound := range [...]wire.Bound{beside.Left, beside.Right} {
-			if bound.Kind == wire.BoundGateway && hole.Contains(bound.ID) && !slices.ContainsFunc(s.roster, func(p wire.Pointer) bool { return p.ID == bound.ID }) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
@@ -143,36 +142,4 @@ func (ss *Searches) page(s *search) skipplus.Range {
 // burstGap is how long after a report the next of its burst may come. Those still missing then are lost.
 func (ss *Searches) burstGap(s *search) base.Time {
 	return max(ss.Pacer.Timeout(0)*2/3, s.pace*2/3)
-}
-
-// waveTakes is how long after a roster the last report of its wave is due. That has come three or four legs further, or on slow links two.
-func (ss *Searches) waveTakes(s *search) base.Time {
-	if s.pace > slowPace {
-		return s.pace * 3 / 2
-	}
-	return 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
-}
-
-// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
-func (ss *Searches) advanceWave(s *search, m *wire.Report) {
-	switch now := ss.Self.Now; {
-	case len(m.Roster) > 0:
-		s.attempts, s.askAt = 1, s.lateAt
-	case s.attempts > 1:
-		// The mending goes on at its own pace.
-	case now < s.lateAt:
-		s.askAt = s.lateAt
-	default:
-		s.askAt = now + ss.burstGap(s)
-	}
-	last := m.Run[len(m.Run)-1]
-	if m.Cut && m.Fate == wire.Alive && last.ID < ss.page(s).To && last.ID >= s.cutAt {
-		s.cutAt, s.attempts = last.ID+1, 1
-		q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
-		q.Way, q.Doubt, q.Detour = wire.Beside, false, false
-		ss.Router.Forward(&q, last)
-	}
-	if s.cutAt > last.ID {
-		s.askAt = ss.Self.Now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
-	}
 }

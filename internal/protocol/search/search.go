@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/protocol/witness"
@@ -35,6 +36,7 @@ type Router interface {
 // Parts are the layers that searches work with.
 type Parts struct {
 	Self    *base.Self
+	Port    *session.Port
 	Pacer   *pacer.Pacer
 	Table   *overlay.Table
 	Witness *witness.Witness
@@ -82,9 +84,7 @@ type search struct {
 
 	proof  proof.Proof
 	silent []wire.Pointer
-	// roster is who is expected to report in the latest wave, and lateAt when all of them should have.
-	roster []wire.Pointer
-	lateAt base.Time
+	roll   roll
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
 	// pace is the longest usual round trip among those that have reported.
@@ -129,6 +129,7 @@ func (ss *Searches) Collect(want skipplus.Range, limit int, clues []skipplus.ID,
 
 func (ss *Searches) start(s *search, timeout base.Time) {
 	s.nonce, s.began, s.deadline, s.canvassAt = ss.Self.SearchNonce(), ss.Self.Now, ss.Self.Now+min(timeout, MaxTimeout), base.Never
+	s.roll.callAt = base.Never
 	heap.Push(&ss.table, s)
 	ss.ask(s)
 	ss.schedule(s)
@@ -157,7 +158,7 @@ func (ss *Searches) Heard() { ss.heardAt = ss.Self.Now }
 func (ss *Searches) Awaits(nonce uint64) bool { return ss.table.byNonce[nonce] != nil }
 
 func (ss *Searches) schedule(s *search) {
-	if s.dueAt = min(s.deadline, s.askAt, s.canvassAt); s.hopeUntil > ss.Self.Now {
+	if s.dueAt = min(s.deadline, s.askAt, s.canvassAt, s.roll.callAt); s.hopeUntil > ss.Self.Now {
 		s.dueAt = min(s.dueAt, s.hopeUntil)
 	}
 	heap.Fix(&ss.table, s.index)
@@ -175,6 +176,8 @@ func (ss *Searches) Advance() base.Time {
 		case s.deadline <= now:
 			ss.giveUp(s, ss.whyUnanswered(s))
 			continue
+		case s.roll.callAt <= now:
+			s.roll.callAt = ss.callRoll(s)
 		case s.askAt > now:
 		case ss.Replier.Busy() && !ss.asksLittle():
 			// A retry would only lengthen the queue that may have held up the first try.

@@ -23,6 +23,8 @@ const (
 	ByID
 	// Beside: the receiver is next to Range, and is to have it covered.
 	Beside
+	// Muster: the receiver is to give only its own word and its roster of Range. The origin asks the members itself.
+	Muster
 	// Along: the receiver is a member of Range that covers it, or a flank that only reports.
 	Along
 	ways
@@ -163,6 +165,8 @@ type Report struct {
 	// Proved: the sender has had a whole proof of Span, so nobody but the Run lives there. The Run then has no claims.
 	Proved bool
 	Span   skipplus.Range
+	// Unasked: nobody has asked those in the Roster.
+	Unasked bool
 	// Near lists ids, in order, that are worth a Canvass. They may be living or dead.
 	Near []skipplus.ID
 	// Roster lists the members and flanks that the sender expects to report, so that the origin can ask any that do not.
@@ -186,7 +190,7 @@ func (m *Report) fields(c *codec) {
 	}
 	c.boundFrom(&m.Left, m.Run[0].ID)
 	c.boundFrom(&m.Right, m.Run[len(m.Run)-1].ID)
-	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded, &m.Proved)
+	c.flags(&m.Cut, &m.Hoping, &m.Dark, &m.Crowded, &m.Proved, &m.Unasked)
 	if m.Proved {
 		c.idNear(&m.Span.From, m.Run[0].ID)
 		c.idNear(&m.Span.To, m.Span.From)

@@ -1,0 +1,172 @@
+package search
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/known"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxRoll caps the gateways that a search expects word from.
+	maxRoll = 512
+	// A silent member is called maxCalls times on a slow path, and on any other quickCalls times. Then its neighbors are asked.
+	maxCalls, quickCalls = 6, 2
+	// slowCalls a round fit the queue of the slowest radio.
+	slowCalls = 8
+	// An origin knows the members of a range that lies within nearbyKnown of those that it knows.
+	nearbyKnown = 24
+	// It asks every musterEvery-th of them whom else there is.
+	musterEvery = 16
+)
+
+// roll is who is expected to report on a range. The origin calls those who do not, each on its own.
+type roll struct {
+	// callers is sorted by id.
+	callers []caller
+	// lateAt is when the last report of the latest wave is due, and callAt when the next call is.
+	lateAt, callAt base.Time
+}
+
+type caller struct {
+	wire.Pointer
+	calls uint8
+	dueAt base.Time
+}
+
+func (r *roll) search(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(r.callers, id, func(c caller, id skipplus.ID) int { return cmp.Compare(c.ID, id) })
+}
+
+// expect adds gateways that are to be called at some time, unless they have reported by then.
+func (r *roll) expect(roster []wire.Pointer, at base.Time, p *proof.Proof) {
+	if len(r.callers)+len(roster) > maxRoll {
+		r.callers = slices.DeleteFunc(r.callers, func(c caller) bool { return heard(p, c.ID) })
+	}
+	for _, pointer := range roster {
+		if i, found := r.search(pointer.ID); !found && len(r.callers) < maxRoll {
+			r.callers = slices.Insert(r.callers, i, caller{Pointer: pointer, dueAt: at})
+		}
+	}
+	r.callAt = min(r.callAt, at)
+}
+
+func heard(p *proof.Proof, id skipplus.ID) bool {
+	_, found := p.Search(id)
+	return found
+}
+
+// around returns the callers in a hole, with the nearest on either side.
+func (r *roll) around(hole skipplus.Range) []caller {
+	from, _ := r.search(hole.From)
+	to, found := r.search(hole.To)
+	if found {
+		to++
+	}
+	return r.callers[max(from-1, 0):min(to+1, len(r.callers))]
+}
+
+// mends reports whether calls alone may yet close a hole: it has everyone that those beside it name, and none has missed too many.
+func (r *roll) mends(hole skipplus.Range, p *proof.Proof, slow bool) bool {
+	for _, beside := range p.Around(hole) {
+		for _, bound := range [...]wire.Bound{beside.Left, beside.Right} {
+			if _, listed := r.search(bound.ID); bound.Kind == wire.BoundGateway && !listed && !heard(p, bound.ID) && hole.Contains(bound.ID) {
+				return false
+			}
+		}
+	}
+	missed := uint8(quickCalls)
+	if slow {
+		missed *= 2
+	}
+	waiting := false
+	for _, c := range r.around(hole) {
+		if !heard(p, c.ID) {
+			if waiting = true; c.calls >= missed {
+				return false
+			}
+		}
+	}
+	return waiting
+}
+
+// hearRoster takes in whom a member expects to report. If it has asked them, they have three or four legs to go, or on slow links two.
+func (ss *Searches) hearRoster(s *search, m *wire.Report) {
+	now := ss.Self.Now
+	switch {
+	case m.Unasked:
+		s.roll.lateAt = now + 3*s.pace/2
+		s.roll.expect(m.Roster, now, &s.proof)
+		if last := m.Roster[len(m.Roster)-1]; m.Cut && last.ID >= s.cutAt && last.ID < s.want.To && len(m.Roster) < s.limit-s.proof.Living(s.want) {
+			ss.askNextWave(s, last)
+		}
+		return
+	case s.pace > slowPace:
+		s.roll.lateAt = now + 5*s.pace/4
+	default:
+		s.roll.lateAt = now + 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
+	}
+	s.roll.expect(m.Roster, s.roll.lateAt, &s.proof)
+}
+
+// musterNearby starts the roll call at once, if this gateway's legs are slow and it knows the members itself.
+func (ss *Searches) musterNearby(s *search) bool {
+	self, known := ss.Self.ID, known.In(ss.Self, ss.Table)
+	between := skipplus.Range{From: min(self, s.want.To), To: max(self, s.want.From)}
+	if ss.Pacer.RoundTrip() <= slowPace || !s.want.Contains(self) && len(known.Within(nil, between, nearbyKnown)) == nearbyKnown {
+		return false
+	}
+	members := known.Within(nil, s.want, waveQuota+1)
+	if len(members) == 0 || len(members) > min(waveQuota, s.limit) {
+		return false
+	}
+	s.opened, s.pace = true, ss.Pacer.RoundTrip()
+	s.roll.expect(members, ss.Self.Now, &s.proof)
+	if s.want.Contains(self) {
+		s.roll.expect([]wire.Pointer{{ID: self, Address: ss.Port.Address()}}, ss.Self.Now, &s.proof)
+	}
+	for i := min(musterEvery/4, len(members)/2); i < len(members)+musterEvery/2; i += musterEvery {
+		q := ss.query(s, s.want)
+		q.Way = wire.Muster
+		ss.Router.Forward(&q, members[min(i, len(members)-1)])
+	}
+	return true
+}
+
+// callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
+func (ss *Searches) callRoll(s *search) base.Time {
+	now, next, slow := ss.Self.Now, base.Never, s.pace > slowPace
+	room, most, gap := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(quickCalls), ss.Pacer.Timeout(0)
+	if slow {
+		most, gap = maxCalls, s.pace+ss.Pacer.RoundTrip()/4
+	}
+	if ss.Pacer.RoundTrip() > slowPace {
+		room = min(room, slowCalls)
+	}
+	for hole := range s.proof.Holes(ss.page(s)) {
+		callers := s.roll.around(hole)
+		for i := range callers {
+			c := &callers[i]
+			if c.calls >= most || heard(&s.proof, c.ID) {
+				continue
+			}
+			if c.dueAt <= now && room > 0 {
+				q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
+				// There is time for few rounds, so all but the first go twice.
+				q.Lossy, q.Detour = c.calls > 0, c.calls > 0
+				ss.Router.Forward(&q, c.Pointer)
+				room, c.calls, c.dueAt = room-1-min(int(c.calls), 1), c.calls+1, now+gap/base.Time(min(c.calls+2, 3))*2
+			}
+			next = min(next, c.dueAt)
+		}
+	}
+	if next <= now {
+		return now + ss.Self.Round
+	}
+	return next
+}
