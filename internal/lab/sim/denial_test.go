@@ -180,6 +180,15 @@ var plots = map[string]func(*plot){
 		p.wait(5 * time.Second)
 		p.cut(districtAt-20, districtAt+60)
 	},
+	"new ids where the heirs of the dead have died": func(p *plot) {
+		p.cut(districtAt+10, districtAt+40)
+		p.wait(10 * time.Second)
+		p.cut(districtAt+5, districtAt+45)
+		p.wait(8 * time.Second)
+		p.newcomer(districtAt+25, 5, FieldLink)
+		p.wait(4 * time.Second)
+		p.cut(districtAt-10, districtAt+60)
+	},
 	"a return with an empty disk at the verdict": func(p *plot) {
 		p.cut(districtAt, districtAt+20)
 		p.schedule(4*time.Second, 20, p.nodes[:safeBelow], *LookupCall(p.nodes[districtAt+10].ID()))

@@ -7,82 +7,117 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// publishedAfter is when the claims that a join has shortened are with their owners' neighbors. Were
-// the join acknowledged sooner, and the owners to die, those neighbors would speak for the old claims.
-const publishedAfter = publishAfter + 150*time.Millisecond
+const (
+	// publishedAfter is when the claims that a join has shortened are with their owners' neighbors. Were
+	// the join acknowledged sooner, and the owners to die, those neighbors would speak for the old claims.
+	publishedAfter = publishAfter + 150*time.Millisecond
+	// A denial takes a claim from each side, so one safe side is enough. The second
+	// allows for a lost datagram, and is given up after secondSideWait: it may face a moving storm.
+	secondSideWait = 1500 * time.Millisecond
+)
 
-// admission is the progress of a join.
+// admission is the progress toward knowing that no claim from one side passes over this gateway.
 type admission struct {
-	// since is when no living claim was last seen to pass over this gateway, or never.
+	// since is when the living claims were first seen to stop short, or never.
 	since base.Time
-	// cleared: no obituary passes over it either.
-	cleared bool
-	// bequest is what the obituaries that did so leave to it.
-	bequest [2]wire.Bound
+	// searchedTo is the adjacent neighbor up to which the obituaries have been amended.
+	searchedTo wire.Bound
+	// passedOn: the adjacent neighbor on the other side has been told.
+	passedOn bool
+	// safe: the witnesses have had time to hear of it all. That stays so.
+	safe bool
 }
 
-// AwaitsClearance reports whether the gateway has found its place, and the obituaries that cover it are yet to be amended.
-func (c *Claims) AwaitsClearance() bool {
-	return !c.admission.cleared && len(c.table.Neighbors) > 0 && c.uncovered(base.Left) && c.uncovered(base.Right)
-}
+// Granted reports whether the claim that came from one side, and would pass over this gateway, is now its own.
+func (c *Claims) Granted(from base.Side) bool { return c.gaps[1-from].bound.Kind != wire.BoundNone }
 
-// Clear notes that no obituary covers the gateway any more. It takes their claims once it is acknowledged, if it has no others.
-func (c *Claims) Clear(bequest [2]wire.Bound) {
-	c.admission.cleared, c.admission.bequest = true, bequest
-	c.self.RepairSoon()
-}
-
-// uncovered reports whether no claim from one side passes over this gateway, and it can be reached from there.
+// uncovered reports whether no living claim from one side passes over this gateway, and it can be reached from there.
 func (c *Claims) uncovered(side base.Side) bool {
-	n, holdsPiece := c.table.Adjacent(side), c.gaps[1-side].bound.Kind != wire.BoundNone
+	n := c.table.Adjacent(side)
 	if n == nil {
 		return c.gaps[side].bound.Kind == wire.BoundEnd
 	}
-	return n.Mutual() && (holdsPiece || c.gaps[side].spared)
+	return n.Mutual() && (c.Granted(side) || c.gaps[side].spared)
 }
 
-// admit acknowledges the join when all is ready.
-func (c *Claims) admit() {
-	a := &c.admission
-	if !c.self.Joined {
-		if !c.uncovered(base.Left) || !c.uncovered(base.Right) {
-			return
-		}
-		if a.since = min(a.since, c.self.Now); !c.published() || !a.cleared {
-			return
-		}
-		c.self.Joined = true
-		c.self.Notice(base.Event{Kind: base.EventJoined})
-	}
+// searched reports whether no obituary from one side passes over this gateway.
+func (c *Claims) searched(side base.Side) bool {
+	to, n := c.admissions[side].searchedTo, c.table.Adjacent(side)
+	return to == boundAt(n) || n != nil && c.Granted(side) && Passes(c.self.ID, to, n.ID)
+}
+
+// clear reports whether no claim of either kind does.
+func (c *Claims) clear(side base.Side) bool {
+	return c.admissions[side].safe || c.uncovered(side) && c.searched(side)
+}
+
+// AwaitsClearance reports whether the gateway has found its place on a side whose obituaries are yet to be amended.
+func (c *Claims) AwaitsClearance() bool {
 	for _, side := range base.BothSides {
-		if a.bequest[side].Kind != wire.BoundNone && c.gaps[side].bound.Kind == wire.BoundNone {
-			c.Extend(side, a.bequest[side])
+		if n := c.table.Adjacent(side); !c.admissions[side].safe && !c.searched(side) &&
+			(c.uncovered(side) || n != nil && n.Mutual() && !c.contacts.Unsettled()) {
+			return true
 		}
 	}
-	a.since, a.bequest = base.Never, [2]wire.Bound{}
+	return false
 }
 
-// moved starts the wait anew when a joiner has another adjacent neighbor. If it has lost the last, that one has left an obituary.
-func (c *Claims) moved(from, to wire.Bound) {
-	if !c.self.Joined {
-		c.admission.since = base.Never
-		c.admission.cleared = c.admission.cleared && !(from.Kind == wire.BoundGateway && Passes(c.self.ID, to, from.ID))
+// Across returns the bound at the adjacent neighbor on one side.
+func (c *Claims) Across(side base.Side) wire.Bound { return boundAt(c.table.Adjacent(side)) }
+
+// Searched notes that of all who lie before a bound, the nearest is gone, and no obituary passes over this gateway any more.
+func (c *Claims) Searched(side base.Side, to wire.Bound) {
+	c.admissions[side].searchedTo = to
+	c.self.RepairSoon()
+}
+
+// reviewAdmission takes one side as far toward being safe as it can go.
+func (c *Claims) reviewAdmission(side base.Side) {
+	a, g := &c.admissions[side], &c.gaps[1-side]
+	if !a.safe && c.uncovered(side) {
+		a.since = min(a.since, c.self.Now)
+		if a.safe = c.published(side) && c.searched(side); a.safe {
+			a.since = c.self.Now
+		}
+	}
+	if n := c.table.Adjacent(1 - side); n != nil && n.Joining && !a.passedOn && c.clear(side) {
+		c.detector.Probe(n)
+	}
+	if a.passedOn = c.clear(side); a.safe && g.bound.Kind == wire.BoundNone && g.legacy.Kind != wire.BoundNone {
+		c.take(1-side, g.legacy)
 	}
 }
 
-// published reports whether the adjacent neighbors have lived long enough to publish their claims. If that is due, they are asked.
-func (c *Claims) published() bool {
-	at := c.admission.since + publishedAfter
-	if c.self.Now < at {
+// published reports whether the adjacent neighbor has lived long enough to publish its claims. If that is due, it is asked.
+func (c *Claims) published(side base.Side) bool {
+	at, n := c.admissions[side].since+publishedAfter, c.table.Adjacent(side)
+	switch {
+	case c.self.Now < at:
 		c.self.RepairBy(at)
 		return false
+	case n != nil && n.HeardAt < at:
+		c.detector.Probe(n)
+		return false
 	}
-	heard := true
+	return true
+}
+
+// admit acknowledges the join when both sides are safe, or one has been for a while.
+func (c *Claims) admit() {
+	at := base.Never
 	for _, side := range base.BothSides {
-		if n := c.table.Adjacent(side); n != nil && n.HeardAt < at {
-			heard = false
-			c.detector.ProbeNow(n)
+		// Beyond the last gateway one claim makes a denial, so a side that has no neighbor will not do alone.
+		if a := &c.admissions[side]; a.safe && c.admissions[1-side].safe {
+			at = c.self.Now
+		} else if a.safe && c.table.Adjacent(side) != nil {
+			a.since = min(a.since, c.self.Now)
+			at = a.since + secondSideWait
 		}
 	}
-	return heard
+	if c.self.Now < at {
+		c.self.RepairBy(at)
+		return
+	}
+	c.self.Joined = true
+	c.self.Notice(base.Event{Kind: base.EventJoined})
 }

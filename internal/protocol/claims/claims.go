@@ -1,13 +1,15 @@
 // Package claims holds a gateway's two claims: that no acknowledged gateway lies
 // between it and a bound on its left, and likewise on its right.
 //
-// No two rightward claims overlap, nor two leftward ones. A joiner is acknowledged
-// once neither kind passes over it: it was granted a piece, which its granter gave
-// up, or its acknowledged neighbor says that its claim stops short. A claim that dies
-// with its owner is taken over on evidence, or failing that made anew after the hold-down.
+// No two rightward claims overlap, nor two leftward ones. A joiner is safe from one side once
+// it was granted a piece, which its granter gave up, or its neighbor is clear from that side and
+// its own claim stops short. A claim that dies with its owner is taken over on evidence, or
+// failing that made anew after the hold-down.
 package claims
 
 import (
+	"cmp"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
@@ -31,15 +33,17 @@ type Claims struct {
 	// calmSince is when the gateway became locally stable, or never.
 	calmSince base.Time
 	// untold lists the neighbors that have yet to be sent the claims as they now are, which is due at tellAt.
-	untold    []skipplus.ID
-	tellAt    base.Time
-	grants    []grant
-	admission admission
+	untold     []skipplus.ID
+	tellAt     base.Time
+	grants     []grant
+	admissions [2]admission
 }
 
 // gap is one side of the gateway.
 type gap struct {
 	bound wire.Bound
+	// legacy stands in while there is no bound. It rests on another's claim, so it is reported but never granted.
+	legacy wire.Bound
 	// sealed: the gateway at the bound was seen to claim the same gap.
 	sealed bool
 	// across is the adjacent neighbor, and quietSince is when the gap to it last gave any sign of holding others, or never.
@@ -47,8 +51,8 @@ type gap struct {
 	quietSince base.Time
 	// announced: that neighbor has been told that the hold-down is over.
 	announced bool
-	// spared: that neighbor is acknowledged, and its claim does not pass over this gateway.
-	spared bool
+	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway. faced: its own ends here.
+	spared, faced bool
 }
 
 // New returns the claims of a gateway that has none.
@@ -61,7 +65,8 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 // Forget drops the claims and all progress toward others.
 func (c *Claims) Forget() {
 	c.gaps = [2]gap{{quietSince: base.Never}, {quietSince: base.Never}}
-	c.calmSince, c.tellAt, c.untold, c.grants, c.admission = base.Never, base.Never, nil, nil, admission{since: base.Never}
+	c.calmSince, c.tellAt, c.untold, c.grants = base.Never, base.Never, nil, nil
+	c.admissions = [2]admission{{since: base.Never}, {since: base.Never}}
 }
 
 // Void is Forget with a new boot number, which makes every earlier grant worthless.
@@ -71,12 +76,14 @@ func (c *Claims) Void() {
 }
 
 // Bound returns where the claim on one side ends.
-func (c *Claims) Bound(side base.Side) wire.Bound { return c.gaps[side].bound }
+func (c *Claims) Bound(side base.Side) wire.Bound {
+	return cmp.Or(c.gaps[side].bound, c.gaps[side].legacy)
+}
 
 // Vouches reports whether the claim on one side reaches the adjacent neighbor, and that one answers.
 func (c *Claims) Vouches(side base.Side) bool {
 	n := c.table.Adjacent(side)
-	return c.gaps[side].bound == boundAt(n) && (n == nil || !n.Doubted())
+	return c.Bound(side) == boundAt(n) && (n == nil || !n.Doubted())
 }
 
 // boundAt returns the bound of a claim that ends at a neighbor, or with none at the end of the line.
@@ -94,7 +101,7 @@ func Passes(owner skipplus.ID, bound wire.Bound, id skipplus.ID) bool {
 
 // Covers reports whether an id lies strictly inside one of the claims.
 func (c *Claims) Covers(id skipplus.ID) bool {
-	return Passes(c.self.ID, c.gaps[base.SideOf(c.self.ID, id)].bound, id)
+	return Passes(c.self.ID, c.Bound(base.SideOf(c.self.ID, id)), id)
 }
 
 // liesOn reports whether a bound could end the claim on that side.
@@ -104,18 +111,31 @@ func (c *Claims) liesOn(side base.Side, bound wire.Bound) bool {
 
 // Extend lengthens a claim that falls short of the adjacent neighbor. The caller has evidence that nobody acknowledged lies before the new bound.
 func (c *Claims) Extend(side base.Side, bound wire.Bound) {
-	old := c.gaps[side].bound
-	longer := old.Kind == wire.BoundNone || old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID)
-	if longer && c.liesOn(side, bound) && (old.Kind == wire.BoundNone || !c.Vouches(side)) {
+	if g := &c.gaps[side]; g.bound.Kind != wire.BoundNone || c.admissions[1-side].safe {
+		c.take(side, bound)
+	} else if c.lengthens(side, g.legacy, bound) {
+		g.legacy = bound
+		c.split(side)
+		c.publish()
+	}
+}
+
+// take is Extend for a claim that is this gateway's alone.
+func (c *Claims) take(side base.Side, bound wire.Bound) {
+	if c.lengthens(side, c.gaps[side].bound, bound) {
 		c.set(side, bound)
 		c.split(side)
 		c.self.RepairSoon()
 	}
 }
 
+func (c *Claims) lengthens(side base.Side, old, bound wire.Bound) bool {
+	return c.liesOn(side, bound) && (old.Kind == wire.BoundNone || old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID) && !c.Vouches(side))
+}
+
 func (c *Claims) set(side base.Side, bound wire.Bound) {
 	if g := &c.gaps[side]; g.bound != bound {
-		g.bound, g.sealed = bound, false
+		g.bound, g.legacy, g.sealed = bound, wire.Bound{}, false
 		c.publish()
 	}
 }
@@ -123,7 +143,7 @@ func (c *Claims) set(side base.Side, bound wire.Bound) {
 // Review keeps the claims in line with the stable set, and acknowledges the join.
 func (c *Claims) Review() {
 	if len(c.table.Neighbors) == 0 {
-		if c.calmSince = base.Never; c.gaps[base.Left].bound.Kind != wire.BoundNone || c.gaps[base.Right].bound.Kind != wire.BoundNone {
+		if c.calmSince = base.Never; c.Bounds() != [2]wire.Bound{} || c.admissions[base.Left].safe || c.admissions[base.Right].safe {
 			c.Void()
 		}
 		return
@@ -134,8 +154,12 @@ func (c *Claims) Review() {
 		c.reviewQuiet(side)
 		c.mend(side)
 	}
-	c.tellUntold()
-	c.admit()
+	for _, side := range base.BothSides {
+		c.reviewAdmission(side)
+	}
+	if c.tellUntold(); !c.self.Joined {
+		c.admit()
+	}
 }
 
 // Audit drops a bound that lies on the wrong side, and pulls the timers back into their range.
@@ -143,6 +167,9 @@ func (c *Claims) Audit() {
 	for _, side := range base.BothSides {
 		if !c.liesOn(side, c.gaps[side].bound) {
 			c.set(side, wire.Bound{})
+		}
+		if g := &c.gaps[side]; g.bound.Kind != wire.BoundNone || !c.liesOn(side, g.legacy) {
+			g.legacy = wire.Bound{}
 		}
 		c.gaps[side].announced = false
 	}
@@ -152,9 +179,11 @@ func (c *Claims) Audit() {
 // Scramble sets all state to junk.
 func (c *Claims) Scramble(s base.Scrambler) {
 	for side := range c.gaps {
-		c.gaps[side] = gap{bound: s.Bound(), sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag()}
+		c.gaps[side] = gap{
+			bound: s.Bound(), legacy: s.Bound(), sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), faced: s.Flag(),
+		}
+		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
 	}
 	c.calmSince, c.tellAt, c.untold = s.Time(), s.Time(), []skipplus.ID{s.Pointer().ID}
 	c.grants = []grant{{to: s.Pointer(), boot: s.Uint64(), bound: s.Bound(), nonce: s.Uint32(), dueAt: s.Time(), until: s.Time()}}
-	c.admission = admission{since: s.Time(), cleared: s.Flag(), bequest: [2]wire.Bound{s.Bound(), s.Bound()}}
 }

@@ -35,6 +35,11 @@ func (c *Claims) split(side base.Side) {
 			inside = append(inside, n)
 		}
 	}
+	if g := &c.gaps[side]; g.bound.Kind == wire.BoundNone && len(inside) > 0 {
+		g.legacy = wire.BoundAt(inside[0].ID)
+		c.publish()
+		return
+	}
 	for _, n := range slices.Backward(inside) {
 		if len(c.grants) < maxGrants {
 			now := c.self.Now
@@ -70,7 +75,7 @@ func (c *Claims) OnGrant(from *session.Sender, m *wire.Grant) {
 		return // a lone gateway holds no claim, so the offer must come again
 	}
 	if m.Boot == c.port.Boot() {
-		c.Extend(base.SideOf(from.ID, c.self.ID), m.Bound)
+		c.take(base.SideOf(from.ID, c.self.ID), m.Bound)
 	}
 	c.pacer.Post(pacer.Chores, from.Address, &wire.Taken{Nonce: m.Nonce})
 }

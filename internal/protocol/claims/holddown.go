@@ -15,6 +15,8 @@ const (
 	holdDown = 4 * time.Second
 	// After so many hold-downs of quiet in the gap itself, trouble among the other neighbors no longer counts.
 	lastingTrouble = 4
+	// A gap that the other end claims already need only be quiet, and for so many times less.
+	facedSpeedUp = 4
 )
 
 // Calm reports whether the gateway is locally stable.
@@ -46,8 +48,11 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
-		c.moved(g.across, across)
-		g.across, g.quietSince, g.spared = across, base.Never, false
+		g.across, g.quietSince, g.spared, g.faced = across, base.Never, false, false
+		if a := &c.admissions[side]; !a.safe {
+			a.since = base.Never
+		}
+		c.admissions[1-side].passedOn = false
 	}
 	switch {
 	case g.bound == g.across, n != nil && unsound(n), c.contacts.Encroached(side):
@@ -77,7 +82,13 @@ func (c *Claims) settled(side base.Side) bool {
 
 // mend acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
 func (c *Claims) mend(side base.Side) {
-	switch g, n := &c.gaps[side], c.table.Adjacent(side); {
+	g, n := &c.gaps[side], c.table.Adjacent(side)
+	if at := g.quietSince + c.holdDown()/facedSpeedUp; g.faced && at <= c.self.Now {
+		c.Extend(side, g.across)
+	} else if g.faced {
+		c.self.RepairBy(at)
+	}
+	switch {
 	case g.bound == g.across:
 	case !c.settled(side):
 		g.announced = false

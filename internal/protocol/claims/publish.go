@@ -38,14 +38,14 @@ func (c *Claims) tellUntold() {
 
 // Bounds returns both bounds as they travel: less this gateway's id.
 func (c *Claims) Bounds() [2]wire.Bound {
-	return [2]wire.Bound{c.gaps[base.Left].bound.Shifted(-c.self.ID), c.gaps[base.Right].bound.Shifted(-c.self.ID)}
+	return [2]wire.Bound{c.Bound(base.Left).Shifted(-c.self.ID), c.Bound(base.Right).Shifted(-c.self.ID)}
 }
 
 // Accompany adds the claims to the datagram of a Sync.
 func (c *Claims) Accompany(n *overlay.Neighbor) {
 	m := wire.Claims{Bounds: c.Bounds()}
 	if side := base.SideOf(c.self.ID, n.ID); n == c.table.Adjacent(side) {
-		m.Sealed[side], m.Settled[side] = c.gaps[side].sealed, c.settled(side)
+		m.Sealed[side], m.Settled[side], m.Clear = c.gaps[side].sealed, c.settled(side), c.clear(1-side)
 	}
 	c.port.Put(&m)
 	if n.Challenge.Open() {
@@ -62,11 +62,14 @@ func (c *Claims) OnClaims(n *overlay.Neighbor, m *wire.Claims) {
 	c.reviewQuiet(side)
 	g, facing := &c.gaps[side], 1-side
 	theirs := m.Bounds[facing].Shifted(n.ID)
-	g.spared = !n.Joining && n.Mutual() && !Passes(n.ID, theirs, c.self.ID)
+	g.spared, g.faced = m.Clear && n.Mutual() && !Passes(n.ID, theirs, c.self.ID), theirs == wire.BoundAt(c.self.ID)
 	if m.Settled[facing] && n.InOrder() && c.settled(side) {
+		if a := &c.admissions[facing]; !a.safe && g.bound.Kind == wire.BoundNone {
+			a.since = min(a.since, c.self.Now-publishedAfter) // the hold-down has outlasted that wait
+		}
 		c.set(side, wire.BoundAt(n.ID))
 	}
-	if theirs != wire.BoundAt(c.self.ID) {
+	if !g.faced {
 		return
 	}
 	// After a restart or a stall, the other end's half of a sealed gap restores this one. And the

@@ -21,7 +21,8 @@ type arrival struct {
 	answered bool
 	askAt    base.Time
 	copies   uint8
-	bequest  [2]wire.Bound
+	// across are the adjacent neighbors as it began.
+	across [2]wire.Bound
 	// between lists those heard of between the joiner and an adjacent neighbor. Any may hold a claim over it that is in no obituary yet.
 	between []skipplus.ID
 	// unknown lists those of them that have no witness.
@@ -30,12 +31,13 @@ type arrival struct {
 
 func (is *Inquests) place() skipplus.Range { return skipplus.Range{From: is.Self.ID, To: is.Self.ID} }
 
-func (is *Inquests) beginArrival(bequest [2]wire.Bound) {
-	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, arrivalHedges*canvass.Hedge(is.Pacer)), askAt: is.Self.Now, bequest: bequest}
+func (is *Inquests) beginArrival() {
+	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, arrivalHedges*canvass.Hedge(is.Pacer)), askAt: is.Self.Now}
 	is.hearOfBetween(is.Witness.Near(is.place())...)
 	// The adjacent neighbors know of the dead nearby, and the farthest of a whole dead district.
 	neighbors := is.Table.Neighbors
 	for _, side := range base.BothSides {
+		is.arrival.across[side] = is.Claims.Across(side)
 		if n := is.Table.Adjacent(side); n != nil {
 			is.arrival.canvass.Follow(n.ID)
 			is.hearOfBounds(is.Witness.Suspicion(n))
@@ -54,7 +56,7 @@ func (is *Inquests) liesBetween(id skipplus.ID) bool {
 
 // mayCover reports whether it does so on a side from which this gateway has been granted no claim.
 func (is *Inquests) mayCover(id skipplus.ID) bool {
-	return is.liesBetween(id) && is.Claims.Bound(1-base.SideOf(is.Self.ID, id)).Kind == wire.BoundNone
+	return is.liesBetween(id) && !is.Claims.Granted(base.SideOf(is.Self.ID, id))
 }
 
 func (is *Inquests) hearOfBetween(ids ...skipplus.ID) {
@@ -75,31 +77,41 @@ func (is *Inquests) hearOfBounds(m wire.Report) {
 }
 
 // mayBeCovered reports whether the nearest gateway heard of on a side is neither a neighbor nor known to be gone.
-func (is *Inquests) mayBeCovered(a *arrival) bool {
+func (is *Inquests) mayBeCovered(a *arrival, side base.Side) bool {
 	return slices.ContainsFunc(a.between, func(id skipplus.ID) bool {
 		nearer := skipplus.Range{From: min(id, is.Self.ID), To: max(id, is.Self.ID)}
-		return is.mayCover(id) && len(a.proof.Within(nearer)) == 0 && !slices.Contains(a.unknown, id)
+		return base.SideOf(is.Self.ID, id) == side && is.mayCover(id) && len(a.proof.Within(nearer)) == 0 && !slices.Contains(a.unknown, id)
 	})
 }
 
-func (is *Inquests) askOnArrival(subject skipplus.ID, copy uint8) {
+func (is *Inquests) askOnArrival(subject skipplus.ID, number uint8) {
 	is.Router.Launch(&wire.Query{
-		Nonce: is.arrival.nonce, Way: wire.ByBits, Subject: subject, Range: is.place(), Copy: copy,
-		Canvass: true, Arrival: true, Careful: true, Detour: copy > 3,
+		Nonce: is.arrival.nonce, Way: wire.ByBits, Subject: subject, Range: is.place(), Copy: number,
+		Canvass: true, Arrival: true, Careful: true, Detour: number > 3,
 	})
+}
+
+// inherit fills in the claims that a joiner lacks, from its own obituary or one whose claim reaches it.
+func (is *Inquests) inherit(m *wire.Report) {
+	self, subject, bounds := is.Self.ID, m.Run[0].ID, [...]wire.Bound{m.Left, m.Right}
+	switch side := base.SideOf(subject, self); {
+	case subject == self:
+	case m.Fate.Gone() && (claims.Passes(subject, bounds[side], self) || bounds[side] == wire.BoundAt(self)):
+		bounds[1-side] = wire.BoundAt(subject)
+	default:
+		return
+	}
+	for _, side := range base.BothSides {
+		if is.Claims.Bound(side).Kind == wire.BoundNone {
+			is.Claims.Extend(side, bounds[side])
+		}
+	}
 }
 
 func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 	self, subject := is.Self.ID, m.Run[0].ID
 	a.answered, a.stepAt = a.answered || subject == self, is.Self.Now
-	if m.Fate.Gone() || m.Fate == wire.Suspected {
-		bounds := [...]wire.Bound{m.Left, m.Right}
-		if side := base.SideOf(subject, self); subject == self {
-			a.bequest = bounds
-		} else if claims.Passes(subject, bounds[side], self) && a.bequest[side].Kind == wire.BoundNone {
-			a.bequest[side], a.bequest[1-side] = bounds[side], wire.BoundAt(subject)
-		}
-	}
+	is.inherit(m)
 	// The living bar no way to the dead beyond them, so they are only struck off.
 	switch {
 	case subject == self:
@@ -146,11 +158,13 @@ func (is *Inquests) advanceArrival() base.Time {
 		return min(a.askAt, a.stepAt)
 	case a.stepAt < base.Never:
 		return min(a.stepAt, a.until)
-	case is.mayBeCovered(a):
-		is.beginArrival(a.bequest)
-		return now
+	}
+	for _, side := range base.BothSides {
+		if !is.mayBeCovered(a, side) {
+			is.Claims.Searched(side, a.across[side])
+		}
 	}
 	is.arrival = nil
-	is.Claims.Clear(a.bequest)
+	is.Self.RepairSoon()
 	return base.Never
 }

@@ -84,7 +84,7 @@ func (is *Inquests) Review() {
 		is.reviewEstate(side)
 	}
 	if is.arrival == nil && is.Claims.AwaitsClearance() {
-		is.beginArrival([2]wire.Bound{})
+		is.beginArrival()
 	}
 }
 
@@ -118,6 +118,6 @@ func (is *Inquests) Scramble(s base.Scrambler) {
 	for _, side := range base.BothSides {
 		is.estates[side], is.restUntil[side] = &estate{inquest: junk(), side: side, want: s.Range()}, s.Time()
 	}
-	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), bequest: [2]wire.Bound{s.Bound(), s.Bound()}}
+	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), across: [2]wire.Bound{s.Bound(), s.Bound()}}
 	is.arrival.between, is.arrival.unknown = []skipplus.ID{s.Pointer().ID}, []skipplus.ID{s.Pointer().ID}
 }

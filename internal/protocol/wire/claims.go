@@ -70,10 +70,12 @@ type Claims struct {
 	Sealed [2]bool
 	// Settled: the gap on that side has been quiet for the whole hold-down.
 	Settled [2]bool
+	// Clear, to an adjacent neighbor: no claim that points toward the receiver passes over the sender.
+	Clear bool
 }
 
 func (m *Claims) fields(c *codec) {
-	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1])
+	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1], &m.Clear)
 	c.boundFrom(&m.Bounds[0], 0)
 	c.boundFrom(&m.Bounds[1], 0)
 }
