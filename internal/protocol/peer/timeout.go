@@ -17,6 +17,8 @@ const (
 	closingGap = 150 * time.Millisecond
 	// longestGap is the most time between two tries, unless a round trip or the link calls for more.
 	longestGap = 400 * time.Millisecond
+	// floodedGap is the time between tries of one that says that its link is full. The tries of all its neighbors could keep it so.
+	floodedGap = time.Second
 	// callTakes is how long other gateways get to try a suspect, or else the round trips to them and on from there.
 	callTakes = 950 * time.Millisecond
 	// fewestTries are needed for a verdict on a link with little loss.
@@ -107,6 +109,9 @@ func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
 // Tried notes the try that has just been sent, and returns how long to wait before the next.
 func (w *Watch) Tried(c *Conditions) base.Time {
 	tries, wait := w.Challenge.Tries, w.wait(c)
+	if w.excusedUntil > c.Now {
+		return max(wait, floodedGap)
+	}
 	if !w.Doubted() {
 		switch wait = max(wait, c.Typical*5/4); {
 		case tries >= c.DoubtTries():
