@@ -60,7 +60,7 @@ func newChaosCommand() *cobra.Command {
 	flags.IntVar(&runs, "runs", 1000, "how many seeds to try")
 	flags.Uint64Var(&seed, "seed", 1, "the first seed")
 	flags.StringVar(&mode, "mode", "both", "garbage, clean, or both in turn")
-	flags.StringVar(&vary, "vary", "links,budgets,pairs", "what may differ from gateway to gateway: any of links, budgets and pairs, or none")
+	flags.StringVar(&vary, "vary", "links,budgets,pairs,watchers", "what may differ from gateway to gateway: any of links, budgets, pairs and watchers, or none")
 	flags.BoolVar(&log, "log", false, "replay one seed and print all that happens")
 	command.MarkFlagsMutuallyExclusive("log", "runs")
 	return command

@@ -14,6 +14,7 @@ const defaultGateways = 1000
 func newGenerateCommand() *cobra.Command {
 	var (
 		out      string
+		watchers string
 		gateways int
 		seed     uint64
 		names    []string
@@ -31,6 +32,9 @@ func newGenerateCommand() *cobra.Command {
 		ValidArgs: names,
 		RunE: func(command *cobra.Command, args []string) error {
 			s, err := generate.New(args[0], gateways, seed)
+			if err == nil {
+				err = generate.AddWatchers(s, watchers)
+			}
 			if err != nil {
 				return badInput(err)
 			}
@@ -43,7 +47,12 @@ func newGenerateCommand() *cobra.Command {
 	}
 	registerOut(command, &out, "to write")
 	registerFleet(command, &gateways, &seed, defaultGateways)
+	registerWatchers(command, &watchers)
 	return command
+}
+
+func registerWatchers(command *cobra.Command, watchers *string) {
+	command.Flags().StringVar(watchers, "watchers", "none", generate.WatchersHelp)
 }
 
 func registerFleet(command *cobra.Command, gateways *int, seed *uint64, defaultSize int) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -65,8 +66,8 @@ func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study
 
 func newSweepCommand() *cobra.Command {
 	var (
-		flags trialFlags
-		dir   string
+		flags         trialFlags
+		dir, watchers string
 	)
 	command := &cobra.Command{
 		Use:   "sweep [SCENARIO]...",
@@ -81,10 +82,14 @@ func newSweepCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for i := range trials {
+				trials[i].Watchers = watchers
+			}
 			return sweep(command, trials, flags.memoryBytes(), dir)
 		},
 	}
 	flags.register(command, []int{1000}, 1)
+	registerWatchers(command, &watchers)
 	command.Flags().StringVar(&dir, "out", "", "keep each run's report in a folder under this one")
 	return command
 }
@@ -96,14 +101,17 @@ func sweep(command *cobra.Command, trials []study.Trial, memoryBytes int64, dir 
 		if dir != "" && saveErr == nil {
 			saveErr = o.Report.Save(filepath.Join(dir, fmt.Sprintf("%s-%d-%d", o.Scenario, o.Gateways, o.Seed)))
 		}
+		if o.Report.Watches != nil {
+			fmt.Fprintf(out, "%v: %s\n", o.Trial, strings.Join(o.Report.Watches.Lines(), "\n    "))
+		}
 		if o.Report.OK {
 			fmt.Fprintln(command.ErrOrStderr(), "passed:", o.Trial)
 			return
 		}
 		verdict = errBroken
 		first := o.Report.Violations[0]
-		fmt.Fprintf(out, "FAILED: %v: %s at %.0f ms: %s\n    replay: fernlab sweep %s --gateways %d --seed %d --out DIR\n",
-			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed)
+		fmt.Fprintf(out, "FAILED: %v: %s at %.0f ms: %s\n    replay: fernlab sweep %s --gateways %d --seed %d --watchers %s --out DIR\n",
+			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed, o.Watchers)
 	})
 	if err != nil {
 		return err

@@ -35,16 +35,20 @@ func Run(mode Mode, seed uint64, log io.Writer, varieties ...Variety) (err error
 	plan := newPlan(mode, varieties, seed)
 	options := sim.Options{Settings: plan.settings, Mischief: plan.mischief}
 	story := storyteller{plan: plan, out: log}
-	if log != nil {
+	watched := lists{}
+	if options.Log = watched.follow; log != nil {
 		story.introduce()
-		options.Log = story.tell
+		options.Log = func(event record.Event) {
+			watched.follow(event)
+			story.tell(event)
+		}
 	}
 	var recorded bytes.Buffer
 	player, err := sim.NewPlayer(plan.scenario, options, record.NewWriter(&recorded, sim.Header))
 	if err != nil {
 		return err
 	}
-	repairErr := play(player, plan)
+	repairErr := play(player, plan, watched)
 	if log != nil {
 		story.conclude(player)
 	}
@@ -61,7 +65,7 @@ func recoverInto(err *error) {
 	}
 }
 
-func play(player *sim.Player, plan *plan) error {
+func play(player *sim.Player, plan *plan, watched lists) error {
 	for _, s := range plan.scrambles {
 		if err := player.PlayTo(s.at); err != nil {
 			return err
@@ -76,7 +80,10 @@ func play(player *sim.Player, plan *plan) error {
 	if err := player.Play(context.Background()); err != nil {
 		return err
 	}
-	return quiet.demandRepair()
+	if err := quiet.demandRepair(); err != nil {
+		return err
+	}
+	return watched.demandTruth(player.World(), plan.scenario.Watches, quiet.components())
 }
 
 func judge(plan *plan, recorded []byte) (findings []error) {

@@ -56,6 +56,16 @@ func (s *storyteller) tell(event record.Event) {
 		s.say(e.At, e.Gateway, "%s %s", [...]string{"adds", "removes", "evicts"}[e.Change], s.pointers(e.Peer))
 	case record.Table:
 		s.say(e.At, e.Gateway, "has %s", s.pointers(e.Neighbors...))
+	case record.Watched:
+		if e.News == record.Begun {
+			for _, r := range s.plan.scenario.Watches[e.Gateway] {
+				s.say(e.At, e.Gateway, "watches %s..%s", s.name(r.From), s.name(r.To))
+			}
+		} else if e.News >= record.Synced {
+			s.say(e.At, e.Gateway, "watch: %v", e.News)
+		} else {
+			s.say(e.At, e.Gateway, "watch: %v %s", e.News, s.pointers(e.Peer))
+		}
 	case record.Request:
 		s.request(e)
 	}

@@ -23,10 +23,12 @@ const (
 	Budgets Variety = "budgets"
 	// Pairs of gateways cannot reach each other, though a third reaches both.
 	Pairs Variety = "pairs"
+	// Watchers follow ranges, in half of the runs that may have other varieties too.
+	Watchers Variety = "watchers"
 )
 
 // Varieties returns all varieties.
-func Varieties() []Variety { return []Variety{Links, Budgets, Pairs} }
+func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, Watchers} }
 
 const (
 	// longestOneWay is half of the longest round trip that the promises cover.
@@ -39,7 +41,12 @@ const (
 // vary applies some of the allowed varieties, and at least one. It has its own
 // randomness, so that a seed has the same fleet, faults and requests with them as without.
 func (p *plan) vary(allowed []Variety, seed uint64) {
-	if len(allowed) == 0 {
+	others := slices.DeleteFunc(slices.Clone(allowed), func(v Variety) bool { return v == Watchers })
+	if len(others) < len(allowed) && (len(others) == 0 || seed%4 < 2) {
+		p.varieties = append(p.varieties, Watchers)
+		p.planWatches(seed)
+	}
+	if allowed = others; len(allowed) == 0 {
 		return
 	}
 	defer func(usual *rand.Rand) { p.random = usual }(p.random)

@@ -82,6 +82,7 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	requests.judgeWatches(seen.watched)
 	c.judgeRepair()
 	c.measure(requests)
 	c.listViolations()

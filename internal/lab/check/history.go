@@ -29,7 +29,9 @@ type join struct {
 // sightings are the events that must be put in time order before they are used.
 type sightings struct {
 	joins map[int32][]join
-	steps []step
+	// watched holds what the client of each watch was told.
+	watched map[int32][]told
+	steps   []step
 	// tables holds the sets of the steps of kind stepTable.
 	tables [][]scenario.Pointer
 }
@@ -46,7 +48,7 @@ func (c *checker) readFleetEvents() (*sightings, error) {
 		planned := &c.scenario.Faults[i]
 		c.faults[i] = fault{Fault: planned, seen: instant(planned.At), span: instant(planned.At)}
 	}
-	seen := &sightings{joins: map[int32][]join{}}
+	seen := &sightings{joins: map[int32][]join{}, watched: map[int32][]told{}}
 	if err := c.findObservers(); err != nil {
 		return nil, err
 	}
@@ -89,6 +91,9 @@ func (r *partReader) read(event record.Event) {
 	case record.Join:
 		gateway := r.place(e.Gateway)
 		r.seen.joins[gateway] = append(r.seen.joins[gateway], join{e, r.part.ClockError})
+	case record.Watched:
+		gateway := r.place(e.Gateway)
+		r.seen.watched[gateway] = append(r.seen.watched[gateway], told{e, r.part.ClockError})
 	case record.Neighbor:
 		r.seen.add(step{at: e.At, gateway: r.place(e.Gateway), kind: stepNeighbor, change: e.Change, peer: e.Peer})
 	case record.Table:

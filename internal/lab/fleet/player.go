@@ -170,6 +170,7 @@ func (p *Player) start(ctx context.Context, m *member, slot scenario.Slot, seeds
 		return err
 	}
 	m.life.Store(l)
+	p.startWatcher(m, l)
 	return m.syncConditions(ctx)
 }
 

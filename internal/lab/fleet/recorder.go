@@ -95,6 +95,7 @@ func (p *Player) beginRecord(ctx context.Context, start time.Time, since time.Du
 	for _, m := range p.members {
 		if l := m.life.Load(); l != nil {
 			l.watch.begin(p.recorder, !p.scenario.Cold)
+			p.startWatcher(m, l)
 		}
 	}
 	p.costs.begin(p.recorder.now())

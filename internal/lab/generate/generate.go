@@ -107,4 +107,5 @@ func New(name string, gateways int, seed uint64) (*scenario.Scenario, error) {
 const (
 	fleetStream = iota
 	traceStream
+	watchStream
 )

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -21,6 +22,8 @@ import (
 type Instance interface {
 	// Ask starts an attempt, and does not wait for it.
 	Ask(attempt Attempt)
+	// Watch passes on the events of a watch, and returns when that ends.
+	Watch(ctx context.Context, ranges []fernmoor.Range, told func(fernmoor.Event))
 	// Sent returns what the gateway has sent since it started.
 	Sent(ctx context.Context) (Sent, error)
 	// Save writes the gateway's peers to its disk.

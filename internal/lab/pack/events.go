@@ -16,6 +16,7 @@ const (
 	kindTable
 	kindTableSize
 	kindTraffic
+	kindWatched
 )
 
 // entry is a fleet event, with what all kinds have in common brought forward.
@@ -37,6 +38,8 @@ func entryOf(event record.Event) entry {
 		return entry{kindTableSize, e.Gateway, e}
 	case record.Traffic:
 		return entry{kindTraffic, e.Gateway, e}
+	case record.Watched:
+		return entry{kindWatched, e.Gateway, e}
 	default:
 		return entry{kindFault, 0, e}
 	}
@@ -59,6 +62,7 @@ type lastSeen struct {
 	neighbor record.Neighbor
 	size     record.TableSize
 	traffic  record.Traffic
+	watched  record.Watched
 }
 
 func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
@@ -97,6 +101,14 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 		number(c, "temporary", &e.Temporary, last.size.Temporary)
 		e.Gateway = in.gateway
 		last.size = e
+		return e
+	case kindWatched:
+		e, _ := in.event.(record.Watched)
+		c.time("news time", &e.At, last.watched.At)
+		number(c, "news", &e.News, record.Up)
+		c.pointer("member", &e.Peer, last.watched.Peer.ID)
+		e.Gateway = in.gateway
+		last.watched = e
 		return e
 	default:
 		e, _ := in.event.(record.Traffic)

@@ -19,6 +19,7 @@ const (
 	kindTableSize
 	kindTraffic
 	kindRequest
+	kindWatched
 )
 
 type encoder struct {
@@ -194,6 +195,8 @@ func (d *decoder) event() Event {
 			From: at, Gateway: gateway, To: d.time(), Datagrams: d.int(), Bytes: d.int(),
 			PeakDatagrams: d.int(), PeakBytes: d.int(), LargestBytes: d.int(),
 		}
+	case kindWatched:
+		return Watched{At: at, Gateway: gateway, News: News(d.int()), Peer: d.pointer(gateway)}
 	case kindRequest:
 		return d.request(at, gateway)
 	default:

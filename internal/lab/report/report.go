@@ -33,6 +33,8 @@ type Report struct {
 	Peak      Peak               `json:"peak"`
 	Joins     Joins              `json:"joins"`
 	Evictions Evictions          `json:"evictions"`
+	// Watches is nil for a scenario without any.
+	Watches *Watches `json:"watches,omitempty"`
 	// BytesSent is by all gateways over the whole run, with IPv4 and UDP headers.
 	BytesSent int `json:"bytes_sent"`
 	// IdleBytesPerGatewayS includes IPv4 and UDP headers.

@@ -37,6 +37,11 @@ func (r *Report) Summary() string {
 	if j := r.Joins; j.Count > 0 {
 		add("joins", "%d, %d unacknowledged; p50 %s, p99 %s, max %s", j.Count, j.Unacknowledged, span(j.P50MS), span(j.P99MS), span(j.MaxMS))
 	}
+	if r.Watches != nil {
+		for _, line := range r.Watches.Lines() {
+			add("watches", "%s", line)
+		}
+	}
 	if e := r.Evictions; e.Count > 0 {
 		add("evictions", "%d, %d of the living", e.Count, e.OfTheLiving)
 	}

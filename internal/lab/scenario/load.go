@@ -48,6 +48,7 @@ func Load(dir string) (*Scenario, error) {
 		{fleetFile, f.readFleet, false},
 		{groupsFile, f.readGroups, true},
 		{pointersFile, f.readPointers, true},
+		{watchesFile, f.readWatches, true},
 		{faultsFile, f.readFaults, false},
 	} {
 		err := file.read(filepath.Join(dir, file.name))
@@ -144,9 +145,7 @@ func (f *fields) request(cells []string, row int, previous time.Duration) Reques
 	request.Range.From = f.id("lo", cells[3])
 	request.Range.To = request.Range.From
 	if request.IsRange {
-		if request.Range.To = f.id("hi", cells[4]); request.Range.To < request.Range.From {
-			f.failf("hi", "%s is below lo, %s", request.Range.To, request.Range.From)
-		}
+		request.Range = f.idRange(cells[3], cells[4])
 	}
 	return request
 }

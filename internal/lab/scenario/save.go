@@ -21,6 +21,7 @@ func (s *Scenario) Save(dir string) error {
 		writeTable(filepath.Join(dir, fleetFile), fleetColumns, s.fleetRows),
 		writeTable(filepath.Join(dir, groupsFile), groupsColumns, s.groupRows),
 		s.writePointers(filepath.Join(dir, pointersFile)),
+		s.writeWatches(filepath.Join(dir, watchesFile)),
 		s.writeFaults(filepath.Join(dir, faultsFile)),
 		s.writeTrace(filepath.Join(dir, traceFile)),
 	)
@@ -53,13 +54,17 @@ func (s *Scenario) groupRows(yield func([]string) bool) {
 	}
 }
 
+func removeIfThere(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
 func (s *Scenario) writePointers(path string) error {
 	if !s.Cold {
 		// The mere presence of an earlier scenario's file would make this one cold.
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+		return removeIfThere(path)
 	}
 	return writeTable(path, pointersColumns, func(yield func([]string) bool) {
 		for _, p := range s.Pointers {

@@ -44,6 +44,8 @@ type Scenario struct {
 	// anyone knows. Otherwise the gateways that are up converged before t=0.
 	Cold     bool
 	Pointers []Holding
+	// Watches holds the ranges that a client follows at each gateway, from just before t=0 and after each start.
+	Watches map[skipplus.ID][]skipplus.Range
 	// Faults are in time order.
 	Faults []Fault
 	// Trace streams the requests in time order, afresh on each use, and stops

@@ -80,12 +80,14 @@ func (p *Player) prepare() error {
 		}
 	}
 	if p.scenario.Cold {
+		p.beginWatches(0)
 		p.observe()
 		p.startCold(up)
 	} else {
 		if err := w.warmUp(up); err != nil {
 			return fmt.Errorf("%w: %w", ErrNoWarmUp, err)
 		}
+		p.beginWatches(watchLead)
 		p.observe()
 	}
 	p.faults, w.Mischief = newFaultState(w), p.options.Mischief

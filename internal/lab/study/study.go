@@ -25,6 +25,8 @@ type Trial struct {
 	Scenario string
 	Gateways int
 	Seed     uint64
+	// Watchers is for generate.AddWatchers.
+	Watchers string
 }
 
 func (t Trial) String() string {
@@ -36,7 +38,7 @@ func Trials(scenarios []string, sizes []int, firstSeed uint64, seeds int) (trial
 	for _, name := range scenarios {
 		for _, size := range sizes {
 			for i := range seeds {
-				trials = append(trials, Trial{name, size, firstSeed + uint64(i)})
+				trials = append(trials, Trial{Scenario: name, Gateways: size, Seed: firstSeed + uint64(i)})
 			}
 		}
 	}
@@ -67,6 +69,9 @@ func runAll[R any](ctx context.Context, trials []Trial, memoryBytes int64,
 		}
 		group.Go(func() error {
 			s, err := generate.New(t.Scenario, t.Gateways, t.Seed)
+			if err == nil {
+				err = generate.AddWatchers(s, t.Watchers)
+			}
 			if err != nil {
 				return fmt.Errorf("%v: %w", t, err)
 			}

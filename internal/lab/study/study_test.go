@@ -29,7 +29,7 @@ func TestTheSweepTableShowsTheWorstSeed(t *testing.T) {
 	good.Answers.StormP99MS, bad.Answers.StormP99MS = 777, 333
 	bad.Violations, bad.Phases = []report.Violation{{Kind: report.Unrepaired}}, []report.Phase{{Name: "storm"}}
 	var table strings.Builder
-	if err := WriteSweep(&table, []Outcome{{Trial{"storm", 10, 1}, good}, {Trial{"storm", 10, 2}, bad}}); err != nil {
+	if err := WriteSweep(&table, []Outcome{{Trial{Scenario: "storm", Gateways: 10, Seed: 1}, good}, {Trial{Scenario: "storm", Gateways: 10, Seed: 2}, bad}}); err != nil {
 		t.Fatal(err)
 	}
 	for _, want := range []string{"1/2", "777", "never", "P1:1 P8:2"} {

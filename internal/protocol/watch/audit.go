@@ -108,7 +108,7 @@ func (h *Herald) Scramble(s base.Scrambler) {
 		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: s.Bound()}
 	}
 	for i := range h.leases {
-		h.leases[i].until, h.leases[i].hail = s.Time(), wire.Hail{Nonce: uint32(s.Either(0)), Run: s.Uint32()}
+		h.leases[i].until, h.leases[i].hail = s.Time(), wire.Hail{Nonce: uint32(s.Either(0)), At: s.Pointer().Address, Run: s.Uint32()}
 	}
 	h.owed = []netip.AddrPort{s.Pointer().Address}
 	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})

@@ -57,13 +57,13 @@ func (w *Watcher) tryGap(m *member) base.Time { return max(w.Pacer.Timeout(m.rou
 func (w *Watcher) try(m *member) {
 	now, to, turn := w.Self.Now, m.lead, m.hail.Tries
 	life := min(2*w.renewEvery()/time.Second, math.MaxUint16)
-	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), LeaseSeconds: uint16(life), Run: m.run}
 	if turn > base.TryMask {
 		turn += uint8(w.Self.Random.IntN(4)) // the count has stopped
 	}
 	if turn%4 == 1 {
 		to = m.Address
 	}
+	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	if turn%4 < 3 || helper.ID == m.ID || helper.Doubted() {
 		w.Pacer.Post(pacer.Queries, to, hail)
@@ -121,14 +121,14 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	if word.Run != m.run {
 		m.profile = slices.Clone(word.Profile)
 	}
-	if word.Run != m.run || from.Address != m.Address || m.suspect {
-		m.Pointer, m.run, m.suspect = from.Pointer, word.Run, false
+	if word.Run != m.run || word.At != m.Address || m.suspect {
+		m.Address, m.run, m.suspect = word.At, word.Run, false
 		w.tell(m.event(Up))
 	}
 	if !w.allSynced() {
 		w.wake()
 	}
-	m.lead, m.boot, m.heardAt, m.watchers = from.Address, from.Boot, now, word.Outlook.Watchers
+	m.lead, m.boot, m.heardAt, m.watchers = word.At, from.Boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)

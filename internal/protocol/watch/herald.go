@@ -92,7 +92,7 @@ func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 }
 
 func (h *Herald) answer(l *lease, full bool) {
-	word := wire.Word{Nonce: l.hail.Nonce, Run: h.run, Full: full, Outlook: wire.Outlook{Sides: h.look(), Watchers: uint16(len(h.leases))}}
+	word := wire.Word{Nonce: l.hail.Nonce, At: l.hail.At, Run: h.run, Full: full, Outlook: wire.Outlook{Sides: h.look(), Watchers: uint16(len(h.leases))}}
 	if l.hail.Run != h.run {
 		word.Profile = h.profile
 	}

@@ -9,6 +9,8 @@ import (
 // Hail asks a gateway for its Word, and for its News from now on.
 type Hail struct {
 	Nonce uint32
+	// At is where it was sent. The Word repeats that, and so proves the address.
+	At netip.AddrPort
 	// LeaseSeconds is how long the News is wanted.
 	LeaseSeconds uint16
 	// Run is that of the last Word. While it lasts, the profile is left out.
@@ -17,6 +19,7 @@ type Hail struct {
 
 func (m *Hail) fields(c *codec) {
 	integer(c, &m.Nonce, 4)
+	c.address(&m.At)
 	integer(c, &m.LeaseSeconds, 2)
 	integer(c, &m.Run, 4)
 }
@@ -24,6 +27,7 @@ func (m *Hail) fields(c *codec) {
 // Word answers a Hail.
 type Word struct {
 	Nonce uint32
+	At    netip.AddrPort
 	// Run is drawn at each start, and is not zero. Unlike the header's boot number, it outlasts a stall.
 	Run uint32
 	// Full: there was no room for the lease.
@@ -34,6 +38,7 @@ type Word struct {
 
 func (m *Word) fields(c *codec) {
 	integer(c, &m.Nonce, 4)
+	c.address(&m.At)
 	integer(c, &m.Run, 4)
 	m.Outlook.fields(c)
 	c.flags(&m.Full)

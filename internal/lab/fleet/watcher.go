@@ -1,0 +1,43 @@
+package fleet
+
+import (
+	"context"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+var newsOf = map[fernmoor.EventKind]record.News{
+	fernmoor.EventUp: record.Up, fernmoor.EventSuspect: record.Suspect, fernmoor.EventDown: record.Silent,
+	fernmoor.EventSynced: record.Synced, fernmoor.EventStale: record.Stale,
+}
+
+// startWatcher records the events of a gateway's watch, if the scenario gives it one, for as long as its life and the record last.
+func (p *Player) startWatcher(m *member, l *life) {
+	ranges := p.scenario.Watches[m.ID]
+	if len(ranges) == 0 || p.recorder == nil {
+		return
+	}
+	l.watch.writeNews(record.Begun, scenario.Pointer{})
+	go func() {
+		l.Watch(context.Background(), ranges, func(event fernmoor.Event) {
+			news, known := newsOf[event.Kind]
+			if event.Reason == "left" {
+				news = record.Left
+			}
+			if known {
+				l.watch.writeNews(news, scenario.Pointer{ID: event.Gateway.ID, Slot: p.layout.Slot(event.Gateway.Address)})
+			}
+		})
+		l.watch.writeNews(record.Stale, scenario.Pointer{})
+	}()
+}
+
+func (w *watch) writeNews(news record.News, peer scenario.Pointer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.recorder != nil {
+		w.recorder.Write(record.Watched{At: w.recorder.now(), Gateway: w.id, News: news, Peer: peer})
+	}
+}
