@@ -180,7 +180,7 @@ func (w *watchJudge) judgeDown(e told, gateway int32, up told) {
 	if e.News == record.Left && !saidGoodbye && !w.afterGarbage(e.At) {
 		w.breakf("P1", report.Wrong, e.At, "said that %s had left, which it had not", e.Peer.ID)
 	}
-	if reason := w.unearned(w.origin, e.Peer.ID, during.widened(e.clockError)); reason != "" && !saidGoodbye {
+	if reason := w.unearned(w.origin, e.Peer.ID, during.widened(e.clockError), w.stretch); reason != "" && !saidGoodbye {
 		w.breakf("P8", report.Denial, e.At, "said down of %s %s", e.Peer.ID, reason)
 	} else if promise := w.denial(gateway, during, e.clockError); promise != "" && !saidGoodbye {
 		w.breakf(promise, report.Denial, e.At, "said down of %s, though it was %s", e.Peer.ID, w.standing(gateway, during.from))
