@@ -83,6 +83,7 @@ func (g *Gateway) dispatchLookup(from *session.Sender, message wire.Message) boo
 	case *wire.Hail:
 		g.herald.OnHail(from, m)
 	case *wire.Word:
+		g.herald.OnWord(from, m)
 		g.watcher.OnWord(from, m)
 	case *wire.News:
 		g.herald.OnNews(m)

@@ -28,7 +28,7 @@ func (w *Watcher) Audit() {
 	if junk {
 		w.heardAt, w.steppedAt, w.surveys = min(w.heardAt, now), base.LongAgo, surveys{}
 		for _, m := range w.roster {
-			*m = member{listing: m.listing, lead: m.Address, heardAt: base.LongAgo, hailAt: now, accusedAt: base.Never}
+			*m = member{listing: m.listing, lead: m.Address, heardAt: base.LongAgo, foundAt: base.LongAgo, hailAt: now, accusedAt: base.Never}
 		}
 		w.survey(wholeLine)
 	}
@@ -59,7 +59,7 @@ func (s *surveys) sound(now base.Time) bool {
 }
 
 func (m *member) sound(now base.Time) bool {
-	return m.heardAt <= now && (m.accusedAt <= now || m.accusedAt == base.Never) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
+	return max(m.heardAt, m.foundAt) <= now && (m.accusedAt <= now || m.accusedAt == base.Never) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
 		m.watchers <= MaxWatchers && (!m.hail.Open() || max(m.hail.FirstAt, m.hail.LastAt) <= now && m.hailAt <= now+2*(slowestTry+spreadFor(m.watchers)))
 }
 
@@ -71,13 +71,13 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 	for _, m := range w.roster {
 		*m = member{
 			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), watchers: uint16(s.Either(0)),
-			hail: s.Challenge(), hailAt: s.Time(), accusedAt: s.Time(), doubted: s.Flag(), departed: s.Flag(), owed: s.Flag(),
+			hail: s.Challenge(), hailAt: s.Time(), accusedAt: s.Time(), foundAt: s.Time(), doubted: s.Flag(), departed: s.Flag(), owed: s.Flag(),
 		}
 	}
 	w.surveys = surveys{
 		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time()}}, cursor: s.Pointer().ID, restUntil: s.Time(),
 	}
-	w.pace, w.lapsed, w.partitioned = pace{s.Time()}, s.Flag(), s.Flag()
+	w.pace, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()
 }
 
@@ -114,6 +114,6 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})
 	h.leases = base.Disorder(s, h.leases, func(l lease) lease { return l })
 	h.told, h.departed = [2]wire.Adjacent{junk(), junk()}, [2]wire.Bound{s.Bound(), s.Bound()}
-	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time()}
-	h.errands = []wire.News{{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}, Others: []netip.AddrPort{s.Pointer().Address}}}
+	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
+	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}
 }

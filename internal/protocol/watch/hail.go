@@ -12,17 +12,19 @@ import (
 )
 
 const (
-	// Hails take up to hailLoad of the budget, and renewals alone up to renewalLoad.
-	hailLoad, renewalLoad = 0.5, 0.1
+	// renewalLoad is the most that renewals take of the budget.
+	renewalLoad = 0.1
 	// RenewEvery bounds how long a change can go unseen if all news of it is lost. It grows for a wide roster.
 	RenewEvery = 150 * time.Second
 	// After briefTries a gateway is silent. Further tries come ever more slowly, up to slowestTry apart.
 	briefTries = 4
 	slowestTry = 8 * time.Second
+	// One that a search has found is only slow to answer, and is spared further searches for foundLasts.
+	foundLasts = 15 * time.Second
 	// So many members on either side of a silent one are hailed too, if no neighbor of it has raised the alarm.
 	waveReach = 32
 	// A gateway's watchers spread the hails that its news sets off, at hailsPerSecond. Up to fewWatchers need not.
-	hailsPerSecond, fewWatchers = 150, 64
+	hailsPerSecond, fewWatchers = 500, 64
 )
 
 // spreadFor is the time over which so many watchers spread their hails.
@@ -66,9 +68,9 @@ func (w *Watcher) try(m *member) {
 	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	if turn%4 < 3 || helper.ID == m.ID || helper.Doubted() {
-		w.Pacer.Post(pacer.Queries, to, hail)
+		w.Pacer.Post(w.pace.lane(), to, hail)
 	} else {
-		w.Pacer.Post(pacer.Queries, helper.Address, w.Port.Wrap(to, hail))
+		w.Pacer.Post(w.pace.lane(), helper.Address, w.Port.Wrap(to, hail))
 	}
 	gap := w.tryGap(m)
 	if turn > 0 && now-w.heardAt > gap {
@@ -104,13 +106,19 @@ func (w *Watcher) judgeSilence(m *member) (stays bool) {
 		m.suspect = true
 		w.tell(m.event(Suspect))
 	}
-	w.accuse(m)
+	if w.Self.Now-m.foundAt > foundLasts || m.doubted {
+		w.accuse(m)
+	}
 	return true
 }
 
 // OnWord takes in a gateway's own word.
 func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
-	m := w.roster.find(from.ID)
+	id, boot := from.ID, from.Boot
+	if word.Boot != 0 {
+		id, boot = word.From, word.Boot
+	}
+	m := w.roster.find(id)
 	if m == nil || w.lapsed || !m.hail.Matches(word.Nonce) || word.Run == 0 {
 		return
 	}
@@ -128,8 +136,9 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	if !w.allSynced() {
 		w.wake()
 	}
-	m.lead, m.boot, m.heardAt, m.watchers = word.At, from.Boot, now, word.Outlook.Watchers
+	m.lead, m.boot, m.heardAt, m.watchers = word.At, boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
+	m.foundAt = base.LongAgo
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}
@@ -140,7 +149,7 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 // expectCrowd takes the members around a popular one to be as popular, until they have said otherwise.
 func (w *Watcher) expectCrowd(m *member) {
 	for _, near := range w.roster.around(only(m.ID), waveReach) {
-		if near.run == 0 {
+		if near.run == 0 || m.watchers > 4*fewWatchers {
 			near.watchers = max(near.watchers, m.watchers)
 		}
 	}

@@ -7,20 +7,17 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
-	// heraldLoad is the part of the budget that news and words may take.
-	heraldLoad = 0.5
 	// News goes out in at most directNews datagrams, as long as their receivers can pass it on to the rest.
 	directNews = 48
 	// maxOthers addresses fit one datagram on IPv4. On IPv6 a third do.
 	maxOthers = 54
-	// maxErrands is how many pieces of others' news may wait to be passed on.
-	maxErrands = 8
+	// A word takes one more watcher along for each directWords that wait, up to maxHailers of at most hailerBytes.
+	directWords, maxHailers, hailerBytes = 24, 16, 24
 	// maxFarewells is how many watchers get a goodbye of their own. The rest hear from the neighbors.
 	maxFarewells = 64
 )
@@ -47,7 +44,7 @@ type Herald struct {
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
 	repeats  uint8
 	repeatAt base.Time
-	errands  []wire.News
+	errands  []errand
 	pace     pace
 }
 
@@ -63,8 +60,10 @@ func NewHerald(parts *Parts, profile []byte) Herald {
 	return Herald{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
 }
 
-// Watchers counts the leases.
-func (h *Herald) Watchers() int { return len(h.leases) }
+// crowd counts the leases, and more than once each if this gateway is slower than the default.
+func (h *Herald) crowd() uint16 {
+	return uint16(min(base.Time(len(h.leases))*h.interval()/usualInterval, MaxWatchers))
+}
 
 // OnHail grants or renews a lease. The answer waits for its turn, so that a crowd neither
 // fills the queue that lookups need nor has to ask again.
@@ -75,8 +74,10 @@ func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 	granted := lease{to: from.Address, until: h.Self.Now + base.Time(m.LeaseSeconds)*time.Second, hail: *m}
 	i, found := slices.BinarySearchFunc(h.leases, granted, compareLeases)
 	if !found && len(h.leases) >= MaxWatchers {
-		if h.pace.take(h.Parts, heraldLoad) {
-			h.answer(&granted, true)
+		if h.pace.take(h.Parts) {
+			word := h.word(m)
+			word.Full = true
+			h.Pacer.Post(h.pace.lane(), from.Address, &word)
 		}
 		return
 	}
@@ -91,23 +92,39 @@ func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 	h.leases[i] = granted
 }
 
-func (h *Herald) answer(l *lease, full bool) {
-	word := wire.Word{Nonce: l.hail.Nonce, At: l.hail.At, Run: h.run, Full: full, Outlook: wire.Outlook{Sides: h.look(), Watchers: uint16(len(h.leases))}}
-	if l.hail.Run != h.run {
+func (h *Herald) word(hail *wire.Hail) wire.Word {
+	word := wire.Word{Nonce: hail.Nonce, At: hail.At, Run: h.run, Outlook: wire.Outlook{Sides: h.look(), Watchers: h.crowd()}}
+	if hail.Run != h.run {
 		word.Profile = h.profile
 	}
-	l.hail = wire.Hail{}
-	h.Pacer.Post(pacer.Queries, l.to, &word)
+	return word
 }
 
-// answerAny picks at random, so that each of a crowd soon hears from some member how large it is.
-func (h *Herald) answerAny() {
-	last, pick := len(h.owed)-1, h.Self.Random.IntN(len(h.owed))
-	if i, found := slices.BinarySearchFunc(h.leases, lease{to: h.owed[pick]}, compareLeases); found {
-		h.answer(&h.leases[i], false)
+// answer sends a word to one that is owed it, to be passed on to some others if many wait.
+// It picks at random, so that each of a crowd soon hears from some member how large it is.
+func (h *Herald) answer() {
+	var first *lease
+	var word wire.Word
+	for turn := min(1+len(h.owed)/directWords, maxHailers); turn > 0; turn-- {
+		last, pick := len(h.owed)-1, h.Self.Random.IntN(len(h.owed))
+		i, found := slices.BinarySearchFunc(h.leases, lease{to: h.owed[pick]}, compareLeases)
+		switch {
+		case !found:
+		case first == nil:
+			first, word = &h.leases[i], h.word(&h.leases[i].hail)
+		case h.leases[i].hail.At != word.At || h.Port.SizeOf(&word)+len(h.profile)-len(word.Profile) > session.MaxMessageBytes-hailerBytes:
+			continue
+		default:
+			word.Others, word.Profile = append(word.Others, wire.Hailer{Address: h.leases[i].to, Nonce: h.leases[i].hail.Nonce}), h.profile
+		}
+		h.owed[pick] = h.owed[last]
+		if h.owed = h.owed[:last]; found {
+			h.leases[i].hail = wire.Hail{}
+		}
 	}
-	h.owed[pick] = h.owed[last]
-	h.owed = h.owed[:last]
+	if first != nil {
+		h.Pacer.Post(h.pace.lane(), first.to, &word)
+	}
 }
 
 func compareLeases(a, b lease) int { return a.to.Compare(b.to) }
@@ -141,13 +158,6 @@ func (h *Herald) Farewells() (watchers []netip.AddrPort) {
 	return watchers
 }
 
-// OnNews takes on the errand that comes with another gateway's news, if there is one.
-func (h *Herald) OnNews(m *wire.News) {
-	if len(m.Others) > 0 && len(h.errands) < maxErrands {
-		h.errands = append(h.errands, wire.News{From: m.From, Outlook: m.Outlook, Others: slices.Clone(m.Others)})
-	}
-}
-
 // Advance sends the news that is due, and returns when it is next needed.
 func (h *Herald) Advance() base.Time {
 	if len(h.leases) == 0 && len(h.errands) == 0 {
@@ -156,10 +166,10 @@ func (h *Herald) Advance() base.Time {
 	h.review()
 	for h.untold > 0 || len(h.errands)+len(h.owed) > 0 {
 		switch {
-		case !h.pace.take(h.Parts, heraldLoad):
-			return h.pace.opensAt(h.Parts)
+		case !h.pace.take(h.Parts):
+			return h.pace.opensAt
 		case len(h.owed) > 0 && (h.untold <= 0 && len(h.errands) == 0 || h.Self.Random.IntN(4) == 0):
-			h.answerAny()
+			h.answer()
 		case h.untold > 0:
 			h.announce()
 		default:
@@ -196,7 +206,7 @@ func (h *Herald) announce() {
 		h.cursor, h.untold = int(uint(h.cursor+1)%uint(len(h.leases))), h.untold-1
 		return h.leases[h.cursor].to
 	}
-	news := wire.News{From: h.Self.ID, Outlook: wire.Outlook{Sides: h.told, Watchers: uint16(len(h.leases))}}
+	news := wire.News{From: h.Self.ID, Outlook: wire.Outlook{Sides: h.told, Watchers: h.crowd()}}
 	to, room := next(), maxOthers
 	for len(news.Others) < (len(h.leases)-1)/directNews && h.untold > 0 && room > 0 {
 		other := next()
@@ -204,13 +214,5 @@ func (h *Herald) announce() {
 			room -= 2
 		}
 	}
-	h.Pacer.Post(pacer.Queries, to, &news)
-}
-
-func (h *Herald) runErrand() {
-	e := &h.errands[0]
-	h.Pacer.Post(pacer.Queries, e.Others[0], &wire.News{From: e.From, Outlook: e.Outlook})
-	if e.Others = e.Others[1:]; len(e.Others) == 0 {
-		h.errands = slices.Delete(h.errands, 0, 1)
-	}
+	h.Pacer.Post(h.pace.lane(), to, &news)
 }

@@ -38,6 +38,8 @@ type member struct {
 	hailAt base.Time
 	// accusedAt is when there was first reason to think it gone, or never. Only a later search may confirm that.
 	accusedAt base.Time
+	// foundAt is when a search last cleared it, if it has not answered since.
+	foundAt base.Time
 
 	// doubted and departed are what its neighbors have said since its last word.
 	doubted, departed bool
@@ -113,7 +115,7 @@ func (w *Watcher) enroll(pointer wire.Pointer, watchers uint16) (added bool) {
 		w.surveyLater(only(pointer.ID))
 		return false
 	}
-	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, hailAt: base.Never, accusedAt: base.Never}
+	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, foundAt: base.LongAgo, hailAt: base.Never, accusedAt: base.Never}
 	w.roster = slices.Insert(w.roster, i, m)
 	w.summon(m, spreadFor(watchers))
 	return true

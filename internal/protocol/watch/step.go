@@ -124,7 +124,7 @@ func (w *Watcher) hailAll() (unhailed int) {
 		for _, m := range w.roster {
 			switch {
 			case m.hailAt > w.Self.Now || m.urgency() != rank:
-			case !w.pace.take(w.Parts, hailLoad):
+			case !w.pace.take(w.Parts):
 			case m.hail.Tries >= briefTries && !w.judgeSilence(m):
 				gone = append(gone, m)
 			default:
@@ -141,7 +141,7 @@ func (w *Watcher) hailAll() (unhailed int) {
 			unhailed++
 		}
 	}
-	w.dueAt = min(w.dueAt, max(next, w.pace.opensAt(w.Parts)))
+	w.dueAt = min(w.dueAt, max(next, w.pace.opensAt))
 	return unhailed
 }
 

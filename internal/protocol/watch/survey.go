@@ -164,8 +164,8 @@ func (w *Watcher) list(found []wire.Pointer) {
 			w.enroll(pointer, 0)
 		} else if m.lead != pointer.Address {
 			w.resummon(m, pointer, spreadFor(m.watchers))
-		} else {
-			m.accusedAt = base.Never
+		} else if m.accusedAt != base.Never {
+			m.accusedAt, m.foundAt, m.doubted = base.Never, w.Self.Now, false
 		}
 	}
 }

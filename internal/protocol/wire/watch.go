@@ -34,6 +34,17 @@ type Word struct {
 	Full    bool
 	Outlook Outlook
 	Profile []byte
+	// Others have hailed too, and the receiver is to pass the word on to them.
+	Others []Hailer
+	// From and Boot are those of the gateway whose word it is, if it has been passed on. Otherwise Boot is zero.
+	From skipplus.ID
+	Boot uint64
+}
+
+// Hailer is a watcher that waits for a Word.
+type Hailer struct {
+	Address netip.AddrPort
+	Nonce   uint32
 }
 
 func (m *Word) fields(c *codec) {
@@ -43,6 +54,12 @@ func (m *Word) fields(c *codec) {
 	m.Outlook.fields(c)
 	c.flags(&m.Full)
 	c.profile(&m.Profile)
+	for i := range count(c, &m.Others) {
+		c.address(&m.Others[i].Address)
+		integer(c, &m.Others[i].Nonce, 4)
+	}
+	c.id(&m.From)
+	integer(c, &m.Boot, BootBytes)
 }
 
 // News tells a watcher that a gateway's Outlook has changed. It proves nothing, and only says where to look.
@@ -64,7 +81,7 @@ func (m *News) fields(c *codec) {
 // Outlook is what a gateway sees on its left and on its right.
 type Outlook struct {
 	Sides [2]Adjacent
-	// Watchers counts the gateway's leases.
+	// Watchers counts the gateway's leases, scaled by how slowly it serves them.
 	Watchers uint16
 }
 
