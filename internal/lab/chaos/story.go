@@ -57,17 +57,22 @@ func (s *storyteller) tell(event record.Event) {
 	case record.Table:
 		s.say(e.At, e.Gateway, "has %s", s.pointers(e.Neighbors...))
 	case record.Watched:
-		if e.News == record.Begun {
-			for _, r := range s.plan.scenario.Watches[e.Gateway] {
-				s.say(e.At, e.Gateway, "watches %s..%s", s.name(r.From), s.name(r.To))
-			}
-		} else if e.News >= record.Synced {
-			s.say(e.At, e.Gateway, "watch: %v", e.News)
-		} else {
-			s.say(e.At, e.Gateway, "watch: %v %s", e.News, s.pointers(e.Peer))
-		}
+		s.watched(e)
 	case record.Request:
 		s.request(e)
+	}
+}
+
+func (s *storyteller) watched(e record.Watched) {
+	switch e.News {
+	case record.Begun:
+		for _, r := range s.plan.scenario.Watches[e.Gateway] {
+			s.say(e.At, e.Gateway, "watches %s..%s", s.name(r.From), s.name(r.To))
+		}
+	case record.Synced, record.Stale:
+		s.say(e.At, e.Gateway, "watch: %v", e.News)
+	default:
+		s.say(e.At, e.Gateway, "watch: %v %s", e.News, s.pointers(e.Peer))
 	}
 }
 
