@@ -102,7 +102,7 @@ func (c *Crowds) placeFor(m *wire.Shield) *shield {
 	s := c.shieldLike(m)
 	if s == nil && len(c.shields) < maxShields {
 		s = &shield{Shield: *m, until: base.LongAgo, toldAt: base.LongAgo, swampedAt: base.LongAgo}
-		s.polledAt = base.LongAgo
+		s.polledAt, s.darkAt = base.LongAgo, base.LongAgo
 		c.shields = append(c.shields, s)
 	}
 	return s
@@ -197,7 +197,7 @@ func (c *Crowds) Advance() base.Time {
 	}
 	c.shields = slices.DeleteFunc(c.shields, func(s *shield) bool {
 		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.
-		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.keptIdle(s)
+		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.keptIdle(s) && (now-s.darkAt).Abs() > darkFor
 		return idle || s.until > now+shieldLife
 	})
 	return min(next, c.advanceRenewals())
@@ -219,7 +219,7 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 		query := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Range: s.Range()}
 		junk.gathering = gathering{
 			waiters: []waiter{{query: query, ticket: s.Uint64(), until: s.Time(), pollAt: s.Time(), told: s.Flag()}}, tickets: s.Uint64(),
-			unreported: s.IntN(1 << 20), polledAt: s.Time(), members: s.IntN(1 << 20), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64()}},
+			unreported: s.IntN(1 << 20), polledAt: s.Time(), darkAt: s.Time(), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64()}},
 		}
 		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, clues: []skipplus.ID{s.Pointer().ID}}
 		c.shields = append(slices.DeleteFunc(c.shields, func(old *shield) bool { return old.Subject == junk.Subject }), junk)

@@ -15,6 +15,8 @@ import (
 const (
 	// maxPollGap bounds the time between polls.
 	maxPollGap = 2 * time.Second
+	// darkFor is how long after a poll has met the dead no other is tried.
+	darkFor = 600 * time.Millisecond
 	// waitersPerDatagram times the budget caps the queries gathered under one shield.
 	waitersPerDatagram = 16
 	// recentWaiters is how far back a new waiter is compared.
@@ -47,8 +49,8 @@ type gathering struct {
 	// unreported is the weight of the waiters that came since the last poll.
 	unreported int
 	polledAt   base.Time
-	// members is how many gateways the last poll heard from.
-	members int
+	// darkAt is when a poll last met the dead.
+	darkAt base.Time
 	// polls are those under way, the newest last.
 	polls []*poll
 }
@@ -63,7 +65,7 @@ type poll struct {
 
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
 func (c *Crowds) waitFor(s *shield) base.Time {
-	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + c.pollGap(s)
+	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + base.Time(s.PollMillis)*time.Millisecond
 }
 
 func (c *Crowds) gather(s *shield, q *wire.Query) {
@@ -101,6 +103,10 @@ func (c *Crowds) poll(s *shield) base.Time {
 	if len(s.waiters) == 0 {
 		s.waiters, s.polls = nil, nil
 		return base.Never
+	}
+	if (now-s.darkAt).Abs() < darkFor && !s.Home && !s.Gap {
+		c.turnAway(s, &poll{want: s.Topic, ticket: s.tickets})
+		return now + c.Self.Round
 	}
 	every := c.pollGap(s)
 	if s.polledAt = min(s.polledAt, now); s.polledAt+every > now {
@@ -142,7 +148,9 @@ func (c *Crowds) poll(s *shield) base.Time {
 func (c *Crowds) pollGap(s *shield) base.Time {
 	gap := base.Time(s.PollMillis) * time.Millisecond
 	if s.Subject == c.Self.ID {
-		gap = max(c.Self.Round/2, c.Pacer.Interval(float64(s.members)/membersPerDatagram, ownPollLoad))
+		var room [pollQuota]wire.Pointer
+		members := len(c.known.Within(room[:0], s.Topic, pollQuota))
+		gap = max(c.Self.Round/2, c.Pacer.Interval(float64(members)/membersPerDatagram, ownPollLoad))
 	}
 	return min(max(gap, c.Self.Round/10), maxPollGap)
 }

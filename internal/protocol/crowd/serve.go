@@ -22,8 +22,8 @@ func (c *Crowds) OnReport(m *wire.Report) {
 	}
 	want := s.polls[newest].want
 	if m.Dark {
-		// No poll will close that hole soon, so each origin must turn to those who can.
-		c.passOn(s, s.polls[newest], &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: want.From}}, Dark: true, Crowded: s.inForce(c.Self.Now) || c.Popular()})
+		s.darkAt = c.Self.Now
+		c.turnAway(s, s.polls[newest])
 		return
 	}
 	if subject := m.Run[0].ID; len(m.Run) == 1 && !m.Proved && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
@@ -41,6 +41,12 @@ func (c *Crowds) OnReport(m *wire.Report) {
 			return
 		}
 	}
+}
+
+// turnAway tells the waiters of a poll that no poll will soon close their range, so that they turn to those who can.
+func (c *Crowds) turnAway(s *shield, p *poll) {
+	crowded := s.inForce(c.Self.Now) || c.Popular()
+	c.passOn(s, p, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: p.want.From}}, Dark: true, Crowded: crowded})
 }
 
 // finish drops a poll that has served its waiters, and the earlier ones for the same.
@@ -91,7 +97,6 @@ func (c *Crowds) release(s *shield, p *poll, answer func(*wire.Query) bool) {
 
 // serve answers the waiters whom a finished poll's proof satisfies.
 func (c *Crowds) serve(s *shield, p *poll, model wire.Report) {
-	s.members = p.proof.Len()
 	c.release(s, p, func(q *wire.Query) bool {
 		part, some := p.proof.Proved(q.Range)
 		whole := some && part == q.Range

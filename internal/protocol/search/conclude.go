@@ -35,6 +35,10 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	}
 	asked := len(m.Near) > 0 && !m.Dark // only a canvass is told who is near when nothing is wrong
 	s.opened = s.opened || m.Fate == wire.Alive && !asked || m.Proved
+	if asked && !s.opened && !s.lookup && m.Fate == wire.Alive && s.want.Contains(m.Run[0].ID) {
+		ss.muster(s, m.Run[0]) // the canvass has come upon a survivor, which knows the others
+		s.opened, s.askAt = true, now+2*ss.Pacer.Timeout(0)
+	}
 	if m.Hoping && news {
 		s.hopeUntil = now + ss.Pacer.Timeout(0)
 	}

@@ -44,6 +44,9 @@ func (ss *Searches) askForRange(s *search) base.Time {
 		ss.mend(s, maxHolesAsked/4) // all must close, and they are most likely waiting for the same repair
 		return ss.patience(s)
 	}
+	if s.dark {
+		ss.allowCanvass(s, signCredit)
+	}
 	if ss.mend(s, maxHolesAsked); !s.lavish {
 		return ss.patience(s)
 	}

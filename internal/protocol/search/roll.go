@@ -131,11 +131,16 @@ func (ss *Searches) musterNearby(s *search) bool {
 		s.roll.expect([]wire.Pointer{{ID: self, Address: ss.Port.Address()}}, ss.Self.Now, &s.proof)
 	}
 	for i := min(musterEvery/4, len(members)/2); i < len(members)+musterEvery/2; i += musterEvery {
-		q := ss.query(s, s.want)
-		q.Way = wire.Muster
-		ss.Router.Forward(&q, members[min(i, len(members)-1)])
+		ss.muster(s, members[min(i, len(members)-1)])
 	}
 	return true
+}
+
+// muster asks a member for its roster.
+func (ss *Searches) muster(s *search, member wire.Pointer) {
+	q := ss.query(s, s.want)
+	q.Way = wire.Muster
+	ss.Router.Forward(&q, member)
 }
 
 // callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
