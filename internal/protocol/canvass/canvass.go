@@ -55,6 +55,8 @@ type Canvass struct {
 	clues []clue
 	// credit is how many more clues may be taken up, apart from those that the silent have earned.
 	credit int
+	// Awaited, if set, reports the gateways that are being asked in some cheaper way.
+	Awaited func(skipplus.ID) bool
 	// Leftward has the clues inside a hole taken from its right end.
 	Leftward bool
 }
@@ -199,6 +201,8 @@ func (s *step) approach(hole skipplus.Range, side base.Side, wanted int) {
 func (s *step) ask(c *clue, hole skipplus.Range) bool {
 	now := s.self.Now
 	switch {
+	case c.tries == 0 && s.Awaited != nil && s.Awaited(c.id):
+		return true
 	case c.dueAt > now:
 	case c.tries >= maxTries, c.tries == 0 && s.credit+s.earned <= 0:
 		return false

@@ -12,8 +12,8 @@ import (
 
 const (
 	// A home has at most maxCollecting searches of one range under way, begun at least collectGap apart.
-	maxCollecting = 4
-	collectGap    = 600 * time.Millisecond
+	maxCollecting = 2
+	collectGap    = 1200 * time.Millisecond
 	// collectFor is how long each is given, and cluesKept how long what it learned is kept for the next.
 	collectFor = 3 * base.MinSilence
 	cluesKept  = 5 * time.Second

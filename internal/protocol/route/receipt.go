@@ -1,10 +1,12 @@
 package route
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -50,6 +52,15 @@ func (r *Router) relayAs(kept, sent *wire.Query, to wire.Pointer, failures uint8
 		t.awaited = append(t.awaited, a)
 	}
 	sent.Receipt = 0
+}
+
+// giveReceipt goes ahead of a queue, since its lack would have this gateway shunned and the query sent again. Behind a long one it is no use.
+func (r *Router) giveReceipt(to netip.AddrPort, number uint16) {
+	if !r.Replier.Busy() {
+		r.Pacer.Post(pacer.Queries, to, &wire.Receipt{Number: number})
+	} else if r.Pacer.Waiting(pacer.Queries) < r.Self.Budget && r.Pacer.Waiting(pacer.Notices) < r.Self.Budget/2 {
+		r.Pacer.Post(pacer.Notices, to, &wire.Receipt{Number: number})
+	}
 }
 
 // OnReceipt ends the wait for a hop.

@@ -83,8 +83,8 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
 		return
 	}
-	if q.Receipt != 0 && !r.Replier.Busy() { // it would come too late
-		r.Pacer.Post(pacer.Queries, from.Address, &wire.Receipt{Number: q.Receipt})
+	if q.Receipt != 0 {
+		r.giveReceipt(from.Address, q.Receipt)
 	}
 	if q.Receipt = 0; r.isRepeat(q) {
 		return

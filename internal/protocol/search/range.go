@@ -53,11 +53,11 @@ func (ss *Searches) askForRange(s *search) base.Time {
 	return max(ss.Pacer.Timeout(0)/2+ss.Pacer.RoundTrip()*3/4, s.pace*2/3)
 }
 
-// mend asks for the first holes of the page that the roll call is not about to close.
+// mend asks for the first holes of the page that neither the roll call nor a verdict is about to close.
 func (ss *Searches) mend(s *search, most int) {
 	page := ss.page(s)
 	for hole := range s.proof.Holes(page) {
-		if s.roll.mends(hole, &s.proof, s.pace > slowPace) {
+		if s.roll.explains(hole, &s.proof) {
 			continue
 		}
 		if s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {

@@ -15,8 +15,8 @@ import (
 const (
 	// maxRoll caps the gateways that a search expects word from.
 	maxRoll = 512
-	// A silent member is called maxCalls times on a slow path, and on any other quickCalls times. Then its neighbors are asked.
-	maxCalls, quickCalls = 6, 2
+	// A member is missing after missedCalls, or among the dead after one. On a slow path it is called up to maxCalls times all the same.
+	missedCalls, maxCalls = 2, 6
 	// slowCalls a round fit the queue of the slowest radio.
 	slowCalls = 8
 	// An origin knows the members of a range that lies within nearbyKnown of those that it knows.
@@ -36,7 +36,9 @@ type roll struct {
 type caller struct {
 	wire.Pointer
 	calls uint8
-	dueAt base.Time
+	// missing: it has missed so many calls that its witnesses are asked.
+	missing bool
+	dueAt   base.Time
 }
 
 func (r *roll) search(id skipplus.ID) (int, bool) {
@@ -71,8 +73,14 @@ func (r *roll) around(hole skipplus.Range) []caller {
 	return r.callers[max(from-1, 0):min(to+1, len(r.callers))]
 }
 
-// mends reports whether calls alone may yet close a hole: it has everyone that those beside it name, and none has missed too many.
-func (r *roll) mends(hole skipplus.Range, p *proof.Proof, slow bool) bool {
+// awaits reports whether a gateway may yet answer its call.
+func (r *roll) awaits(id skipplus.ID) bool {
+	i, found := r.search(id)
+	return found && !r.callers[i].missing
+}
+
+// explains reports whether a hole waits only for gateways on the roll, so that asking those beside it would tell nothing new.
+func (r *roll) explains(hole skipplus.Range, p *proof.Proof) bool {
 	for _, beside := range p.Around(hole) {
 		for _, bound := range [...]wire.Bound{beside.Left, beside.Right} {
 			if _, listed := r.search(bound.ID); bound.Kind == wire.BoundGateway && !listed && !heard(p, bound.ID) && hole.Contains(bound.ID) {
@@ -80,19 +88,8 @@ func (r *roll) mends(hole skipplus.Range, p *proof.Proof, slow bool) bool {
 			}
 		}
 	}
-	missed := uint8(quickCalls)
-	if slow {
-		missed *= 2
-	}
-	waiting := false
-	for _, c := range r.around(hole) {
-		if !heard(p, c.ID) {
-			if waiting = true; c.calls >= missed {
-				return false
-			}
-		}
-	}
-	return waiting
+	return slices.ContainsFunc(r.around(hole), func(c caller) bool { return !heard(p, c.ID) && !c.missing }) ||
+		slices.ContainsFunc(p.Within(hole), func(s proof.Statement) bool { return s.Fate == wire.Suspected })
 }
 
 // hearRoster takes in whom a member expects to report. If it has asked them, they have three or four legs to go, or on slow links two.
@@ -146,7 +143,7 @@ func (ss *Searches) muster(s *search, member wire.Pointer) {
 // callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
 func (ss *Searches) callRoll(s *search) base.Time {
 	now, next, slow := ss.Self.Now, base.Never, s.pace > slowPace
-	room, most, gap := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(quickCalls), ss.Pacer.Timeout(0)
+	room, most, gap := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(missedCalls), ss.Pacer.Timeout(0)
 	if slow {
 		most, gap = maxCalls, s.pace+ss.Pacer.RoundTrip()/4
 	}
@@ -157,10 +154,16 @@ func (ss *Searches) callRoll(s *search) base.Time {
 		callers := s.roll.around(hole)
 		for i := range callers {
 			c := &callers[i]
-			if c.calls >= most || heard(&s.proof, c.ID) {
+			if heard(&s.proof, c.ID) {
 				continue
 			}
-			if c.dueAt <= now && room > 0 {
+			if !c.missing && c.dueAt <= now && (c.calls >= missedCalls || c.calls > 0 && s.dark) {
+				ss.miss(s, c)
+			}
+			if c.calls >= most && c.missing {
+				continue
+			}
+			if c.dueAt <= now && room > 0 && c.calls < most {
 				q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
 				// There is time for few rounds, so all but the first go twice.
 				q.Lossy, q.Detour = c.calls > 0, c.calls > 0
@@ -174,4 +177,14 @@ func (ss *Searches) callRoll(s *search) base.Time {
 		return now + ss.Self.Round
 	}
 	return next
+}
+
+// miss turns from a member that does not answer to its witnesses.
+func (ss *Searches) miss(s *search, c *caller) {
+	if c.missing = true; s.canvasses() {
+		ss.allowCanvass(s, 2)
+		s.canvass.Follow(c.ID)
+	} else if s.home == 0 && s.pace <= slowPace {
+		s.askAt = ss.Self.Now + ss.askHome(s)
+	}
 }
