@@ -38,6 +38,9 @@ func TestAWatchFollowsRealGatewaysUntilItsOwnStops(t *testing.T) {
 	if event, err := next(); event.Kind != fernmoor.EventDown || event.Reason != "left" || event.Gateway.ID != directorytest.FeederID(2, 2) {
 		t.Fatalf("after a clean stop: %+v, %v", event, err)
 	}
+	if outage := fleet[0].Outage(); len(outage.Watched) != 1 || len(outage.Dark) != 1 || outage.Dark[0].Gateway.ID != directorytest.FeederID(2, 2) {
+		t.Errorf("the outage is %+v", outage)
+	}
 	_ = fleet[0].Close()
 	if event, err := next(); !errors.As(err, new(*fernmoor.RetryError)) {
 		t.Fatalf("after its own stop: %+v, %v", event, err)

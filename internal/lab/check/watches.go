@@ -185,7 +185,7 @@ func (w *watchJudge) judgeDown(e told, gateway int32, up told) {
 	} else if promise := w.denial(gateway, during, e.clockError); promise != "" && !saidGoodbye {
 		w.breakf(promise, report.Denial, e.At, "said down of %s, though it was %s", e.Peer.ID, w.standing(gateway, during.from))
 	}
-	if ended := l.bootAt(up.At).to; ended <= e.At && ended > w.firstSyncedAt {
+	if ended := l.bootAt(up.At).to; ended <= e.At && ended > up.At {
 		[...]*waits{&w.waits.crash, &w.waits.stop}[oneIf(l.goodbyes.touch(instant(ended)))].add(e.At - ended)
 	}
 }

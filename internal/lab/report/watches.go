@@ -6,7 +6,7 @@ import "fmt"
 type Watches struct {
 	Watchers int `json:"watchers"`
 	// Sync runs from a watch's beginning to its first synced. The others run from a
-	// gateway's crash, clean stop or start to the event, at each watch that had been synced.
+	// gateway's crash, clean stop or start to the event, at each watch that had listed it, or been synced.
 	Sync  Delay `json:"sync"`
 	Crash Delay `json:"crash"`
 	Stop  Delay `json:"stop"`

@@ -153,7 +153,7 @@ func newNode(config Config, core gateway.Config) *Node {
 		log:     cmp.Or(config.Logger, discardLogger),
 		ready:   make(chan struct{}),
 		waiting: newWaitingRoom(),
-		feeds:   feeds{open: map[*Feed]bool{}},
+		feeds:   feeds{open: map[*Feed]bool{}, dark: darkness{}},
 		meter: transport.Meter{
 			Round:        core.Round,
 			Clock:        Clock,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -24,8 +25,9 @@ var (
 
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
-	node *Node
-	tag  uint64
+	node   *Node
+	tag    uint64
+	ranges []skipplus.Range
 	// Filled signals that Take has something to give.
 	Filled chan struct{}
 
@@ -40,11 +42,12 @@ type feeds struct {
 	open    map[*Feed]bool
 	lastTag uint64
 	backlog int
+	dark    darkness
 }
 
 // Watch opens a watch. The caller must Close it.
 func (n *Node) Watch(ranges []skipplus.Range) (*Feed, error) {
-	f, err := &Feed{node: n, Filled: make(chan struct{}, 1)}, ErrStopping
+	f, err := &Feed{node: n, ranges: slices.Clone(ranges), Filled: make(chan struct{}, 1)}, ErrStopping
 	n.call(func() {
 		n.feeds.lastTag++
 		f.tag = n.feeds.lastTag
@@ -67,6 +70,7 @@ func (f *Feed) add(event watch.Event) {
 		all.longest().end(ErrSlowReader)
 	}
 	if f.err == nil {
+		all.dark.note(event, now)
 		f.waiting, all.backlog = append(f.waiting, event), all.backlog+1
 		f.signal()
 	}
@@ -94,6 +98,7 @@ func (f *Feed) end(err error) {
 		f.node.feeds.backlog -= len(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
+		f.node.feeds.forgetUnwatched()
 		f.signal()
 	}
 }

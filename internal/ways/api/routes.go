@@ -21,6 +21,7 @@ type Directory interface {
 	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
+	Outage() fernmoor.Outage
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Status() fernmoor.Status
 }
@@ -49,6 +50,7 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodGet, "/v1/gateways", h.list)
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)
+	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/readyz", h.ready)
 	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)

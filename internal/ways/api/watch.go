@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const eventStream = "text/event-stream"
@@ -47,6 +48,28 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+// outage lists the dark gateways of some ranges, or of all that are watched.
+func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
+	const darkBytes = 256
+	ranges, err := []fernmoor.Range{fernmoor.Prefix(0, 0)}, error(nil)
+	if r.URL.RawQuery != "" {
+		ranges, err = watchedRanges(r)
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	outage := h.Directory.Outage()
+	outage.Dark = slices.DeleteFunc(outage.Dark, func(dark fernmoor.Dark) bool {
+		return !slices.ContainsFunc(ranges, func(ids fernmoor.Range) bool { return ids.Contains(dark.Gateway.ID) })
+	})
+	if !door.Reserve(r.Context(), len(outage.Dark)*darkBytes) {
+		fail(w, errTooMany)
+		return
+	}
+	reply(w, http.StatusOK, outage)
 }
 
 func writeLine(w io.Writer, event fernmoor.Event) error { return json.NewEncoder(w).Encode(event) }

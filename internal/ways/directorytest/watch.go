@@ -60,3 +60,12 @@ func (f *Fake) Event(kind fernmoor.EventKind, peer fernmoor.Peer) fernmoor.Event
 	}
 	return event
 }
+
+// Outage says that the whole fleet is watched, and that the silent have been dark for an hour.
+func (f *Fake) Outage() fernmoor.Outage {
+	outage := fernmoor.Outage{Watched: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Dark: []fernmoor.Dark{}}
+	for _, peer := range f.Silent {
+		outage.Dark = append(outage.Dark, fernmoor.Dark{Gateway: f.Event(fernmoor.EventDown, peer).Gateway, Reason: "silent", Seconds: 3600})
+	}
+	return outage
+}

@@ -153,6 +153,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(200, "/v1/watch?prefix=0101000000000000/16&from=0&to=ff")
 	c.expect(200, "/v1/watch?prefix=0101000000000000/16&prefix=0102000000000000/16")
 	c.expect(400, "/v1/watch?from=0")
+	c.expect(200, "/v1/watch/outage")
+	c.expect(400, "/v1/watch/outage?prefix=north")
 	fleet.Full = true
 	c.expect(503, "/v1/watch?from=0&to=ff")
 

@@ -138,13 +138,30 @@ func (a *agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if broken := a.broken.Load(); broken != nil && strings.HasPrefix(r.URL.Path, *broken) {
 		panic(http.ErrAbortHandler)
 	}
-	(*a.handler.Load()).ServeHTTP(w, r)
+	(*a.handler.Load()).ServeHTTP(freezable{w, a}, r)
+}
+
+// freezable loses what is written while the agent is frozen.
+type freezable struct {
+	http.ResponseWriter
+	agent *agent
+}
+
+func (f freezable) Unwrap() http.ResponseWriter { return f.ResponseWriter }
+
+func (f freezable) Write(text []byte) (int, error) {
+	if f.agent.frozen.Load() {
+		return len(text), nil
+	}
+	return f.ResponseWriter.Write(text)
 }
 
 func openPage(t *testing.T) (phone, *agent) {
 	t.Parallel()
 	a := &agent{}
-	a.serve(testFleet())
+	polled := testFleet()
+	polled.Full = true
+	a.serve(polled)
 	a.Server = httptest.NewTLSServer(a)
 	t.Cleanup(a.Close)
 	key := sha256.Sum256(a.Certificate().RawSubjectPublicKeyInfo)
@@ -197,7 +214,7 @@ func TestPageOnAPhone(t *testing.T) {
 	p.sees("far-status", "result", "Needs attention")
 }
 
-func TestResultsFollowTheFleetAndErrorsClear(t *testing.T) {
+func TestResultsAreAskedAgainIfWatchesAreRefusedAndErrorsClear(t *testing.T) {
 	p, a := openPage(t)
 	p.enter("#query", "0101000000000000/61")
 	p.sees("whole", "result", "7 gateways reachable from here")
@@ -205,6 +222,7 @@ func TestResultsFollowTheFleetAndErrorsClear(t *testing.T) {
 	p.await(green)
 
 	storm := testFleet()
+	storm.Full = true
 	storm.Silence(directorytest.FeederID(1, 2))
 	storm.Remove(directorytest.FeederID(1, 3))
 	storm.Clone(directorytest.FeederID(1, 4))
@@ -216,7 +234,9 @@ func TestResultsFollowTheFleetAndErrorsClear(t *testing.T) {
 	p.sees("storm", "health", "Cut off")
 	p.await("!" + green)
 
-	a.serve(testFleet())
+	storm = testFleet()
+	storm.Full = true
+	a.serve(storm)
 	a.broken.Store(new("/v1/gateways"))
 	p.enter("#query", "0101000000000000/16")
 	p.sees("unasked", "result-problem", "The gateway that serves this page did not answer")

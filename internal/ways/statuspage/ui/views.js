@@ -4,12 +4,22 @@ import { count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 
 const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side.";
 
+export const cutOffNotice = () => notice("bad", "Cut off", cutOff);
+
 const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address]));
+
+const states = { suspect: "not answering", left: "stopped", silent: "silent" };
+const clock = new Intl.DateTimeFormat(undefined, { weekday: "short", hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" });
+
+export const darkTable = (members) => table(["Id", "State"], members.map(({ gateway, state, reason, since }) => [
+  html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? gateway.address)),
+  html("span", {}, `${states[reason ?? state] ?? reason} since`, html("div", {}, clock.format(since))),
+]));
 
 // remarks are what any answer may carry besides its outcome.
 function remarks({ partitioned, hint, suggestion, silent = [], conflict = [] }, vanished = []) {
   const parts = [];
-  if (partitioned) parts.push(notice("bad", "Cut off", cutOff));
+  if (partitioned) parts.push(cutOffNotice());
   if (conflict.length) parts.push(notice("bad", "Two gateways use one id", "Either may be the copy."), gatewayTable(conflict));
   if (hint) parts.push(html("p", {}, hint));
   if (suggestion) parts.push(html("p", { class: "suggestion" }, "Ask for ", queryLink(suggestion), " instead"));
@@ -87,6 +97,18 @@ export function rangeView(answer, vanished) {
     : `${next ? "The first " : ""}${total} reachable from here`;
   return [notice(tone, title, "One that is off or cut off is not listed."), ...remarks(answer, vanished),
     ...lacking && list.length ? [html("h3", {}, "Reachable")] : [], ...list];
+}
+
+// followedView is a range as its watch has it. The answer that came before may know of more that are silent, and of twins.
+export function followedView(follower, { silent = [], conflict }) {
+  const lacking = follower.inState("suspect", "dark");
+  const [headline, ...rest] = rangeView({
+    status: "complete", next: null, conflict, partitioned: follower.partitioned,
+    gateways: follower.inState("up").map(({ gateway }) => gateway), silent: silent.filter(({ id }) => !follower.members.has(id)),
+  }, []);
+  if (!lacking.length) return [headline, ...rest];
+  headline.classList.replace("good", "warn");
+  return [headline, notice("bad", `${count(lacking.length, "gateway")} dark or not answering`), darkTable(lacking), ...rest];
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
