@@ -36,7 +36,7 @@ func (w *Watcher) Audit() {
 	for _, m := range w.roster {
 		m.hail.Audit(now)
 		if m.hailAt = min(m.hailAt, latest); m.unsettled() && !m.owed && !m.hail.Open() {
-			w.summon(m, slowestTry+spreadFor(m.watchers))
+			w.summon(m, beatEvery+spreadFor(m.watchers))
 		}
 	}
 	wanted := s.wanted
@@ -45,7 +45,7 @@ func (w *Watcher) Audit() {
 		w.survey(r)
 	}
 	w.pace.audit(now)
-	w.beatAt, s.restUntil = min(w.beatAt, now+slowestTry), min(s.restUntil, now+2*surveyRest)
+	w.beatAt, s.restUntil = min(w.beatAt, now+w.beatPeriod()), min(s.restUntil, now+2*firstRest<<maxDoublings)
 	w.wake()
 }
 
@@ -75,7 +75,8 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		}
 	}
 	w.surveys = surveys{
-		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time()}}, cursor: s.Pointer().ID, restUntil: s.Time(),
+		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time()}}, cursor: s.Pointer().ID,
+		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
 	}
 	w.pace, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()

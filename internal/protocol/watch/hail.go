@@ -18,7 +18,7 @@ const (
 	RenewEvery = 150 * time.Second
 	// After briefTries a gateway is silent. Further tries come ever more slowly, up to slowestTry apart.
 	briefTries = 4
-	slowestTry = 8 * time.Second
+	slowestTry = 30 * time.Second
 	// One that a search has found is only slow to answer, and is spared further searches for foundLasts.
 	foundLasts = 15 * time.Second
 	// So many members on either side of a silent one are hailed too, if no neighbor of it has raised the alarm.

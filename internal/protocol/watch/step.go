@@ -61,7 +61,7 @@ func (w *Watcher) Advance() {
 	}
 	w.prune()
 	if now >= w.beatAt {
-		w.beatAt = now + max(beatEvery, w.Pacer.Interval(float64(len(w.covered)), renewalLoad))
+		w.beatAt = now + w.beatPeriod()
 		for _, r := range w.covered {
 			w.beat(r)
 		}
@@ -69,6 +69,10 @@ func (w *Watcher) Advance() {
 	w.dueAt = min(w.beatAt, w.deafAt())
 	w.startSurveys(w.hailAll())
 	w.vouch()
+}
+
+func (w *Watcher) beatPeriod() base.Time {
+	return max(beatEvery, w.Pacer.Interval(float64(len(w.covered)), renewalLoad))
 }
 
 // deafAt allows for the time between the probes of an idle overlay, and for a fade.

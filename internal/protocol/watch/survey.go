@@ -17,9 +17,10 @@ const (
 
 	maxSurveys    = 4
 	surveyTimeout = 8 * time.Second
-	// surveyRest follows a search that failed.
-	surveyRest = time.Second
-	pageSize   = 256
+	// A search that failed rests for firstRest, and twice as long each time, up to maxDoublings.
+	// Otherwise the watchers of an overloaded gateway would keep it so.
+	firstRest, maxDoublings = time.Second, 5
+	pageSize                = 256
 	// No page is asked for while maxUnhailed of the members that pages have named wait for their first hail.
 	maxUnhailed = 2 * pageSize
 	// With more than fewWanted spans to survey, whole pages cost less than a search for each.
@@ -32,8 +33,11 @@ type surveys struct {
 	wanted spans
 	open   []survey
 	// cursor is where the last one ended, so that a span that keeps failing holds no other up.
-	cursor    skipplus.ID
+	cursor skipplus.ID
+	// resting are wanted again at restUntil. rests counts the times in a row that any had to.
+	resting   spans
 	restUntil base.Time
+	rests     uint8
 }
 
 type survey struct {
@@ -47,7 +51,9 @@ func (s *surveys) underWay(r skipplus.Range) bool {
 }
 
 // touch reports whether any part of a range is yet to be answered for.
-func (s *surveys) touch(r skipplus.Range) bool { return s.wanted.overlaps(r) || s.underWay(r) }
+func (s *surveys) touch(r skipplus.Range) bool {
+	return s.wanted.overlaps(r) || s.resting.overlaps(r) || s.underWay(r)
+}
 
 // survey has the watched parts of a range searched.
 func (w *Watcher) survey(r skipplus.Range) {
@@ -62,13 +68,21 @@ func (w *Watcher) survey(r skipplus.Range) {
 }
 
 func (w *Watcher) surveyLater(r skipplus.Range) {
-	w.survey(r)
-	w.surveys.restUntil = w.Self.Now + w.Self.Jitter(surveyRest)
+	s := &w.surveys
+	if len(s.resting) == 0 {
+		s.rests = min(s.rests, maxDoublings)
+		s.restUntil, s.rests = w.Self.Now+w.Self.Jitter(firstRest<<s.rests), s.rests+1
+	}
+	if len(s.resting) >= maxWanted {
+		r = wholeLine
+	}
+	s.resting.add(r)
 }
 
 // recheck has a range searched, and each of its members hailed, before it is vouched for.
 func (w *Watcher) recheck(r skipplus.Range) {
 	w.survey(r)
+	w.surveys.rests = 0
 	for _, m := range w.roster.around(r, 1) {
 		m.owed, m.hail, m.accusedAt, m.doubted = true, base.Challenge{}, base.Never, false
 		w.summon(m, spreadFor(m.watchers))
@@ -77,7 +91,7 @@ func (w *Watcher) recheck(r skipplus.Range) {
 
 // accuse has a search decide whether a member is gone.
 func (w *Watcher) accuse(m *member) {
-	if m.accusedAt == base.Never || !w.surveys.underWay(only(m.ID)) {
+	if m.accusedAt == base.Never || !w.surveys.touch(only(m.ID)) {
 		m.accusedAt = min(m.accusedAt, w.Self.Now)
 		w.survey(only(m.ID))
 	}
@@ -86,12 +100,24 @@ func (w *Watcher) accuse(m *member) {
 // startSurveys starts as many as may be under way.
 func (w *Watcher) startSurveys(unhailed int) {
 	s := &w.surveys
-	for len(s.open) < maxSurveys && w.Self.Now >= s.restUntil {
+	switch {
+	case len(s.resting)+len(s.open)+len(s.wanted) == 0:
+		s.rests = 0
+	case w.Self.Now >= s.restUntil:
+		for _, r := range s.resting {
+			w.survey(r)
+		}
+		s.resting = nil
+	case len(s.resting) > 0:
+		w.dueAt = min(w.dueAt, s.restUntil)
+	}
+	for len(s.open) < maxSurveys {
 		ids, ok := w.nextSurvey(unhailed < maxUnhailed)
 		if !ok {
 			return
 		}
 		s.wanted.remove(ids)
+		s.resting.remove(ids)
 		tag := w.Self.Random.Uint64() | TagBit
 		s.cursor, s.open = ids.To, append(s.open, survey{tag, ids, w.Self.Now})
 		if ids.From == ids.To && w.roster.find(ids.From) != nil {
@@ -99,9 +125,6 @@ func (w *Watcher) startSurveys(unhailed int) {
 		} else {
 			w.Searcher.Range(search.RangeRequest{Tag: tag, Range: ids, Limit: pageSize, Timeout: surveyTimeout})
 		}
-	}
-	if len(s.wanted) > 0 && w.Self.Now < s.restUntil {
-		w.dueAt = min(w.dueAt, s.restUntil)
 	}
 }
 

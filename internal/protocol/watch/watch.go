@@ -186,7 +186,7 @@ func (w *Watcher) cover() {
 		}
 	}
 	if len(w.clients) == 0 {
-		w.roster, w.surveys.wanted = nil, nil
+		w.roster, w.surveys = nil, surveys{}
 	}
 }
 

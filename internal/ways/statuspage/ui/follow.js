@@ -5,6 +5,7 @@ import { get, lines } from "./api.js";
 // The agent sends a line every second.
 const lostMs = 2500;
 const retryMs = 1000;
+const noAnswer = "the gateway that serves this page does not answer";
 
 export class Follower {
   // members maps an id to {gateway, state, since, reason}. The state is up, suspect or dark, and since is by Date.now.
@@ -25,10 +26,13 @@ export class Follower {
   // tick opens the stream if there is none, and gives up one that has gone quiet.
   tick() {
     const quietMs = performance.now() - this.#heardAt;
-    if (!this.#stream && quietMs > retryMs) this.#read();
-    else if (this.#stream && quietMs > lostMs) this.#lose("the gateway that serves this page does not answer");
+    if (!this.#stream) {
+      if (quietMs > retryMs) this.#read();
+      return;
+    }
+    if (quietMs > lostMs) this.#lose(noAnswer);
     // A slow link may need far longer to connect than to carry a line.
-    if (this.#stream && quietMs > (this.#stream.begun ? 2 : 6) * lostMs) this.close();
+    if (quietMs > (this.#stream.begun ? 2 : 6) * lostMs) this.close();
   }
 
   close() {
@@ -58,7 +62,7 @@ export class Follower {
         this.synced = vouched;
       }
     } catch {
-      this.cause = "the gateway that serves this page does not answer";
+      if (stream === this.#stream) this.#lose(noAnswer);
     }
     if (stream === this.#stream) this.close();
   }
