@@ -28,7 +28,20 @@ func TestRandomFaultsAreSurvived(t *testing.T) {
 	}
 }
 
-// besidesP9 leaves out what the core cannot keep yet: the flanks of a hole refuse for as long as their neighbors keep changing.
+func TestBlockedPairsAreSurvived(t *testing.T) {
+	search(t, 50, func(seed int) error { return besidesP9(Run(Clean, uint64(seed), nil, Pairs)) })
+}
+
+func TestVariedLinksAndBudgetsAreRepairedAndDenyNobody(t *testing.T) {
+	search(t, 40, func(seed int) error {
+		if err := Run(Clean, uint64(seed), nil, Links, Budgets); GravityOf(err) != Refusal {
+			return err
+		}
+		return nil
+	})
+}
+
+// besidesP9 leaves out what the core does not keep: an absent id may be refused for 10 s while the gateways around it keep restarting.
 func besidesP9(err error) error {
 	if GravityOf(err) == Refusal && !strings.Contains(err.Error(), "P4") {
 		return nil
