@@ -62,14 +62,18 @@ func NewHerald(parts *Parts, profile []byte) Herald {
 
 // crowd counts the leases, and more than once each if this gateway is slower than the default.
 func (h *Herald) crowd() uint16 {
-	return uint16(min(base.Time(len(h.leases))*h.interval()/usualInterval, MaxWatchers))
+	crowd := base.Time(len(h.leases)) * h.interval() / usualInterval
+	if h.Self.Round > base.DefaultRound {
+		crowd = max(crowd, fewWatchers+h.Self.Round*hailsPerSecond/time.Second) // even one word may wait a round
+	}
+	return uint16(min(crowd, MaxWatchers))
 }
 
 // OnHail grants or renews a lease. The answer waits for its turn, so that a crowd neither
 // fills the queue that lookups need nor has to ask again.
 func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 	if len(h.leases) == 0 {
-		h.told = h.look()
+		h.told, h.untold, h.repeatAt = h.look(), 0, base.Never
 	}
 	granted := lease{to: from.Address, until: h.Self.Now + base.Time(m.LeaseSeconds)*time.Second, hail: *m}
 	i, found := slices.BinarySearchFunc(h.leases, granted, compareLeases)

@@ -45,7 +45,8 @@ func (w *Watcher) consider(from skipplus.ID, outlook *wire.Outlook, first bool) 
 		case !present:
 		case m == nil:
 			// Two strangers in a row may be the first of thousands, which only a search finds quickly.
-			if gap := w.roster.gap(next.ID); !next.Doubted && w.enroll(next.Pointer, outlook.Watchers) && first {
+			gap, atEdge := w.roster.gap(next.ID), w.covered.contains(from) && !w.covered.contains(next.ID)
+			if !next.Doubted && w.enroll(next.Pointer, outlook.Watchers) && first && !atEdge {
 				w.survey(gap)
 			}
 		case next.Doubted:

@@ -101,7 +101,7 @@ func (r roster) gap(id skipplus.ID) skipplus.Range {
 
 // wants reports whether an id lies in a watched range, or nearer to one than any other member.
 func (w *Watcher) wants(id skipplus.ID) bool {
-	return w.covered.contains(id) || w.covered.overlaps(w.roster.gap(id))
+	return w.covered.contains(id) || w.covered.overlaps(widened(w.roster.gap(id)))
 }
 
 // enroll adds a gateway that is said to exist, if it is wanted and not yet there, with about so many watchers.

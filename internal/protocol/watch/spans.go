@@ -20,6 +20,11 @@ func intersection(a, b skipplus.Range) skipplus.Range {
 	return skipplus.Range{From: max(a.From, b.From), To: min(a.To, b.To)}
 }
 
+// widened adds the id at either end.
+func widened(r skipplus.Range) skipplus.Range {
+	return skipplus.Range{From: max(r.From, 1) - 1, To: min(r.To, skipplus.MaxID-1) + 1}
+}
+
 // meeting returns the bounds of the spans that overlap a range.
 func (s spans) meeting(r skipplus.Range) (from, to int) {
 	from = sort.Search(len(s), func(i int) bool { return s[i].To >= r.From })
@@ -34,7 +39,7 @@ func (s spans) overlaps(r skipplus.Range) bool {
 func (s spans) contains(id skipplus.ID) bool { return s.overlaps(only(id)) }
 
 func (s *spans) add(r skipplus.Range) {
-	from, to := s.meeting(skipplus.Range{From: max(r.From, 1) - 1, To: min(r.To, skipplus.MaxID-1) + 1})
+	from, to := s.meeting(widened(r))
 	if from < to {
 		r = skipplus.Range{From: min(r.From, (*s)[from].From), To: max(r.To, (*s)[to-1].To)}
 	}

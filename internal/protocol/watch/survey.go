@@ -19,7 +19,7 @@ const (
 	surveyTimeout = 8 * time.Second
 	// A search that failed rests for firstRest, and twice as long each time, up to maxDoublings.
 	// Otherwise the watchers of an overloaded gateway would keep it so.
-	firstRest, maxDoublings = time.Second, 5
+	firstRest, maxDoublings = time.Second, 7
 	pageSize                = 256
 	// No page is asked for while maxUnhailed of the members that pages have named wait for their first hail.
 	maxUnhailed = 2 * pageSize

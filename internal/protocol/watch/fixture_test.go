@@ -1,0 +1,219 @@
+package watch
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/claims"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	ownID = 500
+	tick  = 10 * time.Millisecond
+)
+
+var feeder = skipplus.Range{From: 10, To: 99}
+
+// rig is one gateway's watcher and herald. The test plays all the others, and the searches.
+type rig struct {
+	*Parts
+	t       *testing.T
+	watcher Watcher
+	herald  Herald
+
+	// running holds the run of each gateway that answers hails. Those in listed are what searches find.
+	running map[skipplus.ID]uint32
+	listed  []skipplus.ID
+	// deaf: nothing is heard. refusal, if set, ends every search.
+	deaf    bool
+	refusal search.Reason
+	full    bool
+
+	asked    []search.RangeRequest
+	searches int
+	sent     []letter
+	events   []string
+}
+
+type letter struct {
+	to      netip.AddrPort
+	message wire.Message
+}
+
+type noHooks struct{ overlay.Hooks }
+
+func (noHooks) Added(*overlay.Neighbor)                        {}
+func (noHooks) Removed(*overlay.Neighbor, overlay.Removal)     {}
+func (noHooks) PresumedDead(*overlay.Neighbor, []wire.Pointer) {}
+
+func newPort(self *base.Self, transmit func(netip.AddrPort, []byte)) *session.Port {
+	port := session.New(self, coretest.Peer(self.ID).Address, netip.AddrPort{}, []wire.Key{{1}}, transmit)
+	port.Use(new(session.Workspace))
+	return &port
+}
+
+func newRig(t *testing.T, members ...skipplus.ID) *rig {
+	r := &rig{t: t, running: map[skipplus.ID]uint32{}}
+	self := base.NewSelf(time.Hour, ownID, "test", base.DefaultRound, base.DefaultBudget, coretest.Scrambler(1, 0), func(base.Event) {})
+	self.Joined = true
+	far := newPort(&self, nil)
+	port := newPort(&self, func(to netip.AddrPort, datagram []byte) {
+		from, _ := far.Open(to, datagram, nil)
+		for far.HasNext() {
+			far.Use(new(session.Workspace)) // so that the message is not used again
+			message, _ := far.Next(&from)
+			r.sent = append(r.sent, letter{to, message})
+		}
+	})
+	lanes, table := pacer.New(&self, port), overlay.New(&self, noHooks{})
+	table.Use(new(overlay.Workspace))
+	table.Add(coretest.Peer(ownID+1), self.BitsOf(ownID+1))
+	probes := detector.New(&self, port, &lanes, &table)
+	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Claims: new(claims.New(&self, port, &lanes, &table, &probes, nil)), Searcher: r}
+	r.watcher, r.herald = NewWatcher(r.Parts), NewHerald(r.Parts, []byte("profile"))
+	r.start(members...)
+	return r
+}
+
+func (r *rig) start(ids ...skipplus.ID) {
+	for _, id := range ids {
+		r.running[id]++
+	}
+	r.listed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.listed, ids))))
+}
+
+func (r *rig) stop(ids ...skipplus.ID) {
+	for _, id := range ids {
+		delete(r.running, id)
+	}
+	r.listed = slices.DeleteFunc(r.listed, func(id skipplus.ID) bool { return slices.Contains(ids, id) })
+}
+
+func (r *rig) Lookup(request search.LookupRequest) {
+	r.asked = append(r.asked, search.RangeRequest{Tag: request.Tag, Range: only(request.ID)})
+}
+
+func (r *rig) Range(request search.RangeRequest) { r.asked = append(r.asked, request) }
+
+func (r *rig) answerSearch(request search.RangeRequest) {
+	answer := search.Answer{Tag: request.Tag, Outcome: search.Complete}
+	for _, id := range r.listed {
+		if request.Range.Contains(id) && (request.Limit == 0 || len(answer.Members) < request.Limit) {
+			answer.Members = append(answer.Members, coretest.Peer(id))
+		} else if request.Range.Contains(id) && !answer.More {
+			answer.More, answer.Next = true, id
+		}
+	}
+	switch r.searches++; {
+	case r.refusal != "":
+		answer = search.Answer{Tag: request.Tag, Reason: r.refusal}
+	case request.Limit == 0 && len(answer.Members) > 0:
+		answer = search.Answer{Tag: request.Tag, Outcome: search.Found, Gateway: answer.Members[0]}
+	}
+	r.watcher.OnAnswer(answer)
+}
+
+func bootOf(id skipplus.ID, run uint32) uint64 { return uint64(id)<<8 | uint64(run) }
+
+func (r *rig) sender(id skipplus.ID) *session.Sender {
+	return &session.Sender{Pointer: coretest.Peer(id), Boot: bootOf(id, r.running[id])}
+}
+
+// outlook is what a listed gateway sees.
+func (r *rig) outlook(id skipplus.ID) (outlook wire.Outlook) {
+	i, _ := slices.BinarySearch(r.listed, id)
+	for _, side := range base.BothSides {
+		if j := i + side.Step(); j >= 0 && j < len(r.listed) {
+			next := r.sender(r.listed[j])
+			outlook.Sides[side] = wire.Adjacent{Pointer: next.Pointer, Mark: uint16(next.Boot)}
+		}
+		outlook.Sides[side].Vouched = true
+	}
+	return outlook
+}
+
+func (r *rig) news(from skipplus.ID) {
+	r.watcher.OnNews(&wire.News{From: from, Outlook: r.outlook(from)})
+}
+
+// run lets time pass, and returns what was sent meanwhile.
+func (r *rig) run(period base.Time) []letter {
+	r.sent = nil
+	for end := r.Self.Now + period; r.Self.Now < end; {
+		if r.Self.Now += tick; !r.deaf {
+			r.watcher.Heard()
+		}
+		if r.Self.Now%(8*time.Second) == 0 {
+			r.watcher.Audit()
+			r.herald.Audit()
+		}
+		asked, before := r.asked, len(r.sent)
+		r.asked = nil
+		r.watcher.Advance()
+		r.herald.Advance()
+		r.Pacer.Drain(pacer.Notices, pacer.Lookups)
+		r.Pacer.Drain(pacer.Queries, pacer.Lookups)
+		for _, l := range r.sent[before:] {
+			r.answerHail(l)
+		}
+		for _, request := range asked {
+			r.answerSearch(request)
+		}
+	}
+	return r.sent
+}
+
+func (r *rig) answerHail(l letter) {
+	ip := l.to.Addr().As4()
+	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
+	if hail, ok := l.message.(*wire.Hail); ok && r.running[id] != 0 && !r.deaf {
+		word := &wire.Word{Nonce: hail.Nonce, At: hail.At, Run: r.running[id], Full: r.full}
+		if slices.Contains(r.listed, id) {
+			word.Outlook = r.outlook(id)
+		}
+		r.watcher.OnWord(r.sender(id), word)
+	}
+}
+
+func (r *rig) watch(tag uint64, ranges ...skipplus.Range) error {
+	return r.watcher.Open(Request{Tag: tag, Ranges: ranges, Emit: func(e Event) {
+		text := [...]string{"up", "suspect", "down", "synced", "stale"}[e.Kind]
+		if e.Run != 0 {
+			text = fmt.Sprintf("%s %d.%d", text, e.Gateway.ID, e.Run)
+		}
+		r.events = append(r.events, strings.TrimSpace(text+" "+e.Reason))
+	}})
+}
+
+// expect wants just these events within a time.
+func (r *rig) expect(period base.Time, want ...string) {
+	r.t.Helper()
+	if r.run(period); !slices.Equal(r.events, want) {
+		r.t.Fatalf("got %q, want %q", r.events, want)
+	}
+	r.events = nil
+}
+
+// synced returns a rig that watches members 20, 30 and 40, between flanks 5 and 200.
+func synced(t *testing.T) *rig {
+	t.Helper()
+	r := newRig(t, 1, 5, 20, 30, 40, 200, 300)
+	if err := r.watch(1, feeder); err != nil {
+		t.Fatal(err)
+	}
+	r.expect(time.Second, "up 20.1", "up 30.1", "up 40.1", "synced")
+	return r
+}

@@ -1,0 +1,214 @@
+package watch
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const moment = 200 * time.Millisecond
+
+func TestNewsLeadsToJoinsRestartsAndDeaths(t *testing.T) {
+	r := synced(t)
+	r.start(10)
+	r.news(5)
+	r.expect(moment, "up 10.1")
+	r.start(30)
+	r.news(20)
+	r.expect(time.Second, "up 30.2")
+	r.stop(30)
+	r.news(40)
+	r.expect(moment, "down 30.2 silent")
+	r.stop(20)
+	outlook := r.outlook(10)
+	outlook.Sides[base.Right].Departed = wire.BoundAt(20)
+	r.watcher.OnNews(&wire.News{From: 10, Outlook: outlook})
+	r.expect(moment, "down 20.1 left")
+}
+
+func TestFalseNewsChangesNothing(t *testing.T) {
+	r := synced(t)
+	for _, next := range []wire.Adjacent{
+		{Vouched: true}, {Pointer: coretest.Peer(25)}, {Pointer: coretest.Peer(30), Doubted: true}, {Pointer: coretest.Peer(1)},
+		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.BoundAt(30)},
+	} {
+		r.watcher.OnNews(&wire.News{From: 20, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{base.Right: next}}})
+		r.expect(10 * time.Second)
+	}
+	if len(r.watcher.roster) != 5 {
+		t.Errorf("the roster has %d", len(r.watcher.roster))
+	}
+}
+
+func TestOnlyAFreshWordOrGoodbyeOfThisRunCounts(t *testing.T) {
+	r := synced(t)
+	old := r.sender(30)
+	r.watcher.OnWord(old, &wire.Word{Nonce: 64, Run: 9, At: old.Address})
+	r.start(30)
+	r.news(20)
+	r.expect(moment, "up 30.2")
+	r.watcher.OnGoodbye(old)
+	r.expect(moment)
+	r.watcher.OnGoodbye(r.sender(30))
+	r.stop(30)
+	r.expect(moment, "down 30.2 left")
+}
+
+func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
+	r := synced(t)
+	delete(r.running, 30)
+	r.expect(time.Minute, "suspect 30.1")
+	if r.searches > 6 {
+		t.Errorf("%d searches for a member that they find", r.searches)
+	}
+	r.running[30] = 1
+	r.expect(2*time.Minute, "up 30.1")
+
+	r.refusal, r.searches = search.ReasonRepairing, 0
+	r.stop(20, 30, 40, 5, 200)
+	r.expect(4*time.Second, "suspect 30.1", "stale "+string(search.ReasonRepairing), "suspect 20.1", "suspect 40.1")
+	r.expect(time.Minute)
+	r.searches = 0
+	if r.expect(time.Minute); r.searches > 3 {
+		t.Errorf("%d searches in the second minute of refusals", r.searches)
+	}
+	r.refusal = ""
+	r.expect(3*time.Minute, "down 30.1 silent", "down 40.1 silent", "down 20.1 silent", "synced")
+}
+
+func TestAMemberThatIsNotYetAcknowledgedStaysUpWhileItAnswers(t *testing.T) {
+	r := synced(t)
+	r.listed = slices.DeleteFunc(r.listed, func(id skipplus.ID) bool { return id == 30 })
+	r.news(20)
+	r.expect(time.Minute)
+}
+
+func TestOwnOutageAndStallAreStale(t *testing.T) {
+	r := synced(t)
+	r.deaf = true
+	r.expect(time.Minute, "stale "+ReasonDeaf)
+	r.start(20)
+	r.stop(40)
+	r.deaf = false
+	r.expect(time.Second, "up 20.2", "down 40.1 silent", "synced")
+	r.watcher.Stalled()
+	r.expect(time.Second, "stale "+ReasonStalled, "synced")
+}
+
+func TestIdleCostsAHailEveryBeat(t *testing.T) {
+	r := synced(t)
+	if hails := len(r.run(2 * time.Minute)); hails < 58 || hails > 63 || r.searches > 1 {
+		t.Errorf("%d hails and %d searches", hails, r.searches)
+	}
+	r.watcher.Close(1)
+	if sent := len(r.run(time.Minute)); sent > 0 || len(r.watcher.roster) > 0 {
+		t.Errorf("%d were sent after the watch had ended", sent)
+	}
+}
+
+func TestWatchesShareOneRoster(t *testing.T) {
+	r := synced(t)
+	searches := r.searches
+	_ = r.watch(2, only(30))
+	if r.expect(moment, "up 30.1", "synced"); r.searches != searches {
+		t.Error("it searched again")
+	}
+	r.watcher.Close(1)
+	r.start(40)
+	r.news(30)
+	if r.expect(moment); len(r.watcher.roster) != 3 {
+		t.Errorf("the roster has %d", len(r.watcher.roster))
+	}
+}
+
+func TestAWideRangeIsListedInPagesWithinThePace(t *testing.T) {
+	r := newRig(t)
+	for id := range skipplus.ID(1000) {
+		r.start(1000 + 2*id)
+	}
+	_ = r.watch(1, wholeLine)
+	if hails := len(r.run(2 * time.Second)); hails > 340 || hails < 280 {
+		t.Errorf("%d hails in 2 s", hails)
+	}
+	if r.run(6 * time.Second); len(r.events) != 1001 || r.events[1000] != "synced" {
+		t.Fatalf("%d events", len(r.events))
+	}
+	r.events, r.searches = nil, 0
+	dead := slices.Clone(r.listed[100:700])
+	r.stop(dead...)
+	r.news(r.listed[99])
+	if r.run(time.Second); len(r.events) != len(dead) || r.searches > 4 {
+		t.Errorf("%d events after %d searches", len(r.events), r.searches)
+	}
+}
+
+func TestLimits(t *testing.T) {
+	r := newRig(t, 20)
+	r.full = true
+	_ = r.watch(0, feeder)
+	r.expect(time.Second, "up 20.1", "stale "+ReasonPopular)
+	r.full = false
+	r.expect(5*time.Second, "synced")
+	for tag := range uint64(MaxWatches) {
+		if err := r.watch(tag, feeder); errors.Is(err, ErrTooMany) != (tag == MaxWatches-1) {
+			t.Fatalf("watch %d: %v", tag, err)
+		}
+	}
+}
+
+func TestTheWatcherRecoversFromAnyState(t *testing.T) {
+	for seed := range uint64(100) {
+		r := synced(t)
+		r.watcher.Scramble(coretest.Scrambler(seed, r.Self.Now))
+		r.stop(30)
+		r.start(25)
+		r.run(20 * time.Second)
+		var up []skipplus.ID
+		for _, m := range r.watcher.roster.within(feeder) {
+			if !m.unsettled() {
+				up = append(up, m.ID)
+			}
+		}
+		if !slices.Equal(up, []skipplus.ID{20, 25, 40}) || !r.watcher.allSynced() || slices.Contains(r.events, "down 20.1 silent") {
+			t.Errorf("seed %d: %v are up after %q", seed, up, r.events)
+		}
+	}
+	r := synced(t)
+	coretest.MustScrambleAll(t, &r.watcher, r.watcher.Scramble, map[string]string{
+		"Watcher.Parts": "wiring", "Watcher.clients": "they are the clients'", "Watcher.covered": "it is what they asked for",
+		"member.listing": "it is what they were told",
+	})
+}
+
+func TestSpansAgreeWithASet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, first := range []skipplus.ID{0, skipplus.MaxID - 31} {
+		var s spans
+		var set [32]bool
+		for range 1000 {
+			a, b, add := random.IntN(32), random.IntN(32), random.IntN(2) == 0
+			r := skipplus.Range{From: first + skipplus.ID(min(a, b)), To: first + skipplus.ID(max(a, b))}
+			map[bool]func(skipplus.Range){true: s.add, false: s.remove}[add](r)
+			runs := 0
+			for i := range set {
+				if set[i] = r.Contains(first+skipplus.ID(i)) && add || !r.Contains(first+skipplus.ID(i)) && set[i]; set[i] && (i == 0 || !set[i-1]) {
+					runs++
+				}
+				if s.contains(first+skipplus.ID(i)) != set[i] {
+					t.Fatalf("%v is not %v", s, set)
+				}
+			}
+			if len(s) != runs {
+				t.Fatalf("%v has not %d runs", s, runs)
+			}
+		}
+	}
+}

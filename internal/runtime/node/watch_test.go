@@ -1,0 +1,34 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
+	for name, fallBehind := range map[string]func(n *Node, slow *Feed){
+		"in time": func(n *Node, slow *Feed) {
+			n.now += MaxUnread + 1
+			slow.add(watch.Event{})
+		},
+		"in memory": func(_ *Node, slow *Feed) {
+			for range maxBacklog - 1 {
+				slow.add(watch.Event{})
+			}
+		},
+	} {
+		n := &Node{feeds: feeds{open: map[*Feed]bool{}, dark: darkness{}}}
+		slow, quick := &Feed{node: n}, &Feed{node: n}
+		n.feeds.open[slow], n.feeds.open[quick] = true, true
+		slow.add(watch.Event{})
+		fallBehind(n, slow)
+		quick.add(watch.Event{})
+		lost, slowErr := slow.Take()
+		got, quickErr := quick.Take()
+		if len(lost) > 0 || !errors.Is(slowErr, ErrSlowReader) || len(got) != 1 || quickErr != nil || n.feeds.backlog != 0 {
+			t.Errorf("%s: the slow one got %d and %v, the quick one %d and %v", name, len(lost), slowErr, len(got), quickErr)
+		}
+	}
+}
