@@ -2,47 +2,49 @@
 
 ## Problem
 
-The default budget is sized for 1 Mbit/s. On the 128 kbit/s radios of `slow-radio` it broke P2 on 12 of 20 seeds at 1,000 gateways, and evicted
-living neighbors. The manual's advice, a budget of 12, failed at 8,000.
+The default budget is sized for 1 Mbit/s. A gateway that fills a 128 kbit/s radio loses its own probes, and living neighbors are evicted. With no estimate
+at all, `slow-radio` at 1,000 (seed 5101) was never repaired: 34 living gateways evicted, 25 denials, 910 MB sent. With one it took 10.3 s and 191 MB, with no eviction.
 
-Counting drops at each end of each link showed why. A flank sent 290 datagrams a second and lost 60% of them in its own queue, while its downlink
-dropped as many. It never knew: "my link is full" was judged against 1 Mbit/s, which that link cannot deliver.
+The first estimator was a list of rules over one-way lag, each added for one symptom. Printing its beliefs showed what it missed: in `radio-feeders` no
+radio at all had found its rate, since jitter of 150 ms kept resetting it as a changed path. It could not see a link that drops without queueing either.
 
 ## Options
 
 | Option | Why not, or why |
 |---|---|
-| A setting | A fleet mixes links, and a wrong setting is unsafe. It had been tried |
-| Timed trains of padding | Not built. A train long enough to beat 30 ms of jitter overflows the queue that it measures, and a token bucket lets it through at line rate |
-| Round trips of echoes | Not built alone. They include the wait at the peer's gate, and cannot tell up from down |
-| **One-way lag from a clock stamp in each Sync** | Four bytes, no extra datagram when idle, and a reading for each direction |
+| A setting | A fleet mixes links, and a wrong setting is unsafe |
+| Timed trains of padding | Not built. They cost metered bytes, a token bucket lets them through, and a link changes after the test |
+| Loss alone (commit 8451fd6) | Immune to jitter, path changes and a starved processor, and half the size. But a link is full for seconds before it drops, and the reports of loss are lost too. On `slow-radio` at 1,000 (seeds 1, 2) next to no gateway found its rate, and repair took up to 57.4 s against 12.5 s |
+| **One Bayesian filter over delay and loss** | Each reading carries the load that it met, so late feedback needs no epochs. What the rules did by hand, telling a queue from noise, a longer path or the peer's queue, is a row of a table or a factor |
 
-A lag is the sum of two queues, the sender's and the receiver's. Most of the work went into deciding whose it is.
+For each direction the filter weighs 18 rates against six weathers. On a test link at 64 to 128 kbit/s, offered 300, it is near the rate in 2 to 4 s, also with 250 ms of jitter.
+It then uses over 90% of the link and loses 1 to 10% of what it sends, where an unpaced sender loses over half.
 
 ## What failed
 
 | Symptom | Cause | Change |
 |---|---|---|
-| In `mixed-links` the median gateway on fiber believed in 183 kbit/s | After a burst the slow peers answer last, all late, and three lags in a row proved nothing | A lag counts only if the peer is quiet, or the load is above any that passed without one. Then 99% of the faster links kept their full rate |
-| In `lossy` over a tenth of the field links believed in about 110 kbit/s | A path that gains 300 ms looks like a queue | A lag while both ends are quiet is a new path, and all is forgotten |
-| A popular id's uplink sank to the floor of 32 kbit/s | Its downlink's loss was charged to both directions | Loss lowers the uplink only when more goes out than comes in |
-| Returning gateways overflowed their uplinks 756,000 times in 5 s at 8,000 | A queue that is full from the first Sync shows no lag | Sixteen long round trips in a row count too, and an uplink starts from what the downlink showed: 197,000 |
-| That rule, on the smoothed round trip, misled a tenth of the fast links | Their slow peers | The count of sixteen |
-| Slow gateways were evicted by those who called them | Tries of 14 suspects filled the link, and came first | Tries are spaced to the link, and callers get a turn |
-| A storm on two real cores evicted 1,727 living | Waiting for the processor passed for a queue | A late wake-up forgets the lags. An echo that was asked for four times is not paced |
-| The chaos search found an idle gateway that refused a burst of requests | Nothing ever tested its junk belief | Lookups are paced only within 4 s of a queue being seen |
-| Sampling starved all other repair on a 0.2 ms link | It probed once a round trip | At least half a round lies between samples |
+| A shared uplink was never found | One belief for both directions: the free downlink kept refuting it | Two beliefs |
+| A tenth of the jittery radios believed in 40 kbit/s | The receiver judged lateness by its own jitter, which was small | It reports the lag, and the sender judges |
+| A tenth of the fast links in `mixed-links` believed in under 200 kbit/s | A new edge could report lateness but not promptness, so slow peers were never outweighed | It reports both, unless the link is lossy |
+| Living gateways behind a block, or after a fade of 1.5 s, were evicted | They took the lost tries for a slow link, and slowed down when they had to prove themselves | Relayed Syncs, and those after six lost tries, give no reading |
+| Repair alone never raised a belief | It is paced below the load that counted as a test | A lower threshold |
+| Resetting the belief whenever "a longer path" won | A full queue looks the same, and links then dropped a third | Only a jump while both ends are quiet resets the offsets |
 
-Trying the leads from inside an outage last is a trade-off. At 8,000, seeds 701 and 702, it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
-from 4.3 s to 5.2 s. Commit d0f51de does it on every link; now only a slow one does.
+## A shared channel
 
-## At 60,000
+There the others cause a gateway's loss, so loss hardly follows its own load, and at 88% too few readings arrive. Fifty gateways on 1.4 Mbit/s stayed collapsed for as long as we watched.
+What does arrive is each neighbor's word that it has not heard our last three Syncs. While a quarter say so the link counts as full, which makes both ends patient, and after 2 s the rate is halved
+every second, to about 20 kbit/s. Counting late tries in its place acted as soon, but a gateway's own slow pace then kept it at the floor.
 
-The first run on slow radios was not repaired in the scenario's 60 s. Lookups for the dead district made the links at its edges drop 80 to 90%, and those gateways kept evicting each
-other. With a minute's patience for a neighbor that says so, one flank still needed 55 s for its verdicts, as it spent its link on neighbors that it could hear.
-With the silent tried first, the fleet is exact in 49.8 s. The flood itself remains, and P4 is broken by 485 refused requests. At 24,000 most of it came from gateways that know a
-flank only as a hint and hold no shield. Only they can stop it, which is what [widening a shield](dead-district.md) does.
+Trying a neighbor that says it is full only once a second cut the requests given up from 535 to 149 and from 559 to 426 (600 gateways, 4 Mbit/s a feeder, seeds 3 and 2). A lower threshold,
+a ten-second ban on rising, acting on inbound gaps and pacing all echoes each changed nothing beyond the noise. The collapse is mostly of the downlink, which only the senders can relieve,
+and [it remains](../docs/deploying.md#slower-links).
 
 ## Limits
 
-A link that drops without queueing shows no lag. A gateway that is often over 50 ms late never learns its rate. Neither has a scenario.
+A queue that stood from an edge's first Sync shows no lag. If under about 30% of probes are lost to it, it passes for noise until the link is next quiet. A buffer of seconds is found, but in some
+runs lost again, as its lag passes for a longer path. A gateway that is busy both ways when only its own path grows by 300 ms held itself to about 220 kbit/s in half the runs, and to 32 in the worst of 15.
+
+Trying the leads from inside an outage last is a trade-off. At 8,000, seeds 701 and 702, it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
+from 4.3 s to 5.2 s. Commit d0f51de does it on every link; now only a slow one does.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/census"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -29,6 +30,7 @@ type Status struct {
 	Budget    int
 	// LinkBytes is what the link is believed to carry in a round, with headers. It is at most what the budget is sized for.
 	LinkBytes int
+	Link      pacer.Link
 	// Peak is the most datagrams sent in any one round since the start.
 	Peak     int
 	Counters Counters
