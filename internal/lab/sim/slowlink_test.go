@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -63,5 +64,27 @@ func TestLookupsForADeadDistrictDoNotHoldUpItsRepair(t *testing.T) {
 	}
 	if !f.RunUntil(limit, f.Exact) {
 		t.Fatal(f.Differences())
+	}
+}
+
+// The rest of the 100 bytes a second at 60,000 goes to the far neighbors, of which a small fleet has fewer.
+func TestAdjacentNeighborsShareOneBriefExchange(t *testing.T) {
+	const period, mostBytesPerSecond = time.Minute, 75
+	f, nodes := convergedFleet(t, fieldFleet)
+	inner, sent := nodes[1:len(nodes)-1], make([]int, len(nodes))
+	for i, n := range inner {
+		n.OnSend = func(to netip.AddrPort, datagram []byte) {
+			if to == nodes[i].Address() || to == nodes[i+2].Address() {
+				sent[i] += link.PacketBytes(to, len(datagram))
+			}
+		}
+	}
+	f.RunFor(period)
+	total := 0
+	for _, bytes := range sent {
+		total += bytes
+	}
+	if rate := float64(total) / period.Seconds() / float64(len(inner)); rate > mostBytesPerSecond || rate < mostBytesPerSecond/2 {
+		t.Errorf("a gateway sends them %.1f bytes a second", rate)
 	}
 }

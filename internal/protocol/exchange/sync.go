@@ -174,10 +174,10 @@ func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool
 	}
 	n.HearNeed(m, e.self.Now)
 	switch {
-	case echoed:
+	case echoed && (n.ID > e.self.ID || !n.InOrder()):
 		n.ProbeAt = e.detector.NextProbe(n)
-	case n.InOrder() && m.Nonce != 0:
-		// It probes, so this end need not, unless its next probe fails to come.
+	case n.InOrder() && (echoed || m.Nonce != 0):
+		// It probes, so this end need not, unless its next probe fails to come. If both have probed, the lower id goes on.
 		n.ProbeAt = e.detector.NextProbe(n) + e.pacer.Timeout(n.EchoTakes())
 	case !n.InOrder():
 		n.ProbeAt = min(n.ProbeAt, e.detector.NextProbe(n))

@@ -150,7 +150,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 		w.excusedUntil = now
 	}
 	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
-	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*3/2)
+	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*5/4)
 	if q := w.evidence; !w.Doubted() {
 		w.evidence = nil
 	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {
