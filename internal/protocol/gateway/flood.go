@@ -4,7 +4,7 @@ import "time"
 
 // meterInbound notices when the link is so full that it must be dropping datagrams.
 func (g *Gateway) meterInbound(bytes int) {
-	if g.gate.link.receive(g.now, bytes) {
+	if g.gate.link.Received(g.now, bytes+packetOverhead); g.gate.link.Pressure(g.now) > 0.5 {
 		g.noteFlood()
 	}
 }

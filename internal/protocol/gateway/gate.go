@@ -1,6 +1,7 @@
 package gateway
 
 import (
+"fernmoor.example/fernmoor/internal/protocol/gauge"
 	"math"
 	"time"
 
@@ -65,7 +66,7 @@ func newGate(round Time, budget int) gate {
 	return gate{
 		round:     round,
 		limit:     usage{budget, bytes},
-		link:      newCapacity(perSecond(float64(bytes)/budgetShare, round)),
+		link:      capacity{gauge.New(perSecond(float64(bytes)/budgetShare, round)),perSecond(float64(bytes)/budgetShare, round)},
 		drainedAt: longAgo,
 		recent:    make([]sending, budget),
 		idleAt:    longAgo,
@@ -103,7 +104,7 @@ func (g *gate) opensAt(now Time, s share) Time {
 		if s != echoes {
 			at = max(now, g.idleAt-g.round/10)
 		}
-	} else if g.link.holdsLookups(now) {
+	} else if g.link.slowed() {
 		// What waits here can be packed or shed. What waits on the link pushes probes off it.
 		at = max(now, g.drainedAt-promptLag)
 	}
@@ -138,7 +139,7 @@ func (g *gate) record(now Time, s share, bytes int) {
 
 // pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
 func (g *gate) pace(now Time, s share, bytes int) {
-	g.link.up.traffic.add(now, float64(bytes))
+	g.link.Sent(now, bytes)
 	airTime := g.airTime(bytes)
 	if g.link.slowed() {
 		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
@@ -151,19 +152,19 @@ func (g *gate) pace(now Time, s share, bytes int) {
 
 // airTime is how long the uplink is believed to take over so many bytes.
 func (g *gate) airTime(bytes int) Time {
-	return Time(float64(bytes) / g.link.bounded(g.link.up.believed) * float64(time.Second))
+	return Time(float64(bytes) / g.link.rate() * float64(time.Second))
 }
 
 func (g *gate) crowded(now Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }
 
 // linkBytes is what the link is believed to carry in a round, in its slower direction.
 func (g *gate) linkBytes() int {
-	return max(1, int(math.Round(g.link.bounded(min(g.link.up.believed, g.link.down.believed))*g.round.Seconds())))
+	return max(1, int(math.Round(g.link.rate()*g.round.Seconds())))
 }
 
 // budget is how many datagrams a round may hold: those configured, or fewer if the link is too slow for them.
 func (g *gate) budget() int {
-	if min(g.link.up.believed, g.link.down.believed) >= g.link.most {
+	if !g.link.slowed() {
 		return g.limit.datagrams
 	}
 	return min(max(g.linkBytes()/smallPacket, MinBudget/2), g.limit.datagrams)
@@ -188,7 +189,6 @@ func (g *gate) audit(now Time) {
 		g.count(*sent, 1)
 	}
 	g.idleAt, g.drainedAt = min(g.idleAt, now+maxAirTime), min(g.drainedAt, now+maxAirTime)
-	g.link.audit()
 }
 
 // room returns how many more small datagrams the lookup lane would admit at once.

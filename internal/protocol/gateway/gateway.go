@@ -98,6 +98,7 @@ func New(now Time, config Config, driver Driver) *Gateway {
 	g.port.header.Sender, g.port.sealer = g.id, wire.NewSealer(config.Network, config.Keys)
 	g.port.header.Reboot(&g.random)
 	g.gate.spend(now)
+g.gate.link.Trace = config.ID == 800000
 	g.SetSeeds(now, config.Seeds)
 	for _, pointer := range config.Remembered[:min(len(config.Remembered), maxRemembered)] {
 		// Each is tried from here, so that the dead among them are not handed around.

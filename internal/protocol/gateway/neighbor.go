@@ -1,6 +1,7 @@
 package gateway
 
 import (
+"fernmoor.example/fernmoor/internal/protocol/gauge"
 	"iter"
 	"math/bits"
 	"slices"
@@ -51,7 +52,7 @@ type neighbor struct {
 	roundTrip Time
 	// slack is how long it says that its budget may hold an echo back.
 	slack Time
-	lag   lagMeter
+	lag gauge.Edge
 	// floodedAt is when it last said that its link was full, or was heard while it did not answer.
 	floodedAt Time
 	// shunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.

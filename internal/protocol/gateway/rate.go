@@ -34,7 +34,7 @@ const beliefLasts = 15 * time.Second
 
 // onSlowLink reports whether the link has lately been seen to carry less than the budget.
 func (g *Gateway) onSlowLink() bool {
-	return g.gate.budget() < g.config.Budget && (g.now-g.gate.link.queuedAt).Abs() < beliefLasts
+	return g.gate.budget() < g.config.Budget
 }
 
 // linkBytes is what lookups take the link to carry in a round.

@@ -20,7 +20,6 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 			unrest: uint8(s.Uint32()), confirmed: s.flag(), doubted: s.flag(), mutual: s.flag(), welcome: s.flag(),
 			viewDigest: uint32(s.either(uint64(n.viewDigest))), viewCurrent: s.flag(), viewDamaged: s.flag(), told: s.view(), tellAt: s.time(),
 			presumedDead: s.flag(), joining: s.flag(), addedAt: s.time(), shunnedUntil: s.time(),
-			lag:          lagMeter{offset: uint16(s.Uint32()), started: s.flag(), calibrated: s.flag(), owed: s.time(), load: s.rate().level},
 			heardCounter: s.Uint32(), slack: s.time(),
 		}
 	}
@@ -51,8 +50,6 @@ func (g *Gateway) scrambleSingles(s scrambler) {
 	g.port.header.Counter = max(g.port.header.Counter, uint32(s.either(1<<32-2)))
 	g.leads.changed, g.leads.rescanAt, g.leads.blocked, g.leads.gapBlocked = s.flag(), s.time(), s.flag(), s.flag()
 	g.gaps = gaps{claims: [2]wire.Bound{s.bound(), s.bound()}, sealed: [2]bool{s.flag(), s.flag()}, calmSince: s.time(), announced: s.flag()}
-	g.gate.link = capacity{most: g.gate.link.most, up: s.direction(), down: s.direction(), carried: s.rate().level, sampledAt: s.time(), forgotAt: s.time(), queuedAt: s.time()}
-	g.gate.link.reroutedAt, g.gate.link.reroutedPeer = s.time(), s.pointer().ID
 	g.gate.drainedAt = s.time()
 	g.gaps.grants = []grant{{to: s.pointer(), boot: s.Uint64(), bound: s.bound(), nonce: s.Uint32(), dueAt: s.time(), until: s.time()}}
 	g.timing.quickest, g.timing.delayed = s.time(), uint8(s.Uint32())
@@ -120,9 +117,6 @@ func (s scrambler) pointer() wire.Pointer { return s.junk[s.IntN(len(s.junk))] }
 
 func (s scrambler) rate() rate { return rate{level: s.NormFloat64() * 1000, at: s.time()} }
 
-func (s scrambler) direction() direction {
-	return direction{believed: s.NormFloat64() * 1e5, traffic: s.rate(), queued: uint8(s.Uint32()), lastQueued: s.pointer().ID, cleared: s.rate().level, changedAt: s.time()}
-}
 
 func (s scrambler) idRange() skipplus.Range {
 	a, b := s.pointer().ID, s.pointer().ID

@@ -30,7 +30,7 @@ func (g *Gateway) Status(now Time) Status {
 	status := Status{
 		ID: g.id, Bits: g.bits, Address: g.address.current, Joined: g.joined, Stable: g.calm(),
 		Temporary: len(g.leads.entries), Lost: len(g.lost), Hints: len(g.hints.entries),
-		Round: g.config.Round, Budget: g.config.Budget, Peak: g.gate.peak,
+		Round: g.config.Round, Budget: g.config.Budget, Peak: g.gate.peak, LinkRate: g.gate.link.rate(),
 		Counters: g.counters, Warnings: g.currentWarnings(now),
 	}
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.neighbors))

@@ -27,6 +27,7 @@ type Status struct {
 	Budget    int
 	// Peak is the most datagrams sent in any one round since the start.
 	Peak     int
+ LinkRate float64
 	Counters Counters
 	Warnings []Warning
 }

@@ -87,7 +87,7 @@ func (g *Gateway) sendSync(n *neighbor, share share) {
 		n.tellAt = never
 	}
 	n.echo = 0
-	g.stampSync(n, m)
+	m.Tally = g.gate.link.Tally(g.now, &n.lag, g.timing.roundTrip()*3/4)
 
 	g.put(m)
 	g.putGap(n)
@@ -143,7 +143,7 @@ func (g *Gateway) onSync(from *sender, m *wire.Sync) {
 	}
 	if from.boot != n.boot || from.counter > n.counter || from.counter+reorderReach < n.counter {
 		if from.boot != n.boot {
-			n.lag = lagMeter{} // another run, with another clock
+			n.lag.Restart() // another run, with another clock
 		}
 		n.boot, n.counter = from.boot, from.counter
 		from.neighbor = n
@@ -165,7 +165,7 @@ func (g *Gateway) onNeighborSync(n *neighbor, m *wire.Sync, echoed bool) {
 		n.floodedAt = g.now
 	}
 	if m.Neighbor {
-		g.measureLag(n, m, echoed)
+		g.gate.link.Read(g.now, &n.lag, m.Tally)
 		g.applyView(n, m)
 	} else {
 		g.forgetView(n)

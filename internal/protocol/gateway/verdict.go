@@ -78,7 +78,6 @@ func (g *Gateway) wokeLate(late Time) {
 		g.liveness.distrustUntil = g.now + minSilence
 	}
 	// What waited for the processor would pass for a slow link, and a gateway that then holds back is taken for dead.
-	g.forgetLags()
 	if late < stall {
 		// On a starved machine retries are not late answers' cure but their cause.
 		g.timing.deviation = max(g.timing.deviation, late/2)

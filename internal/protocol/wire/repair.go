@@ -2,7 +2,7 @@ package wire
 
 import (
 	"net/netip"
-	"time"
+"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -41,14 +41,8 @@ type Sync struct {
 	// Slack is how long the sender's budget may hold an echo back, beyond what the default would, in units of SlackUnit.
 	Slack uint8
 
-	// The rest travels only with Neighbor. Stamp is the sender's clock in wrapping milliseconds,
-	// and Quiet says that its link has carried too little of late to have a queue.
-	Stamp uint16
-	Quiet bool
-	// Rerouted: the sender has just seen its paths grow longer or shorter, with no queue to blame.
-	Rerouted bool
-	// Lag, unless zero, is how long the echoed Sync waited in queues, in units of LagUnit.
-	Lag uint8
+	// The rest travels only with Neighbor.
+	Tally Tally
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -58,11 +52,15 @@ type Sync struct {
 	Added          []Pointer
 }
 
-// LagUnit is the unit of Sync.Lag.
-const LagUnit = 4 * time.Millisecond
-
-// SlackUnit is the unit of Sync.Slack.
 const SlackUnit = 50 * time.Millisecond
+
+type Tally struct{ Number, Got, Missed, Pressure uint8 }
+
+func (t *Tally) fields(c *codec) {
+	packed := uint16(t.Number&15)<<12 | uint16(t.Got&15)<<8 | uint16(t.Missed&3)<<3 | uint16(t.Pressure&7)
+	integer(c, &packed, 2)
+	*t = Tally{uint8(packed >> 12), uint8(packed >> 8 & 15), uint8(packed >> 3 & 3), uint8(packed & 7)}
+}
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Settled, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
@@ -78,15 +76,14 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Stamp, m.Quiet, m.Rerouted, m.Lag = 0, false, false, 0
+		m.Tally = Tally{}
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	c.flags(&m.Quiet, &m.Rerouted, &slow)
+	c.flags(&slow)
 	m.slackField(c, slow)
-	integer(c, &m.Stamp, 2)
-	integer(c, &m.Lag, 1)
+	m.Tally.fields(c)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
