@@ -22,11 +22,22 @@ type arrival struct {
 	askAt    base.Time
 	copies   uint8
 	// across are the adjacent neighbors as it began.
-	across [2]wire.Bound
-	// between lists those heard of between the joiner and an adjacent neighbor. Any may hold a claim over it that is in no obituary yet.
-	between []skipplus.ID
-	// unknown lists those of them that have no witness.
-	unknown []skipplus.ID
+	across    [2]wire.Bound
+	strangers []stranger
+}
+
+// stranger is a gateway heard of between a joiner and its adjacent neighbor. It may hold a claim over the joiner that is in no obituary yet.
+type stranger struct {
+	id skipplus.ID
+	// unknown: it has no witness. covers: such a claim has been reported.
+	unknown, covers bool
+}
+
+func (a *arrival) stranger(id skipplus.ID) *stranger {
+	if i := slices.IndexFunc(a.strangers, func(s stranger) bool { return s.id == id }); i >= 0 {
+		return &a.strangers[i]
+	}
+	return nil
 }
 
 func (is *Inquests) place() skipplus.Range { return skipplus.Range{From: is.Self.ID, To: is.Self.ID} }
@@ -54,18 +65,31 @@ func (is *Inquests) liesBetween(id skipplus.ID) bool {
 	return id != is.Self.ID && (n == nil || skipplus.Between(is.Self.ID, id, n.ID))
 }
 
-// mayCover reports whether it does so on a side from which this gateway has been granted no claim.
-func (is *Inquests) mayCover(id skipplus.ID) bool {
-	return is.liesBetween(id) && !is.Claims.Granted(base.SideOf(is.Self.ID, id))
+// mayCover reports whether a stranger must be waited for. With a grant from its side, that takes a report of its claim.
+func (is *Inquests) mayCover(s *stranger) bool {
+	return !s.unknown && is.liesBetween(s.id) && (s.covers || !is.Claims.Granted(base.SideOf(is.Self.ID, s.id)))
 }
 
 func (is *Inquests) hearOfBetween(ids ...skipplus.ID) {
 	for _, id := range ids {
-		if a := is.arrival; is.liesBetween(id) && len(a.between) < canvass.MaxClues && !slices.Contains(a.between, id) {
-			a.between = append(a.between, id)
+		if a := is.arrival; is.liesBetween(id) && len(a.strangers) < canvass.MaxClues && a.stranger(id) == nil {
+			a.strangers = append(a.strangers, stranger{id: id})
 			a.canvass.Follow(id)
 		}
 	}
+}
+
+// awaits notes what a report says of a stranger, and reports whether it is to be asked about until it is a neighbor or has its verdict.
+func (is *Inquests) awaits(m *wire.Report) bool {
+	id := m.Run[0].ID
+	is.hearOfBetween(id)
+	s := is.arrival.stranger(id)
+	if s == nil {
+		return false
+	}
+	s.unknown = m.Fate == wire.Unknown && !s.covers
+	s.covers = s.covers || claims.Passes(id, [...]wire.Bound{m.Left, m.Right}[base.SideOf(id, is.Self.ID)], is.Self.ID)
+	return is.mayCover(s)
 }
 
 func (is *Inquests) hearOfBounds(m wire.Report) {
@@ -78,9 +102,9 @@ func (is *Inquests) hearOfBounds(m wire.Report) {
 
 // mayBeCovered reports whether the nearest gateway heard of on a side is neither a neighbor nor known to be gone.
 func (is *Inquests) mayBeCovered(a *arrival, side base.Side) bool {
-	return slices.ContainsFunc(a.between, func(id skipplus.ID) bool {
-		nearer := skipplus.Range{From: min(id, is.Self.ID), To: max(id, is.Self.ID)}
-		return base.SideOf(is.Self.ID, id) == side && is.mayCover(id) && len(a.proof.Within(nearer)) == 0 && !slices.Contains(a.unknown, id)
+	return slices.ContainsFunc(a.strangers, func(s stranger) bool {
+		nearer := skipplus.Range{From: min(s.id, is.Self.ID), To: max(s.id, is.Self.ID)}
+		return base.SideOf(is.Self.ID, s.id) == side && is.mayCover(&s) && len(a.proof.Within(nearer)) == 0
 	})
 }
 
@@ -119,12 +143,8 @@ func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 		if a.proof.Add(&wire.Report{Fate: m.Fate, Run: m.Run}); is.liesBetween(subject) {
 			is.Witness.HeardGone(subject)
 		}
-	case m.Fate != wire.Unknown && is.mayCover(subject):
-		is.hearOfBetween(subject) // it is asked about until it is a neighbor, or has its verdict
-	default:
-		if a.canvass.Drop(subject); slices.Contains(a.between, subject) && !slices.Contains(a.unknown, subject) {
-			a.unknown = append(a.unknown, subject)
-		}
+	case !is.awaits(m):
+		a.canvass.Drop(subject)
 	}
 	is.hearOfBounds(*m)
 	is.hearOfBetween(m.Near...)

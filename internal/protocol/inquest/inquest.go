@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
@@ -119,5 +118,5 @@ func (is *Inquests) Scramble(s base.Scrambler) {
 		is.estates[side], is.restUntil[side] = &estate{inquest: junk(), side: side, want: s.Range()}, s.Time()
 	}
 	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), across: [2]wire.Bound{s.Bound(), s.Bound()}}
-	is.arrival.between, is.arrival.unknown = []skipplus.ID{s.Pointer().ID}, []skipplus.ID{s.Pointer().ID}
+	is.arrival.strangers = []stranger{{s.Pointer().ID, s.Flag(), s.Flag()}}
 }
