@@ -1,7 +1,8 @@
 package wire
 
 // To add a message, give its type a fields method, a case below with an unused
-// kind, and a line in blanks. Kind 63 is set aside for a gateway's credential.
+// kind, a line in blanks, and a row in docs/wire-format.md.
+// Kind 63 is set aside for a gateway's credential.
 //
 // A released message may gain fields only at its end, and zero must mean what
 // their absence meant. A released kind is never used for anything else.

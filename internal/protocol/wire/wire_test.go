@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"reflect"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -108,4 +110,19 @@ func FuzzDecoder(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestEveryKindIsDocumented(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/wire-format.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for kind, makeBlank := range blanks {
+		if makeBlank == nil {
+			continue
+		}
+		if row := fmt.Sprintf("\n| %d | %s |", kind, reflect.TypeOf(makeBlank()).Elem().Name()); !bytes.Contains(page, []byte(row)) {
+			t.Errorf("docs/wire-format.md has no row %s", row)
+		}
+	}
 }
