@@ -78,6 +78,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time()}}, cursor: s.Pointer().ID,
 		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
 	}
+	w.address = s.Pointer().Address
 	w.pace, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()
 }

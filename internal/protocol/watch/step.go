@@ -21,7 +21,7 @@ func (w *Watcher) wake() { w.dueAt = min(w.dueAt, w.Self.Now) }
 
 // Heard notes a datagram from another gateway.
 func (w *Watcher) Heard() {
-	if w.heardAt = w.Self.Now; w.lapsed {
+	if w.heardAt = w.Self.Now; w.lapsed || w.address != w.Port.Address() {
 		w.wake()
 	}
 }
@@ -53,8 +53,11 @@ func (w *Watcher) Advance() {
 		w.lapsed = true
 		return
 	}
-	if w.lapsed {
-		w.lapsed = false
+	if moved := w.address != w.Port.Address(); moved || w.lapsed {
+		if moved && len(w.roster) > 0 {
+			w.disown(wholeLine, ReasonMoved)
+		}
+		w.address, w.lapsed = w.Port.Address(), false
 		for _, r := range w.covered {
 			w.recheck(r)
 		}

@@ -137,6 +137,9 @@ func (w *Watcher) nextSurvey(pages bool) (ids skipplus.Range, ok bool) {
 		if ids = wanted[i]; w.surveys.underWay(ids) || !pages && ids.From != ids.To {
 			continue
 		}
+		if members := w.roster.within(ids); len(members) > pageSize {
+			return skipplus.Range{From: ids.From, To: members[pageSize*7/8].ID}, true // so that the next page need not wait for this one
+		}
 		watched, _ := w.covered.meeting(ids)
 		for joined, next := range wanted[i+1:] {
 			hull := skipplus.Range{From: ids.From, To: next.To}

@@ -11,6 +11,7 @@ package watch
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -58,6 +59,7 @@ const (
 
 	ReasonDeaf    = "this gateway hears no other"
 	ReasonStalled = "this gateway was paused"
+	ReasonMoved   = "this gateway's address has changed"
 	ReasonFlooded = "more changed at once than this gateway's link could carry"
 	ReasonPopular = "a gateway of the range already has the most watchers that it can serve"
 	ReasonTooWide = "the watched ranges hold more gateways than this one can follow"
@@ -112,6 +114,8 @@ type Watcher struct {
 	pace pace
 	// heardAt is when another gateway was last heard.
 	heardAt base.Time
+	// address is where the leases were taken from.
+	address netip.AddrPort
 	// lapsed: this gateway is cut off or not acknowledged, and asks nobody.
 	lapsed bool
 	// partitioned is what the last search said.

@@ -101,6 +101,11 @@ func TestOwnOutageAndStallAreStale(t *testing.T) {
 	r.expect(time.Second, "up 20.2", "down 40.1 silent", "synced")
 	r.watcher.Stalled()
 	r.expect(time.Second, "stale "+ReasonStalled, "synced")
+	r.Port.LearnAddress(coretest.Peer(ownID + 7).Address)
+	if hails := len(r.run(time.Second)); hails < 4 {
+		t.Errorf("only %d leases were taken from the new address", hails)
+	}
+	r.expect(0, "stale "+ReasonMoved, "synced")
 }
 
 func TestIdleCostsAHailEveryBeat(t *testing.T) {
