@@ -30,7 +30,9 @@ func (p *Player) startWatcher(m *member, l *life) {
 				l.watch.writeNews(news, scenario.Pointer{ID: event.Gateway.ID, Slot: p.layout.Slot(event.Gateway.Address)})
 			}
 		})
-		l.watch.writeNews(record.Stale, scenario.Pointer{})
+		if !l.stopped.Load() {
+			l.watch.writeNews(record.Stale, scenario.Pointer{}) // the stream has broken
+		}
 	}()
 }
 

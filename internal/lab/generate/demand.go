@@ -23,6 +23,21 @@ func idle(b *builder) {
 	b.loads = nil
 }
 
+// idleChanges has no request that could find a crash before the probes do. Each of its gateways is away for 10 s.
+func idleChanges(b *builder) {
+	const changes, gap, away = 20, time.Second, 10 * time.Second
+	b.quiet("idle", 100*time.Second)
+	b.repair("changes", changes*gap+2*away, func(from time.Duration) {
+		others := b.others(b.hubs)
+		for i, gateway := range b.sample(others, min(changes, (len(others)+3)/4)) {
+			at := from + time.Duration(i)*gap + b.within(gap)
+			b.add(gateway, scenario.Fault{At: at, Op: scenario.OpStop, Clean: i%2 == 1})
+			b.add(gateway, b.start(at+away, gateway, scenario.DiskKept))
+		}
+	})
+	b.loads = nil
+}
+
 // hot returns a load on one target. It does not shrink with the fleet until
 // that is below 1,000, because the target's own budget does not either.
 func (b *builder) hot(request scenario.Request, perSecond float64) load {

@@ -29,6 +29,7 @@ func Kinds() []Kind {
 		{"calm", "field load and the ordinary rollout", calm},
 		{"faultless", "field load and no fault for three minutes, for faults applied from outside", faultless},
 		{"idle", "no load and no fault for 130 s, to measure upkeep", idle},
+		{"idle-changes", "no load; 100 s idle, then single crashes, clean stops and returns, to time watches", idleChanges},
 		{"rollout", "a restart every 1.2 s for a minute, whatever the fleet's size", rollout},
 		{"storm", "a district, 20% of the fleet, dies at once and comes back", districtStorm},
 		{"storm-scattered", "a random 20% die at once, and come back on one another's addresses", scatteredStorm},

@@ -13,6 +13,8 @@ const (
 	beatEvery = 2 * time.Second
 	// A gateway's watchers send it no more than beatsPerSecond of those.
 	beatsPerSecond = 40
+	// An empty range is searched at one beat in emptyBeats, as its flanks may answer and yet have left this overlay.
+	emptyBeats = 16
 	// stepRest, for each member, lies between two passes over the roster, which keeps a wide one cheap.
 	stepRest = 2 * time.Microsecond
 )
@@ -100,9 +102,9 @@ func (w *Watcher) beat(r skipplus.Range) {
 	members := w.roster.within(r)
 	if len(members) == 0 {
 		members = w.roster.around(r, 1)
-	}
-	if len(members) == 0 && !w.surveys.touch(r) {
-		w.survey(r)
+		if (len(members) == 0 || w.Self.Random.IntN(emptyBeats) == 0) && !w.surveys.touch(r) {
+			w.survey(r)
+		}
 	}
 	fresh := beatEvery / 4
 	if r.Contains(w.Self.ID) {
