@@ -21,6 +21,13 @@ const (
 
 // overBudget describes how one process's datagrams break the budget, or returns "".
 func overBudget(sent []datagram) (time.Duration, string) {
+	if at, detail := overAnyWindow(sent); detail != "" {
+		return at, detail
+	}
+	return overFixedRounds(sent)
+}
+
+func overAnyWindow(sent []datagram) (time.Duration, string) {
 	first, bytes := 0, 0
 	for last, d := range sent {
 		for bytes += d.Bytes; d.At-sent[first].At >= round-sendLag; first++ {
@@ -33,7 +40,7 @@ func overBudget(sent []datagram) (time.Duration, string) {
 			return d.At, fmt.Sprintf("sent %d datagrams and %d bytes in %v", count, bytes, d.At-sent[first].At)
 		}
 	}
-	return overFixedRounds(sent)
+	return 0, ""
 }
 
 // overFixedRounds catches a slight but lasting excess, which the allowance for lag hides in any one window.

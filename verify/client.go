@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -76,8 +78,11 @@ func kernelWait(conn *net.TCPConn) (waited time.Duration) {
 	return waited
 }
 
-// ask sends one lookup or range with the default timeout, and records it.
+// ask sends one lookup or range, and records it.
 func (f *fleet) ask(origin *agent, r request, path string) request {
+	if r.Timeout > 0 {
+		path += "&timeout=" + r.Timeout.String()
+	}
 	r.Origin, r.During.From = origin.index, f.now()
 	got, err := call(http.MethodGet, origin.api, path, nil, &r.Answer)
 	r.During.To, r.Code, r.RetryAfter, r.Waited = f.now(), got.code, got.retryAfter, got.waited
@@ -88,14 +93,73 @@ func (f *fleet) ask(origin *agent, r request, path string) request {
 	return r
 }
 
-func (f *fleet) lookup(origin *agent, tag string, target id) {
-	f.ask(origin, request{Tag: tag, From: target, To: target}, fmt.Sprintf("/v1/gateways/%v?trace=%t", target, origin.index%4 == 0))
+// question makes a request about an id, and its path.
+type question func(origin *agent, about id) (request, string)
+
+func lookup(origin *agent, target id) (request, string) {
+	return request{From: target, To: target}, fmt.Sprintf("/v1/gateways/%v?trace=%t", target, origin.index%4 == 0)
 }
 
-func (f *fleet) listFeeder(origin *agent, tag string, member id) {
+func listFeeder(_ *agent, member id) (request, string) {
 	const defaultLimit = 256
-	from := member &^ feederMask
-	f.ask(origin, request{Tag: tag, From: from, To: from | feederMask, Limit: defaultLimit}, fmt.Sprintf("/v1/gateways?prefix=%v/%d", from, feederBits))
+	feeder := feederOf(member)
+	return request{From: feeder.From, To: feeder.To, Limit: defaultLimit}, fmt.Sprintf("/v1/gateways?prefix=%v/%d", feeder.From, feederBits)
+}
+
+// insist repeats a request for as long as the promises let it be refused.
+func (f *fleet) insist(origin *agent, r request, path string) {
+	const patience, pause = 10 * time.Second, 200 * time.Millisecond
+	var v vigil
+	began := f.now()
+	for ; ; time.Sleep(pause) {
+		f.locked(func() {
+			sofar := span{began, f.now()}
+			r.Timeout, v.Patience = f.rec.stretch(requestTimeout, origin.ID, r.asked(), sofar), f.rec.stretch(patience, origin.ID, r.asked(), sofar)
+		})
+		if v.request = f.ask(origin, r, path); v.Answer.Status != retry || v.During.To-began > v.Patience {
+			break
+		}
+	}
+	v.During.From = began
+	f.locked(func() { f.rec.Vigils = append(f.rec.Vigils, v) })
+}
+
+// follow records a watch until its stream ends.
+func (f *fleet) follow(a *agent, ranges []idRange) {
+	w := &watch{Ranges: ranges, Open: span{From: f.now()}}
+	query := url.Values{}
+	for _, r := range ranges {
+		if r == feederOf(r.From) {
+			query.Add("prefix", fmt.Sprintf("%v/%d", r.From, feederBits))
+		} else {
+			query.Add("from", r.From.String())
+			query.Add("to", r.To.String())
+		}
+	}
+	err := f.readEvents(w, "http://"+a.api+"/v1/watch?"+query.Encode())
+	w.Open.To, w.Failure = f.now(), err.Error()
+	f.locked(func() { a.Watch = w })
+}
+
+func (f *fleet) readEvents(w *watch, address string) error {
+	req, err := http.NewRequestWithContext(context.Background(), http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Client{Transport: web.Transport}).Do(req)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for lines := json.NewDecoder(response.Body); response.StatusCode == http.StatusOK; {
+		var e event
+		if err := lines.Decode(&e); err != nil {
+			return err
+		}
+		e.At = f.now()
+		w.Events = append(w.Events, e)
+	}
+	return errors.New(response.Status)
 }
 
 // listPages follows a wide range until it ends or a page is refused.

@@ -37,6 +37,8 @@ type fleet struct {
 	program, dir string
 	router       *router
 	fail         context.CancelCauseFunc
+	watched      map[id][]idRange
+	watches      sync.WaitGroup
 
 	mu      sync.Mutex // Guards all below, and the agents and lives in it.
 	rec     *record
@@ -109,6 +111,9 @@ func (f *fleet) awaitAcknowledgement(a *agent) {
 		asked := f.now()
 		got, err := call(http.MethodGet, a.api, "/readyz", nil, nil)
 		f.locked(func() {
+			if ranges := f.watched[a.ID]; err == nil && !a.listening && ranges != nil && a.Serves.To == never {
+				f.watches.Go(func() { f.follow(a, ranges) })
+			}
 			a.listening = a.listening || err == nil
 			waiting = a.Serves.To == never && got.code != http.StatusOK
 			switch got.code {
@@ -126,7 +131,7 @@ func (f *fleet) awaitAcknowledgement(a *agent) {
 // stop ends an agent with SIGKILL or SIGTERM.
 func (f *fleet) stop(i id, signal syscall.Signal) {
 	a := f.agent(i)
-	f.locked(func() { a.Serves.To = f.now(); delete(f.running, i) })
+	f.locked(func() { a.Serves.To, a.Left = f.now(), signal == syscall.SIGTERM; delete(f.running, i) })
 	f.must(a.cmd.Process.Signal(signal))
 	hung := time.AfterFunc(10*time.Second, func() { _ = a.cmd.Process.Kill() }) // It may have ended meanwhile.
 	err := a.cmd.Wait()
@@ -142,19 +147,25 @@ func (f *fleet) stop(i id, signal syscall.Signal) {
 // hurt pauses a gateway, or cuts or spoils its link, for a while.
 func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	a := f.agent(i)
-	set := func(on bool) {
+	f.impose(a, kind, length, func(on bool) {
 		radio := &f.router.radios[a.slot]
-		radio.mute.Store(on && (kind == mute || kind == severed))
-		radio.deaf.Store(on && (kind == deaf || kind == severed))
+		radio.mute.Store(on && (kind == mute || kind == severed || kind == fade))
+		radio.deaf.Store(on && (kind == deaf || kind == severed || kind == fade))
 		radio.slow.Store(on && kind == slow)
+		radio.slowest.Store(on && kind == slowest)
 		radio.lossy.Store(on && kind == lossy)
+		radio.lossiest.Store(on && kind == lossiest)
 		if kind == paused {
 			f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
 		}
-	}
+	})
+}
+
+// impose keeps an outage up for a while, and records it.
+func (f *fleet) impose(a *agent, kind string, length time.Duration, set func(on bool)) {
 	const takesHold = 100 * time.Millisecond // A signal reaches a process's threads one by one.
 	o := outage{Kind: kind}
-	f.count(kind, i)
+	f.count(kind, a.ID)
 	o.Maybe.From = f.now()
 	set(true)
 	o.Surely.From = f.now() + takesHold
@@ -162,7 +173,7 @@ func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	o.Surely.To = f.now()
 	set(false)
 	o.Maybe.To = f.now()
-	f.locked(func() { a.Outages, f.touched = append(a.Outages, o), append(f.touched, i) })
+	f.locked(func() { a.Outages, f.touched = append(a.Outages, o), append(f.touched, a.ID) })
 }
 
 // live returns the running agents in order of id.

@@ -45,16 +45,62 @@ func judge(rec *record) []violation {
 			c.violations = append(c.violations, violation{"P2", p.Faults.To, fmt.Sprintf("%s: not repaired in time: %+v", p.Name, last)})
 		}
 	}
+	for _, i := range c.line {
+		c.judgeBudget(i)
+	}
 	for _, l := range rec.Lives {
-		if at, detail := overBudget(l.Sent); detail != "" {
-			c.violations = append(c.violations, violation{"P5", at, fmt.Sprintf("%v %s", l.ID, detail)})
-		}
+		c.judgeWatch(l)
+	}
+	for i := range rec.Vigils {
+		c.judgeVigil(&rec.Vigils[i])
 	}
 	for i := range rec.Requests {
 		c.judgeRequest(&rec.Requests[i])
 	}
 	slices.SortStableFunc(c.violations, func(a, b violation) int { return cmp.Compare(a.At, b.At) })
 	return c.violations
+}
+
+// judgeBudget meters each process, and then the gateway across its restarts.
+func (c *court) judgeBudget(i id) {
+	var all []datagram
+	for _, l := range c.lives[i] {
+		if at, detail := overBudget(l.Sent); detail != "" {
+			c.violations = append(c.violations, violation{"P5", at, fmt.Sprintf("%v %s", i, detail)})
+			return
+		}
+		all = append(all, l.Sent...)
+	}
+	if at, detail := overAnyWindow(all); detail != "" {
+		c.violations = append(c.violations, violation{"P5", at, fmt.Sprintf("%v, across a restart, %s", i, detail)})
+	}
+}
+
+// judgeVigil holds a lasting refusal against P4 or P9. A member's trouble is no excuse for a range, and neither is
+// one crash for a lookup of its id.
+func (c *court) judgeVigil(v *vigil) {
+	if v.During.To-v.During.From <= v.Patience {
+		return
+	}
+	const format = "no definite answer in %v; the last was %s %s"
+	if c.quiet(v.During) {
+		c.blame("P4", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
+	} else if c.shielded(v) {
+		c.blame("P9", &v.request, format, v.Patience, v.Answer.Status, v.Answer.Reason)
+	}
+}
+
+// shielded tells whether all trouble during a vigil was that of other gateways, each by itself.
+func (c *court) shielded(v *vigil) bool {
+	recently := span{v.During.From - quietTime, v.During.To}
+	inTrouble := func(l *life) bool { return l.touched(recently) || l.Looping && l.Exists.overlaps(recently) }
+	if origin := c.Lives[v.Origin]; !v.During.within(origin.Serves) || inTrouble(origin) {
+		return false
+	}
+	if v.isLookup() && slices.ContainsFunc(c.lives[v.From], inTrouble) {
+		return false
+	}
+	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return !p.Local && v.During.overlaps(span{p.Faults.From, p.Repaired}) })
 }
 
 func repairLimit(gateways int) time.Duration {
@@ -83,6 +129,9 @@ func (c *court) judgeRequest(r *request) {
 		c.blame("API", r, "code %d, Retry-After %q, answer %+v", r.Code, r.RetryAfter, r.Answer)
 		return
 	}
+	if len(r.Answer.Conflict) > 0 {
+		c.blame("API", r, "names a conflict, but no id ever ran twice at once: %v", r.Answer.Conflict)
+	}
 	if r.isLookup() {
 		c.judgeLookup(r)
 	} else {
@@ -107,13 +156,8 @@ func wellFormed(r *request) bool {
 
 // judgeDeadline counts only the time in which the origin was running.
 func (c *court) judgeDeadline(r *request) {
-	waited := cmp.Or(r.Waited, r.During.To-r.During.From)
-	for _, o := range c.Lives[r.Origin].Outages {
-		if o.Kind == paused {
-			waited -= max(0, min(o.Maybe.To, r.During.To)-max(o.Maybe.From, r.During.From))
-		}
-	}
-	if waited > requestTimeout+httpAllowance {
+	waited := cmp.Or(r.Waited, r.During.To-r.During.From) - c.Lives[r.Origin].frozen(r.During)
+	if waited > cmp.Or(r.Timeout, requestTimeout)+httpAllowance {
 		c.blame("P1", r, "ended after %v, past its deadline", waited)
 	}
 }
@@ -123,7 +167,7 @@ func (c *court) judgeLookup(r *request) {
 	switch {
 	case r.Answer.Status == found:
 		c.judgeFound(r)
-	case target != nil && c.quiet(r.During):
+	case target != nil && c.due(r):
 		c.blame("P4", r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
 	case r.Answer.Status == notFound:
 		if c.owed(r, target) {
@@ -179,7 +223,7 @@ func (c *court) judgeRange(r *request) {
 	}
 	if r.Answer.Status == complete {
 		c.judgeOmissions(r, last)
-	} else if c.quiet(r.During) {
+	} else if c.due(r) {
 		c.blame("P4", r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
 	}
 }
@@ -213,7 +257,7 @@ func (c *court) ran(p pointer, s span) *life {
 	return nil
 }
 
-// reachable returns the gateway's life if it was acknowledged, running and on its link all through s.
+// reachable returns the gateway's life if it was acknowledged, running and no worse off than P8 covers, all through s.
 func (c *court) reachable(i id, s span) *life {
 	for _, l := range c.lives[i] {
 		if s.within(l.Serves) && !l.troubled(s) {
@@ -226,6 +270,11 @@ func (c *court) reachable(i id, s span) *life {
 // quiet tells whether no fault came during s or in the 30 s before it.
 func (c *court) quiet(s span) bool {
 	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return s.overlaps(span{p.Faults.From, p.Faults.To + quietTime}) })
+}
+
+// due tells whether one attempt had to succeed: all was quiet, and its timeout suited its round trip.
+func (c *court) due(r *request) bool {
+	return c.quiet(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
 }
 
 // exact tells whether s lies between a repair and the next fault.
@@ -244,12 +293,14 @@ func (c *court) merging(s span) bool {
 // owed tells whether the request had no right to deny a reachable target. What happened to third parties is no
 // excuse, and neither is a pause of the origin. Nothing is while the fleet is exact.
 func (c *court) owed(r *request, target *life) bool {
-	if target == nil || c.merging(r.During) {
-		return false
-	}
 	recently := span{r.During.From - quietTime, r.During.To}
 	originWasCut := slices.ContainsFunc(c.Lives[r.Origin].Outages, func(o outage) bool {
-		return o.Kind != paused && o.Maybe.overlaps(recently)
+		return o.Kind != paused && !o.tolerated() && o.Maybe.overlaps(recently)
 	})
-	return c.exact(r.During) || !originWasCut && !target.troubled(recently)
+	return c.undeniable(target, r.During) && (!originWasCut || c.exact(r.During))
+}
+
+// undeniable tells whether neither a merge nor its own outage excuses the denial of a reachable target.
+func (c *court) undeniable(target *life, s span) bool {
+	return target != nil && !c.merging(s) && (c.exact(s) || !target.troubled(span{s.From - quietTime, s.To}))
 }

@@ -67,6 +67,21 @@ func lived(who int, from, to float64) doctor {
 
 func merge(rec *record, _ *request) { rec.Phases[0].Merges = true }
 
+func local(rec *record, _ *request) { rec.Phases[0].Local = true }
+
+func distant(i id) doctor {
+	return func(rec *record, _ *request) {
+		rec.Distant, rec.Far = map[id]time.Duration{i: 3 * time.Second}, seconds(0, 200)
+	}
+}
+
+func insisted(from, to float64) doctor {
+	return func(rec *record, r *request) {
+		rec.Vigils = []vigil{{*r, 10 * time.Second}}
+		rec.Vigils[0].During = seconds(from, to)
+	}
+}
+
 func tooManyHops(_ *record, r *request) { r.Answer.Hops = 7 }
 
 func unanswered(_ *record, r *request) { r.Failure, r.Answer = "reset", answer{} }
@@ -109,7 +124,28 @@ func TestDoctoredRecords(t *testing.T) {
 		{"denied just after its acknowledgement", "P8", []doctor{denied, lived(target, 49.99, 200)}},
 		{"denied while another was paused", "P8", []doctor{denied, suffers(bystander, paused, 40, 55)}},
 		{"denied while another had a lossy link", "P8", []doctor{denied, suffers(bystander, lossy, 40, 55)}},
-		{"denied on its own slow link", "", []doctor{denied, suffers(target, slow, 40, 55)}},
+		{"denied in a fade", "P8", []doctor{denied, suffers(target, fade, 49, 50.4)}},
+		{"denied after a longer silence", "", []doctor{denied, suffers(target, fade, 47, 48.6)}},
+		{"denied behind a block", "P8", []doctor{denied, suffers(target, blocked, 40, 55)}},
+		{"denied by an origin on a lossy link", "P8", []doctor{denied, suffers(origin, lossiest, 40, 55)}},
+		{"denied in a long round trip's first minute", "", []doctor{denied, suffers(target, lengthened, -9, 21)}},
+		{"denied after that minute", "P8", []doctor{denied, suffers(target, lengthened, -11, 19)}},
+		{"a distant target refused in too short a time", "", []doctor{refused, sentAt(91, 94), distant(20)}},
+		{"refused beside a distant gateway", "P4", []doctor{refused, sentAt(91, 94), distant(30)}},
+		{"a conflict that is none", "API", []doctor{func(_ *record, r *request) { r.Answer.Conflict = []pointer{at(20), at(20)} }}},
+		{"flood across a restart", "P5", []doctor{func(rec *record, _ *request) {
+			rec.Lives[bystander].Sent = bursts(1, 17, 50)
+			rec.Lives = append(rec.Lives, &life{pointer: at(30), Sent: bursts(1, 17, 50)})
+		}}},
+		{"refused for 10 s in the quiet", "P4", []doctor{insisted(91, 101.1)}},
+		{"refused for 10 s in a storm", "", []doctor{insisted(40, 50.1)}},
+		{"refused for 10 s beside trouble", "P9", []doctor{local, insisted(40, 50.1), suffers(bystander, severed, 30, 55)}},
+		{"refused for less beside trouble", "", []doctor{local, insisted(40, 49.9)}},
+		{"refused for 10 s after one crash", "P9", []doctor{local, denied, insisted(40, 50.1), lived(target, 0, 39)}},
+		{"refused for 10 s in its own trouble", "", []doctor{local, insisted(40, 50.1), suffers(target, severed, 30, 45)}},
+		{"refused for 10 s in the origin's trouble", "", []doctor{local, insisted(40, 50.1), suffers(origin, severed, 30, 45)}},
+		{"feeder refused for 10 s in a member's trouble", "P9", []doctor{local, lists(10, 20, 30), insisted(40, 50.1), suffers(target, severed, 30, 45)}},
+		{"denied on its own slow link", "P8", []doctor{denied, suffers(target, slow, 40, 55)}},
 		{"denied by an origin that just woke", "P8", []doctor{denied, suffers(origin, paused, 20, 50)}},
 		{"denied just after its own pause", "", []doctor{denied, suffers(target, paused, 10, 21)}},
 		{"denied after its own pause and the repair", "P8", []doctor{denied, sentAt(66, 67), suffers(target, paused, 40, 55)}},

@@ -31,12 +31,17 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 		at, _ := slices.BinarySearch(p.line, target)
 		return p.line[min(max(at+random.IntN(5)-2, 0), len(p.line)-1)]
 	}
-	lookups := func(tag string, pick func() id) func(*agent) func() {
-		return func(origin *agent) func() { target := pick(); return func() { f.lookup(origin, tag, target) } }
+	asking := func(q question, send func(*agent, request, string)) func(string, func() id) func(*agent) func() {
+		return func(tag string, pick func() id) func(*agent) func() {
+			return func(origin *agent) func() {
+				r, path := q(origin, pick())
+				r.Tag = tag
+				return func() { send(origin, r, path) }
+			}
+		}
 	}
-	feeders := func(tag string, pick func() id) func(*agent) func() {
-		return func(origin *agent) func() { member := pick(); return func() { f.listFeeder(origin, tag, member) } }
-	}
+	once := func(origin *agent, r request, path string) { f.ask(origin, r, path) }
+	lookups, feeders := asking(lookup, once), asking(listFeeder, once)
 	return []stream{
 		{field * 0.85, lookups("zipf", func() id { return p.popular[rank.draw(random)] })},
 		{field * 0.05, lookups("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
@@ -46,6 +51,9 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 		{0.1, feeders("hot feeder", func() id { return p.head })},
 		{0.1, lookups("near trouble", nearTrouble)},
 		{0.01, feeders("feeder", nearTrouble)},
+		{0.04, asking(lookup, f.insist)("insistent", nearTrouble)},
+		{0.01, asking(lookup, f.insist)("insistent", func() id { return nearTrouble() + 1 })},
+		{0.01, asking(listFeeder, f.insist)("insistent", nearTrouble)},
 		{0.001, func(origin *agent) func() {
 			a, b, limit := anyone(), anyone(), []int{16, 64, 256}[random.IntN(3)]
 			return func() { f.listPages(origin, min(a, b), max(a, b), limit) }

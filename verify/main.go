@@ -23,6 +23,7 @@ const (
 type options struct {
 	program  string
 	out      string
+	record   string
 	gateways int
 	seed     uint64
 }
@@ -33,6 +34,7 @@ func main() {
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
+	flag.StringVar(&o.record, "record", "", "judge this record.json again, all but the budget, and run nothing")
 	flag.Parse()
 
 	code, err := dispatch(o)
@@ -46,6 +48,13 @@ func main() {
 func dispatch(o options) (int, error) {
 	if flag.NArg() > 0 {
 		return 0, errors.New("takes only flags")
+	}
+	if o.record != "" {
+		rec, err := loadRecord(o.record)
+		if err != nil {
+			return 0, err
+		}
+		return verdict(rec), nil
 	}
 	if o.gateways < minGateways || o.gateways > maxGateways {
 		return 0, fmt.Errorf("--gateways must be from %d to %d", minGateways, maxGateways)
@@ -71,14 +80,20 @@ func check(o options) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	violations := judge(rec)
-	printReport(os.Stdout, rec, violations)
+	code := verdict(rec)
 	if err := rec.save(filepath.Join(dir, "record.json")); err != nil {
 		return 0, err
 	}
 	fmt.Println("record and logs:", dir)
+	return code, nil
+}
+
+// verdict prints the report, and returns the exit code.
+func verdict(rec *record) int {
+	violations := judge(rec)
+	printReport(os.Stdout, rec, violations)
 	if len(violations) > 0 {
-		return exitBroken, nil
+		return exitBroken
 	}
-	return 0, nil
+	return 0
 }

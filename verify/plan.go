@@ -20,6 +20,7 @@ type plan struct {
 	founders []id // The only seeds. No fault touches them until they all die for good.
 	// Crowds ask for these: hot and warm by id, and head by its feeder, whose first gateway it is.
 	hot, warm, head id
+	distant         []id // They get long round trips, and no other fault.
 }
 
 func newPlan(gateways int, random *rand.Rand) *plan {
@@ -37,7 +38,20 @@ func newPlan(gateways int, random *rand.Rand) *plan {
 	p.head = p.line[slices.IndexFunc(p.line, func(i id) bool { return i&^feederMask == others[0]&^feederMask })]
 	others = slices.DeleteFunc(others, func(i id) bool { return i == p.head })
 	p.founders, p.hot, p.warm = others[:3], others[3], others[4]
+	p.distant = others[5:][:max(3, gateways/100)]
 	return p
+}
+
+// watched gives a watch to a tenth of the gateways and to the distant ones. One follows the whole fleet.
+func (p *plan) watched(random *rand.Rand) map[id][]idRange {
+	watchers := slices.Concat(shuffled(p.line, random)[:len(p.line)/10], p.distant)
+	anyFeeder := func() idRange { return feederOf(p.line[random.IntN(len(p.line))]) }
+	watched := map[id][]idRange{}
+	for n, i := range watchers {
+		watched[i] = [][]idRange{{feederOf(i)}, {feederOf(p.head)}, {anyFeeder()}, {feederOf(i), anyFeeder()}}[n%4]
+	}
+	watched[watchers[0]] = []idRange{{0, ^id(0)}}
+	return watched
 }
 
 func (p *plan) crowded() []id { return []id{p.hot, p.warm, p.head} }
@@ -55,7 +69,7 @@ type draft struct {
 }
 
 func (p *plan) draft(random *rand.Rand) *draft {
-	spared := slices.Concat(p.founders, p.crowded())
+	spared := slices.Concat(p.founders, p.crowded(), p.distant)
 	return &draft{random, slices.DeleteFunc(slices.Clone(p.line), func(i id) bool { return slices.Contains(spared, i) })}
 }
 
@@ -72,6 +86,22 @@ func (d *draft) scattered(count int) (taken []id) {
 		taken = append(taken, d.adjacent(1)...)
 	}
 	return taken
+}
+
+// among takes those of some gateways that are still left.
+func (d *draft) among(wanted ...id) (taken []id) {
+	for _, i := range wanted {
+		if at := slices.Index(d.left, i); at >= 0 {
+			d.left, taken = slices.Delete(d.left, at, at+1), append(taken, i)
+		}
+	}
+	return taken
+}
+
+// beside takes the gateway that is next to i among those left.
+func (d *draft) beside(i id) id {
+	at, _ := slices.BinarySearch(d.left, i)
+	return d.among(d.left[min(at, len(d.left)-1)])[0]
 }
 
 // district takes adjacent gateways, but leaves a lone survivor among them, and keeps it from other faults.

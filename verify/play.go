@@ -26,7 +26,7 @@ func play(o options, dir string) (*record, error) {
 	defer fail(nil)
 	f := &fleet{
 		clock: clock{time.Now()}, program: o.program, dir: dir, fail: fail, running: map[id]*agent{},
-		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}},
+		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}},
 	}
 	f.rec.Zero = f.zero
 	key, err := exec.Command(o.program, "keygen").Output()
@@ -48,6 +48,7 @@ func play(o options, dir string) (*record, error) {
 func (f *fleet) play(ctx context.Context) {
 	random := rand.New(rand.NewPCG(f.rec.Seed, 1))
 	s := &schedule{fleet: f, plan: newPlan(f.rec.Gateways, random), random: random}
+	f.watched = s.plan.watched(random)
 	loading, endLoad := context.WithCancel(ctx)
 	watching, endWatch := context.WithCancel(ctx)
 	var watch, load sync.WaitGroup
@@ -60,6 +61,7 @@ func (f *fleet) play(ctx context.Context) {
 	watch.Wait()
 
 	each(f.live(), func(_ int, a *agent) { f.stop(a.ID, syscall.SIGKILL) })
+	f.watches.Wait()
 	for _, a := range f.agents {
 		a.Sent = f.router.sentDuring(a.slot, a.Exists)
 		f.rec.Requests = append(f.rec.Requests, a.asked...)
@@ -83,18 +85,18 @@ func (f *fleet) countMissed() {
 func (s *schedule) playPhases() {
 	var p phase
 	for _, next := range []struct {
-		name   string
-		merges bool
-		deal   func()
+		phase
+		deal func()
 	}{
-		{"cold start", true, s.boot},
-		{"churn", false, s.churn},
-		{"cut links", false, s.cuts},
-		{"poor links", false, s.poorLinks},
-		{"partition", true, s.partition},
-		{"garbage", true, s.garbage},
+		{phase{Name: "cold start", Merges: true}, s.boot},
+		{phase{Name: "churn"}, s.churn},
+		{phase{Name: "cut links", Local: true}, s.cuts},
+		{phase{Name: "poor links", Local: true}, s.poorLinks},
+		{phase{Name: "trouble", Local: true}, s.trouble},
+		{phase{Name: "partition", Merges: true}, s.partition},
+		{phase{Name: "garbage", Merges: true}, s.garbage},
 	} {
-		p = phase{Name: next.name, Merges: next.merges}
+		p = next.phase
 		if len(s.rec.Phases) > 0 {
 			p.Faults.From = s.now()
 		}

@@ -55,7 +55,27 @@ const (
 	severed = "cut both ways"
 	slow    = "slow link"
 	lossy   = "lossy link"
+
+	fade       = "fade"
+	slowest    = "slowest link"
+	lossiest   = "lossiest link"
+	blocked    = "blocked from neighbors"
+	lengthened = "round trip lengthened"
 )
+
+const longestFade = 1500 * time.Millisecond
+
+// tolerated tells whether P8 forbids a denial in spite of the outage.
+func (o outage) tolerated() bool {
+	if o.Kind == fade {
+		return o.Maybe.To-o.Maybe.From <= longestFade
+	}
+	return slices.Contains([]string{slow, lossy, slowest, lossiest, blocked}, o.Kind)
+}
+
+func (o outage) silences() bool {
+	return slices.Contains([]string{paused, mute, deaf, severed, fade}, o.Kind)
+}
 
 type datagram struct {
 	At    time.Duration
@@ -69,18 +89,36 @@ type life struct {
 	Exists     span          // From before its start until it was reaped.
 	UnjoinedAt time.Duration // /readyz last said no after this.
 	Serves     span          // From its first acknowledgement seen, until it was told to stop.
+	Left       bool          // It was stopped cleanly.
+	Looping    bool          // It is one turn of a crash loop.
 	Outages    []outage
+	Watch      *watch     `json:",omitempty"`
 	Sent       []datagram `json:"-"`
 }
 
-// troubled tells whether an outage of the life may overlap s.
-func (l *life) troubled(s span) bool {
+// touched tells whether any outage of the life may overlap s.
+func (l *life) touched(s span) bool {
 	return slices.ContainsFunc(l.Outages, func(o outage) bool { return o.Maybe.overlaps(s) })
+}
+
+// troubled tells whether an outage that P8 does not cover may overlap s.
+func (l *life) troubled(s span) bool {
+	return slices.ContainsFunc(l.Outages, func(o outage) bool { return !o.tolerated() && o.Maybe.overlaps(s) })
+}
+
+// frozen returns how much of s the process may have been paused for.
+func (l *life) frozen(s span) (total time.Duration) {
+	for _, o := range l.Outages {
+		if o.Kind == paused {
+			total += max(0, min(o.Maybe.To, s.To)-max(o.Maybe.From, s.From))
+		}
+	}
+	return total
 }
 
 // silenced tells whether one pause or cut surely covers s.
 func (l *life) silenced(s span) bool {
-	return slices.ContainsFunc(l.Outages, func(o outage) bool { return o.Kind != slow && o.Kind != lossy && s.within(o.Surely) })
+	return slices.ContainsFunc(l.Outages, func(o outage) bool { return o.silences() && s.within(o.Surely) })
 }
 
 // answer is the body of any answer to a lookup or a range.
@@ -92,6 +130,7 @@ type answer struct {
 	Path     []id      `json:"path,omitempty"`
 	Gateways []pointer `json:"gateways,omitempty"`
 	Next     *id       `json:"next,omitempty"`
+	Conflict []pointer `json:"conflict,omitempty"`
 }
 
 const (
@@ -107,6 +146,7 @@ type request struct {
 	Origin     int // An index into record.Lives.
 	From, To   id
 	Limit      int
+	Timeout    time.Duration `json:",omitempty"` // 0 leaves it to the default.
 	During     span
 	Waited     time.Duration // As the kernel saw it, or 0 if unknown.
 	Code       int
@@ -117,11 +157,47 @@ type request struct {
 
 func (r *request) isLookup() bool { return r.Limit == 0 }
 
+func (r *request) asked() idRange { return idRange{r.From, r.To} }
+
+// vigil is a request that was repeated until it got a definite answer, or its time was up.
+type vigil struct {
+	request  // The last attempt, but During begins with the first.
+	Patience time.Duration
+}
+
+// idRange includes both ends.
+type idRange struct{ From, To id }
+
+func (r idRange) holds(i id) bool { return r.From <= i && i <= r.To }
+
+func feederOf(i id) idRange { return idRange{i &^ feederMask, i | feederMask} }
+
+// watch is one stream of events.
+type watch struct {
+	Ranges  []idRange
+	Open    span
+	Events  []event
+	Failure string // How it ended.
+}
+
+type event struct {
+	At      time.Duration
+	Kind    string `json:"event"`
+	Reason  string `json:"reason,omitempty"`
+	Gateway member `json:"gateway,omitzero"`
+}
+
+type member struct {
+	pointer
+	Boot uint64 `json:"boot"`
+}
+
 // phase is a stretch of faults, and the repair after it.
 type phase struct {
 	Name     string
 	Faults   span
 	Merges   bool          // The fleet is not one overlay, or holds garbage, until it is repaired.
+	Local    bool          // Its faults are those of single gateways, which P9 keeps from spreading.
 	Repaired time.Duration // The end of the first of two exact surveys in a row, or never.
 	Setbacks []setback
 }
@@ -147,10 +223,24 @@ type record struct {
 	Lives    []*life
 	Phases   []phase
 	Requests []request
+	Vigils   []vigil
+	Distant  map[id]time.Duration // The round trips of some gateways,
+	Far      span                 // and when they had them.
 	Faults   map[string]int
 	Stalls   []span
 	Missed   int         // Datagrams that the router failed to see.
 	Seen     []violation // Those found on the spot, in surveys, exit codes and the probes of the interfaces.
+}
+
+// stretch grows a bound in proportion to the longest round trip, over 1 s, of an origin and of those it asks about.
+func (r *record) stretch(bound time.Duration, origin id, asked idRange, s span) time.Duration {
+	longest := time.Second
+	for i, roundTrip := range r.Distant {
+		if (i == origin || asked.holds(i)) && r.Far.overlaps(s) {
+			longest = max(longest, roundTrip)
+		}
+	}
+	return time.Duration(float64(bound) * longest.Seconds())
 }
 
 func (r *record) save(path string) error {
@@ -159,4 +249,16 @@ func (r *record) save(path string) error {
 		return err
 	}
 	return os.WriteFile(path, text, 0o644)
+}
+
+func loadRecord(path string) (*record, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var r record
+	if err := json.Unmarshal(text, &r); err != nil {
+		return nil, fmt.Errorf("%s is no record: %w", path, err)
+	}
+	return &r, nil
 }

@@ -45,11 +45,32 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "absent", "feeder", "hot feeder", "page", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "absent", "feeder", "hot feeder", "page", "insistent", "total"} {
 		n := outcomes[tag]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}
 	_ = table.Flush() // Nobody is left to tell.
+}
+
+func printVigilsAndWatches(w io.Writer, c *court) {
+	var held, watches int
+	var longest time.Duration
+	for i := range c.Vigils {
+		if v := &c.Vigils[i]; c.quiet(v.During) || c.shielded(v) {
+			held, longest = held+1, max(longest, v.During.To-v.During.From)
+		}
+	}
+	fmt.Fprintf(w, "insistent requests: %d of %d had to be answered; the longest took %.1f s\n", held, len(c.Vigils), longest.Seconds())
+	events := map[string]int{}
+	for _, l := range c.Lives {
+		if l.Watch != nil {
+			watches++
+			for _, e := range l.Watch.Events {
+				events[e.Kind]++
+			}
+		}
+	}
+	fmt.Fprintf(w, "watches: %d, with %d up, %d suspect, %d down, %d stale and %d synced\n", watches, events[up], events[suspect], events[down], events[stale], events[synced])
 }
 
 // printCoverage shows how much the rules had to bite on, and how well the instruments worked.
@@ -70,6 +91,7 @@ func printCoverage(w io.Writer, rec *record) {
 		}
 	}
 	fmt.Fprintf(w, "\nlookups of live gateways: %d had to be found (at most %d hops), %d more could not be denied, %d were denied with an excuse\n", quiet, hops, owed, excused)
+	printVigilsAndWatches(w, c)
 	var total, mostDatagrams, mostBytes int
 	for _, l := range rec.Lives {
 		datagrams, bytes := busiest(l.Sent, time.Second)

@@ -23,8 +23,10 @@ const (
 	linkQueue    = 200 * time.Millisecond
 
 	// Poor links.
-	slowByteTime = 62500 * time.Nanosecond // 128 kbit/s
-	heavyLoss    = 0.1                     // More, in each direction.
+	slowByteTime    = 62500 * time.Nanosecond // 128 kbit/s
+	slowestByteTime = 2 * slowByteTime
+	heavyLoss       = 0.1  // More, in each direction.
+	heaviestLoss    = 0.29 // With the field's, 30%.
 
 	ipHeaderBytes  = 20
 	udpHeaderBytes = 8
@@ -35,7 +37,10 @@ func slotAddress(slot int) string { return fmt.Sprintf("10.0.%d.%d:7470", slot>>
 
 // radio is the link of one slot.
 type radio struct {
-	mute, deaf, slow, lossy, farSide atomic.Bool
+	mute, deaf, slow, slowest, lossy, lossiest, farSide atomic.Bool
+
+	delay  atomic.Int64 // More, one way.
+	barred sync.Map     // The radios that this one cannot send to.
 
 	mu               sync.Mutex
 	upFree, downFree time.Duration
@@ -53,11 +58,16 @@ func (r *radio) pass(free *time.Duration, at time.Duration, bytes int) (time.Dur
 	if r.slow.Load() {
 		byteTime = slowByteTime
 	}
+	if r.slowest.Load() {
+		byteTime = slowestByteTime
+	}
 	*free = max(*free, at) + time.Duration(bytes)*byteTime
 	return *free, true
 }
 
-func (r *radio) loses(random *rand.Rand) bool { return r.lossy.Load() && random.Float64() < heavyLoss }
+func (r *radio) loses(random *rand.Rand) bool {
+	return r.lossy.Load() && random.Float64() < heavyLoss || r.lossiest.Load() && random.Float64() < heaviestLoss
+}
 
 // router is the network between the agents: it notes, delays, loses and blocks their datagrams.
 type router struct {
@@ -102,7 +112,9 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	}
 	packet = slices.Clone(packet)
 	clear(packet[ipHeaderBytes+6:][:2]) // The sender left the checksum to the device. Zero means none.
-	arrives := left + linkDelay + time.Duration(random.Int64N(int64(linkJitter)))
+	// Two distant gateways pay only the longer delay, as their sum would pass what is promised.
+	distance := time.Duration(max(from.delay.Load(), to.delay.Load()))
+	arrives := left + distance + linkDelay + time.Duration(random.Int64N(int64(linkJitter)))
 	r.clock.at(arrives, func() {
 		if through, ok := to.pass(&to.downFree, arrives, len(packet)); ok {
 			r.clock.at(through, func() { r.deliver(from, to, packet, through) })
@@ -123,7 +135,8 @@ func (r *router) deliver(from, to *radio, packet []byte, due time.Duration) {
 }
 
 func (r *router) blocked(from, to *radio) bool {
-	return r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.farSide.Load() != to.farSide.Load()
+	_, barred := from.barred.Load(to)
+	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.farSide.Load() != to.farSide.Load()
 }
 
 // sentDuring returns, in order of time, what a slot sent.

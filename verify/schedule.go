@@ -106,6 +106,7 @@ func (s *schedule) restart(i id, seconds float64) {
 
 // cuts break single links, one way or both.
 func (s *schedule) cuts() {
+	s.lengthenLinks()
 	d := s.draft(s.random)
 	for n, i := range slices.Concat(d.district(4), d.scattered(s.percent(4))) {
 		length := time.Duration(1+s.random.IntN(12)) * time.Second
