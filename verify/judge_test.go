@@ -86,11 +86,13 @@ func tooManyHops(_ *record, r *request) { r.Answer.Hops = 7 }
 
 func unanswered(_ *record, r *request) { r.Failure, r.Answer = "reset", answer{} }
 
+type doctored struct {
+	name, broken string
+	doctors      []doctor
+}
+
 func TestDoctoredRecords(t *testing.T) {
-	for _, c := range []struct {
-		name, broken string
-		doctors      []doctor
-	}{
+	mustJudge(t, []doctored{
 		{"honest", "", nil},
 		{"another gateway", "P1", []doctor{func(_ *record, r *request) { r.Answer.Gateway = at(30) }}},
 		{"another address", "P1", []doctor{func(_ *record, r *request) { r.Answer.Gateway.Address = at(30).Address }}},
@@ -124,6 +126,11 @@ func TestDoctoredRecords(t *testing.T) {
 		{"denied just after its acknowledgement", "P8", []doctor{denied, lived(target, 49.99, 200)}},
 		{"denied while another was paused", "P8", []doctor{denied, suffers(bystander, paused, 40, 55)}},
 		{"denied while another had a lossy link", "P8", []doctor{denied, suffers(bystander, lossy, 40, 55)}},
+	})
+}
+
+func TestDoctoredTrouble(t *testing.T) {
+	mustJudge(t, []doctored{
 		{"denied in a fade", "P8", []doctor{denied, suffers(target, fade, 49, 50.4)}},
 		{"denied after a longer silence", "", []doctor{denied, suffers(target, fade, 47, 48.6)}},
 		{"denied behind a block", "P8", []doctor{denied, suffers(target, blocked, 40, 55)}},
@@ -145,6 +152,11 @@ func TestDoctoredRecords(t *testing.T) {
 		{"refused for 10 s in its own trouble", "", []doctor{local, insisted(40, 50.1), suffers(target, severed, 30, 45)}},
 		{"refused for 10 s in the origin's trouble", "", []doctor{local, insisted(40, 50.1), suffers(origin, severed, 30, 45)}},
 		{"feeder refused for 10 s in a member's trouble", "P9", []doctor{local, lists(10, 20, 30), insisted(40, 50.1), suffers(target, severed, 30, 45)}},
+	})
+}
+
+func TestDoctoredDenialsAndPages(t *testing.T) {
+	mustJudge(t, []doctored{
 		{"denied on its own slow link", "P8", []doctor{denied, suffers(target, slow, 40, 55)}},
 		{"denied by an origin that just woke", "P8", []doctor{denied, suffers(origin, paused, 20, 50)}},
 		{"denied just after its own pause", "", []doctor{denied, suffers(target, paused, 10, 21)}},
@@ -162,7 +174,11 @@ func TestDoctoredRecords(t *testing.T) {
 		{"page that goes nowhere", "API", []doctor{lists(), next(0)}},
 		{"unsorted range", "API", []doctor{lists(10, 30, 20)}},
 		{"retry without Retry-After", "API", []doctor{refused, func(_ *record, r *request) { r.RetryAfter = "" }}},
-	} {
+	})
+}
+
+func mustJudge(t *testing.T, cases []doctored) {
+	for _, c := range cases {
 		rec := honest()
 		for _, doctor := range c.doctors {
 			doctor(rec, &rec.Requests[0])
