@@ -140,6 +140,7 @@ func TestCSVHoldsNoFormulaAndReadsBack(t *testing.T) {
 	for cell, want := range map[string]string{
 		"=1+1": "'=1+1", "+1+1": "'+1+1", "-1+1": "'-1+1", "@SUM(A1)": "'@SUM(A1)", "a;=1+1": "a;'=1+1",
 		"0101000000000000": "'0101000000000000", "North-East": "North-East",
+		"-1e1": "'-1e1", "-1.5+A1": "'-1.5+A1", "-1;=A1": "'-1;'=A1", "--1": "'--1", "-": "'-",
 	} {
 		file := csvOf(t, "id,feeder,"+cell+"\n0x1234567890123450,"+cell+","+cell)
 		lines, err := csv.NewReader(strings.NewReader(file)).ReadAll()
