@@ -97,6 +97,7 @@ func TestP4AcknowledgedJoinsAreFound(t *testing.T) {
 		{"an absent id refused for 10 s", "P4", func(h *history) { h.lookup(sec, 0, 99, retry) }},
 		{"a feeder refused for 10 s", "P4", func(h *history) { h.feeder(sec, retry) }},
 		{"refused by an origin that asks too much", "", func(h *history) { h.flood(sec, 0); h.lookup(sec, 0, 5, retry) }},
+		{"refused just within the origin's budget", "P4", func(h *history) { h.lookup(sec, 0, 5, retry); h.burst(sec, 0, 1500) }},
 		{"refused while only the target asks too much", "P4", func(h *history) { h.flood(sec, 5); h.lookup(sec, 0, 5, retry) }},
 		{"refused by an origin that only sends much", "P4", func(h *history) { h.add(busy); h.lookup(sec, 0, 5, retry) }},
 		{"refused while only a bystander is busy", "P4", func(h *history) { h.add(busy); h.lookup(sec, 1, 5, retry) }},

@@ -271,8 +271,10 @@ func (h *history) slow(gateway int, delay time.Duration) {
 }
 
 // flood has an origin ask more than its budget carries.
-func (h *history) flood(at time.Duration, origin int) {
-	for range 1000 {
+func (h *history) flood(at time.Duration, origin int) { h.burst(at, origin, 1700) }
+
+func (h *history) burst(at time.Duration, origin, lookups int) {
+	for range lookups {
 		h.lookup(at, origin, 20, h.found(20, 2))
 	}
 }

@@ -104,12 +104,12 @@ func (d demand) peak(origin int32, during span) float64 {
 	return float64(slices.Max(d[origin][from:min(to+1, len(d[origin]))])) / demandPeriod.Seconds()
 }
 
-// capacity is the lookups a second that a gateway's budget and link carry, with half of each kept for repair.
+// capacity is the lookups a second that a gateway's budget and link carry.
 func (c *checker) capacity(gateway int32) float64 {
 	budget := c.budgets[gateway]
 	rate := float64(budget.Datagrams) / budget.Round.Seconds()
 	if kbit := c.links.PathAt(int(gateway), 0).Own.KbitPerSecond; kbit > 0 {
 		rate = min(rate, kbit*1000/8/lookupBytes)
 	}
-	return rate / 2
+	return rate
 }
