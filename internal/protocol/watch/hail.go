@@ -81,7 +81,7 @@ func (w *Watcher) try(m *member) {
 		if m.run != 0 {
 			slowdown -= briefTries - 1
 		}
-		gap = w.Self.Jitter(min(gap<<min(slowdown, 8), slowestTry))
+		gap = w.Self.Jitter(min(min(gap, slowestTry)<<min(slowdown, 8), slowestTry)) // a junk gap would overflow
 	}
 	m.hailAt = now + gap + spreadFor(m.watchers)
 }
