@@ -56,6 +56,7 @@ func (s *schedule) trouble() {
 		v := d.scattered(8)
 		troubled = append(troubled, v...)
 		s.crashLoop(v[0])
+		s.expectWarning(v[0], "a crash loop", "crash_loop")
 		s.repeat(v[1], severed, 4*time.Second, 3*time.Second)
 		s.expectWarning(v[1], "a flapping link", "link_outage", "isolated")
 		s.repeat(v[2], fade, longestFade-100*time.Millisecond, 4*time.Second)
@@ -89,21 +90,23 @@ func (s *schedule) crash(seconds float64, victims []id) {
 	}
 }
 
-// crashLoop lets a gateway run for up to 4 s at a time. Every other restart follows its crash at once.
+// crashLoop lets a gateway run for up to 4 s at a time. Every third restart follows its crash at once.
 func (s *schedule) crashLoop(i id) {
-	var turns []time.Duration
-	for left := troubleTime; left > 5*time.Second; left -= turns[len(turns)-1] + 750*time.Millisecond {
-		turns = append(turns, time.Duration(200+s.random.IntN(3800))*time.Millisecond)
+	type turn struct{ off, runs time.Duration }
+	var turns []turn
+	for left := troubleTime; left > 8*time.Second; {
+		t := turn{time.Duration(len(turns)%3) * 1650 * time.Millisecond, time.Duration(200+s.random.IntN(3800)) * time.Millisecond}
+		turns, left = append(turns, t), left-t.off-t.runs
 	}
 	slot, seed := s.agent(i).slot, s.seedSlot()
 	s.later(1, func() {
-		for n, runs := range turns {
+		for _, t := range turns {
 			a := s.agent(i)
 			s.locked(func() { a.Looping = true })
 			s.takeDown(i, syscall.SIGKILL)
-			time.Sleep(time.Duration(n%2) * 1500 * time.Millisecond)
+			time.Sleep(t.off)
 			s.bringBack(i, slot, keptDisk, seed)
-			time.Sleep(runs)
+			time.Sleep(t.runs)
 		}
 	})
 }
@@ -152,8 +155,10 @@ func (s *schedule) expectWarning(i id, cause string, codes ...string) {
 		var got status
 		warned := false
 		for end := s.now() + troubleTime - time.Second; s.now() < end; time.Sleep(time.Second) {
-			got = status{}
-			_, _ = call(http.MethodGet, s.agent(i).api, "/v1/status", nil, &got) // No answer is no warning.
+			if a := s.agent(i); a != nil {
+				got = status{}
+				_, _ = call(http.MethodGet, a.api, "/v1/status", nil, &got) // No answer is no warning.
+			}
 			warned = warned || slices.ContainsFunc(got.Warnings, func(w warning) bool { return slices.Contains(codes, w.Code) })
 			s.locked(func() { s.touched = append(s.touched, i) })
 		}
