@@ -16,7 +16,7 @@ func at(i id) pointer { return pointer{i, slotAddress(int(i))} }
 
 // honest is a clean record: gateways 10, 20 and 30, faults until 60 s, and one lookup of 20 from 10 at 50 s.
 func honest() *record {
-	rec := &record{Gateways: 4, Phases: []phase{{Name: "churn", Faults: seconds(0, 60), Repaired: 65 * time.Second}}}
+	rec := &record{Gateways: 4, End: 200 * time.Second, Phases: []phase{{Name: "churn", Faults: seconds(0, 60), Repaired: 65 * time.Second}}}
 	for _, i := range []id{10, 20, 30} {
 		rec.Lives = append(rec.Lives, &life{pointer: at(i), Exists: seconds(0, 200), Serves: seconds(5, 200)})
 	}

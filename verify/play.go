@@ -60,6 +60,7 @@ func (f *fleet) play(ctx context.Context) {
 	endWatch()
 	watch.Wait()
 
+	f.rec.End = f.now()
 	each(f.live(), func(_ int, a *agent) { f.stop(a.ID, syscall.SIGKILL) })
 	f.watches.Wait()
 	for _, a := range f.agents {

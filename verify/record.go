@@ -217,7 +217,8 @@ type violation struct {
 
 // record is all that the check did and saw.
 type record struct {
-	Zero     time.Time // All other times count from here.
+	Zero     time.Time     // All other times count from here.
+	End      time.Duration // From here on the check kills all agents.
 	Gateways int
 	Seed     uint64
 	Lives    []*life

@@ -41,17 +41,17 @@ func (c *court) judgeWatch(watcher *life) {
 	}
 	r := &roster{court: c, watcher: watcher, listed: map[id]event{}, blamed: map[string]bool{}}
 	r.members = slices.DeleteFunc(slices.Clone(c.line), func(i id) bool { return !w.covers(i) })
-	last := w.Open.From
+	last, end := w.Open.From, min(watcher.Serves.To, c.End)
 	for _, e := range w.Events {
-		if e.At >= watcher.Serves.To {
+		if e.At >= end {
 			break
 		}
 		r.judgeHush(span{last, e.At})
 		r.take(e)
 		last = e.At
 	}
-	r.judgeHush(span{last, min(w.Open.To, watcher.Serves.To)})
-	if w.Open.To < watcher.Serves.To {
+	r.judgeHush(span{last, min(w.Open.To, end)})
+	if w.Open.To < end {
 		r.blame(w.Open.To, "", "ended while its agent ran: "+w.Failure)
 	}
 }
