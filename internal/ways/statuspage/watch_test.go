@@ -6,6 +6,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
@@ -69,4 +70,20 @@ func TestAWideRangeShowsAnOutagePicture(t *testing.T) {
 
 	p.await(`location.hash = "", true`)
 	p.sees("offer", "watched", "Outage picture of 0000000000000000")
+}
+
+func TestThePictureFollowsRealGateways(t *testing.T) {
+	p, a := openPage(t)
+	fleet, err := directorytest.StartFleet(2, 3, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer fleet.Close()
+	a.handler.Store(new(api.Handler(api.Config{Directory: fleet[0]})))
+	p.enter("#query", "watch 0/0")
+	p.await(green)
+	_ = fleet[4].Close()
+	for _, want := range []string{"5 gateways reachable from here, 1 dark", "0102000000000002", "stopped since"} {
+		p.sees("real", "result", want)
+	}
 }
