@@ -1,0 +1,43 @@
+# Watches
+
+Polling a feeder cost 59 times the idle traffic, and still missed a 3 s reboot. A watch may cost about 100 bytes/s a gateway, which is one small
+datagram a second. It must show a crash in 5 s, though a neighbor takes up to 4.2 s to reach its verdict, and a return in 1 s.
+
+## Who tells the watcher
+
+Only the last was built. The others fell to arithmetic, for a feeder of 32 and datagrams of about 95 bytes.
+
+| Design | Why not, or why |
+|---|---|
+| Poll a digest of the range | A return in 1 s needs a poll a second: 190 bytes/s before anybody has worked the digest out |
+| The watcher probes every member | 32 probes and replies in 2 s: 3,000 bytes/s |
+| A home for each range, with a tree of followers | One lease a watcher, and the best for crowds. But the home is a second detector, and needs an election, a handover and a merge after a heal. Ranges are arbitrary, so homes overlap. Its word is hearsay, so P1 and P8 would need new proofs |
+| Leases at a few members, whose neighbors cover the rest | Saves renewals, but a restart is proved only by the member, so each must be asked anyway |
+| A lease at every member and flank | Adjacent gateways probe each other every 2 s already, so two of them know of each change first. Renewing in turn, one hail in 4 s, is about 55 bytes/s. No gateway serves more than itself, so none needs replacing |
+
+## News is a hint
+
+Trusting a neighbor's "it is dead" would save a lookup, about 0.2 s. It would also need sequence numbers against replay, and its own rules for a move, a return and
+an unproved link, all of which searches have. So the watcher keeps nothing of the news, and only hails or searches where that and its roster disagree.
+News then needs no acknowledgement, and anybody may pass it on.
+
+A member that a search leaves out stays up while it answers hails. Otherwise a joiner would flap, since it answers a second before it is acknowledged.
+
+A watcher on the small side of a partition reports the others as down, marked `partitioned`. Staying stale instead would blind an islanded feeder
+for a day, and any small fleet that loses half its gateways.
+
+## What went wrong on the way
+
+- **Dropping hails when the queue was full.** Silence set off retries, relays and lookups, which kept the queue full: 336 watchers of one feeder
+  had not all synced after 30 s. A lease now holds its hail until its turn.
+- **One word for each hail.** At 160 a second, 2,000 watchers should have taken 13 s. They took 46 s, and the feeder's ranges were refused meanwhile.
+  With words passed on in groups of 16, each under its own nonce, it is 4 s.
+- **A search's `crowded` flag as the sign of a popular range.** One wide range alone set it, and 336 askers did not. A word now says how many watch.
+- **Retrying a failed search every second.** With gateways on 8 datagrams a second, 12 of the 13 breakages in 2,000 chaos runs had watchers, which kept
+  those from ever catching up. The rest now doubles to 128 s, for the failed span alone.
+- **Taking a member's address from its datagram.** A scrambled gateway stated a wrong one, and the chaos search found it in 400 runs. A word repeats where its hail arrived.
+
+## Left undone
+
+A wide watch fills at the pace of its own hails, about 130 gateways a second. Members could pass hails on as they do words, for about three times that before the watcher's
+link is full. With 2,000 watchers a return takes 3 s, as they spread their hails; putting the run into lookups would let deputies answer, at 14 bytes on every found.
