@@ -40,7 +40,7 @@ All figures are simulated, with the heuristic and then without it. Unless marked
 |---|---|---|---|---|
 | The next five, and knocking early on a gap that is asked about | `rejoin-at-once`, 60,000 | 13.7; join p99 11.8 | 12.2; 10.4 | |
 | | `storm`, 60,000 | 6.1 | 7.3 | Look at each |
-| Easing all knocks on a hub's word | `start-in-star`, 8,000 | 13.7 | 13.7 | **Deleted.** The slower pace for a gateway that is inside does its job |
+| Easing all knocks on a hub's word | `rejoin-at-once`, 60,000, with the new lookups | 15.4; join p99 13.9 | 18.1; 16.0 | Kept. We first deleted it: it showed nothing in the first row, nor alone at 8,000 and 16,000 |
 | Sparing the hub | `start-in-star`, 8,000 | 13.7 | 24.4 | Kept |
 | Holding news back under a crowd | `storm`, 8,000, two seeds | 5.3, 4.8 | 5.7, 5.7 | Kept |
 | Trying an outage's candidates last | `slow-radio`, 8,000, four seeds | 22.6, 23.3, 18.6, 17.3 | 23.2, 22.7, 21.5, 21.8 | Kept, on weak evidence |

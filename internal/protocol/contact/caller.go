@@ -54,6 +54,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 // SpareHub stops trying an address that is known to have heard this gateway and passed it on.
 // Thousands may hold it as their only pointer, and all their tries would fill its link for ever.
 func (c *Contacts) SpareHub(address netip.AddrPort) {
+	c.Knocks.ease()
 	if i := slices.IndexFunc(c.candidates.active, func(k *candidate) bool { return k.Address == address && k.duty == held && k.overdue() }); i >= 0 {
 		c.candidates.giveUp(c.candidates.active[i])
 	}

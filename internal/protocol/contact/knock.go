@@ -148,3 +148,13 @@ func (ks *Knocks) hurry(k *candidate, gap base.Time) {
 		ks.self.RepairSoon()
 	}
 }
+
+// ease makes room at a hub for those still outside, once a knock is known to have got through.
+// An isolated gateway's own cap on the wait overrides it, should the caller come to nothing.
+func (ks *Knocks) ease() {
+	for _, k := range slices.Concat(ks.candidates.seeds, ks.candidates.lost) {
+		if k.challenge.Open() && ks.self.Now-k.sentAt < isolatedKnock {
+			k.wait = base.Never
+		}
+	}
+}
