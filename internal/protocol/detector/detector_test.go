@@ -194,7 +194,7 @@ func TestAStallWithdrawsEverySuspicion(t *testing.T) {
 	}
 }
 
-func TestAFirewallIsNamedOnlyIfNoStrangerGetsThrough(t *testing.T) {
+func TestAFirewallIsNamedOnlyIfStrangersDoNotGetThrough(t *testing.T) {
 	for _, open := range []bool{false, true} {
 		o := newObserver(t)
 		o.Self.Counters.Retry++
@@ -204,7 +204,7 @@ func TestAFirewallIsNamedOnlyIfNoStrangerGetsThrough(t *testing.T) {
 		}
 		relayed := o.sender(coretest.Peer(999))
 		relayed.Via = o.Table.Neighbors[0].Address
-		for range 3 {
+		for range 4 {
 			o.Detector.Firewall.OnDial(relayed, &wire.Dial{Back: true})
 		}
 		if open {

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// So many strangers are asked to dial back, and so many must answer by relay alone.
-	dialed, fewestDialedBack = 5, 3
+	// So many strangers are asked to dial back, and so many more must answer by relay than directly. It may have written to some of late.
+	dialed, fewestDialedBack = 8, 4
 	// checkEvery is the least time between checks, unless the last found a firewall.
 	checkEvery = 2 * time.Minute
 )
@@ -32,7 +32,7 @@ type Firewall struct {
 
 // audit judges the last check, and starts another if there is cause.
 func (f *Firewall) audit(helpers *Helpers, calm bool) {
-	closed := f.direct == 0 && f.relayed >= fewestDialedBack
+	closed := int(f.relayed)-int(f.direct) >= fewestDialedBack && !f.pacer.Lossy()
 	if closed {
 		f.self.Warn(base.WarnRepliesOnly, netip.AddrPort{})
 	}

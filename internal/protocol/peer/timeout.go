@@ -103,8 +103,11 @@ func (w *Watch) CallableAt(c *Conditions) base.Time {
 	return base.LongAgo
 }
 
-// ClosesAt is the earliest time for the closing tries.
-func (w *Watch) ClosesAt() base.Time { return w.silentSince() + fade }
+// ClosesAt is the earliest time for the closing tries. On a slow path the first tries lie far apart, and
+// may have been lost by chance before a fade began.
+func (w *Watch) ClosesAt() base.Time {
+	return w.silentSince() + fade + min(2*max(w.EchoTakes()-closingGap, 0), fade)
+}
 
 // Tried notes the try that has just been sent, and returns how long to wait before the next.
 func (w *Watch) Tried(c *Conditions) base.Time {
