@@ -57,6 +57,21 @@ func TestAStormSpreadsTheAlarmAndDelaysNoVerdict(t *testing.T) {
 	}
 }
 
+func TestAnothersVerdictEndsTheWaitOnlyForThatRunOfASilentNeighbor(t *testing.T) {
+	o := newObserver(t)
+	dead, restarted, living := o.Table.Neighbors[0], o.Table.Neighbors[1], o.Table.Neighbors[2]
+	o.silence(dead, restarted)
+	for n, boot := range map[*overlay.Neighbor]uint64{dead: dead.Boot, restarted: restarted.Boot + 1, living: living.Boot} {
+		o.Detector.OnVerdict(&wire.Verdict{ID: n.ID, Boot: boot})
+	}
+	if o.run(600 * ms); dead.State != peer.Dead || restarted.State >= peer.Dead || living.Doubted() {
+		t.Errorf("states %d, %d and %d", dead.State, restarted.State, living.State)
+	}
+	if told := o.receivers(with("Verdict")); len(told) != peer.FewWitnesses {
+		t.Errorf("it passed the verdict on to %v", told)
+	}
+}
+
 func TestAnObserverThatNobodyAnswersGivesNoVerdictAndNamesItsOutage(t *testing.T) {
 	o := newObserver(t)
 	o.Self.Joined = true

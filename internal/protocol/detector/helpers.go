@@ -51,6 +51,8 @@ func (h *Helpers) callAt(n *overlay.Neighbor, c *peer.Conditions) base.Time {
 		return n.ClosesAt() - base.MinSilence // it has said that its link is full
 	case calls >= wanted:
 		return max(at, lastAt+base.MinSilence+n.EchoTakes())
+	case calls == wanted-1 && calls > 0 && c.Suspects < stormSuspects:
+		return max(at, n.ClosesAt()) // the others may have met a fade
 	case calls > 0:
 		return max(at, lastAt+n.EchoTakes())
 	}
@@ -104,16 +106,24 @@ func (h *Helpers) outermost(n *overlay.Neighbor) bool {
 	return min(i, len(h.table.Neighbors)-1-i) < outerNeighbors
 }
 
-// tellWitnesses names a suspect to its other neighbors, so that all their clocks start together.
-// The first to notice a lone failure tells them all. Anyone else tells a few that its Syncs do not reach.
+// tellWitnesses names a suspect to its other neighbors, so that all their clocks start together. The first to notice
+// a lone failure tells them all. Anyone else tells a few, and keeps those for the verdict.
 func (h *Helpers) tellWitnesses(n *overlay.Neighbor, c *peer.Conditions) {
-	all := !n.Reported && c.Suspects == 1 && !c.Storm && !c.Flooded && !h.pacer.Lossy()
-	witnesses := slices.DeleteFunc(h.table.ViewOf(n), func(p wire.Pointer) bool {
-		return p.ID == h.self.ID || !all && (h.table.Neighbors.Find(p.ID) != nil || h.table.IsShunned(p))
-	})
-	h.self.Random.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	if !all {
-		witnesses = witnesses[:min(len(witnesses), fewWitnesses)]
+	witnesses := slices.DeleteFunc(h.table.ViewOf(n), func(p wire.Pointer) bool { return p.ID == h.self.ID })
+	// The farthest outlive the suspect's district, and no alarm reaches them.
+	few := slices.DeleteFunc(slices.Clone(witnesses), h.table.IsShunned)
+	if len(few) > 2*outerWitnesses {
+		few = slices.Delete(few, outerWitnesses, len(few)-outerWitnesses)
+	}
+	h.self.Random.Shuffle(len(few), func(i, j int) { few[i], few[j] = few[j], few[i] })
+	few = few[:min(len(few), peer.FewWitnesses)]
+	for i, witness := range few {
+		n.Witnesses()[i] = witness.Address
+	}
+	if n.Reported || c.Suspects > 1 || c.Storm || c.Flooded || h.pacer.Lossy() {
+		if witnesses = few; h.pacer.Slowed() {
+			witnesses = few[:len(few)/2]
+		}
 	}
 	for _, witness := range witnesses {
 		h.pacer.Post(pacer.Chores, witness.Address, &wire.Suspect{IDs: []skipplus.ID{n.ID}})

@@ -90,15 +90,21 @@ func (d *Detector) statedDelay() base.Time {
 	return 0
 }
 
-// Slack is how long this gateway tells its peers that an echo may take: the delay of its link, and how much longer
-// than usual its budget or its link's rate makes it take to answer all neighbors once.
-func (d *Detector) Slack() uint8 {
+// backlog is how much longer than usual this gateway's budget or its link's rate makes it take to answer all neighbors once.
+func (p parts) backlog() base.Time {
 	takes := func(round base.Time, budget int) base.Time {
-		return round + round*base.Time(2*(len(d.table.Neighbors)+base.MinBudget))/base.Time(budget)
+		return round + round*base.Time(2*(len(p.table.Neighbors)+base.MinBudget))/base.Time(budget)
 	}
-	longer := max(takes(d.self.Round, d.self.Budget)-takes(base.DefaultRound, base.DefaultBudget), 0)
-	longer = max(longer, d.pacer.AirTime(len(d.table.Neighbors)*pacer.SmallPacket)-slowLink)
-	return uint8(min((longer+d.statedDelay())/wire.SlackUnit, math.MaxUint8))
+	byBudget := takes(p.self.Round, p.self.Budget) - takes(base.DefaultRound, base.DefaultBudget)
+	return max(byBudget, p.pacer.AirTime(len(p.table.Neighbors)*pacer.SmallPacket)-slowLink, 0)
+}
+
+// Strained reports whether answering the neighbors takes this gateway seconds.
+func (d *Detector) Strained() bool { return d.backlog() >= slowLink }
+
+// Slack is how long this gateway tells its peers that an echo may take.
+func (d *Detector) Slack() uint8 {
+	return uint8(min((d.backlog()+d.statedDelay())/wire.SlackUnit, math.MaxUint8))
 }
 
 // NoteFlood notes that the link is full, in either direction, and has the neighbors told if that lasts.

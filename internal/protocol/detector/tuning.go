@@ -23,8 +23,8 @@ const (
 	loneCalls, stormCalls = 4, 2
 	// outerNeighbors on each side count as far off.
 	outerNeighbors = 4
-	// fewWitnesses are told of a suspect that others tell of too.
-	fewWitnesses = 2
+	// outerWitnesses on each side of a suspect do.
+	outerWitnesses = 6
 
 	// A link's own round trip is stated to peers from notableDelay, and warned of from slowLink.
 	notableDelay, slowLink = 400 * time.Millisecond, time.Second

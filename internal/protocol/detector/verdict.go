@@ -3,6 +3,7 @@ package detector
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -80,6 +81,9 @@ func (d *Detector) remove(n *overlay.Neighbor) {
 	why := overlay.Silent
 	switch n.State {
 	case peer.Dead:
+		for _, witness := range n.Witnesses() {
+			d.pacer.Post(pacer.Chores, witness, &wire.Verdict{ID: n.ID, Boot: n.Boot})
+		}
 	case peer.Abandoned:
 		why = overlay.Abandoned
 	default:
@@ -147,6 +151,14 @@ func (d *Detector) gatherEvidence(c *peer.Conditions) {
 	}
 	if len(uncalled) > 0 {
 		d.Helpers.call(uncalled, c)
+	}
+}
+
+// OnVerdict lets another witness's verdict end the wait here too, once the neighbor has missed a few tries.
+func (d *Detector) OnVerdict(m *wire.Verdict) {
+	if n := d.table.Neighbors.Find(m.ID); n != nil && n.Boot == m.Boot {
+		n.Seconded(d.self.Now)
+		d.Shun(n)
 	}
 }
 

@@ -119,6 +119,8 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 		g.detector.Helpers.OnSeek(from, m)
 	case *wire.Dial:
 		g.detector.Firewall.OnDial(from, m)
+	case *wire.Verdict:
+		g.detector.OnVerdict(m)
 	case *wire.Sought:
 		g.detector.Helpers.OnSought(from, m)
 	case *wire.Relay:

@@ -96,17 +96,19 @@ func TestHowAChallengeEnds(t *testing.T) {
 		want     State
 		from, to base.Time
 	}{
-		"a crash":                   {func(*trial) {}, Dead, 1950 * ms, 2050 * ms},
-		"a crash that others saw":   {func(t *trial) { t.watch.Reported = true }, Dead, 1950 * ms, 2050 * ms},
-		"a crash among 30":          {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 1950 * ms, 2050 * ms},
-		"a crash under heavy loss":  {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
-		"an unmeasured peer":        {func(t *trial) { t.watch.RoundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
-		"a peer on a small budget":  {func(t *trial) { t.watch.Slack = 4 * time.Second }, Dead, 10 * time.Second, 20 * time.Second},
-		"a peer heard for a while":  {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
-		"a peer that only sends":    {func(t *trial) { t.each = heardUntil(base.Never) }, Dead, base.MaxPatience, 18 * time.Second},
-		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
-		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
-		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
+		"a crash":                     {func(*trial) {}, Dead, 1950 * ms, 2050 * ms},
+		"a crash that others saw":     {func(t *trial) { t.watch.Reported = true }, Dead, 1950 * ms, 2050 * ms},
+		"a crash among 30":            {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 1950 * ms, 2050 * ms},
+		"a crash that another judged": {func(t *trial) { t.watch.Seconded(began) }, Dead, 300 * ms, 500 * ms},
+		"a verdict on one just heard": {func(t *trial) { t.watch.HeardAt = began - time.Second; t.watch.Seconded(began) }, Dead, 1950 * ms, 2050 * ms},
+		"a crash under heavy loss":    {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
+		"an unmeasured peer":          {func(t *trial) { t.watch.RoundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
+		"a peer on a small budget":    {func(t *trial) { t.watch.Slack = 4 * time.Second }, Dead, 10 * time.Second, 20 * time.Second},
+		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
+		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Dead, base.MaxPatience, 18 * time.Second},
+		"an observer cut off":         {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
+		"an observer cut off later":   {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
+		"an observer's own fade":      {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, base.MaxPatience, 16 * time.Second},

@@ -21,6 +21,10 @@ const (
 	floodedGap = time.Second
 	// callTakes is how long other gateways get to try a suspect, or else the round trips to them and on from there.
 	callTakes = 950 * time.Millisecond
+	// secondedFor is how long another witness's verdict is taken over, by one that has become suspicious itself.
+	secondedFor = 600 * time.Millisecond
+	// fieldTakes is the longest round trip at which the closing tries outlast a fade that began with the third try.
+	fieldTakes = 220 * time.Millisecond
 	// fewestTries are needed for a verdict on a link with little loss.
 	fewestTries = 9
 	// heardTries more are needed after a suspect was heard, since its link must be losing many.
@@ -106,7 +110,7 @@ func (w *Watch) CallableAt(c *Conditions) base.Time {
 // ClosesAt is the earliest time for the closing tries. On a slow path the first tries lie far apart, and
 // may have been lost by chance before a fade began.
 func (w *Watch) ClosesAt() base.Time {
-	return w.silentSince() + fade + min(2*max(w.EchoTakes()-closingGap, 0), fade)
+	return w.silentSince() + fade + min(2*max(w.EchoTakes()-fieldTakes, 0), fade)
 }
 
 // Tried notes the try that has just been sent, and returns how long to wait before the next.
@@ -172,6 +176,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
 func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
+	w.linked = w.linked || c.Link.since <= w.Challenge.FirstAt+2*closingGap && c.Link.until >= w.Challenge.FirstAt
 	if !w.Doubted() {
 		if w.Challenge.Tries >= c.DoubtTries() && w.ProbeAt <= c.Now {
 			return Missed, c.Now
@@ -193,6 +198,10 @@ func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
 // condemnAt is never, until all the evidence but the last wait is in.
 func (w *Watch) condemnAt(c *Conditions) base.Time {
 	q := w.gathered()
+	// Another's verdict has outlasted a fade and called the helpers. It is enough, unless something here speaks against it.
+	if q.calls > 0 && (c.Now-w.secondedAt).Abs() < secondedFor+w.wait(c) && w.HeardAt < w.secondedAt-fade && q.owed == 0 && w.excusedUntil < c.Now {
+		return c.Now
+	}
 	if q.closed == 0 {
 		return base.Never
 	}

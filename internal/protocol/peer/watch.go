@@ -3,6 +3,7 @@ package peer
 import (
 	"math"
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -15,6 +16,8 @@ type Watch struct {
 	Confirmed bool
 	// Reported: another gateway suspects it, and it has not echoed since.
 	Reported bool
+	// linked: this gateway's own link was seen to work when the challenge began.
+	linked bool
 	// Unrest counts the probes since the edge was last in order, for backoff.
 	Unrest uint8
 	// HeardCounter is that of its newest datagram of any kind, while it is doubted.
@@ -28,11 +31,16 @@ type Watch struct {
 	// RoundTrip is zero until it has been measured. Slack is how long it says that its echoes may take.
 	RoundTrip, Slack base.Time
 
+	// secondedAt is when another witness told of its verdict, since the last echo.
+	secondedAt base.Time
 	// excusedUntil is when its silence begins to count, if that is after the first try.
 	excusedUntil base.Time
 	// evidence is nil while it is Alive, which saves each gateway some kilobytes.
 	evidence *evidence
 }
+
+// FewWitnesses are told of a suspect that others tell of too, and of its verdict.
+const FewWitnesses = 4
 
 // evidence is what has been gathered against a suspect.
 type evidence struct {
@@ -48,12 +56,15 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
+	witnesses   [FewWitnesses]netip.AddrPort
 	// helper is a gateway that has lately heard it, if there is one.
 	helper netip.AddrPort
 }
 
 // NewWatch returns the watch on a new neighbor, whose first probe is due.
-func NewWatch(now base.Time) Watch { return Watch{ProbeAt: now, excusedUntil: now} }
+func NewWatch(now base.Time) Watch {
+	return Watch{ProbeAt: now, secondedAt: base.LongAgo, excusedUntil: now}
+}
 
 // Doubted reports whether it is a suspect, or worse.
 func (w *Watch) Doubted() bool { return w.State != Alive }
@@ -66,7 +77,7 @@ func (w *Watch) EchoTakes() base.Time { return max(w.RoundTrip, w.Slack) }
 
 // Measured takes in a round trip. A short one counts at once, and one that a passing queue may explain, by degrees.
 func (w *Watch) Measured(roundTrip base.Time) {
-	if w.RoundTrip > 0 && roundTrip > w.RoundTrip && roundTrip < longestGap {
+	if w.RoundTrip > 0 && roundTrip > w.RoundTrip && roundTrip < time.Second {
 		roundTrip = w.RoundTrip + (roundTrip-w.RoundTrip)/4
 	}
 	w.RoundTrip = roundTrip
@@ -78,7 +89,7 @@ func (w *Watch) Apply(event Event) {
 		w.evidence = nil
 	}
 	if event == Answered {
-		w.Challenge, w.Reported = base.Challenge{}, false
+		w.Challenge, w.Reported, w.linked, w.secondedAt = base.Challenge{}, false, false, base.LongAgo
 	}
 }
 
@@ -123,15 +134,23 @@ func (w *Watch) Calls() (count uint8, lastAt base.Time) {
 	return w.gathered().calls, w.gathered().calledAt
 }
 
+// Seconded notes that another witness has just found it dead.
+func (w *Watch) Seconded(now base.Time) { w.Reported, w.secondedAt = true, now }
+
+// Witnesses returns some of this suspect's other neighbors, for the detector to fill in and tell.
+func (w *Watch) Witnesses() *[FewWitnesses]netip.AddrPort { return &w.gathered().witnesses }
+
 // Accused reports whether others have been asked to try it.
 func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 0 }
 
 // Called notes that other gateways have been asked to try this suspect, some of them with this round trip.
 func (w *Watch) Called(c *Conditions, helperTakes base.Time) {
 	q := w.gathered()
-	if q.calls == 0 {
+	if q.calls == 0 && !w.linked {
 		// Tries that were sent before this link was seen to work may have met its own fade.
 		w.excusedUntil = max(w.excusedUntil, min(c.Link.since, c.Now)-2*closingGap)
+	}
+	if q.calls == 0 {
 		q.firstCallAt, q.helperTakes, q.closed, q.covered = c.Now, helperTakes, 0, false
 	}
 	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, c.Now
@@ -163,10 +182,10 @@ func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
 		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Unrest: uint8(s.Uint32()), HeardCounter: s.Uint32(),
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
-		excusedUntil: s.Time(),
+		linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
-			calls: uint8(s.Either(0)), helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
+			calls: uint8(s.Either(0)), witnesses: [FewWitnesses]netip.AddrPort{s.Pointer().Address}, helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},
 	}
 }

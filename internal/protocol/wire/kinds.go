@@ -60,6 +60,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(18))
 	case *Dial:
 		m.fields(c.begin(20))
+	case *Verdict:
+		m.fields(c.begin(21))
 	case *Sought:
 		m.fields(c.begin(19))
 	case *Grant:
@@ -93,6 +95,7 @@ var blanks = byKind(
 	blank[Direct],
 	blank[Seek],
 	blank[Sought],
+	blank[Verdict],
 	blank[Dial],
 	blank[Query],
 	blank[Report],

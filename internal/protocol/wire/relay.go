@@ -3,6 +3,8 @@ package wire
 import (
 	"encoding/binary"
 	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const relayKind = 16
@@ -79,3 +81,14 @@ func (m *Sought) fields(c *codec) {
 type Dial struct{ Back bool }
 
 func (m *Dial) fields(c *codec) { c.flags(&m.Back) }
+
+// Verdict tells a witness that the sender has just found one run of a gateway dead.
+type Verdict struct {
+	ID   skipplus.ID
+	Boot uint64
+}
+
+func (m *Verdict) fields(c *codec) {
+	c.id(&m.ID)
+	integer(c, &m.Boot, BootBytes)
+}

@@ -43,6 +43,7 @@ func samples() []Message {
 		&Relay{To: six.Address, Repair: true, Messages: []byte{9, 0}},
 		&Relay{From: six, Boot: 1, Counter: 2, Messages: []byte{6, 1, 1}},
 		&Direct{Step: 2},
+		&Verdict{ID: 1, Boot: 2},
 		&Dial{Back: true},
 		&Seek{Answering: true, Pointers: []Pointer{four, six}},
 		&Sought{By: four, Answering: true},
