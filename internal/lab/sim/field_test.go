@@ -326,6 +326,10 @@ func TestFieldPowerFailsWhilePeersAreSaved(t *testing.T) {
 func TestFieldAKeyIsRotatedWhileSomeGatewaysAreOff(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	early, late, newKey := nodes[7], nodes[15], wire.Key{2}
+	// One that is off may be evicted, if its goodbye is lost.
+	f.forbid("the rotation caused an eviction", func(_ *Node, e gateway.Event) bool {
+		return e.Kind == gateway.EventPeerLost && f.At(e.Peer.Address) != nil
+	})
 	early.Stop()
 	late.Stop()
 	f.mustSettle(f.Up())
@@ -340,9 +344,7 @@ func TestFieldAKeyIsRotatedWhileSomeGatewaysAreOff(t *testing.T) {
 	f.mustSettle(f.Up())
 	rotate(newKey, FleetKey)
 	rotate(newKey)
-	if evictions := f.Counters().Evictions; evictions > 0 {
-		t.Errorf("the rotation caused %d evictions", evictions)
-	}
+	f.OnEvent = nil
 
 	late.Start(nodes[0].Address())
 	f.mustWarn(nodes[0], gateway.WarnRetiredKey)

@@ -104,12 +104,12 @@ func (o *observer) step() {
 		}
 	}
 	o.Detector.Judge()
+	o.Detector.Helpers.Refute(pacer.SpareRepair)
 	o.Exchange.SendEchoes(pacer.SpareRepair)
 	o.Pacer.Drain(pacer.Chores, pacer.SpareRepair)
 	o.Exchange.SendProbes(pacer.SpareRepair)
 	o.Exchange.SendNews(pacer.SpareRepair)
 	o.Detector.Helpers.TestPaths(pacer.SpareRepair, false)
-	o.Pacer.Drain(pacer.Notices, pacer.Lookups)
 }
 
 func (o *observer) run(period base.Time) {

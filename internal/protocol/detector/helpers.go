@@ -20,6 +20,8 @@ type Helpers struct {
 	parts
 	// When others were last called, this gateway last learned that it is suspected, and it last answered that.
 	calledAt, accusedAt, refutedAt base.Time
+	// messenger is to carry that answer, if one is due.
+	messenger netip.AddrPort
 	// relay brought the last echo that came through one, at relayAt.
 	relay   netip.AddrPort
 	relayAt base.Time
@@ -82,7 +84,7 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	for range helpersAtOnce {
 		if helper := h.anyNeighbor(far, helpful, fresh); helper != nil {
 			asked = append(asked, helper)
-			h.seek(pacer.Chores, helper.Address, sought, false)
+			h.seek(helper.Address, sought, false)
 		}
 	}
 }
@@ -130,11 +132,11 @@ func (h *Helpers) tellWitnesses(n *overlay.Neighbor, c *peer.Conditions) {
 	}
 }
 
-func (h *Helpers) seek(lane pacer.Lane, helper netip.AddrPort, pointers []wire.Pointer, answering bool) {
+func (h *Helpers) seek(helper netip.AddrPort, pointers []wire.Pointer, answering bool) {
 	for len(pointers) > 0 {
-		part := wire.Fitting(pointers, session.MaxMessageBytes-h.port.SizeOf(&wire.Seek{}))
+		part := h.fitting(pointers)
 		pointers = pointers[len(part):]
-		h.pacer.Post(lane, helper, &wire.Seek{Answering: answering, Pointers: part})
+		h.pacer.Post(pacer.Chores, helper, &wire.Seek{Answering: answering, Pointers: part})
 	}
 }
 
@@ -157,7 +159,7 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		n.FoundBy(from.Address)
 	}
 	if !m.Answering && h.pacer.Waiting(pacer.Chores) < base.MinBudget {
-		h.seek(pacer.Chores, from.Address, []wire.Pointer{m.By}, true)
+		h.seek(from.Address, []wire.Pointer{m.By}, true)
 	}
 }
 
@@ -173,20 +175,36 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 	}
 }
 
-// refute has a neighbor that has just echoed tell all the others that this gateway lives, if that is in doubt.
+// refute picks a neighbor that has just echoed to tell all the others that this gateway lives, if that is in doubt.
 func (h *Helpers) refute(helper *overlay.Neighbor, ownDelay base.Time) {
-	gap := max(callEvery, 2*h.controlGap()) + ownDelay
-	if h.accusedAt <= h.refutedAt || h.self.Now-h.accusedAt > base.MinSilence+gap || (h.self.Now-h.refutedAt).Abs() < gap {
+	gap := callEvery + ownDelay
+	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < base.MinSilence+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
+		h.refutedAt, h.messenger = h.self.Now, helper.Address
+	}
+}
+
+// Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
+func (h *Helpers) Refute(share pacer.Share) {
+	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
 		return
 	}
-	h.refutedAt = h.self.Now
 	var told []wire.Pointer
 	for _, n := range h.table.Neighbors {
-		if n != helper && h.self.Now-n.HeardAt > gap || n.Challenge.Open() {
+		if n.Address != h.messenger && (h.self.Now-n.HeardAt > callEvery || n.Challenge.Open()) {
 			told = append(told, n.Pointer)
 		}
 	}
-	h.seek(pacer.Notices, helper.Address, told, true) // repair's share may be full of echoes that do not arrive
+	if first := h.fitting(told); len(first) > 0 {
+		h.port.Begin()
+		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
+		h.pacer.Send(h.messenger, share)
+		h.seek(h.messenger, told[len(first):], true)
+	}
+	h.messenger = netip.AddrPort{}
+}
+
+func (h *Helpers) fitting(pointers []wire.Pointer) []wire.Pointer {
+	return wire.Fitting(pointers, session.MaxMessageBytes-h.port.SizeOf(&wire.Seek{}))
 }
 
 // RelayFor returns a neighbor through which to try a stranger that does not answer, or an address that is not valid.

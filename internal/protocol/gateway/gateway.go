@@ -189,6 +189,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.inquests.Review()
 	g.witness.SpeakForSurvivors()
 
+	g.detector.Helpers.Refute(share)
 	if g.detector.Strained() && g.self.Random.IntN(3) == 0 {
 		g.contacts.Contact(share) // echoes, grants and probes alone can fill a small budget
 		g.contacts.Courier.HandOff(share)
