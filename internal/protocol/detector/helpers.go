@@ -43,7 +43,7 @@ func (h *Helpers) callAt(n *overlay.Neighbor, c *peer.Conditions) base.Time {
 		wanted = loneCalls
 	}
 	if n.Reported {
-		wanted /= 2
+		wanted--
 	}
 	at := min(h.calledAt, h.self.Now) + max(callEvery, 2*h.controlGap())
 	switch {
@@ -74,15 +74,24 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 		n.Called(c, takes)
 		sought = append(sought, n.Pointer)
 	}
-	// The first helper lies far off in id, since blocks tend to follow districts. None is slower than is waited for.
+	// Blocks tend to follow districts, so helpers lie far off on either side. None is slower than is waited for.
 	var asked []*overlay.Neighbor
 	fresh := func(n *overlay.Neighbor) bool { return idle(n) && !slices.Contains(asked, n) }
 	helpful := func(n *overlay.Neighbor) bool {
 		return fresh(n) && h.self.Now-n.HeardAt < 2*alarmEvery && n.EchoTakes() <= max(takes, c.Usual)
 	}
-	far := func(n *overlay.Neighbor) bool { return len(asked) == 0 && helpful(n) && h.outermost(n) }
-	for range helpersAtOnce {
-		if helper := h.anyNeighbor(far, helpful, fresh); helper != nil {
+	all := h.table.Neighbors
+	outer := min(outerNeighbors, len(all))
+	groups := [][]*overlay.Neighbor{all, all[:outer], all[len(all)-outer:]}
+	if c.Suspects >= stormSuspects {
+		side := 1 + h.self.Random.IntN(2)
+		groups = slices.Delete(groups, side, side+1)
+	}
+	for _, group := range groups {
+		inGroup := func(n *overlay.Neighbor) bool {
+			return slices.Contains(group, n) && fresh(n) && n.EchoTakes() <= max(takes, c.Usual)
+		}
+		if helper := h.anyNeighbor(func(n *overlay.Neighbor) bool { return inGroup(n) && helpful(n) }, inGroup, helpful, fresh); helper != nil {
 			asked = append(asked, helper)
 			h.seek(helper.Address, sought, false)
 		}
@@ -102,11 +111,6 @@ func (h *Helpers) helperTakes() base.Time {
 }
 
 func idle(n *overlay.Neighbor) bool { return n.Confirmed && !n.Doubted() && n.Challenge.Tries <= 1 }
-
-func (h *Helpers) outermost(n *overlay.Neighbor) bool {
-	i, _ := h.table.Neighbors.Search(n.ID)
-	return min(i, len(h.table.Neighbors)-1-i) < outerNeighbors
-}
 
 // tellWitnesses names a suspect to its other neighbors, so that all their clocks start together. The first to notice
 // a lone failure tells them all. Anyone else tells a few, and keeps those for the verdict.
@@ -158,7 +162,7 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		}
 		n.FoundBy(from.Address)
 	}
-	if !m.Answering && h.pacer.Waiting(pacer.Chores) < base.MinBudget {
+	if !m.Answering && h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
 		h.seek(from.Address, []wire.Pointer{m.By}, true)
 	}
 }

@@ -16,13 +16,12 @@ const (
 
 	// leastControlGap is the time between the probes that prove a fast link of one's own.
 	leastControlGap = 120 * time.Millisecond
-	helpersAtOnce   = 2
 	// Helpers are called about a suspect at most every callEvery: loneCalls times, or
-	// stormCalls times among other suspects, and half as often if another witness is calling too.
+	// stormCalls times among other suspects, and once less if another witness is calling too.
 	callEvery             = 300 * time.Millisecond
 	loneCalls, stormCalls = 4, 2
 	// outerNeighbors on each side count as far off.
-	outerNeighbors = 4
+	outerNeighbors = 2
 	// outerWitnesses on each side of a suspect do.
 	outerWitnesses = 6
 
