@@ -72,9 +72,9 @@ func VerdictTries(loss float64) uint8 {
 // DoubtTries is how many unanswered tries make a suspect.
 func (c *Conditions) DoubtTries() uint8 { return triesFor(doubtOdds, c.Loss) }
 
-// wait is how long an echo is waited for.
+// wait is how long an echo is waited for. If all round trips have grown, its own last one is out of date.
 func (w *Watch) wait(c *Conditions) base.Time {
-	return max(max(w.EchoTakes(), c.Link.Delay())*5/4+base.DefaultRound/4, base.DefaultRound)
+	return max(max(w.EchoTakes(), c.Link.Delay(), c.Typical*3/4)*5/4+base.DefaultRound/4, base.DefaultRound)
 }
 
 // lastWait is how long the echo of the last closing try is waited for.

@@ -3,7 +3,6 @@ package peer
 import (
 	"math"
 	"net/netip"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -35,7 +34,7 @@ type Watch struct {
 	secondedAt base.Time
 	// excusedUntil is when its silence begins to count, if that is after the first try.
 	excusedUntil base.Time
-	// evidence is nil while it is Alive, which saves each gateway some kilobytes.
+	// evidence is nil while it answers, which saves each gateway some kilobytes.
 	evidence *evidence
 }
 
@@ -77,7 +76,7 @@ func (w *Watch) EchoTakes() base.Time { return max(w.RoundTrip, w.Slack) }
 
 // Measured takes in a round trip. A short one counts at once, and one that a passing queue may explain, by degrees.
 func (w *Watch) Measured(roundTrip base.Time) {
-	if w.RoundTrip > 0 && roundTrip > w.RoundTrip && roundTrip < time.Second {
+	if w.RoundTrip > 0 && roundTrip > w.RoundTrip && roundTrip < longestGap {
 		roundTrip = w.RoundTrip + (roundTrip-w.RoundTrip)/4
 	}
 	w.RoundTrip = roundTrip
@@ -109,7 +108,7 @@ func (w *Watch) Heard(until, limit base.Time) {
 	if until <= w.excusedUntil {
 		return
 	}
-	if w.excusedUntil = until; w.Doubted() {
+	if w.excusedUntil = until; w.Doubted() || w.Challenge.Tries > 1 {
 		q := w.gathered()
 		q.closed, q.covered, q.owed = 0, false, heardTries
 	}
@@ -170,7 +169,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 	}
 	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
 	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*5/4)
-	if q := w.evidence; !w.Doubted() {
+	if q := w.evidence; !w.Doubted() && !w.Challenge.Open() {
 		w.evidence = nil
 	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {
 		w.evidence = nil
