@@ -2,72 +2,60 @@
 
 ## Problem
 
-Idle upkeep may be 200 bytes a second, which is about two datagrams. A storm must still be cleared in seconds, and nobody living
-may be evicted at 10% loss with 300 ms of added delay.
+A witness answers not-found from its own verdict, so a verdict must be right, and every tenth of a second in it is added to the headline.
+The first detector (68a61b5) was neither right nor quick. It timed a peer by the observer's mean round trip, so a survivor at 1.7 s was denied for good.
+It took one observer's silence for death, so a gateway blocked from its neighbors was denied too. And it doubled its wait, or raised it to 15 s, on five kinds of excuse.
 
-## Choices
+## One timeout
 
-The adjacent neighbors every 2 s and the rest every 60 s cost 133 bytes a second at 1,000. One end probes and the other only answers.
+A verdict needs silence for a fade, and then three tries sent while the observer's own link is being proved. All that used to be an excuse now moves one of three things:
+when the silence began, how long an echo is given, or how many tries are needed. The three closing tries are what spares a radio in a fade,
+so a storm saves its budget on the tries in between.
+
+| Simulator, seed 1 | Verdict after the first try: median, p99 | Exact | Living evicted |
+|---|---|---|---|
+| `storm` at 60,000, before verdicts were passed on | 2.07, 2.33 s | 6.3 s | 0 |
+| `storm` at 8,000 | 1.85, 2.27 s | 5.4 s | 0 |
+| `storm-front` at 1,000 | 2.00, 2.08 s | 2.9 s | 0 |
+| `slow-radio` at 1,000 | 2.3, 3.3 s | 8.7 s | 0 |
+| `storm-weather` at 1,000 | 4.7, 8.3 s | | 0 |
+
+Each row is from a different commit of the work, and the times come from a print statement that was not kept.
+
+Weather is slow because its steps each take a round trip of 0.7 s: a missed try, a few more, and a call to helpers that goes two hops out and two back.
+Overlapping them took the median from 5.3 s. A survivor on a satellite link under a crowd gives no verdict at all, since its own link drops a third of the echoes.
+
+## Who reports what
+
+SWIM has helpers report each success, and other designs have them vote. Both pay for every dead gateway, and a storm has thousands.
+Here nobody reports anything but the suspect, which answers to all its neighbors in one datagram to whoever reached it.
+One try that gets through, out of all that its 45 witnesses cause, so saves it everywhere.
+
+Passing verdicts on took the p99 for dead ids from 3.21 s to 2.89 s in `storm` at 8,000. Telling the suspect's farthest neighbors, in place of random ones, gained nothing alone (3.24 s against 3.21 s).
+We kept it because the others die with their district.
+
+## What went wrong
+
+- Any fourth try counted as an accusation (275e2a3). With 10% loss and a round trip of 0.7 s one lost probe leads to a fourth try, each accusation to another probe,
+  and the fleet sent six times the probes for as long as the loss lasted. Only a gateway that has doubts now says so (d2022be).
+- Presuming a lone suspect dead after 1 s changed neighbors in fault-free fleets on radios: 123 presumptions in one run of `radio-feeders`. By the odds of its tries, there were 2.
+- A suspect that had been heard kept its count of tries, so six more losses at 30% evicted it. It now gets 13 anew.
+- Smoothing every rise of a round trip below 1 s kept stale ones for minutes, and `lossy` evicted a gateway.
+- A gateway on 8 datagrams a second did nothing but echo, because each missed receipt had it probed again. It now states how long its echoes take, and is left alone for twice that.
+- A stranger's nonce was thrown away with the stranger. It is now a digest of the address and the time, so any echo within 8 s counts and nothing is kept.
+
+## Earlier choices that stand
 
 Only an echo counts as proof of life. Counting any datagram would keep a gateway that can send but not receive, for ever.
 
-Suspicion spreads and verdicts do not. Asking others to vote would save a second at best, and needs a rule for when they disagree.
+A suspect after two missed tries would start the alarm 140 ms sooner, but by arithmetic at 5% loss each alarm would set off 3.6 others.
+Alarms of three hops gained nothing over two (4.7 s against 4.5 s at 8,000), and would wake most of the fleet for one dead feeder.
+Filling a suspect's place early took a district storm at 1,000 from 5.7 s to 4.6 s until all was drained.
 
-We considered a suspect after two missed tries, to start the wave 140 ms sooner. By arithmetic, at 5% loss an alarm would then set off 3.6 others. It stays
-at three, and rises with measured loss. A verdict after 1.5 s was ruled out the same way: when 12,000 gateways' links degrade at once, about 30 would be evicted, against one or none at 2 s.
+## Limit
 
-## What we measured
-
-Scattered storm at 1,000, simulator, time to exact SKIP+:
-
-| Change | Seconds |
-|---|---|
-| First version | 5.7 to 6.3 |
-| Tries of a suspect no longer wait for each other, and echoes go before all else | 6.2 |
-| A gateway with no recent echo probes a healthy neighbor, to learn that the fault is not its own | 4.4 to 4.6 |
-
-The second row surprised us. Verdicts had taken 2 to 4 s because alarms delayed the echoes, which stretched everyone's timeouts. Mending that
-exposed a rule that doubles the wait when nobody else has answered since: for the last neighbor probed, nobody had been asked since.
-
-Alarms used to repeat for as long as any neighbor listed two suspects. Now a gateway asks for one only just after it gains a suspect. Traffic in the
-storm's later seconds fell from about 105 to 70 datagrams a second a gateway.
-
-The `lossy` scenario evicts nobody.
-
-## Making the verdict the last step
-
-Repair after a storm took 4.9 s at 1,000: about 2 s for the alarm to reach everyone, 2 s of silence, and then the search for replacements. The 2 s of silence
-is what spares a radio in a fade, so we kept it and went after the other two. Median and worst of seeds 501 to 509, in seconds:
-
-| Variant | District: exact | Drained | Scattered: exact | Drained |
-|---|---|---|---|---|
-| Before (seeds 501 to 506) | 4.9, 5.4 | 5.7, 6.0 | 4.1, 5.1 | 5.2, 5.6 |
-| All of the below | 4.0, 4.1 | 4.6, 4.9 | 3.4, 3.5 | 3.8, 4.0 |
-| Without filling a suspect's place early | 4.1, 4.4 | 5.7, 5.9 | 3.7, 4.2 | 5.0, 5.3 |
-| With alarms that travel one hop | 4.1, 4.4 | 4.4, 4.7 | 3.6, 4.0 | 3.7, 4.4 |
-
-We had expected most from early replacement. It mainly lets the hold-down start sooner. Alarms of three hops gained nothing over two (4.2 s against 4.2 s at 1,000,
-4.7 s against 4.5 s at 8,000), and would wake most of the fleet for one dead feeder. The first tries now follow each other by a round trip, because the measured
-deviation had doubled the timeout long after any busy spell.
-
-What went wrong on the way:
-
-- A flank that acted early held 240 dead leads, from the views of dead neighbors and of living ones that had not noticed yet. Their tries kept it from telling
-  its real neighbors anything. Such leads now go last, and get two tries once no view holds them.
-- Presuming at the third missed try changed neighbors in a settled fleet, in 2 of 3,000 chaos runs. A lone suspect now needs seven, and under heavy loss none is presumed.
-  `lossy` still sees a few changes of neighbor on some seeds, and no eviction.
-- A wanted gateway stayed out for 4 s if one late receipt had shunned its hint. Trying it after 1 s took `storm-survivors` from 7.2 s to 4.3 s, and `garbage` from 5.8 s to 2.5 s.
-
-## Patience
-
-On real machines repair took 15.8 s, close to the longest patience. Two rules could cause that, and the simulator showed both.
-
-A late wake-up suspended verdicts for 2 s, so frequent ones suspended them until the 15 s were up. Now the lost time is only subtracted. A gateway that is frozen for
-half of every 1.1 s reaches its verdict in 4.4 s, against 9.4 s. This has not been run on real machines.
-
-A nearly full link did the same. At 60,000 one such gateway dropped nothing and held four dead neighbors for 14.7 s. Now the others' echoes must show loss too.
-
-The other way, a hub that drops nine probes in ten gets up to a minute while it keeps saying so, and any fresh datagram from a suspect earns it 15 s.
+If only one gateway still reaches a suspect, and that one is slow, its word comes after the verdict. The observer waits for helpers as slow as three quarters of its neighbors,
+but cannot know of a slow one among the suspect's. Waiting 3 s for it always would put every answer about the dead at 7 s. The chaos search finds this about once in 1,000 runs, mostly in fleets of 4 to 14.
 
 ## The lost set
 

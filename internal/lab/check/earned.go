@@ -29,7 +29,7 @@ func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span, s
 		return "by a gateway with no neighbor"
 	case j.hasWitness(below, origin, target, during) && j.hasWitness(above, origin, target, during):
 		return ""
-	case j.surelyAlone(origin, during, stretch):
+	case j.surelyAlone(origin, during, stretch) && !j.inUpheaval(origin, during, stretch):
 		return "by a gateway that could not tell the others' outage from its own"
 	case j.heardLately(origin, target, during, stretch):
 		return "with nobody left on one side of it to vouch, and too soon for a verdict on the silence"

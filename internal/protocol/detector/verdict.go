@@ -177,8 +177,8 @@ func (d *Detector) HeardFrom(from *session.Sender) {
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	n.HeardAt, n.Slack = d.self.Now, base.Time(m.Slack)*wire.SlackUnit
 	switch {
-	case m.Flooded && !m.Neighbor:
-		// A hub goes on saying that its link is full only to those that it holds.
+	case m.Flooded && !m.Neighbor && !m.Wanted:
+		// A hub goes on saying that its link is full only to those that it holds, or is about to.
 		n.Heard(d.self.Now+base.MaxPatience-base.MinSilence, floodedPatience)
 	case m.Flooded:
 		n.Heard(d.self.Now+base.MinSilence, floodedPatience)

@@ -198,6 +198,9 @@ func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
 // condemnAt is never, until all the evidence but the last wait is in.
 func (w *Watch) condemnAt(c *Conditions) base.Time {
 	q := w.gathered()
+	if !c.Link.WorkedAfter(c.Now - base.MinSilence - 2*w.wait(c)) {
+		return base.Never // whatever has been gathered, it may be this link that is out now
+	}
 	// Another's verdict has outlasted a fade and called the helpers. It is enough, unless something here speaks against it.
 	if q.calls > 0 && (c.Now-w.secondedAt).Abs() < secondedFor+w.wait(c) && w.HeardAt < w.secondedAt-fade && q.owed == 0 && w.excusedUntil < c.Now {
 		return c.Now

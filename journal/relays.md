@@ -1,0 +1,31 @@
+# Relays
+
+## Problem
+
+A gateway that was cut from its SKIP+ neighbors, and reached by all the rest, was denied 630 times in 70 s and warned of nothing.
+Two gateways that could not reach each other kept their feeder's ranges from ever completing.
+
+## Choice
+
+One way is to let the overlay do without the edge. Then SKIP+ is never exact, and claims, views and ranges each need a case for it.
+The other is a path for each address, below everything else: the datagram is wrapped and sent to a third gateway, and the edge stays a neighbor. We built only that one.
+Its whole state is a table of at most 256 paths that expire. A relay keeps nothing.
+
+A path is learned by one rule: answer by the way that the datagram came. The detector finds the first way, by the calls that it makes about any suspect.
+
+With 70 processes and one cut from its 16 neighbors, 1,401 requests in 70 s got no denial and no retry. In `blocked-pairs` at 1,000, 5 requests gave up, against 1,069 before relays and witnesses.
+
+## What went wrong
+
+- Junk paths wrapped a Relay in a Relay, and a gateway passed one to itself until it filled the datagram. A datagram that holds a Relay now always goes directly.
+- A block on the way out is the hard case. The gateway hears every try, and its echoes, which go nowhere, fill its budget. Its one useful datagram waited behind them, first as a chore and then with the queries.
+  It now goes before all else.
+- Helpers drawn from the four outermost neighbors on either side seldom lay in the far third of the line. A lone suspect now gets one of the two outermost on each side.
+- After a fade, edges stayed on a relay, and a fade of that relay then evicted them. An accusation that comes directly is now answered directly.
+- The link estimator took what a block lost for a slow link, so tallies that come through a relay are not read.
+
+## Firewalls that pass only replies
+
+Such a gateway keeps all its neighbors, since it writes to them too, and in a test its lookups all succeeded on a repeat. So nothing showed.
+When its requests need repeating, it now asks eight strangers through a neighbor to answer both ways, and warns if four more come back by relay than directly.
+Requiring that none come directly missed the firewall, probably because some strangers had been written to during the join.
