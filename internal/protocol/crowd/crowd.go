@@ -193,7 +193,6 @@ func (c *Crowds) Advance() base.Time {
 		} else {
 			next = min(next, c.poll(s))
 		}
-		c.askForPatience(s)
 	}
 	c.shields = slices.DeleteFunc(c.shields, func(s *shield) bool {
 		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.

@@ -36,7 +36,7 @@ type waiter struct {
 	until  base.Time
 	// pollAt is when it next needs a poll: at once, or when the last one for its range is overdue.
 	pollAt base.Time
-	// told: its origin has heard that the answer will take a while.
+	// told: its origin has heard that a verdict is pending.
 	told bool
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/canvass"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -87,18 +86,4 @@ func unliving(p *proof.Proof, want skipplus.Range) (ids []skipplus.ID) {
 		}
 	}
 	return ids
-}
-
-// askForPatience tells the origins that wait for a home that it is at work, so that they do not turn to the other.
-func (c *Crowds) askForPatience(s *shield) {
-	if _, living := c.known.Find(s.Subject); !s.Home || !living && s.Subject != c.Self.ID {
-		return
-	}
-	for i := range s.waiters {
-		w := &s.waiters[i]
-		if waited := c.waitFor(s) - (w.until - c.Self.Now); !w.told && !w.query.Direct && w.query.Weight <= 1 && waited > canvass.Hedge(c.Pacer) {
-			w.told = true
-			c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: s.Topic.From}}, Due: wire.InPaceUnits(base.MinSilence)}, askerOf(&w.query))
-		}
-	}
 }

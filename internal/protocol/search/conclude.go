@@ -65,8 +65,6 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		s.askAt = max(s.askAt, s.began+2*base.Time(m.Due)*wire.PaceUnit) // its target is slow
 	case s.lookup && m.Fate == wire.Unknown && m.Run[0].ID == s.want.From && !m.Dark && len(m.Near) == 0:
 		ss.askFlanks(s)
-	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
-		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit) // its home is at work
 	case !s.lookup && m.Fate == wire.Alive && news && !asked && !m.Unasked && (s.home == 0 || m.Cut) && (s.canvass == nil || s.want.Contains(m.Run[len(m.Run)-1].ID)):
 		ss.advanceWave(s, m)
 	}

@@ -104,7 +104,7 @@ func (ss *Searches) askHome(s *search) base.Time {
 	q.Way, q.Collect, q.Copy = wire.ByBits, true, 0
 	q.Subject = s.want.From + skipplus.ID((s.nonce+uint64(s.home))%homes)*homeStride
 	ss.launch(s, &q)
-	return max(ss.patience(s), slowRetry)
+	return base.MinSilence + ss.patience(s)/2 // it may have to wait for a verdict
 }
 
 // quota keeps the reports of one wave within the page, and within what the link and its queue take in three rounds.
