@@ -79,13 +79,25 @@ func (d *Detector) OnSuspect(m *wire.Suspect) {
 		}
 	}
 	for _, id := range m.Unsure {
-		d.check(id)
+		// Every gateway that routes through a slow one misses its receipt.
+		if n := d.table.Neighbors.Find(id); n == nil || d.Overdue(n) {
+			d.check(id)
+		}
 	}
 	if m.Reach > 0 && d.self.Now >= d.lastAlarm+alarmEvery {
 		d.RaiseAlarm()
 		d.spreadAlarm(min(m.Reach, maxReach)-1, 2*d.pacer.Timeout(0)) // it rides on the probes
 	}
 }
+
+// Overdue reports whether a neighbor has been unheard for long enough to be probed on another's mere doubt.
+// A slow one is left for longer, or its neighbors together would fill its link.
+func (d *Detector) Overdue(n *overlay.Neighbor) bool {
+	return d.self.Now-n.HeardAt > slowRest*max(n.EchoTakes()-d.pacer.Timeout(0), 0)
+}
+
+// slowRest times its lateness is how long that is.
+const slowRest = 8
 
 // check shuns an id that does not answer another gateway, and returns the neighbor with it if that is now probed.
 func (d *Detector) check(id skipplus.ID) *overlay.Neighbor {

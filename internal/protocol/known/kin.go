@@ -72,7 +72,7 @@ func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
 	best, tick := podium{size: min(skip+1, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && !n.Suspect(k.self.Now) {
+		if best.wants(kinship) && n.ID != s.id && !n.Suspect(k.self.Now) && n.Slack == 0 {
 			best.add(kinship, n.Pointer)
 		}
 	}

@@ -108,9 +108,9 @@ func (r *Router) goAround(q *wire.Query, failures uint8) {
 // missedHop takes a missing receipt as a first sign of failure. Lookups touch far
 // more gateways a second than probes do, so this is how most storms are noticed.
 func (r *Router) missedHop(hop wire.Pointer) {
-	if n := r.Table.Neighbors.At(hop); n != nil {
-		r.Detector.Shun(n)
-	} else {
+	if n := r.Table.Neighbors.At(hop); n == nil {
 		r.Contacts.Distrust(hop)
+	} else if r.Detector.Overdue(n) {
+		r.Detector.Shun(n)
 	}
 }

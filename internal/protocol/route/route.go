@@ -27,7 +27,7 @@ const (
 	// maxHops backs up the rule that each hop of a way gets strictly nearer, which already rules out loops.
 	maxHops = 24
 	// repeatsKept is plenty, since a repeat leaves right behind the first.
-	repeatsKept = 8
+	repeatsKept = 16
 )
 
 // Crowds keeps popular gateways from being swamped.
@@ -83,6 +83,12 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
 		return
 	}
+	if r.strapped() {
+		if q.Careful && q.Receipt != 0 && q.Subject != r.Self.ID && !q.Range.Contains(r.Self.ID) {
+			return // its sender goes around
+		}
+		q.Receipt, q.Detour = 0, false
+	}
 	if q.Receipt != 0 {
 		r.giveReceipt(from.Address, q.Receipt)
 	}
@@ -126,12 +132,19 @@ type queryKey struct {
 	copy, hops uint8
 }
 
+// strapped reports whether this gateway's link is slow and has no room to spare. It then keeps what it has for its own word.
+func (r *Router) strapped() bool {
+	return r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.Flooded() || r.Pacer.OnSlowLink() && r.Pacer.Waiting(pacer.Queries) > r.Pacer.Budget()/2)
+}
+
 // isRepeat reports whether a query that was sent twice has been here already.
 func (r *Router) isRepeat(q *wire.Query) bool {
-	if !q.Lossy {
+	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
+	if r.strapped() && q.Subject == r.Self.ID {
+		key.copy, key.hops = q.Copy/4, 0 // one answer must do for the copies that come together
+	} else if !q.Lossy {
 		return false
 	}
-	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
 	if slices.Contains(r.repeats, key) {
 		return true
 	}
@@ -156,7 +169,7 @@ func (r *Router) answer(q *wire.Query, m *wire.Report) {
 		r.Crowds.Ranged(q.Nonce, 1)
 	}
 	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
-	if q.Canvass || m.Dark {
+	if (q.Canvass || m.Dark) && !r.strapped() {
 		m.Near = r.near(q)
 	}
 	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))

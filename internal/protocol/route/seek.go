@@ -118,6 +118,12 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{n.Pointer}, Due: wire.InPaceUnits(pace)})
 		return
 	}
+	if q.Canvass && r.slow(n) && n.InOrder() && !q.Range.Contains(n.ID) && !r.silent(n) {
+		last := r.Witness.Suspicion(n) // only its claims are wanted
+		last.Due = wire.InPaceUnits(base.MinSilence)
+		r.answer(q, &last)
+		return
+	}
 	silent := r.silent(n)
 	if silent {
 		r.Detector.Probe(n)
@@ -131,7 +137,7 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 	if !q.Arrival { // a joiner must come again, to have the obituary amended
 		r.park(q)
 	}
-	if n.Doubted() || q.Canvass && silent {
+	if n.Doubted() || q.Canvass && (silent || r.slow(n)) {
 		m := r.Witness.Suspicion(n)
 		m.Due = wire.InPaceUnits(r.verdictIn(n))
 		r.answer(q, &m)
@@ -140,7 +146,7 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 
 // silent reports whether it is so long since a neighbor was heard that it may have died meanwhile.
 func (r *Router) silent(n *overlay.Neighbor) bool {
-	return r.Self.Now-n.HeardAt > justHeard+max(n.EchoTakes()-r.Pacer.RoundTrip(), 0)
+	return r.Self.Now-n.HeardAt > justHeard && r.Detector.Overdue(n)
 }
 
 // slow reports whether a neighbor answers, but takes much longer over it than this gateway's others.

@@ -86,6 +86,9 @@ func (ss *Searches) askForTarget(s *search) base.Time {
 
 // askFlanks sends a lookup along the line, since its target's kin have not heard of it.
 func (ss *Searches) askFlanks(s *search) {
+	if s.flanksAsked++; s.flanksAsked > 2 && (s.canvass != nil || s.flanksAsked > s.attempts+1) {
+		return // a flank that has not answered by now is better left alone
+	}
 	q := ss.query(s, s.want)
 	q.Copy = q.Copy&^3 | q.Copy&1
 	ss.launch(s, &q)

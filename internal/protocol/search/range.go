@@ -32,6 +32,9 @@ func (ss *Searches) askForRange(s *search) base.Time {
 		return ss.askHome(s)
 	case s.attempts == 0 && ss.musterNearby(s):
 		return ss.patience(s)
+	case !s.opened && s.canvass != nil && s.proof.Len() > 0:
+		ss.allowCanvass(s, signCredit) // it is making its way, and the flanks may be hard pressed
+		return ss.patience(s)
 	case !s.opened:
 		q := ss.query(s, s.want)
 		q.Doubt = false // the way there failed, which is no reason to ask the members apart
@@ -58,6 +61,9 @@ func (ss *Searches) mend(s *search, most int) {
 	page := ss.page(s)
 	for hole := range s.proof.Holes(page) {
 		if s.roll.explains(hole, &s.proof) {
+			continue
+		}
+		if s.dark && s.proof.Living(page) == 0 && s.attempts%eagerAttempts > 0 {
 			continue
 		}
 		if s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {

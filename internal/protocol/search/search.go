@@ -93,6 +93,7 @@ type search struct {
 	cutAt skipplus.ID
 	// attempts counts those since the last progress, and copies all queries launched.
 	attempts, copies uint8
+	flanksAsked      uint8
 
 	began, deadline base.Time
 	// askAt is when the next attempt is due, and canvassAt the canvass's next step.
