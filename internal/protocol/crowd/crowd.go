@@ -18,6 +18,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
 const (
@@ -39,6 +40,7 @@ type Parts struct {
 	Port     *session.Port
 	Pacer    *pacer.Pacer
 	Table    *overlay.Table
+	Witness  *witness.Witness
 	Replier  *reply.Replier
 	Router   Router
 	Searches Searches

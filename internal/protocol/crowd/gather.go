@@ -104,8 +104,8 @@ func (c *Crowds) poll(s *shield) base.Time {
 		s.waiters, s.polls = nil, nil
 		return base.Never
 	}
-	if (now-s.darkAt).Abs() < darkFor && !s.Home && !s.Gap {
-		c.turnAway(s, &poll{want: s.Topic, ticket: s.tickets})
+	if (now-s.darkAt).Abs() < darkFor && !s.Home {
+		c.turnAway(s)
 		return now + c.Self.Round
 	}
 	every := c.pollGap(s)

@@ -23,7 +23,7 @@ func (c *Crowds) OnReport(m *wire.Report) {
 	want := s.polls[newest].want
 	if m.Dark {
 		s.darkAt = c.Self.Now
-		c.turnAway(s, s.polls[newest])
+		c.turnAway(s)
 		return
 	}
 	if subject := m.Run[0].ID; len(m.Run) == 1 && !m.Proved && subject != c.Self.ID && want == (skipplus.Range{From: subject, To: subject}) {
@@ -43,10 +43,19 @@ func (c *Crowds) OnReport(m *wire.Report) {
 	}
 }
 
-// turnAway tells the waiters of a poll that no poll will soon close their range, so that they turn to those who can.
-func (c *Crowds) turnAway(s *shield, p *poll) {
-	crowded := s.inForce(c.Self.Now) || c.Popular()
-	c.passOn(s, p, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: p.want.From}}, Dark: true, Crowded: crowded})
+// turnAway tells all waiters that no poll will soon close their ranges, so that they turn to those who can.
+// Those under a gap's shield ask for all sorts, so they need not be a crowd for any one range.
+func (c *Crowds) turnAway(s *shield) {
+	crowded := !s.Gap && (s.inForce(c.Self.Now) || c.Popular())
+	c.release(s, &poll{ticket: s.tickets}, func(q *wire.Query) bool {
+		m := wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Range.From}}, Dark: true, Crowded: crowded}
+		if !crowded && q.Weight <= 1 {
+			m.Near = c.Witness.Near(q.Range)
+		}
+		c.Replier.Reply(&m, askerOf(q))
+		return true
+	})
+	s.polls = nil
 }
 
 // finish drops a poll that has served its waiters, and the earlier ones for the same.

@@ -100,7 +100,7 @@ func (g *Gateway) wireAnswering() {
 		Claims: &g.claims, Witness: &g.witness, Replier: &g.replier, Home: (*hooks)(g), Crowds: &g.crowds, Profile: g.config.Profile,
 	})
 	g.crowds = crowd.New(crowd.Parts{
-		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Replier: &g.replier, Router: &g.router, Searches: &g.searches,
+		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Searches: &g.searches,
 	})
 	g.inquests = inquest.New(inquest.Parts{
 		Self: &g.self, Pacer: &g.pacer, Table: &g.table, Contacts: &g.contacts, Claims: &g.claims, Witness: &g.witness, Router: &g.router,

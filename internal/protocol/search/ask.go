@@ -32,8 +32,8 @@ func (ss *Searches) ask(s *search) {
 	} else {
 		s.askAt = now + ss.askForRange(s)
 	}
-	if s.canvasses() && now-s.began >= unheardHedges*canvass.Hedge(ss.Pacer) {
-		ss.allowCanvass(s, 1)
+	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish; s.canvasses() && (unheard || now-s.began >= unheardHedges*canvass.Hedge(ss.Pacer)) {
+		ss.allowCanvass(s, 2)
 	}
 	s.attempts = min(s.attempts, math.MaxUint8-1) + 1
 }
