@@ -104,7 +104,7 @@ func (r *Router) join(q *wire.Query) wire.Report {
 
 // onPoorLink reports a link that is slow in both senses. One that only takes long has the bandwidth to open a range.
 func (r *Router) onPoorLink() bool {
-	return r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.OnSlowLink() || r.Pacer.Timeout(0) > 3*r.Pacer.RoundTrip()/2 && !r.Pacer.Lossy())
+	return !r.Self.Thrifty() && r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.OnSlowLink() || r.Pacer.Timeout(0) > 3*r.Pacer.RoundTrip()/2 && !r.Pacer.Lossy())
 }
 
 // roster returns the members with the gateway on either side of them, as far as they fit a report.

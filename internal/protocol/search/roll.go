@@ -119,7 +119,7 @@ func (ss *Searches) musterNearby(s *search) bool {
 		return false
 	}
 	members := known.Within(nil, s.want, waveQuota+1)
-	if len(members) == 0 || len(members) > min(waveQuota, s.limit) {
+	if len(members) == 0 || len(members) > min(waveQuota, s.limit) || ss.Self.Thrifty() {
 		return false
 	}
 	s.opened, s.pace = true, ss.Pacer.RoundTrip()
