@@ -53,6 +53,8 @@ type gap struct {
 	announced bool
 	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway. faced: its own ends here.
 	spared, faced bool
+	// searched: the witnesses of all that were heard of inside have been asked, and none knows of a survivor.
+	searched bool
 }
 
 // New returns the claims of a gateway that has none.
@@ -181,6 +183,7 @@ func (c *Claims) Scramble(s base.Scrambler) {
 	for side := range c.gaps {
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), faced: s.Flag(),
+			searched: s.Flag(),
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
 	}

@@ -48,7 +48,7 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
-		g.across, g.quietSince, g.spared, g.faced = across, base.Never, false, false
+		g.across, g.quietSince, g.spared, g.faced, g.searched = across, base.Never, false, false, false
 		if a := &c.admissions[side]; !a.safe {
 			a.since = base.Never
 		}
@@ -56,7 +56,7 @@ func (c *Claims) reviewQuiet(side base.Side) {
 	}
 	switch {
 	case g.bound == g.across, n != nil && unsound(n), c.contacts.Encroached(side):
-		g.quietSince = base.Never
+		g.quietSince, g.searched = base.Never, false
 	case g.quietSince > c.self.Now:
 		g.quietSince = c.self.Now
 	}
@@ -68,11 +68,21 @@ func (c *Claims) holdDown() base.Time {
 }
 
 func (c *Claims) settlesAt(side base.Side) base.Time {
-	at := c.calmSince + c.holdDown()
-	if c.self.Joined {
-		at = min(at, c.gaps[side].quietSince+lastingTrouble*c.holdDown())
+	at, g := c.calmSince+c.holdDown(), &c.gaps[side]
+	switch {
+	case !c.self.Joined:
+		return at
+	case g.searched:
+		return min(at, g.quietSince+c.holdDown())
 	}
-	return at
+	return min(at, g.quietSince+lastingTrouble*c.holdDown())
+}
+
+// FoundEmpty notes that no survivor was found up to a bound, though the claims of the dead have breaks. It
+// has then been done on purpose what a calm neighborhood does by the way, so only the gap need be quiet.
+func (c *Claims) FoundEmpty(side base.Side, upTo wire.Bound) {
+	g := &c.gaps[side]
+	g.searched = g.searched || g.across == upTo
 }
 
 // settled reports whether this end is ready to claim the gap on one side, or has.

@@ -42,24 +42,37 @@ func (is *Inquests) reviewEstate(side base.Side) {
 		is.estates[side], is.restUntil[side] = nil, base.LongAgo
 		return
 	}
-	if rest := is.restUntil[side]; is.estates[side] != nil || now < rest && rest <= now+longestInquest {
-		if is.estates[side] == nil {
-			is.Self.RepairBy(rest)
-		}
+	if e := is.estates[side]; e != nil {
+		is.aim(e)
+		return
+	}
+	if rest := is.restUntil[side]; now < rest && rest <= now+longestInquest {
+		is.Self.RepairBy(rest)
 		return
 	}
 	e := &estate{inquest: is.begin(wire.Query{}, is.estateLasts()), side: side, want: skipplus.Range{To: skipplus.MaxID}}
 	e.endAt(1-side, is.Self.ID)
-	for n := range is.Table.Neighbors.Outward(is.Self.ID, side) {
-		if !n.Doubted() {
-			e.endAt(side, n.ID)
-			break
-		}
-	}
+	is.aim(e)
 	e.proof.Add(&wire.Report{Run: []wire.Pointer{{ID: is.Self.ID}}, Left: is.Claims.Bound(base.Left), Right: is.Claims.Bound(base.Right)})
 	e.canvass.Leftward = side == base.Left
 	e.canvass.Follow(append(is.Witness.Near(e.want), bound.ID)...)
 	is.estates[side] = e
+}
+
+// aim ends an estate at the nearest neighbor that is not doubted, until the far end has spoken for itself.
+func (is *Inquests) aim(e *estate) {
+	end := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[e.side]
+	for n := range is.Table.Neighbors.Outward(is.Self.ID, e.side) {
+		if !n.Doubted() {
+			end = n.ID
+			break
+		}
+	}
+	if old := e.farEnd(); end != old && e.proof.Living(skipplus.Range{From: old, To: old}) == 0 {
+		e.endAt(e.side, end)
+		e.canvass.Follow(is.Witness.Near(e.want)...)
+		e.stepAt = is.Self.Now
+	}
 }
 
 func (e *estate) endAt(side base.Side, id skipplus.ID) {
@@ -71,6 +84,24 @@ func (e *estate) endAt(side base.Side, id skipplus.ID) {
 }
 
 func (e *estate) farEnd() skipplus.ID { return [...]skipplus.ID{e.want.From, e.want.To}[e.side] }
+
+func (e *estate) farBound() wire.Bound {
+	if _, heard := e.proof.Search(e.farEnd()); heard {
+		return wire.BoundAt(e.farEnd())
+	}
+	return wire.Bound{Kind: wire.BoundEnd}
+}
+
+// onlyDead reports whether there are verdicts between the two ends, and no other word.
+func (e *estate) onlyDead() (found bool) {
+	for _, heard := range e.proof.Within(e.want) {
+		if heard.ID != e.want.From && heard.ID != e.want.To && !heard.Fate.Gone() {
+			return false
+		}
+		found = found || heard.Fate.Gone()
+	}
+	return found
+}
 
 func (is *Inquests) hearOfEstate(e *estate, m *wire.Report) {
 	if e.proof.Len() > canvass.MaxClues {
@@ -99,16 +130,15 @@ func (is *Inquests) advanceEstate(side base.Side) base.Time {
 		return min(e.stepAt, e.until)
 	}
 	if part, some := e.proof.Proved(e.want); some && part == e.want {
-		bound := wire.Bound{Kind: wire.BoundEnd}
-		if _, heard := e.proof.Search(e.farEnd()); heard {
-			bound = wire.BoundAt(e.farEnd())
-		}
 		// If the far end has died as well, the next inquest starts from there.
 		is.estates[side], is.restUntil[side] = nil, now+is.Self.Round
-		is.Claims.Extend(side, bound)
+		is.Claims.Extend(side, e.farBound())
 		is.Self.RepairSoon()
 		return base.Never
 	}
-	e.stepAt = e.canvass.Step(&e.proof, e.want)
+	if e.stepAt = e.canvass.Step(&e.proof, e.want); e.stepAt == base.Never && e.onlyDead() {
+		is.Claims.FoundEmpty(side, e.farBound())
+		is.Self.RepairSoon()
+	}
 	return min(e.stepAt, e.until)
 }
