@@ -2,7 +2,6 @@ package route
 
 import (
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -14,8 +13,6 @@ const (
 	// A query passes runLength members in a row before the last reports for all. That takes a
 	// third of the bytes of a query and a report for each, and a leg more.
 	runLength = 3
-	// On links slower than slowRoundTrip a leg costs more than the bytes do.
-	slowRoundTrip = 250 * time.Millisecond
 	// fanOut is the most runs that one gateway starts. Longer ones are split again.
 	fanOut = 24
 	// A range may start at any of its first earlyReach members, which all know one another.
@@ -63,7 +60,7 @@ func (r *Router) cover(q *wire.Query) {
 	if !flank && !q.Direct && len(members) > runLength {
 		word.Roster = r.roster(q, members)
 	}
-	if word.Roster != nil && (q.Way == wire.Muster || r.onPoorLink()) {
+	if word.Roster != nil && (q.Way == wire.Muster || r.pace.onPoorLink()) {
 		// A burst of queries would only overflow this link, and each leg among such gateways costs dearly.
 		word.Unasked, word.Cut, q.Lossy = true, q.Cut, true
 		r.answer(q, &word)
@@ -94,17 +91,12 @@ func (r *Router) join(q *wire.Query) wire.Report {
 	word.Run = append(word.Run, q.To)
 	for side, asked := range [...]bool{base.Left: q.Range.From < r.Self.ID, base.Right: r.Self.ID < q.Range.To} {
 		word.Dark = word.Dark || asked && !r.Claims.Vouches(base.Side(side))
-		if n := r.Table.Adjacent(base.Side(side)); asked && q.Doubt && q.Way == wire.Beside && n != nil && r.silent(n) {
+		if n := r.Table.Adjacent(base.Side(side)); asked && q.Doubt && q.Way == wire.Beside && n != nil && r.pace.silent(n) {
 			r.Detector.Probe(n)
 		}
 	}
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
 	return word
-}
-
-// onPoorLink reports a link that is slow in both senses. One that only takes long has the bandwidth to open a range.
-func (r *Router) onPoorLink() bool {
-	return !r.Self.Thrifty() && r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.OnSlowLink() || r.Pacer.Timeout(0) > 3*r.Pacer.RoundTrip()/2 && !r.Pacer.Lossy())
 }
 
 // roster returns the members with the gateway on either side of them, as far as they fit a report.
@@ -184,7 +176,7 @@ func (r *Router) flankToAsk(q *wire.Query, side base.Side) (wire.Pointer, bool) 
 		if n.Doubted() || ![...]bool{q.Low, q.High}[side] {
 			continue
 		}
-		if r.slow(n) && !q.Range.Contains(n.ID) && n.InOrder() && r.Claims.Bound(side) == wire.BoundAt(n.ID) {
+		if r.pace.slow(n) && !q.Range.Contains(n.ID) && n.InOrder() && r.Claims.Bound(side) == wire.BoundAt(n.ID) {
 			last := r.Witness.Suspicion(n)
 			if r.answer(q, &last); [...]wire.Bound{last.Right, last.Left}[side] == wire.BoundAt(r.Self.ID) {
 				break

@@ -68,6 +68,7 @@ type Parts struct {
 type Router struct {
 	Parts
 	known known.Gateways
+	pace  pace
 	// lastHop sent the query that is being handled, if it has just arrived.
 	lastHop  netip.AddrPort
 	receipts receipts
@@ -76,14 +77,16 @@ type Router struct {
 }
 
 // New returns a router with no query in hand.
-func New(parts Parts) Router { return Router{Parts: parts, known: known.In(parts.Self, parts.Table)} }
+func New(parts Parts) Router {
+	return Router{Parts: parts, known: known.In(parts.Self, parts.Table), pace: pace{parts.Self, parts.Pacer, parts.Detector}}
+}
 
 // OnQuery takes in a query.
 func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
 		return
 	}
-	if r.strapped() {
+	if r.pace.strapped() {
 		if q.Careful && q.Receipt != 0 && q.Subject != r.Self.ID && !q.Range.Contains(r.Self.ID) {
 			return // its sender goes around
 		}
@@ -132,15 +135,10 @@ type queryKey struct {
 	copy, hops uint8
 }
 
-// strapped reports whether this gateway's link is slow and has no room to spare. It then keeps what it has for its own word.
-func (r *Router) strapped() bool {
-	return r.Pacer.RoundTrip() > slowRoundTrip && (r.Pacer.Flooded() || r.Pacer.OnSlowLink() && r.Pacer.Waiting(pacer.Queries) > r.Pacer.Budget()/2)
-}
-
 // isRepeat reports whether a query that was sent twice has been here already.
 func (r *Router) isRepeat(q *wire.Query) bool {
 	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
-	if r.strapped() && q.Subject == r.Self.ID {
+	if r.pace.strapped() && q.Subject == r.Self.ID {
 		key.copy, key.hops = q.Copy/4, 0 // one answer must do for the copies that come together
 	} else if !q.Lossy {
 		return false
@@ -169,7 +167,7 @@ func (r *Router) answer(q *wire.Query, m *wire.Report) {
 		r.Crowds.Ranged(q.Nonce, 1)
 	}
 	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
-	if (q.Canvass || m.Dark) && !r.strapped() {
+	if (q.Canvass || m.Dark) && !r.pace.strapped() {
 		m.Near = r.near(q)
 	}
 	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))

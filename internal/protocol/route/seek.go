@@ -1,8 +1,6 @@
 package route
 
 import (
-	"time"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -12,8 +10,6 @@ import (
 const (
 	// lesserKin are tried as well when the best knows nothing, as it is no witness for a few in a hundred of a dead district.
 	lesserKin = 3
-	// A neighbor heard within justHeard is not probed on another gateway's doubt.
-	justHeard = 400 * time.Millisecond
 )
 
 // seek takes a query toward those who know its subject.
@@ -113,18 +109,18 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 
 // try sends a query to a neighbor that may be dead, and keeps it for the verdict.
 func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
-	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.slow(n) {
+	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.pace.slow(n) {
 		// The origin doubted too soon, and more queries would only fill a slow link.
 		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{n.Pointer}, Due: wire.InPaceUnits(pace)})
 		return
 	}
-	if q.Canvass && r.slow(n) && n.InOrder() && !q.Range.Contains(n.ID) && !r.silent(n) {
+	if q.Canvass && r.pace.slow(n) && n.InOrder() && !q.Range.Contains(n.ID) && !r.pace.silent(n) {
 		last := r.Witness.Suspicion(n) // only its claims are wanted
 		last.Due = wire.InPaceUnits(base.MinSilence)
 		r.answer(q, &last)
 		return
 	}
-	silent := r.silent(n)
+	silent := r.pace.silent(n)
 	if silent {
 		r.Detector.Probe(n)
 	}
@@ -137,29 +133,11 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 	if !q.Arrival { // a joiner must come again, to have the obituary amended
 		r.park(q)
 	}
-	if n.Doubted() || q.Canvass && (silent || r.slow(n)) {
+	if n.Doubted() || q.Canvass && (silent || r.pace.slow(n)) {
 		m := r.Witness.Suspicion(n)
-		m.Due = wire.InPaceUnits(r.verdictIn(n))
+		m.Due = wire.InPaceUnits(r.pace.verdictIn(n))
 		r.answer(q, &m)
 	}
-}
-
-// silent reports whether it is so long since a neighbor was heard that it may have died meanwhile.
-func (r *Router) silent(n *overlay.Neighbor) bool {
-	return r.Self.Now-n.HeardAt > justHeard && r.Detector.Overdue(n)
-}
-
-// slow reports whether a neighbor answers, but takes much longer over it than this gateway's others.
-func (r *Router) slow(n *overlay.Neighbor) bool {
-	return !n.Doubted() && n.EchoTakes() > slowRoundTrip+r.Pacer.RoundTrip()
-}
-
-// verdictIn is how long a neighbor has left at least, if it stays silent.
-func (r *Router) verdictIn(n *overlay.Neighbor) base.Time {
-	if !n.Challenge.Open() {
-		return base.MinSilence
-	}
-	return min(r.Detector.VerdictAt(n)-r.Self.Now, base.MinSilence)
 }
 
 // testify answers a query from its subject's obituary, and reports whether there is one to go by.
