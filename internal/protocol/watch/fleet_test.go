@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 const feederSize = 16
@@ -211,6 +212,9 @@ func TestAMemberThatOnlyOthersReachIsListed(t *testing.T) {
 	if f.RunFor(3 * time.Minute); v.count(watch.Down) > 0 {
 		t.Errorf("%d went down", v.count(watch.Down))
 	}
+	f.Block(f.feeder(2)[8:13], watcher)
+	f.feeder(2)[10].Stop()
+	f.mustBeTrueIn(8*time.Second, v)
 }
 
 func TestTheWholeFleetIsWatchedThroughAStorm(t *testing.T) {
@@ -261,4 +265,16 @@ func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
 	f.mustBeTrueIn(0, views...)
 	f.feeder(2)[3].PowerCut()
 	f.mustBeTrueIn(5*time.Second, views...)
+}
+
+// Its only adjacent neighbor is probed less often than a watcher expects to hear somebody.
+func TestAWatcherBesideASlowGatewayIsNotStale(t *testing.T) {
+	f := newFleet(t, 2)
+	f.Degrade(f.nodes[1:2], link.Profile{DelayMs: 1400})
+	f.RunFor(time.Minute)
+	v := f.watch(f.nodes[0], feederRange(0))
+	f.mustBeTrueIn(15*time.Second, v)
+	if f.RunFor(10 * time.Minute); v.count(watch.Stale) > 0 {
+		t.Errorf("it went stale: %+v", v.events[feederSize-1:])
+	}
 }

@@ -15,7 +15,7 @@ const (
 	// renewalLoad is the most that renewals take of the budget.
 	renewalLoad = 0.1
 	// RenewEvery bounds how long a change can go unseen if all news of it is lost. It grows for a wide roster.
-	RenewEvery = 150 * time.Second
+	RenewEvery = 200 * time.Second
 	// After briefTries a gateway is silent. Further tries come ever more slowly, up to slowestTry apart.
 	briefTries = 4
 	slowestTry = 30 * time.Second
@@ -67,7 +67,8 @@ func (w *Watcher) try(m *member) {
 	}
 	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
-	if turn%4 < 3 || helper.ID == m.ID || helper.Doubted() {
+	// A relay costs the member a test of the direct way, which a crowd must not multiply.
+	if direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.watchers > fewWatchers; direct || helper.ID == m.ID || helper.Doubted() {
 		w.Pacer.Post(w.pace.lane(), to, hail)
 	} else {
 		w.Pacer.Post(w.pace.lane(), helper.Address, w.Port.Wrap(to, hail))

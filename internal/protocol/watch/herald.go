@@ -14,6 +14,8 @@ import (
 const (
 	// News goes out in at most directNews datagrams, as long as their receivers can pass it on to the rest.
 	directNews = 48
+	// After directRounds of the same news, neighbors pass it on to detourNews watchers each, in case the direct way is blocked.
+	directRounds, detourNews = 2, 8
 	// maxOthers addresses fit one datagram on IPv4. On IPv6 a third do.
 	maxOthers = 54
 	// A word takes one more watcher along for each directWords that wait, up to maxHailers of at most hailerBytes.
@@ -211,8 +213,14 @@ func (h *Herald) announce() {
 		return h.leases[h.cursor].to
 	}
 	news := wire.News{From: h.Self.ID, Outlook: wire.Outlook{Sides: h.told, Watchers: h.crowd()}}
-	to, room := next(), maxOthers
-	for len(news.Others) < (len(h.leases)-1)/directNews && h.untold > 0 && room > 0 {
+	var to netip.AddrPort
+	others, room := (len(h.leases)-1)/directNews, maxOthers
+	if neighbors := h.Table.Neighbors; h.repeats >= directRounds && len(neighbors) > 0 {
+		to, others = neighbors[h.Self.Random.IntN(len(neighbors))].Address, max(others+1, detourNews)
+	} else {
+		to = next()
+	}
+	for len(news.Others) < others && h.untold > 0 && room > 0 {
 		other := next()
 		if news.Others, room = append(news.Others, other), room-1; other.Addr().Is6() {
 			room -= 2

@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -71,7 +74,7 @@ func (w *Watcher) Advance() {
 			w.beat(r)
 		}
 	}
-	w.dueAt = min(w.beatAt, w.deafAt())
+	w.dueAt = min(w.beatAt, w.listen())
 	w.startSurveys(w.hailAll())
 	w.vouch()
 }
@@ -82,7 +85,21 @@ func (w *Watcher) beatPeriod() base.Time {
 
 // deafAt allows for the time between the probes of an idle overlay, and for a fade.
 func (w *Watcher) deafAt() base.Time {
-	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round)
+	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.quickest().EchoTakes())
+}
+
+func (w *Watcher) quickest() *overlay.Neighbor {
+	return slices.MinFunc(w.Table.Neighbors, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.EchoTakes(), b.EchoTakes()) })
+}
+
+// listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.
+// It returns when to look again.
+func (w *Watcher) listen() base.Time {
+	if quietAt := w.heardAt + base.AdjacentEvery*5/4; w.Self.Now < quietAt {
+		return quietAt
+	}
+	w.Detector.Probe(w.quickest())
+	return w.deafAt()
 }
 
 func (w *Watcher) whyCutOff() string {

@@ -192,6 +192,9 @@ func (w *Watcher) list(found []wire.Pointer) {
 			w.resummon(m, pointer, spreadFor(m.watchers))
 		} else if m.accusedAt != base.Never {
 			m.accusedAt, m.foundAt, m.doubted = base.Never, w.Self.Now, false
+			if m.run == 0 && m.hail.Tries > briefTries {
+				w.disown(only(m.ID), ReasonMute)
+			}
 		}
 	}
 }

@@ -61,6 +61,7 @@ const (
 	ReasonStalled = "this gateway was paused"
 	ReasonMoved   = "this gateway's address has changed"
 	ReasonFlooded = "more changed at once than this gateway's link could carry"
+	ReasonMute    = "a gateway of the range is running, but does not answer this one"
 	ReasonPopular = "a gateway of the range already has the most watchers that it can serve"
 	ReasonTooWide = "the watched ranges hold more gateways than this one can follow"
 )
@@ -152,6 +153,9 @@ func (w *Watcher) Open(request Request) error {
 		return fmt.Errorf("%w of %d watches", ErrTooMany, MaxWatches)
 	case len(covered) > MaxRanges:
 		return fmt.Errorf("%w of %d watched ranges", ErrTooMany, MaxRanges)
+	}
+	if len(w.clients) == 0 {
+		w.heardAt = w.Self.Now // nobody was testing the link
 	}
 	fresh := slices.Clone(c.ranges)
 	for _, r := range w.covered {
