@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, cannot_save or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, crash_loop, cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -53,6 +53,9 @@ func explain(w gateway.Warning) Warning {
 	case gateway.WarnOverBudget:
 		warning.Explanation = "This gateway was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise the budget if the link can carry it."
+	case node.WarnCrashLoop:
+		warning.Explanation = "This gateway keeps dying: each of its last 3 runs ended within 5 minutes, with no clean stop."
+		warning.NextStep = "Check its power, and look in the system's log for a panic, the watchdog or a lack of memory. The warning ends after 5 minutes of running."
 	case node.WarnCannotSave:
 		warning.Explanation = "This gateway cannot write its data folder. It works, but a restart may depend on its seeds."
 		warning.NextStep = "The log has the cause. Make the folder writable: the gateway tries again by itself."

@@ -62,6 +62,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run 'fernmoor status' there for the next step."
 
+      # A looping gateway misses scrapes, which would restart the wait.
+      - alert: FernmoorCrashLoop
+        expr: max_over_time(fernmoor_warning{code="crash_loop"}[5m]) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps dying. Check its power and its system log."
+
       - alert: FernmoorRepairStuck
         expr: fernmoor_stable == 0 and fernmoor_joined == 1
         for: 15m

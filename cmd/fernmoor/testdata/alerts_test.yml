@@ -14,3 +14,9 @@ tests:
       - {series: 'fernmoor_api_refused_total', values: 0+10x30}
     promql_expr_test:
       - {eval_time: 15m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorLookupsUndecided"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'fernmoor_warning{instance="looping",code="crash_loop"}', values: 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1 stale 1}
+      - {series: 'fernmoor_warning{instance="recovered",code="crash_loop"}', values: 1x5 0x20}
+    promql_expr_test:
+      - {eval_time: 15m, expr: 'count by (instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{instance="looping"}', value: 1}]}

@@ -29,6 +29,7 @@ var writeSlots = make(chan struct{}, 8)
 type disk struct {
 	saves, saveErrors atomic.Uint64
 	failing           atomic.Bool
+	loop              crashLoop
 
 	// These are under the node's mutex.
 	timer   *time.Timer
@@ -63,6 +64,7 @@ func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
 	} else {
 		n.disk.saved = slices.Clone(peers)
 	}
+	n.disk.countRun()
 	return peers, nil
 }
 
@@ -129,21 +131,31 @@ func (d *disk) save(peers []wire.Pointer) error {
 	if len(peers) == 0 {
 		return nil
 	}
+	return d.write(func(folder *store.Folder) error {
+		if slices.Equal(peers, d.saved) && !d.failing.Load() {
+			return nil
+		}
+		err := folder.Save(peers)
+		if d.failing.Store(err != nil); err != nil {
+			d.saveErrors.Add(1)
+			return fmt.Errorf("cannot save the peers: %w", err)
+		}
+		d.saves.Add(1)
+		d.saved = peers
+		return nil
+	})
+}
+
+// write gives work its turn at the folder, unless that has been closed.
+func (d *disk) write(work func(*store.Folder) error) error {
 	writeSlots <- struct{}{}
 	defer func() { <-writeSlots }()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.folder == nil || slices.Equal(peers, d.saved) && !d.failing.Load() {
+	if d.folder == nil {
 		return nil
 	}
-	err := d.folder.Save(peers)
-	if d.failing.Store(err != nil); err != nil {
-		d.saveErrors.Add(1)
-		return fmt.Errorf("cannot save the peers: %w", err)
-	}
-	d.saves.Add(1)
-	d.saved = peers
-	return nil
+	return work(d.folder)
 }
 
 // close releases the folder. The node must have stopped.
@@ -151,6 +163,7 @@ func (d *disk) close() error {
 	if d == nil {
 		return nil
 	}
+	d.loop.stop()
 	if d.timer != nil {
 		d.timer.Stop()
 	}

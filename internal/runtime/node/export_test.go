@@ -2,3 +2,6 @@ package node
 
 // LookupHost lets tests stand in for DNS.
 var LookupHost, IsLocal = &lookupHost, &isLocal
+
+// SteadyRun lets tests shorten the wait for the end of a crash loop.
+var SteadyRun = &steadyRun

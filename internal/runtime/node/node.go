@@ -92,6 +92,7 @@ func Start(config Config) (*Node, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if err = n.listen(core.Address, config.TakeSeat); err != nil {
+		n.disk.clearRuns()
 		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close())
 	}
 	core.Address, core.Seeds = n.socket.Address(), seeds.addresses()
@@ -270,6 +271,7 @@ func (n *Node) Close() error {
 		case <-left:
 		case <-time.After(max(goodbyeRounds*n.meter.Round, minGoodbyeWait)):
 		}
+		n.disk.clearRuns()
 		n.stopErr = n.release(peers)
 	})
 	return n.stopErr

@@ -9,6 +9,8 @@ import (
 const (
 	// WarnCannotSave: the data folder could not be written when that was last tried.
 	WarnCannotSave gateway.WarningCode = "cannot_save"
+	// WarnCrashLoop: the last few runs were short and had no clean stop, and this one is still young.
+	WarnCrashLoop gateway.WarningCode = "crash_loop"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone gateway.WarningCode = "address_gone"
 )
@@ -19,6 +21,9 @@ var isLocal = transport.IsLocal
 func (n *Node) troubles() (warnings []gateway.Warning) {
 	if n.disk != nil && n.disk.failing.Load() {
 		warnings = append(warnings, gateway.Warning{Code: WarnCannotSave})
+	}
+	if n.disk != nil && n.disk.loop.looping.Load() {
+		warnings = append(warnings, gateway.Warning{Code: WarnCrashLoop})
 	}
 	if address := n.socket.Address(); n.sendFailing && !isLocal(address.Addr()) {
 		warnings = append(warnings, gateway.Warning{Code: WarnAddressGone, Peer: address})

@@ -15,9 +15,14 @@ func replaceFile(path string, content []byte) error {
 		return err
 	}
 	// renameio syncs the content. Syncing the folder makes the new name last too.
-	dir, err := os.Open(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
+}
+
+// syncPath takes a file or a folder.
+func syncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -1,5 +1,5 @@
-// Package store keeps a gateway's data folder: a lock, and a file of peers to
-// rejoin through. All of it can be recomputed, so damage costs time only.
+// Package store keeps a gateway's data folder: a lock, a file of peers to rejoin
+// through, and a count of runs. A gateway works without any of it, so damage costs time only.
 package store
 
 import (
@@ -19,8 +19,8 @@ import (
 const (
 	lockName  = "lock"
 	peersName = "peers"
-	// maxPeersBytes is far more than a gateway writes.
-	maxPeersBytes = 256 << 10
+	// maxFileBytes is far more than a gateway writes.
+	maxFileBytes = 256 << 10
 )
 
 // ErrLocked says that another gateway is using the folder.
@@ -79,20 +79,26 @@ func (f *Folder) removeUnfinishedSaves() {
 // Load returns the saved peers. If the file is damaged it returns those that
 // are intact together with an error. A missing file is no error.
 func (f *Folder) Load() ([]wire.Pointer, error) {
-	file, err := os.Open(filepath.Join(f.dir, peersName))
-	if errors.Is(err, fs.ErrNotExist) {
+	content, readErr := f.read(peersName)
+	if errors.Is(readErr, fs.ErrNotExist) {
 		return nil, nil
 	}
+	peers, err := parsePeers(content)
 	if err != nil {
-		return nil, err
+		err = fmt.Errorf("%s: %w", filepath.Join(f.dir, peersName), err)
+	}
+	return peers, errors.Join(readErr, err)
+}
+
+// read returns as much of a file as it could get.
+func (f *Folder) read(name string) (string, error) {
+	file, err := os.Open(filepath.Join(f.dir, name))
+	if err != nil {
+		return "", err
 	}
 	defer func() { _ = file.Close() }()
-	content, readErr := io.ReadAll(io.LimitReader(file, maxPeersBytes))
-	peers, err := parsePeers(string(content))
-	if err = errors.Join(readErr, err); err != nil {
-		return peers, fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return peers, nil
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	return string(content), err
 }
 
 // Save replaces the saved peers, atomically and durably.

@@ -22,7 +22,7 @@ var (
 	warningCodes = []gateway.WarningCode{
 		gateway.WarnIsolated, gateway.WarnPartitioned, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
 		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnAddressGone,
-		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink,
+		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink, node.WarnCrashLoop,
 	}
 )
 

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+const (
+	// loopingRuns is how many short runs in a row, none stopped cleanly, make a crash loop.
+	loopingRuns = 3
+	// runsSyncPause keeps the wait for the disk out of the start.
+	runsSyncPause = 2 * time.Second
+)
+
+// steadyRun is the length from which a run is not short. Tests replace it.
+var steadyRun = 5 * time.Minute
+
+// crashLoop finds out whether the gateway keeps dying. Each start adds one to a count in the
+// data folder, and a clean stop or a steady run clears it. No time of day is involved,
+// because that may be wrong at boot. A count that cannot be kept costs only the warning.
+type crashLoop struct {
+	looping       atomic.Bool
+	sync, outlast *time.Timer
+}
+
+func (d *disk) countRun() {
+	short := d.folder.LoadRuns()
+	d.loop.looping.Store(short >= loopingRuns)
+	// Counting no further spares the flash of a gateway that loops for days.
+	if short < loopingRuns {
+		_ = d.folder.SaveRuns(short + 1)
+	}
+	d.loop.sync = time.AfterFunc(runsSyncPause, func() { _ = d.write((*store.Folder).SyncRuns) })
+	d.loop.outlast = time.AfterFunc(steadyRun, d.clearRuns)
+}
+
+func (d *disk) clearRuns() {
+	if d == nil {
+		return
+	}
+	_ = d.write((*store.Folder).ClearRuns)
+	d.loop.looping.Store(false)
+}
+
+func (c *crashLoop) stop() {
+	c.sync.Stop()
+	c.outlast.Stop()
+}

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// The runs file is one line. It is written in place, because a torn one only restarts the count.
+const (
+	runsName   = "runs"
+	runsFormat = "fernmoor runs 1 %d\n"
+)
+
+// LoadRuns returns the saved count of runs, or 0 if the file is missing or damaged.
+func (f *Folder) LoadRuns() (runs uint8) {
+	content, _ := f.read(runsName)
+	if _, err := fmt.Sscanf(content, runsFormat, &runs); err != nil || content != fmt.Sprintf(runsFormat, runs) {
+		return 0
+	}
+	return runs
+}
+
+// SaveRuns does not wait for the disk. The count outlasts the process, and after SyncRuns a power cut too.
+func (f *Folder) SaveRuns(runs uint8) error {
+	if err := f.claim(); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(f.dir, runsName), fmt.Appendf(nil, runsFormat, runs), 0o600)
+}
+
+// SyncRuns makes the saved count durable.
+func (f *Folder) SyncRuns() error {
+	return errors.Join(syncPath(filepath.Join(f.dir, runsName)), syncPath(f.dir))
+}
+
+// ClearRuns sets the count to 0.
+func (f *Folder) ClearRuns() error {
+	if err := os.Remove(filepath.Join(f.dir, runsName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
