@@ -27,6 +27,9 @@ const (
 	confidence = 0.7
 	// riseGap lets each rise of the named rate show its effect before the next.
 	riseGap = 400 * time.Millisecond
+	// A rate below promisedLink, in bytes a second, is believed only while each lease brings leaseLosses.
+	promisedLink, leaseLosses = 8000, 2
+	lease                     = 6 * time.Second
 )
 
 // weathers are what else decides a datagram's fate. loss and late strike at any load.
@@ -86,6 +89,9 @@ type belief struct {
 	// named is the rung to plan with, since changedAt.
 	named     uint8
 	changedAt base.Time
+	// losses counts those of the lease that began at leasedAt.
+	losses   uint8
+	leasedAt base.Time
 }
 
 func newBelief(most float64) belief {
@@ -113,6 +119,9 @@ func ratePrior(rung int) float32 {
 
 // observe weighs each rate and weather by how well it explains a reading. The named rate falls at once, and rises a rung at a time.
 func (b *belief) observe(now base.Time, r reading) {
+	if r.lost {
+		b.losses = min(b.losses, leaseLosses) + 1
+	}
 	late := float32(math.Exp(r.lateness))
 	for rung, rate := range b.rates {
 		queued, dropped := r.fate(rate)
@@ -142,6 +151,25 @@ func (b *belief) climb(share float32) {
 			b.chances[rung][w] -= chance * share
 		}
 	}
+}
+
+// renew rules out the rates below the promised one, unless loss still speaks for them.
+// A gateway that holds to such a rate may get too little through its own gate to ever have it disproved.
+func (b *belief) renew(now base.Time) {
+	if (now - b.leasedAt).Abs() < lease {
+		return
+	}
+	if b.losses < leaseLosses && b.rate() < promisedLink {
+		for rung := 0; rung < rungs-1 && b.rates[rung] < promisedLink; rung++ {
+			for w, chance := range b.chances[rung] {
+				b.chances[rung+1][w] += chance
+				b.chances[rung][w] = 0
+			}
+		}
+		b.settle()
+		b.named = b.likely()
+	}
+	b.losses, b.leasedAt = 0, now
 }
 
 // excuseLags takes back what delay alone has argued for, once that has turned out to be a longer path.

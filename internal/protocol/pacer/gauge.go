@@ -126,7 +126,7 @@ func (g *gauge) watchForJam(now base.Time, unheard bool) {
 		g.jamAt = now + jamLasts
 		return
 	}
-	g.up.changedAt = now // it does not rise meanwhile
+	g.up.changedAt, g.up.leasedAt = now, now // it does not rise meanwhile
 	if now >= g.jamAt && unheard {
 		g.up.limit(max(load(&g.sent, now)/2/usedShare, quietLoad))
 		g.jamAt = now + jamLasts/2

@@ -177,3 +177,17 @@ func TestAJammedUplinkIsLeftToClear(t *testing.T) {
 		mustCarryDemand(t, r)
 	})
 }
+
+// A gateway that holds itself to such a rate may get no probe through its own gate, and so no reading.
+func TestARateBelowThePromisedOneLapsesWithoutLoss(t *testing.T) {
+	r := newRig(1, radio(1000))
+	r.gauge.up.limit(slowestLink)
+	r.gauge.down.limit(slowestLink)
+	for range 3 {
+		r.self.Now += lease
+		r.MeterInbound(SmallPacket)
+	}
+	if rate := r.Link().Rate; rate < usedShare*promisedLink {
+		t.Errorf("it plans with %.0f kbit/s", rate/kbit)
+	}
+}

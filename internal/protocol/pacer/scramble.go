@@ -27,6 +27,7 @@ func (b *belief) scramble(s base.Scrambler) {
 	// Most of the weight goes to one rate and weather, which is harder to recover from than noise.
 	b.chances[s.IntN(rungs)][s.IntN(len(weathers))] = junk(s) * 1000
 	b.atMost[s.IntN(rungs)], b.named, b.changedAt = junk(s), uint8(s.Either(s.Uint64N(rungs))), s.Time()
+	b.losses, b.leasedAt = uint8(s.Uint32()), s.Time()
 }
 
 // Scramble sets an edge to junk.
