@@ -5,7 +5,7 @@ lookup for each row of a whole-fleet inventory takes over 12 minutes at a quarte
 
 **Options.** Measured once each on 4,000 gateways in one process, on field links with the default budget and plain
 forwarding (core at 2d6d45b), auditing all of them. The variants differ only in the constants `pagesAtOnce` and
-`pagePasses` in `internal/audit/survey.go`. Datagrams are the asking gateway's, upkeep included.
+`pagePasses`, which `internal/audit/survey.go` had at 3f9289d. Datagrams are the asking gateway's, upkeep included.
 
 | Way | Time | Sent | Received |
 |---|---|---|---|

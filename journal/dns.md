@@ -1,6 +1,6 @@
 # Feeders that do not fit a DNS datagram
 
-**Problem.** Timing the same questions through Go, HTTP, DNS and the program (`BenchmarkWaysIn` in `internal/cli`)
+**Problem.** Timing the same questions through Go, HTTP, DNS and the program (`BenchmarkWaysIn` in `internal/ways/cli`)
 showed one gap above the 1 ms that a way in may add to a feeder. A truncated answer made the client ask again over
 TCP, so the fleet listed the feeder twice. On field links that doubles the wait and the datagrams.
 

@@ -57,7 +57,7 @@ Go's idle threads spin for work, and many small wake-ups keep them spinning.
 So an agent with the default budget uses 1, and a process of many gateways should get no more than its load needs.
 An idle agent's threads are scheduled 17 times a second. It held at most 11.7 MiB, of which 3.3 MiB was private, and 9 threads.
 
-    go test ./internal/node -run '^$' -bench Lookups -benchtime 100000x    # with GOMAXPROCS set
+    go test ./internal/runtime/node -run '^$' -bench Lookups -benchtime 100000x    # with GOMAXPROCS set
     scripts/idle-cost.sh bin/fernmoor 100 60
 
 ## Metrics library

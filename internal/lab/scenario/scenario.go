@@ -58,7 +58,7 @@ type Link struct {
 	// Delay is one way, and up to Jitter is added at random.
 	Delay, Jitter time.Duration
 	Loss          float64
-	// KbitPerSecond caps each direction, behind a LinkQueue drop-tail queue. Zero is no cap.
+	// KbitPerSecond caps each direction, behind a drop-tail queue of link.MaxQueueDelay. Zero is no cap.
 	KbitPerSecond float64
 	// Shared says that a feeder's gateways on this link divide that rate, and wait in one queue.
 	Shared bool
@@ -70,9 +70,6 @@ type Link struct {
 func (l Link) Profile() link.Profile {
 	return link.Profile{DelayMs: Millis(l.Delay), JitterMs: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, MTU: l.MTU}
 }
-
-// LinkQueue is how much sending time a link queues before it drops.
-const LinkQueue = 200 * time.Millisecond
 
 // Phase is a named stretch of a run, whose repair is timed from LastFault.
 type Phase struct {

@@ -149,14 +149,7 @@ var plots = map[string]func(*plot){
 		p.cut(districtAt, districtAt+30)
 	},
 	"new ids among the dead that returners hide": func(p *plot) {
-		p.cut(districtAt, districtAt+40)
-		p.wait(10 * time.Second)
-		for i, n := range p.nodes[districtAt : districtAt+40] {
-			if i%10 < 8 {
-				n.Start()
-			}
-		}
-		p.wait(15 * time.Second)
+		p.tripAndRestoreMost()
 		for i := 8; i < 30; i += 10 {
 			p.newcomer(districtAt+i, 5, FieldLink)
 		}
@@ -164,14 +157,7 @@ var plots = map[string]func(*plot){
 		p.cut(districtAt, districtAt+40)
 	},
 	"new ids among the dead that a second trip hides": func(p *plot) {
-		p.cut(districtAt, districtAt+40)
-		p.wait(10 * time.Second)
-		for i, n := range p.nodes[districtAt : districtAt+40] {
-			if i%10 < 8 {
-				n.Start()
-			}
-		}
-		p.wait(15 * time.Second)
+		p.tripAndRestoreMost()
 		p.cut(districtAt, districtAt+40)
 		p.wait(p.upTo(5 * time.Second))
 		for i := 8; i < 30; i += 10 {
@@ -296,4 +282,16 @@ func playPlot(t *testing.T, seed uint64, act func(*plot)) {
 	if len(p.denials) > 0 {
 		t.Errorf("%d of %d answers are false, the first %s", len(p.denials), p.answered, p.denials[0])
 	}
+}
+
+// tripAndRestoreMost cuts 40 gateways of the district, and brings back eight in every ten.
+func (p *plot) tripAndRestoreMost() {
+	p.cut(districtAt, districtAt+40)
+	p.wait(10 * time.Second)
+	for i, n := range p.nodes[districtAt : districtAt+40] {
+		if i%10 < 8 {
+			n.Start()
+		}
+	}
+	p.wait(15 * time.Second)
 }

@@ -68,9 +68,6 @@ func (w *World) Partition(group []*Node) (heal func()) {
 	}
 }
 
-// Blocked reports whether datagrams from one gateway to another are dropped.
-func (w *World) Blocked(from, to *Node) bool { return from.blockedFrom(to.index) }
-
 func (n *Node) blockedFrom(receiver int) bool {
 	for _, deaf := range n.blocks {
 		if deaf.has(receiver) {

@@ -14,7 +14,7 @@ import (
 // and a digest of that tick, the address and this run's boot number.
 const (
 	cookieTick = 64 * time.Millisecond
-	// cookieTicks is how many ticks the top bits tell apart: more than maxRoundTrip and all tries.
+	// cookieTicks is how many ticks the top bits tell apart: more than pacer.MaxRoundTrip and all tries.
 	cookieTicks     = 128
 	cookieTickShift = 25
 )

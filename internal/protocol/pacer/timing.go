@@ -13,8 +13,6 @@ const (
 	MaxRoundTrip = 5 * time.Second
 	// MaxTryGap bounds the time between tries, so that slow links lengthen a verdict only by their round trip.
 	MaxTryGap = 500 * time.Millisecond
-	// FullQueue is about the longest that a radio holds a datagram.
-	FullQueue = 250 * time.Millisecond
 	// overflowLoss is more than a link loses unless its queue overflows.
 	overflowLoss = 0.25
 )

@@ -46,17 +46,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		return
 	}
 	s.crowded = s.crowded || m.Crowded
-	s.dark = s.dark || m.Dark
-	switch {
-	case m.Dark && s.canvasses():
-		ss.allowCanvass(s, signCredit)
-	case !s.canvasses() && (s.dark || s.canvass != nil) && s.home == 0:
-		s.canvass, s.canvassAt, s.askAt = nil, base.Never, now+ss.askHome(s)
-	}
-	if s.canvass != nil {
-		s.canvass.Learn(m)
-		s.canvassAt = now
-	}
+	ss.steerCanvass(s, m)
 	switch {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
 		// Its witness will give the verdict unasked.
@@ -69,6 +59,22 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
+}
+
+// steerCanvass starts, feeds or ends the canvass of a search by what a report says.
+func (ss *Searches) steerCanvass(s *search, m *wire.Report) {
+	now := ss.Self.Now
+	s.dark = s.dark || m.Dark
+	switch {
+	case m.Dark && s.canvasses():
+		ss.allowCanvass(s, signCredit)
+	case !s.canvasses() && (s.dark || s.canvass != nil) && s.home == 0:
+		s.canvass, s.canvassAt, s.askAt = nil, base.Never, now+ss.askHome(s)
+	}
+	if s.canvass != nil {
+		s.canvass.Learn(m)
+		s.canvassAt = now
+	}
 }
 
 func (ss *Searches) found(s *search, m *wire.Report) {
