@@ -86,7 +86,7 @@ func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 		a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
 		f.agents, f.rec.Lives = append(f.agents, a), append(f.rec.Lives, a.life)
 	})
-	a.cmd = exec.Command("nice", "-n", "5", f.program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
+	a.cmd = exec.Command("nice", "-n", "15", f.program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
 		"--data", f.dataDir(i), "--key-file", f.keyFile(), "--allow-faults")
 	for _, seed := range seedSlots {
 		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))

@@ -77,6 +77,7 @@ func (f *fleet) countMissed() {
 	missed, err := f.router.cable.missed()
 	f.must(err)
 	late := f.router.late.Swap(0)
+	f.rec.Late, f.rec.Overflowed = f.rec.Late+int(late), f.router.overflowed()
 	if f.rec.Missed += missed; missed > 0 || late > 0 {
 		fmt.Printf("the check lacked CPU before %.0f s: it lost %d datagrams, and delivered %d over %v late\n", f.now().Seconds(), missed, late, round)
 	}

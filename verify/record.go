@@ -217,20 +217,21 @@ type violation struct {
 
 // record is all that the check did and saw.
 type record struct {
-	Zero     time.Time     // All other times count from here.
-	End      time.Duration // From here on the check kills all agents.
-	Gateways int
-	Seed     uint64
-	Lives    []*life
-	Phases   []phase
-	Requests []request
-	Vigils   []vigil
-	Distant  map[id]time.Duration // The round trips of some gateways,
-	Far      span                 // and when they had them.
-	Faults   map[string]int
-	Stalls   []span
-	Missed   int         // Datagrams that the router failed to see.
-	Seen     []violation // Those found on the spot, in surveys, exit codes and the probes of the interfaces.
+	Zero             time.Time     // All other times count from here.
+	End              time.Duration // From here on the check kills all agents.
+	Gateways         int
+	Seed             uint64
+	Lives            []*life
+	Phases           []phase
+	Requests         []request
+	Vigils           []vigil
+	Distant          map[id]time.Duration // The round trips of some gateways,
+	Far              span                 // and when they had them.
+	Faults           map[string]int
+	Stalls           []span
+	Missed           int         // Datagrams that the router failed to see.
+	Late, Overflowed int         // Those that it delivered late, and that found a queue full.
+	Seen             []violation // Those found on the spot, in surveys, exit codes and the probes of the interfaces.
 }
 
 // stretch grows a bound in proportion to the longest round trip, over 1 s, of an origin and of those it asks about.

@@ -97,7 +97,7 @@ func printCoverage(w io.Writer, rec *record) {
 		datagrams, bytes := busiest(l.Sent, time.Second)
 		total, mostDatagrams, mostBytes = total+len(l.Sent), max(mostDatagrams, datagrams), max(mostBytes, bytes)
 	}
-	fmt.Fprintf(w, "datagrams: %d seen, %d missed; one gateway's busiest second had %d, and %d bytes\n", total, rec.Missed, mostDatagrams, mostBytes)
+	fmt.Fprintf(w, "datagrams: %d seen, %d missed, %d late, %d met a full queue; one gateway's busiest second had %d, and %d bytes\n", total, rec.Missed, rec.Late, rec.Overflowed, mostDatagrams, mostBytes)
 	var longest time.Duration
 	for _, s := range rec.Stalls {
 		longest = max(longest, s.To-s.From)

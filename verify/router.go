@@ -43,15 +43,21 @@ type radio struct {
 	barred sync.Map     // The radios that this one cannot send to.
 
 	mu               sync.Mutex
-	upFree, downFree time.Duration
+	uplink, downlink queue
 	sent             []datagram
+	overflowed       int
 }
 
+// queue is one direction of a link: when the latest packet came, and when all will be through.
+type queue struct{ latest, free time.Duration }
+
 // pass queues a packet in one direction, and tells when it is through.
-func (r *radio) pass(free *time.Duration, at time.Duration, bytes int) (time.Duration, bool) {
+func (r *radio) pass(q *queue, at time.Duration, bytes int) (time.Duration, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if *free-at > linkQueue {
+	// A busy router handles packets out of order. Its own lag must not count as a full queue.
+	if q.latest = max(q.latest, at); q.free-q.latest > linkQueue {
+		r.overflowed++
 		return 0, false
 	}
 	byteTime := linkByteTime
@@ -61,8 +67,8 @@ func (r *radio) pass(free *time.Duration, at time.Duration, bytes int) (time.Dur
 	if r.slowest.Load() {
 		byteTime = slowestByteTime
 	}
-	*free = max(*free, at) + time.Duration(bytes)*byteTime
-	return *free, true
+	q.free = max(q.free, q.latest) + time.Duration(bytes)*byteTime
+	return q.free, true
 }
 
 func (r *radio) loses(random *rand.Rand) bool {
@@ -106,7 +112,7 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	from.sent = append(from.sent, datagram{At: sent, Bytes: len(packet) - ipHeaderBytes - udpHeaderBytes})
 	from.mu.Unlock()
 
-	left, ok := from.pass(&from.upFree, sent, len(packet))
+	left, ok := from.pass(&from.uplink, sent, len(packet))
 	if !ok || r.blocked(from, to) || random.Float64() < linkLoss || from.loses(random) || to.loses(random) {
 		return
 	}
@@ -116,7 +122,7 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	distance := time.Duration(max(from.delay.Load(), to.delay.Load()))
 	arrives := left + distance + linkDelay + time.Duration(random.Int64N(int64(linkJitter)))
 	r.clock.at(arrives, func() {
-		if through, ok := to.pass(&to.downFree, arrives, len(packet)); ok {
+		if through, ok := to.pass(&to.downlink, arrives, len(packet)); ok {
 			r.clock.at(through, func() { r.deliver(from, to, packet, through) })
 		}
 	})
@@ -137,6 +143,17 @@ func (r *router) deliver(from, to *radio, packet []byte, due time.Duration) {
 func (r *router) blocked(from, to *radio) bool {
 	_, barred := from.barred.Load(to)
 	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.farSide.Load() != to.farSide.Load()
+}
+
+// overflowed counts the datagrams that found a queue full.
+func (r *router) overflowed() (total int) {
+	for i := range r.radios {
+		radio := &r.radios[i]
+		radio.mu.Lock()
+		total += radio.overflowed
+		radio.mu.Unlock()
+	}
+	return total
 }
 
 // sentDuring returns, in order of time, what a slot sent.
