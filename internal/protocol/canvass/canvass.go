@@ -59,6 +59,8 @@ type Canvass struct {
 	Awaited func(skipplus.ID) bool
 	// Leftward has the clues inside a hole taken from its right end.
 	Leftward bool
+	// LeastRoom is how many queries each step may send even behind a queue.
+	LeastRoom int
 }
 
 // New starts a canvass whose queries are like the model. It may ask about credit gateways before any is found silent.
@@ -146,7 +148,7 @@ type step struct {
 // Step sends the queries that are due for the holes of a range. It returns when to
 // call it again, which is never if no clue is left that is worth following.
 func (cv *Canvass) Step(p *proof.Proof, want skipplus.Range) base.Time {
-	s := step{Canvass: cv, proof: p, room: cv.pacer.Room() - cv.pacer.Waiting(pacer.Queries), next: base.Never}
+	s := step{Canvass: cv, proof: p, room: max(cv.pacer.Room()-cv.pacer.Waiting(pacer.Queries), cv.LeastRoom), next: base.Never}
 	s.earned = creditPerSilent * (p.Len() - p.Living(skipplus.Range{To: skipplus.MaxID}))
 	for hole := range p.Holes(want) {
 		wanted := approaches

@@ -29,8 +29,8 @@ type arrival struct {
 // stranger is a gateway heard of between a joiner and its adjacent neighbor. It may hold a claim over the joiner that is in no obituary yet.
 type stranger struct {
 	id skipplus.ID
-	// unknown: it has no witness. covers: such a claim has been reported.
-	unknown, covers bool
+	// reported: somebody has answered about it. unknown: it has no witness. covers: such a claim has been reported.
+	reported, unknown, covers bool
 }
 
 func (a *arrival) stranger(id skipplus.ID) *stranger {
@@ -38,6 +38,11 @@ func (a *arrival) stranger(id skipplus.ID) *stranger {
 		return &a.strangers[i]
 	}
 	return nil
+}
+
+// reportedIn reports whether there has been word of any stranger in a range. A grant is no reason to leave them all unasked: it amends no obituary.
+func (a *arrival) reportedIn(r skipplus.Range) bool {
+	return slices.ContainsFunc(a.strangers, func(s stranger) bool { return s.reported && r.Contains(s.id) })
 }
 
 func (is *Inquests) place() skipplus.Range { return skipplus.Range{From: is.Self.ID, To: is.Self.ID} }
@@ -87,7 +92,7 @@ func (is *Inquests) awaits(m *wire.Report) bool {
 	if s == nil {
 		return false
 	}
-	s.unknown = m.Fate == wire.Unknown && !s.covers
+	s.reported, s.unknown = true, m.Fate == wire.Unknown && !s.covers
 	s.covers = s.covers || claims.Passes(id, [...]wire.Bound{m.Left, m.Right}[base.SideOf(id, is.Self.ID)], is.Self.ID)
 	return is.mayCover(s)
 }
@@ -104,7 +109,7 @@ func (is *Inquests) hearOfBounds(m wire.Report) {
 func (is *Inquests) mayBeCovered(a *arrival, side base.Side) bool {
 	return slices.ContainsFunc(a.strangers, func(s stranger) bool {
 		nearer := skipplus.Range{From: min(s.id, is.Self.ID), To: max(s.id, is.Self.ID)}
-		return base.SideOf(is.Self.ID, s.id) == side && is.mayCover(&s) && len(a.proof.Within(nearer)) == 0
+		return base.SideOf(is.Self.ID, s.id) == side && len(a.proof.Within(nearer)) == 0 && (is.mayCover(&s) || is.liesBetween(s.id) && !a.reportedIn(nearer))
 	})
 }
 

@@ -55,10 +55,12 @@ type inquest struct {
 
 func (is *Inquests) begin(model wire.Query, lasts base.Time) inquest {
 	model.Nonce = is.Self.SearchNonce()
-	return inquest{
+	in := inquest{
 		nonce: model.Nonce, canvass: canvass.New(is.Self, is.Pacer, is.Router, model, canvass.MaxClues),
 		stepAt: is.Self.Now, until: is.Self.Now + min(lasts, longestInquest),
 	}
+	in.canvass.LeastRoom = 1 // the crowd that fills its queue is waiting for this very inquest
+	return in
 }
 
 func (in *inquest) over(now base.Time) bool { return in.until <= now || in.until > now+longestInquest }
@@ -118,5 +120,5 @@ func (is *Inquests) Scramble(s base.Scrambler) {
 		is.estates[side], is.restUntil[side] = &estate{inquest: junk(), side: side, want: s.Range()}, s.Time()
 	}
 	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), across: [2]wire.Bound{s.Bound(), s.Bound()}}
-	is.arrival.strangers = []stranger{{s.Pointer().ID, s.Flag(), s.Flag()}}
+	is.arrival.strangers = []stranger{{s.Pointer().ID, s.Flag(), s.Flag(), s.Flag()}}
 }

@@ -160,7 +160,7 @@ func (r *Router) testify(q *wire.Query) bool {
 
 // bequeath gives a joiner the obituary that it asks for, and then amends all that cover the joiner.
 func (r *Router) bequeath(q *wire.Query) bool {
-	m, ok := r.Witness.Bequest(q.Subject)
+	m, ok := r.Witness.Bequest(q.Subject, q.Range.From)
 	if ok {
 		r.answer(q, &m)
 	}

@@ -31,6 +31,9 @@ func (w *Witness) Verdict(id skipplus.ID) (wire.Report, bool) {
 	}
 	m := o.report(o.pointer, o.fate)
 	m.Hoping = (w.self.Now - o.at).Abs() > freshVerdict
+	if wait := o.ripeIn(w.self.Now); wait > 0 {
+		m.Fate, m.Hoping, m.Due = wire.Suspected, true, wire.InPaceUnits(min(wait, base.MinSilence))
+	}
 	return m, true
 }
 
@@ -66,13 +69,16 @@ func (w *Witness) HasClaims(id skipplus.ID) bool {
 
 // Bequest returns the obituary of a gateway, whether or not it is back, for a joiner that may inherit its claims.
 // Unless it is gone for good, it is given as a suspect.
-func (w *Witness) Bequest(id skipplus.ID) (wire.Report, bool) {
+func (w *Witness) Bequest(id, joiner skipplus.ID) (wire.Report, bool) {
 	i, found := w.findObituary(id)
 	if !found {
 		return wire.Report{}, false
 	}
 	o := w.obituaries[i]
-	if o.returned {
+	if id != joiner && o.bounds[base.SideOf(id, joiner)].Kind == wire.BoundNone {
+		w.tellFellows(o, joiner) // there is no claim to amend here, but they may have heard one
+	}
+	if o.returned || o.ripeIn(w.self.Now) > 0 {
 		return o.report(o.pointer, wire.Suspected), true
 	}
 	return o.report(o.pointer, o.fate), true

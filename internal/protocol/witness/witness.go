@@ -28,6 +28,11 @@ const (
 	// recently is how long the dead are listed as silent.
 	recently = time.Minute
 
+	// A link far slower than the rest can be so full in a storm that no echo gets through. Such a neighbor's place
+	// is filled at the verdict, but it is denied only after graceEchoes more, in which any datagram from it counts.
+	graceEchoes = 12
+	maxGrace    = 15 * time.Second
+
 	maxObituaries = 96
 	maxViewKept   = 96
 )
@@ -79,7 +84,12 @@ type obituary struct {
 	at   base.Time
 	// returned: it has been heard from since, so it may not be denied.
 	returned bool
+	// grace is how long after the verdict it is still only a suspect.
+	grace base.Time
 }
+
+// ripeIn is how long it is until the verdict may be used.
+func (o *obituary) ripeIn(now base.Time) base.Time { return o.at + min(o.grace, maxGrace) - now }
 
 // New returns a witness to nothing.
 func New(self *base.Self, link *pacer.Pacer, table *overlay.Table, contacts *contact.Contacts) Witness {
@@ -150,7 +160,9 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 	o := w.obituaries[i]
 	switch why {
 	case overlay.Silent:
-		o.fate = wire.Dead
+		if o.fate = wire.Dead; n.EchoTakes() > 2*(w.pacer.RoundTrip()+slowEcho) {
+			o.grace = graceEchoes * n.EchoTakes()
+		}
 	case overlay.Departed:
 		o.fate = wire.Departed
 	default:
@@ -241,7 +253,7 @@ func (w *Witness) Scramble(s base.Scrambler) {
 	}
 	w.wills = append(w.wills, junk())
 	for range 1 + s.IntN(3) {
-		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag()}
+		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time()}
 		if s.Flag() {
 			o.id = o.pointer.ID
 		}
