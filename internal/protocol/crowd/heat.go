@@ -29,6 +29,8 @@ const (
 	// With fewer than minDeputies the fleet is too small for a shield to be worth its hop.
 	minDeputies  = 8
 	maxOwnTopics = 8
+	// countedMarks spans about a second of the requests that a gateway bears with no shield.
+	countedMarks = 1024
 	// A shield outlives two lost renewals, and is changed at most every shieldGap.
 	shieldRenewal = shieldLife / 3
 	shieldGap     = 400 * time.Millisecond
@@ -45,6 +47,8 @@ type heat struct {
 	// searches counts the searches behind those, and lately has the nonces of the last few.
 	searches base.Rate
 	lately   [16]uint64
+	// counted has a mark for each of the latest requests, while there are many.
+	counted *[countedMarks]uint16
 	// edition is that of the last shield issued.
 	edition uint8
 }
@@ -104,9 +108,26 @@ func (c *Crowds) costOf(topic skipplus.Range) float64 {
 	return costlyQuery
 }
 
+// repeats reports whether a query is a second try of one that was counted. When paths grow longer
+// every origin sends several, and a shield would then only add legs to answers that are late already.
+func (h *heat) repeats(q *wire.Query) bool {
+	if h.counted == nil {
+		h.counted = new([countedMarks]uint16)
+	}
+	slot, mark := &h.counted[(q.Nonce*2+uint64(q.Copy%2))%countedMarks], uint16(q.Nonce>>16)|1
+	seen := *slot == mark
+	*slot = mark
+	return seen
+}
+
 // addHeat counts a query, and shields this gateway from the crowd if it is part of one.
 func (c *Crowds) addHeat(q *wire.Query) {
 	h, now, cost := &c.heat, c.Self.Now, c.costOf(q.Range)
+	if c.Pacer.Budgets(&h.demand) <= warmLoad {
+		h.counted = nil
+	} else if h.repeats(q) {
+		return
+	}
 	demand := cost * float64(max(q.Weight, 1))
 	h.demand.Add(now, demand)
 	var s *shield
@@ -118,12 +139,13 @@ func (c *Crowds) addHeat(q *wire.Query) {
 		cost = demand // the polls of another's deputies bring their whole crowd
 	}
 	spacing := c.Pacer.Interval(1, hotLoad)
-	h.drainedAt = min(max(h.drainedAt, now)+base.Time(cost*float64(spacing)), now+2*hotBacklog*spacing)
+	backlog := max(hotBacklog*spacing, c.Pacer.RoundTrip()/3) // a shield is no help against a burst that is over before it is known
+	h.drainedAt = min(max(h.drainedAt, now)+base.Time(cost*float64(spacing)), now+2*backlog)
 	if s == nil {
 		return
 	}
 	s.load.Add(now, demand)
-	crowded := h.drainedAt-now > hotBacklog*spacing && s.load.Level > h.demand.Level/4
+	crowded := h.drainedAt-now > backlog && s.load.Level > h.demand.Level/4
 	// If a shield is in force and the crowd still comes, some have not heard of it.
 	if crowded && len(c.Table.Neighbors) >= minDeputies && (!shielded || (now-s.toldAt).Abs() >= shieldRenewal/2) {
 		c.issue(s, shieldLife)

@@ -73,7 +73,7 @@ func (ss *Searches) launch(s *search, q *wire.Query) {
 // askForTarget sends a lookup to its target's kin. It goes two ways at first, since then no single loss delays it.
 func (ss *Searches) askForTarget(s *search) base.Time {
 	copies := 1
-	if s.lavish && s.attempts < 2 && s.proof.Len() == 0 {
+	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= slowPace) && s.proof.Len() == 0 {
 		copies = 2
 	}
 	for range copies {

@@ -104,7 +104,7 @@ func (ss *Searches) hearRoster(s *search, m *wire.Report) {
 		}
 		return
 	case s.pace > slowPace:
-		s.roll.lateAt = now + 5*s.pace/4
+		s.roll.lateAt = now + 9*s.pace/8
 	default:
 		s.roll.lateAt = now + 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
 	}
@@ -165,10 +165,16 @@ func (ss *Searches) callRoll(s *search) base.Time {
 			}
 			if c.dueAt <= now && room > 0 && c.calls < most {
 				q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
-				// There is time for few rounds, so all but the first go twice.
-				q.Lossy, q.Detour = c.calls > 0, c.calls > 0
+				// There is time for few rounds, so a member that has missed its turn is called twice, and soon again.
+				datagrams, wait := 1, gap
+				if c.calls > 0 || slow && s.roll.lateAt > 0 && now >= s.roll.lateAt {
+					q.Lossy, q.Detour, datagrams, wait = true, true, 2, gap*2/3
+				}
+				if last := s.deadline - 9*s.pace/8 - now; slow && last > ss.Self.Round/2 {
+					wait = min(wait, last) // a later call could not be answered in time
+				}
 				ss.Router.Forward(&q, c.Pointer)
-				room, c.calls, c.dueAt = room-1-min(int(c.calls), 1), c.calls+1, now+gap/base.Time(min(c.calls+2, 3))*2
+				room, c.calls, c.dueAt = room-datagrams, c.calls+1, now+wait
 			}
 			next = min(next, c.dueAt)
 		}
