@@ -15,13 +15,17 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-var plotSeeds = flag.Uint64("plot-seeds", 2, "how many seeds each plot for a false denial is played with")
+var (
+	plotSeeds = flag.Uint64("plot-seeds", 2, "how many seeds each plot for a false denial is played with")
+	plotFleet = flag.Int("plot-fleet", 200, "how many gateways it is played on, from 200 up")
+	// districtAt is where the district starts.
+	districtAt int
+)
 
 const (
-	plotFleet = 200
-	// The district starts at districtAt, and origins and seeds lie below safeBelow.
-	districtAt, safeBelow = 110, 60
-	askEvery              = 20 * time.Millisecond
+	// Origins and seeds lie below safeBelow.
+	safeBelow = 60
+	askEvery  = 20 * time.Millisecond
 )
 
 // plot is a fleet in which the wards are asked about all the time, from the moment that each is acknowledged.
@@ -167,13 +171,14 @@ var plots = map[string]func(*plot){
 		p.cut(districtAt-20, districtAt+60)
 	},
 	"new ids where the heirs of the dead have died": func(p *plot) {
-		p.cut(districtAt+10, districtAt+40)
-		p.wait(10 * time.Second)
-		p.cut(districtAt+5, districtAt+45)
+		middle, scale := districtAt+25, max(*plotFleet/300, 1)
+		p.cut(middle-15*scale, middle+15*scale)
+		p.wait(12 * time.Second)
+		p.cut(middle-19*scale, middle+19*scale)
 		p.wait(8 * time.Second)
-		p.newcomer(districtAt+25, 5, FieldLink)
+		p.newcomer(middle, 5, FieldLink)
 		p.wait(4 * time.Second)
-		p.cut(districtAt-10, districtAt+60)
+		p.cut(middle-35*scale, middle+35*scale)
 	},
 	"a return with an empty disk at the verdict": func(p *plot) {
 		p.cut(districtAt, districtAt+20)
@@ -245,13 +250,14 @@ var plots = map[string]func(*plot){
 		p.comeBack(districtAt + 4)
 		p.newcomer(districtAt+6, 5, FieldLink)
 		p.wait(5 * time.Second)
-		for _, n := range p.Nodes()[plotFleet:][:70] {
+		for _, n := range p.Nodes()[*plotFleet:][:70] {
 			n.PowerCut()
 		}
 	},
 }
 
 func TestNoPlotDeniesAnAcknowledgedGateway(t *testing.T) {
+	districtAt = *plotFleet * 11 / 20
 	for name, act := range plots {
 		for seed := range *plotSeeds {
 			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
@@ -264,8 +270,8 @@ func TestNoPlotDeniesAnAcknowledgedGateway(t *testing.T) {
 
 func playPlot(t *testing.T, seed uint64, act func(*plot)) {
 	p := &plot{fleet: fleet{NewWorld(Settings{Seed: seed}), t}, random: rand.New(rand.NewPCG(seed, 0)), joinedAt: map[*Node]time.Duration{}}
-	for i := range plotFleet {
-		p.nodes = append(p.nodes, p.Add(skipplus.ID((int(seed)*plotFleet+i+1)*idSpacing), FieldLink)) // other ids have other bits
+	for i := range *plotFleet {
+		p.nodes = append(p.nodes, p.Add(skipplus.ID((int(seed)**plotFleet+i+1)*idSpacing), FieldLink)) // other ids have other bits
 	}
 	p.must(p.Converge(p.nodes))
 	p.OnEvent = func(at time.Duration, n *Node, event gateway.Event) {

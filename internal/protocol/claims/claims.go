@@ -44,6 +44,8 @@ type gap struct {
 	bound wire.Bound
 	// legacy stands in while there is no bound. It rests on another's claim, so it is reported but never granted.
 	legacy wire.Bound
+	// grave is the nearest of the lately dead inside the claim.
+	grave grave
 	// sealed: the gateway at the bound was seen to claim the same gap.
 	sealed bool
 	// across is the adjacent neighbor, and quietSince is when the gap to it last gave any sign of holding others, or never.
@@ -116,6 +118,9 @@ func (c *Claims) Extend(side base.Side, bound wire.Bound) {
 	if g := &c.gaps[side]; g.bound.Kind != wire.BoundNone || c.admissions[1-side].safe {
 		c.take(side, bound)
 	} else if c.lengthens(side, g.legacy, bound) {
+		if g.legacy.Kind == wire.BoundGateway {
+			c.HeardGone(g.legacy.ID)
+		}
 		g.legacy = bound
 		c.split(side)
 		c.publish()
@@ -137,6 +142,9 @@ func (c *Claims) lengthens(side base.Side, old, bound wire.Bound) bool {
 
 func (c *Claims) set(side base.Side, bound wire.Bound) {
 	if g := &c.gaps[side]; g.bound != bound {
+		if old := c.Bound(side); old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID) {
+			c.HeardGone(old.ID)
+		}
 		g.bound, g.legacy, g.sealed = bound, wire.Bound{}, false
 		c.publish()
 	}
@@ -182,7 +190,8 @@ func (c *Claims) Audit() {
 func (c *Claims) Scramble(s base.Scrambler) {
 	for side := range c.gaps {
 		c.gaps[side] = gap{
-			bound: s.Bound(), legacy: s.Bound(), sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), faced: s.Flag(),
+			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
+			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), faced: s.Flag(),
 			searched: s.Flag(),
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}

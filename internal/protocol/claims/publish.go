@@ -41,9 +41,14 @@ func (c *Claims) Bounds() [2]wire.Bound {
 	return [2]wire.Bound{c.Bound(base.Left).Shifted(-c.self.ID), c.Bound(base.Right).Shifted(-c.self.ID)}
 }
 
-// Accompany adds the claims to the datagram of a Sync.
+// Accompany adds the claims to the datagram of a Sync. A mere witness is told of them only up to a grave.
 func (c *Claims) Accompany(n *overlay.Neighbor) {
 	m := wire.Claims{Bounds: c.Bounds()}
+	for _, side := range base.BothSides {
+		if id, ok := c.Grave(side); ok && c.Covers(id) && n != c.table.Adjacent(side) {
+			m.Bounds[side] = wire.BoundAt(id - c.self.ID)
+		}
+	}
 	if side := base.SideOf(c.self.ID, n.ID); n == c.table.Adjacent(side) {
 		m.Sealed[side], m.Settled[side], m.Clear = c.gaps[side].sealed, c.settled(side), c.clear(1-side)
 	}

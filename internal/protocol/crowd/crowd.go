@@ -222,6 +222,7 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 			waiters: []waiter{{query: query, ticket: s.Uint64(), until: s.Time(), pollAt: s.Time(), told: s.Flag()}}, tickets: s.Uint64(),
 			unreported: s.IntN(1 << 20), polledAt: s.Time(), darkAt: s.Time(), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64()}},
 		}
+		junk.polls[0].proof.Add(&wire.Report{Run: []wire.Pointer{s.Pointer()}, Left: s.Bound(), Right: s.Bound()})
 		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, clues: []skipplus.ID{s.Pointer().ID}}
 		c.shields = append(slices.DeleteFunc(c.shields, func(old *shield) bool { return old.Subject == junk.Subject }), junk)
 	}

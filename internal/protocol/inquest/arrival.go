@@ -146,7 +146,7 @@ func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 	case subject == self:
 	case m.Fate.Gone() && a.proof.Len() < canvass.MaxClues:
 		if a.proof.Add(&wire.Report{Fate: m.Fate, Run: m.Run}); is.liesBetween(subject) {
-			is.Witness.HeardGone(subject)
+			is.Claims.HeardGone(subject)
 		}
 	case !is.awaits(m):
 		a.canvass.Drop(subject)

@@ -175,10 +175,17 @@ func (r *Router) answer(q *wire.Query, m *wire.Report) {
 
 // near returns the ids that the origin of a query may go on to ask about.
 func (r *Router) near(q *wire.Query) []skipplus.ID {
-	if q.Arrival {
-		return r.Witness.Buried(q.Range)
+	if !q.Arrival {
+		return r.Witness.Near(q.Range)
 	}
-	return r.Witness.Near(q.Range)
+	ids := r.Witness.Buried(q.Range)
+	for _, side := range base.BothSides {
+		if id, ok := r.Claims.Grave(side); ok {
+			ids = append(ids, id) // this gateway may be too young to hold the obituary
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }
 
 // Advance goes around the hops that have stayed silent, and returns when it is next needed.
@@ -189,11 +196,11 @@ func (r *Router) Advance() base.Time {
 
 // Scramble sets all state to junk.
 func (r *Router) Scramble(s base.Scrambler) {
-	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID}}
+	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID, copy: uint8(s.Uint32()), hops: uint8(s.Uint32())}}
 	r.receipts.last = uint16(s.Uint32())
 	for range 1 + s.IntN(3) {
 		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
-		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), dueAt: s.Time()})
+		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), dueAt: s.Time()})
 		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
 	}
 }

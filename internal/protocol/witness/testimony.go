@@ -118,16 +118,8 @@ func (w *Witness) Near(r skipplus.Range) []skipplus.ID {
 	return nearest(ids, r)
 }
 
-// Buried is Near for the obituaries alone, with the graves.
-func (w *Witness) Buried(r skipplus.Range) []skipplus.ID {
-	ids := nearest(w.appendBuried(nil, r), r)
-	for _, g := range w.graves {
-		if i, found := slices.BinarySearch(ids, g.id); g.kept(w.self.Now) && !found {
-			ids = slices.Insert(ids, i, g.id)
-		}
-	}
-	return ids
-}
+// Buried is Near for the obituaries alone.
+func (w *Witness) Buried(r skipplus.Range) []skipplus.ID { return nearest(w.appendBuried(nil, r), r) }
 
 func (w *Witness) appendBuried(ids []skipplus.ID, r skipplus.Range) []skipplus.ID {
 	for _, o := range w.obituaries {

@@ -21,8 +21,7 @@ import (
 )
 
 const (
-	// obituaryLife is long enough to carry a dead district's lookups until most of it is back.
-	obituaryLife = 10 * time.Minute
+	obituaryLife = claims.ObituaryLife
 	// returnedLife keeps the claims of a gateway that is back until it has asked for them.
 	returnedLife = 10 * time.Second
 	// recently is how long the dead are listed as silent.
@@ -48,23 +47,6 @@ type Witness struct {
 	wills      []will
 	obituaries []*obituary
 	survivors  []survivor
-	// graves are the nearest dead on each side that it found on joining.
-	graves [2]grave
-}
-
-// grave leads later joiners to obituaries that this gateway is too young to hold.
-type grave struct {
-	id    skipplus.ID
-	until base.Time
-}
-
-func (g grave) kept(now base.Time) bool { return now < g.until && g.until <= now+obituaryLife }
-
-// HeardGone notes a gateway beside this one of which others hold obituaries.
-func (w *Witness) HeardGone(id skipplus.ID) {
-	if g := &w.graves[base.SideOf(w.self.ID, id)]; !g.kept(w.self.Now) || skipplus.Between(w.self.ID, id, g.id) {
-		*g = grave{id, w.self.Now + obituaryLife}
-	}
 }
 
 // will is a gateway's claims as last heard.
@@ -93,7 +75,7 @@ func (o *obituary) ripeIn(now base.Time) base.Time { return o.at + min(o.grace, 
 
 // New returns a witness to nothing.
 func New(self *base.Self, link *pacer.Pacer, table *overlay.Table, contacts *contact.Contacts) Witness {
-	return Witness{self: self, pacer: link, table: table, contacts: contacts, graves: [2]grave{{until: base.LongAgo}, {until: base.LongAgo}}}
+	return Witness{self: self, pacer: link, table: table, contacts: contacts}
 }
 
 func (w *Witness) findWill(id skipplus.ID) (int, bool) {
@@ -259,6 +241,5 @@ func (w *Witness) Scramble(s base.Scrambler) {
 		}
 		w.obituaries = append(w.obituaries[:min(len(w.obituaries), maxObituaries-1)], o)
 	}
-	w.graves = [2]grave{{s.Pointer().ID, s.Time()}, {s.Pointer().ID, s.Time()}}
 	w.survivors = []survivor{{pointer: s.Pointer(), left: uint8(s.Uint32()), dueAt: s.Time()}}
 }
