@@ -1,0 +1,136 @@
+package known_test
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/known"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const own = 500
+
+// fixture is a random table, and by plain bookkeeping whom it should give.
+type fixture struct {
+	*repairtest.Rig
+	known.Gateways
+	usable  []skipplus.ID
+	holders map[skipplus.ID][]skipplus.ID
+}
+
+func newFixture(random *rand.Rand) fixture {
+	f := fixture{Rig: repairtest.NewRig(own), holders: map[skipplus.ID][]skipplus.ID{}}
+	f.Gateways = known.In(&f.Self, &f.Table)
+	draw := func(most int) (ids []skipplus.ID) {
+		for _, place := range random.Perm(40)[:random.IntN(most)] {
+			ids = append(ids, skipplus.ID(305+10*place))
+		}
+		slices.Sort(ids)
+		return ids
+	}
+	neighbors, usable := draw(8), map[skipplus.ID]bool{}
+	f.Befriend(neighbors...)
+	for _, holder := range neighbors {
+		view, doubted := draw(10), random.IntN(4) == 0
+		if f.Show(holder, view...); doubted {
+			f.Doubt(holder)
+		}
+		for _, id := range view {
+			if usable[id] = true; !doubted {
+				f.holders[id] = append(f.holders[id], holder)
+			}
+		}
+	}
+	for _, id := range draw(6) {
+		f.Table.Shun(id)
+		delete(usable, id)
+	}
+	for _, id := range neighbors {
+		if usable[id] = true; f.Neighbor(id).Doubted() {
+			delete(usable, id)
+		}
+	}
+	f.usable = slices.Sorted(maps.Keys(usable))
+	return f
+}
+
+func eachFixture(check func(f fixture, target skipplus.ID)) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		check(newFixture(random), skipplus.ID(280+5*random.IntN(90)))
+	}
+}
+
+func (f fixture) where(keep func(skipplus.ID) bool) []wire.Pointer {
+	return repairtest.Peers(slices.DeleteFunc(slices.Clone(f.usable), func(id skipplus.ID) bool { return !keep(id) })...)
+}
+
+func TestEachWalkGivesTheUsableOnceAndInOrder(t *testing.T) {
+	eachFixture(func(f fixture, target skipplus.ID) {
+		right, left := f.where(func(id skipplus.ID) bool { return id >= target }), f.where(func(id skipplus.ID) bool { return id < target })
+		slices.Reverse(left)
+		nearest := slices.Concat(right, left)
+		slices.SortStableFunc(nearest, func(a, b wire.Pointer) int {
+			return cmp.Compare(skipplus.Distance(a.ID, target), skipplus.Distance(b.ID, target))
+		})
+		within := f.where(func(id skipplus.ID) bool { return id >= target && id <= target+100 })
+		for name, lists := range map[string][2][]wire.Pointer{
+			"rightward": {slices.Collect(f.Outward(target, base.Right)), right},
+			"leftward":  {slices.Collect(f.Outward(target, base.Left)), left},
+			"nearest":   {slices.Collect(f.Nearest(target)), nearest},
+			"within":    {f.Within(nil, skipplus.Range{From: target, To: target + 100}, 3), within[:min(len(within), 3)]},
+		} {
+			if !slices.Equal(lists[0], lists[1]) {
+				t.Fatalf("%s from %d: got %s, want %s", name, target, coretest.Names(lists[0]), coretest.Names(lists[1]))
+			}
+		}
+		if _, found := f.Find(target); found != slices.Contains(f.usable, target) {
+			t.Fatalf("found %d: %t, among %d", target, found, f.usable)
+		}
+	})
+}
+
+func TestHoldersAreTheUnsuspectedNeighborsWhoseViewsHaveAnID(t *testing.T) {
+	eachFixture(func(f fixture, target skipplus.ID) {
+		var got []skipplus.ID
+		for n := range f.Holders(target) {
+			got = append(got, n.ID)
+		}
+		if slices.Sort(got); target != own && !slices.Equal(got, f.holders[target]) {
+			t.Fatalf("the holders of %d are %d, want %d", target, got, f.holders[target])
+		}
+	})
+}
+
+func TestKinRankBySharedBitsAndThenByDistance(t *testing.T) {
+	eachFixture(func(f fixture, target skipplus.ID) {
+		rank := func(id skipplus.ID) int {
+			theirs := f.Self.BitsOf(id)
+			if n := f.Neighbor(id); n != nil {
+				theirs = n.Bits
+			}
+			return 1000*bits.LeadingZeros16(overlay.TopBits(theirs^f.Self.BitsOf(target))) - int(skipplus.Distance(id, target))
+		}
+		want := f.where(func(id skipplus.ID) bool { return id != target })
+		slices.SortFunc(want, func(a, b wire.Pointer) int { return rank(b.ID) - rank(a.ID) })
+		subject := f.Subject(target)
+		for skip := range known.MaxKin + 1 {
+			got, kinship, ok := f.Kin(subject, skip)
+			if ok != (len(want) > 0) || ok && rank(got.ID) != rank(want[min(skip, known.MaxKin-1, len(want)-1)].ID) {
+				t.Fatalf("kin %d of %d is %d, want from %s", skip, target, got.ID, coretest.Names(want))
+			}
+			if ok && kinship.Above(f.Own(subject)) != (rank(got.ID) > rank(own)) {
+				t.Fatalf("%d is wrongly ranked against this gateway, for %d", got.ID, target)
+			}
+		}
+	})
+}
