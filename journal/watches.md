@@ -37,7 +37,20 @@ for a day, and any small fleet that loses half its gateways.
   those from ever catching up. The rest now doubles to 128 s, for the failed span alone.
 - **Taking a member's address from its datagram.** A scrambled gateway stated a wrong one, and the chaos search found it in 400 runs. A word repeats where its hail arrived.
 
+## Storm load
+
+When a random third is cut off, every watcher has a dozen members to confirm, and storm p99 at 1,000 rises from 2.7 s to 3.0-3.5 s. Four ways to ease that were tried, on three seeds:
+
+| Change | Storm p99 | Cost |
+|---|---|---|
+| No search in a storm's first 2 s of silence | 3.2-3.5 s | |
+| A quarter of the pace in a storm | 3.2-3.4 s | The slowest crash in `storm-scattered` took 7 s on every seed |
+| One search at a time in a storm | 2.9-3.3 s | Crash p99 in `storm-scattered` rose from 3.5 to 4.1 s |
+| A lookup for each, and no ranges | 3.3-3.5 s | |
+
+None was clearly better, so none was kept. Searching apart after a range has failed was: for a survivor amid the dead in `storm-front`, crash p99 fell from 31-47 s to 13-18 s.
+
 ## Left undone
 
-A wide watch fills at the pace of its own hails, about 130 gateways a second. Members could pass hails on as they do words, for about three times that before the watcher's
+A wide watch fills at the pace of its own hails, about 150 gateways a second. Members could pass hails on as they do words, for about three times that before the watcher's
 link is full. With 2,000 watchers a return takes 3 s, as they spread their hails; putting the run into lookups would let deputies answer, at 14 bytes on every found.

@@ -75,7 +75,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		}
 	}
 	w.surveys = surveys{
-		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time()}}, cursor: s.Pointer().ID,
+		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time(), spans{s.Range()}}}, cursor: s.Pointer().ID,
 		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
 	}
 	w.address = s.Pointer().Address

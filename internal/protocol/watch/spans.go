@@ -31,6 +31,15 @@ func (s spans) meeting(r skipplus.Range) (from, to int) {
 	return from, from + sort.Search(len(s)-from, func(i int) bool { return s[from+i].From > r.To })
 }
 
+// within returns the part of the set that lies in a range.
+func (s spans) within(r skipplus.Range) (part spans) {
+	from, to := s.meeting(r)
+	for _, span := range s[from:to] {
+		part = append(part, intersection(span, r))
+	}
+	return part
+}
+
 func (s spans) overlaps(r skipplus.Range) bool {
 	from, to := s.meeting(r)
 	return from < to

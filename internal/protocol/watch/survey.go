@@ -20,7 +20,9 @@ const (
 	// A search that failed rests for firstRest, and twice as long each time, up to maxDoublings.
 	// Otherwise the watchers of an overloaded gateway would keep it so.
 	firstRest, maxDoublings = time.Second, 7
-	pageSize                = 256
+	// After up to restsApart, spans that failed together are searched apart.
+	restsApart = 4
+	pageSize   = 256
 	// No page is asked for while maxUnhailed of the members that pages have named wait for their first hail.
 	maxUnhailed = 2 * pageSize
 	// With more than fewWanted spans to survey, whole pages cost less than a search for each.
@@ -44,6 +46,8 @@ type survey struct {
 	tag   uint64
 	ids   skipplus.Range
 	began base.Time
+	// wanted are the parts of ids that it was started for.
+	wanted spans
 }
 
 func (s *surveys) underWay(r skipplus.Range) bool {
@@ -60,9 +64,8 @@ func (w *Watcher) survey(r skipplus.Range) {
 	if len(w.surveys.wanted) >= maxWanted {
 		r = wholeLine
 	}
-	from, to := w.covered.meeting(r)
-	for _, watched := range w.covered[from:to] {
-		w.surveys.wanted.add(intersection(r, watched))
+	for _, watched := range w.covered.within(r) {
+		w.surveys.wanted.add(watched)
 	}
 	w.wake()
 }
@@ -116,10 +119,11 @@ func (w *Watcher) startSurveys(unhailed int) {
 		if !ok {
 			return
 		}
+		wanted := s.wanted.within(ids)
 		s.wanted.remove(ids)
 		s.resting.remove(ids)
 		tag := w.Self.Random.Uint64() | TagBit
-		s.cursor, s.open = ids.To, append(s.open, survey{tag, ids, w.Self.Now})
+		s.cursor, s.open = ids.To, append(s.open, survey{tag, ids, w.Self.Now, wanted})
 		if ids.From == ids.To && w.roster.find(ids.From) != nil {
 			w.Searcher.Lookup(search.LookupRequest{Tag: tag, ID: ids.From, Timeout: surveyTimeout})
 		} else {
@@ -139,6 +143,9 @@ func (w *Watcher) nextSurvey(pages bool) (ids skipplus.Range, ok bool) {
 		}
 		if members := w.roster.within(ids); len(members) > pageSize {
 			return skipplus.Range{From: ids.From, To: members[pageSize*7/8].ID}, true // so that the next page need not wait for this one
+		}
+		if rests := w.surveys.rests; rests > 0 && rests <= restsApart && len(w.roster) < wideRoster {
+			return ids, true // witnesses can often answer for each of the dead while the gaps between them are in doubt
 		}
 		watched, _ := w.covered.meeting(ids)
 		for joined, next := range wanted[i+1:] {
@@ -167,7 +174,9 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 	switch answer.Outcome {
 	case search.Retry:
 		w.disown(s.ids, string(answer.Reason))
-		w.surveyLater(s.ids)
+		for _, r := range s.wanted {
+			w.surveyLater(r)
+		}
 		w.list(answer.Members)
 	case search.Found:
 		w.list([]wire.Pointer{answer.Gateway})
