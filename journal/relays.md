@@ -21,6 +21,8 @@ With 70 processes and one cut from its 16 neighbors, 1,401 requests in 70 s got 
 - A block on the way out is the hard case. The gateway hears every try, and its echoes, which go nowhere, fill its budget. Its one useful datagram waited behind them, first as a chore and then with the queries.
   It now goes before all else.
 - Helpers drawn from the four outermost neighbors on either side seldom lay in the far third of the line. A lone suspect now gets one of the two outermost on each side.
+- A suspect answered a seeker only through the helper that had brought the try, and only as a chore. The way back may be blocked, and a slow link's chores wait. It now also answers through a neighbor
+  that it has just heard, before all else. From the third call on, helpers are drawn from all neighbors, since the same few outer ones kept failing.
 - After a fade, edges stayed on a relay, and a fade of that relay then evicted them. An accusation that comes directly is now answered directly.
 - The link estimator took what a block lost for a slow link, so tallies that come through a relay are not read.
 

@@ -55,7 +55,7 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 	return Detector{
 		parts: shared, link: peer.NewOwnLink(self.Now), controlledAt: base.LongAgo,
 		Firewall: Firewall{parts: shared, checkedAt: base.LongAgo},
-		Helpers:  Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo},
+		Helpers:  Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo, answeredAt: base.LongAgo},
 		alarmAt:  base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
 	}
 }

@@ -127,6 +127,17 @@ func TestAnAccusedGatewayAnswersToAllThroughOneThatHearsIt(t *testing.T) {
 	}
 }
 
+func TestASeekerIsAnsweredByASecondWay(t *testing.T) {
+	o := newObserver(t)
+	helper := coretest.Peer(998)
+	o.Detector.Helpers.OnSought(o.sender(helper), &wire.Sought{By: coretest.Peer(999)})
+	o.run(200 * ms)
+	ways := o.receivers(with("Seek", "Answering", "999"))
+	if !slices.ContainsFunc(o.Table.Neighbors, func(n *overlay.Neighbor) bool { return slices.Contains(ways, n.Address) }) {
+		t.Errorf("it answered only through %v, which it may not reach", ways)
+	}
+}
+
 func TestAHelperTriesThoseThatItDoesNotSuspectItself(t *testing.T) {
 	o := newObserver(t)
 	suspect, stranger := o.silence(o.Table.Neighbors[3])[0], coretest.Peer(999)

@@ -22,6 +22,10 @@ type Helpers struct {
 	calledAt, accusedAt, refutedAt base.Time
 	// messenger is to carry that answer, if one is due.
 	messenger netip.AddrPort
+	// seekers have had others try this gateway since answeredAt, the last of them through bearer.
+	seekers    []wire.Pointer
+	bearer     netip.AddrPort
+	answeredAt base.Time
 	// relay brought the last echo that came through one, at relayAt.
 	relay   netip.AddrPort
 	relayAt base.Time
@@ -67,8 +71,10 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	h.self.RepairBy(h.self.Now + callEvery)
 	var sought []wire.Pointer
 	takes := h.helperTakes()
+	again := true
 	for _, n := range suspects {
-		if calls, _ := n.Calls(); calls == 0 {
+		calls, _ := n.Calls()
+		if again = again && calls >= stormCalls; calls == 0 {
 			h.tellWitnesses(n, c)
 		}
 		n.Called(c, takes)
@@ -83,6 +89,9 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	all := h.table.Neighbors
 	outer := min(outerNeighbors, len(all))
 	groups := [][]*overlay.Neighbor{all, all[:outer], all[len(all)-outer:]}
+	if again {
+		groups = [][]*overlay.Neighbor{all, all, all} // the few outer ones have had their turn
+	}
 	if c.Suspects >= stormSuspects {
 		side := 1 + h.self.Random.IntN(2)
 		groups = slices.Delete(groups, side, side+1)
@@ -147,7 +156,7 @@ func (h *Helpers) seek(helper netip.AddrPort, pointers []wire.Pointer, answering
 // OnSeek tries gateways for another, and keeps nothing of it.
 func (h *Helpers) OnSeek(from *session.Sender, m *wire.Seek) {
 	for _, pointer := range m.Pointers {
-		if n := h.table.Neighbors.At(pointer); pointer.ID != h.self.ID && (n == nil || !n.Doubted()) {
+		if n := h.table.Neighbors.At(pointer); pointer.ID != h.self.ID && (n == nil || !n.Doubted() || m.Answering) {
 			h.pacer.Post(pacer.Chores, pointer.Address, &wire.Sought{By: from.Pointer, Answering: m.Answering})
 		}
 	}
@@ -162,8 +171,42 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		}
 		n.FoundBy(from.Address)
 	}
-	if !m.Answering && h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
+	if m.Answering {
+		return
+	}
+	if h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
 		h.seek(from.Address, []wire.Pointer{m.By}, true)
+	}
+	if h.bearer = from.Address; len(h.seekers) < maxSuspects && !slices.Contains(h.seekers, m.By) {
+		h.seekers = append(h.seekers, m.By)
+	}
+	h.self.RepairSoon()
+}
+
+// answerSeekers answers a second way, and ahead of the chores. The way that a try came may not lead back, and a seeker need be no neighbor.
+func (h *Helpers) answerSeekers(share pacer.Share) {
+	if len(h.seekers) == 0 || !h.pacer.MaySend(min(h.answeredAt, h.self.Now)+h.controlGap(), share) {
+		return
+	}
+	prompt := func(n *overlay.Neighbor) bool {
+		return idle(n) && n.Address != h.bearer && n.EchoTakes() <= h.pacer.Timeout(0) && !slices.Contains(h.seekers, n.Pointer)
+	}
+	if n := h.anyNeighbor(func(n *overlay.Neighbor) bool { return prompt(n) && h.self.Now-n.HeardAt < callEvery }, prompt); n != nil {
+		h.bearer = n.Address
+	}
+	if base.Usable(h.bearer) {
+		h.answer(h.bearer, h.seekers, share)
+	}
+	h.seekers, h.answeredAt = nil, h.self.Now
+}
+
+// answer has a messenger tell others that this gateway lives. The caller has asked the gate.
+func (h *Helpers) answer(messenger netip.AddrPort, told []wire.Pointer, share pacer.Share) {
+	if first := h.fitting(told); len(first) > 0 {
+		h.port.Begin()
+		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
+		h.pacer.Send(messenger, share)
+		h.seek(messenger, told[len(first):], true)
 	}
 }
 
@@ -189,6 +232,7 @@ func (h *Helpers) refute(helper *overlay.Neighbor, ownDelay base.Time) {
 
 // Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
 func (h *Helpers) Refute(share pacer.Share) {
+	h.answerSeekers(share)
 	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
 		return
 	}
@@ -198,12 +242,7 @@ func (h *Helpers) Refute(share pacer.Share) {
 			told = append(told, n.Pointer)
 		}
 	}
-	if first := h.fitting(told); len(first) > 0 {
-		h.port.Begin()
-		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
-		h.pacer.Send(h.messenger, share)
-		h.seek(h.messenger, told[len(first):], true)
-	}
+	h.answer(h.messenger, told, share)
 	h.messenger = netip.AddrPort{}
 }
 

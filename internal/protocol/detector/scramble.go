@@ -3,6 +3,7 @@ package detector
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Scramble sets the detector's own state to junk. The table scrambles each neighbor's Watch.
@@ -13,6 +14,7 @@ func (d *Detector) Scramble(s base.Scrambler) {
 	d.Firewall.checkedAt = s.Time()
 	d.Firewall.retries, d.Firewall.direct, d.Firewall.relayed = s.Uint64(), uint8(s.Either(0)), uint8(s.Either(0))
 	d.Helpers.messenger, d.Helpers.relay, d.Helpers.relayAt = s.Pointer().Address, s.Pointer().Address, s.Time()
+	d.Helpers.seekers, d.Helpers.bearer, d.Helpers.answeredAt = []wire.Pointer{s.Pointer()}, s.Pointer().Address, s.Time()
 	d.dark, d.toldDelay = s.Flag(), s.Time()
 	d.controlledAt, d.Helpers.calledAt, d.Helpers.refutedAt, d.Helpers.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()
