@@ -76,9 +76,12 @@ func (ss *Searches) askForTarget(s *search) base.Time {
 	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= slowPace) && s.proof.Len() == 0 {
 		copies = 2
 	}
-	for range copies {
+	for i := range copies {
 		q := ss.query(s, s.want)
-		q.Way = wire.ByBits
+		// On a slow path there is no time to learn first that no kin has heard of it, so one copy goes to its flanks.
+		if i > 0 || copies == 1 || ss.Pacer.RoundTrip() <= slowPace {
+			q.Way = wire.ByBits
+		}
 		ss.launch(s, &q)
 	}
 	return ss.patience(s)
