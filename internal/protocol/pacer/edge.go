@@ -21,6 +21,8 @@ const (
 	maxLateness = 3
 	// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
 	outageTries = 6
+	// A tally that is jamBehind numbers behind is more than those in flight and a loss or two explain.
+	jamBehind = 5
 	// A link that loses more than calmLoss may have had a queue all along, which then shows no lag.
 	calmLoss = 0.3
 )
@@ -86,7 +88,7 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 			p.readOutbound(p.self.Now, e, t, excuse)
 		}
 	}
-	p.watchForJam(p.self.Now, e.unheard > 2)
+	p.watchForJam(p.self.Now, e.unheard >= jamBehind)
 }
 
 func (e *Edge) count(number uint8) {

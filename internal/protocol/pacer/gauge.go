@@ -17,7 +17,7 @@ const (
 	sampleGap   = 150 * time.Millisecond
 	sampleShare = 0.1
 	probeBytes  = 90
-	// A link is jammed if over jamShare of the tallies that come are three numbers behind, for longer than a fade lasts.
+	// A link is jammed if over jamShare of the tallies that come are far behind, for longer than a fade lasts.
 	jamShare = 0.25
 	jamLasts = 2 * time.Second
 	// firstJitter and maxJitter are in milliseconds.
@@ -49,7 +49,7 @@ type gauge struct {
 	sampledAt base.Time
 	// gaps is the share of numbered Syncs that come after two lost ones.
 	gaps float64
-	// unheard is the share of tallies that are three numbers behind, and jamAt when that will have lasted long enough to act on.
+	// unheard is the share of tallies that are far behind, and jamAt when that will have lasted long enough to act on.
 	unheard float64
 	jamAt   base.Time
 }
