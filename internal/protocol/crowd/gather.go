@@ -65,7 +65,7 @@ type poll struct {
 
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
 func (c *Crowds) waitFor(s *shield) base.Time {
-	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + base.Time(s.PollMillis)*time.Millisecond
+	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + min(base.Time(s.PollMillis)*time.Millisecond, maxPollGap)
 }
 
 func (c *Crowds) gather(s *shield, q *wire.Query) {
