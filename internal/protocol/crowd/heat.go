@@ -139,7 +139,8 @@ func (c *Crowds) addHeat(q *wire.Query) {
 		cost = demand // the polls of another's deputies bring their whole crowd
 	}
 	spacing := c.Pacer.Interval(1, hotLoad)
-	backlog := max(hotBacklog*spacing, c.Pacer.RoundTrip()/3) // a shield is no help against a burst that is over before it is known
+	// On a long path a burst may be over before anybody has heard of the shield.
+	backlog := max(hotBacklog*spacing, (c.Pacer.RoundTrip()-base.DefaultRound)/2)
 	h.drainedAt = min(max(h.drainedAt, now)+base.Time(cost*float64(spacing)), now+2*backlog)
 	if s == nil {
 		return

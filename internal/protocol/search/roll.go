@@ -142,10 +142,10 @@ func (ss *Searches) muster(s *search, member wire.Pointer) {
 
 // callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
 func (ss *Searches) callRoll(s *search) base.Time {
-	now, next, slow := ss.Self.Now, base.Never, s.pace > slowPace
-	room, most, gap := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(missedCalls), ss.Pacer.Timeout(0)
-	if slow {
-		most, gap = maxCalls, s.pace+ss.Pacer.RoundTrip()/4
+	now, next := ss.Self.Now, base.Never
+	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(missedCalls)
+	if s.pace > slowPace {
+		most = maxCalls
 	}
 	if ss.Pacer.RoundTrip() > slowPace {
 		room = min(room, slowCalls)
@@ -164,17 +164,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 				continue
 			}
 			if c.dueAt <= now && room > 0 && c.calls < most {
-				q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
-				// There is time for few rounds, so a member that has missed its turn is called twice, and soon again.
-				datagrams, wait := 1, gap
-				if c.calls > 0 || slow && s.roll.lateAt > 0 && now >= s.roll.lateAt {
-					q.Lossy, q.Detour, datagrams, wait = true, true, 2, gap*2/3
-				}
-				if last := s.deadline - 9*s.pace/8 - now; slow && last > ss.Self.Round/2 {
-					wait = min(wait, last) // a later call could not be answered in time
-				}
-				ss.Router.Forward(&q, c.Pointer)
-				room, c.calls, c.dueAt = room-datagrams, c.calls+1, now+wait
+				room -= ss.call(s, c)
 			}
 			next = min(next, c.dueAt)
 		}
@@ -183,6 +173,25 @@ func (ss *Searches) callRoll(s *search) base.Time {
 		return now + ss.Self.Round
 	}
 	return next
+}
+
+// call asks one member for its word, and returns how many datagrams that takes.
+func (ss *Searches) call(s *search, c *caller) (datagrams int) {
+	now, slow, wait := ss.Self.Now, s.pace > slowPace, ss.Pacer.Timeout(0)
+	if slow {
+		wait = s.pace + ss.Pacer.RoundTrip()/4
+	}
+	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
+	// There is time for few rounds, so a member that has missed its turn is called twice, and soon again.
+	if datagrams = 1; c.calls > 0 || slow && s.roll.lateAt > 0 && now >= s.roll.lateAt {
+		q.Lossy, q.Detour, datagrams, wait = true, true, 2, wait*2/3
+	}
+	if last := s.deadline - 9*s.pace/8 - now; slow && last > ss.Self.Round/2 {
+		wait = min(wait, last) // a later call could not be answered in time
+	}
+	ss.Router.Forward(&q, c.Pointer)
+	c.calls, c.dueAt = c.calls+1, now+wait
+	return datagrams
 }
 
 // miss turns from a member that does not answer to its witnesses.
