@@ -211,6 +211,16 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 			h.settle(15*sec, allBut(5, 6), []int{5, 6})
 		}},
 		{"in a pause that may yet be a fade", "P8", func(h *history) { pause(h); h.feeder(11*sec, h.complete(4, 6, 7)) }},
+		{"in a pause that a fade ran into", "", func(h *history) {
+			h.fade(9*sec, 1200*ms, 5)
+			pause(h)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+		}},
+		{"in a pause just after a fade", "P8", func(h *history) {
+			h.fade(8500*ms, 1200*ms, 5)
+			pause(h)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+		}},
 		{"in a longer pause", "", func(h *history) { pause(h); h.feeder(12*sec, h.complete(4, 6, 7)) }},
 		{"from a gateway that has not joined", "P8", func(h *history) {
 			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})

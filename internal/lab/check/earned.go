@@ -67,10 +67,17 @@ func (c *checker) heardLately(origin int32, id skipplus.ID, during span, stretch
 func (c *checker) deniedTooSoon(origin, target int32, during span, stretch scenario.Stretch) bool {
 	l, before := &c.lives[target], beforeFade(during)
 	since := span{before.from, during.to}
-	if !l.findable(before) || !l.acknowledged.cover(since) || !l.watched.cover(since) || c.partitioned(origin, target, before) {
+	if !l.findable(before) || !l.acknowledged.cover(since) || !l.watched.cover(since) || c.partitioned(origin, target, before) || l.fadedOut(span{before.to, during.to}) {
 		return false
 	}
 	return !l.shaken.touch(since) && c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, since, stretch)
+}
+
+// fadedOut reports whether a gateway was silent throughout, since a fade ran into its pause.
+func (l *life) fadedOut(during span) bool {
+	return slices.ContainsFunc(l.fades, func(fade span) bool {
+		return fade.from <= during.from && fade.to > during.from && !l.awake.touch(span{min(fade.to, during.to), during.to})
+	})
 }
 
 // hasWitness reports whether anyone could have given the origin fresh word of one side of the

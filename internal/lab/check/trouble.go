@@ -37,6 +37,8 @@ type trouble struct {
 	blocks           []*cut
 	// shaken holds its own pauses and moves, and badLink the times that P8 does not cover its link.
 	shaken, badLink spans
+	// fades holds the brief times at which its own link passed nothing.
+	fades []span
 	// adrift holds the moments at which faults parted it from the bulk of its
 	// overlay, and alone the times at which it had no way in to any other gateway.
 	adrift, alone spans
@@ -70,7 +72,9 @@ func (t *trouble) findBadLinks(paths []scenario.Path) {
 		bad := held
 		switch {
 		case i > 0 && isFade(paths[i-1], path, held):
-			bad.to = longAgo
+			if bad.to = longAgo; path.Own.Loss >= 1 {
+				t.fades = append(t.fades, held)
+			}
 		case !covered(path):
 		case path.RoundTrip() > scenario.AssumedRoundTrip:
 			bad.to = min(held.to, steadyFrom)
