@@ -118,6 +118,8 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, 
 		for _, side := range base.BothSides {
 			f.Extend(side, bounds[side])
 		}
+	case "empty":
+		f.FoundEmpty(base.Right, f.Across(base.Right))
 	case "stall":
 		f.Void()
 	case "tell":

@@ -134,7 +134,7 @@ func (ss *Searches) conclude(s *search) bool {
 
 func (s *search) flanks() (flanks []wire.Pointer) {
 	for _, beside := range s.proof.Around(s.want) {
-		if beside.Fate == wire.Alive {
+		if beside.Fate == wire.Alive || beside.Fate == wire.Suspected { // a slow flank is given by its witness
 			flanks = append(flanks, beside.Pointer)
 		}
 	}

@@ -204,3 +204,29 @@ func TestJunkExpires(t *testing.T) {
 		t.Errorf("left are the dead %d, %d wills and %d survivors", buried, len(f.wills), len(f.survivors))
 	}
 }
+
+func TestAMuchSlowerNeighborIsDeniedOnlySomeEchoesAfterItsVerdict(t *testing.T) {
+	f := newFixture(600, 900)
+	f.Neighbor(900).RoundTrip = time.Second
+	f.presume(900)
+	f.remove(900, overlay.Silent)
+	if m, ok := f.Verdict(900); !ok || m.Fate != wire.Suspected || !m.Hoping {
+		t.Errorf("at the verdict: %s", describe(m, ok))
+	}
+	f.Self.Now += graceEchoes * time.Second
+	if m, ok := f.Verdict(900); !ok || m.Fate != wire.Dead {
+		t.Errorf("after the grace: %s", describe(m, ok))
+	}
+}
+
+func TestAWitnessWithNoClaimToAmendStillTellsItsFellowsOfAJoiner(t *testing.T) {
+	f := newFixture(600, 700)
+	f.Show(700, 600, 800)
+	f.presume(700)
+	f.remove(700, overlay.Silent)
+	f.Take()
+	f.Bequest(700, 750)
+	if told := repairtest.Only[*wire.Arrived](f.Take()); len(told) != 2 || told[0].Message.ID != 750 {
+		t.Errorf("told %v, want both fellows to hear of 750", told)
+	}
+}
