@@ -1,5 +1,7 @@
 # The crowd that asks for a dead district
 
+This mechanism was last in `68a61b5`. [Witnesses](answering-for-the-dead.md) made it needless.
+
 ## Problem
 
 When a district dies, a fifth of all lookups are for ids inside it, and each client retries for 10 s. They all route toward two flanks. A flank's

@@ -1,5 +1,7 @@
 # Earned not-found, and joins
 
+The claims still stand. The hold-down is now only the fallback, behind [witnesses](answering-for-the-dead.md).
+
 ## Problem
 
 Two gateways can agree that they are adjacent while an acknowledged one lies between. Not-found must not rest on that agreement. Yet a join should be

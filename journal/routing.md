@@ -1,5 +1,7 @@
 # Routing
 
+Lookups have since come to go [by bits](answering-for-the-dead.md), and [ranges](ranges.md) have changed.
+
 ## Problem
 
 The first version took 3.5 hops at 1,000 gateways, and its calm p99 was about 1 s: at 1% loss, one lookup in twenty-two loses a
