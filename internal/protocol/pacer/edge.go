@@ -50,6 +50,7 @@ func (e *Edge) Restart() { e.started = false }
 func (p *Pacer) Tally(e *Edge) wire.Tally {
 	now := p.self.Now
 	out, in := load(&p.sent, now), load(&p.received, now)
+	p.unanswered = min(p.unanswered, fadeSyncs) + 1
 	t := wire.Tally{Got: e.got, Missed: e.missed, Lag: e.lag, Path: p.path % wire.TallyPaths}
 	// Numbered Syncs lie far enough apart that jitter seldom swaps them, which would read as a loss.
 	if e.numberedAt == 0 || (now-e.numberedAt).Abs() >= p.RoundTrip()*3/4 {
@@ -74,12 +75,13 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 	}
 	t := m.Tally
 	// A fade or a block says nothing of the link's rate.
-	telling := !relayed && max(m.Nonce&base.TryMask, m.Echo&base.TryMask) < outageTries
+	faded := p.justFaded(p.self.Now)
+	telling := !relayed && !faded && max(m.Nonce&base.TryMask, m.Echo&base.TryMask) < outageTries
 	strain := float32(max(t.Strain, 1)-1) / (wire.MaxStrain - 1)
 	excuse := 0.8 * strain * strain
 	if t.Stamp != 0 {
 		e.count(t.Number)
-		if blend(&p.gaps, e.missed >= 2); telling {
+		if blend(&p.gaps, e.missed >= 2 && !faded); telling {
 			p.readInbound(p.self.Now, e, t, excuse)
 		}
 	}
@@ -88,7 +90,7 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 			p.readOutbound(p.self.Now, e, t, excuse)
 		}
 	}
-	p.watchForJam(p.self.Now, e.unheard >= jamBehind)
+	p.watchForJam(p.self.Now, e.unheard >= jamBehind && !faded)
 }
 
 func (e *Edge) count(number uint8) {

@@ -20,6 +20,9 @@ const (
 	// A link is jammed if over jamShare of the tallies that come are far behind, for longer than a fade lasts.
 	jamShare = 0.25
 	jamLasts = 2 * time.Second
+	// A full link still delivers. One that brings nothing for fadeGap, while fadeSyncs go out, has faded. The tallies of the next fadeTold tell of that.
+	fadeSyncs         = 32
+	fadeGap, fadeTold = 700 * time.Millisecond, 2 * time.Second
 	// firstJitter and maxJitter are in milliseconds.
 	firstJitter, maxJitter = 50, 800
 )
@@ -52,11 +55,14 @@ type gauge struct {
 	// unheard is the share of tallies that are far behind, and jamAt when that will have lasted long enough to act on.
 	unheard float64
 	jamAt   base.Time
+	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
+	unanswered uint8
+	fadedAt    base.Time
 }
 
 func newGauge(round base.Time, most float64) gauge {
 	prior := newBelief(most)
-	return gauge{timing: timing{floor: round}, up: prior, down: prior, variance: firstJitter * firstJitter}
+	return gauge{timing: timing{floor: round}, up: prior, down: prior, variance: firstJitter * firstJitter, fadedAt: base.LongAgo}
 }
 
 func load(traffic *base.Rate, now base.Time) float64 {
@@ -117,6 +123,16 @@ func blend(share *float64, holds bool) {
 		*share += weight
 	}
 }
+
+// noteArrival ends a fade, if this is the first datagram after one.
+func (g *gauge) noteArrival(now base.Time) {
+	if now-g.received.At >= fadeGap && g.unanswered >= fadeSyncs {
+		g.fadedAt = now
+	}
+	g.unanswered = 0
+}
+
+func (g *gauge) justFaded(now base.Time) bool { return (now - g.fadedAt).Abs() < fadeTold }
 
 // watchForJam halves the uplink's rate for as long as the neighbors, who are heard, keep saying that they do not hear.
 // Too few datagrams get through such a link to give readings, and on a shared channel the loss hardly depends on one gateway's load.

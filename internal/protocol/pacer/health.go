@@ -51,6 +51,7 @@ func (p *Pacer) WantsSample() bool { return p.wantsSample(p.self.Now) }
 
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
 func (p *Pacer) MeterInbound(bytes int) (full bool) {
+	p.noteArrival(p.self.Now)
 	p.up.renew(p.self.Now)
 	p.down.renew(p.self.Now)
 	p.received.Add(p.self.Now, float64(bytes+packetOverhead))

@@ -13,7 +13,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.down.scramble(s)
 	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
 	p.passes, p.unheard, p.jamAt = uint8(s.Uint32()), float64(junk(s)), s.Time()
-	p.gaps = float64(junk(s))
+	p.gaps, p.unanswered, p.fadedAt = float64(junk(s)), p.passes, p.jamAt
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
