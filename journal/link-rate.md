@@ -29,6 +29,7 @@ It then uses over 90% of the link and loses 1 to 10% of what it sends, where an 
 | A tenth of the fast links in `mixed-links` believed in under 200 kbit/s | A new edge could report lateness but not promptness, so slow peers were never outweighed | It reports both, unless the link is lossy |
 | Living gateways behind a block, or after a fade of 1.5 s, were evicted | They took the lost tries for a slow link, and slowed down when they had to prove themselves | Relayed Syncs, and those after six lost tries, give no reading |
 | After junk, a gateway stayed at 2 kB/s for 40 s | Answers used all of that, so it sent no probe and got no reading. Lifting the rate after a run of good readings missed those, and made a 30 kbit/s link drop 16 to 24% | A rate below 64 kbit/s lapses after 6 s with under two losses |
+| Fades of 1.4 s left a field link believing in 2 to 20 kB/s, and 6 to 24% of its lookups were refused | It retries all neighbors meanwhile, so the loss came with load | No readings for 2 s after a silence of 0.7 s in which 32 Syncs went out: under 1% |
 | Repair alone never raised a belief | It is paced below the load that counted as a test | A lower threshold |
 | Resetting the belief whenever "a longer path" won | A full queue looks the same, and links then dropped a third | Only a jump while both ends are quiet resets the offsets |
 

@@ -117,7 +117,7 @@ func (w *Watch) ClosesAt() base.Time {
 func (w *Watch) Tried(c *Conditions) base.Time {
 	tries, wait := w.Challenge.Tries, w.wait(c)
 	if w.excusedUntil > c.Now {
-		return max(wait, floodedGap)
+		return max(wait, min(floodedGap, w.excusedUntil-c.Now)) // silence that counts must not go untried
 	}
 	if !w.Doubted() {
 		switch wait = max(wait, c.Typical*5/4); {
