@@ -22,7 +22,7 @@ func (w *Witness) Verdict(id skipplus.ID) (wire.Report, bool) {
 		return wire.Report{}, false
 	}
 	o := w.obituaries[i]
-	if !o.fate.Gone() || o.returned || w.table.Neighbors.Find(id) != nil || w.seenElsewhere(o) {
+	if !o.fate.Gone() || o.returned || o.unheld && o.ripeIn(w.self.Now) > 0 || w.table.Neighbors.Find(id) != nil || w.seenElsewhere(o) {
 		return wire.Report{}, false
 	}
 	// One that would no longer be its neighbor may not hear of its return.

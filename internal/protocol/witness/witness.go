@@ -31,6 +31,8 @@ const (
 	// is filled at the verdict, but it is denied only after graceEchoes more, in which any datagram from it counts.
 	graceEchoes = 12
 	maxGrace    = 15 * time.Second
+	// A busy gateway answers last those that it does not hold, so their verdicts get unheldGrace.
+	unheldGrace = 2 * base.MinSilence
 
 	maxObituaries = 96
 	maxViewKept   = 96
@@ -68,6 +70,8 @@ type obituary struct {
 	returned bool
 	// grace is how long after the verdict it is still only a suspect.
 	grace base.Time
+	// unheld: it did not hold this gateway, so during the grace those that it did hold must speak for it.
+	unheld bool
 }
 
 // ripeIn is how long it is until the verdict may be used.
@@ -144,6 +148,9 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 	case overlay.Silent:
 		if o.fate = wire.Dead; n.EchoTakes() > 2*(w.pacer.RoundTrip()+slowEcho) {
 			o.grace = graceEchoes * n.EchoTakes()
+		}
+		if o.unheld = !n.Welcome(); o.unheld {
+			o.grace = max(o.grace, unheldGrace)
 		}
 	case overlay.Departed:
 		o.fate = wire.Departed
@@ -235,7 +242,7 @@ func (w *Witness) Scramble(s base.Scrambler) {
 	}
 	w.wills = append(w.wills, junk())
 	for range 1 + s.IntN(3) {
-		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time()}
+		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time(), unheld: s.Flag()}
 		if s.Flag() {
 			o.id = o.pointer.ID
 		}

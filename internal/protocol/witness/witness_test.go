@@ -230,3 +230,17 @@ func TestAWitnessWithNoClaimToAmendStillTellsItsFellowsOfAJoiner(t *testing.T) {
 		t.Errorf("told %v, want both fellows to hear of 750", told)
 	}
 }
+
+func TestAWitnessThatWasNotHeldInTurnLeavesTheDenialToOthersAtFirst(t *testing.T) {
+	f := newFixture(600)
+	f.Table.Add(coretest.Peer(900), f.Self.BitsOf(900))
+	f.presume(900)
+	f.remove(900, overlay.Silent)
+	if m, ok := f.Verdict(900); ok {
+		t.Errorf("at the verdict: %s", describe(m, ok))
+	}
+	f.Self.Now += unheldGrace
+	if m, ok := f.Verdict(900); !ok || m.Fate != wire.Dead {
+		t.Errorf("after the grace: %s", describe(m, ok))
+	}
+}
