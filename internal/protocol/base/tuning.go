@@ -29,3 +29,6 @@ const (
 	// BriefTries are what a pointer of little worth gets, and after which a neighbor has doubts.
 	BriefTries = 3
 )
+
+// SlowRoundTrip is one of which a request has only a handful, so that a leg costs more than the bytes do.
+const SlowRoundTrip = 250 * time.Millisecond

@@ -68,7 +68,7 @@ func (is *Inquests) aim(e *estate) {
 			break
 		}
 	}
-	if old := e.farEnd(); end != old && e.proof.Living(skipplus.Range{From: old, To: old}) == 0 {
+	if old := e.farEnd(); end != old && !e.proof.Lives(old) {
 		e.endAt(e.side, end)
 		e.canvass.Follow(is.Witness.Near(e.want)...)
 		e.stepAt = is.Self.Now
@@ -86,7 +86,7 @@ func (e *estate) endAt(side base.Side, id skipplus.ID) {
 func (e *estate) farEnd() skipplus.ID { return [...]skipplus.ID{e.want.From, e.want.To}[e.side] }
 
 func (e *estate) farBound() wire.Bound {
-	if _, heard := e.proof.Search(e.farEnd()); heard {
+	if e.proof.Heard(e.farEnd()) {
 		return wire.BoundAt(e.farEnd())
 	}
 	return wire.Bound{Kind: wire.BoundEnd}

@@ -54,6 +54,18 @@ func (p *Proof) Search(id skipplus.ID) (int, bool) {
 	return slices.BinarySearchFunc(p.statements, id, func(s Statement, id skipplus.ID) int { return cmp.Compare(s.ID, id) })
 }
 
+// Heard reports whether there is word of a gateway, living or not.
+func (p *Proof) Heard(id skipplus.ID) bool {
+	_, found := p.Search(id)
+	return found
+}
+
+// Lives reports whether a gateway has been heard to be alive.
+func (p *Proof) Lives(id skipplus.ID) bool {
+	i, found := p.Search(id)
+	return found && p.statements[i].Fate == wire.Alive
+}
+
 // Add takes in a report, and says whether it told anything new.
 func (p *Proof) Add(m *wire.Report) (news bool) {
 	if m.Proved && len(p.proved) < maxProved && !slices.Contains(p.proved, m.Span) {
@@ -71,7 +83,7 @@ func (p *Proof) Add(m *wire.Report) (news bool) {
 		if i < len(m.Run)-1 && !m.Proved {
 			s.Right = wire.BoundAt(m.Run[i+1].ID)
 		}
-		if _, heard := p.Search(s.ID); !heard || !m.Proved || p.Living(skipplus.Range{From: s.ID, To: s.ID}) == 0 {
+		if !m.Proved || !p.Lives(s.ID) {
 			news = p.put(s) || news
 		}
 	}

@@ -188,7 +188,7 @@ func (r *Router) flankToAsk(q *wire.Query, side base.Side) (wire.Pointer, bool) 
 }
 
 func (r *Router) runLength(q *wire.Query) int {
-	if q.Doubt || q.Lossy || r.Pacer.RoundTrip() > slowRoundTrip {
+	if q.Doubt || q.Lossy || r.Pacer.RoundTrip() > base.SlowRoundTrip {
 		return 1
 	}
 	return runLength

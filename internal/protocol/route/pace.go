@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// On links slower than slowRoundTrip a leg costs more than the bytes do.
-	slowRoundTrip = 250 * time.Millisecond
 	// A neighbor heard within justHeard is not probed on another gateway's doubt.
 	justHeard = 400 * time.Millisecond
 )
@@ -25,12 +23,12 @@ type pace struct {
 
 // onPoorLink reports a link that is slow in both senses. One that only takes long has the bandwidth to open a range.
 func (p pace) onPoorLink() bool {
-	return !p.self.Thrifty() && p.link.RoundTrip() > slowRoundTrip && (p.link.OnSlowLink() || p.link.Timeout(0) > 3*p.link.RoundTrip()/2 && !p.link.Lossy())
+	return !p.self.Thrifty() && p.link.RoundTrip() > base.SlowRoundTrip && (p.link.OnSlowLink() || p.link.Timeout(0) > 3*p.link.RoundTrip()/2 && !p.link.Lossy())
 }
 
 // strapped reports whether this gateway's link is slow and has no room to spare. It then keeps what it has for its own word.
 func (p pace) strapped() bool {
-	return p.link.RoundTrip() > slowRoundTrip && (p.link.Flooded() || p.link.OnSlowLink() && p.link.Waiting(pacer.Queries) > p.link.Budget()/2)
+	return p.link.RoundTrip() > base.SlowRoundTrip && (p.link.Flooded() || p.link.OnSlowLink() && p.link.Waiting(pacer.Queries) > p.link.Budget()/2)
 }
 
 // silent reports whether it is so long since a neighbor was heard that it may have died meanwhile.
@@ -40,7 +38,7 @@ func (p pace) silent(n *overlay.Neighbor) bool {
 
 // slow reports whether a neighbor answers, but takes much longer over it than this gateway's others.
 func (p pace) slow(n *overlay.Neighbor) bool {
-	return !n.Doubted() && n.EchoTakes() > slowRoundTrip+p.link.RoundTrip()
+	return !n.Doubted() && n.EchoTakes() > base.SlowRoundTrip+p.link.RoundTrip()
 }
 
 // verdictIn is how long a neighbor has left at least, if it stays silent.

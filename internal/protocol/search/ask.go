@@ -73,13 +73,13 @@ func (ss *Searches) launch(s *search, q *wire.Query) {
 // askForTarget sends a lookup to its target's kin. It goes two ways at first, since then no single loss delays it.
 func (ss *Searches) askForTarget(s *search) base.Time {
 	copies := 1
-	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= slowPace) && s.proof.Len() == 0 {
+	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= base.SlowRoundTrip) && s.proof.Len() == 0 {
 		copies = 2
 	}
 	for i := range copies {
 		q := ss.query(s, s.want)
 		// On a slow path there is no time to learn first that no kin has heard of it, so one copy goes to its flanks.
-		if i > 0 || copies == 1 || ss.Pacer.RoundTrip() <= slowPace {
+		if i > 0 || copies == 1 || ss.Pacer.RoundTrip() <= base.SlowRoundTrip {
 			q.Way = wire.ByBits
 		}
 		ss.launch(s, &q)

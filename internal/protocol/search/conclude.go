@@ -111,7 +111,7 @@ func (ss *Searches) conclude(s *search) bool {
 	switch {
 	case s.lookup && len(members) > 0:
 		return false // it needs the word that comes with the profile
-	case part.Contains(ss.Self.ID) && s.proof.Living(skipplus.Range{From: ss.Self.ID, To: ss.Self.ID}) == 0:
+	case part.Contains(ss.Self.ID) && !s.proof.Lives(ss.Self.ID):
 		return false // whoever says otherwise, this gateway is here
 	case s.collected != nil:
 		heap.Remove(&ss.table, s.index)
@@ -150,7 +150,7 @@ func (s *search) silentIn(r skipplus.Range) []wire.Pointer {
 		}
 	}
 	silent = slices.DeleteFunc(silent, func(p wire.Pointer) bool {
-		return !r.Contains(p.ID) || s.proof.Living(skipplus.Range{From: p.ID, To: p.ID}) > 0
+		return !r.Contains(p.ID) || s.proof.Lives(p.ID)
 	})
 	slices.SortStableFunc(silent, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(silent, func(a, b wire.Pointer) bool { return a.ID == b.ID })

@@ -16,8 +16,6 @@ const (
 	memberBytes = 40
 	// maxHolesAsked bounds the holes that one attempt asks for.
 	maxHolesAsked = 16
-	// slowPace is a round trip of which a request has only a handful.
-	slowPace = 250 * time.Millisecond
 	// popularTakes is how long a range may take that is gathered with others.
 	popularTakes = 1100 * time.Millisecond
 	// A range has so many homes, so that one on a poor link does not hold up every request. homeStride sets their names apart.
@@ -28,7 +26,7 @@ const (
 // askForRange opens a range, then mends what was lost, and if holes remain canvasses or turns to the range's home. It returns how long to wait.
 func (ss *Searches) askForRange(s *search) base.Time {
 	switch {
-	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= slowPace):
+	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= base.SlowRoundTrip):
 		return ss.askHome(s)
 	case s.attempts == 0 && ss.musterNearby(s):
 		return ss.patience(s)
@@ -41,7 +39,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 		ss.launch(s, &q)
 		return max(ss.patience(s), popularTakes) // receipts see to the way there
 	case s.attempts >= eagerAttempts:
-		if s.canvasses() && (s.pace <= slowPace || s.dark) {
+		if s.canvasses() && (s.pace <= base.SlowRoundTrip || s.dark) {
 			ss.allowCanvass(s, signCredit)
 		}
 		ss.mend(s, maxHolesAsked/4) // all must close, and they are most likely waiting for the same repair

@@ -48,7 +48,7 @@ func (r *roll) search(id skipplus.ID) (int, bool) {
 // expect adds gateways that are to be called at some time, unless they have reported by then.
 func (r *roll) expect(roster []wire.Pointer, at base.Time, p *proof.Proof) {
 	if len(r.callers)+len(roster) > maxRoll {
-		r.callers = slices.DeleteFunc(r.callers, func(c caller) bool { return heard(p, c.ID) })
+		r.callers = slices.DeleteFunc(r.callers, func(c caller) bool { return p.Heard(c.ID) })
 	}
 	for _, pointer := range roster {
 		if i, found := r.search(pointer.ID); !found && len(r.callers) < maxRoll {
@@ -56,11 +56,6 @@ func (r *roll) expect(roster []wire.Pointer, at base.Time, p *proof.Proof) {
 		}
 	}
 	r.callAt = min(r.callAt, at)
-}
-
-func heard(p *proof.Proof, id skipplus.ID) bool {
-	_, found := p.Search(id)
-	return found
 }
 
 // around returns the callers in a hole, with the nearest on either side.
@@ -83,12 +78,12 @@ func (r *roll) awaits(id skipplus.ID) bool {
 func (r *roll) explains(hole skipplus.Range, p *proof.Proof) bool {
 	for _, beside := range p.Around(hole) {
 		for _, bound := range [...]wire.Bound{beside.Left, beside.Right} {
-			if _, listed := r.search(bound.ID); bound.Kind == wire.BoundGateway && !listed && !heard(p, bound.ID) && hole.Contains(bound.ID) {
+			if _, listed := r.search(bound.ID); bound.Kind == wire.BoundGateway && !listed && !p.Heard(bound.ID) && hole.Contains(bound.ID) {
 				return false
 			}
 		}
 	}
-	return slices.ContainsFunc(r.around(hole), func(c caller) bool { return !heard(p, c.ID) && !c.missing }) ||
+	return slices.ContainsFunc(r.around(hole), func(c caller) bool { return !p.Heard(c.ID) && !c.missing }) ||
 		slices.ContainsFunc(p.Within(hole), func(s proof.Statement) bool { return s.Fate == wire.Suspected })
 }
 
@@ -103,7 +98,7 @@ func (ss *Searches) hearRoster(s *search, m *wire.Report) {
 			ss.askNextWave(s, last)
 		}
 		return
-	case s.pace > slowPace:
+	case s.pace > base.SlowRoundTrip:
 		s.roll.lateAt = now + 9*s.pace/8
 	default:
 		s.roll.lateAt = now + 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
@@ -115,7 +110,7 @@ func (ss *Searches) hearRoster(s *search, m *wire.Report) {
 func (ss *Searches) musterNearby(s *search) bool {
 	self, known := ss.Self.ID, known.In(ss.Self, ss.Table)
 	between := skipplus.Range{From: min(self, s.want.To), To: max(self, s.want.From)}
-	if ss.Pacer.RoundTrip() <= slowPace || !s.want.Contains(self) && len(known.Within(nil, between, nearbyKnown)) == nearbyKnown {
+	if ss.Pacer.RoundTrip() <= base.SlowRoundTrip || !s.want.Contains(self) && len(known.Within(nil, between, nearbyKnown)) == nearbyKnown {
 		return false
 	}
 	members := known.Within(nil, s.want, waveQuota+1)
@@ -144,17 +139,17 @@ func (ss *Searches) muster(s *search, member wire.Pointer) {
 func (ss *Searches) callRoll(s *search) base.Time {
 	now, next := ss.Self.Now, base.Never
 	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(missedCalls)
-	if s.pace > slowPace {
+	if s.pace > base.SlowRoundTrip {
 		most = maxCalls
 	}
-	if ss.Pacer.RoundTrip() > slowPace {
+	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
 		room = min(room, slowCalls)
 	}
 	for hole := range s.proof.Holes(ss.page(s)) {
 		callers := s.roll.around(hole)
 		for i := range callers {
 			c := &callers[i]
-			if heard(&s.proof, c.ID) {
+			if s.proof.Heard(c.ID) {
 				continue
 			}
 			if !c.missing && c.dueAt <= now && (c.calls >= missedCalls || c.calls > 0 && s.dark) {
@@ -177,7 +172,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 
 // call asks one member for its word, and returns how many datagrams that takes.
 func (ss *Searches) call(s *search, c *caller) (datagrams int) {
-	now, slow, wait := ss.Self.Now, s.pace > slowPace, ss.Pacer.Timeout(0)
+	now, slow, wait := ss.Self.Now, s.pace > base.SlowRoundTrip, ss.Pacer.Timeout(0)
 	if slow {
 		wait = s.pace + ss.Pacer.RoundTrip()/4
 	}
@@ -199,7 +194,7 @@ func (ss *Searches) miss(s *search, c *caller) {
 	if c.missing = true; s.canvasses() {
 		ss.allowCanvass(s, 2)
 		s.canvass.Follow(c.ID)
-	} else if s.home == 0 && s.pace <= slowPace {
+	} else if s.home == 0 && s.pace <= base.SlowRoundTrip {
 		s.askAt = ss.Self.Now + ss.askHome(s)
 	}
 }
