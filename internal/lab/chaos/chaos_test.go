@@ -23,13 +23,13 @@ func search(t *testing.T, count int, trial func(int) error) {
 func TestRandomFaultsAreSurvived(t *testing.T) {
 	for _, mode := range []Mode{Garbage, Clean} {
 		t.Run(string(mode), func(t *testing.T) {
-			search(t, 100, func(seed int) error { return besidesP9(Run(mode, uint64(seed), nil)) })
+			search(t, 100, func(seed int) error { return Run(mode, uint64(seed), nil) })
 		})
 	}
 }
 
 func TestBlockedPairsAreSurvived(t *testing.T) {
-	search(t, 50, func(seed int) error { return besidesP9(Run(Clean, uint64(seed), nil, Pairs)) })
+	search(t, 50, func(seed int) error { return Run(Clean, uint64(seed), nil, Pairs) })
 }
 
 func TestVariedLinksAndBudgetsAreRepairedAndDenyNobody(t *testing.T) {
@@ -39,14 +39,6 @@ func TestVariedLinksAndBudgetsAreRepairedAndDenyNobody(t *testing.T) {
 		}
 		return nil
 	})
-}
-
-// besidesP9 leaves out what the core does not keep: an absent id may be refused for 10 s while the gateways around it keep restarting.
-func besidesP9(err error) error {
-	if GravityOf(err) == Refusal && !strings.Contains(err.Error(), "P4") {
-		return nil
-	}
-	return err
 }
 
 func TestTheGravestFindingComesFirst(t *testing.T) {
@@ -71,7 +63,7 @@ func TestJunkAmongGatheredQueriesReachesNoClient(t *testing.T) {
 // In each of these runs a gateway restarts at t=0, and then stands at an end of the line.
 func TestARestartAtTimeZeroForgetsTheRecordedTable(t *testing.T) {
 	for _, seed := range []uint64{2002021, 2055781, 2057213} {
-		if err := besidesP9(Run(Clean, seed, nil)); err != nil {
+		if err := Run(Clean, seed, nil); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 	}

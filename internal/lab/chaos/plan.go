@@ -42,8 +42,6 @@ type plan struct {
 	// quietAt is when faults stop, and mendedAt when the last blocked pair is mended.
 	quietAt, mendedAt time.Duration
 	varieties         []Variety
-	// frugal says that some gateway has a smaller budget or a longer round than the default.
-	frugal bool
 	// stretch multiplies the promises' bounds, which are for round trips of up to 1 s.
 	stretch scenario.Stretch
 }
@@ -81,9 +79,6 @@ func (p *plan) demands(promise string, gravity Gravity) bool {
 		return true
 	case gravity == FalseDenial:
 		return p.mischief.MaxHoldUp <= briefHoldUp
-	case gravity == Refusal && p.frugal:
-		// The promises' times are for the default settings. In the end these fleets must answer too.
-		return false
 	default:
 		return p.mode == Clean
 	}

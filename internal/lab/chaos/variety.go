@@ -116,7 +116,7 @@ func (p *plan) varyBudgets() {
 		g.Round = pick(p.random, []time.Duration{10 * time.Millisecond, usual.Round, usual.Round, 250 * time.Millisecond, scenario.MaxRound})
 		g.RoundDatagrams = pick(p.random, []int{scenario.MinDatagrams, scenario.MinDatagrams, 16, usual.Datagrams, 256})
 		if g.Round > usual.Round || g.RoundDatagrams < usual.Datagrams {
-			p.frugal, p.stretch = true, max(p.stretch, frugalStretch)
+			p.stretch = max(p.stretch, frugalStretch)
 		}
 	}
 }
