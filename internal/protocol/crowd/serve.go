@@ -4,15 +4,10 @@ import (
 	"net/netip"
 	"slices"
 
-	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/reply"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
-
-// maxRunBytes leaves room in a datagram for the rest of a Report, and for some origins to bundle it for.
-const maxRunBytes = session.MaxMessageBytes * 3 / 4
 
 // OnReport takes in a report, if it is for a poll. Later word is always fresh enough, so it fills the holes of earlier polls too.
 func (c *Crowds) OnReport(m *wire.Report) {
@@ -113,42 +108,7 @@ func (c *Crowds) serve(s *shield, p *poll, model wire.Report) {
 			return false
 		}
 		model.Cut = !whole
-		c.relay(q, &p.proof, part, model)
+		c.Replier.Prove(&p.proof, part, model, q.To, askerOf(q))
 		return true
 	})
-}
-
-// relay tells a query's origin who lives in a proved part and beside it, in as few reports as it takes.
-func (c *Crowds) relay(q *wire.Query, p *proof.Proof, part skipplus.Range, model wire.Report) {
-	var living []wire.Pointer
-	for _, heard := range p.Around(part) {
-		if heard.ID == c.Self.ID {
-			heard.Address = q.To.Address // only this query proves where it found this gateway
-		}
-		if heard.Fate == wire.Alive {
-			living = append(living, heard.Pointer)
-		}
-	}
-	m := model
-	m.Span = part
-	if len(living) == 0 {
-		m.Fate, living = wire.Unknown, []wire.Pointer{{ID: part.From}}
-	}
-	for len(living) > 0 {
-		m.Run = wire.Fitting(living, maxRunBytes)
-		if i := slices.IndexFunc(m.Run, func(member wire.Pointer) bool { return p.TwinOf(member.ID).IsValid() }); i >= 0 {
-			m.Run = m.Run[:i+1]
-		}
-		last := m.Run[len(m.Run)-1].ID
-		if living, m.Span.To = living[len(m.Run):], part.To; len(living) > 0 {
-			m.Span.To = min(last, part.To)
-		}
-		m.Proved = len(living) == 0 || last >= m.Span.From // a flank alone proves nothing
-		m.Cut, m.Twin = model.Cut && len(living) == 0, p.TwinOf(last)
-		m.Silent = wire.Fitting(model.Silent, max(maxRunBytes-6*len(m.Run), 0))
-		c.Replier.Reply(&m, askerOf(q))
-		if m.Proved && m.Span.To < part.To {
-			m.Span.From = m.Span.To + 1
-		}
-	}
 }
