@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/verdict"
 )
@@ -16,7 +17,7 @@ func newHistoryCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, dirs []string) (err error) {
 			var s *scenario.Scenario
 			if scenarioDir != "" {
-				if s, err = scenario.Load(scenarioDir); err != nil {
+				if s, err = generate.Open(scenarioDir); err != nil {
 					return badInput(err)
 				}
 			}

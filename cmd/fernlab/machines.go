@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
+	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/verdict"
@@ -37,10 +38,11 @@ func newPlayCommand() *cobra.Command {
 		Short: "Play this machine's share of a scenario that many machines run together",
 		Long: "Play this machine's share of a scenario, and write its record. Give every machine the same\n" +
 			"scenario, hosts, start and key. After a machine restarts, the same command rejoins the run.\n" +
-			"Then gather the OUT folders and check them with 'fernlab merge'.",
+			"Then gather the OUT folders and check them with 'fernlab merge'.\n" +
+			"In place of DIR, NAME:GATEWAYS:SEED generates the scenario in memory.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := generate.Open(args[0])
 			if err != nil {
 				return badInput(err)
 			}
@@ -64,11 +66,13 @@ func newPlayCommand() *cobra.Command {
 	flags.StringVar(&f.keyFile, "key-file", "", "the fleet key, from 'fernmoor keygen'")
 	flags.Uint16Var(&f.site.BasePort, "base-port", layout.DefaultBasePort, "the first UDP `port`; a machine uses one for each of its address slots")
 	flags.BoolVar(&f.site.Scatter, "scatter", false, "deal gateways to the machines in turn (default: each takes a stretch of ids)")
+	flags.IntVar(&f.site.Zones, "zones", 0, "give each of `N` groups of hosts a stretch of ids, which its machines take in turn")
 	flags.StringVar(&f.data, "data", "", "a `folder` in which to keep the gateways' disks during the run (default OUT)")
 	registerOut(command, &f.out, "for this machine's record")
 	f.workers.register(command)
 	command.MarkFlagsOneRequired("hosts", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("hosts", "hosts-file")
+	command.MarkFlagsMutuallyExclusive("scatter", "zones")
 	for _, name := range []string{"host", "start", "key-file"} {
 		_ = command.MarkFlagRequired(name) // The flags exist.
 	}

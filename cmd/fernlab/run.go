@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernmoor.example/fernmoor/internal/lab/fleet"
+	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/verdict"
@@ -65,7 +66,7 @@ func newRunCommand() *cobra.Command {
 
 // load reads a scenario that is to be judged.
 func load(dir string) (*scenario.Scenario, error) {
-	s, err := scenario.Load(dir)
+	s, err := generate.Open(dir)
 	if err != nil {
 		return nil, badInput(err)
 	}

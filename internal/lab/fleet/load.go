@@ -13,12 +13,37 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// siftTrace reads a player's own requests beforehand, if it is one of many machines. A small machine
+// cannot spare the time for everyone else's during the run, least of all to catch up after a restart.
+func (p *Player) siftTrace() error {
+	if len(p.settings.Site.Hosts) < 2 {
+		return nil
+	}
+	var own []scenario.Request
+	for request, err := range p.trace {
+		if err != nil {
+			return err
+		}
+		if p.members[request.Origin] != nil {
+			own = append(own, request)
+		}
+	}
+	p.trace = func(yield func(scenario.Request, error) bool) {
+		for _, request := range own {
+			if !yield(request, nil) {
+				return
+			}
+		}
+	}
+	return nil
+}
+
 // playTrace is an open loop: each request leaves on time, whatever is outstanding.
 func (p *Player) playTrace(ctx context.Context) error {
 	clients := &clients{Player: p, ctx: ctx}
 	defer clients.underWay.Wait()
 	links := p.scenario.LinkPlan()
-	for request, err := range p.scenario.Requests() {
+	for request, err := range p.trace {
 		if err != nil {
 			return err
 		}

@@ -102,6 +102,11 @@ func (m *Machine) setUp() (err error) {
 	if err := errors.Join(os.MkdirAll(settings.RecordDir, 0o750), os.MkdirAll(settings.DataDir, 0o700)); err != nil {
 		return err
 	}
+	if len(m.Layout.Monitors) > 1 {
+		if err := m.addMonitor(); err != nil {
+			return err
+		}
+	}
 	if settings.PerProcess > 0 {
 		return m.addWorkers()
 	}

@@ -32,11 +32,15 @@ type Notes struct {
 }
 
 func (n Notes) save(dir string) error {
-	content, err := json.Marshal(n)
+	return saveJSON(filepath.Join(dir, n.Writer+NotesExtension), n)
+}
+
+func saveJSON(path string, value any) error {
+	content, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, n.Writer+NotesExtension), content, 0o644)
+	return renameio.WriteFile(path, content, 0o644)
 }
 
 // costs gathers the figures for a player's notes.

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -35,6 +36,8 @@ type Player struct {
 	layout   *layout.Layout
 	launcher instance.Launcher
 	members  map[skipplus.ID]*member
+	// trace has at least the requests of the members.
+	trace iter.Seq2[scenario.Request, error]
 
 	// recorder is set from shortly before t=0.
 	recorder *recorder
@@ -56,6 +59,7 @@ func newPlayer(name string, s *scenario.Scenario, l *layout.Layout, share layout
 		name: name, settings: settings, scenario: s, layout: l, launcher: launcher,
 		members: map[skipplus.ID]*member{}, world: newWorld(s, l),
 	}
+	p.trace = s.Requests()
 	for _, row := range share.Gateways() {
 		p.members[row.ID] = &member{Gateway: row, disk: disk(filepath.Join(settings.DataDir, row.ID.String()))}
 	}
@@ -64,6 +68,9 @@ func newPlayer(name string, s *scenario.Scenario, l *layout.Layout, share layout
 
 // Launch starts the gateways that are up. They know nobody yet.
 func (p *Player) Launch(ctx context.Context) error {
+	if err := p.siftTrace(); err != nil {
+		return err
+	}
 	return p.launch(ctx, nil)
 }
 

@@ -23,6 +23,9 @@ type Rejoined struct {
 // the faults and requests that were missed, and starts the gateways that should
 // be running, on whatever their disks hold.
 func (p *Player) Rejoin(ctx context.Context, start time.Time) error {
+	if err := p.siftTrace(); err != nil {
+		return err
+	}
 	begin := time.Since(start).Truncate(time.Microsecond) // As the record will have it.
 	for p.applied < len(p.scenario.Faults) && p.scenario.Faults[p.applied].At < begin {
 		p.advanceWorld()

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/lab/vitals"
 )
 
 // Usage is what a real run cost, from t=0 to its end. With many gateways in a
@@ -22,6 +23,8 @@ type Usage struct {
 	// WorstLagMS is the longest that a request left after its time. If it is
 	// large, the machine was overloaded or paused, and waits include that.
 	WorstLagMS float64 `json:"worst_lag_ms"`
+	// Machines has each second of a run on many machines.
+	Machines []vitals.Summary `json:"machines,omitempty"`
 }
 
 // UsageOf sums the players' notes.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/child"
+	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/hugepage"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
-	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
 // job tells a worker which piece of its machine's share to play.
@@ -162,7 +162,7 @@ func (s *service) Do(order Order, survey *Survey) (err error) {
 }
 
 func (j job) player() (*Player, error) {
-	s, err := scenario.Load(j.Settings.ScenarioDir)
+	s, err := generate.Open(j.Settings.ScenarioDir)
 	if err != nil {
 		return nil, err
 	}

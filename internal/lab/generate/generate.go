@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 
@@ -80,6 +81,8 @@ func Kinds() []Kind {
 		{"shared-channel", "a storm, where most feeders divide 1 to 2 Mbit/s among their gateways (simulator only)", onRandomTerrain(sharedChannels)},
 		{"small-mtu", "a storm, where some feeders lose every packet over 576 to 1,175 bytes", onRandomTerrain(smallMTU)},
 		{"acceptance", "start from a line of seeds, lose 20%, have them swap addresses, then replace every table", acceptance},
+		{"trial", "storm-front; then a third is cut off and heals, and a sixth loses power and starts again", onRandomTerrain(trial(true))},
+		{"trial-outside", "the same, but the cut and the power loss are left to be applied from outside", onRandomTerrain(trial(false))},
 		{"mixed", "every kind of fault, overlapping", mixed},
 	}
 }
@@ -102,6 +105,21 @@ func New(name string, gateways int, seed uint64) (*scenario.Scenario, error) {
 		return b.Scenario, nil
 	}
 	return nil, fmt.Errorf("there is no scenario %.40q: choose from %s", name, strings.Join(names, ", "))
+}
+
+// Open loads a scenario folder. If there is none, and source has the form NAME:GATEWAYS:SEED,
+// it generates that scenario instead, which spares a large fleet a trace of a gigabyte.
+func Open(source string) (*scenario.Scenario, error) {
+	var (
+		gateways int
+		seed     uint64
+	)
+	name, numbers, _ := strings.Cut(source, ":")
+	_, _ = fmt.Sscanf(numbers, "%d:%d", &gateways, &seed) // The comparison below finds any failure.
+	if _, err := os.Stat(source); err == nil || numbers != fmt.Sprintf("%d:%d", gateways, seed) {
+		return scenario.Load(source)
+	}
+	return New(name, gateways, seed)
 }
 
 // Separate random streams, so that more load changes neither fleet nor faults.

@@ -154,6 +154,26 @@ func TestStormIsFieldLoadOnAUtilityFleet(t *testing.T) {
 	}
 }
 
+func TestTrialsBeginWithTheMovingStorm(t *testing.T) {
+	front, frontRequests := generated(t, "storm-front", 200, 7)
+	for _, source := range []string{"trial:200:7", "trial-outside:200:7"} {
+		s, err := generate.Open(source)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !reflect.DeepEqual(s.Faults[:len(front.Faults)], front.Faults) || s.Length != 8*time.Minute {
+			t.Errorf("%s lasts %v, and its storm is not storm-front's", source, s.Length)
+		}
+		later := float64(len(requestsOf(t, s)) - len(frontRequests))
+		if perSecond := later / (s.Length - front.Length).Seconds(); math.Abs(perSecond*3/200-1) > 0.05 {
+			t.Errorf("%s has %.0f requests a second after the storm, which is not field load", source, perSecond)
+		}
+	}
+	if _, err := generate.Open("trial:200"); err == nil || !strings.Contains(err.Error(), "manifest.json") {
+		t.Errorf("a source with no seed is a folder's name, but the error is %v", err)
+	}
+}
+
 func TestMixedUsesEveryOp(t *testing.T) {
 	s, _ := generated(t, "mixed", generate.MinGateways, 4)
 	ops := map[scenario.Op]bool{}

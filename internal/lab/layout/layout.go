@@ -4,6 +4,7 @@
 package layout
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -24,12 +25,24 @@ type Site struct {
 	// Scatter deals gateways to the machines in turn. Otherwise each machine
 	// takes a stretch of the fleet, so that losing one takes out a district.
 	Scatter bool
+	// Zones, if above zero, lies between the two. The hosts form that many groups, in their
+	// order. Each group takes a stretch of the fleet, and deals it to its machines in turn.
+	Zones int `json:",omitempty"`
+}
+
+func (s Site) zones() int {
+	if s.Scatter {
+		return 1
+	}
+	return cmp.Or(s.Zones, len(s.Hosts), 1)
 }
 
 // Layout maps a scenario onto a site.
 type Layout struct {
 	// Machines holds each machine's share, in the order of Site.Hosts.
 	Machines []Share
+	// Monitors holds, in a run on many machines, the UDP endpoint that each one's lab has for itself.
+	Monitors []netip.AddrPort
 
 	endpoints []netip.AddrPort
 	slots     map[netip.AddrPort]scenario.Slot
@@ -43,8 +56,11 @@ func New(s *scenario.Scenario, site Site) (*Layout, error) {
 			return nil, fmt.Errorf("link %q is shared, and real gateways each shape their own link: run this scenario with --sim", g.Link)
 		}
 	}
+	if site.Zones < 0 || site.Zones > len(site.Hosts) {
+		return nil, fmt.Errorf("%d hosts cannot form %d zones", len(site.Hosts), site.Zones)
+	}
 	l := &Layout{
-		Machines:  divide(unitsOf(s), max(len(site.Hosts), 1), site.Scatter),
+		Machines:  divide(unitsOf(s), max(len(site.Hosts), 1), site.zones()),
 		endpoints: make([]netip.AddrPort, s.Slots),
 		slots:     make(map[netip.AddrPort]scenario.Slot, s.Slots),
 		apis:      make(map[skipplus.ID]netip.AddrPort, len(s.Fleet)),
@@ -104,10 +120,11 @@ func (l *Layout) assignPorts(site Site) error {
 		}
 	}
 	for machine, ports := range used {
-		if int(site.BasePort)+ports-1 > math.MaxUint16 {
+		if int(site.BasePort)+ports > math.MaxUint16 {
 			return fmt.Errorf("%s needs %d ports, which do not fit from %d up: lower the base port or add machines",
-				site.Hosts[machine], ports, site.BasePort)
+				site.Hosts[machine], ports+1, site.BasePort)
 		}
+		l.Monitors = append(l.Monitors, netip.AddrPortFrom(site.Hosts[machine], site.BasePort+uint16(ports)))
 	}
 	return nil
 }

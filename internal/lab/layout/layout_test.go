@@ -32,6 +32,7 @@ func TestEverySlotOfAGatewayIsOnItsMachine(t *testing.T) {
 	for _, site := range []Site{
 		{Hosts: hosts(7), BasePort: 9000},
 		{Hosts: hosts(7), BasePort: 9000, Scatter: true},
+		{Hosts: hosts(7), BasePort: 9000, Zones: 3},
 		{Hosts: hosts(2500), BasePort: 9000},
 	} {
 		expectBindable(t, s, site)
@@ -83,11 +84,33 @@ func TestSharesAndPiecesAreEven(t *testing.T) {
 	}
 }
 
+func TestAZoneDealsItsStretchInTurn(t *testing.T) {
+	s := generated(t, "storm", 600)
+	l, err := New(s, Site{Hosts: hosts(10), BasePort: 9000, Zones: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	ids := s.Members(scenario.GroupAll)
+	for machine, place := range map[int]struct{ first, stride int }{0: {0, 3}, 2: {2, 3}, 3: {180, 3}, 6: {360, 4}, 9: {363, 4}} {
+		var want []skipplus.ID
+		for i := range 60 {
+			want = append(want, ids[place.first+i*place.stride])
+		}
+		if got := l.Machines[machine].IDs(); !slices.Equal(got, want) {
+			t.Errorf("machine %d has %v, want %v", machine, got, want)
+		}
+		if monitor := l.Monitors[machine]; l.Slot(monitor) != scenario.NoSlot {
+			t.Errorf("the lab's own endpoint %s is a gateway's too", monitor)
+		}
+	}
+}
+
 func TestSitesThatDoNotFitAreRefused(t *testing.T) {
 	s := generated(t, "storm", 1000)
 	for want, site := range map[string]Site{
 		"lower the base port":     {Hosts: hosts(1), BasePort: 65000},
 		"twice":                   {Hosts: append(hosts(2), hosts(1)...), BasePort: 9000},
+		"cannot form 3 zones":     {Hosts: hosts(2), BasePort: 9000, Zones: 3},
 		"at least one host":       {BasePort: 9000},
 		"the most on one machine": {Block: netip.MustParsePrefix("127.64.0.0/24"), BasePort: 9000},
 	} {

@@ -89,14 +89,17 @@ func unitsOf(s *scenario.Scenario) []Unit {
 }
 
 // divide gives each machine about as many gateways as the others.
-func divide(units []Unit, machines int, scatter bool) []Share {
+func divide(units []Unit, machines, zones int) []Share {
 	shares := make([]Share, machines)
 	total, placed := len(Share(units).Gateways()), 0
-	for i, unit := range units {
-		machine := placed * machines / total
-		if scatter {
-			machine = i % machines
+	firstOf := func(zone int) int { return zone * machines / zones }
+	zone, turn := 0, 0
+	for _, unit := range units {
+		for placed*machines/total >= firstOf(zone+1) {
+			zone, turn = zone+1, 0
 		}
+		machine := firstOf(zone) + turn%(firstOf(zone+1)-firstOf(zone))
+		turn++
 		shares[machine] = append(shares[machine], unit)
 		placed += len(unit.Gateways)
 	}

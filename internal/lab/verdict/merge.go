@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/lab/vitals"
 )
 
 // Merge says what to merge.
@@ -27,9 +28,16 @@ func (m Merge) Judge(s *scenario.Scenario, out string) (Result, error) {
 	if err != nil {
 		return Result{}, invalid.Mark(err)
 	}
+	charts, _, err := readAll[vitals.Chart](fleet.ChartExtension, m.Dirs...)
+	if err != nil {
+		return Result{}, invalid.Mark(err)
+	}
 	result, err := checkParts(amended, parts, notes)
 	if err != nil {
 		return Result{}, err
+	}
+	if result.Usage != nil {
+		result.Usage.Machines = vitals.Summarize(charts)
 	}
 	result.Report.Run.Runner = "real processes on many machines"
 	return result, result.save(out)
