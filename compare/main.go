@@ -2,7 +2,7 @@
 // place, all in the same way. It prints one line of JSON for each system named,
 // or for all of them. It needs Linux, root, iproute2 and etcd.
 //
-// docs/comparison.md has the method and the figures.
+// README.md has the method, and docs/benchmarks.md the figures.
 package main
 
 import (

@@ -31,6 +31,22 @@ Storm p99 over all answers, in ms, simulated at 1,000 gateways with seed 1101 un
 
 So only one of the bold designs was built and measured against the old one. The other four were ruled out by argument alone.
 
+## The rules
+
+- A witness denies the dead gateway once it has [a verdict](failure-detection.md#the-rules) or a goodbye, and waits for no repair. Askers that come sooner are *parked*, and answered the moment that the verdict falls.
+- A neighbor far slower than the rest is denied only 12 of its round trips after the verdict, and at most 15 s, since a storm can fill such a link. A witness that the dead gateway did not hold in turn waits 4 s, as a busy gateway answers such callers last.
+- Once the verdict is 0.8 s old, a witness with budget to spare also sends each query to the last address, and the origin waits a round trip for that. So a gateway that is back is found at once.
+- The claims of the dead yield to those of the living. A witness that has stalled, or hears from a run that it had found dead, drops all its verdicts.
+- A *slow survivor* inside a dead district may not reach the flanks within their hold-down. Its far neighbors send word of it along the line, and the flanks then wait for it.
+
+A join is acknowledged once no claim, living or dead, passes over the joiner. On each side:
+
+1. Its adjacent neighbor holds it, and it has been granted its piece or knows that the claims from there stop short.
+2. It asks about its own id and the dead beside it, as any origin would. So it meets the witnesses that would deny it, who amend their obituaries and tell their fellows.
+3. It waits 900 ms, and hears from that neighbor again. By then the shortened claims have reached the neighbor's witnesses, who would otherwise speak for the old ones if it died.
+
+That wait is most of a calm join's 1.4 s. A denial takes both sides, so one safe side will do after another 1.5 s: the other may face a moving storm.
+
 ## What it costs
 
 - **A join takes 1.4 s, where it took 0.2 s.** An obituary can deny a joiner, so the joiner must find and amend those that cover it, and wait until its neighbors' shorter claims are

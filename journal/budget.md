@@ -4,6 +4,22 @@
 
 32 datagrams and 10,000 bytes a round, always, with half reserved for repair.
 
+## The rules
+
+One gate meters every datagram over a sliding round. Repair may always have half, and lookups seven eighths when repair leaves it. Repair is
+paced, so that lookups do not queue behind it on the link. A gateway with a quarter of a round's queries waiting sends nothing optional. With a
+whole round's it refuses new requests at once, unless it makes only a few. On a [slower link](../docs/deploying.md#slower-links) it sends less than the budget.
+
+| Table | Cap at the default budget |
+|---|---|
+| Neighbors and candidates together | 2,048 |
+| Lost peers, seeds | 48, 64 |
+| Entries of neighbors' views | 32,768 |
+| Obituaries, and pointers in each | 96, 96 |
+| Own requests in flight; askers parked for verdicts | 1,024; 512 |
+| Datagrams waiting in the lookup lane | 64 |
+| Shields, and queries gathered under each | 64, 512 |
+
 ## Choices
 
 **A sliding round.** A fixed one lets 64 datagrams through within a few milliseconds of a border, and an outside observer does not know where our borders are. A ring of

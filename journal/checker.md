@@ -13,7 +13,8 @@ little gets ignored. [docs/checker.md](../docs/checker.md) has the rules; this p
 | Merge all events by time, and judge in one pass | One read | A verdict on an answer needs facts from up to 10 s later, and a fault's end from another machine |
 | Read the fleet's events, work out what was true, then stream the requests (chosen) | Requests need no order and almost no memory | Changes of neighbors are held in memory, 40 bytes each |
 
-Only the last was built. [Its cost](../docs/checker.md#cost) is mostly the requests'.
+Only the last was built. Its cost is mostly the requests': a record of 60,000 gateways and 25 million requests is checked in 83 s and 645 MiB on one core
+(`go test ./internal/lab/check -run - -bench . -requests 25000000`).
 
 A whole oracle for 60,000 takes 0.33 s. One for each fault would be 44 minutes for a rejoin of 8,000.
 So faults are grouped in bursts, and the oracle walks again only for the neighbors of gateways that
@@ -58,6 +59,52 @@ was taken out and ranges gave up. It now covers all answers, and each kind is sh
 
 Windows slide, since fixed ones can split a burst in two. Copying and sorting each window would be ten times the work. So each
 second's waits are sorted once, and a percentile is a binary search on the value across the seconds of a window.
+
+## The fine print
+
+The manual gives the rules in brief. These are the cases at their edges.
+
+| | Broken when |
+|---|---|
+| P1 | An answer names another id, or a gateway that did not run at that address at any moment of the attempt. A page is out of order or bounds. An attempt at a running origin outlasts its timeout. A request never ends |
+| P2 | Stable sets do not equal the oracle's by the bound, or do not stay so until the next fault, or temporary pointers do not drain. One held for under 10 s afterwards does not count |
+| P3 | While the fleet is exact, a lookup takes more than 3·log2 n hops. A degree above 6·log2 n in exact SKIP+ is reported, and is no violation |
+| P4 | A denial or refusal after 30 s with no fault anywhere, or an omission while the fleet is exact. A converged start counts as those 30 s |
+| P5 | A gateway passes its datagrams or bytes in any stretch as long as its round, or sends over 1,200 bytes at once. A table grows past 2,048 pointers by anything but planting. Only the simulator meters across a restart |
+| P6 | By P2's bound, a join is unacknowledged, or an overloaded fleet is not repaired. A lookup loops: it takes as many hops as there are gateways, or over 16 (unless it was walking along a line that was still being rebuilt) |
+| P7 | By P2's bound, the sides of a healed partition are still apart |
+| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since half a round trip before the request, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
+| P9 | Any other refusal with no excuse |
+| `target` | A phase's `converged_by_ms` is missed, and P2's bound is not |
+| `crash` | An agent process ended by itself |
+
+P2's bound is 90 s × (log n / log 1,000)², at least 90 s, plus a round for every 384 pointers that the busiest hub was given or is known by.
+Beyond a round trip of 1 s, bounds and the client's timeouts grow in proportion: for a request, by the path from its origin to the slowest gateway
+that it asks about; for repair, by the slowest gateway. The measure's 10 s does not grow.
+
+For watches:
+
+| | Broken when |
+|---|---|
+| P1 | `up` names a gateway that has not run at that address since its last `down`, nor in the last 25 s. `left` follows no clean stop. `suspect` or `down` names one that was not up |
+| P8 | `down` would be a violation as a not-found asked 8.5 s earlier, with the same excuses |
+| P4 | A synced list lacks a gateway that has been findable for 30 s, or since the watch began. It holds one that has been gone, moved or restarted for 30 s. A watch of up to 256 stays stale for 60 s with no fault on its origin or members |
+
+Lists are judged at each `synced`, and every 5 s. A bad link, a block, a partition or an upheaval at either end excuses an outdated entry.
+
+P2 holds for each weakly connected component, so the checker works the components out after each burst of faults.
+A pointer connects if a live gateway on the same side answers at its address, whatever id it names. These count:
+
+- stable neighbors, any that a gateway gains before the next fault, and seeds;
+- planted and introduced pointers, until the fleet is next exact;
+- neighbors that a gateway lost while they were out of reach, or had when it stopped, for as long as it keeps its memory or disk.
+
+The checker assumes that a gateway keeps the last two kinds, so it errs toward demanding a repair. A change of links never releases
+gateways from being one overlay. If a timed phase has more overlays than its partitions explain, a note says so.
+
+Each fault has the span in which it took effect, and each writer states its clock error. A time within that doubt is read in the gateways' favor.
+Past a file's last mark, or if it is lost, its gateways are out of sight: answers about them cannot be wrong for being stale, and the others
+must only agree on whether each still runs.
 
 ## Where the checker was wrong
 

@@ -64,3 +64,16 @@ At 40 agents, with 20 flooded, both scenarios pass. At 1,000 the flood wants abo
 
 The other jobs are the seven largest in `top` during the flood, so these are lower bounds. An agent that the kernel does not run for
 half a second is late whatever it does, and the agents run at a lower priority than the lab. Whether a quiet machine passes is not yet measured.
+
+## What each way in costs
+
+Medians in microseconds, on 512 loopback gateways with a raised budget, in one run on a shared 32-core VM:
+`go test ./internal/ways/cli -run xxx -bench WaysIn -benchtime 300x`.
+
+| | Go | HTTP | DNS | Command line |
+|---|---|---|---|---|
+| Lookup | 76 | 368 | 294 | 10,165 |
+| Range of 32 | 1,125 | 1,908 | 2,246 | 11,727 |
+| Range of 512 | 9,458 | 12,250 | 10,532 | 23,775 |
+
+The command line's time is mostly that of starting a process.

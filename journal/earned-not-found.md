@@ -26,6 +26,20 @@ Grants still rode on Syncs, last in line, and a displaced neighbor got one try. 
 Now a grant is sent first and repeated until it is confirmed. At 60,000, seed 301, the median join went from 2.7 s to 1.1 s and the last from 10.2 s to 3.8 s.
 The first version of that was too quick: a grant overtook the echo that made its sender a neighbor, and a lone gateway drops its claims.
 
+## The rules
+
+No two rightward claims overlap, nor two leftward ones. An id is absent if a claim from each side passes over it. One would do if all state were
+sound, but junk is ordinary input here. Past the last gateway of the line there is only one.
+
+| When | A claim |
+|---|---|
+| A neighbor appears inside it | Is cut there, and the far piece is *granted* to that neighbor. Pieces can be cut again at once, so joins into one gap do not queue |
+| The gateway at its bound says goodbye | Takes over that one's claim |
+| Up to 192 in a row die beyond it | *Inherits* theirs on evidence: a verdict on each, and their claims unbroken up to a living gateway |
+| There is no such evidence, as after a wider storm or a cold start | Is made anew once both ends have been locally stable for the *hold-down*: 4 s, or 40 rounds or 12 round trips if longer. That is the time for a survivor inside the gap to be heard. Trouble among the other neighbors can put it off to four times that, unless the witnesses of the dead were asked and know of no survivor |
+| Its owner restarts | Comes back from the other end of the gap, or from the owner's obituary |
+| Its owner stalls for 2 s, or has no neighbor left | Is forgotten |
+
 ## The hold-down
 
 It must outlast a survivor. On field links a survivor needs up to 2 s to probe, 0.4 s to suspect, 2 s for its verdicts and about 1 s to walk to a flank. A flank

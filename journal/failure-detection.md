@@ -6,6 +6,28 @@ A witness answers not-found from its own verdict, so a verdict must be right, an
 The first detector (68a61b5) was neither right nor quick. It timed a peer by the observer's mean round trip, so a survivor at 1.7 s was denied for good.
 It took one observer's silence for death, so a gateway blocked from its neighbors was denied too. And it doubled its wait, or raised it to 15 s, on five kinds of excuse.
 
+## The rules
+
+| State | Entered when | Effect |
+|---|---|---|
+| Alive | It echoes any try, however late | |
+| Suspect | Three tries go unanswered, or more under loss | Queries avoid it, and all other neighbors are probed. With two suspects they are asked to do the same, and with three that alarm travels two hops |
+| Presumed | It stays silent while others answer: for 0.5 s in a storm, and about 1.3 s alone | Its place is filled, so that the verdict is the last step of a repair |
+| Dead | The verdict, below | It is removed, and this gateway may say that it is gone |
+| Abandoned | 4 s pass in which nobody answers, or 15 s without a verdict | It is removed, but the fault may be here, so nothing is said of it |
+
+**The verdict** needs all of these. On field links it comes 2.0 s after the first try.
+
+- 1.55 s of silence, which outlasts a fade. Any datagram from the suspect starts that anew, for up to 15 s, or a minute if it says that its link is full.
+- Three more tries, each given the suspect's own round trip. They count only while other neighbors are echoing and this gateway's link drops nothing.
+- Nine tries in all, or as many as its measured loss calls for, or 13 since the suspect was last heard.
+- Other gateways have had time to try it: its other neighbors, and two to twelve of this gateway's own. Nobody reports a failure.
+  A living suspect that any of them reaches answers to all its neighbors, through that one.
+
+A gateway whose link or budget is slow says how long its echoes may take, and is given that long. So its death is noticed later, and nobody else's.
+The first witness of a lone crash tells all the others, and in a storm each tells four.
+Each verdict goes to those four too. A witness that has missed its own first few tries, and heard nothing, takes it over.
+
 ## One timeout
 
 A verdict needs silence for a fade, and then three tries sent while the observer's own link is being proved. All that used to be an excuse now moves one of three things:

@@ -9,6 +9,14 @@ its request began.
 The worse case was one that we had not foreseen. When a district dies, the lookups for its ids go on, are retried for 10 s, and all end at one or two
 flanks: tens of thousands a second, into the links that the repair needs most. Flanks were taken for dead, and 30 living gateways were evicted.
 
+## The rules
+
+| Load | What happens |
+|---|---|
+| Replies take about half the budget | The gateway *bundles*: it sends one report and a list of up to 20 origins to one of them, which tells the rest |
+| Queries take two thirds of the link | It issues a *shield*. Whoever knows it from a neighbor's view now sends such queries to that neighbor, its *deputy*, which gathers them and asks once |
+| A deputy is swamped | Its own neighbors gather too |
+
 ## Options
 
 | Option | Why not, or why |

@@ -8,7 +8,7 @@ A phase of their own would have added about 100 s. P9 is judged on a separate st
 so the rule that one attempt must succeed in a calm fleet could stay. A member's trouble excuses no range, where the lab's checker
 allows 30 s: one crash holds a feeder up for about 3 s, so 10 s is already generous. That is why the lab's checker would pass many of the refusals that this one reports.
 
-## Every run before the final five
+## Every run before those at `ec9144d`
 
 | Seed | Gateways | Result |
 |---|---|---|
@@ -27,6 +27,29 @@ its fades had been read as a slow link. In 9103, the synced watches that lacked 
 **Wrong guess.** We took 9101 for a collapse of the product. The kernel's counters showed that the check's own router dropped a third of all
 datagrams: short of CPU, it handled packets out of order, and a packet that it had delayed itself found the queue "full". It now
 counts its queue drops and reports them. The product's cold start is dearer than it was all the same, and we did not find why.
+
+## The five runs at `ec9144d`
+
+**The product does not pass.** In five runs it gave no wrong or late answer, no false denial and no wrong watch event, and kept its budget.
+But P9 was broken in each: a feeder with several members in trouble can be refused for over 10 s.
+
+`make verify SEED=N` at `ec9144d`, with 1,000 gateways, once for each of five fresh seeds, on an otherwise idle 32-core AMD EPYC:
+
+| Seed | Requests | Lookups that had to be found; that could not be denied | Excused denials | Slowest repair | Datagrams; delivered late; missed | Violations |
+|---|---|---|---|---|---|---|
+| 9201 | 326,886 | 19,786; 153,256 | 9,151 | 14.7 s | 13.9 million; 3.3%; 24,707 | **8 P9** |
+| 9202 | 319,558 | 20,733; 157,629 | 9,003 | 13.0 s | 13.4 million; 0.1%; 0 | **3 P9, 1 P6, 1 P4** |
+| 9203 | 305,483 | 20,425; 141,880 | 8,997 | 12.0 s | 13.2 million; 0.3%; 0 | **13 P9** |
+| 9204 | 299,702 | 20,991; 133,681 | 8,555 | 13.1 s | 12.5 million; 1.1%; 303 | **6 P9** |
+| 9205 | 322,105 | 21,674; 144,696 | 8,737 | 14.7 s | 13.9 million; 3.4%; 41,900 | **30 P9, 1 P6** |
+
+The check lacked CPU in the cold start and the garbage phase, so links were worse then, and P5 was not checked on the datagrams it missed. It had enough in the three phases where P9 is judged.
+
+| | What happened |
+|---|---|
+| P9 | 60 of the 36,281 repeated requests that had to be answered were not in time, all of them ranges. Their feeders had several members cut off, on poor links or crashing. At worst, a crowded feeder with 12 such members refused 88% of its requests over 42 s. A member that could not send but still heard can hold its feeder up for 15 s or more after its link is back |
+| P6 | Twice, about a second after garbage was planted, a lookup passed its first hop a second time. Both were found in 4 hops |
+| P4 | One range of the crowded feeder got a retry in a calm fleet. The promise allows 10 s of those; this check allows none |
 
 ## Reviews of tests that their authors changed
 

@@ -1,7 +1,7 @@
 # Running the full fleet on separate machines
 
 The aim was 60,000 gateways on about 250 machines, one process each, with machines really cut off, frozen and powered
-down. [Field trials](../docs/field-trials.md#many-machines) has the figures of the last runs, and that page at commit `de585b6` those of the earlier ones. This is how they came about.
+down. `git show 68a61b5:docs/field-trials.md` has the figures of the last runs, and that page at commit `de585b6` those of the earlier ones. This is how they came about.
 
 ## How large a machine must be
 

@@ -48,4 +48,4 @@ the worst informed witness, publishes longer claims at once and acknowledges at 
 - Waiting for every gateway in between, even with a grant, took the join p99 in `storm-front` at 2,000 to 4.3 to 6.4 s, against 3.3 to 3.7 s.
 - Keeping a restarted gateway's old will did nothing for `crash-loop`. Its claims were whole, and the verdict was late.
 
-The assumptions that remain are in [Why repair converges](../docs/convergence.md#7-a-denial-is-safe-model-checked-under-assumptions).
+The assumptions that remain are in [Why repair converges](convergence.md#7-a-denial-is-safe-model-checked-under-assumptions).

@@ -7,6 +7,16 @@ began, so nothing can be cached.
 
 All figures are from single simulated runs at 1,000 gateways, unless they say otherwise.
 
+## The steps
+
+| Step | What happens | Why |
+|---|---|---|
+| Opening | The query goes by id to any of the first 24 members, which shares the range out. Wide ones go in waves of 72 known gateways | No one member pays for every search |
+| Runs | A query passes three members in a row, and the last reports for all. On slow or lossy links each reports alone | It saves most of the bytes, for a leg or two more |
+| Roll call | The opener sends the origin a *roster*, and the origin calls those who do not report. On poor links it calls them all | A loss costs one round trip, and no radio must send a burst |
+| Canvass | For members that stay silent, the origin asks their witnesses. Each answer names more ids from the dead one's view | The dead cannot pass a query on, but their views still lead through a dark district |
+| Home | A range that is both crowded and damaged is searched for all who ask by one of two *homes*, chosen by bits | Each origin's own canvass would swamp the survivors |
+
 ## Fewer bytes
 
 | Option | Calm range p50 | Whole feeders' p99 | All that `calm` sends |

@@ -15,6 +15,11 @@ A path is learned by one rule: answer by the way that the datagram came. The det
 
 With 70 processes and one cut from its 16 neighbors, 1,401 requests in 70 s got no denial and no retry. In `blocked-pairs` at 1,000, 5 requests gave up, against 1,069 before relays and witnesses.
 
+## The rules
+
+A reply takes the way that the last datagram came. The direct way is tested after 0.25 s, then less often down to every 32 s, and is taken back once it works in both directions.
+A candidate's fourth try goes through a neighbor that holds it, so new edges form across a block too.
+
 ## What went wrong
 
 - Junk paths wrapped a Relay in a Relay, and a gateway passed one to itself until it filled the datagram. A datagram that holds a Relay now always goes directly.

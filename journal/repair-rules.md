@@ -5,6 +5,29 @@
 The published rules reach SKIP+ in 11 rounds from a line of 1,000, with a degree of 999 and a million messages from one node in a round
 (our model of them, in the lab). We have 32 datagrams a round, loss, and dead ids.
 
+## The rules
+
+A gateway holds each pointer as a neighbor or as a candidate. A candidate is in one of these states; `contact/candidate.go` has the table of transitions.
+
+| State | What is done about it | How it ends |
+|---|---|---|
+| Chosen | It is wanted, and is challenged | Its echo makes it a neighbor |
+| Runner-up | It is wanted, but waits for nearer ones that would displace it | They answer, or one of them is overdue |
+| Screened | It may be junk, so it is challenged before it is handed on | It echoes |
+| Surplus, then offered | It is not wanted. If it is held, it goes to its heir | The heir confirms |
+| Rival | It has echoed for an id that a neighbor has | The neighbor goes, or the two are twins |
+| Knocking, or spared | It is a seed or a lost peer, and is tried for ever, slowly. A hub that is known to live is spared most tries | Whoever answers there is taken in |
+
+A candidate that stays silent is dropped, unless it is held. It then becomes a lost peer.
+
+Neighbors send each other their stable sets, called views, as changes with a digest. A gateway applies the SKIP+ rule to
+its neighbors and their views together, and challenges whomever that selects. Only an echo makes a neighbor, so dead ids die
+out. If another id answers at the address, that one is kept instead, though a neighbor that had been heard there is still tried to its verdict.
+
+A pointer that may be the only link is never dropped. It is handed to a neighbor that lies strictly between, and let go only
+when that neighbor confirms. A hub with more callers than it can answer passes them on in batches and keeps nothing,
+because each will call again until somebody says that it was passed on. [Convergence](convergence.md) argues why this reaches SKIP+ from any state.
+
 ## Choices
 
 **Views, as changes with a digest, one in flight for each neighbor.** A full view is 650 bytes, so telling 46 neighbors would take four rounds.

@@ -7,6 +7,13 @@ Lookups have since come to go [by bits](answering-for-the-dead.md), and [ranges]
 The first version took 3.5 hops at 1,000 gateways, and its calm p99 was about 1 s: at 1% loss, one lookup in twenty-two loses a
 datagram and waits for the retry. Storm p99 was 2.3 to 2.8 s.
 
+## The rules for a hop
+
+After the first hop each must be strictly closer, in kinship or in id, so there are no loops. A query that is sent aside, to one who may know
+the target or to a [deputy](hot-ids.md#the-rules), is not routed on from there. While an origin has budget to spare it sends two copies
+by different ways, and each hop gives a receipt, so that a silent one is gone around. Under heavy loss each query and report goes twice.
+A later try is also answered by way of its last hop, in case the direct path is blocked.
+
 ## Where a query goes
 
 Neighbors' views are needed for repair anyway, so routing on them costs no traffic. They are one slice sorted by id, with an

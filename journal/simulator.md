@@ -7,6 +7,20 @@ neither on demand. We needed the production core on simulated time: replayable, 
 no slower than a fifth of real time at full size. Field load there is about half a million datagrams
 a second with the first core, and one worker handles about 140,000, so one event loop was not enough.
 
+## The model
+
+| Part | Model |
+|---|---|
+| Links | The code of the agent's fault hooks. A datagram pays the queue, delay, jitter and loss of both ends, and takes at least 0.1 ms. A block applies when it is sent |
+| Clocks | Each start gets a monotonic clock with its own origin. The core has no wall clock, so a start's `clock` changes nothing |
+| Disks | Peers are saved on the agent's schedule and at a clean stop. A torn disk keeps the first half |
+| Pauses | The clock runs on, and the socket keeps the first 128 datagrams. On waking, either the timer or the socket comes first |
+| Budget | Datagrams and bytes are counted outside the core, over a sliding round and across restarts |
+| Warm-up | Without `pointers.csv`, gateways are planted with their true neighbors, and run until exact (90 s at most), until ranges complete (15 s at most), and 5 s more. Only a gateway that has not joined by then, or a wrong range, keeps the run from starting |
+
+Computing takes no simulated time, and there is no kernel, HTTP or clock drift. Those need
+[real sockets](../docs/lab.md). With a zero-delay link in the fleet, a run uses little more than one core.
+
 ## Lock-step windows
 
 | Option | Verdict |
@@ -76,6 +90,33 @@ Deciding which gateways must end up together needs every pointer, and temporary 
 could have exported them. Instead the search demands that no visible tie ends between two
 components, and that every final component is exact. That misses the loss of a purely temporary link,
 which the exhaustive start graphs cover.
+
+## What a chaos run demands
+
+| `--vary` | What differs, for one gateway, a quarter or all |
+|---|---|
+| `links` | From 64 kbit/s up, up to 250 ms of jitter and 5% loss at each end, round trips of up to 3 s, an MTU of 576, fades of up to 1.5 s and spells of 25% loss |
+| `budgets` | Budgets of 8 to 256, and rounds of 10 ms to 1 s |
+| `pairs` | Up to 15% of pairs are blocked, or a gateway from those beside it. One gateway reaches everyone |
+| `watchers` | They watch one or two ranges, and must have the true list in the end. Beside other varieties, on half the seeds |
+
+Each run has at least one of those listed, and the default lists all four. `--vary pairs` keeps clean runs on field links with
+blocked pairs, and `--vary none` without. The last line counts each failed run once, under its gravest finding:
+a wrong answer, a false denial, breakage (a repair that does not end, a flood, a panic) or a refusal.
+
+Once the faults stop, the search demands the following in order. Times grow in proportion to a round trip above 1 s, and threefold with a budget below the default.
+
+1. Within 90 s, each weakly connected component is exact SKIP+, joined, locally stable, and holds no
+   temporary pointer.
+2. Within 20 minutes, components that only remember one another have merged.
+3. Within 30 s, ranges over the whole line are complete and true. Every gateway is found, and absent
+   ids are not.
+4. After 30 s more, a minute passes with no change of neighbor, and at most 400 bytes and 10 timer
+   wake-ups a second for each gateway.
+
+Components are judged by the stable sets when the faults stop. Temporary pointers cannot be seen
+from outside, so the loss of a link that only they made would go unnoticed here; `graphs` and the
+`hub-pointers` scenario cover that. A panic is a failure, and so is a run that lasts a minute.
 
 ## What it found
 

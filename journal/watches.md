@@ -15,6 +15,15 @@ Only the last was built. The others fell to arithmetic, for a feeder of 32 and d
 | Leases at a few members, whose neighbors cover the rest | Saves renewals, but a restart is proved only by the member, so each must be asked anyway |
 | A lease at every member and flank | Adjacent gateways probe each other every 2 s already, so two of them know of each change first. Renewing in turn, one hail in 4 s, is about 55 bytes/s. No gateway serves more than itself, so none needs replacing |
 
+## The rules
+
+The watcher lists a range with a search, and then hails each member and the gateway on either side. The reply is the member's own word,
+and starts a lease. For as long as that lasts, the member sends news whenever a neighbor next to it changes, and repeats it after about 1, 4 and 16 s, the last two times through other gateways.
+News only says where to look: `up` needs a reply to a hail, and `down` a goodbye or a search.
+
+Every 2 s the watcher hails one member in turn, or every 4 s in its own feeder. That renews the leases, and finds a range that has died whole.
+A popular gateway has its watchers pass news and replies on to one another. All watches of one gateway share their leases.
+
 ## News is a hint
 
 Trusting a neighbor's "it is dead" would save a lookup, about 0.2 s. It would also need sequence numbers against replay, and its own rules for a move, a return and
@@ -49,6 +58,19 @@ When a random third is cut off, every watcher has a dozen members to confirm, an
 | A lookup for each, and no ranges | 3.3-3.5 s | |
 
 None was clearly better, so none was kept. Searching apart after a range has failed was: for a survivor amid the dead in `storm-front`, crash p99 fell from 31-47 s to 13-18 s.
+
+## Measured beside storms
+
+From `fernlab sweep SCENARIO --gateways N --seed 1 --watchers own`:
+
+| Storm p99 | Gateways, seeds | Without watchers | With |
+|---|---|---|---|
+| `storm`; `storm-scattered` | 8,000, one | 2.6 s; 2.6 s | 2.6 s; 2.6 s |
+| `partition` | 2,000, one | 6.6 s | 6.6 s |
+| `partition-interleaved` | 1,000, three | 2.7 to 2.8 s | 3.0 to 3.5 s |
+| `storm-front` | 1,000, eight | 2.1 to 2.4 s, and once 3.9 s | 2.1 to 2.3 s, and on that seed 9.9 s |
+
+On 200 real processes that each watched their own feeder, a crash showed in 2.6 s at p50 and 3.4 s at p99, and upkeep went from 89 to 140 bytes a second.
 
 ## Left undone
 

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command verify checks fernmoor's promises from outside. It knows only the built program, its HTTP API and
-// its datagrams' sizes and times, and shares no code with the rest of the module. See docs/verification.md.
+// its datagrams' sizes and times, and shares no code with the rest of the module. See README.md.
 package main
 
 import (

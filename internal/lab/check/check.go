@@ -4,7 +4,7 @@
 // (cuts), and for each stretch between faults which overlays the fleet had to
 // form and when it did (replay). Then it streams the requests past that truth.
 // Where a time is uncertain, the gateways get the benefit of the doubt.
-// docs/checker.md gives the exact reading of each promise.
+// docs/checker.md says how each promise is read.
 package check
 
 import (

@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
-// Report is the content of report.json. docs/checker.md defines each figure.
+// Report is the content of report.json. docs/checker.md defines the measure.
 type Report struct {
 	OK       bool    `json:"ok"`
 	Run      Run     `json:"run"`

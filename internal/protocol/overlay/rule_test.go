@@ -8,7 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// The steps named here are those of docs/convergence.md.
+// The steps named here are those of journal/convergence.md.
 
 // key packs a state of up to four gateways.
 func (s *state) key() (key [2]uint64) {

@@ -1,7 +1,7 @@
 # Why repair converges
 
 The published proof for SKIP+ assumes synchronous rounds, no loss, no dead ids and no limit on messages. None of that holds
-here, so it does not carry over. This page gives the argument for the rules in [How it works](design.md), and marks each step
+here, so it does not carry over. This is the argument for [the rules of repair](repair-rules.md#the-rules), and marks each step
 as **proved**, **model-checked**, **measured** or **assumed**. The proofs are by argument, and are [checked by machine](#what-checks-it) for small fleets.
 
 Steps 2 to 5 are about `overlay.Rule`, a pure function of a gateway's neighbors and their views. They hold for any order of its steps. So the tactics
@@ -77,7 +77,7 @@ answered. A living neighbor that misses seven tries in a row, or three along wit
 
 Steps 3 and 4 give no useful bound: taken literally they allow time linear in n. Repair is much faster, because views and referrals make
 a search take a logarithmic number of steps and all levels form at once. That it stays within log² n is measured, not proved:
-see [repair time against size](benchmarks.md#repair-time-against-size).
+see [repair time against size](../docs/benchmarks.md#repair-time-against-size).
 
 One term cannot be avoided under a budget. A gateway that alone holds d pointers must send them, and one that alone is known by d
 others must receive from each. At 1 Mbit/s that is about 1,400 callers a second.
@@ -114,7 +114,29 @@ The model has no clock. It takes the following as given, and finds a false denia
 | A joiner hears of each gateway between it and its adjacent neighbor | It follows that neighbor's claim and view, and the views in obituaries. One with no witness is passed over |
 | A returner reaches its own witnesses within the wait | Not so for one on a path of seconds. P8 allows 30 s after a gateway's own outage |
 
-Partitions, junk and the length of the hold-down are outside the model. [The journal](../journal/model-check.md) has its bounds and what it found.
+Partitions, junk and the length of the hold-down are outside the model. [The model check](model-check.md) has its bounds and what it found.
+
+## Repair times at `ec9144d`
+
+`fernlab scaling --seed 2201 --gateways 125,500,2000,8000`: seconds from a cold start to exact SKIP+, with no load, in one run each.
+
+| Start | 125 | 500 | 2,000 | 8,000 | Most pointers at 2,000 | Published rules at 2,000: rounds, degree, messages in a round |
+|---|---|---|---|---|---|---|
+| `start-tree` | 1.5 | 2.3 | 3.2 | 5.1 | 322 | 6, 1,999, 3,999,010 |
+| `start-line` | 1.7 | 2.4 | 3.4 | 4.6 | 185 | 12, 1,999, 4,000,292 |
+| `start-sorted-line` | 1.4 | 1.8 | 2.5 | 3.1 | 59 | 12, 1,999, 3,998,925 |
+| `start-zigzag` | 1.5 | 2.0 | 2.6 | 3.1 | 89 | 12, 1,999, 3,998,456 |
+| `start-misnamed` | 1.6 | 2.6 | 3.6 | 4.6 | 188 |  |
+| `start-in-star` | 1.9 | 3.1 | 5.8 | 13.5 | 549 | 2, 1,999, 11,985,991 |
+| `start-out-star` | 1.9 | 4.2 | 6.3 | 10.6 | 1,999 | 1, 1,999, 11,985,991 |
+| `start-double-ring` | 1.5 | 2.1 | 2.7 | 3.8 | 107 | 10, 1,999, 1,048,383 |
+| `start-clumps` | 1.3 | 2.2 | 4.0 | 6.0 | 167 | 5, 1,999, 3,999,487 |
+| `start-two-overlays` | 1.0 | 1.7 | 1.8 | 2.3 | 83 | 6, 1,999, 3,999,217 |
+| The log² n bound | 44 | 73 | 109 | 152 | | |
+| The hub term, for the stars | 0.0 | 0.1 | 0.3 | 1.2 | | |
+
+The hub term counts only what the hub must send. The in-star is limited by what the hub's link can take in, about 1,400 callers a second, and so grows
+nearly in proportion to n. No gateway sent more than 32 datagrams in a round. The published rules are a model with no budget and no loss.
 
 ## What checks it
 
