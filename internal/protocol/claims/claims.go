@@ -9,6 +9,7 @@ package claims
 
 import (
 	"cmp"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
@@ -53,10 +54,9 @@ type gap struct {
 	quietSince base.Time
 	// announced: that neighbor has been told that the hold-down is over.
 	announced bool
-	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway. faced: its own ends here.
-	spared, faced bool
-	// searched: the witnesses of all that were heard of inside have been asked, and none knows of a survivor.
-	searched bool
+	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway.
+	spared bool
+	vigils []vigil
 }
 
 // New returns the claims of a gateway that has none.
@@ -162,6 +162,7 @@ func (c *Claims) Review() {
 	for _, side := range base.BothSides {
 		c.split(side)
 		c.reviewQuiet(side)
+		c.reviewVigils(side)
 		c.mend(side)
 	}
 	for _, side := range base.BothSides {
@@ -182,6 +183,7 @@ func (c *Claims) Audit() {
 			g.legacy = wire.Bound{}
 		}
 		c.gaps[side].announced = false
+		c.gaps[side].vigils = slices.DeleteFunc(c.gaps[side].vigils, func(v vigil) bool { return !c.liesOn(side, v.to) || v.since > c.self.Now })
 	}
 	c.tellAt = min(c.tellAt, c.self.Now+publishAfter)
 }
@@ -191,8 +193,8 @@ func (c *Claims) Scramble(s base.Scrambler) {
 	for side := range c.gaps {
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
-			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), faced: s.Flag(),
-			searched: s.Flag(),
+			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(),
+			vigils: []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}},
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
 	}

@@ -24,14 +24,14 @@ type fixture struct {
 	*repairtest.Rig
 	Claims
 	// silent neighbors answer no probe. The others do at once.
-	silent map[skipplus.ID]bool
-	probed []skipplus.ID
+	silent, joining map[skipplus.ID]bool
+	probed          []skipplus.ID
 	// offered is the last nonce of a grant to each.
 	offered map[skipplus.ID]uint32
 }
 
 func newFixture(neighbors ...skipplus.ID) *fixture {
-	f := &fixture{Rig: repairtest.NewRig(own, neighbors...), silent: map[skipplus.ID]bool{}, offered: map[skipplus.ID]uint32{}}
+	f := &fixture{Rig: repairtest.NewRig(own, neighbors...), silent: map[skipplus.ID]bool{}, joining: map[skipplus.ID]bool{}, offered: map[skipplus.ID]uint32{}}
 	f.Self.Joined = false
 	f.Claims = New(&f.Self, &f.Port, &f.Pacer, &f.Table, &f.Detector, &f.Contacts)
 	return f
@@ -50,6 +50,7 @@ func (f *fixture) run(period base.Time) {
 			if f.Probed(n.ID) && !f.silent[n.ID] {
 				f.probed = append(f.probed, n.ID)
 				f.Show(n.ID)
+				n.Joining = f.joining[n.ID]
 				f.Self.RepairSoon()
 			}
 		}
@@ -62,8 +63,9 @@ func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		f, state := newFixture(), ""
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			if d.Cmd == "start" {
+			if d.Cmd == "start" || d.Cmd == "acknowledged" {
 				f, state = newFixture(), ""
+				f.Self.Joined = d.Cmd == "acknowledged"
 			}
 			period := 50 * time.Millisecond
 			d.MaybeScanArgs(t, "for", &period)
@@ -97,7 +99,7 @@ func (f *fixture) describe() string {
 func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, bounds [2]wire.Bound) (lines []string) {
 	switch d.Cmd {
 	case "wait":
-	case "start", "neighbors":
+	case "start", "acknowledged", "neighbors":
 		f.Befriend(ids...)
 		f.Disturb()
 	case "remove":
@@ -118,8 +120,13 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, 
 		for _, side := range base.BothSides {
 			f.Extend(side, bounds[side])
 		}
-	case "empty":
-		f.FoundEmpty(base.Right, f.Across(base.Right))
+	case "joining":
+		f.Befriend(ids...)
+		f.joining[ids[0]], f.Neighbor(ids[0]).Joining = true, true
+	case "abandon":
+		n := f.Neighbor(ids[0])
+		f.Table.Remove(n, overlay.Abandoned)
+		f.Removed(n, overlay.Abandoned)
 	case "stall":
 		f.Void()
 	case "tell":
@@ -145,7 +152,13 @@ func (f *fixture) receive(t *testing.T, d *datadriven.TestData, from skipplus.ID
 	case "taken":
 		f.OnTaken(&wire.Taken{Nonce: f.offered[from]})
 	case "claims":
-		f.OnClaims(f.Neighbor(from), &wire.Claims{Bounds: coretest.Relative(from, bounds), Sealed: both("sealed"), Settled: both("settled"), Clear: d.HasArg("clear")})
+		m := wire.Claims{Bounds: coretest.Relative(from, bounds), Sealed: both("sealed"), Settled: both("settled"), Clear: d.HasArg("clear")}
+		if watched := base.Time(0); d.MaybeScanArgs(t, "watched", &watched) { // the bounds are then those of vigils
+			for side, to := range m.Bounds {
+				m.Bounds[side], m.Vigils[side] = wire.Bound{}, []wire.Vigil{{To: to, Age: wire.InVigilUnits(watched)}}
+			}
+		}
+		f.OnClaims(f.Neighbor(from), &m)
 	case "goodbye":
 		f.Inherit(f.Neighbor(from), &wire.Goodbye{Bounds: coretest.Relative(from, bounds)})
 		f.Table.Remove(f.Neighbor(from), overlay.Departed)

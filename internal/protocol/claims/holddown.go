@@ -10,20 +10,25 @@ import (
 )
 
 const (
-	// holdDown is how long both ends of a gap must be locally stable before they may claim it with no evidence.
-	// It must outlast the time that a survivor inside the gap, or its witness, needs to reach one of them.
+	// holdDown is how long a gap must have been watched before it is claimed with no evidence.
+	// It must outlast the time that a survivor inside, or its witness, needs to reach one of its ends.
 	holdDown = 4 * time.Second
-	// After so many hold-downs of quiet in the gap itself, trouble among the other neighbors no longer counts.
-	lastingTrouble = 4
-	// A gap that the other end claims already need only be quiet, and for so many times less.
-	facedSpeedUp = 4
+	// The last part in quietShare of that must pass with the same far end, and no sign of anybody inside.
+	quietShare = 4
 )
 
 // Calm reports whether the gateway is locally stable.
 func (c *Claims) Calm() bool { return !c.disturbed() && !c.contacts.Blocked() && c.viewsCurrent() }
 
-// Disturb restarts the hold-down, when the stable set has changed.
+// Disturb ends the calm, when the stable set has changed.
 func (c *Claims) Disturb() { c.calmSince = base.Never }
+
+// Removed is Disturb for a neighbor that has left. Unless that one is gone for good, nobody has watched the stretch beyond it.
+func (c *Claims) Removed(n *overlay.Neighbor, why overlay.Removal) {
+	if c.Disturb(); why == overlay.Abandoned {
+		c.dropVigilsOver(base.SideOf(c.self.ID, n.ID), n)
+	}
+}
 
 func (c *Claims) viewsCurrent() bool {
 	return !slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.ViewCurrent() })
@@ -48,7 +53,9 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
-		g.across, g.quietSince, g.spared, g.faced, g.searched = across, base.Never, false, false, false
+		if g.across, g.quietSince, g.spared = across, base.Never, false; n != nil && !n.Joining {
+			c.dropVigilsOver(side, n) // where one survivor has turned up, others may
+		}
 		if a := &c.admissions[side]; !a.safe {
 			a.since = base.Never
 		}
@@ -56,7 +63,7 @@ func (c *Claims) reviewQuiet(side base.Side) {
 	}
 	switch {
 	case g.bound == g.across, n != nil && unsound(n), c.contacts.Encroached(side):
-		g.quietSince, g.searched = base.Never, false
+		g.quietSince = base.Never
 	case g.quietSince > c.self.Now:
 		g.quietSince = c.self.Now
 	}
@@ -67,42 +74,27 @@ func (c *Claims) holdDown() base.Time {
 	return max(holdDown, holdDown/base.DefaultRound*c.self.Round, 12*c.pacer.RoundTrip())
 }
 
-func (c *Claims) settlesAt(side base.Side) base.Time {
-	at, g := c.calmSince+c.holdDown(), &c.gaps[side]
-	switch {
-	case !c.self.Joined:
-		return at
-	case g.searched:
-		return min(at, g.quietSince+c.holdDown())
-	}
-	return min(at, g.quietSince+lastingTrouble*c.holdDown())
-}
-
-// FoundEmpty notes that no survivor was found up to a bound, though the claims of the dead have breaks. It
-// has then been done on purpose what a calm neighborhood does by the way, so only the gap need be quiet.
-func (c *Claims) FoundEmpty(side base.Side, upTo wire.Bound) {
-	g := &c.gaps[side]
-	g.searched = g.searched || g.across == upTo
-}
+// settlesAt is when the hold-down ends if there is no vigil to go by, as in a cold start.
+func (c *Claims) settlesAt() base.Time { return c.calmSince + c.holdDown() }
 
 // settled reports whether this end is ready to claim the gap on one side, or has.
 func (c *Claims) settled(side base.Side) bool {
-	return c.self.Now >= c.settlesAt(side) || c.self.Joined && c.Vouches(side)
+	return c.self.Now >= c.settlesAt() || c.self.Joined && c.Vouches(side)
 }
 
 // mend acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
 func (c *Claims) mend(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
-	if at := g.quietSince + c.holdDown()/facedSpeedUp; g.faced && at <= c.self.Now {
-		c.Extend(side, g.across)
-	} else if g.faced {
+	if at := max(g.quietSince+c.holdDown()/quietShare, c.watchedSince(side, g.across)+c.holdDown()); at > c.self.Now {
 		c.self.RepairBy(at)
+	} else if (n == nil || n.InOrder()) && (c.self.Joined || c.searched(side)) { // a joiner may have heard of somebody inside
+		c.Extend(side, g.across)
 	}
 	switch {
 	case g.bound == g.across:
 	case !c.settled(side):
 		g.announced = false
-		c.self.RepairBy(c.settlesAt(side))
+		c.self.RepairBy(c.settlesAt())
 	case n == nil:
 		c.set(side, wire.Bound{Kind: wire.BoundEnd})
 	case !g.announced:

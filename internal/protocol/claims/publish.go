@@ -51,6 +51,7 @@ func (c *Claims) Accompany(n *overlay.Neighbor) {
 	}
 	if side := base.SideOf(c.self.ID, n.ID); n == c.table.Adjacent(side) {
 		m.Sealed[side], m.Settled[side], m.Clear = c.gaps[side].sealed, c.settled(side), c.clear(1-side)
+		m.Vigils = [2][]wire.Vigil{c.vigilsToTell(base.Left), c.vigilsToTell(base.Right)}
 	}
 	c.port.Put(&m)
 	if n.Challenge.Open() {
@@ -67,14 +68,16 @@ func (c *Claims) OnClaims(n *overlay.Neighbor, m *wire.Claims) {
 	c.reviewQuiet(side)
 	g, facing := &c.gaps[side], 1-side
 	theirs := m.Bounds[facing].Shifted(n.ID)
-	g.spared, g.faced = m.Clear && n.Mutual() && !Passes(n.ID, theirs, c.self.ID), theirs == wire.BoundAt(c.self.ID)
+	if g.spared = m.Clear && n.Mutual() && !Passes(n.ID, theirs, c.self.ID); n.Mutual() {
+		c.hearVigils(n, m)
+	}
 	if m.Settled[facing] && n.InOrder() && c.settled(side) {
 		if a := &c.admissions[facing]; !a.safe && g.bound.Kind == wire.BoundNone {
 			a.since = min(a.since, c.self.Now-publishedAfter) // the hold-down has outlasted that wait
 		}
 		c.set(side, wire.BoundAt(n.ID))
 	}
-	if !g.faced {
+	if theirs != wire.BoundAt(c.self.ID) {
 		return
 	}
 	// After a restart or a stall, the other end's half of a sealed gap restores this one. And the

@@ -17,7 +17,7 @@ func (h *hooks) Added(n *overlay.Neighbor) {
 
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	h.contacts.KeepLink(n, why)
-	h.claims.Disturb()
+	h.claims.Removed(n, why)
 	if h.witness.Removed(n, why) {
 		h.router.Gone(n.ID)
 	}

@@ -86,21 +86,10 @@ func (e *estate) endAt(side base.Side, id skipplus.ID) {
 func (e *estate) farEnd() skipplus.ID { return [...]skipplus.ID{e.want.From, e.want.To}[e.side] }
 
 func (e *estate) farBound() wire.Bound {
-	if e.proof.Heard(e.farEnd()) {
-		return wire.BoundAt(e.farEnd())
+	if end := e.farEnd(); e.proof.Heard(end) || end != 0 && end != skipplus.MaxID {
+		return wire.BoundAt(end)
 	}
 	return wire.Bound{Kind: wire.BoundEnd}
-}
-
-// onlyDead reports whether there are verdicts between the two ends, and no other word.
-func (e *estate) onlyDead() (found bool) {
-	for _, heard := range e.proof.Within(e.want) {
-		if heard.ID != e.want.From && heard.ID != e.want.To && !heard.Fate.Gone() {
-			return false
-		}
-		found = found || heard.Fate.Gone()
-	}
-	return found
 }
 
 func (is *Inquests) hearOfEstate(e *estate, m *wire.Report) {
@@ -136,9 +125,6 @@ func (is *Inquests) advanceEstate(side base.Side) base.Time {
 		is.Self.RepairSoon()
 		return base.Never
 	}
-	if e.stepAt = e.canvass.Step(&e.proof, e.want); e.stepAt == base.Never && e.onlyDead() {
-		is.Claims.FoundEmpty(side, e.farBound())
-		is.Self.RepairSoon()
-	}
+	e.stepAt = e.canvass.Step(&e.proof, e.want)
 	return min(e.stepAt, e.until)
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -72,12 +73,36 @@ type Claims struct {
 	Settled [2]bool
 	// Clear, to an adjacent neighbor: no claim that points toward the receiver passes over the sender.
 	Clear bool
+	// Vigils, to an adjacent neighbor, are the stretches on each side that are watched but not claimed.
+	Vigils [2][]Vigil
 }
 
+// Vigil is how long a stretch has been watched, with no survivor turning up in it.
+type Vigil struct {
+	// To is less the sender's id.
+	To  Bound
+	Age uint8
+}
+
+// VigilUnit is the unit of Vigil.Age.
+const VigilUnit = 256 * time.Millisecond
+
+// InVigilUnits rounds an age down to what a Vigil can say.
+func InVigilUnits(age time.Duration) uint8 { return uint8(min(max(age, 0)/VigilUnit, 255)) }
+
 func (m *Claims) fields(c *codec) {
-	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1], &m.Clear)
-	c.boundFrom(&m.Bounds[0], 0)
-	c.boundFrom(&m.Bounds[1], 0)
+	watching := [2]bool{len(m.Vigils[0]) > 0, len(m.Vigils[1]) > 0}
+	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1], &m.Clear, &watching[0], &watching[1])
+	for side := range m.Bounds {
+		if c.boundFrom(&m.Bounds[side], 0); !watching[side] {
+			m.Vigils[side] = nil
+			continue
+		}
+		for i := range count(c, &m.Vigils[side]) {
+			c.boundFrom(&m.Vigils[side][i].To, 0)
+			integer(c, &m.Vigils[side][i].Age, 1)
+		}
+	}
 }
 
 // Grant hands the gateway To the part of a claim that lay beyond it, if it still
