@@ -19,7 +19,7 @@ const (
 	// sandboxVariable marks the process inside the namespace, and names its scratch folder.
 	sandboxVariable = "FERNMOOR_COMPARE_SANDBOX"
 
-	timeLimit        = 10 * time.Minute
+	timeLimit        = 15 * time.Minute
 	memoryLimitBytes = 28 << 30
 )
 

@@ -63,7 +63,7 @@ func (f *discv5Fleet) Lookup(ctx context.Context, from, target int) (netip.AddrP
 		return netip.AddrPort{}, ctx.Err()
 	case record := <-resolved:
 		if record == nil {
-			return netip.AddrPort{}, errUnknown
+			return netip.AddrPort{}, trial.ErrAbsent
 		}
 		address, _ := record.UDPEndpoint()
 		return address, nil

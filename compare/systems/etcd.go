@@ -20,24 +20,34 @@ import (
 )
 
 const (
-	etcdServers      = 3
-	etcdLeaseSeconds = 10
-	etcdStartLimit   = 30 * time.Second
+	etcdServers    = 3
+	etcdStartLimit = 30 * time.Second
+
+	usualLeaseSeconds = 10
+	// shortestLeaseSeconds is the least that a server grants: one and a half of its default election timeout, rounded up.
+	shortestLeaseSeconds = 2
 )
 
 // etcdFleet is a registry: each node is a client that keeps its address under
 // a lease, and a lookup is a linearizable read. No fault touches the servers.
 type etcdFleet struct {
-	pids    []int
-	clients []*clientv3.Client
+	leaseSeconds int64
+	pids         []int
+	clients      []*clientv3.Client
 }
 
 func etcdClientURL(server int) string { return fmt.Sprintf("http://127.0.0.1:%d", 2370+server) }
 func etcdPeerURL(server int) string   { return fmt.Sprintf("http://127.0.0.1:%d", 2380+server) }
 
-// newEtcd starts the servers, which end with this process, and waits for their leader.
-func newEtcd(nodes int, dir string) (trial.System, error) {
-	f := &etcdFleet{clients: make([]*clientv3.Client, nodes)}
+func newEtcd(leaseSeconds int64) func(int, string) (trial.System, error) {
+	return func(nodes int, dir string) (trial.System, error) {
+		f := &etcdFleet{leaseSeconds: leaseSeconds, clients: make([]*clientv3.Client, nodes)}
+		return f, f.startServers(dir)
+	}
+}
+
+// startServers waits for a leader. The servers end with this process.
+func (f *etcdFleet) startServers(dir string) error {
 	var cluster []string
 	for server := range etcdServers {
 		cluster = append(cluster, fmt.Sprintf("%d=%s", server, etcdPeerURL(server)))
@@ -50,21 +60,21 @@ func newEtcd(nodes int, dir string) (trial.System, error) {
 			"--listen-client-urls="+etcdClientURL(server), "--advertise-client-urls="+etcdClientURL(server))
 		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 		if err := command.Start(); err != nil {
-			return nil, err
+			return err
 		}
 		f.pids = append(f.pids, command.Process.Pid)
 	}
 	client, err := dialEtcd(0)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), etcdStartLimit)
 	defer cancel()
 	if _, err := client.Get(ctx, "ready"); err != nil {
-		return nil, fmt.Errorf("waiting for the etcd servers: %w", err)
+		return fmt.Errorf("waiting for the etcd servers: %w", err)
 	}
-	return f, nil
+	return nil
 }
 
 func dialEtcd(node int) (*clientv3.Client, error) {
@@ -87,7 +97,7 @@ func (f *etcdFleet) Start(node int) error {
 	}
 	f.clients[node] = client
 	go keepTrying(func() error {
-		if err := holdLease(client, node); client.Ctx().Err() == nil {
+		if err := f.holdLease(client, node); client.Ctx().Err() == nil {
 			return err
 		}
 		return nil // stopped
@@ -96,9 +106,9 @@ func (f *etcdFleet) Start(node int) error {
 }
 
 // holdLease registers a node, and returns why the registration ended.
-func holdLease(client *clientv3.Client, node int) error {
+func (f *etcdFleet) holdLease(client *clientv3.Client, node int) error {
 	ctx := client.Ctx()
-	lease, err := client.Grant(ctx, etcdLeaseSeconds)
+	lease, err := client.Grant(ctx, f.leaseSeconds)
 	if err != nil {
 		return err
 	}
@@ -121,7 +131,7 @@ func (f *etcdFleet) Lookup(ctx context.Context, from, target int) (netip.AddrPor
 		return netip.AddrPort{}, err
 	}
 	if len(reply.Kvs) == 0 {
-		return netip.AddrPort{}, errUnknown
+		return netip.AddrPort{}, trial.ErrAbsent
 	}
 	return netip.ParseAddrPort(string(reply.Kvs[0].Value))
 }

@@ -2,6 +2,7 @@ package systems
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
@@ -38,6 +39,9 @@ func (f *fernmoorFleet) Start(node int) (err error) {
 
 func (f *fernmoorFleet) Lookup(ctx context.Context, from, target int) (netip.AddrPort, error) {
 	found, err := f.gateways[from].Lookup(ctx, f.ids[target])
+	if errors.Is(err, fernmoor.ErrNotFound) {
+		err = trial.ErrAbsent
+	}
 	return found.Gateway.Address, err
 }
 

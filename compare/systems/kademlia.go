@@ -2,12 +2,14 @@ package systems
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 
 	"github.com/libp2p/go-libp2p"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
 	quic "github.com/libp2p/go-libp2p/p2p/transport/quic"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 
@@ -56,11 +58,11 @@ func (f kademliaFleet) Start(node int) error {
 
 func (f kademliaFleet) Lookup(ctx context.Context, from, target int) (netip.AddrPort, error) {
 	info, err := f[from].FindPeer(ctx, f[target].PeerID())
+	if errors.Is(err, routing.ErrNotFound) || err == nil && len(info.Addrs) == 0 {
+		err = trial.ErrAbsent
+	}
 	if err != nil {
 		return netip.AddrPort{}, err
-	}
-	if len(info.Addrs) == 0 {
-		return netip.AddrPort{}, errUnknown
 	}
 	address, _, err := quicreuse.FromQuicMultiaddr(info.Addrs[0])
 	if err != nil {

@@ -91,7 +91,7 @@ func (f *gossipFleet) Lookup(_ context.Context, from, target int) (netip.AddrPor
 	defer member.mutex.RUnlock()
 	address, ok := member.index[f.members[target].name]
 	if !ok {
-		return address, errUnknown
+		return address, trial.ErrAbsent
 	}
 	return address, nil
 }

@@ -3,7 +3,6 @@
 package systems
 
 import (
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -30,11 +29,10 @@ var Kinds = []Kind{
 	{"discv5-tuned", 1000, newDiscv5(true)},
 	{"memberlist-lan", 500, newGossip(memberlist.DefaultLANConfig)},
 	{"memberlist-wan", 1000, newGossip(memberlist.DefaultWANConfig)},
-	{"etcd", 1000, newEtcd},
+	{"etcd", 1000, newEtcd(usualLeaseSeconds)},
+	{"etcd-short-lease", 1000, newEtcd(shortestLeaseSeconds)},
 	{"fernmoor", 1000, newFernmoor},
 }
-
-var errUnknown = errors.New("no such node")
 
 // dialerOf returns a TCP dialer that sends from a node's own address, so that faults apply to it.
 func dialerOf(node int) *net.Dialer {

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -16,6 +17,9 @@ const (
 	// streakLength lookups in a row, five seconds' worth, show that a fleet works.
 	streakLength = 250
 	askers       = 64
+	// Each follower asks for one dead node, again and again.
+	followers   = 100
+	followPause = 100 * time.Millisecond
 )
 
 // pairs draws who asks for whom.
@@ -32,20 +36,63 @@ func (t *trial) pairsWhere(test func(from, target int) bool) pairs {
 	}
 }
 
+// outcome is how a lookup ended.
+type outcome int
+
+const (
+	unanswered outcome = iota
+	found
+	absent
+)
+
 // sample is one lookup. Its times count from the start of the probe.
 type sample struct {
 	began, ended time.Duration
-	found        bool
+	outcome      outcome
 }
 
 // ask makes one lookup and checks the answer.
-func (t *trial) ask(ctx context.Context, from, target int) (found bool) {
-	address, err := t.system.Lookup(ctx, from, target)
-	if err == nil && address != Address(target) {
+func (t *trial) ask(ctx context.Context, from, target int) outcome {
+	switch address, err := t.system.Lookup(ctx, from, target); {
+	case err == nil && address == Address(target):
+		return found
+	case err == nil:
 		t.wrong.Add(1)
-		return false
+	case errors.Is(err, ErrAbsent) && ctx.Err() == nil: // libp2p also says so when it has run out of time.
+		return absent
 	}
-	return err == nil
+	return unanswered
+}
+
+func (t *trial) askOnce(from, target int) outcome {
+	ctx, cancel := context.WithTimeout(context.Background(), lookupDeadline)
+	defer cancel()
+	return t.ask(ctx, from, target)
+}
+
+// followUntilAbsent has each follower repeat its lookup until it hears that the target is not there.
+func (t *trial) followUntilAbsent(draw pairs, limit time.Duration) Verdicts {
+	var running sync.WaitGroup
+	start, waits := time.Now(), make([]time.Duration, followers)
+	for i := range waits {
+		running.Go(func() {
+			from, target := draw()
+			for t.askOnce(from, target) != absent && time.Since(start) <= limit {
+				time.Sleep(followPause)
+			}
+			waits[i] = time.Since(start)
+		})
+	}
+	running.Wait()
+	slices.Sort(waits)
+	told, _ := slices.BinarySearch(waits, limit+1)
+	secondsAt := func(rank int) *float64 {
+		if rank > told {
+			return nil
+		}
+		return new(waits[rank-1].Seconds())
+	}
+	return Verdicts{Followers: followers, Told: told, FirstS: secondsAt(1), MedianS: secondsAt(followers / 2), LastS: secondsAt(followers)}
 }
 
 // probe starts a lookup every probeGap, however slow the earlier ones are,
@@ -64,11 +111,8 @@ func (t *trial) probe(draw pairs, limit time.Duration, enough func(samples) bool
 		done = enough != nil && enough(taken)
 		mutex.Unlock()
 		pending.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), lookupDeadline)
-			defer cancel()
-			from, target := draw()
 			s := sample{began: time.Since(start)}
-			s.found = t.ask(ctx, from, target)
+			s.outcome = t.askOnce(draw())
 			s.ended = time.Since(start)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -87,7 +131,7 @@ func (t *trial) secondsUntilWorking(draw pairs, limit time.Duration) (*float64, 
 }
 
 // saturate has each asker make one lookup after another.
-func (t *trial) saturate(draw pairs, length time.Duration) (asked, found float64) {
+func (t *trial) saturate(draw pairs, length time.Duration) (asked, right float64) {
 	var askedCount, foundCount atomic.Int64
 	var running sync.WaitGroup
 	ctx, cancel := context.WithTimeout(context.Background(), length+lookupDeadline)
@@ -95,17 +139,17 @@ func (t *trial) saturate(draw pairs, length time.Duration) (asked, found float64
 	end := time.Now().Add(length)
 	for range askers {
 		running.Go(func() {
-			var asked, found int64
+			var asked, right int64
 			for ; time.Now().Before(end); asked++ {
-				if from, target := draw(); t.ask(ctx, from, target) {
-					found++
+				if from, target := draw(); t.ask(ctx, from, target) == found {
+					right++
 				}
 				if asked%256 == 255 {
 					runtime.Gosched() // local reads never block, and would starve the protocol
 				}
 			}
 			askedCount.Add(asked)
-			foundCount.Add(found)
+			foundCount.Add(right)
 		})
 	}
 	running.Wait()
@@ -118,7 +162,7 @@ type samples []sample
 func (all samples) streakStart() *float64 {
 	streak := 0
 	for i, s := range all {
-		if streak++; !s.found {
+		if streak++; s.outcome != found {
 			streak = 0
 		}
 		if streak == streakLength {
@@ -133,9 +177,13 @@ func (all samples) summary() Lookups {
 	waits := make([]time.Duration, len(all))
 	for i, s := range all {
 		waits[i] = s.ended - s.began
-		if s.found {
+		switch s.outcome {
+		case found:
 			summary.Found++
 			summary.LastFoundS = s.began.Seconds()
+		case absent:
+			summary.Absent++
+		case unanswered:
 		}
 	}
 	slices.Sort(waits)

@@ -29,6 +29,7 @@ type Step struct {
 type Lookups struct {
 	Asked      int     `json:"asked"`
 	Found      int     `json:"found"`
+	Absent     int     `json:"absent"`
 	P50MS      float64 `json:"p50_ms"`
 	P99MS      float64 `json:"p99_ms"`
 	LastFoundS float64 `json:"last_found_s"`
@@ -64,6 +65,17 @@ type Partition struct {
 
 // Kill covers the survivors' lookups from the moment of the kill.
 type Kill struct {
-	Living Lookups `json:"living"`
-	Dead   Lookups `json:"dead"`
+	Living   Lookups  `json:"living"`
+	Dead     Lookups  `json:"dead"`
+	Verdicts Verdicts `json:"verdicts"`
+}
+
+// Verdicts are the times from the kill until followers of the dead had a right and definite answer.
+type Verdicts struct {
+	Followers int `json:"followers"`
+	// Told counts those that had it within the step's limit.
+	Told    int      `json:"told"`
+	FirstS  *float64 `json:"first_s"`
+	MedianS *float64 `json:"median_s"`
+	LastS   *float64 `json:"last_s"`
 }

@@ -22,6 +22,7 @@ const (
 	splitLength     = 40 * time.Second
 	mergeLimit      = 45 * time.Second
 	killLength      = 45 * time.Second
+	verdictLimit    = 3 * time.Minute
 )
 
 // Options say what to run.
@@ -169,7 +170,10 @@ func (t *trial) kill() error {
 	}
 	living := t.pairsWhere(func(from, target int) bool { return !doomed(from) && !doomed(target) })
 	dead := t.pairsWhere(func(from, target int) bool { return !doomed(from) && doomed(target) })
+	var following sync.WaitGroup
+	following.Go(func() { t.result.Kill.Verdicts = t.followUntilAbsent(dead, verdictLimit) })
 	t.result.Kill.Living, t.result.Kill.Dead = t.probeBoth(living, dead, killLength)
+	following.Wait()
 	return nil
 }
 

@@ -60,6 +60,31 @@ func TestWorkingMeansAnUnbrokenStreak(t *testing.T) {
 	})
 }
 
+func TestOnlyATimelyNoSuchNodeIsAVerdict(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		learning := &trial{nodes: 10, system: answering(func(target int) (netip.AddrPort, error) {
+			switch age := time.Since(start); {
+			case age < time.Second:
+				return Address(target), nil
+			case age < 2*time.Second:
+				return netip.AddrPort{}, errors.New("try again")
+			case age < 3*time.Second:
+				time.Sleep(lookupDeadline + 900*time.Millisecond)
+			}
+			return netip.AddrPort{}, ErrAbsent
+		})}
+		got := learning.followUntilAbsent(learning.anyPair(), time.Minute)
+		if got.Told != followers || *got.FirstS != 13 || *got.LastS != 13 {
+			t.Errorf("%d were told, from %v to %v s; want all at 13 s", got.Told, *got.FirstS, *got.LastS)
+		}
+		start = time.Now()
+		if got := learning.followUntilAbsent(learning.anyPair(), time.Second); got != (Verdicts{Followers: followers}) {
+			t.Errorf("got %+v from a wait that ended before any verdict", got)
+		}
+	})
+}
+
 func TestAddressesAreDistinctAndCarryTheFaultMarks(t *testing.T) {
 	seen := map[netip.AddrPort]bool{}
 	for node := range MaxNodes {
