@@ -140,6 +140,8 @@ func TestBatchIsRightAndFitsTheBudget(t *testing.T) {
 	}
 	if o := f.ask(origin, ids, true); o.retries+o.othersFailed+o.listed > 0 {
 		t.Errorf("a batch with profiles: %+v", o)
+	} else if rate := float64(o.requests) / o.took.Seconds(); rate > 240 {
+		t.Errorf("%.0f lookups a second, of a budget of 320", rate)
 	}
 
 	for _, n := range f.Nodes()[200:300] {

@@ -103,16 +103,12 @@ func (s *survey) open() []fernmoor.ID {
 
 // listWidest lists the first of the scopes that is not mostly gateways which the inventory lacks.
 func (s *survey) listWidest(ctx context.Context, scopes [][]fernmoor.Range) error {
+	if len(scopes) > 1 && s.isSample(ctx, scopes[len(scopes)-1]) {
+		scopes = nil
+	}
 	for _, scope := range scopes {
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(pagesAtOnce)
-		for _, prefix := range scope {
-			for _, stretch := range tile(prefix, s.ids, idsPerPage) {
-				group.Go(func() error { return s.list(groupCtx, stretch) })
-			}
-		}
 		var retry *fernmoor.RetryError
-		switch err := group.Wait(); {
+		switch err := s.listScope(ctx, scope, func() bool { return true }); {
 		case errors.Is(err, errPartial):
 			s.unlisted, s.caveat = nil, "The file is part of the fleet, so live gateways that it lacks were sought only in its feeders."
 		case errors.As(err, &retry):
@@ -125,6 +121,32 @@ func (s *survey) listWidest(ctx context.Context, scopes [][]fernmoor.Range) erro
 	}
 	s.caveat = "The file is a sample of the fleet, so live gateways that it lacks were not sought."
 	return nil
+}
+
+// isSample lists the inventory's own feeders for as long as they are mostly strangers. If they have too many, so has any wider scope.
+// Any other error is left for that listing to meet.
+func (s *survey) isSample(ctx context.Context, feeders []fernmoor.Range) bool {
+	err := s.listScope(ctx, feeders, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return len(s.unlisted) >= len(s.findings)
+	})
+	s.unlisted = nil
+	return errors.Is(err, errPartial)
+}
+
+// listScope lists a scope, or as much of it as is begun while wanted holds.
+func (s *survey) listScope(ctx context.Context, scope []fernmoor.Range, wanted func() bool) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(pagesAtOnce)
+	for _, prefix := range scope {
+		for _, stretch := range tile(prefix, s.ids, idsPerPage) {
+			if wanted() {
+				group.Go(func() error { return s.list(groupCtx, stretch) })
+			}
+		}
+	}
+	return group.Wait()
 }
 
 func (s *survey) list(ctx context.Context, stretch fernmoor.Range) error {

@@ -63,7 +63,7 @@ func TestSampleTakesABatchNotTheWholeFleet(t *testing.T) {
 	if err != nil || report.Total != (Tally{Found: 600}) || len(report.Unlisted) > 0 || !strings.Contains(report.Notes[0], "sample") {
 		t.Fatalf("got %+v, %q, %v", report.Total, report.Notes, err)
 	}
-	if listed := fleet.Listed.Load(); listed > int64(len(fleet.Members)/20) {
+	if listed := fleet.Listed.Load(); listed > 1000 {
 		t.Errorf("pages listed %d gateways to settle 600", listed)
 	}
 }
