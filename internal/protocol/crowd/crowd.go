@@ -167,12 +167,12 @@ func (c *Crowds) divert(s *shield, q *wire.Query) bool {
 	var room [8]wire.Pointer
 	deputies := room[:0]
 	for n := range c.known.Holders(s.Subject) {
-		if n.Address != q.Origin {
+		if n.Address != q.Origin && !q.MayHavePassed(n.ID) {
 			deputies = append(deputies, n.Pointer)
 		}
 	}
 	if len(deputies) == 0 {
-		if _, ok := c.known.Find(s.teller.ID); !ok {
+		if _, ok := c.known.Find(s.teller.ID); !ok || q.MayHavePassed(s.teller.ID) {
 			return false
 		}
 		deputies = append(deputies, s.teller)

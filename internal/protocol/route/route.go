@@ -101,11 +101,14 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if !q.Origin.IsValid() {
 		q.Origin = from.Address
 	}
+	if q.Lookup && q.Hops > 0 {
+		q.Pass(from.ID)
+	}
 	if q.Hops++; q.Trace {
 		q.Path = append(q.Path[:min(len(q.Path), maxHops)], r.Self.ID)
 	}
 	if r.Home.Awaits(q.Nonce) {
-		q.Hops, q.Path = 0, q.Path[:0] // it is back at its origin, and starts afresh
+		q.Hops, q.Passed, q.Path = 0, 0, q.Path[:0] // it is back at its origin, and starts afresh
 	}
 	if q.Diverted {
 		r.Crowds.OnDiverted(q)

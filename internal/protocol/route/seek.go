@@ -43,7 +43,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		r.Crowds.Ending(q) // the crowd for an absent id all comes this way
 	}
 	for i := 0; i < lesserKin && (q.Doubt || q.Arrival) && !r.Replier.Busy(); i++ {
-		if next, _, ok := r.known.Kin(subject, i); ok && next.Address != r.lastHop {
+		if next, _, ok := r.known.Kin(subject, i); ok && next.Address != r.lastHop && !q.MayHavePassed(next.ID) {
 			aside := *q
 			aside.Way, aside.Careful = wire.Referred, false
 			r.Forward(&aside, next)
@@ -93,7 +93,7 @@ func (r *Router) reach(q *wire.Query, failures uint8) bool {
 func (r *Router) refer(q *wire.Query, failures uint8) bool {
 	var best *overlay.Neighbor
 	for n := range r.known.Holders(q.Subject) {
-		if best == nil || skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) {
+		if !q.MayHavePassed(n.ID) && (best == nil || skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject)) {
 			best = n
 		}
 	}

@@ -42,6 +42,8 @@ type Query struct {
 	// Subject is the start of Range, unless the query is to Canvass or Collect.
 	Subject skipplus.ID
 	Hops    uint8
+	// Passed marks the earlier hops of a lookup. The receiver adds the sender.
+	Passed uint32
 	// Copy numbers the copies of one query, so that they take different paths.
 	Copy uint8
 	// Quota, unless zero, is roughly how many gateways the origin wants to hear from.
@@ -112,6 +114,7 @@ func (m *Query) fields(c *codec) {
 	}
 	integer(c, &m.Copy, 1)
 	integer(c, &m.Quota, 1)
+	optional(c, m.Lookup && m.Hops > 1 && m.To.ID != m.Subject, &m.Passed, 4, 0)
 	c.ids(&m.Path)
 }
 
