@@ -46,6 +46,8 @@ type Config struct {
 	Profile []byte
 	// Version names the build to those who inquire.
 	Version string
+	// Troubles, if set, returns the warnings that only the driver can know. It must not call the gateway.
+	Troubles func() []Warning
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  time.Duration
 	Budget int

@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"math"
+	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -33,6 +35,12 @@ func (h *hooks) Inquired(tag uint64, condition *wire.Condition) {
 		h.driver.Answer(Answer{Tag: tag, Reason: ReasonStopping})
 	default:
 		h.driver.Answer(Answer{Tag: tag, Reason: ReasonTimeout})
+	}
+}
+
+func (h *hooks) Detour(to netip.AddrPort, message wire.Message) {
+	if neighbors := h.table.Neighbors; len(neighbors) > 0 {
+		h.pacer.Post(pacer.Queries, neighbors[h.self.Random.IntN(len(neighbors))].Address, h.port.Wrap(to, message))
 	}
 }
 

@@ -48,5 +48,8 @@ func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 	if degree := float64(len(g.table.Neighbors)); g.claims.Calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
 		warnings = append(warnings, Warning{Code: WarnHighDegree})
 	}
+	if g.config.Troubles != nil {
+		warnings = append(warnings, g.config.Troubles()...)
+	}
 	return warnings
 }

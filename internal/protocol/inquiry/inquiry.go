@@ -1,10 +1,11 @@
 // Package inquiry asks another gateway how it is doing, and answers such questions.
 //
 // The asker has just found the gateway with a lookup, so the question goes
-// straight to its address, and again until it is answered or time is up.
+// straight to its address. Until it is answered or time is up it goes again, and through another gateway too.
 package inquiry
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 type Hooks interface {
 	// Describe returns this gateway's own condition.
 	Describe() wire.Condition
+	// Detour sends a message through some neighbor.
+	Detour(to netip.AddrPort, message wire.Message)
 	// Inquired ends an inquiry. The condition is nil if none came in time.
 	Inquired(tag uint64, condition *wire.Condition)
 }
@@ -64,9 +67,17 @@ func (q *Inquiries) Start(tag uint64, to wire.Pointer, timeout base.Time) bool {
 	case len(q.open) >= MaxOpen:
 		return false
 	default:
-		q.open = append(q.open, inquiry{request{tag, to, q.self.Now + timeout}, q.self.Nonce(), q.self.Now})
+		q.open = append(q.open, inquiry{request: request{tag, to, q.self.Now + timeout}, nonce: q.self.Nonce()})
+		q.try(&q.open[len(q.open)-1])
 	}
 	return true
+}
+
+func (q *Inquiries) try(i *inquiry) *wire.Inquiry {
+	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce}
+	q.pacer.Post(pacer.Queries, i.to.Address, message)
+	i.dueAt = q.self.Now + max(tryGap, q.self.Round)
+	return message
 }
 
 // Advance sends the tries that are due, ends the inquiries that are out of time, and returns when it next has work.
@@ -76,8 +87,7 @@ func (q *Inquiries) Advance() base.Time {
 	for n := range q.open {
 		i := &q.open[n]
 		if i.dueAt <= q.self.Now {
-			q.pacer.Post(pacer.Queries, i.to.Address, &wire.Inquiry{To: i.to.ID, Nonce: i.nonce})
-			i.dueAt = q.self.Now + max(tryGap, q.self.Round)
+			q.hooks.Detour(i.to.Address, q.try(i))
 		}
 		next = min(next, i.dueAt, i.deadline)
 	}

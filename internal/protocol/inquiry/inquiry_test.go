@@ -29,6 +29,7 @@ func newAsker() *asker {
 }
 
 func (a *asker) Describe() wire.Condition                       { return wire.Condition{Version: "own"} }
+func (a *asker) Detour(netip.AddrPort, wire.Message)            {}
 func (a *asker) Inquired(tag uint64, condition *wire.Condition) { a.ended[tag] = condition }
 
 // sent advances to a time, and returns how many datagrams that queued.

@@ -3,9 +3,11 @@ package node_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -31,6 +33,25 @@ func TestOnlyAWholeCountOfRunsWarns(t *testing.T) {
 			t.Errorf("with %q, the warning is %t", content, got)
 		}
 	}
+}
+
+// A gateway in trouble is the one that a crew asks about, so the question must get past a blocked path too.
+func TestFarStatusHasTheRuntimesWarnings(t *testing.T) {
+	fleet := nodetest.Fleet(t, 40, node.Config{})
+	far := nodetest.Start(t, node.Config{ID: 1, Seeds: nodetest.Seeds(fleet[0]), DataDir: folderWithRuns(t, threeShortRuns)})
+	nodetest.AwaitStable(t, append(fleet, far))
+	origin := fleet[slices.IndexFunc(fleet, func(n *node.Node) bool {
+		return n.Status().Neighbors[0].ID != 1
+	})]
+	blocked, err := node.FaultSpec{BlockTo: nodetest.Seeds(far), BlockFrom: nodetest.Seeds(far)}.Faults()
+	if err != nil {
+		t.Fatal(err)
+	}
+	origin.SetFaults(blocked)
+	nodetest.Eventually(t, "the far status warns of the crash loop", func() bool {
+		condition, err := (*fernmoor.Gateway)(origin).StatusOf(t.Context(), 1)
+		return err == nil && slices.ContainsFunc(condition.Warnings, func(w fernmoor.Warning) bool { return w.Code == string(node.WarnCrashLoop) })
+	})
 }
 
 func TestACountThatCannotBeKeptIsHarmless(t *testing.T) {

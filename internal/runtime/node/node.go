@@ -95,7 +95,7 @@ func Start(config Config) (*Node, error) {
 		n.disk.clearRuns()
 		return nil, errors.Join(fmt.Errorf("cannot open the gateway's port: %w", err), n.disk.close())
 	}
-	core.Address, core.Seeds = n.socket.Address(), seeds.addresses()
+	core.Address, core.Seeds, core.Troubles = n.socket.Address(), seeds.addresses(), n.troubles
 	n.now, n.workspace = Clock(), workspaces.Get().(*gateway.Workspace)
 	core.Workspace = n.workspace
 	n.core = gateway.New(n.now, core, (*driver)(n))
@@ -216,7 +216,6 @@ func (n *Node) Status() gateway.Status {
 	defer n.mu.Unlock()
 	status := n.core.Status(Clock())
 	status.Joined = status.Joined && !n.stopped
-	status.Warnings = append(status.Warnings, n.troubles()...)
 	return status
 }
 
