@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -44,6 +45,9 @@ func (w *Watcher) Audit() {
 	for _, r := range wanted {
 		w.survey(r)
 	}
+	if !w.lapsed {
+		w.review()
+	}
 	w.pace.audit(now)
 	w.beatAt, s.restUntil = min(w.beatAt, now+w.beatPeriod()), min(s.restUntil, now+2*firstRest<<maxDoublings)
 	w.wake()
@@ -72,13 +76,14 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		*m = member{
 			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), watchers: uint16(s.Either(0)),
 			hail: s.Challenge(), hailAt: s.Time(), accusedAt: s.Time(), foundAt: s.Time(), doubted: s.Flag(), departed: s.Flag(), owed: s.Flag(),
+			sees: [2]skipplus.ID{s.Pointer().ID, s.Pointer().ID}, overdue: s.Flag(),
 		}
 	}
 	w.surveys = surveys{
 		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time(), spans{s.Range()}}}, cursor: s.Pointer().ID,
 		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
 	}
-	w.address = s.Pointer().Address
+	w.address, w.untended = s.Pointer().Address, spans{s.Range()}
 	w.pace, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()
 }

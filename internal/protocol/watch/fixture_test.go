@@ -37,6 +37,8 @@ type rig struct {
 	// running holds the run of each gateway that answers hails. Those in listed are what searches find.
 	running map[skipplus.ID]uint32
 	listed  []skipplus.ID
+	// frozen holds the outlooks of those that have fallen behind.
+	frozen map[skipplus.ID]wire.Outlook
 	// deaf: nothing is heard. refusal, if set, ends every search.
 	deaf    bool
 	refusal search.Reason
@@ -134,6 +136,9 @@ func (r *rig) sender(id skipplus.ID) *session.Sender {
 
 // outlook is what a listed gateway sees.
 func (r *rig) outlook(id skipplus.ID) (outlook wire.Outlook) {
+	if old, ok := r.frozen[id]; ok {
+		return old
+	}
 	i, _ := slices.BinarySearch(r.listed, id)
 	for _, side := range base.BothSides {
 		if j := i + side.Step(); j >= 0 && j < len(r.listed) {

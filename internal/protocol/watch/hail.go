@@ -139,12 +139,12 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	}
 	m.lead, m.boot, m.heardAt, m.watchers = word.At, boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
-	m.foundAt = base.LongAgo
+	m.foundAt, m.overdue = base.LongAgo, false
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}
 	w.expectCrowd(m)
-	w.consider(m.ID, &word.Outlook, first)
+	w.consider(m, &word.Outlook, first)
 }
 
 // expectCrowd takes the members around a popular one to be as popular, until they have said otherwise.

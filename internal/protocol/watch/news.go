@@ -20,25 +20,30 @@ const (
 
 // OnNews takes in a member's news.
 func (w *Watcher) OnNews(news *wire.News) {
-	if w.lapsed || w.roster.find(news.From) == nil {
+	sender := w.roster.find(news.From)
+	if w.lapsed || sender == nil {
 		return
 	}
 	if len(w.roster) >= wideRoster && w.Pacer.Flooded() {
 		w.disown(wholeLine, ReasonFlooded)
 		w.surveyLater(wholeLine)
 	}
-	w.consider(news.From, &news.Outlook, false)
+	w.consider(sender, &news.Outlook, false)
 }
 
-// consider looks into whatever an outlook and the roster disagree on. Nothing of the outlook is
-// kept, so one that is late, repeated or wrong costs a few hails. With first, its sender is new to the roster.
-func (w *Watcher) consider(from skipplus.ID, outlook *wire.Outlook, first bool) {
-	spread := spreadFor(outlook.Watchers)
+// consider looks into whatever an outlook and the roster disagree on. No event rests on
+// an outlook, so one that is late, repeated or wrong costs a few hails. With first, its sender is new to the roster.
+func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
+	from, spread := sender.ID, spreadFor(outlook.Watchers)
+	sender.sees = [2]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
 	for _, side := range base.BothSides {
 		next := &outlook.Sides[side]
 		present := next.Address.IsValid()
 		if present && (next.ID == from || base.SideOf(from, next.ID) != side) {
 			continue
+		}
+		if present {
+			sender.sees[side] = next.ID - skipplus.ID(side.Step())
 		}
 		w.considerSkipped(w.skipped(from, side, next), next, spread)
 		switch m := w.roster.find(next.ID); {

@@ -41,6 +41,11 @@ type member struct {
 	// foundAt is when a search last cleared it, if it has not answered since.
 	foundAt base.Time
 
+	// sees is the farthest id on each side before its adjacent neighbor, as it last said.
+	sees [2]skipplus.ID
+	// overdue: a hail was open at the last review, and it has not answered since.
+	overdue bool
+
 	// doubted and departed are what its neighbors have said since its last word.
 	doubted, departed bool
 	// owed: the list cannot be vouched for until it has answered and taken the lease.

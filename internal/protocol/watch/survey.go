@@ -100,9 +100,16 @@ func (w *Watcher) accuse(m *member) {
 	}
 }
 
+// moot reports whether every id of a range is a member that has answered since it was doubted.
+func (w *Watcher) moot(r skipplus.Range) bool {
+	members := w.roster.within(r)
+	return len(members) > 0 && skipplus.ID(len(members)-1) == r.To-r.From && !slices.ContainsFunc(members, (*member).unsettled)
+}
+
 // startSurveys starts as many as may be under way.
 func (w *Watcher) startSurveys(unhailed int) {
 	s := &w.surveys
+	s.wanted, s.resting = slices.DeleteFunc(s.wanted, w.moot), slices.DeleteFunc(s.resting, w.moot)
 	switch {
 	case len(s.resting)+len(s.open)+len(s.wanted) == 0:
 		s.rests = 0
@@ -173,8 +180,8 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 	w.wake()
 	switch answer.Outcome {
 	case search.Retry:
-		w.disown(s.ids, string(answer.Reason))
-		for _, r := range s.wanted {
+		for _, r := range slices.DeleteFunc(s.wanted, w.moot) {
+			w.disown(r, string(answer.Reason))
 			w.surveyLater(r)
 		}
 		w.list(answer.Members)

@@ -61,7 +61,7 @@ const (
 	ReasonStalled = "this gateway was paused"
 	ReasonMoved   = "this gateway's address has changed"
 	ReasonFlooded = "more changed at once than this gateway's link could carry"
-	ReasonMute    = "a gateway of the range is running, but does not answer this one"
+	ReasonMute    = "a gateway of the range does not answer this one, and is not known to be down"
 	ReasonPopular = "a gateway of the range already has the most watchers that it can serve"
 	ReasonTooWide = "the watched ranges hold more gateways than this one can follow"
 )
@@ -111,6 +111,8 @@ type Watcher struct {
 	covered spans
 	roster  roster
 	surveys surveys
+	// untended are the gaps of which nobody would have sent news at the last review.
+	untended spans
 
 	pace pace
 	// heardAt is when another gateway was last heard.
@@ -194,7 +196,7 @@ func (w *Watcher) cover() {
 		}
 	}
 	if len(w.clients) == 0 {
-		w.roster, w.surveys = nil, surveys{}
+		w.roster, w.surveys, w.untended = nil, surveys{}, nil
 	}
 }
 
@@ -210,10 +212,25 @@ func (w *Watcher) tell(event Event) {
 // disown tells the watches that touch a range that it cannot be vouched for.
 func (w *Watcher) disown(r skipplus.Range, reason string) {
 	for _, c := range w.clients {
-		if !c.stale && c.ranges.overlaps(r) {
-			c.synced, c.stale = false, true
-			c.emit(Event{Kind: Stale, Reason: reason})
+		if !c.stale {
+			c.disown(r, reason)
 		}
+	}
+}
+
+// withdraw is disown for a mere delay, which is no news to a watch that still waits for its first list.
+func (w *Watcher) withdraw(r skipplus.Range, reason string) {
+	for _, c := range w.clients {
+		if c.synced {
+			c.disown(r, reason)
+		}
+	}
+}
+
+func (c *client) disown(r skipplus.Range, reason string) {
+	if c.ranges.overlaps(r) {
+		c.synced, c.stale = false, true
+		c.emit(Event{Kind: Stale, Reason: reason})
 	}
 }
 

@@ -65,12 +65,12 @@ func TestOnlyAFreshWordOrGoodbyeOfThisRunCounts(t *testing.T) {
 func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 	r := synced(t)
 	delete(r.running, 30)
-	r.expect(time.Minute, "suspect 30.1")
+	r.expect(time.Minute, "suspect 30.1", "stale "+ReasonMute)
 	if r.searches > 6 {
 		t.Errorf("%d searches for a member that they find", r.searches)
 	}
 	r.running[30] = 1
-	r.expect(2*time.Minute, "up 30.1")
+	r.expect(2*time.Minute, "up 30.1", "synced")
 
 	r.refusal, r.searches = search.ReasonRepairing, 0
 	r.stop(20, 30, 40, 5, 200)
@@ -81,7 +81,35 @@ func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 		t.Errorf("%d searches in the second minute of refusals", r.searches)
 	}
 	r.refusal = ""
-	r.expect(3*time.Minute, "down 30.1 silent", "down 40.1 silent", "down 20.1 silent", "synced")
+	r.expect(3*time.Minute, "down 20.1 silent", "down 30.1 silent", "down 40.1 silent", "synced")
+}
+
+func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
+	r := synced(t)
+	r.start(25)
+	delete(r.running, 25)
+	r.news(20)
+	r.expect(20*time.Second, "stale "+ReasonMute)
+	r.running[25] = 1
+	r.expect(2*time.Minute, "up 25.1", "synced")
+}
+
+func TestAGapThatNobodyWouldTellOfIsSearched(t *testing.T) {
+	r := synced(t)
+	r.watcher.OnGoodbye(r.sender(5))
+	r.stop(5)
+	r.start(12)
+	r.frozen = map[skipplus.ID]wire.Outlook{20: {Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(15), Doubted: true}, r.outlook(20).Sides[base.Right]}}}
+	r.expect(20*time.Second, "up 12.1")
+}
+
+func TestAFailedSearchForAMemberThatHasAnsweredSinceIsForgotten(t *testing.T) {
+	r := synced(t)
+	r.refusal = search.ReasonRepairing
+	delete(r.running, 30)
+	r.expect(10*time.Second, "suspect 30.1", "stale "+string(search.ReasonRepairing))
+	r.running[30] = 1
+	r.expect(time.Minute, "up 30.1", "synced")
 }
 
 func TestAMemberThatIsNotYetAcknowledgedStaysUpWhileItAnswers(t *testing.T) {
