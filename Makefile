@@ -3,7 +3,7 @@ SEED ?= 1
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance verify test lint clean
+.PHONY: build demo bench acceptance rollout verify test lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -17,6 +17,13 @@ bench: build ## Time a storm on real processes; commits are compared by the last
 acceptance: build ## Real processes repair from a line, a storm, swapped addresses and garbage
 	bin/fernlab generate acceptance --gateways $(GATEWAYS) --seed $(SEED) --out out/acceptance/scenario
 	bin/fernlab run out/acceptance/scenario --out out/acceptance
+
+rollout: build ## Upgrade 200 processes from commit 68a61b5 under load, then roll a later build out and back
+	rm -rf out/rollout && mkdir -p out/rollout/old
+	git archive 68a61b5 | tar -x -C out/rollout/old
+	cd out/rollout/old && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
+	scripts/build-next.sh out/rollout/next
+	bin/fernlab rollout --old out/rollout/old/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
 
 verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify

@@ -13,6 +13,7 @@ func commands() []*cobra.Command {
 		newMergeCommand(),
 		newHistoryCommand(),
 		newBenchCommand(),
+		newRolloutCommand(),
 		newSweepCommand(),
 		newScalingCommand(),
 		newChaosCommand(),

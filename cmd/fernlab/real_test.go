@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -33,6 +34,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault on agents":     func(t *testing.T) { testEveryFault(t, p) },
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
+		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {
@@ -182,4 +184,16 @@ func writeFile(t *testing.T, dir, name, content string) string {
 		t.Fatal(err)
 	}
 	return path
+}
+
+func testRollout(t *testing.T, p programs) {
+	next := filepath.Join(t.TempDir(), "next")
+	if output, err := exec.Command("../../scripts/build-next.sh", next).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	rehearsal := p.start(t, "rollout", "--next", next, "--gateways", "24", "--at-once", "4", "--rest", "1s", "--out", t.TempDir())
+	rehearsal.succeed(t)
+	if !regexp.MustCompile(`(?m)^The next build rolls out .* [1-9]\d*$`).MatchString(rehearsal.output.String()) {
+		t.Errorf("the builds exchanged nothing new:\n%s", rehearsal.output.String())
+	}
 }

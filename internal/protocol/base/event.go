@@ -32,6 +32,8 @@ type Counters struct {
 	// Datagrams dropped on arrival, by cause.
 	Truncated, Oversized, Damaged, Stale, Malformed uint64
 	Foreign, OtherVersion, WrongKey, RetiredKey     uint64
+	// Unknown counts the messages skipped because only a later build knows their kind.
+	Unknown uint64
 	// Requests of this gateway's own clients, by outcome.
 	Found, NotFound, Complete, Retry uint64
 	// Forwarded counts requests passed on, Hedged the repeats of requests along

@@ -103,6 +103,9 @@ func (p *Port) HasNext() bool { return len(p.unread) > 0 }
 // Next returns a message that is valid until the next call, or nil for one that concerns nobody above.
 func (p *Port) Next(from *Sender) (message wire.Message, err error) {
 	message, p.unread, err = p.work.decoder.Next(p.unread)
+	if message == nil && err == nil {
+		p.self.Counters.Unknown++
+	}
 	if m, ok := message.(*wire.From); ok {
 		from.Address = m.Address
 		return nil, nil

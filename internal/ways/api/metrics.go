@@ -126,6 +126,7 @@ func (p metricsPage) traffic(c gateway.Counters) {
 	dropped("wrong_key", c.WrongKey)
 	dropped("retired_key", c.RetiredKey)
 	dropped("malformed", c.Malformed)
+	p.counter("fernmoor_unknown_messages_total", "Messages skipped because only a later build knows their kind.", c.Unknown)
 	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's own clients.")
 	requests(gateway.Found.String(), c.Found)
 	requests(gateway.NotFound.String(), c.NotFound)

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fernmoor.example/fernmoor/internal/lab/instance"
+	"fernmoor.example/fernmoor/internal/lab/rollout"
+)
+
+func newRolloutCommand() *cobra.Command {
+	var plan rollout.Plan
+	command := &cobra.Command{
+		Use:   "rollout --old PROGRAM --next PROGRAM --out OUT",
+		Short: "Rehearse upgrades and a rollback on real processes under load, and judge every answer",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if plan.Current, err = instance.FindAgent(); err != nil {
+				return err
+			}
+			tallies, err := rollout.Run(command.Context(), plan, command.ErrOrStderr())
+			if len(tallies) > 0 && !rollout.Report(command.OutOrStdout(), tallies) && err == nil {
+				return errBroken
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&plan.Old, "old", "", "a fernmoor `program` from before 0.2.0, to upgrade from as the changelog says")
+	flags.StringVar(&plan.Next, "next", "", "a later fernmoor `program`, to roll out and back")
+	flags.IntVar(&plan.AtOnce, "at-once", 8, "how many gateways restart at the same time")
+	flags.DurationVar(&plan.Rest, "rest", 10*time.Second, "how long the load goes on after each step")
+	registerOut(command, &plan.Out, "for the gateways' settings, data and logs")
+	registerFleet(command, &plan.Gateways, &plan.Seed, 200)
+	return command
+}
