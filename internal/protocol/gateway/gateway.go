@@ -28,6 +28,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
@@ -109,6 +110,7 @@ func (g *Gateway) wireAnswering() {
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
 	})
 	parts := &watch.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Claims: &g.claims, Searcher: &g.searches}
+	parts.Loop = func(from *session.Sender, message wire.Message) { g.dispatchLookup(from, message) }
 	g.herald, g.watcher = watch.NewHerald(parts, g.config.Profile), watch.NewWatcher(parts)
 }
 

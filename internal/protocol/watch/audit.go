@@ -76,7 +76,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		*m = member{
 			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), watchers: uint16(s.Either(0)),
 			hail: s.Challenge(), hailAt: s.Time(), accusedAt: s.Time(), foundAt: s.Time(), doubted: s.Flag(), departed: s.Flag(), owed: s.Flag(),
-			sees: [2]skipplus.ID{s.Pointer().ID, s.Pointer().ID}, overdue: s.Flag(),
+			sees: [2]skipplus.ID{s.Pointer().ID, s.Pointer().ID}, overdue: uint8(s.Either(0)),
 		}
 	}
 	w.surveys = surveys{

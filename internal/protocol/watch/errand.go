@@ -40,6 +40,6 @@ func (h *Herald) OnWord(from *session.Sender, m *wire.Word) {
 }
 
 func (h *Herald) runErrand() {
-	h.Pacer.Post(h.pace.lane(), h.errands[0].to, h.errands[0].message)
+	h.post(h.pace.lane(), h.errands[0].to, h.errands[0].message)
 	h.errands = slices.Delete(h.errands, 0, 1)
 }

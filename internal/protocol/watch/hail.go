@@ -69,7 +69,7 @@ func (w *Watcher) try(m *member) {
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
 	if direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.watchers > fewWatchers; direct || helper.ID == m.ID || helper.Doubted() {
-		w.Pacer.Post(w.pace.lane(), to, hail)
+		w.post(w.pace.lane(), to, hail)
 	} else {
 		w.Pacer.Post(w.pace.lane(), helper.Address, w.Port.Wrap(to, hail))
 	}
@@ -139,7 +139,7 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	}
 	m.lead, m.boot, m.heardAt, m.watchers = word.At, boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
-	m.foundAt, m.overdue = base.LongAgo, false
+	m.foundAt, m.overdue = base.LongAgo, 0
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}

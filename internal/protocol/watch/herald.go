@@ -83,7 +83,7 @@ func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 		if h.pace.take(h.Parts) {
 			word := h.word(m)
 			word.Full = true
-			h.Pacer.Post(h.pace.lane(), from.Address, &word)
+			h.post(h.pace.lane(), from.Address, &word)
 		}
 		return
 	}
@@ -129,7 +129,7 @@ func (h *Herald) answer() {
 		}
 	}
 	if first != nil {
-		h.Pacer.Post(h.pace.lane(), first.to, &word)
+		h.post(h.pace.lane(), first.to, &word)
 	}
 }
 
@@ -226,5 +226,5 @@ func (h *Herald) announce() {
 			room -= 2
 		}
 	}
-	h.Pacer.Post(h.pace.lane(), to, &news)
+	h.post(h.pace.lane(), to, &news)
 }

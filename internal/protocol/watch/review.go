@@ -1,19 +1,28 @@
 package watch
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
+
+// A hail may stay open over one more review for each slowRoundTrip that its answer takes.
+const slowRoundTrip = 2 * time.Second
 
 // review takes up what has been left open since the last one. Silence means "no change" only while
 // each member answers its hails, and each gap has a gateway at one end that would send news of a joiner.
 func (w *Watcher) review() {
 	for _, m := range w.roster {
-		if m.overdue && w.covered.contains(m.ID) {
+		switch {
+		case !m.hail.Open():
+			m.overdue = 0
+		case base.Time(m.overdue) <= max(m.roundTrip, w.Pacer.RoundTrip())/slowRoundTrip:
+			m.overdue++
+		case w.covered.contains(m.ID):
 			m.owed = true
 			w.withdraw(only(m.ID), ReasonMute)
 		}
-		m.overdue = m.hail.Open()
 	}
 	before := w.untended
 	w.untended = nil

@@ -43,8 +43,8 @@ type member struct {
 
 	// sees is the farthest id on each side before its adjacent neighbor, as it last said.
 	sees [2]skipplus.ID
-	// overdue: a hail was open at the last review, and it has not answered since.
-	overdue bool
+	// overdue counts the reviews in a row that have found its hail open.
+	overdue uint8
 
 	// doubted and departed are what its neighbors have said since its last word.
 	doubted, departed bool

@@ -101,6 +101,17 @@ type Parts struct {
 	Detector *detector.Detector
 	Claims   *claims.Claims
 	Searcher Searcher
+	// Loop takes in a message that this gateway has sent to itself.
+	Loop func(*session.Sender, wire.Message)
+}
+
+// post keeps what a gateway tells itself off its link, where it could be lost.
+func (p *Parts) post(lane pacer.Lane, to netip.AddrPort, message wire.Message) {
+	if own := p.Port.Address(); to == own {
+		p.Loop(&session.Sender{Pointer: wire.Pointer{ID: p.Self.ID, Address: own}, Boot: p.Port.Boot()}, message)
+	} else {
+		p.Pacer.Post(lane, to, message)
+	}
 }
 
 // Watcher serves the watches of this gateway's clients, all from one roster.
