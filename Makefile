@@ -8,7 +8,7 @@ GOLANGCI_LINT ?= bin/golangci-lint
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
-demo: build ## Show 100 gateways finding one another, and repairing after a storm
+demo: build ## Show 100 gateways finding one another, a watch following a storm, and the repair
 	@bin/fernlab demo --out out/demo
 
 bench: build ## Time a storm on real processes; commits are compared by the last five lines

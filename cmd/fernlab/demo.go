@@ -33,7 +33,7 @@ func newDemoCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "demo --out OUT",
-		Short: "Show a fleet finding gateways, and repairing itself after a storm and garbage",
+		Short: "Show lookups, a watch following a storm, and repair after that and after garbage",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			result, err := demo.Run(command.Context(), gateways, seed, out, command.OutOrStdout())

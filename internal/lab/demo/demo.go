@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/lab/child"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -21,7 +23,7 @@ import (
 )
 
 // Run plays a storm and a planting of garbage on agent processes, tells the
-// screen what happens, and checks the run like any other.
+// screen, which must bear writers side by side, what happens, and checks the run like any other.
 func Run(ctx context.Context, gateways int, seed uint64, out string, screen io.Writer) (verdict.Result, error) {
 	s, err := newScenario(gateways, seed)
 	if err != nil {
@@ -72,6 +74,16 @@ func (n *narrator) narrate(ctx context.Context) error {
 	n.ask(ctx, "lookup", n.victim.ID.String())
 	n.ask(ctx, "range", feederOf(n.survivor))
 
+	n.heading("Watching a feeder of district %s", n.victim.District)
+	watcher, err := child.Start(n.command(ctx, "watch", feederOf(n.victim)))
+	if err != nil {
+		return err
+	}
+	endWatch := func() { _, _ = watcher.Signal(os.Interrupt), watcher.Wait() } // It has said all that matters.
+	defer endWatch()
+	if err := fleet.Sleep(ctx, listingTakes); err != nil {
+		return err
+	}
 	if err := n.await(ctx, stormAt); err != nil {
 		return err
 	}
@@ -79,8 +91,11 @@ func (n *narrator) narrate(ctx context.Context) error {
 	if err := n.followRepair(ctx, stormAt, garbageAt); err != nil {
 		return err
 	}
-	// Not-found has to wait until the gap's two sides have been stable for a while.
-	n.ask(ctx, "lookup", n.victim.ID.String(), "--timeout", "6s")
+	if err := fleet.Sleep(ctx, time.Until(n.start)+watchEndsAt); err != nil {
+		return err
+	}
+	endWatch()
+	n.ask(ctx, "lookup", n.victim.ID.String())
 
 	if err := n.await(ctx, garbageAt); err != nil {
 		return err
@@ -108,13 +123,17 @@ func (n *narrator) await(ctx context.Context, at time.Duration) error {
 	return fleet.Sleep(ctx, left)
 }
 
-// ask runs the fernmoor command as a field crew would, and shows whatever comes of it.
-func (n *narrator) ask(ctx context.Context, args ...string) {
+// command shows a fernmoor command as a field crew would type it, and readies it to write to the screen.
+func (n *narrator) command(ctx context.Context, args ...string) *exec.Cmd {
 	args = append(args, "--api", n.machine.Layout.API(n.asker.ID).String())
 	fmt.Fprintln(n.screen, "$ fernmoor", strings.Join(args, " "))
 	command := exec.CommandContext(ctx, n.agent, args...)
 	command.Env, command.Stdout, command.Stderr = instance.AgentEnvironment(), n.screen, n.screen
-	if err := command.Run(); err != nil {
+	return command
+}
+
+func (n *narrator) ask(ctx context.Context, args ...string) {
+	if err := n.command(ctx, args...).Run(); err != nil {
 		fmt.Fprintf(n.screen, "(%v)\n", err)
 	}
 }

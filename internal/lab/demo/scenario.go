@@ -13,6 +13,9 @@ const (
 	stormAt   = 10 * time.Second
 	garbageAt = 25 * time.Second
 	length    = 40 * time.Second
+	// A watch lists its feeder within listingTakes, and is shown until watchEndsAt.
+	listingTakes = 2 * time.Second
+	watchEndsAt  = garbageAt - 5*time.Second
 	// stormGroup is the district that dies.
 	stormGroup = "storm"
 )

@@ -59,7 +59,8 @@ func (r roster) untended(place int, within skipplus.Range) (gap skipplus.Range, 
 		}
 		gap.To = min(gap.To, r[place].ID-1)
 	}
-	return gap, !(place > 0 && r[place-1].tends(gap) || place < len(r) && r[place].tends(gap))
+	tended := place > 0 && r[place-1].tends(gap) || place < len(r) && r[place].tends(gap)
+	return gap, !tended
 }
 
 // tends reports whether a member would tell of a joiner in a gap beside it, or has yet to be asked.
