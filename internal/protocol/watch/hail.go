@@ -53,7 +53,7 @@ func (w *Watcher) resummon(m *member, at wire.Pointer, spread base.Time) {
 	w.summon(m, spread)
 }
 
-func (w *Watcher) tryGap(m *member) base.Time { return max(w.Pacer.Timeout(m.roundTrip), w.Self.Round) }
+func (p *Parts) tryGap(m *member) base.Time { return max(p.Pacer.Timeout(m.roundTrip), p.Self.Round) }
 
 // try sends one try of a hail. Later ones also go to the last address that answered, and through other gateways.
 func (w *Watcher) try(m *member) {

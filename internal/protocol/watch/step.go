@@ -88,8 +88,8 @@ func (w *Watcher) deafAt() base.Time {
 	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.quickest().EchoTakes())
 }
 
-func (w *Watcher) quickest() *overlay.Neighbor {
-	return slices.MinFunc(w.Table.Neighbors, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.EchoTakes(), b.EchoTakes()) })
+func (p *Parts) quickest() *overlay.Neighbor {
+	return slices.MinFunc(p.Table.Neighbors, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.EchoTakes(), b.EchoTakes()) })
 }
 
 // listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.
