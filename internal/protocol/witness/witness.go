@@ -144,15 +144,15 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 		return false
 	}
 	o := w.obituaries[i]
-	switch why {
-	case overlay.Silent:
+	switch {
+	case why == overlay.Silent:
 		if o.fate = wire.Dead; n.EchoTakes() > 2*(w.pacer.RoundTrip()+slowEcho) {
 			o.grace = graceEchoes * n.EchoTakes()
 		}
 		if o.unheld = !n.Welcome(); o.unheld {
 			o.grace = max(o.grace, unheldGrace)
 		}
-	case overlay.Departed:
+	case why == overlay.Departed && n.Confirmed: // a goodbye that waited out a stall may be older than a return
 		o.fate = wire.Departed
 	default:
 		w.drop(n.ID)
