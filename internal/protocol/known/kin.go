@@ -3,6 +3,7 @@ package known
 import (
 	"math/bits"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -69,10 +70,32 @@ func (p *podium) add(kinship Kinship, pointer wire.Pointer) {
 
 // Kin returns the best kin of a subject, after passing over some. The subject is not its own kin.
 func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
+	return k.kinIn(s, skip, skipplus.Range{To: skipplus.MaxID})
+}
+
+// OtherWitnesses returns those who may have held a dead subject, though this gateway, its best kin, did not. Dead kin
+// in between were in the way, so they are the best kin on the subject's other side, and the best that lie nearer on each.
+func (k Gateways) OtherWitnesses(s Subject) (kin []wire.Pointer) {
+	within := func(end skipplus.ID) (skipplus.ID, bool) {
+		pointer, _, ok := k.kinIn(s, 0, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
+		if ok {
+			kin = append(kin, pointer)
+		}
+		return pointer.ID, ok
+	}
+	side := base.SideOf(s.id, k.self.ID)
+	if far, ok := within([...]skipplus.ID{base.Left: skipplus.MaxID, base.Right: 0}[side]); ok {
+		within(far + skipplus.ID(side.Step()))
+	}
+	within(k.self.ID)
+	return kin
+}
+
+func (k Gateways) kinIn(s Subject, skip int, r skipplus.Range) (wire.Pointer, Kinship, bool) {
 	best, tick := podium{size: min(skip+1, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && !n.Suspect(k.self.Now) && n.Slack == 0 {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && n.Slack == 0 {
 			best.add(kinship, n.Pointer)
 		}
 	}
@@ -90,7 +113,7 @@ func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
 			continue
 		}
 		kinship := s.kinship(h.ID, h.TopBits)
-		if best.wants(kinship) && h.ID != s.id && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil {
+		if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil {
 			best.add(kinship, k.table.Hints.Pointer(*h))
 			most = worst()
 		}

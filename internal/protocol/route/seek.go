@@ -7,11 +7,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// lesserKin are tried as well when the best knows nothing, as it is no witness for a few in a hundred of a dead district.
-	lesserKin = 3
-)
-
 // seek takes a query toward those who know its subject.
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	joining := q.Arrival && q.Subject == q.Range.From
@@ -42,11 +37,13 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 	if q.Lookup {
 		r.Crowds.Ending(q) // the crowd for an absent id all comes this way
 	}
-	for i := 0; i < lesserKin && (q.Doubt || q.Arrival) && !r.Replier.Busy(); i++ {
-		if next, _, ok := r.known.Kin(subject, i); ok && next.Address != r.lastHop && !q.MayHavePassed(next.ID) {
-			aside := *q
-			aside.Way, aside.Careful = wire.Referred, false
-			r.Forward(&aside, next)
+	if (q.Doubt || q.Arrival) && !r.Replier.Busy() {
+		aside := *q
+		aside.Way, aside.Careful = wire.Referred, false
+		for _, next := range r.known.OtherWitnesses(subject) {
+			if next.Address != r.lastHop && !q.MayHavePassed(next.ID) {
+				r.Forward(&aside, next)
+			}
 		}
 	}
 	r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}})
