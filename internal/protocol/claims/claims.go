@@ -56,7 +56,9 @@ type gap struct {
 	announced bool
 	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway.
 	spared bool
-	vigils []vigil
+	// watchedTo is where the stretch that it watches itself ends.
+	watchedTo wire.Bound
+	vigils    []vigil
 }
 
 // New returns the claims of a gateway that has none.
@@ -194,7 +196,7 @@ func (c *Claims) Scramble(s base.Scrambler) {
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
 			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(),
-			vigils: []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}},
+			watchedTo: s.Bound(), vigils: []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}},
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
 	}

@@ -53,9 +53,7 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
-		if g.across, g.quietSince, g.spared = across, base.Never, false; n != nil && !n.Joining {
-			c.dropVigilsOver(side, n) // where one survivor has turned up, others may
-		}
+		g.across, g.quietSince, g.spared = across, base.Never, false
 		if a := &c.admissions[side]; !a.safe {
 			a.since = base.Never
 		}

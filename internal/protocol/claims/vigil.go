@@ -51,28 +51,46 @@ func (c *Claims) dropVigilsOver(side base.Side, n *overlay.Neighbor) {
 	g.vigils = slices.DeleteFunc(g.vigils, func(v vigil) bool { return Passes(c.self.ID, v.to, n.ID) })
 }
 
-// cutVigilsOver shortens to the adjacent neighbor those that pass over it, or over one further out.
+// cutVigilsOver shortens to the nearest living neighbor those that pass over it, or over one further out.
 func (c *Claims) cutVigilsOver(side base.Side, n *overlay.Neighbor) {
-	across := c.Across(side)
-	since := c.watchedSince(side, across)
+	to := boundAt(c.nearestLiving(side))
+	since := c.watchedSince(side, to)
 	c.dropVigilsOver(side, n)
-	c.keepVigil(side, across, since)
+	c.keepVigil(side, to, since)
 }
 
-// reviewVigils watches the gap to the adjacent neighbor, and keeps the vigils past it within sight.
+// reviewVigils watches the gap to the nearest neighbor that is taken to live, and keeps the vigils past it within sight.
 func (c *Claims) reviewVigils(side base.Side) {
 	c.keepVigil(side, c.Bound(side), base.LongAgo)
-	passed := 0
+	nearest, passed := c.nearestLiving(side), 0
 	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
+		if n.PresumedDead() {
+			continue
+		}
 		if passed++; passed > joinersWatchedOver || passed > 1 && !n.Joining {
 			c.cutVigilsOver(side, n)
 			break
 		}
 	}
+	if g := &c.gaps[side]; g.watchedTo != boundAt(nearest) {
+		if g.watchedTo = boundAt(nearest); nearest != nil && !nearest.Joining {
+			c.dropVigilsOver(side, nearest) // where one survivor has turned up, others may
+		}
+	}
 	// Survivors make for the acknowledged, so joiners that have met only each other would see none.
 	if c.self.Joined || slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining }) {
-		c.keepVigil(side, c.Across(side), c.self.Now)
+		c.keepVigil(side, boundAt(nearest), c.self.Now)
 	}
+}
+
+// nearestLiving passes over those presumed dead, since survivors among them do not wait for the verdicts either.
+func (c *Claims) nearestLiving(side base.Side) *overlay.Neighbor {
+	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
+		if !n.PresumedDead() {
+			return n
+		}
+	}
+	return nil
 }
 
 // vigilsToTell returns those on one side that say more than the claim does, as they travel.
