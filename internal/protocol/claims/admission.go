@@ -67,8 +67,10 @@ func (c *Claims) Across(side base.Side) wire.Bound { return boundAt(c.table.Adja
 
 // Searched notes that of all who lie before a bound, the nearest is gone, and no obituary passes over this gateway any more.
 func (c *Claims) Searched(side base.Side, to wire.Bound) {
-	c.admissions[side].searchedTo = to
-	c.self.RepairSoon()
+	if a := &c.admissions[side]; a.searchedTo != to {
+		a.searchedTo = to
+		c.self.RepairSoon()
+	}
 }
 
 // reviewAdmission takes one side as far toward being safe as it can go.

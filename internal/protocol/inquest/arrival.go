@@ -10,8 +10,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// arrivalHedges is how long a joiner looks for obituaries that pass over it. Its own it looks for until it has an answer.
-const arrivalHedges = 5
+const (
+	// arrivalHedges is how long a joiner looks for obituaries that pass over it. Its own it looks for until it has an answer.
+	arrivalHedges = 5
+	// After promptArrivals in vain each lasts twice as long as the one before, since the answers may be on a far slower path.
+	promptArrivals, mostDoublings = 3, 8
+)
 
 // arrival is a joiner asking about its own id as any other origin would. So it comes upon
 // the witnesses that would deny it, and they amend their obituaries and tell their fellows.
@@ -47,8 +51,13 @@ func (a *arrival) reportedIn(r skipplus.Range) bool {
 
 func (is *Inquests) place() skipplus.Range { return skipplus.Range{From: is.Self.ID, To: is.Self.ID} }
 
+func (is *Inquests) doublings() int {
+	return min(max(int(is.vainArrivals)-promptArrivals, 0), mostDoublings)
+}
+
 func (is *Inquests) beginArrival() {
-	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, arrivalHedges*canvass.Hedge(is.Pacer)), askAt: is.Self.Now}
+	lasts := arrivalHedges * canvass.Hedge(is.Pacer) << is.doublings()
+	is.arrival = &arrival{inquest: is.begin(wire.Query{Arrival: true}, lasts), askAt: is.Self.Now}
 	is.hearOfBetween(is.Witness.Near(is.place())...)
 	// The adjacent neighbors know of the dead nearby, and the farthest of a whole dead district.
 	neighbors := is.Table.Neighbors
@@ -184,10 +193,19 @@ func (is *Inquests) advanceArrival() base.Time {
 	case a.stepAt < base.Never:
 		return min(a.stepAt, a.until)
 	}
+	covered := [2]bool{is.mayBeCovered(a, base.Left), is.mayBeCovered(a, base.Right)}
 	for _, side := range base.BothSides {
-		if !is.mayBeCovered(a, side) {
+		if !covered[side] {
 			is.Claims.Searched(side, a.across[side])
 		}
+	}
+	switch {
+	case covered == [2]bool{}:
+		is.vainArrivals = 0
+	case is.doublings() > 0 && !a.over(now):
+		return a.until
+	default:
+		is.vainArrivals = min(is.vainArrivals, promptArrivals+mostDoublings) + 1
 	}
 	is.arrival = nil
 	is.Self.RepairSoon()

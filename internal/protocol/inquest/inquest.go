@@ -37,6 +37,8 @@ type Inquests struct {
 	// restUntil is when an estate may next be looked into on each side.
 	restUntil [2]base.Time
 	arrival   *arrival
+	// vainArrivals counts those in a row that left a side uncleared.
+	vainArrivals uint8
 }
 
 // New returns a set of inquests with none under way.
@@ -120,5 +122,6 @@ func (is *Inquests) Scramble(s base.Scrambler) {
 		is.estates[side], is.restUntil[side] = &estate{inquest: junk(), side: side, want: s.Range()}, s.Time()
 	}
 	is.arrival = &arrival{inquest: junk(), answered: s.Flag(), askAt: s.Time(), copies: uint8(s.Uint32()), across: [2]wire.Bound{s.Bound(), s.Bound()}}
+	is.vainArrivals = uint8(s.Uint32())
 	is.arrival.strangers = []stranger{{s.Pointer().ID, s.Flag(), s.Flag(), s.Flag()}}
 }
