@@ -29,7 +29,7 @@ type EventKind string
 
 // The kinds of event. Later versions may add others.
 const (
-	// EventUp comes for each member at first, then on each join, move or restart, and when a suspect answers.
+	// EventUp comes for each member at first, then on each join, move or restart, when a suspect answers, and when its conflict begins or ends.
 	EventUp EventKind = "up"
 	// EventSuspect says that a member has gone silent. EventUp or EventDown follows.
 	EventSuspect EventKind = "suspect"
@@ -57,6 +57,8 @@ type Event struct {
 	Gateway Member `json:"gateway,omitzero"`
 	// Reason comes with down, and in plain words with stale.
 	Reason string `json:"reason,omitempty"`
+	// Conflict, with a gateway, is as in [Caveats].
+	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned, with down and synced, is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`
 }
@@ -124,6 +126,9 @@ func eventOf(e watch.Event) Event {
 	event := Event{Kind: kinds[e.Kind], Reason: e.Reason, Partitioned: e.Partitioned}
 	if e.Run != 0 {
 		event.Gateway = Member{Record{Peer(e.Gateway), Profile(profile.Decode(e.Profile))}, e.Run}
+	}
+	if e.Twin.IsValid() {
+		event.Conflict = []Peer{Peer(e.Gateway), {ID: e.Gateway.ID, Address: e.Twin}}
 	}
 	return event
 }

@@ -24,8 +24,8 @@ const missedHeartbeats = 5
 
 // Watch yields the events of [fernmoor.Gateway.Watch]. When its agent fails, it yields a stale event and goes on
 // with the next, or the same once that is back. The differences and a synced event follow. It also leaves an agent
-// that stays stale for [Config.Timeout], if it has another. It ends with an error if no agent takes the watch at
-// first, if the token is refused, or when the context ends.
+// that is cut off, or stays stale for [Config.Timeout], if it has another. It ends with an error if no agent takes the
+// watch at first, if the token is refused, or when the context ends.
 func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
 	return func(yield func(fernmoor.Event, error) bool) {
 		err := fernmoor.CheckWatch(ranges)
@@ -53,6 +53,8 @@ type watchRun struct {
 	// unlisted are those of them that the present stream has yet to name.
 	unlisted     map[fernmoor.ID]fernmoor.Event
 	begun, stale bool
+	// shunned counts the agents left for being cut off, since one last gave a list from the larger side.
+	shunned int
 }
 
 func (r *watchRun) keepUp(ctx context.Context) error {
@@ -111,6 +113,9 @@ func (r *watchRun) follow(ctx context.Context, a agent) error {
 		switch {
 		case event.Kind == "error":
 			return fmt.Errorf("the agent at %s ended the watch: %s", a.base.Host, event.Reason)
+		case event.Partitioned && r.shunned < len(r.client.agents)-1:
+			r.shunned, r.begun = r.shunned+1, true
+			return fmt.Errorf("the agent at %s is cut off from most of the fleet", a.base.Host)
 		case !r.pass(event):
 			return errCallerLeft
 		case event.Kind == fernmoor.EventStale:
@@ -129,7 +134,8 @@ func (r *watchRun) pass(event fernmoor.Event) bool {
 	switch last := r.told[id]; event.Kind {
 	case fernmoor.EventUp, fernmoor.EventSuspect:
 		delete(r.unlisted, id)
-		if last.Kind == event.Kind && last.Gateway.Peer == event.Gateway.Peer && last.Gateway.Boot == event.Gateway.Boot {
+		if last.Kind == event.Kind && last.Gateway.Peer == event.Gateway.Peer && last.Gateway.Boot == event.Gateway.Boot &&
+			slices.Equal(last.Conflict, event.Conflict) {
 			return true
 		}
 		r.told[id] = event
@@ -146,7 +152,9 @@ func (r *watchRun) pass(event fernmoor.Event) bool {
 				return false
 			}
 		}
-		r.unlisted, r.stale = nil, false
+		if r.unlisted, r.stale = nil, false; !event.Partitioned {
+			r.shunned = 0
+		}
 	case fernmoor.EventHeartbeat:
 	}
 	r.begun = true

@@ -50,6 +50,18 @@ func TestAWatchGoesOnAtTheNextAgentWithTheDifferences(t *testing.T) {
 	}
 }
 
+func TestAWatchLeavesAnAgentThatIsCutOffUnlessAllAre(t *testing.T) {
+	island, mainland := directorytest.NewFake(1, 2), directorytest.NewFake(1, 3)
+	island.Partitioned = true
+	events, err := watchThrough(t, island, mainland)
+	if want := []string{"up 1", "up 2", "stale", "up 3", "synced"}; err != nil || len(events) < len(want) || !slices.Equal(events[:len(want)], want) {
+		t.Errorf("got %q, %v; want %q first", events, err, want)
+	}
+	if events, err = watchThrough(t, island, island); err != nil || !slices.Contains(events, "synced") {
+		t.Errorf("with every agent cut off, got %q, %v", events, err)
+	}
+}
+
 func TestAWatchThatNoAgentTakesEndsWithTheirReasons(t *testing.T) {
 	full := directorytest.NewFake(1, 3)
 	full.Full = true

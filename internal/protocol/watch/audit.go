@@ -120,7 +120,8 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.owed = []netip.AddrPort{s.Pointer().Address}
 	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})
 	h.leases = base.Disorder(s, h.leases, func(l lease) lease { return l })
-	h.told, h.departed = [2]wire.Adjacent{junk(), junk()}, [2]wire.Bound{s.Bound(), s.Bound()}
+	h.told = wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}, Watchers: uint16(s.Either(0)), Twinned: s.Flag()}
+	h.departed = [2]wire.Bound{s.Bound(), s.Bound()}
 	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
 	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}
 }

@@ -3,6 +3,7 @@ package watch_test
 import (
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -153,6 +154,25 @@ func TestARestartInNoTimeAndAMoveAreSeen(t *testing.T) {
 	f.RunFor(10 * time.Second)
 	n.Readdress(f.Address(1000))
 	f.mustBeTrueIn(5*time.Second, views...)
+}
+
+func TestATwinIsNamedWhileItRuns(t *testing.T) {
+	f := newFleet(t, 8)
+	views, original := f.watchFeeder(), f.feeder(2)[3]
+	clone := f.Add(original.ID(), sim.FieldLink)
+	expect := func(limit time.Duration, twin netip.AddrPort) {
+		t.Helper()
+		f.RunFor(limit)
+		for _, v := range views {
+			if last := v.members[original.ID()]; last.Gateway != original.Pointer() || last.Twin != twin {
+				t.Fatalf("got %+v, want the twin %v", last, twin)
+			}
+		}
+	}
+	clone.Start(f.nodes[0].Address())
+	expect(10*time.Second, clone.Address())
+	clone.Stop()
+	expect(2*time.Minute, netip.AddrPort{})
 }
 
 func TestAFeederThatDiesWholeIsSeenToGoAndReturn(t *testing.T) {

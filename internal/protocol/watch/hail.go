@@ -130,8 +130,8 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	if word.Run != m.run {
 		m.profile = slices.Clone(word.Profile)
 	}
-	if word.Run != m.run || word.At != m.Address || m.suspect {
-		m.Address, m.run, m.suspect = word.At, word.Run, false
+	if word.Run != m.run || word.At != m.Address || word.Twin != m.twin || m.suspect {
+		m.Address, m.run, m.twin, m.suspect = word.At, word.Run, word.Twin, false
 		w.tell(m.event(Up))
 	}
 	if !w.allSynced() {

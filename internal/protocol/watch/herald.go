@@ -37,8 +37,8 @@ type Herald struct {
 	// owed lists the leases whose hails wait for an answer.
 	owed []netip.AddrPort
 
-	// told is the outlook that is being sent, or was last.
-	told [2]wire.Adjacent
+	// told is the outlook that is being sent, or was last, less the count of watchers.
+	told wire.Outlook
 	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
 	departed [2]wire.Bound
 	// The round under way has untold leases to go, from the one at cursor.
@@ -99,8 +99,8 @@ func (h *Herald) OnHail(from *session.Sender, m *wire.Hail) {
 }
 
 func (h *Herald) word(hail *wire.Hail) wire.Word {
-	word := wire.Word{Nonce: hail.Nonce, At: hail.At, Run: h.run, Outlook: wire.Outlook{Sides: h.look(), Watchers: h.crowd()}}
-	if hail.Run != h.run {
+	word := wire.Word{Nonce: hail.Nonce, At: hail.At, Run: h.run, Outlook: h.look(), Twin: h.Self.TwinAt()}
+	if word.Outlook.Watchers = h.crowd(); hail.Run != h.run {
 		word.Profile = h.profile
 	}
 	return word
@@ -135,9 +135,10 @@ func (h *Herald) answer() {
 
 func compareLeases(a, b lease) int { return a.to.Compare(b.to) }
 
-func (h *Herald) look() (sides [2]wire.Adjacent) {
+func (h *Herald) look() wire.Outlook {
+	outlook := wire.Outlook{Twinned: h.Self.TwinAt().IsValid()}
 	for _, side := range base.BothSides {
-		a := &sides[side]
+		a := &outlook.Sides[side]
 		if gone := &h.departed[side]; gone.Kind != wire.BoundNone && h.Table.Neighbors.Find(gone.ID) != nil {
 			*gone = wire.Bound{}
 		}
@@ -146,7 +147,7 @@ func (h *Herald) look() (sides [2]wire.Adjacent) {
 			a.Pointer, a.Mark, a.Doubted = n.Pointer, uint16(n.Boot), n.Doubted()
 		}
 	}
-	return sides
+	return outlook
 }
 
 // Departing notes a neighbor's goodbye, before it is removed.
@@ -187,12 +188,12 @@ func (h *Herald) Advance() base.Time {
 
 // review starts a round of news if the outlook has changed or a repeat is due.
 func (h *Herald) review() {
-	switch sides := h.look(); {
+	switch outlook := h.look(); {
 	case len(h.leases) == 0:
 		h.untold, h.repeatAt = 0, base.Never
 		return
-	case sides != h.told:
-		h.told, h.repeats = sides, 0
+	case outlook != h.told:
+		h.told, h.repeats = outlook, 0
 	case h.untold == 0 && h.repeatAt <= h.Self.Now:
 		h.repeats++
 	default:
@@ -212,7 +213,8 @@ func (h *Herald) announce() {
 		h.cursor, h.untold = int(uint(h.cursor+1)%uint(len(h.leases))), h.untold-1
 		return h.leases[h.cursor].to
 	}
-	news := wire.News{From: h.Self.ID, Outlook: wire.Outlook{Sides: h.told, Watchers: h.crowd()}}
+	news := wire.News{From: h.Self.ID, Outlook: h.told}
+	news.Outlook.Watchers = h.crowd()
 	var to netip.AddrPort
 	others, room := (len(h.leases)-1)/directNews, maxOthers
 	if neighbors := h.Table.Neighbors; h.repeats >= directRounds && len(neighbors) > 0 {

@@ -36,6 +36,9 @@ func (w *Watcher) OnNews(news *wire.News) {
 func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
 	from, spread := sender.ID, spreadFor(outlook.Watchers)
 	sender.sees = [2]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
+	if outlook.Twinned != sender.twin.IsValid() {
+		w.summon(sender, spread)
+	}
 	for _, side := range base.BothSides {
 		next := &outlook.Sides[side]
 		present := next.Address.IsValid()

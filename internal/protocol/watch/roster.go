@@ -14,12 +14,13 @@ import (
 type listing struct {
 	wire.Pointer
 	profile []byte
+	twin    netip.AddrPort
 	run     uint32
 	suspect bool
 }
 
 func (l *listing) event(kind Kind) Event {
-	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile}
+	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin}
 }
 
 // member is a gateway in a watched range, or a flank: the nearest one outside.

@@ -40,7 +40,7 @@ type Kind uint8
 
 // The kinds.
 const (
-	// Up: the gateway has answered, for the first time, after a suspicion, or from a new address or run.
+	// Up: the gateway has answered, for the first time, after a suspicion, from a new address or run, or with a twin come or gone.
 	Up Kind = iota
 	// Suspect: it has stopped answering.
 	Suspect
@@ -73,7 +73,9 @@ type Event struct {
 	Gateway wire.Pointer
 	Run     uint32
 	Profile []byte
-	Reason  string
+	// Twin, if valid, is where another gateway uses the same id.
+	Twin   netip.AddrPort
+	Reason string
 	// Partitioned, with Down and Synced, is as in a search's answer.
 	Partitioned bool
 }

@@ -39,6 +39,8 @@ type Word struct {
 	// From and Boot are those of the gateway whose word it is, if it has been passed on. Otherwise Boot is zero.
 	From skipplus.ID
 	Boot uint64
+	// Twin, if valid, is where another gateway uses the same id.
+	Twin netip.AddrPort
 }
 
 // Hailer is a watcher that waits for a Word.
@@ -60,6 +62,7 @@ func (m *Word) fields(c *codec) {
 	}
 	c.id(&m.From)
 	integer(c, &m.Boot, BootBytes)
+	c.address(&m.Twin)
 }
 
 // News tells a watcher that a gateway's Outlook has changed. It proves nothing, and only says where to look.
@@ -83,6 +86,8 @@ type Outlook struct {
 	Sides [2]Adjacent
 	// Watchers counts the gateway's leases, scaled by how slowly it serves them.
 	Watchers uint16
+	// Twinned: it knows of another gateway with its id.
+	Twinned bool
 }
 
 // Adjacent is the nearest neighbor on one side. With none, its address is not valid.
@@ -99,7 +104,7 @@ type Adjacent struct {
 func (m *Outlook) fields(c *codec) {
 	left, right := &m.Sides[0], &m.Sides[1]
 	present := [...]bool{left.Address.IsValid(), right.Address.IsValid()}
-	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched)
+	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched, &m.Twinned)
 	flat := beforeFirst
 	for side := range m.Sides {
 		if a := &m.Sides[side]; present[side] {

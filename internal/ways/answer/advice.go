@@ -1,9 +1,11 @@
 package answer
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -46,4 +48,28 @@ func ForAbsent(typed ...string) Advice {
 		advice.Suggestion = fmt.Sprintf("%s %s", meant[0].From, meant[1].To)
 	}
 	return advice
+}
+
+// Event is an event of a watch, with any advice.
+type Event struct {
+	fernmoor.Event
+	Advice
+}
+
+// Advised returns a function that adds the advice for some typed ranges to a watch's first list, if that is empty.
+func Advised(typed ...[]string) func(fernmoor.Event) Event {
+	var advice Advice
+	for _, one := range typed {
+		advice = cmp.Or(advice, ForAbsent(one...))
+	}
+	return func(event fernmoor.Event) Event {
+		advised := Event{Event: event}
+		if event.Kind == fernmoor.EventSynced {
+			advised.Advice = advice
+		}
+		if event.Kind == fernmoor.EventSynced || event.Kind == fernmoor.EventUp {
+			advice = Advice{}
+		}
+		return advised
+	}
 }

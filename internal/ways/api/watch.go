@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,7 +21,7 @@ const eventStream = "text/event-stream"
 
 // watch streams events. The status waits for the first, so that a refusal has its code. Later, an error is the last event.
 func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
-	ranges, err := watchedRanges(r)
+	ranges, typed, err := watchedRanges(r)
 	if err != nil {
 		fail(w, err)
 		return
@@ -29,7 +30,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 	if slices.ContainsFunc(r.Header.Values("Accept"), func(types string) bool { return strings.Contains(types, eventStream) }) {
 		contentType, write = eventStream, writeServerSent
 	}
-	control, begun := http.NewResponseController(w), false
+	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
 	for event, err := range h.Directory.Watch(r.Context(), ranges...) {
 		if errors.Is(err, context.Canceled) {
 			err = errCanceled
@@ -44,7 +45,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		if begun = true; err != nil {
 			event = answer.LastEvent(err)
 		}
-		if write(w, event) != nil || control.Flush() != nil {
+		if write(w, advised(event)) != nil || control.Flush() != nil {
 			return
 		}
 	}
@@ -55,7 +56,7 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 	const darkBytes = 256
 	ranges, err := []fernmoor.Range{fernmoor.Prefix(0, 0)}, error(nil)
 	if r.URL.RawQuery != "" {
-		ranges, err = watchedRanges(r)
+		ranges, _, err = watchedRanges(r)
 	}
 	if err != nil {
 		fail(w, err)
@@ -72,10 +73,10 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 	reply(w, http.StatusOK, outage)
 }
 
-func writeLine(w io.Writer, event fernmoor.Event) error { return json.NewEncoder(w).Encode(event) }
+func writeLine(w io.Writer, event answer.Event) error { return json.NewEncoder(w).Encode(event) }
 
 // writeServerSent names no event type, so that a browser's onmessage gets them all.
-func writeServerSent(w io.Writer, event fernmoor.Event) error {
+func writeServerSent(w io.Writer, event answer.Event) error {
 	text, err := json.Marshal(event)
 	if err == nil {
 		_, err = fmt.Fprintf(w, "data: %s\n\n", text)
@@ -83,26 +84,23 @@ func writeServerSent(w io.Writer, event fernmoor.Event) error {
 	return err
 }
 
-func watchedRanges(r *http.Request) (ranges []fernmoor.Range, err error) {
+// watchedRanges returns the ranges of a request, and each as it was typed.
+func watchedRanges(r *http.Request) (ranges []fernmoor.Range, typed [][]string, err error) {
 	q, err := parseRepeatable(r, "prefix", "from", "to")
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	starts, ends := q.Values["from"], q.Values["to"]
 	if len(starts) != len(ends) || len(starts) == 0 && !q.Has("prefix") {
-		return nil, invalid.Errorf("the range is missing: give prefix=ID/BITS, or both from=ID and to=ID")
+		return nil, nil, invalid.Errorf("the range is missing: give prefix=ID/BITS, or both from=ID and to=ID")
 	}
 	for _, prefix := range q.Values["prefix"] {
 		ids, prefixErr := fernmoor.ParsePrefix(prefix)
-		if ranges = append(ranges, ids); prefixErr != nil {
-			return nil, prefixErr
-		}
+		ranges, typed, err = append(ranges, ids), append(typed, []string{prefix}), cmp.Or(err, prefixErr)
 	}
 	for i := range starts {
 		ids, rangeErr := fernmoor.ParseRange(starts[i], ends[i])
-		if ranges = append(ranges, ids); rangeErr != nil {
-			return nil, rangeErr
-		}
+		ranges, typed, err = append(ranges, ids), append(typed, []string{starts[i], ends[i]}), cmp.Or(err, rangeErr)
 	}
-	return ranges, fernmoor.CheckWatch(ranges)
+	return ranges, typed, cmp.Or(err, fernmoor.CheckWatch(ranges))
 }

@@ -23,6 +23,7 @@ func TestAWatchIsLinesOrServerSentEventsAndEndsWithItsError(t *testing.T) {
 	}{
 		{"prefix=0102000000000000/16&from=0&to=1", "*/*", strings.Join(events, "\n") + "\n", 200},
 		{"prefix=0102000000000000/16", "text/event-stream", "data: " + strings.Join(events, "\n\ndata: ") + "\n\n", 200},
+		{"from=0102&to=0103", "", `"suggestion":"0102000000000000 0103ffffffffffff"`, 200},
 		{"", "", "the range is missing", 400},
 		{"from=1&from=2&to=3", "", "both from=ID and to=ID", 400},
 		{"from=2&to=1", "", "swap", 400},

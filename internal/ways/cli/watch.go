@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"slices"
@@ -14,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -27,15 +27,16 @@ func newWatchCommand() *cobra.Command {
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
-		ranges, err := parseWatchArguments(args)
+		ranges, typed, err := parseWatchArguments(args)
 		if err != nil {
 			return err
 		}
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
+		advised := answer.Advised(typed...)
 		for event, err := range agent.Watch(ctx, ranges...) {
 			if err == nil {
-				err = printEvent(cmd.OutOrStdout(), event, flags.json)
+				err = printEvent(cmd, advised(event), flags.json)
 			}
 			if err != nil && ctx.Err() == nil {
 				return err
@@ -47,21 +48,23 @@ func newWatchCommand() *cobra.Command {
 	return command
 }
 
-func parseWatchArguments(args []string) (ranges []fernmoor.Range, err error) {
-	if slices.ContainsFunc(args, func(arg string) bool { return !strings.Contains(arg, "/") }) {
-		_, r, err := parseRangeArguments(args)
-		return []fernmoor.Range{r}, err
+func parseWatchArguments(args []string) (ranges []fernmoor.Range, typed [][]string, err error) {
+	groups := [][]string{args}
+	if !slices.ContainsFunc(args, func(arg string) bool { return !strings.Contains(arg, "/") || strings.HasPrefix(arg, "/") }) {
+		groups = slices.Collect(slices.Chunk(args, 1))
 	}
-	for _, arg := range args {
-		r, err := fernmoor.ParsePrefix(arg)
-		if ranges = append(ranges, r); err != nil {
-			return nil, err
+	for _, group := range groups {
+		words, r, err := parseRangeArguments(group)
+		if err != nil {
+			return nil, nil, err
 		}
+		ranges, typed = append(ranges, r), append(typed, words)
 	}
-	return ranges, nil
+	return ranges, typed, nil
 }
 
-func printEvent(w io.Writer, event fernmoor.Event, asJSON bool) error {
+func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
+	w := cmd.OutOrStdout()
 	if asJSON {
 		return printJSON(w, event)
 	}
@@ -79,5 +82,6 @@ func printEvent(w io.Writer, event fernmoor.Event, asJSON bool) error {
 		parts = append(parts, "(cut off from most of the fleet)")
 	}
 	_, err := fmt.Fprintln(w, strings.TrimSpace(strings.Join(parts, "  ")))
+	fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
 	return err
 }

@@ -8,7 +8,7 @@ const retryMs = 1000;
 const noAnswer = "the gateway that serves this page does not answer";
 
 export class Follower {
-  // members maps an id to {gateway, state, since, reason}. The state is up, suspect or dark, and since is by Date.now.
+  // members maps an id to {gateway, state, since, reason, conflict}. The state is up, suspect or dark, and since is by Date.now.
   members = new Map();
   // version counts the changes.
   version = 0;
@@ -68,10 +68,10 @@ export class Follower {
   }
 
   // take returns whether the list is vouched for after an event.
-  #take({ event, gateway, reason, partitioned }, unlisted, vouched) {
+  #take({ event, gateway, reason, conflict, partitioned }, unlisted, vouched) {
     this.version++;
     if (gateway) {
-      this.members.set(gateway.id, { gateway, state: event === "down" ? "dark" : event, since: Date.now(), reason });
+      this.members.set(gateway.id, { gateway, state: event === "down" ? "dark" : event, since: Date.now(), reason, conflict });
       this.partitioned ||= Boolean(partitioned);
       return vouched;
     }

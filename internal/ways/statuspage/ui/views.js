@@ -99,11 +99,12 @@ export function rangeView(answer, vanished) {
     ...lacking && list.length ? [html("h3", {}, "Reachable")] : [], ...list];
 }
 
-// followedView is a range as its watch has it. The answer that came before may know of more that are silent, and of twins.
-export function followedView(follower, { silent = [], conflict }) {
+// followedView is a range as its watch has it. The answer that came before may know of more that are silent.
+export function followedView(follower, { silent = [], hint, suggestion }) {
+  const twins = follower.inState("up").flatMap(({ conflict = [] }) => conflict);
   const lacking = follower.inState("suspect", "dark");
   const [headline, ...rest] = rangeView({
-    status: "complete", next: null, conflict, partitioned: follower.partitioned,
+    status: "complete", next: null, conflict: twins.length ? twins : undefined, hint, suggestion, partitioned: follower.partitioned,
     gateways: follower.inState("up").map(({ gateway }) => gateway), silent: silent.filter(({ id }) => !follower.members.has(id)),
   }, []);
   if (!lacking.length) return [headline, ...rest];
