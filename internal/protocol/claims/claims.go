@@ -9,7 +9,6 @@ package claims
 
 import (
 	"cmp"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
@@ -56,9 +55,7 @@ type gap struct {
 	announced bool
 	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway.
 	spared bool
-	// watchedTo is where the stretch that it watches itself ends.
-	watchedTo wire.Bound
-	vigils    []vigil
+	vigils vigils
 }
 
 // New returns the claims of a gateway that has none.
@@ -70,7 +67,9 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 
 // Forget drops the claims and all progress toward others.
 func (c *Claims) Forget() {
-	c.gaps = [2]gap{{quietSince: base.Never}, {quietSince: base.Never}}
+	for _, side := range base.BothSides {
+		c.gaps[side] = gap{quietSince: base.Never, vigils: vigils{self: c.self, table: c.table, side: side}}
+	}
 	c.calmSince, c.tellAt, c.untold, c.grants = base.Never, base.Never, nil, nil
 	c.admissions = [2]admission{{since: base.Never}, {since: base.Never}}
 }
@@ -110,9 +109,9 @@ func (c *Claims) Covers(id skipplus.ID) bool {
 	return Passes(c.self.ID, c.Bound(base.SideOf(c.self.ID, id)), id)
 }
 
-// liesOn reports whether a bound could end the claim on that side.
-func (c *Claims) liesOn(side base.Side, bound wire.Bound) bool {
-	return bound.Kind == wire.BoundEnd || bound.Kind == wire.BoundGateway && bound.ID != c.self.ID && base.SideOf(c.self.ID, bound.ID) == side
+// liesOn reports whether a bound could end the claim of owner on that side.
+func liesOn(owner skipplus.ID, side base.Side, bound wire.Bound) bool {
+	return bound.Kind == wire.BoundEnd || bound.Kind == wire.BoundGateway && bound.ID != owner && base.SideOf(owner, bound.ID) == side
 }
 
 // Extend lengthens a claim that falls short of the adjacent neighbor. The caller has evidence that nobody acknowledged lies before the new bound.
@@ -139,7 +138,7 @@ func (c *Claims) take(side base.Side, bound wire.Bound) {
 }
 
 func (c *Claims) lengthens(side base.Side, old, bound wire.Bound) bool {
-	return c.liesOn(side, bound) && (old.Kind == wire.BoundNone || old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID) && !c.Vouches(side))
+	return liesOn(c.self.ID, side, bound) && (old.Kind == wire.BoundNone || old.Kind == wire.BoundGateway && Passes(c.self.ID, bound, old.ID) && !c.Vouches(side))
 }
 
 func (c *Claims) set(side base.Side, bound wire.Bound) {
@@ -164,7 +163,8 @@ func (c *Claims) Review() {
 	for _, side := range base.BothSides {
 		c.split(side)
 		c.reviewQuiet(side)
-		c.reviewVigils(side)
+		c.gaps[side].vigils.keep(vigil{c.Bound(side), base.LongAgo})
+		c.gaps[side].vigils.review()
 		c.mend(side)
 	}
 	for _, side := range base.BothSides {
@@ -178,14 +178,14 @@ func (c *Claims) Review() {
 // Audit drops a bound that lies on the wrong side, and pulls the timers back into their range.
 func (c *Claims) Audit() {
 	for _, side := range base.BothSides {
-		if !c.liesOn(side, c.gaps[side].bound) {
+		if !liesOn(c.self.ID, side, c.gaps[side].bound) {
 			c.set(side, wire.Bound{})
 		}
-		if g := &c.gaps[side]; g.bound.Kind != wire.BoundNone || !c.liesOn(side, g.legacy) {
+		if g := &c.gaps[side]; g.bound.Kind != wire.BoundNone || !liesOn(c.self.ID, side, g.legacy) {
 			g.legacy = wire.Bound{}
 		}
 		c.gaps[side].announced = false
-		c.gaps[side].vigils = slices.DeleteFunc(c.gaps[side].vigils, func(v vigil) bool { return !c.liesOn(side, v.to) || v.since > c.self.Now })
+		c.gaps[side].vigils.audit()
 	}
 	c.tellAt = min(c.tellAt, c.self.Now+publishAfter)
 }
@@ -193,10 +193,12 @@ func (c *Claims) Audit() {
 // Scramble sets all state to junk.
 func (c *Claims) Scramble(s base.Scrambler) {
 	for side := range c.gaps {
+		junk := c.gaps[side].vigils
+		junk.kept, junk.ownTo = []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}}, s.Bound()
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
 			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(),
-			watchedTo: s.Bound(), vigils: []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}},
+			vigils: junk,
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
 	}

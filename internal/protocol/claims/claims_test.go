@@ -204,7 +204,7 @@ func TestGrantsAreCappedAndTheClaimIsGivenUpAllTheSame(t *testing.T) {
 
 func TestJunkGivesWayToTheTrueClaims(t *testing.T) {
 	f := newFixture(400, 600)
-	coretest.MustScrambleAll(t, &f.Claims, f.Scramble, nil)
+	coretest.MustScrambleAll(t, &f.Claims, f.Scramble, map[string]string{"vigils.side": "it is set once, and only names the slot"})
 	for seed := range uint64(200) {
 		f = newFixture(400, 600)
 		f.Scramble(coretest.Scrambler(seed, f.Self.Now))

@@ -26,7 +26,7 @@ func (c *Claims) Disturb() { c.calmSince = base.Never }
 // Removed is Disturb for a neighbor that has left. Unless that one is gone for good, nobody has watched the stretch beyond it.
 func (c *Claims) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	if c.Disturb(); why == overlay.Abandoned {
-		c.dropVigilsOver(base.SideOf(c.self.ID, n.ID), n)
+		c.gaps[base.SideOf(c.self.ID, n.ID)].vigils.dropOver(n.ID)
 	}
 }
 
@@ -83,7 +83,7 @@ func (c *Claims) settled(side base.Side) bool {
 // mend acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
 func (c *Claims) mend(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
-	if at := max(g.quietSince+c.holdDown()/quietShare, c.watchedSince(side, g.across)+c.holdDown()); at > c.self.Now {
+	if at := max(g.quietSince+c.holdDown()/quietShare, g.vigils.since(g.across)+c.holdDown()); at > c.self.Now {
 		c.self.RepairBy(at)
 	} else if (n == nil || n.InOrder()) && (c.self.Joined || c.searched(side)) { // a joiner may have heard of somebody inside
 		c.Extend(side, g.across)

@@ -51,7 +51,9 @@ func (c *Claims) Accompany(n *overlay.Neighbor) {
 	}
 	if side := base.SideOf(c.self.ID, n.ID); n == c.table.Adjacent(side) {
 		m.Sealed[side], m.Settled[side], m.Clear = c.gaps[side].sealed, c.settled(side), c.clear(1-side)
-		m.Vigils = [2][]wire.Vigil{c.vigilsToTell(base.Left), c.vigilsToTell(base.Right)}
+		for _, side := range base.BothSides {
+			m.Vigils[side] = c.gaps[side].vigils.beyond(c.Bound(side))
+		}
 	}
 	c.port.Put(&m)
 	if n.Challenge.Open() {
@@ -97,7 +99,7 @@ func (c *Claims) OnClaims(n *overlay.Neighbor, m *wire.Claims) {
 // The caller then removes the neighbor.
 func (c *Claims) Inherit(n *overlay.Neighbor, m *wire.Goodbye) {
 	side := base.SideOf(c.self.ID, n.ID)
-	if beyond := m.Bounds[side].Shifted(n.ID); n.Confirmed && c.gaps[side].bound == wire.BoundAt(n.ID) && c.liesOn(side, beyond) {
+	if beyond := m.Bounds[side].Shifted(n.ID); n.Confirmed && c.gaps[side].bound == wire.BoundAt(n.ID) && liesOn(c.self.ID, side, beyond) {
 		c.set(side, beyond)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -21,115 +22,125 @@ type vigil struct {
 	since base.Time
 }
 
-// reaches reports whether a stretch that ends at one bound takes in all that ends at another.
-func (c *Claims) reaches(bound, other wire.Bound) bool {
-	return bound == other || other.Kind == wire.BoundGateway && Passes(c.self.ID, bound, other.ID)
+// vigils are those on one side of a gateway.
+type vigils struct {
+	self  *base.Self
+	table *overlay.Table
+	side  base.Side
+	kept  []vigil
+	// ownTo is where the stretch ends that the gateway watches itself.
+	ownTo wire.Bound
 }
 
-// watchedSince returns when the oldest vigil began that reaches a bound, or never.
-func (c *Claims) watchedSince(side base.Side, to wire.Bound) base.Time {
+// reaches reports whether a stretch that ends at one bound takes in all that ends at another.
+func (vs *vigils) reaches(bound, other wire.Bound) bool {
+	return bound == other || other.Kind == wire.BoundGateway && Passes(vs.self.ID, bound, other.ID)
+}
+
+// since returns when the oldest began that reaches a bound, or never.
+func (vs *vigils) since(to wire.Bound) base.Time {
 	since := base.Never
-	for _, v := range c.gaps[side].vigils {
-		if c.reaches(v.to, to) {
+	for _, v := range vs.kept {
+		if vs.reaches(v.to, to) {
 			since = min(since, v.since)
 		}
 	}
 	return since
 }
 
-// keepVigil notes a vigil, unless one as long is as old. With no room, the one noted first goes.
-func (c *Claims) keepVigil(side base.Side, to wire.Bound, since base.Time) {
-	if g := &c.gaps[side]; c.liesOn(side, to) && since < c.watchedSince(side, to) {
-		g.vigils = slices.DeleteFunc(g.vigils, func(v vigil) bool { return c.reaches(to, v.to) && since <= v.since })
-		g.vigils = append(g.vigils[max(len(g.vigils)-maxVigils+1, 0):], vigil{to, since})
+// keep notes a vigil, unless one as long is as old. With no room, the one noted first goes.
+func (vs *vigils) keep(v vigil) {
+	if liesOn(vs.self.ID, vs.side, v.to) && v.since < vs.since(v.to) {
+		vs.kept = slices.DeleteFunc(vs.kept, func(old vigil) bool { return vs.reaches(v.to, old.to) && v.since <= old.since })
+		vs.kept = append(slices.Delete(vs.kept, 0, max(len(vs.kept)-maxVigils+1, 0)), v)
 	}
 }
 
-// dropVigilsOver ends those that pass over a neighbor.
-func (c *Claims) dropVigilsOver(side base.Side, n *overlay.Neighbor) {
-	g := &c.gaps[side]
-	g.vigils = slices.DeleteFunc(g.vigils, func(v vigil) bool { return Passes(c.self.ID, v.to, n.ID) })
+// dropOver ends those that pass over an id.
+func (vs *vigils) dropOver(id skipplus.ID) {
+	vs.kept = slices.DeleteFunc(vs.kept, func(v vigil) bool { return Passes(vs.self.ID, v.to, id) })
 }
 
-// cutVigilsOver shortens to the nearest living neighbor those that pass over it, or over one further out.
-func (c *Claims) cutVigilsOver(side base.Side, n *overlay.Neighbor) {
-	to := boundAt(c.nearestLiving(side))
-	since := c.watchedSince(side, to)
-	c.dropVigilsOver(side, n)
-	c.keepVigil(side, to, since)
+// cutOver shortens those that pass over an id, to the end of the gateway's own.
+func (vs *vigils) cutOver(id skipplus.ID) {
+	own := vigil{vs.ownTo, vs.since(vs.ownTo)}
+	vs.dropOver(id)
+	vs.keep(own)
 }
 
-// reviewVigils watches the gap to the nearest neighbor that is taken to live, and keeps the vigils past it within sight.
-func (c *Claims) reviewVigils(side base.Side) {
-	c.keepVigil(side, c.Bound(side), base.LongAgo)
-	nearest, passed := c.nearestLiving(side), 0
-	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
+// review watches the gap to the nearest neighbor, and keeps the vigils past that one within sight.
+// Those presumed dead are passed over, since survivors among them do not wait for the verdicts either.
+func (vs *vigils) review() {
+	var nearest, outOfSight *overlay.Neighbor
+	passed := 0
+	for n := range vs.table.Neighbors.Outward(vs.self.ID, vs.side) {
 		if n.PresumedDead() {
 			continue
 		}
-		if passed++; passed > joinersWatchedOver || passed > 1 && !n.Joining {
-			c.cutVigilsOver(side, n)
+		if passed++; passed == 1 {
+			nearest = n
+		} else if passed > joinersWatchedOver || !n.Joining {
+			outOfSight = n
 			break
 		}
 	}
-	if g := &c.gaps[side]; g.watchedTo != boundAt(nearest) {
-		if g.watchedTo = boundAt(nearest); nearest != nil && !nearest.Joining {
-			c.dropVigilsOver(side, nearest) // where one survivor has turned up, others may
+	if vs.ownTo != boundAt(nearest) {
+		if vs.ownTo = boundAt(nearest); nearest != nil && !nearest.Joining {
+			vs.dropOver(nearest.ID) // where one survivor has turned up, others may
 		}
+	}
+	if outOfSight != nil {
+		vs.cutOver(outOfSight.ID)
 	}
 	// Survivors make for the acknowledged, so joiners that have met only each other would see none.
-	if c.self.Joined || slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining }) {
-		c.keepVigil(side, boundAt(nearest), c.self.Now)
+	if vs.self.Joined || slices.ContainsFunc(vs.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining }) {
+		vs.keep(vigil{vs.ownTo, vs.self.Now})
 	}
 }
 
-// nearestLiving passes over those presumed dead, since survivors among them do not wait for the verdicts either.
-func (c *Claims) nearestLiving(side base.Side) *overlay.Neighbor {
-	for n := range c.table.Neighbors.Outward(c.self.ID, side) {
-		if !n.PresumedDead() {
-			return n
+// beyond returns those that say more than a claim does, as they travel.
+func (vs *vigils) beyond(claim wire.Bound) (told []wire.Vigil) {
+	n := vs.table.Adjacent(vs.side)
+	for _, v := range vs.kept {
+		if n != nil && !n.Joining && Passes(vs.self.ID, v.to, n.ID) {
+			v.to = wire.BoundAt(n.ID) // the rest is that neighbor's to tell
 		}
-	}
-	return nil
-}
-
-// vigilsToTell returns those on one side that say more than the claim does, as they travel.
-func (c *Claims) vigilsToTell(side base.Side) (told []wire.Vigil) {
-	n := c.table.Adjacent(side)
-	for _, v := range c.gaps[side].vigils {
-		if n != nil && !n.Joining && Passes(c.self.ID, v.to, n.ID) {
-			v.to = wire.BoundAt(n.ID) // what lies beyond is that neighbor's to tell
-		}
-		if bound := c.Bound(side); bound.Kind == wire.BoundNone || !c.reaches(bound, v.to) {
-			told = append(told, wire.Vigil{To: v.to.Shifted(-c.self.ID), Age: wire.InVigilUnits(c.self.Now - v.since)})
+		if !vs.reaches(claim, v.to) {
+			told = append(told, wire.Vigil{To: v.to.Shifted(-vs.self.ID), Age: wire.InVigilUnits(vs.self.Now - v.since)})
 		}
 	}
 	return told
 }
 
+func (vs *vigils) audit() {
+	vs.kept = slices.DeleteFunc(vs.kept, func(v vigil) bool { return !liesOn(vs.self.ID, vs.side, v.to) || v.since > vs.self.Now })
+}
+
 // hearVigils takes up those of the adjacent neighbor. A claim is a vigil that has been kept long enough.
 func (c *Claims) hearVigils(n *overlay.Neighbor, m *wire.Claims) {
-	toward := base.SideOf(c.self.ID, n.ID)
-	each := func(side base.Side, take func(to wire.Bound, since base.Time)) {
-		take(m.Bounds[side].Shifted(n.ID), base.LongAgo)
+	side := base.SideOf(c.self.ID, n.ID)
+	toward, away := &c.gaps[side].vigils, &c.gaps[1-side].vigils
+	each := func(side base.Side, take func(vigil)) {
+		take(vigil{m.Bounds[side].Shifted(n.ID), base.LongAgo})
 		for _, v := range m.Vigils[side] {
-			take(v.To.Shifted(n.ID), c.self.Now-base.Time(v.Age)*wire.VigilUnit)
+			take(vigil{v.To.Shifted(n.ID), c.self.Now - base.Time(v.Age)*wire.VigilUnit})
 		}
 	}
-	each(1-toward, func(to wire.Bound, since base.Time) {
+	toward.review()
+	each(1-side, func(v vigil) {
 		// One that passes over an acknowledged gateway has missed a survivor.
-		if to == wire.BoundAt(c.self.ID) || !c.self.Joined && Passes(n.ID, to, c.self.ID) {
-			c.keepVigil(toward, wire.BoundAt(n.ID), since)
-			c.keepVigil(1-toward, to, since)
+		if v.to == wire.BoundAt(c.self.ID) || !c.self.Joined && Passes(n.ID, v.to, c.self.ID) {
+			toward.keep(vigil{wire.BoundAt(n.ID), v.since})
+			away.keep(v)
 		}
 	})
 	if !n.Joining {
-		c.cutVigilsOver(toward, n) // for a joiner they are kept, as it may have had them before a restart
+		toward.cutOver(n.ID) // for a joiner they are kept, as it may have had them before a restart
 	}
-	upToNeighbor := c.watchedSince(toward, wire.BoundAt(n.ID))
-	each(toward, func(to wire.Bound, since base.Time) {
-		if Passes(c.self.ID, to, n.ID) {
-			c.keepVigil(toward, to, max(since, upToNeighbor))
+	upToNeighbor := toward.since(wire.BoundAt(n.ID))
+	each(side, func(v vigil) {
+		if Passes(c.self.ID, v.to, n.ID) {
+			toward.keep(vigil{v.to, max(v.since, upToNeighbor)})
 		}
 	})
 }
