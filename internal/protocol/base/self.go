@@ -67,6 +67,3 @@ func (s *Self) Audit() {
 
 // SearchNonce returns a random number for a search, as long as the wire carries.
 func (s *Self) SearchNonce() uint64 { return s.Random.Uint64() >> (64 - 8*wire.NonceBytes) }
-
-// Thrifty reports a budget too small to call a whole feeder within a second, whatever the link.
-func (s *Self) Thrifty() bool { return Time(s.Budget)*DefaultRound*4 < DefaultBudget*s.Round }

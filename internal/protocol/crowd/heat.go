@@ -17,6 +17,8 @@ const (
 	pollLoad, coolLoad = 2.2, 1.2
 	// A range is popular above popularLoad of distinct searches.
 	popularLoad = 0.1
+	// Its members bear tiringLoad of them, or on a narrow link as many as make it popular on a fast one, before they are gathered.
+	tiringLoad = 0.25
 	// Above openingLoad of datagrams for ranges, a gateway opens no more of them for others.
 	openingLoad = 0.35
 )
@@ -71,7 +73,8 @@ func (c *Crowds) Popular() bool {
 
 // Tired reports whether this gateway had better leave the opening of ranges to their first members, or as that one gather them.
 func (c *Crowds) Tired() bool {
-	return c.Popular() || c.Pacer.Budgets(&c.heat.ranging)*c.Pacer.Capacity() > openingLoad*float64(c.Self.Budget)
+	searches := c.Pacer.Budgets(&c.heat.searches) * c.Pacer.Capacity()
+	return searches > max(popularLoad*base.DefaultBudget, tiringLoad*float64(c.Pacer.Budget())) || c.Pacer.Budgets(&c.heat.ranging)*c.Pacer.Capacity() > openingLoad*float64(c.Self.Budget)
 }
 
 // Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
@@ -148,7 +151,8 @@ func (c *Crowds) addHeat(q *wire.Query) {
 	s.load.Add(now, demand)
 	crowded := h.drainedAt-now > backlog && s.load.Level > h.demand.Level/4
 	// If a shield is in force and the crowd still comes, some have not heard of it.
-	if crowded && len(c.Table.Neighbors) >= minDeputies && (!shielded || (now-s.toldAt).Abs() >= shieldRenewal/2) {
+	// A budget that would go to telling the neighbors is better spent on bundles.
+	if told := len(c.Table.Neighbors); crowded && told >= minDeputies && c.Pacer.Takes(told) < shieldRenewal/4 && (!shielded || (now-s.toldAt).Abs() >= shieldRenewal/2) {
 		c.issue(s, shieldLife)
 	}
 }

@@ -98,7 +98,7 @@ func (g *Gateway) wireAnswering() {
 	g.replier = reply.New(&g.self, &g.port, &g.pacer, (*hooks)(g))
 	g.router = route.New(route.Parts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Contacts: &g.contacts,
-		Claims: &g.claims, Witness: &g.witness, Replier: &g.replier, Home: (*hooks)(g), Crowds: &g.crowds, Profile: g.config.Profile,
+		Claims: &g.claims, Witness: &g.witness, Replier: &g.replier, Home: (*hooks)(g), Crowds: &g.crowds, Searches: &g.searches, Profile: g.config.Profile,
 	})
 	g.crowds = crowd.New(crowd.Parts{
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Searches: &g.searches,

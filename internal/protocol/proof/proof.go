@@ -66,6 +66,12 @@ func (p *Proof) Lives(id skipplus.ID) bool {
 	return found && p.statements[i].Fate == wire.Alive
 }
 
+// Settled reports whether a gateway has given its own word, or a witness its verdict.
+func (p *Proof) Settled(id skipplus.ID) bool {
+	i, found := p.Search(id)
+	return found && p.statements[i].Fate != wire.Suspected
+}
+
 // Add takes in a report, and says whether it told anything new.
 func (p *Proof) Add(m *wire.Report) (news bool) {
 	if m.Proved && len(p.proved) < maxProved && !slices.Contains(p.proved, m.Span) {
@@ -230,13 +236,16 @@ func (p *Proof) Proved(r skipplus.Range) (skipplus.Range, bool) {
 }
 
 // Around returns a range's statements along with the nearest on either side that it needs.
-func (p *Proof) Around(r skipplus.Range) []Statement {
-	from, atStart := p.Search(r.From)
+func (p *Proof) Around(r skipplus.Range) []Statement { return Around(p.statements, r, p.Search) }
+
+// Around returns the part of a sorted list that spans a range. search finds the place of an id in it.
+func Around[T any](sorted []T, r skipplus.Range, search func(skipplus.ID) (int, bool)) []T {
+	from, atStart := search(r.From)
 	if !atStart {
 		from = max(from-1, 0)
 	}
-	to, _ := p.Search(r.To)
-	return p.statements[from:min(to+1, len(p.statements))]
+	to, _ := search(r.To)
+	return sorted[from:min(to+1, len(sorted))]
 }
 
 // Reset drops all statements.

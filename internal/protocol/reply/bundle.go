@@ -36,6 +36,9 @@ type bundle struct {
 
 // bundle adds an origin to the bundle for a report, and reports whether it could.
 func (r *Replier) bundle(m *wire.Report, to Asker) bool {
+	if r.pacer.Interval(1, bundleLoad) > base.SlowRoundTrip {
+		to.lane, to.again = 0, true // so few can be sent that all must share them
+	}
 	i := slices.IndexFunc(r.bundles, func(b *bundle) bool {
 		return b.lane == to.lane && b.Final == to.passed && b.again == to.again && sameWord(&b.Report, m) && b.takes(&to)
 	})
@@ -51,6 +54,9 @@ func (r *Replier) bundle(m *wire.Report, to Asker) bool {
 		i, r.bundles = len(r.bundles), append(r.bundles, b)
 	}
 	b := r.bundles[i]
+	if slices.ContainsFunc(b.Askers, func(a wire.Asker) bool { return a.Nonce == to.Nonce }) {
+		return true
+	}
 	if len(b.Askers) == 0 || to.weight <= b.courierWeight {
 		b.courier, b.courierWeight = to.Origin, to.weight
 	}

@@ -82,6 +82,12 @@ func AskerOf(q *wire.Query, lastHop netip.AddrPort) Asker {
 	return a
 }
 
+// Twice returns the same origin, for a report that is worth sending twice.
+func (a Asker) Twice() Asker {
+	a.lossy = true
+	return a
+}
+
 // Busy reports whether queries are waiting for budget. Nothing optional is sent then.
 func (r *Replier) Busy() bool { return r.pacer.Waiting(pacer.Queries) > r.self.Budget/4 }
 

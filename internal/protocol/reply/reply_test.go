@@ -129,7 +129,7 @@ func TestTheCopiesOfAQueryShareNoBundleAndTheCourierIsTheLeastBusy(t *testing.T)
 	f.Clog()
 	for id := skipplus.ID(1); id <= 3; id++ {
 		for number := range uint8(2) {
-			f.Reply(ownWord(), AskerOf(&wire.Query{Origin: coretest.Peer(id).Address, Copy: number, Weight: []uint16{9, 1, 9}[id-1]}, netip.AddrPort{}))
+			f.Reply(ownWord(), AskerOf(&wire.Query{Origin: coretest.Peer(id).Address, Nonce: uint64(id), Copy: number, Weight: []uint16{9, 1, 9}[id-1]}, netip.AddrPort{}))
 		}
 	}
 	if got := repairtest.Receivers(repairtest.Only[*wire.Bundle](f.takeAll())); !slices.Equal(got, []skipplus.ID{2, 2}) {

@@ -1,9 +1,11 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -21,14 +23,14 @@ const (
 	maxKnown = 256
 )
 
-// mayCover reports whether a range can start here, a hop short of its first member.
+// mayCover reports whether a range can start here, a hop short of its first member. One that fits a wave can start anywhere.
 func (r *Router) mayCover(q *wire.Query) bool {
 	if !q.Range.Contains(r.Self.ID) || r.Crowds.Tired() {
 		return false
 	}
-	var room [earlyReach + 1]wire.Pointer
-	most := min(earlyReach, int(q.Quota)/2)
-	return len(r.known.Within(room[:0], skipplus.Range{From: q.Range.From, To: r.Self.ID}, most+1)) <= most
+	var room [maxKnown]wire.Pointer
+	members, early := r.known.Within(room[:0], q.Range, int(q.Quota)), min(earlyReach, int(q.Quota)/2)
+	return len(members) < int(q.Quota) || len(members) > early && members[early].ID > r.Self.ID
 }
 
 // anyMember swaps a range's first hop inside it for any of its first members, so that they share the work of opening it.
@@ -50,18 +52,22 @@ func (r *Router) cover(q *wire.Query) {
 		r.speak(q)
 		return
 	}
+	strapped := flank && r.pace.strapped(q)
+	if strapped {
+		q.Run = nil // its word alone is the same for all origins, so that one bundle will do. They call the others
+	}
 	word := r.join(q)
-	if !inside && flank {
+	if flank && !inside || strapped {
 		r.report(q, &word)
 		return
 	}
 	var room [2 * fanOut]wire.Pointer
-	members := r.cutToQuota(q, room[:0])
-	if !flank && !q.Direct && len(members) > runLength {
+	members := r.withAdjacent(q, r.cutToQuota(q, room[:0]))
+	// Where each reports alone it names those beside it too, so that the origin can call whoever is missing.
+	if length, _ := r.plan(q); !q.Direct && !q.Lookup && (length == 1 || !flank && len(members) > runLength) {
 		word.Roster = r.roster(q, members)
 	}
-	if word.Roster != nil && (q.Way == wire.Muster || r.pace.onPoorLink()) {
-		// A burst of queries would only overflow this link, and each leg among such gateways costs dearly.
+	if len(word.Roster) > 0 && (q.Way == wire.Muster || !flank && r.pace.originCheaper(q)) {
 		word.Unasked, word.Cut, q.Lossy = true, q.Cut, true
 		r.answer(q, &word)
 		return
@@ -69,6 +75,9 @@ func (r *Router) cover(q *wire.Query) {
 	part := *q
 	part.Way, part.Careful, part.Weight, part.Run = wire.Along, false, 1, nil
 	part.Doubt = q.Doubt && len(members) <= 2*runLength // a wide hole is not worth a query for each member
+	if word.Roster != nil && len(members) > 0 {
+		word.Due = wire.InPaceUnits(r.runsTake(&part, len(members)))
+	}
 	if inside {
 		r.coverFromInside(q, part, &word, members)
 		return
@@ -131,7 +140,7 @@ func (r *Router) report(q *wire.Query, word *wire.Report) {
 // coverFromInside shares out what lies to the left and far to the right, and carries the run on to the next member.
 func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Report, members []wire.Pointer) {
 	self := r.Self.ID
-	middle, _ := slices.BinarySearchFunc(members, self, func(p wire.Pointer, id skipplus.ID) int { return int(base.SideOf(id, p.ID))*2 - 1 })
+	middle, _ := placeOf(members, self)
 	if q.Range.From < self {
 		before := part
 		before.Range.To, before.High, before.Cut = self-1, false, false
@@ -143,14 +152,15 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		r.report(q, word)
 		return
 	}
-	if room := max(r.runLength(&part)-len(word.Run), 0); len(after) > room {
+	length, _ := r.plan(&part)
+	if room := max(length-len(word.Run), 0); len(after) > room {
 		rest := part
 		rest.Range.From = after[room].ID
 		r.delegate(rest, after[room:], base.Right)
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
+	if ok && word.Right == wire.BoundAt(next.ID) && !r.slowNeighbor(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)
@@ -187,11 +197,28 @@ func (r *Router) flankToAsk(q *wire.Query, side base.Side) (wire.Pointer, bool) 
 	return wire.Pointer{}, false
 }
 
-func (r *Router) runLength(q *wire.Query) int {
+func (r *Router) slowNeighbor(id skipplus.ID) bool {
+	n := r.Table.Neighbors.Find(id)
+	return n != nil && r.pace.slow(n)
+}
+
+// plan returns how many members a run passes, and how many runs this gateway starts at most.
+// On a slow path a leg costs more than the bytes do, and the link may have no room for a long burst.
+func (r *Router) plan(q *wire.Query) (length, most int) {
+	length, most = runLength, max(fanOut*r.Self.Budget/base.DefaultBudget, 2)
 	if q.Doubt || q.Lossy || r.Pacer.RoundTrip() > base.SlowRoundTrip {
-		return 1
+		return 1, max(min(most, fanOut*runLength)/2, 2)
 	}
-	return runLength
+	return length, min(most, fanOut*runLength)
+}
+
+// runsTake is how much later than this gateway's own report the last of a range's comes, if none is lost.
+func (r *Router) runsTake(q *wire.Query, members int) base.Time {
+	legs, most := r.plan(q)
+	if members > legs*most {
+		legs++
+	}
+	return base.Time(legs)*r.Pacer.RoundTrip()/2 + r.Pacer.Timeout(0)/8 + r.Pacer.AirTime(members*pacer.SmallPacket/4)
 }
 
 // cutToQuota returns the gateways known in a query's range, having shortened a range
@@ -213,6 +240,24 @@ func (r *Router) cutToQuota(q *wire.Query, room []wire.Pointer) []wire.Pointer {
 	return members
 }
 
+// withAdjacent adds the adjacent neighbors that lie in a query's range, if they were left out for a missed receipt or two. The range needs their word all the same.
+func (r *Router) withAdjacent(q *wire.Query, members []wire.Pointer) []wire.Pointer {
+	for _, side := range base.BothSides {
+		n := r.Table.Adjacent(side)
+		if n == nil || !q.Range.Contains(n.ID) || n.PresumedDead() || n.Doubted() && !q.Doubt {
+			continue
+		}
+		if i, found := placeOf(members, n.ID); !found {
+			members = slices.Insert(members, i, n.Pointer)
+		}
+	}
+	return members
+}
+
+func placeOf(members []wire.Pointer, id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(members, id, func(p wire.Pointer, id skipplus.ID) int { return cmp.Compare(p.ID, id) })
+}
+
 // delegate splits a range into runs among the members known inside it. With none, the flank on that side is asked.
 func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) {
 	if len(members) == 0 {
@@ -221,12 +266,8 @@ func (r *Router) delegate(q wire.Query, members []wire.Pointer, side base.Side) 
 		}
 		return
 	}
-	length := r.runLength(&q)
-	most := max(fanOut*r.Self.Budget/base.DefaultBudget, 2)
-	if length == 1 {
-		most = max(most/2, 2) // it takes two tiers anyway, and a poor link has no room for a long burst
-	}
-	runs := min((len(members)+length-1)/length, most, fanOut*runLength)
+	length, most := r.plan(&q)
+	runs := min((len(members)+length-1)/length, most)
 	r.Crowds.Ranged(q.Nonce, runs)
 	for i := range runs {
 		// The last run is the shortest, as the flank may have to be added to it.

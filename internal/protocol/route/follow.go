@@ -3,6 +3,7 @@ package route
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -15,6 +16,9 @@ func (r *Router) follow(q *wire.Query, failures uint8) {
 		return
 	}
 	if q.Lookup && r.reach(q, failures) {
+		return
+	}
+	if opensRange(q) && q.Origin.IsValid() && r.pace.originDearer(q) && r.Searches.Adopt(q, reply.AskerOf(q, r.lastHop)) {
 		return
 	}
 	flank, skip := r.flankAcross(target), 0
@@ -34,6 +38,9 @@ func (r *Router) follow(q *wire.Query, failures uint8) {
 		r.relay(q, r.anyMember(q, next), failures)
 	}
 }
+
+// opensRange reports whether a query is on its way to a range's members for one origin.
+func opensRange(q *wire.Query) bool { return q.Way == wire.ByID && !q.Lookup && !q.Direct && !q.Doubt }
 
 // end handles a query for which no nearer gateway is known.
 func (r *Router) end(q *wire.Query) {

@@ -19,6 +19,12 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	if q.Way == wire.ByBits && q.Copy%2 == 0 && q.Subject != own.ID && !q.Collect && r.reach(q, failures) {
 		return
 	}
+	if opensRange(q) && q.Copy == 0 {
+		if agent := r.pace.agent(r.Table.Neighbors); agent != nil && failures < 2 {
+			r.relay(q, agent.Pointer, failures)
+			return
+		}
+	}
 	first, ok := r.firstHop(q)
 	if !ok {
 		if len(r.Table.Neighbors) == 0 {

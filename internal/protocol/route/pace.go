@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -21,14 +22,36 @@ type pace struct {
 	detector *detector.Detector
 }
 
-// onPoorLink reports a link that is slow in both senses. One that only takes long has the bandwidth to open a range.
-func (p pace) onPoorLink() bool {
-	return !p.self.Thrifty() && p.link.RoundTrip() > base.SlowRoundTrip && (p.link.OnSlowLink() || p.link.Timeout(0) > 3*p.link.RoundTrip()/2 && !p.link.Lossy())
+// originCheaper reports whether a query's origin is far better placed than this gateway, and so is left the work.
+func (p pace) originCheaper(q *wire.Query) bool {
+	return pacer.FarCheaper(base.Time(q.Cost)*wire.PaceUnit, p.link.Cost())
 }
 
-// strapped reports whether this gateway's link is slow and has no room to spare. It then keeps what it has for its own word.
-func (p pace) strapped() bool {
-	return p.link.RoundTrip() > base.SlowRoundTrip && (p.link.Flooded() || p.link.OnSlowLink() && p.link.Waiting(pacer.Queries) > p.link.Budget()/2)
+// originDearer reports the opposite.
+func (p pace) originDearer(q *wire.Query) bool {
+	return pacer.FarCheaper(p.link.Cost(), base.Time(q.Cost)*wire.PaceUnit)
+}
+
+// strapped reports whether this gateway has no room to spare, while the origin has. It then keeps what it has for its own word.
+func (p pace) strapped(q *wire.Query) bool {
+	return (p.link.Flooded() || p.link.Backlog()+p.link.Takes(1) > base.DefaultRound) && p.originCheaper(q)
+}
+
+// agent returns the quickest neighbor, if that seems far better placed than this gateway to search a range.
+func (p pace) agent(neighbors overlay.Neighbors) (quickest *overlay.Neighbor) {
+	if !pacer.FarCheaper(base.DefaultRound, p.link.Cost()) {
+		return nil
+	}
+	for _, n := range neighbors {
+		if n.RoundTrip > 0 && !n.Doubted() && !n.Suspect(p.self.Now) && (quickest == nil || n.EchoTakes() < quickest.EchoTakes()) {
+			quickest = n
+		}
+	}
+	// Each end makes half of a round trip, so the neighbor's usual one follows from this gateway's.
+	if quickest == nil || !pacer.FarCheaper(2*quickest.EchoTakes()-p.link.RoundTrip()+2*base.DefaultRound, p.link.Cost()) {
+		return nil
+	}
+	return quickest
 }
 
 // silent reports whether it is so long since a neighbor was heard that it may have died meanwhile.

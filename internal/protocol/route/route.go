@@ -47,6 +47,12 @@ type Crowds interface {
 	Tired() bool
 }
 
+// Searches are those that this gateway runs.
+type Searches interface {
+	// Adopt searches a query's range for its origin, and reports false if there is no room.
+	Adopt(q *wire.Query, origin reply.Asker) bool
+}
+
 // Parts are the layers that routing works with.
 type Parts struct {
 	Self     *base.Self
@@ -60,6 +66,7 @@ type Parts struct {
 	Replier  *reply.Replier
 	Home     reply.Home
 	Crowds   Crowds
+	Searches Searches
 	// Profile is returned with each answer to a lookup of this gateway.
 	Profile []byte
 }
@@ -86,7 +93,7 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
 		return
 	}
-	if r.pace.strapped() {
+	if r.pace.strapped(q) {
 		if q.Careful && q.Receipt != 0 && q.Subject != r.Self.ID && !q.Range.Contains(r.Self.ID) {
 			return // its sender goes around
 		}
@@ -141,9 +148,9 @@ type queryKey struct {
 // isRepeat reports whether a query that was sent twice has been here already.
 func (r *Router) isRepeat(q *wire.Query) bool {
 	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
-	if r.pace.strapped() && q.Subject == r.Self.ID {
+	if r.pace.strapped(q) && q.Subject == r.Self.ID {
 		key.copy, key.hops = q.Copy/4, 0 // one answer must do for the copies that come together
-	} else if !q.Lossy {
+	} else if !q.Lossy && !opensRange(q) {
 		return false
 	}
 	if slices.Contains(r.repeats, key) {
@@ -157,11 +164,15 @@ func (r *Router) isRepeat(q *wire.Query) bool {
 func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
 	sent := *q
 	sent.To, sent.Lossy = to, q.Lossy || r.Replier.Lossy()
+	if !q.Origin.IsValid() {
+		sent.Cost = wire.InPaceUnits(r.Pacer.Cost())
+	}
 	if (!q.Origin.IsValid() || q.Direct) && r.Replier.Busy() && r.Pacer.Waiting(pacer.Notices) < r.Self.Budget {
 		// A poll stands for many, and this gateway's own few queries could be shut out for good by others'.
 		return r.Pacer.Post(pacer.Notices, to.Address, &sent)
 	}
-	return r.Replier.Post(pacer.Queries, to.Address, &sent, sent.Lossy)
+	// All of a range waits for its first query, which is a small part of its bytes.
+	return r.Replier.Post(pacer.Queries, to.Address, &sent, sent.Lossy || opensRange(q) && q.Careful && q.Hops == 0)
 }
 
 // answer sends a report to a query's origin.
@@ -170,7 +181,7 @@ func (r *Router) answer(q *wire.Query, m *wire.Report) {
 		r.Crowds.Ranged(q.Nonce, 1)
 	}
 	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
-	if (q.Canvass || m.Dark) && !r.pace.strapped() {
+	if (q.Canvass || m.Dark) && !r.pace.strapped(q) {
 		m.Near = r.near(q)
 	}
 	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))

@@ -106,7 +106,7 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 
 // try sends a query to a neighbor that may be dead, and keeps it for the verdict.
 func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
-	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.pace.slow(n) {
+	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.pace.slow(n) && q.Origin.IsValid() && base.Time(q.Cost)*wire.PaceUnit < pace {
 		// The origin doubted too soon, and more queries would only fill a slow link.
 		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{n.Pointer}, Due: wire.InPaceUnits(pace)})
 		return

@@ -32,7 +32,7 @@ func (ss *Searches) ask(s *search) {
 	} else {
 		s.askAt = now + ss.askForRange(s)
 	}
-	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish; s.canvasses() && (unheard || now-s.began >= unheardHedges*canvass.Hedge(ss.Pacer)) {
+	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish && !s.adopted; s.canvasses() && (unheard || now-s.began >= unheardHedges*canvass.Hedge(ss.Pacer)) {
 		ss.allowCanvass(s, 2)
 	}
 	s.attempts = min(s.attempts, math.MaxUint8-1) + 1

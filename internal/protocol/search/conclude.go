@@ -51,6 +51,8 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
 		// Its witness will give the verdict unasked.
 		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
+	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
+		s.adopted, s.canvass, s.canvassAt, s.askAt = true, nil, base.Never, now+base.Time(m.Due)*wire.PaceUnit
 	case s.lookup && m.Fate == wire.Unknown && m.Due > 0:
 		s.askAt = max(s.askAt, s.began+2*base.Time(m.Due)*wire.PaceUnit) // its target is slow
 	case s.lookup && m.Fate == wire.Unknown && m.Run[0].ID == s.want.From && !m.Dark && len(m.Near) == 0:
@@ -173,6 +175,7 @@ func (ss *Searches) giveUp(s *search, reason Reason) {
 	answer := Answer{Reason: reason, Silent: s.silentIn(s.want)}
 	if !s.lookup {
 		answer.Members = s.proof.Members(s.want, s.limit)
+		ss.keepLead(s)
 	}
 	ss.end(s, answer)
 }

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// waveQuota is how many known gateways one query is spread over, and leastQuota how many on the slowest link.
-	waveQuota, leastQuota = 72, 24
-	// memberBytes is about what one member of a range takes of its origin's link.
-	memberBytes = 40
+	// waveQuota is how many known gateways one query is spread over.
+	waveQuota = 72
 	// maxHolesAsked bounds the holes that one attempt asks for.
 	maxHolesAsked = 16
 	// popularTakes is how long a range may take that is gathered with others.
@@ -28,8 +26,8 @@ func (ss *Searches) askForRange(s *search) base.Time {
 	switch {
 	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= base.SlowRoundTrip):
 		return ss.askHome(s)
-	case s.attempts == 0 && ss.musterNearby(s):
-		return ss.patience(s)
+	case s.attempts == 0 && ss.followLead(s):
+		return s.roll.lateAt - ss.Self.Now
 	case !s.opened && s.canvass != nil && s.proof.Len() > 0:
 		ss.allowCanvass(s, signCredit) // it is making its way, and the flanks may be hard pressed
 		return ss.patience(s)
@@ -51,7 +49,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 	if ss.mend(s, maxHolesAsked); !s.lavish {
 		return ss.patience(s)
 	}
-	return max(ss.Pacer.Timeout(0)/2+ss.Pacer.RoundTrip()*3/4, s.pace*2/3)
+	return ss.callTakes(s)
 }
 
 // mend asks for the first holes of the page that neither the roll call nor a verdict is about to close.
@@ -111,10 +109,10 @@ func (ss *Searches) askHome(s *search) base.Time {
 	return base.MinSilence + ss.patience(s)/2 // it may have to wait for a verdict
 }
 
-// quota keeps the reports of one wave within the page, and within what the link and its queue take in three rounds.
+// quota keeps the reports of one wave within the page.
 func (ss *Searches) quota(s *search, part skipplus.Range) uint8 {
 	before := s.proof.Living(skipplus.Range{From: s.want.From, To: part.From})
-	return uint8(min(max(3*ss.Pacer.LinkBytes()/memberBytes, leastQuota), waveQuota, max(s.limit-before, 1)))
+	return uint8(min(waveQuota, max(s.limit-before, 1)))
 }
 
 // askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -15,14 +14,10 @@ import (
 const (
 	// maxRoll caps the gateways that a search expects word from.
 	maxRoll = 512
-	// A member is missing after missedCalls, or among the dead after one. On a slow path it is called up to maxCalls times all the same.
+	// A member is missing after missedCalls, and is called up to maxCalls times all the same. Among the dead it gets one call less and missedCalls.
 	missedCalls, maxCalls = 2, 6
-	// slowCalls a round fit the queue of the slowest radio.
+	// slowCalls a round fit the queue of the slowest radio, whose rate may not be known yet.
 	slowCalls = 8
-	// An origin knows the members of a range that lies within nearbyKnown of those that it knows.
-	nearbyKnown = 24
-	// It asks every musterEvery-th of them whom else there is.
-	musterEvery = 16
 )
 
 // roll is who is expected to report on a range. The origin calls those who do not, each on its own.
@@ -36,6 +31,8 @@ type roll struct {
 type caller struct {
 	wire.Pointer
 	calls uint8
+	// asked: another gateway has passed it a query, or this one has called it.
+	asked bool
 	// missing: it has missed so many calls that its witnesses are asked.
 	missing bool
 	dueAt   base.Time
@@ -46,26 +43,21 @@ func (r *roll) search(id skipplus.ID) (int, bool) {
 }
 
 // expect adds gateways that are to be called at some time, unless they have reported by then.
-func (r *roll) expect(roster []wire.Pointer, at base.Time, p *proof.Proof) {
+func (r *roll) expect(roster []wire.Pointer, at base.Time, asked bool, p *proof.Proof) {
 	if len(r.callers)+len(roster) > maxRoll {
 		r.callers = slices.DeleteFunc(r.callers, func(c caller) bool { return p.Heard(c.ID) })
 	}
 	for _, pointer := range roster {
 		if i, found := r.search(pointer.ID); !found && len(r.callers) < maxRoll {
-			r.callers = slices.Insert(r.callers, i, caller{Pointer: pointer, dueAt: at})
+			r.callers = slices.Insert(r.callers, i, caller{Pointer: pointer, dueAt: at, asked: asked})
 		}
 	}
 	r.callAt = min(r.callAt, at)
 }
 
-// around returns the callers in a hole, with the nearest on either side.
+// around returns the callers in a hole, with those beside it whose claims it needs.
 func (r *roll) around(hole skipplus.Range) []caller {
-	from, _ := r.search(hole.From)
-	to, found := r.search(hole.To)
-	if found {
-		to++
-	}
-	return r.callers[max(from-1, 0):min(to+1, len(r.callers))]
+	return proof.Around(r.callers, hole, r.search)
 }
 
 // awaits reports whether a gateway may yet answer its call.
@@ -87,46 +79,35 @@ func (r *roll) explains(hole skipplus.Range, p *proof.Proof) bool {
 		slices.ContainsFunc(p.Within(hole), func(s proof.Statement) bool { return s.Fate == wire.Suspected })
 }
 
-// hearRoster takes in whom a member expects to report. If it has asked them, they have three or four legs to go, or on slow links two.
+// hearRoster takes in whom a member expects to report.
 func (ss *Searches) hearRoster(s *search, m *wire.Report) {
-	now := ss.Self.Now
-	switch {
-	case m.Unasked:
-		s.roll.lateAt = now + 3*s.pace/2
-		s.roll.expect(m.Roster, now, &s.proof)
-		if last := m.Roster[len(m.Roster)-1]; m.Cut && last.ID >= s.cutAt && last.ID < s.want.To && len(m.Roster) < s.limit-s.proof.Living(s.want) {
-			ss.askNextWave(s, last)
-		}
+	if !m.Unasked {
+		due := ss.Self.Now + base.Time(m.Due)*wire.PaceUnit
+		s.roll.lateAt = max(s.roll.lateAt, due)
+		s.roll.expect(m.Roster, min(due, ss.lastCall(s)), true, &s.proof)
 		return
-	case s.pace > base.SlowRoundTrip:
-		s.roll.lateAt = now + 9*s.pace/8
-	default:
-		s.roll.lateAt = now + 2*ss.Pacer.RoundTrip() + ss.Self.Round/4
 	}
-	s.roll.expect(m.Roster, s.roll.lateAt, &s.proof)
+	ss.callAll(s, m.Roster)
+	if last := m.Roster[len(m.Roster)-1]; m.Cut && last.ID >= s.cutAt && last.ID < s.want.To && len(m.Roster) < s.limit-s.proof.Living(s.want) {
+		ss.askNextWave(s, last)
+	}
 }
 
-// musterNearby starts the roll call at once, if this gateway's legs are slow and it knows the members itself.
-func (ss *Searches) musterNearby(s *search) bool {
-	self, known := ss.Self.ID, known.In(ss.Self, ss.Table)
-	between := skipplus.Range{From: min(self, s.want.To), To: max(self, s.want.From)}
-	if ss.Pacer.RoundTrip() <= base.SlowRoundTrip || !s.want.Contains(self) && len(known.Within(nil, between, nearbyKnown)) == nearbyKnown {
-		return false
-	}
-	members := known.Within(nil, s.want, waveQuota+1)
-	if len(members) == 0 || len(members) > min(waveQuota, s.limit) || ss.Self.Thrifty() {
-		return false
-	}
-	s.opened, s.pace = true, ss.Pacer.RoundTrip()
-	s.roll.expect(members, ss.Self.Now, &s.proof)
-	if s.want.Contains(self) {
-		s.roll.expect([]wire.Pointer{{ID: self, Address: ss.Port.Address()}}, ss.Self.Now, &s.proof)
-	}
-	for i := min(musterEvery/4, len(members)/2); i < len(members)+musterEvery/2; i += musterEvery {
-		ss.muster(s, members[min(i, len(members)-1)])
-	}
-	return true
+// callAll calls gateways that nobody has asked yet.
+func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
+	s.roll.lateAt = ss.Self.Now + 3*ss.callTakes(s)/2
+	s.askAt = max(s.askAt, s.roll.lateAt)
+	s.roll.expect(roster, ss.Self.Now, false, &s.proof)
 }
+
+// callTakes is how long nearly all calls take to be answered. Each end makes half of the round trip.
+func (ss *Searches) callTakes(s *search) base.Time {
+	path := (ss.Pacer.RoundTrip() + cmp.Or(s.pace, ss.Pacer.RoundTrip())) / 2
+	return max(5*path/4, min(ss.Pacer.Timeout(0), 3*path/2))
+}
+
+// lastCall is the latest time at which a call can still be answered.
+func (ss *Searches) lastCall(s *search) base.Time { return s.deadline - ss.callTakes(s)*9/10 }
 
 // muster asks a member for its roster.
 func (ss *Searches) muster(s *search, member wire.Pointer) {
@@ -138,9 +119,9 @@ func (ss *Searches) muster(s *search, member wire.Pointer) {
 // callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
 func (ss *Searches) callRoll(s *search) base.Time {
 	now, next := ss.Self.Now, base.Never
-	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(missedCalls)
-	if s.pace > base.SlowRoundTrip {
-		most = maxCalls
+	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(maxCalls)
+	if s.dark {
+		most = missedCalls
 	}
 	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
 		room = min(room, slowCalls)
@@ -149,7 +130,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 		callers := s.roll.around(hole)
 		for i := range callers {
 			c := &callers[i]
-			if s.proof.Heard(c.ID) {
+			if s.proof.Settled(c.ID) {
 				continue
 			}
 			if !c.missing && c.dueAt <= now && (c.calls >= missedCalls || c.calls > 0 && s.dark) {
@@ -172,21 +153,34 @@ func (ss *Searches) callRoll(s *search) base.Time {
 
 // call asks one member for its word, and returns how many datagrams that takes.
 func (ss *Searches) call(s *search, c *caller) (datagrams int) {
-	now, slow, wait := ss.Self.Now, s.pace > base.SlowRoundTrip, ss.Pacer.Timeout(0)
-	if slow {
-		wait = s.pace + ss.Pacer.RoundTrip()/4
-	}
+	now, takes := ss.Self.Now, ss.callTakes(s)
 	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
-	// There is time for few rounds, so a member that has missed its turn is called twice, and soon again.
-	if datagrams = 1; c.calls > 0 || slow && s.roll.lateAt > 0 && now >= s.roll.lateAt {
-		q.Lossy, q.Detour, datagrams, wait = true, true, 2, wait*2/3
+	if !c.asked && s.want.Contains(c.ID) {
+		s.stretch(&q)
 	}
-	if last := s.deadline - 9*s.pace/8 - now; slow && last > ss.Self.Round/2 {
-		wait = min(wait, last) // a later call could not be answered in time
+	// A member that has missed its turn is called twice if legs are dear, since there is time for few rounds.
+	datagrams, wait := 1, takes
+	if c.calls > 0 || c.asked && takes > base.SlowRoundTrip {
+		q.Lossy, q.Detour, datagrams, wait = true, true, 2, takes*2/3
+	}
+	if last := ss.lastCall(s) - now; last > ss.Self.Round/2 {
+		wait = min(wait, last)
 	}
 	ss.Router.Forward(&q, c.Pointer)
-	c.calls, c.dueAt = c.calls+1, now+wait
+	c.asked, c.calls, c.dueAt = true, c.calls+1, now+wait
 	return datagrams
+}
+
+// stretch has a member's first call take in the ids up to the next on the roll, since a roster thins out toward its far end.
+func (s *search) stretch(q *wire.Query) {
+	i, _ := s.roll.search(q.Subject)
+	if q.Doubt = true; i == 0 || s.roll.callers[i-1].ID < s.want.From {
+		q.Range.From, q.Subject, q.Low = s.want.From, s.want.From, true
+	}
+	if i+1 < len(s.roll.callers) {
+		next := s.roll.callers[i+1].ID
+		q.Range.To, q.High = min(next-1, s.want.To), next > s.want.To
+	}
 }
 
 // miss turns from a member that does not answer to its witnesses.

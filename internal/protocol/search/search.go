@@ -51,6 +51,7 @@ type Searches struct {
 	Parts
 	table  searchTable
 	thrift thrift
+	leads  []lead
 	// heardAt is when another gateway was last heard.
 	heardAt base.Time
 	// stopped: no more requests are taken.
@@ -77,8 +78,12 @@ type search struct {
 	home uint8
 	// collected is nil for a client's request, and otherwise takes the proof, or nil if there is none in time.
 	collected func(p *proof.Proof, silent []wire.Pointer)
+	// errand, unless zero, is the nonce of the origin that it is run for.
+	errand uint64
 	// crowded: members have said that many others ask for the same.
 	crowded bool
+	// adopted: a gateway that is better placed is searching the range for this one. led: it began with the lead of an earlier one.
+	adopted, led bool
 	// outsider: this gateway was not acknowledged when it heard some of the proof.
 	outsider bool
 
@@ -117,7 +122,7 @@ func (ss *Searches) Range(request RangeRequest) {
 
 // Collect searches a range for other gateways, and reports false if there is no room. The clues are ids that an earlier search found silent.
 func (ss *Searches) Collect(want skipplus.Range, limit int, clues []skipplus.ID, timeout base.Time, done func(*proof.Proof, []wire.Pointer)) bool {
-	if ss.stopped || ss.table.Len() >= searchesPerDatagram*ss.Self.Budget {
+	if !ss.hasRoom() {
 		return false
 	}
 	s := &search{want: want, limit: limit, lavish: true, collected: done}
@@ -126,6 +131,10 @@ func (ss *Searches) Collect(want skipplus.Range, limit int, clues []skipplus.ID,
 	s.canvass.Follow(clues...)
 	ss.schedule(s)
 	return true
+}
+
+func (ss *Searches) hasRoom() bool {
+	return !ss.stopped && ss.table.Len() < searchesPerDatagram*ss.Self.Budget
 }
 
 func (ss *Searches) start(s *search, timeout base.Time) {
@@ -142,7 +151,7 @@ func (ss *Searches) admit(s *search, timeout base.Time) {
 	switch {
 	case ss.stopped:
 		ss.answer(Answer{Tag: s.tag, Reason: ReasonStopping})
-	case ss.table.Len() >= searchesPerDatagram*ss.Self.Budget || ss.Pacer.Waiting(pacer.Queries) >= ss.Self.Budget && !ss.asksLittle():
+	case !ss.hasRoom() || ss.Pacer.Waiting(pacer.Queries) >= ss.Self.Budget && !ss.asksLittle():
 		ss.Self.Counters.Shed++
 		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		ss.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
@@ -206,6 +215,7 @@ func (ss *Searches) Stop() {
 // Scramble spares the requests, which are the clients' and not protocol state.
 func (ss *Searches) Scramble(s base.Scrambler) {
 	ss.thrift, ss.heardAt = thrift{s.Rate(), uint8(s.Uint32())}, s.Time()
+	ss.leads = []lead{{want: s.Range(), at: s.Time(), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
 }
 
 // searchTable finds a search by its nonce, and is a heap by the time that each is due.

@@ -233,3 +233,48 @@ func TestRequestsAreCappedAndEachEndsOnce(t *testing.T) {
 	f.lookUp()
 	f.mustAnswer(slices.Repeat([]Answer{{Reason: ReasonStopping}}, most+1)...)
 }
+
+func TestARetryCallsAtOnceWhomTheLastTryHadHeardOfAndTrustsNoneOfItsWords(t *testing.T) {
+	f, first := newFixture(t), word(wire.Alive, 0, 2020, 1900, 2010)
+	first.Roster = repairtest.Peers(2020, 2100)
+	f.askRange(100)
+	f.hear(first)
+	f.run(timeout)
+	f.mustAnswer(Answer{Reason: ReasonRepairing, Members: repairtest.Peers(2010)})
+	f.sent = nil
+	f.askRange(100)
+	f.run(0)
+	for _, id := range []skipplus.ID{1900, 2010, 2020, 2100} {
+		f.mustHaveSent("call", func(q wire.Query) bool { return q.Way == wire.Along && q.To.ID == id })
+	}
+	f.hear(word(wire.Alive, 2010, 0, 2020, 2100))
+	f.mustAnswer()
+	f.hear(word(wire.Alive, 0, 2020, 1900, 2010))
+	f.mustAnswer(Answer{Outcome: Complete, Members: repairtest.Peers(2010, 2020)})
+}
+
+func TestAnAdoptedRangeIsSearchedOnceAndItsOriginGetsTheFinishedList(t *testing.T) {
+	const origin = 7
+	f, q := newFixture(t), wire.Query{To: coretest.Peer(own), Origin: coretest.Peer(origin).Address, Nonce: 1, Range: feeder, Quota: 72}
+	for range 2 {
+		if !f.searches.Adopt(&q, reply.AskerOf(&q, q.Origin)) || len(f.sent) != 1 {
+			t.Fatalf("it sent %+v", f.sent)
+		}
+	}
+	f.hear(word(wire.Alive, 0, 2020, 1900, 2010), word(wire.Alive, 2010, 0, 2020, 2100))
+	var got proof.Proof
+	for _, sent := range repairtest.Only[*wire.Report](f.Take()) {
+		if sent.To == origin && sent.Message.Nonce == q.Nonce {
+			got.Add(sent.Message)
+		}
+	}
+	if part, _ := got.Proved(feeder); part != feeder || !slices.Equal(got.Members(feeder, 100), repairtest.Peers(2010, 2020)) {
+		t.Errorf("the origin has %v of %v", got.Statements(), part)
+	}
+	f.mustAnswer()
+	for adopted := 0; f.searches.Adopt(&q, reply.AskerOf(&q, q.Origin)); q.Nonce++ {
+		if adopted++; adopted > maxErrands {
+			t.Fatal("errands have no cap")
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Query struct {
 	Copy uint8
 	// Quota, unless zero, is roughly how many gateways the origin wants to hear from.
 	Quota uint8
+	// Cost is what a search costs the origin, in units of PaceUnit. Whoever is far better placed takes work off it.
+	Cost uint8
 	// Weight is the number of requests that the query stands for.
 	Weight uint16
 	// Receipt, unless zero, asks the receiver for a Receipt with this number.
@@ -112,6 +114,7 @@ func (m *Query) fields(c *codec) {
 	} else {
 		m.Shielded = 0
 	}
+	integer(c, &m.Cost, 1)
 	integer(c, &m.Copy, 1)
 	integer(c, &m.Quota, 1)
 	optional(c, m.Lookup && m.Hops > 1 && m.To.ID != m.Subject, &m.Passed, 4, 0)
@@ -143,7 +146,7 @@ const (
 // Gone reports whether a gateway with this fate may be denied.
 func (f Fate) Gone() bool { return f == Dead || f == Departed }
 
-// PaceUnit is the unit of Report.Pace and Report.Due.
+// PaceUnit is the unit of Query.Cost, Report.Pace and Report.Due.
 const PaceUnit = 32 * time.Millisecond
 
 // InPaceUnits rounds a time up to what a Report can say.
