@@ -20,25 +20,28 @@ func (c *Contacts) Contact(share pacer.Share) {
 	if answersFirst {
 		c.AnswerCallers(share)
 	}
-	c.challenge(share, false)
+	c.challenge(share, likely)
 	if !answersFirst {
 		c.AnswerCallers(share)
 	}
 }
 
 // ChallengeUnlikely tries the candidates that wait for all other repair.
-func (c *Contacts) ChallengeUnlikely(share pacer.Share) { c.challenge(share, true) }
+// The hearsay goes first, as those who wait behind it are tried only once it is overdue.
+func (c *Contacts) ChallengeUnlikely(share pacer.Share) {
+	if c.detector.Doubting() {
+		c.challenge(share, doubtful)
+		c.challenge(share, rumored)
+	}
+}
 
 // challenge gives first tries to the nearest first, since those make most of the
 // others unwanted. Later tries take turns.
-func (c *Contacts) challenge(share pacer.Share, unlikely bool) {
+func (c *Contacts) challenge(share pacer.Share, turn odds) {
 	active := c.candidates.active
-	if unlikely && !c.detector.Doubting() {
-		return
-	}
 	try := func(i int, again bool) bool {
 		due := i >= 0 && i < len(active) && active[i].challenged() && active[i].challenge.Open() == again &&
-			c.unlikely(active[i]) == unlikely && c.pacer.MaySend(active[i].dueAt, share)
+			c.oddsOf(active[i]) == turn && c.pacer.MaySend(active[i].dueAt, share)
 		if due {
 			c.contact(active[i], share)
 		}
@@ -115,6 +118,8 @@ func (c *Contacts) giveUpSilent() {
 // triesFor returns how many tries a candidate gets, while so many others are being given up.
 func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 	switch {
+	case c.forsaken(k) && k.duty == rumor:
+		return 1 // a flank has hundreds
 	case c.forsaken(k):
 		return forsakenTries
 	case k.duty < hearsay:

@@ -5,6 +5,25 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
+// odds order the challenges.
+type odds uint8
+
+const (
+	likely odds = iota
+	doubtful
+	rumored
+)
+
+func (c *Contacts) oddsOf(k *candidate) odds {
+	switch {
+	case !c.unlikely(k):
+		return likely
+	case k.duty == rumor:
+		return rumored
+	}
+	return doubtful
+}
+
 // unlikely candidates wait for all other repair. After a storm there are hundreds, and nearly all are dead.
 func (c *Contacts) unlikely(k *candidate) bool {
 	return c.detector.Doubting() &&

@@ -107,6 +107,7 @@ func (o *observer) step() {
 	o.Detector.Helpers.Refute(pacer.SpareRepair)
 	o.Exchange.SendEchoes(pacer.SpareRepair)
 	o.Pacer.Drain(pacer.Chores, pacer.SpareRepair)
+	o.Exchange.SendUrgentProbes(pacer.SpareRepair)
 	o.Exchange.SendProbes(pacer.SpareRepair)
 	o.Exchange.SendNews(pacer.SpareRepair)
 	o.Detector.Helpers.TestPaths(pacer.SpareRepair, false)

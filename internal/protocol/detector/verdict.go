@@ -40,7 +40,7 @@ func (d *Detector) Judge() {
 			gone = append(gone, n)
 		}
 		// Others are called only once this link is proved, which so takes no round trip of its own.
-		if n.Challenge.Tries == c.DoubtTries() && !d.link.WorkedAfter(n.Challenge.FirstAt) && d.controlledAt < n.Challenge.FirstAt {
+		if n.Challenge.Open() && n.Challenge.Tries == c.DoubtTries() && !d.link.WorkedAfter(n.Challenge.FirstAt) && d.controlledAt < n.Challenge.FirstAt {
 			d.proveLink(d.self.Now - 2*alarmEvery)
 		}
 	}

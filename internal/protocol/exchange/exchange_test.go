@@ -61,6 +61,7 @@ func (p *pair) send(id skipplus.ID) {
 	p.wait(10 * time.Millisecond)
 	e := &p.stacks[id].Exchange
 	e.SendEchoes(pacer.SpareRepair)
+	e.SendUrgentProbes(pacer.SpareRepair)
 	e.SendProbes(pacer.SpareRepair)
 	e.SendNews(pacer.SpareRepair)
 }

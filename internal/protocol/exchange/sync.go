@@ -13,9 +13,9 @@ import (
 const syncReserve = 64
 
 // answerAt puts echoes before all else, since a late one makes its receiver more patient with the dead.
-func answerAt(n *overlay.Neighbor) base.Time {
+func (e *Exchange) answerAt(n *overlay.Neighbor) base.Time {
 	if n.Echo != 0 {
-		return base.LongAgo
+		return min(n.HeardAt, e.self.Now)
 	}
 	return base.Never
 }
@@ -34,29 +34,39 @@ func (e *Exchange) routineAt(n *overlay.Neighbor) base.Time {
 }
 
 // SendEchoes answers the neighbors that have asked.
-func (e *Exchange) SendEchoes(share pacer.Share) { e.syncNeighbors(share, answerAt) }
+func (e *Exchange) SendEchoes(share pacer.Share) { e.syncNeighbors(share, e.answerAt) }
 
-// SendProbes challenges the neighbors that are due, first those that a verdict waits for.
-func (e *Exchange) SendProbes(share pacer.Share) {
+// SendUrgentProbes sends those that a verdict waits for.
+func (e *Exchange) SendUrgentProbes(share pacer.Share) {
 	if e.detector.Doubting() {
 		e.syncNeighbors(share, detector.UrgentAt)
 	}
+}
+
+// SendProbes challenges the neighbors that are due.
+func (e *Exchange) SendProbes(share pacer.Share) {
 	e.syncNeighbors(share, func(n *overlay.Neighbor) base.Time { return n.ProbeAt })
 }
 
 // SendNews tells the neighbors what has changed.
 func (e *Exchange) SendNews(share pacer.Share) { e.syncNeighbors(share, e.routineAt) }
 
-// syncNeighbors sends a Sync to each neighbor that is due one, starting anywhere, so that none is starved.
+// syncNeighbors sends a Sync to each neighbor that is due one, the longest due first, so that none is starved.
 func (e *Exchange) syncNeighbors(share pacer.Share, dueAt func(*overlay.Neighbor) base.Time) {
 	e.table.PublishView()
-	count := len(e.table.Neighbors)
-	start := e.self.Random.IntN(max(count, 1))
-	for i := range count {
-		if n := e.table.Neighbors[(start+i)%count]; e.pacer.MaySend(dueAt(n), share) {
-			e.sendSync(n, share)
-			e.self.RepairBy(n.ProbeAt)
+	for {
+		var next *overlay.Neighbor
+		nextAt := base.Never
+		for _, n := range e.table.Neighbors {
+			if at := dueAt(n); at < nextAt {
+				next, nextAt = n, at
+			}
 		}
+		if !e.pacer.MaySend(nextAt, share) {
+			return
+		}
+		e.sendSync(next, share)
+		e.self.RepairBy(next.ProbeAt)
 	}
 }
 

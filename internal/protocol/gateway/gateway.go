@@ -38,6 +38,8 @@ type Gateway struct {
 	driver Driver
 	// wakeAt is what Advance last returned.
 	wakeAt Time
+	// caughtUpAt is when repair last had nothing left that was due.
+	caughtUpAt Time
 
 	// The layers of repair, from the bottom up.
 	self     base.Self
@@ -68,7 +70,7 @@ type Gateway struct {
 
 // New returns a gateway that has sent nothing yet.
 func New(now Time, config Config, driver Driver) *Gateway {
-	g := &Gateway{config: config, driver: driver, wakeAt: base.Never}
+	g := &Gateway{config: config, driver: driver, wakeAt: base.Never, caughtUpAt: now}
 	g.entropy.Seed(config.Entropy)
 	g.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &g.entropy, driver.Notice)
 	g.self.AuditAt = now + g.self.Jitter(auditEvery)
@@ -149,7 +151,11 @@ func (g *Gateway) Advance(now Time) Time {
 	g.detector.SampleLink()
 
 	// Repair goes first until it has had its half, then lookups, then repair again.
+	// Beside the dead, echoes alone can fill that half, and the crowd is waiting for the very verdicts that it would hold up.
 	g.repair(pacer.ReservedRepair)
+	if g.detector.Doubting() {
+		g.repair(pacer.SpareRepair)
+	}
 	next := g.answer()
 	g.pacer.Drain(pacer.Notices, pacer.Lookups)
 	g.pacer.Drain(pacer.Queries, pacer.Lookups)
@@ -173,55 +179,6 @@ func (g *Gateway) answer() Time {
 	g.watcher.Advance()
 	return min(g.router.Advance(), g.crowds.Advance(), g.inquests.Advance(), g.searches.Advance(), g.inquiries.Advance(), g.replier.Advance(),
 		g.herald.Advance(), g.watcher.DueAt())
-}
-
-// repair sends what the tables call for, most urgent first, while the share lasts.
-func (g *Gateway) repair(share pacer.Share) {
-	if g.self.Now < g.self.RepairAt || !g.pacer.Admits(share) {
-		return
-	}
-	g.self.RepairAt = base.Never
-	if g.contacts.Twin.Yielded() {
-		g.contacts.Twin.Await(share)
-		return
-	}
-	g.detector.Judge()
-	g.contacts.Review()
-	g.claims.Review()
-	g.inquests.Review()
-	g.witness.SpeakForSurvivors()
-
-	g.detector.Helpers.Refute(share)
-	if g.detector.Strained() && g.self.Random.IntN(3) == 0 {
-		g.contacts.Contact(share) // echoes, grants and probes alone can fill a small budget
-		g.contacts.Courier.HandOff(share)
-	}
-	g.exchange.SendEchoes(share)
-	g.claims.OfferGrants(share)
-	if g.pacer.Slowed() && g.self.Random.IntN(3) == 0 {
-		g.contacts.AnswerCallers(share) // probes alone can fill a slow link
-	}
-	if g.detector.Doubting() && !g.pacer.Slowed() {
-		g.pacer.Drain(pacer.Chores, share) // verdicts wait for them, here and elsewhere
-	}
-	g.exchange.SendProbes(share)
-	g.pacer.Drain(pacer.Chores, share)
-	if !g.contacts.IsHub() {
-		g.detector.Helpers.TestPaths(share, true) // each answer halves the cost of an edge
-	}
-	g.contacts.Courier.PassOnCallers(share)
-	if g.contacts.IsHub() {
-		g.contacts.Courier.HandOff(share) // a datagram moves dozens, where a challenge settles one
-	}
-	g.contacts.Contact(share)
-	g.contacts.Courier.HandOff(share)
-	g.exchange.SendNews(share)
-	g.detector.Helpers.TestPaths(share, false)
-	g.contacts.ChallengeUnlikely(share)
-	g.contacts.Knocks.Knock(share)
-	if g.pacer.Waiting(pacer.Chores) > 0 {
-		g.self.RepairSoon()
-	}
 }
 
 // setClock begins every call. A call that comes long after the promised time

@@ -8,4 +8,6 @@ const (
 	// auditEvery is how often derived state is derived again.
 	// Junk may last that long, and must be repaired within the 30 s after which lookups have to be right.
 	auditEvery = 8 * time.Second
+	// After behindAfter with work always due, the steps of repair take turns to go first.
+	behindAfter = time.Second
 )

@@ -17,6 +17,9 @@ const (
 	promptArrivals, mostDoublings = 3, 8
 )
 
+// It asks half as often after each copiesPerPace, or its tries could keep a neighbor with a small budget from ever answering.
+const copiesPerPace, maxSlowings = 8, 4
+
 // arrival is a joiner asking about its own id as any other origin would. So it comes upon
 // the witnesses that would deny it, and they amend their obituaries and tell their fellows.
 type arrival struct {
@@ -174,7 +177,7 @@ func (is *Inquests) advanceArrival() base.Time {
 	if a == nil {
 		return base.Never
 	}
-	hedge := canvass.Hedge(is.Pacer)
+	hedge := canvass.Hedge(is.Pacer) << min(a.copies/copiesPerPace, maxSlowings)
 	if !a.answered && (a.askAt <= now || a.askAt > now+hedge) {
 		for range 2 {
 			is.askOnArrival(is.Self.ID, a.copies)

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+// Echoes, and the probes that prove its own link, can fill such a budget for ever. The dead must be tried all the same.
+func TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			f, nodes := newFleet(t, Settings{Seed: seed}, 30)
+			frugal := nodes[15]
+			frugal.Config.Round, frugal.Config.Budget = time.Second, gateway.MinBudget
+			f.must(f.Converge(nodes))
+			for i, n := range neighborsOf(frugal, nodes) {
+				if i%3 > 0 {
+					n.PowerCut()
+				}
+				if i%3 > 1 {
+					n.Readdress(f.Address(100 + i))
+					n.Start()
+				}
+			}
+			if !f.RunUntil(repairLimit, f.Settled) {
+				t.Error(f.Differences())
+			}
+		})
+	}
+}

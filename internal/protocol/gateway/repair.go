@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+)
+
+// A step sends one kind of datagram that the tables call for, while the share lasts.
+type step func(*Gateway, pacer.Share)
+
+// repairSteps are in order of urgency.
+var repairSteps = slices.Concat(keeping, mending)
+
+// keeping holds on to the neighbors that there are.
+var keeping = []step{
+	func(g *Gateway, share pacer.Share) { g.exchange.SendEchoes(share) },
+	func(g *Gateway, share pacer.Share) { g.claims.OfferGrants(share) },
+	func(g *Gateway, share pacer.Share) {
+		if g.detector.Doubting() && !g.pacer.Slowed() && !g.detector.Strained() {
+			g.pacer.Drain(pacer.Chores, share) // verdicts wait for them, here and elsewhere
+		}
+	},
+	func(g *Gateway, share pacer.Share) { g.exchange.SendUrgentProbes(share) },
+	func(g *Gateway, share pacer.Share) { g.exchange.SendProbes(share) },
+	func(g *Gateway, share pacer.Share) { g.pacer.Drain(pacer.Chores, share) },
+	func(g *Gateway, share pacer.Share) {
+		if !g.contacts.IsHub() {
+			g.detector.Helpers.TestPaths(share, true) // each answer halves the cost of an edge
+		}
+	},
+}
+
+// mending finds the right ones.
+var mending = []step{
+	func(g *Gateway, share pacer.Share) { g.contacts.Courier.PassOnCallers(share) },
+	func(g *Gateway, share pacer.Share) {
+		if g.contacts.IsHub() {
+			g.contacts.Courier.HandOff(share) // a datagram moves dozens, where a challenge settles one
+		}
+	},
+	func(g *Gateway, share pacer.Share) { g.contacts.Contact(share) },
+	func(g *Gateway, share pacer.Share) { g.contacts.Courier.HandOff(share) },
+	func(g *Gateway, share pacer.Share) { g.exchange.SendNews(share) },
+	func(g *Gateway, share pacer.Share) { g.detector.Helpers.TestPaths(share, false) },
+	func(g *Gateway, share pacer.Share) { g.contacts.ChallengeUnlikely(share) },
+	func(g *Gateway, share pacer.Share) { g.contacts.Knocks.Knock(share) },
+}
+
+// repair reviews the tables, and sends what they call for.
+func (g *Gateway) repair(share pacer.Share) {
+	if g.self.Now < g.self.RepairAt {
+		g.caughtUpAt = g.self.Now
+		return
+	}
+	if !g.pacer.Admits(share) {
+		return
+	}
+	g.self.RepairAt = base.Never
+	if g.contacts.Twin.Yielded() {
+		g.contacts.Twin.Await(share)
+		return
+	}
+	g.detector.Judge()
+	g.contacts.Review()
+	g.claims.Review()
+	g.inquests.Review()
+	g.witness.SpeakForSurvivors()
+
+	g.detector.Helpers.Refute(share)
+	first := g.firstStep()
+	for i := range repairSteps {
+		repairSteps[(first+i)%len(repairSteps)](g, share)
+	}
+	if g.pacer.Waiting(pacer.Chores) > 0 {
+		g.self.RepairSoon()
+	}
+}
+
+// firstStep is the most urgent, unless repair has been behind for long. On a slow link or a small
+// budget the first few steps can fill the share for ever, with work that only the later ones would end.
+func (g *Gateway) firstStep() int {
+	if (g.self.Now - g.caughtUpAt).Abs() < behindAfter {
+		return 0
+	}
+	return [...]int{0, len(keeping), g.self.Random.IntN(len(repairSteps))}[g.self.Random.IntN(3)]
+}
