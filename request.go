@@ -58,7 +58,7 @@ type Caveats struct {
 type Found struct {
 	Gateway Record `json:"gateway"`
 	Hops    int    `json:"hops"`
-	// Path lists the gateways that a traced lookup passed after its origin, the target last.
+	// Path lists the gateways that a traced lookup passed after its origin, the target last. With an error, it says how far the lookup got.
 	Path []ID `json:"path,omitempty"`
 	Caveats
 }
@@ -91,10 +91,10 @@ func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) 
 }
 
 func foundOf(answer gateway.Answer) Found {
-	found := Found{Caveats: caveatsOf(answer)}
+	found := Found{Path: answer.Path, Caveats: caveatsOf(answer)}
 	if answer.Outcome == gateway.Found {
 		found.Gateway = Record{Peer: Peer(answer.Gateway), Profile: Profile(profile.Decode(answer.Profile))}
-		found.Hops, found.Path = answer.Hops, answer.Path
+		found.Hops = answer.Hops
 	}
 	return found
 }

@@ -113,3 +113,16 @@ func TestALongerPathIsNotTakenForASlowLink(t *testing.T) {
 		t.Errorf("it sent %d shields for a load that its link carries", *shields)
 	}
 }
+
+func TestATraceThatGetsNoAnswerShowsHowFarItCame(t *testing.T) {
+	f, nodes := convergedFleet(t, crowdFleet)
+	origin, target := nodes[3], nodes[77]
+	target.PowerCut()
+	call := LookupCall(target.ID())
+	call.Trace, call.Timeout = true, time.Second
+	origin.Ask(f.Now(), call)
+	f.Await(call)
+	if path := call.Answer.Path; call.Answer.Outcome != gateway.Retry || len(path) == 0 || slices.Contains(path, target.ID()) {
+		t.Errorf("got %+v", call.Answer)
+	}
+}

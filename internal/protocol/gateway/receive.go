@@ -72,6 +72,8 @@ func (g *Gateway) dispatchLookup(from *session.Sender, message wire.Message) boo
 		g.router.OnQuery(from, m)
 	case *wire.Report:
 		(*hooks)(g).OnReport(m)
+	case *wire.Progress:
+		g.searches.OnProgress(m.Nonce, m.Path)
 	case *wire.Receipt:
 		g.router.OnReceipt(m)
 	case *wire.Bundle:

@@ -113,6 +113,9 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	}
 	if q.Hops++; q.Trace {
 		q.Path = append(q.Path[:min(len(q.Path), maxHops)], r.Self.ID)
+		if q.Doubt && !r.Replier.Busy() {
+			r.Pacer.Post(pacer.Queries, q.Origin, &wire.Progress{Nonce: q.Nonce, Path: q.Path})
+		}
 	}
 	if r.Home.Awaits(q.Nonce) {
 		q.Hops, q.Passed, q.Path = 0, 0, q.Path[:0] // it is back at its origin, and starts afresh

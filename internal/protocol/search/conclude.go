@@ -25,6 +25,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.found(s, m)
 		return
 	}
+	ss.OnProgress(m.Nonce, m.Path)
 	now, news := ss.Self.Now, s.proof.Add(m)
 	s.pace = max(s.pace, base.Time(m.Pace)*wire.PaceUnit)
 	if len(s.silent) < spareStatements {
@@ -76,6 +77,13 @@ func (ss *Searches) steerCanvass(s *search, m *wire.Report) {
 	if s.canvass != nil {
 		s.canvass.Learn(m)
 		s.canvassAt = now
+	}
+}
+
+// OnProgress notes how far a traced lookup has come.
+func (ss *Searches) OnProgress(nonce uint64, path []skipplus.ID) {
+	if s := ss.table.byNonce[nonce]; s != nil && s.trace && len(path) > len(s.farthest) {
+		s.farthest = slices.Clone(path)
 	}
 }
 
@@ -185,7 +193,9 @@ func (ss *Searches) end(s *search, answer Answer) {
 		s.collected(nil, answer.Silent)
 		return
 	}
-	answer.Tag = s.tag
+	if answer.Tag = s.tag; answer.Outcome != Found {
+		answer.Path = s.farthest
+	}
 	for _, member := range answer.Members {
 		answer.Conflict = append(answer.Conflict, conflictOf(member, s.proof.TwinOf(member.ID))...)
 	}

@@ -69,6 +69,8 @@ type search struct {
 	want          skipplus.Range
 	limit         int
 	lookup, trace bool
+	// farthest is the longest path that a traced lookup is known to have taken.
+	farthest []skipplus.ID
 	// lavish: there was budget to spare when it began.
 	lavish bool
 	// opened: the range has reached its members or flanks, so there are holes to ask for.

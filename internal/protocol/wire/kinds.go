@@ -52,6 +52,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(51))
 	case *News:
 		m.fields(c.begin(52))
+	case *Progress:
+		m.fields(c.begin(47))
 	case *Relay:
 		m.fields(c.begin(relayKind))
 	case *Direct:
@@ -88,6 +90,7 @@ var blanks = byKind(
 	blank[Heard],
 	blank[Inquiry],
 	blank[Condition],
+	blank[Progress],
 	blank[Hail],
 	blank[Word],
 	blank[News],

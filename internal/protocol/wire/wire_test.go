@@ -35,6 +35,7 @@ func samples() []Message {
 		&Twin{Address: four.Address},
 		&Heard{},
 		&Hail{Nonce: 1, At: six.Address, LeaseSeconds: 2, Run: 3},
+		&Progress{Nonce: 1, Path: []skipplus.ID{2, 3}},
 		&Word{Nonce: 1, At: four.Address, Run: 2, Full: true, Outlook: Outlook{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: BoundAt(4)}}}, Profile: []byte("name")},
 		&Word{Nonce: 1, Run: 2, Others: []Hailer{{six.Address, 3}}, From: 4, Boot: 5, Twin: six.Address, Outlook: Outlook{Twinned: true}},
 		&News{From: 1, Outlook: Outlook{Sides: [2]Adjacent{{Pointer: four, Doubted: true}, {Pointer: six}}, Watchers: 2}, Others: []netip.AddrPort{four.Address}},

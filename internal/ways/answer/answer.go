@@ -44,7 +44,7 @@ func lookupOutcome(typed string, err error) Outcome {
 // Lookup returns the answer to a lookup of the id that was typed.
 func Lookup(typed string, found fernmoor.Found, err error) any {
 	if err != nil {
-		return miss(typed, found.Caveats, err)
+		return miss(typed, found.Path, found.Caveats, err)
 	}
 	return struct {
 		Outcome
@@ -55,7 +55,7 @@ func Lookup(typed string, found fernmoor.Found, err error) any {
 // Condition returns the answer to a request for the status of the id that was typed.
 func Condition(typed string, condition fernmoor.Condition, err error) any {
 	if err != nil {
-		return miss(typed, condition.Caveats, err)
+		return miss(typed, nil, condition.Caveats, err)
 	}
 	return struct {
 		Outcome
@@ -63,11 +63,12 @@ func Condition(typed string, condition fernmoor.Condition, err error) any {
 	}{Outcome{Status: "found"}, condition}
 }
 
-func miss(typed string, caveats fernmoor.Caveats, err error) any {
+func miss(typed string, path []fernmoor.ID, caveats fernmoor.Caveats, err error) any {
 	return struct {
 		Outcome
+		Path []fernmoor.ID `json:"path,omitempty"`
 		fernmoor.Caveats
-	}{lookupOutcome(typed, err), caveats}
+	}{lookupOutcome(typed, err), path, caveats}
 }
 
 // Page returns the answer to a range, given the prefix or the two ends that were typed.

@@ -56,6 +56,7 @@ func TestAskingCommands(t *testing.T) {
 		want    string
 	}{
 		{"lookup 0101000000000007", exitOK, `address 10.0.0.7:7470 name <b>=1+1 port dnp3 20000 tag "\u202eevil" hops 2`},
+		{"lookup 01010000000fffff --trace", exitNotFound, "hop 1 0101000000000002"},
 		{"lookup 0101000000000008 --trace", exitOK, "hop 1 0101000000000002 hop 2 0101000000000008"},
 		{"lookup 0101000000000008 --json", exitOK, `{"status":"found","gateway":{"id":"0101000000000008","address":"10.0.0.8:7470"},"hops":2}`},
 		{"lookup ff", exitNotFound, "00000000000000ff not found"},

@@ -37,6 +37,9 @@ func newLookupCommand() *cobra.Command {
 		if flags.json {
 			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), err)
 		} else if err != nil {
+			if trace && answer.OutcomeOf(err, "").Status != "error" {
+				printProgress(cmd.ErrOrStderr(), found.Path)
+			}
 			return explainMiss(typed, id, found.Caveats, err)
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), remarks(found.Caveats, answer.Advice{}))
@@ -52,6 +55,15 @@ func explainMiss(typed string, id fernmoor.ID, caveats fernmoor.Caveats, err err
 	}
 	err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
 	return withRemarks(err, remarks(caveats, answer.ForAbsent(typed)))
+}
+
+func printProgress(w io.Writer, path []fernmoor.ID) {
+	if len(path) == 0 {
+		fmt.Fprintln(w, "No other gateway said that the lookup had reached it.")
+	}
+	for i, id := range path {
+		fmt.Fprintf(w, "hop %d  %s\n", i+1, id)
+	}
 }
 
 func printFound(w io.Writer, found fernmoor.Found, trace bool) error {

@@ -119,8 +119,8 @@ func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error)
 // Trace is like Lookup, with a path through the second member.
 func (f *Fake) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
 	found, err := f.Lookup(ctx, id)
-	if err == nil {
-		found.Path = []fernmoor.ID{f.Members[1].ID, id}
+	if found.Path = []fernmoor.ID{f.Members[1].ID}; err == nil {
+		found.Path = append(found.Path, id)
 	}
 	return found, err
 }
