@@ -32,3 +32,17 @@ func TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove(t *testing.T) {
 		})
 	}
 }
+
+// Such a gateway leaves others' queries to go around it, but here there is no way around.
+func TestAJoinerIsAdmittedByALoneNeighborWithTheSmallestBudget(t *testing.T) {
+	for seed := range uint64(4) {
+		f, nodes := newFleet(t, Settings{Seed: seed}, 2)
+		nodes[1].Config.Round, nodes[1].Config.Budget = time.Second, gateway.MinBudget
+		f.must(f.Converge(nodes))
+		nodes[0].PowerCut()
+		nodes[0].Start()
+		if !f.RunUntil(repairLimit, f.Settled) {
+			t.Errorf("seed %d: %s", seed, f.Differences())
+		}
+	}
+}

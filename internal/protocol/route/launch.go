@@ -31,6 +31,8 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 			return
 		}
 		first = r.Table.Neighbors[r.Self.Random.IntN(len(r.Table.Neighbors))].Pointer // a suspect, for want of any other
+		unwatched := *q
+		q, unwatched.Careful = &unwatched, false // it would be left to go around, and cannot
 	}
 	// Odd copies keep their own way, since the others may all go to one deputy.
 	if q.Copy%2 == 1 || !r.Crowds.Intercept(q, first.ID) {
