@@ -105,6 +105,19 @@ func (p *plot) comeBack(i int) {
 	p.start(n)
 }
 
+// orphan cuts the power to a district but for one ward, and to that one's neighbors elsewhere. Nobody but the
+// origins is left to speak for it, so it has only the hold-down in which to notice, and to find the flanks.
+func (p *plot) orphan(from, to int) {
+	p.wait(p.upTo(3 * time.Second))
+	ward := p.nodes[from+p.random.IntN(to-from)]
+	for i, n := range p.nodes {
+		if n != ward && (from <= i && i < to || i >= safeBelow && holds(ward, n)) {
+			n.PowerCut()
+		}
+	}
+	p.wards = append(p.wards, ward)
+}
+
 func joined(n *Node) func() bool { return func() bool { return n.Status().Joined } }
 
 // distant has a round trip of 3 s with a field link.
@@ -227,6 +240,8 @@ var plots = map[string]func(*plot){
 		p.cut(districtAt, districtAt+20)
 		p.cut(districtAt+21, districtAt+40)
 	},
+	"an orphan in a dead district":     func(p *plot) { p.orphan(districtAt, districtAt+60) },
+	"an orphan at the end of the line": func(p *plot) { p.orphan(districtAt, *plotFleet) },
 	"a storm after a heal, with joins while it was cut": func(p *plot) {
 		heal := p.Partition(p.nodes[districtAt : districtAt+30])
 		p.wait(15 * time.Second)

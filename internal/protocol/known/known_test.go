@@ -111,15 +111,17 @@ func TestHoldersAreTheUnsuspectedNeighborsWhoseViewsHaveAnID(t *testing.T) {
 	})
 }
 
+func (f fixture) rank(id, target skipplus.ID) int {
+	theirs := f.Self.BitsOf(id)
+	if n := f.Neighbor(id); n != nil {
+		theirs = n.Bits
+	}
+	return 1000*bits.LeadingZeros16(overlay.TopBits(theirs^f.Self.BitsOf(target))) - int(skipplus.Distance(id, target))
+}
+
 func TestKinRankBySharedBitsAndThenByDistance(t *testing.T) {
 	eachFixture(func(f fixture, target skipplus.ID) {
-		rank := func(id skipplus.ID) int {
-			theirs := f.Self.BitsOf(id)
-			if n := f.Neighbor(id); n != nil {
-				theirs = n.Bits
-			}
-			return 1000*bits.LeadingZeros16(overlay.TopBits(theirs^f.Self.BitsOf(target))) - int(skipplus.Distance(id, target))
-		}
+		rank := func(id skipplus.ID) int { return f.rank(id, target) }
 		want := f.where(func(id skipplus.ID) bool { return id != target })
 		slices.SortFunc(want, func(a, b wire.Pointer) int { return rank(b.ID) - rank(a.ID) })
 		subject := f.Subject(target)
@@ -130,6 +132,21 @@ func TestKinRankBySharedBitsAndThenByDistance(t *testing.T) {
 			}
 			if ok && kinship.Above(f.Own(subject)) != (rank(got.ID) > rank(own)) {
 				t.Fatalf("%d is wrongly ranked against this gateway, for %d", got.ID, target)
+			}
+		}
+	})
+}
+
+func TestOtherWitnessesTakeInTheBestKinOnTheOtherSide(t *testing.T) {
+	eachFixture(func(f fixture, target skipplus.ID) {
+		beyond := func(id skipplus.ID) bool { return skipplus.Between(own, target, id) }
+		got, across := f.OtherWitnesses(f.Subject(target)), f.where(beyond)
+		if len(across) > 0 && (!beyond(got[0].ID) || slices.ContainsFunc(across, func(p wire.Pointer) bool { return f.rank(p.ID, target) > f.rank(got[0].ID, target) })) {
+			t.Fatalf("for %d it gives %v, of %v", target, got, across)
+		}
+		for _, p := range got {
+			if target != own && !beyond(p.ID) && !skipplus.Between(own, p.ID, target) {
+				t.Fatalf("%d lies further from %d than this gateway does", p.ID, target)
 			}
 		}
 	})

@@ -244,3 +244,15 @@ func TestAWitnessThatWasNotHeldInTurnLeavesTheDenialToOthersAtFirst(t *testing.T
 		t.Errorf("after the grace: %s", describe(m, ok))
 	}
 }
+
+func TestAGoodbyeThatWaitedOutAStallLeavesNoObituary(t *testing.T) {
+	f := newFixture(400, 600)
+	f.Neighbor(600).Confirmed = false
+	for id, denied := range map[skipplus.ID]bool{400: true, 600: false} {
+		f.presume(id)
+		f.remove(id, overlay.Departed)
+		if _, ok := f.Verdict(id); ok != denied {
+			t.Errorf("%d may be denied: %t", id, ok)
+		}
+	}
+}
