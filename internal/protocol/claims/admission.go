@@ -11,6 +11,8 @@ const (
 	// publishedAfter is when the claims that a join has shortened are with their owners' neighbors. Were
 	// the join acknowledged sooner, and the owners to die, those neighbors would speak for the old claims.
 	publishedAfter = publishAfter + 150*time.Millisecond
+	// LeastJoin is the least time from the cutting of a living claim until the joiner is acknowledged. Leases on absence rest on it.
+	LeastJoin = publishedAfter
 	// A denial takes a claim from each side, so one safe side is enough. The second
 	// allows for a lost datagram, and is given up after secondSideWait: it may face a moving storm.
 	secondSideWait = 1500 * time.Millisecond

@@ -207,7 +207,7 @@ func (c *Crowds) Advance() base.Time {
 // Scramble sets all state to junk.
 func (c *Crowds) Scramble(s base.Scrambler) {
 	c.heat = heat{demand: s.Rate(), ranging: s.Rate(), searches: s.Rate(), lately: [16]uint64{s.Uint64()}, drainedAt: s.Time(), edition: uint8(s.Uint32())}
-	c.renewAt = s.Time()
+	c.heat.canvassed, c.renewAt = []question{{s.Uint64(), s.Pointer().ID, s.Time()}}, s.Time()
 	for range 1 + s.IntN(3) {
 		junk := &shield{until: s.Time(), deputy: s.Flag(), teller: s.Pointer(), load: s.Rate(), toldAt: s.Time(), swampedAt: s.Time()}
 		junk.Shield = wire.Shield{
@@ -220,7 +220,8 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 		query := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Range: s.Range()}
 		junk.gathering = gathering{
 			waiters: []waiter{{query: query, ticket: s.Uint64(), until: s.Time(), pollAt: s.Time(), told: s.Flag()}}, tickets: s.Uint64(),
-			unreported: s.IntN(1 << 20), polledAt: s.Time(), darkAt: s.Time(), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64()}},
+			unreported: s.IntN(1 << 20), polledAt: s.Time(), darkAt: s.Time(), polls: []*poll{{nonce: s.Uint64(), want: s.Range(), ticket: s.Uint64(), askedAt: s.Time(), hearsay: s.Flag()}},
+			lease: lease{s.Range(), s.Time(), []wire.Pointer{s.Pointer()}}, wanted: new(s.Pointer().ID),
 		}
 		junk.polls[0].proof.Add(&wire.Report{Run: []wire.Pointer{s.Pointer()}, Left: s.Bound(), Right: s.Bound()})
 		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, clues: []skipplus.ID{s.Pointer().ID}}

@@ -30,6 +30,8 @@ type fixture struct {
 	// routed are the queries that were given to the router, and collecting the searches begun.
 	routed     []wire.Query
 	collecting []func(*proof.Proof, []wire.Pointer)
+	// origins counts those of the crowd so far.
+	origins skipplus.ID
 }
 
 func newFixture(neighbors ...skipplus.ID) *fixture {

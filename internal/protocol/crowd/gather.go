@@ -53,14 +53,20 @@ type gathering struct {
 	darkAt base.Time
 	// polls are those under way, the newest last.
 	polls []*poll
+	lease lease
+	// wanted, unless nil, is the id to poll for when the lease is next due for renewal.
+	wanted *skipplus.ID
 }
 
 // poll is a query made on behalf of the waiters. It is never repeated: the next poll fills its holes.
 type poll struct {
-	nonce  uint64
-	want   skipplus.Range
-	ticket uint64
-	proof  proof.Proof
+	nonce   uint64
+	want    skipplus.Range
+	ticket  uint64
+	askedAt base.Time
+	proof   proof.Proof
+	// hearsay: some of the proof is not its gateways' own word.
+	hearsay bool
 }
 
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
@@ -70,7 +76,10 @@ func (c *Crowds) waitFor(s *shield) base.Time {
 
 func (c *Crowds) gather(s *shield, q *wire.Query) {
 	s.unreported += int(max(q.Weight, 1))
-	c.pushBack(s)
+	if c.pushBack(s); c.repeat(s, q) {
+		s.want(q)
+		return
+	}
 	recent := s.waiters[max(0, len(s.waiters)-recentWaiters):]
 	if slices.ContainsFunc(recent, func(w waiter) bool { return w.query.Nonce == q.Nonce && w.query.Range == q.Range }) {
 		return
@@ -90,26 +99,29 @@ func (c *Crowds) gather(s *shield, q *wire.Query) {
 	s.waiters = append(s.waiters, w)
 }
 
-// dropOverdue lets go of the waiters whose origins have asked again by now.
+// dropOverdue lets go of the waiters whose origins have asked again by now, and of the polls that could serve nobody.
 func (g *gathering) dropOverdue(now, waitFor base.Time) {
 	for len(g.waiters) > 0 && (g.waiters[0].until <= now || g.waiters[0].until > now+2*waitFor) {
 		g.waiters = g.waiters[1:]
 	}
+	if len(g.waiters) == 0 {
+		g.polls = slices.DeleteFunc(g.polls, func(p *poll) bool { return (now - p.askedAt).Abs() > leaseLife })
+	}
 }
 
-// poll sends a query on behalf of the waiters, if one is due, and returns when the next may be.
+// poll sends a query on behalf of the waiters or for the lease, if one is due, and returns when the next may be.
 func (c *Crowds) poll(s *shield) base.Time {
 	now := c.Self.Now
-	if len(s.waiters) == 0 {
-		s.waiters, s.polls = nil, nil
-		return base.Never
+	if s.polledAt = min(s.polledAt, now); len(s.waiters) == 0 {
+		s.waiters = nil
+		return c.renew(s)
 	}
 	if (now-s.darkAt).Abs() < darkFor && !s.Home {
 		c.turnAway(s)
 		return now + c.Self.Round
 	}
 	every := c.pollGap(s)
-	if s.polledAt = min(s.polledAt, now); s.polledAt+every > now {
+	if s.polledAt+every > now {
 		return s.polledAt + every
 	}
 	first := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.pollAt <= now })
@@ -128,19 +140,7 @@ func (c *Crowds) poll(s *shield) base.Time {
 			w.pollAt = overdueAt
 		}
 	}
-	p := &poll{nonce: c.Self.SearchNonce(), want: asked.Range, ticket: s.tickets}
-	q := wire.Query{
-		Nonce: p.nonce, Way: wire.ByID, Range: p.want, Subject: p.want.From, Low: true, High: true, Lookup: asked.Lookup,
-		Weight: uint16(min(s.unreported, math.MaxUint16)), Doubt: asked.Lookup && len(s.polls) > 1,
-	}
-	if q.Lookup && !s.Gap || s.Home {
-		q.Way, q.Collect, q.Subject = wire.ByBits, s.Home, asked.Subject
-	}
-	if !q.Lookup {
-		q.Quota = pollQuota
-	}
-	s.polledAt, s.unreported, s.polls = now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
-	c.sendPoll(s, &q)
+	c.sendPoll(s, wire.Query{Range: asked.Range, Subject: asked.Subject, Lookup: asked.Lookup, Doubt: asked.Lookup && len(s.polls) > 1})
 	return now + every
 }
 
@@ -155,20 +155,30 @@ func (c *Crowds) pollGap(s *shield) base.Time {
 	return min(max(gap, c.Self.Round/10), maxPollGap)
 }
 
-// sendPoll sends a poll one tier inward: to a deputy, from there to the subject, and from the subject over its range.
-func (c *Crowds) sendPoll(s *shield, q *wire.Query) {
-	if s.Subject != c.Self.ID && c.divert(s, q) {
+// sendPoll sends a poll one tier inward: to a deputy, from there to the subject, and from the subject over its range or to the flanks.
+func (c *Crowds) sendPoll(s *shield, q wire.Query) {
+	p := &poll{nonce: c.Self.SearchNonce(), want: q.Range, ticket: s.tickets, askedAt: c.Self.Now}
+	q.Nonce, q.Way, q.Low, q.High, q.Weight = p.nonce, wire.ByID, true, true, uint16(min(s.unreported, math.MaxUint16))
+	s.polledAt, s.unreported, s.polls = c.Self.Now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
+	own := s.Subject == c.Self.ID
+	if q.Lookup && !s.Gap && !own || s.Home {
+		q.Way, q.Collect = wire.ByBits, s.Home
+	}
+	if !q.Lookup {
+		q.Quota = pollQuota
+	}
+	if !own && c.divert(s, &q) {
 		return
 	}
 	q.Direct, q.To = true, wire.Pointer{ID: c.Self.ID, Address: c.Port.Address()}
 	if subject, ok := c.known.Find(s.Subject); ok && (!q.Lookup || s.Subject != q.Subject) {
-		c.Router.Forward(q, subject)
+		c.Router.Forward(&q, subject)
 		return
 	}
-	if s.Subject == c.Self.ID {
+	if own && !q.Lookup {
 		q.Way = wire.Beside
 	}
-	c.Router.Handle(q, 0)
+	c.Router.Handle(&q, 0)
 }
 
 func (c *Crowds) findPoll(nonce uint64) (*shield, int) {

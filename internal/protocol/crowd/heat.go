@@ -13,6 +13,8 @@ import (
 const (
 	// Above warmLoad a gateway keeps track of what it is asked about, and above hotLoad it issues shields.
 	warmLoad, hotLoad = 0.25, 2.4
+	// A gap or an absent id is worth a lease above leaseLoad.
+	leaseLoad = warmLoad / 4
 	// pollLoad is what the polls of all deputies may come to. Below coolLoad a shield is withdrawn.
 	pollLoad, coolLoad = 2.2, 1.2
 	// A range is popular above popularLoad of distinct searches.
@@ -31,6 +33,9 @@ const (
 	// With fewer than minDeputies the fleet is too small for a shield to be worth its hop.
 	minDeputies  = 8
 	maxOwnTopics = 8
+	// So many canvasses that ask about one gateway within RateMemory are a crowd.
+	crowdOfCanvasses = 6
+	questionsKept    = 4 * crowdOfCanvasses
 	// countedMarks spans about a second of the requests that a gateway bears with no shield.
 	countedMarks = 1024
 	// A shield outlives two lost renewals, and is changed at most every shieldGap.
@@ -49,10 +54,19 @@ type heat struct {
 	// searches counts the searches behind those, and lately has the nonces of the last few.
 	searches base.Rate
 	lately   [16]uint64
+	// canvassed are the latest questions of distinct canvasses.
+	canvassed []question
 	// counted has a mark for each of the latest requests, while there are many.
 	counted *[countedMarks]uint16
 	// edition is that of the last shield issued.
 	edition uint8
+}
+
+// question is one query of a canvass.
+type question struct {
+	nonce   uint64
+	subject skipplus.ID
+	at      base.Time
 }
 
 // Ranged counts the datagrams that a search of a range has this gateway send.
@@ -77,13 +91,38 @@ func (c *Crowds) Tired() bool {
 	return searches > max(popularLoad*base.DefaultBudget, tiringLoad*float64(c.Pacer.Budget())) || c.Pacer.Budgets(&c.heat.ranging)*c.Pacer.Capacity() > openingLoad*float64(c.Self.Budget)
 }
 
-// Ending counts a query whose routing ends here. It gathers one for a range that this gateway is tired of, and reports whether it did.
-func (c *Crowds) Ending(q *wire.Query) bool {
-	if !q.Origin.IsValid() {
-		return false
+// Crowded counts a query that this gateway answers, and reports whether so many search the same range that one had better do it for all.
+// A flank or a witness is asked about many ranges, so its load as a whole says nothing of that.
+func (c *Crowds) Crowded(q *wire.Query) bool {
+	h, now := &c.heat, c.Self.Now
+	if !q.Canvass {
+		return !q.Lookup && q.Range.Contains(c.Self.ID) && c.Popular()
 	}
-	c.addHeat(q)
-	if !c.opensRange(q) || !c.Tired() {
+	h.ranging.Add(now, 1)
+	h.canvassed = slices.DeleteFunc(h.canvassed, func(old question) bool { return (now-old.at).Abs() > base.RateMemory || old.nonce == q.Nonce })
+	h.canvassed = append(h.canvassed[max(0, len(h.canvassed)-questionsKept+1):], question{q.Nonce, q.Subject, now})
+	alike := 0
+	for _, old := range h.canvassed {
+		if old.subject == q.Subject {
+			alike++
+		}
+	}
+	return alike >= crowdOfCanvasses
+}
+
+// Count notes a query that this gateway answers itself.
+func (c *Crowds) Count(q *wire.Query) { c.addHeat(q) }
+
+// Unheard counts a lookup of an id that its best kin, this gateway, has not heard of. It reports whether a lease has answered it.
+func (c *Crowds) Unheard(q *wire.Query) bool { return c.lend(c.addHeat(q), q) }
+
+// Ending counts a query whose way along the line ends here, and reports whether it has taken it:
+// one for a gap that is leased, or for a range that this gateway is tired of.
+func (c *Crowds) Ending(q *wire.Query) bool {
+	if s := c.addHeat(q); s != nil && s.Gap {
+		return c.lend(s, q)
+	}
+	if !q.Origin.IsValid() || !c.opensRange(q) || !c.Tired() {
 		return false
 	}
 	s := c.ownShield(q)
@@ -123,18 +162,20 @@ func (h *heat) repeats(q *wire.Query) bool {
 	return seen
 }
 
-// addHeat counts a query, and shields this gateway from the crowd if it is part of one.
-func (c *Crowds) addHeat(q *wire.Query) {
+// addHeat counts another gateway's query, and shields this one from the crowd if it is part of one.
+// While this gateway is warm, it returns its shield for what is asked.
+func (c *Crowds) addHeat(q *wire.Query) (s *shield) {
+	if !q.Origin.IsValid() {
+		return nil
+	}
 	h, now, cost := &c.heat, c.Self.Now, c.costOf(q.Range)
 	if c.Pacer.Budgets(&h.demand) <= warmLoad {
 		h.counted = nil
-	} else if h.repeats(q) {
-		return
+	} else if s = c.ownShield(q); h.repeats(q) {
+		return s
 	}
 	demand := cost * float64(max(q.Weight, 1))
-	h.demand.Add(now, demand)
-	var s *shield
-	if c.Pacer.Budgets(&h.demand) > warmLoad {
+	if h.demand.Add(now, demand); s == nil && c.Pacer.Budgets(&h.demand) > warmLoad {
 		s = c.ownShield(q)
 	}
 	shielded := s != nil && s.inForce(now)
@@ -146,15 +187,17 @@ func (c *Crowds) addHeat(q *wire.Query) {
 	backlog := max(hotBacklog*spacing, (c.Pacer.RoundTrip()-base.DefaultRound)/2)
 	h.drainedAt = min(max(h.drainedAt, now)+base.Time(cost*float64(spacing)), now+2*backlog)
 	if s == nil {
-		return
+		return nil
 	}
 	s.load.Add(now, demand)
-	crowded := h.drainedAt-now > backlog && s.load.Level > h.demand.Level/4
+	// A shield costs each neighbor most of a round's budget, so a burst alone is no reason for one.
+	crowded := h.drainedAt-now > backlog && s.load.Level > h.demand.Level/4 && c.Pacer.Budgets(&s.load) > coolLoad
 	// If a shield is in force and the crowd still comes, some have not heard of it.
 	// A budget that would go to telling the neighbors is better spent on bundles.
 	if told := len(c.Table.Neighbors); crowded && told >= minDeputies && c.Pacer.Takes(told) < shieldRenewal/4 && (!shielded || (now-s.toldAt).Abs() >= shieldRenewal/2) {
 		c.issue(s, shieldLife)
 	}
+	return s
 }
 
 // ownShield returns this gateway's shield for what is asked, in force or not, or nil if there is no room.

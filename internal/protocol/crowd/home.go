@@ -33,7 +33,7 @@ type collection struct {
 
 // Collect takes a query for a range whose home this gateway is.
 func (c *Crowds) Collect(q *wire.Query) {
-	c.addHeat(q)
+	c.Count(q)
 	if s := c.ownShield(q); s != nil && q.Origin.IsValid() {
 		s.load.Add(c.Self.Now, 0)
 		c.gather(s, q)
@@ -44,6 +44,9 @@ func (c *Crowds) Collect(q *wire.Query) {
 func (c *Crowds) keptIdle(s *shield) base.Time {
 	if s.Home && s.Subject == c.Self.ID {
 		return cluesKept
+	}
+	if s.lease.holds(c.Self.Now) || len(s.polls) > 0 {
+		return leaseLife
 	}
 	return c.Self.Round
 }

@@ -27,10 +27,12 @@ func (c *Crowds) OnReport(m *wire.Report) {
 	}
 	for i := newest; i >= 0; i-- {
 		p := s.polls[i]
+		p.hearsay = p.hearsay || m.Proved || m.Fate != wire.Alive
 		if p.want != want || p.proof.Len() > 4*pollQuota || !p.proof.Add(m) {
 			continue
 		}
 		if part, some := p.proof.Proved(want); some && (part == want || p.proof.Living(part) >= pollQuota) {
+			c.takeLease(s, p, m)
 			c.serve(s, p, wire.Report{Silent: m.Silent})
 			s.finish(p)
 			return

@@ -57,6 +57,9 @@ func (r *Replier) bundle(m *wire.Report, to Asker) bool {
 	if slices.ContainsFunc(b.Askers, func(a wire.Asker) bool { return a.Nonce == to.Nonce }) {
 		return true
 	}
+	if m.Proved {
+		b.Report.Due = min(b.Report.Due, m.Due) // what is left of a lease is no estimate
+	}
 	if len(b.Askers) == 0 || to.weight <= b.courierWeight {
 		b.courier, b.courierWeight = to.Origin, to.weight
 	}

@@ -34,16 +34,19 @@ const (
 type Crowds interface {
 	// Intercept is asked before a query is sent on to a hop, and reports whether it has taken the query instead.
 	Intercept(q *wire.Query, hop skipplus.ID) bool
-	// Ending is told of a query whose routing ends here, and reports whether it has taken the query.
+	// Ending is told of a query whose way along the line ends here, and Unheard of a lookup whose way by bits
+	// does, with no word of its subject. Each reports whether it has taken the query. Count is told of the others that end here.
 	Ending(q *wire.Query) bool
+	Unheard(q *wire.Query) bool
+	Count(q *wire.Query)
 	// OnDiverted takes a query that was sent to this gateway as a deputy.
 	OnDiverted(q *wire.Query)
 	// Collect takes a query for a range whose home this gateway is.
 	Collect(q *wire.Query)
 	// Ranged counts the datagrams sent for a search of a range.
 	Ranged(nonce uint64, datagrams int)
-	// Popular reports that many search a range here, and Tired that this gateway should open no more.
-	Popular() bool
+	// Crowded reports that many search the same range as a query, and Tired that this gateway should open no more.
+	Crowded(q *wire.Query) bool
 	Tired() bool
 }
 
@@ -180,10 +183,7 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
 
 // answer sends a report to a query's origin.
 func (r *Router) answer(q *wire.Query, m *wire.Report) {
-	if q.Canvass {
-		r.Crowds.Ranged(q.Nonce, 1)
-	}
-	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), !q.Lookup && r.Crowds.Popular()
+	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), r.Crowds.Crowded(q)
 	if (q.Canvass || m.Dark) && !r.pace.strapped(q) {
 		m.Near = r.near(q)
 	}

@@ -37,7 +37,9 @@ func (*noCrowd) Ending(*wire.Query) bool                 { return false }
 func (c *noCrowd) OnDiverted(q *wire.Query)              { c.given = append(c.given, *q) }
 func (c *noCrowd) Collect(q *wire.Query)                 { c.given = append(c.given, *q) }
 func (*noCrowd) Ranged(uint64, int)                      {}
-func (*noCrowd) Popular() bool                           { return false }
+func (*noCrowd) Crowded(*wire.Query) bool                { return false }
+func (*noCrowd) Unheard(*wire.Query) bool                { return false }
+func (*noCrowd) Count(*wire.Query)                       {}
 func (*noCrowd) Tired() bool                             { return false }
 func (*fixture) Awaits(nonce uint64) bool                { return nonce == ownNonce }
 func (*fixture) OnReport(*wire.Report)                   {}

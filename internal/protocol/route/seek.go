@@ -34,8 +34,8 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		r.Crowds.Collect(q)
 		return
 	}
-	if q.Lookup {
-		r.Crowds.Ending(q) // the crowd for an absent id all comes this way
+	if q.Lookup && r.Crowds.Unheard(q) {
+		return
 	}
 	if (q.Doubt || q.Arrival) && !r.Replier.Busy() {
 		aside := *q
@@ -122,7 +122,7 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 		r.Detector.Probe(n)
 	}
 	if n.Doubted() && !q.Canvass {
-		r.Crowds.Ending(q)
+		r.Crowds.Count(q)
 	}
 	if !n.Doubted() || !r.Replier.Busy() {
 		r.Forward(q, n.Pointer)
@@ -144,7 +144,7 @@ func (r *Router) testify(q *wire.Query) bool {
 		return false
 	}
 	if !q.Canvass {
-		r.Crowds.Ending(q)
+		r.Crowds.Count(q)
 	}
 	if m.Hoping = m.Hoping && !r.Replier.Busy(); m.Hoping {
 		hope := *q
@@ -172,7 +172,7 @@ func (r *Router) speak(q *wire.Query) {
 		m.Profile = r.Profile
 	}
 	if q.Lookup {
-		r.Crowds.Ending(q)
+		r.Crowds.Count(q)
 	} else {
 		m.Left, m.Right = r.Claims.Bound(base.Left), r.Claims.Bound(base.Right)
 	}

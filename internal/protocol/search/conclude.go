@@ -28,9 +28,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	ss.OnProgress(m.Nonce, m.Path)
 	now, news := ss.Self.Now, s.proof.Add(m)
 	s.pace = max(s.pace, base.Time(m.Pace)*wire.PaceUnit)
-	if len(s.silent) < spareStatements {
-		s.silent = append(s.silent, m.Silent...)
-	}
+	s.keepHints(m)
 	if len(m.Roster) > 0 {
 		ss.hearRoster(s, m)
 	}
@@ -62,6 +60,16 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
+}
+
+// keepHints keeps what a report adds to an answer, but not to its proof.
+func (s *search) keepHints(m *wire.Report) {
+	if len(s.silent) < spareStatements {
+		s.silent = append(s.silent, m.Silent...)
+	}
+	if m.Proved && m.Fate == wire.Unknown && m.Run[0].Address.IsValid() {
+		s.leasedFlanks = slices.Clone(m.Run)
+	}
 }
 
 // steerCanvass starts, feeds or ends the canvass of a search by what a report says.
@@ -147,6 +155,9 @@ func (s *search) flanks() (flanks []wire.Pointer) {
 		if beside.Fate == wire.Alive || beside.Fate == wire.Suspected { // a slow flank is given by its witness
 			flanks = append(flanks, beside.Pointer)
 		}
+	}
+	if flanks == nil {
+		return s.leasedFlanks
 	}
 	return flanks
 }

@@ -92,6 +92,8 @@ type search struct {
 	proof  proof.Proof
 	silent []wire.Pointer
 	roll   roll
+	// leasedFlanks are those of a gap that a lease has shown to be empty.
+	leasedFlanks []wire.Pointer
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
 	// pace is the longest usual round trip among those that have reported.

@@ -169,6 +169,7 @@ type Report struct {
 	// Dark: the dead are in the way, so the origin had better canvass. Crowded: ranges take much of the sender's budget.
 	Dark, Crowded bool
 	// Proved: the sender has had a whole proof of Span, so nobody but the Run lives there. The Run then has no claims.
+	// With the fate Unknown it only names the flanks, and Due is what is left of a lease on the empty Span.
 	Proved bool
 	Span   skipplus.Range
 	// Unasked: nobody has asked those in the Roster.
