@@ -19,6 +19,11 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	if q.Way == wire.ByBits && q.Copy%2 == 0 && q.Subject != own.ID && !q.Collect && r.reach(q, failures) {
 		return
 	}
+	if q.Way == wire.ByID && q.Copy%2 == 0 && !q.Range.Contains(own.ID) && r.flankAcross(q.Subject) != nil && r.flankAcross(q.Range.To) != nil && base.Usable(own.Address) {
+		q.To = own
+		r.cover(q) // it is a flank itself, where any way would end
+		return
+	}
 	if opensRange(q) && q.Copy == 0 {
 		if agent := r.pace.agent(r.Table.Neighbors); agent != nil && failures < 2 {
 			r.relay(q, agent.Pointer, failures)

@@ -84,6 +84,8 @@ type Router struct {
 	receipts receipts
 	parked   []parked
 	repeats  []queryKey
+	// strangers counts the first copies that came for an id that is not known here.
+	strangers base.Rate
 }
 
 // New returns a router with no query in hand.
@@ -214,7 +216,7 @@ func (r *Router) Advance() base.Time {
 // Scramble sets all state to junk.
 func (r *Router) Scramble(s base.Scrambler) {
 	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID, copy: uint8(s.Uint32()), hops: uint8(s.Uint32())}}
-	r.receipts.last = uint16(s.Uint32())
+	r.receipts.last, r.strangers = uint16(s.Uint32()), s.Rate()
 	for range 1 + s.IntN(3) {
 		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
 		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), dueAt: s.Time()})

@@ -143,7 +143,9 @@ func TestAQueryThatCouldLoopOrMisleadEndsHere(t *testing.T) {
 func TestAnUnknownIDGoesToBetterKinOrIsReportedUnknown(t *testing.T) {
 	f, passed := newFixture(t, 400, 600), 0
 	for id := skipplus.ID(1000); id < 1040; id++ {
-		if o := f.ask(lookup(id)); skipplus.Level(f.Self.Bits, f.Self.BitsOf(id)) == 0 {
+		second := lookup(id)
+		second.Copy = 1
+		if o := f.ask(second); skipplus.Level(f.Self.Bits, f.Self.BitsOf(id)) == 0 {
 			f.mustPass(o, 600)
 			passed++
 		} else {
@@ -155,6 +157,19 @@ func TestAnUnknownIDGoesToBetterKinOrIsReportedUnknown(t *testing.T) {
 	}
 	if passed == 0 || len(f.given) != 40-passed {
 		t.Errorf("%d were passed on, and it is the home of %d", passed, len(f.given))
+	}
+}
+
+func TestAFirstCopyKeepsToTheLineUnlessManyCome(t *testing.T) {
+	f := newFixture(t, 400, 600)
+	for i, want := range []wire.Way{wire.ByID, wire.ByBits, wire.ByBits} {
+		id := skipplus.ID(1000 * (i + 1))
+		for skipplus.Level(f.Self.Bits, f.Self.BitsOf(id)) > 0 {
+			id++
+		}
+		if o := f.ask(lookup(id)); len(o.queries) != 1 || o.queries[0].Message.Way != want {
+			t.Errorf("lookup %d went on as %+v", i, o.queries)
+		}
 	}
 }
 

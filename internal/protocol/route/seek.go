@@ -7,6 +7,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// fewStrangers is how many lookups of ids that it does not know a gateway may have had within RateMemory, and still send one along the line.
+const fewStrangers = 1.5
+
 // seek takes a query toward those who know its subject.
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	joining := q.Arrival && q.Subject == q.Range.From
@@ -23,6 +26,10 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		return // it came by no rule that rules out a loop
 	case q.Lookup && r.Claims.Covers(q.Subject) && r.Claims.Vouches(base.SideOf(r.Self.ID, q.Subject)):
 		r.end(q)
+		return
+	case r.keepsToLine(q, failures):
+		q.Way = wire.ByID
+		r.follow(q, failures)
 		return
 	}
 	subject := r.known.Subject(q.Subject)
@@ -47,6 +54,16 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		}
 	}
 	r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}})
+}
+
+// keepsToLine reports whether a lookup that has come by id goes on so. Then an absent id's flanks are asked without waiting for its kin.
+// Only a first copy does that, and only while few come this way, since a dead district's crowd would drown its flanks.
+func (r *Router) keepsToLine(q *wire.Query, failures uint8) bool {
+	if !q.Lookup || q.Hops != 1 || q.Copy != 0 || q.Direct || failures > 0 {
+		return false
+	}
+	r.strangers.Add(r.Self.Now, 1)
+	return r.strangers.Level <= fewStrangers
 }
 
 // pass sends a query on to another gateway than its subject.

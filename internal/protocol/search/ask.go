@@ -14,8 +14,8 @@ const (
 	// eagerAttempts follow each other closely. Later ones come every slowRetry.
 	eagerAttempts = 3
 	slowRetry     = time.Second
-	// A search canvasses after unheardHedges even with no sign of the dead.
-	unheardHedges = 4
+	// A search canvasses after unheardHedges even with no sign of the dead, or on a slow path after longestUnheard.
+	unheardHedges, longestUnheard = 4, 1300 * time.Millisecond
 	// signCredit is how many gateways it may ask about on such a sign.
 	signCredit = 8
 )
@@ -32,7 +32,7 @@ func (ss *Searches) ask(s *search) {
 	} else {
 		s.askAt = now + ss.askForRange(s)
 	}
-	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish && !s.adopted; s.canvasses() && (unheard || now-s.began >= unheardHedges*canvass.Hedge(ss.Pacer)) {
+	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish && !s.adopted; s.canvasses() && (unheard || now-s.began >= min(unheardHedges*canvass.Hedge(ss.Pacer), longestUnheard) && !s.adopted && (s.lookup || s.attempts > 1)) {
 		ss.allowCanvass(s, 2)
 	}
 	s.attempts = min(s.attempts, math.MaxUint8-1) + 1
@@ -76,12 +76,9 @@ func (ss *Searches) askForTarget(s *search) base.Time {
 	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= base.SlowRoundTrip) && s.proof.Len() == 0 {
 		copies = 2
 	}
-	for i := range copies {
+	for range copies {
 		q := ss.query(s, s.want)
-		// On a slow path there is no time to learn first that no kin has heard of it, so one copy goes to its flanks.
-		if i > 0 || copies == 1 || ss.Pacer.RoundTrip() <= base.SlowRoundTrip {
-			q.Way = wire.ByBits
-		}
+		q.Way = wire.ByBits
 		ss.launch(s, &q)
 	}
 	return ss.patience(s)

@@ -38,8 +38,8 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.muster(s, m.Run[0]) // the canvass has come upon a survivor, which knows the others
 		s.opened, s.askAt = true, now+2*ss.Pacer.Timeout(0)
 	}
-	if m.Hoping && news {
-		s.hopeUntil = now + ss.Pacer.Timeout(0)
+	if m.Hoping && news && (m.Fate == wire.Alive || s.want.Contains(m.Run[0].ID)) {
+		s.hopeUntil = min(now+ss.Pacer.Timeout(0), s.deadline)
 	}
 	if ss.conclude(s) {
 		return
@@ -50,7 +50,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
 		// Its witness will give the verdict unasked.
 		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
-	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0:
+	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0 && !m.Proved:
 		s.adopted, s.canvass, s.canvassAt, s.askAt = true, nil, base.Never, now+base.Time(m.Due)*wire.PaceUnit
 	case s.lookup && m.Fate == wire.Unknown && m.Due > 0:
 		s.askAt = max(s.askAt, s.began+2*base.Time(m.Due)*wire.PaceUnit) // its target is slow
@@ -194,8 +194,8 @@ func (ss *Searches) giveUp(s *search, reason Reason) {
 	answer := Answer{Reason: reason, Silent: s.silentIn(s.want)}
 	if !s.lookup {
 		answer.Members = s.proof.Members(s.want, s.limit)
-		ss.keepLead(s)
 	}
+	ss.keepLead(s)
 	ss.end(s, answer)
 }
 

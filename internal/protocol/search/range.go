@@ -26,7 +26,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 	switch {
 	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= base.SlowRoundTrip):
 		return ss.askHome(s)
-	case s.attempts == 0 && ss.followLead(s):
+	case s.attempts == 0 && s.opened: // by a lead
 		return s.roll.lateAt - ss.Self.Now
 	case !s.opened && s.canvass != nil && s.proof.Len() > 0:
 		ss.allowCanvass(s, signCredit) // it is making its way, and the flanks may be hard pressed

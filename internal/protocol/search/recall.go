@@ -10,53 +10,56 @@ import (
 )
 
 const (
-	// What so many unfinished ranges had learned is kept, for as long as a client takes to ask again.
+	// What so many unfinished requests had learned is kept, for as long as a client takes to ask again.
 	maxLeads     = 8
 	leadsKeptFor = 5 * time.Second
+	// A lead is passed on maxTurns times in a row at most, so that no false one lasts.
+	maxTurns = 2
 	// A search of more gateways than maxLead is one of several waves, which the next opens as fast.
 	maxLead = 2 * waveQuota
 )
 
-// lead is whom a range that ran out of time had heard of. Their word is too old for
+// lead is whom a request that ran out of time had heard of. Their word is too old for
 // the next request, but that can ask them all at once, and need not find them again.
 type lead struct {
-	want skipplus.Range
-	at   base.Time
+	want   skipplus.Range
+	lookup bool
+	at     base.Time
+	turn   uint8
 	// living are called, and the witnesses of the silent are asked.
 	living []wire.Pointer
 	silent []skipplus.ID
 }
 
-// keepLead notes what an unfinished search has learned. The silent are passed on only once, so that no false lead lasts.
+// keepLead notes what an unfinished search has learned.
 func (ss *Searches) keepLead(s *search) {
-	l := lead{want: s.want, at: ss.Self.Now}
+	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1}
 	for _, heard := range s.proof.Around(s.want) {
-		switch {
-		case heard.Fate == wire.Alive, heard.Fate == wire.Suspected && !s.dark:
+		if heard.Fate == wire.Alive || heard.Fate == wire.Suspected && !s.dark && !s.lookup {
 			l.living = append(l.living, heard.Pointer)
-		case !s.led:
+		} else {
 			l.silent = append(l.silent, heard.ID)
 		}
 	}
 	for _, c := range s.roll.callers {
-		if !s.proof.Heard(c.ID) && (!c.missing || !s.led) {
+		if !s.proof.Heard(c.ID) {
 			l.living = append(l.living, c.Pointer)
 		}
 	}
-	if known := len(l.living) + len(l.silent); known > 0 && known <= maxLead && s.canvasses() && !s.adopted {
+	if known := len(l.living) + len(l.silent); known > 0 && known <= maxLead && l.turn <= maxTurns && s.canvasses() && !s.adopted {
 		ss.leads = append(ss.leads[max(0, len(ss.leads)-maxLeads+1):], l)
 	}
 }
 
-// followLead starts a search where the last for the same range left off, and reports whether there was one.
-func (ss *Searches) followLead(s *search) bool {
+// followLead starts a search where the last for the same left off, if there was one.
+func (ss *Searches) followLead(s *search) {
 	ss.leads = slices.DeleteFunc(ss.leads, func(l lead) bool { return (ss.Self.Now - l.at).Abs() > leadsKeptFor })
-	i := slices.IndexFunc(ss.leads, func(l lead) bool { return l.want == s.want })
+	i := slices.IndexFunc(ss.leads, func(l lead) bool { return l.want == s.want && l.lookup == s.lookup })
 	if i < 0 {
-		return false
+		return
 	}
 	l := ss.leads[i]
-	s.led, ss.leads = true, slices.Delete(ss.leads, i, i+1)
+	s.turn, ss.leads = l.turn, slices.Delete(ss.leads, i, i+1)
 	if len(l.silent) > 0 {
 		ss.allowCanvass(s, len(l.silent))
 		s.canvass.Follow(l.silent...)
@@ -64,5 +67,4 @@ func (ss *Searches) followLead(s *search) bool {
 	if s.opened = slices.ContainsFunc(l.living, func(p wire.Pointer) bool { return s.want.Contains(p.ID) }); len(l.living) > 0 {
 		ss.callAll(s, l.living)
 	}
-	return s.opened
 }

@@ -84,8 +84,10 @@ type search struct {
 	errand uint64
 	// crowded: members have said that many others ask for the same.
 	crowded bool
-	// adopted: a gateway that is better placed is searching the range for this one. led: it began with the lead of an earlier one.
-	adopted, led bool
+	// adopted: a gateway that is better placed is searching the range for this one.
+	adopted bool
+	// turn counts the searches before it whose lead it follows.
+	turn uint8
 	// outsider: this gateway was not acknowledged when it heard some of the proof.
 	outsider bool
 
@@ -145,6 +147,7 @@ func (ss *Searches) start(s *search, timeout base.Time) {
 	s.nonce, s.began, s.deadline, s.canvassAt = ss.Self.SearchNonce(), ss.Self.Now, ss.Self.Now+min(timeout, MaxTimeout), base.Never
 	s.roll.callAt = base.Never
 	heap.Push(&ss.table, s)
+	ss.followLead(s)
 	ss.ask(s)
 	ss.schedule(s)
 }
@@ -219,7 +222,7 @@ func (ss *Searches) Stop() {
 // Scramble spares the requests, which are the clients' and not protocol state.
 func (ss *Searches) Scramble(s base.Scrambler) {
 	ss.thrift, ss.heardAt = thrift{s.Rate(), uint8(s.Uint32())}, s.Time()
-	ss.leads = []lead{{want: s.Range(), at: s.Time(), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
+	ss.leads = []lead{{want: s.Range(), lookup: s.Flag(), at: s.Time(), turn: uint8(s.Uint32()), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
 }
 
 // searchTable finds a search by its nonce, and is a heap by the time that each is due.
