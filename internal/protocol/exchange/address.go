@@ -18,6 +18,8 @@ func (e *Exchange) Audit() {
 		e.port.UnpinAddress()
 	}
 	if !agrees && len(own) > 0 {
+		// The views may only be behind a move. Going back to that address is no sign of having two, and must not pin it.
+		e.port.ForgetAddress()
 		e.detector.LearnAddress(e.table.Hints.Pointer(own[0]).Address)
 	}
 }

@@ -159,6 +159,17 @@ func TestTheAuditTakesTheOwnAddressFromTheViews(t *testing.T) {
 	}
 }
 
+func TestViewsThatAreBehindAMovePinNoAddress(t *testing.T) {
+	p := newPair()
+	p.talk()
+	s, moved := p.stacks[10], coretest.Peer(99).Address
+	s.Port.LearnAddress(moved)
+	s.Exchange.Audit()
+	if s.Port.StatesAddress(coretest.Peer(20).Address) || !s.Port.LearnAddress(moved) {
+		t.Errorf("it insists on %v", s.Port.Address())
+	}
+}
+
 // An address of the other IP family is stated in every datagram, so no peer's answer could ever correct it.
 func TestAGatewayWithNoNeighborForgetsALearnedAddress(t *testing.T) {
 	s := repairtest.New(coretest.Peer(10), 1, nil)
