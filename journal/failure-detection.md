@@ -22,7 +22,8 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 - Three more tries, each given the suspect's own round trip. They count only while other neighbors are echoing and this gateway's link drops nothing.
 - Nine tries in all, or as many as its measured loss calls for, or 13 since the suspect was last heard.
 - Other gateways have had time to try it: its other neighbors, and two to twelve of this gateway's own. Nobody reports a failure.
-  A living suspect that any of them reaches answers to all its neighbors, through that one.
+  A living suspect that any of them reaches answers to all its neighbors, through that one. A neighbor that hears it also tells each accuser so.
+- A second trial, with new calls, if the suspect was reached through a relay or this gateway has moved meanwhile.
 
 A gateway whose link or budget is slow says how long its echoes may take, and is given that long. So its death is noticed later, and nobody else's.
 The first witness of a lone crash tells all the others, and in a storm each tells four.

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -72,8 +73,11 @@ func (d *Detector) Put(m wire.Suspect) {
 }
 
 // OnSuspect takes another gateway's suspects as a reason to probe.
-func (d *Detector) OnSuspect(m *wire.Suspect) {
+func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
 	for _, id := range m.IDs {
+		if n := d.table.Neighbors.Find(id); n != nil {
+			d.Helpers.vouch(n, from.Address)
+		}
 		if n := d.check(id); n != nil {
 			n.Reported = true
 		}

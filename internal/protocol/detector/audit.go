@@ -14,6 +14,7 @@ func (d *Detector) Audit() {
 		*soon = min(*soon, d.self.Now+base.MinSilence)
 	}
 	d.link.Audit(d.self.Now)
+	d.Helpers.auditAccusations()
 	d.Firewall.audit(&d.Helpers, !d.InStorm() && !d.pacer.OnSlowLink())
 	d.doubtingUntil = min(d.doubtingUntil, d.self.Now+base.MaxPatience)
 	for _, n := range d.table.Neighbors {

@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -98,6 +99,62 @@ func TestASuspectThatAHelperReachesIsTriedThroughIt(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatHearsASuspectTellsEachAccuser(t *testing.T) {
+	o := newObserver(t)
+	living, dead := o.Table.Neighbors[0], o.silence(o.Table.Neighbors[1])[0]
+	accuse := func(n *overlay.Neighbor, by skipplus.ID) netip.AddrPort {
+		o.Detector.OnSuspect(o.sender(coretest.Peer(by)), &wire.Suspect{IDs: []skipplus.ID{n.ID}})
+		return coretest.Peer(by).Address
+	}
+	o.Detector.ProbeNow(living)
+	o.step()
+	beforeItsEcho := accuse(living, 997)
+	o.run(100 * ms)
+	afterItsEcho := accuse(living, 998)
+	o.run(time.Second)
+	accuse(dead, 999)
+	o.run(3 * time.Second)
+	if told := o.receivers(with("Sought", "Answering")); !slices.Equal(told, []netip.AddrPort{beforeItsEcho, afterItsEcho}) {
+		t.Errorf("it vouched to %v", told)
+	}
+}
+
+func TestATrialBeginsAnewIfWordOfTheSuspectMayHaveGoneAstray(t *testing.T) {
+	for name, astray := range map[string]func(*observer, *overlay.Neighbor){
+		"its relay may be gone": func(o *observer, n *overlay.Neighbor) {
+			o.Port.Unwrap(o.sender(coretest.Peer(999)), &wire.Relay{From: n.Pointer}, func(session.Sender) {})
+			o.run(1900 * ms)
+		},
+		"this gateway has moved": func(o *observer, _ *overlay.Neighbor) {
+			o.run(1900 * ms)
+			o.Detector.LearnAddress(coretest.Peer(999).Address)
+		},
+	} {
+		o := newObserver(t)
+		suspect := o.silence(o.Table.Neighbors[3])[0]
+		astray(o, suspect)
+		o.sent = nil
+		if o.run(1800 * ms); suspect.State >= peer.Dead || len(o.receivers(with("Seek"))) < 4 {
+			t.Errorf("%s: state %d, after new calls to %v", name, suspect.State, o.receivers(with("Seek")))
+		}
+		if o.run(time.Second); suspect.State != peer.Dead {
+			t.Errorf("%s: state %d after two trials", name, suspect.State)
+		}
+	}
+}
+
+func TestARelayThatBringsAnothersDatagramsFromASuspectsAddressDelaysNoVerdict(t *testing.T) {
+	o := newObserver(t)
+	dead := o.silence(o.Table.Neighbors[3])[0]
+	for range 5 {
+		o.Port.Unwrap(o.sender(coretest.Peer(999)), &wire.Relay{From: wire.Pointer{ID: 998, Address: dead.Address}}, func(session.Sender) {})
+		o.run(450 * ms)
+	}
+	if dead.State != peer.Dead {
+		t.Errorf("state %d", dead.State)
+	}
+}
+
 func TestASuspectThatKeepsSendingIsSparedOnlyForAWhile(t *testing.T) {
 	for flooded, patience := range map[bool]base.Time{false: base.MaxPatience, true: time.Minute} {
 		o := newObserver(t)
@@ -152,7 +209,7 @@ func TestAnothersSuspicionIsOnlyAReasonToProbe(t *testing.T) {
 	o := newObserver(t)
 	all, named := slices.Clone(o.Table.Neighbors), o.Table.Neighbors[0]
 	began := o.Self.Now
-	o.Detector.OnSuspect(&wire.Suspect{Reach: 2, IDs: []skipplus.ID{named.ID}})
+	o.Detector.OnSuspect(o.sender(all[1].Pointer), &wire.Suspect{Reach: 2, IDs: []skipplus.ID{named.ID}})
 	o.run(3 * time.Second)
 	if !inState(all, peer.Alive) || slices.ContainsFunc(all, func(n *overlay.Neighbor) bool { return n.HeardAt <= began }) {
 		t.Error("the alarm did not end with all neighbors heard")

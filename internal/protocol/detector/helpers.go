@@ -26,6 +26,8 @@ type Helpers struct {
 	seekers    []wire.Pointer
 	bearer     netip.AddrPort
 	answeredAt base.Time
+	// accusations wait for word from their suspects, the oldest first.
+	accusations []accusation
 	// relay brought the last echo that came through one, at relayAt.
 	relay   netip.AddrPort
 	relayAt base.Time

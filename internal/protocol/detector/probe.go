@@ -192,7 +192,13 @@ func (d *Detector) acquit(n *overlay.Neighbor) {
 
 // LearnAddress notes where a peer has just reached this gateway. If that has changed, all neighbors must hear from there.
 func (d *Detector) LearnAddress(address netip.AddrPort) {
-	if d.port.LearnAddress(address) {
-		d.RaiseAlarm()
+	if !d.port.LearnAddress(address) {
+		return
+	}
+	d.RaiseAlarm()
+	for _, n := range d.table.Neighbors {
+		if n.Doubted() {
+			n.Retry(d.self.Now) // word of it may have gone to the old address
+		}
 	}
 }

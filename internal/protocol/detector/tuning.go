@@ -1,6 +1,10 @@
 package detector
 
-import "time"
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
 
 // These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
 const (
@@ -20,6 +24,8 @@ const (
 	// stormCalls times among other suspects, and once less if another witness is calling too.
 	callEvery             = 300 * time.Millisecond
 	loneCalls, stormCalls = 4, 2
+	// justHeard is less than any gateway takes from its first try to an accusation.
+	justHeard = 3 * base.DefaultRound
 	// outerNeighbors on each side count as far off.
 	outerNeighbors = 2
 	// outerWitnesses on each side of a suspect do.

@@ -69,6 +69,8 @@ func (d *Detector) judge(n *overlay.Neighbor, c *peer.Conditions) (gone bool) {
 		case d.self.Now < d.catchUpUntil:
 			d.self.RepairBy(d.catchUpUntil)
 			return false
+		case event == peer.Condemned && d.port.DropSilentPath(n.Address, base.MinSilence/2) && n.Retry(d.self.Now):
+			// That may only show that its relay is gone, and it is known to be hard to reach.
 		default:
 			d.table.PresumeDead(n)
 			n.Apply(event)
@@ -176,6 +178,7 @@ func (d *Detector) HeardFrom(from *session.Sender) {
 // OnSync takes in what a neighbor's newest Sync says about its silences.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	n.HeardAt, n.Slack = d.self.Now, base.Time(m.Slack)*wire.SlackUnit
+	d.Helpers.answerAccusers(n)
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
 		// A hub goes on saying that its link is full only to those that it holds, or is about to.

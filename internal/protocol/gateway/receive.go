@@ -116,7 +116,7 @@ func (g *Gateway) dispatchRepair(from *session.Sender, synced *overlay.Neighbor,
 		for _, id := range slices.Concat(m.IDs, m.Unsure) {
 			g.contacts.Discredit(id)
 		}
-		g.detector.OnSuspect(m)
+		g.detector.OnSuspect(from, m)
 	case *wire.Seek:
 		g.detector.Helpers.OnSeek(from, m)
 	case *wire.Dial:

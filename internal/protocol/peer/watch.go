@@ -114,6 +114,15 @@ func (w *Watch) Heard(until, limit base.Time) {
 	}
 }
 
+// Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
+func (w *Watch) Retry(now base.Time) bool {
+	if now >= w.Challenge.FirstAt+base.MaxPatience {
+		return false
+	}
+	w.excusedUntil, w.evidence = max(w.excusedUntil, now), &evidence{owed: heardTries}
+	return true
+}
+
 // Unexcuse has its next silence count from the first try.
 func (w *Watch) Unexcuse(now base.Time) { w.excusedUntil = min(w.excusedUntil, now) }
 

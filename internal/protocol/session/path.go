@@ -79,7 +79,7 @@ func (p *Port) learnPath(to, via netip.AddrPort) {
 func (p *Port) nextHop(to netip.AddrPort) netip.AddrPort {
 	if w := p.pathTo(to); w != nil && w.via.IsValid() {
 		// A relay that has brought nothing for a while may be gone.
-		if min((p.self.Now+pathLife-w.until).Abs(), (p.self.Now-w.testedAt).Abs()) > quietRelay {
+		if min(p.silence(w), (p.self.Now-w.testedAt).Abs()) > quietRelay {
 			p.Retest(to)
 		}
 		return w.via
@@ -202,6 +202,19 @@ func (p *Port) DropPath(address netip.AddrPort) {
 		w.until = p.self.Now
 	}
 }
+
+// DropSilentPath is DropPath for a relay that has brought nothing from the address for a period. It reports whether there was one.
+func (p *Port) DropSilentPath(address netip.AddrPort, period base.Time) bool {
+	w := p.pathTo(address)
+	if w == nil || !w.via.IsValid() || p.silence(w) < period {
+		return false
+	}
+	p.DropPath(address)
+	return true
+}
+
+// silence is how long a path's relay has brought nothing.
+func (p *Port) silence(w *path) base.Time { return (p.self.Now + pathLife - w.until).Abs() }
 
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.
 func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {

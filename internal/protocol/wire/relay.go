@@ -66,7 +66,7 @@ func (m *Seek) fields(c *codec) {
 	c.pointers(&m.Pointers)
 }
 
-// Sought says that the sender has just had a Seek for the receiver, and so is a way to the gateway By.
+// Sought says that the sender has just heard the gateway By, and so is a way to it. Unless Answering, By seeks the receiver.
 type Sought struct {
 	By        Pointer
 	Answering bool
