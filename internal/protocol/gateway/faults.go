@@ -20,7 +20,7 @@ func (g *Gateway) Plant(now Time, pointers []Planted, replace bool) {
 func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	g.setClock(now)
 	s := base.Scrambler{Rand: random, Now: now, Junk: append(slices.Clone(junk), wire.Pointer{ID: g.self.ID, Address: g.port.Address()})}
-	g.caughtUpAt = s.Time()
+	g.behindSince = s.Time()
 	g.self.Scramble(s)
 	g.port.Scramble(s)
 	g.pacer.Scramble(s)

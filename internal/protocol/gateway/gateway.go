@@ -38,8 +38,8 @@ type Gateway struct {
 	driver Driver
 	// wakeAt is what Advance last returned.
 	wakeAt Time
-	// caughtUpAt is when repair last had nothing left that was due.
-	caughtUpAt Time
+	// behindSince is when repair last began to have work due all the time, or never.
+	behindSince Time
 
 	// The layers of repair, from the bottom up.
 	self     base.Self
@@ -70,7 +70,7 @@ type Gateway struct {
 
 // New returns a gateway that has sent nothing yet.
 func New(now Time, config Config, driver Driver) *Gateway {
-	g := &Gateway{config: config, driver: driver, wakeAt: base.Never, caughtUpAt: now}
+	g := &Gateway{config: config, driver: driver, wakeAt: base.Never, behindSince: base.Never}
 	g.entropy.Seed(config.Entropy)
 	g.self = base.NewSelf(now, config.ID, config.Network, config.Round, config.Budget, &g.entropy, driver.Notice)
 	g.self.AuditAt = now + g.self.Jitter(auditEvery)

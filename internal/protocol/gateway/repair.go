@@ -51,10 +51,10 @@ var mending = []step{
 // repair reviews the tables, and sends what they call for.
 func (g *Gateway) repair(share pacer.Share) {
 	if g.self.Now < g.self.RepairAt {
-		g.caughtUpAt = g.self.Now
+		g.behindSince = base.Never
 		return
 	}
-	if !g.pacer.Admits(share) {
+	if g.behindSince = min(g.behindSince, g.self.Now); !g.pacer.Admits(share) {
 		return
 	}
 	g.self.RepairAt = base.Never
@@ -81,7 +81,7 @@ func (g *Gateway) repair(share pacer.Share) {
 // firstStep is the most urgent, unless repair has been behind for long. On a slow link or a small
 // budget the first few steps can fill the share for ever, with work that only the later ones would end.
 func (g *Gateway) firstStep() int {
-	if (g.self.Now - g.caughtUpAt).Abs() < behindAfter {
+	if g.self.Now-g.behindSince < behindAfter {
 		return 0
 	}
 	return [...]int{0, len(keeping), g.self.Random.IntN(len(repairSteps))}[g.self.Random.IntN(3)]
