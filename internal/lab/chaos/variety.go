@@ -34,8 +34,6 @@ const (
 	// longestOneWay is half of the longest round trip that the promises cover.
 	longestOneWay = 1500 * time.Millisecond
 	longestFade   = 1500 * time.Millisecond
-	// frugalStretch is how much longer a fleet with budgets below the default may take. No promise sets a time for those.
-	frugalStretch = 3
 )
 
 // vary applies some of the allowed varieties, and at least one. It has its own
@@ -115,9 +113,6 @@ func (p *plan) varyBudgets() {
 	for _, g := range p.some() {
 		g.Round = pick(p.random, []time.Duration{10 * time.Millisecond, usual.Round, usual.Round, 250 * time.Millisecond, scenario.MaxRound})
 		g.RoundDatagrams = pick(p.random, []int{scenario.MinDatagrams, scenario.MinDatagrams, 16, usual.Datagrams, 256})
-		if g.Round > usual.Round || g.RoundDatagrams < usual.Datagrams {
-			p.stretch = max(p.stretch, frugalStretch)
-		}
 	}
 }
 
