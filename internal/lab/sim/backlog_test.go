@@ -10,7 +10,7 @@ import (
 
 // Echoes, and the probes that prove its own link, can fill such a budget for ever. The dead must be tried all the same.
 func TestTheSmallestBudgetIsRepairedAfterItsNeighborsDieAndMove(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			f, nodes := newFleet(t, Settings{Seed: seed}, 30)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -17,8 +18,9 @@ func TestTheProbeThatIsLongestDueGoesFirst(t *testing.T) {
 	r.Self.Now += time.Second
 	for i, id := range want {
 		r.Doubt(id)
-		r.Neighbor(id).ProbeAt = r.Self.Now - time.Duration(len(want)-i)
+		r.Neighbor(id).ProbeAt = r.Self.Now - time.Duration(len(want)-i)*900*time.Millisecond
 	}
+	r.Neighbor(60).ProbeAt = base.LongAgo // the proof of this gateway's own link
 	r.Exchange.SendProbes(pacer.SpareRepair)
 	var got []skipplus.ID
 	for _, sent := range repairtest.Only[*wire.Sync](r.Take()) {

@@ -58,7 +58,11 @@ func (e *Exchange) syncNeighbors(share pacer.Share, dueAt func(*overlay.Neighbor
 		var next *overlay.Neighbor
 		nextAt := base.Never
 		for _, n := range e.table.Neighbors {
-			if at := dueAt(n); at < nextAt {
+			at := dueAt(n)
+			if at == base.LongAgo {
+				at = e.self.Now - base.MinSilence // what is most urgent may recur for ever, so it outranks only so much waiting
+			}
+			if at < nextAt {
 				next, nextAt = n, at
 			}
 		}
