@@ -68,8 +68,7 @@ That wait is most of a calm join's 1.4 s. A denial takes both sides, so one safe
 
 ## What is left
 
-- A few in a hundred of a dead district have no living witness, and a gateway that dies while it joins leaves no claims. Ranges over them, and absent ids beside them, wait for the flanks as before. That is most of
-  the refusals in `storm-random`. The witnesses of their neighbors know their addresses, and could try them: the next thing to build.
+- We took the remaining refusals for gateways with no living witness. Most [had some](keepers.md). A gateway that dies while it joins leaves no claims, and its gaps wait for the flanks.
 - The small side of a partition loses most of its witnesses, and is no faster than before.
 - In bad weather a verdict takes 4.7 s at the median, so `storm-weather` cannot reach 5 s.
 - Survivors on satellite links are swamped by the district's crowd, and `slow-survivors` takes 40 s or more to repair.

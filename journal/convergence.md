@@ -110,7 +110,7 @@ The model has no clock. It takes the following as given, and finds a false denia
 | Of the notices to witnesses that concern one joiner, at most one is lost or comes after the wait. None is, if one side admitted it or it lies beyond the last gateway; and there both sides admit it | A cut claim is sent until it is echoed. Word of an arrival is sent once, so at 1% loss about one witness in a hundred keeps the old claim. It is used only while the district is dark |
 | An arrival reaches every obituary that passes over the joiner | For ten minutes a will stops at the nearest dead inside the claim, so obituaries do not overlap, and each gateway leads later joiners to those dead. A goodbye, and the will held by the neighbor across the gap, still carry the whole claim |
 | If a granter dies before it has published, its witnesses are told before a joiner further on is acknowledged | The joiner next to it tells them when it presumes it dead. That is a race, which the plots have not lost |
-| A hold-down outlasts the time in which a living gateway inside the gap is heard of | 4 s or 12 round trips, or a quarter of that if the other end claims the gap already. Witnesses speak up for slow survivors |
+| A hold-down outlasts the time in which a living gateway inside the gap is heard of | 4 s or 12 round trips, counted for the stretch and passed between neighbors ([vigils](vigils.md)). The last quarter must be quiet. Witnesses speak up for slow survivors |
 | A joiner hears of each gateway between it and its adjacent neighbor | It follows that neighbor's claim and view, and the views in obituaries. One with no witness is passed over |
 | A returner reaches its own witnesses within the wait | Not so for one on a path of seconds. P8 allows 30 s after a gateway's own outage |
 

@@ -36,7 +36,8 @@ sound, but junk is ordinary input here. Past the last gateway of the line there 
 | A neighbor appears inside it | Is cut there, and the far piece is *granted* to that neighbor. Pieces can be cut again at once, so joins into one gap do not queue |
 | The gateway at its bound says goodbye | Takes over that one's claim |
 | Up to 192 in a row die beyond it | *Inherits* theirs on evidence: a verdict on each, and their claims unbroken up to a living gateway |
-| There is no such evidence, as after a wider storm or a cold start | Is made anew once both ends have been locally stable for the *hold-down*: 4 s, or 40 rounds or 12 round trips if longer. That is the time for a survivor inside the gap to be heard. Trouble among the other neighbors can put it off to four times that, unless the witnesses of the dead were asked and know of no survivor |
+| There is no such evidence, as after a wider storm | Is made anew once the gap has been [watched](vigils.md) for the *hold-down*: 4 s, or 40 rounds or 12 round trips if longer. That is the time for a survivor inside the gap to be heard |
+| Nobody near is acknowledged, as in a cold start | Is made once both ends have been locally stable for that long |
 | Its owner restarts | Comes back from the other end of the gap, or from the owner's obituary |
 | Its owner stalls for 2 s, or has no neighbor left | Is forgotten |
 

@@ -146,6 +146,16 @@ var plots = map[string]func(*plot){
 			}
 		}
 	},
+	"joins where a front has killed the witnesses too": func(p *plot) {
+		for i := districtAt; i+4 <= *plotFleet; i += 4 {
+			p.cut(i, i+4)
+			if p.wait(500 * time.Millisecond); i == districtAt+60 {
+				p.newcomer(districtAt+p.random.IntN(20), 5, FieldLink)
+				p.comeBack(districtAt + p.random.IntN(20))
+			}
+		}
+		p.newcomer(districtAt+20+p.random.IntN(20), 5, FieldLink)
+	},
 	"a second trip around new ids in an old dead district": func(p *plot) {
 		p.cut(districtAt, districtAt+30)
 		p.wait(15 * time.Second)

@@ -82,6 +82,8 @@ func (g *Gateway) dispatchLookup(from *session.Sender, message wire.Message) boo
 		g.crowds.OnShield(from, m)
 	case *wire.Arrived:
 		g.witness.Arrived(m.ID, false)
+	case *wire.Obituary:
+		g.witness.OnObituary(from, m)
 	case *wire.Hail:
 		g.herald.OnHail(from, m)
 	case *wire.Word:

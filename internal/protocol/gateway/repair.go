@@ -67,6 +67,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.claims.Review()
 	g.inquests.Review()
 	g.witness.SpeakForSurvivors()
+	g.witness.Entrust()
 
 	g.detector.Helpers.Refute(share)
 	first := g.firstStep()

@@ -68,16 +68,35 @@ func (p *podium) add(kinship Kinship, pointer wire.Pointer) {
 	p.places[place].Kinship, p.places[place].Pointer = kinship, pointer
 }
 
+func (p *podium) last() (wire.Pointer, Kinship, bool) {
+	last := p.places[max(p.filled-1, 0)]
+	return last.Pointer, last.Kinship, p.filled > 0
+}
+
 // Kin returns the best kin of a subject, after passing over some. The subject is not its own kin.
 func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
-	return k.kinIn(s, skip, skipplus.Range{To: skipplus.MaxID})
+	best := k.rank(s, skip+1, skipplus.Range{To: skipplus.MaxID})
+	return best.last()
+}
+
+// BestKin returns a subject's few best kin, this gateway counted but not listed, and reports whether it is among them.
+func (k Gateways) BestKin(s Subject, count int) (kin []wire.Pointer, among bool) {
+	best := k.rank(s, count, skipplus.Range{To: skipplus.MaxID})
+	if among = best.wants(k.Own(s)); among {
+		best.filled = min(best.filled, best.size-1)
+	}
+	for _, place := range best.places[:best.filled] {
+		kin = append(kin, place.Pointer)
+	}
+	return kin, among
 }
 
 // OtherWitnesses returns those who may have held a dead subject, though this gateway, its best kin, did not. Dead kin
 // in between were in the way, so they are the best kin on the subject's other side, and the best that lie nearer on each.
 func (k Gateways) OtherWitnesses(s Subject) (kin []wire.Pointer) {
 	within := func(end skipplus.ID) (skipplus.ID, bool) {
-		pointer, _, ok := k.kinIn(s, 0, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
+		best := k.rank(s, 1, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
+		pointer, _, ok := best.last()
 		if ok {
 			kin = append(kin, pointer)
 		}
@@ -91,8 +110,9 @@ func (k Gateways) OtherWitnesses(s Subject) (kin []wire.Pointer) {
 	return kin
 }
 
-func (k Gateways) kinIn(s Subject, skip int, r skipplus.Range) (wire.Pointer, Kinship, bool) {
-	best, tick := podium{size: min(skip+1, MaxKin)}, overlay.TickOf(k.self.Now)
+// rank finds so many of the best kin in a range.
+func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
+	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
 		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && n.Slack == 0 {
@@ -118,6 +138,5 @@ func (k Gateways) kinIn(s Subject, skip int, r skipplus.Range) (wire.Pointer, Ki
 			most = worst()
 		}
 	}
-	last := best.places[max(best.filled-1, 0)]
-	return last.Pointer, last.Kinship, best.filled > 0
+	return best
 }

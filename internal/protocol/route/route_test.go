@@ -202,7 +202,7 @@ func TestAnArrivalGetsTheOldClaimAndLeavesItAmended(t *testing.T) {
 	}
 	o := f.ask(q)
 	m, told := f.mustReport(o, wire.Dead, 700), repairtest.Receivers(repairtest.Only[*wire.Arrived](o.all))
-	if after, _ := f.witness.Verdict(700); m.Right != wire.BoundAt(800) || after.Right != wire.BoundAt(750) || !slices.Equal(told, []skipplus.ID{900}) {
+	if after, _ := f.witness.Verdict(700); m.Right != wire.BoundAt(800) || after.Right != wire.BoundAt(750) || !slices.Equal(told, []skipplus.ID{400, 600, 900}) {
 		t.Errorf("it gave %+v, keeps %+v and told %d", m, after, told)
 	}
 }

@@ -126,6 +126,29 @@ type Arrived struct{ ID skipplus.ID }
 
 func (m *Arrived) fields(c *codec) { c.id(&m.ID) }
 
+// Obituary entrusts what is known of a dead gateway to one of its best living kin.
+type Obituary struct {
+	Pointer Pointer
+	Boot    uint64
+	Fate    Fate
+	// Age is in seconds since the verdict or the goodbye.
+	Age    uint16
+	Bounds [2]Bound
+	// View is its last, and Keepers are those outside that who hold the obituary too.
+	View, Keepers []Pointer
+}
+
+func (m *Obituary) fields(c *codec) {
+	c.pointer(&m.Pointer)
+	integer(c, &m.Boot, BootBytes)
+	integer(c, &m.Fate, 1)
+	integer(c, &m.Age, 2)
+	c.boundFrom(&m.Bounds[0], m.Pointer.ID)
+	c.boundFrom(&m.Bounds[1], m.Pointer.ID)
+	c.pointers(&m.View)
+	c.pointers(&m.Keepers)
+}
+
 // Survivor travels toward a slow gateway that has lost its neighbors, and tells the flanks around it that it lives.
 type Survivor struct{ Pointer Pointer }
 

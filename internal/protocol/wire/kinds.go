@@ -72,6 +72,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(33))
 	case *Survivor:
 		m.fields(c.begin(34))
+	case *Obituary:
+		m.fields(c.begin(35))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -108,6 +110,7 @@ var blanks = byKind(
 	blank[Grant],
 	blank[Arrived],
 	blank[Survivor],
+	blank[Obituary],
 )
 
 // kinds is the number of kinds that this build has room for. It skips higher ones like any that it does not know.

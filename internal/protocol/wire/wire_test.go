@@ -27,6 +27,7 @@ func samples() []Message {
 		&Grant{To: 1, Bound: BoundAt(1 << 63), Boot: 2, Nonce: 3},
 		&Arrived{ID: 1},
 		&Survivor{Pointer: six},
+		&Obituary{Pointer: six, Boot: 5, Fate: Dead, Age: 3, Bounds: [2]Bound{BoundAt(1), {Kind: BoundEnd}}, View: []Pointer{six}, Keepers: []Pointer{six}},
 		&Refer{Pointers: []Pointer{six, four}},
 		&Suspect{IDs: []skipplus.ID{1, 2}},
 		&Handoff{To: 1, Nonce: 2, Pointers: []Pointer{four}},

@@ -51,7 +51,7 @@ func (w *Witness) Mourning() bool {
 func (w *Witness) lastVerdict() base.Time {
 	last := base.LongAgo
 	for _, o := range w.obituaries {
-		if o.fate == wire.Dead && o.at <= w.self.Now {
+		if o.fate == wire.Dead && !o.adopted && o.at <= w.self.Now {
 			last = max(last, o.at)
 		}
 	}

@@ -49,6 +49,7 @@ type Witness struct {
 	wills      []will
 	obituaries []*obituary
 	survivors  []survivor
+	entrusting entrusting
 }
 
 // will is a gateway's claims as last heard.
@@ -72,6 +73,9 @@ type obituary struct {
 	grace base.Time
 	// unheld: it did not hold this gateway, so during the grace those that it did hold must speak for it.
 	unheld bool
+	// adopted: it was entrusted to this gateway. keepers are the others who hold it, apart from those in the view.
+	adopted bool
+	keepers []wire.Pointer
 }
 
 // ripeIn is how long it is until the verdict may be used.
@@ -116,12 +120,18 @@ func (w *Witness) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	if !w.self.Joined && n == w.table.Adjacent(base.SideOf(w.self.ID, n.ID)) {
 		w.tellFellows(o, w.self.ID) // it may have died before it could tell them
 	}
-	w.drop(n.ID)
+	w.insert(o)
+}
+
+// insert puts an obituary in its place, which it returns. With no room, the oldest goes.
+func (w *Witness) insert(o *obituary) int {
+	w.drop(o.id)
 	if len(w.obituaries) >= maxObituaries {
 		w.drop(slices.MinFunc(w.obituaries, func(a, b *obituary) int { return cmp.Compare(a.at, b.at) }).id)
 	}
-	i, _ := w.findObituary(n.ID)
+	i, _ := w.findObituary(o.id)
 	w.obituaries = slices.Insert(w.obituaries, i, o)
+	return i
 }
 
 // Reinstated drops the obituary of a neighbor that has answered after all.
@@ -159,6 +169,7 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 		return false
 	}
 	o.will, o.at = last, w.self.Now
+	w.entrustSoon()
 	return true
 }
 
@@ -196,6 +207,8 @@ func (w *Witness) Arrived(id skipplus.ID, tell bool) {
 		}
 		if changed && tell {
 			w.tellFellows(o, id)
+		} else if changed {
+			w.tell(o, id, o.keepers) // the teller may not know of them
 		}
 	}
 }
@@ -208,14 +221,25 @@ func (t *will) shorten(id skipplus.ID) (changed bool) {
 	return changed
 }
 
+// tellFellows tells all who may hold an obituary of a joiner.
 func (w *Witness) tellFellows(o *obituary, arrived skipplus.ID) {
-	for _, fellow := range o.view {
-		if fellow.ID != w.self.ID {
-			w.pacer.Post(pacer.Notices, fellow.Address, &wire.Arrived{ID: arrived})
+	if o.view == nil && o.keepers == nil {
+		return
+	}
+	kin, _ := w.bestKin(o)
+	if w.tell(o, arrived, slices.Concat(slices.DeleteFunc(kin, o.heldBy), o.keepers, o.view)); o.id == arrived {
+		o.view = nil // so that a repeated query does not tell them again
+	}
+}
+
+func (w *Witness) tell(o *obituary, arrived skipplus.ID, holders []wire.Pointer) {
+	for _, holder := range holders {
+		if holder.ID != w.self.ID {
+			w.pacer.Post(pacer.Notices, holder.Address, &wire.Arrived{ID: arrived})
 		}
 	}
 	if o.id == arrived {
-		o.view = nil // so that a repeated query does not tell them again
+		o.keepers = nil
 	}
 }
 
@@ -229,7 +253,9 @@ func (w *Witness) Audit() {
 		if o.fate == wire.Suspected {
 			return n == nil || !n.PresumedDead()
 		}
-		return age < 0 || age > obituaryLife || (o.returned || n != nil) && age > returnedLife || o.id != o.pointer.ID || !o.fate.Gone()
+		// A keeper need not be its subject's neighbor, but would see it in the view of one.
+		seen := o.returned || n != nil || o.adopted && len(w.table.Hints.WithID(o.id)) > 0
+		return age < 0 || age > obituaryLife || seen && age > returnedLife || o.id != o.pointer.ID || !o.fate.Gone()
 	})
 	slices.SortFunc(w.obituaries, func(a, b *obituary) int { return cmp.Compare(a.id, b.id) })
 }
@@ -242,11 +268,12 @@ func (w *Witness) Scramble(s base.Scrambler) {
 	}
 	w.wills = append(w.wills, junk())
 	for range 1 + s.IntN(3) {
-		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time(), unheld: s.Flag()}
+		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time(), unheld: s.Flag(), adopted: s.Flag(), keepers: []wire.Pointer{s.Pointer()}}
 		if s.Flag() {
 			o.id = o.pointer.ID
 		}
 		w.obituaries = append(w.obituaries[:min(len(w.obituaries), maxObituaries-1)], o)
 	}
+	w.entrusting = entrusting{s.Time(), uint8(s.Uint32())}
 	w.survivors = []survivor{{pointer: s.Pointer(), left: uint8(s.Uint32()), dueAt: s.Time()}}
 }

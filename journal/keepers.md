@@ -1,0 +1,35 @@
+# Keeping obituaries alive
+
+## Problem
+
+Ranges over a dead district gave up, and we had put that down to "a few in a hundred have no living witness". The static model says 0.02%. We had never traced one.
+Printing who removed each such gateway, and when that one died, showed two other causes.
+
+1. **The witnesses lived, and the query missed them.** A query by bits ends at the best living kin. If two dead kin lie between that one and the subject, it was no neighbor. We then asked the next three best,
+   which mostly lay on the same side, and were cut off alike. In the traced case all six witnesses were on the other side.
+2. **The witnesses died later.** A front that starts near one end of the line moves toward the only side that has witnesses. One gateway had six at its death, and 6 s later only one, which had never heard its claims.
+   Its feeder then had no answer until the storm stopped, 30 s on.
+
+## Options
+
+`storm-front` at 6,000 gateways, seed 3202, the first 36 s. Single runs.
+
+| Option | Requests given up | Verdict |
+|---|---|---|
+| Ask the best kin on the other side (`f644d83`) | 187 | Kept: it mends the first cause. Damaged feeders in `storm` at 12,000 went from 10 s to 8.1 s |
+| Entrust each obituary to the three best living kin, who adopt it if they would be its subject's neighbors | 183 | Failed. The witnesses that are about to die stand in the way, so nobody would be |
+| The same, but they always adopt it, and use it only once they would be | 17 | Kept |
+| The flank that stands still claims the stretch behind the front | Not built | A denial needs a claim from each side, and the moving side has no flank: each dies before it learns that it is one. Two fronts leave no flank at all |
+| Count a view's nearest neighbors as claims | Not built | Views are not amended for joiners as claims are |
+
+## The rules
+
+- After a verdict, a goodbye or an adoption, a gateway looks through its obituaries three times, a second apart. It sends one to those of the three best kin who lack it, if it is one of the three itself or none of them has it.
+- Keepers are each other's top neighbors, so the death of one is a verdict at the others, and they look again.
+- A joiner's notice goes to the last view, the keepers and the best kin. Whoever amends a claim passes the notice to the keepers that it knows. A copy never lengthens a claim.
+- A keeper drops an obituary whose subject it sees in a view.
+
+## What it does not mend
+
+A gateway that had no witness from the first instant, as on the small side of a partition, still waits for the flanks. Its best kin could try its address, but with no known round trip
+that verdict needs 4.5 s after the presumption, which is no sooner than the hold-down.
