@@ -53,6 +53,11 @@ func (f *fleet) play(ctx context.Context) {
 	watching, endWatch := context.WithCancel(ctx)
 	var watch, load sync.WaitGroup
 	watch.Go(func() { f.rec.Stalls = f.watchStalls(watching) })
+	watch.Go(func() {
+		var err error
+		f.rec.CoresFull, err = f.watchCores(watching)
+		f.must(err)
+	})
 	load.Go(func() { f.load(loading, s.plan, rand.New(rand.NewPCG(f.rec.Seed, 2))) })
 	s.playPhases()
 	endLoad()

@@ -22,6 +22,9 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 	counts := map[string]int{}
 	for _, v := range violations {
 		counts[v.Promise]++
+		if slices.ContainsFunc(rec.CoresFull, span{v.At, v.At + requestTimeout + httpAllowance}.overlaps) {
+			v.Detail += " (the cores were full then)"
+		}
 		fmt.Fprintf(w, "VIOLATION %s at %.3f s: %s\n", v.Promise, v.At.Seconds(), v.Detail)
 	}
 	fmt.Fprintf(w, "%d violations", len(violations))
@@ -98,9 +101,12 @@ func printCoverage(w io.Writer, rec *record) {
 		total, mostDatagrams, mostBytes = total+len(l.Sent), max(mostDatagrams, datagrams), max(mostBytes, bytes)
 	}
 	fmt.Fprintf(w, "datagrams: %d seen, %d missed, %d late, %d met a full queue; one gateway's busiest second had %d, and %d bytes\n", total, rec.Missed, rec.Late, rec.Overflowed, mostDatagrams, mostBytes)
-	var longest time.Duration
+	var longest, full time.Duration
 	for _, s := range rec.Stalls {
 		longest = max(longest, s.To-s.From)
 	}
-	fmt.Fprintf(w, "the check itself stalled %d times, for at most %v\n\n", len(rec.Stalls), longest.Round(time.Millisecond))
+	for _, s := range rec.CoresFull {
+		full += s.To - s.From
+	}
+	fmt.Fprintf(w, "the cores were full for %.0f s; the check itself stalled %d times, for at most %v\n\n", full.Seconds(), len(rec.Stalls), longest.Round(time.Millisecond))
 }

@@ -22,6 +22,8 @@ const (
 	longestHush = 5 * time.Second
 	// newsAge is how old the word behind an event may be. An event has no request whose start would bound that.
 	newsAge = 5 * time.Second
+	// staleWithin is how long a watcher that hears nothing may go on vouching for its list.
+	staleWithin = 4 * time.Second
 )
 
 // roster adds up the events of one watch.
@@ -97,6 +99,7 @@ func (r *roster) take(e event) {
 	case heartbeat:
 		if r.inSync {
 			r.judgeList(e.At, quietTime)
+			r.judgeHearing(e.At)
 		}
 	default:
 		r.blame(e.At, e.Kind, "is no event of a healthy watch: "+e.Reason)
@@ -148,6 +151,16 @@ func (r *roster) judgeList(at, age time.Duration) {
 			r.blame(at, i, "has had no event, though restarted"+when)
 		case e.Kind == up && r.ran(e.Gateway.pointer, s) == nil && !r.merging(s):
 			r.blame(at, e.Gateway, "is up, though gone"+when)
+		}
+	}
+}
+
+// judgeHearing demands that a watcher which has lost its link says so.
+func (r *roster) judgeHearing(at time.Duration) {
+	s := span{at - staleWithin - httpAllowance, at}
+	for _, o := range r.watcher.Outages {
+		if (o.Kind == deaf || o.Kind == severed) && s.within(o.Surely) {
+			r.blame(at, "the list", fmt.Sprintf("is not stale, though the watcher has heard nothing for %v", staleWithin))
 		}
 	}
 }
