@@ -23,7 +23,7 @@ const (
 	recentWaiters = 16
 	// pollQuota is the page size of a poll, and pollsKept how many may be under way.
 	pollQuota = 96
-	pollsKept = 16
+	pollsKept = 64
 	// ownPollLoad is what the polls of a gateway's own range may take of its budget, at a datagram for every membersPerDatagram.
 	ownPollLoad        = 0.4
 	membersPerDatagram = 3
@@ -71,6 +71,9 @@ type poll struct {
 
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
 func (c *Crowds) waitFor(s *shield) base.Time {
+	if s.Home || !s.Gap && s.Topic.From != s.Topic.To {
+		return collectFor // a member may be slow
+	}
 	return base.MinSilence + 3*canvass.Hedge(c.Pacer) + min(base.Time(s.PollMillis)*time.Millisecond, maxPollGap)
 }
 

@@ -104,6 +104,9 @@ func (r *Router) join(q *wire.Query) wire.Report {
 			r.Detector.Probe(n)
 		}
 	}
+	if n := r.Table.Adjacent(base.Right); n != nil && word.Right == wire.BoundAt(n.ID) && r.pace.slow(n) {
+		word.Slow = wire.InPaceUnits(n.EchoTakes() + r.Pacer.Timeout(0))
+	}
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
 	return word
 }
@@ -160,7 +163,7 @@ func (r *Router) coverFromInside(q *wire.Query, part wire.Query, word *wire.Repo
 		part.Range.To, part.High, part.Cut, after = after[room].ID-1, false, false, after[:room]
 	}
 	next, ok := r.nextInRun(&part, after)
-	if ok && word.Right == wire.BoundAt(next.ID) && !r.slowNeighbor(next.ID) && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
+	if ok && word.Right == wire.BoundAt(next.ID) && word.Slow == 0 && !word.Dark && word.Silent == nil && word.Roster == nil && !word.Twin.IsValid() {
 		part.Run, part.Left = word.Run, word.Left
 	} else {
 		r.report(q, word)
@@ -195,11 +198,6 @@ func (r *Router) flankToAsk(q *wire.Query, side base.Side) (wire.Pointer, bool) 
 		return n.Pointer, true
 	}
 	return wire.Pointer{}, false
-}
-
-func (r *Router) slowNeighbor(id skipplus.ID) bool {
-	n := r.Table.Neighbors.Find(id)
-	return n != nil && r.pace.slow(n)
 }
 
 // plan returns how many members a run passes, and how many runs this gateway starts at most.

@@ -96,7 +96,9 @@ func (ss *Searches) askFlanks(s *search) {
 }
 
 // canvasses reports whether a search makes its own way among the dead. A client's crowded range leaves that to its home.
-func (s *search) canvasses() bool { return s.lookup || !s.crowded || s.collected != nil || s.cutAt > 0 }
+func (s *search) canvasses() bool {
+	return s.lookup || !s.crowded || s.collected != nil && s.errand == 0 || s.cutAt > 0
+}
 
 // allowCanvass lets the search's canvass ask about more gateways, and starts it if there is none.
 func (ss *Searches) allowCanvass(s *search, credit int) {

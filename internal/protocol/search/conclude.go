@@ -27,14 +27,17 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	}
 	ss.OnProgress(m.Nonce, m.Path)
 	now, news := ss.Self.Now, s.proof.Add(m)
-	s.pace = max(s.pace, base.Time(m.Pace)*wire.PaceUnit)
+	s.pace, s.crowded = max(s.pace, base.Time(m.Pace)*wire.PaceUnit), s.crowded || m.Crowded
 	s.keepHints(m)
 	if len(m.Roster) > 0 {
 		ss.hearRoster(s, m)
 	}
+	if m.Slow > 0 {
+		ss.hearOfSlow(s, m)
+	}
 	asked := len(m.Near) > 0 && !m.Dark // only a canvass is told who is near when nothing is wrong
 	s.opened = s.opened || m.Fate == wire.Alive && !asked || m.Proved
-	if asked && !s.opened && !s.lookup && m.Fate == wire.Alive && s.want.Contains(m.Run[0].ID) {
+	if asked && !s.opened && !s.lookup && m.Fate == wire.Alive && s.want.Contains(m.Run[0].ID) && s.canvasses() {
 		ss.muster(s, m.Run[0]) // the canvass has come upon a survivor, which knows the others
 		s.opened, s.askAt = true, now+2*ss.Pacer.Timeout(0)
 	}
@@ -44,7 +47,6 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	if ss.conclude(s) {
 		return
 	}
-	s.crowded = s.crowded || m.Crowded
 	ss.steerCanvass(s, m)
 	switch {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:

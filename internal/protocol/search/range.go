@@ -24,7 +24,7 @@ const (
 // askForRange opens a range, then mends what was lost, and if holes remain canvasses or turns to the range's home. It returns how long to wait.
 func (ss *Searches) askForRange(s *search) base.Time {
 	switch {
-	case !s.canvasses() && (s.dark || s.attempts >= eagerAttempts && s.pace <= base.SlowRoundTrip):
+	case !s.canvasses() && (s.dark || s.home > 0 || s.attempts >= eagerAttempts):
 		return ss.askHome(s)
 	case s.attempts == 0 && s.opened: // by a lead
 		return s.roll.lateAt - ss.Self.Now

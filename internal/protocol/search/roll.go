@@ -36,6 +36,8 @@ type caller struct {
 	// missing: it has missed so many calls that its witnesses are asked.
 	missing bool
 	dueAt   base.Time
+	// takes, unless zero, is its own round trip, which is far longer than the others'.
+	takes base.Time
 }
 
 func (r *roll) search(id skipplus.ID) (int, bool) {
@@ -93,6 +95,14 @@ func (ss *Searches) hearRoster(s *search, m *wire.Report) {
 	}
 }
 
+// hearOfSlow puts off the call to a member whose neighbor says how long it takes.
+func (ss *Searches) hearOfSlow(s *search, m *wire.Report) {
+	if i, found := s.roll.search(m.Right.ID); found && m.Right.Kind == wire.BoundGateway {
+		c, takes := &s.roll.callers[i], base.Time(m.Slow)*wire.PaceUnit
+		c.takes, c.dueAt = takes, max(c.dueAt, min(ss.Self.Now+takes, s.deadline-takes))
+	}
+}
+
 // callAll calls gateways that nobody has asked yet.
 func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
 	s.roll.lateAt = ss.Self.Now + 3*ss.callTakes(s)/2
@@ -119,8 +129,11 @@ func (ss *Searches) muster(s *search, member wire.Pointer) {
 // callRoll asks those that are due and that a hole waits for, and returns when it is next needed.
 func (ss *Searches) callRoll(s *search) base.Time {
 	now, next := ss.Self.Now, base.Never
+	if s.home > 0 {
+		return next // a crowd's calls would drown whoever is slow to answer them
+	}
 	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(maxCalls)
-	if s.dark {
+	if s.dark || !s.canvasses() {
 		most = missedCalls
 	}
 	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
@@ -153,7 +166,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 
 // call asks one member for its word, and returns how many datagrams that takes.
 func (ss *Searches) call(s *search, c *caller) (datagrams int) {
-	now, takes := ss.Self.Now, ss.callTakes(s)
+	now, takes := ss.Self.Now, max(ss.callTakes(s), c.takes)
 	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
 	if !c.asked && s.want.Contains(c.ID) {
 		s.stretch(&q)
@@ -188,7 +201,7 @@ func (ss *Searches) miss(s *search, c *caller) {
 	if c.missing = true; s.canvasses() {
 		ss.allowCanvass(s, 2)
 		s.canvass.Follow(c.ID)
-	} else if s.home == 0 && s.pace <= base.SlowRoundTrip {
+	} else if s.home == 0 {
 		s.askAt = ss.Self.Now + ss.askHome(s)
 	}
 }

@@ -162,6 +162,8 @@ type Report struct {
 	Hops        uint8
 	// Pace is the sender's usual round trip, and Due, unless zero, how long until more is heard without asking.
 	Pace, Due uint8
+	// Slow, unless zero, is the round trip of the gateway at Right, which takes far longer than the sender.
+	Slow uint8
 	// Cut: the Query went no further to the right than this run.
 	Cut bool
 	// Hoping: the Query has also been sent to the address where its target was last seen.
@@ -218,6 +220,7 @@ func (m *Report) fields(c *codec) {
 	c.profile(&m.Profile)
 	c.ids(&m.Path)
 	c.address(&m.Twin)
+	integer(c, &m.Slow, 1)
 }
 
 // Bundle asks its receiver to send one Report to many origins, for a sender that cannot.
