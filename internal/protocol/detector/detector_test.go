@@ -169,6 +169,35 @@ func TestASuspectThatKeepsSendingIsSparedOnlyForAWhile(t *testing.T) {
 	}
 }
 
+func TestASuspectThatSaysThatItIsDeafIsNotSpared(t *testing.T) {
+	o := newObserver(t)
+	deaf := o.silence(o.Table.Neighbors[3])[0]
+	for range 4 {
+		o.sync(deaf, wire.Sync{Deaf: true})
+		o.Detector.HeardFrom(o.sender(deaf.Pointer))
+		o.run(550 * ms)
+	}
+	if deaf.State != peer.Dead {
+		t.Errorf("state %d", deaf.State)
+	}
+}
+
+func TestOnlyAGatewayThatHearsNothingSaysThatItIsDeaf(t *testing.T) {
+	for _, hears := range []bool{false, true} {
+		o := newObserver(t)
+		o.silence(o.Table.Neighbors...)
+		o.Detector.HeardFrom(o.sender(coretest.Peer(999)))
+		for range 4 {
+			if o.run(500 * ms); hears {
+				o.Detector.HeardFrom(o.sender(coretest.Peer(999)))
+			}
+		}
+		if told := o.receivers(with("Sync", "Deaf")); len(told) == 0 != hears {
+			t.Errorf("hears %t: it told %v", hears, told)
+		}
+	}
+}
+
 func TestAnAccusedGatewayAnswersToAllThroughOneThatHearsIt(t *testing.T) {
 	o := newObserver(t)
 	accuser, far := o.Table.Neighbors[3], o.Table.Neighbors[0]

@@ -164,12 +164,20 @@ func (d *Detector) OnVerdict(m *wire.Verdict) {
 	}
 }
 
-// HeardFrom notes any fresh datagram from a suspect.
+// Deaf reports whether nothing at all has come for a while, though this gateway is trying its neighbors.
+func (d *Detector) Deaf() bool {
+	return d.Doubting() && d.self.Now-d.heardAt > base.MinSilence/2+d.link.Delay()
+}
+
+// HeardFrom notes any datagram. A fresh one from a suspect puts off its verdict, unless no try can reach it.
 func (d *Detector) HeardFrom(from *session.Sender) {
+	if from.ID != d.self.ID {
+		d.heardAt = d.self.Now
+	}
 	if !d.Doubting() {
 		return
 	}
-	if n := d.table.Neighbors.At(from.Pointer); n != nil && n.Doubted() && from.Boot == n.Boot && from.Counter > n.HeardCounter {
+	if n := d.table.Neighbors.At(from.Pointer); n != nil && n.Doubted() && !n.Deaf && from.Boot == n.Boot && from.Counter > n.HeardCounter {
 		n.HeardCounter = from.Counter
 		n.Heard(d.self.Now, base.MaxPatience)
 	}
@@ -178,6 +186,7 @@ func (d *Detector) HeardFrom(from *session.Sender) {
 // OnSync takes in what a neighbor's newest Sync says about its silences.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	n.HeardAt, n.Slack = d.self.Now, base.Time(m.Slack)*wire.SlackUnit
+	n.Deaf = m.Deaf
 	d.Helpers.answerAccusers(n)
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:

@@ -34,7 +34,7 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 // answerAccusers vouches for a neighbor that has just been heard.
 func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
-		answered := a.suspect == n.ID && !n.Doubted()
+		answered := a.suspect == n.ID && !n.Doubted() && !n.Deaf
 		if answered {
 			h.pacer.Post(pacer.Chores, a.by, &wire.Sought{By: n.Pointer, Answering: true})
 		}

@@ -15,6 +15,8 @@ type Watch struct {
 	Confirmed bool
 	// Reported: another gateway suspects it, and it has not echoed since.
 	Reported bool
+	// Deaf: its newest Sync said that it receives nothing.
+	Deaf bool
 	// linked: this gateway's own link was seen to work when the challenge began.
 	linked bool
 	// Unrest counts the probes since the edge was last in order, for backoff.
@@ -190,7 +192,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
 		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Unrest: uint8(s.Uint32()), HeardCounter: s.Uint32(),
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
-		linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
+		Deaf: s.Flag(), linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
 			calls: uint8(s.Either(0)), witnesses: [FewWitnesses]netip.AddrPort{s.Pointer().Address}, helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,

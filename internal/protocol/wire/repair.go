@@ -34,6 +34,8 @@ type Sync struct {
 	Joined bool
 	// Flooded: the sender's link is full, so its silence means little.
 	Flooded bool
+	// Deaf: the sender has received nothing for a while, though it keeps asking. Hearing it is then no reason to wait for it.
+	Deaf bool
 	// NeedView asks for the receiver's whole view.
 	NeedView bool
 	// Slack is how long the sender's echoes may take, if its budget is small or its link slow, in units of SlackUnit.
@@ -58,7 +60,7 @@ const SlackUnit = 50 * time.Millisecond
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
 	asks, echoes, slow := m.Nonce != 0, m.Echo != 0, m.Slack > 0
-	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed)
+	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
