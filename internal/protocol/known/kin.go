@@ -1,6 +1,7 @@
 package known
 
 import (
+	"math"
 	"math/bits"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -11,6 +12,9 @@ import (
 
 // MaxKin is how many of the best kin can be asked for.
 const MaxKin = 4
+
+// A cousin shares cousinBits with a subject. More would leave a popular id's crowd to fewer of its deputies.
+const cousinBits = 3
 
 // Kinship ranks a gateway by how likely it is to know a subject: first by the bits
 // that they share, then by distance. In exact SKIP+, a gateway that knows no better kin
@@ -29,15 +33,17 @@ func (k Kinship) Above(other Kinship) bool {
 type Subject struct {
 	id      skipplus.ID
 	topBits uint16
+	// enough is how many shared bits count.
+	enough int
 }
 
 // Subject hashes an id once, for all the rankings that follow.
 func (k Gateways) Subject(id skipplus.ID) Subject {
-	return Subject{id, overlay.TopBits(k.self.BitsOf(id))}
+	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt}
 }
 
 func (s Subject) kinship(id skipplus.ID, topBits uint16) Kinship {
-	return Kinship{bits.LeadingZeros16(topBits ^ s.topBits), skipplus.Distance(id, s.id)}
+	return Kinship{min(bits.LeadingZeros16(topBits^s.topBits), s.enough), skipplus.Distance(id, s.id)}
 }
 
 // Own returns this gateway's kinship with a subject.
@@ -89,6 +95,18 @@ func (k Gateways) BestKin(s Subject, count int) (kin []wire.Pointer, among bool)
 		kin = append(kin, place.Pointer)
 	}
 	return kin, among
+}
+
+// Cousin returns the nearest that shares a few bits with a subject, the best kin apart. It is as likely to know the subject as the
+// nearest of all, being on a level that reaches further. But those beside a dead district, or first back in it, do not draw its whole crowd.
+func (k Gateways) Cousin(s Subject) (wire.Pointer, bool) {
+	best, _, _ := k.Kin(s, 0)
+	s.enough = cousinBits
+	cousin, _, ok := k.Kin(s, 0)
+	if cousin == best {
+		cousin, _, ok = k.Kin(s, 1)
+	}
+	return cousin, ok
 }
 
 // OtherWitnesses returns those who may have held a dead subject, though this gateway, its best kin, did not. Dead kin

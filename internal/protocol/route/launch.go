@@ -45,11 +45,13 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	}
 }
 
-// firstHop returns the nearest known gateway for a first copy. Of all that are known, that one
-// and the best kin are likeliest to know the subject, and they lie far apart.
+// firstHop sends a lookup's first copy to a cousin of its subject, and the second to the best kin. They lie far apart.
 func (r *Router) firstHop(q *wire.Query) (first wire.Pointer, ok bool) {
 	choice := int(q.Copy)
-	if q.Way == wire.ByBits && (choice > 0 || !q.Lookup) {
+	if q.Way == wire.ByBits && q.Lookup && choice == 0 {
+		return r.known.Cousin(r.known.Subject(q.Subject))
+	}
+	if q.Way == wire.ByBits {
 		if !q.Lookup {
 			choice++
 		}
