@@ -151,3 +151,17 @@ func TestOtherWitnessesTakeInTheBestKinOnTheOtherSide(t *testing.T) {
 		}
 	})
 }
+
+func TestACousinIsTheNearestWithAFewBitsButNotTheBestKin(t *testing.T) {
+	eachFixture(func(f fixture, target skipplus.ID) {
+		best, _, _ := f.Kin(f.Subject(target), 0)
+		cousins := f.where(func(id skipplus.ID) bool {
+			return id != target && id != best.ID && skipplus.Level(f.Self.BitsOf(id), f.Self.BitsOf(target)) >= 3
+		})
+		got, _ := f.Cousin(f.Subject(target))
+		nearer := func(p wire.Pointer) bool { return skipplus.Distance(p.ID, target) < skipplus.Distance(got.ID, target) }
+		if len(cousins) > 0 && (!slices.Contains(cousins, got) || slices.ContainsFunc(cousins, nearer)) {
+			t.Fatalf("the cousin of %d is %d, of %s", target, got.ID, coretest.Names(cousins))
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -23,15 +24,26 @@ type parked struct {
 	until   base.Time
 }
 
-// park keeps an origin for the verdict. A deputy's latest poll stands for its earlier ones.
-func (r *Router) park(q *wire.Query) {
-	r.parked = slices.DeleteFunc(r.parked, func(p parked) bool {
+// parking is those who wait, the oldest first.
+type parking []parked
+
+// add keeps an origin for the verdict. A deputy's latest poll stands for its earlier ones.
+func (ps *parking) add(self *base.Self, q *wire.Query, lastHop netip.AddrPort) {
+	*ps = slices.DeleteFunc(*ps, func(p parked) bool {
 		return p.subject == q.Subject && p.asker.Origin == q.Origin && (p.asker.Nonce == q.Nonce || q.Direct)
 	})
-	if len(r.parked) < parkedPerDatagram*r.Self.Budget {
-		asker := reply.AskerOf(q, r.lastHop)
+	if len(*ps) < parkedPerDatagram*self.Budget {
+		asker := reply.AskerOf(q, lastHop)
 		asker.Path = nil
-		r.parked = append(r.parked, parked{q.Subject, asker, r.Self.Now + parkedFor})
+		*ps = append(*ps, parked{q.Subject, asker, self.Now + parkedFor})
+	}
+}
+
+func (ps *parking) dropOverdue(now base.Time) {
+	for len(*ps) > 0 && ((*ps)[0].until <= now || (*ps)[0].until > now+parkedFor) {
+		if *ps = (*ps)[1:]; len(*ps) == 0 {
+			*ps = nil
+		}
 	}
 }
 
@@ -44,12 +56,4 @@ func (r *Router) Gone(id skipplus.ID) {
 		}
 		return p.subject == id
 	})
-}
-
-func (r *Router) dropOverdueParked() {
-	for len(r.parked) > 0 && (r.parked[0].until <= r.Self.Now || r.parked[0].until > r.Self.Now+parkedFor) {
-		if r.parked = r.parked[1:]; len(r.parked) == 0 {
-			r.parked = nil
-		}
-	}
 }

@@ -82,7 +82,7 @@ type Router struct {
 	// lastHop sent the query that is being handled, if it has just arrived.
 	lastHop  netip.AddrPort
 	receipts receipts
-	parked   []parked
+	parked   parking
 	repeats  []queryKey
 	// strangers counts the first copies that came for an id that is not known here.
 	strangers base.Rate
@@ -209,7 +209,7 @@ func (r *Router) near(q *wire.Query) []skipplus.ID {
 
 // Advance goes around the hops that have stayed silent, and returns when it is next needed.
 func (r *Router) Advance() base.Time {
-	r.dropOverdueParked()
+	r.parked.dropOverdue(r.Self.Now)
 	return r.advanceReceipts()
 }
 

@@ -57,9 +57,9 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 }
 
 // keepsToLine reports whether a lookup that has come by id goes on so. Then an absent id's flanks are asked without waiting for its kin.
-// Only a first copy does that, and only while few come this way, since a dead district's crowd would drown its flanks.
+// Only a first copy does that, and only far from the dead and while few come this way, since a dead district's crowd would drown its flanks.
 func (r *Router) keepsToLine(q *wire.Query, failures uint8) bool {
-	if !q.Lookup || q.Hops != 1 || q.Copy != 0 || q.Direct || failures > 0 {
+	if !q.Lookup || q.Hops != 1 || q.Copy != 0 || q.Direct || failures > 0 || r.Witness.Bereaved() {
 		return false
 	}
 	r.strangers.Add(r.Self.Now, 1)
@@ -123,7 +123,7 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 
 // try sends a query to a neighbor that may be dead, and keeps it for the verdict.
 func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
-	if pace := n.EchoTakes(); q.Lookup && !q.Detour && r.pace.slow(n) && q.Origin.IsValid() && base.Time(q.Cost)*wire.PaceUnit < pace {
+	if pace := n.EchoTakes(); q.Lookup && q.Doubt && !q.Detour && r.pace.slow(n) && q.Origin.IsValid() && base.Time(q.Cost)*wire.PaceUnit < pace {
 		// The origin doubted too soon, and more queries would only fill a slow link.
 		r.answer(q, &wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{n.Pointer}, Due: wire.InPaceUnits(pace)})
 		return
@@ -145,7 +145,7 @@ func (r *Router) try(q *wire.Query, n *overlay.Neighbor) {
 		r.Forward(q, n.Pointer)
 	}
 	if !q.Arrival { // a joiner must come again, to have the obituary amended
-		r.park(q)
+		r.parked.add(r.Self, q, r.lastHop)
 	}
 	if n.Doubted() || q.Canvass && (silent || r.pace.slow(n)) {
 		m := r.Witness.Suspicion(n)

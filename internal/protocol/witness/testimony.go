@@ -47,6 +47,11 @@ func (w *Witness) Mourning() bool {
 	return slices.ContainsFunc(w.table.Neighbors, (*overlay.Neighbor).Doubted) || w.self.Now-w.lastVerdict() < base.ShunFor
 }
 
+// Bereaved reports whether a former neighbor was found dead, and is not back.
+func (w *Witness) Bereaved() bool {
+	return slices.ContainsFunc(w.obituaries, func(o *obituary) bool { return o.fate == wire.Dead && !o.returned })
+}
+
 // lastVerdict returns when a neighbor was last found dead.
 func (w *Witness) lastVerdict() base.Time {
 	last := base.LongAgo
