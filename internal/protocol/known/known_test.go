@@ -156,7 +156,7 @@ func TestACousinIsTheNearestWithAFewBitsButNotTheBestKin(t *testing.T) {
 	eachFixture(func(f fixture, target skipplus.ID) {
 		best, _, _ := f.Kin(f.Subject(target), 0)
 		cousins := f.where(func(id skipplus.ID) bool {
-			return id != target && id != best.ID && skipplus.Level(f.Self.BitsOf(id), f.Self.BitsOf(target)) >= 3
+			return id != target && id != best.ID && f.rank(id, target) > 2000
 		})
 		got, _ := f.Cousin(f.Subject(target))
 		nearer := func(p wire.Pointer) bool { return skipplus.Distance(p.ID, target) < skipplus.Distance(got.ID, target) }
