@@ -95,15 +95,22 @@ func (c *Claims) reviewAdmission(side base.Side) {
 // published reports whether the adjacent neighbor has lived long enough to publish its claims. If that is due, it is asked.
 func (c *Claims) published(side base.Side) bool {
 	at, n := c.admissions[side].since+publishedAfter, c.table.Adjacent(side)
-	switch {
-	case c.self.Now < at:
-		c.self.RepairBy(at)
-		return false
-	case n != nil && n.HeardAt < at:
-		c.detector.Probe(n)
+	askAt := at
+	if n != nil {
+		askAt -= min(n.RoundTrip*3/4, publishedAfter/4) // so that the echo comes just after the wait
+	}
+	if c.self.Now < askAt {
+		c.self.RepairBy(askAt)
 		return false
 	}
-	return true
+	if n != nil && n.HeardAt < at && (n.HeardAt < askAt || at <= c.self.Now) {
+		c.detector.Probe(n)
+	}
+	if c.self.Now < at {
+		c.self.RepairBy(at)
+		return false
+	}
+	return n == nil || n.HeardAt >= at
 }
 
 // admit acknowledges the join when both sides are safe, or one has been for a while.

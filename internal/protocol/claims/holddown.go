@@ -88,6 +88,10 @@ func (c *Claims) mend(side base.Side) {
 	} else if (n == nil || n.InOrder()) && (c.self.Joined || c.searched(side)) { // a joiner may have heard of somebody inside
 		c.Extend(side, g.across)
 	}
+	if c.Bound(side).Kind == wire.BoundNone && c.searched(side) {
+		// What this gateway claimed before a restart comes back though the far end has died since. The estate goes on from there.
+		c.Extend(side, g.vigils.farthestClaim(g.across))
+	}
 	switch {
 	case g.bound == g.across:
 	case !c.settled(side):

@@ -48,6 +48,16 @@ func (vs *vigils) since(to wire.Bound) base.Time {
 	return since
 }
 
+// farthestClaim returns the end of the longest that stems from a claim, and stays within a bound. There may be none.
+func (vs *vigils) farthestClaim(within wire.Bound) (to wire.Bound) {
+	for _, v := range vs.kept {
+		if vs.self.Now-v.since >= wire.OldestVigil && vs.reaches(within, v.to) && !vs.reaches(to, v.to) {
+			to = v.to
+		}
+	}
+	return to
+}
+
 // keep notes a vigil, unless one as long is as old. With no room, the one noted first goes.
 func (vs *vigils) keep(v vigil) {
 	if liesOn(vs.self.ID, vs.side, v.to) && v.since < vs.since(v.to) {

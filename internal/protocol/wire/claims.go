@@ -84,11 +84,14 @@ type Vigil struct {
 	Age uint8
 }
 
-// VigilUnit is the unit of Vigil.Age.
-const VigilUnit = 256 * time.Millisecond
+// VigilUnit is the unit of Vigil.Age, and OldestVigil the most that it can say.
+const (
+	VigilUnit   = 256 * time.Millisecond
+	OldestVigil = 255 * VigilUnit
+)
 
 // InVigilUnits rounds an age down to what a Vigil can say.
-func InVigilUnits(age time.Duration) uint8 { return uint8(min(max(age, 0)/VigilUnit, 255)) }
+func InVigilUnits(age time.Duration) uint8 { return uint8(min(max(age, 0), OldestVigil) / VigilUnit) }
 
 func (m *Claims) fields(c *codec) {
 	watching := [2]bool{len(m.Vigils[0]) > 0, len(m.Vigils[1]) > 0}
