@@ -19,8 +19,8 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	if q.Way == wire.ByBits && q.Copy%2 == 0 && q.Subject != own.ID && !q.Collect && r.reach(q, failures) {
 		return
 	}
-	if q.Way == wire.ByID && q.Copy%2 == 0 && !q.Range.Contains(own.ID) && r.flankAcross(q.Subject) != nil && r.flankAcross(q.Range.To) != nil && base.Usable(own.Address) {
-		q.To = own
+	if q.Lookup && q.Way == wire.ByID && q.Copy%2 == 0 && r.flankAcross(q.Subject) != nil && base.Usable(own.Address) {
+		q.To = own // unproved, which a range could list, but a denial does not
 		r.cover(q) // it is a flank itself, where any way would end
 		return
 	}
