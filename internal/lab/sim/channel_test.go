@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -31,4 +33,27 @@ func TestAChannelCarriesItsRateInAll(t *testing.T) {
 			t.Errorf("%d arrived, want %d", receiver.buffered, want)
 		}
 	}
+}
+
+// Each gateway has 25 kbit/s if all use the channel, which the alarm alone overflows many times.
+func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
+	const channels, members = 4, 40
+	t.Parallel()
+	f := fleet{NewWorld(Settings{Seed: 1}), t}
+	for c := range channels {
+		channel := new(Channel)
+		for i := range members {
+			f.AddOn(channel, skipplus.ID((c*members+i+1)*idSpacing), FieldLink)
+		}
+	}
+	nodes := slices.Clone(f.Nodes())
+	f.must(f.Converge(nodes))
+	for _, n := range nodes[members : 2*members] {
+		n.PowerCut()
+	}
+	living := f.Up()
+	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool {
+		return e.Kind == gateway.EventPeerLost && slices.ContainsFunc(living, func(n *Node) bool { return n.ID() == e.Peer.ID })
+	})
+	f.mustSettle(living)
 }

@@ -66,7 +66,7 @@ func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, 
 
 // NewSync returns a Sync with what every receiver is told about this gateway.
 func (p *parts) NewSync(echo uint32) wire.Sync {
-	return wire.Sync{Echo: echo, Joined: p.self.Joined, Flooded: p.pacer.Flooded(), Deaf: p.detector.Deaf(), Slack: p.detector.Slack()}
+	return wire.Sync{Echo: echo, Joined: p.self.Joined, Flooded: p.pacer.Flooded(), Fragile: p.pacer.Fragile(), Deaf: p.detector.Deaf(), Slack: p.detector.Slack()}
 }
 
 // Len returns the number of candidates, leaving out seeds and lost peers.

@@ -29,7 +29,7 @@ func TestScenarios(t *testing.T) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var lines []string
 			f.sent = func(to netip.AddrPort, m wire.Message) {
-				lines = append(lines, fmt.Sprintf("to %s: %s\n", coretest.Place(to), coretest.Describe(m, "At", "To", "Joined")))
+				lines = append(lines, fmt.Sprintf("to %s: %s\n", coretest.Place(to), coretest.Describe(m, "Fragile", "At", "To", "Joined")))
 			}
 			period := 50 * time.Millisecond
 			d.MaybeScanArgs(t, "for", &period)

@@ -66,8 +66,10 @@ func (d *Detector) conditions() peer.Conditions {
 	c := peer.Conditions{
 		Now: d.self.Now, Link: &d.link, Loss: d.pacer.Loss(), Typical: d.pacer.RoundTrip(), Usual: d.pacer.Timeout(0),
 		Flooded: d.pacer.Flooded(), Storm: d.self.Now < d.alarmingUntil && d.reach > 0,
+		Narrow: d.pacer.Narrow(),
 	}
 	if d.Doubting() {
+		c.Jams = d.jams()
 		for _, n := range d.table.Neighbors {
 			if n.Doubted() {
 				c.Suspects++
@@ -75,4 +77,17 @@ func (d *Detector) conditions() peer.Conditions {
 		}
 	}
 	return c
+}
+
+// jams counts the links that are jammed, of this gateway's and its neighbors'.
+func (p parts) jams() (count int) {
+	if p.pacer.Jammed() {
+		count++
+	}
+	for _, n := range p.table.Neighbors {
+		if n.Jammed && p.self.Now-n.HeardAt < jamsLast {
+			count++
+		}
+	}
+	return count
 }

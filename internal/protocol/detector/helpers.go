@@ -255,6 +255,9 @@ func (h *Helpers) fitting(pointers []wire.Pointer) []wire.Pointer {
 // RelayFor returns a neighbor through which to try a stranger that does not answer, or an address that is not valid.
 // One that holds the stranger is the likeliest to reach it.
 func (h *Helpers) RelayFor(stranger wire.Pointer, onlyHolders bool) netip.AddrPort {
+	if h.pacer.Jammed() {
+		return netip.AddrPort{} // the jam explains the silence, and a relay would add to it
+	}
 	holds := func(n *overlay.Neighbor) bool { return idle(n) && h.table.Hints.Holds(n.Slot, stranger.ID) }
 	if n := h.anyNeighbor(holds, func(n *overlay.Neighbor) bool { return !onlyHolders && idle(n) }); n != nil {
 		return n.Address

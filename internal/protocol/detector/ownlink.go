@@ -96,7 +96,11 @@ func (p parts) backlog() base.Time {
 		return round + round*base.Time(2*(len(p.table.Neighbors)+base.MinBudget))/base.Time(budget)
 	}
 	byBudget := takes(p.self.Round, p.self.Budget) - takes(base.DefaultRound, base.DefaultBudget)
-	return max(byBudget, p.pacer.AirTime(len(p.table.Neighbors)*pacer.SmallPacket)-slowLink, 0)
+	byLink := p.pacer.AirTime(len(p.table.Neighbors)*pacer.SmallPacket) - slowLink
+	if p.pacer.Jammed() {
+		byLink = slowLink + p.pacer.AirTime(len(p.table.Neighbors)*pacer.SmallPacket/2) // enough to slow their probes too
+	}
+	return max(byBudget, byLink, 0)
 }
 
 // Strained reports whether answering the neighbors takes this gateway seconds.
@@ -105,6 +109,23 @@ func (d *Detector) Strained() bool { return d.backlog() >= slowLink }
 // Slack is how long this gateway tells its peers that an echo may take.
 func (d *Detector) Slack() uint8 {
 	return uint8(min((d.backlog()+d.statedDelay())/wire.SlackUnit, math.MaxUint8))
+}
+
+// Laggard tells a neighbor how long to wait for word through the slowest of the others, which may be the only one to reach this gateway.
+func (p parts) Laggard(told *overlay.Neighbor) uint8 {
+	slowest, quickest := base.Time(0), p.pacer.RoundTrip()
+	for _, n := range p.table.Neighbors {
+		if n.RoundTrip > 0 {
+			quickest = min(quickest, n.RoundTrip)
+		}
+		if n != told && !n.PresumedDead() {
+			slowest = max(slowest, n.EchoTakes())
+		}
+	}
+	if slowest-quickest < notableLag {
+		return 0
+	}
+	return uint8(min((slowest-quickest)/wire.SlackUnit, math.MaxUint8))
 }
 
 // NoteFlood notes that the link is full, in either direction, and has the neighbors told if that lasts.
@@ -121,7 +142,9 @@ func (d *Detector) NoteFlood() {
 	every = max(every, 2*base.Time(d.Slack())*wire.SlackUnit)
 	d.excuseAt = d.self.Now + every
 	for _, n := range d.table.Neighbors {
-		n.TellAt = min(n.TellAt, d.self.Now+base.Time(d.self.Random.Int64N(int64(every))))
+		if !n.Lag.Recent(d.self.Now, every/2) {
+			n.TellAt = min(n.TellAt, d.self.Now+base.Time(d.self.Random.Int64N(int64(every))))
+		}
 	}
 	d.self.RepairSoon()
 }

@@ -86,7 +86,7 @@ func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
 	c := d.conditions()
 	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Doubted() || n.Reported
 	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
-	if n.Challenge.Tries == c.DoubtTries() {
+	if n.Challenge.Tries == n.DoubtTries(&c) {
 		d.self.RepairSoon() // to prove the link
 	}
 }
@@ -145,6 +145,9 @@ func (d *Detector) Close(c *base.Challenge, m *wire.Sync, relayed bool) (roundTr
 		if !relayed && !d.slowerThanUs(m) {
 			d.pacer.Observe(roundTrip)
 		}
+	}
+	if !relayed {
+		d.pacer.ObserveEcho(c, number, roundTrip, d.link.Delay())
 	}
 	d.noteEcho(sentAt, number > 0)
 	*c = base.Challenge{}

@@ -40,7 +40,7 @@ func (d *Detector) Judge() {
 			gone = append(gone, n)
 		}
 		// Others are called only once this link is proved, which so takes no round trip of its own.
-		if n.Challenge.Open() && n.Challenge.Tries == c.DoubtTries() && !d.link.WorkedAfter(n.Challenge.FirstAt) && d.controlledAt < n.Challenge.FirstAt {
+		if n.Challenge.Open() && n.Challenge.Tries == n.DoubtTries(&c) && !d.link.WorkedAfter(n.Challenge.FirstAt) && d.controlledAt < n.Challenge.FirstAt {
 			d.proveLink(d.self.Now - 2*alarmEvery)
 		}
 	}
@@ -119,7 +119,9 @@ func (d *Detector) doubt(n *overlay.Neighbor, c *peer.Conditions) {
 		d.RaiseAlarm()
 	}
 	for _, other := range d.table.Neighbors {
-		other.TellAt = min(other.TellAt, d.self.Now+base.DefaultRound)
+		if !other.Fragile && !d.pacer.Jammed() {
+			other.TellAt = min(other.TellAt, d.self.Now+base.DefaultRound)
+		}
 	}
 }
 
@@ -185,8 +187,8 @@ func (d *Detector) HeardFrom(from *session.Sender) {
 
 // OnSync takes in what a neighbor's newest Sync says about its silences.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
-	n.HeardAt, n.Slack = d.self.Now, base.Time(m.Slack)*wire.SlackUnit
-	n.Deaf = m.Deaf
+	n.HeardAt, n.Slack, n.Laggard = d.self.Now, base.Time(m.Slack)*wire.SlackUnit, m.Laggard
+	n.Deaf, n.Fragile, n.Jammed = m.Deaf, m.Fragile, m.Fragile && m.Flooded
 	d.Helpers.answerAccusers(n)
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:

@@ -81,7 +81,9 @@ func (e *Exchange) EchoUnpaced() {
 		return
 	}
 	for _, n := range e.table.Neighbors {
-		if n.Echo&base.TryMask >= base.BriefTries && e.pacer.Admits(pacer.Echoes) {
+		// In a jam they all try that often, and an echo for each try would keep it up.
+		rested := !e.pacer.Jammed() || !n.Lag.Recent(e.self.Now, base.MinSilence/2)
+		if n.Echo&base.TryMask >= base.BriefTries && rested && e.pacer.Admits(pacer.Echoes) {
 			e.sendSync(n, pacer.Echoes)
 		}
 	}
@@ -89,7 +91,7 @@ func (e *Exchange) EchoUnpaced() {
 
 func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	m := e.contacts.NewSync(n.Echo)
-	m.Neighbor, m.Wanted = true, true
+	m.Neighbor, m.Wanted, m.Laggard = true, true, e.detector.Laggard(n)
 	suspicions := e.detector.Alarm()
 	if !n.Doubted() && share != pacer.Echoes {
 		suspicions = e.detector.Suspicions()

@@ -9,9 +9,9 @@ import (
 
 const (
 	// rungs is the number of rates that a belief weighs. On the default budget each is 28% above the last.
-	rungs = 18
-	// slowestLink is the lowest of them, in bytes a second: 16 kbit/s, a gateway's part of a crowded channel.
-	slowestLink = 2000
+	rungs = 14
+	// slowestLink is the lowest of them, in bytes a second: 42 kbit/s. A jam finds those below.
+	slowestLink = 5300
 	// quietLoad is the traffic, in bytes a second, that cannot queue on any link of its own that the promises cover.
 	quietLoad = 4000
 
@@ -27,9 +27,6 @@ const (
 	confidence = 0.7
 	// riseGap lets each rise of the named rate show its effect before the next.
 	riseGap = 400 * time.Millisecond
-	// A rate below promisedLink, in bytes a second, is believed only while each lease brings leaseLosses.
-	promisedLink, leaseLosses = 8000, 2
-	lease                     = 6 * time.Second
 )
 
 // weathers are what else decides a datagram's fate. loss and late strike at any load.
@@ -86,16 +83,13 @@ type belief struct {
 	chances [rungs][len(weathers)]float32
 	// atMost is the chance that the link is no faster than each rate.
 	atMost [rungs]float32
-	// named is the rung to plan with, since changedAt.
-	named     uint8
-	changedAt base.Time
-	// losses counts those of the lease that began at leasedAt.
-	losses   uint8
-	leasedAt base.Time
+	// named is the rung to plan with, since changedAt. It last fell by several at fellAt.
+	named             uint8
+	changedAt, fellAt base.Time
 }
 
 func newBelief(most float64) belief {
-	b := belief{named: rungs - 1}
+	b := belief{named: rungs - 1, fellAt: base.LongAgo}
 	least := min(slowestLink, most/2)
 	for rung := range rungs {
 		b.rates[rung] = float32(least * math.Pow(most/least, float64(rung)/(rungs-1)))
@@ -104,24 +98,15 @@ func newBelief(most float64) belief {
 	return b
 }
 
-// ratePrior makes the lowest rates rare, since only a shared channel has them.
 func ratePrior(rung int) float32 {
-	const rareRungs, rarity = 5, 12
-	const rare = slowPrior / (rareRungs + rarity*(rungs-1-rareRungs))
-	switch {
-	case rung < rareRungs:
-		return rare
-	case rung < rungs-1:
-		return rare * rarity
+	if rung < rungs-1 {
+		return slowPrior / (rungs - 1)
 	}
 	return 1 - slowPrior
 }
 
 // observe weighs each rate and weather by how well it explains a reading. The named rate falls at once, and rises a rung at a time.
 func (b *belief) observe(now base.Time, r reading) {
-	if r.lost {
-		b.losses = min(b.losses, leaseLosses) + 1
-	}
 	late := float32(math.Exp(r.lateness))
 	for rung, rate := range b.rates {
 		queued, dropped := r.fate(rate)
@@ -139,6 +124,9 @@ func (b *belief) observe(now base.Time, r reading) {
 	}
 	b.settle()
 	if likely := b.likely(); likely < b.named || likely > b.named && (now-b.changedAt).Abs() >= riseGap {
+		if likely+1 < b.named {
+			b.fellAt = now
+		}
 		b.named, b.changedAt = min(likely, b.named+1), now
 	}
 }
@@ -153,25 +141,6 @@ func (b *belief) climb(share float32) {
 	}
 }
 
-// renew rules out the rates below the promised one, unless loss still speaks for them.
-// A gateway that holds to such a rate may get too little through its own gate to ever have it disproved.
-func (b *belief) renew(now base.Time) {
-	if (now - b.leasedAt).Abs() < lease {
-		return
-	}
-	if b.losses < leaseLosses && b.rate() < promisedLink {
-		for rung := 0; rung < rungs-1 && b.rates[rung] < promisedLink; rung++ {
-			for w, chance := range b.chances[rung] {
-				b.chances[rung+1][w] += chance
-				b.chances[rung][w] = 0
-			}
-		}
-		b.settle()
-		b.named = b.likely()
-	}
-	b.losses, b.leasedAt = 0, now
-}
-
 // excuseLags takes back what delay alone has argued for, once that has turned out to be a longer path.
 func (b *belief) excuseLags() {
 	for rung := range rungs {
@@ -184,22 +153,6 @@ func (b *belief) excuseLags() {
 	}
 	b.settle()
 	b.named = b.likely()
-}
-
-// limit rules out the rates above one.
-func (b *belief) limit(rate float64) {
-	var top uint8
-	for top < rungs-1 && float64(b.rates[top+1]) <= rate {
-		top++
-	}
-	for rung := top + 1; rung < rungs; rung++ {
-		for w, chance := range b.chances[rung] {
-			b.chances[top][w] += chance
-			b.chances[rung][w] = 0
-		}
-	}
-	b.settle()
-	b.named = min(b.named, top)
 }
 
 // settle makes the chances add up to one, and leaves room for change. Junk gives way to the prior.

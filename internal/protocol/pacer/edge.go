@@ -21,8 +21,6 @@ const (
 	maxLateness = 3
 	// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
 	outageTries = 6
-	// A tally that is jamBehind numbers behind is more than those in flight and a loss or two explain.
-	jamBehind = 5
 	// A link that loses more than calmLoss may have had a queue all along, which then shows no lag.
 	calmLoss = 0.3
 )
@@ -45,6 +43,9 @@ type Edge struct {
 
 // Restart forgets the neighbor's clock and numbers, since it has started anew.
 func (e *Edge) Restart() { e.started = false }
+
+// Recent reports whether the neighbor has been sent a Sync within a period.
+func (e *Edge) Recent(now, period base.Time) bool { return (now - e.numberedAt).Abs() < period }
 
 // Tally returns what a Sync that is about to go to a neighbor carries.
 func (p *Pacer) Tally(e *Edge) wire.Tally {
@@ -75,13 +76,11 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 	}
 	t := m.Tally
 	// A fade or a block says nothing of the link's rate.
-	faded := p.justFaded(p.self.Now)
-	telling := !relayed && !faded && max(m.Nonce&base.TryMask, m.Echo&base.TryMask) < outageTries
+	telling := !relayed && !p.justFaded(p.self.Now) && max(m.Nonce&base.TryMask, m.Echo&base.TryMask) < outageTries
 	strain := float32(max(t.Strain, 1)-1) / (wire.MaxStrain - 1)
 	excuse := 0.8 * strain * strain
 	if t.Stamp != 0 {
-		e.count(t.Number)
-		if blend(&p.gaps, e.missed >= 2 && !faded); telling {
+		if e.count(t.Number); telling {
 			p.readInbound(p.self.Now, e, t, excuse)
 		}
 	}
@@ -90,7 +89,6 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 			p.readOutbound(p.self.Now, e, t, excuse)
 		}
 	}
-	p.watchForJam(p.self.Now, e.unheard >= jamBehind && !faded)
 }
 
 func (e *Edge) count(number uint8) {

@@ -71,6 +71,9 @@ type rig struct {
 	demand, flood float64
 	// answered: each query brings a reply.
 	answered bool
+	// others is what those who share its uplink send, in bytes a second.
+	others   float64
+	quickest base.Time
 	peers    []*peer
 	random   *rand.Rand
 	events   agenda.Queue[func()]
@@ -85,7 +88,7 @@ const (
 
 // newRig returns a gateway that has been idle on its link for two minutes.
 func newRig(seed uint64, link channel) *rig {
-	r := &rig{up: link, down: link, random: rand.New(rand.NewPCG(seed, 1))}
+	r := &rig{quickest: MaxRoundTrip, up: link, down: link, random: rand.New(rand.NewPCG(seed, 1))}
 	r.Pacer = newPacer(1, func(_ netip.AddrPort, datagram []byte) { r.carry(&r.up, len(datagram), r.arrive) })
 	for range rigPeers {
 		r.peers = append(r.peers, &peer{Pacer: newPacer(2, nil), probeAt: base.Never})
@@ -109,6 +112,9 @@ func (r *rig) run(period base.Time) {
 		}
 		if due(r.flood / rigPacket) {
 			r.carry(&r.down, rigPacket-packetOverhead, func() { r.MeterInbound(rigPacket - packetOverhead) })
+		}
+		if due(r.others / rigPacket) {
+			r.carry(&r.up, rigPacket-packetOverhead, nil)
 		}
 		if due(r.demand / rigPacket) {
 			r.Post(Queries, coretest.Peer(skipplus.ID(r.random.Uint32()|1)).Address, &wire.Suspect{IDs: slices.Repeat([]skipplus.ID{1}, 6)})
@@ -136,14 +142,15 @@ func (r *rig) run(period base.Time) {
 func (r *rig) probe(n *peer) {
 	m := wire.Sync{Neighbor: true, Nonce: r.self.Try(&n.challenge), Tally: r.Tally(&n.near)}
 	n.probeAt = r.self.Now + r.Timeout(0)
-	r.arrive = func() { r.echo(n, m) }
+	sentAt := r.self.Now
+	r.arrive = func() { r.echo(n, m, sentAt) }
 	r.port.Begin()
 	r.port.Put(&m)
 	r.Send(coretest.Peer(2).Address, ReservedRepair)
 	r.arrive = nil
 }
 
-func (r *rig) echo(n *peer, m wire.Sync) {
+func (r *rig) echo(n *peer, m wire.Sync, sentAt base.Time) {
 	const echoBytes, otherClock = 56, 12345 * ms
 	n.self.Now = r.self.Now + otherClock
 	n.ReadSync(&n.far, &m, false)
@@ -152,9 +159,11 @@ func (r *rig) echo(n *peer, m wire.Sync) {
 		r.MeterInbound(echoBytes)
 		r.ReadSync(&n.near, &reply, false)
 		if n.challenge.Matches(m.Nonce) {
-			if r.ObserveLoss(m.Nonce & base.TryMask); m.Nonce&base.TryMask == 0 {
-				r.Observe(r.self.Now - n.challenge.FirstAt)
-			}
+			try, took := m.Nonce&base.TryMask, r.self.Now-sentAt
+			r.ObserveLoss(try)
+			r.Observe(took)
+			r.quickest = min(r.quickest, took)
+			r.ObserveEcho(&n.challenge, uint8(try), took, r.quickest)
 			n.challenge, n.probeAt = base.Challenge{}, base.Never
 		}
 	})

@@ -13,13 +13,10 @@ const (
 	testedShare = 0.6
 	// A belief climbs by idleClimb at each audit, and by testedClimb for each test in a row that it has passed, up to maxPasses.
 	idleClimb, testedClimb, maxPasses = 0.04, 0.008, 32
-	// sampleGap is the least time between two probes for readings, and they take at most a sampleShare of the link.
+	// sampleGap is the least time between two probes for readings, and they add at most a sampleShare to the load.
 	sampleGap   = 150 * time.Millisecond
-	sampleShare = 0.1
+	sampleShare = 0.06
 	probeBytes  = 90
-	// A link is jammed if over jamShare of the tallies that come are far behind, for longer than a fade lasts.
-	jamShare = 0.25
-	jamLasts = 2 * time.Second
 	// A full link still delivers. One that brings nothing for fadeGap, while fadeSyncs go out, has faded. The tallies of the next fadeTold tell of that.
 	fadeSyncs         = 32
 	fadeGap, fadeTold = 700 * time.Millisecond, 2 * time.Second
@@ -42,6 +39,7 @@ type Link struct {
 type gauge struct {
 	timing
 	up, down belief
+	jam      jam
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// variance is that of the delays that no queue caused, in square milliseconds.
@@ -50,19 +48,14 @@ type gauge struct {
 	path      uint8
 	passes    uint8
 	sampledAt base.Time
-	// gaps is the share of numbered Syncs that come after two lost ones.
-	gaps float64
-	// unheard is the share of tallies that are far behind, and jamAt when that will have lasted long enough to act on.
-	unheard float64
-	jamAt   base.Time
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
 	unanswered uint8
 	fadedAt    base.Time
 }
 
-func newGauge(round base.Time, most float64) gauge {
+func newGauge(now, round base.Time, most float64) gauge {
 	prior := newBelief(most)
-	return gauge{timing: timing{floor: round}, up: prior, down: prior, variance: firstJitter * firstJitter, fadedAt: base.LongAgo}
+	return gauge{timing: timing{floor: round}, up: prior, down: prior, jam: newJam(now), variance: firstJitter * firstJitter, fadedAt: base.LongAgo}
 }
 
 func load(traffic *base.Rate, now base.Time) float64 {
@@ -77,16 +70,21 @@ func (b *belief) usable() float64 {
 	return float64(b.rates[rungs-1])
 }
 
-func (g *gauge) rate() float64 { return min(g.up.usable(), g.down.usable()) }
+func (g *gauge) uplink() float64 { return g.jam.limit(g.up.usable()) }
+
+func (g *gauge) rate() float64 { return min(g.uplink(), g.down.usable()) }
 
 // airTime is how long the uplink is believed to take over so many bytes.
 func (g *gauge) airTime(bytes int) base.Time {
-	return base.Time(float64(bytes) / g.up.usable() * float64(time.Second))
+	return base.Time(float64(bytes) / g.uplink() * float64(time.Second))
 }
 
 // pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that. A jammed link is full at any load.
 func (g *gauge) pressure(now base.Time) float64 {
-	return max(load(&g.received, now)/(0.9*g.down.rate()), load(&g.sent, now)/(1.25*g.up.rate()), max(g.unheard, g.gaps)/jamShare)
+	if g.jam.full(now) {
+		return 1
+	}
+	return max(load(&g.received, now)/(0.9*g.down.rate()), load(&g.sent, now)/(1.25*g.up.rate()))
 }
 
 // strain returns the chance that these loads put either direction to the test.
@@ -97,11 +95,11 @@ func (g *gauge) strain(out, in float64) float64 {
 // wantsSample reports that a reading is due: often while the link loses much or may be near its rate, seldom under other load, and never when quiet.
 func (g *gauge) wantsSample(now base.Time) bool {
 	since, notable := (now - g.sampledAt).Abs(), min(quietLoad, testedShare*g.rate())
-	if since < sampleGap || max(g.sent.Level, g.received.Level) < notable*base.RateMemory.Seconds() || since < g.airTime(probeBytes/sampleShare) {
+	if since < sampleGap || max(g.sent.Level, g.received.Level) < notable*base.RateMemory.Seconds() {
 		return false
 	}
 	out, in := load(&g.sent, now), load(&g.received, now)
-	if max(out, in) < notable || g.strain(out, in) < 0.02 && !g.Lossy() && since < 6*sampleGap {
+	if max(out, in) < notable || since.Seconds()*max(out, in)*sampleShare < probeBytes || g.strain(out, in) < 0.02 && !g.Lossy() && since < 6*sampleGap {
 		return false
 	}
 	g.sampledAt = now
@@ -116,14 +114,6 @@ func (g *gauge) test(passed bool) {
 	g.up.climb(testedClimb * float32(g.passes))
 }
 
-// blend moves a share toward the latest case.
-func blend(share *float64, holds bool) {
-	const weight = 1.0 / 8
-	if *share -= *share * weight; holds {
-		*share += weight
-	}
-}
-
 // noteArrival ends a fade, if this is the first datagram after one.
 func (g *gauge) noteArrival(now base.Time) {
 	if now-g.received.At >= fadeGap && g.unanswered >= fadeSyncs {
@@ -133,21 +123,6 @@ func (g *gauge) noteArrival(now base.Time) {
 }
 
 func (g *gauge) justFaded(now base.Time) bool { return (now - g.fadedAt).Abs() < fadeTold }
-
-// watchForJam halves the uplink's rate for as long as the neighbors, who are heard, keep saying that they do not hear.
-// Too few datagrams get through such a link to give readings, and on a shared channel the loss hardly depends on one gateway's load.
-func (g *gauge) watchForJam(now base.Time, unheard bool) {
-	blend(&g.unheard, unheard)
-	if g.unheard < jamShare || g.jamAt > now+jamLasts {
-		g.jamAt = now + jamLasts
-		return
-	}
-	g.up.changedAt, g.up.leasedAt = now, now // it does not rise meanwhile
-	if now >= g.jamAt && unheard {
-		g.up.limit(max(load(&g.sent, now)/2/usedShare, quietLoad))
-		g.jamAt = now + jamLasts/2
-	}
-}
 
 // wokeLate takes time spent waiting for the processor as jitter. It would pass for a slow link, and a gateway that then holds back is taken for dead.
 func (g *gauge) wokeLate(late base.Time) {
@@ -160,9 +135,6 @@ func (g *gauge) wokeLate(late base.Time) {
 }
 
 func (g *gauge) audit() {
-	if !(min(g.unheard, g.gaps) >= 0 && max(g.unheard, g.gaps) <= 1) {
-		g.unheard, g.gaps = 0, 0
-	}
 	if !(g.variance >= 0 && g.variance <= maxJitter*maxJitter) {
 		g.variance = firstJitter * firstJitter
 	}

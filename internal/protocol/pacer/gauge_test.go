@@ -1,11 +1,11 @@
 package pacer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // heavy is a demand that a field link carries and no radio does.
@@ -118,30 +118,43 @@ func TestAStarvedProcessIsNoSlowLink(t *testing.T) {
 	})
 }
 
-// Lookups have to be right again 30 s after planted junk. A false belief in a slow link needs load to be
-// refuted. Junk offsets need a quiet spell, without which a queue that was there all along passes for noise.
-func TestEstimatesRecoverFromJunk(t *testing.T) {
-	for name, c := range map[string]struct {
-		link   channel
-		demand float64
-		must   func(*testing.T, *rig)
-	}{"fast": {radio(1000), heavy, mustCarryDemand}, "slow": {radio(128), 0, mustFollowRate}} {
-		t.Run(name, func(t *testing.T) {
-			onRigs(t, c.link, func(t *testing.T, r *rig) {
-				s := coretest.Scrambler(r.random.Uint64(), r.self.Now)
-				r.Scramble(s)
-				for _, n := range r.peers {
-					n.near.Scramble(s)
-				}
-				r.ForgetJunk()
-				r.demand = c.demand
-				for range 3 {
-					r.run(8 * time.Second)
-					r.Audit()
-				}
-				c.must(t, r)
-			})
-		})
+// junked returns a gateway whose estimates, and those of its edges, are junk.
+func junked(seed uint64, link channel) *rig {
+	r := newRig(seed, link)
+	s := coretest.Scrambler(seed, r.self.Now)
+	r.Scramble(s)
+	for _, n := range r.peers {
+		n.near.Scramble(s)
+	}
+	r.ForgetJunk()
+	return r
+}
+
+// Lookups have to be right again 30 s after planted junk.
+func TestJunkThatUnderratesALinkIsRefutedByLoad(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := junked(seed, radio(1000))
+		r.demand = heavy
+		for range 3 {
+			r.run(8 * time.Second)
+			r.Audit()
+		}
+		mustCarryDemand(t, r)
+	}
+}
+
+// A queue that stood from an edge's first reading shows no lag, so each edge needs readings on a quiet link.
+func TestJunkOffsetsAreGoneOnceEachEdgeIsProbedInQuiet(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		r := junked(seed, radio(128))
+		r.Audit()
+		for _, n := range slices.Concat(r.peers, r.peers) {
+			n.probeAt = min(n.probeAt, r.self.Now)
+			r.run(400 * ms)
+		}
+		mustFollowRate(t, r)
 	}
 }
 
@@ -160,34 +173,34 @@ func TestAFadeIsNoSlowLink(t *testing.T) {
 }
 
 // The others on a crowded channel cause most of a gateway's loss, so sending less hardly lessens it.
-func TestAJammedUplinkIsLeftToClear(t *testing.T) {
-	onRigs(t, radio(1000), func(t *testing.T, r *rig) {
-		r.demand, r.up.loss = heavy, 0.9
-		for range 100 {
-			n := r.peers[r.random.IntN(4)]
-			n.probeAt = min(n.probeAt, r.self.Now)
-			r.ReadSync(&n.near, &wire.Sync{Neighbor: true, Tally: n.Tally(&n.far)}, false)
-			r.run(100 * ms)
-		}
-		if rate := r.Link().Rate; rate > 40*kbit {
+func TestAJammedChannelIsLeftToClear(t *testing.T) {
+	onRigs(t, radio(200), func(t *testing.T, r *rig) {
+		r.demand, r.others = heavy, 2*r.up.rate
+		r.run(15 * time.Second)
+		if rate := r.Link().Rate; rate > 40*kbit || !r.Fragile() {
 			t.Errorf("jammed, it plans with %.0f kbit/s", rate/kbit)
 		}
-		r.up.loss = 0.02
-		r.run(15 * time.Second)
-		mustCarryDemand(t, r)
+		r.demand, r.others = 0, 0
+		if r.run(time.Minute); r.Jammed() || !r.Fragile() {
+			t.Errorf("a quiet minute later: jammed %v, fragile %v", r.Jammed(), r.Fragile())
+		}
+		r.demand, r.up.rate = heavy, 1000*kbit
+		r.run(30 * time.Second)
+		if mustCarryDemand(t, r); r.Fragile() {
+			t.Error("it is fragile on a link that has carried all its demand")
+		}
 	})
 }
 
-// A gateway that holds itself to such a rate may get no probe through its own gate, and so no reading.
-func TestARateBelowThePromisedOneLapsesWithoutLoss(t *testing.T) {
-	r := newRig(1, radio(1000))
-	r.gauge.up.limit(slowestLink)
-	r.gauge.down.limit(slowestLink)
-	for range 3 {
-		r.self.Now += lease
-		r.MeterInbound(SmallPacket)
-	}
-	if rate := r.Link().Rate; rate < usedShare*promisedLink {
-		t.Errorf("it plans with %.0f kbit/s", rate/kbit)
-	}
+func TestWeatherIsNoJam(t *testing.T) {
+	weather := jittery(radio(1000), 250*ms, 0.1)
+	weather.delay = 200 * ms
+	onRigs(t, weather, func(t *testing.T, r *rig) {
+		r.demand = 50 * kbit
+		for range 60 {
+			if r.run(time.Second); r.Narrow() {
+				t.Fatalf("%+v", r.Link())
+			}
+		}
+	})
 }

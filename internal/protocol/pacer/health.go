@@ -16,11 +16,11 @@ func (p *Pacer) Link() Link {
 
 // OnSlowLink reports whether the link carries less than the budget, and is too busy just now for datagrams that are not needed.
 func (p *Pacer) OnSlowLink() bool {
-	return (p.up.slow() || p.down.slow()) && (p.Flooded() || p.pressure(p.self.Now) > 0.5)
+	return (p.Slowed() || p.down.slow()) && (p.Flooded() || p.pressure(p.self.Now) > 0.5)
 }
 
 // Slowed reports whether the uplink carries less than the budget, and so sets the pace.
-func (p *Pacer) Slowed() bool { return p.up.slow() }
+func (p *Pacer) Slowed() bool { return p.up.slow() || p.Narrow() }
 
 // AirTime is how long the uplink takes over so many bytes.
 func (p *Pacer) AirTime(bytes int) base.Time { return p.airTime(bytes) }
@@ -52,8 +52,6 @@ func (p *Pacer) WantsSample() bool { return p.wantsSample(p.self.Now) }
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
 func (p *Pacer) MeterInbound(bytes int) (full bool) {
 	p.noteArrival(p.self.Now)
-	p.up.renew(p.self.Now)
-	p.down.renew(p.self.Now)
 	p.received.Add(p.self.Now, float64(bytes+packetOverhead))
 	return p.pressure(p.self.Now) >= 1
 }

@@ -25,7 +25,7 @@ type Pacer struct {
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
-		gauge:        newGauge(self.Round, float64(self.Budget*linkBytesPerDatagram)/self.Round.Seconds()),
+		gauge:        newGauge(self.Now, self.Round, float64(self.Budget*linkBytesPerDatagram)/self.Round.Seconds()),
 		floodedUntil: self.Now, distrustUntil: self.Now,
 	}
 	p.gate.spend(self.Now)
@@ -51,6 +51,7 @@ func (p *Pacer) Peak() int { return p.gate.peak }
 func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
 	p.audit()
+	p.jam.age(p.self.Now)
 	p.floodedUntil, p.distrustUntil = min(p.floodedUntil, p.self.Now+base.MinSilence), min(p.distrustUntil, p.self.Now+base.MinSilence)
 }
 
@@ -69,5 +70,5 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	bytes := p.port.Emit(to, share != Lookups)
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
-	p.gate.pace(p.self.Now, share, p.airTime(bytes+packetOverhead), p.up.slow())
+	p.gate.pace(p.self.Now, share, p.airTime(bytes+packetOverhead), p.Slowed())
 }

@@ -12,8 +12,8 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.up.scramble(s)
 	p.down.scramble(s)
 	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
-	p.passes, p.unheard, p.jamAt = uint8(s.Uint32()), float64(junk(s)), s.Time()
-	p.gaps, p.unanswered, p.fadedAt = float64(junk(s)), p.passes, p.jamAt
+	p.passes, p.unanswered, p.fadedAt = uint8(s.Uint32()), uint8(s.Uint32()), s.Time()
+	p.jam = jam{points: float64(junk(s)) * jamPoints, ceiling: float64(junk(s)) * freeCeiling, at: s.Time(), cutAt: s.Time(), roseAt: s.Time()}
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
@@ -26,8 +26,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 func (b *belief) scramble(s base.Scrambler) {
 	// Most of the weight goes to one rate and weather, which is harder to recover from than noise.
 	b.chances[s.IntN(rungs)][s.IntN(len(weathers))] = junk(s) * 1000
-	b.atMost[s.IntN(rungs)], b.named, b.changedAt = junk(s), uint8(s.Either(s.Uint64N(rungs))), s.Time()
-	b.losses, b.leasedAt = uint8(s.Uint32()), s.Time()
+	b.atMost[s.IntN(rungs)], b.named, b.changedAt, b.fellAt = junk(s), uint8(s.Either(s.Uint64N(rungs))), s.Time(), s.Time()
 }
 
 // Scramble sets an edge to junk.

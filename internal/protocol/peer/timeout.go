@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // The one timeout: a neighbor is dead once it has been silent for longer than a fade, and has then missed the
@@ -42,6 +43,13 @@ const (
 	leastLoss = 0.04
 )
 
+// A link that may be jammed is taken to lose fragileLoss of the tries, and to keep the rest for jammedTakes. They lie
+// jammedGap apart, so that they add little to a jam. While one is known to be on, a verdict allows for jammedLoss.
+const (
+	fragileLoss, jammedLoss = 0.33, 0.6
+	jammedTakes, jammedGap  = 500 * time.Millisecond, 300 * time.Millisecond
+)
+
 // Conditions are what the observer knows of itself.
 type Conditions struct {
 	Now  base.Time
@@ -54,6 +62,9 @@ type Conditions struct {
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together.
 	Flooded, Storm bool
+	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
+	Narrow bool
+	Jams   int
 }
 
 // triesFor returns how many tries a living peer fails with these odds, as a natural logarithm, if each is lost with this chance.
@@ -70,11 +81,34 @@ func VerdictTries(loss float64) uint8 {
 }
 
 // DoubtTries is how many unanswered tries make a suspect.
-func (c *Conditions) DoubtTries() uint8 { return triesFor(doubtOdds, c.Loss) }
+func (w *Watch) DoubtTries(c *Conditions) uint8 { return triesFor(doubtOdds, w.loss(c)) }
+
+// mayBeJammed takes several jams for shared channels, on which a neighbor may be too jammed to say so.
+func (w *Watch) mayBeJammed(c *Conditions) bool { return w.Fragile || c.Narrow || c.Jams > 1 }
+
+// loss is the chance that a try of this neighbor goes unanswered although it lives.
+func (w *Watch) loss(c *Conditions) float64 {
+	if w.mayBeJammed(c) {
+		return max(c.Loss, fragileLoss)
+	}
+	return c.Loss
+}
+
+// leastGap is the least time between two tries. The tries of all its neighbors could keep a slow one from answering any.
+func (w *Watch) leastGap(c *Conditions) base.Time {
+	if w.mayBeJammed(c) {
+		return max(w.Slack/4, jammedGap)
+	}
+	return 0
+}
 
 // wait is how long an echo is waited for. If all round trips have grown, its own last one is out of date.
 func (w *Watch) wait(c *Conditions) base.Time {
-	return max(max(w.EchoTakes(), c.Link.Delay(), c.Typical*3/4)*5/4+base.DefaultRound/4, base.DefaultRound)
+	var queued base.Time
+	if w.mayBeJammed(c) {
+		queued = jammedTakes
+	}
+	return max(max(w.EchoTakes(), queued, c.Link.Delay(), c.Typical*3/4)*5/4+base.DefaultRound/4, base.DefaultRound)
 }
 
 // lastWait is how long the echo of the last closing try is waited for.
@@ -89,7 +123,11 @@ func (w *Watch) silentSince() base.Time { return max(w.Challenge.FirstAt, w.excu
 
 // triesLeft is how many more tries a verdict needs.
 func (w *Watch) triesLeft(c *Conditions) int {
-	left := int(VerdictTries(c.Loss)) - int(w.Challenge.Tries)
+	loss := w.loss(c)
+	if w.mayBeJammed(c) && (c.Jams > 0 || c.Loss >= fragileLoss/2) {
+		loss = max(loss, jammedLoss)
+	}
+	left := int(VerdictTries(loss)) - int(w.Challenge.Tries)
 	if w.evidence != nil {
 		left = max(left, int(min(w.evidence.owed, heardTries)))
 	}
@@ -114,21 +152,23 @@ func (w *Watch) ClosesAt() base.Time {
 }
 
 // Tried notes the try that has just been sent, and returns how long to wait before the next.
-func (w *Watch) Tried(c *Conditions) base.Time {
+func (w *Watch) Tried(c *Conditions) base.Time { return max(w.tried(c), w.leastGap(c)) }
+
+func (w *Watch) tried(c *Conditions) base.Time {
 	tries, wait := w.Challenge.Tries, w.wait(c)
 	if w.excusedUntil > c.Now {
 		return max(wait, min(floodedGap, w.excusedUntil-c.Now)) // silence that counts must not go untried
 	}
 	if !w.Doubted() {
 		switch wait = max(wait, c.Typical*5/4); {
-		case tries >= c.DoubtTries():
+		case tries >= w.DoubtTries(c):
 			return max(wait, min(c.Usual, wait+closingGap))
 		case w.Reported:
-			return max(base.DefaultRound, wait/base.Time(c.DoubtTries()+2)) // any try's echo will do
+			return max(base.DefaultRound, wait/base.Time(w.DoubtTries(c)+2)) // any try's echo will do
 		case tries == 1:
 			return wait - wait/8
 		}
-		return max(base.DefaultRound, wait/base.Time(c.DoubtTries()))
+		return max(base.DefaultRound, wait/base.Time(w.DoubtTries(c)))
 	}
 	q, left := w.gathered(), w.ClosesAt()-c.Now
 	q.owed = min(max(q.owed, 1), heardTries) - 1
@@ -171,14 +211,16 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	}
 	// A call goes to a helper and back, and from there to the suspect and back, which this gateway's own link has no part in.
 	helper := min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay()))
+	// Word through its slowest neighbor crosses that one's link four times.
+	laggard := min(base.Time(w.Laggard)*wire.SlackUnit, promisedRoundTrip)
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay(), 2*laggard+closingGap+w.wait(c)))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
 func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
 	w.linked = w.linked || c.Link.since <= w.Challenge.FirstAt+2*closingGap && c.Link.until >= w.Challenge.FirstAt
 	if !w.Doubted() {
-		if w.Challenge.Tries >= c.DoubtTries() && w.ProbeAt <= c.Now {
+		if w.Challenge.Tries >= w.DoubtTries(c) && w.ProbeAt <= c.Now {
 			return Missed, c.Now
 		}
 		return Nothing, base.Never
@@ -231,7 +273,7 @@ func (w *Watch) presumeAt(c *Conditions) base.Time {
 	if c.Storm && w.excusedUntil <= w.Challenge.FirstAt+longestGap {
 		odds = stormOdds
 	}
-	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, c.Loss) {
+	if w.PresumedDead() || !w.Accused() || w.Challenge.Tries < triesFor(odds, w.loss(c)) {
 		return base.Never
 	}
 	silence := 2 * max(w.lastWait(c), c.Usual)
@@ -243,7 +285,7 @@ func (w *Watch) presumeAt(c *Conditions) base.Time {
 
 // expiresAt comes early if nobody else answers either, since repair must then look beyond the neighbors.
 func (w *Watch) expiresAt(c *Conditions) base.Time {
-	if w.Challenge.Tries < VerdictTries(c.Loss) {
+	if w.Challenge.Tries < VerdictTries(w.loss(c)) {
 		return base.Never
 	}
 	latest := w.silentSince() + base.MaxPatience + 2*w.wait(c)

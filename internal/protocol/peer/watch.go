@@ -17,8 +17,12 @@ type Watch struct {
 	Reported bool
 	// Deaf: its newest Sync said that it receives nothing.
 	Deaf bool
+	// Fragile: it last said that its link may jam without warning. Jammed: and that it is full.
+	Fragile, Jammed bool
 	// linked: this gateway's own link was seen to work when the challenge began.
 	linked bool
+	// Laggard is how much longer than the quickest its slowest other neighbor takes, in units of wire.SlackUnit.
+	Laggard uint8
 	// Unrest counts the probes since the edge was last in order, for backoff.
 	Unrest uint8
 	// HeardCounter is that of its newest datagram of any kind, while it is doubted.
@@ -190,7 +194,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 // Scramble sets the state to junk. The last two states are left out, as a neighbor leaves the table on entering them.
 func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
-		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Unrest: uint8(s.Uint32()), HeardCounter: s.Uint32(),
+		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Fragile: s.Flag(), Jammed: s.Flag(), Unrest: uint8(s.Uint32()), Laggard: uint8(s.Either(0)), HeardCounter: s.Uint32(),
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		Deaf: s.Flag(), linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{

@@ -93,7 +93,7 @@ func (r *Replier) Busy() bool { return r.pacer.Waiting(pacer.Queries) > r.self.B
 
 // Lossy reports whether queries and reports are to be sent twice. Under heavy loss no retry does as well,
 // and a range would hardly ever finish. But if a slow link explains the loss, sending more makes it worse.
-func (r *Replier) Lossy() bool { return r.pacer.Lossy() && !r.pacer.OnSlowLink() }
+func (r *Replier) Lossy() bool { return r.pacer.Lossy() && !r.pacer.OnSlowLink() && !r.pacer.Narrow() }
 
 func (r *Replier) waiting() int {
 	return r.pacer.Waiting(pacer.Queries) + r.pacer.Waiting(pacer.Notices)
@@ -101,7 +101,7 @@ func (r *Replier) waiting() int {
 
 // Post queues a message, in two datagrams if asked to and there is room to spare. It reports false if the message was shed.
 func (r *Replier) Post(lane pacer.Lane, to netip.AddrPort, m wire.Message, twice bool) bool {
-	spare := twice && !r.pacer.Flooded() && r.pacer.Room()+r.pacer.Budget()/4 > r.waiting()
+	spare := twice && !r.pacer.Flooded() && !r.pacer.Narrow() && r.pacer.Room()+r.pacer.Budget()/4 > r.waiting()
 	if !r.pacer.Post(lane, to, m) {
 		return false
 	}

@@ -36,6 +36,8 @@ type Sync struct {
 	Flooded bool
 	// Deaf: the sender has received nothing for a while, though it keeps asking. Hearing it is then no reason to wait for it.
 	Deaf bool
+	// Fragile: it has lately been jammed, or seems about to be, and so may lose most datagrams without warning.
+	Fragile bool
 	// NeedView asks for the receiver's whole view.
 	NeedView bool
 	// Slack is how long the sender's echoes may take, if its budget is small or its link slow, in units of SlackUnit.
@@ -43,6 +45,8 @@ type Sync struct {
 
 	// The rest travels only with Neighbor.
 	Tally Tally
+	// Laggard is how much longer than the quickest the sender's slowest other neighbor takes, in units of SlackUnit, if that is notable.
+	Laggard uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
 
@@ -58,9 +62,9 @@ type Sync struct {
 const SlackUnit = 50 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
-	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial)
-	asks, echoes, slow := m.Nonce != 0, m.Echo != 0, m.Slack > 0
-	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf)
+	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
+	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack > 0, m.Laggard > 0 && m.Neighbor
+	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf, &lags)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
@@ -71,12 +75,13 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Tally, m.Suspected = Tally{}, false
+		m.Tally, m.Suspected, m.Laggard = Tally{}, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
 	m.Tally.fields(c)
+	optional(c, lags, &m.Laggard, 1, 0)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)

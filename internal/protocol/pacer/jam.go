@@ -1,0 +1,103 @@
+package pacer
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+const (
+	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to
+	// jamTries, adds jamPerLoss. So the points mount once a third of the tries are lost, which is more than weather takes.
+	jamPerLoss, jamTries = 2, 4
+	// At jamPoints the ceiling is cut, and half of them come off.
+	jamPoints = 16
+	jamFading = 4 * time.Second
+	// jamLasts is how long a link counts as full after a cut.
+	jamLasts = 3 * time.Second
+	// The ceiling rises by jamRise with a prompt echo under a load near it, at most every riseGap. Untested, it doubles in jamMemory.
+	jamRise, jamMemory = 0.12, 2 * time.Minute
+	// Ceilings lie between these, in bytes a second. A link that needs a higher one needs none.
+	leastCeiling, freeCeiling = 1000, 32000
+)
+
+// jam holds a gateway to less and less while its tries are lost behind a queue. On a shared channel the others
+// cause that loss, so it hardly follows this gateway's load, and no belief about a rate explains it.
+// The ceiling outlasts the jam, since the channel is free only until all who share it have the same news again.
+type jam struct {
+	points float64
+	// ceiling is in bytes a second, or zero.
+	ceiling           float64
+	at, cutAt, roseAt base.Time
+}
+
+// newJam is most of the way to a cut, since those who share a channel tend to start together.
+func newJam(now base.Time) jam { return jam{points: jamPoints * 3 / 4, at: now, cutAt: base.LongAgo} }
+
+// age lets time pass, and drops junk.
+func (j *jam) age(now base.Time) {
+	elapsed := (now - j.at).Abs().Seconds()
+	if j.points, j.at = min(j.points-elapsed/jamFading.Seconds(), jamPoints), now; !(j.points > 0) {
+		j.points = 0
+	}
+	if j.ceiling *= 1 + elapsed*math.Ln2/jamMemory.Seconds(); !(j.ceiling >= leastCeiling && j.ceiling < freeCeiling) {
+		j.ceiling = 0
+	}
+}
+
+// echoed takes in an echo that came after so many lost tries, under these loads.
+func (j *jam) echoed(now base.Time, lost uint8, prompt bool, out, in float64) {
+	weight := float64(jamPerLoss)
+	if j.ceiling > 0 && out < 3*quietLoad {
+		weight *= 1.5 // this link is known to jam, and so small a load is not the cause
+	}
+	j.points += weight*float64(min(lost, jamTries)) - 1
+	switch {
+	case j.points >= jamPoints && out > j.limit(quietLoad)/2 && out > in/2:
+		// Most datagrams ask or answer, so what still arrives is about this gateway's part of the channel.
+		j.ceiling = max(min(j.limit(out)/2, in), in/2, j.limit(2*quietLoad)/2, leastCeiling)
+		j.points, j.cutAt = jamPoints/2, now
+	case j.points <= 0 && prompt && out > testedShare*j.ceiling && (now-j.roseAt).Abs() >= riseGap:
+		j.ceiling, j.roseAt = j.ceiling*(1+jamRise), now
+	}
+	j.age(now)
+}
+
+// limit returns a rate, or the ceiling if that is lower.
+func (j *jam) limit(rate float64) float64 {
+	if j.ceiling >= leastCeiling {
+		return min(rate, j.ceiling)
+	}
+	return rate
+}
+
+func (j *jam) full(now base.Time) bool { return j.ceiling > 0 && (now-j.cutAt).Abs() < jamLasts }
+
+// ObserveEcho takes in the try of a challenge that anybody has echoed, its round trip if that can be told, and the quickest of late.
+func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest base.Time) {
+	now := p.self.Now
+	took := cmp.Or(roundTrip, p.RoundTrip())
+	prompt := took < quickest+base.Time(queueLag/2+3*math.Sqrt(p.variance))*time.Millisecond
+	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
+	if since(p.jam.cutAt) || try > 0 && (since(p.up.fellAt) || prompt && p.justFaded(now)) {
+		return // its tries are accounted for
+	}
+	in := load(&p.received, now)
+	if took <= base.SlowRoundTrip || in >= freeCeiling {
+		try = 0 // no queue took the others, or one on a link that is not narrow
+	}
+	p.jam.echoed(now, try, prompt, load(&p.sent, now), in)
+}
+
+// Jammed reports whether the link is losing so much behind a queue that all who use it must hold back.
+func (p *Pacer) Jammed() bool { return p.jam.full(p.self.Now) }
+
+// Narrow reports whether a jam has left a ceiling on what is sent.
+func (p *Pacer) Narrow() bool { return p.jam.ceiling > 0 }
+
+// Fragile reports whether the link is narrow, or may be about to prove so.
+func (p *Pacer) Fragile() bool {
+	return p.Narrow() || p.jam.points > jamPoints/2 && p.RoundTrip() > base.SlowRoundTrip
+}
