@@ -112,6 +112,7 @@ func (g *Gateway) wireAnswering() {
 		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Witness: &g.witness, Replier: &g.replier, Router: &g.router, Answer: g.deliver,
 	})
 	parts := &watch.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Detector: &g.detector, Claims: &g.claims, Searcher: &g.searches}
+	parts.Partitioned = func() bool { return g.census.Reach().Partitioned() }
 	parts.Loop = func(from *session.Sender, message wire.Message) { g.dispatchLookup(from, message) }
 	g.herald, g.watcher = watch.NewHerald(parts, g.config.Profile), watch.NewWatcher(parts)
 }

@@ -85,6 +85,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	table.Add(coretest.Peer(ownID+1), self.BitsOf(ownID+1))
 	probes := detector.New(&self, port, &lanes, &table)
 	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Claims: new(claims.New(&self, port, &lanes, &table, &probes, nil)), Searcher: r}
+	r.Partitioned = func() bool { return false }
 	r.watcher, r.herald = NewWatcher(r.Parts), NewHerald(r.Parts, []byte("profile"))
 	r.start(members...)
 	return r

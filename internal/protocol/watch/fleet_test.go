@@ -222,6 +222,23 @@ func TestAWatchersOwnOutageIsStaleAndNoOneGoesDown(t *testing.T) {
 	}
 }
 
+func TestAListIsMarkedForJustAsLongAsItsWatcherIsCutOff(t *testing.T) {
+	f := newFleet(t, 8)
+	v := f.watch(f.nodes[0], feederRange(0))
+	expect := func(partitioned bool) {
+		t.Helper()
+		f.RunFor(time.Minute)
+		if last := v.events[len(v.events)-1]; last.Kind != watch.Synced || last.Partitioned != partitioned || f.flaw(v) != "" {
+			t.Fatalf("the last event is %+v, want synced with partitioned %t. %s", last, partitioned, f.flaw(v))
+		}
+	}
+	expect(false)
+	heal := f.Partition(f.feeder(0))
+	expect(true)
+	heal()
+	expect(false)
+}
+
 func TestAMemberThatOnlyOthersReachIsListed(t *testing.T) {
 	f := newFleet(t, 8)
 	watcher, member := f.nodes[100:101], f.feeder(2)[3:4]

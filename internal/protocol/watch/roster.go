@@ -133,7 +133,7 @@ func (w *Watcher) dismiss(m *member) {
 		return
 	}
 	event := m.event(Down)
-	if event.Reason, event.Partitioned = ReasonSilent, w.partitioned; m.departed {
+	if event.Reason, event.Partitioned = ReasonSilent, w.Partitioned(); m.departed {
 		event.Reason = ReasonLeft
 	}
 	w.tell(event)

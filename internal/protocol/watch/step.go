@@ -67,6 +67,12 @@ func (w *Watcher) Advance() {
 			w.recheck(r)
 		}
 	}
+	if partitioned := w.Partitioned(); partitioned != w.partitioned {
+		w.withdraw(wholeLine, ReasonReach)
+		if w.partitioned = partitioned; !partitioned {
+			w.survey(wholeLine)
+		}
+	}
 	w.prune()
 	if now >= w.beatAt {
 		w.beatAt = now + w.beatPeriod()

@@ -192,7 +192,6 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			w.survey(skipplus.Range{From: answer.Next, To: s.ids.To})
 			s.ids.To = answer.Next - 1
 		}
-		w.partitioned = answer.Partitioned
 		w.strikeOff(s, answer.Members)
 		w.list(answer.Members)
 		w.list(answer.Flanks)

@@ -60,6 +60,7 @@ const (
 	ReasonDeaf    = "this gateway hears no other"
 	ReasonStalled = "this gateway was paused"
 	ReasonMoved   = "this gateway's address has changed"
+	ReasonReach   = "this gateway has lost or regained most of the fleet"
 	ReasonFlooded = "more changed at once than this gateway's link could carry"
 	ReasonMute    = "a gateway of the range does not answer this one, and is not known to be down"
 	ReasonPopular = "a gateway of the range already has the most watchers that it can serve"
@@ -103,6 +104,8 @@ type Parts struct {
 	Detector *detector.Detector
 	Claims   *claims.Claims
 	Searcher Searcher
+	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew.
+	Partitioned func() bool
 	// Loop takes in a message that this gateway has sent to itself.
 	Loop func(*session.Sender, wire.Message)
 }
@@ -134,7 +137,7 @@ type Watcher struct {
 	address netip.AddrPort
 	// lapsed: this gateway is cut off or not acknowledged, and asks nobody.
 	lapsed bool
-	// partitioned is what the last search said.
+	// partitioned is what the clients were last told of that.
 	partitioned bool
 	// dueAt is when there is work, and steppedAt when the roster was last gone through.
 	dueAt, steppedAt, beatAt base.Time

@@ -82,6 +82,8 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 		parts = append(parts, "(cut off from most of the fleet)")
 	}
 	_, err := fmt.Fprintln(w, strings.TrimSpace(strings.Join(parts, "  ")))
-	fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
+	if event.Kind == fernmoor.EventUp || event.Kind == fernmoor.EventSynced {
+		fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
+	}
 	return err
 }

@@ -15,9 +15,10 @@ export class Follower {
   synced = false;
   partitioned = false;
   cause = "";
+  // heardAt is by performance.now.
+  heardAt = -Infinity;
   #range;
   #stream;
-  #heardAt = -Infinity;
 
   constructor(range) {
     this.#range = range;
@@ -25,7 +26,7 @@ export class Follower {
 
   // tick opens the stream if there is none, and gives up one that has gone quiet.
   tick() {
-    const quietMs = performance.now() - this.#heardAt;
+    const quietMs = performance.now() - this.heardAt;
     if (!this.#stream) {
       if (quietMs > retryMs) this.#read();
       return;
@@ -50,12 +51,12 @@ export class Follower {
     const stream = this.#stream = new AbortController();
     const unlisted = new Set(this.members.keys());
     let vouched = false;
-    this.#heardAt = performance.now();
+    this.heardAt = performance.now();
     try {
       for await (const event of lines(`v1/watch?${new URLSearchParams(this.#range)}`, stream.signal)) {
         if (!stream.begun && event.event) this.#recall(stream);
         stream.begun = true;
-        this.#heardAt = performance.now();
+        this.heardAt = performance.now();
         if (event.gateway) unlisted.delete(event.gateway.id);
         if (event.event !== "heartbeat") vouched = this.#take(event, unlisted, vouched);
         if (vouched !== this.synced) this.version++;

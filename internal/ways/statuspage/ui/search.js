@@ -90,7 +90,7 @@ function follow(s) {
     else draw(s);
   }
   // The result counts as lost from the moment that the watch stops vouching, until the next answer.
-  if (follower.synced) Object.assign(s, { answeredAt: performance.now(), lost: true, failure: undefined });
+  if (follower.synced) Object.assign(s, { answeredAt: follower.heardAt, lost: true, failure: undefined });
   if (!follower.synced && !s.wide) return false;
   byId("result").classList.toggle("stale", !follower.synced && Boolean(follower.cause));
   byId("result-age").textContent = follower.synced ? "Live." : "";

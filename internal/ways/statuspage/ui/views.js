@@ -109,7 +109,8 @@ export function followedView(follower, { silent = [], hint, suggestion }) {
   }, []);
   if (!lacking.length) return [headline, ...rest];
   headline.classList.replace("good", "warn");
-  return [headline, notice("bad", `${count(lacking.length, "gateway")} dark or not answering`), darkTable(lacking), ...rest];
+  return [headline, notice("bad", `${count(lacking.length, "gateway")} dark or not answering`), darkTable(lacking),
+    ...follower.inState("up").length ? [html("h3", {}, "Reachable")] : [], ...rest];
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
