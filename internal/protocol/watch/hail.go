@@ -68,9 +68,12 @@ func (w *Watcher) try(m *member) {
 	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
-	if direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.watchers > fewWatchers; direct || helper.ID == m.ID || helper.Doubted() {
-		w.post(w.pace.lane(), to, hail)
-	} else {
+	switch direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.watchers > fewWatchers; {
+	case m.ID == w.Self.ID && m.run != 0 && !m.suspect && to == m.Address:
+		w.post(w.pace.lane(), to, hail) // only a new address needs the link to prove it
+	case direct || helper.ID == m.ID || helper.Doubted():
+		w.Pacer.Post(w.pace.lane(), to, hail)
+	default:
 		w.Pacer.Post(w.pace.lane(), helper.Address, w.Port.Wrap(to, hail))
 	}
 	gap := w.tryGap(m)
