@@ -58,7 +58,7 @@ func (ks *Knocks) Knock(share pacer.Share) {
 	lostEvery := min(max(minKnock, lostKnock*base.Time(len(lost))), maxKnock)
 	// The whole fleet may share one seed, so the period grows with the fleet.
 	fleetEvery := base.Time(0)
-	inside := len(seeds) > 0 && (ks.self.Joined || slices.ContainsFunc(ks.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining }))
+	inside := len(seeds) > 0 && ks.inside()
 	seedEvery := 2 * minKnock
 	if inside || slices.ContainsFunc(lost, func(k *candidate) bool { return k.state == spared }) {
 		fleetEvery = base.Time(ks.table.FleetSize() * float64(seedKnock))
@@ -100,7 +100,7 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	}
 	k.challenge = ks.openChallenge(k.Address)
 	ks.self.RepairBy(k.knockAt(longest))
-	if ks.candidates.atNeighbor(k) {
+	if ks.candidates.atNeighbor(k) || ks.leavesToOthers(k) {
 		return
 	}
 	m := ks.NewSync(0)
@@ -111,6 +111,17 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 		ks.port.Via(ks.detector.Helpers.RelayFor(k.Pointer, false)) // the direct way may be blocked
 	}
 	ks.pacer.Send(k.Address, share)
+}
+
+// leavesToOthers draws whether to skip a knock on a seed. When a whole fleet starts from its disks, a few knocks
+// from each part are enough to join the parts, and those of all would keep the seed itself from its neighbors.
+func (ks *Knocks) leavesToOthers(k *candidate) bool {
+	return k.lostAt == 0 && !ks.inside() && ks.self.Random.Float64()*ks.table.FleetSize() > knockersInPart
+}
+
+// inside reports whether this gateway is acknowledged, or has a neighbor that is.
+func (ks *Knocks) inside() bool {
+	return ks.self.Joined || slices.ContainsFunc(ks.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining })
 }
 
 // answer finds the knock with this nonce. A lost peer leaves the table, so

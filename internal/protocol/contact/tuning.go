@@ -14,6 +14,8 @@ const (
 	maxKnock  = 80 * time.Second
 	// seedKnock is the time between knocks that one seed gets from the whole fleet.
 	seedKnock = 200 * time.Millisecond
+	// knockersInPart is about how many knock on the seeds, of gateways that have found only one another.
+	knockersInPart = 64
 	// With maxHeld pointers, stable and temporary, a table takes no more hand-offs, and with
 	// maxHeld+maxUnheld no more hearsay. The rest of MaxPointers is for knocks that are answered.
 	maxHeld   = 1664
