@@ -47,7 +47,10 @@ func (p *Pacer) Interval(datagrams, budgets float64) base.Time {
 }
 
 // WantsSample reports that some neighbor should be probed for a reading of the link, since lookups bring none.
-func (p *Pacer) WantsSample() bool { return p.wantsSample(p.self.Now) }
+// Those probes take no more of a small budget than one datagram a round does of the default.
+func (p *Pacer) WantsSample() bool {
+	return (p.self.Now-p.sampledAt).Abs() >= p.self.Round*base.DefaultBudget/base.Time(p.self.Budget) && p.wantsSample(p.self.Now)
+}
 
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
 func (p *Pacer) MeterInbound(bytes int) (full bool) {

@@ -18,6 +18,8 @@ const (
 	maxAskers = base.DefaultBudget * 5 / 8
 	// maxBundles may wait at the default budget.
 	maxBundles = 8
+	// A bundle behind waitingRounds of budget would come after its origins have given up, and keep all queries waiting.
+	waitingRounds = 4
 )
 
 // bundle is one report for many origins. It goes to one of them, its courier, which tells the rest.
@@ -98,9 +100,12 @@ func (r *Replier) Advance() base.Time {
 
 func (r *Replier) sendBundles() {
 	for _, b := range r.bundles {
-		if len(b.Askers) == 1 {
+		switch {
+		case len(b.Askers) == 1:
 			r.sendDirectly(&b.Report, Asker{Asker: b.Askers[0]})
-		} else {
+		case r.pacer.Waiting(pacer.Notices) >= waitingRounds*r.self.Budget:
+			r.self.Counters.Shed++
+		default:
 			r.Post(pacer.Notices, b.courier, &b.Bundle, r.Lossy())
 			r.spent.Add(r.self.Now, 1)
 		}
