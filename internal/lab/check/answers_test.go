@@ -264,6 +264,66 @@ func TestP8NotFoundWithNobodyLeftOnOneSide(t *testing.T) {
 	})
 }
 
+func TestP8HoldsWhileANeighborReachesABlockedGateway(t *testing.T) {
+	miss := func(h *history) { h.crash(); h.lookup(11*sec, 20, 16, notFound) }
+	runStories(t, []story{
+		{"it is blocked from the origin", "P8", func(h *history) { h.block(5*sec, []int{16}, []int{20}); miss(h) }},
+		{"it is blocked from its neighbors", "P8", func(h *history) { h.block(5*sec, []int{16}, neighborsOf(16)); miss(h) }},
+		{"it is blocked from all but one neighbor", "P8", func(h *history) { h.block(5*sec, []int{16}, allBut(15, 16)); miss(h) }},
+		{"that neighbor was down when the block began", "", func(h *history) {
+			h.on(4*sec, scenario.OpStop, 15)
+			h.block(5*sec, []int{16}, allBut(15, 16))
+			h.move(9*sec, scenario.OpStart, 15, 15)
+			h.settle(9100*ms, allBut())
+			miss(h)
+		}},
+		{"that neighbor was back within a fade", "P8", func(h *history) {
+			h.on(3*sec, scenario.OpStop, 15)
+			h.block(5*sec, []int{16}, allBut(15, 16))
+			h.move(6*sec, scenario.OpStart, 15, 15)
+			h.settle(6100*ms, allBut())
+			miss(h)
+		}},
+		{"that neighbor knows nobody, and nobody knows it", "", func(h *history) {
+			h.on(sec, scenario.OpStop, 15)
+			h.fault(scenario.Fault{At: 2 * sec, Op: scenario.OpStart, ID: id(15), Slot: 40, Disk: scenario.DiskEmpty})
+			h.settle(4*sec, allBut(15))
+			h.block(5*sec, []int{16}, allBut(15, 16))
+			h.lookup(11*sec, 20, 16, notFound)
+		}},
+		{"that neighbor has just started, and has met nobody", "", func(h *history) {
+			h.on(8*sec, scenario.OpStop, 15)
+			h.move(8100*ms, scenario.OpStart, 15, 15)
+			h.block(9*sec, []int{16}, allBut(15, 16))
+			miss(h)
+		}},
+		{"that neighbor dropped its table", "P8", func(h *history) {
+			h.add(record.Table{At: 4 * sec, Gateway: id(15)})
+			h.block(5*sec, []int{16}, allBut(15, 16))
+			miss(h)
+		}},
+		{"that neighbor was paused twice, each time for under a fade", "P8", func(h *history) {
+			h.block(5*sec, []int{16}, allBut(15, 16))
+			for _, at := range []time.Duration{6 * sec, 7200 * ms} {
+				h.on(at, scenario.OpPause, 15)
+				h.on(at+800*ms, scenario.OpResume, 15)
+			}
+			miss(h)
+		}},
+		{"that neighbor was paused only while it was down itself", "P8", func(h *history) {
+			h.block(sec, []int{16}, allBut(15, 16))
+			h.on(2*sec, scenario.OpStop, 16)
+			h.on(3*sec, scenario.OpPause, 15)
+			h.on(6*sec, scenario.OpResume, 15)
+			h.move(7*sec, scenario.OpStart, 16, 16)
+			h.settle(7100*ms, allBut())
+			h.join(8*sec, 16)
+			miss(h)
+		}},
+		{"it is blocked from everyone", "", func(h *history) { h.block(5*sec, []int{16}, allBut(16)); miss(h) }},
+	})
+}
+
 func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 	miss := func(h *history) { h.crash(); h.lookup(11*sec, 20, 16, notFound) }
 	plant := func(h *history, at time.Duration) {
@@ -287,10 +347,6 @@ func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 		{"its round trip has long been 3 s", "P8", func(h *history) { h.slow(16, 1480*ms); miss(h) }},
 		{"its round trip has long been 4 s", "", func(h *history) { h.slow(16, 2*sec); miss(h) }},
 		{"its round trip has just grown to 2 s", "", func(h *history) { h.degrade(5*sec, scenario.Link{Delay: sec}, 16); miss(h) }},
-		{"it is blocked from the origin", "P8", func(h *history) { h.block(5*sec, []int{16}, []int{20}); miss(h) }},
-		{"it is blocked from its neighbors", "P8", func(h *history) { h.block(5*sec, []int{16}, neighborsOf(16)); miss(h) }},
-		{"it is blocked from all but one neighbor", "P8", func(h *history) { h.block(5*sec, []int{16}, allBut(15, 16)); miss(h) }},
-		{"it is blocked from everyone", "", func(h *history) { h.block(5*sec, []int{16}, allBut(16)); miss(h) }},
 		{"the fleet started cold, and is not yet exact", "", func(h *history) {
 			h.coldLine(span(1, fleetSize))
 			h.join(sec, allBut()...)

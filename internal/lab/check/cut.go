@@ -138,12 +138,27 @@ const reachSample = 256
 // walledOff is the end of P8's cover: blocks left neither one of the target's neighbors, nor a
 // third of the origin's overlay, able to reach both it and the origin. A brief block is only a fade.
 func (c *checker) walledOff(origin, target int32, during span) bool {
+	// Whoever reaches it now may have been down, or elsewhere, for longer than a fade in that time.
+	return c.unbridged(origin, target, during) || slices.ContainsFunc(c.epochsOver(during), func(e epoch) bool {
+		from := max(e.quiet.from, during.from)
+		outage := span{from, from + longestFade}
+		bridged := func(at time.Duration) bool {
+			return !c.unbridged(origin, target, instant(min(max(at, from), outage.to)))
+		}
+		return outage.to <= during.to && c.lives[target].awake.cover(outage) && !bridged(from) && !bridged(outage.to) &&
+			!slices.ContainsFunc(c.epochsOver(outage), func(e epoch) bool { return bridged(e.quiet.from) })
+	})
+}
+
+// unbridged is walledOff for the gateways that the origin's overlay has at the end of a span.
+func (c *checker) unbridged(origin, target int32, during span) bool {
 	lasting := func(k *cut) bool { return k.touches(during) && k.to-k.from > longestFade }
 	if !slices.ContainsFunc(c.lives[origin].blocks, lasting) && !slices.ContainsFunc(c.lives[target].blocks, lasting) {
 		return false
 	}
 	present := func(other int32) bool {
-		return other != target && c.lives[other].awake.cover(instant(during.to)) && !c.partitioned(origin, other, instant(during.to))
+		l, now := &c.lives[other], instant(during.to)
+		return other != target && l.awake.cover(now) && !c.partitioned(origin, other, now) && c.connected(origin, other, now) && !l.newcomerAt(during.to)
 	}
 	bridges := func(other int32) bool {
 		return present(other) && !c.blocked(origin, other, during) && !c.blocked(other, target, during)

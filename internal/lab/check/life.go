@@ -70,6 +70,14 @@ func (l *life) joinedBy(at time.Duration) bool {
 	return slices.ContainsFunc(l.boots, func(b boot) bool { return b.covers(instant(at)) && b.acknowledgedAt <= at })
 }
 
+// newcomerAt reports whether the gateway has had no neighbor since it started, nor yet the time for a join.
+func (l *life) newcomerAt(at time.Duration) bool {
+	return slices.ContainsFunc(l.boots, func(b boot) bool {
+		since := span{b.from + 1, at}
+		return b.covers(instant(at)) && b.from > at-joinAllowance && !l.neighbored[below].touch(since) && !l.neighbored[above].touch(since)
+	})
+}
+
 // slotAt returns the last address that the gateway had taken by then.
 func (l *life) slotAt(at time.Duration) scenario.Slot {
 	for _, s := range slices.Backward(l.stays) {
