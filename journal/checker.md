@@ -73,7 +73,7 @@ The manual gives the rules in brief. These are the cases at their edges.
 | P5 | A gateway passes its datagrams or bytes in any stretch as long as its round, or sends over 1,200 bytes at once. A table grows past 2,048 pointers by anything but planting. Only the simulator meters across a restart |
 | P6 | By P2's bound, a join is unacknowledged, or an overloaded fleet is not repaired. A lookup loops: it takes as many hops as there are gateways, or over 16 (unless it was walking along a line that was still being rebuilt) |
 | P7 | By P2's bound, the sides of a healed partition are still apart |
-| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since half a round trip before the request, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
+| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before, or a block stood and the outage did outlast a fade. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since the last datagram that could still be on its way, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
 | P9 | Any other refusal with no excuse |
 | `target` | A phase's `converged_by_ms` is missed, and P2's bound is not |
 | `crash` | An agent process ended by itself |

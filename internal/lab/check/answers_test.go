@@ -157,18 +157,19 @@ func TestP9TroubleStaysLocal(t *testing.T) {
 	})
 }
 
+func pause(h *history) {
+	h.on(10*sec, scenario.OpPause, 5)
+	h.settle(15*sec, allBut(5))
+	h.on(20*sec, scenario.OpResume, 5)
+	h.settle(25*sec, allBut())
+}
+
 func TestP8NotFoundIsEarned(t *testing.T) {
 	restart := func(h *history) {
 		h.crash()
 		h.move(20*sec, scenario.OpStart, 5, 40)
 		h.add(record.Neighbor{At: 20500 * ms, Gateway: id(5), Peer: h.pointer(6)})
 		h.join(21*sec, 5)
-		h.settle(25*sec, allBut())
-	}
-	pause := func(h *history) {
-		h.on(10*sec, scenario.OpPause, 5)
-		h.settle(15*sec, allBut(5))
-		h.on(20*sec, scenario.OpResume, 5)
 		h.settle(25*sec, allBut())
 	}
 	runStories(t, []story{
@@ -210,6 +211,21 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 			h.lookup(11*sec, 20, 5, notFound)
 			h.settle(15*sec, allBut(5, 6), []int{5, 6})
 		}},
+		{"from a gateway that has not joined", "P8", func(h *history) {
+			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})
+			h.lookup(2*sec, 5, 99, notFound)
+			h.join(3*sec, 5)
+		}},
+		{"from the last survivor of faults at t=0", "P8", func(h *history) {
+			h.on(0, scenario.OpStop, allBut(0)...)
+			h.lookup(sec, 0, 99, notFound)
+			h.settle(5*sec, []int{0})
+		}},
+	})
+}
+
+func TestP8ASilenceMayYetBeAFade(t *testing.T) {
+	runStories(t, []story{
 		{"in a pause that may yet be a fade", "P8", func(h *history) { pause(h); h.feeder(11*sec, h.complete(4, 6, 7)) }},
 		{"in a pause that a fade ran into", "", func(h *history) {
 			h.fade(9*sec, 1200*ms, 5)
@@ -221,17 +237,23 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 			pause(h)
 			h.feeder(11*sec, h.complete(4, 6, 7))
 		}},
+		{"in a pause that a block ran into", "", func(h *history) {
+			h.block(9*sec, []int{5}, []int{4})
+			pause(h)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+		}},
+		{"in a brief pause that a block ran into", "P8", func(h *history) {
+			h.block(9*sec, []int{5}, []int{4})
+			h.on(10*sec, scenario.OpPause, 5)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+			h.on(11200*ms, scenario.OpResume, 5)
+		}},
+		{"in a pause while only others are blocked", "P8", func(h *history) {
+			h.block(9*sec, []int{6}, []int{4})
+			pause(h)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+		}},
 		{"in a longer pause", "", func(h *history) { pause(h); h.feeder(12*sec, h.complete(4, 6, 7)) }},
-		{"from a gateway that has not joined", "P8", func(h *history) {
-			h.add(record.Join{At: sec, Gateway: id(5), Withdrawn: true})
-			h.lookup(2*sec, 5, 99, notFound)
-			h.join(3*sec, 5)
-		}},
-		{"from the last survivor of faults at t=0", "P8", func(h *history) {
-			h.on(0, scenario.OpStop, allBut(0)...)
-			h.lookup(sec, 0, 99, notFound)
-			h.settle(5*sec, []int{0})
-		}},
 	})
 }
 
@@ -253,6 +275,16 @@ func TestP8NotFoundWithNobodyLeftOnOneSide(t *testing.T) {
 		{"from the last survivor, with the others' datagrams on their way", "", func(h *history) {
 			lastSurvivor(h)
 			h.lookup(10*sec+400*ms, 0, 99, notFound)
+		}},
+		{"from the last survivor, with a slow gateway's on their way", "", func(h *history) {
+			h.slow(9, 1400*ms)
+			lastSurvivor(h)
+			h.lookup(11300*ms, 0, 99, notFound)
+		}},
+		{"from the last survivor, once the slow ones have arrived", "P8", func(h *history) {
+			h.slow(9, 1400*ms)
+			lastSurvivor(h)
+			h.lookup(11600*ms, 0, 99, notFound)
 		}},
 		{"from the last survivor, once those have arrived", "P8", func(h *history) { lastSurvivor(h); h.lookup(10*sec+600*ms, 0, 99, notFound) }},
 		{"the last of the line had moved unannounced before it died", "", func(h *history) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -39,9 +40,13 @@ func (j *requestJudge) unearned(origin int32, target skipplus.ID, during span, s
 
 // surelyAlone reports whether an origin can have heard nobody, not even by a datagram that was already on its way.
 func (c *checker) surelyAlone(origin int32, during span, stretch scenario.Stretch) bool {
-	during.from -= stretch.Of(scenario.AssumedRoundTrip) / 2
+	longest := func(gateway int32) time.Duration {
+		link := c.links.PathAt(int(gateway), during.from).Own
+		return link.Delay + link.Jitter
+	}
 	for other := range int32(len(c.ids)) {
-		if other != origin && c.lives[other].mayHaveRun(during) && !c.surelyParted(origin, other, during) {
+		sent := span{during.from - max(stretch.Of(scenario.AssumedRoundTrip)/2, longest(origin)+longest(other)), during.to}
+		if other != origin && c.lives[other].mayHaveRun(sent) && !c.surelyParted(origin, other, sent) {
 			return false
 		}
 	}
@@ -70,7 +75,20 @@ func (c *checker) deniedTooSoon(origin, target int32, during span, stretch scena
 	if !l.findable(before) || !l.acknowledged.cover(since) || !l.watched.cover(since) || c.partitioned(origin, target, before) || l.fadedOut(span{before.to, during.to}) {
 		return false
 	}
-	return !l.shaken.touch(since) && c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, since, stretch)
+	// A block may have begun its silence toward a witness, and the pause or partition then have taken its last way there.
+	blocked := slices.ContainsFunc(l.blocks, func(k *cut) bool { return k.covers(instant(before.to)) }) && c.outlastsFade(origin, target, during)
+	return !blocked && !l.shaken.touch(since) && c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, since, stretch)
+}
+
+// outlastsFade reports whether the pause or partition that a request met lasted longer than a fade in the end.
+func (c *checker) outlastsFade(origin, target int32, during span) bool {
+	awake := c.lives[target].awake
+	if pausedAt := awake.lastFrom(during.to).to; pausedAt <= during.to && !awake.touch(span{pausedAt + 1, pausedAt + longestFade}) {
+		return true
+	}
+	return slices.ContainsFunc(c.partitions, func(k *cut) bool {
+		return k.touches(during) && k.parts(origin, target) && k.to-k.from > longestFade
+	})
 }
 
 // fadedOut reports whether a gateway was silent throughout, since a fade ran into its pause.
