@@ -106,6 +106,9 @@ func (h *Herald) Audit() {
 	if h.repeatAt != base.Never {
 		h.repeatAt = min(h.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
 	}
+	if h.heldUntil != base.Never {
+		h.heldUntil = min(h.heldUntil, now+2*stormHold)
+	}
 	h.pace.audit(now)
 }
 
@@ -123,5 +126,6 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.told = wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}, Watchers: uint16(s.Either(0)), Twinned: s.Flag()}
 	h.departed = [2]wire.Bound{s.Bound(), s.Bound()}
 	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
+	h.heldUntil = s.Time()
 	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}
 }

@@ -22,6 +22,8 @@ const (
 	directWords, maxHailers, hailerBytes = 24, 16, 24
 	// maxFarewells is how many watchers get a goodbye of their own. The rest hear from the neighbors.
 	maxFarewells = 64
+	// In a storm the outlook changes again and again, and repair needs the budget. So news waits stormHold, which outlasts a verdict.
+	stormHold = 2500 * time.Millisecond
 )
 
 // repeatGaps follow each round of the same news. No watcher acknowledges it, as thousands could not.
@@ -46,6 +48,8 @@ type Herald struct {
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
 	repeats  uint8
 	repeatAt base.Time
+	// heldUntil is when a change that a storm has held back is told, or never.
+	heldUntil base.Time
 	errands  []errand
 	pace     pace
 }
@@ -59,7 +63,7 @@ type lease struct {
 
 // NewHerald returns the herald of a gateway that has just started.
 func NewHerald(parts *Parts, profile []byte) Herald {
-	return Herald{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
+	return Herald{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never, heldUntil: base.Never}
 }
 
 // crowd counts the leases, and more than once each if this gateway is slower than the default.
@@ -183,17 +187,28 @@ func (h *Herald) Advance() base.Time {
 			h.runErrand()
 		}
 	}
+	if h.heldUntil != base.Never {
+		return h.heldUntil
+	}
 	return h.repeatAt
 }
 
 // review starts a round of news if the outlook has changed or a repeat is due.
 func (h *Herald) review() {
-	switch outlook := h.look(); {
+	outlook := h.look()
+	if outlook == h.told || len(h.leases) == 0 {
+		h.heldUntil = base.Never
+	} else if h.heldUntil == base.Never && h.Detector.Alarm().Reach > 0 {
+		h.heldUntil = h.Self.Now + h.Self.Jitter(stormHold)
+	}
+	switch {
 	case len(h.leases) == 0:
 		h.untold, h.repeatAt = 0, base.Never
 		return
+	case h.heldUntil != base.Never && h.Self.Now < h.heldUntil:
+		return
 	case outlook != h.told:
-		h.told, h.repeats = outlook, 0
+		h.told, h.repeats, h.heldUntil = outlook, 0, base.Never
 	case h.untold == 0 && h.repeatAt <= h.Self.Now:
 		h.repeats++
 	default:

@@ -43,6 +43,22 @@ func TestALeaseBringsNewsOfEachChangeUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestAStormsChangesAreToldTogether(t *testing.T) {
+	r := newRig(t)
+	r.hailFrom(7, 0)
+	r.run(time.Second)
+	r.Detector.OnSuspect(r.sender(ownID+1), &wire.Suspect{Reach: 2})
+	for id := range skipplus.ID(3) {
+		r.Table.Add(coretest.Peer(ownID-3+id), r.Self.BitsOf(ownID-3+id))
+		if sent := r.run(stormHold / 5); len(sent) > 0 {
+			t.Fatalf("%+v was sent in the storm", sent[0].message)
+		}
+	}
+	if sent := r.run(stormHold); len(sent) == 0 || sent[0].message.(*wire.News).Outlook.Sides[base.Left].ID != ownID-1 {
+		t.Errorf("afterwards it sent %+v", sent)
+	}
+}
+
 // reached counts what each address gets of a popular gateway's messages, once a second gateway has run all their errands.
 func reached(t *testing.T, sent []letter) (got map[netip.AddrPort]int, refused int) {
 	got = map[netip.AddrPort]int{}
