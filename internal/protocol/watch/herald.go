@@ -50,8 +50,8 @@ type Herald struct {
 	repeatAt base.Time
 	// heldUntil is when a change that a storm has held back is told, or never.
 	heldUntil base.Time
-	errands  []errand
-	pace     pace
+	errands   []errand
+	pace      pace
 }
 
 type lease struct {

@@ -22,6 +22,9 @@ func (w *Watcher) review() {
 		case w.covered.contains(m.ID):
 			m.owed = true
 			w.withdraw(only(m.ID), ReasonMute)
+			if m.run == 0 && m.foundAt == base.LongAgo {
+				w.accuse(m) // it may be mere hearsay, whose slow tries would take long to tell
+			}
 		}
 	}
 	before := w.untended
