@@ -152,10 +152,15 @@ func (ss *Searches) conclude(s *search) bool {
 	return true
 }
 
+// flanks returns the nearest living gateways that have been heard of on either side of an empty range.
 func (s *search) flanks() (flanks []wire.Pointer) {
-	for _, beside := range s.proof.Around(s.want) {
-		if beside.Fate == wire.Alive || beside.Fate == wire.Suspected { // a slow flank is given by its witness
-			flanks = append(flanks, beside.Pointer)
+	for _, beside := range s.proof.Within(skipplus.Range{To: skipplus.MaxID}) {
+		switch {
+		case beside.Fate != wire.Alive && beside.Fate != wire.Suspected: // a slow flank is given by its witness
+		case beside.ID < s.want.From:
+			flanks = []wire.Pointer{beside.Pointer}
+		case beside.ID > s.want.To:
+			return append(flanks, beside.Pointer)
 		}
 	}
 	if flanks == nil {
