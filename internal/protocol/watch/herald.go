@@ -22,8 +22,9 @@ const (
 	directWords, maxHailers, hailerBytes = 24, 16, 24
 	// maxFarewells is how many watchers get a goodbye of their own. The rest hear from the neighbors.
 	maxFarewells = 64
-	// In a storm the outlook changes again and again, and repair needs the budget. So news waits stormHold, which outlasts a verdict.
-	stormHold = 2500 * time.Millisecond
+	// In a storm the outlook changes again and again, and repair needs the budget. So with stormSilent neighbors
+	// silent, news waits stormHold, which outlasts a verdict.
+	stormSilent, stormHold = 3, 2500 * time.Millisecond
 )
 
 // repeatGaps follow each round of the same news. No watcher acknowledges it, as thousands could not.
@@ -196,11 +197,7 @@ func (h *Herald) Advance() base.Time {
 // review starts a round of news if the outlook has changed or a repeat is due.
 func (h *Herald) review() {
 	outlook := h.look()
-	if outlook == h.told || len(h.leases) == 0 {
-		h.heldUntil = base.Never
-	} else if h.heldUntil == base.Never && h.Detector.Alarm().Reach > 0 {
-		h.heldUntil = h.Self.Now + h.Self.Jitter(stormHold)
-	}
+	h.hold(outlook != h.told && len(h.leases) > 0)
 	switch {
 	case len(h.leases) == 0:
 		h.untold, h.repeatAt = 0, base.Never
@@ -220,6 +217,26 @@ func (h *Herald) review() {
 	if h.untold, h.repeatAt = len(h.leases), base.Never; int(h.repeats) < len(repeatGaps) {
 		h.repeatAt = h.Self.Now + h.Self.Jitter(repeatGaps[h.repeats])
 	}
+}
+
+// hold puts news off in a storm. A lone crash looks like one only until the other neighbors have answered their probes.
+func (h *Herald) hold(changed bool) {
+	switch held := h.heldUntil != base.Never; {
+	case !changed, held && h.heldUntil-h.Self.Now > stormHold/2 && !h.manySilent():
+		h.heldUntil = base.Never
+	case !held && h.manySilent():
+		h.heldUntil = h.Self.Now + h.Self.Jitter(stormHold)
+	}
+}
+
+func (h *Herald) manySilent() bool {
+	silent := 0
+	for _, n := range h.Table.Neighbors {
+		if n.Doubted() || h.Detector.Unheard(n) {
+			silent++
+		}
+	}
+	return silent >= stormSilent
 }
 
 // announce sends one datagram of the round under way.

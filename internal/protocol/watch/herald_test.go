@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -47,7 +48,9 @@ func TestAStormsChangesAreToldTogether(t *testing.T) {
 	r := newRig(t)
 	r.hailFrom(7, 0)
 	r.run(time.Second)
-	r.Detector.OnSuspect(r.sender(ownID+1), &wire.Suspect{Reach: 2})
+	for id := range skipplus.ID(stormSilent) {
+		r.Table.Add(coretest.Peer(ownID+2+id), r.Self.BitsOf(ownID+2+id)).State = peer.Suspect
+	}
 	for id := range skipplus.ID(3) {
 		r.Table.Add(coretest.Peer(ownID-3+id), r.Self.BitsOf(ownID-3+id))
 		if sent := r.run(stormHold / 5); len(sent) > 0 {
