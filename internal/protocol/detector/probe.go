@@ -66,10 +66,10 @@ func (d *Detector) NextProbe(n *overlay.Neighbor) base.Time {
 }
 
 // sweepEvery is how long a fault that nobody reports can last. It grows as the time allowed for repair does, with log² n.
-func (d *Detector) sweepEvery() base.Time {
+func (p parts) sweepEvery() base.Time {
 	// The estimate of n is rough, so the growth starts above the 1,000 for which SweepEvery is sized.
 	const growsFrom = 1500
-	scale := max(math.Log(d.table.FleetSize())/math.Log(growsFrom), 1)
+	scale := max(math.Log(p.table.FleetSize())/math.Log(growsFrom), 1)
 	return base.Time(min(float64(base.SweepEvery)*scale*scale, float64(base.LongestSweep)))
 }
 
