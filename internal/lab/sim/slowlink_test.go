@@ -2,6 +2,7 @@ package sim
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,5 +87,30 @@ func TestAdjacentNeighborsShareOneBriefExchange(t *testing.T) {
 	}
 	if rate := float64(total) / period.Seconds() / float64(len(inner)); rate > mostBytesPerSecond || rate < mostBytesPerSecond/2 {
 		t.Errorf("a gateway sends them %.1f bytes a second", rate)
+	}
+}
+
+// Queries for a dead district all tend toward its survivors.
+func TestASlowSurvivorIsSparedTheCrowdForItsDistrict(t *testing.T) {
+	const period = 40 * time.Second
+	f, nodes := convergedFleet(t, 400)
+	district, survivor := nodes[160:240], nodes[200]
+	setLink(survivor, link.Profile{DelayMs: 350, JitterMs: 60, Loss: 0.02, KbitS: 64})
+	f.RunFor(time.Minute)
+	for _, n := range except(district, survivor) {
+		n.PowerCut()
+	}
+	origins := except(f.Up(), survivor)
+	for i, n := range nodes[185:215] {
+		f.schedule(period, 4, origins[i*8:], *LookupCall(n.ID() + 1))
+	}
+	calls := f.schedule(period, 2, origins, *LookupCall(survivor.ID()))
+	if !f.RunUntil(period, f.Exact) {
+		t.Error(f.Differences())
+	}
+	// Each call is one attempt, with time for two round trips.
+	missed := slices.DeleteFunc(slices.Clone(f.finish(calls)), func(c *Call) bool { return c.Answer.Outcome == gateway.Found })
+	if 4*len(missed) > len(calls) {
+		t.Errorf("%d of %d lookups did not find it", len(missed), len(calls))
 	}
 }

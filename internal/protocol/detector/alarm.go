@@ -50,6 +50,9 @@ func (d *Detector) Alarm() (m wire.Suspect) {
 func (d *Detector) Suspicions() wire.Suspect {
 	m := d.Alarm()
 	for _, n := range d.table.Neighbors {
+		if (d.self.Now-n.SwampedAt).Abs() < swampedTold && len(m.Swamped) < maxSwamped {
+			m.Swamped = append(m.Swamped, n.ID)
+		}
 		switch {
 		case !n.Doubted() || n.Helper().IsValid() || len(m.IDs)+len(m.Unsure) == maxSuspects:
 		case n.Accused():
@@ -67,13 +70,16 @@ func (d *Detector) Suspicions() wire.Suspect {
 
 // Put adds suspicions to the datagram, if there are any.
 func (d *Detector) Put(m wire.Suspect) {
-	if m.Reach > 0 || len(m.IDs)+len(m.Unsure) > 0 {
+	if m.Reach > 0 || len(m.IDs)+len(m.Unsure)+len(m.Swamped) > 0 {
 		d.port.Put(&m)
 	}
 }
 
 // OnSuspect takes another gateway's suspects as a reason to probe.
 func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
+	for _, id := range m.Swamped {
+		d.table.Spare(id)
+	}
 	for _, id := range m.IDs {
 		if n := d.table.Neighbors.Find(id); n != nil {
 			d.Helpers.vouch(n, from.Address)

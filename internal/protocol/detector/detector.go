@@ -85,7 +85,7 @@ func (p parts) jams() (count int) {
 		count++
 	}
 	for _, n := range p.table.Neighbors {
-		if n.Jammed && p.self.Now-n.HeardAt < jamsLast {
+		if n.Fragile && n.Flooded && p.self.Now-n.HeardAt < jamsLast {
 			count++
 		}
 	}

@@ -76,7 +76,7 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	again := true
 	for _, n := range suspects {
 		calls, _ := n.Calls()
-		if again = again && calls >= stormCalls; calls == 0 {
+		if again = again && calls >= stormCalls; calls == 0 || calls == 1 && n.HasLaggard() {
 			h.tellWitnesses(n, c)
 		}
 		n.Called(c, takes)
@@ -133,11 +133,10 @@ func (h *Helpers) tellWitnesses(n *overlay.Neighbor, c *peer.Conditions) {
 		few = slices.Delete(few, outerWitnesses, len(few)-outerWitnesses)
 	}
 	h.self.Random.Shuffle(len(few), func(i, j int) { few[i], few[j] = few[j], few[i] })
+	n.KeepWitnesses(few)
 	few = few[:min(len(few), peer.FewWitnesses)]
-	for i, witness := range few {
-		n.Witnesses()[i] = witness.Address
-	}
-	if n.Reported || c.Suspects > 1 || c.Storm || c.Flooded || h.pacer.Lossy() {
+	// A slow witness hears of it too late from the others.
+	if crowded := n.Reported || c.Suspects > 1 || h.pacer.Lossy(); crowded && !n.HasLaggard() || c.Storm || c.Flooded {
 		if witnesses = few; h.pacer.Slowed() {
 			witnesses = few[:len(few)/2]
 		}

@@ -113,19 +113,13 @@ func (d *Detector) Slack() uint8 {
 
 // Laggard tells a neighbor how long to wait for word through the slowest of the others, which may be the only one to reach this gateway.
 func (p parts) Laggard(told *overlay.Neighbor) uint8 {
-	slowest, quickest := base.Time(0), p.pacer.RoundTrip()
+	var slack base.Time
 	for _, n := range p.table.Neighbors {
-		if n.RoundTrip > 0 {
-			quickest = min(quickest, n.RoundTrip)
-		}
 		if n != told && !n.PresumedDead() {
-			slowest = max(slowest, n.EchoTakes())
+			slack = max(slack, n.Slack)
 		}
 	}
-	if slowest-quickest < notableLag {
-		return 0
-	}
-	return uint8(min((slowest-quickest)/wire.SlackUnit, math.MaxUint8))
+	return uint8(min(slack/wire.SlackUnit, math.MaxUint8))
 }
 
 // NoteFlood notes that the link is full, in either direction, and has the neighbors told if that lasts.

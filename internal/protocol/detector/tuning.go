@@ -33,8 +33,8 @@ const (
 
 	// A link's own round trip is stated to peers from notableDelay, and warned of from slowLink.
 	notableDelay, slowLink = 400 * time.Millisecond, time.Second
-	// Word through a neighbor that lags by less than notableLag comes within any verdict.
-	notableLag = 250 * time.Millisecond
+	// Up to maxSwamped neighbors are named to the others, for swampedTold at a time.
+	maxSwamped, swampedTold = 4, 2500 * time.Millisecond
 	// jamsLast is how long the word of jammed neighbors makes all verdicts more careful.
 	jamsLast = 10 * time.Second
 	// lossyLink is the share of unanswered tries that is warned of.

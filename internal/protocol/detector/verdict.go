@@ -83,8 +83,8 @@ func (d *Detector) remove(n *overlay.Neighbor) {
 	why := overlay.Silent
 	switch n.State {
 	case peer.Dead:
-		for _, witness := range n.Witnesses() {
-			d.pacer.Post(pacer.Chores, witness, &wire.Verdict{ID: n.ID, Boot: n.Boot})
+		for _, witness := range n.Witnesses(!d.pacer.Slowed()) {
+			d.pacer.Post(pacer.Chores, witness.Address, &wire.Verdict{ID: n.ID, Boot: n.Boot})
 		}
 	case peer.Abandoned:
 		why = overlay.Abandoned
@@ -119,7 +119,7 @@ func (d *Detector) doubt(n *overlay.Neighbor, c *peer.Conditions) {
 		d.RaiseAlarm()
 	}
 	for _, other := range d.table.Neighbors {
-		if !other.Fragile && !d.pacer.Jammed() {
+		if !other.Fragile && !d.pacer.Jammed() && !d.table.Spares(other.ID) {
 			other.TellAt = min(other.TellAt, d.self.Now+base.DefaultRound)
 		}
 	}
@@ -181,15 +181,28 @@ func (d *Detector) HeardFrom(from *session.Sender) {
 	}
 	if n := d.table.Neighbors.At(from.Pointer); n != nil && n.Doubted() && !n.Deaf && from.Boot == n.Boot && from.Counter > n.HeardCounter {
 		n.HeardCounter = from.Counter
-		n.Heard(d.self.Now, base.MaxPatience)
+		n.Heard(d.self.Now, patienceWith(n))
 	}
+}
+
+// patienceWith is how long being heard can put a verdict off. A full link may pass a gateway's answers to queries and none of its Syncs.
+func patienceWith(n *overlay.Neighbor) base.Time {
+	if n.Flooded {
+		return floodedPatience
+	}
+	return base.MaxPatience
 }
 
 // OnSync takes in what a neighbor's newest Sync says about its silences.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
+	// One that was silent too may have been in a fade, which has ended now.
+	n.Deaf = m.Deaf && d.self.Now-n.HeardAt < base.MinSilence/2+n.Slack
 	n.HeardAt, n.Slack, n.Laggard = d.self.Now, base.Time(m.Slack)*wire.SlackUnit, m.Laggard
-	n.Deaf, n.Fragile, n.Jammed = m.Deaf, m.Fragile, m.Fragile && m.Flooded
+	n.Fragile, n.Flooded = m.Fragile, m.Flooded
 	d.Helpers.answerAccusers(n)
+	if m.Flooded || m.Tally.Strain > 0 {
+		d.noteSwamped(n)
+	}
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
 		// A hub goes on saying that its link is full only to those that it holds, or is about to.

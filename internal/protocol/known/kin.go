@@ -151,7 +151,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 			continue
 		}
 		kinship := s.kinship(h.ID, h.TopBits)
-		if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil {
+		if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) {
 			best.add(kinship, k.table.Hints.Pointer(*h))
 			most = worst()
 		}

@@ -19,6 +19,7 @@ type Table struct {
 
 	Neighbors Neighbors
 	Hints     Hints
+	spared    []spared
 	// view is the stable set as last published, or nil if that has changed.
 	view *view
 	// audits counts them, wrapping.

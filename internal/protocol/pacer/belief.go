@@ -32,12 +32,13 @@ const (
 // weathers are what else decides a datagram's fate. loss and late strike at any load.
 // queues and drops are 1 if a link over its rate delays, and drops, what it is given.
 var weathers = [...]struct{ prior, loss, late, queues, drops float32 }{
-	{prior: 0.58, loss: 0.03, queues: 1, drops: 1},
+	{prior: 0.51, loss: 0.03, queues: 1, drops: 1},
 	{prior: 0.15, loss: 0.12, queues: 1, drops: 1},
 	{prior: 0.10, loss: 0.25, queues: 1, drops: 1},
-	{prior: 0.05, loss: 0.1, late: 0.9, queues: 1, drops: 1}, // the path has grown longer
-	{prior: 0.07, loss: 0.05, drops: 1},                      // a policer
-	{prior: 0.05, loss: 0.05, queues: 1},                     // a buffer of seconds
+	{prior: 0.05, loss: 0.1, late: 0.9, queues: 1, drops: 1},   // the path has grown longer
+	{prior: 0.07, loss: 0.12, late: 0.45, queues: 1, drops: 1}, // some paths have, or jitter has
+	{prior: 0.07, loss: 0.05, drops: 1},                        // a policer
+	{prior: 0.05, loss: 0.05, queues: 1},                       // a buffer of seconds
 }
 
 // reading is the fate of one datagram on its way to or from a neighbor.

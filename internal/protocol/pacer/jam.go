@@ -3,6 +3,7 @@ package pacer
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -10,15 +11,17 @@ import (
 
 const (
 	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to
-	// jamTries, adds jamPerLoss. So the points mount once a third of the tries are lost, which is more than weather takes.
-	jamPerLoss, jamTries = 2, 4
+	// jamTries, adds jamPerLoss. So the points mount once two tries in five are lost, which is more than weather takes.
+	jamPerLoss, jamTries = 1.5, 4
 	// At jamPoints the ceiling is cut, and half of them come off.
-	jamPoints = 16
+	jamPoints = 14
 	jamFading = 4 * time.Second
 	// jamLasts is how long a link counts as full after a cut.
 	jamLasts = 3 * time.Second
 	// The ceiling rises by jamRise with a prompt echo under a load near it, at most every riseGap. Untested, it doubles in jamMemory.
 	jamRise, jamMemory = 0.12, 2 * time.Minute
+	// longestMemory is more than that takes from the lowest.
+	longestMemory = 6 * jamMemory
 	// Ceilings lie between these, in bytes a second. A link that needs a higher one needs none.
 	leastCeiling, freeCeiling = 1000, 32000
 )
@@ -38,6 +41,9 @@ func newJam(now base.Time) jam { return jam{points: jamPoints * 3 / 4, at: now, 
 
 // age lets time pass, and drops junk.
 func (j *jam) age(now base.Time) {
+	if !slices.IsSorted([]base.Time{now - longestMemory, j.cutAt, j.roseAt, j.at, now}) {
+		j.ceiling = 0
+	}
 	elapsed := (now - j.at).Abs().Seconds()
 	if j.points, j.at = min(j.points-elapsed/jamFading.Seconds(), jamPoints), now; !(j.points > 0) {
 		j.points = 0
@@ -49,16 +55,17 @@ func (j *jam) age(now base.Time) {
 
 // echoed takes in an echo that came after so many lost tries, under these loads.
 func (j *jam) echoed(now base.Time, lost uint8, prompt bool, out, in float64) {
-	weight := float64(jamPerLoss)
+	j.age(now)
+	weight := jamPerLoss
 	if j.ceiling > 0 && out < 3*quietLoad {
-		weight *= 1.5 // this link is known to jam, and so small a load is not the cause
+		weight *= 4.0 / 3 // this link is known to jam, and so small a load is not the cause
 	}
 	j.points += weight*float64(min(lost, jamTries)) - 1
 	switch {
 	case j.points >= jamPoints && out > j.limit(quietLoad)/2 && out > in/2:
 		// Most datagrams ask or answer, so what still arrives is about this gateway's part of the channel.
 		j.ceiling = max(min(j.limit(out)/2, in), in/2, j.limit(2*quietLoad)/2, leastCeiling)
-		j.points, j.cutAt = jamPoints/2, now
+		j.points, j.cutAt, j.roseAt = jamPoints/2, now, now
 	case j.points <= 0 && prompt && out > testedShare*j.ceiling && (now-j.roseAt).Abs() >= riseGap:
 		j.ceiling, j.roseAt = j.ceiling*(1+jamRise), now
 	}

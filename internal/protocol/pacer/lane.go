@@ -13,6 +13,8 @@ const (
 	// outboxRounds is how many rounds of budget an outbox holds. A message that
 	// waited longer would arrive after its origin had sent another.
 	outboxRounds = 2
+	// slowOutboxRounds is how many rounds of a slow link it holds, which must take a burst.
+	slowOutboxRounds = 5
 	// maxChores lets the repair lane hold a message for every neighbor, however small the budget.
 	maxChores = 128
 	// packingReach is how far back a message looks for a datagram to share.
@@ -74,7 +76,7 @@ func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
 			return true
 		}
 	}
-	if len(o.parcels) >= outboxRounds*p.self.Budget && (l == Queries || len(o.parcels) >= maxChores) {
+	if len(o.parcels) >= p.depth(l) {
 		p.self.Counters.Shed++
 		p.self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		return false
@@ -83,6 +85,14 @@ func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
 	waiting := &o.parcels[len(o.parcels)-1]
 	waiting.to, waiting.payload = to, append(waiting.payload[:0], encoded...)
 	return true
+}
+
+// depth is how many datagrams a lane holds.
+func (p *Pacer) depth(l Lane) int {
+	if l != Queries {
+		return max(outboxRounds*p.self.Budget, maxChores)
+	}
+	return min(outboxRounds*p.self.Budget, slowOutboxRounds*p.Budget())
 }
 
 // Drain sends parcels while the share lasts.

@@ -86,3 +86,14 @@ func TestScrambleCoversThePacer(t *testing.T) {
 	var edge Edge
 	coretest.MustScrambleAll(t, &edge, edge.Scramble, nil)
 }
+
+func TestTheQueriesOfASlowLinkWaitNoLongerThanAnOriginDoes(t *testing.T) {
+	p := newPacer(1, nil)
+	p.jam.ceiling = 48 * kbit
+	for id := skipplus.ID(2); p.Post(Queries, coretest.Peer(id).Address, &wire.Taken{}); id++ {
+		continue
+	}
+	if wait := p.AirTime(p.Waiting(Queries) * SmallPacket); wait > time.Second || p.Waiting(Queries) < base.MinBudget {
+		t.Errorf("%d wait, the last for %v", p.Waiting(Queries), wait)
+	}
+}

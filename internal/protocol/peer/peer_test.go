@@ -106,7 +106,7 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"a peer on a small budget":    {func(t *trial) { t.watch.Slack = 4 * time.Second }, Dead, 10 * time.Second, 20 * time.Second},
 		"a peer that may be jammed":   {func(t *trial) { t.watch.Fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
 		"a crash among jams":          {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
-		"a peer with a slow neighbor": {func(t *trial) { t.watch.Laggard = 30 }, Dead, 3500 * ms, 4 * time.Second},
+		"a peer with a slow neighbor": {func(t *trial) { t.watch.Laggard = 30 }, Dead, 4 * time.Second, 4500 * ms},
 		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
 		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Dead, base.MaxPatience, 18 * time.Second},
 		"an observer cut off":         {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},

@@ -81,7 +81,22 @@ func VerdictTries(loss float64) uint8 {
 }
 
 // DoubtTries is how many unanswered tries make a suspect.
-func (w *Watch) DoubtTries(c *Conditions) uint8 { return triesFor(doubtOdds, w.loss(c)) }
+func (w *Watch) DoubtTries(c *Conditions) uint8 {
+	if w.seconded(c) {
+		return base.BriefTries
+	}
+	return triesFor(doubtOdds, w.loss(c))
+}
+
+// seconded reports whether another's verdict has just come. That has outlasted a fade and called the helpers, so it is enough unless
+// something here speaks against it. A narrow link takes long over even a few tries.
+func (w *Watch) seconded(c *Conditions) bool {
+	lasts := secondedFor + 2*w.wait(c)
+	if c.Narrow && c.Jams < 2 {
+		lasts = base.MaxPatience / 2
+	}
+	return (c.Now-w.secondedAt).Abs() < lasts && w.HeardAt < w.secondedAt-fade && w.excusedUntil < c.Now
+}
 
 // mayBeJammed takes several jams for shared channels, on which a neighbor may be too jammed to say so.
 func (w *Watch) mayBeJammed(c *Conditions) bool { return w.Fragile || c.Narrow || c.Jams > 1 }
@@ -213,7 +228,7 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	helper := min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)
 	// Word through its slowest neighbor crosses that one's link four times.
 	laggard := min(base.Time(w.Laggard)*wire.SlackUnit, promisedRoundTrip)
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay(), 2*laggard+closingGap+w.wait(c)))
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay(), 5*laggard/2+w.wait(c)))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
@@ -243,8 +258,7 @@ func (w *Watch) condemnAt(c *Conditions) base.Time {
 	if !c.Link.WorkedAfter(c.Now - base.MinSilence - 2*w.wait(c)) {
 		return base.Never // whatever has been gathered, it may be this link that is out now
 	}
-	// Another's verdict has outlasted a fade and called the helpers. It is enough, unless something here speaks against it.
-	if q.calls > 0 && (c.Now-w.secondedAt).Abs() < secondedFor+w.wait(c) && w.HeardAt < w.secondedAt-fade && q.owed == 0 && w.excusedUntil < c.Now {
+	if q.calls > 0 && q.owed == 0 && w.seconded(c) {
 		return c.Now
 	}
 	if q.closed == 0 {

@@ -17,11 +17,11 @@ type Watch struct {
 	Reported bool
 	// Deaf: its newest Sync said that it receives nothing.
 	Deaf bool
-	// Fragile: it last said that its link may jam without warning. Jammed: and that it is full.
-	Fragile, Jammed bool
+	// Fragile: it last said that its link may jam without warning. Flooded: that it is full.
+	Fragile, Flooded bool
 	// linked: this gateway's own link was seen to work when the challenge began.
 	linked bool
-	// Laggard is how much longer than the quickest its slowest other neighbor takes, in units of wire.SlackUnit.
+	// Laggard is the most slack that any other neighbor of its own has stated, in units of wire.SlackUnit.
 	Laggard uint8
 	// Unrest counts the probes since the edge was last in order, for backoff.
 	Unrest uint8
@@ -33,6 +33,8 @@ type Watch struct {
 	HeardAt   base.Time
 	// ShunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.
 	ShunnedUntil base.Time
+	// SwampedAt is when the other neighbors were last asked to spare it.
+	SwampedAt base.Time
 	// RoundTrip is zero until it has been measured. Slack is how long it says that its echoes may take.
 	RoundTrip, Slack base.Time
 
@@ -61,14 +63,14 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
-	witnesses   [FewWitnesses]netip.AddrPort
+	witnesses   []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.
 	helper netip.AddrPort
 }
 
 // NewWatch returns the watch on a new neighbor, whose first probe is due.
 func NewWatch(now base.Time) Watch {
-	return Watch{ProbeAt: now, secondedAt: base.LongAgo, excusedUntil: now}
+	return Watch{ProbeAt: now, SwampedAt: base.LongAgo, secondedAt: base.LongAgo, excusedUntil: now}
 }
 
 // Doubted reports whether it is a suspect, or worse.
@@ -151,8 +153,21 @@ func (w *Watch) Calls() (count uint8, lastAt base.Time) {
 // Seconded notes that another witness has just found it dead.
 func (w *Watch) Seconded(now base.Time) { w.Reported, w.secondedAt = true, now }
 
-// Witnesses returns some of this suspect's other neighbors, for the detector to fill in and tell.
-func (w *Watch) Witnesses() *[FewWitnesses]netip.AddrPort { return &w.gathered().witnesses }
+// KeepWitnesses notes some of this suspect's other neighbors, to be told of its verdict.
+func (w *Watch) KeepWitnesses(some []wire.Pointer) { w.gathered().witnesses = some }
+
+// Witnesses returns those to tell. On a slow path few witnesses reach a verdict of their own, and each step of
+// passing it on takes long. So with room to spare, one that has not been told of another's verdict tells all that it kept.
+func (w *Watch) Witnesses(room bool) []wire.Pointer {
+	kept := w.gathered().witnesses
+	if room && w.secondedAt < w.Challenge.FirstAt && w.EchoTakes() > base.SlowRoundTrip {
+		return kept
+	}
+	return kept[:min(len(kept), FewWitnesses)]
+}
+
+// HasLaggard reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
+func (w *Watch) HasLaggard() bool { return base.Time(w.Laggard)*wire.SlackUnit > callTakes }
 
 // Accused reports whether others have been asked to try it.
 func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 0 }
@@ -183,6 +198,9 @@ func (w *Watch) Audit(now, sweep base.Time) {
 		w.excusedUntil = now
 	}
 	w.HeardAt, w.ShunnedUntil = min(w.HeardAt, now), min(w.ShunnedUntil, now+base.ShunFor)
+	if w.SwampedAt > now {
+		w.SwampedAt = base.LongAgo
+	}
 	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*5/4)
 	if q := w.evidence; !w.Doubted() && !w.Challenge.Open() {
 		w.evidence = nil
@@ -194,12 +212,12 @@ func (w *Watch) Audit(now, sweep base.Time) {
 // Scramble sets the state to junk. The last two states are left out, as a neighbor leaves the table on entering them.
 func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
-		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Fragile: s.Flag(), Jammed: s.Flag(), Unrest: uint8(s.Uint32()), Laggard: uint8(s.Either(0)), HeardCounter: s.Uint32(),
-		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
+		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Fragile: s.Flag(), Flooded: s.Flag(), Unrest: uint8(s.Uint32()), Laggard: uint8(s.Either(0)), HeardCounter: s.Uint32(),
+		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), SwampedAt: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		Deaf: s.Flag(), linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
-			calls: uint8(s.Either(0)), witnesses: [FewWitnesses]netip.AddrPort{s.Pointer().Address}, helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
+			calls: uint8(s.Either(0)), witnesses: []wire.Pointer{s.Pointer()}, helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},
 	}
 }

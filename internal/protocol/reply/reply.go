@@ -134,7 +134,11 @@ func (r *Replier) Reply(m *wire.Report, to Asker) {
 
 func (r *Replier) sendDirectly(m *wire.Report, to Asker) {
 	addressed := m.For(to.Asker)
-	r.Post(pacer.Queries, to.Origin, &addressed, to.lossy || r.Lossy())
+	lane := pacer.Queries
+	if r.pacer.Slowed() && m.Fate == wire.Alive && m.Left.Kind == wire.BoundNone && m.Right.Kind == wire.BoundNone && len(m.Run) == 1 && r.pacer.Waiting(pacer.Notices) < base.MinBudget {
+		lane = pacer.Notices // it ends a lookup, where a report for a range is one of many that must all get through
+	}
+	r.Post(lane, to.Origin, &addressed, to.lossy || r.Lossy())
 	size := plainBytes + len(m.Profile) + 6*(len(m.Run)+len(m.Roster)+len(m.Silent)) + 2*len(m.Near)
 	r.spent.Add(r.self.Now, max(1, float64(size)*base.DefaultBudget/base.DefaultRoundBytes))
 }

@@ -170,6 +170,9 @@ func (r *Router) isRepeat(q *wire.Query) bool {
 
 // Forward sends a query, and forgets it. It reports false if the query was shed.
 func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
+	if r.standIn(q, to) {
+		return false
+	}
 	sent := *q
 	sent.To, sent.Lossy = to, q.Lossy || r.Replier.Lossy()
 	if !q.Origin.IsValid() {

@@ -45,7 +45,7 @@ type Sync struct {
 
 	// The rest travels only with Neighbor.
 	Tally Tally
-	// Laggard is how much longer than the quickest the sender's slowest other neighbor takes, in units of SlackUnit, if that is notable.
+	// Laggard is the most Slack that any other neighbor of the sender has stated.
 	Laggard uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
@@ -99,12 +99,15 @@ type Suspect struct {
 	Reach uint8
 	// IDs have missed several tries while others answered. Against Unsure there is less evidence.
 	IDs, Unsure []skipplus.ID
+	// Swamped do answer, but on links far slower than the sender's, which are busy.
+	Swamped []skipplus.ID
 }
 
 func (m *Suspect) fields(c *codec) {
 	integer(c, &m.Reach, 1)
 	c.ids(&m.IDs)
 	c.ids(&m.Unsure)
+	c.ids(&m.Swamped)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the
