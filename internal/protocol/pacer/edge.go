@@ -17,6 +17,8 @@ const (
 	// unsureLag, in units of lagMillis, lies halfway to it, and so says nothing.
 	lagMillis = float64(wire.LagUnit / time.Millisecond)
 	unsureLag = 2
+	// Over fewestMoves of the neighbors' paths that change together, within movesMemory times a rate's, point to this gateway's.
+	fewestMoves, movesMemory = 3, 16
 	// maxLateness keeps any one reading from deciding.
 	maxLateness = 3
 	// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
@@ -133,6 +135,13 @@ func (g *gauge) lateness(lag uint8) float64 {
 func (g *gauge) readLag(now base.Time, e *Edge, t wire.Tally, in float64) uint8 {
 	offset, paths := uint16(now/tick)-uint16(t.Stamp)<<8, g.path*wire.TallyPaths+t.Path
 	quiet := t.Strain == 0 && in <= quietLoad
+	if e.started && e.paths%wire.TallyPaths != t.Path && in > quietLoad {
+		// A busy gateway cannot see for itself that its lags are no queue, but its quiet neighbors can.
+		if g.moves.Add(now/movesMemory, 1); g.moves.Level > fewestMoves && (now-g.movedAt).Abs() > movesMemory*time.Second {
+			g.changePath(now)
+			return unsureLag
+		}
+	}
 	if !e.started || e.paths != paths {
 		e.started, e.calibrated, e.paths, e.offset = true, quiet, paths, offset
 		return unsureLag
@@ -142,9 +151,7 @@ func (g *gauge) readLag(now base.Time, e *Edge, t wire.Tally, in float64) uint8 
 		// No queue explains it.
 		g.variance += (min(lag*lag, 9*variance+lagBlur*lagBlur) - variance) / 16
 		if quiet && math.Abs(lag) > queueLag/2+3*math.Sqrt(variance) {
-			g.path++
-			g.up.excuseLags()
-			g.down.excuseLags()
+			g.changePath(now)
 			return unsureLag
 		}
 	}
@@ -154,6 +161,13 @@ func (g *gauge) readLag(now base.Time, e *Edge, t wire.Tally, in float64) uint8 
 		return max(stated, unsureLag)
 	}
 	return stated
+}
+
+// changePath has every edge take its offset anew, at both ends.
+func (g *gauge) changePath(now base.Time) {
+	g.path, g.movedAt = g.path+1, now
+	g.up.excuseLags()
+	g.down.excuseLags()
 }
 
 // follow moves the offset toward a lag: fast if that can be no queue, and otherwise just enough for the clocks' drift.

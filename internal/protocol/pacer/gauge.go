@@ -45,7 +45,10 @@ type gauge struct {
 	// variance is that of the delays that no queue caused, in square milliseconds.
 	variance float64
 	// path counts the changes of delay that no queue caused.
-	path      uint8
+	path uint8
+	// movedAt is when the last was, and moves counts those that neighbors have told of.
+	movedAt   base.Time
+	moves     base.Rate
 	passes    uint8
 	sampledAt base.Time
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
@@ -55,7 +58,7 @@ type gauge struct {
 
 func newGauge(now, round base.Time, most float64) gauge {
 	prior := newBelief(most)
-	return gauge{timing: timing{floor: round}, up: prior, down: prior, jam: newJam(now), variance: firstJitter * firstJitter, fadedAt: base.LongAgo}
+	return gauge{timing: timing{floor: round}, up: prior, down: prior, jam: newJam(now), variance: firstJitter * firstJitter, movedAt: base.LongAgo, fadedAt: base.LongAgo}
 }
 
 func load(traffic *base.Rate, now base.Time) float64 {

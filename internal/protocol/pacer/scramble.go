@@ -13,6 +13,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.down.scramble(s)
 	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
 	p.passes, p.unanswered, p.fadedAt = uint8(s.Uint32()), uint8(s.Uint32()), s.Time()
+	p.movedAt, p.moves = s.Time(), s.Rate()
 	p.jam = jam{points: float64(junk(s)) * jamPoints, ceiling: float64(junk(s)) * freeCeiling, at: s.Time(), cutAt: s.Time(), roseAt: s.Time()}
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
