@@ -144,16 +144,23 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 		}
 		return 0xffff >> best.places[best.size-1].shared
 	}
-	entries, most := k.table.Hints.Entries, worst()
-	for i := range entries {
-		h := &entries[i]
-		if h.TopBits^s.topBits > most {
-			continue
-		}
-		kinship := s.kinship(h.ID, h.TopBits)
-		if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) {
-			best.add(kinship, k.table.Hints.Pointer(*h))
-			most = worst()
+	// Going outward from the subject, one that shares only as many is no better, so few get on the podium.
+	entries, most, from := k.table.Hints.Entries, worst(), k.table.Hints.Search(s.id)
+	for _, side := range base.BothSides {
+		step := side.Step()
+		for i := from + min(step, 0); i >= 0 && i < len(entries); i += step {
+			h := &entries[i]
+			if h.TopBits^s.topBits > most {
+				continue
+			}
+			kinship := s.kinship(h.ID, h.TopBits)
+			if !best.wants(kinship) && kinship.shared == s.enough {
+				break
+			}
+			if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) {
+				best.add(kinship, k.table.Hints.Pointer(*h))
+				most = worst()
+			}
 		}
 	}
 	return best

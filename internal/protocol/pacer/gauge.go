@@ -102,7 +102,7 @@ func (g *gauge) wantsSample(now base.Time) bool {
 		return false
 	}
 	out, in := load(&g.sent, now), load(&g.received, now)
-	if max(out, in) < notable || since.Seconds()*max(out, in)*sampleShare < probeBytes || g.strain(out, in) < 0.02 && !g.Lossy() && since < 6*sampleGap {
+	if max(out, in) < notable || since.Seconds()*max(out, in)*sampleShare < probeBytes || g.strain(out, in) < 0.02 && !g.Lossy() && (since < 6*sampleGap || g.Local()) {
 		return false
 	}
 	g.sampledAt = now

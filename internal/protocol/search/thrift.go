@@ -16,7 +16,7 @@ const (
 
 // So many requests in a row, none later than streakGap after the last, show how the overlay is doing now.
 const (
-	tellingStreak = 4
+	tellingStreak = 2
 	streakGap     = 500 * time.Millisecond
 )
 
@@ -38,7 +38,7 @@ func (t *thrift) count(now base.Time) {
 // mayBeLavish reports whether a new request is worth copies and receipts, and can afford them.
 // On a local network they more than double its cost, and a busy origin learns of trouble at once without them.
 func (ss *Searches) mayBeLavish() bool {
-	needless := ss.Pacer.RoundTrip() < ss.Self.Round/10 && ss.thrift.streak > tellingStreak
+	needless := ss.Pacer.Local() && ss.thrift.streak > tellingStreak
 	return !needless && ss.Pacer.Budgets(&ss.thrift.rate) <= lavishLoad && !ss.Replier.Busy() && !ss.Pacer.Distrusted()
 }
 
