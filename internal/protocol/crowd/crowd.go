@@ -139,7 +139,9 @@ func (c *Crowds) liesAhead(s *shield, q *wire.Query, hop skipplus.ID) bool {
 	if s.Subject == hop || s.Subject == c.Self.ID {
 		return s.Subject == hop
 	}
-	_, living := c.known.Find(s.Subject)
+	// A crowded subject is often shunned for a missed receipt, and its crowd must not then fall on the gateway behind it.
+	n := c.Table.Neighbors.Find(s.Subject)
+	living := n != nil && !n.Doubted() || n == nil && len(c.Table.Hints.WithID(s.Subject)) > 0
 	return living && q.Way == wire.ByID && skipplus.Distance(s.Subject, q.Range.From) < skipplus.Distance(hop, q.Range.From)
 }
 
@@ -190,15 +192,16 @@ func (c *Crowds) Advance() base.Time {
 		if s.Subject == c.Self.ID {
 			next = min(next, c.reviewOwn(s))
 		}
-		if s.dropOverdue(now, c.waitFor(s)); s.Home && s.Subject == c.Self.ID {
+		if s.dropOverdue(now, c.waitFor(s)); c.collects(s) {
 			next = min(next, c.collect(s))
-		} else {
+		}
+		if !s.Home || s.Subject != c.Self.ID {
 			next = min(next, c.poll(s))
 		}
 	}
 	c.shields = slices.DeleteFunc(c.shields, func(s *shield) bool {
 		// A withdrawn edition is kept for a moment, so that an older one cannot follow it.
-		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.keptIdle(s) && (now-s.darkAt).Abs() > darkFor
+		idle := s.until+shieldGap <= now && len(s.waiters) == 0 && (now-s.load.At).Abs() > c.keptIdle(s) && !s.dark(now)
 		return idle || s.until > now+shieldLife
 	})
 	return min(next, c.advanceRenewals())
@@ -224,7 +227,7 @@ func (c *Crowds) Scramble(s base.Scrambler) {
 			lease: lease{s.Range(), s.Time(), []wire.Pointer{s.Pointer()}}, wanted: new(s.Pointer().ID),
 		}
 		junk.polls[0].proof.Add(&wire.Report{Run: []wire.Pointer{s.Pointer()}, Left: s.Bound(), Right: s.Bound()})
-		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, clues: []skipplus.ID{s.Pointer().ID}}
+		junk.collection = collection{startedAt: [maxCollecting]base.Time{s.Time(), s.Time()}, ticket: s.Uint64(), clues: []skipplus.ID{s.Pointer().ID}}
 		c.shields = append(slices.DeleteFunc(c.shields, func(old *shield) bool { return old.Subject == junk.Subject }), junk)
 	}
 }

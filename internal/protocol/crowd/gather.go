@@ -36,7 +36,7 @@ type waiter struct {
 	until  base.Time
 	// pollAt is when it next needs a poll: at once, or when the last one for its range is overdue.
 	pollAt base.Time
-	// told: its origin has heard that a verdict is pending.
+	// told: its origin has heard that a verdict or a claim is pending.
 	told bool
 }
 
@@ -69,6 +69,8 @@ type poll struct {
 	hearsay bool
 }
 
+func (g *gathering) dark(now base.Time) bool { return (now - g.darkAt).Abs() < darkFor }
+
 // waitFor is how long a gathered query is kept: as long as a verdict takes. By then its origin has sent another.
 func (c *Crowds) waitFor(s *shield) base.Time {
 	if s.Home || !s.Gap && s.Topic.From != s.Topic.To {
@@ -88,10 +90,10 @@ func (c *Crowds) gather(s *shield, q *wire.Query) {
 		return
 	}
 	if len(s.waiters) >= waitersPerDatagram*c.Self.Budget {
-		// The oldest may be about to be served, so they give way only to a poll, which stands for many.
+		// The oldest may be about to be served, so they give way only to a poll, which stands for many, or once they have had word.
 		c.Self.Counters.Shed++
 		single := slices.IndexFunc(s.waiters, func(w waiter) bool { return w.query.Weight <= 1 })
-		if q.Weight <= 1 || single < 0 {
+		if single < 0 || q.Weight <= 1 && !s.waiters[single].told {
 			return
 		}
 		s.waiters = slices.Delete(s.waiters, single, single+1)
@@ -119,7 +121,7 @@ func (c *Crowds) poll(s *shield) base.Time {
 		s.waiters = nil
 		return c.renew(s)
 	}
-	if (now-s.darkAt).Abs() < darkFor && !s.Home {
+	if s.dark(now) && !s.Home {
 		c.turnAway(s)
 		return now + c.Self.Round
 	}
@@ -164,7 +166,9 @@ func (c *Crowds) sendPoll(s *shield, q wire.Query) {
 	q.Nonce, q.Way, q.Low, q.High, q.Weight = p.nonce, wire.ByID, true, true, uint16(min(s.unreported, math.MaxUint16))
 	s.polledAt, s.unreported, s.polls = c.Self.Now, 0, append(s.polls[max(0, len(s.polls)-pollsKept+1):], p)
 	own := s.Subject == c.Self.ID
-	if q.Lookup && !s.Gap && !own || s.Home {
+	if own && q.Lookup {
+		q.Weight = 1 // this crowd never comes to the flanks, so they need no shield from it
+	} else if q.Lookup && !s.Gap || s.Home {
 		q.Way, q.Collect = wire.ByBits, s.Home
 	}
 	if !q.Lookup {

@@ -98,7 +98,9 @@ func (c *Crowds) Crowded(q *wire.Query) bool {
 	if !q.Canvass {
 		return !q.Lookup && q.Range.Contains(c.Self.ID) && c.Popular()
 	}
-	h.ranging.Add(now, 1)
+	if h.ranging.Add(now, 1); !q.Range.Contains(q.Subject) {
+		return false // canvasses for all sorts of ranges make their way through the same few gateways
+	}
 	h.canvassed = slices.DeleteFunc(h.canvassed, func(old question) bool { return (now-old.at).Abs() > base.RateMemory || old.nonce == q.Nonce })
 	h.canvassed = append(h.canvassed[max(0, len(h.canvassed)-questionsKept+1):], question{q.Nonce, q.Subject, now})
 	alike := 0
@@ -113,13 +115,29 @@ func (c *Crowds) Crowded(q *wire.Query) bool {
 // Count notes a query that this gateway answers itself.
 func (c *Crowds) Count(q *wire.Query) { c.addHeat(q) }
 
-// Unheard counts a lookup of an id that its best kin, this gateway, has not heard of. It reports whether a lease has answered it.
-func (c *Crowds) Unheard(q *wire.Query) bool { return c.lend(c.addHeat(q), q) }
+// Unheard counts a lookup of an id that its best kin, this gateway, has not heard of, and reports whether it has taken it.
+// It is the home of a popular one, whose crowd would otherwise go on to the flanks and the witnesses.
+func (c *Crowds) Unheard(q *wire.Query) bool {
+	s := c.addHeat(q)
+	if c.lend(s, q) {
+		return true
+	}
+	if s == nil || s.Gap || c.Pacer.Budgets(&s.load) <= warmLoad {
+		return false
+	}
+	c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}, Crowded: true, Due: wire.InPaceUnits(homeTakes)}, askerOf(q))
+	c.gather(s, q)
+	return true
+}
 
 // Ending counts a query whose way along the line ends here, and reports whether it has taken it:
-// one for a gap that is leased, or for a range that this gateway is tired of.
+// one for a gap that is leased or yet to be claimed, or for a range that this gateway is tired of.
 func (c *Crowds) Ending(q *wire.Query) bool {
 	if s := c.addHeat(q); s != nil && s.Gap {
+		if s.dark(c.Self.Now) {
+			c.gather(s, q)
+			return true
+		}
 		return c.lend(s, q)
 	}
 	if !q.Origin.IsValid() || !c.opensRange(q) || !c.Tired() {

@@ -13,6 +13,8 @@ const (
 	// A home has at most maxCollecting searches of one range under way, begun at least collectGap apart.
 	maxCollecting = 2
 	collectGap    = 1200 * time.Millisecond
+	// homeTakes is how long the crowd for an absent id is asked to wait.
+	homeTakes = time.Second
 	// collectFor is how long each is given, and cluesKept how long what it learned is kept for the next.
 	collectFor = 3 * base.MinSilence
 	cluesKept  = 5 * time.Second
@@ -27,6 +29,8 @@ type Searches interface {
 type collection struct {
 	// startedAt is when each search under way began, or zero for a free place.
 	startedAt [maxCollecting]base.Time
+	// ticket is that of the last waiter whom they can serve.
+	ticket uint64
 	// clues are the ids that the last search had to ask about.
 	clues []skipplus.ID
 }
@@ -38,6 +42,11 @@ func (c *Crowds) Collect(q *wire.Query) {
 		s.load.Add(c.Self.Now, 0)
 		c.gather(s, q)
 	}
+}
+
+// collects reports whether this gateway searches a shield's topic for its crowd: a range whose home it is, or an id whose flanks give no lease.
+func (c *Crowds) collects(s *shield) bool {
+	return s.Subject == c.Self.ID && (s.Home || !s.Gap && s.Topic.From == s.Topic.To && len(s.waiters) > 0 && s.waiters[0].query.Lookup)
 }
 
 // keptIdle is how long a shield that is not in force outlasts its last query.
@@ -66,10 +75,13 @@ func (c *Crowds) collect(s *shield) base.Time {
 			latest = max(latest, at)
 		}
 	}
-	if place < 0 || now < latest+collectGap || s.unreported == 0 && latest > base.LongAgo {
+	if place < 0 || now < latest+collectGap || k.ticket == s.tickets && latest > base.LongAgo {
 		return now + c.Self.Round
 	}
 	p := &poll{want: s.Topic, ticket: s.tickets}
+	if !s.Home {
+		k.clues = append(k.clues[:min(len(k.clues), pollQuota)], s.Topic.From) // it may have witnesses after all
+	}
 	began := c.Searches.Collect(p.want, pollQuota, k.clues, collectFor, func(found *proof.Proof, silent []wire.Pointer) {
 		if k.startedAt[place] = 0; found != nil {
 			k.clues, p.proof = unliving(found, p.want), *found
@@ -77,7 +89,7 @@ func (c *Crowds) collect(s *shield) base.Time {
 		}
 	})
 	if began {
-		k.startedAt[place], s.unreported = now|1, 0
+		k.startedAt[place], k.ticket = now|1, s.tickets
 	}
 	return now + c.Self.Round
 }

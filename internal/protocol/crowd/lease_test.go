@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/claims"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -47,12 +48,14 @@ func (f *fixture) lastDenial(t *testing.T, began time.Duration, taken func(*wire
 	t.Helper()
 	for f.Self.Now < began+2*time.Second {
 		f.origins++
-		if taken(query(1000+f.origins, absentID)) {
-			last = f.Self.Now - began
-		}
+		taken(query(1000+f.origins, absentID))
 		f.crowds.Advance()
 		for _, sent := range repairtest.Only[*wire.Report](f.Take()) {
-			if m := sent.Message; !m.Proved || m.Span != wholeGap || m.Fate != wire.Unknown || len(m.Run) != 2 || f.Self.Now+time.Duration(m.Due)*wire.PaceUnit > began+leaseLife {
+			m := sent.Message
+			if !m.Proved {
+				continue
+			}
+			if last = f.Self.Now - began; m.Span != wholeGap || m.Fate != wire.Unknown || len(m.Run) != 2 || f.Self.Now+time.Duration(m.Due)*wire.PaceUnit > began+leaseLife {
 				t.Fatalf("an origin is told %+v", m)
 			}
 		}
@@ -108,7 +111,7 @@ func TestOnlyTheLivingGiveALease(t *testing.T) {
 func TestOnlyManyCanvassesOfOneGatewayAreACrowd(t *testing.T) {
 	f := newFixture(400, subject)
 	asks := func(origin, about skipplus.ID) bool {
-		q := query(origin, hotRange)
+		q := query(origin, skipplus.Range{From: subject, To: 900})
 		q.Canvass, q.Subject = true, about
 		return f.crowds.Crowded(q)
 	}
@@ -123,5 +126,47 @@ func TestOnlyManyCanvassesOfOneGatewayAreACrowd(t *testing.T) {
 	}
 	if !crowded {
 		t.Error("a crowd went unnoticed")
+	}
+}
+
+func TestACrowdWaitsAtTheFlankUntilItsGapIsClaimed(t *testing.T) {
+	f := newFixture(400, subject)
+	f.crowdFor(absentID, f.crowds.Ending)
+	dark := coretest.Word(wire.Alive, 400, 0, own)
+	dark.Dark = true
+	f.answerPoll(t, dark)
+	if !f.crowds.Ending(query(1, absentID)) || !f.crowds.Ending(query(2, skipplus.Range{From: 560, To: 570})) {
+		t.Fatal("it did not keep them")
+	}
+	f.crowds.Advance()
+	f.crowds.Advance()
+	told := repairtest.Only[*wire.Report](f.Take())
+	if mustReach(t, told, 1, 2); !told[0].Message.Dark || told[0].Message.Proved {
+		t.Fatalf("they are told %+v", told[0].Message)
+	}
+	f.routed, f.Self.Now = nil, f.Self.Now+darkFor
+	f.crowds.Advance()
+	f.answerPoll(t, coretest.Word(wire.Alive, 400, subject, own), coretest.Word(wire.Alive, own, 700, subject))
+	told = repairtest.Only[*wire.Report](f.Take())
+	if mustReach(t, told, 1, 2); told[1].Message.Span != wholeGap {
+		t.Errorf("they are told %+v", told[1].Message)
+	}
+}
+
+func TestTheBestKinSearchesForTheCrowdOfAnIDThatItHasNotHeardOf(t *testing.T) {
+	f := newFixture(400, 520)
+	if f.crowds.Unheard(query(1, absentID)) {
+		t.Fatal("one lookup was taken for a crowd")
+	}
+	f.crowdFor(absentID, f.crowds.Unheard)
+	told := f.crowdFor(absentID, f.crowds.Unheard)
+	if len(told) == 0 || !told[0].Message.Crowded || told[0].Message.Due == 0 || len(f.collecting) != 1 || f.routed[0].Weight != 1 {
+		t.Fatalf("it tells %+v, polls with %+v and begins %d searches", told, f.routed, len(f.collecting))
+	}
+	var p proof.Proof
+	p.Add(coretest.Word(wire.Dead, 0, 0, absentID.From))
+	f.collecting[0](&p, nil)
+	if told = repairtest.Only[*wire.Report](f.Take()); len(told) == 0 || !told[0].Message.Proved || told[0].Message.Span != absentID || told[0].Message.Due != 0 {
+		t.Errorf("it then tells %+v", told)
 	}
 }

@@ -41,18 +41,26 @@ func (c *Crowds) OnReport(m *wire.Report) {
 }
 
 // turnAway tells all waiters that no poll will soon close their ranges, so that they turn to those who can.
-// Those under a gap's shield ask for all sorts, so they need not be a crowd for any one range.
+// Those in a gap stay as well, since one poll will serve them all once its flanks have claimed it.
 func (c *Crowds) turnAway(s *shield) {
-	crowded := !s.Gap && (s.inForce(c.Self.Now) || c.Popular())
-	c.release(s, &poll{ticket: s.tickets}, func(q *wire.Query) bool {
-		m := wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Range.From}}, Dark: true, Crowded: crowded}
-		if !crowded && q.Weight <= 1 {
-			m.Near = c.Witness.Near(q.Range)
+	m := wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: s.Topic.From}}, Dark: true}
+	if s.polls = nil; s.Gap {
+		for i := len(s.waiters) - 1; i >= 0 && !s.waiters[i].told; i-- {
+			s.waiters[i].told = true
+			c.Replier.Reply(&m, askerOf(&s.waiters[i].query))
 		}
+		return
+	}
+	if s.Topic.From == s.Topic.To && s.Subject == c.Self.ID {
+		return // as its home, this gateway canvasses for them
+	}
+	if m.Crowded = s.inForce(c.Self.Now) || c.Popular(); !m.Crowded {
+		m.Near = c.Witness.Near(s.Topic)
+	}
+	c.release(s, &poll{ticket: s.tickets}, func(q *wire.Query) bool {
 		c.Replier.Reply(&m, askerOf(q))
 		return true
 	})
-	s.polls = nil
 }
 
 // finish drops a poll that has served its waiters, and the earlier ones for the same.
@@ -62,8 +70,8 @@ func (s *shield) finish(p *poll) {
 
 // passOn hands a report to the waiters as it is: word of the one gateway that they ask about, or a flank's that it cannot vouch.
 func (c *Crowds) passOn(s *shield, p *poll, m *wire.Report) {
-	if m.Fate == wire.Suspected {
-		// The waiters stay for the verdict. Their origins are told, so that they do not ask again meanwhile.
+	if m.Fate == wire.Suspected || m.Crowded {
+		// The waiters stay for the verdict, or for the home's word. Their origins are told, so that they do not ask again meanwhile.
 		for i := range s.waiters {
 			if w := &s.waiters[i]; w.query.Range == p.want && w.ticket <= p.ticket && !w.told {
 				w.told = true

@@ -15,8 +15,9 @@ var repairSteps = slices.Concat(keeping, mending)
 
 // keeping holds on to the neighbors that there are.
 var keeping = []step{
-	func(g *Gateway, share pacer.Share) { g.exchange.SendEchoes(share) },
+	// Grants are few, and nobody can be denied in a piece that is on its way. Among many joiners the echoes never end.
 	func(g *Gateway, share pacer.Share) { g.claims.OfferGrants(share) },
+	func(g *Gateway, share pacer.Share) { g.exchange.SendEchoes(share) },
 	func(g *Gateway, share pacer.Share) {
 		if g.detector.Doubting() && !g.pacer.Slowed() && !g.detector.Strained() {
 			g.pacer.Drain(pacer.Chores, share) // verdicts wait for them, here and elsewhere

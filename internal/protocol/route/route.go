@@ -189,7 +189,7 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
 // answer sends a report to a query's origin.
 func (r *Router) answer(q *wire.Query, m *wire.Report) {
 	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), r.Crowds.Crowded(q)
-	if (q.Canvass || m.Dark) && !r.pace.strapped(q) {
+	if (q.Canvass || m.Dark && !q.Direct) && !r.pace.strapped(q) {
 		m.Near = r.near(q)
 	}
 	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))

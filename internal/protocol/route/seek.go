@@ -10,6 +10,9 @@ import (
 // fewStrangers is how many lookups of ids that it does not know a gateway may have had within RateMemory, and still send one along the line.
 const fewStrangers = 1.5
 
+// Unless the origin's path is slow, no more than lineReach known gateways may lie in between. So only a few dozen do it for any one gap.
+const lineReach = 48
+
 // seek takes a query toward those who know its subject.
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	joining := q.Arrival && q.Subject == q.Range.From
@@ -60,6 +63,11 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 // Only a first copy does that, and only far from the dead and while few come this way, since a dead district's crowd would drown its flanks.
 func (r *Router) keepsToLine(q *wire.Query, failures uint8) bool {
 	if !q.Lookup || q.Hops != 1 || q.Copy != 0 || q.Direct || failures > 0 || r.Witness.Bereaved() {
+		return false
+	}
+	var room [lineReach + 1]wire.Pointer
+	between := skipplus.Range{From: min(r.Self.ID, q.Subject), To: max(r.Self.ID, q.Subject)}
+	if base.Time(q.Cost)*wire.PaceUnit <= base.SlowRoundTrip && len(r.known.Within(room[:0], between, len(room))) > lineReach {
 		return false
 	}
 	r.strangers.Add(r.Self.Now, 1)

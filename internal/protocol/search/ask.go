@@ -91,7 +91,9 @@ func (ss *Searches) askFlanks(s *search) {
 	}
 	q := ss.query(s, s.want)
 	q.Copy = q.Copy&^3 | q.Copy&1
-	ss.launch(s, &q)
+	// A busy flank gives no receipts, and each that is missed would send the query to it again.
+	q.Careful = s.lavish && s.flanksAsked > 2
+	ss.Router.Launch(&q)
 	s.askAt = max(s.askAt, ss.Self.Now+canvass.Hedge(ss.Pacer))
 }
 

@@ -52,7 +52,7 @@ func (ss *Searches) OnReport(m *wire.Report) {
 	case s.lookup && m.Fate == wire.Suspected && m.Run[0].ID == s.want.From:
 		// Its witness will give the verdict unasked.
 		s.askAt = max(s.askAt, now+base.Time(m.Due)*wire.PaceUnit+canvass.Hedge(ss.Pacer)/2)
-	case !s.lookup && m.Fate == wire.Unknown && m.Due > 0 && !m.Proved:
+	case s.isAdopted(m):
 		s.adopted, s.canvass, s.canvassAt, s.askAt = true, nil, base.Never, now+base.Time(m.Due)*wire.PaceUnit
 	case s.lookup && m.Fate == wire.Unknown && m.Due > 0:
 		s.askAt = max(s.askAt, s.began+2*base.Time(m.Due)*wire.PaceUnit) // its target is slow
@@ -62,6 +62,11 @@ func (ss *Searches) OnReport(m *wire.Report) {
 		ss.advanceWave(s, m)
 	}
 	ss.schedule(s)
+}
+
+// isAdopted reports whether a report says that another gateway searches for this one: its agent, or the home of a popular absent id.
+func (s *search) isAdopted(m *wire.Report) bool {
+	return (!s.lookup || m.Crowded) && m.Fate == wire.Unknown && m.Due > 0 && !m.Proved
 }
 
 // keepHints keeps what a report adds to an answer, but not to its proof.
