@@ -84,7 +84,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
 	}
 	w.address, w.untended = s.Pointer().Address, spans{s.Range()}
-	w.pace, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, s.Flag(), s.Flag()
+	w.pace, w.lull, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, lull{s.Time()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()
 }
 
@@ -106,9 +106,6 @@ func (h *Herald) Audit() {
 	if h.repeatAt != base.Never {
 		h.repeatAt = min(h.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
 	}
-	if h.heldUntil != base.Never {
-		h.heldUntil = min(h.heldUntil, now+2*stormHold)
-	}
 	h.pace.audit(now)
 }
 
@@ -126,6 +123,6 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.told = wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}, Watchers: uint16(s.Either(0)), Twinned: s.Flag()}
 	h.departed = [2]wire.Bound{s.Bound(), s.Bound()}
 	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
-	h.heldUntil = s.Time()
+	h.lull = lull{s.Time()}
 	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}
 }

@@ -22,9 +22,6 @@ const (
 	directWords, maxHailers, hailerBytes = 24, 16, 24
 	// maxFarewells is how many watchers get a goodbye of their own. The rest hear from the neighbors.
 	maxFarewells = 64
-	// In a storm the outlook changes again and again, and repair needs the budget. So with stormSilent neighbors
-	// silent, news waits stormHold, which outlasts a verdict.
-	stormSilent, stormHold = 3, 2500 * time.Millisecond
 )
 
 // repeatGaps follow each round of the same news. No watcher acknowledges it, as thousands could not.
@@ -49,10 +46,9 @@ type Herald struct {
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
 	repeats  uint8
 	repeatAt base.Time
-	// heldUntil is when a change that a storm has held back is told, or never.
-	heldUntil base.Time
-	errands   []errand
-	pace      pace
+	lull     lull
+	errands  []errand
+	pace     pace
 }
 
 type lease struct {
@@ -64,7 +60,7 @@ type lease struct {
 
 // NewHerald returns the herald of a gateway that has just started.
 func NewHerald(parts *Parts, profile []byte) Herald {
-	return Herald{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never, heldUntil: base.Never}
+	return Herald{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never, lull: lull{base.Never}}
 }
 
 // crowd counts the leases, and more than once each if this gateway is slower than the default.
@@ -175,7 +171,7 @@ func (h *Herald) Advance() base.Time {
 	if len(h.leases) == 0 && len(h.errands) == 0 {
 		return base.Never
 	}
-	h.review()
+	held := h.review()
 	for h.untold > 0 || len(h.errands)+len(h.owed) > 0 {
 		switch {
 		case !h.pace.take(h.Parts):
@@ -188,28 +184,26 @@ func (h *Herald) Advance() base.Time {
 			h.runErrand()
 		}
 	}
-	if h.heldUntil != base.Never {
-		return h.heldUntil
+	if held {
+		return h.Self.Now + h.Self.Round
 	}
 	return h.repeatAt
 }
 
-// review starts a round of news if the outlook has changed or a repeat is due.
-func (h *Herald) review() {
-	outlook := h.look()
-	h.hold(outlook != h.told && len(h.leases) > 0)
-	switch {
+// review starts a round of news if the outlook has changed or a repeat is due, unless a lull holds that back.
+func (h *Herald) review() (held bool) {
+	switch outlook := h.look(); {
 	case len(h.leases) == 0:
 		h.untold, h.repeatAt = 0, base.Never
-		return
-	case h.heldUntil != base.Never && h.Self.Now < h.heldUntil:
-		return
+		return false
+	case h.lull.lasts(h.Parts):
+		return true
 	case outlook != h.told:
-		h.told, h.repeats, h.heldUntil = outlook, 0, base.Never
+		h.told, h.repeats = outlook, 0
 	case h.untold == 0 && h.repeatAt <= h.Self.Now:
 		h.repeats++
 	default:
-		return
+		return false
 	}
 	if h.untold == 0 {
 		h.cursor = h.Self.Random.IntN(len(h.leases)) // so that others pass it on this time
@@ -217,26 +211,7 @@ func (h *Herald) review() {
 	if h.untold, h.repeatAt = len(h.leases), base.Never; int(h.repeats) < len(repeatGaps) {
 		h.repeatAt = h.Self.Now + h.Self.Jitter(repeatGaps[h.repeats])
 	}
-}
-
-// hold puts news off in a storm. A lone crash looks like one only until the other neighbors have answered their probes.
-func (h *Herald) hold(changed bool) {
-	switch held := h.heldUntil != base.Never; {
-	case !changed, held && h.heldUntil-h.Self.Now > stormHold/2 && !h.manySilent():
-		h.heldUntil = base.Never
-	case !held && h.manySilent():
-		h.heldUntil = h.Self.Now + h.Self.Jitter(stormHold)
-	}
-}
-
-func (h *Herald) manySilent() bool {
-	silent := 0
-	for _, n := range h.Table.Neighbors {
-		if n.Doubted() || h.Detector.Unheard(n) {
-			silent++
-		}
-	}
-	return silent >= stormSilent
+	return false
 }
 
 // announce sends one datagram of the round under way.

@@ -53,11 +53,11 @@ func TestAStormsChangesAreToldTogether(t *testing.T) {
 	}
 	for id := range skipplus.ID(3) {
 		r.Table.Add(coretest.Peer(ownID-3+id), r.Self.BitsOf(ownID-3+id))
-		if sent := r.run(stormHold / 5); len(sent) > 0 {
+		if sent := r.run(longestLull / 5); len(sent) > 0 {
 			t.Fatalf("%+v was sent in the storm", sent[0].message)
 		}
 	}
-	if sent := r.run(stormHold); len(sent) == 0 || sent[0].message.(*wire.News).Outlook.Sides[base.Left].ID != ownID-1 {
+	if sent := r.run(longestLull); len(sent) == 0 || sent[0].message.(*wire.News).Outlook.Sides[base.Left].ID != ownID-1 {
 		t.Errorf("afterwards it sent %+v", sent)
 	}
 }

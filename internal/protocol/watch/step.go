@@ -81,6 +81,10 @@ func (w *Watcher) Advance() {
 		}
 	}
 	w.dueAt = min(w.beatAt, w.listen())
+	if w.lull.lasts(w.Parts) {
+		w.dueAt = min(w.dueAt, now+w.Self.Round)
+		return
+	}
 	w.startSurveys(w.hailAll())
 	w.vouch()
 }

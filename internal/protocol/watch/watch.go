@@ -131,6 +131,7 @@ type Watcher struct {
 	untended spans
 
 	pace pace
+	lull lull
 	// heardAt is when another gateway was last heard.
 	heardAt base.Time
 	// address is where the leases were taken from.
@@ -153,7 +154,7 @@ type client struct {
 
 // NewWatcher returns a watcher with no watch open.
 func NewWatcher(parts *Parts) Watcher {
-	return Watcher{Parts: parts, heardAt: parts.Self.Now, steppedAt: base.LongAgo}
+	return Watcher{Parts: parts, heardAt: parts.Self.Now, steppedAt: base.LongAgo, lull: lull{base.Never}}
 }
 
 // ErrTooMany matches the refusals of [Watcher.Open].
