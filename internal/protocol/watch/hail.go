@@ -65,6 +65,9 @@ func (w *Watcher) try(m *member) {
 	if turn%4 == 1 {
 		to = m.Address
 	}
+	if !m.hail.Open() {
+		m.askedAt = now
+	}
 	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
@@ -142,7 +145,7 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	}
 	m.lead, m.boot, m.heardAt, m.watchers = word.At, boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
-	m.foundAt, m.overdue = base.LongAgo, 0
+	m.foundAt = base.LongAgo
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}

@@ -7,26 +7,26 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// A hail may stay open over one more review for each slowRoundTrip that its answer takes.
-const slowRoundTrip = 2 * time.Second
+// Silence means "no change" only while each member answers its hails, and each gap has a gateway at one end that would
+// send news of a joiner. This file makes sure of both.
 
-// review takes up what has been left open since the last one. Silence means "no change" only while
-// each member answers its hails, and each gap has a gateway at one end that would send news of a joiner.
-func (w *Watcher) review() {
-	for _, m := range w.roster {
-		switch {
-		case !m.hail.Open():
-			m.overdue = 0
-		case base.Time(m.overdue) <= max(m.roundTrip, w.Pacer.RoundTrip())/slowRoundTrip:
-			m.overdue++
-		case w.covered.contains(m.ID):
-			m.owed = true
-			w.withdraw(only(m.ID), ReasonMute)
-			if m.run == 0 && m.foundAt == base.LongAgo {
-				w.accuse(m) // it may be mere hearsay, whose slow tries would take long to tell
-			}
-		}
+// A hail is overdue after overdueAfter, or overdueTrips round trips if that is longer.
+const overdueAfter, overdueTrips = 10 * time.Second, 6
+
+// noteOverdue stops vouching for a member whose hail has been open too long.
+func (w *Watcher) noteOverdue(m *member) {
+	if !m.hail.Open() || m.owed || w.Self.Now-m.askedAt < max(overdueAfter, overdueTrips*max(m.roundTrip, w.Pacer.RoundTrip())) || !w.covered.contains(m.ID) {
+		return
 	}
+	m.owed = true
+	w.withdraw(only(m.ID), ReasonMute)
+	if m.run == 0 {
+		w.accuse(m) // it may be mere hearsay, whose slow tries would take long to tell
+	}
+}
+
+// review hails the ends of each untended gap, and searches it if it was so at the last review too.
+func (w *Watcher) review() {
 	before := w.untended
 	w.untended = nil
 	for _, r := range w.covered {

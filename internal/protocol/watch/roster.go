@@ -37,6 +37,8 @@ type member struct {
 	// hail is open until it is answered. Its next try, or the next hail, is due at hailAt.
 	hail   base.Challenge
 	hailAt base.Time
+	// askedAt is when the open hail began, however often its tries have begun anew.
+	askedAt base.Time
 	// accusedAt is when there was first reason to think it gone, or never. Only a later search may confirm that.
 	accusedAt base.Time
 	// foundAt is when a search last cleared it, if it has not answered since.
@@ -44,8 +46,6 @@ type member struct {
 
 	// sees is the farthest id on each side before its adjacent neighbor, as it last said.
 	sees [2]skipplus.ID
-	// overdue counts the reviews in a row that have found its hail open.
-	overdue uint8
 
 	// doubted and departed are what its neighbors have said since its last word.
 	doubted, departed bool

@@ -173,6 +173,7 @@ func (w *Watcher) hailAll() (unhailed int) {
 	}
 	next := base.Never
 	for _, m := range w.roster {
+		w.noteOverdue(m)
 		if next = min(next, m.hailAt); m.run == 0 && !m.hail.Open() {
 			unhailed++
 		}
