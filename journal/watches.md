@@ -46,18 +46,34 @@ for a day, and any small fleet that loses half its gateways.
   those from ever catching up. The rest now doubles to 128 s, for the failed span alone.
 - **Taking a member's address from its datagram.** A scrambled gateway stated a wrong one, and the chaos search found it in 400 runs. A word repeats where its hail arrived.
 
+## When silence means no change
+
+The chaos search found lists that stayed `synced` without a joiner, or past a restart: 3 in 3,000 runs with watchers. All had one of two causes. A hail stayed open
+for 30 s or more, since its gateway was slow or blocked, and nothing made the list stale. Or no gateway at either end of a gap held a lease and knew the other, so nobody sent news.
+
+Searching each range again every 20 s would have covered both, for over 100 bytes/s a watcher. Instead the watcher now keeps one fact from each outlook, how far its sender sees,
+searches only a gap that neither end sees across, and goes stale on a hail that is 10 s old. That costs nothing when calm.
+
+Hailing itself without the link was a mistake at first: a scrambled gateway then vouched for a wrong address of its own. Only renewals skip the link.
+
 ## Storm load
 
-When a random third is cut off, every watcher has a dozen members to confirm, and storm p99 at 1,000 rises from 2.7 s to 3.0-3.5 s. Four ways to ease that were tried, on three seeds:
+When a random third is cut off, every watcher has a dozen members to confirm, and storm p99 rose by 28%, at 1,000 and at 2,000. The first guess was the searches,
+and four ways to ease them gave nothing clear. Counting datagrams showed that news was the largest part, 16 a second from each gateway, and that it sets off the hails and searches.
+An outlook changes several times in a storm, and each change went to every watcher.
 
-| Change | Storm p99 | Cost |
+| Change | Storm p99 at 2,000, against 3.0 s with no watchers | Cost |
 |---|---|---|
-| No search in a storm's first 2 s of silence | 3.2-3.5 s | |
-| A quarter of the pace in a storm | 3.2-3.4 s | The slowest crash in `storm-scattered` took 7 s on every seed |
-| One search at a time in a storm | 2.9-3.3 s | Crash p99 in `storm-scattered` rose from 3.5 to 4.1 s |
-| A lookup for each, and no ranges | 3.3-3.5 s | |
+| Hold news while an alarm is being passed on (f50abb9) | 3.6 s | |
+| That, and fewer or joined searches | 3.5-3.7 s | |
+| Hold news after any alarm | 3.2 s | A lone crash showed 1 s later |
+| Hold news for 2.5 s once three neighbors are silent (4852a50) | 3.3-3.5 s | |
+| Hold news, hails and searches while three are silent, for up to 2.5 s (kept) | 3.4 s | A lone crash shows 0.2 s later, and one in a scattered storm 0.4 s |
 
-None was clearly better, so none was kept. Searching apart after a range has failed was: for a survivor amid the dead in `storm-front`, crash p99 fell from 31-47 s to 13-18 s.
+Each is one or two runs, and runs differ by about 0.15 s. The last was kept for being one rule for both ends, with the shortest tail for crashes in `storm-scattered`: 5.4 s against 7.5 s.
+
+Watchers seemed to add refusals in `storm-front`. Over 16 seeds at 1,000, storm p99 was the same with them, and 35 requests were given up against 22. The one that was traced was for an absent id in the moving gap,
+which had a claim from one side only. Searching apart after a range has failed did help there: for a survivor amid the dead, crash p99 fell from 31-47 s to 13-18 s.
 
 ## Measured beside storms
 
