@@ -19,7 +19,7 @@ const (
 	pollLoad, coolLoad = 2.2, 1.2
 	// A range is popular above popularLoad of distinct searches.
 	popularLoad = 0.1
-	// Its members bear tiringLoad of them, or on a narrow link as many as make it popular on a fast one, before they are gathered.
+	// Unless their links are slow, its members bear tiringLoad of them before they are gathered.
 	tiringLoad = 0.25
 	// Above openingLoad of datagrams for ranges, a gateway opens no more of them for others.
 	openingLoad = 0.35
@@ -79,16 +79,18 @@ func (c *Crowds) Ranged(nonce uint64, datagrams int) {
 	}
 }
 
-// Popular reports whether so many search a range here that they had better be gathered.
-// A slow link bears as many as a fast one, since it would take far longer over gathering them.
-func (c *Crowds) Popular() bool {
-	return c.Pacer.Budgets(&c.heat.searches)*c.Pacer.Capacity() > popularLoad*float64(c.Self.Budget)
+// rangeLoad returns a rate in default budgets, or in this gateway's own if that is larger.
+// A slow link or a small budget bears as many ranges as the usual, since it would take far longer over gathering them.
+func (c *Crowds) rangeLoad(r *base.Rate) float64 {
+	return c.Pacer.Budgets(r) * c.Pacer.Capacity() / c.Self.Round.Seconds() / max(float64(c.Self.Budget)/c.Self.Round.Seconds(), base.DefaultBudget/base.DefaultRound.Seconds())
 }
+
+// Popular reports whether so many search a range here that one had better mend it for all.
+func (c *Crowds) Popular() bool { return c.rangeLoad(&c.heat.searches) > popularLoad }
 
 // Tired reports whether this gateway had better leave the opening of ranges to their first members, or as that one gather them.
 func (c *Crowds) Tired() bool {
-	searches := c.Pacer.Budgets(&c.heat.searches) * c.Pacer.Capacity()
-	return searches > max(popularLoad*base.DefaultBudget, tiringLoad*float64(c.Pacer.Budget())) || c.Pacer.Budgets(&c.heat.ranging)*c.Pacer.Capacity() > openingLoad*float64(c.Self.Budget)
+	return c.rangeLoad(&c.heat.searches) > tiringLoad || c.Pacer.Slowed() && c.Popular() || c.rangeLoad(&c.heat.ranging) > openingLoad
 }
 
 // Crowded counts a query that this gateway answers, and reports whether so many search the same range that one had better do it for all.

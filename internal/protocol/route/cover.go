@@ -63,8 +63,8 @@ func (r *Router) cover(q *wire.Query) {
 	}
 	var room [2 * fanOut]wire.Pointer
 	members := r.withAdjacent(q, r.cutToQuota(q, room[:0]))
-	// Where each reports alone it names those beside it too, so that the origin can call whoever is missing.
-	if length, _ := r.plan(q); !q.Direct && !q.Lookup && (length == 1 || !flank && len(members) > runLength) {
+	// On a slow path each member names those beside it too, so that the origin can call whoever is missing at once.
+	if opens := !flank && len(members) > runLength; !q.Direct && !q.Lookup && (opens || q.Doubt && len(members) > 0 || r.Pacer.RoundTrip() > base.SlowRoundTrip) {
 		word.Roster = r.roster(q, members)
 	}
 	if len(word.Roster) > 0 && (q.Way == wire.Muster || !flank && r.pace.originCheaper(q)) {
@@ -105,7 +105,7 @@ func (r *Router) join(q *wire.Query) wire.Report {
 		}
 	}
 	if n := r.Table.Adjacent(base.Right); n != nil && word.Right == wire.BoundAt(n.ID) && r.pace.slow(n) {
-		word.Slow = wire.InPaceUnits(n.EchoTakes() + r.Pacer.Timeout(0))
+		word.Slow = wire.InPaceUnits(n.EchoTakes() - r.Pacer.RoundTrip())
 	}
 	word.Silent = r.Witness.Silent(r.claimedPart(q.Range))
 	return word

@@ -27,9 +27,9 @@ func (p pace) originCheaper(q *wire.Query) bool {
 	return pacer.FarCheaper(base.Time(q.Cost)*wire.PaceUnit, p.link.Cost())
 }
 
-// originDearer reports the opposite.
+// originDearer reports the opposite. To stand in for the origin takes this gateway a leg more.
 func (p pace) originDearer(q *wire.Query) bool {
-	return pacer.FarCheaper(p.link.Cost(), base.Time(q.Cost)*wire.PaceUnit)
+	return pacer.FarCheaper(max(p.link.Cost(), 3*p.link.RoundTrip()/2), base.Time(q.Cost)*wire.PaceUnit)
 }
 
 // strapped reports whether this gateway has no room to spare, while the origin has. It then keeps what it has for its own word.
@@ -61,7 +61,7 @@ func (p pace) silent(n *overlay.Neighbor) bool {
 
 // slow reports whether a neighbor answers, but takes much longer over it than this gateway's others.
 func (p pace) slow(n *overlay.Neighbor) bool {
-	return !n.Doubted() && n.EchoTakes() > base.SlowRoundTrip+p.link.RoundTrip()
+	return !n.Doubted() && pacer.FarCheaper(p.link.RoundTrip(), n.EchoTakes())
 }
 
 // verdictIn is how long a neighbor has left at least, if it stays silent.

@@ -207,7 +207,9 @@ func (ss *Searches) giveUp(s *search, reason Reason) {
 	if !s.lookup {
 		answer.Members = s.proof.Members(s.want, s.limit)
 	}
-	ss.keepLead(s)
+	if s.errand == 0 {
+		ss.keepLead(s)
+	}
 	ss.end(s, answer)
 }
 

@@ -31,6 +31,9 @@ func (ss *Searches) Adopt(q *wire.Query, origin reply.Asker) bool {
 	}
 	s, own := &search{want: q.Range, limit: max(int(q.Quota), 1), lavish: true, errand: q.Nonce}, q.To
 	s.collected = func(found *proof.Proof, silent []wire.Pointer) {
+		if ss.Self.Now-s.began > errandDue/2 {
+			ss.keepLead(s) // its origin may have given up, and will ask again
+		}
 		if found != nil {
 			part, _ := found.Proved(s.want)
 			ss.Replier.Prove(found, part, wire.Report{Silent: silent, Cut: part != s.want}, own, origin.Twice())

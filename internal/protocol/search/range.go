@@ -35,7 +35,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 		q := ss.query(s, s.want)
 		q.Doubt = false // the way there failed, which is no reason to ask the members apart
 		ss.launch(s, &q)
-		return max(ss.patience(s), popularTakes) // receipts see to the way there
+		return max(ss.patience(s), popularTakes, 2*ss.Pacer.RoundTrip()) // receipts see to the way there
 	case s.attempts >= eagerAttempts:
 		if s.canvasses() && (s.pace <= base.SlowRoundTrip || s.dark) {
 			ss.allowCanvass(s, signCredit)

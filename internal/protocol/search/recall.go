@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ func (ss *Searches) keepLead(s *search) {
 			l.living = append(l.living, c.Pointer)
 		}
 	}
+	slices.SortFunc(l.living, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
 	if known := len(l.living) + len(l.silent); known > 0 && known <= maxLead && l.turn <= maxTurns && s.canvasses() && !s.adopted {
 		ss.leads = append(ss.leads[max(0, len(ss.leads)-maxLeads+1):], l)
 	}

@@ -36,8 +36,8 @@ type caller struct {
 	// missing: it has missed so many calls that its witnesses are asked.
 	missing bool
 	dueAt   base.Time
-	// takes, unless zero, is its own round trip, which is far longer than the others'.
-	takes base.Time
+	// extra is how much longer than the others it takes, as its neighbor has said.
+	extra base.Time
 }
 
 func (r *roll) search(id skipplus.ID) (int, bool) {
@@ -95,19 +95,36 @@ func (ss *Searches) hearRoster(s *search, m *wire.Report) {
 	}
 }
 
-// hearOfSlow puts off the call to a member whose neighbor says how long it takes.
+// hearOfSlow puts off the call to a member whose neighbor says that it is slow.
 func (ss *Searches) hearOfSlow(s *search, m *wire.Report) {
 	if i, found := s.roll.search(m.Right.ID); found && m.Right.Kind == wire.BoundGateway {
-		c, takes := &s.roll.callers[i], base.Time(m.Slow)*wire.PaceUnit
-		c.takes, c.dueAt = takes, max(c.dueAt, min(ss.Self.Now+takes, s.deadline-takes))
+		c := &s.roll.callers[i]
+		if c.extra = base.Time(m.Slow) * wire.PaceUnit; c.asked {
+			c.dueAt = max(c.dueAt, min(ss.Self.Now+c.extra, ss.lastCall(s)-c.extra))
+		}
 	}
 }
 
-// callAll calls gateways that nobody has asked yet.
+// callAll calls gateways that nobody has asked yet. If sending that many would take longer than a leg, each call is passed on to the next few.
 func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
-	s.roll.lateAt = ss.Self.Now + 3*ss.callTakes(s)/2
+	now, takes := ss.Self.Now, ss.callTakes(s)
+	stride := 1 + int(ss.Self.Round*base.Time(len(roster)/ss.callsPerRound())/takes)
+	s.roll.lateAt = now + 3*takes/2
 	s.askAt = max(s.askAt, s.roll.lateAt)
-	s.roll.expect(roster, ss.Self.Now, false, &s.proof)
+	for i, member := range roster {
+		if i%stride == 0 || !s.want.Contains(member.ID) || !s.want.Contains(roster[i-1].ID) {
+			s.roll.expect(roster[i:i+1], now, false, &s.proof)
+		} else {
+			s.roll.expect(roster[i:i+1], min(now+2*takes, ss.lastCall(s)), true, &s.proof)
+		}
+	}
+}
+
+func (ss *Searches) callsPerRound() int {
+	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
+		return min(ss.Pacer.Budget(), slowCalls)
+	}
+	return ss.Pacer.Budget()
 }
 
 // callTakes is how long nearly all calls take to be answered. Each end makes half of the round trip.
@@ -132,12 +149,9 @@ func (ss *Searches) callRoll(s *search) base.Time {
 	if s.home > 0 {
 		return next // a crowd's calls would drown whoever is slow to answer them
 	}
-	room, most := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), uint8(maxCalls)
+	room, most := min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), ss.callsPerRound()), uint8(maxCalls)
 	if s.dark || !s.canvasses() {
 		most = missedCalls
-	}
-	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
-		room = min(room, slowCalls)
 	}
 	for hole := range s.proof.Holes(ss.page(s)) {
 		callers := s.roll.around(hole)
@@ -153,7 +167,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 				continue
 			}
 			if c.dueAt <= now && room > 0 && c.calls < most {
-				room -= ss.call(s, c)
+				room -= ss.call(s, c, hole)
 			}
 			next = min(next, c.dueAt)
 		}
@@ -165,16 +179,19 @@ func (ss *Searches) callRoll(s *search) base.Time {
 }
 
 // call asks one member for its word, and returns how many datagrams that takes.
-func (ss *Searches) call(s *search, c *caller) (datagrams int) {
-	now, takes := ss.Self.Now, max(ss.callTakes(s), c.takes)
+func (ss *Searches) call(s *search, c *caller, hole skipplus.Range) (datagrams int) {
+	now, takes := ss.Self.Now, ss.callTakes(s)+c.extra
 	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
-	if !c.asked && s.want.Contains(c.ID) {
-		s.stretch(&q)
+	if hole.Contains(c.ID) {
+		s.stretch(&q, hole, !c.asked)
 	}
-	// A member that has missed its turn is called twice if legs are dear, since there is time for few rounds.
+	// A member that has missed its turn is called twice, since a second round would cost more than the few bytes do.
 	datagrams, wait := 1, takes
-	if c.calls > 0 || c.asked && takes > base.SlowRoundTrip {
-		q.Lossy, q.Detour, datagrams, wait = true, true, 2, takes*2/3
+	if takes > base.SlowRoundTrip && c.asked {
+		wait = takes * 2 / 3 // there is time for few rounds, so they overlap
+	}
+	if c.asked && s.canvasses() {
+		q.Lossy, q.Detour, datagrams = true, c.calls > 0, 2
 	}
 	if last := ss.lastCall(s) - now; last > ss.Self.Round/2 {
 		wait = min(wait, last)
@@ -184,15 +201,19 @@ func (ss *Searches) call(s *search, c *caller) (datagrams int) {
 	return datagrams
 }
 
-// stretch has a member's first call take in the ids up to the next on the roll, since a roster thins out toward its far end.
-func (s *search) stretch(q *wire.Query) {
+// stretch has a call take in the rest of its hole, up to the next member that is called, since the roll may lack some.
+// A first call also takes in those whom it is to be passed on to.
+func (s *search) stretch(q *wire.Query, hole skipplus.Range, first bool) {
 	i, _ := s.roll.search(q.Subject)
-	if q.Doubt = true; i == 0 || s.roll.callers[i-1].ID < s.want.From {
-		q.Range.From, q.Subject, q.Low = s.want.From, s.want.From, true
+	if q.Doubt = true; hole.From == s.want.From && (i == 0 || s.roll.callers[i-1].ID < hole.From) {
+		q.Range.From, q.Subject, q.Low = hole.From, hole.From, true
 	}
-	if i+1 < len(s.roll.callers) {
-		next := s.roll.callers[i+1].ID
-		q.Range.To, q.High = min(next-1, s.want.To), next > s.want.To
+	for _, next := range s.roll.callers[i+1:] {
+		q.Range.To, q.High = min(next.ID-1, hole.To), next.ID > hole.To && hole.To == s.want.To
+		if !first || !next.asked || next.ID > hole.To {
+			return
+		}
+		q.Range.To = next.ID
 	}
 }
 

@@ -200,9 +200,11 @@ func (ss *Searches) Advance() base.Time {
 			// A retry would only lengthen the queue that may have held up the first try.
 			s.askAt = now + canvass.Hedge(ss.Pacer)
 		default:
-			ss.Self.Counters.Hedged++
-			ss.thrift.streak = 0
-			ss.ask(s)
+			sent := s.copies
+			if ss.ask(s); s.copies != sent {
+				ss.Self.Counters.Hedged++
+				ss.thrift.streak = 0
+			}
 		}
 		if s.canvassAt <= ss.Self.Now {
 			s.canvassAt = s.canvass.Step(&s.proof, ss.page(s))

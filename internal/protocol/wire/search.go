@@ -162,7 +162,7 @@ type Report struct {
 	Hops        uint8
 	// Pace is the sender's usual round trip, and Due, unless zero, how long until more is heard without asking.
 	Pace, Due uint8
-	// Slow, unless zero, is the round trip of the gateway at Right, which takes far longer than the sender.
+	// Slow, unless zero, is how much longer the gateway at Right takes to answer than the sender's other neighbors.
 	Slow uint8
 	// Cut: the Query went no further to the right than this run.
 	Cut bool
