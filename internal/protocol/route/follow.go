@@ -18,7 +18,7 @@ func (r *Router) follow(q *wire.Query, failures uint8) {
 	if q.Lookup && r.reach(q, failures) {
 		return
 	}
-	if opensRange(q) && q.Origin.IsValid() && r.pace.originDearer(q) && r.Searches.Adopt(q, reply.AskerOf(q, r.lastHop)) {
+	if adoptable(q) && q.Origin.IsValid() && r.pace.originDearer(q) && r.Searches.Adopt(q, reply.AskerOf(q, r.lastHop)) {
 		return
 	}
 	flank, skip := r.flankAcross(target), 0
@@ -41,6 +41,9 @@ func (r *Router) follow(q *wire.Query, failures uint8) {
 
 // opensRange reports whether a query is on its way to a range's members for one origin.
 func opensRange(q *wire.Query) bool { return q.Way == wire.ByID && !q.Lookup && !q.Direct && !q.Doubt }
+
+// adoptable leaves out a search that is run for others already. Agents and homes could otherwise hand one to each other for ever.
+func adoptable(q *wire.Query) bool { return opensRange(q) && q.Weight <= 1 }
 
 // end handles a query for which no nearer gateway is known.
 func (r *Router) end(q *wire.Query) {

@@ -24,7 +24,7 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 		r.cover(q) // it is a flank itself, where any way would end
 		return
 	}
-	if opensRange(q) && q.Copy == 0 {
+	if adoptable(q) && q.Copy == 0 {
 		if agent := r.pace.agent(r.Table.Neighbors); agent != nil && failures < 2 {
 			r.relay(q, agent.Pointer, failures)
 			return

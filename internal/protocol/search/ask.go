@@ -56,10 +56,13 @@ func (ss *Searches) query(s *search, part skipplus.Range) wire.Query {
 	if s.copies++; s.copies == 0 {
 		s.copies = math.MaxUint8 / 2
 	}
+	if s.collected != nil {
+		q.Weight = 2 // it stands for another gateway's too
+	}
 	if s.lookup {
 		q.Lookup, q.Trace = true, s.trace
 	} else {
-		q.Quota = ss.quota(s, part)
+		q.Quota = s.quota(part)
 	}
 	return q
 }

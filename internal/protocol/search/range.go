@@ -54,7 +54,7 @@ func (ss *Searches) askForRange(s *search) base.Time {
 
 // mend asks for the first holes of the page that neither the roll call nor a verdict is about to close.
 func (ss *Searches) mend(s *search, most int) {
-	page := ss.page(s)
+	page := s.page()
 	for hole := range s.proof.Holes(page) {
 		if s.roll.explains(hole, &s.proof) {
 			continue
@@ -82,7 +82,7 @@ func (ss *Searches) advanceWave(s *search, m *wire.Report) {
 	default:
 		s.askAt = now + ss.burstGap(s)
 	}
-	if m.Cut && last.ID < ss.page(s).To && last.ID >= s.cutAt {
+	if m.Cut && last.ID < s.page().To && last.ID >= s.cutAt {
 		ss.askNextWave(s, last)
 	}
 	if s.cutAt > last.ID {
@@ -110,7 +110,7 @@ func (ss *Searches) askHome(s *search) base.Time {
 }
 
 // quota keeps the reports of one wave within the page.
-func (ss *Searches) quota(s *search, part skipplus.Range) uint8 {
+func (s *search) quota(part skipplus.Range) uint8 {
 	before := s.proof.Living(skipplus.Range{From: s.want.From, To: part.From})
 	return uint8(min(waveQuota, max(s.limit-before, 1)))
 }
@@ -135,7 +135,7 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) bool {
 }
 
 // page returns the part of a range up to where its limit is reached.
-func (ss *Searches) page(s *search) skipplus.Range {
+func (s *search) page() skipplus.Range {
 	if s.proof.Len() >= s.limit {
 		if members := s.proof.Members(s.want, s.limit); len(members) == s.limit {
 			return skipplus.Range{From: s.want.From, To: members[s.limit-1].ID}

@@ -108,7 +108,7 @@ func (ss *Searches) hearOfSlow(s *search, m *wire.Report) {
 // callAll calls gateways that nobody has asked yet. If sending that many would take longer than a leg, each call is passed on to the next few.
 func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
 	now, takes := ss.Self.Now, ss.callTakes(s)
-	stride := 1 + int(ss.Self.Round*base.Time(len(roster)/ss.callsPerRound())/takes)
+	stride := 1 + int(ss.Self.Round*base.Time(len(roster)/callsPerRound(ss.Pacer))/takes)
 	s.roll.lateAt = now + 3*takes/2
 	s.askAt = max(s.askAt, s.roll.lateAt)
 	for i, member := range roster {
@@ -120,11 +120,11 @@ func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
 	}
 }
 
-func (ss *Searches) callsPerRound() int {
-	if ss.Pacer.RoundTrip() > base.SlowRoundTrip {
-		return min(ss.Pacer.Budget(), slowCalls)
+func callsPerRound(link *pacer.Pacer) int {
+	if link.RoundTrip() > base.SlowRoundTrip {
+		return min(link.Budget(), slowCalls)
 	}
-	return ss.Pacer.Budget()
+	return link.Budget()
 }
 
 // callTakes is how long nearly all calls take to be answered. Each end makes half of the round trip.
@@ -149,11 +149,11 @@ func (ss *Searches) callRoll(s *search) base.Time {
 	if s.home > 0 {
 		return next // a crowd's calls would drown whoever is slow to answer them
 	}
-	room, most := min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), ss.callsPerRound()), uint8(maxCalls)
+	room, most := min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), callsPerRound(ss.Pacer)), uint8(maxCalls)
 	if s.dark || !s.canvasses() {
 		most = missedCalls
 	}
-	for hole := range s.proof.Holes(ss.page(s)) {
+	for hole := range s.proof.Holes(s.page()) {
 		callers := s.roll.around(hole)
 		for i := range callers {
 			c := &callers[i]

@@ -207,7 +207,7 @@ func (ss *Searches) Advance() base.Time {
 			}
 		}
 		if s.canvassAt <= ss.Self.Now {
-			s.canvassAt = s.canvass.Step(&s.proof, ss.page(s))
+			s.canvassAt = s.canvass.Step(&s.proof, s.page())
 		}
 		ss.schedule(s)
 	}

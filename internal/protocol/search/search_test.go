@@ -257,7 +257,7 @@ func TestAnAdoptedRangeIsSearchedOnceAndItsOriginGetsTheFinishedList(t *testing.
 	const origin = 7
 	f, q := newFixture(t), wire.Query{To: coretest.Peer(own), Origin: coretest.Peer(origin).Address, Nonce: 1, Range: feeder, Quota: 72}
 	for range 2 {
-		if !f.searches.Adopt(&q, reply.AskerOf(&q, q.Origin)) || len(f.sent) != 1 {
+		if !f.searches.Adopt(&q, reply.AskerOf(&q, q.Origin)) || len(f.sent) != 1 || f.sent[0].Weight < 2 {
 			t.Fatalf("it sent %+v", f.sent)
 		}
 	}
