@@ -25,9 +25,11 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
   A living suspect that any of them reaches answers to all its neighbors, through that one. A neighbor that hears it also tells each accuser so.
 - A second trial, with new calls, if the suspect was reached through a relay or this gateway has moved meanwhile.
 
-A gateway whose link or budget is slow says how long its echoes may take, and is given that long. So its death is noticed later, and nobody else's.
+A gateway whose link or budget is slow says how long its echoes may take, and is given that long. It also states the most that any of its neighbors has said,
+up to 3 s. Its verdict waits two and a half times that after the first call, since that neighbor may be the only one to reach it.
+A suspect that is [fragile](link-rate.md#a-shared-channel), or whose observer is, gets 15 tries 300 ms apart, or 31 while a jam is known to be on. So does any suspect beside two jammed links.
 The first witness of a lone crash tells all the others, and in a storm each tells four.
-Each verdict goes to those four too. A witness that has missed its own first few tries, and heard nothing, takes it over.
+Each verdict goes to those four too, or to twelve if the path is slow. A witness that has missed its own first few tries, and heard nothing, takes it over.
 
 ## One timeout
 
@@ -75,10 +77,11 @@ A suspect after two missed tries would start the alarm 140 ms sooner, but by ari
 Alarms of three hops gained nothing over two (4.7 s against 4.5 s at 8,000), and would wake most of the fleet for one dead feeder.
 Filling a suspect's place early took a district storm at 1,000 from 5.7 s to 4.6 s until all was drained.
 
-## Limit
+## A slow neighbor
 
-If only one gateway still reaches a suspect, and that one is slow, its word comes after the verdict. The observer waits for helpers as slow as three quarters of its neighbors,
-but cannot know of a slow one among the suspect's. Waiting 3 s for it always would put every answer about the dead at 7 s. The chaos search finds this about once in 1,000 runs, mostly in fleets of 4 to 14.
+If only one gateway still reaches a suspect, and that one is slow, its word takes two of its round trips. Waiting 3 s for each always would put every answer about the dead at 7 s,
+so the suspect says beforehand whether it has such a neighbor. The price is that a slow gateway now delays the verdicts on its own neighbors.
+Taking the slowest round trip that it had measured counted jitter twice. It takes what the neighbors state, which is their quickest.
 
 ## The lost set
 
