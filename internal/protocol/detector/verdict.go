@@ -69,8 +69,8 @@ func (d *Detector) judge(n *overlay.Neighbor, c *peer.Conditions) (gone bool) {
 		case d.self.Now < d.catchUpUntil:
 			d.self.RepairBy(d.catchUpUntil)
 			return false
-		case event == peer.Condemned && d.port.DropSilentPath(n.Address, base.MinSilence/2) && n.Retry(d.self.Now):
-			// That may only show that its relay is gone, and it is known to be hard to reach.
+		case event == peer.Condemned && (d.port.DropSilentPath(n.Address, base.MinSilence/2) || n.Helper().IsValid()) && n.Retry(d.self.Now):
+			// That may only show that its relay or helper is gone, and it is known to be hard to reach.
 		default:
 			d.table.PresumeDead(n)
 			n.Apply(event)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // The one timeout: a neighbor is dead once it has been silent for longer than a fade, and has then missed the
@@ -226,9 +225,10 @@ func (w *Watch) VerdictAt(c *Conditions) base.Time {
 	}
 	// A call goes to a helper and back, and from there to the suspect and back, which this gateway's own link has no part in.
 	helper := min(max(q.helperTakes, c.Link.Delay()), promisedRoundTrip)
+	// The calls lie as close together on slow paths, but fewer are answered in that time, and each waits in longer queues.
+	helper += max(helper-callTakes, 0) / 2
 	// Word through its slowest neighbor crosses that one's link four times.
-	laggard := min(base.Time(w.Laggard)*wire.SlackUnit, promisedRoundTrip)
-	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay(), 5*laggard/2+w.wait(c)))
+	return max(last+w.lastWait(c), firstCallAt+max(callTakes, 2*helper+w.wait(c)-c.Link.Delay(), 5*w.laggard()/2+w.wait(c)))
 }
 
 // Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
@@ -306,5 +306,5 @@ func (w *Watch) expiresAt(c *Conditions) base.Time {
 	if c.Flooded {
 		return latest
 	}
-	return min(latest, max(w.silentSince(), c.Link.until)+2*(base.MinSilence+w.lastWait(c)))
+	return min(latest, max(w.silentSince(), c.Link.until)+2*(base.MinSilence+w.lastWait(c)+w.laggard()))
 }

@@ -167,7 +167,11 @@ func (w *Watch) Witnesses(room bool) []wire.Pointer {
 }
 
 // HasLaggard reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
-func (w *Watch) HasLaggard() bool { return base.Time(w.Laggard)*wire.SlackUnit > callTakes }
+func (w *Watch) HasLaggard() bool { return w.laggard() > callTakes }
+
+func (w *Watch) laggard() base.Time {
+	return min(base.Time(w.Laggard)*wire.SlackUnit, promisedRoundTrip)
+}
 
 // Accused reports whether others have been asked to try it.
 func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 0 }
