@@ -37,9 +37,13 @@ func (w *Witness) Verdict(id skipplus.ID) (wire.Report, bool) {
 	return m, true
 }
 
+// seenElsewhere reports whether a neighbor's view speaks against an obituary: it has another address, or has the
+// same long after every trial has ended. The notice of a return may be lost, and so may each try of the last address.
 func (w *Witness) seenElsewhere(o *obituary) bool {
-	hints := &w.table.Hints
-	return slices.ContainsFunc(hints.WithID(o.id), func(h overlay.Hint) bool { return hints.Pointer(h) != o.pointer })
+	hints, old := &w.table.Hints, w.self.Now-o.at > base.MaxPatience
+	return slices.ContainsFunc(hints.WithID(o.id), func(h overlay.Hint) bool {
+		return hints.Pointer(h) != o.pointer || old && !h.Shunned(overlay.TickOf(w.self.Now))
+	})
 }
 
 // Mourning reports whether a neighbor is under suspicion, or has just had its verdict.
