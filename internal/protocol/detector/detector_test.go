@@ -349,3 +349,41 @@ func TestJunkInTheDetectorDelaysNoVerdictOnceAudited(t *testing.T) {
 		}
 	}
 }
+
+func TestASuspectThatWasSilentBeforeItSaidThatItIsDeafMayHaveFaded(t *testing.T) {
+	o := newObserver(t)
+	faded := o.silence(o.Table.Neighbors[3])[0]
+	o.run(1900 * ms)
+	o.sync(faded, wire.Sync{Deaf: true})
+	o.Detector.HeardFrom(o.sender(faded.Pointer))
+	if o.run(time.Second); faded.State >= peer.Dead {
+		t.Errorf("state %d", faded.State)
+	}
+}
+
+func TestAFloodedSuspectIsSparedWhileOnlyItsAnswersToQueriesCome(t *testing.T) {
+	o := newObserver(t)
+	flooded := o.silence(o.Table.Neighbors[3])[0]
+	o.sync(flooded, wire.Sync{Flooded: true})
+	for range 60 {
+		o.run(500 * ms)
+		o.Detector.HeardFrom(o.sender(flooded.Pointer))
+	}
+	if flooded.State >= peer.Dead {
+		t.Errorf("state %d", flooded.State)
+	}
+}
+
+func TestOnlyAFarSlowerNeighborIsSparedAndOnlyWhileItIsBusy(t *testing.T) {
+	o := newObserver(t)
+	all := o.Table.Neighbors
+	o.sync(all[0], wire.Sync{Slack: 20, Tally: wire.Tally{Strain: 1}})
+	o.sync(all[1], wire.Sync{Slack: 20})
+	o.sync(all[2], wire.Sync{Flooded: true})
+	if named := o.Detector.Suspicions().Swamped; !slices.Equal(named, []skipplus.ID{all[0].ID}) || !o.Table.Spares(all[0].ID) {
+		t.Errorf("it names %v", named)
+	}
+	if o.run(overlay.SpareFor); o.Table.Spares(all[0].ID) || len(o.Detector.Suspicions().Swamped) > 0 {
+		t.Error("it is spared for ever")
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -254,5 +255,19 @@ func TestAGoodbyeThatWaitedOutAStallLeavesNoObituary(t *testing.T) {
 		if _, ok := f.Verdict(id); ok != denied {
 			t.Errorf("%d may be denied: %t", id, ok)
 		}
+	}
+}
+
+func TestAnOldObituaryYieldsToANeighborsView(t *testing.T) {
+	f := newFixture(600, 900)
+	f.presume(900)
+	f.remove(900, overlay.Silent)
+	f.Show(600, 900)
+	_, fresh := f.Verdict(900)
+	f.Self.Now += 2 * base.MaxPatience
+	_, old := f.Verdict(900)
+	f.Table.Shun(900)
+	if _, disproved := f.Verdict(900); !fresh || old || !disproved {
+		t.Errorf("a verdict while fresh: %t, when old: %t, and once the hint is shunned: %t", fresh, old, disproved)
 	}
 }
