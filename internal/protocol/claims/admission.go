@@ -24,7 +24,8 @@ type admission struct {
 	since base.Time
 	// searchedTo is the adjacent neighbor up to which the obituaries have been amended.
 	searchedTo wire.Bound
-	// passedOn: the adjacent neighbor on the other side has been told.
+	sweep      sweep
+	// passedOn: the joiners on the other side have been told.
 	passedOn bool
 	// safe: the witnesses have had time to hear of it all. That stays so.
 	safe bool
@@ -39,13 +40,14 @@ func (c *Claims) uncovered(side base.Side) bool {
 	if n == nil {
 		return c.gaps[side].bound.Kind == wire.BoundEnd
 	}
-	return n.Mutual() && (c.Granted(side) || c.gaps[side].spared)
+	g := &c.gaps[side]
+	return n.Mutual() && (c.Granted(side) || g.spared || g.short && c.admissions[side].sweep.done)
 }
 
 // searched reports whether no obituary from one side passes over this gateway.
 func (c *Claims) searched(side base.Side) bool {
 	to, n := c.admissions[side].searchedTo, c.table.Adjacent(side)
-	return to == boundAt(n) || n != nil && c.Granted(side) && Passes(c.self.ID, to, n.ID)
+	return to == boundAt(n) || n != nil && Passes(c.self.ID, to, n.ID)
 }
 
 // clear reports whether no claim of either kind does.
@@ -56,8 +58,7 @@ func (c *Claims) clear(side base.Side) bool {
 // AwaitsClearance reports whether the gateway has found its place on a side whose obituaries are yet to be amended.
 func (c *Claims) AwaitsClearance() bool {
 	for _, side := range base.BothSides {
-		if n := c.table.Adjacent(side); !c.admissions[side].safe && !c.searched(side) &&
-			(c.uncovered(side) || n != nil && n.Mutual() && !c.contacts.Unsettled()) {
+		if !c.admissions[side].safe && !c.searched(side) && (c.uncovered(side) || c.gaps[side].abuts) {
 			return true
 		}
 	}
@@ -84,8 +85,13 @@ func (c *Claims) reviewAdmission(side base.Side) {
 			a.since = c.self.Now
 		}
 	}
-	if n := c.table.Adjacent(1 - side); n != nil && n.Joining && !a.passedOn && c.clear(side) {
-		c.detector.Probe(n)
+	if c.advanceSweep(side); !a.passedOn && c.clear(side) {
+		for n := range c.table.Neighbors.Outward(c.self.ID, 1-side) {
+			// Those further off lie in a granted piece too, unless this gateway had to do without.
+			if n.Joining && (n == c.table.Adjacent(1-side) || !c.Granted(side) && anchored(c.self, c.table)) {
+				c.detector.Probe(n)
+			}
+		}
 	}
 	if a.passedOn = c.clear(side); a.safe && g.bound.Kind == wire.BoundNone && g.legacy.Kind != wire.BoundNone {
 		c.take(1-side, g.legacy)

@@ -53,9 +53,10 @@ type gap struct {
 	quietSince base.Time
 	// announced: that neighbor has been told that the hold-down is over.
 	announced bool
-	// spared: no claim from this side passes over that neighbor, nor does its own over this gateway.
-	spared bool
-	vigils vigils
+	// abuts: that neighbor takes this gateway for adjacent too. short: and its claim does not pass over this gateway.
+	// spared: nor does any from this side pass over that neighbor.
+	abuts, short, spared bool
+	vigils               vigils
 }
 
 // New returns the claims of a gateway that has none.
@@ -102,6 +103,11 @@ func boundAt(n *overlay.Neighbor) wire.Bound {
 // Passes reports whether the claim of owner, on the side where an id lies, passes over that id.
 func Passes(owner skipplus.ID, bound wire.Bound, id skipplus.ID) bool {
 	return bound.Kind == wire.BoundEnd && id != owner || bound.Kind == wire.BoundGateway && skipplus.Between(owner, id, bound.ID)
+}
+
+// reaches reports whether a stretch from owner to one bound takes in all of that to another.
+func reaches(owner skipplus.ID, bound, other wire.Bound) bool {
+	return bound == other || other.Kind == wire.BoundGateway && Passes(owner, bound, other.ID)
 }
 
 // Covers reports whether an id lies strictly inside one of the claims.
@@ -197,10 +203,10 @@ func (c *Claims) Scramble(s base.Scrambler) {
 		junk.kept, junk.ownTo = []vigil{{s.Bound(), s.Time()}, {s.Bound(), s.Time()}}, s.Bound()
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
-			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(),
+			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), abuts: s.Flag(), short: s.Flag(),
 			vigils: junk,
 		}
-		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), passedOn: s.Flag(), safe: s.Flag()}
+		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), sweep: sweep{s.Bound(), s.Flag(), s.Time()}, passedOn: s.Flag(), safe: s.Flag()}
 	}
 	c.calmSince, c.tellAt, c.untold = s.Time(), s.Time(), []skipplus.ID{s.Pointer().ID}
 	c.grants = []grant{{to: s.Pointer(), boot: s.Uint64(), bound: s.Bound(), nonce: s.Uint32(), dueAt: s.Time(), until: s.Time()}}

@@ -70,6 +70,7 @@ func TestScenarios(t *testing.T) {
 			period := 50 * time.Millisecond
 			d.MaybeScanArgs(t, "for", &period)
 			lines := f.play(t, d, coretest.IDs(d), coretest.Bounds(d))
+			f.abut()
 			f.run(period)
 			for _, s := range repairtest.Only[*wire.Grant](f.Take()) {
 				f.offered[s.To] = s.Message.Nonce
@@ -83,6 +84,15 @@ func TestScenarios(t *testing.T) {
 			return strings.Join(lines, "\n")
 		})
 	})
+}
+
+// abut has each new adjacent neighbor say that it is one.
+func (f *fixture) abut() {
+	for _, side := range base.BothSides {
+		if n := f.Table.Adjacent(side); n != nil && f.gaps[side].across != boundAt(n) {
+			f.OnClaims(n, &wire.Claims{Adjacent: true})
+		}
+	}
 }
 
 func (f *fixture) describe() string {
@@ -141,7 +151,6 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, 
 }
 
 func (f *fixture) receive(t *testing.T, d *datadriven.TestData, from skipplus.ID, bounds [2]wire.Bound) {
-	both := func(flag string) [2]bool { return [2]bool{d.HasArg(flag), d.HasArg(flag)} }
 	switch d.Cmd {
 	case "grant":
 		m := wire.Grant{To: own, Bound: bounds[base.SideOf(from, own)], Boot: f.Port.Boot()}
@@ -152,7 +161,10 @@ func (f *fixture) receive(t *testing.T, d *datadriven.TestData, from skipplus.ID
 	case "taken":
 		f.OnTaken(&wire.Taken{Nonce: f.offered[from]})
 	case "claims":
-		m := wire.Claims{Bounds: coretest.Relative(from, bounds), Sealed: both("sealed"), Settled: both("settled"), Clear: d.HasArg("clear")}
+		m := wire.Claims{Bounds: coretest.Relative(from, bounds), Sealed: d.HasArg("sealed"), Settled: d.HasArg("settled"), Clear: d.HasArg("clear"), Adjacent: !d.HasArg("apart")}
+		if swept := uint64(0); d.MaybeScanArgs(t, "swept", &swept) {
+			m.Swept = wire.BoundAt(skipplus.ID(swept) - from)
+		}
 		if watched := base.Time(0); d.MaybeScanArgs(t, "watched", &watched) { // the bounds are then those of vigils
 			for side, to := range m.Bounds {
 				m.Bounds[side], m.Vigils[side] = wire.Bound{}, []wire.Vigil{{To: to, Age: wire.InVigilUnits(watched)}}
@@ -210,8 +222,8 @@ func TestJunkGivesWayToTheTrueClaims(t *testing.T) {
 		f.Scramble(coretest.Scrambler(seed, f.Self.Now))
 		for range 15 {
 			f.Audit()
-			f.OnClaims(f.Neighbor(400), &wire.Claims{Bounds: [2]wire.Bound{{}, wire.BoundAt(100)}, Settled: [2]bool{true, true}})
-			f.OnClaims(f.Neighbor(600), &wire.Claims{Bounds: coretest.Relative(600, [2]wire.Bound{wire.BoundAt(own)}), Settled: [2]bool{true, true}})
+			f.OnClaims(f.Neighbor(400), &wire.Claims{Bounds: [2]wire.Bound{{}, wire.BoundAt(100)}, Settled: true, Adjacent: true})
+			f.OnClaims(f.Neighbor(600), &wire.Claims{Bounds: coretest.Relative(600, [2]wire.Bound{wire.BoundAt(own)}), Settled: true, Adjacent: true})
 			for _, side := range base.BothSides {
 				if f.AwaitsClearance() {
 					f.Searched(side, f.Across(side))

@@ -53,7 +53,10 @@ func (c *Claims) reviewCalm() {
 func (c *Claims) reviewQuiet(side base.Side) {
 	g, n := &c.gaps[side], c.table.Adjacent(side)
 	if across := boundAt(n); g.across != across {
-		g.across, g.quietSince, g.spared = across, base.Never, false
+		if s := &c.admissions[side].sweep; !reaches(c.self.ID, s.to, across) {
+			*s = sweep{}
+		}
+		g.across, g.quietSince, g.abuts, g.short, g.spared = across, base.Never, false, false, false
 		if a := &c.admissions[side]; !a.safe {
 			a.since = base.Never
 		}

@@ -43,14 +43,18 @@ func (c *Claims) Bounds() [2]wire.Bound {
 
 // Accompany adds the claims to the datagram of a Sync. A mere witness is told of them only up to a grave.
 func (c *Claims) Accompany(n *overlay.Neighbor) {
-	m := wire.Claims{Bounds: c.Bounds()}
+	toward := base.SideOf(c.self.ID, n.ID)
+	m := wire.Claims{Bounds: c.Bounds(), Clear: c.clear(1 - toward), Adjacent: n == c.table.Adjacent(toward)}
 	for _, side := range base.BothSides {
 		if id, ok := c.Grave(side); ok && c.Covers(id) && n != c.table.Adjacent(side) {
 			m.Bounds[side] = wire.BoundAt(id - c.self.ID)
 		}
 	}
-	if side := base.SideOf(c.self.ID, n.ID); n == c.table.Adjacent(side) {
-		m.Sealed[side], m.Settled[side], m.Clear = c.gaps[side].sealed, c.settled(side), c.clear(1-side)
+	if swept := c.admissions[1-toward].sweep.to; !m.Clear && n.Joining {
+		m.Swept = swept.Shifted(-c.self.ID)
+	}
+	if m.Adjacent {
+		m.Sealed, m.Settled = c.gaps[toward].sealed, c.settled(toward)
 		for _, side := range base.BothSides {
 			m.Vigils[side] = c.gaps[side].vigils.beyond(c.Bound(side))
 		}
@@ -64,16 +68,21 @@ func (c *Claims) Accompany(n *overlay.Neighbor) {
 // OnClaims takes in the claims that came with a neighbor's newest Sync.
 func (c *Claims) OnClaims(n *overlay.Neighbor, m *wire.Claims) {
 	side := base.SideOf(c.self.ID, n.ID)
-	if !n.Confirmed || n != c.table.Adjacent(side) {
+	if !n.Confirmed {
+		return
+	}
+	if c.admissions[side].sweep.hear(c.self, n, m); n != c.table.Adjacent(side) {
 		return
 	}
 	c.reviewQuiet(side)
 	g, facing := &c.gaps[side], 1-side
 	theirs := m.Bounds[facing].Shifted(n.ID)
-	if g.spared = m.Clear && n.Mutual() && !Passes(n.ID, theirs, c.self.ID); n.Mutual() {
+	g.abuts = m.Adjacent && n.Mutual()
+	g.short = g.abuts && !Passes(n.ID, theirs, c.self.ID)
+	if g.spared = g.short && m.Clear; n.Mutual() {
 		c.hearVigils(n, m)
 	}
-	if m.Settled[facing] && n.InOrder() && c.settled(side) {
+	if m.Settled && n.InOrder() && c.settled(side) {
 		if a := &c.admissions[facing]; !a.safe && g.bound.Kind == wire.BoundNone {
 			a.since = min(a.since, c.self.Now-publishedAfter) // the hold-down has outlasted that wait
 		}
@@ -84,11 +93,11 @@ func (c *Claims) OnClaims(n *overlay.Neighbor, m *wire.Claims) {
 	}
 	// After a restart or a stall, the other end's half of a sealed gap restores this one. And the
 	// last gateway of the line has nobody beyond it to grant it a claim that points inward.
-	if g.bound.Kind == wire.BoundNone && (m.Sealed[facing] || g.spared && c.gaps[facing].bound.Kind == wire.BoundEnd) {
+	if g.bound.Kind == wire.BoundNone && (m.Sealed || g.spared && c.gaps[facing].bound.Kind == wire.BoundEnd) {
 		c.set(side, wire.BoundAt(n.ID))
 	}
 	if g.bound == wire.BoundAt(n.ID) {
-		if !m.Sealed[facing] && !g.sealed {
+		if !m.Sealed && !g.sealed {
 			n.TellAt = c.self.Now
 		}
 		g.sealed = true

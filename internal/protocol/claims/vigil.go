@@ -32,16 +32,11 @@ type vigils struct {
 	ownTo wire.Bound
 }
 
-// reaches reports whether a stretch that ends at one bound takes in all that ends at another.
-func (vs *vigils) reaches(bound, other wire.Bound) bool {
-	return bound == other || other.Kind == wire.BoundGateway && Passes(vs.self.ID, bound, other.ID)
-}
-
 // since returns when the oldest began that reaches a bound, or never.
 func (vs *vigils) since(to wire.Bound) base.Time {
 	since := base.Never
 	for _, v := range vs.kept {
-		if vs.reaches(v.to, to) {
+		if reaches(vs.self.ID, v.to, to) {
 			since = min(since, v.since)
 		}
 	}
@@ -51,7 +46,7 @@ func (vs *vigils) since(to wire.Bound) base.Time {
 // farthestClaim returns the end of the longest that stems from a claim, and stays within a bound. There may be none.
 func (vs *vigils) farthestClaim(within wire.Bound) (to wire.Bound) {
 	for _, v := range vs.kept {
-		if vs.self.Now-v.since >= wire.OldestVigil && vs.reaches(within, v.to) && !vs.reaches(to, v.to) {
+		if vs.self.Now-v.since >= wire.OldestVigil && reaches(vs.self.ID, within, v.to) && !reaches(vs.self.ID, to, v.to) {
 			to = v.to
 		}
 	}
@@ -61,7 +56,7 @@ func (vs *vigils) farthestClaim(within wire.Bound) (to wire.Bound) {
 // keep notes a vigil, unless one as long is as old. With no room, the one noted first goes.
 func (vs *vigils) keep(v vigil) {
 	if liesOn(vs.self.ID, vs.side, v.to) && v.since < vs.since(v.to) {
-		vs.kept = slices.DeleteFunc(vs.kept, func(old vigil) bool { return vs.reaches(v.to, old.to) && v.since <= old.since })
+		vs.kept = slices.DeleteFunc(vs.kept, func(old vigil) bool { return reaches(vs.self.ID, v.to, old.to) && v.since <= old.since })
 		vs.kept = append(slices.Delete(vs.kept, 0, max(len(vs.kept)-maxVigils+1, 0)), v)
 	}
 }
@@ -102,10 +97,14 @@ func (vs *vigils) review() {
 	if outOfSight != nil {
 		vs.cutOver(outOfSight.ID)
 	}
-	// Survivors make for the acknowledged, so joiners that have met only each other would see none.
-	if vs.self.Joined || slices.ContainsFunc(vs.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining }) {
+	if anchored(vs.self, vs.table) { // survivors make for the acknowledged, so joiners that have met only each other would see none
 		vs.keep(vigil{vs.ownTo, vs.self.Now})
 	}
+}
+
+// anchored reports whether a gateway is acknowledged, or has a neighbor that is.
+func anchored(self *base.Self, table *overlay.Table) bool {
+	return self.Joined || slices.ContainsFunc(table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining })
 }
 
 // beyond returns those that say more than a claim does, as they travel.
@@ -115,7 +114,7 @@ func (vs *vigils) beyond(claim wire.Bound) (told []wire.Vigil) {
 		if n != nil && !n.Joining && Passes(vs.self.ID, v.to, n.ID) {
 			v.to = wire.BoundAt(n.ID) // the rest is that neighbor's to tell
 		}
-		if !vs.reaches(claim, v.to) {
+		if !reaches(vs.self.ID, claim, v.to) {
 			told = append(told, wire.Vigil{To: v.to.Shifted(-vs.self.ID), Age: wire.InVigilUnits(vs.self.Now - v.since)})
 		}
 	}

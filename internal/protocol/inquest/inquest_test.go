@@ -40,6 +40,11 @@ func newFixture(neighbors ...skipplus.ID) *fixture {
 	f.claims = claims.New(&f.Self, &f.Port, &f.Pacer, &f.Table, &f.Detector, &f.Contacts)
 	f.witness = witness.New(&f.Self, &f.Pacer, &f.Table, &f.Contacts)
 	f.inquests = New(Parts{Self: &f.Self, Pacer: &f.Pacer, Table: &f.Table, Contacts: &f.Contacts, Claims: &f.claims, Witness: &f.witness, Router: f})
+	for _, side := range base.BothSides {
+		if n := f.Table.Adjacent(side); n != nil {
+			f.claims.OnClaims(n, &wire.Claims{Adjacent: true})
+		}
+	}
 	return f
 }
 
@@ -141,7 +146,7 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, 
 		f.grant(999, bounds[base.Left])
 	case "spared":
 		f.witness.Record(f.Neighbor(ids[0]), coretest.Relative(ids[0], bounds))
-		f.claims.OnClaims(f.Neighbor(ids[0]), &wire.Claims{Bounds: coretest.Relative(ids[0], bounds), Clear: true})
+		f.claims.OnClaims(f.Neighbor(ids[0]), &wire.Claims{Bounds: coretest.Relative(ids[0], bounds), Clear: true, Adjacent: true})
 	default:
 		d.Fatalf(t, "no such command")
 	}

@@ -67,13 +67,15 @@ func (c *codec) boundFrom(b *Bound, owner skipplus.ID) {
 type Claims struct {
 	// Bounds are left and right, less the sender's id.
 	Bounds [2]Bound
-	// Sealed: the gateway at that bound was once seen to claim the same gap.
-	Sealed [2]bool
-	// Settled: the gap on that side has been quiet for the whole hold-down.
-	Settled [2]bool
-	// Clear, to an adjacent neighbor: no claim that points toward the receiver passes over the sender.
+	// Clear: no claim that points toward the receiver passes over the sender.
 	Clear bool
-	// Vigils, to an adjacent neighbor, are the stretches on each side that are watched but not claimed.
+	// Swept, if it is not Clear, is how far behind the sender no gateway has such a claim. It is less the sender's id.
+	Swept Bound
+	// Adjacent: the sender knows of no neighbor between the two. The fields below are only for such a receiver.
+	Adjacent bool
+	// Sealed: the receiver was once seen to claim the same gap. Settled: that has been calm for the whole hold-down.
+	Sealed, Settled bool
+	// Vigils are the stretches on each side that are watched but not claimed.
 	Vigils [2][]Vigil
 }
 
@@ -95,7 +97,12 @@ func InVigilUnits(age time.Duration) uint8 { return uint8(min(max(age, 0), Oldes
 
 func (m *Claims) fields(c *codec) {
 	watching := [2]bool{len(m.Vigils[0]) > 0, len(m.Vigils[1]) > 0}
-	c.flags(&m.Sealed[0], &m.Sealed[1], &m.Settled[0], &m.Settled[1], &m.Clear, &watching[0], &watching[1])
+	swept := m.Swept.Kind != BoundNone
+	if c.flags(&m.Adjacent, &m.Sealed, &m.Settled, &m.Clear, &swept, &watching[0], &watching[1]); swept {
+		c.boundFrom(&m.Swept, 0)
+	} else {
+		m.Swept = Bound{}
+	}
 	for side := range m.Bounds {
 		if c.boundFrom(&m.Bounds[side], 0); !watching[side] {
 			m.Vigils[side] = nil

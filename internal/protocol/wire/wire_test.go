@@ -23,7 +23,7 @@ func samples() []Message {
 		&From{Address: six.Address},
 		&Sync{Nonce: 1, Echo: 2, Neighbor: true, Tally: Tally{Stamp: 200, Number: 7, Got: 6, Missed: 3, Lag: 5, Strain: 4, Path: 2}, Reset: true, Digest: 3, Removed: []skipplus.ID{4}, Added: []Pointer{four, six}},
 		&Sync{Nonce: 1, At: four.Address, Wanted: true},
-		&Claims{Bounds: [2]Bound{BoundAt(skipplus.MaxID), {Kind: BoundEnd}}, Sealed: [2]bool{true, false}, Settled: [2]bool{false, true}, Clear: true, Vigils: [2][]Vigil{nil, {{BoundAt(7), 9}}}},
+		&Claims{Bounds: [2]Bound{BoundAt(skipplus.MaxID), {Kind: BoundEnd}}, Adjacent: true, Sealed: true, Settled: true, Clear: true, Swept: BoundAt(3), Vigils: [2][]Vigil{nil, {{BoundAt(7), 9}}}},
 		&Grant{To: 1, Bound: BoundAt(1 << 63), Boot: 2, Nonce: 3},
 		&Arrived{ID: 1},
 		&Survivor{Pointer: six},
