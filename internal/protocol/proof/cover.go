@@ -30,6 +30,7 @@ func (c *cover) extend(bound wire.Bound, flip place) {
 //
 // The claims of the dead are older than those of the living, and yield to them: they
 // reach no further than the next living gateway, nor past an id that one names.
+// They yield to the claim of a dead one inside them too, since that may have joined later.
 type sweep struct {
 	flip         place
 	living, dead cover
@@ -52,7 +53,8 @@ func (w *sweep) pass(s *Statement, bound wire.Bound) {
 	if w.passed = place(s.ID) ^ w.flip; s.Fate == wire.Alive {
 		w.dead = cover{}
 		w.living.extend(bound, w.flip)
-	} else {
+	} else if bound.Kind != wire.BoundNone {
+		w.dead = cover{}
 		w.dead.extend(bound, w.flip)
 	}
 }

@@ -125,6 +125,7 @@ func (n naive) covered(id skipplus.ID, from base.Side) bool {
 		if hidden = hidden || s.Fate == wire.Alive; !hidden && !named && reaches(s) {
 			return true
 		}
+		hidden = hidden || facing(s).Kind != wire.BoundNone
 	}
 	return false
 }

@@ -1,7 +1,10 @@
 package route
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -50,7 +53,12 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 	if (q.Doubt || q.Arrival) && !r.Replier.Busy() {
 		aside := *q
 		aside.Way, aside.Careful = wire.Referred, false
-		for _, next := range r.known.OtherWitnesses(subject) {
+		others := r.known.OtherWitnesses(subject)
+		if q.Arrival { // this gateway may have become the best kin only now, and a joiner asks but once
+			kin, _ := r.known.BestKin(subject, known.MaxKin)
+			others = append(slices.DeleteFunc(kin, func(p wire.Pointer) bool { return slices.Contains(others, p) }), others...)
+		}
+		for _, next := range others {
 			if next.Address != r.lastHop && !q.MayHavePassed(next.ID) {
 				r.Forward(&aside, next)
 			}

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/known"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -15,8 +16,8 @@ import (
 // now be its neighbors and at whom the queries for it end. They are each other's neighbors, so each replaces those that die.
 
 const (
-	// keptBy is how many of the best kin should hold an obituary. It is lost only if they all die within a verdict's time.
-	keptBy = 3
+	// wantedKeepers is how many of the best kin should hold an obituary. It is lost only if they all die within a verdict's time.
+	wantedKeepers = 3
 	// entrustAfter lets the repair that follows a verdict bring the new kin into sight. It is tried entrustTries times, so far apart.
 	entrustAfter = time.Second
 	entrustTries = 3
@@ -29,7 +30,7 @@ type entrusting struct {
 	left  uint8
 }
 
-// entrustSoon follows a verdict or an adoption.
+// entrustSoon follows a verdict, an adoption or a join.
 func (w *Witness) entrustSoon() {
 	if e := &w.entrusting; e.left == 0 {
 		e.dueAt = w.self.Now + entrustAfter
@@ -56,10 +57,10 @@ func (w *Witness) Entrust() {
 
 func (w *Witness) entrust(o *obituary) {
 	kin, among := w.bestKin(o)
-	if !among && slices.ContainsFunc(kin, o.heldBy) {
+	if !among && slices.ContainsFunc(kin, func(p wire.Pointer) bool { return o.keptBy(p) || o.keepers == nil && slices.Contains(o.view, p) }) {
 		return // that one sees to the rest
 	}
-	kin = slices.DeleteFunc(kin, o.heldBy)
+	kin = slices.DeleteFunc(kin, o.keptBy)
 	if len(kin) == 0 || w.pacer.Waiting(pacer.Notices) > w.pacer.Room() {
 		return
 	}
@@ -75,18 +76,34 @@ func (w *Witness) entrust(o *obituary) {
 
 func (w *Witness) bestKin(o *obituary) (kin []wire.Pointer, among bool) {
 	k := known.In(w.self, w.table)
-	return k.BestKin(k.Subject(o.id), keptBy)
+	return k.BestKin(k.Subject(o.id), wantedKeepers)
 }
 
-// heldBy reports whether a gateway should have the obituary already.
-func (o *obituary) heldBy(p wire.Pointer) bool {
-	return slices.Contains(o.view, p) || slices.Contains(o.keepers, p)
+func (o *obituary) keptBy(p wire.Pointer) bool { return slices.Contains(o.keepers, p) }
+
+// started notes a neighbor's new run. It may be better kin than the keepers, and has lost what it kept.
+func (w *Witness) started(n *overlay.Neighbor) {
+	for _, o := range w.obituaries {
+		o.keepers = slices.DeleteFunc(o.keepers, func(p wire.Pointer) bool { return p.ID == n.ID })
+		w.entrustSoon()
+		w.entrusting.dueAt = w.self.Now // queries will end at it as soon as it is in a view
+	}
+}
+
+// superseded reports whether others have taken this gateway's place, so that no joiner would find the obituary here.
+// Were they to die, it would come to light with claims that nobody has amended.
+func (w *Witness) superseded(o *obituary) bool {
+	if w.entrusting.left > 0 || w.table.Rule().Wants(o.id, w.self.BitsOf(o.id)) {
+		return false
+	}
+	_, among := w.bestKin(o)
+	return !among
 }
 
 // addKeepers makes room by forgetting the earliest, which are likeliest to have died.
 func (o *obituary) addKeepers(pointers ...wire.Pointer) {
 	for _, p := range pointers {
-		if !o.heldBy(p) {
+		if !o.keptBy(p) {
 			o.keepers = append(slices.Delete(o.keepers, 0, max(len(o.keepers)-maxKeepers+1, 0)), p)
 		}
 	}
@@ -104,7 +121,7 @@ func (w *Witness) OnObituary(from *session.Sender, m *wire.Obituary) {
 			return
 		}
 		i = w.insert(&obituary{
-			will: will{id, m.Bounds}, pointer: m.Pointer, boot: m.Boot, fate: m.Fate, adopted: true,
+			will: will{id, m.Bounds, m.Boot}, pointer: m.Pointer, fate: m.Fate, adopted: true,
 			view: slices.Clone(m.View[:min(len(m.View), maxViewKept)]), at: w.self.Now - base.Time(m.Age)*time.Second,
 		})
 		w.entrustSoon()

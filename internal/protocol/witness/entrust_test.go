@@ -33,7 +33,7 @@ func (f *fixture) adopt700() {
 	})
 }
 
-func TestAnObituaryGoesOnceToTheBestKinWhoLackIt(t *testing.T) {
+func TestAnObituaryGoesOnceToEachOfTheBestKin(t *testing.T) {
 	f := newFixture(300, 400, 700)
 	f.Show(700, 400)
 	f.Record(f.Neighbor(700), coretest.Relative(700, claimsOf700))
@@ -42,8 +42,8 @@ func TestAnObituaryGoesOnceToTheBestKinWhoLackIt(t *testing.T) {
 		t.Errorf("before the verdict it went to %d", to)
 	}
 	f.remove(700, overlay.Silent)
-	if to := f.entrusted(5 * time.Second); !slices.Equal(to, []skipplus.ID{300}) {
-		t.Errorf("it went to %d, though 400 is a witness and 300 is none", to)
+	if to := f.entrusted(5 * time.Second); !slices.Equal(to, []skipplus.ID{300, 400}) {
+		t.Errorf("it went to %d", to)
 	}
 }
 
@@ -77,5 +77,16 @@ func TestNoObituaryOfTheLivingIsKept(t *testing.T) {
 	seen.Self.Now += returnedLife
 	if seen.Audit(); len(neighbor.obituaries)+len(seen.obituaries) > 0 {
 		t.Errorf("a neighbor keeps %d, and one that sees it in a view %d", len(neighbor.obituaries), len(seen.obituaries))
+	}
+}
+
+func TestAKeeperThatStartsAgainIsSentTheObituaryAtOnce(t *testing.T) {
+	f := newFixture(400, 900)
+	f.adopt700()
+	f.entrusted(5 * time.Second)
+	n := f.Neighbor(900)
+	n.Boot, n.Joining = n.Boot+1, true
+	if f.Record(n, [2]wire.Bound{}); !slices.Equal(f.entrusted(f.Self.Round), []skipplus.ID{900}) {
+		t.Error("it was not")
 	}
 }

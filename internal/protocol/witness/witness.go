@@ -56,13 +56,14 @@ type Witness struct {
 type will struct {
 	id     skipplus.ID
 	bounds [2]wire.Bound
+	// boot is that of the run which made them.
+	boot uint64
 }
 
 // obituary is what is left of a neighbor that is presumed dead, has had its verdict, or has said goodbye.
 type obituary struct {
 	will
 	pointer wire.Pointer
-	boot    uint64
 	fate    wire.Fate
 	// view is its last: the other witnesses, and the way on among the dead.
 	view []wire.Pointer
@@ -73,7 +74,7 @@ type obituary struct {
 	grace base.Time
 	// unheld: it did not hold this gateway, so during the grace those that it did hold must speak for it.
 	unheld bool
-	// adopted: it was entrusted to this gateway. keepers are the others who hold it, apart from those in the view.
+	// adopted: it was entrusted to this gateway. keepers are the best kin that are known to hold it.
 	adopted bool
 	keepers []wire.Pointer
 }
@@ -107,6 +108,10 @@ func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
 	if !found {
 		w.wills = slices.Insert(w.wills, i, will{id: n.ID})
 	}
+	if w.wills[i].boot != n.Boot && n.Joining {
+		w.started(n)
+	}
+	w.wills[i].boot = n.Boot
 	w.wills[i].bounds = [2]wire.Bound{bounds[base.Left].Shifted(n.ID), bounds[base.Right].Shifted(n.ID)}
 }
 
@@ -114,9 +119,10 @@ func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
 func (w *Witness) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	w.watchOverSurvivors(n, lastView)
 	o := &obituary{
-		will: w.willOf(n.ID), pointer: n.Pointer, boot: n.Boot, fate: wire.Suspected,
+		will: w.willOf(n.ID), pointer: n.Pointer, fate: wire.Suspected,
 		view: slices.Clone(lastView[:min(len(lastView), maxViewKept)]), at: w.self.Now,
 	}
+	o.boot = n.Boot
 	if !w.self.Joined && n == w.table.Adjacent(base.SideOf(w.self.ID, n.ID)) {
 		w.tellFellows(o, w.self.ID) // it may have died before it could tell them
 	}
@@ -168,7 +174,7 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 		w.drop(n.ID)
 		return false
 	}
-	o.will, o.at = last, w.self.Now
+	o.bounds, o.at = last.bounds, w.self.Now
 	w.entrustSoon()
 	return true
 }
@@ -227,14 +233,14 @@ func (w *Witness) tellFellows(o *obituary, arrived skipplus.ID) {
 		return
 	}
 	kin, _ := w.bestKin(o)
-	if w.tell(o, arrived, slices.Concat(slices.DeleteFunc(kin, o.heldBy), o.keepers, o.view)); o.id == arrived {
+	if w.tell(o, arrived, slices.Concat(kin, o.keepers, o.view)); o.id == arrived {
 		o.view = nil // so that a repeated query does not tell them again
 	}
 }
 
 func (w *Witness) tell(o *obituary, arrived skipplus.ID, holders []wire.Pointer) {
-	for _, holder := range holders {
-		if holder.ID != w.self.ID {
+	for i, holder := range holders {
+		if holder.ID != w.self.ID && !slices.Contains(holders[:i], holder) {
 			w.pacer.Post(pacer.Notices, holder.Address, &wire.Arrived{ID: arrived})
 		}
 	}
@@ -255,20 +261,22 @@ func (w *Witness) Audit() {
 		}
 		// A keeper need not be its subject's neighbor, but would see it in the view of one.
 		seen := o.returned || n != nil || o.adopted && len(w.table.Hints.WithID(o.id)) > 0
-		return age < 0 || age > obituaryLife || seen && age > returnedLife || o.id != o.pointer.ID || !o.fate.Gone()
+		return age < 0 || age > obituaryLife || seen && age > returnedLife || o.id != o.pointer.ID || !o.fate.Gone() || !o.returned && w.superseded(o)
 	})
 	slices.SortFunc(w.obituaries, func(a, b *obituary) int { return cmp.Compare(a.id, b.id) })
 }
 
 // Scramble sets all state to junk.
 func (w *Witness) Scramble(s base.Scrambler) {
-	junk := func() will { return will{id: s.Pointer().ID, bounds: [2]wire.Bound{s.Bound(), s.Bound()}} }
+	junk := func() will {
+		return will{id: s.Pointer().ID, bounds: [2]wire.Bound{s.Bound(), s.Bound()}, boot: s.Uint64()}
+	}
 	for i := range w.wills {
-		w.wills[i].bounds = junk().bounds
+		w.wills[i].bounds, w.wills[i].boot = junk().bounds, s.Uint64()
 	}
 	w.wills = append(w.wills, junk())
 	for range 1 + s.IntN(3) {
-		o := &obituary{will: junk(), pointer: s.Pointer(), boot: s.Uint64(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time(), unheld: s.Flag(), adopted: s.Flag(), keepers: []wire.Pointer{s.Pointer()}}
+		o := &obituary{will: junk(), pointer: s.Pointer(), fate: wire.Fate(s.IntN(5)), view: []wire.Pointer{s.Pointer()}, at: s.Time(), returned: s.Flag(), grace: s.Time(), unheld: s.Flag(), adopted: s.Flag(), keepers: []wire.Pointer{s.Pointer()}}
 		if s.Flag() {
 			o.id = o.pointer.ID
 		}
