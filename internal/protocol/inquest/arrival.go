@@ -24,7 +24,7 @@ const copiesPerPace, maxSlowings = 8, 4
 // the witnesses that would deny it, and they amend their obituaries and tell their fellows.
 type arrival struct {
 	inquest
-	// answered: its own kin have answered. Until then they are asked again at askAt.
+	// answered: its own kin have answered. Until then they are asked again at askAt, and after that late word is awaited until then.
 	answered bool
 	askAt    base.Time
 	copies   uint8
@@ -151,7 +151,12 @@ func (is *Inquests) inherit(m *wire.Report) {
 
 func (is *Inquests) hearOfArrival(a *arrival, m *wire.Report) {
 	self, subject := is.Self.ID, m.Run[0].ID
-	a.answered, a.stepAt = a.answered || subject == self, is.Self.Now
+	if a.stepAt = is.Self.Now; subject == self && m.Fate != wire.Unknown {
+		a.answered, a.askAt = true, is.Self.Now
+	} else if subject == self && !a.answered {
+		// The best kin may have just started too. It has passed the query on to others, who may hold an obituary.
+		a.answered, a.askAt = true, is.Self.Now+canvass.Hedge(is.Pacer)/2
+	}
 	is.inherit(m)
 	// The living bar no way to the dead beyond them, so they are only struck off.
 	switch {
@@ -191,7 +196,7 @@ func (is *Inquests) advanceArrival() base.Time {
 		a.stepAt = a.canvass.Step(&a.proof, is.place())
 	}
 	switch {
-	case !a.answered:
+	case !a.answered, now < a.askAt && a.askAt <= now+hedge:
 		return min(a.askAt, a.stepAt)
 	case a.stepAt < base.Never:
 		return min(a.stepAt, a.until)
