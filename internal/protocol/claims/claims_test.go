@@ -133,6 +133,9 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, ids []skipplus.ID, 
 	case "joining":
 		f.Befriend(ids...)
 		f.joining[ids[0]], f.Neighbor(ids[0]).Joining = true, true
+	case "view":
+		f.Show(ids[0], ids[1:]...)
+		f.silent[ids[0]] = true // an echo would empty it
 	case "abandon":
 		n := f.Neighbor(ids[0])
 		f.Table.Remove(n, overlay.Abandoned)

@@ -42,9 +42,8 @@ type Contacts struct {
 	// rescanAt is when the rule is next applied to the hints.
 	rescanAt base.Time
 	// blocked: the hints hold a wanted gateway that does not answer.
-	blocked bool
-	// gapBlocked: it lies nearer than the adjacent neighbor on that side, so the gap may not be empty.
-	gapBlocked [2]bool
+	// gapBlocked: it lies nearer than the adjacent neighbor, so the gap may not be empty.
+	blocked, gapBlocked bool
 	// retried is the last candidate to get a second try, or a later one.
 	retried wire.Pointer
 	// outage is derived anew while there may be suspects.
@@ -80,7 +79,7 @@ func (c *Contacts) Blocked() bool { return c.blocked }
 
 // Unsettled reports whether a candidate, or a silent hint inside a gap, may yet change the stable set.
 func (c *Contacts) Unsettled() bool {
-	return c.gapBlocked != [2]bool{} || slices.ContainsFunc(c.candidates.active, c.promising)
+	return c.gapBlocked || slices.ContainsFunc(c.candidates.active, c.promising)
 }
 
 // Remembered returns the few peers worth keeping on disk, in a stable order.
@@ -99,10 +98,16 @@ func (c *Contacts) Remembered() []wire.Pointer {
 	return peers
 }
 
-// Encroached reports whether a candidate, or a silent hint, may yet prove to lie before the adjacent neighbor on one side.
+// Encroached reports whether a candidate, or a gateway in some neighbor's view, lies before the adjacent neighbor on one side.
 func (c *Contacts) Encroached(side base.Side) bool {
-	adjacent := c.table.Adjacent(side)
-	return c.gapBlocked[side] || slices.ContainsFunc(c.candidates.active, func(k *candidate) bool {
-		return c.promising(k) && base.SideOf(c.self.ID, k.ID) == side && (adjacent == nil || skipplus.Between(c.self.ID, k.ID, adjacent.ID))
-	})
+	adjacent, hints := c.table.Adjacent(side), &c.table.Hints
+	inside := func(id skipplus.ID) bool {
+		return id != c.self.ID && base.SideOf(c.self.ID, id) == side && (adjacent == nil || skipplus.Between(c.self.ID, id, adjacent.ID))
+	}
+	nearest := hints.Search(c.self.ID) - 1
+	if side == base.Right {
+		nearest += 1 + len(hints.WithID(c.self.ID))
+	}
+	return hints.Has(nearest) && inside(hints.Entries[nearest].ID) ||
+		slices.ContainsFunc(c.candidates.active, func(k *candidate) bool { return c.promising(k) && inside(k.ID) })
 }

@@ -18,7 +18,7 @@ func (c *Contacts) Scramble(s base.Scrambler) {
 			return [...]*candidate{k, &twice}[s.IntN(2)]
 		})
 	}
-	t.changed, c.rescanAt, c.blocked, c.gapBlocked = s.Flag(), s.Time(), s.Flag(), [2]bool{s.Flag(), s.Flag()}
+	t.changed, c.rescanAt, c.blocked, c.gapBlocked = s.Flag(), s.Time(), s.Flag(), s.Flag()
 	c.retried, c.outage, c.Courier.passedAt = s.Pointer(), s.Range(), s.Time()
 	if s.IntN(8) == 0 {
 		c.Twin.yielding = yielding{yielded: s.IntN(8) > 0, address: s.Pointer().Address, challenge: s.Challenge(), dueAt: s.Time()}

@@ -12,7 +12,7 @@ import (
 func (c *Contacts) Review() {
 	c.giveUpSilent()
 	if c.rescanAt <= c.self.Now {
-		c.rescanAt, c.blocked, c.gapBlocked = base.Never, false, [2]bool{}
+		c.rescanAt, c.blocked, c.gapBlocked = base.Never, false, false
 		for _, side := range base.BothSides {
 			c.scanHints(side)
 		}
@@ -50,7 +50,7 @@ func (c *Contacts) scanHints(side base.Side) {
 		case h.Shunned(soon):
 			adjacent := c.table.Adjacent(side)
 			c.blocked = true
-			c.gapBlocked[side] = c.gapBlocked[side] || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
+			c.gapBlocked = c.gapBlocked || adjacent == nil || skipplus.Between(c.self.ID, h.ID, adjacent.ID)
 			c.rescanBy(c.self.Now + base.ShunFor/8)
 			return false
 		}

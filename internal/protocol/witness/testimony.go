@@ -69,7 +69,10 @@ func (w *Witness) lastVerdict() base.Time {
 
 // HasClaims reports whether any claim of a neighbor, or of a former one, is on record.
 func (w *Witness) HasClaims(id skipplus.ID) bool {
-	last := w.willOf(id)
+	var last will
+	if n := w.table.Neighbors.Find(id); n != nil {
+		last = w.willOf(n)
+	}
 	if i, found := w.findObituary(id); found && w.obituaries[i].fate.Gone() {
 		last = w.obituaries[i].will
 	}
@@ -95,7 +98,7 @@ func (w *Witness) Bequest(id, joiner skipplus.ID) (wire.Report, bool) {
 
 // Suspicion returns the report on a neighbor that is still being tried.
 func (w *Witness) Suspicion(n *overlay.Neighbor) wire.Report {
-	last := w.willOf(n.ID)
+	last := w.willOf(n)
 	return last.report(n.Pointer, wire.Suspected)
 }
 

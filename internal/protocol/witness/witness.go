@@ -95,11 +95,12 @@ func (w *Witness) findObituary(id skipplus.ID) (int, bool) {
 	return slices.BinarySearchFunc(w.obituaries, id, func(o *obituary, id skipplus.ID) int { return cmp.Compare(o.id, id) })
 }
 
-func (w *Witness) willOf(id skipplus.ID) will {
-	if i, found := w.findWill(id); found {
+// willOf returns a neighbor's last claims. Those of one that has not echoed since a stall may be older than any join.
+func (w *Witness) willOf(n *overlay.Neighbor) will {
+	if i, found := w.findWill(n.ID); found && n.Confirmed {
 		return w.wills[i]
 	}
-	return will{id: id}
+	return will{id: n.ID}
 }
 
 // Record notes a neighbor's claims, which are given less its id.
@@ -119,7 +120,7 @@ func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
 func (w *Witness) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	w.watchOverSurvivors(n, lastView)
 	o := &obituary{
-		will: w.willOf(n.ID), pointer: n.Pointer, fate: wire.Suspected,
+		will: w.willOf(n), pointer: n.Pointer, fate: wire.Suspected,
 		view: slices.Clone(lastView[:min(len(lastView), maxViewKept)]), at: w.self.Now,
 	}
 	o.boot = n.Boot
@@ -151,7 +152,7 @@ func (w *Witness) drop(id skipplus.ID) {
 
 // Removed completes the obituary of a neighbor that has left the stable set for good, and reports whether it did.
 func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) {
-	last := w.willOf(n.ID)
+	last := w.willOf(n)
 	if i, found := w.findWill(n.ID); found {
 		w.wills = slices.Delete(w.wills, i, i+1)
 	}

@@ -271,3 +271,13 @@ func TestAnOldObituaryYieldsToANeighborsView(t *testing.T) {
 		t.Errorf("a verdict while fresh: %t, when old: %t, and once the hint is shunned: %t", fresh, old, disproved)
 	}
 }
+
+func TestAWillFromBeforeAStallIsNotGiven(t *testing.T) {
+	f := newFixture(400, 700)
+	n := f.Neighbor(700)
+	f.Record(n, coretest.Relative(700, claimsOf700))
+	before := f.Suspicion(n)
+	if n.Confirmed = false; before.Right != claimsOf700[1] || f.HasClaims(700) || f.Suspicion(n).Right != (wire.Bound{}) {
+		t.Errorf("it gives %+v, and gave %+v", f.Suspicion(n), before)
+	}
+}
