@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A home has at most maxCollecting searches of one range under way, begun at least collectGap apart.
-	maxCollecting = 2
-	collectGap    = 1200 * time.Millisecond
+	// A search takes about collectCost datagrams. While some are under way, a home begins others at collectLoad of its
+	// budget, which is twice a second: a waiter has no time to spare for one that is stuck.
+	collectCost, collectLoad = 64, 0.4
+	maxCollecting            = 12
 	// homeTakes is how long the crowd for an absent id is asked to wait.
 	homeTakes = time.Second
 	// collectFor is how long each is given, and cluesKept how long what it learned is kept for the next.
@@ -75,7 +76,7 @@ func (c *Crowds) collect(s *shield) base.Time {
 			latest = max(latest, at)
 		}
 	}
-	if place < 0 || now < latest+collectGap || k.ticket == s.tickets && latest > base.LongAgo {
+	if place < 0 || now < latest+c.Pacer.Interval(collectCost, collectLoad) || k.ticket == s.tickets && latest > base.LongAgo {
 		return now + c.Self.Round
 	}
 	p := &poll{want: s.Topic, ticket: s.tickets}

@@ -112,7 +112,7 @@ func (ss *Searches) allowCanvass(s *search, credit int) {
 		return
 	}
 	s.canvass = canvass.New(ss.Self, ss.Pacer, ss.Router, wire.Query{Nonce: s.nonce, Trace: s.trace}, credit)
-	s.canvass.Awaited = s.roll.awaits
+	s.canvass.Awaited, s.canvass.LeastRoom = s.roll.awaits, s.leastRoom
 	s.canvass.Follow(ss.Witness.Near(s.want)...)
 	for _, heard := range s.proof.Statements() {
 		s.canvass.FollowBounds(heard.Left, heard.Right)

@@ -106,7 +106,7 @@ func (ss *Searches) askHome(s *search) base.Time {
 	q.Way, q.Collect, q.Copy = wire.ByBits, true, 0
 	q.Subject = s.want.From + skipplus.ID((s.nonce+uint64(s.home))%homes)*homeStride
 	ss.launch(s, &q)
-	return base.MinSilence + ss.patience(s)/2 // it may have to wait for a verdict
+	return max(2*canvass.Hedge(ss.Pacer), ss.patience(s)) // then the other home, in case this one is stuck
 }
 
 // quota keeps the reports of one wave within the page.

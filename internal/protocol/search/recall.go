@@ -27,6 +27,8 @@ type lead struct {
 	lookup bool
 	at     base.Time
 	turn   uint8
+	// atHome: it was left to its home, where the next goes at once.
+	atHome bool
 	// living are called, and the witnesses of the silent are asked.
 	living []wire.Pointer
 	silent []skipplus.ID
@@ -34,7 +36,7 @@ type lead struct {
 
 // keepLead notes what an unfinished search has learned.
 func (ss *Searches) keepLead(s *search) {
-	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1}
+	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1, atHome: s.home > 0}
 	for _, heard := range s.proof.Around(s.want) {
 		if heard.Fate == wire.Alive || heard.Fate == wire.Suspected && !s.dark && !s.lookup {
 			l.living = append(l.living, heard.Pointer)
@@ -48,7 +50,7 @@ func (ss *Searches) keepLead(s *search) {
 		}
 	}
 	slices.SortFunc(l.living, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
-	if known := len(l.living) + len(l.silent); known > 0 && known <= maxLead && l.turn <= maxTurns && s.canvasses() && !s.adopted {
+	if known := len(l.living) + len(l.silent); l.turn <= maxTurns && (l.atHome || known > 0 && known <= maxLead && s.canvasses() && !s.adopted) {
 		ss.leads = append(ss.leads[max(0, len(ss.leads)-maxLeads+1):], l)
 	}
 }
@@ -62,6 +64,11 @@ func (ss *Searches) followLead(s *search) {
 	}
 	l := ss.leads[i]
 	s.turn, ss.leads = l.turn, slices.Delete(ss.leads, i, i+1)
+	if l.atHome {
+		s.crowded = true
+		s.dark = !s.canvasses()
+		return
+	}
 	if len(l.silent) > 0 {
 		ss.allowCanvass(s, len(l.silent))
 		s.canvass.Follow(l.silent...)

@@ -149,7 +149,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 	if s.home > 0 {
 		return next // a crowd's calls would drown whoever is slow to answer them
 	}
-	room, most := min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), callsPerRound(ss.Pacer)), uint8(maxCalls)
+	room, most := max(min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), callsPerRound(ss.Pacer)), s.leastRoom), uint8(maxCalls)
 	if s.dark || !s.canvasses() {
 		most = missedCalls
 	}

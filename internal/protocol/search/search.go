@@ -73,6 +73,8 @@ type search struct {
 	farthest []skipplus.ID
 	// lavish: there was budget to spare when it began.
 	lavish bool
+	// leastRoom is how many it may ask at a time even behind a queue of others' queries.
+	leastRoom int
 	// opened: the range has reached its members or flanks, so there are holes to ask for.
 	opened bool
 	// dark: the dead are known to be in the way. home counts the times that it has turned to a home.
@@ -163,7 +165,9 @@ func (ss *Searches) admit(s *search, timeout base.Time) {
 		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		ss.answer(Answer{Tag: s.tag, Reason: ReasonBusy})
 	default:
-		s.lavish = ss.mayBeLavish()
+		if s.lavish = ss.mayBeLavish(); ss.asksLittle() {
+			s.leastRoom = 1
+		}
 		ss.start(s, timeout)
 	}
 }
@@ -224,7 +228,7 @@ func (ss *Searches) Stop() {
 // Scramble spares the requests, which are the clients' and not protocol state.
 func (ss *Searches) Scramble(s base.Scrambler) {
 	ss.thrift, ss.heardAt = thrift{s.Rate(), uint8(s.Uint32())}, s.Time()
-	ss.leads = []lead{{want: s.Range(), lookup: s.Flag(), at: s.Time(), turn: uint8(s.Uint32()), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
+	ss.leads = []lead{{want: s.Range(), lookup: s.Flag(), at: s.Time(), turn: uint8(s.Uint32()), atHome: s.Flag(), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
 }
 
 // searchTable finds a search by its nonce, and is a heap by the time that each is due.
