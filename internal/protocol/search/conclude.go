@@ -129,7 +129,7 @@ func (ss *Searches) conclude(s *search) bool {
 		return false
 	}
 	part, some := s.proof.Proved(s.want)
-	if !some || part != s.want && s.proof.Living(part) < s.limit || ss.Self.Now < s.hopeUntil || ss.heardAt <= s.began || ss.heardAt > ss.Self.Now {
+	if !some || part != s.want && s.proof.Living(part) < s.limit || ss.Self.Now < s.hopeUntil || ss.heardAt <= s.began || (ss.Self.Now-ss.heardAt).Abs() > base.MinSilence/2 {
 		return false
 	}
 	members := s.proof.Members(part, s.limit+1)

@@ -172,7 +172,7 @@ func (ss *Searches) admit(s *search, timeout base.Time) {
 	}
 }
 
-// Heard notes a datagram from another gateway. One that hears none may be cut off, and denies nobody.
+// Heard notes a datagram from another gateway. One that has just heard none may be cut off, and denies nobody.
 func (ss *Searches) Heard() { ss.heardAt = ss.Self.Now }
 
 // Awaits reports whether a search with this nonce is in flight.

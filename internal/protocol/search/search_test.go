@@ -122,6 +122,19 @@ func TestNotFoundTakesAVerdictOrBothFlanks(t *testing.T) {
 	f.mustAnswer(Answer{Outcome: NotFound, Silent: repairtest.Peers(target)})
 }
 
+func TestAnOriginThatHasLongHeardNobodyDeniesNobody(t *testing.T) {
+	f := newFixture(t)
+	f.lookUp()
+	f.hear(word(wire.Suspected, 0, 0, target))
+	f.run(timeout / 2)
+	own := word(wire.Dead, 0, 0, target)
+	own.Nonce = f.sent[0].Nonce
+	f.searches.OnReport(own)
+	f.mustAnswer()
+	f.hear(own)
+	f.mustAnswer(Answer{Outcome: NotFound, Silent: repairtest.Peers(target)})
+}
+
 func TestAnOldVerdictLeavesItsSubjectTimeToAnswer(t *testing.T) {
 	f, old := newFixture(t), word(wire.Dead, 0, 0, target)
 	old.Hoping = true
