@@ -18,11 +18,11 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 
 **The verdict** needs all of these. On field links it comes 2.0 s after the first try.
 
-- 1.55 s of silence, which outlasts a fade. Any datagram from the suspect starts that anew, for up to 15 s, or a minute if it says that its link is full. One that says that it has received nothing for a second gets no such time.
+- 1.55 s of silence, which outlasts a fade. Any datagram from the suspect starts that anew, for up to 15 s, or a minute if it says that its link is full. One that says that it has received nothing for longer than a fade gets no such time.
 - Three more tries, each given the suspect's own round trip. They count only while other neighbors are echoing and this gateway's link drops nothing.
 - Nine tries in all, or as many as its measured loss calls for, or 13 since the suspect was last heard.
-- Other gateways have had time to try it: its other neighbors, and two to twelve of this gateway's own. Nobody reports a failure.
-  A living suspect that any of them reaches answers to all its neighbors, through that one. A neighbor that hears it also tells each accuser so.
+- Other gateways have had time to try it: its other neighbors, and two to twelve of this gateway's own, or all of up to ten. Nobody reports a failure.
+  A living suspect that any of them reaches answers to all its neighbors, through that one. A neighbor that it echoes also tells each accuser so.
 - A second trial, with new calls, if the suspect was reached through a relay or this gateway has moved meanwhile.
 
 A gateway whose link or budget is slow says how long its echoes may take, and is given that long. It also states the most that any of its neighbors has said,

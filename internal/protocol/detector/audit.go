@@ -7,7 +7,7 @@ import (
 
 // Audit pulls every timer back into its range.
 func (d *Detector) Audit() {
-	for _, past := range []*base.Time{&d.heardAt, &d.lastAlarm, &d.controlledAt, &d.Helpers.calledAt, &d.Helpers.refutedAt, &d.Helpers.accusedAt, &d.Helpers.answeredAt} {
+	for _, past := range []*base.Time{&d.lastAlarm, &d.controlledAt, &d.Helpers.calledAt, &d.Helpers.refutedAt, &d.Helpers.accusedAt, &d.Helpers.answeredAt} {
 		*past = min(*past, d.self.Now)
 	}
 	for _, soon := range []*base.Time{&d.alarmingUntil, &d.catchUpUntil, &d.excuseAt, &d.disprovedUntil} {

@@ -28,8 +28,8 @@ type Detector struct {
 	link peer.OwnLink
 	// dark: several neighbors fell silent, and nobody has answered since.
 	dark bool
-	// heardAt is when anything last came from another gateway.
-	heardAt base.Time
+	// unansweredAt is when the first try was sent since anything came from another gateway, or never.
+	unansweredAt base.Time
 	// toldDelay is the delay of that link which all neighbors were last probed with.
 	toldDelay base.Time
 	// controlledAt is when a neighbor was last probed to prove it.
@@ -56,9 +56,9 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 	shared := parts{self, port, link, table}
 	return Detector{
 		parts: shared, link: peer.NewOwnLink(self.Now), controlledAt: base.LongAgo,
-		Firewall: Firewall{parts: shared, checkedAt: base.LongAgo},
-		Helpers:  Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo, answeredAt: base.LongAgo},
-		heardAt:  self.Now, alarmAt: base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
+		Firewall:     Firewall{parts: shared, checkedAt: base.LongAgo},
+		Helpers:      Helpers{parts: shared, calledAt: base.LongAgo, refutedAt: base.LongAgo, accusedAt: base.LongAgo, answeredAt: base.LongAgo},
+		unansweredAt: base.Never, alarmAt: base.Never, lastAlarm: base.LongAgo, alarmingUntil: self.Now, catchUpUntil: self.Now,
 	}
 }
 

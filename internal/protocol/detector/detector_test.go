@@ -99,6 +99,28 @@ func TestASuspectThatAHelperReachesIsTriedThroughIt(t *testing.T) {
 	}
 }
 
+func TestAGatewayWithFewNeighborsCallsThemAll(t *testing.T) {
+	o := newObserver(t)
+	for len(o.Table.Neighbors) > 8 {
+		o.Table.Remove(o.Table.Neighbors[0], overlay.Abandoned)
+	}
+	o.silence(o.Table.Neighbors[3])
+	if o.run(600 * ms); len(o.receivers(with("Seek"))) != 7 {
+		t.Errorf("its first call went to %v", o.receivers(with("Seek")))
+	}
+}
+
+func TestAStrangerIsTriedThroughASlowHolderWhoseEchoIsLate(t *testing.T) {
+	o := newObserver(t)
+	stranger := o.Table.ViewOf(o.Table.Neighbors[0])[0]
+	for _, n := range o.Table.Neighbors {
+		n.RoundTrip, n.Challenge.Tries = time.Second, 2
+	}
+	if relay := o.Detector.Helpers.RelayFor(stranger, true); !relay.IsValid() {
+		t.Error("it has no relay")
+	}
+}
+
 func TestAWitnessThatHearsASuspectTellsEachAccuser(t *testing.T) {
 	o := newObserver(t)
 	living, dead := o.Table.Neighbors[0], o.silence(o.Table.Neighbors[1])[0]
@@ -183,12 +205,12 @@ func TestASuspectThatSaysThatItIsDeafIsNotSpared(t *testing.T) {
 }
 
 func TestOnlyAGatewayThatHearsNothingSaysThatItIsDeaf(t *testing.T) {
-	for _, hears := range []bool{false, true} {
+	for hears, periods := range map[bool]int{false: 4, true: 8} {
 		o := newObserver(t)
 		o.silence(o.Table.Neighbors...)
 		o.Detector.HeardFrom(o.sender(coretest.Peer(999)))
-		for range 4 {
-			if o.run(500 * ms); hears {
+		for i := range periods {
+			if o.run(500 * ms); hears && i%3 == 2 {
 				o.Detector.HeardFrom(o.sender(coretest.Peer(999)))
 			}
 		}

@@ -61,10 +61,15 @@ func (h *Helpers) callAt(n *overlay.Neighbor, c *peer.Conditions) base.Time {
 		return max(at, lastAt+base.MinSilence+n.EchoTakes())
 	case calls == wanted-1 && calls > 0 && c.Suspects < stormSuspects:
 		return max(at, n.ClosesAt()) // the others may have met a fade
-	case calls > 0:
+	case calls > 0 && !h.mayRepeat(c):
 		return max(at, lastAt+n.EchoTakes())
 	}
 	return at
+}
+
+// mayRepeat reports whether calls are rare enough to be repeated before their answer is due. One lost datagram could otherwise decide.
+func (h *Helpers) mayRepeat(c *peer.Conditions) bool {
+	return c.Suspects < stormSuspects && !h.pacer.Lossy()
 }
 
 // call asks others to try the suspects.
@@ -76,37 +81,47 @@ func (h *Helpers) call(suspects []*overlay.Neighbor, c *peer.Conditions) {
 	again := true
 	for _, n := range suspects {
 		calls, _ := n.Calls()
-		if again = again && calls >= stormCalls; calls == 0 || calls == 1 && n.HasLaggard() {
+		if again = again && calls >= stormCalls; calls == 0 || calls == 1 && (n.HasLaggard() || h.mayRepeat(c)) {
 			h.tellWitnesses(n, c)
 		}
 		n.Called(c, takes)
 		sought = append(sought, n.Pointer)
 	}
-	// Blocks tend to follow districts, so helpers lie far off on either side. None is slower than is waited for.
-	var asked []*overlay.Neighbor
-	fresh := func(n *overlay.Neighbor) bool { return idle(n) && !slices.Contains(asked, n) }
-	helpful := func(n *overlay.Neighbor) bool {
-		return fresh(n) && h.self.Now-n.HeardAt < 2*alarmEvery && n.EchoTakes() <= max(takes, c.Usual)
+	for _, helper := range h.drawHelpers(max(takes, c.Usual), again, c.Suspects >= stormSuspects) {
+		h.seek(helper.Address, sought, false)
 	}
+}
+
+// drawHelpers picks the neighbors for one call. It prefers those that are no slower than is waited for.
+func (h *Helpers) drawHelpers(waited base.Time, again, storm bool) (asked []*overlay.Neighbor) {
 	all := h.table.Neighbors
-	outer := min(outerNeighbors, len(all))
-	groups := [][]*overlay.Neighbor{all, all[:outer], all[len(all)-outer:]}
+	if len(all) <= fewNeighbors {
+		// A third of so small a fleet may be a single gateway, which a draw would miss.
+		return slices.DeleteFunc(slices.Clone(all), (*overlay.Neighbor).Doubted)
+	}
+	// Blocks tend to follow districts, so helpers lie far off on either side.
+	groups := [][]*overlay.Neighbor{all, all[:outerNeighbors], all[len(all)-outerNeighbors:]}
 	if again {
 		groups = [][]*overlay.Neighbor{all, all, all} // the few outer ones have had their turn
 	}
-	if c.Suspects >= stormSuspects {
+	if storm {
 		side := 1 + h.self.Random.IntN(2)
 		groups = slices.Delete(groups, side, side+1)
 	}
+	undoubted := func(n *overlay.Neighbor) bool { return !n.Doubted() && !slices.Contains(asked, n) }
+	fresh := func(n *overlay.Neighbor) bool { return idle(n) && undoubted(n) }
+	helpful := func(n *overlay.Neighbor) bool {
+		return fresh(n) && h.self.Now-n.HeardAt < 2*alarmEvery && n.EchoTakes() <= waited
+	}
 	for _, group := range groups {
 		inGroup := func(n *overlay.Neighbor) bool {
-			return slices.Contains(group, n) && fresh(n) && n.EchoTakes() <= max(takes, c.Usual)
+			return slices.Contains(group, n) && fresh(n) && n.EchoTakes() <= waited
 		}
-		if helper := h.anyNeighbor(func(n *overlay.Neighbor) bool { return inGroup(n) && helpful(n) }, inGroup, helpful, fresh); helper != nil {
+		if helper := h.anyNeighbor(func(n *overlay.Neighbor) bool { return inGroup(n) && helpful(n) }, inGroup, helpful, fresh, undoubted); helper != nil {
 			asked = append(asked, helper)
-			h.seek(helper.Address, sought, false)
 		}
 	}
+	return asked
 }
 
 // helperTakes is a round trip that under a third of the neighbors exceed, so that any third of the fleet has some within it.
@@ -157,7 +172,11 @@ func (h *Helpers) seek(helper netip.AddrPort, pointers []wire.Pointer, answering
 // OnSeek tries gateways for another, and keeps nothing of it.
 func (h *Helpers) OnSeek(from *session.Sender, m *wire.Seek) {
 	for _, pointer := range m.Pointers {
-		if n := h.table.Neighbors.At(pointer); pointer.ID != h.self.ID && (n == nil || !n.Doubted() || m.Answering) {
+		n := h.table.Neighbors.At(pointer)
+		if n != nil && !m.Answering {
+			h.vouch(n, from.Address)
+		}
+		if pointer.ID != h.self.ID && (n == nil || !n.Doubted() || m.Answering) {
 			h.pacer.Post(pacer.Chores, pointer.Address, &wire.Sought{By: from.Pointer, Answering: m.Answering})
 		}
 	}
@@ -257,7 +276,10 @@ func (h *Helpers) RelayFor(stranger wire.Pointer, onlyHolders bool) netip.AddrPo
 	if h.pacer.Jammed() {
 		return netip.AddrPort{} // the jam explains the silence, and a relay would add to it
 	}
-	holds := func(n *overlay.Neighbor) bool { return idle(n) && h.table.Hints.Holds(n.Slot, stranger.ID) }
+	holds := func(n *overlay.Neighbor) bool {
+		// A slow holder is nearly always being tried again, and may be the only one.
+		return (idle(n) || !n.Doubted() && n.EchoTakes() > notableDelay) && h.table.Hints.Holds(n.Slot, stranger.ID)
+	}
 	if n := h.anyNeighbor(holds, func(n *overlay.Neighbor) bool { return !onlyHolders && idle(n) }); n != nil {
 		return n.Address
 	}

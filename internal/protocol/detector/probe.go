@@ -84,6 +84,7 @@ func UrgentAt(n *overlay.Neighbor) base.Time {
 // Try makes the Sync that is under way one more try of a neighbor.
 func (d *Detector) Try(n *overlay.Neighbor, m *wire.Sync) {
 	c := d.conditions()
+	d.unansweredAt = min(d.unansweredAt, d.self.Now)
 	m.Nonce, m.Suspected = d.self.Try(&n.Challenge), n.Doubted() || n.Reported
 	n.ProbeAt = d.self.Now + max(n.Tried(&c), d.leastGap(n))
 	if n.Challenge.Tries == n.DoubtTries(&c) {
@@ -178,8 +179,9 @@ func (d *Detector) Confirm(n *overlay.Neighbor, from *session.Sender, m *wire.Sy
 	if !n.Confirmed {
 		d.rederiveBits(n)
 	}
-	n.Confirmed = true
+	n.Confirmed, n.EchoedAt = true, d.self.Now
 	d.acquit(n)
+	d.Helpers.answerAccusers(n)
 	if !m.Flooded {
 		d.Helpers.refute(n, d.statedDelay())
 	}

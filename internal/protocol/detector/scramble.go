@@ -16,7 +16,7 @@ func (d *Detector) Scramble(s base.Scrambler) {
 	d.Helpers.messenger, d.Helpers.relay, d.Helpers.relayAt = s.Pointer().Address, s.Pointer().Address, s.Time()
 	d.Helpers.seekers, d.Helpers.bearer, d.Helpers.answeredAt = []wire.Pointer{s.Pointer()}, s.Pointer().Address, s.Time()
 	d.Helpers.accusations = []accusation{{s.Pointer().ID, s.Pointer().Address}}
-	d.dark, d.heardAt, d.toldDelay = s.Flag(), s.Time(), s.Time()
+	d.dark, d.unansweredAt, d.toldDelay = s.Flag(), s.Time(), s.Time()
 	d.controlledAt, d.Helpers.calledAt, d.Helpers.refutedAt, d.Helpers.accusedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	d.disproved, d.disprovedUntil = []skipplus.ID{s.Pointer().ID}, s.Time()
 }

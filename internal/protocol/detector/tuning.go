@@ -10,6 +10,8 @@ import (
 const (
 	// floodedPatience is how long a neighbor that keeps saying that its link is full may leave tries unanswered.
 	floodedPatience = time.Minute
+	// deafAfter outlasts a fade, and the first try after it.
+	deafAfter = 1700 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.
@@ -24,8 +26,10 @@ const (
 	// stormCalls times among other suspects, and once less if another witness is calling too.
 	callEvery             = 300 * time.Millisecond
 	loneCalls, stormCalls = 4, 2
-	// justHeard is less than any gateway takes from its first try to an accusation.
-	justHeard = 3 * base.DefaultRound
+	// justEchoed is less than any gateway takes from its first try to an accusation.
+	justEchoed = 3 * base.DefaultRound
+	// A gateway with only fewNeighbors calls them all.
+	fewNeighbors = 10
 	// outerNeighbors on each side count as far off.
 	outerNeighbors = 2
 	// outerWitnesses on each side of a suspect do.

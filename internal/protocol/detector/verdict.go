@@ -166,15 +166,15 @@ func (d *Detector) OnVerdict(m *wire.Verdict) {
 	}
 }
 
-// Deaf reports whether nothing at all has come for a while, though this gateway is trying its neighbors.
+// Deaf reports whether nothing at all has come in answer to this gateway's tries, for longer than a fade.
 func (d *Detector) Deaf() bool {
-	return d.Doubting() && d.self.Now-d.heardAt > base.MinSilence/2+d.link.Delay()
+	return d.Doubting() && d.unansweredAt < d.self.Now-deafAfter-d.link.Delay()
 }
 
 // HeardFrom notes any datagram. A fresh one from a suspect puts off its verdict, unless no try can reach it.
 func (d *Detector) HeardFrom(from *session.Sender) {
 	if from.ID != d.self.ID {
-		d.heardAt = d.self.Now
+		d.unansweredAt = base.Never
 	}
 	if !d.Doubting() {
 		return
@@ -199,7 +199,6 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	n.Deaf = m.Deaf && d.self.Now-n.HeardAt < base.MinSilence/2+n.Slack
 	n.HeardAt, n.Slack, n.Laggard = d.self.Now, base.Time(m.Slack)*wire.SlackUnit, m.Laggard
 	n.Fragile, n.Flooded = m.Fragile, m.Flooded
-	d.Helpers.answerAccusers(n)
 	if m.Flooded || m.Tally.Strain > 0 {
 		d.noteSwamped(n)
 	}

@@ -18,27 +18,26 @@ type accusation struct {
 	by      netip.AddrPort
 }
 
-// vouch tells an accuser that a neighbor lives: at once if that has been heard since the accuser missed it, or else when it next is.
+// vouch tells an accuser that a neighbor lives: at once if that has echoed since the accuser missed it, or else when it next does.
 // The suspect's own answer is not enough, since it may never learn of this accuser.
 func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
 		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
 	}
-	if h.self.Now-n.HeardAt < justHeard {
+	if h.self.Now-n.EchoedAt < justEchoed {
 		h.answerAccusers(n)
 	} else if !n.Challenge.Open() {
-		n.ProbeAt = min(n.ProbeAt, n.HeardAt+max(h.pacer.Timeout(n.EchoTakes()), rest(n)))
+		n.ProbeAt = min(n.ProbeAt, max(n.EchoedAt+rest(n), h.self.Now))
 	}
 }
 
-// answerAccusers vouches for a neighbor that has just been heard.
+// answerAccusers vouches for a neighbor that has just echoed.
 func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
-		answered := a.suspect == n.ID && !n.Doubted() && !n.Deaf
-		if answered {
+		if a.suspect == n.ID {
 			h.pacer.Post(pacer.Chores, a.by, &wire.Sought{By: n.Pointer, Answering: true})
 		}
-		return answered
+		return a.suspect == n.ID
 	})
 }
 

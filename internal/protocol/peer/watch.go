@@ -30,7 +30,8 @@ type Watch struct {
 
 	Challenge base.Challenge
 	ProbeAt   base.Time
-	HeardAt   base.Time
+	// HeardAt is when it last sent a Sync, and EchoedAt when one last showed that it hears this gateway too.
+	HeardAt, EchoedAt base.Time
 	// ShunnedUntil keeps queries from it while a probe is out, after a sign that it may be gone.
 	ShunnedUntil base.Time
 	// SwampedAt is when the other neighbors were last asked to spare it.
@@ -70,7 +71,7 @@ type evidence struct {
 
 // NewWatch returns the watch on a new neighbor, whose first probe is due.
 func NewWatch(now base.Time) Watch {
-	return Watch{ProbeAt: now, SwampedAt: base.LongAgo, secondedAt: base.LongAgo, excusedUntil: now}
+	return Watch{ProbeAt: now, EchoedAt: base.LongAgo, SwampedAt: base.LongAgo, secondedAt: base.LongAgo, excusedUntil: now}
 }
 
 // Doubted reports whether it is a suspect, or worse.
@@ -205,7 +206,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 	if w.SwampedAt > now {
 		w.SwampedAt = base.LongAgo
 	}
-	w.ProbeAt = min(w.ProbeAt, w.HeardAt+sweep*5/4)
+	w.EchoedAt, w.ProbeAt = min(w.EchoedAt, now), min(w.ProbeAt, w.HeardAt+sweep*5/4)
 	if q := w.evidence; !w.Doubted() && !w.Challenge.Open() {
 		w.evidence = nil
 	} else if q != nil && max(q.firstCallAt, q.calledAt, q.closing[0], q.closing[closingTries-1]) > now {
@@ -217,7 +218,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
 		State: State(s.IntN(int(Dead))), Confirmed: s.Flag(), Reported: s.Flag(), Fragile: s.Flag(), Flooded: s.Flag(), Unrest: uint8(s.Uint32()), Laggard: uint8(s.Either(0)), HeardCounter: s.Uint32(),
-		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), ShunnedUntil: s.Time(), SwampedAt: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
+		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), EchoedAt: s.Time(), ShunnedUntil: s.Time(), SwampedAt: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		Deaf: s.Flag(), linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{
 			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
