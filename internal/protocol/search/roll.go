@@ -182,6 +182,14 @@ func (ss *Searches) callRoll(s *search) base.Time {
 func (ss *Searches) call(s *search, c *caller, hole skipplus.Range) (datagrams int) {
 	now, takes := ss.Self.Now, ss.callTakes(s)+c.extra
 	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
+	if heard := s.proof.Statements(); c.calls > 0 && !s.dark && s.canvasses() && len(heard) > 0 {
+		// The direct way may be blocked, so another goes there and back through a member that has reported.
+		if via := heard[ss.Self.Random.IntN(len(heard))]; via.Fate == wire.Alive {
+			around := q
+			around.Way, around.Detour = wire.Referred, true
+			ss.Router.Forward(&around, via.Pointer)
+		}
+	}
 	if hole.Contains(c.ID) {
 		s.stretch(&q, hole, !c.asked)
 	}
@@ -191,7 +199,7 @@ func (ss *Searches) call(s *search, c *caller, hole skipplus.Range) (datagrams i
 		wait = takes * 2 / 3 // there is time for few rounds, so they overlap
 	}
 	if c.asked && s.canvasses() {
-		q.Lossy, q.Detour, datagrams = true, c.calls > 0, 2
+		q.Lossy, datagrams = true, 2
 	}
 	if last := ss.lastCall(s) - now; last > ss.Self.Round/2 {
 		wait = min(wait, last)

@@ -197,6 +197,7 @@ func TestAMemberOnTheRosterIsCalledAndThenAskedOfItsWitnesses(t *testing.T) {
 	f.hear(first, word(wire.Alive, 2020, 0, 2030, 2100))
 	f.run(2 * time.Second)
 	f.mustHaveSent("call", func(q wire.Query) bool { return q.To.ID == 2020 })
+	f.mustHaveSent("call by way of another", func(q wire.Query) bool { return q.Subject == 2020 && q.To.ID != 2020 && q.Detour && !q.Canvass })
 	f.mustHaveSent("canvass", func(q wire.Query) bool { return q.Canvass && q.Subject == 2020 })
 	f.hear(word(wire.Dead, 2010, 2030, 2020))
 	f.mustAnswer(Answer{Outcome: Complete, Members: repairtest.Peers(2010, 2030), Silent: repairtest.Peers(2020)})
