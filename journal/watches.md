@@ -48,10 +48,10 @@ for a day, and any small fleet that loses half its gateways.
 
 ## When silence means no change
 
-The chaos search found lists that stayed `synced` without a joiner, or past a restart: 3 in 3,000 runs with watchers. All had one of two causes. A hail stayed open
+The chaos search found lists that stayed `synced` without a joiner, or past a restart: 4 in 3,000 runs with watchers. The three that were traced had two causes. A hail stayed open
 for 30 s or more, since its gateway was slow or blocked, and nothing made the list stale. Or no gateway at either end of a gap held a lease and knew the other, so nobody sent news.
 
-Searching each range again every 20 s would have covered both, for over 100 bytes/s a watcher. Instead the watcher now keeps one fact from each outlook, how far its sender sees,
+Searching each range again and again would bring back the cost of polling, and still miss restarts. So the watcher keeps one fact from each outlook, how far its sender sees,
 searches only a gap that neither end sees across, and goes stale on a hail that is 10 s old. That costs nothing when calm.
 
 Hailing itself without the link was a mistake at first: a scrambled gateway then vouched for a wrong address of its own. Only renewals skip the link.
