@@ -21,9 +21,12 @@ func (s *Self) Warned(code WarningCode, within Time) bool {
 	return ok && cause.at <= s.Now && s.Now-cause.at < within
 }
 
+// Warns reports whether a warning holds now.
+func (s *Self) Warns(code WarningCode) bool { return s.Warned(code, warnFor) }
+
 // TwinAt returns where another gateway has lately been proved to use this id, if anywhere.
 func (s *Self) TwinAt() netip.AddrPort {
-	if !s.Warned(WarnDuplicateID, warnFor) {
+	if !s.Warns(WarnDuplicateID) {
 		return netip.AddrPort{}
 	}
 	return s.warnings[WarnDuplicateID].peer

@@ -195,6 +195,8 @@ func (ss *Searches) whyUnanswered(s *search) Reason {
 		return ReasonIsolated
 	case !ss.Self.Joined:
 		return ReasonNotJoined
+	case ss.Self.Warns(base.WarnRepliesOnly):
+		return ReasonFirewall
 	case s.proof.Len() > 0:
 		return ReasonRepairing
 	default:

@@ -50,6 +50,7 @@ const (
 	ReasonIsolated  Reason = "this gateway has no neighbors"
 	ReasonBusy      Reason = "this gateway is over its message budget"
 	ReasonRepairing Reason = "that part of the directory is being repaired"
+	ReasonFirewall  Reason = "a firewall lets only replies in to this gateway"
 	ReasonTimeout   Reason = "no answer in time"
 	ReasonStopping  Reason = "this gateway is stopping"
 )

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"net/netip"
 	"reflect"
 	"slices"
 	"testing"
@@ -157,6 +158,14 @@ func TestOnlyAMemberDeniesAndOnlyOnWordThatItHadAsOne(t *testing.T) {
 		f.run(timeout)
 		f.mustAnswer(Answer{Reason: reason})
 	}
+}
+
+func TestARetryBehindAFirewallSaysSo(t *testing.T) {
+	f := newFixture(t)
+	f.Self.Warn(base.WarnRepliesOnly, netip.AddrPort{})
+	f.lookUp()
+	f.run(timeout)
+	f.mustAnswer(Answer{Reason: ReasonFirewall})
 }
 
 func TestOneClientsTimeoutDoesNotSlowAnothersRequest(t *testing.T) {

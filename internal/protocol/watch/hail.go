@@ -112,6 +112,7 @@ func (w *Watcher) judgeSilence(m *member) (stays bool) {
 	if m.run != 0 && !m.suspect {
 		m.suspect = true
 		w.tell(m.event(Suspect))
+		w.askBeside(m)
 	}
 	if w.Self.Now-m.foundAt > foundLasts || m.doubted {
 		w.accuse(m)
@@ -149,13 +150,13 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}
-	w.expectCrowd(m)
+	w.roster.expectCrowd(m)
 	w.consider(m, &word.Outlook, first)
 }
 
 // expectCrowd takes the members around a popular one to be as popular, until they have said otherwise.
-func (w *Watcher) expectCrowd(m *member) {
-	for _, near := range w.roster.around(only(m.ID), waveReach) {
+func (r roster) expectCrowd(m *member) {
+	for _, near := range r.around(only(m.ID), waveReach) {
 		if near.run == 0 || m.watchers > 4*fewWatchers {
 			near.watchers = max(near.watchers, m.watchers)
 		}

@@ -35,7 +35,7 @@ func (w *Watcher) OnNews(news *wire.News) {
 // an outlook, so one that is late, repeated or wrong costs a few hails. With first, its sender is new to the roster.
 func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
 	from, spread := sender.ID, spreadFor(outlook.Watchers)
-	sender.sees = [2]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
+	sender.sees, sender.toldAt = [2]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}, w.Self.Now
 	if outlook.Twinned != sender.twin.IsValid() {
 		w.summon(sender, spread)
 	}
@@ -48,7 +48,7 @@ func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
 		if present {
 			sender.sees[side] = next.ID - skipplus.ID(side.Step())
 		}
-		w.considerSkipped(w.skipped(from, side, next), next, spread)
+		w.considerSkipped(w.roster.skipped(from, side, next), next, spread)
 		switch m := w.roster.find(next.ID); {
 		case !present:
 		case m == nil:
@@ -68,9 +68,9 @@ func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
 }
 
 // skipped returns the members between a gateway and the one next to it.
-func (w *Watcher) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent) roster {
-	begin, end := w.roster.bounds(only(from))
-	between := [...]roster{w.roster[:begin], w.roster[end:]}[side]
+func (r roster) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent) roster {
+	begin, end := r.bounds(only(from))
+	between := [...]roster{r[:begin], r[end:]}[side]
 	if next.Address.IsValid() {
 		begin, end = between.bounds(only(next.ID))
 		between = [...]roster{between[end:], between[:begin]}[side]

@@ -15,13 +15,26 @@ const overdueAfter, overdueTrips = 10 * time.Second, 6
 
 // noteOverdue stops vouching for a member whose hail has been open too long.
 func (w *Watcher) noteOverdue(m *member) {
-	if !m.hail.Open() || m.owed || w.Self.Now-m.askedAt < max(overdueAfter, overdueTrips*max(m.roundTrip, w.Pacer.RoundTrip())) || !w.covered.contains(m.ID) {
+	if !m.hail.Open() || w.Self.Now-m.askedAt < max(overdueAfter, overdueTrips*max(m.roundTrip, w.Pacer.RoundTrip())) || !w.covered.contains(m.ID) {
 		return
 	}
 	m.owed = true
 	w.withdraw(only(m.ID), ReasonMute)
-	if m.run == 0 {
+	if m.run == 0 && w.Self.Now-m.foundAt > foundLasts {
 		w.accuse(m) // it may be mere hearsay, whose slow tries would take long to tell
+	}
+}
+
+// A member whose news is no older than newsShowsLife is taken to have outlived the one beside it.
+const newsShowsLife = 3 * time.Second
+
+// askBeside wants a word from the members beside one that has gone silent, since that would have told of their deaths.
+func (w *Watcher) askBeside(silent *member) {
+	for _, m := range w.roster.around(only(silent.ID), 1) {
+		if m != silent && w.Self.Now-m.toldAt > newsShowsLife {
+			m.owed = true
+			w.summon(m, spreadFor(m.watchers))
+		}
 	}
 }
 

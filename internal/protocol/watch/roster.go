@@ -44,8 +44,9 @@ type member struct {
 	// foundAt is when a search last cleared it, if it has not answered since.
 	foundAt base.Time
 
-	// sees is the farthest id on each side before its adjacent neighbor, as it last said.
-	sees [2]skipplus.ID
+	// sees is the farthest id on each side before its adjacent neighbor, as it last said, at toldAt.
+	sees   [2]skipplus.ID
+	toldAt base.Time
 
 	// doubted and departed are what its neighbors have said since its last word.
 	doubted, departed bool
@@ -121,7 +122,7 @@ func (w *Watcher) enroll(pointer wire.Pointer, watchers uint16) (added bool) {
 		w.surveyLater(only(pointer.ID))
 		return false
 	}
-	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, foundAt: base.LongAgo, hailAt: base.Never, accusedAt: base.Never}
+	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: base.Never, accusedAt: base.Never}
 	w.roster = slices.Insert(w.roster, i, m)
 	w.summon(m, spreadFor(watchers))
 	return true

@@ -224,6 +224,7 @@ func (w *Watcher) strikeOff(s survey, found []wire.Pointer) {
 		case listed || m.heardAt > s.began:
 		case m.accusedAt <= s.began:
 			w.dismiss(m)
+			w.askBeside(m)
 			return true
 		default:
 			w.summon(m, spreadFor(m.watchers))

@@ -84,6 +84,18 @@ func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 	r.expect(3*time.Minute, "down 20.1 silent", "down 30.1 silent", "down 40.1 silent", "synced")
 }
 
+func TestADeathHasThoseHailedThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
+	r := newRig(t, 5, 20, 30, 40, 50, 60, 70, 80, 200)
+	_ = r.watch(1, feeder)
+	r.run(2 * newsShowsLife)
+	r.events = nil
+	r.stop(70, 80)
+	r.watcher.OnNews(&wire.News{From: 200, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(80), Doubted: true}}}})
+	if r.run(4 * time.Second); !slices.Contains(r.events, "down 70.1 silent") {
+		t.Errorf("got %q", r.events)
+	}
+}
+
 func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
 	r := synced(t)
 	r.start(25)

@@ -14,7 +14,7 @@ const groupBy = (members, bits) => Map.groupBy(members, ({ gateway }) => prefixO
 // layoutOf returns the lengths of a district's and a feeder's prefix: as typed, or else a guess in whole bytes.
 function layoutOf(members) {
   const typed = (id) => byId(id).value && byId(id).checkValidity() ? Number(byId(id).value) : undefined;
-  let guess = 8;
+  let guess = 16;
   while (guess < 56 && members.length > groupBy(members, guess).size * largestFeeder / 2) guess += 8;
   const feeder = typed("feeder-bits") ?? guess;
   const district = Math.min(typed("district-bits") ?? 8 * Math.ceil(feeder / 16), feeder);
