@@ -31,6 +31,27 @@ A candidate's fourth try goes through a neighbor that holds it, so new edges for
 - After a fade, edges stayed on a relay, and a fade of that relay then evicted them. An accusation that comes directly is now answered directly.
 - The link estimator took what a block lost for a slow link, so tallies that come through a relay are not read.
 
+## When one gateway is the only way
+
+The chaos search found about 20 false denials in 50,000 runs with blocks. Ten of the 13 that we replayed were the checker's: its "neighbor that still reaches" was a gateway that nobody knew.
+The rest were too rare to learn from, so a throwaway variant of the search blocked one gateway from nine tenths of the fleet in every run.
+
+| What the traces showed | Change |
+|---|---|
+| A witness that had just heard the suspect did nothing when told of it. Only the suspect answered, and only to those that it held | The witness tells each accuser itself, on an echo. Any Sync would do at first, but a deaf gateway sends those too |
+| The relay moved or faded, and the verdict fell on the gateway behind it. Or the observer moved, and the word went to its old address | The trial begins anew, with new calls. At first it did so while the relay was working, which kept a dead gateway for 15 s if another had taken its address |
+| Three drawn helpers missed the one that mattered, or none was idle, and the call still counted | Ten neighbors or fewer are all called, and a busy one is better than none |
+| One lost call decided | A lone suspect's calls follow each other at once. On lossy links that cost 6% more bytes, so there they do not |
+| A gateway that had just moved went back to the address in its neighbors' old views, and pinned it | The views never pin an address |
+
+The failures of that variant on field links fell from 12 in 4,000 runs to 11 in 8,000 with the first two rows.
+With mixed links it had 28 in 3,000 before the next two, and 15 after, together with a longer wait for slow neighbors. Giving a found suspect 6 s for its echo gained nothing (25 against 22), and was taken out.
+
+What is left needs a second fault on the only way: the one gateway fades, moves or loses half its datagrams just as the block begins. A verdict in 2 s cannot outwait that.
+
+A gateway that can send and not receive kept putting off its own verdict, and its feeder was refused for 15 s. It now says that it is deaf once its tries have gone unanswered for longer than a fade.
+Saying so after a second of silence got one evicted at the end of a fade.
+
 ## Firewalls that pass only replies
 
 Such a gateway keeps all its neighbors, since it writes to them too, and in a test its lookups all succeeded on a repeat. So nothing showed.
