@@ -67,6 +67,26 @@ func TestAHotDeadIDIsNotFound(t *testing.T) {
 	f.mustNeverGet(gateway.Found, calls)
 }
 
+// The crowd is answered from leases, which must all have run out by the time that the join is acknowledged.
+func TestAHotAbsentIDIsNeverDeniedOnceItHasJoined(t *testing.T) {
+	for seed := range uint64(3) {
+		f, nodes := newFleet(t, Settings{Seed: seed + 1}, crowdFleet)
+		joiner := nodes[77]
+		others := except(nodes, joiner)
+		f.must(f.Converge(others))
+		calls := f.schedule(5*time.Second, crowdRate, others, *LookupCall(joiner.ID()))
+		f.RunFor(2 * time.Second)
+		joiner.Start(others[0].Address())
+		f.mustJoin(joiner)
+		joinedAt := f.Now()
+		f.finish(calls)
+
+		f.mustKeepBudget()
+		f.mustMostlyGet(gateway.NotFound, 0, calls[:crowdRate])
+		f.mustNeverGet(gateway.NotFound, slices.DeleteFunc(calls, func(call *Call) bool { return call.Began < joinedAt }))
+	}
+}
+
 func TestAHotFeederIsCompleteAndNeverListsTheDead(t *testing.T) {
 	f, nodes := convergedFleet(t, crowdFleet)
 	feeder := nodes[60:90]
