@@ -121,8 +121,11 @@ func (c *Crowds) Count(q *wire.Query) { c.addHeat(q) }
 // It is the home of a popular one, whose crowd would otherwise go on to the flanks and the witnesses.
 func (c *Crowds) Unheard(q *wire.Query) bool {
 	s := c.addHeat(q)
+	if c.lend(s, q) {
+		return true
+	}
 	if s == nil || s.Gap || c.Pacer.Budgets(&s.load) <= warmLoad {
-		return c.lend(s, q)
+		return false
 	}
 	c.Replier.Reply(&wire.Report{Fate: wire.Unknown, Run: []wire.Pointer{{ID: q.Subject}}, Crowded: true, Due: wire.InPaceUnits(homeTakes)}, askerOf(q))
 	c.gather(s, q)

@@ -45,8 +45,8 @@ func (c *Crowds) lend(s *shield, q *wire.Query) bool {
 	if s == nil || c.Pacer.Budgets(&s.load) <= leaseLoad || c.Pacer.RoundTrip() > leaseLife/2 {
 		return false
 	}
-	c.gather(s, q)
-	return true
+	s.want(q)
+	return c.repeat(s, q)
 }
 
 // want has the next poll that is due for a lease ask what this query does.
@@ -81,15 +81,10 @@ func (c *Crowds) takeLease(s *shield, p *poll, last *wire.Report) {
 			l.flanks = append(l.flanks, flank.Pointer)
 		}
 	}
-	// Only those who came before the poll are served, all with one report.
-	m := wire.Report{Fate: wire.Unknown, Run: l.flanks, Proved: true, Span: l.gap}
-	c.release(s, p, func(q *wire.Query) bool {
-		if !spans(l.gap, q.Range) || last.Proved && last.Fate != wire.Unknown {
-			return false
-		}
-		c.Replier.Reply(&m, askerOf(q))
-		return true
-	})
+	if l.holds(c.Self.Now) {
+		s.lease = l
+		c.release(s, &poll{ticket: s.tickets}, func(q *wire.Query) bool { return c.repeat(s, q) })
+	}
 }
 
 // emptyAround returns the whole gap in which a range lies, and whether that is proved to hold nobody.
