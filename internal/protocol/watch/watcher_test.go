@@ -85,13 +85,14 @@ func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 }
 
 func TestADeathHasThoseHailedThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
-	r := newRig(t, 5, 20, 30, 40, 50, 60, 70, 80, 200)
+	r := newRig(t, 5, 20, 70, 80, 200)
 	_ = r.watch(1, feeder)
-	r.run(2 * newsShowsLife)
-	r.events = nil
+	r.run(time.Second)
+	r.events, r.watcher.beatAt = nil, r.Self.Now+time.Minute // no beat is to find them
+	r.run(newsShowsLife)
 	r.stop(70, 80)
 	r.watcher.OnNews(&wire.News{From: 200, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(80), Doubted: true}}}})
-	if r.run(4 * time.Second); !slices.Contains(r.events, "down 70.1 silent") {
+	if r.run(3 * time.Second); !slices.Contains(r.events, "suspect 70.1") {
 		t.Errorf("got %q", r.events)
 	}
 }
