@@ -22,12 +22,23 @@ Printing who removed each such gateway, and when that one died, showed two other
 | The flank that stands still claims the stretch behind the front | Not built | A denial needs a claim from each side, and the moving side has no flank: each dies before it learns that it is one. Two fronts leave no flank at all |
 | Count a view's nearest neighbors as claims | Not built | Views are not amended for joiners as claims are |
 
+## Hidden copies
+
+We then ran the plots with 60 seeds, not 2. Those in which returners displace the witnesses, a new id joins among the dead and a second storm follows denied the joiner in 5 runs of 120,
+against 1 before keepers. A displaced holder had kept a copy that no joiner could find, and keepers then carried that copy to where queries end. Four changes took it to 0 of 240:
+
+- Keepers send the obituary at once to better kin that start, and a superseded holder drops its copy.
+- A joiner's query that ends at kin with no obituary goes on to the next best, and the joiner waits half a hedge for them. It had taken the first "unknown" for the answer.
+- In a proof, a dead gateway's claim yields to that of another dead gateway inside it.
+- We had taken whoever was in the last view for a holder. A returner at its old address is in that view, and holds nothing.
+
 ## The rules
 
-- After a verdict, a goodbye or an adoption, a gateway looks through its obituaries three times, a second apart. It sends one to those of the three best kin who lack it, if it is one of the three itself or none of them has it.
+- After a verdict, a goodbye, an adoption or a neighbor's start, a gateway looks through its obituaries three times, a second apart. It sends one to those of the three best kin who lack it, if it is one of the three itself or none of them has it.
 - Keepers are each other's top neighbors, so the death of one is a verdict at the others, and they look again.
 - A joiner's notice goes to the last view, the keepers and the best kin. Whoever amends a claim passes the notice to the keepers that it knows. A copy never lengthens a claim.
-- A keeper drops an obituary whose subject it sees in a view.
+- An obituary is dropped by a keeper that sees its subject in a view, and by any holder that is neither among the best kin nor would be its neighbor.
+- A run that dies before it has claims leaves those of the run before, cut at whoever is in its last view.
 
 ## What it does not mend
 

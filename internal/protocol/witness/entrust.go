@@ -121,7 +121,7 @@ func (w *Witness) OnObituary(from *session.Sender, m *wire.Obituary) {
 			return
 		}
 		i = w.insert(&obituary{
-			will: will{id, m.Bounds, m.Boot}, pointer: m.Pointer, fate: m.Fate, adopted: true,
+			will: will{id: id, bounds: m.Bounds, boot: m.Boot}, pointer: m.Pointer, fate: m.Fate, adopted: true,
 			view: slices.Clone(m.View[:min(len(m.View), maxViewKept)]), at: w.self.Now - base.Time(m.Age)*time.Second,
 		})
 		w.entrustSoon()

@@ -76,7 +76,7 @@ func (w *Witness) HasClaims(id skipplus.ID) bool {
 	if i, found := w.findObituary(id); found && w.obituaries[i].fate.Gone() {
 		last = w.obituaries[i].will
 	}
-	return last.bounds != [2]wire.Bound{}
+	return last.bounds != [2]wire.Bound{} || last.former != [2]wire.Bound{}
 }
 
 // Bequest returns the obituary of a gateway, whether or not it is back, for a joiner that may inherit its claims.

@@ -58,6 +58,8 @@ type will struct {
 	bounds [2]wire.Bound
 	// boot is that of the run which made them.
 	boot uint64
+	// former are the last claims of any run. They stand in if this one dies before it has its own.
+	former [2]wire.Bound
 }
 
 // obituary is what is left of a neighbor that is presumed dead, has had its verdict, or has said goodbye.
@@ -109,11 +111,30 @@ func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
 	if !found {
 		w.wills = slices.Insert(w.wills, i, will{id: n.ID})
 	}
-	if w.wills[i].boot != n.Boot && n.Joining {
+	t := &w.wills[i]
+	if j, dead := w.findObituary(n.ID); dead && !found {
+		t.former = w.obituaries[j].bounds
+	}
+	if t.boot != n.Boot && n.Joining {
 		w.started(n)
 	}
-	w.wills[i].boot = n.Boot
-	w.wills[i].bounds = [2]wire.Bound{bounds[base.Left].Shifted(n.ID), bounds[base.Right].Shifted(n.ID)}
+	t.boot = n.Boot
+	for side, bound := range bounds {
+		t.bounds[side] = bound.Shifted(n.ID)
+		t.former[side] = cmp.Or(t.bounds[side], t.former[side])
+	}
+}
+
+// lastClaims fills in the missing from an earlier run's, which end at whoever the last view shows to have come since.
+func (t will) lastClaims(view []wire.Pointer) [2]wire.Bound {
+	earlier := will{id: t.id, bounds: t.former}
+	for _, p := range view {
+		earlier.shorten(p.ID)
+	}
+	if len(view) == 0 {
+		return t.bounds
+	}
+	return [2]wire.Bound{cmp.Or(t.bounds[base.Left], earlier.bounds[base.Left]), cmp.Or(t.bounds[base.Right], earlier.bounds[base.Right])}
 }
 
 // PresumedDead starts an obituary, which denies nobody until the verdict.
@@ -175,7 +196,7 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 		w.drop(n.ID)
 		return false
 	}
-	o.bounds, o.at = last.bounds, w.self.Now
+	o.bounds, o.at = last.lastClaims(o.view), w.self.Now
 	w.entrustSoon()
 	return true
 }
@@ -270,10 +291,12 @@ func (w *Witness) Audit() {
 // Scramble sets all state to junk.
 func (w *Witness) Scramble(s base.Scrambler) {
 	junk := func() will {
-		return will{id: s.Pointer().ID, bounds: [2]wire.Bound{s.Bound(), s.Bound()}, boot: s.Uint64()}
+		return will{id: s.Pointer().ID, bounds: [2]wire.Bound{s.Bound(), s.Bound()}, boot: s.Uint64(), former: [2]wire.Bound{s.Bound(), s.Bound()}}
 	}
 	for i := range w.wills {
-		w.wills[i].bounds, w.wills[i].boot = junk().bounds, s.Uint64()
+		id := w.wills[i].id
+		w.wills[i] = junk()
+		w.wills[i].id = id
 	}
 	w.wills = append(w.wills, junk())
 	for range 1 + s.IntN(3) {

@@ -281,3 +281,17 @@ func TestAWillFromBeforeAStallIsNotGiven(t *testing.T) {
 		t.Errorf("it gives %+v, and gave %+v", f.Suspicion(n), before)
 	}
 }
+
+func TestARunThatDiesWithNoClaimsLeavesTheLastOnesUpToItsView(t *testing.T) {
+	f := newFixture(400, 700)
+	n := f.Neighbor(700)
+	f.Record(n, coretest.Relative(700, claimsOf700))
+	n.Boot++
+	f.Show(700, 600, 750)
+	f.Record(n, [2]wire.Bound{})
+	f.presume(700)
+	f.remove(700, overlay.Silent)
+	if got := describe(f.Verdict(700)); got != "700 is dead, and claimed from 650 to 750" {
+		t.Errorf("it says: %s", got)
+	}
+}
