@@ -74,7 +74,7 @@ func (s *search) keepHints(m *wire.Report) {
 	if len(s.silent) < spareStatements {
 		s.silent = append(s.silent, m.Silent...)
 	}
-	if m.Proved && m.Fate == wire.Unknown && m.Run[0].Address.IsValid() {
+	if m.Proved && m.Fate == wire.Unknown && base.Usable(m.Run[0].Address) { // a bare id arrives with address 0.0.0.0:0
 		s.leasedFlanks = slices.Clone(m.Run)
 	}
 }

@@ -160,6 +160,14 @@ func TestOnlyAMemberDeniesAndOnlyOnWordThatItHadAsOne(t *testing.T) {
 	}
 }
 
+func TestTheBareIDInTheProofOfAnEmptyRangeIsNoFlank(t *testing.T) {
+	var s search
+	s.keepHints(&wire.Report{Proved: true, Fate: wire.Unknown, Run: []wire.Pointer{{ID: 7, Address: netip.MustParseAddrPort("0.0.0.0:0")}}})
+	if flanks := s.flanks(); len(flanks) > 0 {
+		t.Errorf("got %v", flanks)
+	}
+}
+
 func TestARetryBehindAFirewallSaysSo(t *testing.T) {
 	f := newFixture(t)
 	f.Self.Warn(base.WarnRepliesOnly, netip.AddrPort{})
