@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Echoes, and the probes that prove its own link, can fill such a budget for ever. The dead must be tried all the same.
@@ -44,5 +46,19 @@ func TestAJoinerIsAdmittedByALoneNeighborWithTheSmallestBudget(t *testing.T) {
 		if !f.RunUntil(repairLimit, f.Settled) {
 			t.Errorf("seed %d: %s", seed, f.Differences())
 		}
+	}
+}
+
+// It would need minutes to try them all, so it hands them on untried.
+func TestTheSmallestBudgetIsRidOfManyJunkPointersInTime(t *testing.T) {
+	f, nodes := newFleet(t, Settings{Seed: 1}, 30)
+	frugal := nodes[15]
+	frugal.Config.Round, frugal.Config.Budget = time.Second, gateway.MinBudget
+	f.must(f.Converge(nodes))
+	for i := range 100 {
+		frugal.Introduce(wire.Pointer{ID: nodes[i%len(nodes)].ID() + 1 + skipplus.ID(i), Address: f.Address(100 + i)})
+	}
+	if !f.RunUntil(repairLimit, f.Settled) {
+		t.Error(f.Differences())
 	}
 }

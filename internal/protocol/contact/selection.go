@@ -97,10 +97,10 @@ func (c *Contacts) choose(side base.Side) {
 }
 
 // screen challenges held candidates that nobody has heard from, before they are handed off.
-// Junk would otherwise travel to where its ids point, and pile up there. Only a
-// hub has more than it can screen at once, and passes the rest on for others to.
+// Junk would otherwise travel to where its ids point, and pile up there. A hub, or
+// one with a small budget, has more than it can screen at once, and passes the rest on for others to.
 func (c *Contacts) screen() {
-	room := maxScreened
+	room := min(maxScreened, int(screenWithin*base.Time(c.self.Budget)/c.self.Round))
 	if c.IsHub() {
 		room /= 8
 	}

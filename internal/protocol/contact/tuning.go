@@ -23,6 +23,8 @@ const (
 	// maxScreened is how many unvouched candidates are challenged at a time. With over hubCandidates, a gateway is a hub.
 	maxScreened   = 128
 	hubCandidates = 256
+	// No more are screened than a gateway's budget has datagrams in screenWithin.
+	screenWithin  = 400 * time.Millisecond
 	maxLost       = 48
 	maxRemembered = 128
 	maxSeeds      = 64
