@@ -24,12 +24,12 @@ Storm p99 over all answers, in ms, simulated at 1,000 gateways with seed 1101 un
 | Witnesses answer, and flanks inherit up to 192 dead on their evidence (`d278129` on) | About 2,450, 2,680, 2,260 and 2,630 | Kept |
 | The flank parks askers, and forecasts when its gap will be mended (`be054fa`) | No figure kept | Removed. Origins that go to the witnesses need no mended gap |
 | A wide gap's shield, widened and narrowed ([journal](dead-district.md), last in `68a61b5`) | Needless, as lookups no longer pass the flanks | Removed |
-| Leases on absence | Not built | They thin the crowd, but the first answer still waits for the flanks, and each lease adds to a join |
+| Leases on absence | Built later, with [figures of their own](leases.md) | Kept, for the gaps that have no witnesses. The first answer still waits for the flanks |
 | Rosters at a quorum elsewhere | Not built | A second membership system, with its own repair. A range's [home](ranges.md) takes the useful part, and holds no state |
 | A roll call down a tree | Not built | It shortens the hold-down, but still follows the repair, so it cannot beat verdict plus repair: 4 to 6 s |
 | An address book at every gateway | Not built | It speeds up only found, which was fast already |
 
-So only one of the bold designs was built and measured against the old one. The other four were ruled out by argument alone.
+The last three were ruled out by argument alone.
 
 ## The rules
 

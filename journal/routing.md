@@ -42,6 +42,7 @@ goes with 2^(shared bits) / distance, not with distance alone. Bits are a hash o
 
 We guessed that the best candidates would be near the target. They are as often near the origin, where its hints are dense. The last row needs no estimate of rank, and
 its two hops lie far apart, so they do not die together. With it and with fewer ids behind shields, the median fell from 180 to 143 ms and mean hops from 2.53 to 2.3.
+The nearest later gave way to the nearest that shares three bits, [to spare the first gateways back in a dead district](leases.md).
 
 ## Copies against receipts
 
