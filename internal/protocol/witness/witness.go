@@ -24,6 +24,8 @@ const (
 	obituaryLife = claims.ObituaryLife
 	// returnedLife keeps the claims of a gateway that is back until it has asked for them.
 	returnedLife = 10 * time.Second
+	// A gateway that is heard again within longestFlap of its verdict was not cut off for long enough to hide a join.
+	longestFlap = 6 * time.Second
 	// recently is how long the dead are listed as silent.
 	recently = time.Minute
 
@@ -212,9 +214,23 @@ func (w *Witness) HeardFrom(from *session.Sender) {
 		if !o.returned {
 			o.returned, o.at = true, w.self.Now
 		}
-	case o.fate == wire.Dead:
-		// It ran all along, so this gateway was cut off from it, and maybe from the others.
+	case o.fate != wire.Dead:
+	case (w.self.Now - o.at).Abs() > longestFlap:
+		// It ran all along, so this gateway was cut off from it, and maybe from the others and from word of joiners.
 		w.Forget()
+	default:
+		w.drop(o.id)
+		w.suspendVerdictsAround(o.at)
+	}
+}
+
+// suspendVerdictsAround gives those who fell silent with a gateway that has flapped the time to be heard again too.
+// To drop them would lose the truly dead of a storm at every flap.
+func (w *Witness) suspendVerdictsAround(at base.Time) {
+	for _, o := range w.obituaries {
+		if o.fate == wire.Dead && (o.at-at).Abs() < base.MinSilence {
+			o.grace = max(o.grace, w.self.Now-o.at+base.MinSilence)
+		}
 	}
 }
 
