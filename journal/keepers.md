@@ -44,3 +44,9 @@ against 1 before keepers. A displaced holder had kept a copy that no joiner coul
 
 A gateway that had no witness from the first instant, as on the small side of a partition, still waits for the flanks. Its best kin could try its address, but with no known round trip
 that verdict needs 4.5 s after the presumption, which is no sooner than the hold-down.
+
+## Flaps
+
+A witness that heard again from a run it had found dead dropped all its obituaries, since it might have been cut off from word of joiners. With 46 gateways on a flapping backhaul
+that was most witnesses and keepers, at every flap. If the gateway is back within 6 s of its verdict, the verdicts of the same moment are now suspended for 2 s, and the rest stand.
+`storm-random` at 2,000, seed 3403, went from 6.4 s and 137 requests given up to 2.5 s and none.

@@ -176,6 +176,9 @@ func (r *Router) testify(q *wire.Query) bool {
 	if !ok || q.Canvass && !r.Witness.HasClaims(q.Subject) {
 		return false
 	}
+	if !q.Origin.IsValid() && r.Pacer.RoundTrip() > base.SlowRoundTrip {
+		return false // word of a return may still be on its way here. Another's query would come behind it, but its own does not
+	}
 	if !q.Canvass {
 		r.Crowds.Count(q)
 	}
