@@ -182,7 +182,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 func (ss *Searches) call(s *search, c *caller, hole skipplus.Range) (datagrams int) {
 	now, takes := ss.Self.Now, ss.callTakes(s)+c.extra
 	q := wire.Query{Nonce: s.nonce, Way: wire.Along, Range: skipplus.Range{From: c.ID, To: c.ID}, Subject: c.ID, Copy: c.calls}
-	if heard := s.proof.Statements(); c.calls > 0 && !s.dark && s.canvasses() && len(heard) > 0 {
+	if heard := s.proof.Statements(); c.calls > 0 && !s.dark && s.canvasses() && len(heard) > 0 && now+2*takes < s.deadline {
 		// The direct way may be blocked, so another goes there and back through a member that has reported.
 		if via := heard[ss.Self.Random.IntN(len(heard))]; via.Fate == wire.Alive {
 			around := q
@@ -222,6 +222,10 @@ func (s *search) stretch(q *wire.Query, hole skipplus.Range, first bool) {
 			return
 		}
 		q.Range.To = next.ID
+	}
+	if s.cutAt <= q.Subject { // the roll ends here, and no later wave has been asked for
+		q.Range.To, q.High = hole.To, hole.To == s.want.To
+		q.Quota = s.quota(q.Range)
 	}
 }
 
