@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -28,7 +27,6 @@ type lead struct {
 	lookup bool
 	at     base.Time
 	turn   uint8
-	pace   base.Time
 	// atHome: it was left to its home, where the next goes at once.
 	atHome bool
 	// living are called, and the witnesses of the silent are asked.
@@ -39,7 +37,6 @@ type lead struct {
 // keepLead notes what an unfinished search has learned.
 func (ss *Searches) keepLead(s *search) {
 	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1, atHome: s.home > 0}
-	l.pace = s.pace
 	for _, heard := range s.proof.Around(s.want) {
 		if heard.Fate == wire.Alive || heard.Fate == wire.Suspected && !s.dark && !s.lookup {
 			l.living = append(l.living, heard.Pointer)
@@ -72,7 +69,6 @@ func (ss *Searches) followLead(s *search) {
 		s.dark = !s.canvasses()
 		return
 	}
-	s.pace = min(max(l.pace, 0), pacer.MaxRoundTrip)
 	if len(l.silent) > 0 {
 		ss.allowCanvass(s, len(l.silent))
 		s.canvass.Follow(l.silent...)

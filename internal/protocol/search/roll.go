@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -109,7 +108,7 @@ func (ss *Searches) hearOfSlow(s *search, m *wire.Report) {
 // callAll calls gateways that nobody has asked yet. If sending that many would take longer than a leg, each call is passed on to the next few.
 func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
 	now, takes := ss.Self.Now, ss.callTakes(s)
-	stride := 1 + int(ss.Self.Round*base.Time(len(roster)/s.callsPerRound(ss.Pacer))/takes)
+	stride := 1 + int(ss.Self.Round*base.Time(len(roster)/callsPerRound(ss.Pacer))/takes)
 	s.roll.lateAt = now + 3*takes/2
 	s.askAt = max(s.askAt, s.roll.lateAt)
 	for i, member := range roster {
@@ -121,28 +120,16 @@ func (ss *Searches) callAll(s *search, roster []wire.Pointer) {
 	}
 }
 
-func (s *search) callsPerRound(link *pacer.Pacer) int {
-	if s.ownPace > base.SlowRoundTrip {
+func callsPerRound(link *pacer.Pacer) int {
+	if link.RoundTrip() > base.SlowRoundTrip {
 		return min(link.Budget(), slowCalls)
 	}
 	return link.Budget()
 }
 
-// ownPace is the round trip between two gateways on links like this one's. Slow neighbors
-// add to the mean, but no round trip can be under half of it.
-func ownPace(link *pacer.Pacer, neighbors overlay.Neighbors) base.Time {
-	pace := link.RoundTrip()
-	for _, n := range neighbors {
-		if n.RoundTrip > 0 {
-			pace = min(pace, 2*n.RoundTrip)
-		}
-	}
-	return pace
-}
-
 // callTakes is how long nearly all calls take to be answered. Each end makes half of the round trip.
 func (ss *Searches) callTakes(s *search) base.Time {
-	path := (s.ownPace + cmp.Or(s.pace, ss.Pacer.RoundTrip())) / 2
+	path := (ss.Pacer.RoundTrip() + cmp.Or(s.pace, ss.Pacer.RoundTrip())) / 2
 	return max(5*path/4, min(ss.Pacer.Timeout(0), 3*path/2))
 }
 
@@ -162,7 +149,7 @@ func (ss *Searches) callRoll(s *search) base.Time {
 	if s.home > 0 {
 		return next // a crowd's calls would drown whoever is slow to answer them
 	}
-	room, most := max(min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), s.callsPerRound(ss.Pacer)), s.leastRoom), uint8(maxCalls)
+	room, most := max(min(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), callsPerRound(ss.Pacer)), s.leastRoom), uint8(maxCalls)
 	if s.dark || !s.canvasses() {
 		most = missedCalls
 	}

@@ -100,8 +100,8 @@ type search struct {
 	leasedFlanks []wire.Pointer
 	// canvass is nil until there is a sign that the dead are in the way.
 	canvass *canvass.Canvass
-	// pace is the longest usual round trip among those that have reported, and ownPace this gateway's.
-	pace, ownPace base.Time
+	// pace is the longest usual round trip among those that have reported.
+	pace base.Time
 	// cutAt is where the last wave asked for begins.
 	cutAt skipplus.ID
 	// attempts counts those since the last progress, and copies all queries launched.
@@ -147,10 +147,7 @@ func (ss *Searches) hasRoom() bool {
 
 func (ss *Searches) start(s *search, timeout base.Time) {
 	s.nonce, s.began, s.deadline, s.canvassAt = ss.Self.SearchNonce(), ss.Self.Now, ss.Self.Now+min(timeout, MaxTimeout), base.Never
-	s.roll.callAt, s.ownPace = base.Never, ss.Pacer.RoundTrip()
-	if !s.lookup {
-		s.ownPace = ownPace(ss.Pacer, ss.Table.Neighbors)
-	}
+	s.roll.callAt = base.Never
 	heap.Push(&ss.table, s)
 	ss.followLead(s)
 	ss.ask(s)
@@ -231,7 +228,7 @@ func (ss *Searches) Stop() {
 // Scramble spares the requests, which are the clients' and not protocol state.
 func (ss *Searches) Scramble(s base.Scrambler) {
 	ss.thrift, ss.heardAt = thrift{s.Rate(), uint8(s.Uint32())}, s.Time()
-	ss.leads = []lead{{want: s.Range(), lookup: s.Flag(), at: s.Time(), pace: s.Time(), turn: uint8(s.Uint32()), atHome: s.Flag(), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
+	ss.leads = []lead{{want: s.Range(), lookup: s.Flag(), at: s.Time(), turn: uint8(s.Uint32()), atHome: s.Flag(), living: []wire.Pointer{s.Pointer()}, silent: []skipplus.ID{s.Pointer().ID}}}
 }
 
 // searchTable finds a search by its nonce, and is a heap by the time that each is due.
