@@ -175,6 +175,9 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
 	}
 	sent := *q
 	sent.To, sent.Lossy = to, q.Lossy || r.Replier.Lossy()
+	if q.Direct && q.Lookup {
+		sent.Lossy = false // polls are paced to fill most of their subject's link, and the next makes up for a lost one
+	}
 	if !q.Origin.IsValid() {
 		sent.Cost = wire.InPaceUnits(r.Pacer.Cost())
 	}
