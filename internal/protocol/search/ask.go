@@ -81,7 +81,10 @@ func (ss *Searches) askForTarget(s *search) base.Time {
 	}
 	for range copies {
 		q := ss.query(s, s.want)
-		q.Way = wire.ByBits
+		// What witnesses keep of the flanks' claims may be stale, so late tries ask the flanks themselves in turn.
+		if s.flanksAsked == 0 || s.attempts <= eagerAttempts || s.attempts%2 == 1 {
+			q.Way = wire.ByBits
+		}
 		ss.launch(s, &q)
 	}
 	return ss.patience(s)
