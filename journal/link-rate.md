@@ -59,6 +59,10 @@ Other parts of the core changed between some rows. These did not work:
 - Calling every new gateway fragile. Its far neighbors kept that word for a minute.
 - One try a request among jammed neighbors. It saved a seventh of the give-ups at 16 kbit/s a gateway, and roll calls took the room.
 
+At 1,000 (seeds 7201 to 7220) no answer was wrong, but 2 to 61 living gateways were evicted in a run, and 3 to 60% of the requests gave up.
+There the largest feeder has 17 to 33 kbit/s for each gateway. A join costs about 40 kB each way, so a feeder of 60 that returns at once needs 20 s of a 1 Mbit/s channel
+with nothing else on it. Meanwhile those outside keep calling and asking: one such downlink of 130 kB/s was offered 500. They see little loss overall, so they do not hold back.
+
 ## Sparing a slow gateway
 
 In `slow-survivors` seven 8 kB/s links were offered 110 kB/s, two thirds of it queries, and most of those only passing through or after a flank's claims.
@@ -72,6 +76,8 @@ Its neighbors tell them instead, on their fast links (`detector/swamped.go`). Th
 | Its lane holds half a second and not six, lookups of it go first, and it takes over others' verdicts | 350 | 29 s |
 | A third try reaches it after all, since junk can spare anyone | 521 | 35 s |
 
+Rationing the queries that do need its word, to one in 3 s from each sender, cut the lookups given up from 133 to 37, but ranges over it then never all completed.
+Slower calls and later news to it gained nothing. At 8,000 (seed 2201) the fleet is exact after 59 s, where it never was.
 What is left is its own repair. It loses nearly all its neighbors, and tries hundreds of the dead to find the new ones, which fills its uplink for half a minute.
 
 ## Limits
