@@ -14,7 +14,7 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 | Suspect | Three tries go unanswered, or more under loss | Queries avoid it, and all other neighbors are probed. With two suspects they are asked to do the same, and with three that alarm travels two hops |
 | Presumed | It stays silent while others answer: for 0.5 s in a storm, and about 1.3 s alone | Its place is filled, so that the verdict is the last step of a repair |
 | Dead | The verdict, below | It is removed, and this gateway may say that it is gone |
-| Abandoned | 4 s pass in which nobody answers, or 15 s without a verdict | It is removed, but the fault may be here, so nothing is said of it |
+| Abandoned | 4 s pass in which nobody answers, or 15 s without a verdict, or it is still heard then and never echoes | It is removed, but the fault may be here, so nothing is said of it |
 
 **The verdict** needs all of these. On field links it comes 2.0 s after the first try.
 

@@ -121,6 +121,18 @@ func TestAStrangerIsTriedThroughASlowHolderWhoseEchoIsLate(t *testing.T) {
 	}
 }
 
+func TestTriesThroughAHelperSlowDownAndEndInNoVerdictWhileItIsHeard(t *testing.T) {
+	o := newObserver(t)
+	blocked, began := o.silence(o.Table.Neighbors[3])[0], o.Self.Now
+	for ; blocked.State < peer.Dead && o.Self.Now < began+time.Minute; o.run(500 * ms) {
+		o.Detector.Helpers.OnSought(o.sender(coretest.Peer(999)), &wire.Sought{By: blocked.Pointer, Answering: true})
+	}
+	relayed := slices.DeleteFunc(o.sent, func(s sent) bool { return !with("Relay")(s.message) })
+	if perSecond := float64(len(relayed)) / (o.Self.Now - began).Seconds(); blocked.State != peer.Abandoned || perSecond > 2 {
+		t.Errorf("state %d after %v, and %.1f relayed tries a second", blocked.State, o.Self.Now-began, perSecond)
+	}
+}
+
 func TestAWitnessThatHearsASuspectTellsEachAccuser(t *testing.T) {
 	o := newObserver(t)
 	living, dead := o.Table.Neighbors[0], o.silence(o.Table.Neighbors[1])[0]

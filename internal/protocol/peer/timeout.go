@@ -19,6 +19,8 @@ const (
 	longestGap = 400 * time.Millisecond
 	// floodedGap is the time between tries of one that says that its link is full. The tries of all its neighbors could keep it so.
 	floodedGap = time.Second
+	// Tries through a helper lie at least the time since the first try apart, divided by relayBackoff.
+	relayBackoff = 16
 	// callTakes is how long other gateways get to try a suspect, or else the round trips to them and on from there.
 	callTakes = 950 * time.Millisecond
 	// secondedFor is how long another witness's verdict is taken over, by one that has become suspicious itself.
@@ -166,7 +168,14 @@ func (w *Watch) ClosesAt() base.Time {
 }
 
 // Tried notes the try that has just been sent, and returns how long to wait before the next.
-func (w *Watch) Tried(c *Conditions) base.Time { return max(w.tried(c), w.leastGap(c)) }
+func (w *Watch) Tried(c *Conditions) base.Time {
+	gap := max(w.tried(c), w.leastGap(c))
+	if w.Helper().IsValid() {
+		// It lives, and if the echo is long in coming, the tries may be what fills the relay.
+		gap = max(gap, min((c.Now-w.Challenge.FirstAt)/relayBackoff, floodedGap))
+	}
+	return gap
+}
 
 func (w *Watch) tried(c *Conditions) base.Time {
 	tries, wait := w.Challenge.Tries, w.wait(c)
@@ -242,9 +251,9 @@ func (w *Watch) Judge(c *Conditions) (event Event, next base.Time) {
 	}
 	verdictAt, presumeAt, expiresAt := w.condemnAt(c), w.presumeAt(c), w.expiresAt(c)
 	switch {
-	case verdictAt <= c.Now:
+	case verdictAt <= c.Now && !w.evidence.outlived:
 		return Condemned, c.Now
-	case expiresAt <= c.Now:
+	case min(verdictAt, expiresAt) <= c.Now:
 		return Expired, c.Now
 	case presumeAt <= c.Now:
 		return Lingered, c.Now

@@ -59,6 +59,8 @@ type evidence struct {
 	owed uint8
 	// covered: this gateway's own link is known to have worked while they were sent.
 	covered bool
+	// outlived: it was still being heard when patience ran out.
+	outlived bool
 	// calls counts the times that other gateways were asked to try it, from firstCallAt to calledAt.
 	calls                 uint8
 	firstCallAt, calledAt base.Time
@@ -109,10 +111,10 @@ func (w *Watch) gathered() *evidence {
 }
 
 // Heard starts its silence anew, from a time that may lie ahead. That proves less than an echo, since a gateway
-// may send and not receive, so it puts a verdict off only until limit after the first try.
+// may send and not receive, so it is kept only until limit after the first try. It is then let go without a verdict.
 func (w *Watch) Heard(until, limit base.Time) {
-	if w.Challenge.Open() {
-		until = min(until, w.Challenge.FirstAt+limit)
+	if last := w.Challenge.FirstAt + limit; w.Challenge.Open() && until > last {
+		until, w.gathered().outlived = last, true
 	}
 	if until <= w.excusedUntil {
 		return
@@ -221,7 +223,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		Challenge: s.Challenge(), ProbeAt: s.Time(), HeardAt: s.Time(), EchoedAt: s.Time(), ShunnedUntil: s.Time(), SwampedAt: s.Time(), RoundTrip: s.Time(), Slack: s.Time(),
 		Deaf: s.Flag(), linked: s.Flag(), secondedAt: s.Time(), excusedUntil: s.Time(),
 		evidence: &evidence{
-			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(),
+			closing: [...]base.Time{s.Time(), s.Time(), s.Time()}, closed: uint8(s.Either(1)), owed: uint8(s.Uint32()), covered: s.Flag(), outlived: s.Flag(),
 			calls: uint8(s.Either(0)), witnesses: []wire.Pointer{s.Pointer()}, helperTakes: s.Time(), firstCallAt: s.Time(), calledAt: s.Time(), helper: s.Pointer().Address,
 		},
 	}
