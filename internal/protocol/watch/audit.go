@@ -29,7 +29,7 @@ func (w *Watcher) Audit() {
 	if junk {
 		w.heardAt, w.steppedAt, w.surveys = min(w.heardAt, now), base.LongAgo, surveys{}
 		for _, m := range w.roster {
-			*m = member{listing: m.listing, lead: m.Address, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: now, accusedAt: base.Never}
+			*m = member{listing: m.listing, lead: m.Address, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: now, askedAt: now, accusedAt: base.Never}
 		}
 		w.survey(wholeLine)
 	}
@@ -63,7 +63,7 @@ func (s *surveys) sound(now base.Time) bool {
 }
 
 func (m *member) sound(now base.Time) bool {
-	return max(m.heardAt, m.toldAt, m.foundAt) <= now && (m.askedAt <= now || !m.hail.Open()) && (m.accusedAt <= now || m.accusedAt == base.Never) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
+	return max(m.heardAt, m.toldAt, m.foundAt) <= now && (m.askedAt <= now || m.askedAt == base.Never) && (m.accusedAt <= now || m.accusedAt == base.Never) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
 		m.watchers <= MaxWatchers && (!m.hail.Open() || max(m.hail.FirstAt, m.hail.LastAt) <= now && m.hailAt <= now+2*(slowestTry+spreadFor(m.watchers)))
 }
 

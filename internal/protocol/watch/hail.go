@@ -38,6 +38,7 @@ func (w *Watcher) renewEvery() base.Time {
 
 // summon has a member hailed at a random time within the spread, unless its tries are under way.
 func (w *Watcher) summon(m *member, spread base.Time) {
+	m.askedAt = min(m.askedAt, w.Self.Now)
 	if m.hail.Tries == 0 && m.hailAt > w.Self.Now+spread {
 		m.hailAt = w.Self.Now + base.Time(w.Self.Random.Int64N(int64(spread)+1))
 		w.dueAt = min(w.dueAt, m.hailAt)
@@ -65,9 +66,7 @@ func (w *Watcher) try(m *member) {
 	if turn%4 == 1 {
 		to = m.Address
 	}
-	if !m.hail.Open() {
-		m.askedAt = now
-	}
+	m.askedAt = min(m.askedAt, now)
 	hail := &wire.Hail{Nonce: w.Self.Try(&m.hail), At: to, LeaseSeconds: uint16(life), Run: m.run}
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
@@ -146,7 +145,7 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	}
 	m.lead, m.boot, m.heardAt, m.watchers = word.At, boot, now, word.Outlook.Watchers
 	m.hail, m.hailAt, m.accusedAt = base.Challenge{}, now+w.Self.Jitter(w.renewEvery()*4/5), base.Never
-	m.foundAt = base.LongAgo
+	m.foundAt, m.askedAt = base.LongAgo, base.Never
 	if m.doubted, m.departed, m.owed = false, false, word.Full && w.covered.contains(m.ID); m.owed {
 		w.disown(only(m.ID), ReasonPopular)
 	}

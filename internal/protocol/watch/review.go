@@ -13,14 +13,14 @@ import (
 // A hail is overdue after overdueAfter, or overdueTrips round trips if that is longer.
 const overdueAfter, overdueTrips = 10 * time.Second, 6
 
-// noteOverdue stops vouching for a member whose hail has been open too long.
+// noteOverdue stops vouching for a member whose word has been wanted too long.
 func (w *Watcher) noteOverdue(m *member) {
-	if !m.hail.Open() || w.Self.Now-m.askedAt < max(overdueAfter, overdueTrips*max(m.roundTrip, w.Pacer.RoundTrip())) || !w.covered.contains(m.ID) {
+	if m.askedAt == base.Never || w.Self.Now-m.askedAt < max(overdueAfter, overdueTrips*max(m.roundTrip, w.Pacer.RoundTrip())) || !w.covered.contains(m.ID) {
 		return
 	}
 	m.owed = true
 	w.withdraw(only(m.ID), ReasonMute)
-	if m.run == 0 && w.Self.Now-m.foundAt > foundLasts {
+	if m.run == 0 && m.hail.Open() && w.Self.Now-m.foundAt > foundLasts {
 		w.accuse(m) // it may be mere hearsay, whose slow tries would take long to tell
 	}
 }

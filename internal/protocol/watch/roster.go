@@ -37,7 +37,7 @@ type member struct {
 	// hail is open until it is answered. Its next try, or the next hail, is due at hailAt.
 	hail   base.Challenge
 	hailAt base.Time
-	// askedAt is when the open hail began, however often its tries have begun anew.
+	// askedAt is when a word was first wanted of it, or never. Its hail may still be waiting for the pace.
 	askedAt base.Time
 	// accusedAt is when there was first reason to think it gone, or never. Only a later search may confirm that.
 	accusedAt base.Time
@@ -122,7 +122,7 @@ func (w *Watcher) enroll(pointer wire.Pointer, watchers uint16) (added bool) {
 		w.surveyLater(only(pointer.ID))
 		return false
 	}
-	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: base.Never, accusedAt: base.Never}
+	m := &member{listing: listing{Pointer: pointer}, lead: pointer.Address, watchers: watchers, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: base.Never, askedAt: base.Never, accusedAt: base.Never}
 	w.roster = slices.Insert(w.roster, i, m)
 	w.summon(m, spreadFor(watchers))
 	return true

@@ -186,7 +186,7 @@ func (m *member) urgency() int {
 	switch {
 	case m.hail.Open() && m.hail.Tries <= briefTries && m.accusedAt == base.Never:
 		return 0
-	case !m.hail.Open() && !m.owed && m.accusedAt == base.Never:
+	case !m.hail.Open() && (!m.owed || m.doubted) && m.accusedAt == base.Never:
 		return 1
 	}
 	return 2

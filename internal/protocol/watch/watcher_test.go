@@ -97,6 +97,17 @@ func TestADeathHasThoseHailedThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
 	}
 }
 
+func TestAWatcherThatCannotHailAsFastAsNewsComesIsStale(t *testing.T) {
+	r := synced(t)
+	r.start(30)
+	r.news(20)
+	for range 12 {
+		r.watcher.pace.opensAt = r.Self.Now + 2*time.Second
+		r.run(time.Second)
+	}
+	r.expect(3*time.Second, "stale "+ReasonMute, "up 30.2", "synced")
+}
+
 func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
 	r := synced(t)
 	r.start(25)
