@@ -54,6 +54,8 @@ for 30 s or more, since its gateway was slow or blocked, and nothing made the li
 Searching each range again and again would bring back the cost of polling, and still miss restarts. So the watcher keeps one fact from each outlook, how far its sender sees,
 searches only a gap that neither end sees across, and goes stale on a hail that is 10 s old. That costs nothing when calm.
 
+Real processes then showed a third cause: the dead send no news of the dead beyond them. So the members beside a silent one are hailed, unless they have just sent news.
+
 Hailing itself without the link was a mistake at first: a scrambled gateway then vouched for a wrong address of its own. Only renewals skip the link.
 
 ## Storm load
@@ -77,18 +79,21 @@ which had a claim from one side only. Searching apart after a range has failed d
 
 ## Measured beside storms
 
-From `fernlab sweep SCENARIO --gateways N --seed 1 --watchers own`:
+Storm p99 without watchers, and with every gateway watching its feeder. Each is one simulated run at 350f5c1, from `fernlab generate SCENARIO --gateways N --seed 11 --watchers own`:
 
-| Storm p99 | Gateways, seeds | Without watchers | With |
-|---|---|---|---|
-| `storm`; `storm-scattered` | 8,000, one | 2.6 s; 2.6 s | 2.6 s; 2.6 s |
-| `partition` | 2,000, one | 6.6 s | 6.6 s |
-| `partition-interleaved` | 1,000, three | 2.7 to 2.8 s | 3.0 to 3.5 s |
-| `storm-front` | 1,000, eight | 2.1 to 2.4 s, and once 3.9 s | 2.1 to 2.3 s, and on that seed 9.9 s |
+| Scenario | 2,000 gateways | 8,000 |
+|---|---|---|
+| `storm` | 2.39, 2.34 s | 2.55, 2.52 s |
+| `storm-scattered` | 2.45, 2.41 s | 2.58, 2.48 s |
+| `storm-front` | 2.07, 2.08 s | 2.11, 2.10 s |
+| `partition` | 4.86, 4.93 s | 5.53, 5.91 s |
+| `partition-interleaved` | 3.25, 3.23 s | 3.73, 4.28 s |
 
-On 200 real processes that each watched their own feeder, a crash showed in 2.6 s at p50 and 3.4 s at p99, and upkeep went from 89 to 140 bytes a second.
+All passed but `storm-front` at 8,000, where one request was refused for 10 s without watchers, and two with them.
 
 ## Left undone
 
 A wide watch fills at the pace of its own hails, about 150 gateways a second. Members could pass hails on as they do words, for about three times that before the watcher's
 link is full. With 2,000 watchers a return takes 3 s, as they spread their hails; putting the run into lookups would let deputies answer, at 14 bytes on every found.
+
+An empty range for which no search names a living flank, as in a dark district, is searched every 2 s.
