@@ -85,7 +85,7 @@ others must receive from each. At 1 Mbit/s that is about 1,400 callers a second.
 ## 7. A denial is safe: model-checked, under assumptions
 
 This step holds while faults go on. An origin leaves an id out of an answer only on a witness's verdict on that id, or on two claims that pass over it,
-one from each side. Beyond the last gateway, one claim does. A claim may be a living gateway's own, or the copy that a witness holds: a will, or once
+one from each side. Beyond the last gateway, one claim does, but only a living gateway's. A claim may be a living gateway's own, or the copy that a witness holds: a will, or once
 its owner is dead, an obituary.
 
 | Step | Status |
@@ -107,7 +107,7 @@ The model has no clock. It takes the following as given, and finds a false denia
 
 | Assumption | What stands behind it |
 |---|---|
-| Of the notices to witnesses that concern one joiner, at most one is lost or comes after the wait. None is, if one side admitted it or it lies beyond the last gateway; and there both sides admit it | A cut claim is sent until it is echoed. Word of an arrival is sent once, so at 1% loss about one witness in a hundred keeps the old claim. It is used only while the district is dark |
+| Of the notices to witnesses that concern one joiner, at most one is lost or comes after the wait. None is, if one side admitted it. Beyond the last gateway both sides admit it | A cut claim is sent until it is echoed. Word of an arrival is sent once, so at 1% loss about one witness in a hundred keeps the old claim. It is used only while the district is dark |
 | An arrival reaches every obituary that passes over the joiner | For ten minutes a will stops at the nearest dead inside the claim, so obituaries do not overlap, and each gateway leads later joiners to those dead. A goodbye, and the will held by the neighbor across the gap, still carry the whole claim |
 | If a granter dies before it has published, its witnesses are told before a joiner further on is acknowledged | The joiner next to it tells them when it presumes it dead. That is a race, which the plots have not lost |
 | A hold-down outlasts the time in which a living gateway inside the gap is heard of | 4 s or 12 round trips, counted for the stretch and passed between neighbors ([vigils](vigils.md)). The last quarter must be quiet. Witnesses speak up for slow survivors |

@@ -29,7 +29,7 @@ The first version of that was too quick: a grant overtook the echo that made its
 ## The rules
 
 No two rightward claims overlap, nor two leftward ones. An id is absent if a claim from each side passes over it. One would do if all state were
-sound, but junk is ordinary input here. Past the last gateway of the line there is only one.
+sound, but junk is ordinary input here. Past the last gateway of the line there is only one, and it must be a living gateway's: the chaos search twice found a joiner there denied for one lost notice.
 
 | When | A claim |
 |---|---|

@@ -23,6 +23,9 @@ Storm p99 and join p99, in seconds. Single runs.
 
 The doubling costs a probe to each side every 0.4 s, from a joiner that has no grant and is waiting. It proves what the chain proved, so the model check covers it.
 
+Between two fronts there may be no clear gateway to start from, and no calm either. Such a pocket waited 17 s (seed 3416). Now a joiner with an acknowledged neighbor is admitted once its own gap has been quiet
+for a hold-down, whatever goes on elsewhere: 6.7 s.
+
 ## What is left
 
 In a rolling return each stretch ends at the newest joiner, whose arrival takes 1 to 2 s. So the last joins still take 6 to 7 s.

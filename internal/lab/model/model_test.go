@@ -30,6 +30,7 @@ var quickSearches = []search{
 	{"a flank and its heir die", Fleet{Roles: line("LMMNL"), Crashes: 2}, oneSide},
 	{"two joiners, of which one dies", Fleet{Roles: line("LNNL"), Crashes: 1}, oneSide},
 	{"the last gateway restarts, and one joins beyond it", Fleet{Roles: line("LMN"), Crashes: 1, Restarts: 1}, Rules{}},
+	{"a notice is lost beyond the last gateway", Fleet{Roles: line("LMN"), Crashes: 1, Losses: 1}, Rules{}},
 }
 
 var deepSearches = []search{
@@ -88,7 +89,6 @@ func TestEachAssumptionIsNeeded(t *testing.T) {
 	mustFail(t, []search{
 		{"no two notices are lost", Fleet{Roles: line("LMNML"), Crashes: 2, Losses: 2}, Rules{}},
 		{"none is lost where one side admits", Fleet{Roles: line("LMNML"), Crashes: 2, Losses: 1}, oneSide},
-		{"none is lost beyond the last gateway", Fleet{Roles: line("LMN"), Crashes: 1, Losses: 1}, Rules{}},
 		{"both sides admit there", Fleet{Roles: line("LNN"), Crashes: 1}, oneSide},
 		{"an arrival finds the dead heirs too", Fleet{Roles: line("LMMNL"), Crashes: 2}, Rules{OneSideAdmits: true, NearestOnly: true}},
 		{"a dead granter's witnesses are told in time", Fleet{Roles: line("LMNNL"), Crashes: 1}, Rules{OneSideAdmits: true, SilentGranter: true}},

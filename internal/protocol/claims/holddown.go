@@ -75,12 +75,18 @@ func (c *Claims) holdDown() base.Time {
 	return max(holdDown, holdDown/base.DefaultRound*c.self.Round, 12*c.pacer.RoundTrip())
 }
 
-// settlesAt is when the hold-down ends if there is no vigil to go by, as in a cold start.
-func (c *Claims) settlesAt() base.Time { return c.calmSince + c.holdDown() }
+// settlesAt is when this gateway has itself watched a gap for a hold-down, which admits a joiner that no word of a clear
+// gateway reaches. In a cold start the gap alone proves little, so all its neighbors must be calm.
+func (c *Claims) settlesAt(side base.Side) base.Time {
+	if anchored(c.self, c.table) {
+		return min(c.calmSince, c.gaps[side].quietSince) + c.holdDown()
+	}
+	return c.calmSince + c.holdDown()
+}
 
 // settled reports whether this end is ready to claim the gap on one side, or has.
 func (c *Claims) settled(side base.Side) bool {
-	return c.self.Now >= c.settlesAt() || c.self.Joined && c.Vouches(side)
+	return c.self.Now >= c.settlesAt(side) || c.self.Joined && c.Vouches(side)
 }
 
 // mend acts on the end of the hold-down, if the claim falls short of the adjacent neighbor.
@@ -99,7 +105,7 @@ func (c *Claims) mend(side base.Side) {
 	case g.bound == g.across:
 	case !c.settled(side):
 		g.announced = false
-		c.self.RepairBy(c.settlesAt())
+		c.self.RepairBy(c.settlesAt(side))
 	case n == nil:
 		c.set(side, wire.Bound{Kind: wire.BoundEnd})
 	case !g.announced:

@@ -45,10 +45,6 @@ func (w *sweep) reaches(s *Statement) (gap, over bool) {
 	return w.living.reach >= at || w.dead.reach >= at && !named, w.living.reach > at || w.living.toEnd
 }
 
-func (w *sweep) reachesEnd() bool {
-	return w.living.toEnd || w.dead.toEnd && w.living.reach <= w.passed
-}
-
 func (w *sweep) pass(s *Statement, bound wire.Bound) {
 	if w.passed = place(s.ID) ^ w.flip; s.Fate == wire.Alive {
 		w.dead = cover{}
@@ -60,6 +56,7 @@ func (w *sweep) pass(s *Statement, bound wire.Bound) {
 }
 
 // derive works out which gaps are closed. Past the outermost statement there is nobody to give a second claim, so one does.
+// It must be a living gateway's: one lost notice would otherwise deny a joiner there.
 func (p *Proof) derive() {
 	rightward := sweep{}
 	for i := range p.statements {
@@ -67,7 +64,7 @@ func (p *Proof) derive() {
 		s.closed, s.spanned = rightward.reaches(s)
 		rightward.pass(s, s.Right)
 	}
-	p.endClosed = rightward.reachesEnd()
+	p.endClosed = rightward.living.toEnd
 
 	leftward := sweep{flip: math.MaxUint64}
 	for i := len(p.statements) - 1; i >= 0; i-- {
@@ -78,5 +75,5 @@ func (p *Proof) derive() {
 		}
 		leftward.pass(s, s.Left)
 	}
-	p.statements[0].closed = leftward.reachesEnd()
+	p.statements[0].closed = leftward.living.toEnd
 }

@@ -122,7 +122,7 @@ func (n naive) covered(id skipplus.ID, from base.Side) bool {
 		named = named || s.Fate == wire.Alive && bound.Kind == wire.BoundGateway && bound.ID != last && base.SideOf(last, bound.ID) != from
 	}
 	for _, s := range behind {
-		if hidden = hidden || s.Fate == wire.Alive; !hidden && !named && reaches(s) {
+		if hidden = hidden || s.Fate == wire.Alive; !hidden && !named && len(ahead) > 0 && reaches(s) {
 			return true
 		}
 		hidden = hidden || facing(s).Kind != wire.BoundNone
