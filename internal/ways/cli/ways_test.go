@@ -3,7 +3,9 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +24,8 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/dns"
 )
 
+const feeders, gatewaysEach = 16, 32
+
 // question asks for the gateways with a prefix. With all 64 bits it is a lookup.
 type question struct {
 	id   fernmoor.ID
@@ -34,7 +38,7 @@ type way func(context.Context, question) (int, error)
 // BenchmarkWaysIn times the same questions through Go, HTTP, DNS and the program,
 // on 512 real gateways. Their budget is raised so far that it never makes one wait.
 func BenchmarkWaysIn(b *testing.B) {
-	fleet, err := directorytest.StartFleet(16, 32, gateway.MaxBudget)
+	fleet, err := directorytest.StartFleet(feeders, gatewaysEach, gateway.MaxBudget)
 	must(b, err)
 	defer fleet.Close()
 	server := httptest.NewServer(api.Handler(api.Config{Directory: fleet[0]}))
@@ -66,6 +70,53 @@ func BenchmarkWaysIn(b *testing.B) {
 				timeWay(b, ways[name], question{fernmoor.Prefix(target, size.bits).From, size.bits}, size.gateways)
 			})
 		}
+	}
+	// DNS has no batches.
+	ways = map[string]way{"go": batchThroughGo(fleet[0]), "http": batchThroughGo(agent), "cli": batchThroughProgram(program, server.URL)}
+	for _, bits := range []int{16, 8} {
+		q := question{fernmoor.Prefix(target, bits).From, bits}
+		for _, name := range []string{"go", "http", "cli"} {
+			b.Run(fmt.Sprintf("batch%d/%s", len(q.ids()), name), func(b *testing.B) { timeWay(b, ways[name], q, len(q.ids())) })
+		}
+	}
+}
+
+// ids returns those of the benchmark's fleet that have the prefix.
+func (q question) ids() (ids []fernmoor.ID) {
+	for i := range feeders * gatewaysEach {
+		if id := directorytest.FeederID(1+i/gatewaysEach, 1+i%gatewaysEach); fernmoor.Prefix(q.id, q.bits).Contains(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+type batcher interface {
+	Lookups(context.Context, fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
+}
+
+func batchThroughGo(directory batcher) way {
+	return func(ctx context.Context, q question) (found int, err error) {
+		for result, err := range directory.Lookups(ctx, fernmoor.Batch{IDs: q.ids()}) {
+			if err = errors.Join(err, result.Err); err != nil {
+				return found, err
+			}
+			found++
+		}
+		return found, nil
+	}
+}
+
+func batchThroughProgram(program, address string) way {
+	return func(ctx context.Context, q question) (int, error) {
+		var input bytes.Buffer
+		for _, id := range q.ids() {
+			fmt.Fprintln(&input, id)
+		}
+		command := exec.CommandContext(ctx, program, "lookups", "--api", address)
+		command.Stdin = &input
+		output, err := command.Output()
+		return bytes.Count(output, []byte("127.0.0.1:")), err
 	}
 }
 
