@@ -9,7 +9,7 @@ import (
 const (
 	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
 	share = 0.75
-	// minWindow is also the first, since a slow link shows only under load.
+	// minWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
 	minWindow = 32
 	// backlog is how long the link may need for all that is expected, at about memberBytes a gateway.
 	backlog     = time.Second
@@ -44,7 +44,7 @@ type roundLog struct {
 
 func newPace(now gateway.Time, status gateway.Status) pace {
 	return pace{
-		budget: status.Budget, burst: float64(status.Budget) / 2, window: minWindow,
+		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(max(minWindow, status.Budget)),
 		reviewedAt: now, counters: status.Counters,
 	}
 }
