@@ -109,9 +109,12 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"a peer with a slow neighbor": {func(t *trial) { t.watch.Laggard = 30 }, Dead, 4 * time.Second, 4500 * ms},
 		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
 		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, base.MaxPatience, 18 * time.Second},
-		"an observer cut off":         {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
-		"an observer cut off later":   {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
-		"an observer's own fade":      {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
+		"a peer that is heard by an observer that drops": {func(t *trial) {
+			t.flooded, t.each = true, func(w *Watch, c *Conditions) { c.Link.Dropped(c.Now); w.HeardAt = c.Now }
+		}, Abandoned, longestTrial, longestTrial + time.Second},
+		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
+		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
+		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, base.MaxPatience, 16 * time.Second},

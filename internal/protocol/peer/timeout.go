@@ -31,6 +31,8 @@ const (
 	fewestTries = 9
 	// heardTries more are needed after a suspect was heard, since its link must be losing many.
 	heardTries = 13
+	// longestTrial is how long a suspect whose Syncs keep coming is kept, if there is no verdict.
+	longestTrial = 40 * time.Second
 	// promisedRoundTrip is the longest on which the promises hold.
 	promisedRoundTrip = 3 * time.Second
 	longestRoundTrip  = 5 * time.Second
@@ -310,6 +312,9 @@ func (w *Watch) presumeAt(c *Conditions) base.Time {
 func (w *Watch) expiresAt(c *Conditions) base.Time {
 	if w.Challenge.Tries < VerdictTries(w.loss(c)) {
 		return base.Never
+	}
+	if heardUntil := min(w.HeardAt+2*base.MinSilence, w.Challenge.FirstAt+longestTrial); !w.Deaf && c.Now < heardUntil {
+		return heardUntil // it lives, and the claims that would follow its removal could deny it
 	}
 	latest := w.silentSince() + base.MaxPatience + 2*w.wait(c)
 	if c.Flooded {
