@@ -86,5 +86,15 @@ func (g *Gateway) firstStep() int {
 	if g.self.Now-g.behindSince < behindAfter {
 		return 0
 	}
-	return [...]int{0, len(keeping), g.self.Random.IntN(len(repairSteps))}[g.self.Random.IntN(3)]
+	oneIn := rareTurn
+	if g.detector.Strained() || g.pacer.Slowed() {
+		oneIn = frequentTurn
+	}
+	switch g.self.Random.IntN(oneIn) {
+	case 0:
+		return len(keeping)
+	case 1:
+		return g.self.Random.IntN(len(repairSteps))
+	}
+	return 0
 }

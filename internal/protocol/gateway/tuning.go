@@ -10,4 +10,7 @@ const (
 	auditEvery = 8 * time.Second
 	// After behindAfter with work always due, the steps of repair take turns to go first.
 	behindAfter = time.Second
+	// One pass in so many then begins with the mending, and one with any step. With the usual budget
+	// that is rare: such a gateway is behind only beside the dead, and catches up by its verdicts.
+	frequentTurn, rareTurn = 3, 24
 )
