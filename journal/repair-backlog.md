@@ -30,15 +30,17 @@ in a partition at 2,000, so lookups keep their half at other times.
 
 ## Fair turns
 
-Once work has been due without a break for a second, a third of the passes begin with the most urgent step, a third with those that find new neighbors, and a third with any. So no step can be starved.
+Once work has been due without a break for a second, some passes begin with the steps that find new neighbors, and as many with any step. So none can be starved.
+With a small budget or a slow link that is one pass in three for each, and otherwise one in 24.
 
 | What failed | Why |
 |---|---|
 | Half of the passes begin at any step | A joiner with the smallest budget was exact in 47 to 78 s, against 16 to 27. With a third for finding neighbors it takes 15 to 24 |
+| One in three for every gateway | At 60,000 a survivor spent those turns on 200 dead candidates, and tried each dead neighbor once in 4 s. `storm-survivors` was still changing after 16 s. With one in 24 it is exact in 6.4 s |
 | The longest due first, with the link's proof due "long ago" | That probe fell due as often as probes had a turn, and starved the others in 2 of 24 runs. It now outranks 2 s of waiting |
 
-Such a gateway also spent two fifths of its repair on probes that measure its link, and kept bundles for half a minute. Both now scale with the budget.
-The chaos search used to give these fleets three times as long for everything. With the plain 90 s, about one run in 1,000 is still late.
+Such a gateway also spent two fifths of its repair on probes that measure its link, and kept bundles for half a minute. Both now scale with the budget, and so does the number of junk pointers that it tries itself.
+The chaos search used to give these fleets three times as long for everything. With the plain 90 s, 3 of 6,392 runs were late, before that last change.
 
 ## Seeds after a power cut
 
