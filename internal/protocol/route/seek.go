@@ -96,8 +96,8 @@ func (r *Router) reach(q *wire.Query, failures uint8) bool {
 		return true
 	}
 	n := r.Table.Neighbors.Find(q.Subject)
-	if n != nil && q.Canvass && n.Suspect(r.Self.Now) && !r.Witness.HasClaims(n.ID) {
-		return false // it died as the edge was made, so another witness must speak for it
+	if n != nil && q.Canvass && (n.Suspect(r.Self.Now) || r.pace.slow(n) && !q.Range.Contains(n.ID)) && !r.Witness.HasClaims(n.ID) {
+		return false // the edge is new, and it is dead or slow to tell its claims, so another witness must speak for it
 	}
 	if n == nil && len(r.Table.Hints.WithID(q.Subject)) == 0 {
 		return false

@@ -92,13 +92,15 @@ func (ss *Searches) askForTarget(s *search) base.Time {
 
 // askFlanks sends a lookup along the line, since its target's kin have not heard of it.
 func (ss *Searches) askFlanks(s *search) {
-	if s.flanksAsked++; s.flanksAsked > 2 && (s.canvass != nil || s.flanksAsked > s.attempts+1) {
+	retried := s.attempts > 1
+	if s.flanksAsked > 2 || s.flanksAsked == 2 && (s.dark || !retried) {
 		return // a flank that has not answered by now is better left alone
 	}
+	s.flanksAsked++
 	q := ss.query(s, s.want)
 	q.Copy = q.Copy&^3 | q.Copy&1
-	// A busy flank gives no receipts, and each that is missed would send the query to it again.
-	q.Careful = s.lavish && s.flanksAsked > 2
+	// A busy flank gives no receipts, and each that is missed would send the query to it again. So only a retry asks for them.
+	q.Careful = s.lavish && retried
 	ss.Router.Launch(&q)
 	s.askAt = max(s.askAt, ss.Self.Now+canvass.Hedge(ss.Pacer))
 }
