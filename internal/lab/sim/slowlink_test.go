@@ -90,10 +90,22 @@ func TestAdjacentNeighborsShareOneBriefExchange(t *testing.T) {
 	}
 }
 
-// Queries for a dead district all tend toward its survivors.
+// Queries for a dead district all tend toward its survivors. Each call is one attempt, with time for two round trips.
 func TestASlowSurvivorIsSparedTheCrowdForItsDistrict(t *testing.T) {
+	t.Parallel()
+	calls := slices.Concat(askForASlowSurvivor(t, 1), askForASlowSurvivor(t, 2), askForASlowSurvivor(t, 3))
+	missed := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome == gateway.Found })
+	if 4*len(missed) > len(calls) {
+		t.Errorf("%d of %d lookups did not find it", len(missed), len(calls))
+	}
+}
+
+// askForASlowSurvivor returns the lookups of one that were made while its district was repaired under a crowd.
+func askForASlowSurvivor(t *testing.T, seed uint64) []*Call {
+	t.Helper()
 	const period = 40 * time.Second
-	f, nodes := convergedFleet(t, 400)
+	f, nodes := newFleet(t, Settings{Seed: seed}, 400)
+	f.must(f.Converge(nodes))
 	district, survivor := nodes[160:240], nodes[200]
 	setLink(survivor, link.Profile{DelayMs: 350, JitterMs: 60, Loss: 0.02, KbitS: 64})
 	f.RunFor(time.Minute)
@@ -108,9 +120,5 @@ func TestASlowSurvivorIsSparedTheCrowdForItsDistrict(t *testing.T) {
 	if !f.RunUntil(period, f.Exact) {
 		t.Error(f.Differences())
 	}
-	// Each call is one attempt, with time for two round trips.
-	missed := slices.DeleteFunc(slices.Clone(f.finish(calls)), func(c *Call) bool { return c.Answer.Outcome == gateway.Found })
-	if 4*len(missed) > len(calls) {
-		t.Errorf("%d of %d lookups did not find it", len(missed), len(calls))
-	}
+	return f.finish(calls)
 }
