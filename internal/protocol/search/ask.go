@@ -107,7 +107,7 @@ func (ss *Searches) askFlanks(s *search) {
 
 // canvasses reports whether a search makes its own way among the dead. A client's crowded range leaves that to its home.
 func (s *search) canvasses() bool {
-	return s.lookup || !s.crowded || s.collected != nil && s.errand == 0 || s.cutAt > 0
+	return s.lookup || !s.crowded || s.homeless || s.collected != nil && s.errand == 0 || s.cutAt > 0
 }
 
 // allowCanvass lets the search's canvass ask about more gateways, and starts it if there is none.

@@ -36,7 +36,7 @@ type lead struct {
 
 // keepLead notes what an unfinished search has learned.
 func (ss *Searches) keepLead(s *search) {
-	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1, atHome: s.home > 0}
+	l := lead{want: s.want, lookup: s.lookup, at: ss.Self.Now, turn: min(s.turn, maxTurns) + 1, atHome: s.home > 0 || s.homeless}
 	for _, heard := range s.proof.Around(s.want) {
 		if heard.Fate == wire.Alive || heard.Fate == wire.Suspected && !s.dark && !s.lookup {
 			l.living = append(l.living, heard.Pointer)
@@ -64,7 +64,8 @@ func (ss *Searches) followLead(s *search) {
 	}
 	l := ss.leads[i]
 	s.turn, ss.leads = l.turn, slices.Delete(ss.leads, i, i+1)
-	if l.atHome {
+	// On a slow path a home takes as long over a search as this gateway would, and the wait for it comes on top.
+	if s.homeless = l.atHome && ss.Pacer.RoundTrip() > base.SlowRoundTrip; l.atHome && !s.homeless {
 		s.crowded = true
 		s.dark = !s.canvasses()
 		return

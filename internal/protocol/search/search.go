@@ -90,6 +90,8 @@ type search struct {
 	adopted bool
 	// turn counts the searches before it whose lead it follows.
 	turn uint8
+	// homeless: the last search for the same waited for its home in vain.
+	homeless bool
 	// outsider: this gateway was not acknowledged when it heard some of the proof.
 	outsider bool
 

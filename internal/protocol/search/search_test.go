@@ -309,3 +309,22 @@ func TestAnAdoptedRangeIsSearchedOnceAndItsOriginGetsTheFinishedList(t *testing.
 		}
 	}
 }
+
+func TestARetryReturnsToItsHomeOnlyOnAQuickPath(t *testing.T) {
+	for roundTrip, want := range map[base.Time]bool{90 * time.Millisecond: true, 700 * time.Millisecond: false} {
+		f, dark := newFixture(t), word(wire.Unknown, 0, 0, target)
+		dark.Dark, dark.Crowded = true, true
+		for range 20 {
+			f.Pacer.Observe(roundTrip)
+		}
+		f.askRange(100)
+		f.hear(dark)
+		f.run(timeout)
+		f.sent = nil
+		f.askRange(100)
+		f.hear(dark)
+		if got := slices.ContainsFunc(f.sent, func(q wire.Query) bool { return q.Collect }); got != want {
+			t.Errorf("at a round trip of %v it asks its home: %v", roundTrip, got)
+		}
+	}
+}
