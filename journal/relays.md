@@ -42,12 +42,14 @@ The rest were too rare to learn from, so a throwaway variant of the search block
 | The relay moved or faded, and the verdict fell on the gateway behind it. Or the observer moved, and the word went to its old address | The trial begins anew, with new calls. At first it did so while the relay was working, which kept a dead gateway for 15 s if another had taken its address |
 | Three drawn helpers missed the one that mattered, or none was idle, and the call still counted | Ten neighbors or fewer are all called, and a busy one is better than none |
 | One lost call decided | A lone suspect's calls follow each other at once. On lossy links that cost 6% more bytes, so there they do not |
+| Two gateways filled a slow relay with their tries. Each heard the other all along, and found it dead when patience ran out | Tries through a helper slow down, and one that is still heard is let go without a verdict |
 | A gateway that had just moved went back to the address in its neighbors' old views, and pinned it | The views never pin an address |
 
 The failures of that variant on field links fell from 12 in 4,000 runs to 11 in 8,000 with the first two rows.
 With mixed links it had 28 in 3,000 before the next two, and 15 after, together with a longer wait for slow neighbors. Giving a found suspect 6 s for its echo gained nothing (25 against 22), and was taken out.
 
-What is left needs a second fault on the only way: the one gateway fades, moves or loses half its datagrams just as the block begins. A verdict in 2 s cannot outwait that.
+What is left is mostly a second fault just as the block begins: the suspect or the only way to it fades, moves or is overloaded.
+Calls that outlasted a fade would cover the first of these, and add about 0.4 s to every verdict.
 
 A gateway that can send and not receive kept putting off its own verdict, and its feeder was refused for 15 s. It now says that it is deaf once its tries have gone unanswered for longer than a fade.
 Saying so after a second of silence got one evicted at the end of a fade.
