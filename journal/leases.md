@@ -60,7 +60,7 @@ A range also counts as crowded only if many ask for that same range. A flank's l
 
 ## What is left
 
-- The small side of a partition waits for its flank's hold-down, which ends about 6 s after the split.
+- The small side of a partition waits for its flank's hold-down, which ends 6 to 7 s after the split. That makes storm p99 7.3 s at 60,000.
 - With two thirds of a gateway's neighbors gone, as in `partition-interleaved`, verdicts took over 3 s.
 - In `slow-survivors` the few survivors are also the origins of most requests about their district. At 60,000 that is hundreds a second each, on links that carry 80 datagrams.
-- The most popular id takes about 450 ms while its deputies repair, and 500 to 600 ms at p99.
+- In `storm-scattered` at 60,000, live p99 is 1.3 s, mostly for the two most popular ids. Their deputies poll at a pace that is sized for a whole budget, while repair takes half of it. Slower polls during repair have not been tried.
