@@ -15,7 +15,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -54,16 +53,6 @@ type Witness struct {
 	entrusting entrusting
 }
 
-// will is a gateway's claims as last heard.
-type will struct {
-	id     skipplus.ID
-	bounds [2]wire.Bound
-	// boot is that of the run which made them.
-	boot uint64
-	// former are the last claims of any run. They stand in if this one dies before it has its own.
-	former [2]wire.Bound
-}
-
 // obituary is what is left of a neighbor that is presumed dead, has had its verdict, or has said goodbye.
 type obituary struct {
 	will
@@ -91,52 +80,8 @@ func New(self *base.Self, link *pacer.Pacer, table *overlay.Table, contacts *con
 	return Witness{self: self, pacer: link, table: table, contacts: contacts}
 }
 
-func (w *Witness) findWill(id skipplus.ID) (int, bool) {
-	return slices.BinarySearchFunc(w.wills, id, func(t will, id skipplus.ID) int { return cmp.Compare(t.id, id) })
-}
-
 func (w *Witness) findObituary(id skipplus.ID) (int, bool) {
 	return slices.BinarySearchFunc(w.obituaries, id, func(o *obituary, id skipplus.ID) int { return cmp.Compare(o.id, id) })
-}
-
-// willOf returns a neighbor's last claims. Those of one that has not echoed since a stall may be older than any join.
-func (w *Witness) willOf(n *overlay.Neighbor) will {
-	if i, found := w.findWill(n.ID); found && n.Confirmed {
-		return w.wills[i]
-	}
-	return will{id: n.ID}
-}
-
-// Record notes a neighbor's claims, which are given less its id.
-func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
-	i, found := w.findWill(n.ID)
-	if !found {
-		w.wills = slices.Insert(w.wills, i, will{id: n.ID})
-	}
-	t := &w.wills[i]
-	if j, dead := w.findObituary(n.ID); dead && !found {
-		t.former = w.obituaries[j].bounds
-	}
-	if t.boot != n.Boot && n.Joining {
-		w.started(n)
-	}
-	t.boot = n.Boot
-	for side, bound := range bounds {
-		t.bounds[side] = bound.Shifted(n.ID)
-		t.former[side] = cmp.Or(t.bounds[side], t.former[side])
-	}
-}
-
-// lastClaims fills in the missing from an earlier run's, which end at whoever the last view shows to have come since.
-func (t will) lastClaims(view []wire.Pointer) [2]wire.Bound {
-	earlier := will{id: t.id, bounds: t.former}
-	for _, p := range view {
-		earlier.shorten(p.ID)
-	}
-	if len(view) == 0 {
-		return t.bounds
-	}
-	return [2]wire.Bound{cmp.Or(t.bounds[base.Left], earlier.bounds[base.Left]), cmp.Or(t.bounds[base.Right], earlier.bounds[base.Right])}
 }
 
 // PresumedDead starts an obituary, which denies nobody until the verdict.
@@ -201,90 +146,6 @@ func (w *Witness) Removed(n *overlay.Neighbor, why overlay.Removal) (gone bool) 
 	o.bounds, o.at = last.lastClaims(o.view), w.self.Now
 	w.entrustSoon()
 	return true
-}
-
-// HeardFrom notes a datagram's sender, which may be back from the dead.
-func (w *Witness) HeardFrom(from *session.Sender) {
-	i, found := w.findObituary(from.ID)
-	if !found {
-		return
-	}
-	switch o := w.obituaries[i]; {
-	case from.Boot != o.boot || from.Address != o.pointer.Address:
-		if !o.returned {
-			o.returned, o.at = true, w.self.Now
-		}
-	case o.fate != wire.Dead:
-	case (w.self.Now - o.at).Abs() > longestFlap:
-		// It ran all along, so this gateway was cut off from it, and maybe from the others and from word of joiners.
-		w.Forget()
-	default:
-		w.drop(o.id)
-		w.suspendVerdictsAround(o.at)
-	}
-}
-
-// suspendVerdictsAround gives those who fell silent with a gateway that has flapped the time to be heard again too.
-// To drop them would lose the truly dead of a storm at every flap.
-func (w *Witness) suspendVerdictsAround(at base.Time) {
-	for _, o := range w.obituaries {
-		if o.fate == wire.Dead && (o.at-at).Abs() < base.MinSilence {
-			o.grace = max(o.grace, w.self.Now-o.at+base.MinSilence)
-		}
-	}
-}
-
-// Forget drops every verdict, when this gateway may have missed what became of their subjects.
-func (w *Witness) Forget() {
-	w.obituaries = slices.DeleteFunc(w.obituaries, func(o *obituary) bool { return o.fate != wire.Suspected })
-}
-
-// Arrived shortens every claim that passes over a joiner, and stops denying it. With tell, the other witnesses are told to.
-func (w *Witness) Arrived(id skipplus.ID, tell bool) {
-	for i := range w.wills {
-		w.wills[i].shorten(id)
-	}
-	for _, o := range w.obituaries {
-		changed := o.shorten(id)
-		if o.id == id {
-			changed, o.returned, o.at = true, true, w.self.Now
-		}
-		if changed && tell {
-			w.tellFellows(o, id)
-		} else if changed {
-			w.tell(o, id, o.keepers) // the teller may not know of them
-		}
-	}
-}
-
-func (t *will) shorten(id skipplus.ID) (changed bool) {
-	bound := &t.bounds[base.SideOf(t.id, id)]
-	if changed = claims.Passes(t.id, *bound, id); changed {
-		*bound = wire.BoundAt(id)
-	}
-	return changed
-}
-
-// tellFellows tells all who may hold an obituary of a joiner.
-func (w *Witness) tellFellows(o *obituary, arrived skipplus.ID) {
-	if o.view == nil && o.keepers == nil {
-		return
-	}
-	kin, _ := w.bestKin(o)
-	if w.tell(o, arrived, slices.Concat(kin, o.keepers, o.view)); o.id == arrived {
-		o.view = nil // so that a repeated query does not tell them again
-	}
-}
-
-func (w *Witness) tell(o *obituary, arrived skipplus.ID, holders []wire.Pointer) {
-	for i, holder := range holders {
-		if holder.ID != w.self.ID && !slices.Contains(holders[:i], holder) {
-			w.pacer.Post(pacer.Notices, holder.Address, &wire.Arrived{ID: arrived})
-		}
-	}
-	if o.id == arrived {
-		o.keepers = nil
-	}
 }
 
 // Audit drops what has expired or belongs to no neighbor, and restores the order.
