@@ -57,6 +57,8 @@ type gap struct {
 	// spared: nor does any from this side pass over that neighbor.
 	abuts, short, spared bool
 	vigils               vigils
+	// listedSince is since when a neighbor's view has shown a gateway inside the claim, or never.
+	listedSince base.Time
 }
 
 // New returns the claims of a gateway that has none.
@@ -69,7 +71,7 @@ func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.
 // Forget drops the claims and all progress toward others.
 func (c *Claims) Forget() {
 	for _, side := range base.BothSides {
-		c.gaps[side] = gap{quietSince: base.Never, vigils: vigils{self: c.self, table: c.table, side: side}}
+		c.gaps[side] = gap{quietSince: base.Never, listedSince: base.Never, vigils: vigils{self: c.self, table: c.table, side: side}}
 	}
 	c.calmSince, c.tellAt, c.untold, c.grants = base.Never, base.Never, nil, nil
 	c.admissions = [2]admission{{since: base.Never}, {since: base.Never}}
@@ -168,6 +170,7 @@ func (c *Claims) Review() {
 	c.reviewCalm()
 	for _, side := range base.BothSides {
 		c.split(side)
+		c.yieldToViews(side)
 		c.reviewQuiet(side)
 		c.gaps[side].vigils.keep(vigil{c.Bound(side), base.LongAgo})
 		c.gaps[side].vigils.review()
@@ -204,7 +207,7 @@ func (c *Claims) Scramble(s base.Scrambler) {
 		c.gaps[side] = gap{
 			bound: s.Bound(), legacy: s.Bound(), grave: grave{s.Pointer().ID, s.Time()},
 			sealed: s.Flag(), across: s.Bound(), quietSince: s.Time(), announced: s.Flag(), spared: s.Flag(), abuts: s.Flag(), short: s.Flag(),
-			vigils: junk,
+			vigils: junk, listedSince: s.Time(),
 		}
 		c.admissions[side] = admission{since: s.Time(), searchedTo: s.Bound(), sweep: sweep{s.Bound(), s.Flag(), s.Time()}, passedOn: s.Flag(), safe: s.Flag()}
 	}

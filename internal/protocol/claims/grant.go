@@ -50,6 +50,27 @@ func (c *Claims) split(side base.Side) {
 	}
 }
 
+// yieldToViews cuts a claim at a gateway that others keep listing, though this one cannot reach it. The dead leave the views sooner.
+func (c *Claims) yieldToViews(side base.Side) {
+	g, hints := &c.gaps[side], &c.table.Hints
+	nearest := hints.Beside(c.self.ID, side)
+	if !hints.Has(nearest) || !c.Covers(hints.Entries[nearest].ID) {
+		g.listedSince = base.Never
+		return
+	}
+	id := hints.Entries[nearest].ID
+	g.listedSince = min(g.listedSince, c.self.Now)
+	switch at := g.listedSince + c.holdDown()/2; {
+	case c.self.Now < at:
+		c.self.RepairBy(at)
+	case g.bound.Kind == wire.BoundNone:
+		g.legacy = wire.BoundAt(id)
+		c.publish()
+	default:
+		c.set(side, wire.BoundAt(id))
+	}
+}
+
 // grantLife ends an offer before the hold-down can have made another claim in its place.
 func (c *Claims) grantLife() base.Time { return c.holdDown() / 2 }
 

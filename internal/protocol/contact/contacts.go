@@ -100,14 +100,12 @@ func (c *Contacts) Remembered() []wire.Pointer {
 
 // Encroached reports whether a candidate, or a gateway in some neighbor's view, lies before the adjacent neighbor on one side.
 func (c *Contacts) Encroached(side base.Side) bool {
-	adjacent, hints := c.table.Adjacent(side), &c.table.Hints
+	adjacent := c.table.Adjacent(side)
 	inside := func(id skipplus.ID) bool {
 		return id != c.self.ID && base.SideOf(c.self.ID, id) == side && (adjacent == nil || skipplus.Between(c.self.ID, id, adjacent.ID))
 	}
-	nearest := hints.Search(c.self.ID) - 1
-	if side == base.Right {
-		nearest += 1 + len(hints.WithID(c.self.ID))
-	}
+	hints := &c.table.Hints
+	nearest := hints.Beside(c.self.ID, side)
 	return hints.Has(nearest) && inside(hints.Entries[nearest].ID) ||
 		slices.ContainsFunc(c.candidates.active, func(k *candidate) bool { return c.promising(k) && inside(k.ID) })
 }
