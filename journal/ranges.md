@@ -75,6 +75,8 @@ Three more ideas changed nothing beyond the noise: timing calls by the origin's 
 
 **The limit.** Between two links of 64 kbit/s with a round trip near 1 s and 9% loss, a try of 3 s has time for two rounds of calls, or three with a lead, and about one in four of a big feeder fails.
 So `links-random` still refuses a few ranges for 10 s. If such a feeder is also the most popular, its members' links fill and most of its ranges fail.
+In `slow-radio` a storm still leaves a few requests refused in most seeds. Those traced were made by, or were about, the gateways beside the dead district, whose links its crowd fills.
+And a radio whose agent declines follows its own lead from then on, which in `radio-feeders` (seed 52) failed three tries in a row.
 
 ## Absent ids
 
