@@ -271,7 +271,7 @@ func (h *Helpers) fitting(pointers []wire.Pointer) []wire.Pointer {
 }
 
 // RelayFor returns a neighbor through which to try a stranger that does not answer, or an address that is not valid.
-// One that holds the stranger is the likeliest to reach it.
+// One that holds the stranger is the likeliest to reach it. No other is asked that has said it is slow, as the tries of all would fill its budget.
 func (h *Helpers) RelayFor(stranger wire.Pointer, onlyHolders bool) netip.AddrPort {
 	if h.pacer.Jammed() {
 		return netip.AddrPort{} // the jam explains the silence, and a relay would add to it
@@ -280,7 +280,7 @@ func (h *Helpers) RelayFor(stranger wire.Pointer, onlyHolders bool) netip.AddrPo
 		// A slow holder is nearly always being tried again, and may be the only one.
 		return (idle(n) || !n.Doubted() && n.EchoTakes() > notableDelay) && h.table.Hints.Holds(n.Slot, stranger.ID)
 	}
-	if n := h.anyNeighbor(holds, func(n *overlay.Neighbor) bool { return !onlyHolders && idle(n) }); n != nil {
+	if n := h.anyNeighbor(holds, func(n *overlay.Neighbor) bool { return !onlyHolders && idle(n) && n.Slack == 0 }); n != nil {
 		return n.Address
 	}
 	return netip.AddrPort{}

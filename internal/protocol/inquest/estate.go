@@ -121,7 +121,10 @@ func (is *Inquests) advanceEstate(side base.Side) base.Time {
 	if part, some := e.proof.Proved(e.want); some && part == e.want {
 		// If the far end has died as well, the next inquest starts from there.
 		is.estates[side], is.restUntil[side] = nil, now+is.Self.Round
-		is.Claims.Extend(side, e.farBound())
+		before := is.Claims.Bound(side)
+		if is.Claims.Extend(side, e.farBound()); is.Claims.Bound(side) == before {
+			is.restUntil[side] = now + is.estateLasts() // a neighbor in the way has yet to have its verdict here
+		}
 		is.Self.RepairSoon()
 		return base.Never
 	}
