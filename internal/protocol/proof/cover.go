@@ -76,4 +76,15 @@ func (p *Proof) derive() {
 		leftward.pass(s, s.Left)
 	}
 	p.statements[0].closed = leftward.living.toEnd
+	p.closeEnds()
+}
+
+// closeEnds keeps word of the dead past the outermost living gateway from opening what its one claim has closed.
+func (p *Proof) closeEnds() {
+	for i := len(p.statements) - 1; p.endClosed && p.statements[i].Fate != wire.Alive; i-- {
+		p.statements[i].closed = true
+	}
+	for i := 0; p.statements[0].closed && p.statements[i].Fate != wire.Alive; i++ {
+		p.statements[i+1].closed = true
+	}
 }

@@ -146,6 +146,15 @@ func (n naive) accounts(id skipplus.ID) bool {
 	if i := slices.IndexFunc(n, func(s proof.Statement) bool { return s.ID == id }); i >= 0 {
 		return n[i].Fate != wire.Suspected || spans(base.Left) && spans(base.Right)
 	}
+	for _, side := range base.BothSides {
+		lives := func(s proof.Statement) bool { return s.Fate == wire.Alive }
+		toEnd := func(s proof.Statement) bool {
+			return lives(s) && [...]wire.Bound{s.Left, s.Right}[side].Kind == wire.BoundEnd
+		}
+		if !slices.ContainsFunc(n.beside(id, side), lives) && slices.ContainsFunc(n.beside(id, 1-side), toEnd) {
+			return true
+		}
+	}
 	return len(n) > 0 && (id < n[0].ID || n.covered(id, base.Left)) && (id > n[len(n)-1].ID || n.covered(id, base.Right))
 }
 
