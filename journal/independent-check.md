@@ -51,6 +51,71 @@ The check lacked CPU in the cold start and the garbage phase, so links were wors
 | P6 | Twice, about a second after garbage was planted, a lookup passed its first hop a second time. Both were found in 4 hops |
 | P4 | One range of the crowded feeder got a retry in a calm fleet. The promise allows 10 s of those; this check allows none |
 
+## From `ec9144d` to `b4bfa55`
+
+The check gained two things. A watcher that has heard nothing for 4 s must be `stale`, and a violation is marked if the cores were full when it began. The mark excuses nothing.
+
+Runs on 1,000 processes are dear, and their records show no datagrams. So we copied the three phases of local trouble into simulator scenarios of 1,000 gateways,
+and judged those by this check's rule for P9. The lab's checker had passed such refusals under `refused_after_member_fault`. Traces showed these causes:
+
+| Cause of refusals | What became of it |
+|---|---|
+| A member that could send but not receive put off its own verdict for 15 s | It now says that it is deaf |
+| A member that could not send read that as a full link, and held itself to 20 kbit/s for 10 s afterwards | Jams are now told by queues. With the row above, four seeds went from 321 refusals to 8 |
+| Every origin in a crowd called a distant member itself, 700 times a second in all | A crowd leaves that to the home |
+| A home's answer came after the origin's attempt was over | Homes search more often. That helps, but a crowded feeder with a crash loop still refused hundreds on some seeds |
+| A member could not send to the origin, which kept calling it directly | Later calls go by way of another member |
+| An absent id lies beside a distant gateway whose neighbors have died, or between a dead gateway and a crash loop | Still seen in the final runs |
+| A gateway with a distant neighbor takes about 7 s to get its verdict, so a second fault in the feeder passes 10 s | Kept, as below |
+
+**A trade-off between P8 and P9.** A verdict waits for word through the suspect's slowest neighbor, which may be the only one that still reaches it.
+With 1% of gateways distant, about a quarter have such a neighbor. On `4ca813e`, over six simulated seeds, taking the wait out cut refusals from 51 to 4,
+and those of the crowded feeder from 1,052 to 288. The wait stayed, because a fault may cost time but never a right answer.
+
+Smaller runs on a busy machine had up to 24 late answers each, in the cold start, the garbage phase or while the cores were full. Their other violations were these:
+
+| Seed | Gateways | Commit | Violations |
+|---|---|---|---|
+| 7001 | 250 | `aed0389` | 2 P9, after a member could not send |
+| 7002, 7003 | 300, 250 | `1bb15cc`, `be7fa92` | 6 and 2 P9, for a crowded feeder with a distant member |
+| 7004 | 300 | `7b15163` | 1 P9, for an absent id beside a distant gateway |
+| 7005 | 300 | `bd27cc5` | Two watchers said `synced` while three dead members behind a distant one were still up |
+| 7006 | 250 | `23c96db` | 1 P9, for a feeder with a crash loop and five crashes |
+
+## The five runs at `b4bfa55`
+
+**The product still does not pass,** though the violations fell from 63 to 14. It gave no wrong or late answer and no false denial, and kept its budget.
+These are `make verify SEED=N` with 1,000 gateways, once for each of five fresh seeds, on all 32 cores:
+
+| Seed | Requests | Lookups that had to be found; that could not be denied | Excused denials | Slowest repair | Datagrams; delivered late; missed | Violations |
+|---|---|---|---|---|---|---|
+| 9621 | 311,330 | 21,038; 137,218 | 9,031 | 17.0 s | 14.6 million; 2.6%; 47,894 | **4 P9, 1 watch** |
+| 9622 | 300,466 | 20,378; 131,049 | 9,005 | 15.8 s | 14.0 million; 4.8%; 78,000 | **3 P9, 1 watch, 1 P6** |
+| 9623 | 303,115 | 20,336; 134,839 | 8,624 | 14.5 s | 13.0 million; 0.8%; 19,358 | **1 P9** |
+| 9624 | 308,616 | 20,603; 137,923 | 10,665 | 15.5 s | 13.1 million; 2.7%; 31,293 | **2 P9** |
+| 9625 | 322,592 | 20,932; 145,882 | 8,768 | 16.3 s | 14.1 million; 4.9%; 84,997 | **1 P9** |
+
+The cores were full for 7 to 10 s of each run. The check missed datagrams only in the cold start and the garbage phase, and P5 was not checked on those.
+Repair from garbage took 14.5 to 17 s, where no repair at `ec9144d` took over 14.7 s. We did not find why.
+
+| | What happened |
+|---|---|
+| P9 | 10 of the 34,340 repeated requests that had to be answered were not in time. Seven were ranges of feeders with a 64 kbit/s member and at least two crashes. Three were absent ids, two beside a distant gateway whose neighbors had died, and one between a dead gateway and a crash loop. These runs were not traced |
+| P9 | One flapping gateway warned `lossy_link` and `relayed`, but never `link_outage` |
+| Watch | Twice the watch of the whole fleet was synced only 40 to 41 s after the garbage, where 30 s are allowed |
+| P6 | In a cold start, one lookup passed a gateway twice, and was then found |
+
+Three runs before these had 20 cores, which is too few: the check delivered over a tenth of all datagrams late, and repair from garbage took 25 to 28 s.
+Two more were stopped in their first minute, for a newer commit and for more cores. None of the three had a wrong answer or a false denial.
+
+| Seed | Commit | Violations |
+|---|---|---|
+| 9601 | `7a53915` | 9 late answers; 4 P9 for the crowded feeder; 2 watches stale after garbage; 1 synced 9 s after a member had died; a status that still had a warning in the calm |
+| 9611 | `b4bfa55` | 6 late answers; 3 watches stale after garbage |
+| 9612 | `b4bfa55` | 2 late answers; 3 watches stale after garbage; 3 P9 for feeders; 3 P9 for an absent id past the last gateway, which had a round trip of 1.5 s |
+
+The last kind is new, and came in a phase with CPU to spare. It probably follows from `80fad65`, since which only a living gateway's claim counts past the end of the line.
+
 ## Reviews of tests that their authors changed
 
 | Change | Judgment |
@@ -65,3 +130,8 @@ The check lacked CPU in the cold start and the garbage phase, so links were wors
 | Signed numbers pass the formula guard | Safe: the pattern admits no operator after the sign, and tests now hold its edge. A phone number's plus may be lost in a spreadsheet |
 | Plain loopback needs no token beside TLS | Within the interface, and documented. A local proxy to that address is unguarded even though a token is set |
 | A key rotation may evict a stopped gateway | Sound: evicting a running one is still forbidden |
+| A gateway outside the origin's overlay does not count as reaching a blocked one, and over 1.5 s with nobody to reach it is its own outage | Sound after narrowing. As first written, a neighbor that dropped its own table earned the excuse, and that hid a real denial |
+| A last survivor may have heard a slow datagram that was on its way | Sound: the allowance comes from the scenario's links alone |
+| No denial is too soon when a block runs into a pause or partition | Accepted only if that outlasts 1.5 s in the end. A shorter one is a fade, which P8 covers |
+| The slow survivor's test pools three seeds, after one run failed | Looser in form, but accepted. Twelve seeds miss 5 to 21 lookups of 80, 17.5% in all, against a limit of 25% |
+| The test of junk on a slow link probes every edge itself | Looser. It no longer shows that the gateway's own probes clear that junk within 30 s |
