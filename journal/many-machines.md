@@ -91,3 +91,36 @@ The schedule of real faults was started 39 s late, by our mistake. All of them f
 
 Phases of outside faults began in the middle of a second, and that second was counted in two phases. They now begin on
 a whole second. `faultless` grew from 90 s to three minutes, to hold three faults and six repairs.
+
+## A thousand machines of one core
+
+The aim was 60,000 gateways, one process each, on 1,000 machines of one core. **That run was not made.**
+[Benchmarks](../docs/benchmarks.md#many-machines) has the runs that were.
+
+### What the lab needed
+
+| Problem | Choice |
+|---|---|
+| Four minutes of trace for 60,000 are 400 MB, and every machine parsed all of it | A scenario can be named in place of a folder, and each machine keeps only its own requests. It starts 60 of 60,000 in 5.4 s |
+| A stretch of ids on one core takes a storm's whole flank. Dealing ids to all machines makes any cut an interleaved one | Zones: contiguous for faults, dealt in turn within. The two extremes were not tried on these machines |
+| An outside fault can take half a minute to reach a large rig, and idle paths can stall | Each machine probes the others. On loopback, the share of lost probes gave a cut's moment to within 10 ms |
+| An earlier schedule, started by hand, was 39 s late | The schedule is handed over at t=0 by a script. It then began 0.5 s late |
+
+A minute of record packs to about 0.7 KB a gateway.
+
+### Getting the machines
+
+For an hour and a half, requests for as few as 6 machines were refused: "no nodes could be started right now". That left time for one rehearsal, on the 14 machines
+that came of 16, and none for the one on 100. The request for 978 more ended with "not every new node could be started". It gave 858, and took 21 minutes where we had allowed 11 to 15.
+Start-up is paid for, so that used 430 of our 500 core-hours, and the rest would have held them for under five minutes. We let all but 145 go.
+
+The rehearsal had by then shown that 60 processes are too many for such a core. It would have been wiser to ask for 250 machines, and spend the time on several densities.
+
+### A full core feeds on its retries
+
+The rehearsal, at `fc43402`, had 840 gateways on the 14 machines. Calm, they used 36% of the cores. The front filled them, at about 3,000 datagrams a second each, of which
+the host withheld a fifth and the network's tunnel took a sixth. The fleet then sent 2.6 to 3.8 times the simulator's bytes until the storm was over, evicted 368 living
+neighbors and denied 114 requests falsely. The cut took 53 s to repair, against 3.9 s simulated. The final core did the same on 24 machines, so we ran the whole trial at a third of that density.
+
+The lab's own probes stayed fast on the same machines (under 1% took over 100 ms), so the delay was in the agents' wait for the CPU, and not in the network.
+Our guess is that hedges, retries and probes of suspects all grow with that delay, while a gateway slows down only for a full link. That has not been traced or mended.
