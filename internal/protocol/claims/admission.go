@@ -88,7 +88,7 @@ func (c *Claims) reviewAdmission(side base.Side) {
 	if c.advanceSweep(side); !a.passedOn && c.clear(side) {
 		for n := range c.table.Neighbors.Outward(c.self.ID, 1-side) {
 			// Those further off lie in a granted piece too, unless this gateway had to do without.
-			if n.Joining && (n == c.table.Adjacent(1-side) || !c.Granted(side) && anchored(c.self, c.table)) {
+			if n.Joining && (n == c.table.Adjacent(1-side) || !c.Granted(side) && c.table.Anchored()) {
 				c.detector.Probe(n)
 			}
 		}

@@ -78,7 +78,7 @@ func (c *Claims) holdDown() base.Time {
 // settlesAt is when this gateway has itself watched a gap for a hold-down, which admits a joiner that no word of a clear
 // gateway reaches. In a cold start the gap alone proves little, so all its neighbors must be calm.
 func (c *Claims) settlesAt(side base.Side) base.Time {
-	if anchored(c.self, c.table) {
+	if c.table.Anchored() {
 		return min(c.calmSince, c.gaps[side].quietSince) + c.holdDown()
 	}
 	return c.calmSince + c.holdDown()

@@ -42,7 +42,7 @@ func (c *Claims) advanceSweep(side base.Side) {
 	if c.gaps[side].short && c.searched(side) {
 		s.extend(c.self, side, c.Across(side))
 	}
-	if s.to.Kind == wire.BoundNone || s.done || c.clear(side) || !anchored(c.self, c.table) {
+	if s.to.Kind == wire.BoundNone || s.done || c.clear(side) || !c.table.Anchored() {
 		return
 	}
 	wait := max(sweepAgain, 2*c.pacer.RoundTrip())

@@ -97,14 +97,9 @@ func (vs *vigils) review() {
 	if outOfSight != nil {
 		vs.cutOver(outOfSight.ID)
 	}
-	if anchored(vs.self, vs.table) { // survivors make for the acknowledged, so joiners that have met only each other would see none
+	if vs.table.Anchored() { // survivors make for the acknowledged, so joiners that have met only each other would see none
 		vs.keep(vigil{vs.ownTo, vs.self.Now})
 	}
-}
-
-// anchored reports whether a gateway is acknowledged, or has a neighbor that is.
-func anchored(self *base.Self, table *overlay.Table) bool {
-	return self.Joined || slices.ContainsFunc(table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining })
 }
 
 // beyond returns those that say more than a claim does, as they travel.

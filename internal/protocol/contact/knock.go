@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -58,7 +57,7 @@ func (ks *Knocks) Knock(share pacer.Share) {
 	lostEvery := min(max(minKnock, lostKnock*base.Time(len(lost))), maxKnock)
 	// The whole fleet may share one seed, so the period grows with the fleet.
 	fleetEvery := base.Time(0)
-	inside := len(seeds) > 0 && ks.inside()
+	inside := len(seeds) > 0 && ks.table.Anchored()
 	seedEvery := 2 * minKnock
 	if inside || slices.ContainsFunc(lost, func(k *candidate) bool { return k.state == spared }) {
 		fleetEvery = base.Time(ks.table.FleetSize() * float64(seedKnock))
@@ -116,12 +115,7 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 // leavesToOthers draws whether to skip a knock on a seed. When a whole fleet starts from its disks, a few knocks
 // from each part are enough to join the parts, and those of all would keep the seed itself from its neighbors.
 func (ks *Knocks) leavesToOthers(k *candidate) bool {
-	return k.lostAt == 0 && !ks.inside() && ks.self.Random.Float64()*ks.table.FleetSize() > knockersInPart
-}
-
-// inside reports whether this gateway is acknowledged, or has a neighbor that is.
-func (ks *Knocks) inside() bool {
-	return ks.self.Joined || slices.ContainsFunc(ks.table.Neighbors, func(n *overlay.Neighbor) bool { return n.InOrder() && !n.Joining })
+	return k.lostAt == 0 && !ks.table.Anchored() && ks.self.Random.Float64()*ks.table.FleetSize() > knockersInPart
 }
 
 // answer finds the knock with this nonce. A lost peer leaves the table, so

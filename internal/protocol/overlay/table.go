@@ -37,6 +37,11 @@ func (t *Table) Rule() Rule {
 	return Rule{t.self.ID, t.self.Bits, t.self.Network, t.Neighbors, &t.Hints}
 }
 
+// Anchored reports whether this gateway is acknowledged, or has a sound neighbor that is.
+func (t *Table) Anchored() bool {
+	return t.self.Joined || slices.ContainsFunc(t.Neighbors, func(n *Neighbor) bool { return n.InOrder() && !n.Joining })
+}
+
 // Adjacent returns the nearest neighbor on one side, or nil.
 func (t *Table) Adjacent(side base.Side) *Neighbor {
 	for n := range t.Neighbors.Outward(t.self.ID, side) {

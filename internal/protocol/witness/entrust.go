@@ -85,6 +85,8 @@ func (o *obituary) keptBy(p wire.Pointer) bool { return slices.Contains(o.keeper
 func (w *Witness) started(n *overlay.Neighbor) {
 	for _, o := range w.obituaries {
 		o.keepers = slices.DeleteFunc(o.keepers, func(p wire.Pointer) bool { return p.ID == n.ID })
+	}
+	if len(w.obituaries) > 0 {
 		w.entrustSoon()
 		w.entrusting.dueAt = w.self.Now // queries will end at it as soon as it is in a view
 	}

@@ -55,12 +55,12 @@ func (w *Witness) Record(n *overlay.Neighbor, bounds [2]wire.Bound) {
 
 // lastClaims fills in the missing from an earlier run's, which end at whoever the last view shows to have come since.
 func (t will) lastClaims(view []wire.Pointer) [2]wire.Bound {
+	if len(view) == 0 {
+		return t.bounds
+	}
 	earlier := will{id: t.id, bounds: t.former}
 	for _, p := range view {
 		earlier.shorten(p.ID)
-	}
-	if len(view) == 0 {
-		return t.bounds
 	}
 	return [2]wire.Bound{cmp.Or(t.bounds[base.Left], earlier.bounds[base.Left]), cmp.Or(t.bounds[base.Right], earlier.bounds[base.Right])}
 }
