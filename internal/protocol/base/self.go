@@ -23,6 +23,8 @@ type Self struct {
 
 	// Now is the time of the call under way.
 	Now Time
+	// Lag is how late the gateway has lately been in reading datagrams and serving timers, for want of processor time.
+	Lag Time
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 

@@ -97,3 +97,31 @@ func TestTheQueriesOfASlowLinkWaitNoLongerThanAnOriginDoes(t *testing.T) {
 		t.Errorf("%d wait, the last for %v", p.Waiting(Queries), wait)
 	}
 }
+
+func TestTheStateFollowsLanesLinkAndProcessor(t *testing.T) {
+	post := func(datagrams skipplus.ID) func(*Pacer) {
+		return func(p *Pacer) {
+			for id := range datagrams {
+				p.Post(Queries, coretest.Peer(id+2).Address, &wire.Taken{})
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		trouble func(*Pacer)
+		want    State
+	}{
+		"none":        {post(1), Clear},
+		"a backlog":   {post(base.DefaultBudget + 1), Queued},
+		"lag":         {func(p *Pacer) { p.self.Lag = 200 * ms }, Queued},
+		"a full lane": {post(outboxRounds * base.DefaultBudget), Full},
+		"a flood":     {(*Pacer).NoteFlood, Full},
+	} {
+		p := newPacer(1, nil)
+		p.self.Now = time.Second
+		calm := p.Cost()
+		c.trouble(p)
+		if p.State() != c.want || p.Afford(1) != (c.want == Clear) || p.Afford(base.DefaultBudget) || p.Cost() <= calm {
+			t.Errorf("%s: state %d, affords a copy %v, cost %v against %v", name, p.State(), p.Afford(1), p.Cost(), calm)
+		}
+	}
+}

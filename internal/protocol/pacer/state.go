@@ -1,0 +1,52 @@
+package pacer
+
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
+// State is the one reading of a gateway's link and processor. Each state is worse than the one before.
+// Loss and long round trips do not count, since sending less would not lessen them.
+type State uint8
+
+const (
+	// Clear means that what is posted now leaves at once.
+	Clear State = iota
+	// Queued means that it waits: for the budget, a busy slow link or the processor.
+	Queued
+	// Full means that the link or a lane is dropping datagrams.
+	Full
+	// Jammed means that the link stays full however little this gateway sends, so all who share it must hold back.
+	Jammed
+)
+
+// feederSize is about how many gateways a feeder has.
+const feederSize = 32
+
+// State returns the reading of link and processor.
+func (p *Pacer) State() State {
+	switch {
+	case p.Jammed():
+		return Jammed
+	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries):
+		return Full
+	case p.OnSlowLink() || p.Backlog() > p.self.Round || p.lagging():
+		return Queued
+	}
+	return Clear
+}
+
+// lagging reports whether the gateway is short of processor time.
+func (p *Pacer) lagging() bool { return p.self.Lag > p.self.Round/2 }
+
+// Afford reports whether so many small datagrams that are not needed, such as second copies, would hold up nothing that is.
+func (p *Pacer) Afford(datagrams int) bool {
+	return p.State() == Clear && !p.Narrow() && p.Waiting(Notices)+p.Waiting(Queries)+datagrams <= p.Room()
+}
+
+// Cost is how long this gateway would take to ask each member of a feeder for its word. That one figure
+// covers a long path, a narrow link, a small budget and a busy processor, and decides who does a range's work.
+func (p *Pacer) Cost() base.Time {
+	sending := p.Takes(feederSize) + p.Backlog()
+	if p.Flooded() {
+		sending *= 2
+	}
+	return p.RoundTrip() + sending + p.self.Lag
+}
