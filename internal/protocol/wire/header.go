@@ -8,7 +8,7 @@ import (
 
 const (
 	// Version changes only when gateways can no longer talk to each other.
-	Version = 3
+	Version = 4
 	// Revision counts the releases that have added kinds or fields to this version.
 	// Every datagram states it, so a gateway knows what a peer understands as soon as it hears from it.
 	Revision = 0

@@ -1,4 +1,4 @@
-// Package wire is the datagram format, version 3:
+// Package wire is the datagram format, version 4:
 //
 //	revision and version(1) network(1) check(2) sender(8) boot(6) counter(4) messages... tag(16)
 //
@@ -88,7 +88,7 @@ func (s *Sealer) SetKeys(keys []Key) {
 	s.retired = slices.DeleteFunc(append(s.held, s.retired...), func(k keyed) bool { return slices.Contains(keys, k.key) })
 	s.held, s.retired = nil, s.retired[:min(len(s.retired), maxRetiredKeys)]
 	for _, key := range keys {
-		derived, err := hkdf.Key(sha256.New, key[:], nil, "fernmoor datagram 3 "+s.network, chacha20poly1305.KeySize)
+		derived, err := hkdf.Key(sha256.New, key[:], nil, "fernmoor datagram 4 "+s.network, chacha20poly1305.KeySize)
 		if err != nil {
 			panic(err) // only for an impossible key length
 		}
@@ -148,7 +148,7 @@ func (s *Sealer) screen(datagram []byte) error {
 	case !intact && !ours:
 		return ErrForeign
 	case ours && datagram[0] < Version && datagram[checkAt] == s.name[1] && check != s.check(s.prefix[0], datagram):
-		return ErrOtherVersion // earlier versions had more of the name where the check is
+		return ErrOtherVersion // versions 1 and 2 had more of the name where the check is
 	}
 	return ErrDamaged
 }

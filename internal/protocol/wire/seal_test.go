@@ -17,7 +17,7 @@ func TestDatagramBytesArePinned(t *testing.T) {
 		t.Errorf("payload = %s, want %s", got, want)
 	}
 	datagram := NewSealer("fernmoor", []Key{{1}}).Seal(nil, Header{Sender: 2, Boot: 3, Counter: 4}, payload)
-	if got, want := hex.EncodeToString(datagram), "03e15f06000000000000000200000000000300000004b777877e9bf1ea708a1979dbeb6d92bf5845a54bad"; got != want {
+	if got, want := hex.EncodeToString(datagram), "04e191ae000000000000000200000000000300000004246947a6d6291f3c2f21324df900c49c6d1ec000fb"; got != want {
 		t.Errorf("datagram = %s, want %s", got, want)
 	}
 }
@@ -33,6 +33,7 @@ func TestADatagramThatDoesNotOpenIsRefusedForItsCause(t *testing.T) {
 	rotated.SetKeys([]Key{{2}})
 	rotated.SetKeys([]Key{{3}})
 	earlier, _ := hex.DecodeString("02e1740000000000000002000000000000000300000004c7c3310e3447e6394002bbbf17501405e0dc8586ef7ff5ca3ac90070e644cf5b7945")
+	third, _ := hex.DecodeString("03e15f06000000000000000200000000000300000004b777877e9bf1ea708a1979dbeb6d92bf5845a54bad")
 	later := slices.Clone(datagram)
 	later[0] = Version + 1
 	binary.BigEndian.PutUint16(later[checkAt:], rotating.check(later[0], later))
@@ -46,6 +47,7 @@ func TestADatagramThatDoesNotOpenIsRefusedForItsCause(t *testing.T) {
 		{NewSealer("fernmoor", []Key{{2}}), datagram, ErrWrongKey},
 		{rotated, datagram, ErrRetiredKey},
 		{rotating, earlier, ErrOtherVersion},
+		{rotating, third, ErrOtherVersion},
 		{rotating, later, ErrOtherVersion},
 		{rotating, datagram[:SealBytes-1], ErrTruncated},
 		{rotating, datagram[:SealBytes+1], ErrDamaged},
@@ -96,7 +98,7 @@ func TestAWrappingCounterChangesTheBoot(t *testing.T) {
 func TestABriefDatagramOpensOnlyForThoseWhoKnowItsRun(t *testing.T) {
 	sealer, header := NewSealer("fernmoor", []Key{{1}}), Header{Sender: 2, Boot: 3, Counter: 0x05000004}
 	datagram := sealer.SealBrief(nil, header, []byte{0xab})
-	if got, want := hex.EncodeToString(datagram), "070000047acf23ac8db5b2ea5ef730eb2b3efab7ce"; got != want || !IsBrief(datagram) || IsBrief(sealer.Seal(nil, header, nil)) {
+	if got, want := hex.EncodeToString(datagram), "070000046e63597563f99fca23473aa39d95994016"; got != want || !IsBrief(datagram) || IsBrief(sealer.Seal(nil, header, nil)) {
 		t.Errorf("datagram = %s, want %s", got, want)
 	}
 	for _, c := range []struct {
