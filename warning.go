@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, crash_loop, cannot_save or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -50,6 +50,9 @@ func explain(w gateway.Warning) Warning {
 	case gateway.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach the address that it advertises, so its join is not acknowledged."
 		warning.NextStep = "Correct the advertise setting or leave it out, and let UDP in to that port."
+	case gateway.WarnShortOfCPU:
+		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
+		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."
 	case gateway.WarnOverBudget:
 		warning.Explanation = "This gateway was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise the budget if the link can carry it."

@@ -56,7 +56,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|over_budget"} == 1
+        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"} == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

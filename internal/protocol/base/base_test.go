@@ -141,7 +141,7 @@ func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
 	self := newSelf()
 	coretest.MustScrambleAll(t, self, func(s base.Scrambler) { self.Joined = true; self.Scramble(s) }, map[string]string{
 		"Self.ID": setting, "Self.Network": setting, "Self.Round": setting, "Self.Budget": setting,
-		"Self.Now": "set by every call", "Self.Lag": "set by every call", "Self.Random": "any state is as good as another", "Self.Counters": "only reported",
+		"Self.Now": "set by every call", "Self.Random": "any state is as good as another", "Self.Counters": "only reported",
 	})
 	var drawn struct {
 		Challenge base.Challenge

@@ -23,8 +23,9 @@ type Self struct {
 
 	// Now is the time of the call under way.
 	Now Time
-	// Lag is how late the gateway has lately been in reading datagrams and serving timers, for want of processor time.
-	Lag Time
+	// Lag is the longest that work has lately waited for the processor. It is zero on a machine that keeps up.
+	// lateAt is when some last waited long.
+	Lag, lateAt Time
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 
@@ -63,7 +64,7 @@ func (s *Self) BitsOf(id skipplus.ID) skipplus.Bits { return skipplus.BitsOf(s.N
 
 // Audit derives the bits again, and drops the warnings whose cause lies in the future.
 func (s *Self) Audit() {
-	s.Bits = s.BitsOf(s.ID)
+	s.Bits, s.lateAt = s.BitsOf(s.ID), min(s.lateAt, s.Now)
 	maps.DeleteFunc(s.warnings, func(_ WarningCode, cause raised) bool { return cause.at > s.Now })
 }
 

@@ -71,6 +71,8 @@ const (
 	WarnSlowLink WarningCode = "slow_link"
 	// WarnLossyLink: over a third of the probes of living neighbors go unanswered.
 	WarnLossyLink WarningCode = "lossy_link"
+	// WarnShortOfCPU: work keeps waiting for the processor.
+	WarnShortOfCPU WarningCode = "short_of_cpu"
 	// WarnOverBudget: requests were shed lately.
 	WarnOverBudget WarningCode = "over_budget"
 	// WarnHighDegree: SKIP+ gives this gateway more than 6·log2 n neighbors, by its estimate of n.

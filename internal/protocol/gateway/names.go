@@ -47,6 +47,7 @@ const (
 	WarnLinkOutage         = base.WarnLinkOutage
 	WarnSlowLink           = base.WarnSlowLink
 	WarnLossyLink          = base.WarnLossyLink
+	WarnShortOfCPU         = base.WarnShortOfCPU
 	WarnOverBudget         = base.WarnOverBudget
 	WarnHighDegree         = base.WarnHighDegree
 )

@@ -18,7 +18,7 @@ func (g *Gateway) Status(now Time) Status {
 	status := Status{
 		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.claims.Calm(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
-		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Peak: g.pacer.Peak(),
+		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Lag: g.self.LagAt(now), Peak: g.pacer.Peak(),
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
 	}
 	if status.Reach.Partitioned() {

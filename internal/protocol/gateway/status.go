@@ -31,6 +31,8 @@ type Status struct {
 	// LinkBytes is what the link is believed to carry in a round, with headers. It is at most what the budget is sized for.
 	LinkBytes int
 	Link      pacer.Link
+	// Lag is the longest that work has lately waited for the processor.
+	Lag time.Duration
 	// Peak is the most datagrams sent in any one round since the start.
 	Peak     int
 	Counters Counters

@@ -22,7 +22,7 @@ var (
 	warningCodes = []gateway.WarningCode{
 		gateway.WarnIsolated, gateway.WarnPartitioned, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
 		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnAddressGone,
-		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink, node.WarnCrashLoop,
+		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink, gateway.WarnShortOfCPU, node.WarnCrashLoop,
 	}
 )
 
@@ -103,6 +103,7 @@ func (p metricsPage) health(s gateway.Status) {
 	p.gauge("fernmoor_link_round_trip_seconds", "Mean round trip to peers.", s.Link.RoundTrip.Seconds())
 	p.gauge("fernmoor_link_loss_ratio", "Share of probes that living neighbors leave unanswered.", s.Link.Loss)
 	p.gauge("fernmoor_link_pressure_ratio", "1 or more while the link is so full that it drops datagrams.", s.Link.Pressure)
+	p.gauge("fernmoor_lag_seconds", "The longest that work has lately waited for the processor.", s.Lag.Seconds())
 	p.gauge("fernmoor_round_seconds", "Length of a round.", s.Round.Seconds())
 	p.gauge("fernmoor_budget_datagrams", "Most datagrams that may be sent in a round.", float64(s.Budget))
 	warning := p.family("fernmoor_warning", "gauge", "code", "1 while this trouble holds.")
