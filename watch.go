@@ -33,7 +33,7 @@ const (
 	EventUp EventKind = "up"
 	// EventSuspect says that a member has gone silent. EventUp or EventDown follows.
 	EventSuspect EventKind = "suspect"
-	// EventDown is as sure as [ErrNotFound]. Its reason is "left", after a clean stop, or "silent".
+	// EventDown is as sure as [ErrNotFound]. Its reason is "left" after a clean stop, "power" after a last gasp, or "silent".
 	EventDown EventKind = "down"
 	// EventSynced says that the members so far are the complete list.
 	EventSynced EventKind = "synced"

@@ -2,18 +2,20 @@ package gateway
 
 import (
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// farewell is the state of a clean stop.
+// farewell is the state of a clean stop or a last gasp.
 type farewell struct {
-	begun     bool
-	remaining []netip.AddrPort
+	begun, power bool
+	remaining    []netip.AddrPort
 }
 
 // Leave ends all requests and starts saying goodbye. Keep driving the gateway until Left.
@@ -22,45 +24,74 @@ func (g *Gateway) Leave(now Time) {
 	if g.farewell.begun {
 		return
 	}
-	g.farewell.begun = true
+	g.farewell.begun, g.farewell.remaining = true, g.farewellOrder()
 	g.inquiries.EndAll()
 	g.searches.Stop()
-	// The adjacent neighbors hear it twice, as a lost goodbye costs them a verdict.
-	for _, side := range base.BothSides {
-		if n := g.table.Adjacent(side); n != nil {
-			g.farewell.remaining = append(g.farewell.remaining, n.Address)
+}
+
+// LastGasp is Leave for a gateway whose power is failing. The next Advance sends all the goodbyes that
+// the budget allows, and they give that reason. If the power holds, the driver starts a new gateway.
+func (g *Gateway) LastGasp(now Time) {
+	g.Leave(now)
+	g.farewell.power = true
+}
+
+// farewellOrder puts those first who matter most, since a last gasp may end after one round's budget.
+// Lookups for this gateway end at the neighbors that share most bits with it. Some watchers go before
+// the other neighbors, because the adjacent two, who would tell them, may be losing power as well.
+func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
+	add := func(address netip.AddrPort) {
+		if !slices.Contains(order, address) {
+			order = append(order, address)
 		}
 	}
-	for _, n := range g.table.Neighbors {
-		g.farewell.remaining = append(g.farewell.remaining, n.Address)
+	for _, side := range base.BothSides {
+		if n := g.table.Adjacent(side); n != nil {
+			add(n.Address)
+		}
 	}
-	g.farewell.remaining = append(g.farewell.remaining, g.herald.Farewells()...)
+	adjacent := slices.Clone(order)
+	level := func(n *overlay.Neighbor) int { return skipplus.Level(g.self.Bits, n.Bits) }
+	for _, n := range slices.SortedStableFunc(slices.Values(g.table.Neighbors), func(a, b *overlay.Neighbor) int { return level(b) - level(a) }) {
+		add(n.Address)
+	}
+	neighbors := len(order)
+	for _, watcher := range g.herald.Farewells() {
+		add(watcher)
+	}
+	kin, early := min(neighbors, g.self.Budget/2), min(len(order), neighbors+g.self.Budget/4)
+	// The adjacent neighbors hear it twice, as a lost goodbye costs them a verdict.
+	return slices.Concat(order[:kin], order[neighbors:early], order[kin:neighbors], adjacent, order[early:])
 }
 
 // Left reports whether the goodbyes are out, which takes a few rounds at most.
 func (g *Gateway) Left() bool { return g.farewell.begun && len(g.farewell.remaining) == 0 }
 
 func (g *Gateway) sendGoodbyes() Time {
-	for f := &g.farewell; len(f.remaining) > 0; f.remaining = f.remaining[1:] {
-		if !g.pacer.Admits(pacer.Lookups) {
-			return g.pacer.OpensAt(pacer.Lookups)
+	f, share := &g.farewell, pacer.Lookups
+	if f.power {
+		share = pacer.LastGasp
+	}
+	for ; len(f.remaining) > 0; f.remaining = f.remaining[1:] {
+		if !g.pacer.Admits(share) {
+			return g.pacer.OpensAt(share)
 		}
 		g.port.Begin()
-		g.port.Put(&wire.Goodbye{Bounds: g.claims.Bounds()})
-		g.pacer.Send(f.remaining[0], pacer.Lookups)
+		g.port.Put(&wire.Goodbye{Bounds: g.claims.Bounds(), Power: f.power})
+		g.pacer.Send(f.remaining[0], share)
 	}
 	return g.self.Now + base.SweepEvery
 }
 
 // onGoodbye drops a neighbor at once, and inherits its claim if that continues this gateway's own.
 func (g *Gateway) onGoodbye(from *session.Sender, m *wire.Goodbye) {
-	g.watcher.OnGoodbye(from)
+	g.watcher.OnGoodbye(from, m)
 	n := g.table.Neighbors.At(from.Pointer)
 	if n == nil || n.Boot != from.Boot {
 		return
 	}
 	g.witness.Record(n, m.Bounds)
 	g.claims.Inherit(n, m)
-	g.herald.Departing(n)
+	g.herald.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }

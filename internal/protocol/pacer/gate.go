@@ -17,13 +17,15 @@ const (
 	SpareRepair
 	// Echoes are repair that is not paced.
 	Echoes
+	// LastGasp may take all that is left, unpaced: the power will not last for a turn.
+	LastGasp
 	// Lookups are all that is not repair.
 	Lookups
 )
 
 // eighths of the budget that each share may fill. The two lanes stop short of
 // the whole, so that each finds room at once however busy the other is.
-var eighths = [...]int{ReservedRepair: 4, SpareRepair: 6, Echoes: 6, Lookups: 7}
+var eighths = [...]int{ReservedRepair: 4, SpareRepair: 6, Echoes: 6, LastGasp: 8, Lookups: 7}
 
 const (
 	// packetOverhead is the size of the IP and UDP headers, for pacing.
@@ -101,7 +103,7 @@ func (g *gate) opensAt(now base.Time, s Share) base.Time {
 	if s != Lookups {
 		lane = usage{g.total.datagrams - lane.datagrams, g.total.bytes - lane.bytes}
 		// Repair is paced, so that lookups never queue behind a burst of it.
-		if s != Echoes {
+		if s < Echoes {
 			at = max(now, g.idleAt-g.round/10)
 		}
 	} else {
@@ -142,7 +144,7 @@ func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow bool) {
 		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
 		airTime = airTime * 8 / base.Time(eighths[SpareRepair])
 	}
-	if s != Lookups && s != Echoes {
+	if s < Echoes {
 		g.idleAt = max(g.idleAt, now) + airTime
 	}
 }

@@ -167,9 +167,9 @@ func (w *Watcher) allSynced() bool {
 }
 
 // OnGoodbye takes a member's own word that it is stopping.
-func (w *Watcher) OnGoodbye(from *session.Sender) {
+func (w *Watcher) OnGoodbye(from *session.Sender, goodbye *wire.Goodbye) {
 	if m := w.roster.find(from.ID); m != nil && m.run != 0 && m.boot == from.Boot {
-		m.departed = true
+		m.departed, m.lostPower = true, goodbye.Power
 		w.dismiss(m)
 		w.drop(m)
 	}

@@ -29,7 +29,7 @@ func TestALeaseBringsNewsOfEachChangeUntilItEnds(t *testing.T) {
 		t.Errorf("%d were sent with nothing changed", len(sent))
 	}
 	neighbor := r.Table.Neighbors[0]
-	r.herald.Departing(neighbor)
+	r.herald.Departing(neighbor, &wire.Goodbye{})
 	r.Table.Remove(neighbor, overlay.Departed)
 	sent := r.run(30 * time.Second)
 	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.News).Outlook.Sides[base.Right] != (wire.Adjacent{Departed: wire.BoundAt(neighbor.ID)}) {

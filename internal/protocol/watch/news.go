@@ -86,7 +86,9 @@ func (w *Watcher) considerSkipped(skipped roster, next *wire.Adjacent, spread ba
 		if w.Self.Now-m.heardAt < justHeard {
 			continue
 		}
-		m.departed = m.departed || next.Departed == wire.BoundAt(m.ID)
+		if next.Departed == wire.BoundAt(m.ID) {
+			m.departed, m.lostPower = true, next.LostPower
+		}
 		w.summon(m, spread)
 		if (next.Vouched || m.doubted || m.departed) && w.covered.contains(m.ID) {
 			m.doubted = true

@@ -48,8 +48,8 @@ type member struct {
 	sees   [2]skipplus.ID
 	toldAt base.Time
 
-	// doubted and departed are what its neighbors have said since its last word.
-	doubted, departed bool
+	// doubted, departed and lostPower are what its neighbors have said since its last word.
+	doubted, departed, lostPower bool
 	// owed: the list cannot be vouched for until it has answered and taken the lease.
 	owed bool
 }
@@ -134,7 +134,13 @@ func (w *Watcher) dismiss(m *member) {
 		return
 	}
 	event := m.event(Down)
-	if event.Reason, event.Partitioned = ReasonSilent, w.Partitioned(); m.departed {
+	event.Partitioned = w.Partitioned()
+	switch {
+	case !m.departed:
+		event.Reason = ReasonSilent
+	case m.lostPower:
+		event.Reason = ReasonPower
+	default:
 		event.Reason = ReasonLeft
 	}
 	w.tell(event)

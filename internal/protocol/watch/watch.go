@@ -55,6 +55,7 @@ const (
 // The reasons for Down, and those for Stale that a search does not give.
 const (
 	ReasonLeft   = "left"
+	ReasonPower  = "power"
 	ReasonSilent = "silent"
 
 	ReasonDeaf    = "this gateway hears no other"

@@ -55,9 +55,9 @@ func TestOnlyAFreshWordOrGoodbyeOfThisRunCounts(t *testing.T) {
 	r.start(30)
 	r.news(20)
 	r.expect(moment, "up 30.2")
-	r.watcher.OnGoodbye(old)
+	r.watcher.OnGoodbye(old, &wire.Goodbye{})
 	r.expect(moment)
-	r.watcher.OnGoodbye(r.sender(30))
+	r.watcher.OnGoodbye(r.sender(30), &wire.Goodbye{})
 	r.stop(30)
 	r.expect(moment, "down 30.2 left")
 }
@@ -120,7 +120,7 @@ func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
 
 func TestAGapThatNobodyWouldTellOfIsSearched(t *testing.T) {
 	r := synced(t)
-	r.watcher.OnGoodbye(r.sender(5))
+	r.watcher.OnGoodbye(r.sender(5), &wire.Goodbye{})
 	r.stop(5)
 	r.start(12)
 	r.frozen = map[skipplus.ID]wire.Outlook{20: {Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(15), Doubted: true}, r.outlook(20).Sides[base.Right]}}}

@@ -168,9 +168,12 @@ func (m *Survivor) fields(c *codec) { c.pointer(&m.Pointer) }
 type Goodbye struct {
 	// Bounds are left and right, less the sender's id.
 	Bounds [2]Bound
+	// Power: the sender's power is failing.
+	Power bool
 }
 
 func (m *Goodbye) fields(c *codec) {
+	c.flags(&m.Power)
 	c.boundFrom(&m.Bounds[0], 0)
 	c.boundFrom(&m.Bounds[1], 0)
 }

@@ -97,8 +97,9 @@ type Adjacent struct {
 	Mark uint16
 	// Doubted: it has stopped answering. Vouched: no acknowledged gateway lies before it.
 	Doubted, Vouched bool
-	// Departed may name one that was adjacent before, and said goodbye.
-	Departed Bound
+	// Departed may name one that was adjacent before, and said goodbye. With LostPower, that was its last gasp.
+	Departed  Bound
+	LostPower bool
 }
 
 func (m *Outlook) fields(c *codec) {
@@ -117,4 +118,5 @@ func (m *Outlook) fields(c *codec) {
 	integer(c, &m.Watchers, 2)
 	c.boundFrom(&left.Departed, left.ID)
 	c.boundFrom(&right.Departed, right.ID)
+	c.flags(&left.LostPower, &right.LostPower)
 }
