@@ -1,5 +1,7 @@
 package fernmoor
 
+import "fernmoor.example/fernmoor/internal/runtime/node"
+
 // Outage is what the open watches of a gateway have seen go dark.
 type Outage struct {
 	// Watched are their ranges.
@@ -30,7 +32,7 @@ func (g *Gateway) Outage() Outage {
 		outage.Watched[i] = Span(r)
 	}
 	for i, d := range dark {
-		outage.Dark[i] = Dark{Gateway: eventOf(d.Event).Gateway, Reason: d.Reason, Seconds: int(d.For.Seconds())}
+		outage.Dark[i] = Dark{Gateway: eventOf(node.Event{Event: d.Event}).Gateway, Reason: d.Reason, Seconds: int(d.For.Seconds())}
 	}
 	return outage
 }

@@ -53,6 +53,10 @@ type Member struct {
 // Event is one step of a watch.
 type Event struct {
 	Kind EventKind `json:"event"`
+	// Time is when the watching gateway learned it, by its own clock.
+	Time time.Time `json:"time,omitzero"`
+	// After comes with a down that the watch did not witness: the gateway went between After and Time.
+	After time.Time `json:"after,omitzero"`
 	// Gateway comes with up, suspect and down.
 	Gateway Member `json:"gateway,omitzero"`
 	// Reason comes with down, and in plain words with stale.
@@ -104,7 +108,7 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idle.C:
-			if !yield(Event{Kind: EventHeartbeat}) {
+			if !yield(Event{Kind: EventHeartbeat, Time: stamp(time.Now())}) {
 				return nil
 			}
 		case <-feed.Filled:
@@ -121,9 +125,12 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 	}
 }
 
-func eventOf(e watch.Event) Event {
+// stamp gives a time the form that events have.
+func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
+
+func eventOf(e node.Event) Event {
 	kinds := [...]EventKind{watch.Up: EventUp, watch.Suspect: EventSuspect, watch.Down: EventDown, watch.Synced: EventSynced, watch.Stale: EventStale}
-	event := Event{Kind: kinds[e.Kind], Reason: e.Reason, Partitioned: e.Partitioned}
+	event := Event{Kind: kinds[e.Kind], Time: stamp(e.Time), Reason: e.Reason, Partitioned: e.Partitioned}
 	if e.Run != 0 {
 		event.Gateway = Member{Record{Peer(e.Gateway), Profile(profile.Decode(e.Profile))}, e.Run}
 	}

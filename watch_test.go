@@ -30,7 +30,7 @@ func TestAWatchFollowsRealGatewaysUntilItsOwnStops(t *testing.T) {
 		}
 	}
 	for _, want := range []fernmoor.EventKind{fernmoor.EventUp, fernmoor.EventUp, fernmoor.EventUp, fernmoor.EventSynced} {
-		if event, err := next(); event.Kind != want || (event.Gateway.Boot != 0) != (want == fernmoor.EventUp) {
+		if event, err := next(); event.Kind != want || event.Time.IsZero() || (event.Gateway.Boot != 0) != (want == fernmoor.EventUp) {
 			t.Fatalf("got %+v, %v; want %s", event, err, want)
 		}
 	}

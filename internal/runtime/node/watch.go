@@ -23,6 +23,12 @@ var (
 	ErrStopping   = errors.New(string(gateway.ReasonStopping))
 )
 
+// Event is one of the core's, with the time of day.
+type Event struct {
+	watch.Event
+	Time time.Time
+}
+
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
 	node   *Node
@@ -32,7 +38,7 @@ type Feed struct {
 	Filled chan struct{}
 
 	// The rest is under the node's mutex.
-	waiting []watch.Event
+	waiting []Event
 	since   gateway.Time
 	err     error
 }
@@ -71,7 +77,7 @@ func (f *Feed) add(event watch.Event) {
 	}
 	if f.err == nil {
 		all.dark.note(event, now)
-		f.waiting, all.backlog = append(f.waiting, event), all.backlog+1
+		f.waiting, all.backlog = append(f.waiting, Event{event, time.Now()}), all.backlog+1
 		f.signal()
 	}
 }
@@ -110,7 +116,7 @@ func (all *feeds) endAll() {
 }
 
 // Take returns the events that wait, or why there will be no more.
-func (f *Feed) Take() (events []watch.Event, err error) {
+func (f *Feed) Take() (events []Event, err error) {
 	f.node.mu.Lock()
 	defer f.node.mu.Unlock()
 	events, f.waiting = f.waiting, nil

@@ -4,6 +4,7 @@ package answer
 
 import (
 	"errors"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -106,5 +107,5 @@ func Line(typed string, result fernmoor.Result) any {
 
 // LastEvent returns the event that ends a watch which has failed.
 func LastEvent(err error) fernmoor.Event {
-	return fernmoor.Event{Kind: "error", Reason: OutcomeOf(err, "").Reason}
+	return fernmoor.Event{Kind: "error", Time: time.Now().UTC().Truncate(time.Millisecond), Reason: OutcomeOf(err, "").Reason}
 }

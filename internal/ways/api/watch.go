@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -19,10 +20,15 @@ import (
 
 const eventStream = "text/event-stream"
 
+// eventReset tells the reader of server-sent events to start its list again.
+const eventReset fernmoor.EventKind = "reset"
+
 // watch streams events. The status waits for the first, so that a refusal has its code. Later, an error is the last event.
 func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
-	ranges, typed, err := watchedRanges(r)
-	if err != nil {
+	q, queryErr := parseRepeatable(r, "prefix", "from", "to", "down_after")
+	ranges, typed, rangeErr := q.watchedRanges()
+	delay, delayErr := q.downAfter()
+	if err := cmp.Or(queryErr, rangeErr, delayErr); err != nil {
 		fail(w, err)
 		return
 	}
@@ -31,7 +37,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		contentType, write = eventStream, writeServerSent
 	}
 	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
-	for event, err := range h.Directory.Watch(r.Context(), ranges...) {
+	for event, err := range fernmoor.DownAfter(delay, h.Directory.Watch(r.Context(), ranges...)) {
 		if errors.Is(err, context.Canceled) {
 			err = errCanceled
 		}
@@ -41,6 +47,10 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		}
 		if !begun {
 			setHeaders(w, contentType)
+		}
+		if !begun && contentType == eventStream {
+			// An EventSource reconnects unseen, and would keep those that have left meanwhile.
+			_ = write(w, answer.Event{Event: fernmoor.Event{Kind: eventReset, Time: event.Time}}) // The next write fails too.
 		}
 		if begun = true; err != nil {
 			event = answer.LastEvent(err)
@@ -54,9 +64,10 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 // outage lists the dark gateways of some ranges, or of all that are watched.
 func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 	const darkBytes = 256
-	ranges, err := []fernmoor.Range{fernmoor.Prefix(0, 0)}, error(nil)
-	if r.URL.RawQuery != "" {
-		ranges, _, err = watchedRanges(r)
+	ranges := []fernmoor.Range{fernmoor.Prefix(0, 0)}
+	q, err := parseRepeatable(r, "prefix", "from", "to")
+	if len(q.Values) > 0 {
+		ranges, _, err = q.watchedRanges()
 	}
 	if err != nil {
 		fail(w, err)
@@ -84,12 +95,19 @@ func writeServerSent(w io.Writer, event answer.Event) error {
 	return err
 }
 
-// watchedRanges returns the ranges of a request, and each as it was typed.
-func watchedRanges(r *http.Request) (ranges []fernmoor.Range, typed [][]string, err error) {
-	q, err := parseRepeatable(r, "prefix", "from", "to")
-	if err != nil {
-		return nil, nil, err
+func (q query) downAfter() (time.Duration, error) {
+	if !q.Has("down_after") {
+		return 0, nil
 	}
+	delay, err := time.ParseDuration(q.Get("down_after"))
+	if err != nil || len(q.Values["down_after"]) > 1 {
+		return 0, invalid.Errorf("down_after %.40q must be one time with its unit, such as 15s", strings.Join(q.Values["down_after"], " "))
+	}
+	return delay, nil
+}
+
+// watchedRanges returns the ranges of a request, and each as it was typed.
+func (q query) watchedRanges() (ranges []fernmoor.Range, typed [][]string, err error) {
 	starts, ends := q.Values["from"], q.Values["to"]
 	if len(starts) != len(ends) || len(starts) == 0 && !q.Has("prefix") {
 		return nil, nil, invalid.Errorf("the range is missing: give prefix=ID/BITS, or both from=ID and to=ID")

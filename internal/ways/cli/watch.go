@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/signal"
@@ -18,6 +19,7 @@ import (
 
 func newWatchCommand() *cobra.Command {
 	flags := connection{timeout: client.DefaultTimeout}
+	var downAfter time.Duration
 	command := askingCommand(&cobra.Command{
 		Use:   "watch {PREFIX... | FROM TO}",
 		Short: "Follow the gateways of feeders as they come and go",
@@ -34,7 +36,7 @@ func newWatchCommand() *cobra.Command {
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		advised := answer.Advised(typed...)
-		for event, err := range agent.Watch(ctx, ranges...) {
+		for event, err := range fernmoor.DownAfter(downAfter, agent.Watch(ctx, ranges...)) {
 			if err == nil {
 				err = printEvent(cmd, advised(event), flags.json)
 			}
@@ -45,6 +47,7 @@ func newWatchCommand() *cobra.Command {
 		return nil
 	})
 	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent, or stay with one that is stale"
+	command.Flags().DurationVar(&downAfter, "down-after", 0, "hold each down back for so long, and drop it if the gateway returns")
 	return command
 }
 
@@ -71,12 +74,15 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 	if event.Kind == fernmoor.EventHeartbeat {
 		return nil
 	}
-	parts := []string{time.Now().Format("2006-01-02 15:04:05.000"), fmt.Sprintf("%-7s", printable(string(event.Kind)))}
+	parts := []string{cmp.Or(event.Time, time.Now()).Local().Format(time.DateTime + ".000"), fmt.Sprintf("%-7s", printable(string(event.Kind)))}
 	if event.Gateway.Boot != 0 {
 		parts = append(parts, recordLine(event.Gateway.Record))
 	}
 	if event.Reason != "" {
 		parts = append(parts, "("+printable(event.Reason)+")")
+	}
+	if !event.After.IsZero() {
+		parts = append(parts, "("+between(event.After, event.Time)+")")
 	}
 	if event.Partitioned {
 		parts = append(parts, "(cut off from most of the fleet)")
@@ -86,4 +92,8 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 		fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
 	}
 	return err
+}
+
+func between(after, before time.Time) string {
+	return "between " + after.Local().Format(time.DateTime) + " and " + before.Local().Format(time.DateTime)
 }
