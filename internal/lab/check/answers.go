@@ -123,7 +123,7 @@ func (j *requestJudge) judgePage(r *record.Request, a *record.Attempt, f *findin
 	if a.Outcome == record.Complete {
 		j.judgeOmissions(r, a, f, page)
 	}
-	if a.Outcome != record.Complete || f.missed {
+	if a.Outcome != record.Complete || f.missed || a.Answered-a.Sent > promptAnswer {
 		j.noteRefusedRange(a, f)
 	}
 }
@@ -147,9 +147,11 @@ func (j *requestJudge) judgeOmissions(r *record.Request, a *record.Attempt, f *f
 
 // noteRefusedRange times how long ranges take to be complete again. Long after
 // a fault, a first refusal is ordinary loss: an outage that old refuses twice.
+// Each 3 s for which an attempt is kept waiting count as a refusal.
 func (j *requestJudge) noteRefusedRange(a *record.Attempt, f *finding) {
-	const recently = 2*record.AttemptTimeout + time.Second
-	if f.refusals++; !j.lives[f.origin].awake.cover(f.during(a)) {
+	const recently = 2*promptAnswer + time.Second
+	f.refusals += max(1, int((a.Answered-a.Sent)/promptAnswer))
+	if !j.lives[f.origin].awake.cover(f.during(a)) {
 		return
 	}
 	for i, phase := range j.scenario.Phases {

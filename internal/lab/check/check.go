@@ -112,7 +112,7 @@ func (c *checker) notef(format string, args ...any) {
 }
 
 func (c *checker) violatef(promise string, kind report.Kind, at time.Duration, format string, args ...any) {
-	c.report.ViolationCounts[promise]++
+	c.report.Count(promise, kind)
 	list := c.listed[promise]
 	list = append(list, report.Violation{Promise: promise, Kind: kind, TimeMS: scenario.Millis(at), Detail: fmt.Sprintf(format, args...)})
 	if len(list) == 2*violationsListed {

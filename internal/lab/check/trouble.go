@@ -25,6 +25,8 @@ const (
 	findableAfter = 30 * time.Second
 	// joinAllowance is how long after it has a way in a gateway counts as acknowledged, whether or not it is.
 	joinAllowance = 5 * time.Second
+	// firstJoinAllowance is the same for an id that has never been acknowledged.
+	firstJoinAllowance = 10 * time.Second
 )
 
 // trouble is all that names one gateway, and so may excuse requests from it or about it.
@@ -143,7 +145,14 @@ func (t *trouble) findOnsets() {
 
 // findCounted keeps slow joins from improving the measure.
 func (c *checker) findCounted(gateway int32) {
-	l, allowance := &c.lives[gateway], cmp.Or(c.scenario.JoinAllowance, joinAllowance)
+	l := &c.lives[gateway]
+	due := func(wayIn time.Duration) time.Duration {
+		allowance := cmp.Or(c.scenario.JoinAllowance, joinAllowance)
+		if l.newAt(wayIn) {
+			allowance = max(allowance, firstJoinAllowance)
+		}
+		return wayIn + allowance
+	}
 	noWayIn := slices.Concat(l.alone, l.badLink)
 	for _, k := range l.blocks {
 		if c.walledOff(gateway, gateway, instant(k.sure.from)) {
@@ -155,10 +164,10 @@ func (c *checker) findCounted(gateway int32) {
 		from := max(run.from, 0)
 		for _, gap := range gaps {
 			if gap.touches(run) {
-				counted, from = append(counted, span{from + allowance, gap.from}), gap.to
+				counted, from = append(counted, span{due(from), gap.from}), gap.to
 			}
 		}
-		counted = append(counted, span{from + allowance, run.to})
+		counted = append(counted, span{due(from), run.to})
 	}
 	l.counted = merged(counted)
 }

@@ -23,6 +23,8 @@ var Header = record.Header{Writer: "sim"}
 type Options struct {
 	// If Settings.Workers is zero, Run chooses it to suit the fleet and the machine.
 	Settings
+	// Attempt is the clients' record.Call.LongestAttempt.
+	Attempt time.Duration
 	// Mischief begins at t=0, like any fault.
 	Mischief Mischief
 	// Progress, if set, is called after each simulated second.
