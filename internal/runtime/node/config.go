@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -80,7 +79,6 @@ func (c Config) core() (core gateway.Config, err error) {
 	if c.Advertise != "" {
 		core.Advertise, err = advertisedAddress(c.Advertise, core.Address)
 	}
-	_, _ = rand.Read(core.Entropy[:]) // It is documented never to fail.
 	return core, err
 }
 

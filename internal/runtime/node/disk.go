@@ -97,10 +97,10 @@ func (n *Node) saveAsPlanned() {
 	}
 }
 
-// putOffSave leaves a starved processor to the protocol for a while, and reports whether it did.
+// putOffSave leaves a starved processor, or the last of the power, to the protocol for a while, and reports whether it did.
 func (n *Node) putOffSave() bool {
 	d := n.disk
-	if d.putOff++; n.now >= n.starvedUntil || d.putOff > maxPutOffs {
+	if d.putOff++; !n.starved() && n.afterGoodbyes == nil || d.putOff > maxPutOffs {
 		d.putOff = 0
 		return false
 	}

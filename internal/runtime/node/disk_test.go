@@ -11,7 +11,7 @@ func TestAStarvedNodePutsOffItsSaveOnlySoOften(t *testing.T) {
 	if n.putOffSave() {
 		t.Error("a node that is on time put off its save")
 	}
-	n.starvedUntil = time.Hour
+	n.lag.until = time.Hour
 	for range 2 {
 		putOff := 0
 		for putOff <= maxPutOffs && n.putOffSave() {

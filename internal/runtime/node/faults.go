@@ -34,7 +34,6 @@ func (n *Node) SetFaults(f Faults) {
 	n.call(func() {
 		if n.shaper == nil {
 			n.shaper = newShaper(f)
-			n.socket.StampArrivals()
 		}
 		n.shaper.Link.Profile, n.shaper.Blocks = f.Link, f.Blocks
 	})

@@ -15,9 +15,9 @@ const (
 	busyRoundShare = 10
 	// crowdOfClients is how many requests must be under way for refusing more to spare the processor.
 	crowdOfClients = 32
-	// A turn that comes starvedAfter its time shows a starved processor, which is taken to last starvedFor.
-	starvedAfter = 50 * time.Millisecond
-	starvedFor   = 2 * time.Second
+	// From a lag of shedFrom, the crowd that is served shrinks in proportion, down to fewClients.
+	shedFrom   = 120 * time.Millisecond
+	fewClients = 4
 )
 
 // priority puts the protocol before the node's clients. It is read without the mutex.
@@ -56,20 +56,19 @@ func (n *Node) noticeRefusal(answer gateway.Answer) {
 
 func (n *Node) crowded() bool { return len(n.waiting.clients) >= crowdOfClients }
 
-// noticeLateness begins a turn. Requests that have waited out a stall in their
-// sockets could no longer end on time, so they are refused for as long again.
-func (n *Node) noticeLateness() {
-	if at := n.alarms[CoreAlarm]; at != unknownAlarm && !n.paused && n.now-at > starvedAfter {
-		if n.starvedUntil = n.now + starvedFor; n.crowded() {
-			n.stayBusy(min(n.now-at, starvedFor))
-		}
+// shedding reports whether the processor is so short that one more request would take it from repair.
+// A few are always let in, since those that wait for the dead must not shut out all others.
+func (n *Node) shedding() bool {
+	if !n.starved() || n.lag.longest < shedFrom {
+		return false
 	}
+	return len(n.waiting.clients) >= max(int(crowdOfClients*shedFrom/n.lag.longest), fewClients)
 }
 
 // timeToWork is how much of its timeout a request may use. When clients starve the
 // processor, a third is kept for the stall that may come just as it must end.
 func (n *Node) timeToWork(timeout time.Duration) time.Duration {
-	if n.crowded() && n.now < n.starvedUntil {
+	if n.crowded() && n.starved() {
 		return timeout - timeout/3
 	}
 	return timeout
@@ -77,6 +76,9 @@ func (n *Node) timeToWork(timeout time.Duration) time.Duration {
 
 // expectTurn ends a turn.
 func (n *Node) expectTurn(at gateway.Time) {
+	if n.shedding() {
+		n.stayBusy(n.meter.Round / busyRoundShare)
+	}
 	overdueAt := agenda.Never
 	if n.crowded() && at < agenda.Never-starvedAfter {
 		overdueAt = at + starvedAfter

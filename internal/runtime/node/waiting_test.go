@@ -9,13 +9,13 @@ import (
 )
 
 func TestOnlyAStarvedAndCrowdedNodeEndsRequestsEarly(t *testing.T) {
-	n := &Node{waiting: newWaitingRoom(), starvedUntil: 1}
+	n := &Node{waiting: newWaitingRoom(), lag: lag{until: 1}}
 	alone := n.timeToWork(300)
 	for range crowdOfClients {
 		n.waiting.admit(client{})
 	}
 	crowded := n.timeToWork(300)
-	if n.now = n.starvedUntil; alone != 300 || crowded != 200 || n.timeToWork(300) != 300 {
+	if n.now = n.lag.until; alone != 300 || crowded != 200 || n.timeToWork(300) != 300 {
 		t.Errorf("got %d alone, %d in a crowd and %d afterwards", alone, crowded, n.timeToWork(300))
 	}
 }

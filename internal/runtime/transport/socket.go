@@ -24,7 +24,7 @@ const (
 )
 
 // Receiver takes a datagram, whose bytes are valid only during the call.
-// Waited is how long it lay in the socket, or zero without StampArrivals.
+// Waited is how long it lay unread. Linux stamps arrivals by the time of day, so setting that can spoil one reading.
 type Receiver func(from netip.AddrPort, datagram []byte, waited time.Duration)
 
 // Socket is a bound UDP socket. Only Wait and SetDeadline may be called beside other methods.
@@ -71,9 +71,6 @@ func (s *Socket) Address() netip.AddrPort { return s.address }
 
 // Send transmits one datagram. On Linux it fails rather than wait for room.
 func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls.send(to, datagram) }
-
-// StampArrivals has Linux note when each datagram arrives, by the time of day.
-func (s *Socket) StampArrivals() { s.calls.stampArrivals() }
 
 // Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }

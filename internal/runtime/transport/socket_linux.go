@@ -30,7 +30,10 @@ func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) (err e
 	if c.raw, err = conn.SyscallConn(); err != nil {
 		return err
 	}
-	return c.raw.Control(func(fd uintptr) { c.fd = int(fd) })
+	return c.raw.Control(func(fd uintptr) {
+		c.fd = int(fd)
+		_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
+	})
 }
 
 // Detach returns a descriptor that Go's scheduler does not watch, for a caller that does its own
@@ -70,10 +73,6 @@ func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 		return errno
 	}
 	return nil
-}
-
-func (c *systemCalls) stampArrivals() {
-	_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
 }
 
 func (c *systemCalls) receive(deliver Receiver) {

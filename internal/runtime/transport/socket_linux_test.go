@@ -8,7 +8,6 @@ import (
 func TestStampsTellHowLongADatagramWaited(t *testing.T) {
 	const pause = 5 * ms
 	client, server := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	server.StampArrivals()
 	// Linux switches stamping on in the background, and until then stamps a datagram as it is read.
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
 		sentAt := time.Now()

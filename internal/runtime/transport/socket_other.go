@@ -21,6 +21,7 @@ const (
 type arrival struct {
 	from     netip.AddrPort
 	datagram []byte
+	at       time.Time
 }
 
 // systemCalls moves one datagram at a time, through the net package.
@@ -55,7 +56,7 @@ func (c *systemCalls) fillInbox() {
 		if err != nil || len(c.inbox) == inboxDatagrams {
 			continue
 		}
-		c.inbox <- arrival{Canonical(from), bytes.Clone(buffer[:size])}
+		c.inbox <- arrival{Canonical(from), bytes.Clone(buffer[:size]), time.Now()}
 		select {
 		case c.stirred <- struct{}{}:
 		default:
@@ -79,12 +80,10 @@ func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	return err
 }
 
-func (c *systemCalls) stampArrivals() {}
-
 func (c *systemCalls) receive(deliver Receiver) {
 	for range min(len(c.inbox), receiveDatagrams) {
 		next := <-c.inbox
-		deliver(next.from, next.datagram, 0)
+		deliver(next.from, next.datagram, time.Since(next.at))
 	}
 }
 

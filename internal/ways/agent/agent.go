@@ -44,6 +44,8 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	signal.Notify(hangups, syscall.SIGHUP)
 	// Nor does the log's reader going away.
 	signal.Ignore(syscall.SIGPIPE)
+	powerFailures := make(chan os.Signal, 1)
+	notifyOfPowerFailure(powerFailures)
 
 	a := &agent{logQueue: newLogQueue(logOutput)}
 	defer a.logQueue.close()
@@ -54,6 +56,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 		return err
 	}
 	a.logStart(settings)
+	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")
 	return a.close()

@@ -55,3 +55,15 @@ func (a *agent) notify(state string) {
 		a.log.Warn("cannot notify the service manager", "state", state, "error", err)
 	}
 }
+
+// awaitPowerFailures runs apart from supervise, which may be waiting for a disk just when every millisecond counts.
+func (a *agent) awaitPowerFailures(ctx context.Context, failures <-chan os.Signal) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-failures:
+			a.node.LastGasp()
+		}
+	}
+}

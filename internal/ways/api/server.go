@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-const reasonTooMany = "this gateway has more requests than its message budget or its memory allows"
+const reasonTooMany = "this gateway has more requests than its message budget, its processor or its memory allows"
 
 // Serve starts serving. It fills in the config's Classify and Explain.
 func Serve(listener net.Listener, config door.Config) *door.Server {

@@ -1,0 +1,41 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+func TestALateNodeTellsItsCoreAndServesOnlyAFewClients(t *testing.T) {
+	t.Parallel()
+	const stall, requests = 1200 * time.Millisecond, 10
+	n := nodetest.Start(t, node.Config{ID: 2, Seeds: []string{silentAddress(t)}, Budget: 1024, TakeSeat: takeAbsentSeat})
+	time.Sleep(stall)
+	request, refused := gateway.LookupRequest{Timeout: gateway.MaxTimeout}, 0
+	for request.ID = range requests {
+		select {
+		case answer := <-lookup(n, request):
+			if answer.Reason == gateway.ReasonBusy {
+				refused++
+			}
+		default:
+		}
+	}
+	if lag := n.Status().Lag; lag < stall/4 || refused == 0 || refused == requests {
+		t.Errorf("after a stall of %v the lag is %v, and %d of %d requests are refused", stall, lag, refused, requests)
+	}
+}
+
+func TestADatagramThatLayUnreadCountsAsLag(t *testing.T) {
+	t.Parallel()
+	seed := nodetest.Start(t, node.Config{ID: 1})
+	nodetest.AwaitStable(t, []*node.Node{seed})
+	seed.Pause() // Alarms that pass in a pause are not counted.
+	nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(seed)})
+	time.Sleep(500 * time.Millisecond)
+	seed.Resume()
+	nodetest.Eventually(t, "it knows that it lags", func() bool { return seed.Status().Lag > 0 })
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"crypto/rand"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+// rejoinAfter is how long a gateway must outlast a warning of failing power for that to count as a false alarm.
+const rejoinAfter = 5 * time.Second
+
+// LastGasp says goodbye at once, since the power is failing, and ends all requests and watches.
+// A node that is still running 5 s after the last call joins again.
+func (n *Node) LastGasp() {
+	n.call(func() {
+		if n.closing {
+			return
+		}
+		if n.rejoin == nil {
+			n.core.LastGasp(n.now)
+			n.feeds.endAll()
+			n.seen.joined, n.afterGoodbyes = false, func() { go n.saveAfterLastGasp() }
+			n.publish(Observation{Kind: Unjoined})
+		}
+		var timer *time.Timer
+		timer = time.AfterFunc(rejoinAfter, func() {
+			n.call(func() {
+				if n.rejoin == timer && !n.closing {
+					n.startAgain()
+				}
+			})
+		})
+		if n.rejoin != nil {
+			n.rejoin.Stop()
+		}
+		n.rejoin = timer
+	})
+}
+
+// saveAfterLastGasp does what may wait for a disk or a log. Files are replaced whole, so the power may go at any point.
+func (n *Node) saveAfterLastGasp() {
+	n.log.Warn("the power is failing: said goodbye")
+	n.disk.clearRuns()
+	_ = n.Save() // It is logged, and costs only time at the next start.
+}
+
+// startAgain replaces the core. The neighbors have heard its goodbye, so to them this must be a new run.
+func (n *Node) startAgain() {
+	n.log.Info("the power has held: joining again")
+	n.rejoin, n.afterGoodbyes = nil, nil
+	n.feeds.endAll()
+	for _, neighbor := range n.core.Status(n.now).Neighbors {
+		n.publish(Observation{Kind: NeighborRemoved, ID: neighbor.ID, Address: neighbor.Address})
+	}
+	config := n.coreConfig
+	config.Remembered = n.core.Remembered()
+	n.startCore(config)
+}
+
+// startCore begins a run, in a turn that has a workspace.
+func (n *Node) startCore(config gateway.Config) {
+	_, _ = rand.Read(config.Entropy[:]) // It is documented never to fail.
+	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
+	n.core = gateway.New(n.now, config, (*driver)(n))
+	config.Remembered, config.Workspace = nil, nil
+	n.coreConfig = config
+}
