@@ -32,7 +32,6 @@ func TestALateNodeTellsItsCoreAndServesOnlyAFewClients(t *testing.T) {
 func TestADatagramThatLayUnreadCountsAsLag(t *testing.T) {
 	t.Parallel()
 	seed := nodetest.Start(t, node.Config{ID: 1})
-	nodetest.AwaitStable(t, []*node.Node{seed})
 	seed.Pause() // Alarms that pass in a pause are not counted.
 	nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(seed)})
 	time.Sleep(500 * time.Millisecond)
