@@ -40,7 +40,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	far := answer.Condition
 	condition := Condition{
 		Gateway: found.Gateway, Caveats: found.Caveats, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
-		Neighbors: int(far.Neighbors), Reach: Reach{int(far.Reachable), int(far.Remembered)},
+		Neighbors: int(far.Neighbors), Reach: Reach{int(far.Reachable), int(far.Remembered), far.SeedsSilent},
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
 	}
 	for i, trouble := range far.Troubles {

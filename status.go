@@ -51,8 +51,10 @@ type Neighbor struct {
 // figures are estimates, mostly within a quarter. Under half of Before is the warning partitioned.
 type Reach struct {
 	Now int `json:"now"`
-	// Before is the most that it has reached in the last day.
+	// Before is the most that it has reached in its last day of running, or [Config.ExpectGateways].
 	Before int `json:"before"`
+	// SeedsSilent says that it has never counted its fleet, and that most of its seeds have not answered. That is partitioned too.
+	SeedsSilent bool `json:"seeds_silent,omitempty"`
 }
 
 // Budget is a gateway's cap on sending, and how near it has come.

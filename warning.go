@@ -31,9 +31,10 @@ func explain(w gateway.Warning) Warning {
 		warning.NextStep = "Check the link, that UDP can come in as well as go out, " +
 			"and that the seeds, network name and key match the fleet's. It keeps trying by itself."
 	case gateway.WarnPartitioned:
-		warning.Explanation = "This gateway reaches less than half of the fleet it knew. It is cut off, or most of the fleet is down. " +
+		warning.Explanation = "This gateway reaches less than half of its fleet, or is new and has not heard from most of its seeds. It is cut off, or most of the fleet is down. " +
 			"Its not-found and its lists hold only for its own side."
-		warning.NextStep = "Check the links that lead from this site to the rest, and ask a gateway elsewhere before taking any for dark. It rejoins by itself."
+		warning.NextStep = "Check the links that lead from this site to the rest, and ask a gateway elsewhere before taking any for dark. It rejoins by itself. " +
+			"If the fleet has really shrunk or its seeds were retired, correct expect_gateways or seed."
 	case gateway.WarnWrongKey:
 		warning.Explanation = "This gateway cannot read " + peer + ", which uses a key that is not in this one's key file."
 		warning.NextStep = "Check both key files against the fleet's current one, and replace whichever is out of date. No restart is needed. " +

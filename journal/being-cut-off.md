@@ -31,3 +31,26 @@ alarm. It has a checksum, and expires after a day. Junk in the views also inflat
 **Wrong guess.** "With under 64 ids in all views, those are everyone." The gateway at the end of a line of 162 knew 63.
 
 **Left open.** Clean stops count as a fall too, since a goodbye tells only the neighbors.
+
+
+## Across a restart, and with nothing to remember
+
+**Problem.** A fifth of a fleet of 120 was cut off and lost power. Back on their old disks, all 24 called themselves healthy and denied the other 96, since
+some 20 saved peers were their whole idea of the fleet. Two new agents at a cut-off site did the same, and had not even peers to go by.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the size is kept | A line in `peers`; a file of its own | Its own. The released reader calls any other line damage, so a rollback would have logged a damaged file. |
+| When it is written | With the peers; within a second of a change | The peers' saves come after 1, 9 and 73 s, and the size first counts at about 32 s. Gains under a sixteenth are ignored, which bounds the writes. |
+| When a fall is forgotten | A day after each start; a day of running | Running, saved in whole hours. A rollout restarts each gateway every 20 hours, so the first would never have cleared. |
+| What a newcomer goes by | Its neighbors' word; its seeds | Seeds. Neighbors would know better, but at a cut-off site they are newcomers too, and it would take a field in every Sync. |
+
+Three things were not obvious:
+
+- A count taken while most seeds are silent must not be kept. Otherwise the pair "remembers" a fleet of two after 30 s, and the mark goes.
+- A site that is cut off from its seeds is cut off from DNS too. A name without an address counts as a silent seed.
+- In a fleet of 60,000 a seed is tried again after 12 minutes at the soonest, so two lost datagrams would have marked a healthy newcomer for that long.
+  Silent seeds are now tried at doubling intervals while they are the cause of a mark, and at once when another seed first answers.
+
+**Founders.** The search found two newcomers that founded a fleet, while the only seed of one was blocked from it. The other had no seeds, so no rule about seeds
+could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Until somebody acknowledged is in reach, every other knock on a silent seed now goes through a neighbor.

@@ -83,13 +83,18 @@ func (p *process) args(id fernmoor.ID, more ...string) []string {
 }
 
 func (p *process) start(t *testing.T, id fernmoor.ID, env []string, args ...string) *process {
-	p.Cmd = program(t, env, p.args(id, args...)...)
+	return p.run(t, env, p.args(id, args...)...)
+}
+
+// run starts an agent with just these arguments.
+func (p *process) run(t *testing.T, env []string, args ...string) *process {
+	p.Cmd = program(t, env, args...)
 	p.Stderr = p
 	must(t, p.Start())
 	t.Cleanup(func() {
 		_ = p.Wait()
 		if t.Failed() {
-			t.Logf("log of %s:\n%s", id, &p.log)
+			t.Logf("log of %s:\n%s", args, &p.log)
 		}
 	})
 	must(t, json.Unmarshal([]byte(p.awaitLog(t, `"msg":"started"`)), &struct{ Listen, API *string }{&p.Listen, &p.API}))

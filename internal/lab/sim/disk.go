@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -15,9 +16,10 @@ const (
 	lastSavePause   = time.Hour
 )
 
-// disk holds a gateway's remembered peers.
+// disk holds a gateway's remembered peers, and its fleet's size.
 type disk struct {
 	peers         []wire.Pointer
+	fleet         gateway.FleetMemory
 	saveAt, pause time.Duration
 }
 
@@ -41,8 +43,10 @@ func (n *Node) Save() {
 // Disk returns the peers last saved.
 func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 
-// SetDisk replaces the saved peers. Nil wipes the disk.
-func (n *Node) SetDisk(peers []wire.Pointer) { n.disk.peers = slices.Clone(peers) }
+// SetDisk replaces the saved peers, and loses the fleet's size. Nil wipes the disk.
+func (n *Node) SetDisk(peers []wire.Pointer) {
+	n.disk.peers, n.disk.fleet = slices.Clone(peers), gateway.FleetMemory{}
+}
 
-// TearDisk cuts the saved peers to half.
-func (n *Node) TearDisk() { n.disk.peers = n.disk.peers[:len(n.disk.peers)/2] }
+// TearDisk cuts each file to half, which leaves half the peers and no size.
+func (n *Node) TearDisk() { n.SetDisk(n.disk.peers[:len(n.disk.peers)/2]) }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -46,7 +47,7 @@ type Node struct {
 
 	// OnSend, if set, sees each datagram that the gateway sends. It runs on a worker, and must copy what it keeps.
 	OnSend func(to netip.AddrPort, datagram []byte)
-	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Entropy and Workspace.
+	// Config applies at the next Start, which fills in Address, Seeds, Remembered, Fleet, Entropy and Workspace.
 	Config gateway.Config
 
 	baseProfile  link.Profile
@@ -87,7 +88,7 @@ func (n *Node) Start(seeds ...netip.AddrPort) {
 func (n *Node) boot(seeds []netip.AddrPort) {
 	config := n.Config
 	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
-	config.Workspace = &n.shard.workspace
+	config.Fleet, config.Workspace = n.disk.fleet, &n.shard.workspace
 	for i := 0; i < len(config.Entropy); i += 8 {
 		binary.LittleEndian.PutUint64(config.Entropy[i:], n.random.Uint64())
 	}
@@ -128,6 +129,7 @@ func (n *Node) halt() {
 	if n.leaving {
 		n.observe(observation{later: n.onGone})
 	}
+	n.disk.fleet = cmp.Or(n.core.Fleet(), n.disk.fleet) // The agent saves it within a second of each change.
 	n.meter.Flush()
 	n.earlierCounters = n.Counters()
 	n.core, n.paused, n.leaving, n.backlog, n.buffered, n.wakeAt = nil, false, false, nil, 0, never

@@ -2,22 +2,63 @@ package census
 
 import (
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 )
 
+type silentSeeds bool
+
+func (s silentSeeds) MostSeedsSilent() bool    { return bool(s) }
+func (silentSeeds) RetrySilentSeeds(base.Time) {}
+
+func TestTheMarkClearsAfterADayOfRunningHoweverOftenItRestarts(t *testing.T) {
+	for name, c := range map[string]struct {
+		seeds silentSeeds
+		saved Memory
+	}{"a fleet that shrank": {false, Memory{Size: 500}}, "retired seeds": {true, Memory{}}} {
+		hours := 0
+		for marked := true; marked && hours < 100; {
+			self := &base.Self{Joined: true}
+			census := New(self, &overlay.Table{}, c.seeds, Config{Saved: c.saved, SavedPeers: 40})
+			for hours += 5; self.Now < 5*time.Hour+time.Minute; self.Now += 10 * time.Second {
+				census.Audit()
+			}
+			marked, c.saved = census.Reach().Partitioned(), census.Memory()
+		}
+		after := New(&base.Self{Joined: true}, &overlay.Table{}, c.seeds, Config{Saved: c.saved, SavedPeers: 40})
+		if hours != 25 || after.Reach().Partitioned() {
+			t.Errorf("%s: cleared in the run that ended after %d hours, and the next has %+v", name, hours, after.Reach())
+		}
+	}
+}
+
+func TestAStatedSizeOutranksMemoryAndSeeds(t *testing.T) {
+	for expected, want := range map[int]bool{2: false, 3: true} {
+		for _, saved := range []Memory{{}, {Size: 1}, {Size: 500}} {
+			self := &base.Self{Joined: true}
+			c := New(self, &overlay.Table{}, silentSeeds(true), Config{Expected: expected, Saved: saved})
+			for ; self.Now < 3*forgetAfter; self.Now += time.Hour {
+				if c.Audit(); c.Reach().Partitioned() != want {
+					t.Fatalf("expecting %d, with %+v saved, after %v: %+v", expected, saved, self.Now, c.Reach())
+				}
+			}
+		}
+	}
+}
+
 func TestScrambledMemoryIsNeverBelieved(t *testing.T) {
-	c := New(&base.Self{}, &overlay.Table{}, 40)
+	c := New(&base.Self{}, &overlay.Table{}, silentSeeds(false), Config{SavedPeers: 40})
 	if !c.Reach().Partitioned() {
 		t.Errorf("alone, with 40 saved peers: %+v", c.Reach())
 	}
 	coretest.MustScrambleAll(t, &c, func(s base.Scrambler) {
 		c.Scramble(s)
 		audited := c
-		if audited.Audit(); c.Reach().Partitioned() || audited.Reach() != (Reach{1, 1}) {
+		if audited.Audit(); c.Reach().Partitioned() || c.Memory() != (Memory{}) || audited.Reach() != (Reach{Now: 1, Before: 1}) {
 			t.Errorf("%+v gives %+v, and then %+v", c, c.Reach(), audited.Reach())
 		}
-	}, nil)
+	}, map[string]string{"Census.expected": "it is a setting"})
 }

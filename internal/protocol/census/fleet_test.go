@@ -3,6 +3,7 @@ package census_test
 import (
 	"flag"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -124,5 +125,80 @@ func TestJunkLeavesNoWarning(t *testing.T) {
 		if world.RunFor(counted); warned(nodes) > 0 {
 			t.Fatalf("round %d: %d are warned", round, warned(nodes))
 		}
+	}
+}
+
+func addresses(nodes ...*sim.Node) (seeds []netip.AddrPort) {
+	for _, n := range nodes {
+		seeds = append(seeds, n.Address())
+	}
+	return seeds
+}
+
+func TestADistrictThatRestartsWhileCutOffStillSaysSo(t *testing.T) {
+	world, nodes := converged(t, 120)
+	world.RunFor(counted)
+	district, rest := nodes[:24], nodes[24:]
+	heal := world.Partition(district)
+	for range 2 { // the second start finds what the first one saved
+		for _, n := range district {
+			n.Start(addresses(district[:3]...)...) // Its seeds all answer.
+		}
+		settle(t, world, district, rest)
+		world.RunFor(counted)
+		if denial := district[5].Lookup(rest[50].ID()); denial.Outcome != gateway.NotFound || !denial.Partitioned || warned(district) != len(district) {
+			t.Fatalf("got %+v, and %d warned", denial, warned(district))
+		}
+	}
+	heal()
+	if settle(t, world, nodes); warned(nodes) > 0 {
+		t.Errorf("%d are still warned after the heal", warned(nodes))
+	}
+}
+
+func TestNewGatewaysAreMarkedWhileMostSeedsAreSilent(t *testing.T) {
+	world, grid := converged(t, 40)
+	center := []*sim.Node{world.Add(1, sim.FieldLink), world.Add(2, sim.FieldLink)}
+	heal := world.Partition(center)
+	for range 2 { // a fleet of two that was counted meanwhile must not be taken for the whole
+		for _, n := range center {
+			n.Start(addresses(center[0], center[1], grid[0], grid[1])...)
+		}
+		settle(t, world, center)
+		world.RunFor(10 * time.Minute)
+		if denial := center[0].Lookup(grid[7].ID()); denial.Outcome != gateway.NotFound || !denial.Partitioned || warned(center) != 2 {
+			t.Fatalf("got %+v, and %d warned", denial, warned(center))
+		}
+	}
+	heal()
+	settle(t, world, world.Nodes())
+	if world.RunFor(3 * time.Second); warned(center) > 0 {
+		t.Errorf("%d are still warned after the heal", warned(center))
+	}
+
+	// Seeds that die later say nothing to a gateway that has counted, and one silent seed of three says nothing to any.
+	world.RunFor(counted)
+	grid[0].PowerCut()
+	grid[1].PowerCut()
+	center[0].Start(addresses(grid[:2]...)...)
+	center[1].SetDisk(nil)
+	center[1].Start(addresses(grid[1:4]...)...)
+	if settle(t, world, slices.Concat(center, grid[2:])); warned(center) > 0 {
+		t.Errorf("%d are warned in a whole fleet", warned(center))
+	}
+}
+
+func TestNewcomersBlockedFromTheSeedsFoundNoFleetOfTheirOwn(t *testing.T) {
+	world, grid := converged(t, 8)
+	blocked, seedless := world.Add(1, sim.FieldLink), world.Add(2, sim.FieldLink)
+	world.Block([]*sim.Node{blocked}, grid[:1])
+	seedless.Start()
+	blocked.Start(blocked.Address(), grid[0].Address())
+	blocked.Introduce(seedless.Pointer())
+	if !world.RunUntil(time.Minute, func() bool { return seedless.Status().Joined }) {
+		t.Fatal("never joined")
+	}
+	if answer := seedless.Lookup(grid[3].ID()); answer.Outcome != gateway.Found {
+		t.Errorf("got %+v", answer)
 	}
 }

@@ -55,6 +55,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 // Thousands may hold it as their only pointer, and all their tries would fill its link for ever.
 func (c *Contacts) SpareHub(address netip.AddrPort) {
 	c.Knocks.ease()
+	c.Knocks.hear(address)
 	if i := slices.IndexFunc(c.candidates.active, func(k *candidate) bool { return k.Address == address && k.duty == held && k.overdue() }); i >= 0 {
 		c.candidates.giveUp(c.candidates.active[i])
 	}

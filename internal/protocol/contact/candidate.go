@@ -16,7 +16,7 @@ type candidate struct {
 	state state
 	// alive: it has answered this gateway, or the one that handed it over.
 	alive bool
-	// relayed: it called a hub, which passed it on unanswered.
+	// relayed: it called a hub, which passed it on unanswered. For a seed, the last knock was through a neighbor.
 	relayed bool
 	// owed: it is due a Sync, with echo unless that is zero.
 	owed bool

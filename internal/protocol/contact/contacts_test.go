@@ -35,6 +35,7 @@ func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
 	f := busy()
 	coretest.MustScrambleAll(t, f.Contacts, f.Scramble, map[string]string{
 		"candidate.Pointer": "planting sets these, as a scrambled fleet must stay connected",
+		"table.unresolved":  "it is a setting",
 	})
 }
 

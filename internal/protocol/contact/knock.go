@@ -36,15 +36,18 @@ func (p *pace) auditPace(now base.Time) {
 	*p = pace{lostAt: min(p.lostAt, now), sentAt: min(p.sentAt, now), wait: max(p.wait, 0), stretch: min(p.stretch, mostStretch)}
 }
 
-// SetSeeds replaces the seeds. Those that stay keep their turn.
+// SetSeeds replaces the seeds. Those that stay keep their turn. The zero address stands for a name that is not resolved yet.
 func (ks *Knocks) SetSeeds(addresses []netip.AddrPort) {
 	var seeds []*candidate
+	ks.candidates.unresolved = 0
 	for _, address := range addresses[:min(len(addresses), maxSeeds)] {
 		address = base.Unmapped(address)
 		if i := slices.IndexFunc(ks.candidates.seeds, func(k *candidate) bool { return k.Address == address }); i >= 0 {
 			seeds = append(seeds, ks.candidates.seeds[i])
 		} else if base.Usable(address) {
 			seeds = append(seeds, &candidate{Pointer: wire.Pointer{Address: address}, duty: held, state: knocking, pace: pace{sentAt: ks.self.Now}})
+		} else {
+			ks.candidates.unresolved++
 		}
 	}
 	ks.candidates.seeds = seeds
@@ -108,6 +111,8 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	ks.port.Put(&m)
 	if k.lostAt != 0 && ks.self.Now-k.lostAt < base.SweepEvery && k.state != spared && ks.self.Random.IntN(3) == 0 {
 		ks.port.Via(ks.detector.Helpers.RelayFor(k.Pointer, false)) // the direct way may be blocked
+	} else if relay := ks.detour(k); relay.IsValid() {
+		ks.port.Via(relay)
 	}
 	ks.pacer.Send(k.Address, share)
 }
@@ -140,6 +145,7 @@ func (ks *Knocks) answer(echo uint32) (netip.AddrPort, duty, bool) {
 		ks.pacer.ObserveFirst(ks.cookieAge(k.Address, echo))
 	}
 	k.challenge, k.wait = base.Challenge{}, base.Never
+	ks.hear(k.Address)
 	if !ks.self.Joined {
 		return k.Address, held, true
 	}

@@ -20,6 +20,8 @@ type table struct {
 	active []*candidate
 	// lost is in order of loss.
 	lost, seeds []*candidate
+	// unresolved counts the seeds that have no address yet.
+	unresolved uint8
 	// changed asks for a new selection among the active.
 	changed bool
 }

@@ -25,6 +25,8 @@ const (
 
 	// MaxPointers caps the table of stable and temporary pointers on insertion.
 	MaxPointers = 2048
+	// MaxFleet is the largest size that may be stated or remembered.
+	MaxFleet = 10_000_000
 )
 
 // Config is all that a gateway knows when it starts. The driver validates it.
@@ -42,6 +44,9 @@ type Config struct {
 	Seeds []netip.AddrPort
 	// Remembered is what Gateway.Remembered returned in an earlier run.
 	Remembered []wire.Pointer
+	// Fleet is what Gateway.Fleet returned then. ExpectGateways, unless zero, states the fleet's size instead.
+	Fleet          FleetMemory
+	ExpectGateways int
 	// Profile is returned, unread, with each found answer about this gateway.
 	Profile []byte
 	// Version names the build to those who inquire.

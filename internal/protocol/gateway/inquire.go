@@ -48,7 +48,7 @@ func (h *hooks) Describe() wire.Condition {
 	status := (*Gateway)(h).Status(h.self.Now)
 	condition := wire.Condition{
 		Joined: status.Joined, Stable: status.Stable, Neighbors: uint16(min(len(status.Neighbors), math.MaxUint16)),
-		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), Version: h.config.Version,
+		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent, Version: h.config.Version,
 	}
 	for _, key := range h.config.Keys {
 		condition.Keys = append(condition.Keys, wire.KeyFingerprint(key))

@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/netip"
 
+	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -41,3 +42,9 @@ func (g *Gateway) Introduce(now Time, pointers []wire.Pointer) {
 
 // Remembered returns the few peers worth keeping on disk, in a stable order.
 func (g *Gateway) Remembered() []wire.Pointer { return g.contacts.Remembered() }
+
+// FleetMemory is what a gateway knows of its fleet's size.
+type FleetMemory = census.Memory
+
+// Fleet returns what to keep on disk of the fleet's size, at no cost. The zero value should replace nothing.
+func (g *Gateway) Fleet() FleetMemory { return g.census.Memory() }

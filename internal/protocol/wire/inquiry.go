@@ -23,7 +23,9 @@ func (m *Inquiry) fields(c *codec) {
 type Condition struct {
 	Nonce          uint32
 	Joined, Stable bool
-	Neighbors      uint16
+	// SeedsSilent says that it has never counted its fleet, and most of its seeds have not answered.
+	SeedsSilent bool
+	Neighbors   uint16
 	// Reachable is how many gateways it reaches, and Remembered how many it once did.
 	Reachable, Remembered uint32
 	Version               string
@@ -40,7 +42,7 @@ type Trouble struct {
 
 func (m *Condition) fields(c *codec) {
 	integer(c, &m.Nonce, 4)
-	c.flags(&m.Joined, &m.Stable)
+	c.flags(&m.Joined, &m.Stable, &m.SeedsSilent)
 	integer(c, &m.Neighbors, 2)
 	integer(c, &m.Reachable, 4)
 	integer(c, &m.Remembered, 4)

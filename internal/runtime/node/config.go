@@ -45,6 +45,8 @@ type Config struct {
 	Budget    int
 	Logger    *slog.Logger
 
+	ExpectGateways int
+
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
 	SkipLock bool
 	// TakeSeat defaults to SitAlone.
@@ -66,6 +68,11 @@ func (c Config) core() (core gateway.Config, err error) {
 		Network: cmp.Or(c.Network, skipplus.DefaultNetwork),
 		Round:   cmp.Or(c.Round, gateway.DefaultRound),
 		Budget:  cmp.Or(c.Budget, gateway.DefaultBudget),
+
+		ExpectGateways: c.ExpectGateways,
+	}
+	if c.ExpectGateways < 0 || c.ExpectGateways > gateway.MaxFleet {
+		return core, invalid.Errorf("the expected number of gateways, %d, is not from 1 to %d: leave it out to have them counted", c.ExpectGateways, gateway.MaxFleet)
 	}
 	if err = cmp.Or(CheckKeys(core.Keys), checkNetwork(core.Network), CheckBudget(core.Round, core.Budget)); err != nil {
 		return core, err

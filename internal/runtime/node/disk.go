@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
@@ -30,6 +31,8 @@ type disk struct {
 	saves, saveErrors atomic.Uint64
 	failing           atomic.Bool
 	loop              crashLoop
+	// fleet is the latest word on the fleet's size.
+	fleet atomic.Pointer[gateway.FleetMemory]
 
 	// These are under the node's mutex.
 	timer   *time.Timer
@@ -38,9 +41,10 @@ type disk struct {
 	putOff  int
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu     sync.Mutex
-	folder *store.Folder // Nil once closed.
-	saved  []wire.Pointer
+	mu         sync.Mutex
+	folder     *store.Folder // Nil once closed.
+	saved      []wire.Pointer
+	savedFleet gateway.FleetMemory
 }
 
 // openDisk returns the peers of an earlier run.
@@ -64,6 +68,12 @@ func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
 	} else {
 		n.disk.saved = slices.Clone(peers)
 	}
+	fleet, err := folder.LoadFleet()
+	if err != nil {
+		n.log.Warn("the fleet's size is lost: going by the seeds until it has been counted again", "error", err)
+	}
+	n.disk.savedFleet = fleet
+	n.disk.fleet.Store(&fleet)
 	n.disk.countRun()
 	return peers, nil
 }
@@ -77,6 +87,26 @@ func (n *Node) planSave() {
 	d.planned = true
 	d.timer = time.AfterFunc(d.pause+rand.N(d.pause/4), n.saveAsPlanned)
 	d.pause = min(d.pause*savePauseGrowth, lastSavePause)
+}
+
+// fleetMemory returns the latest word on the fleet's size, for a core that starts.
+func (d *disk) fleetMemory() gateway.FleetMemory {
+	if d == nil {
+		return gateway.FleetMemory{}
+	}
+	return *d.fleet.Load()
+}
+
+// noticeFleet saves a new size soon, however long the peers would wait: it seldom changes, and a restart without it may mislead.
+func (n *Node) noticeFleet() {
+	d, fleet := n.disk, n.core.Fleet()
+	if d == nil || fleet == (gateway.FleetMemory{}) || fleet == d.fleetMemory() {
+		return
+	}
+	d.fleet.Store(new(fleet))
+	if n.planSave(); d.planned {
+		d.timer.Reset(rand.N(firstSavePause))
+	}
 }
 
 func (n *Node) saveAsPlanned() {
@@ -132,16 +162,20 @@ func (d *disk) save(peers []wire.Pointer) error {
 		return nil
 	}
 	return d.write(func(folder *store.Folder) error {
-		if slices.Equal(peers, d.saved) && !d.failing.Load() {
+		fleet := d.fleetMemory()
+		if slices.Equal(peers, d.saved) && fleet == d.savedFleet && !d.failing.Load() {
 			return nil
 		}
 		err := folder.Save(peers)
+		if err == nil && fleet != d.savedFleet {
+			err = folder.SaveFleet(fleet)
+		}
 		if d.failing.Store(err != nil); err != nil {
 			d.saveErrors.Add(1)
 			return fmt.Errorf("cannot save the peers: %w", err)
 		}
 		d.saves.Add(1)
-		d.saved = peers
+		d.saved, d.savedFleet = peers, fleet
 		return nil
 	})
 }

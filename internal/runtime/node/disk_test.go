@@ -1,8 +1,15 @@
 package node
 
 import (
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestAStarvedNodePutsOffItsSaveOnlySoOften(t *testing.T) {
@@ -20,5 +27,39 @@ func TestAStarvedNodePutsOffItsSaveOnlySoOften(t *testing.T) {
 		if putOff != maxPutOffs {
 			t.Errorf("a save was put off %d times, want %d", putOff, maxPutOffs)
 		}
+	}
+}
+
+func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
+	const saved = "fernmoor fleet 1 50 0\n"
+	dir := t.TempDir()
+	path := filepath.Join(dir, "fleet")
+	_ = os.WriteFile(path, []byte(saved), 0o600)
+	_ = os.WriteFile(filepath.Join(dir, "peers"), []byte("fernmoor peers 1\n0000000000000002 127.0.0.1:9\n"), 0o600)
+	faults := Faults{}
+	faults.Link.Loss = 1
+	n, err := Start(Config{ID: 1, Keys: []wire.Key{{1}}, Listen: "127.0.0.1:0", DataDir: dir, Faults: faults})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer n.Close()
+	n.call(func() { // as if the core had just counted
+		_ = os.Remove(path)
+		n.disk.pause, n.disk.savedFleet = lastSavePause, gateway.FleetMemory{}
+		n.disk.fleet.Store(new(gateway.FleetMemory))
+	})
+	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if content, _ := os.ReadFile(path); string(content) == saved {
+			return
+		} else if time.Since(start) > time.Minute {
+			t.Fatalf("the file holds %q", content)
+		}
+	}
+}
+
+func TestASeedsNameCountsBeforeItIsResolved(t *testing.T) {
+	seeds, err := parseSeeds([]string{"a.invalid:1", "10.0.0.1:7470", "b.invalid:1"}, netip.IPv6Unspecified())
+	if got, want := seeds.addresses(), []netip.AddrPort{netip.MustParseAddrPort("10.0.0.1:7470"), {}, {}}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, %v", got, err)
 	}
 }

@@ -54,7 +54,7 @@ func (n *Node) startAgain() {
 		n.publish(Observation{Kind: NeighborRemoved, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	config := n.coreConfig
-	config.Remembered = n.core.Remembered()
+	config.Remembered, config.Fleet = n.core.Remembered(), n.core.Fleet()
 	n.startCore(config)
 }
 

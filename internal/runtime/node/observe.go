@@ -98,6 +98,7 @@ func (n *Node) publish(observation Observation) {
 }
 
 func (n *Node) noticeSizes() {
+	n.noticeFleet()
 	if stable, temporary := n.core.TableSize(); stable != n.seen.stable || temporary != n.seen.temporary {
 		n.seen.stable, n.seen.temporary = stable, temporary
 		n.publish(Observation{Kind: Table, Stable: stable, Temporary: temporary})

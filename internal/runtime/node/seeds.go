@@ -46,7 +46,16 @@ func parseSeeds(texts []string, local netip.Addr) (seeds seedList, err error) {
 	return seeds, nil
 }
 
-func (s seedList) addresses() []netip.AddrPort { return interleave(s.resolved...) }
+// addresses ends with a zero for each name that has none yet, so that a site cut off from its DNS still counts those seeds as silent.
+func (s seedList) addresses() []netip.AddrPort {
+	all := interleave(s.resolved...)
+	for _, resolved := range s.resolved {
+		if len(resolved) == 0 {
+			all = append(all, netip.AddrPort{})
+		}
+	}
+	return all
+}
 
 // interleave takes up to MaxSeeds from each list in turn, so that a long one cannot crowd out the rest.
 func interleave(lists ...[]netip.AddrPort) (all []netip.AddrPort) {

@@ -1,5 +1,5 @@
 // Package store keeps a gateway's data folder: a lock, a file of peers to rejoin
-// through, and a count of runs. A gateway works without any of it, so damage costs time only.
+// through, the fleet's size, and a count of runs. A gateway works without any of it, so damage costs time only.
 package store
 
 import (
@@ -66,12 +66,12 @@ func (f *Folder) claim() error {
 	return nil
 }
 
-// removeUnfinishedSaves clears what power cuts left: files named ".peers" and some digits.
+// removeUnfinishedSaves clears what power cuts left: files named like ".peers", with some digits.
 func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
-		if name := entry.Name(); strings.TrimRight(name, "0123456789") == "."+peersName {
-			_ = os.Remove(filepath.Join(f.dir, name))
+		if stem := strings.TrimRight(entry.Name(), "0123456789"); stem == "."+peersName || stem == "."+fleetName {
+			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}
 }
@@ -102,11 +102,13 @@ func (f *Folder) read(name string) (string, error) {
 }
 
 // Save replaces the saved peers, atomically and durably.
-func (f *Folder) Save(peers []wire.Pointer) error {
+func (f *Folder) Save(peers []wire.Pointer) error { return f.replace(peersName, formatPeers(peers)) }
+
+func (f *Folder) replace(name string, content []byte) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(f.dir, peersName), formatPeers(peers))
+	return replaceFile(filepath.Join(f.dir, name), content)
 }
 
 // Close releases the lock.

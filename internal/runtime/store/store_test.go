@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -80,7 +81,7 @@ func TestFolderHasOneUserAtATime(t *testing.T) {
 
 func TestOpenClearsOnlyUnfinishedSaves(t *testing.T) {
 	dir := t.TempDir()
-	kept := map[string]bool{".peers8812345": false, "peers": true, ".peers.backup": true, "notes1": true}
+	kept := map[string]bool{".peers8812345": false, ".fleet77": false, "peers": true, ".peers.backup": true, "notes1": true}
 	for name := range kept {
 		if err := os.WriteFile(filepath.Join(dir, name), nil, 0o600); err != nil {
 			t.Fatal(err)
@@ -90,6 +91,30 @@ func TestOpenClearsOnlyUnfinishedSaves(t *testing.T) {
 	for name, want := range kept {
 		if _, err := os.Stat(filepath.Join(dir, name)); (err == nil) != want {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestTheFleetsSizeComesBackWholeOrNotAtAll(t *testing.T) {
+	dir, memory := t.TempDir(), gateway.FleetMemory{Size: 60123, Hours: 17}
+	folder, path := openFolder(t, dir), filepath.Join(dir, fleetName)
+	if got, err := folder.LoadFleet(); got != (gateway.FleetMemory{}) || err != nil {
+		t.Fatalf("a new folder gave %v, %v", got, err)
+	}
+	const whole = "fernmoor fleet 1 60123 17\n"
+	err := folder.SaveFleet(memory)
+	content, _ := os.ReadFile(path)
+	if got, loadErr := folder.LoadFleet(); got != memory || errors.Join(err, loadErr) != nil || string(content) != whole {
+		t.Fatalf("got %v from %q: %v, %v", got, content, err, loadErr)
+	}
+	damaged := []string{"fernmoor fleet 2 5 0\n", "fernmoor fleet 1 -5 0\n", "fernmoor fleet 1 4000000000 0\n", whole + "\x00"}
+	for size := range len(whole) {
+		damaged = append(damaged, whole[:size])
+	}
+	for _, content := range damaged {
+		_ = os.WriteFile(path, []byte(content), 0o600)
+		if got, err := folder.LoadFleet(); got != (gateway.FleetMemory{}) || err == nil {
+			t.Errorf("%q gave %v, %v", content, got, err)
 		}
 	}
 }

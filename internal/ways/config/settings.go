@@ -31,6 +31,7 @@ type Settings struct {
 	DataDir, KeyFile  string
 	Round             time.Duration
 	Budget            int
+	ExpectGateways    int
 
 	Name        string
 	Ports, Tags []string
@@ -67,7 +68,8 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringVar(&s.Listen, "listen", node.DefaultListen, "UDP `HOST:PORT` for other gateways")
 	flags.StringVar(&s.Advertise, "advertise", "", "the only `HOST:PORT` that other gateways may use (default: the one they see)")
 	flags.StringVar(&s.Network, "network", skipplus.DefaultNetwork, "`NAME` of the fleet")
-	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers across restarts")
+	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers and the fleet's size across restarts")
+	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of gateways in the fleet; below half, answers are marked partitioned (default: counted)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
 	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
 

@@ -1,0 +1,53 @@
+package contact
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+// MostSeedsSilent reports whether over half of the seeds have not answered since the start.
+// A name that has no address yet is silent, and the gateway's own address is no seed.
+func (ks *Knocks) MostSeedsSilent() bool {
+	silent, heard := int(ks.candidates.unresolved), 0
+	for _, k := range ks.candidates.seeds {
+		switch {
+		case k.Address == ks.port.Address():
+		case k.alive || ks.candidates.atNeighbor(k):
+			heard++
+		default:
+			silent++
+		}
+	}
+	return silent > heard
+}
+
+// RetrySilentSeeds brings forward the knocks on those that have never answered, unless the last was less than gap ago.
+func (ks *Knocks) RetrySilentSeeds(gap base.Time) {
+	for _, k := range ks.candidates.seeds {
+		if !k.alive {
+			ks.hurry(k, gap)
+		}
+	}
+}
+
+// hear notes a sign of life from an address. If that is a seed's first, a cut may have healed, and the others be back too.
+func (ks *Knocks) hear(address netip.AddrPort) {
+	for _, k := range ks.candidates.seeds {
+		if k.Address == address && !k.alive {
+			if k.alive = true; ks.self.Joined {
+				ks.RetrySilentSeeds(time.Second)
+			}
+		}
+	}
+}
+
+// detour picks a relay for every other knock on a seed that has never answered, while no gateway in reach is acknowledged.
+// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
+func (ks *Knocks) detour(k *candidate) netip.AddrPort {
+	if k.relayed = !k.relayed && k.lostAt == 0 && !k.alive && !ks.table.Anchored(); k.relayed && k.wait > firstKnock {
+		return ks.detector.Helpers.RelayFor(k.Pointer, false)
+	}
+	return netip.AddrPort{}
+}

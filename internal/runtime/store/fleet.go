@@ -1,0 +1,40 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+)
+
+// The fleet file is one line, with the fleet's size and the hours since that was last reached.
+// It is apart from the peers, so that a release that does not know it can still read those.
+const (
+	fleetName   = "fleet"
+	fleetFormat = "fernmoor fleet 1 %d %d\n"
+)
+
+// LoadFleet returns what an earlier run knew of the fleet's size. A missing file is no error, and a damaged one gives nothing.
+func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
+	content, err := f.read(fleetName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return gateway.FleetMemory{}, nil
+	}
+	var size, hours uint32
+	_, _ = fmt.Sscanf(content, fleetFormat, &size, &hours) // The comparison finds more than its error does.
+	if err == nil && (content != fmt.Sprintf(fleetFormat, size, hours) || size > gateway.MaxFleet) {
+		err = fmt.Errorf("%s is damaged or in an unknown format", filepath.Join(f.dir, fleetName))
+	}
+	if err != nil {
+		return gateway.FleetMemory{}, err
+	}
+	const year = 365 * 24
+	return gateway.FleetMemory{Size: int(size), Hours: int(min(hours, year))}, nil
+}
+
+// SaveFleet replaces what is known of the fleet's size, atomically and durably.
+func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
+	return f.replace(fleetName, fmt.Appendf(nil, fleetFormat, memory.Size, memory.Hours))
+}
