@@ -21,7 +21,8 @@ type Batch struct {
 	// Profiles asks for each gateway's profile too. That is several times slower,
 	// since ids that lie close together can then not be asked as one range.
 	Profiles bool
-	// Timeout bounds each of up to three tries for an id, not the batch. The default is [DefaultTimeout].
+	// Timeout bounds each of up to three tries for an id, not the batch. By default a try has all
+	// the time until the context's deadline, or [DefaultTimeout] if there is none.
 	Timeout time.Duration
 }
 
@@ -61,11 +62,11 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 		replies := make(chan reply, min(len(b.IDs), batch.MaxInFlight))
 		rounds := time.NewTicker(status.Round)
 		defer rounds.Stop()
-		g.startAll(plan.Round(0, status), b.Timeout, replies)
+		g.startAll(plan.Round(0, status), cmp.Or(b.Timeout, timeoutOf(ctx)), replies)
 		for !plan.Done() {
 			select {
 			case <-rounds.C:
-				g.startAll(plan.Round(time.Since(began), g.node().Status()), b.Timeout, replies)
+				g.startAll(plan.Round(time.Since(began), g.node().Status()), cmp.Or(b.Timeout, timeoutOf(ctx)), replies)
 			case r := <-replies:
 				for _, result := range plan.Answer(r.request, *r.answer) {
 					if !yield(resultOf(result, b.Profiles), nil) {
@@ -86,7 +87,6 @@ type reply struct {
 }
 
 func (g *Gateway) startAll(requests []*batch.Request, timeout time.Duration, replies chan<- reply) {
-	timeout = cmp.Or(timeout, DefaultTimeout)
 	for _, request := range requests {
 		done := func(answer gateway.Answer) { replies <- reply{request, &answer} }
 		if request.Limit == 0 {

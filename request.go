@@ -44,7 +44,8 @@ type Record struct {
 // Caveats say what else is known about the ids of a request. They come with
 // [ErrNotFound] and with a [*RetryError] too, in a result that is otherwise empty.
 type Caveats struct {
-	// Silent lists those that are known to have stopped answering lately, in id order. It may lack some.
+	// Silent lists those that were expected and not reached, in id order. It may lack some.
+	// Each has its last address, or the zero value if that is not known.
 	Silent []Peer `json:"silent,omitempty"`
 	// Conflict has both addresses of each id that two gateways are using, in id order.
 	// The first is the one in the answer, which may be the copy.

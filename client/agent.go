@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,8 +16,12 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 )
 
-// maxBodyBytes is several times the largest page.
-const maxBodyBytes = 8 << 20
+const (
+	// maxBodyBytes is several times the largest page.
+	maxBodyBytes = 8 << 20
+	// A body of over smallBodyBytes is sent only once the agent has agreed to take it.
+	smallBodyBytes = 4 << 10
+)
 
 // ErrUnauthorized says that the agent wants a token, or another one.
 var ErrUnauthorized = errors.New("the agent's API token is missing or wrong")
@@ -26,8 +29,16 @@ var ErrUnauthorized = errors.New("the agent's API token is missing or wrong")
 // agent speaks HTTP to one address.
 type agent struct {
 	base  *url.URL
-	token string
+	token *token
 	http  *http.Client
+	pulse pulse
+}
+
+// call is one HTTP request.
+type call struct {
+	method, path string
+	query        url.Values
+	body         []byte
 }
 
 // verdict is what every answer but a status begins with.
@@ -49,18 +60,32 @@ type silenceError struct{ host string }
 
 func (e silenceError) Error() string { return "the agent at " + e.host + " did not answer in time" }
 
-func (a agent) send(ctx context.Context, method, path string, query url.Values, body []byte) (*http.Response, error) {
-	target := a.base.JoinPath(path)
-	target.RawQuery = query.Encode()
-	request, err := http.NewRequestWithContext(ctx, method, target.String(), bytes.NewReader(body))
+// send tries again if the token is refused and its file has another by now.
+func (a *agent) send(ctx context.Context, c call) (*http.Response, error) {
+	used := a.token.String()
+	reply, err := a.sendWith(ctx, c, used)
+	if err != nil || reply.StatusCode != http.StatusUnauthorized || a.token.reload() != nil || a.token.String() == used {
+		return reply, err
+	}
+	_ = reply.Body.Close() // It only says that the token is wrong.
+	return a.sendWith(ctx, c, a.token.String())
+}
+
+func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Response, error) {
+	target := a.base.JoinPath(c.path)
+	target.RawQuery = c.query.Encode()
+	request, err := http.NewRequestWithContext(ctx, c.method, target.String(), bytes.NewReader(c.body))
 	if err != nil {
 		return nil, err
 	}
-	if body != nil {
+	if c.body != nil {
 		request.Header.Set("Content-Type", "application/json")
 	}
-	if a.token != "" {
-		request.Header.Set("Authorization", "Bearer "+a.token)
+	if len(c.body) > smallBodyBytes {
+		request.Header.Set("Expect", "100-continue")
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	reply, err := a.http.Do(request)
 	if err != nil {
@@ -69,15 +94,15 @@ func (a agent) send(ctx context.Context, method, path string, query url.Values, 
 	return reply, nil
 }
 
-func (a agent) failure(ctx context.Context, doing string, err error) error {
+func (a *agent) failure(ctx context.Context, doing string, err error) error {
 	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 		return silenceError{a.base.Host}
 	}
 	return fmt.Errorf("%s the agent at %s: %w", doing, a.base.Host, err)
 }
 
-func (a agent) get(ctx context.Context, path string, query url.Values, body any) (response, error) {
-	reply, err := a.send(ctx, http.MethodGet, path, query, nil)
+func (a *agent) get(ctx context.Context, path string, query url.Values, body any) (response, error) {
+	reply, err := a.send(ctx, call{http.MethodGet, path, query, nil})
 	if err != nil {
 		return response{}, err
 	}
@@ -85,21 +110,15 @@ func (a agent) get(ctx context.Context, path string, query url.Values, body any)
 	return a.read(ctx, reply, body)
 }
 
-// stream returns the body of an answer that comes line by line.
-func (a agent) stream(ctx context.Context, method, path string, query url.Values, body []byte) (io.ReadCloser, error) {
-	reply, err := a.send(ctx, method, path, query, body)
-	if err != nil {
-		return nil, err
+func (a *agent) status(ctx context.Context) (status fernmoor.Status, err error) {
+	response, err := a.get(ctx, "v1/status", nil, &status)
+	if err == nil && (response.code != http.StatusOK || status.Bits == "") {
+		err = a.refusal(response)
 	}
-	if reply.StatusCode == http.StatusOK {
-		return reply.Body, nil
-	}
-	defer reply.Body.Close()
-	response, err := a.read(ctx, reply, new(struct{}))
-	return nil, cmp.Or(err, a.refusal(response))
+	return status, err
 }
 
-func (a agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
+func (a *agent) read(ctx context.Context, reply *http.Response, body any) (response, error) {
 	text, err := io.ReadAll(io.LimitReader(reply.Body, maxBodyBytes))
 	if err != nil {
 		return response{}, a.failure(ctx, "reading from", err)
@@ -127,7 +146,7 @@ func parseRetryAfter(header string) time.Duration {
 
 // refusal types an unsuccessful answer. It goes by the body, so that the 404 of
 // some other server is never taken for the directory's not-found.
-func (a agent) refusal(r response) error {
+func (a *agent) refusal(r response) error {
 	switch {
 	case r.code == http.StatusNotFound && r.Outcome == "not_found":
 		return fernmoor.ErrNotFound

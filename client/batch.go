@@ -1,18 +1,16 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"iter"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -21,111 +19,220 @@ import (
 // triesPerID is how many of its timeouts an agent may spend on one id before it has a line to send.
 const triesPerID = 3
 
-// Lookups yields a result for each id, as [fernmoor.Gateway.Lookups] does. What one
-// agent leaves unsure or unanswered is asked of the next. If ids are left that no
-// agent answered, it ends with an error. [Config.Timeout] bounds each wait, not the batch.
+// Lookups yields a result for each id, as [fernmoor.Gateway.Lookups] does. It asks again for the ids that
+// are unsure, until [Config.Timeout] has passed with no sure result. That is also the default of
+// [fernmoor.Batch.Timeout]. If ids are left that no agent answered, it ends with an error.
 func (c *Client) Lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
 	return func(yield func(fernmoor.Result, error) bool) {
 		if err := b.Check(); err != nil {
 			yield(fernmoor.Result{}, err)
 			return
 		}
-		run := &batchRun{client: c, batch: b, yield: yield, open: make(map[fernmoor.ID]attempt[*fernmoor.Result], len(b.IDs))}
-		for _, id := range b.IDs {
-			run.open[id] = attempt[*fernmoor.Result]{}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		run := newBatchRun(ctx, c, b)
+		if !run.gather(ctx, yield) {
+			return
 		}
-		var failures []error
-		for first, asked := int(c.favorite.Load()), 0; asked < len(c.agents) && len(run.open) > 0; asked++ {
-			err := run.askAgent(ctx, (first+asked)%len(c.agents), asked == len(c.agents)-1)
-			if errors.Is(err, errCallerLeft) {
+		if err := ctx.Err(); errors.Is(err, context.Canceled) {
+			yield(fernmoor.Result{}, err)
+			return
+		}
+		for _, id := range run.ids {
+			if e := run.entries[id]; e.worth > failed && !run.deliver(e, yield) {
 				return
 			}
-			failures = append(failures, err)
 		}
-		for _, id := range slices.Sorted(maps.Keys(run.open)) {
-			if held := run.open[id].value; held != nil && !run.deliver(*held) {
-				return
-			}
-		}
-		if len(run.open) > 0 {
-			yield(fernmoor.Result{}, errors.Join(failures...))
+		if run.open > 0 {
+			yield(fernmoor.Result{}, cmp.Or(run.panel.rejected(), silenceAsRetry(run.panel.failure())))
 		}
 	}
 }
-
-var errCallerLeft = errors.New("the caller wants no more results")
 
 // batchRun is one batch under way.
 type batchRun struct {
-	client *Client
-	batch  fernmoor.Batch
-	yield  func(fernmoor.Result, error) bool
-	// open holds the ids that have not been yielded, each with its best result so far.
-	open map[fernmoor.ID]attempt[*fernmoor.Result]
+	batch    fernmoor.Batch
+	patience time.Duration
+	panel    *panel[*fernmoor.Result]
+	// ids are distinct and in order. Neither they nor the keys of entries change.
+	ids     []fernmoor.ID
+	entries map[fernmoor.ID]*entry
+	// progressAt is when an agent last gave a sure result.
+	progressAt atomic.Pointer[time.Time]
+
+	open int
+	// held are the entries that an agent has not found, while others are awaited.
+	held map[fernmoor.ID]*entry
+	// awaited has what the panel last said of each agent, for each worth of a negative result.
+	awaited map[worth][]bool
 }
 
-func (r *batchRun) deliver(result fernmoor.Result) bool {
-	delete(r.open, result.ID)
-	return r.yield(result, nil)
+// entry is what is known of one id.
+type entry struct {
+	best  *fernmoor.Result
+	worth worth
+	// deniers are the agents that have not found it.
+	deniers   []int
+	delivered atomic.Bool
 }
 
-// askAgent asks one agent for all the open ids.
-func (r *batchRun) askAgent(ctx context.Context, index int, last bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	patience := r.client.timeout
-	if !last {
-		patience = min(patience, 2*maxHeadStart)
+func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
+	b.Timeout = cmp.Or(b.Timeout, min(c.patience(), fernmoor.MaxTimeout))
+	r := &batchRun{
+		batch: b, patience: c.patience(), ids: slices.Compact(slices.Sorted(slices.Values(b.IDs))),
+		entries: map[fernmoor.ID]*entry{}, held: map[fernmoor.ID]*entry{}, awaited: map[worth][]bool{},
 	}
-	watchdog := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
-	defer watchdog.Stop()
-	a, expected := r.client.agents[index], len(r.open)
-	stream, err := a.startBatch(ctx, r.batch, slices.Sorted(maps.Keys(r.open)))
+	for _, id := range r.ids {
+		r.entries[id] = new(entry)
+	}
+	r.open = len(r.ids)
+	r.progressAt.Store(new(time.Now()))
+	left := map[*agent]map[fernmoor.ID]*entry{}
+	for _, a := range c.agents {
+		left[a] = maps.Clone(r.entries)
+	}
+	r.panel = convene(ctx, c.agents, errand[*fernmoor.Result]{
+		try:      func(a *agent, tell func(*fernmoor.Result) bool) error { return r.try(ctx, a, left[a], tell) },
+		deadline: func() time.Time { return r.progressAt.Load().Add(r.patience) },
+		// An agent hangs up on a reader that stalls, so its lines are taken in however slow the caller is.
+		queue: len(r.ids),
+	})
+	return r
+}
+
+// try asks an agent for the ids that it has left, and takes out those that it is sure of.
+func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entry, tell func(*fernmoor.Result) bool) error {
+	maps.DeleteFunc(left, func(_ fernmoor.ID, e *entry) bool { return e.delivered.Load() })
+	if len(left) == 0 {
+		return nil
+	}
+	query := url.Values{"timeout": {r.batch.Timeout.String()}}
+	if r.batch.Profiles {
+		query.Set("include", "profile")
+	}
+	body, err := json.Marshal(map[string][]fernmoor.ID{"ids": slices.Sorted(maps.Keys(left))})
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
-	patience = r.client.timeout + triesPerID*cmp.Or(r.batch.Timeout, fernmoor.DefaultTimeout)
-	for lines := bufio.NewScanner(stream); expected > 0; expected-- {
-		watchdog.Reset(patience)
-		if !lines.Scan() {
-			return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
-		}
-		watchdog.Stop() // The caller may take its time.
-		result, known := parseLine(lines.Bytes())
-		held, open := r.open[result.ID]
-		worth := worthOf(result.Err, result.Partitioned)
-		switch {
-		case !known || !open:
-			return fmt.Errorf("%s did not answer as an agent does: %.80q", a.base.Host, lines.Bytes())
-		case worth == sure:
-			r.client.favorite.Store(int32(index))
-		case worth < held.worth:
-			continue
-		case !last:
-			r.open[result.ID] = attempt[*fernmoor.Result]{value: &result, worth: worth}
-			continue
-		}
-		if !r.deliver(result) {
-			return errCallerLeft
-		}
-	}
-	return nil
+	var retry error
+	expected := len(left)
+	err = a.follow(ctx, stream{
+		call:    call{http.MethodPost, "v1/lookups", query, body},
+		opening: r.patience, pause: r.patience + triesPerID*r.batch.Timeout,
+		take: func(line []byte) error {
+			result, known := parseLine(line)
+			if !known || left[result.ID] == nil {
+				return errGarbled
+			}
+			wanted := tell(&result)
+			if isRetry(result.Err) {
+				retry = result.Err
+			} else {
+				delete(left, result.ID)
+				r.progressAt.Store(new(time.Now()))
+			}
+			if expected--; expected == 0 || !wanted {
+				return errEnough
+			}
+			return nil
+		},
+	})
+	return cmp.Or(err, retry)
 }
 
-func (a agent) startBatch(ctx context.Context, b fernmoor.Batch, ids []fernmoor.ID) (io.ReadCloser, error) {
-	query := url.Values{}
-	if b.Profiles {
-		query.Set("include", "profile")
+// gather yields the results that are settled until no more will be. It reports whether the caller wants more.
+func (r *batchRun) gather(ctx context.Context, yield func(fernmoor.Result, error) bool) bool {
+	reviews := time.NewTicker(reviewEvery)
+	defer reviews.Stop()
+	for r.open > 0 && r.panel.rejected() == nil {
+		var due []*entry
+		select {
+		case report := <-r.panel.reports:
+			if r.panel.take(report) {
+				due = r.note(report.from, report.news)
+			} else if r.panel.exhausted() {
+				return true
+			}
+		case <-reviews.C:
+			if len(r.panel.reports) > 0 {
+				continue // What has already come is heard first.
+			}
+			if r.panel.exhausted() {
+				return true
+			}
+			due = r.review()
+		case <-ctx.Done():
+			return true
+		}
+		for _, e := range due {
+			if r.settled(e) && !r.deliver(e, yield) {
+				return false
+			}
+		}
 	}
-	if b.Timeout > 0 {
-		query.Set("timeout", b.Timeout.String())
+	return true
+}
+
+// note takes in an agent's result, and returns its entry if that is still open.
+func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
+	e, value := r.entries[result.ID], worthOf(result.Err, result.Partitioned)
+	if e.delivered.Load() {
+		return nil
 	}
-	body, err := json.Marshal(map[string][]fernmoor.ID{"ids": ids})
-	if err != nil {
-		return nil, err
+	if value >= e.worth {
+		e.best, e.worth = result, value
 	}
-	return a.stream(ctx, http.MethodPost, "v1/lookups", query, body)
+	if value >= cutOff {
+		e.deniers, r.held[result.ID] = append(e.deniers, from), e
+	}
+	return []*entry{e}
+}
+
+// review returns the held entries, if there is a change in who is awaited.
+func (r *batchRun) review() (due []*entry) {
+	if len(r.held) == 0 {
+		clear(r.awaited)
+		return nil
+	}
+	changed := false
+	for _, negative := range []worth{cutOff, whole} {
+		awaited := make([]bool, len(r.panel.agents))
+		for i := range awaited {
+			awaited[i] = r.panel.awaits(i, negative == cutOff)
+		}
+		changed = changed || !slices.Equal(awaited, r.awaited[negative])
+		r.awaited[negative] = awaited
+	}
+	if !changed {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.held)) {
+		due = append(due, r.held[id])
+	}
+	return due
+}
+
+func (r *batchRun) settled(e *entry) bool {
+	if e.worth == final || e.worth < cutOff {
+		return e.worth == final
+	}
+	awaited := r.awaited[e.worth]
+	for i := range r.panel.agents {
+		if !slices.Contains(e.deniers, i) && (awaited == nil || awaited[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bool {
+	if e.delivered.Swap(true) {
+		return true
+	}
+	result := *e.best
+	delete(r.held, result.ID)
+	e.best, r.open = nil, r.open-1
+	return yield(result, nil)
 }
 
 func parseLine(text []byte) (result fernmoor.Result, known bool) {

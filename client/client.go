@@ -2,8 +2,10 @@
 //
 // A [Client] has the same methods, results and errors as an embedded
 // [fernmoor.Gateway]. It also asks again when the agent says retry, backing off
-// for at least as long as the agent's Retry-After, until its time is up. Given
-// several agents, it turns to the next when one fails, lags or has no sure answer.
+// for at least as long as the agent's Retry-After, until its time is up.
+//
+// Given several agents, it asks all at once, and finds or lists a gateway that any of them reaches.
+// A negative answer waits for each agent that is still at work, and at most a second for a silent one.
 package client
 
 import (
@@ -11,12 +13,11 @@ import (
 	"context"
 	"crypto/tls"
 	"iter"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -30,61 +31,87 @@ const (
 	DefaultTimeout = 10 * time.Second
 )
 
-const maxIdleConnections = 64
+// maxConnections is more than an agent has room for requests. It bounds those that pile up at a frozen one.
+const maxConnections, maxIdleConnections = 1024, 64
+
+// dialer's timeout ends the attempts on a frozen agent, which net/http lets outlast their requests.
+var dialer = &net.Dialer{Timeout: 2 * DefaultTimeout}
 
 // Config says how to reach an agent. The zero value reaches the one on this machine.
 type Config struct {
 	// Address is HOST:PORT, or an http or https URL. HOST:PORT means https unless it
 	// is loopback, since an agent that listens anywhere else speaks only TLS.
 	Address string
-	// Fallbacks are the addresses of other agents of the same fleet, in the order in which to turn to them.
+	// Fallbacks are the addresses of other agents of the same fleet.
 	Fallbacks []string
 	// Token is the agents' API token, if they have one.
 	Token string
+	// TokenFile holds the token instead. It is read again whenever an agent refuses that.
+	TokenFile string
 	// TLS verifies the agents. If no address is https without it, it makes loopback https.
 	TLS *tls.Config
-	// Timeout is the longest that one lookup or page takes, retries included.
-	// A context's deadline can shorten it.
+	// CAFile holds the PEM certificates to trust, and counts as TLS. It is read for each connection.
+	CAFile string
+	// Timeout is the longest that one lookup or page takes, retries included. A context's deadline can shorten it.
+	// By default that deadline holds, up to [fernmoor.MaxTimeout], or [DefaultTimeout] if there is none.
 	Timeout time.Duration
 }
 
 // Client asks agents. Its methods are safe for concurrent use, and share connections.
 type Client struct {
-	agents []agent
-	// favorite is the agent that gave the last sure answer. It is asked first.
-	favorite atomic.Int32
-	timeout  time.Duration
-	http     *http.Client
+	agents  []*agent
+	token   *token
+	timeout time.Duration
+	http    *http.Client
 }
 
 // New checks the settings. It makes no connection yet.
 func New(config Config) (*Client, error) {
-	bases, err := baseURLs(config)
-	if err != nil {
-		return nil, err
+	bases, addressErr := baseURLs(config)
+	token, tokenErr := newToken(config)
+	_, trustErr := trusting(config)
+	if err := cmp.Or(addressErr, tokenErr, trustErr); err != nil {
+		return nil, invalid.Mark(err)
 	}
 	if config.Timeout < 0 {
 		return nil, invalid.Errorf("timeout %s is negative", config.Timeout)
 	}
-	c := &Client{timeout: cmp.Or(config.Timeout, DefaultTimeout), http: &http.Client{
+	c := &Client{token: token, timeout: config.Timeout, http: &http.Client{
 		// Neither a proxy nor a redirect gets to see the token.
 		Transport: &http.Transport{
-			TLSClientConfig:     config.TLS,
-			MaxIdleConnsPerHost: maxIdleConnections,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
+			DialContext:           dialer.DialContext,
+			DialTLSContext:        dialTLS(config),
+			MaxConnsPerHost:       maxConnections,
+			MaxIdleConnsPerHost:   maxIdleConnections,
+			IdleConnTimeout:       30 * time.Second,
+			ExpectContinueTimeout: fernmoor.MaxTimeout,
+			DisableCompression:    true,
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	for _, base := range bases {
-		c.agents = append(c.agents, agent{base: base, token: config.Token, http: c.http})
+		a := &agent{base: base, token: token, http: c.http}
+		a.pulse.probe = a.status
+		c.agents = append(c.agents, a)
 	}
 	return c, nil
 }
 
+// patience bounds each wait of a batch or a watch, which last as long as they get somewhere.
+func (c *Client) patience() time.Duration { return cmp.Or(c.timeout, DefaultTimeout) }
+
+// timeFor returns how long one lookup or page may take, unless its context ends sooner.
+func (c *Client) timeFor(ctx context.Context) time.Duration {
+	if _, bounded := ctx.Deadline(); bounded && c.timeout == 0 {
+		return fernmoor.MaxTimeout
+	}
+	return c.patience()
+}
+
 func baseURLs(config Config) (bases []*url.URL, err error) {
 	addresses := append([]string{cmp.Or(config.Address, DefaultAddress)}, config.Fallbacks...)
-	schemes := loopback.Schemes(addresses, config.TLS != nil)
+	hasTLS, hasToken := config.TLS != nil || config.CAFile != "", config.Token != "" || config.TokenFile != ""
+	schemes := loopback.Schemes(addresses, hasTLS)
 	for i, address := range addresses {
 		text, bare := address, !strings.Contains(address, "://")
 		if bare {
@@ -93,9 +120,9 @@ func baseURLs(config Config) (bases []*url.URL, err error) {
 		switch base, err := url.Parse(text); {
 		case err != nil || base.Host == "" || (bare && base.Port() == "") || (base.Scheme != "http" && base.Scheme != "https"):
 			return nil, invalid.Errorf("agent address %.80q is neither HOST:PORT nor an http or https URL", address)
-		case config.TLS != nil && !slices.Contains(schemes, "https"):
+		case hasTLS && !slices.Contains(schemes, "https"):
 			return nil, invalid.Errorf("agent address %.80q is plain http, but TLS settings were given", address)
-		case base.Scheme == "http" && config.Token != "" && !loopback.IsHost(base.Hostname()):
+		case base.Scheme == "http" && hasToken && !loopback.IsHost(base.Hostname()):
 			return nil, invalid.Errorf("agent address %.80q is plain http and not loopback, so the token would travel in the clear: use https", address)
 		default:
 			bases = append(bases, base)
@@ -119,31 +146,19 @@ func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, err
 }
 
 func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
-	return ask[fernmoor.Found](ctx, c, question{"v1/gateways/" + id.String(), query, "found"})
+	return askDirectory(ctx, c, aboutGateway[fernmoor.Found]("v1/gateways/"+id.String(), query))
 }
 
 // Range returns the first page of a range: at most limit gateways, or
 // [fernmoor.DefaultLimit] if limit is zero. With a [*fernmoor.RetryError], the
 // page holds the gateways confirmed so far, and others may be missing.
 func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
-	return ask[fernmoor.Page](ctx, c, rangeQuestion(r, limit))
+	return askDirectory(ctx, c, pageRequest[fernmoor.Peer]{Range: r, limit: limit, idOf: idOfPeer}.question())
 }
 
 // Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
 func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
-	q := rangeQuestion(r, limit)
-	if q.query.Set("include", "profile"); tag != "" {
-		q.query.Set("tag", tag)
-	}
-	return ask[fernmoor.PageOf[fernmoor.Record]](ctx, c, q)
-}
-
-func rangeQuestion(r fernmoor.Range, limit int) question {
-	query := url.Values{"from": {r.From.String()}, "to": {r.To.String()}}
-	if limit != 0 {
-		query.Set("limit", strconv.Itoa(limit))
-	}
-	return question{"v1/gateways", query, "complete"}
+	return askDirectory(ctx, c, pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, idOf: idOfRecord}.question())
 }
 
 // All yields every gateway of a range in id order. See [fernmoor.Members].
@@ -153,21 +168,21 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 
 // StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
 func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
-	return ask[fernmoor.Condition](ctx, c, question{"v1/gateways/" + id.String() + "/status", url.Values{}, "found"})
+	return askDirectory(ctx, c, aboutGateway[fernmoor.Condition]("v1/gateways/"+id.String()+"/status", url.Values{}))
 }
 
-// Status returns a snapshot of an agent's own gateway: of the first that answers.
+// Status returns a snapshot of an agent's own gateway: of the first in the list that answers.
 func (c *Client) Status(ctx context.Context) (fernmoor.Status, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	return failOver(ctx, c, func(ctx context.Context, a agent) (r attempt[fernmoor.Status]) {
-		response, err := a.get(ctx, "v1/status", nil, &r.value)
-		if err == nil && (response.code != http.StatusOK || r.value.Bits == "") {
-			err = a.refusal(response)
+	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (fernmoor.Status, error) { return a.status(ctx) }))
+}
+
+// fromFirst is the question for what an agent knows by itself. The later agents' replies stand in for the first one's.
+func fromFirst[Value any](c *Client, get func(context.Context, *agent) (Value, error)) question[Value] {
+	return question[Value]{try: func(ctx context.Context, a *agent) reply[Value] {
+		value, err := get(ctx, a)
+		if err == nil && a != c.agents[0] {
+			return reply[Value]{value, nil, cutOff}
 		}
-		if r.err = err; err == nil {
-			r.worth = sure
-		}
-		return r
-	})
+		return reply[Value]{value, err, worthOf(err, false)}
+	}}
 }

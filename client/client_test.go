@@ -26,7 +26,10 @@ type inMemory http.HandlerFunc
 func (handler inMemory) RoundTrip(r *http.Request) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
 	handler(recorder, r)
-	return recorder.Result(), r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return recorder.Result(), nil
 }
 
 func newClient(t *testing.T, config Config, handler inMemory) *Client {
@@ -41,7 +44,7 @@ func newClient(t *testing.T, config Config, handler inMemory) *Client {
 	return client
 }
 
-func reply(code int, retryAfter, body string) inMemory {
+func respond(code int, retryAfter, body string) inMemory {
 	return func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Retry-After", retryAfter)
 		w.WriteHeader(code)
@@ -59,9 +62,9 @@ func TestBackoffHonorsRetryAfterAndGrows(t *testing.T) {
 			var asked []time.Time
 			client := newClient(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 				if asked = append(asked, time.Now()); len(asked) <= len(leastWaits) {
-					reply(503, retryAfter, retryBody)(w, r)
+					respond(503, retryAfter, retryBody)(w, r)
 				} else {
-					reply(200, "", foundBody)(w, r)
+					respond(200, "", foundBody)(w, r)
 				}
 			})
 			if found, err := client.Lookup(t.Context(), 7); err != nil || found.Gateway.ID != 7 {
@@ -80,7 +83,7 @@ func TestRetryEndsByTheDeadlineWithReasonAndPartialPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		page, err := newClient(t, Config{}, reply(503, "1", retryBody)).Range(ctx, fernmoor.Prefix(0, 16), 0)
+		page, err := newClient(t, Config{}, respond(503, "1", retryBody)).Range(ctx, fernmoor.Prefix(0, 16), 0)
 		var retry *fernmoor.RetryError
 		if !errors.As(err, &retry) || retry.Reason != "busy" || retry.After != time.Second || len(page.Gateways) != 1 || ctx.Err() != nil {
 			t.Fatalf("got %+v, %v", page, err)
@@ -92,7 +95,7 @@ func TestCancelEndsTheWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Second, cancel)
-		if _, err := newClient(t, Config{}, reply(503, "5", retryBody)).Lookup(ctx, 7); !errors.Is(err, context.Canceled) {
+		if _, err := newClient(t, Config{}, respond(503, "5", retryBody)).Lookup(ctx, 7); !errors.Is(err, context.Canceled) {
 			t.Fatalf("got %v", err)
 		}
 	})
@@ -112,9 +115,9 @@ func TestSilentAgentIsRetry(t *testing.T) {
 
 func TestErrorsAreTyped(t *testing.T) {
 	for want, handler := range map[error]inMemory{
-		fernmoor.ErrNotFound: reply(404, "", `{"status":"not_found"}`),
-		fernmoor.ErrInvalid:  reply(400, "", `{"status":"error","reason":"bad"}`),
-		ErrUnauthorized:      reply(401, "", `{"status":"error","reason":"no token"}`),
+		fernmoor.ErrNotFound: respond(404, "", `{"status":"not_found"}`),
+		fernmoor.ErrInvalid:  respond(400, "", `{"status":"error","reason":"bad"}`),
+		ErrUnauthorized:      respond(401, "", `{"status":"error","reason":"no token"}`),
 	} {
 		if _, err := newClient(t, Config{}, handler).Lookup(t.Context(), 7); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
@@ -123,7 +126,7 @@ func TestErrorsAreTyped(t *testing.T) {
 }
 
 func TestAnotherServerIsNeverTakenForAnAnswer(t *testing.T) {
-	for _, handler := range []inMemory{reply(404, "", "no such page"), reply(404, "", "{}"), reply(200, "", "{}"), reply(302, "", "")} {
+	for _, handler := range []inMemory{respond(404, "", "no such page"), respond(404, "", "{}"), respond(200, "", "{}"), respond(302, "", "")} {
 		client := newClient(t, Config{}, handler)
 		_, lookupErr := client.Lookup(t.Context(), 7)
 		_, rangeErr := client.Range(t.Context(), fernmoor.Range{}, 0)
@@ -139,7 +142,7 @@ func TestAnotherServerIsNeverTakenForAnAnswer(t *testing.T) {
 func TestTokenOverTLS(t *testing.T) {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Authorization") == "Bearer secret" {
-			reply(200, "", foundBody)(w, r)
+			respond(200, "", foundBody)(w, r)
 		}
 	}))
 	defer server.Close()
@@ -175,5 +178,49 @@ func TestOnlyLoopbackDefaultsToPlainHTTP(t *testing.T) {
 		if bases, err := baseURLs(Config{Address: address, Token: "secret"}); err != nil || bases[0].Scheme != want {
 			t.Errorf("%q gives %v, %v; want %s", address, bases, err, want)
 		}
+	}
+}
+
+func TestWatchesAndBatchesHonorRetryAfter(t *testing.T) {
+	for _, kind := range []string{"watch", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			var asked []time.Time
+			got := requests[kind](t.Context(), newClient(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+				asked = append(asked, time.Now())
+				respond(503, "4", retryBody)(w, r)
+			}))
+			if len(asked) < 2 || asked[1].Sub(asked[0]) < 4*time.Second || !isRetry(got.err) {
+				t.Errorf("%s: asked at %v, and got %v", kind, asked, got.err)
+			}
+		})
+	}
+}
+
+func TestTheAgentIsGivenAllTheTimeThereIs(t *testing.T) {
+	for _, c := range []struct {
+		kind                    string
+		timeout, deadline, want time.Duration
+	}{
+		{"range", 0, 0, 9700 * time.Millisecond},
+		{"range", 0, 30 * time.Second, 29700 * time.Millisecond},
+		{"range", 0, time.Hour, 59700 * time.Millisecond},
+		{"range", 20 * time.Second, time.Hour, 19700 * time.Millisecond},
+		{"range", time.Hour, 0, time.Minute},
+		{"batch", 0, 0, 10 * time.Second},
+		{"batch", 20 * time.Second, 0, 20 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			if c.deadline > 0 {
+				ctx, cancel = context.WithTimeout(ctx, c.deadline)
+				defer cancel()
+			}
+			var given string
+			requests[c.kind](ctx, newClient(t, Config{Timeout: c.timeout}, func(_ http.ResponseWriter, r *http.Request) { given = r.FormValue("timeout") }))
+			if given != c.want.String() {
+				t.Errorf("%+v: given %s", c, given)
+			}
+		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,31 +19,33 @@ const cutOffBody = `{"status":"not_found","partitioned":true,"silent":[{"id":"00
 
 func frozen(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
 
-// pair returns a client of two agents, and the count of requests that the first has had.
-func pair(t *testing.T, first, second inMemory) (*Client, *atomic.Int32) {
-	var asked atomic.Int32
+// pair returns a client of two agents.
+func pair(t *testing.T, first, second inMemory) *Client {
 	config := Config{Address: "localhost:1", Fallbacks: []string{"localhost:2"}, Timeout: 3 * time.Second}
+	t.Cleanup(settle)
 	return newClient(t, config, func(w http.ResponseWriter, r *http.Request) {
 		if r.Host == "localhost:2" {
 			second(w, r)
-			return
+		} else {
+			first(w, r)
 		}
-		asked.Add(1)
-		first(w, r)
-	}), &asked
+	})
 }
 
-func TestAnyTroubleTurnsToTheNextAgentAndStaysThere(t *testing.T) {
+// settle lets the fake clock run until a client's last probes have ended.
+func settle() { time.Sleep(time.Minute) }
+
+func TestNoTroubleHoldsUpAFind(t *testing.T) {
 	for name, first := range map[string]inMemory{
-		"frozen": frozen, "not an agent": reply(502, "", "bad gateway"), "retry": reply(503, "5", retryBody),
-		"cut off": reply(404, "", cutOffBody), "wrong token": reply(401, "", `{"status":"error"}`),
+		"frozen": frozen, "not an agent": respond(502, "", "bad gateway"), "retry": respond(503, "5", retryBody),
+		"cut off": respond(404, "", cutOffBody), "wrong token": respond(401, "", `{"status":"error"}`),
+		"not found": respond(404, "", `{"status":"not_found"}`),
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			client, asked := pair(t, first, reply(200, "", foundBody))
-			for range 2 {
-				if found, err := client.Lookup(t.Context(), 7); err != nil || found.Gateway.ID != 7 || asked.Load() != 1 {
-					t.Errorf("%s: got %+v, %v after %d requests to the first", name, found, err, asked.Load())
-				}
+			began := time.Now()
+			found, err := pair(t, first, respond(200, "", foundBody)).Lookup(t.Context(), 7)
+			if err != nil || found.Gateway.ID != 7 || time.Since(began) > 0 {
+				t.Errorf("%s: got %+v, %v after %s", name, found, err, time.Since(began))
 			}
 		})
 	}
@@ -52,15 +53,11 @@ func TestAnyTroubleTurnsToTheNextAgentAndStaysThere(t *testing.T) {
 
 func TestBestAnswerOfAllAgentsIsKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client, _ := pair(t, reply(404, "", `{"status":"not_found"}`), reply(200, "", foundBody))
-		if _, err := client.Lookup(t.Context(), 7); !errors.Is(err, fernmoor.ErrNotFound) {
-			t.Errorf("a sure not-found: got %v", err)
-		}
-		client, _ = pair(t, reply(404, "", cutOffBody), frozen)
+		client := pair(t, respond(404, "", cutOffBody), frozen)
 		if found, err := client.Lookup(t.Context(), 7); !errors.Is(err, fernmoor.ErrNotFound) || !found.Partitioned || len(found.Silent) != 1 {
 			t.Errorf("cut off, and frozen: got %+v, %v", found, err)
 		}
-		client, _ = pair(t, reply(502, "", ""), frozen)
+		client = pair(t, respond(502, "", ""), frozen)
 		if _, err := client.Status(t.Context()); err == nil || strings.Count(err.Error(), "localhost:") != 2 {
 			t.Errorf("both fail: got %v", err)
 		}
@@ -90,12 +87,12 @@ func TestBatchGoesOnAtTheNextAgent(t *testing.T) {
 		want          string
 	}{
 		{frozen, all, "1 <nil>, 2 <nil>, 3 <nil>, 4 <nil>"},
-		{some, batchAgent(map[fernmoor.ID]string{2: found, 3: retry, 4: retry}), "1 <nil>, 2 <nil>, 3 not found, 4 retry: busy"},
+		{some, batchAgent(map[fernmoor.ID]string{1: found, 2: found, 3: retry, 4: retry}), "1 <nil>, 2 <nil>, 3 not found, 4 retry: busy"},
 		{some, frozen, "1 <nil>, 2 retry: busy, 3 not found, error"},
-		{reply(200, "", "{}\n"), reply(200, "", `{"id":"9","status":"not_found"}`), "error"},
+		{respond(200, "", "{}\n"), respond(200, "", `{"id":"9","status":"not_found"}`), "error"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			client, _ := pair(t, c.first, c.second)
+			client := pair(t, c.first, c.second)
 			var got []string
 			for result, err := range client.Lookups(t.Context(), fernmoor.Batch{IDs: []fernmoor.ID{4, 3, 2, 1, 1}}) {
 				if got = append(got, fmt.Sprint(int(result.ID), " ", result.Err)); err != nil {

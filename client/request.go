@@ -1,69 +1,161 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor"
 )
 
 const (
-	firstBackoff = 100 * time.Millisecond
-	maxBackoff   = 8 * time.Second
 	// maxReplyMargin is left for the agent's answer to cross a slow link.
 	maxReplyMargin = 300 * time.Millisecond
+	// loserLingers lets the slower agents finish, since hanging up on them would cost a handshake for each request.
+	loserLingers = time.Second
 )
 
-// question is a request that an agent puts to the directory. Success is the status of its positive answer.
-type question struct {
-	path    string
-	query   url.Values
-	success string
+// worth ranks the replies of several agents.
+type worth int
+
+const (
+	failed worth = iota
+	// unsure is a retry, which may hold part of the answer.
+	unsure
+	// cutOff and whole leave out what their agent does not reach. The first is from the small side of a partition.
+	cutOff
+	whole
+	// final is a reply that no other could better.
+	final
+)
+
+func worthOf(err error, partitioned bool) worth {
+	switch {
+	case err == nil:
+		return final
+	case isRetry(err):
+		return unsure
+	case !errors.Is(err, fernmoor.ErrNotFound):
+		return failed
+	case partitioned:
+		return cutOff
+	}
+	return whole
 }
 
-// ask repeats a question until its outcome is not retry, or too little time is left to wait.
-func ask[Value any](ctx context.Context, c *Client, q question) (Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+// reply is what came of one attempt.
+type reply[Value any] struct {
+	value Value
+	err   error
+	worth worth
+}
+
+// question is a request with one answer.
+type question[Value any] struct {
+	try func(context.Context, *agent) reply[Value]
+	// merge makes one value of the replies, which come best first. Without it the best stands alone.
+	merge func([]reply[Value]) Value
+}
+
+// ask returns the first final reply, or else the best once no agent that is still out could better it.
+func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
 	defer cancel()
-	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
-		value, err := failOver(ctx, c, func(ctx context.Context, a agent) attempt[Value] { return askOnce[Value](ctx, a, q) })
-		var retry *fernmoor.RetryError
-		if errors.As(err, new(silenceError)) {
-			return value, &fernmoor.RetryError{Reason: err.Error()}
-		} else if !errors.As(err, &retry) {
-			return value, err
-		}
-		// Jitter keeps clients that were refused together from returning together.
-		wait := max(retry.After, backoff)
-		wait += rand.N(wait/4 + 1)
-		if wait+firstBackoff > timeLeft(ctx) {
-			return value, err
-		}
+	deadline, _ := ctx.Deadline()
+	attempts, hangUp := context.WithDeadline(context.WithoutCancel(ctx), deadline)
+	p := convene(ctx, c.agents, errand[reply[Value]]{
+		deadline: func() time.Time { return deadline },
+		try: func(a *agent, tell func(reply[Value]) bool) error {
+			r := q.try(attempts, a)
+			if tell(r); r.worth >= cutOff {
+				return nil
+			}
+			return r.err
+		},
+	})
+	replies, err := gather(ctx, p)
+	if err == nil && len(c.agents) > 1 {
+		time.AfterFunc(loserLingers, hangUp)
+	} else {
+		hangUp()
+	}
+	slices.SortStableFunc(replies, func(a, b reply[Value]) int { return cmp.Compare(b.worth, a.worth) })
+	best := replies[0]
+	if q.merge != nil && best.worth > failed {
+		best.value = q.merge(replies)
+	}
+	if best.worth == failed {
+		best.err = p.failure()
+	}
+	return best.value, cmp.Or(err, best.err)
+}
+
+// gather returns each agent's best reply. Its error is the caller's own doing.
+func gather[Value any](ctx context.Context, p *panel[reply[Value]]) ([]reply[Value], error) {
+	replies, best := make([]reply[Value], len(p.agents)), failed
+	reviews := time.NewTicker(reviewEvery)
+	defer reviews.Stop()
+	for {
 		select {
-		case <-time.After(wait):
+		case r := <-p.reports:
+			if p.take(r) && r.news.worth >= replies[r.from].worth {
+				replies[r.from], best = r.news, max(best, r.news.worth)
+			}
+			if r.seat == nil && best < final {
+				continue // Its seat changes next.
+			}
+		case <-reviews.C:
 		case <-ctx.Done():
-			return value, ctx.Err()
+			if errors.Is(ctx.Err(), context.Canceled) {
+				return replies, ctx.Err()
+			}
+			return replies, nil
+		}
+		if best == final || best >= cutOff && !p.awaitsAny(best == cutOff) || p.exhausted() {
+			return replies, nil
+		}
+		if err := p.rejected(); err != nil {
+			return replies, err
 		}
 	}
 }
 
-func timeLeft(ctx context.Context) time.Duration {
-	deadline, _ := ctx.Deadline()
-	return max(time.Until(deadline), time.Millisecond)
+// askDirectory is ask for what an agent must put to the fleet.
+func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
+	value, err := ask(ctx, c, q)
+	return value, silenceAsRetry(err)
 }
 
-func askOnce[Value any](ctx context.Context, a agent, q question) (r attempt[Value]) {
-	left, query := timeLeft(ctx), maps.Clone(q.query)
-	query.Set("timeout", min(left-min(left/10, maxReplyMargin), fernmoor.DefaultTimeout).Truncate(time.Microsecond).String())
-	response, err := a.get(ctx, q.path, query, &r.value)
-	if err == nil && (response.code != http.StatusOK || response.Outcome != q.success) {
+// silenceAsRetry makes running out of time a retry, as it is for an embedded gateway.
+func silenceAsRetry(err error) error {
+	if errors.As(err, new(silenceError)) {
+		return &fernmoor.RetryError{Reason: err.Error()}
+	}
+	return err
+}
+
+// aboutGateway is the question for a path whose positive answer is found.
+func aboutGateway[Value any](path string, query url.Values) question[Value] {
+	return question[Value]{try: func(ctx context.Context, a *agent) (r reply[Value]) {
+		partitioned, err := a.ask(ctx, path, query, "found", &r.value)
+		r.err, r.worth = err, worthOf(err, partitioned)
+		return r
+	}}
+}
+
+// ask gives the agent all the time that is left, since a second attempt would start its search afresh.
+func (a *agent) ask(ctx context.Context, path string, query url.Values, success string, body any) (partitioned bool, err error) {
+	deadline, _ := ctx.Deadline()
+	left, query := max(time.Until(deadline), time.Millisecond), maps.Clone(query)
+	query.Set("timeout", min(left-min(left/10, maxReplyMargin), fernmoor.MaxTimeout).Truncate(time.Microsecond).String())
+	response, err := a.get(ctx, path, query, body)
+	if err == nil && (response.code != http.StatusOK || response.Outcome != success) {
 		err = a.refusal(response)
 	}
-	r.err, r.worth = err, worthOf(err, response.Partitioned)
-	return r
+	return response.Partitioned, err
 }

@@ -1,162 +1,195 @@
 package client
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
-	"maps"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor"
 )
 
-// An agent that misses this many heartbeats is taken to have hung.
-const missedHeartbeats = 5
+const (
+	// An agent that misses this many heartbeats is taken to have hung.
+	missedHeartbeats = 5
+	// Up to maxUnread events may wait for the caller, each for up to maxBehind.
+	maxUnread = 1 << 13
+	maxBehind = 30 * time.Second
+)
 
-// Watch yields the events of [fernmoor.Gateway.Watch]. When its agent fails, it yields a stale event and goes on
-// with the next, or the same once that is back. The differences and a synced event follow. It also leaves an agent
-// that is cut off, or stays stale for [Config.Timeout], if it has another. It ends with an error if no agent takes the
-// watch at first, if the token is refused, or when the context ends.
+// Watch yields the events of [fernmoor.Gateway.Watch]. It follows all agents at once, and a gateway is up while any
+// of them reaches it. When none can vouch for the list, or the caller has fallen 30 s behind, it yields a stale
+// event, and later the differences and a synced event. It ends with an error if no agent takes the watch at first,
+// if all refuse a token that is not from a file, or when the context ends.
 func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
 	return func(yield func(fernmoor.Event, error) bool) {
-		err := fernmoor.CheckWatch(ranges)
-		if err == nil {
-			run := &watchRun{client: c, query: url.Values{}, yield: yield, told: map[fernmoor.ID]fernmoor.Event{}}
-			for _, r := range ranges {
-				run.query.Add("from", r.From.String())
-				run.query.Add("to", r.To.String())
-			}
-			err = run.keepUp(ctx)
-		}
-		if !errors.Is(err, errCallerLeft) {
+		if err := fernmoor.CheckWatch(ranges); err != nil {
 			yield(fernmoor.Event{}, err)
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		run := newWatchRun(ctx, c, ranges)
+		for {
+			err := run.step(ctx)
+			if !run.roll.drain(func(event fernmoor.Event) bool { return yield(event, nil) }) {
+				return
+			}
+			if err != nil {
+				yield(fernmoor.Event{}, err)
+				return
+			}
 		}
 	}
 }
 
-// watchRun is one watch, over as many streams as it takes.
+// watchRun is one watch, over as many streams as it takes. It does the asking, and its roll the judging.
 type watchRun struct {
 	client *Client
 	query  url.Values
-	yield  func(fernmoor.Event, error) bool
-	// told holds the last event about each member that is up or suspect.
-	told map[fernmoor.ID]fernmoor.Event
-	// unlisted are those of them that the present stream has yet to name.
-	unlisted     map[fernmoor.ID]fernmoor.Event
-	begun, stale bool
-	// shunned counts the agents left for being cut off, since one last gave a list from the larger side.
-	shunned int
+	panel  *panel[*arrival]
+	roll   *roll
+	// begun says that some agent has taken the watch.
+	begun   atomic.Bool
+	reviews <-chan time.Time
+	// checks brings the results of the batch that is under way, if there is one.
+	checks <-chan fernmoor.Result
 }
 
-func (r *watchRun) keepUp(ctx context.Context) error {
-	agents := r.client.agents
-	var failures []error
-	for i := int(r.client.favorite.Load()); ; i = (i + 1) % len(agents) {
-		err := r.follow(ctx, agents[i])
-		switch {
-		case errors.Is(err, errCallerLeft), errors.Is(err, fernmoor.ErrInvalid):
-			return err
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case !r.begun:
-			if failures = append(failures, err); len(failures) == len(agents) {
-				return errors.Join(failures...)
+// arrival is an event as it came in.
+type arrival struct {
+	fernmoor.Event
+	at     time.Time
+	stream *source
+}
+
+// source is one stream. Once it is dropped, what is left of it is void.
+type source struct {
+	hangUp  context.CancelFunc
+	dropped atomic.Bool
+}
+
+func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
+	r := &watchRun{client: c, query: url.Values{}, reviews: time.Tick(4 * reviewEvery)}
+	for _, ids := range ranges {
+		r.query.Add("from", ids.From.String())
+		r.query.Add("to", ids.To.String())
+	}
+	beginBy := time.Now().Add(c.patience())
+	r.panel = convene(ctx, c.agents, errand[*arrival]{
+		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },
+		deadline: func() time.Time {
+			if !r.begun.Load() && time.Now().After(beginBy) {
+				return beginBy
 			}
-			continue
-		case errors.Is(err, ErrUnauthorized):
-			return err
+			return time.Time{}
+		},
+		queue: maxUnread,
+	})
+	r.roll = newRoll(len(c.agents), c.patience(), r.panel.awaits)
+	return r
+}
+
+// try passes on one stream, and returns why it ended.
+func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	from := &source{hangUp: hangUp}
+	err := a.follow(ctx, stream{
+		call:    call{http.MethodGet, "v1/watch", r.query, nil},
+		opening: r.client.patience(), pause: missedHeartbeats * fernmoor.HeartbeatEvery,
+		take: func(line []byte) error {
+			event := &arrival{at: time.Now(), stream: from}
+			if json.Unmarshal(line, &event.Event) != nil || event.Kind == "" {
+				return errGarbled
+			}
+			if r.begun.Store(true); event.Kind == "error" {
+				return fmt.Errorf("the agent at %s ended the watch: %s", a.base.Host, event.Reason)
+			}
+			if !tell(event) {
+				return errEnough
+			}
+			return nil
+		},
+	})
+	if from.dropped.Load() {
+		return fernmoor.ErrSlowReader
+	}
+	return err
+}
+
+// step waits for one thing to happen. Its error ends the watch.
+func (r *watchRun) step(ctx context.Context) error {
+	select {
+	case report := <-r.panel.reports:
+		if r.panel.take(report) {
+			r.hear(report.from, report.news)
+		} else if report.seat.stage != trying && report.seat.err != nil {
+			r.roll.lose(report.from, report.seat.err.Error())
 		}
-		// While no agent answers, these stand in for its heartbeats.
-		if !r.pass(fernmoor.Event{Kind: fernmoor.EventStale, Reason: err.Error()}) {
-			return errCallerLeft
+	case result, more := <-r.checks:
+		if r.roll.checked(result, more); !more {
+			r.checks = nil
 		}
-		pause := fernmoor.HeartbeatEvery / time.Duration(2*len(agents))
-		select {
-		case <-time.After(pause + rand.N(pause)):
-		case <-ctx.Done():
+	case <-r.reviews:
+		if r.roll.review(); r.checks == nil {
+			r.check(ctx, r.roll.toCheck())
 		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return r.hopeless()
+}
+
+func (r *watchRun) hear(from int, event *arrival) {
+	switch {
+	case event.stream.dropped.Load():
+	case time.Since(event.at) > maxBehind:
+		event.stream.dropped.Store(true)
+		event.stream.hangUp()
+		r.roll.lose(from, fernmoor.ErrSlowReader.Error())
+	default:
+		r.roll.hear(from, &event.Event)
 	}
 }
 
-// follow passes on one stream, and returns why it ended.
-func (r *watchRun) follow(ctx context.Context, a agent) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	const patience = missedHeartbeats * fernmoor.HeartbeatEvery
-	watchdog := time.AfterFunc(max(patience, r.client.timeout/time.Duration(len(r.client.agents))), func() { cancel(context.DeadlineExceeded) })
-	defer watchdog.Stop()
-	stream, err := a.stream(ctx, http.MethodGet, "v1/watch", r.query, nil)
-	if err != nil {
+// check looks up the gateways about which the streams leave doubt.
+func (r *watchRun) check(ctx context.Context, ids []fernmoor.ID) {
+	if len(ids) == 0 {
+		return
+	}
+	results := make(chan fernmoor.Result)
+	r.checks = results
+	go func() {
+		defer close(results)
+		for result, err := range r.client.Lookups(ctx, fernmoor.Batch{IDs: ids}) {
+			if err != nil {
+				return // They are asked for again.
+			}
+			select {
+			case results <- result:
+			case <-ctx.Done():
+			}
+		}
+	}()
+}
+
+func (r *watchRun) hopeless() error {
+	if err := r.panel.rejected(); err != nil {
 		return err
 	}
-	defer stream.Close()
-	r.unlisted = maps.Clone(r.told)
-	var staleSince time.Time
-	for lines := bufio.NewScanner(stream); ; watchdog.Reset(patience) {
-		if !lines.Scan() {
-			return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
-		}
-		watchdog.Stop() // The caller may take its time.
-		var event fernmoor.Event
-		if json.Unmarshal(lines.Bytes(), &event) != nil || event.Kind == "" {
-			return fmt.Errorf("%s did not answer as an agent does: %.80q", a.base.Host, lines.Bytes())
-		}
-		switch {
-		case event.Kind == "error":
-			return fmt.Errorf("the agent at %s ended the watch: %s", a.base.Host, event.Reason)
-		case event.Partitioned && r.shunned < len(r.client.agents)-1:
-			r.shunned, r.begun = r.shunned+1, true
-			return fmt.Errorf("the agent at %s is cut off from most of the fleet", a.base.Host)
-		case !r.pass(event):
-			return errCallerLeft
-		case event.Kind == fernmoor.EventStale:
-			staleSince = time.Now()
-		case event.Kind != fernmoor.EventHeartbeat:
-			staleSince = time.Time{} // It is getting somewhere.
-		case len(r.client.agents) > 1 && !staleSince.IsZero() && time.Since(staleSince) > r.client.timeout:
-			return fmt.Errorf("the agent at %s stays stale", a.base.Host)
-		}
+	if !r.begun.Load() && r.panel.exhausted() {
+		return r.panel.failure()
 	}
-}
-
-// pass yields what an event tells the caller that it does not know, and reports whether the caller wants more.
-func (r *watchRun) pass(event fernmoor.Event) bool {
-	id := event.Gateway.ID
-	switch last := r.told[id]; event.Kind {
-	case fernmoor.EventUp, fernmoor.EventSuspect:
-		delete(r.unlisted, id)
-		if last.Kind == event.Kind && last.Gateway.Peer == event.Gateway.Peer && last.Gateway.Boot == event.Gateway.Boot &&
-			slices.Equal(last.Conflict, event.Conflict) {
-			return true
-		}
-		r.told[id] = event
-	case fernmoor.EventDown:
-		delete(r.told, id)
-	case fernmoor.EventStale:
-		if r.stale {
-			event = fernmoor.Event{Kind: fernmoor.EventHeartbeat}
-		}
-		r.stale = true
-	case fernmoor.EventSynced:
-		for _, id := range slices.Sorted(maps.Keys(r.unlisted)) {
-			if !r.pass(fernmoor.Event{Kind: fernmoor.EventDown, Gateway: r.unlisted[id].Gateway, Reason: "silent", Partitioned: event.Partitioned}) {
-				return false
-			}
-		}
-		if r.unlisted, r.stale = nil, false; !event.Partitioned {
-			r.shunned = 0
-		}
-	case fernmoor.EventHeartbeat:
+	mayTakeToken := func(s seat) bool { return s.stage == trying || !errors.Is(s.err, ErrUnauthorized) }
+	if r.client.token.file == "" && !slices.ContainsFunc(r.panel.seats, mayTakeToken) {
+		return ErrUnauthorized
 	}
-	r.begun = true
-	return r.yield(event, nil)
+	return nil
 }

@@ -1,71 +1,194 @@
-package client_test
+package client
 
 import (
 	"errors"
 	"fmt"
-	"net/http/httptest"
-	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/ways/api"
-	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
-func watchThrough(t *testing.T, fleets ...*directorytest.Fake) (events []string, err error) {
-	var addresses []string
-	for _, fleet := range fleets {
-		server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
-		t.Cleanup(server.Close)
-		addresses = append(addresses, server.URL)
-	}
-	agents, err := client.New(client.Config{Address: addresses[0], Fallbacks: addresses[1:]})
-	if err != nil {
-		t.Fatal(err)
-	}
-	syncs := 0
-	for event, err := range agents.Watch(t.Context(), fernmoor.Prefix(directorytest.FeederID(1, 1), 16)) {
-		if err != nil {
-			return events, err
-		}
-		events = append(events, strings.TrimSuffix(fmt.Sprint(event.Kind, " ", uint8(event.Gateway.ID)), " 0"))
-		if event.Kind == fernmoor.EventSynced {
-			if syncs++; syncs == 2 {
-				break
+// viewer follows a watch in the background.
+type viewer struct {
+	t *testing.T
+	// pace is how long it takes for an event.
+	pace time.Duration
+
+	mu     sync.Mutex
+	events []string
+	last   fernmoor.Event
+	err    error
+}
+
+func watchThrough(t *testing.T, sites ...*site) *viewer {
+	v, client := &viewer{t: t}, clientOf(t, sites...)
+	go func() {
+		for event, err := range client.Watch(t.Context(), fernmoor.Prefix(0, 0)) {
+			v.mu.Lock()
+			text := strings.TrimSuffix(fmt.Sprint(event.Kind, " ", uint8(event.Gateway.ID)), " 0")
+			if event.Partitioned {
+				text += " marked"
 			}
+			if v.err = err; event.Kind != fernmoor.EventHeartbeat && err == nil {
+				v.events, v.last = append(v.events, text), event
+			}
+			pace := v.pace
+			v.mu.Unlock()
+			sleep(t.Context(), pace)
 		}
-	}
-	return events, nil
+	}()
+	return v
 }
 
-func TestAWatchGoesOnAtTheNextAgentWithTheDifferences(t *testing.T) {
-	full, first, second := directorytest.NewFake(1, 3), directorytest.NewFake(1, 3), directorytest.NewFake(1, 4)
-	full.Full = true
-	second.Remove(directorytest.FeederID(1, 2))
-	events, err := watchThrough(t, full, first, second)
-	if want := []string{"up 1", "up 2", "up 3", "synced", "stale", "up 4", "down 2", "synced"}; err != nil || !slices.Equal(events, want) {
-		t.Errorf("got %q, %v; want %q", events, err, want)
+// expect lets some time pass, and compares the events since the last call.
+func (v *viewer) expect(within time.Duration, want string) {
+	v.t.Helper()
+	time.Sleep(within)
+	synctest.Wait()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if got := strings.Join(v.events, ", "); got != want {
+		v.t.Fatalf("within %s got %q, %v; want %q", within, got, v.err, want)
+	}
+	v.events = nil
+}
+
+const listed = "up 1, up 2, up 3, synced"
+
+// twoAgents runs a test on a watch through two agents that both reach gateways 1 to 3.
+func twoAgents(t *testing.T, test func(a, b *site, v *viewer)) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3), newSite(t, 1, 2, 3)
+		v := watchThrough(t, a, b)
+		v.expect(time.Second, listed)
+		test(a, b, v)
+	})
+}
+
+func TestAFeederThatIsCutOffWithAnAgentStaysUp(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		a.Remove(3)
+		b.Remove(1, 2)
+		a.Partitioned = true
+		a.say("stale lost most of the fleet")
+		b.say("suspect 1", "suspect 2", "down 1", "down 2")
+		v.expect(time.Minute, "suspect 1, suspect 2, up 1, up 2")
+		a.say("down 3", "synced")
+		v.expect(time.Minute, "")
+		a.say("suspect 2", "down 2")
+		v.expect(0, "suspect 2, down 2")
+	})
+}
+
+func TestADeathIsNotHeldUpByAnAgentThatCannotSeeIt(t *testing.T) {
+	for name, harm := range map[string]func(*site){
+		"frozen": func(s *site) { s.frozen.Store(true) },
+		"off":    (*site).stop,
+		"deaf": func(s *site) {
+			s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}}
+			s.say("stale hears no other")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			twoAgents(t, func(a, b *site, v *viewer) {
+				harm(a)
+				b.Remove(2)
+				b.say("down 2")
+				v.expect(time.Second, "down 2")
+				v.expect(time.Minute, "")
+			})
+		})
 	}
 }
 
-func TestAWatchLeavesAnAgentThatIsCutOffUnlessAllAre(t *testing.T) {
-	island, mainland := directorytest.NewFake(1, 2), directorytest.NewFake(1, 3)
-	island.Partitioned = true
-	events, err := watchThrough(t, island, mainland)
-	if want := []string{"up 1", "up 2", "stale", "up 3", "synced"}; err != nil || len(events) < len(want) || !slices.Equal(events[:len(want)], want) {
-		t.Errorf("got %q, %v; want %q first", events, err, want)
-	}
-	if events, err = watchThrough(t, island, island); err != nil || !slices.Contains(events, "synced") {
-		t.Errorf("with every agent cut off, got %q, %v", events, err)
-	}
+func TestAnAgentThatThawsDoesNotRaiseTheDead(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		a.frozen.Store(true)
+		b.say("down 2")
+		v.expect(3*time.Second, "down 2")
+		a.frozen.Store(false)
+		v.expect(time.Second, "")
+		a.say("stale was paused", "down 2", "synced")
+		v.expect(time.Minute, "")
+	})
 }
 
-func TestAWatchThatNoAgentTakesEndsWithTheirReasons(t *testing.T) {
-	full := directorytest.NewFake(1, 3)
-	full.Full = true
-	if events, err := watchThrough(t, full, full); len(events) > 0 || !errors.As(err, new(*fernmoor.RetryError)) || !strings.Contains(err.Error(), "limit") {
-		t.Errorf("got %q, %v", events, err)
-	}
+func TestAWatchLeavesACutOffAgentAsSoonAsAnotherAnswers(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		b.stop()
+		a.Remove(3)
+		a.Partitioned = true
+		a.say("stale lost most of the fleet", "down 3", "synced")
+		v.expect(2*time.Second, "stale, down 3 marked, synced marked")
+		v.expect(10*time.Minute, "")
+		b.off.Store(false)
+		v.expect(2*time.Second, "up 3, stale, synced")
+	})
+}
+
+func TestARestartOfEitherAgentGoesUnnoticed(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		for _, s := range []*site{a, b} {
+			s.stop()
+			v.expect(5*time.Second, "")
+			s.off.Store(false)
+			v.expect(5*time.Second, "")
+		}
+	})
+}
+
+func TestAnOldDenialIsCheckedBeforeItCounts(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		b.say("down 2") // It is back in reach by the time that the other agent stops.
+		v.expect(time.Minute, "")
+		a.stop()
+		v.expect(time.Minute, "")
+		b.Remove(2)
+		v.expect(DefaultTimeout+time.Second, "down 2")
+	})
+}
+
+func TestALoneAgentsReturnBringsTheDifferences(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only := newSite(t, 1, 2, 3)
+		v := watchThrough(t, only)
+		v.expect(time.Second, listed)
+		only.stop()
+		v.expect(time.Minute, "stale, stale") // The stream broke, and then connections are refused.
+		if !strings.Contains(v.last.Reason, "refused") {
+			t.Errorf("the cause given is %q", v.last.Reason)
+		}
+		only.Members = []fernmoor.Peer{peer(1), peer(3), peer(4)}
+		only.off.Store(false)
+		v.expect(2*time.Second, "up 4, down 2, synced")
+	})
+}
+
+func TestACallerThatFallsBehindStartsAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		only := newSite(t, 1, 2, 3)
+		v := watchThrough(t, only)
+		v.expect(time.Second, listed)
+		v.pace = 20 * time.Second
+		only.Remove(3)
+		only.say("suspect 1", "up 1", "suspect 2", "up 2", "down 3")
+		v.expect(41*time.Second, "suspect 1, up 1, stale")
+		v.pace = 0
+		v.expect(time.Minute, "down 3, synced")
+	})
+}
+
+func TestAWatchThatNoAgentTakesEndsWithTheReason(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		full := newSite(t)
+		full.Full = true
+		v := watchThrough(t, full, full)
+		if v.expect(DefaultTimeout+2*time.Second, ""); !errors.As(v.err, new(*fernmoor.RetryError)) || !strings.Contains(v.err.Error(), "limit") {
+			t.Errorf("got %v", v.err)
+		}
+	})
 }

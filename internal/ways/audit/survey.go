@@ -219,6 +219,9 @@ func findingOf(result fernmoor.Result) Finding {
 		return Finding{Outcome: Undecided, Note: "not reachable from the agent, which is itself cut off"}
 	}
 	if silent := about(result.ID, result.Silent); len(silent) > 0 {
+		if !silent[0].Address.IsValid() {
+			return Finding{Outcome: NotFound, Note: "it has lately gone silent"}
+		}
 		return Finding{Outcome: NotFound, Note: "it has lately gone silent at " + silent[0].Address.String()}
 	}
 	return Finding{Outcome: NotFound}

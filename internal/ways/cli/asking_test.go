@@ -21,7 +21,7 @@ func stormyFleet() *directorytest.Fake {
 		Name: "<b>=1+1", Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"\u202eevil"},
 	}
 	fleet.Profiles[directorytest.FeederID(1, 299)] = fernmoor.Profile{Tags: []string{"recloser"}}
-	fleet.Silent = []fernmoor.Peer{{ID: directorytest.FeederID(1, 0x200), Address: fleet.Members[0].Address}}
+	fleet.Silent = []fernmoor.Peer{{ID: directorytest.FeederID(1, 0x200), Address: fleet.Members[0].Address}, {ID: directorytest.FeederID(1, 0x201)}}
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Explanation: "Another key.", NextStep: "Compare them."}}
 	return fleet
 }
@@ -74,6 +74,8 @@ func TestAskingCommands(t *testing.T) {
 		{"range 0101000000000000/16", exitOK, "0101000000000100 10.0.1.0:7470 0101000000000101 10.0.1.1:7470"},
 		{"range 0101000000000000/16 --json", exitOK, `{"id":"010100000000012c","address":"10.0.1.44:7470"}],"next":null,"silent":[{`},
 		{"range 0101000000000000 / 16", exitOK, "10.0.1.44:7470 0101000000000200 has gone silent"},
+		{"range 0101000000000000/16", exitOK, "0101000000000201 has gone silent."},
+		{"range 0101000000000000/16 --json", exitOK, `{"id":"0101000000000201","address":""}]`},
 		{"range 0101 0000 0000 0002 0101 0000 0000 0003", exitOK, "10.0.0.3:7470"},
 		{"range 0101 0102", exitOK, "fernmoor range 0101000000000000 0102ffffffffffff"},
 		{"range 0101", exitUsage, "did you mean 0101000000000000/16"},
@@ -140,12 +142,21 @@ func TestCutOffAgentSaysSoAndGivesWayToAnother(t *testing.T) {
 	defer cutOff.Close()
 	whole := httptest.NewServer(api.Handler(api.Config{Directory: stormyFleet()}))
 	defer whole.Close()
-	for command, code := range map[string]int{
-		"lookup 0101000000000009": exitNotFound, "lookups 0101000000000009": exitNotFound,
-		"range 0101000000000008/61": exitOK, "audit " + saved(t, "0101000000000009"): exitRetry,
+	for _, command := range []string{"lookup 0101000000000001", "lookups 0101000000000001", "status 0101000000000001"} {
+		if got, output := askAgent(t, cutOff.URL, command); got != exitOK {
+			t.Errorf("%s, on its own side: exit code %d, %s", command, got, output)
+		}
+	}
+	if got, output := askAgent(t, cutOff.URL, "range 0101000000000000/16"); got != exitRetry || !strings.Contains(output, "10.0.0.2:7470") {
+		t.Errorf("a range that it has part of: exit code %d, %s", got, output)
+	}
+	for _, command := range []string{
+		"lookup 0101000000000009", "lookups 0101000000000009", "status 0101000000000009", "range 0101000000000008/61", "audit " + saved(t, "0101000000000009"),
 	} {
-		if got, output := askAgent(t, cutOff.URL, command); got != code || !strings.Contains(output, cutOffText) {
-			t.Errorf("%s: exit code %d, %s", command, got, output)
+		for form, want := range map[string]string{"": cutOffText, "--json": `"partitioned":true`} {
+			if got, output := askAgent(t, cutOff.URL, command+" "+form); got != exitRetry || !strings.Contains(output, want) {
+				t.Errorf("%s: exit code %d, %s", command+" "+form, got, output)
+			}
 		}
 		if got, output := askAgent(t, cutOff.URL, command+" --json --api "+whole.URL); got != exitOK || !strings.Contains(output, "10.0.0.9:7470") {
 			t.Errorf("%s, with a second agent: exit code %d, %.300s", command, got, output)

@@ -26,7 +26,7 @@ type auditFlags struct {
 }
 
 func newAuditCommand() *cobra.Command {
-	f := auditFlags{connection: connection{timeout: client.DefaultTimeout}}
+	var f auditFlags
 	command := askingCommand(&cobra.Command{
 		Use:   "audit FILE",
 		Short: "Report which gateways of an inventory are found, by feeder",

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/base/textfile"
 )
 
 // connection holds the flags of every command that asks an agent.
@@ -27,16 +25,15 @@ type connection struct {
 }
 
 // askingCommand gives a command those flags, and a client made from them.
-// A timeout that is already set is that flag's default.
 func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&c.addresses, "api", strings.Split(cmp.Or(os.Getenv("FERNMOOR_API"), client.DefaultAddress), ","),
-		"the agent's `HOST:PORT` or URL; repeat it for agents to fail over to [$FERNMOOR_API]")
+		"the agent's `HOST:PORT` or URL; repeat it to ask several [$FERNMOOR_API]")
 	flags.StringVar(&c.tokenFile, "token-file", os.Getenv("FERNMOOR_TOKEN_FILE"),
 		"`FILE` that holds the agent's token [$FERNMOOR_TOKEN_FILE, or the token itself in $FERNMOOR_TOKEN]")
 	flags.StringVar(&c.caFile, "ca-file", os.Getenv("FERNMOOR_CA_FILE"),
 		"use https, also on loopback, and trust the certificates in this PEM `FILE` [$FERNMOOR_CA_FILE]")
-	flags.DurationVar(&c.timeout, "timeout", cmp.Or(c.timeout, fernmoor.DefaultTimeout), "how long to try for each lookup or page")
+	flags.DurationVar(&c.timeout, "timeout", client.DefaultTimeout, "how long to try for each lookup or page")
 	flags.BoolVar(&c.json, "json", false, "print JSON")
 	command.RunE = func(cmd *cobra.Command, args []string) error {
 		agent, err := c.open()
@@ -53,29 +50,12 @@ func (c *connection) open() (*client.Client, error) {
 	if c.timeout <= 0 || c.timeout > fernmoor.MaxTimeout {
 		return nil, fmt.Errorf("--timeout %s must be above zero and at most %s", c.timeout, fernmoor.MaxTimeout)
 	}
-	config := client.Config{Token: os.Getenv("FERNMOOR_TOKEN"), Timeout: c.timeout}
+	config := client.Config{Token: os.Getenv("FERNMOOR_TOKEN"), TokenFile: c.tokenFile, CAFile: c.caFile, Timeout: c.timeout}
 	for i, address := range c.addresses {
 		if address = strings.TrimSpace(address); i == 0 {
 			config.Address = address
 		} else {
 			config.Fallbacks = append(config.Fallbacks, address)
-		}
-	}
-	if c.tokenFile != "" {
-		text, err := textfile.Read(c.tokenFile)
-		if err != nil {
-			return nil, fmt.Errorf("token file: %w", err)
-		}
-		config.Token = strings.TrimSpace(text)
-	}
-	if c.caFile != "" {
-		text, err := textfile.Read(c.caFile)
-		if err != nil {
-			return nil, fmt.Errorf("certificate file: %w", err)
-		}
-		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !config.TLS.RootCAs.AppendCertsFromPEM([]byte(text)) {
-			return nil, fmt.Errorf("certificate file %s holds no PEM certificate", c.caFile)
 		}
 	}
 	return client.New(config)

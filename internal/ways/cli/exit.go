@@ -18,6 +18,8 @@ const (
 type (
 	badUsageError struct{ error }
 	reportedError struct{ error }
+	// unsureError is a not-found that exits as a retry.
+	unsureError struct{ error }
 )
 
 func (e badUsageError) Unwrap() error { return e.error }
@@ -37,8 +39,26 @@ func exitCode(err error) int {
 		return exitUsage
 	case errors.Is(err, fernmoor.ErrNotFound):
 		return exitNotFound
-	case errors.As(err, new(*fernmoor.RetryError)):
+	case errors.As(err, new(*fernmoor.RetryError)), errors.As(err, new(unsureError)):
 		return exitRetry
 	}
 	return exitFailure
+}
+
+// An exit code cannot carry the mark of an agent that is cut off. So what such an agent leaves out exits as a retry.
+
+// missOf returns the error with which a lookup ends its command.
+func missOf(caveats fernmoor.Caveats, err error) error {
+	if caveats.Partitioned && errors.Is(err, fernmoor.ErrNotFound) {
+		return unsureError{err}
+	}
+	return err
+}
+
+// gapsOf returns the error with which a complete list ends its command.
+func gapsOf(caveats fernmoor.Caveats) error {
+	if caveats.Partitioned {
+		return reported(&fernmoor.RetryError{Reason: "the agent is cut off"})
+	}
+	return nil
 }

@@ -35,7 +35,7 @@ func newLookupCommand() *cobra.Command {
 		}
 		found, err := lookup(cmd.Context(), id)
 		if flags.json {
-			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), err)
+			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), missOf(found.Caveats, err))
 		} else if err != nil {
 			if trace && answer.OutcomeOf(err, "").Status != "error" {
 				printProgress(cmd.ErrOrStderr(), found.Path)
@@ -54,7 +54,7 @@ func explainMiss(typed string, id fernmoor.ID, caveats fernmoor.Caveats, err err
 		return withRemarks(err, remarks(caveats, answer.Advice{}))
 	}
 	err = fmt.Errorf("%s %w in this part of the network: it may be off, or only cut off", id, err)
-	return withRemarks(err, remarks(caveats, answer.ForAbsent(typed)))
+	return missOf(caveats, withRemarks(err, remarks(caveats, answer.ForAbsent(typed))))
 }
 
 func printProgress(w io.Writer, path []fernmoor.ID) {

@@ -39,10 +39,10 @@ func newLookupsCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if errors.Is(result.Err, fernmoor.ErrNotFound) {
-				absent = reported(result.Err)
-			} else if result.Err != nil {
-				unsure = reported(result.Err)
+			if miss := missOf(result.Caveats, result.Err); errors.Is(miss, fernmoor.ErrNotFound) {
+				absent = reported(miss)
+			} else if miss != nil {
+				unsure = reported(miss)
 			}
 		}
 		return cmp.Or(unsure, absent)

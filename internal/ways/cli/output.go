@@ -48,7 +48,11 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 		fmt.Fprintln(&lines, cutOffText)
 	}
 	for _, peer := range caveats.Silent {
-		fmt.Fprintf(&lines, "%s has gone silent at %s.\n", peer.ID, peer.Address)
+		if peer.Address.IsValid() {
+			fmt.Fprintf(&lines, "%s has gone silent at %s.\n", peer.ID, peer.Address)
+		} else {
+			fmt.Fprintf(&lines, "%s has gone silent.\n", peer.ID)
+		}
 	}
 	for i := 1; i < len(caveats.Conflict); i += 2 {
 		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]

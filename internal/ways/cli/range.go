@@ -25,8 +25,7 @@ type rangeFlags struct {
 }
 
 func newRangeCommand() *cobra.Command {
-	// A long list has many pages, so each gets time for several tries.
-	f := rangeFlags{connection: connection{timeout: client.DefaultTimeout}}
+	var f rangeFlags
 	command := askingCommand(&cobra.Command{
 		Use:   "range {PREFIX | FROM TO}",
 		Short: "List the gateways of a feeder, or of any stretch of ids",
@@ -66,7 +65,7 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		all.Gateways, all.Next, err = append(all.Gateways, page.Gateways...), page.Next, pageErr
 		addCaveats(&all.Caveats, page.Caveats)
 	}
-	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err)
+	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err, gapsOf(all.Caveats))
 }
 
 // parseRangeArguments puts together what a shell has split: ids written in groups, and spaces around a slash.
@@ -112,7 +111,7 @@ func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error
 		advice = answer.ForAbsent(typed...)
 	}
 	fmt.Fprint(cmd.ErrOrStderr(), remarks(caveats, advice))
-	return nil
+	return gapsOf(caveats)
 }
 
 // filter returns the flags that ask the same of another range.

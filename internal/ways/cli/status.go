@@ -52,7 +52,7 @@ func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed st
 	}
 	far, err := agent.StatusOf(cmd.Context(), id)
 	if f.json {
-		return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Condition(typed, far, err)), err)
+		return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Condition(typed, far, err)), missOf(far.Caveats, err))
 	} else if err != nil {
 		return explainMiss(typed, id, far.Caveats, err)
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 func newWatchCommand() *cobra.Command {
-	flags := connection{timeout: client.DefaultTimeout}
+	var flags connection
 	var downAfter time.Duration
 	command := askingCommand(&cobra.Command{
 		Use:   "watch {PREFIX... | FROM TO}",
@@ -46,7 +46,7 @@ func newWatchCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent, or stay with one that is stale"
+	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent to take the watch, or for a second agent's list"
 	command.Flags().DurationVar(&downAfter, "down-after", 0, "hold each down back for so long, and drop it if the gateway returns")
 	return command
 }

@@ -33,7 +33,7 @@ func TestWatchPrintsEventsUntilInterrupted(t *testing.T) {
 		code       int
 	}{
 		{"0101000000000007/64 0102000000000000/62", `up 0101000000000007 10.0.0.7:7470 <b>=1+1 dnp3=20000 #"\u202eevil"`, exitOK},
-		{"--json 0101000000000001 0101000000000001", `"boot":1}} {"event":"synced"}`, exitOK},
+		{"--json 0101000000000001 0101000000000001", `"boot":1}} {"event":"synced",`, exitOK},
 		{"0102 0103", "this asked for 0000000000000102 to 0000000000000103", exitOK},
 		{"0/0 --down-after 25h", "from 0s to 24h", exitUsage},
 		{"0101/16", "did you mean", exitUsage},

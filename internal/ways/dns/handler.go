@@ -131,6 +131,10 @@ func (h *handler) fill(q *query, found records, err error) {
 		explain(reply, dns.ExtendedErrorCodeOther, err)
 	case errors.Is(err, fernmoor.ErrNotFound):
 		reply.Rcode = dns.RcodeNameError
+	case errors.Is(err, errCutOff):
+		reply.Rcode = dns.RcodeServerFailure
+		explain(reply, dns.ExtendedErrorCodeNetworkError, err)
+		return
 	case err != nil:
 		reply.Rcode = dns.RcodeServerFailure
 		explain(reply, dns.ExtendedErrorCodeNotReady, err)

@@ -2,6 +2,7 @@ package dns
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -21,6 +22,9 @@ const (
 
 // directoryService is the SRV name of the directory's own port.
 const directoryService = "fernmoor"
+
+// errCutOff stands for a marked not-found or list, since DNS cannot carry the mark.
+var errCutOff = errors.New("this gateway is cut off from most of the fleet: ask another")
 
 var zonePattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)+$`)
 
@@ -69,6 +73,9 @@ func (r resolver) resolveGateway(ctx context.Context, question dns.Question, lab
 		return records{}, err
 	}
 	found, err := r.directory.Lookup(ctx, id)
+	if err != nil && found.Partitioned {
+		return records{}, errCutOff
+	}
 	if err != nil {
 		return records{}, err
 	}
@@ -130,6 +137,8 @@ func (r resolver) members(ctx context.Context, rest fernmoor.Range) (members []f
 				fmt.Sprintf("more than %d gateways: use a longer prefix, or the HTTP API", MaxMembers)}
 		case err != nil:
 			return nil, err
+		case page.Partitioned:
+			return nil, errCutOff
 		case page.Next != nil:
 			rest.From = *page.Next
 		case len(members) == 0:

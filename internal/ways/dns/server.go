@@ -6,8 +6,8 @@
 //	fernmoor-ns                    A or AAAA of this server, which the zone's NS record names
 //	ID-BITS.feeder                 A, AAAA and SRV for every gateway with that prefix
 //
-// Not-found is NXDOMAIN and retry is SERVFAIL. Every TTL is zero, because an
-// answer is only known to be right at the time it is given.
+// Not-found is NXDOMAIN. Retry is SERVFAIL, and so is whatever a gateway that is cut off
+// would leave out. Every TTL is zero, because an answer is only known to be right at the time it is given.
 package dns
 
 import (
@@ -44,8 +44,8 @@ const (
 	MaxConnections = 128
 	// MaxUDPBytes avoids fragmentation at the smallest IPv6 MTU.
 	MaxUDPBytes = 1232
-	// Timeout ends a query well before the usual resolver gives up, at five seconds.
-	Timeout = 3 * time.Second
+	// Timeout ends a query just before the usual resolver gives up, at five seconds.
+	Timeout = 4700 * time.Millisecond
 
 	maxZoneBytes = 80
 )

@@ -378,3 +378,18 @@ func TestBadSettings(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatIsCutOffDeniesNobody(t *testing.T) {
+	island := directorytest.NewFake(1, 2)
+	island.Partitioned = true
+	server := listen(t, island)
+	if reply := ask(t, server, "udp", question("0101000000000002", dns.TypeA)); data(reply.Answer) != "10.0.0.2" {
+		t.Errorf("on its own side: got\n%s", reply)
+	}
+	for _, name := range []string{"0101000000000003", "_dnp3._tcp.0101000000000003", "0101000000000000-16.feeder", "0102000000000000-16.feeder"} {
+		reply := ask(t, server, "udp", question(name, dns.TypeSRV).SetEdns0(MaxUDPBytes, false))
+		if reply.Rcode != dns.RcodeServerFailure || reply.Authoritative || len(reply.Answer) > 0 || !strings.Contains(reply.String(), "(Network Error): (this gateway is cut off") {
+			t.Errorf("got\n%s", reply)
+		}
+	}
+}

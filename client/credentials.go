@@ -1,0 +1,68 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"strings"
+	"sync/atomic"
+
+	"fernmoor.example/fernmoor/internal/base/textfile"
+)
+
+// token is the agents' API token. One from a file follows that file.
+type token struct {
+	file    string
+	current atomic.Pointer[string]
+}
+
+func newToken(config Config) (*token, error) {
+	t := &token{file: config.TokenFile}
+	t.current.Store(&config.Token)
+	return t, t.reload()
+}
+
+func (t *token) String() string { return *t.current.Load() }
+
+func (t *token) reload() error {
+	if t.file == "" {
+		return nil
+	}
+	text, err := textfile.Read(t.file)
+	if err != nil {
+		return fmt.Errorf("token file: %w", err)
+	}
+	t.current.Store(new(strings.TrimSpace(text)))
+	return nil
+}
+
+// trusting returns the TLS settings, with the certificates that the CA file holds now.
+func trusting(config Config) (*tls.Config, error) {
+	if config.CAFile == "" {
+		return config.TLS, nil
+	}
+	text, err := textfile.Read(config.CAFile)
+	if err != nil {
+		return nil, fmt.Errorf("certificate file: %w", err)
+	}
+	settings := cmp.Or(config.TLS.Clone(), &tls.Config{})
+	settings.RootCAs = x509.NewCertPool()
+	if !settings.RootCAs.AppendCertsFromPEM([]byte(text)) {
+		return nil, fmt.Errorf("certificate file %s holds no PEM certificate", config.CAFile)
+	}
+	return settings, nil
+}
+
+// dialTLS reads the CA file for each connection, so that a client outlives a renewal.
+func dialTLS(config Config) func(context.Context, string, string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		settings, err := trusting(config)
+		if err != nil {
+			return nil, err
+		}
+		return (&tls.Dialer{NetDialer: dialer, Config: settings}).DialContext(ctx, network, address)
+	}
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// This file decides whether one gateway of a roll is up or down.
+
+// judge tells the caller what the agents' words about a gateway now come to.
+func (r *roll) judge(id fernmoor.ID) {
+	m := r.members[id]
+	life, denial, awaited := r.weigh(m)
+	switch {
+	case life.Event != nil:
+		delete(r.doubts, id)
+		r.tellAlive(m, life.Event)
+	case m.told == nil:
+	case denial.Event == nil:
+		delete(r.doubts, id)
+	case !awaited && time.Since(denial.at) < denialLasts:
+		r.tellDown(m, *denial.Event)
+	case r.doubts[id] == nil || !r.doubts[id].foundAt.IsZero() && denial.at.After(r.doubts[id].foundAt):
+		r.doubts[id] = &doubt{}
+	}
+	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != fernmoor.EventDown }) {
+		delete(r.members, id)
+	}
+}
+
+// weigh returns the strongest word that a gateway is there, the denials as one, and whether an agent that is awaited has given neither.
+func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
+	for i, w := range m.words {
+		switch v := &r.views[i]; {
+		case w.Event == nil && v.vouches():
+			denial = joinDenials(denial, word{Event: &fernmoor.Event{Partitioned: v.partitioned}})
+		case w.Event == nil || w.at.Before(v.trustFrom):
+			awaited = awaited || !v.lapsed
+		case w.Kind == fernmoor.EventDown:
+			denial = joinDenials(denial, w)
+		case life.Event == nil || compareLife(w, life) > 0:
+			life = w
+		}
+	}
+	return life, denial, awaited
+}
+
+// compareLife prefers up to suspect, then news of a conflict, and then the later word.
+func compareLife(a, b word) int {
+	rank := func(w word) int {
+		if w.Kind == fernmoor.EventUp {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), a.at.Compare(b.at))
+}
+
+// joinDenials returns the later, with a goodbye if either has heard one. It is marked only if both are.
+func joinDenials(a, b word) word {
+	if a.Event == nil {
+		return b
+	}
+	if a.at.After(b.at) {
+		a, b = b, a
+	}
+	event := *b.Event
+	if event.Partitioned = a.Partitioned && b.Partitioned; event.Reason == "silent" && a.Gateway.Boot == b.Gateway.Boot {
+		event.Reason = a.Reason
+	}
+	return word{&event, b.at}
+}
+
+func (r *roll) tellAlive(m *member, event *fernmoor.Event) {
+	was := m.told
+	if was == nil && event.Kind == fernmoor.EventSuspect {
+		return // It is down already, on better evidence.
+	}
+	if m.told = event; was == nil || was.Kind != event.Kind || was.Gateway.Peer != event.Gateway.Peer ||
+		was.Gateway.Boot != event.Gateway.Boot || !slices.Equal(was.Conflict, event.Conflict) {
+		r.tell(*event)
+	}
+}
+
+func (r *roll) tellDown(m *member, event fernmoor.Event) {
+	event.Kind, event.Gateway, m.told = fernmoor.EventDown, m.told.Gateway, nil
+	delete(r.doubts, event.Gateway.ID)
+	r.tell(event)
+}
+
+// toCheck returns the ids to look up now. Their results go to checked.
+func (r *roll) toCheck() (ids []fernmoor.ID) {
+	if slices.ContainsFunc(r.views, func(v view) bool { return v.restarting() }) {
+		return nil
+	}
+	for id, d := range r.doubts {
+		if len(ids) < fernmoor.MaxBatch && time.Now().After(d.checkAt) {
+			ids, d.asked = append(ids, id), true
+		}
+	}
+	return ids
+}
+
+// checked takes in a lookup's result or, if there are no more, the end of the batch.
+func (r *roll) checked(result fernmoor.Result, more bool) {
+	d, m := r.doubts[result.ID], r.members[result.ID]
+	switch {
+	case !more:
+		for _, d := range r.doubts {
+			if d.asked {
+				d.asked, d.checkAt = false, time.Now().Add(recheckAfter)
+			}
+		}
+	case d == nil || !d.asked: // An agent has spoken since.
+	case result.Err == nil:
+		*d = doubt{foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}
+		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: m.told.Gateway, Conflict: m.told.Conflict})
+	case errors.Is(result.Err, fernmoor.ErrNotFound):
+		r.tellDown(m, fernmoor.Event{Reason: "silent", Partitioned: result.Partitioned})
+		r.judge(result.ID)
+	}
+	r.conclude()
+}

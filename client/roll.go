@@ -1,0 +1,200 @@
+package client
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+const (
+	// denialLasts is how long an agent's down needs no second look. A heal may have outdated an older one.
+	denialLasts = 5 * time.Second
+	// thawTakes is how long an agent that was silent needs to notice what it has missed, and say so.
+	thawTakes = 2 * time.Second
+	// recheckAfter follows a lookup that has settled nothing.
+	recheckAfter = time.Second
+)
+
+// roll merges the streams of several agents into one list, and into the events that keep a caller's copy right.
+//
+// A gateway is up while any agent vouches for it. It is down once one agent has just denied it, and each other that is
+// awaited denies it too. Anything between is a doubt, which a lookup settles.
+type roll struct {
+	awaits   func(agent int, cutOff bool) bool
+	patience time.Duration
+	views    []view
+	members  map[fernmoor.ID]*member
+	doubts   map[fernmoor.ID]*doubt
+	// disputedAt is when an agent last missed a gateway for which another vouched.
+	disputedAt time.Time
+
+	// What the caller has been told of the list: synced, stale or neither, and when it last was given anything.
+	told   fernmoor.Event
+	toldAt time.Time
+	// vouchedSince is when the present run of time began in which some agent has been synced.
+	vouchedSince time.Time
+	events       []fernmoor.Event
+}
+
+// view is the state of one agent's stream.
+type view struct {
+	synced, partitioned bool
+	// trouble says why it is not synced. It is empty while its first list arrives.
+	trouble string
+	// trustFrom voids what it said before then.
+	trustFrom time.Time
+	// lapsed: it is not awaited. lapsedAt is when that last held.
+	lapsed   bool
+	lapsedAt time.Time
+	// open says that its stream is, and lostAt when that ended.
+	open   bool
+	lostAt time.Time
+	// heardAt is the time of its latest event while it was synced.
+	heardAt time.Time
+}
+
+func (v *view) vouches() bool { return v.synced && !v.lapsed }
+
+// member is one gateway: what each agent has last said of it, and what the caller has. That is nil while it is down.
+type member struct {
+	words []word
+	told  *fernmoor.Event
+}
+
+type word struct {
+	*fernmoor.Event
+	at time.Time
+}
+
+// doubt is about a gateway that the caller has as up, and that no agent vouches for.
+type doubt struct {
+	checkAt time.Time
+	asked   bool
+	// foundAt is when a lookup has reached it, or zero.
+	foundAt time.Time
+}
+
+func newRoll(agents int, patience time.Duration, awaits func(int, bool) bool) *roll {
+	return &roll{
+		awaits: awaits, patience: patience, views: make([]view, agents),
+		members: map[fernmoor.ID]*member{}, doubts: map[fernmoor.ID]*doubt{},
+	}
+}
+
+// drain gives the caller the events that it has yet to get, and reports whether it wants more.
+func (r *roll) drain(yield func(fernmoor.Event) bool) bool {
+	for _, event := range r.events {
+		if !yield(event) {
+			return false
+		}
+		r.toldAt = time.Now() // One that takes its time needs no heartbeat.
+	}
+	r.events = nil
+	return true
+}
+
+func (r *roll) tell(event fernmoor.Event) {
+	event.Time = cmp.Or(event.Time, stamp())
+	r.events, r.toldAt = append(r.events, event), time.Now()
+}
+
+func stamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+
+// hear takes in an event from an agent.
+func (r *roll) hear(from int, event *fernmoor.Event) {
+	v := &r.views[from]
+	v.open, r.toldAt = true, cmp.Or(r.toldAt, time.Now())
+	switch event.Kind {
+	case fernmoor.EventUp, fernmoor.EventSuspect, fernmoor.EventDown:
+		id := event.Gateway.ID
+		if r.members[id] == nil {
+			r.members[id] = &member{words: make([]word, len(r.views))}
+		}
+		r.members[id].words[from] = word{event, time.Now()}
+		if r.judge(id); event.Kind != fernmoor.EventUp && r.members[id] != nil && r.members[id].told != nil {
+			r.disputedAt = time.Now()
+		}
+	case fernmoor.EventStale:
+		v.synced, v.trouble, v.trustFrom = false, event.Reason, time.Now()
+		r.judgeAll()
+	case fernmoor.EventSynced:
+		*v = view{synced: true, partitioned: event.Partitioned, open: true}
+		r.denyUnlisted(from, event)
+		r.judgeAll()
+	case fernmoor.EventHeartbeat:
+	default:
+		r.tell(*event)
+	}
+	if v.synced {
+		v.heardAt = event.Time
+	}
+	r.conclude()
+}
+
+// denyUnlisted takes a complete list for a fresh denial of all that it lacks.
+func (r *roll) denyUnlisted(from int, synced *fernmoor.Event) {
+	var lastSeen time.Time
+	if r.told.Kind == fernmoor.EventStale {
+		lastSeen = r.told.After
+	}
+	for _, m := range r.members {
+		if w := &m.words[from]; w.Event == nil && m.told != nil {
+			*w = word{&fernmoor.Event{
+				Kind: fernmoor.EventDown, Gateway: m.told.Gateway, Reason: "silent", Partitioned: synced.Partitioned, After: lastSeen, Time: synced.Time,
+			}, time.Now()}
+		}
+	}
+}
+
+// lose notes that an agent's stream has ended, or could not be opened.
+func (r *roll) lose(from int, cause string) {
+	v := &r.views[from]
+	if v.synced, v.trouble = false, cause; v.open {
+		v.open, v.lostAt = false, time.Now()
+		for _, m := range r.members {
+			m.words[from] = word{}
+		}
+		r.judgeAll()
+	}
+	r.conclude()
+}
+
+// restarting reports whether a stream has only just ended, so that its agent may be back in a moment.
+func (v *view) restarting() bool { return !v.lapsed && time.Since(v.lostAt) < grace }
+
+// review keeps the time going. It must be called several times a second.
+func (r *roll) review() {
+	changed := false
+	for i := range r.views {
+		v := &r.views[i]
+		// A synced agent says stale by itself when it hears nobody, so only its silence counts, and only when it matters.
+		matters := !v.synced || v.lapsed || time.Since(r.disputedAt) < denialLasts
+		lapsed := len(r.views) > 1 && matters && !r.awaits(i, v.synced) && !v.restarting()
+		if lapsed {
+			v.lapsedAt = time.Now()
+		}
+		if lapsed && !v.lapsed {
+			v.trustFrom, v.lapsed, changed = time.Now(), true, true
+		} else if !lapsed && v.lapsed && (!v.synced || time.Since(v.lapsedAt) > thawTakes) {
+			if v.lapsed, changed = false, true; v.synced {
+				v.trustFrom = time.Time{}
+			}
+		}
+	}
+	if changed {
+		r.judgeAll()
+	}
+	if r.conclude(); !r.toldAt.IsZero() && time.Since(r.toldAt) >= fernmoor.HeartbeatEvery*9/10 {
+		r.tell(fernmoor.Event{Kind: fernmoor.EventHeartbeat})
+	}
+}
+
+func (r *roll) judgeAll() {
+	r.withdraw() // The caller learns that the list is in question before it learns how.
+	for _, id := range slices.Sorted(maps.Keys(r.members)) {
+		r.judge(id)
+	}
+}
