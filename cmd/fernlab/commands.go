@@ -13,6 +13,7 @@ func commands() []*cobra.Command {
 		newMergeCommand(),
 		newHistoryCommand(),
 		newBenchCommand(),
+		newCostCommand(),
 		newRolloutCommand(),
 		newSweepCommand(),
 		newScalingCommand(),
