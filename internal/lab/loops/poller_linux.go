@@ -45,19 +45,13 @@ func newPoller() (*poller, error) {
 
 // Watch has the poller report a socket by this token, for as long as datagrams wait in it.
 func (p *poller) Watch(s *transport.Socket, token int) error {
-	fd, err := s.Detach()
-	if err != nil {
-		return err
-	}
 	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)}
-	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &event))
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, s.Descriptor(), &event))
 }
 
 // Forget undoes Watch, and must come before the socket's Close. The token may still be reported once.
 func (p *poller) Forget(s *transport.Socket) {
-	if fd, err := s.Detach(); err == nil {
-		_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) // It fails only if the socket is not watched.
-	}
+	_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, s.Descriptor(), nil) // It fails only if the socket is not watched.
 }
 
 // Ready returns the tokens of some sockets that have datagrams. They are valid until the next call.

@@ -27,7 +27,7 @@ const (
 // Waited is how long it lay unread. Linux stamps arrivals by the time of day, so setting that can spoil one reading.
 type Receiver func(from netip.AddrPort, datagram []byte, waited time.Duration)
 
-// Socket is a bound UDP socket. Only Wait and SetDeadline may be called beside other methods.
+// Socket is a bound UDP socket. It is not safe for concurrent use.
 type Socket struct {
 	address netip.AddrPort
 	calls   systemCalls
@@ -74,12 +74,6 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls
 
 // Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }
-
-// Wait returns once a datagram has arrived, the deadline has passed or the socket is closed.
-func (s *Socket) Wait() { s.calls.wait() }
-
-// SetDeadline applies also to a Wait that is under way.
-func (s *Socket) SetDeadline(at time.Time) { s.calls.setDeadline(at) }
 
 // Close releases the address.
 func (s *Socket) Close() error { return s.calls.close() }

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
-	"syscall"
 	"time"
 	"unsafe"
 
@@ -18,47 +18,28 @@ const batchDatagrams = 16
 // do: fail a send instead of blocking the gateway on a full queue, and read only
 // what is there. No call can block, so none needs to tell the scheduler.
 type systemCalls struct {
-	// conn owns fd until Detach, and is nil after it.
-	conn *net.UDPConn
-	raw  syscall.RawConn
 	fd   int
 	ipv4 bool
 }
 
-func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) (err error) {
-	c.conn, c.ipv4 = conn, address.Addr().Is4()
-	if c.raw, err = conn.SyscallConn(); err != nil {
+// takeOver keeps a copy of the descriptor, which Go's scheduler does not watch.
+func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) error {
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
 		return err
 	}
-	return c.raw.Control(func(fd uintptr) {
-		c.fd = int(fd)
-		_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
-	})
-}
-
-// Detach returns a descriptor that Go's scheduler does not watch, for a caller that does its own
-// waiting. The socket still owns it. Wait and SetDeadline must not be called from then on.
-func (s *Socket) Detach() (fd int, err error) {
-	c := &s.calls
-	if c.conn == nil {
-		return c.fd, nil
+	var copyErr error
+	if err := raw.Control(func(fd uintptr) { c.fd, copyErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); err != nil {
+		return err
 	}
-	if fd, err = unix.FcntlInt(uintptr(c.fd), unix.F_DUPFD_CLOEXEC, 0); err != nil {
-		return 0, err
-	}
-	err = c.conn.Close()
-	c.conn, c.raw, c.fd = nil, nil, fd
-	return fd, err
+	c.ipv4 = address.Addr().Is4()
+	_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
+	return os.NewSyscallError("fcntl", copyErr)
 }
 
-func (c *systemCalls) wait() { _ = c.raw.Read(hasDatagram) }
-
-func hasDatagram(fd uintptr) bool {
-	_, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, fd, 0, 0, unix.MSG_PEEK|unix.MSG_DONTWAIT, 0, 0)
-	return errno != unix.EAGAIN
-}
-
-func (c *systemCalls) setDeadline(at time.Time) { _ = c.conn.SetReadDeadline(at) }
+// Descriptor is for a caller that does its own waiting. The socket still owns it.
+func (s *Socket) Descriptor() int { return s.calls.fd }
 
 func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	if !to.IsValid() || c.ipv4 && !to.Addr().Unmap().Is4() {
@@ -115,9 +96,7 @@ func (b *batch) clear(i int) {
 // close leaves no number behind that another file could take.
 func (c *systemCalls) close() error {
 	fd := c.fd
-	if c.fd = -1; c.conn != nil {
-		return c.conn.Close()
-	}
+	c.fd = -1
 	return unix.Close(fd)
 }
 

@@ -30,12 +30,11 @@ type systemCalls struct {
 	inbox chan arrival
 	// stirred is signaled by each arrival, and closed with the socket.
 	stirred  chan struct{}
-	deadline *time.Timer
 }
 
 func (c *systemCalls) takeOver(conn *net.UDPConn, _ netip.AddrPort) error {
 	c.conn, c.inbox = conn, make(chan arrival, inboxDatagrams)
-	c.stirred, c.deadline = make(chan struct{}, 1), time.NewTimer(time.Hour)
+	c.stirred = make(chan struct{}, 1)
 	go c.fillInbox()
 	return nil
 }
@@ -63,17 +62,6 @@ func (c *systemCalls) fillInbox() {
 		}
 	}
 }
-
-func (c *systemCalls) wait() {
-	if len(c.inbox) == 0 {
-		select {
-		case <-c.stirred:
-		case <-c.deadline.C:
-		}
-	}
-}
-
-func (c *systemCalls) setDeadline(at time.Time) { c.deadline.Reset(time.Until(at)) }
 
 func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
 	_, err := c.conn.WriteToUDPAddrPort(datagram, to)

@@ -20,6 +20,16 @@ func listen(t testing.TB, address string) *Socket {
 	return socket
 }
 
+func newWaiter(t testing.TB, socket *Socket) *Waiter {
+	t.Helper()
+	waiter, err := NewWaiter(socket)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = waiter.Close() })
+	return waiter
+}
+
 type received struct {
 	From   netip.AddrPort
 	Bytes  []byte
@@ -30,8 +40,9 @@ type received struct {
 func arrivals(t testing.TB, socket *Socket, count int) (all []received) {
 	t.Helper()
 	deadline := time.Now().Add(time.Minute)
-	for socket.SetDeadline(deadline); len(all) < count; {
-		if socket.Wait(); time.Now().After(deadline) {
+	waiter := newWaiter(t, socket)
+	for waiter.WakeIn(time.Minute); len(all) < count; {
+		if waiter.Wait(); time.Now().After(deadline) {
 			t.Fatalf("%d of %d datagrams arrived", len(all), count)
 		}
 		socket.Receive(func(from netip.AddrPort, datagram []byte, waited time.Duration) {
@@ -88,15 +99,16 @@ func TestBacklogArrivesWholeAndOversizeShows(t *testing.T) {
 
 func TestWaitLeavesTheDatagramAndEndsAtTheDeadline(t *testing.T) {
 	server := listen(t, "127.0.0.1:0")
-	deadline := time.Now().Add(time.Millisecond)
-	server.SetDeadline(deadline)
-	if server.Wait(); time.Now().Before(deadline) {
-		t.Error("the wait ended early")
+	waiter, deadline := newWaiter(t, server), time.Now().Add(time.Millisecond)
+	waiter.WakeIn(time.Millisecond)
+	if waiter.Wait() || time.Now().Before(deadline) {
+		t.Error("the wait ended early, or with a datagram")
 	}
-	server.SetDeadline(time.Now().Add(time.Hour))
+	waiter.WakeIn(time.Hour)
 	send(t, listen(t, "127.0.0.1:0"), server.Address(), []byte("once"))
-	server.Wait()
-	server.Wait()
+	if first, second := waiter.Wait(), waiter.Wait(); !first || !second {
+		t.Error("the datagram is not reported while it waits")
+	}
 	if got := arrivals(t, server, 1); len(got) != 1 || string(got[0].Bytes) != "once" {
 		t.Errorf("got %v", got)
 	}
@@ -114,12 +126,13 @@ func TestUnusableDestinationsFail(t *testing.T) {
 func BenchmarkRoundTrip(b *testing.B) {
 	client, server := listen(b, "127.0.0.1:0"), listen(b, "127.0.0.1:0")
 	datagram := make([]byte, 100)
+	atClient, atServer := newWaiter(b, client), newWaiter(b, server)
 	b.ReportAllocs()
 	for b.Loop() {
 		send(b, client, server.Address(), datagram)
-		server.Wait()
+		atServer.Wait()
 		server.Receive(func(from netip.AddrPort, datagram []byte, _ time.Duration) { send(b, server, from, datagram) })
-		client.Wait()
+		atClient.Wait()
 		client.Receive(func(netip.AddrPort, []byte, time.Duration) {})
 	}
 }

@@ -2,7 +2,7 @@
 // do costs it bounded memory and never comes before its protocol work.
 //
 // A Lobby admits TCP connections. A Server reads HTTP requests off them, refuses
-// the excess unparsed, and lends net/http the rest one request at a time.
+// the excess unparsed, and lends the rest to a clerk or to net/http, one request at a time.
 package door
 
 import (
@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/rawio"
 )
 
 const (
@@ -69,7 +71,7 @@ func sleep(ctx context.Context, pause time.Duration) error {
 
 // Guest is a connection that a Lobby has admitted.
 type Guest struct {
-	net.Conn
+	rawio.Conn
 
 	// idleSince is by the monotonic clock since opening, or notIdle.
 	idleSince atomic.Int64
@@ -107,10 +109,11 @@ func OpenLobby(listener net.Listener, places int, log *slog.Logger, serve func(*
 	l := &Lobby{listener: listener, cancel: cancel, places: make(chan struct{}, places), guests: map[*Guest]struct{}{}}
 	l.running.Go(func() {
 		for {
-			guest := new(Guest)
-			if Persist(ctx, log, func() (err error) { guest.Conn, err = listener.Accept(); return err }) != nil {
+			var conn net.Conn
+			if Persist(ctx, log, func() (err error) { conn, err = listener.Accept(); return err }) != nil {
 				return
 			}
+			guest := &Guest{Conn: rawio.Wrap(conn)}
 			if !l.admit(ctx, guest) {
 				_ = guest.Close()
 				return

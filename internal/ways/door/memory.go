@@ -12,7 +12,7 @@ type Class uint8
 const (
 	// Local requests are answered by the agent itself, such as health checks.
 	Local Class = iota
-	// Question is a request to the fleet. It is also refused while the gateway is busy.
+	// Question is a request to the fleet. It is also refused while the gateway is busy. Its answer cannot be a stream.
 	Question
 	// Stream is a request that sends a body or lasts.
 	Stream

@@ -53,8 +53,11 @@ type Server struct {
 	refusals []byte
 	tls      *tls.Config
 
-	lobby       *Lobby
-	lent        lender
+	lobby *Lobby
+	lent  lender
+	// questions go to the idle clerks.
+	questions   chan *exchange
+	idleClerks  atomic.Int32
 	ctx         context.Context
 	endRequests context.CancelFunc
 
@@ -78,7 +81,7 @@ func newLedger(scale int) *ledger {
 
 // Serve starts serving.
 func Serve(listener net.Listener, config Config) *Server {
-	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}}
+	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}, questions: make(chan *exchange)}
 	s.refusals = bytes.Repeat(s.response(http.StatusServiceUnavailable, "", "keep-alive"), refusalsPerWrite)
 	if s.ledger = newLedger(config.Scale); config.Beside != nil {
 		s.ledger = config.Beside.ledger
@@ -146,5 +149,6 @@ func (l lender) Accept() (net.Conn, error) {
 func (s *Server) Close() error {
 	s.endRequests()
 	defer close(s.lent.exchanges)
+	defer close(s.questions)
 	return s.lobby.Close(closeTimeout)
 }

@@ -48,7 +48,7 @@ func (r *rationed) Read(into []byte) (int, error) {
 
 // handshake returns nil if it fails.
 func (s *Server) handshake(guest *Guest) net.Conn {
-	raw := &rationed{guest, s.config.Gateway, maxSealedBytes}
+	raw := &rationed{impatient{guest}, s.config.Gateway, maxSealedBytes}
 	conn := sealedConn{tls.Server(raw, s.tls), raw}
 	_ = guest.SetDeadline(time.Now().Add(readTimeout)) // If it fails, so does the handshake.
 	err := conn.HandshakeContext(s.ctx)
