@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -41,13 +41,13 @@ func explain(w gateway.Warning) Warning {
 			"Never take a key from the other gateway: it may be a retired one."
 	case gateway.WarnRetiredKey:
 		warning.Explanation = "This gateway refuses " + peer + ", which still uses a key that has been retired."
-		warning.NextStep = "If that gateway is yours, give it the current key file. If it was lost or stolen, it is locked out. Keep the old key retired."
+		warning.NextStep = "If that gateway is yours, give it the current key file. If it was lost or stolen, it is locked out, and nothing more needs doing here. Keep the old key retired."
 	case gateway.WarnOtherVersion:
 		warning.Explanation = "This gateway cannot talk to " + peer + ", which speaks another wire version. Each version sees only its own part of the fleet."
-		warning.NextStep = "Finish the upgrade as the changelog describes. Until then, not-found may be wrong about gateways of the other version."
+		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
 	case gateway.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
-		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause."
+		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key."
 	case gateway.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach the address that it advertises, so its join is not acknowledged."
 		warning.NextStep = "Correct the advertise setting or leave it out, and let UDP in to that port."
@@ -63,6 +63,9 @@ func explain(w gateway.Warning) Warning {
 	case node.WarnCannotSave:
 		warning.Explanation = "This gateway cannot write its data folder. It works, but a restart may depend on its seeds."
 		warning.NextStep = "The log has the cause. Make the folder writable: the gateway tries again by itself."
+	case node.WarnExposedSecret:
+		warning.Explanation = "Every user of this gateway's machine can read its fleet key, API token or TLS key."
+		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
 	case node.WarnAddressGone:
 		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."

@@ -1,4 +1,5 @@
 # Example Prometheus alert rules, for a job named fernmoor that is scraped every 2 minutes or more often.
+# A gateway in trouble misses scrapes, each of which would restart a rule's wait. So the rules go by the last value seen.
 groups:
   - name: fernmoor-fleet
     rules:
@@ -26,43 +27,50 @@ groups:
           summary: The 99th percentile lookup takes more than a second.
 
       - alert: FernmoorKeyRotationUnfinished
-        expr: count(count by (fingerprint) (fernmoor_key_position == 1)) > 1
+        expr: count(count by (fingerprint) (last_over_time(fernmoor_key_position[10m]) == 1)) > 1
         for: 1d
         labels: {severity: ticket}
         annotations:
           summary: Gateways have sealed with different keys for a day.
 
+      # Dozens of gateways report one outsider, so this is one alert for the fleet.
+      - alert: FernmoorOutsider
+        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version"}[10m]) == 1)
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A gateway with another key or wire version keeps calling, and is refused. 'fernmoor status 0/0' gives its address."
+
   - name: fernmoor-gateway
     rules:
       - alert: FernmoorDuplicateID
-        expr: fernmoor_warning{code="duplicate_id"} == 1
+        expr: last_over_time(fernmoor_warning{code="duplicate_id"}[10m]) == 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has the same id as another gateway. Stop the copy."
 
       - alert: FernmoorPartitioned
-        expr: fernmoor_warning{code="partitioned"} == 1
+        expr: last_over_time(fernmoor_warning{code="partitioned"}[10m]) == 1
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} reaches less than half of its fleet. Do not take its not-found for an outage."
 
       - alert: FernmoorNotJoined
-        expr: fernmoor_joined == 0
-        for: 10m
+        expr: last_over_time(fernmoor_joined[10m]) == 0
+        for: 12m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: fernmoor_warning{code=~"isolated|wrong_key|retired_key|other_version|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"} == 1
+        expr: last_over_time(fernmoor_warning{code=~"isolated|exposed_secret|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run 'fernmoor status' there for the next step."
 
-      # A looping gateway misses scrapes, which would restart the wait.
       - alert: FernmoorCrashLoop
         expr: max_over_time(fernmoor_warning{code="crash_loop"}[5m]) == 1
         for: 15m
@@ -71,14 +79,14 @@ groups:
           summary: "{{ $labels.instance }} keeps dying. Check its power and its system log."
 
       - alert: FernmoorRepairStuck
-        expr: fernmoor_stable == 0 and fernmoor_joined == 1
+        expr: last_over_time(fernmoor_stable[10m]) == 0 and last_over_time(fernmoor_joined[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has not been stable for a quarter of an hour. Check its link for heavy loss."
 
       - alert: FernmoorCannotSavePeers
-        expr: fernmoor_warning{code="cannot_save"} == 1
+        expr: last_over_time(fernmoor_warning{code="cannot_save"}[10m]) == 1
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write its data folder, so a restart may depend on its seeds."

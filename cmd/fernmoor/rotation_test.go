@@ -3,10 +3,12 @@
 package main
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,4 +79,54 @@ func load(t *testing.T, fleet []*process, lookups *atomic.Int64) (stop func()) {
 		stopped.Store(true)
 		clients.Wait()
 	}
+}
+
+// TestAStolenGatewayIsLockedOutAndItsReplacementJoins follows the documented procedure.
+func TestAStolenGatewayIsLockedOutAndItsReplacementJoins(t *testing.T) {
+	t.Parallel()
+	old, fresh := fernmoor.NewKey(), fernmoor.NewKey()
+	fleet := []*process{newProcess(t, old).start(t, 1, nil)}
+	join := func(id fernmoor.ID) *process { return newProcess(t, old).start(t, id, nil, "--seed", fleet[0].Listen) }
+	fleet = append(fleet, join(2), join(4))
+	stolen := join(3)
+	stolen.await(t, "GET /readyz", "", "ready")
+	replacement := join(3)
+	replacement.await(t, "GET /v1/status", "", "If the other was stolen, rotate the fleet key")
+	fleet = append(fleet, replacement)
+	for _, keys := range [][]fernmoor.Key{{old, fresh}, {fresh, old}, {fresh}} {
+		for _, p := range fleet {
+			p.writeKeys(t, keys...)
+			must(t, p.Process.Signal(syscall.SIGHUP))
+			p.await(t, "GET /v1/status", "", `"keys":["`+node.Fingerprint(keys[0]))
+		}
+	}
+	replacement.await(t, "GET /readyz", "", "ready")
+	fleet[0].await(t, "GET /v1/gateways/3", "", `"`+replacement.Listen+`"`)
+	fleet[0].await(t, "GET /v1/status", "", `"code":"retired_key","peer":"`+stolen.Listen+`"`)
+}
+
+func TestASecretThatAllCanReadIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	dir, err := os.MkdirTemp("/tmp", "open") //nolint:usetesting // The test's own folder lies in one that is closed to others.
+	must(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	p := &process{dir: dir}
+	file, err := os.Create(p.path("key"))
+	must(t, err)
+	defer file.Close()
+	keygen := program(t, nil, "keygen")
+	keygen.Stdout = file
+	must(t, errors.Join(file.Chmod(0o644), keygen.Run()))
+	if info, _ := file.Stat(); info.Mode() != 0o640 {
+		t.Errorf("keygen left its output as %v", info.Mode())
+	}
+	p.start(t, 1, nil)
+	for _, c := range []struct {
+		folder, file os.FileMode
+		warned       string
+	}{{0o755, 0o644, "1"}, {0o755, 0o640, "0"}, {0o711, 0o604, "1"}, {0o750, 0o644, "0"}} {
+		must(t, errors.Join(os.Chmod(dir, c.folder), file.Chmod(c.file), p.Process.Signal(syscall.SIGHUP)))
+		p.await(t, "GET /metrics", "", `fernmoor_warning{code="exposed_secret"} `+c.warned)
+	}
+	p.awaitLog(t, `readable by all users: run 'chmod o=' on it","path":"`+p.path("key"))
 }

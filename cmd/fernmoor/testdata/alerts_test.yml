@@ -20,3 +20,27 @@ tests:
       - {series: 'fernmoor_warning{instance="recovered",code="crash_loop"}', values: 1x5 0x20}
     promql_expr_test:
       - {eval_time: 15m, expr: 'count by (instance) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{instance="looping"}', value: 1}]}
+  - name: one scrape in seven is missed
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_warning{instance="lossy",code="lossy_link"}', values: 1x5 stale 1x5 stale 1x5 stale 1x5 stale}
+      - {series: 'fernmoor_warning{instance="recovered",code="lossy_link"}', values: 1x5 stale 0x20}
+      - {series: 'fernmoor_warning{instance="switched off",code="lossy_link"}', values: 1 stale}
+      - {series: 'fernmoor_stable{instance="stuck"}', values: 0x5 stale 0x5 stale 0x5 stale 0x5 stale}
+      - {series: 'fernmoor_joined{instance="stuck"}', values: 1x5 stale 1x5 stale 1x5 stale 1x5 stale}
+      - {series: 'fernmoor_joined{instance="outside"}', values: 0x5 stale 0x5 stale 0x5 stale 0x5 stale}
+    promql_expr_test:
+      - eval_time: 26m
+        expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="FernmoorTrouble",instance="lossy"}', value: 1}
+          - {labels: '{alertname="FernmoorRepairStuck",instance="stuck"}', value: 1}
+          - {labels: '{alertname="FernmoorNotJoined",instance="outside"}', value: 1}
+  - name: a stolen gateway keeps calling, also on one that has restarted since the rotation
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_warning{instance="a",code="retired_key"}', values: 1x20}
+      - {series: 'fernmoor_warning{instance="b",code="retired_key"}', values: 1x20}
+      - {series: 'fernmoor_warning{instance="c",code="wrong_key"}', values: 1x20}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorOutsider"}', value: 1}]}

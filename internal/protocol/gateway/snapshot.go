@@ -42,7 +42,9 @@ func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 			warnings = append(warnings, warning)
 		}
 	}
-	if peer, ok := g.port.Relayed(now); ok {
+	// A peer whose key is refused here gets through those that still take it. Its way is not to be opened.
+	peer, ok := g.port.Relayed(now)
+	if ok && !slices.Contains(warnings, Warning{Code: WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, Warning{Code: WarnWrongKey, Peer: peer}) {
 		warnings = append(warnings, Warning{Code: WarnRelayed, Peer: peer})
 	}
 	if degree := float64(len(g.table.Neighbors)); g.claims.Calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {

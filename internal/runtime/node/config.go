@@ -47,6 +47,8 @@ type Config struct {
 
 	ExpectGateways int
 
+	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
+	Troubles func() []gateway.Warning
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
 	SkipLock bool
 	// TakeSeat defaults to SitAlone.

@@ -11,6 +11,8 @@ const (
 	WarnCannotSave gateway.WarningCode = "cannot_save"
 	// WarnCrashLoop: the last few runs were short and had no clean stop, and this one is still young.
 	WarnCrashLoop gateway.WarningCode = "crash_loop"
+	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
+	WarnExposedSecret gateway.WarningCode = "exposed_secret"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone gateway.WarningCode = "address_gone"
 )
@@ -19,6 +21,9 @@ const (
 var isLocal = transport.IsLocal
 
 func (n *Node) troubles() (warnings []gateway.Warning) {
+	if n.callersTroubles != nil {
+		warnings = n.callersTroubles()
+	}
 	if n.disk != nil && n.disk.failing.Load() {
 		warnings = append(warnings, gateway.Warning{Code: WarnCannotSave})
 	}

@@ -73,11 +73,12 @@ func (a *agent) start(settings *config.Settings) error {
 	if a.secrets, err = loadSecrets(settings); err != nil {
 		return err
 	}
-	nodeConfig.Logger = a.log
+	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
 	if a.node, err = node.Start(nodeConfig); err != nil {
 		return err
 	}
 	a.secrets.followKeys(settings.KeyFile, a.node)
+	a.secrets.checkModes(a.log)
 	if err = a.serveAPI(listeners, settings); err == nil {
 		err = a.serveDNS(dnsConfig)
 	}

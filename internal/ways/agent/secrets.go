@@ -30,12 +30,16 @@ type secrets struct {
 	certificate func() *tls.Certificate
 
 	files []*secretFile
+	// exposed says that any user can get at one of them.
+	exposed atomic.Bool
 }
 
 // secretFile is the file, or pair of files, that holds one secret.
 type secretFile struct {
-	what  string
+	what string
+	// paths ends with the one that must be kept from others, and loose says that its mode does not.
 	paths []string
+	loose bool
 	// apply puts the files' texts into use, or changes nothing.
 	apply func(texts []string) error
 	// applied is the texts in use, and complaint the last failure that was logged.
@@ -105,6 +109,7 @@ func (s *secrets) followKeys(path string, n *node.Node) {
 
 // reload applies the files that have changed. Unless it was asked for, it logs a failure only once.
 func (s *secrets) reload(log *slog.Logger, asked bool) {
+	s.checkModes(log)
 	for _, file := range s.files {
 		if slices.ContainsFunc(file.paths, isPipe) {
 			continue

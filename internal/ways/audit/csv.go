@@ -87,7 +87,7 @@ func ownCell(cell string) string {
 	if signedNumber.MatchString(cell) {
 		return cell
 	}
-	return asText(strings.ToValidUTF8(cell, "\ufffd"))
+	return asText(cell)
 }
 
 // asText puts an apostrophe wherever a spreadsheet could start a formula: at the

@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -44,8 +43,6 @@ func (f *feederNamer) name(cell string, id skipplus.ID) (string, error) {
 	switch {
 	case cell == "":
 		return prefixName(id, f.prefixBits), nil
-	case !utf8.ValidString(cell):
-		return "", fmt.Errorf("feeder %.40q is not UTF-8 text: save the file as \"CSV UTF-8\"", cell)
 	case scientific.MatchString(cell):
 		return "", checkNotNumber("feeder", cell)
 	case isDecimal(cell) && len(cell) == idDigits-1:

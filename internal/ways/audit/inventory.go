@@ -8,6 +8,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -74,7 +75,12 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = strings.ToValidUTF8(text, "\ufffd")
 	v := &Inventory{table: findTable(text, keysOr(options.IDColumn, idKeys)), feederBits: options.FeederBits}
+	if before, _, found := strings.Cut(text, "\ufffd"); found {
+		v.note("Line %d is the first with letters that are not UTF-8. They show as \ufffd, so feeders that differ only in them count as one. "+
+			`To keep them, save the file as "CSV UTF-8".`, 1+strings.Count(before, "\n"))
+	}
 	if err := v.chooseColumns(options); err != nil {
 		return nil, err
 	}

@@ -67,6 +67,16 @@ func TestSavedFilesReadLikeCleanOnes(t *testing.T) {
 	}
 }
 
+func TestWindows1252IsAuditedWholeWithWordOfHowToSaveIt(t *testing.T) {
+	v, err := Read(strings.NewReader("id;feeder;Ger\xe4t\r\n0101000000000001;S\xfcd;x\r\n01020000000000a2;North;\x80\r\n"), ReadOptions{})
+	if err != nil || summary(v.Entries) != "0101000000000001 S\ufffdd, 01020000000000a2 North" || len(v.BadRows) > 0 {
+		t.Fatalf("got %+v, %v", v, err)
+	}
+	if notes := strings.Join(v.Notes, " "); !strings.Contains(notes, "Line 1 ") || !strings.Contains(notes, `save the file as "CSV UTF-8"`) {
+		t.Errorf("the notes are %q", notes)
+	}
+}
+
 func TestListIsGroupedByPrefix(t *testing.T) {
 	entries, err := read("# Gateway\n# May, north; all\n0101000000000001\n\n\"0102000000000001\"\n1e10\n")
 	want := "0101000000000001 0101000000000000/16, 0102000000000001 0102000000000000/16, 0000000000001e10 0000000000000000/16"
@@ -89,7 +99,6 @@ func TestBadFilesAreRefusedWithRowAndCause(t *testing.T) {
 		"id,note\na1,\"x\ny\"\n\nzz,\n":            `row 4: id "zz"`,
 		"id,note\na1,\"open\na2,x\na3,x\n":         "row 2: a cell opens a quote",
 		"id,feeder\n,North\n":                      "row 2: the id is empty",
-		"id,feeder\na1,S\xfcd\n":                   `save the file as "CSV UTF-8"`,
 		"id,ID\n1,2\n":                             "two columns named",
 		"ID,Serial\n1,0101000000000001\n":          `column "ID" or in "Serial"`,
 		"ID,Gateway\n1,17\n2,18\n":                 `column "ID" or in "Gateway"`,
