@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // Condition is the part of a far gateway's [Status] that crosses the overlay.
@@ -47,7 +46,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 		condition.Warnings[i] = explain(gateway.Warning{Code: gateway.WarningCode(trouble.Code), Peer: trouble.Peer})
 	}
 	for i, fingerprint := range far.Keys {
-		condition.Keys[i] = node.FormatFingerprint(fingerprint)
+		condition.Keys[i] = wire.FormatFingerprint(fingerprint)
 	}
 	return condition, nil
 }

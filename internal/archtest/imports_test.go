@@ -25,7 +25,7 @@ var layers = [][]string{
 	{"internal/ways/api", "internal/ways/answer", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
 	{"internal/ways/door"},
 	{".", "client"},
-	{"internal/runtime/node", "internal/runtime/batch"},
+	{"internal/runtime/node", "internal/runtime/batch", "internal/runtime/health"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
 	{"internal/protocol/gateway"},
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},

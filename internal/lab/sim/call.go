@@ -22,6 +22,8 @@ type Call struct {
 	Limit   int
 	// Trace asks for a lookup's path.
 	Trace bool
+	// Inquiry, if set, makes the call that in place of a lookup.
+	Inquiry *gateway.InquiryRequest
 	// Done, if set, is called between windows once the call has ended.
 	Done func(*Call)
 
@@ -96,7 +98,10 @@ func (n *Node) begin(call *Call) {
 	tag := n.serial
 	n.calls[tag] = call
 	n.act(func() {
-		if call.IsRange {
+		if call.Inquiry != nil {
+			call.Inquiry.Tag = tag
+			n.core.Inquire(n.clock(), *call.Inquiry)
+		} else if call.IsRange {
 			n.core.Range(n.clock(), gateway.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: call.Timeout})
 		} else {
 			n.core.Lookup(n.clock(), gateway.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: call.Timeout, Trace: call.Trace})

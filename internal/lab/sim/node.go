@@ -212,6 +212,11 @@ func (n *Node) Scramble(junk []wire.Pointer) {
 	n.control(func() { n.core.Scramble(n.clock(), n.random, junk) })
 }
 
+// Fulfill answers what came through Config.Commissioned.
+func (n *Node) Fulfill(c gateway.Commission, findings wire.Findings) {
+	n.control(func() { n.core.Fulfill(n.clock(), c, findings) })
+}
+
 // SetKeys replaces the gateway's keys, now and for later starts.
 func (n *Node) SetKeys(keys ...wire.Key) {
 	n.Config.Keys = keys

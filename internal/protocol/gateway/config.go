@@ -53,6 +53,8 @@ type Config struct {
 	Version string
 	// Troubles, if set, returns the warnings that only the driver can know. It must not call the gateway.
 	Troubles func() []Warning
+	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
+	Commissioned func(Commission)
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  time.Duration
 	Budget int

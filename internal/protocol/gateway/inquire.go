@@ -5,7 +5,10 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/inquiry"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -14,7 +17,15 @@ type InquiryRequest struct {
 	Tag     uint64
 	Gateway wire.Pointer
 	Timeout time.Duration
+	// Collect, if set, asks instead for its Condition.Findings on the first page of this range.
+	Collect *skipplus.Range
 }
+
+// MaxInquiries is the most under way, and MaxMessageBytes the room for findings in a datagram that every path carries.
+const MaxInquiries, MaxMessageBytes = inquiry.MaxOpen, session.MaxMessageBytes
+
+// Commission is another gateway's request for findings.
+type Commission = inquiry.Commission
 
 // Inquire starts an inquiry, which ends Found with a Condition, or Retry. The answer may be given before it returns.
 func (g *Gateway) Inquire(now Time, request InquiryRequest) {
@@ -22,15 +33,27 @@ func (g *Gateway) Inquire(now Time, request InquiryRequest) {
 	switch {
 	case g.farewell.begun:
 		g.driver.Answer(Answer{Tag: request.Tag, Reason: ReasonStopping})
-	case !g.inquiries.Start(request.Tag, request.Gateway, min(request.Timeout, MaxTimeout)):
+	case !g.inquiries.Start(request.Tag, request.Gateway, request.Collect, min(request.Timeout, MaxTimeout)):
 		g.driver.Answer(Answer{Tag: request.Tag, Reason: ReasonBusy})
+	}
+}
+
+// Fulfill answers what came through Config.Commissioned.
+func (g *Gateway) Fulfill(now Time, c Commission, findings wire.Findings) {
+	g.setClock(now)
+	g.inquiries.Fulfill(c, findings)
+}
+
+func (h *hooks) Commissioned(c Commission) {
+	if h.config.Commissioned != nil {
+		h.config.Commissioned(c)
 	}
 }
 
 func (h *hooks) Inquired(tag uint64, condition *wire.Condition) {
 	switch {
 	case condition != nil:
-		h.driver.Answer(Answer{Tag: tag, Outcome: Found, Condition: condition})
+		h.driver.Answer(Answer{Tag: tag, Outcome: Found, Condition: condition, Partitioned: condition.Findings.Listed && h.census.Reach().Partitioned()})
 	case h.farewell.begun:
 		h.driver.Answer(Answer{Tag: tag, Reason: ReasonStopping})
 	default:
@@ -48,7 +71,8 @@ func (h *hooks) Describe() wire.Condition {
 	status := (*Gateway)(h).Status(h.self.Now)
 	condition := wire.Condition{
 		Joined: status.Joined, Stable: status.Stable, Neighbors: uint16(min(len(status.Neighbors), math.MaxUint16)),
-		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent, Version: h.config.Version,
+		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent,
+		Traits: wire.Traits{Version: h.config.Version},
 	}
 	for _, key := range h.config.Keys {
 		condition.Keys = append(condition.Keys, wire.KeyFingerprint(key))

@@ -2,6 +2,7 @@
 //
 // The asker has just found the gateway with a lookup, so the question goes
 // straight to its address. Until it is answered or time is up it goes again, and through another gateway too.
+// It may also ask for the conditions of a page of gateways, which the other's driver collects.
 package inquiry
 
 import (
@@ -12,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -19,7 +21,8 @@ const (
 	// MaxOpen is the most inquiries under way.
 	MaxOpen = 64
 	// tryGap is the time between tries. A reply to any of them will do, so it need not outlast a round trip.
-	tryGap = 500 * time.Millisecond
+	// A page takes a second or two to collect.
+	tryGap, pageTryGap = 500 * time.Millisecond, 2500 * time.Millisecond
 )
 
 // Hooks is the gateway as an inquiry needs it.
@@ -28,8 +31,17 @@ type Hooks interface {
 	Describe() wire.Condition
 	// Detour sends a message through some neighbor.
 	Detour(to netip.AddrPort, message wire.Message)
+	// Commissioned passes on a request for a page. It may be a repeat.
+	Commissioned(Commission)
 	// Inquired ends an inquiry. The condition is nil if none came in time.
 	Inquired(tag uint64, condition *wire.Condition)
+}
+
+// Commission is a gateway's request for the findings on the first page of a range.
+type Commission struct {
+	From  wire.Pointer
+	Nonce uint32
+	Range skipplus.Range
 }
 
 // Inquiries are those that this gateway has under way.
@@ -50,6 +62,7 @@ type inquiry struct {
 type request struct {
 	tag      uint64
 	to       wire.Pointer
+	collect  *skipplus.Range
 	deadline base.Time
 }
 
@@ -58,26 +71,40 @@ func New(self *base.Self, pacer *pacer.Pacer, hooks Hooks) Inquiries {
 	return Inquiries{self: self, pacer: pacer, hooks: hooks}
 }
 
-// Start begins an inquiry, and reports false if too many are under way.
-func (q *Inquiries) Start(tag uint64, to wire.Pointer, timeout base.Time) bool {
+// Start begins an inquiry, for a page unless collect is nil, and reports false if too many are under way.
+func (q *Inquiries) Start(tag uint64, to wire.Pointer, collect *skipplus.Range, timeout base.Time) bool {
 	switch {
-	case to.ID == q.self.ID:
+	case to.ID == q.self.ID && collect == nil:
 		own := q.hooks.Describe()
 		q.hooks.Inquired(tag, &own)
 	case len(q.open) >= MaxOpen:
 		return false
 	default:
-		q.open = append(q.open, inquiry{request: request{tag, to, q.self.Now + timeout}, nonce: q.self.Nonce()})
-		q.try(&q.open[len(q.open)-1])
+		q.open = append(q.open, inquiry{request: request{tag, to, collect, q.self.Now + timeout}, nonce: q.self.Nonce()})
+		q.try(&q.open[len(q.open)-1], false)
 	}
 	return true
 }
 
-func (q *Inquiries) try(i *inquiry) *wire.Inquiry {
+func (q *Inquiries) try(i *inquiry, again bool) {
 	message := &wire.Inquiry{To: i.to.ID, Nonce: i.nonce}
-	q.pacer.Post(pacer.Queries, i.to.Address, message)
-	i.dueAt = q.self.Now + max(tryGap, q.self.Round)
-	return message
+	if i.dueAt = q.nextTry(i); i.collect != nil {
+		message.Collect, message.Range = true, *i.collect
+	}
+	if i.to.ID == q.self.ID {
+		q.OnInquiry(&session.Sender{Pointer: i.to}, message)
+		return
+	}
+	if q.pacer.Post(pacer.Queries, i.to.Address, message); again {
+		q.hooks.Detour(i.to.Address, message)
+	}
+}
+
+func (q *Inquiries) nextTry(i *inquiry) base.Time {
+	if i.collect != nil {
+		return q.self.Now + pageTryGap
+	}
+	return q.self.Now + max(tryGap, q.self.Round)
 }
 
 // Advance sends the tries that are due, ends the inquiries that are out of time, and returns when it next has work.
@@ -87,7 +114,7 @@ func (q *Inquiries) Advance() base.Time {
 	for n := range q.open {
 		i := &q.open[n]
 		if i.dueAt <= q.self.Now {
-			q.hooks.Detour(i.to.Address, q.try(i))
+			q.try(i, true)
 		}
 		next = min(next, i.dueAt, i.deadline)
 	}
@@ -109,24 +136,37 @@ func (q *Inquiries) end(chosen func(inquiry) bool, condition *wire.Condition) {
 
 // OnInquiry answers, unless the question is for whoever had this address before.
 func (q *Inquiries) OnInquiry(from *session.Sender, m *wire.Inquiry) {
-	if m.To == q.self.ID {
+	switch {
+	case m.To != q.self.ID:
+	case m.Collect:
+		q.hooks.Commissioned(Commission{from.Pointer, m.Nonce, m.Range})
+	default:
 		own := q.hooks.Describe()
 		own.Nonce = m.Nonce
 		q.pacer.Post(pacer.Queries, from.Address, &own)
 	}
 }
 
+// Fulfill answers a commission.
+func (q *Inquiries) Fulfill(c Commission, findings wire.Findings) {
+	reply := &wire.Condition{Nonce: c.Nonce, Findings: findings}
+	if c.From.ID == q.self.ID {
+		q.OnCondition(&session.Sender{Pointer: c.From}, reply)
+	} else {
+		q.pacer.Post(pacer.Queries, c.From.Address, reply)
+	}
+}
+
 // OnCondition takes in a reply.
 func (q *Inquiries) OnCondition(from *session.Sender, m *wire.Condition) {
-	kept := *m // The decoder uses the message and its lists again.
-	kept.Keys, kept.Troubles = slices.Clone(m.Keys), slices.Clone(m.Troubles)
-	q.end(func(i inquiry) bool { return i.nonce == m.Nonce && i.to.ID == from.ID }, &kept)
+	kept := m.Detach()
+	q.end(func(i inquiry) bool { return i.nonce == kept.Nonce && i.to.ID == from.ID }, kept)
 }
 
 // Audit pulls the timers back into their range.
 func (q *Inquiries) Audit() {
 	for n := range q.open {
-		q.open[n].dueAt = min(q.open[n].dueAt, q.self.Now+max(tryGap, q.self.Round))
+		q.open[n].dueAt = min(q.open[n].dueAt, q.nextTry(&q.open[n]))
 	}
 }
 

@@ -28,7 +28,8 @@ func newAsker() *asker {
 	return a
 }
 
-func (a *asker) Describe() wire.Condition                       { return wire.Condition{Version: "own"} }
+func (a *asker) Describe() wire.Condition                       { return wire.Condition{Stable: true} }
+func (a *asker) Commissioned(Commission)                        {}
 func (a *asker) Detour(netip.AddrPort, wire.Message)            {}
 func (a *asker) Inquired(tag uint64, condition *wire.Condition) { a.ended[tag] = condition }
 
@@ -42,18 +43,18 @@ func (a *asker) sent(at base.Time) int {
 
 func TestAsksAgainUntilTheRightGatewayAnswers(t *testing.T) {
 	a := newAsker()
-	a.Start(7, coretest.Peer(2), 3*time.Second)
+	a.Start(7, coretest.Peer(2), nil, 3*time.Second)
 	if first, early, second := a.sent(0), a.sent(tryGap/2), a.sent(tryGap); first != 1 || early != 0 || second != 1 {
 		t.Errorf("sent %d, %d and %d", first, early, second)
 	}
-	reply := &wire.Condition{Nonce: a.open[0].nonce, Keys: []uint32{5}}
-	a.OnCondition(&session.Sender{Pointer: coretest.Peer(3)}, reply)
+	reply := &wire.Condition{Nonce: a.open[0].nonce, Traits: wire.Traits{Keys: []uint32{5}}}
+	a.OnCondition(&session.Sender{Pointer: coretest.Peer(3)}, new(*reply))
 	a.OnCondition(&session.Sender{Pointer: coretest.Peer(2)}, &wire.Condition{Nonce: reply.Nonce + 1})
 	if len(a.ended) > 0 {
 		t.Fatal("took another's reply, or an old one")
 	}
 	a.OnCondition(&session.Sender{Pointer: coretest.Peer(2)}, reply)
-	if reply.Keys[0] = 0; a.ended[7] == nil || a.ended[7].Keys[0] != 5 || a.sent(2*tryGap) > 0 {
+	if len(reply.Keys) > 0 || a.ended[7] == nil || a.ended[7].Keys[0] != 5 || a.sent(2*tryGap) > 0 {
 		t.Errorf("got %+v", a.ended[7])
 	}
 }
@@ -71,7 +72,7 @@ func TestAnswersOnlyForItsOwnID(t *testing.T) {
 func TestCappedAndEndedByTheDeadlineFromAnyState(t *testing.T) {
 	a := newAsker()
 	for tag := range uint64(MaxOpen + 1) {
-		if started := a.Start(tag, coretest.Peer(2), 3*time.Second); started != (tag < MaxOpen) {
+		if started := a.Start(tag, coretest.Peer(2), nil, 3*time.Second); started != (tag < MaxOpen) {
 			t.Errorf("inquiry %d: started %v", tag, started)
 		}
 	}

@@ -3,20 +3,26 @@ package wire
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Inquiry asks the gateway with id To for its Condition.
+// Inquiry asks the gateway with id To for its Condition or, with Collect, for its Findings on the first page of Range.
 type Inquiry struct {
-	To    skipplus.ID
-	Nonce uint32
+	To      skipplus.ID
+	Nonce   uint32
+	Collect bool
+	Range   skipplus.Range
 }
 
 func (m *Inquiry) fields(c *codec) {
 	c.id(&m.To)
 	integer(c, &m.Nonce, 4)
+	c.flags(&m.Collect)
+	c.id(&m.Range.From)
+	c.id(&m.Range.To)
 }
 
 // Condition is how a gateway is doing, for an operator at another.
@@ -28,7 +34,13 @@ type Condition struct {
 	Neighbors   uint16
 	// Reachable is how many gateways it reaches, and Remembered how many it once did.
 	Reachable, Remembered uint32
-	Version               string
+	Traits
+	Findings Findings
+}
+
+// Traits is the part of a Condition that most gateways have in common.
+type Traits struct {
+	Version string
 	// Keys are the fingerprints of those it accepts, the sealing key first.
 	Keys     []uint32
 	Troubles []Trouble
@@ -46,6 +58,11 @@ func (m *Condition) fields(c *codec) {
 	integer(c, &m.Neighbors, 2)
 	integer(c, &m.Reachable, 4)
 	integer(c, &m.Remembered, 4)
+	c.traits(&m.Traits)
+	c.findings(&m.Findings)
+}
+
+func (c *codec) traits(m *Traits) {
 	c.label(&m.Version)
 	for i := range count(c, &m.Keys) {
 		integer(c, &m.Keys[i], 4)
@@ -54,6 +71,47 @@ func (m *Condition) fields(c *codec) {
 		c.label(&m.Troubles[i].Code)
 		c.address(&m.Troubles[i].Peer)
 	}
+}
+
+// Findings is how the gateways of one page are doing.
+type Findings struct {
+	// Listed says that the page is complete. More says that the range goes on at Next, where Successor could collect.
+	Listed, More bool
+	Next         skipplus.ID
+	Successor    Pointer
+	// Splits are gateways further on in the range, in id order. One that is not running has no address.
+	Splits []Pointer
+	Groups []Group
+	// Unanswered were listed, and Silent were not.
+	Unanswered, Silent []skipplus.ID
+}
+
+// Group is gateways that are alike.
+type Group struct {
+	Traits
+	IDs []skipplus.ID
+}
+
+func (c *codec) findings(m *Findings) {
+	c.flags(&m.Listed, &m.More)
+	c.id(&m.Next)
+	c.pointer(&m.Successor)
+	for i := range count(c, &m.Splits) {
+		c.pointer(&m.Splits[i])
+	}
+	for i := range count(c, &m.Groups) {
+		c.traits(&m.Groups[i].Traits)
+		c.ids(&m.Groups[i].IDs)
+	}
+	c.ids(&m.Unanswered)
+	c.ids(&m.Silent)
+}
+
+// Detach returns a copy that outlasts the decoder's next message, and leaves the decoder to make new lists.
+func (m *Condition) Detach() *Condition {
+	kept := *m
+	*m = Condition{}
+	return &kept
 }
 
 // Progress tells the origin of a traced lookup how far a later try has come, in case no answer follows.
@@ -84,3 +142,6 @@ func KeyFingerprint(key Key) uint32 {
 	sum := sha256.Sum256(append([]byte("fernmoor key fingerprint\x00"), key[:]...))
 	return binary.BigEndian.Uint32(sum[:])
 }
+
+// FormatFingerprint spells a fingerprint as operators see it.
+func FormatFingerprint(fingerprint uint32) string { return fmt.Sprintf("%08x", fingerprint) }

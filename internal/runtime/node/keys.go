@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -48,7 +47,4 @@ func (n *Node) KeyFingerprints() []string {
 }
 
 // Fingerprint names a key without giving it away, so that operators can compare gateways.
-func Fingerprint(key wire.Key) string { return FormatFingerprint(wire.KeyFingerprint(key)) }
-
-// FormatFingerprint spells a fingerprint as operators see it.
-func FormatFingerprint(fingerprint uint32) string { return fmt.Sprintf("%08x", fingerprint) }
+func Fingerprint(key wire.Key) string { return wire.FormatFingerprint(wire.KeyFingerprint(key)) }

@@ -29,7 +29,7 @@ type systemCalls struct {
 	conn  *net.UDPConn
 	inbox chan arrival
 	// stirred is signaled by each arrival, and closed with the socket.
-	stirred  chan struct{}
+	stirred chan struct{}
 }
 
 func (c *systemCalls) takeOver(conn *net.UDPConn, _ netip.AddrPort) error {

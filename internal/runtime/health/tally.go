@@ -1,0 +1,68 @@
+package health
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// maxPeers is how many other parties are named for one warning.
+const maxPeers = 8
+
+// Tally is what a survey has found.
+type Tally struct {
+	// Answered counts the gateways that gave their condition.
+	Answered int
+	// Keys goes by all of a gateway's fingerprints, in order and with commas between.
+	Versions, Keys, Warnings Sets
+	// Unanswered were listed and did not answer. Silent were not listed, and are known to have stopped answering.
+	Unanswered, Silent []skipplus.ID
+	// Unlisted are the stretches whose gateways are not known.
+	Unlisted []skipplus.Range
+	// Partitioned says that the asker was cut off meanwhile.
+	Partitioned bool
+}
+
+// Sets sorts gateways by some value.
+type Sets map[string]*Set
+
+// Set is the gateways that share a value. For a warning, Peers are some of the other parties.
+type Set struct {
+	IDs   []skipplus.ID
+	Peers []netip.AddrPort
+}
+
+func (t *Tally) add(found *wire.Findings) {
+	t.Unanswered, t.Silent = append(t.Unanswered, found.Unanswered...), append(t.Silent, found.Silent...)
+	for _, group := range found.Groups {
+		t.Answered += len(group.IDs)
+		t.Versions.add(group.Version, group.IDs)
+		fingerprints := make([]string, len(group.Keys))
+		for i, key := range group.Keys {
+			fingerprints[i] = wire.FormatFingerprint(key)
+		}
+		t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
+		for _, trouble := range group.Troubles {
+			set := t.Warnings.add(trouble.Code, group.IDs)
+			if trouble.Peer.IsValid() && len(set.Peers) < maxPeers && !slices.Contains(set.Peers, trouble.Peer) {
+				set.Peers = append(set.Peers, trouble.Peer)
+			}
+		}
+	}
+}
+
+func (s *Sets) add(value string, ids []skipplus.ID) *Set {
+	if *s == nil {
+		*s = Sets{}
+	}
+	set := (*s)[value]
+	if set == nil {
+		set = new(Set)
+		(*s)[value] = set
+	}
+	set.IDs = append(set.IDs, ids...)
+	return set
+}
