@@ -50,7 +50,8 @@ func (a *agent) follow(ctx context.Context, s stream) error {
 		response, err := a.read(ctx, reply, new(struct{}))
 		return cmp.Or(err, a.refusal(response))
 	}
-	for lines := bufio.NewScanner(reply.Body); ; {
+	lines := bufio.NewScanner(reply.Body)
+	for lines.Buffer(nil, maxBodyBytes); ; {
 		watchdog.Reset(s.pause)
 		if !lines.Scan() {
 			return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))

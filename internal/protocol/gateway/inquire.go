@@ -21,8 +21,12 @@ type InquiryRequest struct {
 	Collect *skipplus.Range
 }
 
-// MaxInquiries is the most under way, and MaxMessageBytes the room for findings in a datagram that every path carries.
-const MaxInquiries, MaxMessageBytes = inquiry.MaxOpen, session.MaxMessageBytes
+const (
+	// MaxInquiries is the most under way.
+	MaxInquiries = inquiry.MaxOpen
+	// MaxMessageBytes is the room for findings in a datagram that every path carries.
+	MaxMessageBytes = session.MaxMessageBytes
+)
 
 // Commission is another gateway's request for findings.
 type Commission = inquiry.Commission

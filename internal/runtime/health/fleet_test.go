@@ -147,29 +147,32 @@ func TestASurveyCountsEachGatewayOnce(t *testing.T) {
 			t.Errorf("got %+v", tally)
 		}
 	})
-	t.Run("while a storm takes collectors and members", func(t *testing.T) {
-		dead := nodes[len(nodes)/2:][:len(nodes)/5]
-		tally := f.survey(t, asker, all, func(elapsed time.Duration) {
-			if elapsed == 2*time.Second {
-				for _, n := range dead {
-					n.PowerCut()
-				}
-			}
-		})
-		counted := answered(tally)
-		if len(slices.Compact(slices.Clone(counted))) != len(counted) || len(tally.Unlisted) > 0 {
-			t.Errorf("some were counted twice, or %v are unlisted", tally.Unlisted)
-		}
-		for _, n := range nodes {
-			if _, found := slices.BinarySearch(counted, n.ID()); n.Up() && !found {
-				t.Fatalf("%v is left out", n.ID())
-			}
-		}
-	})
+	t.Run("while a storm takes collectors and members", func(t *testing.T) { testStorm(t, f, asker) })
 	t.Run("or says what it could not list", func(t *testing.T) {
 		f.Partition([]*sim.Node{asker})
 		if tally := f.survey(t, asker, all, calm); tally.Answered > 1 || len(tally.Unlisted) == 0 && !tally.Partitioned {
 			t.Errorf("got %+v", tally)
 		}
 	})
+}
+
+func testStorm(t *testing.T, f *fleet, asker *sim.Node) {
+	nodes := f.Nodes()
+	dead := nodes[len(nodes)/2:][:len(nodes)/5]
+	tally := f.survey(t, asker, skipplus.Range{To: skipplus.MaxID}, func(elapsed time.Duration) {
+		if elapsed == 2*time.Second {
+			for _, n := range dead {
+				n.PowerCut()
+			}
+		}
+	})
+	counted := answered(tally)
+	if len(slices.Compact(slices.Clone(counted))) != len(counted) || len(tally.Unlisted) > 0 {
+		t.Errorf("some were counted twice, or %v are unlisted", tally.Unlisted)
+	}
+	for _, n := range nodes {
+		if _, found := slices.BinarySearch(counted, n.ID()); n.Up() && !found {
+			t.Fatalf("%v is left out", n.ID())
+		}
+	}
 }

@@ -23,6 +23,7 @@ type Directory interface {
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
 	Outage() fernmoor.Outage
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
+	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)
 	Status() fernmoor.Status
 }
 
@@ -52,6 +53,7 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)
 	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
+	route(guarded, http.MethodGet, "/v1/health", h.health)
 	route(guarded, http.MethodGet, "/readyz", h.ready)
 	route(guarded, http.MethodGet, "/metrics", h.writeMetrics)
 	if config.AllowFaults {

@@ -22,8 +22,11 @@ type statusFlags struct {
 func newStatusCommand() *cobra.Command {
 	var f statusFlags
 	command := askingCommand(&cobra.Command{
-		Use:               "status [ID]",
-		Short:             "Show how the agent's gateway, or any other, is doing, and what to do about any trouble",
+		Use:   "status [ID | PREFIX]",
+		Short: "Show how the agent's gateway, or any other, is doing, and what to do about any trouble",
+		Long: "Show how the agent's gateway, or any other, is doing, and what to do about any trouble.\n" +
+			"With a prefix, count the versions, keys and warnings of all its gateways, and name those that differ or do not answer.",
+		Example:           "  fernmoor status\n  fernmoor status 0101000000000007\n  fernmoor status 0/0",
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, func(cmd *cobra.Command, agent *client.Client, args []string) error {
 		if len(args) > 0 {
@@ -45,6 +48,9 @@ func newStatusCommand() *cobra.Command {
 func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed string) error {
 	if f.neighbors {
 		return usageError(errors.New("only the agent's own gateway lists its neighbors: leave out the id or --neighbors"))
+	}
+	if strings.Contains(typed, "/") {
+		return f.showHealth(cmd, agent, typed)
 	}
 	id, err := fernmoor.ParseID(typed)
 	if err != nil {

@@ -153,6 +153,9 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(200, "/v1/watch?prefix=0101000000000000/16&from=0&to=ff")
 	c.expect(200, "/v1/watch?prefix=0101000000000000/16&prefix=0102000000000000/16")
 	c.expect(400, "/v1/watch?from=0")
+	c.expect(200, "/v1/health?prefix=0/0")
+	c.expect(200, "/v1/health?from=0&to=ff")
+	c.expect(400, "/v1/health")
 	c.expect(200, "/v1/watch/outage")
 	c.expect(400, "/v1/watch/outage?prefix=north")
 	fleet.Full = true

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// healthPause is how long an agent may leave out the line that it sends each second, while there is another to ask.
+const healthPause = 3 * time.Second
+
+// Health gathers the versions, keys and warnings of a range, as [fernmoor.Gateway.Health] does. That is much work
+// for the fleet, so agents are asked in turn, until one lists the whole range and is not cut off. Otherwise
+// the fullest report is returned. [Config.Timeout] bounds each wait, not the whole.
+func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error) {
+	var fullest *fernmoor.Health
+	var failures []error
+	for i, a := range c.agents {
+		pause := max(c.patience(), healthPause)
+		if i < len(c.agents)-1 {
+			pause = healthPause
+		}
+		report, err := a.health(ctx, r, pause, progress)
+		switch {
+		case err != nil:
+			failures = append(failures, err)
+		case len(report.Unlisted) == 0 && !report.Partitioned:
+			return report, report.Err()
+		case fullest == nil || report.Answered > fullest.Answered:
+			fullest = &report
+		}
+	}
+	if fullest == nil {
+		return fernmoor.Health{}, errors.Join(failures...)
+	}
+	return *fullest, fullest.Err()
+}
+
+func (a *agent) health(ctx context.Context, r fernmoor.Range, pause time.Duration, progress func(int)) (fernmoor.Health, error) {
+	var last struct {
+		Status string `json:"status"`
+		fernmoor.Health
+	}
+	err := a.follow(ctx, stream{
+		call:    call{method: http.MethodGet, path: "v1/health", query: url.Values{"from": {r.From.String()}, "to": {r.To.String()}}},
+		opening: pause, pause: pause,
+		take: func(line []byte) error {
+			switch err := json.Unmarshal(line, &last); {
+			case err == nil && (last.Status == "complete" || last.Status == "retry"):
+				return errEnough
+			case err != nil || last.Status != "working":
+				return errGarbled
+			case progress != nil:
+				progress(last.Answered)
+			}
+			return nil
+		},
+	})
+	return last.Health, err
+}
