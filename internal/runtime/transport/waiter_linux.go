@@ -27,8 +27,8 @@ type Waiter struct {
 	set   *os.File
 	raw   syscall.RawConn
 	timer *os.File
-	// The descriptors are valid until Close.
-	setFD, timerFD, socketFD uintptr
+	// timerFD is the timer's, until Close.
+	timerFD uintptr
 
 	// These belong to the goroutine that waits.
 	poll     func(fd uintptr) bool
@@ -43,7 +43,7 @@ func NewWaiter(s *Socket) (*Waiter, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	w := &Waiter{timer: os.NewFile(uintptr(timer), "timer"), timerFD: uintptr(timer), socketFD: uintptr(s.Descriptor())}
+	w := &Waiter{timer: os.NewFile(uintptr(timer), "timer"), timerFD: uintptr(timer)}
 	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), w.timer.Close())
@@ -52,7 +52,7 @@ func NewWaiter(s *Socket) (*Waiter, error) {
 	for token, fd := range [...]int{socketToken: s.Descriptor(), timerToken: timer} {
 		err = errors.Join(err, unix.EpollCtl(set, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)}))
 	}
-	w.set, w.setFD, w.poll = os.NewFile(uintptr(set), "epoll"), uintptr(set), w.ready
+	w.set, w.poll = os.NewFile(uintptr(set), "epoll"), w.ready
 	if err == nil {
 		w.raw, err = w.set.SyscallConn()
 	}
@@ -78,15 +78,6 @@ func (w *Waiter) ready(set uintptr) bool {
 func (w *Waiter) WakeIn(pause time.Duration) {
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(max(pause, 1)))} // Zero would stop the timer.
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, w.timerFD, 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-}
-
-// Ignore says whether datagrams are to go unnoticed by Wait. It must not be called beside Close.
-func (w *Waiter) Ignore(ignore bool) {
-	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: socketToken}
-	if ignore {
-		event.Events = 0
-	}
-	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, w.setFD, unix.EPOLL_CTL_MOD, w.socketFD, uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 // Close ends any Wait.

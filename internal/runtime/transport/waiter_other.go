@@ -33,9 +33,6 @@ func (w *Waiter) Wait() (readable bool) {
 // WakeIn replaces the deadline, also for a Wait that is under way.
 func (w *Waiter) WakeIn(pause time.Duration) { w.deadline.Reset(pause) }
 
-// Ignore would only save wake-ups, and does nothing here.
-func (w *Waiter) Ignore(bool) {}
-
 // Close ends any Wait.
 func (w *Waiter) Close() error {
 	close(w.closed)
