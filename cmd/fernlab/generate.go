@@ -52,6 +52,7 @@ func newGenerateCommand() *cobra.Command {
 }
 
 func registerVariant(command *cobra.Command, variant *generate.Variant) {
+	command.Flags().BoolVar(&variant.LastGasp, "last-gasp", false, "warn each gateway 100 ms before its power is cut")
 	command.Flags().StringVar(&variant.Watchers, "watchers", "none", generate.WatchersHelp)
 }
 

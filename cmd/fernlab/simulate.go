@@ -54,7 +54,7 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 		return badInput(err)
 	}
 	defer func() { err = errors.Join(err, finishProfiles()) }()
-	out, err := record.Create(recordDir, sim.Header)
+	out, err := record.Create(recordDir, sim.HeaderFor(s))
 	if err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (f *sweepFlags) sweep(command *cobra.Command, trials []study.Trial) error {
 		verdict = errBroken
 		first := o.Report.Violations[0]
 		fmt.Fprintf(log, "FAILED: %v: %s at %.0f ms: %s\n    replay: fernlab sweep %s --gateways %d --seed %d%s --out DIR\n",
-			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed, givenFlags(command, "watchers", "attempt"))
+			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed, givenFlags(command, "watchers", "last-gasp", "attempt"))
 	})
 	if err != nil {
 		return err

@@ -72,6 +72,7 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	}
 	c.findLives(seen.joins)
 	c.findCuts()
+	c.findSteals()
 	for place := range c.lives {
 		c.lives[place].findBadLinks(c.links.Paths(place))
 	}

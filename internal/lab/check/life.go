@@ -22,7 +22,7 @@ type life struct {
 	acknowledged spans
 	// counted adds those at which it has had time enough to join.
 	counted spans
-	// goodbyes holds its clean stops.
+	// goodbyes holds its clean stops and last gasps.
 	goodbyes spans
 	trouble
 	// neighbored holds the times at which it had a stable neighbor below its id, and above.
@@ -128,7 +128,7 @@ func (b *biographer) apply(f fault) {
 		b.slot = f.Slot
 		b.start(f.seen.from, f.span)
 	case f.Op == scenario.OpStop:
-		if f.Clean {
+		if f.Clean || f.LastGasp {
 			b.goodbyes.add(f.span)
 		}
 		b.stop(f.span)

@@ -38,6 +38,8 @@ func Kinds() []Kind {
 		{"one-crash", "eight to ten single crashes, a few seconds apart", onRandomTerrain(singleCrashes)},
 		{"storm-front", "a fifth of the fleet dies in id order over half a minute, and returns at random", onRandomTerrain(stormFront(false))},
 		{"storm-weather", "the same, with half the fleet on degraded links for a minute", onRandomTerrain(stormFront(true))},
+		{"storm-crowded", "storm-front with 60 gateways to a small core (simulator only)", onRandomTerrain(crowdedStorm)},
+		{"starved", "storm-front, while half the machines lose most of their CPU (simulator only)", onRandomTerrain(starved)},
 		{"slow-survivors", "a fifth of the fleet dies, but for a few gateways on satellite links", onRandomTerrain(slowSurvivors)},
 		{"weather-scan", "nobody dies; two fifths of the fleet have loss and jitter, and scan their own feeders", alone((*randomStorm).weather)},
 		{"narrow-scan", "a few feeders on 64 kbit/s each lose a third of their members, and draw a crowd", alone((*randomStorm).narrowFeeders)},

@@ -175,7 +175,7 @@ func TestTrialsBeginWithTheMovingStorm(t *testing.T) {
 	}
 }
 
-func TestMixedUsesEveryOp(t *testing.T) {
+func TestMixedUsesEveryOpThatRealRunsHave(t *testing.T) {
 	s, _ := generated(t, "mixed", generate.MinGateways, 4)
 	ops := map[scenario.Op]bool{}
 	for _, fault := range s.Faults {

@@ -121,6 +121,13 @@ func (e *embedded) Resume() error {
 	return nil
 }
 
+func (e *embedded) LastGasp() error {
+	if e.thawed.Load() == nil {
+		e.node.LastGasp()
+	}
+	return nil
+}
+
 func (e *embedded) Stop(clean bool) error {
 	stop := e.node.Kill
 	if e.killed.Store(!clean); clean {

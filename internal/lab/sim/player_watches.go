@@ -39,7 +39,7 @@ func (p *Player) beginWatches(lead time.Duration) {
 }
 
 func newsOf(e watch.Event) record.News {
-	if e.Reason == watch.ReasonLeft {
+	if e.Reason == watch.ReasonLeft || e.Reason == watch.ReasonPower {
 		return record.Left
 	}
 	return [...]record.News{watch.Up: record.Up, watch.Suspect: record.Suspect, watch.Down: record.Silent, watch.Synced: record.Synced, watch.Stale: record.Stale}[e.Kind]
