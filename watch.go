@@ -114,6 +114,9 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 		case <-feed.Filled:
 			events, err := feed.Take()
 			for _, event := range events {
+				if time.Since(event.Time) > node.MaxUnread {
+					return ErrSlowReader
+				}
 				if !yield(eventOf(event)) {
 					return nil
 				}

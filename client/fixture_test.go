@@ -29,9 +29,10 @@ type site struct {
 	busyUntil time.Time
 	delay     time.Duration
 
-	conns chan net.Conn
-	mu    sync.Mutex
-	open  []net.Conn
+	conns   chan net.Conn
+	closing sync.Once
+	mu      sync.Mutex
+	open    []net.Conn
 }
 
 func peer(id fernmoor.ID) fernmoor.Peer {
@@ -70,7 +71,7 @@ func (s *site) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func (s *site) Close() error   { close(s.conns); return nil }
+func (s *site) Close() error   { s.closing.Do(func() { close(s.conns) }); return nil }
 func (s *site) Addr() net.Addr { return &net.TCPAddr{} }
 
 func (s *site) dial() (net.Conn, error) {

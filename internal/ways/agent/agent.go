@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"slices"
@@ -107,7 +106,7 @@ func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings)
 	})
 	var server *door.Server
 	for _, wanted := range listeners {
-		listener, err := net.ListenTCP("tcp", wanted.Address)
+		listener, err := door.Listen(wanted.Address.String())
 		if err != nil {
 			return fmt.Errorf("cannot open the API's port: %w", err)
 		}

@@ -141,6 +141,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		wantRefusal(t, call(h, "GET /v1/gateways"+path, ""), 400, reason)
 	}
 	wantRefusal(t, call(h, "POST /v1/status", ""), 405, "takes GET")
+	wantRefusal(t, call(h, "GET /v1/gateway/0101000000000007", ""), 400, "nothing at")
 	wantRefusal(t, call(h, "GET /v2/status", ""), 404, "nothing at")
 	wantRefusal(t, call(h, "PUT /v1/debug/pointers", `{"mode":"add"}`), 404, "nothing at")
 }

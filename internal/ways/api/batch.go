@@ -6,12 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
-	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 // maxBatchBytes holds a full batch in any spelling, indented.
@@ -24,10 +22,6 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 	profiles, includeErr := q.profiles()
 	if err := cmp.Or(queryErr, timeoutErr, includeErr); err != nil {
 		fail(w, err)
-		return
-	}
-	if !door.Reserve(r.Context(), batchCostBytes(r.ContentLength)) {
-		fail(w, errTooMany)
 		return
 	}
 	var body struct {
@@ -43,26 +37,16 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 	}
 	batch.Profiles, batch.Timeout = profiles, timeout
 
-	setHeaders(w, "application/x-ndjson")
+	beginStream(w, jsonLines)
 	control, lines := http.NewResponseController(w), json.NewEncoder(w)
-	_ = control.SetReadDeadline(time.Time{}) // The batch outlasts the time allowed for its body.
 	if control.Flush() != nil {
 		return
 	}
 	for result, err := range h.Directory.Lookups(r.Context(), batch) {
-		if err != nil || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
+		if err != nil || !h.admits(r) || lines.Encode(answer.Line(short[result.ID], result)) != nil || control.Flush() != nil {
 			return
 		}
 	}
-}
-
-// batchCostBytes is about the most that a body of this length comes to, as text, as ids and as their answers.
-func batchCostBytes(length int64) int {
-	const growth, most = 12, 11 << 20
-	if length < 0 {
-		return most
-	}
-	return int(min(growth*min(length, maxBatchBytes), most))
 }
 
 // idTexts counts before it decodes, since a body of empty strings would take many times its size.

@@ -43,7 +43,7 @@ func (b *backlog) take() (taken []node.Observation, overflowed bool) {
 // falls too far behind, the stream ends, and a new one starts from the present state.
 func (h *handler) streamEvents(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	setHeaders(w, "application/x-ndjson")
+	beginStream(w, jsonLines)
 	events := &backlog{filled: make(chan struct{}, 1)}
 	defer h.Node.Observe(events.add)()
 

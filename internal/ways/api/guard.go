@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"net/url"
 	"strings"
@@ -16,14 +17,13 @@ import (
 // pages of other sites that it runs are kept out too.
 func (h *handler) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		needsToken := h.Token != nil && r.Context().Value(tokenWaived{}) == nil
 		switch {
 		case fromOtherOrigin(r):
 			refuse(w, http.StatusForbidden, "a web page from another origin may not use this API")
-		case !needsToken && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
+		case !h.needsToken(r) && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
 			refuse(w, http.StatusForbidden, "host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
-		case needsToken && !hasToken(r, h.Token()):
+		case !h.admits(r):
 			w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
 			refuse(w, http.StatusUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
 		default:
@@ -33,6 +33,15 @@ func (h *handler) guard(next http.Handler) http.Handler {
 		h.metrics.denied.Add(1)
 	})
 }
+
+var errTokenReplaced = errors.New("the token has been replaced")
+
+func (h *handler) needsToken(r *http.Request) bool {
+	return h.Token != nil && r.Context().Value(tokenWaived{}) == nil
+}
+
+// admits reports whether a request has the token that it needs now. A stream asks again before each line.
+func (h *handler) admits(r *http.Request) bool { return !h.needsToken(r) || hasToken(r, h.Token()) }
 
 type tokenWaived struct{}
 

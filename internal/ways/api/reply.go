@@ -20,6 +20,13 @@ func setHeaders(w http.ResponseWriter, contentType string) {
 	header.Set("X-Content-Type-Options", "nosniff")
 }
 
+// beginStream is setHeaders for an answer that comes piece by piece.
+func beginStream(w http.ResponseWriter, contentType string) {
+	setHeaders(w, contentType)
+	// Or nginx would hold it back until a buffer is full.
+	w.Header().Set("X-Accel-Buffering", "no")
+}
+
 func reply(w http.ResponseWriter, code int, body any) {
 	setHeaders(w, "application/json")
 	w.WriteHeader(code)
@@ -48,20 +55,4 @@ func conclude(w http.ResponseWriter, err error, body any) {
 		code = http.StatusBadRequest
 	}
 	reply(w, code, body)
-}
-
-// decode reads a JSON body of up to so many bytes. If it cannot, it has answered.
-func decode(w http.ResponseWriter, r *http.Request, maxBytes int64, body any) bool {
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(body)
-	if err == nil && decoder.More() {
-		err = errors.New("there is more after the first value")
-	}
-	if errors.As(err, new(*http.MaxBytesError)) {
-		refuse(w, http.StatusRequestEntityTooLarge, "the body is larger than the limit of %d bytes", maxBytes)
-	} else if err != nil {
-		refuse(w, http.StatusBadRequest, "the body is not the JSON that this path takes: %.200s", err)
-	}
-	return err == nil
 }

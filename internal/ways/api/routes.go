@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"strings"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -63,9 +64,7 @@ func Handler(config Config) http.Handler {
 		route(guarded, http.MethodPost, "/v1/debug/save", h.save)
 		route(guarded, http.MethodGet, "/v1/debug/events", h.streamEvents)
 	}
-	guarded.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		refuse(w, http.StatusNotFound, "there is nothing at %.80q: /openapi.json lists the paths", r.URL.Path)
-	})
+	guarded.HandleFunc("/", unknownPath)
 
 	// What is registered here is the same on every gateway, so anyone may have it.
 	public := http.NewServeMux()
@@ -82,4 +81,15 @@ func route(mux *http.ServeMux, method, path string, serve http.HandlerFunc) {
 		w.Header().Set("Allow", method)
 		refuse(w, http.StatusMethodNotAllowed, "this path takes %s, not %.20s", method, r.Method)
 	})
+}
+
+// unknownPath never gives 404 for a path with an id in it, which a caller that goes by the code would take for not found.
+func unknownPath(w http.ResponseWriter, r *http.Request) {
+	code := http.StatusNotFound
+	for segment := range strings.SplitSeq(r.URL.Path, "/") {
+		if _, err := fernmoor.ParseID(segment); err == nil {
+			code = http.StatusBadRequest
+		}
+	}
+	refuse(w, code, "there is nothing at %.80q: /openapi.json lists the paths", r.URL.Path)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -30,10 +31,11 @@ func classify(head []byte) door.Class {
 
 // explain words the answers that the door gives by itself.
 func explain(code int, reason string) []byte {
-	body := answer.Outcome{Status: "error", Reason: reason}
+	var body any = answer.Outcome{Status: "error", Reason: reason}
 	if code == http.StatusServiceUnavailable {
-		body = answer.Outcome{Status: "retry", Reason: reasonTooMany}
+		// All refusals are alike, so that they cost next to nothing, and that of a range must have its list.
+		body = answer.Page(nil, fernmoor.Page{}, errTooMany)
 	}
-	text, _ := json.Marshal(body) // Strings always encode.
+	text, _ := json.Marshal(body) // It always encodes.
 	return append(text, '\n')
 }

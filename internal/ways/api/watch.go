@@ -12,13 +12,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/elnormous/contenttype"
+
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-const eventStream = "text/event-stream"
+const jsonLines, eventStream = "application/x-ndjson", "text/event-stream"
 
 // eventReset tells the reader of server-sent events to start its list again.
 const eventReset fernmoor.EventKind = "reset"
@@ -32,21 +34,24 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	contentType, write := "application/x-ndjson", writeLine
-	if slices.ContainsFunc(r.Header.Values("Accept"), func(types string) bool { return strings.Contains(types, eventStream) }) {
+	contentType, write := jsonLines, writeLine
+	if prefersServerSent(r) {
 		contentType, write = eventStream, writeServerSent
 	}
 	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
 	for event, err := range fernmoor.DownAfter(delay, h.Directory.Watch(r.Context(), ranges...)) {
 		if errors.Is(err, context.Canceled) {
 			err = errCanceled
+		} else if begun && !h.admits(r) {
+			err = errTokenReplaced
 		}
 		if err != nil && !begun {
 			fail(w, err)
 			return
 		}
 		if !begun {
-			setHeaders(w, contentType)
+			beginStream(w, contentType)
+			w.Header().Set("Vary", "Accept")
 		}
 		if !begun && contentType == eventStream {
 			// An EventSource reconnects unseen, and would keep those that have left meanwhile.
@@ -55,7 +60,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		if begun = true; err != nil {
 			event = answer.LastEvent(err)
 		}
-		if write(w, advised(event)) != nil || control.Flush() != nil {
+		if write(w, advised(event)) != nil || control.Flush() != nil || err != nil {
 			return
 		}
 	}
@@ -82,6 +87,13 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	reply(w, http.StatusOK, outage)
+}
+
+// prefersServerSent weighs the Accept header. One that allows neither form is disregarded, as RFC 9110 permits.
+func prefersServerSent(r *http.Request) bool {
+	offers := []contenttype.MediaType{contenttype.NewMediaType(jsonLines), contenttype.NewMediaType(eventStream + ";charset=utf-8")}
+	chosen, _, err := contenttype.GetAcceptableMediaTypeFromHeader(strings.Join(r.Header.Values("Accept"), ","), offers)
+	return err == nil && chosen.Equal(offers[1])
 }
 
 func writeLine(w io.Writer, event answer.Event) error { return json.NewEncoder(w).Encode(event) }

@@ -24,6 +24,13 @@ func TestAWatchIsLinesOrServerSentEventsAndEndsWithItsError(t *testing.T) {
 	}{
 		{"prefix=0102000000000000/16&from=0&to=1", "*/*", strings.Join(events, "\n") + "\n", 200},
 		{"prefix=0102000000000000/16", "text/event-stream", `data: {"event":"reset"}` + "\n\ndata: " + strings.Join(events, "\n\ndata: ") + "\n\n", 200},
+		{"prefix=0/0", "text/event-stream;q=0, */*", "}\n{", 200},
+		{"prefix=0/0", "text/event-stream;q=0.5, application/x-ndjson", "}\n{", 200},
+		{"prefix=0/0", "application/json", "}\n{", 200},
+		{"prefix=0/0", "application/x-ndjson;q=0.2, Text/Event-Stream", "\n\ndata: ", 200},
+		{"prefix=0/0", "text/*", "\n\ndata: ", 200},
+		{"prefix=0/0", "application/x-ndjson;q=0, */*", "\n\ndata: ", 200},
+		{"prefix=0/0", "text/event-stream; charset=utf-8", "\n\ndata: ", 200},
 		{"from=0102&to=0103", "", `"suggestion":"0102000000000000 0103ffffffffffff"`, 200},
 		{"prefix=0102000000000000/16&down_after=15s", "", events[1], 200},
 		{"prefix=0/0&down_after=15", "", "with its unit", 400},

@@ -76,7 +76,7 @@ func openHouse(t testing.TB) *house {
 	t.Cleanup(func() {
 		must(t, h.Close())
 		for class := range h.accounts {
-			if held := classBytes[class] - h.accounts[class].freeBytes.Load(); held != 0 {
+			if held := classBytes[class] - h.accounts[class].free.Load(); held != 0 {
 				t.Errorf("class %d still holds %d bytes", class, held)
 			}
 		}

@@ -23,7 +23,7 @@ type exchange struct {
 	// answered: net/http has written the whole answer, and would keep the connection.
 	answered atomic.Bool
 
-	account   *account
+	class     Class
 	heldBytes atomic.Int64
 
 	// turn is closed when the answers before this one are written. It is nil if there are none.
@@ -93,7 +93,7 @@ func (e *exchange) Close() error {
 		for count := e.takeRefusals(); count > 0; count = e.takeRefusals() {
 			c.writeRefusals(count)
 		}
-		e.account.release(int(e.heldBytes.Load()))
+		c.server.release(e.class, int(e.heldBytes.Load()))
 		close(e.done)
 	})
 	return nil

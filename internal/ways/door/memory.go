@@ -24,18 +24,36 @@ const (
 // classBytes is what all requests of a class may hold together.
 var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Stream: 12 << 20, arriving: 2 << 20}
 
-// account is the memory that a class has left.
-type account struct{ freeBytes atomic.Int64 }
+// account is what is left of something, such as a class's memory.
+type account struct{ free atomic.Int64 }
 
-func (a *account) reserve(bytes int) bool {
-	if a.freeBytes.Add(-int64(bytes)) < 0 {
-		a.release(bytes)
+func (a *account) reserve(amount int) bool {
+	if a.free.Add(-int64(amount)) < 0 {
+		a.release(amount)
 		return false
 	}
 	return true
 }
 
-func (a *account) release(bytes int) { a.freeBytes.Add(int64(bytes)) }
+func (a *account) release(amount int) { a.free.Add(int64(amount)) }
+
+// reserve charges for a new request. A stream also keeps its connection from being reused, so it takes one of the places for streams.
+func (s *Server) reserve(class Class, bytes int) bool {
+	if class == Stream && !s.streamPlaces.reserve(1) {
+		return false
+	}
+	if !s.accounts[class].reserve(bytes) {
+		s.release(class, 0)
+		return false
+	}
+	return true
+}
+
+func (s *Server) release(class Class, bytes int) {
+	if s.accounts[class].release(bytes); class == Stream {
+		s.streamPlaces.release(1)
+	}
+}
 
 // Reserve charges a request for memory that it will hold until its answer is
 // written. If there is too little, it returns false, and the handler must refuse.
@@ -45,7 +63,7 @@ func Reserve(ctx context.Context, bytes int) bool {
 	if !ok {
 		return true
 	}
-	if !e.account.reserve(bytes) {
+	if !e.caller.server.accounts[e.class].reserve(bytes) {
 		e.caller.server.refused.Add(1)
 		return false
 	}

@@ -17,6 +17,8 @@ const (
 	MaxConnections    = 2048
 	MaxTLSConnections = 256
 	MaxHeadBytes      = 32 << 10
+	// keptFromStreams of the connections are always there for lookups, health checks and scrapes.
+	keptFromStreams = 32
 
 	readTimeout = 10 * time.Second
 	// stallTimeout ends a connection whose client takes in nothing.
@@ -53,6 +55,9 @@ type Server struct {
 	refusals []byte
 	tls      *tls.Config
 
+	// streamPlaces are the connections that streams may yet take.
+	streamPlaces account
+
 	lobby *Lobby
 	lent  lender
 	// questions go to the idle clerks.
@@ -73,10 +78,18 @@ type ledger struct {
 func newLedger(scale int) *ledger {
 	l := &ledger{}
 	for class, bytes := range classBytes {
-		l.accounts[class].freeBytes.Store(bytes)
+		l.accounts[class].free.Store(bytes)
 	}
-	l.accounts[Question].freeBytes.Store(classBytes[Question] * int64(max(1, scale)))
+	l.accounts[Question].free.Store(classBytes[Question] * int64(max(1, scale)))
 	return l
+}
+
+// Listen opens a port for a Server.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: limitBacklog}
+	// Go listens with Multipath TCP by default, which takes no timeout.
+	config.SetMultipathTCP(false)
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // Serve starts serving.
@@ -94,6 +107,7 @@ func Serve(listener net.Listener, config Config) *Server {
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return config.Certificate(), nil },
 		}
 	}
+	s.streamPlaces.free.Store(int64(places - keptFromStreams))
 	go func() { _ = s.inner().Serve(s.lent) }() // It ends only when Close ends the lending.
 	s.lobby = OpenLobby(listener, places, config.Log, s.serveGuest)
 	return s

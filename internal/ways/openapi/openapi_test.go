@@ -6,12 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -20,11 +26,12 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const jsonLines = "application/x-ndjson"
 
-var refusals = []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestEntityTooLarge}
+var refusals = []int{http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge}
 
 // contract sends requests to the real handler, and checks each exchange against the document that it serves.
 type contract struct {
@@ -33,6 +40,8 @@ type contract struct {
 	document *openapi3.T
 	// seen holds "path code" for each documented response that has occurred.
 	seen map[string]bool
+	// unread says that requests are refused before they are read.
+	unread bool
 }
 
 func newContract(t *testing.T, fleet *directorytest.Fake) *contract {
@@ -51,7 +60,7 @@ func newContract(t *testing.T, fleet *directorytest.Fake) *contract {
 	for _, schema := range document.Components.Schemas {
 		schema.Value.WithoutAdditionalProperties()
 	}
-	return &contract{t, handler, document, map[string]bool{}}
+	return &contract{t, handler, document, map[string]bool{}, false}
 }
 
 // expect takes a path, and after a space the body of a batch.
@@ -62,6 +71,9 @@ func (c *contract) expect(code int, target string, headers ...string) {
 	if strings.HasPrefix(path, "/v1/lookups") {
 		request.Method = http.MethodPost
 		request.Header.Set("Content-Type", "application/json")
+	}
+	if code == http.StatusRequestTimeout {
+		request.Body = io.NopCloser(iotest.ErrReader(os.ErrDeadlineExceeded))
 	}
 	request.Header.Set("Authorization", "Bearer secret")
 	for i := 0; i < len(headers); i += 2 {
@@ -90,7 +102,7 @@ func (c *contract) validate(request *http.Request, response *httptest.ResponseRe
 	c.seen[route.Path+" "+strconv.Itoa(response.Code)] = true
 	options := &openapi3filter.Options{IncludeResponseStatus: true, AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}
 	asked := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
-	if err := openapi3filter.ValidateRequest(c.t.Context(), asked); err != nil && !slices.Contains(refusals, response.Code) {
+	if err := openapi3filter.ValidateRequest(c.t.Context(), asked); err != nil && !slices.Contains(refusals, response.Code) && !c.unread {
 		return fmt.Errorf("the server took a request that the document forbids: %w", err)
 	}
 	answered := &openapi3filter.ResponseValidationInput{
@@ -104,6 +116,23 @@ func (c *contract) validate(request *http.Request, response *httptest.ResponseRe
 		err = errors.Join(err, openapi3filter.ValidateResponse(c.t.Context(), answered.SetBodyBytes(body)))
 	}
 	return err
+}
+
+type busyGateway struct{ door.Unattended }
+
+func (busyGateway) Busy() bool { return true }
+
+// refusalOfTheDoor answers any request with what a real server, when overloaded, gives for all of them alike.
+func refusalOfTheDoor(t *testing.T) http.Handler {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := api.Serve(listener, door.Config{Gateway: busyGateway{}, Log: slog.New(slog.DiscardHandler)})
+	t.Cleanup(func() { _ = server.Close() })
+	return &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.Method, r.Out.URL = http.MethodGet, &url.URL{Scheme: "http", Host: listener.Addr().String(), Path: "/v1/gateways"}
+	}}
 }
 
 func TestServerKeepsToTheDocument(t *testing.T) {
@@ -137,6 +166,7 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 		"/v1/gateways/0102000000000004":                                        503,
 		"/v1/gateways?prefix=0101000000000000/16&include=profile&tag=recloser": 200,
 		`/v1/lookups?include=profile {"ids":["0101000000000001","0101000000000004","0102000000000004","ff"]}`: 200,
+		`/v1/lookups {"ids":`:                       408,
 		`/v1/lookups {"ids":["north"]}`:             400,
 		"/v1/lookups " + strings.Repeat(" ", 4<<20): 413,
 		"/v1/status": 200,
@@ -161,7 +191,9 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	fleet.Full = true
 	c.expect(503, "/v1/watch?from=0&to=ff")
 
+	overloaded := &contract{t, refusalOfTheDoor(t), c.document, c.seen, true}
 	for path, item := range c.document.Paths.Map() {
+		overloaded.expect(503, path)
 		c.expect(401, path, "Authorization", "Bearer wrong")
 		c.expect(403, path, "Sec-Fetch-Site", "cross-site")
 		for code := range cmp.Or(item.Get, item.Post).Responses.Map() {
