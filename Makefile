@@ -3,7 +3,7 @@ SEED ?= 1
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance rollout verify test lint clean
+.PHONY: build demo bench acceptance rollout failover verify test lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -24,6 +24,9 @@ rollout: build ## Upgrade 200 processes from commit 68a61b5 under load, then rol
 	cd out/rollout/old && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
 	scripts/build-next.sh out/rollout/next
 	bin/fernlab rollout --old out/rollout/old/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
+
+failover: build ## A client with two agents follows 200 processes through a storm, a cut and restarts
+	bin/fernlab failover --seed $(SEED) --out out/failover
 
 verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify

@@ -15,6 +15,7 @@ func commands() []*cobra.Command {
 		newBenchCommand(),
 		newCostCommand(),
 		newRolloutCommand(),
+		newFailoverCommand(),
 		newSweepCommand(),
 		newScalingCommand(),
 		newChaosCommand(),

@@ -35,6 +35,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
+		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {
@@ -196,4 +197,8 @@ func testRollout(t *testing.T, p programs) {
 	if !regexp.MustCompile(`(?m)^The next build rolls out .* [1-9]\d*$`).MatchString(rehearsal.output.String()) {
 		t.Errorf("the builds exchanged nothing new:\n%s", rehearsal.output.String())
 	}
+}
+
+func testFailover(t *testing.T, p programs) {
+	p.start(t, "failover", "--brief", "--gateways", "25", "--rest", "2s", "--out", t.TempDir()).succeed(t)
 }
