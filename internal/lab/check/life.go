@@ -97,8 +97,8 @@ func (c *checker) findLives(joins map[int32][]join) {
 			tellers[place].start(longAgo, instant(longAgo))
 		}
 	}
-	for _, f := range c.faults {
-		if !f.Op.OnGroup() {
+	for i := range c.faults {
+		if f := &c.faults[i]; !f.Op.OnGroup() {
 			tellers[c.places[f.ID]].apply(f)
 		}
 	}
@@ -116,9 +116,12 @@ type biographer struct {
 	running, paused bool
 	// Since when it may have been at slot, and since when it surely has been awake.
 	mayFrom, sureFrom time.Duration
+	// pausedFrom is when its pause may have begun, and junk what has been planted since.
+	pausedFrom time.Duration
+	junk       []*scenario.Fault
 }
 
-func (b *biographer) apply(f fault) {
+func (b *biographer) apply(f *fault) {
 	if f.Op != scenario.OpIntroduce {
 		b.named(f.span)
 	}
@@ -135,10 +138,15 @@ func (b *biographer) apply(f fault) {
 	case !b.running:
 	case f.Op == scenario.OpPause && !b.paused:
 		b.sleep(f.span)
-		b.paused, b.mayFrom = true, f.span.from
+		b.paused, b.mayFrom, b.pausedFrom, b.junk = true, f.span.from, f.span.from, nil
 	case f.Op == scenario.OpResume && b.paused:
 		b.paused, b.mayFrom, b.sureFrom = false, f.span.from, f.span.to
-		b.shaken.add(f.span)
+		b.pauses.add(span{b.pausedFrom, f.span.to})
+		f.junk = b.junk
+	case f.Op == scenario.OpCorrupt && b.paused:
+		b.junk = append(b.junk, f.Fault)
+	case f.Op == scenario.OpCorrupt:
+		f.junk = []*scenario.Fault{f.Fault}
 	case f.Op == scenario.OpReaddress:
 		b.stays = append(b.stays, stay{span{b.mayFrom, f.span.to}, b.slot, b.paused})
 		b.slot, b.mayFrom = f.Slot, f.span.from

@@ -87,7 +87,7 @@ func (j *requestJudge) judgeUnended() error {
 			continue
 		}
 		if request.At >= j.lives[j.places[request.Origin]].watchedOutFrom {
-			j.violatef("P1", report.Late, request.At, "%s never ended", describe(request))
+			j.requestBrokef(request, "P1", report.Late, request.At, "never ended")
 		}
 	}
 	return nil

@@ -89,6 +89,9 @@ type Violation struct {
 	Kind    Kind    `json:"kind"`
 	TimeMS  float64 `json:"t_ms"`
 	Detail  string  `json:"detail"`
+	// Request is the row of the trace, from 1, that got a wrong answer or none. Watcher is the gateway whose watch was at fault.
+	Request int    `json:"request,omitempty"`
+	Watcher string `json:"watcher,omitempty"`
 }
 
 // Traffic describes a set of requests.
