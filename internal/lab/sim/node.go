@@ -62,7 +62,7 @@ type Node struct {
 	backlog  []func()
 	buffered int
 	calls    map[uint64]*Call
-	watch    *Watch
+	watches  []Watch
 	// earlierCounters sums the counters of the runs that have ended.
 	earlierCounters gateway.Counters
 }
@@ -103,7 +103,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	n.meter.Follow(&previous)
 	n.disk.boot()
 	n.core = gateway.New(n.clock(), config, driver{n})
-	n.openWatch()
+	n.openWatches()
 	n.advance()
 }
 
