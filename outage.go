@@ -1,12 +1,23 @@
 package fernmoor
 
-import "fernmoor.example/fernmoor/internal/runtime/node"
+import (
+	"cmp"
+	"slices"
+	"time"
 
-// Outage is what the open watches of a gateway have seen go dark.
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// Outage is what the watches of a gateway have seen go dark. It outlives them and, with a data folder, a restart.
 type Outage struct {
-	// Watched are their ranges.
+	// Watched are the ranges that are being watched now.
 	Watched []Span `json:"watched"`
-	// Dark is in id order. It lacks any gateway that went down before its range was watched.
+	// Since is from when the ranges asked for, or else all of Watched, have been watched without a break.
+	// If it is zero they are not vouched for now, and more gateways may be dark than are listed.
+	Since time.Time `json:"since,omitzero"`
+	// Lost is when some of what was remembered got lost, if that was in the last day.
+	Lost time.Time `json:"lost,omitzero"`
+	// Dark is in id order. Only a [Picture] adds those that were dark before their range was first watched.
 	Dark []Dark `json:"dark"`
 }
 
@@ -16,23 +27,77 @@ type Span struct {
 	To   ID `json:"to"`
 }
 
-// Dark is a gateway whose last event was down.
+// Dark is a gateway that was down when it was last watched.
 type Dark struct {
 	Gateway Member `json:"gateway"`
 	Reason  string `json:"reason"`
-	// Seconds is the age of that event.
+	Date
+	// Seconds is the age of Time.
 	Seconds int `json:"seconds"`
+	// Checked is until when its return would have been seen.
+	Checked time.Time `json:"checked,omitzero"`
 }
 
-// Outage returns who is dark in the ranges that this gateway is watching, and since when.
-func (g *Gateway) Outage() Outage {
-	ranges, dark := g.node().Watched()
-	outage := Outage{Watched: make([]Span, len(ranges)), Dark: make([]Dark, len(dark))}
-	for i, r := range ranges {
-		outage.Watched[i] = Span(r)
-	}
-	for i, d := range dark {
-		outage.Dark[i] = Dark{Gateway: eventOf(node.Event{Event: d.Event}).Gateway, Reason: d.Reason, Seconds: int(d.For.Seconds())}
-	}
+// The parts of a picture.
+type (
+	// Date says when a gateway went dark: at its field Time if that was Witnessed, and
+	// otherwise between After and Time. After is zero if it was dark before it was watched.
+	Date = ledger.Date
+	// Picture is the state of a range: counts, and each feeder's. It is of the present only if its Status is [PictureLive].
+	// The OpenAPI document describes each field.
+	Picture = ledger.Picture
+	// PictureRequest has a Range, and may have a Layout and the Cursor of an earlier picture, to get only the changes.
+	PictureRequest = ledger.Request
+	// Layout gives the bits in the prefix of a District and of a Feeder. A zero is guessed from the ids.
+	Layout = ledger.Layout
+)
+
+// The statuses of a picture.
+const (
+	PictureLive    = ledger.Live
+	PictureFilling = ledger.Filling
+	PictureStale   = ledger.Stale
+)
+
+// Outage returns who is dark in some ranges, or anywhere, and since when. It starts no watch.
+func (g *Gateway) Outage(ranges ...Range) (outage Outage) {
+	g.node().ReadLedger(func(known *ledger.Ledger) { outage = outageOf(known, ranges, time.Now()) })
 	return outage
+}
+
+func outageOf(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
+	outage, watched := Outage{Watched: []Span{}, Dark: []Dark{}}, known.Watched()
+	for _, r := range watched {
+		outage.Watched = append(outage.Watched, Span(r))
+	}
+	if outage.Since = known.Since(ranges); len(ranges) == 0 {
+		outage.Since, ranges = known.Since(watched), []Range{Prefix(0, 0)}
+	}
+	outage.Lost = known.Deaths(now, func(d ledger.Death) {
+		if slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }) {
+			seconds := max(0, int(now.Sub(d.Time).Seconds()))
+			outage.Dark = append(outage.Dark, Dark{memberOf(d.Event), d.Reason, d.Date, seconds, d.Checked})
+		}
+	})
+	return outage
+}
+
+// Picture returns what is known of a range at once, and has the gateway watch it. That goes on with no reader and
+// across restarts: for 15 minutes, and ten times as long as the picture was asked for regularly, up to 3 days.
+// It fails with [ErrInvalid], or a [*RetryError] if the gateway is at a limit or stopping.
+func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
+	if err := cmp.Or(checkRange(request.Range), request.Layout.Check()); err != nil {
+		return Picture{}, err
+	}
+	picture, err := g.node().Picture(request)
+	return picture, watchError(err)
+}
+
+// Retire takes the dark gateways of a range out of this gateway's outage and pictures, unless
+// they return. It is for those that were removed on purpose, and returns how many they are.
+func (g *Gateway) Retire(r Range) (int, error) {
+	if err := checkRange(r); err != nil {
+		return 0, err
+	}
+	return g.node().Retire(r), nil
 }

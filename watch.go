@@ -88,13 +88,17 @@ func (g *Gateway) Watch(ctx context.Context, ranges ...Range) iter.Seq2[Event, e
 		if err == nil {
 			err = g.follow(ctx, ranges, func(event Event) bool { return yield(event, nil) })
 		}
-		if errors.Is(err, node.ErrStopping) || errors.Is(err, watch.ErrTooMany) {
-			err = &RetryError{Reason: err.Error(), After: retryAfter}
-		}
 		if err != nil {
-			yield(Event{}, err)
+			yield(Event{}, watchError(err))
 		}
 	}
+}
+
+func watchError(err error) error {
+	if errors.Is(err, node.ErrStopping) || errors.Is(err, watch.ErrTooMany) {
+		return &RetryError{Reason: err.Error(), After: retryAfter}
+	}
+	return err
 }
 
 func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) bool) error {
@@ -133,12 +137,16 @@ func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
 
 func eventOf(e node.Event) Event {
 	kinds := [...]EventKind{watch.Up: EventUp, watch.Suspect: EventSuspect, watch.Down: EventDown, watch.Synced: EventSynced, watch.Stale: EventStale}
-	event := Event{Kind: kinds[e.Kind], Time: stamp(e.Time), Reason: e.Reason, Partitioned: e.Partitioned}
+	event := Event{Kind: kinds[e.Kind], Time: stamp(e.Time), After: e.After, Reason: e.Reason, Partitioned: e.Partitioned}
 	if e.Run != 0 {
-		event.Gateway = Member{Record{Peer(e.Gateway), Profile(profile.Decode(e.Profile))}, e.Run}
+		event.Gateway = memberOf(e.Event)
 	}
 	if e.Twin.IsValid() {
 		event.Conflict = []Peer{Peer(e.Gateway), {ID: e.Gateway.ID, Address: e.Twin}}
 	}
 	return event
+}
+
+func memberOf(e watch.Event) Member {
+	return Member{Record{Peer(e.Gateway), Profile(profile.Decode(e.Profile))}, e.Run}
 }

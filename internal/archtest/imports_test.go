@@ -26,6 +26,7 @@ var layers = [][]string{
 	{"internal/ways/door"},
 	{".", "client"},
 	{"internal/runtime/node", "internal/runtime/batch", "internal/runtime/health"},
+	{"internal/runtime/ledger"},
 	{"internal/runtime/transport", "internal/runtime/store", "internal/runtime/profile", "internal/runtime/link"},
 	{"internal/protocol/gateway"},
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},

@@ -42,6 +42,7 @@ func (n *Node) LastGasp() {
 func (n *Node) saveAfterLastGasp() {
 	n.log.Warn("the power is failing: said goodbye")
 	n.disk.clearRuns()
+	n.saveOutage(true)
 	_ = n.Save() // It is logged, and costs only time at the next start.
 }
 

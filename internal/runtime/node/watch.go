@@ -2,12 +2,12 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 const (
@@ -27,14 +27,16 @@ var (
 type Event struct {
 	watch.Event
 	Time time.Time
+	// After is set for a down that was not witnessed: the gateway still ran then.
+	After time.Time
 }
 
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
-	node   *Node
-	tag    uint64
-	ranges []skipplus.Range
-	// Filled signals that Take has something to give.
+	node  *Node
+	tag   uint64
+	notes *ledger.Watch
+	// Filled signals that Take has something to give. It is nil if there is no reader.
 	Filled chan struct{}
 
 	// The rest is under the node's mutex.
@@ -48,24 +50,39 @@ type feeds struct {
 	open    map[*Feed]bool
 	lastTag uint64
 	backlog int
-	dark    darkness
 }
 
 // Watch opens a watch. The caller must Close it.
-func (n *Node) Watch(ranges []skipplus.Range) (*Feed, error) {
-	f, err := &Feed{node: n, ranges: slices.Clone(ranges), Filled: make(chan struct{}, 1)}, ErrStopping
-	n.call(func() {
-		n.feeds.lastTag++
-		f.tag = n.feeds.lastTag
-		n.feeds.open[f] = true
-		if err = n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add}); err != nil {
-			f.end(err)
-		}
+func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
+	err = ErrStopping
+	n.turn(func() {
+		f = n.openFeed(ranges, make(chan struct{}, 1))
+		err = f.err
 	})
 	return f, err
 }
 
+// openFeed returns one that has already ended if the core refuses it.
+func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
+	n.feeds.lastTag++
+	f := &Feed{node: n, tag: n.feeds.lastTag, notes: n.memory.ledger.Open(ranges), Filled: filled}
+	n.feeds.open[f] = true
+	n.planTending()
+	n.stir()
+	if err := n.core.Watch(n.now, watch.Request{Tag: f.tag, Ranges: ranges, Emit: f.add}); err != nil {
+		f.end(err)
+	}
+	return f
+}
+
 func (f *Feed) add(event watch.Event) {
+	if f.err != nil {
+		return
+	}
+	dated := Event{Event: event, Time: time.Now()}
+	if dated.After = f.notes.Note(event, dated.Time); f.Filled == nil {
+		return
+	}
 	all, now := &f.node.feeds, f.node.now
 	if len(f.waiting) == 0 {
 		f.since = now
@@ -76,8 +93,7 @@ func (f *Feed) add(event watch.Event) {
 		all.longest().end(ErrSlowReader)
 	}
 	if f.err == nil {
-		all.dark.note(event, now)
-		f.waiting, all.backlog = append(f.waiting, Event{event, time.Now()}), all.backlog+1
+		f.waiting, all.backlog = append(f.waiting, dated), all.backlog+1
 		f.signal()
 	}
 }
@@ -104,7 +120,7 @@ func (f *Feed) end(err error) {
 		f.node.feeds.backlog -= len(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
-		f.node.feeds.forgetUnwatched()
+		f.notes.Close(time.Now())
 		f.signal()
 	}
 }
@@ -125,9 +141,10 @@ func (f *Feed) Take() (events []Event, err error) {
 }
 
 // Close ends the watch.
-func (f *Feed) Close() {
-	f.node.call(func() {
-		f.end(ErrStopping)
-		f.node.core.Unwatch(f.node.now, f.tag)
-	})
+func (f *Feed) Close() { f.node.turn(f.close) }
+
+func (f *Feed) close() {
+	f.end(ErrStopping)
+	f.node.stir()
+	f.node.core.Unwatch(f.node.now, f.tag)
 }

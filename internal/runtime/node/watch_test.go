@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
@@ -19,8 +20,9 @@ func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 			}
 		},
 	} {
-		n := &Node{feeds: feeds{open: map[*Feed]bool{}, dark: darkness{}}}
-		slow, quick := &Feed{node: n}, &Feed{node: n}
+		n := &Node{feeds: feeds{open: map[*Feed]bool{}}}
+		feed := func() *Feed { return &Feed{node: n, notes: ledger.New().Open(nil), Filled: make(chan struct{})} }
+		slow, quick := feed(), feed()
 		n.feeds.open[slow], n.feeds.open[quick] = true, true
 		slow.add(watch.Event{})
 		fallBehind(n, slow)

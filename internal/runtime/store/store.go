@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -70,7 +71,7 @@ func (f *Folder) claim() error {
 func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
-		if stem := strings.TrimRight(entry.Name(), "0123456789"); stem == "."+peersName || stem == "."+fleetName {
+		if stem := strings.TrimRight(entry.Name(), "0123456789"); slices.Contains([]string{"." + peersName, "." + fleetName, "." + outageName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}

@@ -22,7 +22,9 @@ type Directory interface {
 	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
-	Outage() fernmoor.Outage
+	Outage(ranges ...fernmoor.Range) fernmoor.Outage
+	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
+	Retire(r fernmoor.Range) (int, error)
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)
 	Status() fernmoor.Status
@@ -53,6 +55,9 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)
 	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
+	route(guarded, http.MethodGet, "/v1/picture", h.picture)
+	route(guarded, http.MethodPost, "/v1/picture/retire", h.retire)
+	route(guarded, http.MethodGet, "/v1/parse", h.parse)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/v1/health", h.health)
 	route(guarded, http.MethodGet, "/readyz", h.ready)

@@ -23,7 +23,8 @@ func classify(head []byte) door.Class {
 	switch {
 	case bytes.HasPrefix(head, []byte("GET /v1/gateways")):
 		return door.Question
-	case bytes.HasPrefix(head, []byte("GET /v1/watch")), bytes.HasPrefix(head, []byte("GET /v1/health")), !bytes.HasPrefix(head, []byte("GET ")):
+	case bytes.HasPrefix(head, []byte("GET /v1/watch")), bytes.HasPrefix(head, []byte("GET /v1/health")),
+		bytes.HasPrefix(head, []byte("GET /v1/picture")), !bytes.HasPrefix(head, []byte("GET ")):
 		return door.Stream
 	}
 	return door.Local

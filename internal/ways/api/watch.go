@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
-	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const jsonLines, eventStream = "application/x-ndjson", "text/event-stream"
@@ -64,29 +62,6 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-}
-
-// outage lists the dark gateways of some ranges, or of all that are watched.
-func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
-	const darkBytes = 256
-	ranges := []fernmoor.Range{fernmoor.Prefix(0, 0)}
-	q, err := parseRepeatable(r, "prefix", "from", "to")
-	if len(q.Values) > 0 {
-		ranges, _, err = q.watchedRanges()
-	}
-	if err != nil {
-		fail(w, err)
-		return
-	}
-	outage := h.Directory.Outage()
-	outage.Dark = slices.DeleteFunc(outage.Dark, func(dark fernmoor.Dark) bool {
-		return !slices.ContainsFunc(ranges, func(ids fernmoor.Range) bool { return ids.Contains(dark.Gateway.ID) })
-	})
-	if !door.Reserve(r.Context(), len(outage.Dark)*darkBytes) {
-		fail(w, errTooMany)
-		return
-	}
-	reply(w, http.StatusOK, outage)
 }
 
 // prefersServerSent weighs the Accept header. One that allows neither form is disregarded, as RFC 9110 permits.

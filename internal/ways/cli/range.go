@@ -42,7 +42,7 @@ func newRangeCommand() *cobra.Command {
 }
 
 func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
-	typed, r, err := parseRangeArguments(args)
+	typed, r, err := answer.ParseRange(args)
 	if err != nil {
 		return err
 	}
@@ -66,17 +66,6 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		addCaveats(&all.Caveats, page.Caveats)
 	}
 	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err, gapsOf(all.Caveats))
-}
-
-// parseRangeArguments puts together what a shell has split: ids written in groups, and spaces around a slash.
-func parseRangeArguments(args []string) (typed []string, r fernmoor.Range, err error) {
-	if whole := strings.Join(args, " "); strings.Contains(whole, "/") || len(args)%2 == 1 {
-		r, err = fernmoor.ParsePrefix(whole)
-		return []string{whole}, r, err
-	}
-	typed = []string{strings.Join(args[:len(args)/2], " "), strings.Join(args[len(args)/2:], " ")}
-	r, err = fernmoor.ParseRange(typed[0], typed[1])
-	return typed, r, err
 }
 
 func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {

@@ -57,7 +57,7 @@ func parseWatchArguments(args []string) (ranges []fernmoor.Range, typed [][]stri
 		groups = slices.Collect(slices.Chunk(args, 1))
 	}
 	for _, group := range groups {
-		words, r, err := parseRangeArguments(group)
+		words, r, err := answer.ParseRange(group)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -7,13 +7,19 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
+
+var errFull = &fernmoor.RetryError{Reason: "this gateway is at its limit of watches"}
 
 // Watch lists the members, says synced or stale, and then passes on Changes. Without that channel it ends there, as a gateway that stops.
 func (f *Fake) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
 	return func(yield func(fernmoor.Event, error) bool) {
 		if f.Full {
-			yield(fernmoor.Event{}, &fernmoor.RetryError{Reason: "this gateway is at its limit of watches"})
+			yield(fernmoor.Event{}, errFull)
 			return
 		}
 		for _, event := range f.listing(ranges) {
@@ -62,10 +68,36 @@ func (f *Fake) Event(kind fernmoor.EventKind, peer fernmoor.Peer) fernmoor.Event
 }
 
 // Outage says that the whole fleet is watched, and that the silent have been dark for an hour.
-func (f *Fake) Outage() fernmoor.Outage {
+func (f *Fake) Outage(...fernmoor.Range) fernmoor.Outage {
 	outage := fernmoor.Outage{Watched: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Dark: []fernmoor.Dark{}}
+	then := fernmoor.Date{Time: time.Now().Add(-time.Hour), Witnessed: true}
 	for _, peer := range f.Silent {
-		outage.Dark = append(outage.Dark, fernmoor.Dark{Gateway: f.Event(fernmoor.EventDown, peer).Gateway, Reason: "silent", Seconds: 3600})
+		outage.Dark = append(outage.Dark, fernmoor.Dark{Gateway: f.Event(fernmoor.EventDown, peer).Gateway, Reason: "silent", Date: then, Seconds: 3600})
 	}
 	return outage
 }
+
+// Picture draws the listing of a watch that has just been opened. The silent were dark before.
+func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error) {
+	if f.Full {
+		return fernmoor.Picture{}, errFull
+	}
+	known, now := ledger.New(), time.Now()
+	notes := known.Open([]fernmoor.Range{request.Range})
+	for _, event := range f.listing([]fernmoor.Range{request.Range}) {
+		kinds := map[fernmoor.EventKind]watch.Kind{fernmoor.EventUp: watch.Up, fernmoor.EventStale: watch.Stale, fernmoor.EventSynced: watch.Synced}
+		published, _ := profile.Profile(event.Gateway.Profile).Encode()
+		notes.Note(watch.Event{
+			Kind: kinds[event.Kind], Gateway: wire.Pointer(event.Gateway.Peer), Run: 1, Profile: published, Reason: event.Reason, Partitioned: event.Partitioned,
+		}, now)
+	}
+	for _, peer := range f.Silent {
+		known.Missing([]wire.Pointer{wire.Pointer(peer)}, now)
+	}
+	picture, err := notes.Picture(request, now)
+	picture.Searched = true
+	return picture, err
+}
+
+// Retire retires nobody.
+func (f *Fake) Retire(fernmoor.Range) (int, error) { return 0, nil }

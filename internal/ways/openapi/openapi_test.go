@@ -68,7 +68,7 @@ func (c *contract) expect(code int, target string, headers ...string) {
 	c.t.Helper()
 	path, body, _ := strings.Cut(target, " ")
 	request := httptest.NewRequest(http.MethodGet, path, strings.NewReader(body))
-	if strings.HasPrefix(path, "/v1/lookups") {
+	if strings.HasPrefix(path, "/v1/lookups") || strings.Contains(path, "/retire") {
 		request.Method = http.MethodPost
 		request.Header.Set("Content-Type", "application/json")
 	}
@@ -188,7 +188,14 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c.expect(400, "/v1/health")
 	c.expect(200, "/v1/watch/outage")
 	c.expect(400, "/v1/watch/outage?prefix=north")
+	for target, code := range map[string]int{
+		"/v1/picture?prefix=0/0&district=8&feeder=16": 200, "/v1/picture?from=0101&to=0102": 200, "/v1/picture?prefix=0/0&feeder=x": 400,
+		"/v1/picture/retire?prefix=0/0": 200, "/v1/picture/retire": 400, "/v1/parse?text=0101+0102": 200, "/v1/parse": 400,
+	} {
+		c.expect(code, target)
+	}
 	fleet.Full = true
+	c.expect(503, "/v1/picture?prefix=0/0")
 	c.expect(503, "/v1/watch?from=0&to=ff")
 
 	overloaded := &contract{t, refusalOfTheDoor(t), c.document, c.seen, true}

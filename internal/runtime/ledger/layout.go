@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"math/bits"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// MaxFeeders fit in one picture.
+const MaxFeeders = 8192
+
+// Layout gives the lengths of a district's and a feeder's prefix, in bits.
+type Layout struct {
+	District int `json:"district"`
+	Feeder   int `json:"feeder"`
+}
+
+// Check reports whether a layout can be asked for. A length of zero is to be guessed.
+func (l Layout) Check() error {
+	if min(l.District, l.Feeder) < 0 || max(l.District, l.Feeder) > 64 || l.Feeder != 0 && l.District > l.Feeder {
+		return invalid.Errorf("a district's prefix of %d bits and a feeder's of %d cannot be: each has up to 64, and the district's is no longer", l.District, l.Feeder)
+	}
+	return nil
+}
+
+// shape is what some ids show of how they were given out.
+type shape struct {
+	ids int
+	// used has the bits that any of them sets.
+	used skipplus.ID
+	// groups counts their distinct prefixes of each length.
+	groups [65]int
+}
+
+func shapeOf(members []*member) (s shape) {
+	s.ids = len(members)
+	for i, m := range members {
+		s.used |= m.ID
+		if i == 0 {
+			s.groups[0]++
+		} else {
+			s.groups[1+bits.LeadingZeros64(uint64(m.ID^members[i-1].ID))]++
+		}
+	}
+	for length := 1; length < len(s.groups); length++ {
+		s.groups[length] += s.groups[length-1]
+	}
+	return s
+}
+
+// uses reports whether any id has something in the last byte of a prefix.
+func (s *shape) uses(length int) bool { return length > 0 && uint8(s.used>>(64-length)) != 0 }
+
+// complete guesses the lengths that are zero. Fields of an id are whole bytes, and numbered from
+// low values, so a feeder's ends at a byte that is used. After it come zeros, or single gateways.
+func (s *shape) complete(l Layout) Layout {
+	const usual, longest = 16, 40
+	if l.Feeder == 0 {
+		l.Feeder = usual
+		for length := 8; length <= longest && s.groups[length] <= MaxFeeders; length += 8 {
+			if s.uses(length) && (!s.uses(length+8) || s.ids >= 2*s.groups[length]) {
+				l.Feeder = length
+			}
+		}
+		l.Feeder = max(l.Feeder, l.District)
+	}
+	if l.District == 0 {
+		l.District = min(8*((l.Feeder+15)/16), l.Feeder)
+	}
+	return l
+}

@@ -1,0 +1,280 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+)
+
+var (
+	start = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+	all   = skipplus.Prefix(0, 0)
+)
+
+// bench is a ledger with one watch of everything, a clock and a file.
+type bench struct {
+	*Ledger
+	t     testing.TB
+	watch *Watch
+	now   time.Time
+	file  []byte
+}
+
+func newBench(t testing.TB, up ...skipplus.ID) *bench {
+	b := &bench{Ledger: New(), t: t, now: start}
+	b.open(up...)
+	return b
+}
+
+func (b *bench) open(up ...skipplus.ID) {
+	b.watch = b.Open([]skipplus.Range{all})
+	b.note(watch.Up, up...)
+	b.note(watch.Synced, 0)
+}
+
+func (b *bench) note(kind watch.Kind, ids ...skipplus.ID) {
+	for _, id := range ids {
+		published, _ := profile.Profile{Name: fmt.Sprintf("Feeder %x unit %d", uint64(id>>32), uint32(id))}.Encode()
+		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
+		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1, Profile: published, Reason: "silent"}, b.now)
+	}
+}
+
+func (b *bench) run(seconds int) {
+	for range seconds {
+		b.now = b.now.Add(time.Second)
+		b.Tick(b.now)
+		content, whole := b.Unsaved(b.now, false)
+		if whole {
+			b.file = nil
+		}
+		b.file = append(b.file, content...)
+	}
+}
+
+func (b *bench) crash(off time.Duration) error {
+	b.Ledger, b.now = New(), b.now.Add(off)
+	return b.Load(bytes.NewReader(b.file), b.now)
+}
+
+func (b *bench) picture(request Request) Picture {
+	request.Range = all
+	p, err := b.watch.Picture(request, b.now)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return p
+}
+
+// dark gives each dark gateway and its date, in seconds from the start.
+func (b *bench) dark() string {
+	var parts []string
+	b.Deaths(b.now, func(d Death) {
+		date := fmt.Sprint("at ", d.Time.Sub(start).Seconds())
+		if !d.After.IsZero() {
+			date = fmt.Sprint(d.After.Sub(start).Seconds(), " to ", d.Time.Sub(start).Seconds())
+		} else if !d.Witnessed {
+			date = fmt.Sprint("before ", d.Time.Sub(start).Seconds())
+		}
+		parts = append(parts, fmt.Sprint(uint64(d.Gateway.ID), " ", date))
+	})
+	return strings.Join(parts, ", ")
+}
+
+func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		play func(b *bench)
+		want string
+	}{
+		"witnessed":        {func(b *bench) { b.note(watch.Down, 2) }, "2 at 100"},
+		"told twice":       {func(b *bench) { b.note(watch.Down, 2); b.run(5); b.note(watch.Down, 2) }, "2 at 100"},
+		"returned":         {func(b *bench) { b.note(watch.Down, 2); b.note(watch.Up, 2) }, ""},
+		"while stale":      {func(b *bench) { b.note(watch.Stale, 0); b.run(50); b.note(watch.Down, 2) }, "2 85 to 150"},
+		"joined meanwhile": {func(b *bench) { b.note(watch.Stale, 0); b.run(9); b.note(watch.Up, 3); b.run(9); b.note(watch.Down, 3) }, "3 109 to 118"},
+		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 85 to 150"},
+		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 85 to 3702"},
+		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(20); b.note(watch.Down, 2) }, "2 at 3720"},
+		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 77 to 161"},
+		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
+		"before any watch": {func(b *bench) { b.Missing([]wire.Pointer{{ID: 2}, {ID: 3}}, b.now) }, "3 before 100"},
+		"retired": {func(b *bench) {
+			b.note(watch.Down, 2)
+			b.Retire(all)
+			b.run(1)
+			_ = b.crash(0)
+			b.Missing([]wire.Pointer{{ID: 2}}, b.now)
+			b.open(1)
+		}, ""},
+	} {
+		b := newBench(t, 1, 2)
+		b.run(100)
+		if test.play(b); b.dark() != test.want {
+			t.Errorf("%s: got %q, want %q", name, b.dark(), test.want)
+		}
+	}
+}
+
+func TestAPictureSaysWhatTimeItDidNotSee(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.run(3)
+	b.watch.Close(b.now)
+	b.run(60)
+	b.watch = b.Open([]skipplus.Range{all})
+	b.note(watch.Up, 1)
+	if p := b.picture(Request{}); p.Status != Filling || p.Unconfirmed != 1 || !p.Since.IsZero() || p.Earlier != start.Add(3*time.Second) {
+		t.Errorf("while it fills: %+v", p)
+	}
+	b.note(watch.Synced, 0)
+	if p := b.picture(Request{}); p.Status != Live || p.Counts != (Counts{Up: 1, Dark: 1}) || p.Since != b.now || p.Earlier != start.Add(3*time.Second) {
+		t.Errorf("once it is synced: %+v", p)
+	}
+	b.note(watch.Stale, 0)
+	if p := b.picture(Request{}); p.Status != Stale || !p.Since.IsZero() || !b.Since([]skipplus.Range{all}).IsZero() {
+		t.Errorf("when it is stale: %+v", p)
+	}
+}
+
+// churn has gateways of five feeders come and go.
+func (b *bench) churn(random *rand.Rand) {
+	for range random.IntN(4) {
+		id := skipplus.ID(1+random.IntN(5))<<32 | skipplus.ID(random.IntN(4))
+		b.note([]watch.Kind{watch.Up, watch.Suspect, watch.Down}[random.IntN(3)], id)
+	}
+	b.run(1)
+}
+
+func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
+	b, random := newBench(t), rand.New(rand.NewPCG(1, 2))
+	feeders, cursor, largest := map[skipplus.ID]Feeder{}, "", 0
+	for range 1500 {
+		b.churn(random)
+		changes := b.picture(Request{Cursor: cursor, Layout: Layout{Feeder: 32}})
+		if changes.Whole != (cursor == "") || len(changes.Feeders) > 3 {
+			t.Fatalf("these are not only the changes: %+v", changes)
+		}
+		for _, feeder := range changes.Feeders {
+			feeders[feeder.ID] = feeder
+		}
+		for _, feeder := range b.picture(Request{Layout: changes.Layout}).Feeders {
+			if feeders[feeder.ID] != feeder {
+				t.Fatalf("the changes gave %+v, not %+v", feeders[feeder.ID], feeder)
+			}
+		}
+		cursor, largest = changes.Cursor, max(largest, bytes.Count(b.file, []byte("\n")))
+	}
+	before := b.picture(Request{})
+	err := b.crash(0)
+	b.watch = b.Open([]skipplus.Range{all})
+	after := b.picture(Request{Cursor: before.Cursor})
+	if err != nil || !reflect.DeepEqual(after.Gateways, before.Gateways) || after.Feeders[0].Name != "Feeder 1 unit" || largest > spareLines+50 {
+		t.Errorf("from a file of up to %d lines: %v\n%+v\nnot\n%+v", largest, err, after, before)
+	}
+}
+
+func TestAFileThatIsCutAnywhereNeverLooksHealthy(t *testing.T) {
+	whole := newBench(t, 1, 2, 3)
+	whole.note(watch.Down, 3)
+	whole.run(1)
+	snapshot := len(whole.file)
+	whole.note(watch.Down, 2)
+	whole.run(1)
+	for length := range len(whole.file) {
+		b := &bench{t: t, now: whole.now, file: whole.file[:length]}
+		err := b.crash(time.Minute)
+		b.open(1)
+		b.run(1)
+		if b.crash(0) != nil {
+			t.Fatalf("cut at %d: the file was not mended", length)
+		}
+		b.open(1)
+		p := b.picture(Request{})
+		if (err == nil) != (length == snapshot) || (err == nil) != p.Lost.IsZero() || length >= snapshot && p.Dark != 2 {
+			t.Errorf("cut at %d: %v, %+v", length, err, p)
+		}
+	}
+}
+
+func TestAFileOfTheFirstFormatOpensAroundItsDamage(t *testing.T) {
+	const stored = "fernmoor outage 1 4\nlost 0\n" +
+		"gateway 0000000000000002 dark 1799150500000 1799150400000 true power 10.0.0.2:7470 7 016e054e6f727468\n%s" +
+		"gateway 0000000000000001 up 1799150400000 1799150400000 false  10.0.0.1:7470 9 \n" +
+		"range 0000000000000000 ffffffffffffffff 1799150600000 1799160000000\n"
+	for _, damage := range []string{"", "gateway 3 sideways\n", strings.Repeat("\x00", 9000) + "\n"} {
+		b := &bench{t: t, now: start, file: fmt.Appendf(nil, stored, damage)}
+		err := b.crash(300 * time.Second)
+		b.open()
+		if (err != nil) != (damage != "") || b.dark() != "1 185 to 300, 2 at 100" || b.picture(Request{}).Gateways[1].Name != "North" || len(b.Kept()) != 1 {
+			t.Errorf("%.20q: %v, %s", damage, err, b.dark())
+		}
+	}
+}
+
+func TestAFullLedgerKeepsTheWatchedAndSaysThatItLostSome(t *testing.T) {
+	b := newBench(t, 0)
+	b.run(1)
+	dark := make([]wire.Pointer, maxMembers)
+	for i := range dark {
+		dark[i].ID = skipplus.ID(i + 1)
+	}
+	b.Missing(dark, b.now)
+	if p := b.picture(Request{}); p.Up != 1 || p.Dark >= maxMembers || p.Lost.IsZero() {
+		t.Errorf("got %+v, lost at %s", p.Counts, p.Lost)
+	}
+}
+
+func TestTheLayoutIsGuessedFromTheIDs(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for name, test := range map[string]struct {
+		id   func(district, feeder, unit uint64) uint64
+		want Layout
+	}{
+		"bytes":          {func(d, f, u uint64) uint64 { return d<<56 | f<<48 | u }, Layout{8, 16}},
+		"words":          {func(d, f, u uint64) uint64 { return d<<48 | f<<32 | u }, Layout{16, 32}},
+		"sparse words":   {func(d, f, u uint64) uint64 { return d*0x333<<48 | f*77<<32 | u*9000 }, Layout{16, 32}},
+		"random units":   {func(d, f, _ uint64) uint64 { return (0x100+d)<<48 | f<<32 | uint64(random.Uint32()) }, Layout{16, 32}},
+		"one per feeder": {func(d, f, _ uint64) uint64 { return d<<48 | f<<32 | 1 }, Layout{16, 32}},
+		"small numbers":  {func(_, _, u uint64) uint64 { return u }, Layout{8, 16}},
+	} {
+		b := newBench(t)
+		for i := range uint64(3 * 4 * 20) {
+			b.note(watch.Up, skipplus.ID(test.id(1+i/80, 1+i/20%4, 1+i%20)))
+		}
+		if got := b.picture(Request{}).Layout; got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func BenchmarkAWholeFleet(b *testing.B) {
+	fleet := newBench(b)
+	for i := range skipplus.ID(60000) {
+		id := (1+i/7000)<<48 | (1+i%7000/35)<<32 | i%35
+		if fleet.note(watch.Up, id); i%5 == 0 {
+			fleet.note(watch.Down, id)
+		}
+	}
+	fleet.run(1)
+	cursor := fleet.picture(Request{}).Cursor
+	for name, work := range map[string]func(){
+		"picture": func() { fleet.picture(Request{}) },
+		"changes": func() { fleet.picture(Request{Cursor: cursor}) },
+		"save":    func() { fleet.SaveFailed(); fleet.Unsaved(fleet.now, false) },
+		"load":    func() { _ = New().Load(bytes.NewReader(fleet.file), fleet.now) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				work()
+			}
+		})
+	}
+}

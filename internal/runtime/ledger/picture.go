@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+)
+
+// MaxListed is the most gateways that a picture lists one by one.
+const MaxListed = 256
+
+// Request asks for the picture of a range.
+type Request struct {
+	Range skipplus.Range
+	// Layout is guessed from the ids where it is zero.
+	Layout Layout
+	// Cursor, from an earlier picture of the same range, asks only for what has changed since.
+	Cursor string
+}
+
+// Status says how far a picture can be trusted.
+type Status string
+
+// The statuses. Only a live picture is of the present: the others have what was last known.
+const (
+	Live    Status = "live"
+	Filling Status = "filling"
+	Stale   Status = "stale"
+)
+
+// Picture is the state of a range, by feeder.
+type Picture struct {
+	Status Status `json:"status"`
+	// Reason is why it is stale.
+	Reason string    `json:"reason,omitempty"`
+	Time   time.Time `json:"time"`
+	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
+	Since   time.Time `json:"since,omitzero"`
+	Earlier time.Time `json:"earlier,omitzero"`
+	// Searched says that the range has been searched for gateways that were dark before it was watched.
+	Searched    bool `json:"searched"`
+	Partitioned bool `json:"partitioned,omitempty"`
+	// Lost is when some of what was remembered got lost, if that was in the last day.
+	Lost time.Time `json:"lost,omitzero"`
+	// KeptUntil is when the gateway stops watching, unless it is asked again.
+	KeptUntil time.Time `json:"kept_until,omitzero"`
+	Counts
+	// Unconfirmed counts those of the living that are only remembered, while the picture fills.
+	Unconfirmed int    `json:"unconfirmed"`
+	Layout      Layout `json:"layout"`
+
+	// Whole says that Feeders and Gateways replace all earlier ones. Otherwise they are the changes since the request's cursor.
+	Whole   bool     `json:"whole"`
+	Cursor  string   `json:"cursor"`
+	Feeders []Feeder `json:"feeders"`
+	// Gateways is nil if the range has over [MaxListed].
+	Gateways []Gateway `json:"gateways,omitzero"`
+}
+
+// Counts count gateways by their state.
+type Counts struct {
+	Up      int `json:"up"`
+	Suspect int `json:"suspect"`
+	Dark    int `json:"dark"`
+}
+
+func (c *Counts) add(m *member) {
+	switch m.state {
+	case Up:
+		c.Up++
+	case Suspect:
+		c.Suspect++
+	case Dark:
+		c.Dark++
+	case Retired:
+	}
+}
+
+// Feeder is the gateways with one prefix.
+type Feeder struct {
+	// ID is the prefix, filled with zeros.
+	ID skipplus.ID `json:"id"`
+	// Name is the words with which its gateways' names begin.
+	Name string `json:"name,omitempty"`
+	Counts
+	// Latest is when the last of its dark gateways went.
+	Latest Date `json:"latest,omitzero"`
+}
+
+// Gateway is one member of a picture. Its date is when it entered its state.
+type Gateway struct {
+	ID skipplus.ID `json:"id"`
+	// Address is unknown for some that were dark before they were watched.
+	Address netip.AddrPort `json:"address,omitzero"`
+	Name    string         `json:"name,omitempty"`
+	// Twin is where another gateway uses the same id.
+	Twin   netip.AddrPort `json:"twin,omitzero"`
+	State  State          `json:"state"`
+	Reason string         `json:"reason,omitempty"`
+	Date
+}
+
+// Picture draws a range that lies within the watch.
+func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
+	l := w.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	members := l.within(request.Range)
+	shape := shapeOf(members)
+	p := w.standing(request.Range, l.advance(now))
+	p.Layout, p.Feeders = shape.complete(request.Layout), []Feeder{}
+	if feeders := shape.groups[p.Layout.Feeder]; feeders > MaxFeeders {
+		return Picture{}, invalid.Errorf("prefixes of %d bits make %d feeders, and a picture has up to %d: take fewer bits, or a narrower range", p.Layout.Feeder, feeders, MaxFeeders)
+	}
+	var seen uint64
+	cursorFormat := fmt.Sprintf("%x-%d-%%d", l.epoch, p.Layout.Feeder)
+	_, err := fmt.Sscanf(request.Cursor, cursorFormat, &seen)
+	p.Whole, p.Cursor = err != nil, fmt.Sprintf(cursorFormat, l.serial)
+	changed := func(m *member) bool { return p.Whole || m.changed > seen }
+
+	if len(members) <= MaxListed {
+		p.Gateways = []Gateway{}
+	}
+	for _, m := range members {
+		if p.add(m); m.living() && m.listed < w.opened {
+			p.Unconfirmed++
+		}
+		if p.Gateways != nil && changed(m) {
+			p.Gateways = append(p.Gateways, Gateway{m.ID, m.Address, m.name(), m.twinAddress(), m.state, m.reason, m.date()})
+		}
+	}
+	for len(members) > 0 {
+		prefix := skipplus.Prefix(members[0].ID, p.Layout.Feeder)
+		feeder := l.within(skipplus.Range{From: members[0].ID, To: min(prefix.To, request.Range.To)})
+		if slices.ContainsFunc(feeder, changed) {
+			p.Feeders = append(p.Feeders, feederOf(prefix.From, feeder))
+		}
+		members = members[len(feeder):]
+	}
+	return p, nil
+}
+
+// standing returns a picture that says only how far it can be trusted.
+func (w *Watch) standing(ids skipplus.Range, now instant) Picture {
+	l := w.ledger
+	p := Picture{Status: Filling, Reason: w.cause, Time: now.time(), Partitioned: w.partitioned, Lost: l.lately(now)}
+	if w.synced {
+		s := l.vouchedSince(ids)
+		p.Status, p.Since, p.Earlier = Live, s.since.time(), s.earlier.time()
+		return p
+	}
+	if w.cause != "" {
+		p.Status = Stale
+	}
+	var until instant
+	for r, s := range l.spans {
+		if Covers(r, ids) {
+			until = max(until, s.until)
+		}
+	}
+	p.Earlier = until.time()
+	return p
+}
+
+func (m *member) name() string { return profile.Decode(m.profile).Name }
+
+func feederOf(id skipplus.ID, members []*member) Feeder {
+	feeder := Feeder{ID: id}
+	for _, m := range members {
+		if feeder.add(m); m.state == Dark && m.at.time().After(feeder.Latest.Time) {
+			feeder.Latest = m.date()
+		}
+	}
+	feeder.Name = sharedName(members[0].name(), members[len(members)/2].name(), members[len(members)-1].name())
+	return feeder
+}
+
+// sharedName returns the words with which some names begin. It passes over empty ones.
+func sharedName(names ...string) string {
+	var shared []string
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == "" }) {
+		words := strings.Fields(name)
+		if shared == nil {
+			shared = words
+		}
+		same := 0
+		for same < min(len(shared), len(words)) && words[same] == shared[same] {
+			same++
+		}
+		shared = shared[:same]
+	}
+	return strings.Join(shared, " ")
+}
