@@ -13,8 +13,13 @@ type Outage struct {
 	// Watched are the ranges that are being watched now.
 	Watched []Span `json:"watched"`
 	// Since is from when the ranges asked for, or else all of Watched, have been watched without a break.
-	// If it is zero they are not vouched for now, and more gateways may be dark than are listed.
+	// It is zero if they are not vouched for now.
 	Since time.Time `json:"since,omitzero"`
+	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, a picture has searched
+	// them for gateways that were dark before, and neither Partitioned nor Lost is set.
+	Complete bool `json:"complete"`
+	// Partitioned is as in [Caveats].
+	Partitioned bool `json:"partitioned,omitempty"`
 	// Lost is when some of what was remembered got lost, if that was in the last day.
 	Lost time.Time `json:"lost,omitzero"`
 	// Dark is in id order. Only a [Picture] adds those that were dark before their range was first watched.
@@ -66,15 +71,17 @@ func (g *Gateway) Outage(ranges ...Range) (outage Outage) {
 }
 
 func outageOf(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
-	outage, watched := Outage{Watched: []Span{}, Dark: []Dark{}}, known.Watched()
-	for _, r := range watched {
-		outage.Watched = append(outage.Watched, Span(r))
+	outage, asked := Outage{Watched: []Span{}, Dark: []Dark{}}, ranges
+	for _, r := range known.Watched() {
+		if outage.Watched = append(outage.Watched, Span(r)); len(ranges) == 0 {
+			asked = append(asked, r)
+		}
 	}
-	if outage.Since = known.Since(ranges); len(ranges) == 0 {
-		outage.Since, ranges = known.Since(watched), []Range{Prefix(0, 0)}
-	}
-	outage.Lost = known.Deaths(now, func(d ledger.Death) {
-		if slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }) {
+	trust := known.Trust(asked, now)
+	outage.Since, outage.Partitioned, outage.Lost = trust.Since, trust.Partitioned, trust.Lost
+	outage.Complete = !trust.Since.IsZero() && trust.Searched && !trust.Partitioned && trust.Lost.IsZero()
+	known.Deaths(func(d ledger.Death) {
+		if len(ranges) == 0 || slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }) {
 			seconds := max(0, int(now.Sub(d.Time).Seconds()))
 			outage.Dark = append(outage.Dark, Dark{memberOf(d.Event), d.Reason, d.Date, seconds, d.Checked})
 		}

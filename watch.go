@@ -112,7 +112,7 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-idle.C:
-			if !yield(Event{Kind: EventHeartbeat, Time: stamp(time.Now())}) {
+			if !yield(Event{Kind: EventHeartbeat, Time: stamp(time.Now().UnixMilli())}) {
 				return nil
 			}
 		case <-feed.Filled:
@@ -132,12 +132,14 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 	}
 }
 
-// stamp gives a time the form that events have.
-func stamp(t time.Time) time.Time { return t.UTC().Truncate(time.Millisecond) }
+func stamp(unixMilli int64) time.Time { return time.UnixMilli(unixMilli).UTC() }
 
 func eventOf(e node.Event) Event {
 	kinds := [...]EventKind{watch.Up: EventUp, watch.Suspect: EventSuspect, watch.Down: EventDown, watch.Synced: EventSynced, watch.Stale: EventStale}
-	event := Event{Kind: kinds[e.Kind], Time: stamp(e.Time), After: e.After, Reason: e.Reason, Partitioned: e.Partitioned}
+	event := Event{Kind: kinds[e.Kind], Time: stamp(e.Time), Reason: e.Reason, Partitioned: e.Partitioned}
+	if e.After != 0 {
+		event.After = stamp(e.After)
+	}
 	if e.Run != 0 {
 		event.Gateway = memberOf(e.Event)
 	}

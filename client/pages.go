@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"net/url"
 	"slices"
 	"strconv"
 
@@ -20,7 +19,7 @@ type pageRequest[Member fernmoor.Peer | fernmoor.Record] struct {
 }
 
 func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
-	query := url.Values{"from": {r.From.String()}, "to": {r.To.String()}}
+	query := rangesQuery(r.Range)
 	if r.limit != 0 {
 		query.Set("limit", strconv.Itoa(r.limit))
 	}

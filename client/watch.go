@@ -76,11 +76,7 @@ type source struct {
 }
 
 func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
-	r := &watchRun{client: c, query: url.Values{}, reviews: time.Tick(4 * reviewEvery)}
-	for _, ids := range ranges {
-		r.query.Add("from", ids.From.String())
-		r.query.Add("to", ids.To.String())
-	}
+	r := &watchRun{client: c, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery)}
 	beginBy := time.Now().Add(c.patience())
 	r.panel = convene(ctx, c.agents, errand[*arrival]{
 		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },

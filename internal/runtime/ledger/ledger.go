@@ -79,8 +79,10 @@ type Ledger struct {
 	epoch  uint32
 	// lostAt is when something that was known got lost.
 	lostAt instant
-	clock  clock
-	file   file
+	// partitioned is what the watches last said of that.
+	partitioned bool
+	clock       clock
+	file        file
 }
 
 // New returns a ledger that knows nothing.

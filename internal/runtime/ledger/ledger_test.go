@@ -79,7 +79,7 @@ func (b *bench) picture(request Request) Picture {
 // dark gives each dark gateway and its date, in seconds from the start.
 func (b *bench) dark() string {
 	var parts []string
-	b.Deaths(b.now, func(d Death) {
+	b.Deaths(func(d Death) {
 		date := fmt.Sprint("at ", d.Time.Sub(start).Seconds())
 		if !d.After.IsZero() {
 			date = fmt.Sprint(d.After.Sub(start).Seconds(), " to ", d.Time.Sub(start).Seconds())
@@ -139,7 +139,7 @@ func TestAPictureSaysWhatTimeItDidNotSee(t *testing.T) {
 		t.Errorf("once it is synced: %+v", p)
 	}
 	b.note(watch.Stale, 0)
-	if p := b.picture(Request{}); p.Status != Stale || !p.Since.IsZero() || !b.Since([]skipplus.Range{all}).IsZero() {
+	if p := b.picture(Request{}); p.Status != Stale || !p.Since.IsZero() || !b.Trust([]skipplus.Range{all}, b.now).Since.IsZero() {
 		t.Errorf("when it is stale: %+v", p)
 	}
 }

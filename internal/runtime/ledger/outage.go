@@ -46,24 +46,54 @@ func (l *Ledger) Watched() (watched []skipplus.Range) {
 	return watched
 }
 
-// Since returns from when all of some ranges have been vouched for without a break. It is zero if they are not now.
-func (l *Ledger) Since(ranges []skipplus.Range) time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var since instant
-	for _, r := range ranges {
-		s := l.vouchedSince(r)
-		if s == nil {
-			return time.Time{}
-		}
-		since = max(since, s.since)
-	}
-	return since.time()
+// Trust says how far what is known of some ranges can be relied on.
+type Trust struct {
+	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
+	Since   time.Time `json:"since,omitzero"`
+	Earlier time.Time `json:"earlier,omitzero"`
+	// Searched says that they have been searched for gateways that were dark before they were watched.
+	Searched    bool `json:"searched"`
+	Partitioned bool `json:"partitioned,omitempty"`
+	// Lost is when some of what was remembered got lost, if that was in the last day.
+	Lost time.Time `json:"lost,omitzero"`
 }
 
-// Deaths calls each with the dark gateways in id order, and returns when anything that was known was lately lost.
-// Each must not call the ledger.
-func (l *Ledger) Deaths(now time.Time, each func(Death)) (lost time.Time) {
+// lossMatters is for how long a loss is told of.
+const lossMatters = 24 * time.Hour
+
+// Trust returns that of the least trusted of some ranges.
+func (l *Ledger) Trust(ranges []skipplus.Range, now time.Time) Trust {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var least Trust
+	searched := true
+	for i, r := range ranges {
+		t := l.trust(r, instantOf(now))
+		if searched = searched && t.Searched; i == 0 || t.Since.IsZero() || !least.Since.IsZero() && t.Since.After(least.Since) {
+			least = t
+		}
+	}
+	least.Searched, least.Partitioned, least.Lost = searched, l.partitioned, l.lately(instantOf(now))
+	return least
+}
+
+func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
+	t := Trust{Partitioned: l.partitioned, Lost: l.lately(now)}
+	var until instant
+	for r, s := range l.spans {
+		if Covers(r, ids) {
+			until, t.Searched = max(until, s.until), t.Searched || s.searched
+		}
+	}
+	if s := l.vouchedSince(ids); s != nil {
+		t.Since, until = s.since.time(), s.earlier
+	}
+	t.Earlier = until.time()
+	return t
+}
+
+// Deaths calls each with the dark gateways in id order. Each must not call the ledger.
+func (l *Ledger) Deaths(each func(Death)) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, m := range l.members {
@@ -72,11 +102,7 @@ func (l *Ledger) Deaths(now time.Time, each func(Death)) (lost time.Time) {
 			each(Death{event, m.date(), max(m.at, l.watchedUntil(m.ID)).time()})
 		}
 	}
-	return l.lately(instantOf(now))
 }
-
-// lossMatters is for how long a loss is told of.
-const lossMatters = 24 * time.Hour
 
 func (l *Ledger) lately(now instant) time.Time {
 	if now.since(l.lostAt) > lossMatters {

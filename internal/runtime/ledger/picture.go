@@ -40,14 +40,7 @@ type Picture struct {
 	// Reason is why it is stale.
 	Reason string    `json:"reason,omitempty"`
 	Time   time.Time `json:"time"`
-	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
-	Since   time.Time `json:"since,omitzero"`
-	Earlier time.Time `json:"earlier,omitzero"`
-	// Searched says that the range has been searched for gateways that were dark before it was watched.
-	Searched    bool `json:"searched"`
-	Partitioned bool `json:"partitioned,omitempty"`
-	// Lost is when some of what was remembered got lost, if that was in the last day.
-	Lost time.Time `json:"lost,omitzero"`
+	Trust
 	// KeptUntil is when the gateway stops watching, unless it is asked again.
 	KeptUntil time.Time `json:"kept_until,omitzero"`
 	Counts
@@ -113,7 +106,8 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	defer l.mu.Unlock()
 	members := l.within(request.Range)
 	shape := shapeOf(members)
-	p := w.standing(request.Range, l.advance(now))
+	at := l.advance(now)
+	p := Picture{Status: w.status(), Reason: w.cause, Time: at.time(), Trust: l.trust(request.Range, at)}
 	p.Layout, p.Feeders = shape.complete(request.Layout), []Feeder{}
 	if feeders := shape.groups[p.Layout.Feeder]; feeders > MaxFeeders {
 		return Picture{}, invalid.Errorf("prefixes of %d bits make %d feeders, and a picture has up to %d: take fewer bits, or a narrower range", p.Layout.Feeder, feeders, MaxFeeders)
@@ -146,26 +140,14 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	return p, nil
 }
 
-// standing returns a picture that says only how far it can be trusted.
-func (w *Watch) standing(ids skipplus.Range, now instant) Picture {
-	l := w.ledger
-	p := Picture{Status: Filling, Reason: w.cause, Time: now.time(), Partitioned: w.partitioned, Lost: l.lately(now)}
-	if w.synced {
-		s := l.vouchedSince(ids)
-		p.Status, p.Since, p.Earlier = Live, s.since.time(), s.earlier.time()
-		return p
+func (w *Watch) status() Status {
+	switch {
+	case w.synced:
+		return Live
+	case w.cause != "":
+		return Stale
 	}
-	if w.cause != "" {
-		p.Status = Stale
-	}
-	var until instant
-	for r, s := range l.spans {
-		if Covers(r, ids) {
-			until = max(until, s.until)
-		}
-	}
-	p.Earlier = until.time()
-	return p
+	return Filling
 }
 
 func (m *member) name() string { return profile.Decode(m.profile).Name }

@@ -25,6 +25,8 @@ type span struct {
 	watches, vouching int
 	// It was vouched for without a break from since to until, and before that up to earlier.
 	since, until, earlier instant
+	// searched: while it has been watched, it was searched for those that were dark before.
+	searched bool
 	// keptUntil is for how long the gateway watches it with no reader.
 	keptUntil instant
 	// savedAt is when the file last got it, or zero if it is due.
@@ -114,8 +116,8 @@ type Watch struct {
 	ledger *Ledger
 	ranges []skipplus.Range
 	// opened is the ledger's serial at the time.
-	opened              uint64
-	synced, partitioned bool
+	opened uint64
+	synced bool
 	// cause is why it is stale. It is empty while the first list fills.
 	cause string
 }
@@ -142,7 +144,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	case watch.Suspect:
 		l.noteSuspect(id, now)
 	case watch.Down:
-		w.partitioned = w.partitioned || event.Partitioned
+		l.partitioned = l.partitioned || event.Partitioned
 		if i, found := l.search(id); found {
 			l.darken(l.members[i], event.Reason, l.vouchedSince(skipplus.Prefix(id, 64)) != nil && !l.clock.justWoke(), now)
 			return l.members[i].after()
@@ -151,7 +153,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		w.cause = event.Reason
 		w.setSynced(false, now)
 	case watch.Synced:
-		w.cause, w.partitioned = "", event.Partitioned
+		w.cause, l.partitioned = "", event.Partitioned
 		w.darkenUnlisted(now)
 		w.setSynced(true, now)
 	}
@@ -196,7 +198,18 @@ func (w *Watch) Close(now time.Time) {
 	defer w.ledger.mu.Unlock()
 	w.setSynced(false, w.ledger.advance(now))
 	for _, r := range w.ranges {
-		w.ledger.spans[r].watches--
+		s := w.ledger.spans[r]
+		s.watches--
+		s.searched = s.searched && s.watches > 0
+	}
+}
+
+// Searched notes that [Ledger.Missing] has been told of all the watch's ranges.
+func (w *Watch) Searched() {
+	w.ledger.mu.Lock()
+	defer w.ledger.mu.Unlock()
+	for _, r := range w.ranges {
+		w.ledger.spans[r].searched = true
 	}
 }
 

@@ -35,14 +35,26 @@ type keptRange struct {
 	// feed is nil or has ended if the watch is yet to be opened.
 	feed *Feed
 
-	// The search for those that were dark before goes page by page. Searched counts the ids that it has covered.
-	searched            skipplus.ID
+	// The search for those that were dark before goes page by page, once for each feed.
+	searchFrom          skipplus.ID
 	searching, finished bool
 	searchAt            gateway.Time
 	searchPause         time.Duration
 }
 
 func (k *keptRange) open() bool { return k.feed != nil && k.feed.err == nil }
+
+// extend notes a request.
+func (k *keptRange) extend(now gateway.Time) {
+	if k.askedWithin(lookLasts, now) {
+		k.until += (1 + keepPerLook) * (now - k.askedAt)
+	}
+	k.askedAt, k.until = now, min(max(k.until, now+shortestKeep), now+longestKeep)
+}
+
+func (k *keptRange) askedWithin(span time.Duration, now gateway.Time) bool {
+	return k.askedAt != 0 && now-k.askedAt < span
+}
 
 // Picture draws a range, and keeps it watched. It fails with [ErrStopping], [watch.ErrTooMany] or bad input.
 func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
@@ -63,7 +75,6 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 	}
 	var picture ledger.Picture
 	n.ReadLedger(func(*ledger.Ledger) { picture, err = kept.feed.notes.Picture(request, time.Now()) })
-	picture.Searched = kept.finished || kept.searched > request.Range.To-kept.ids.From
 	picture.KeptUntil = time.Now().Add(kept.until - Clock()).UTC().Truncate(time.Second)
 	return picture, err
 }
@@ -89,10 +100,7 @@ func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	if i < 0 {
 		m.kept = append(m.kept, k)
 	}
-	if looked := n.now - k.askedAt; k.askedAt != 0 && looked < lookLasts {
-		k.until += (1 + keepPerLook) * looked
-	}
-	k.askedAt, k.until = n.now, min(max(k.until, n.now+shortestKeep), n.now+longestKeep)
+	k.extend(n.now)
 	m.ledger.Keep(k.ids, time.Now().Add(k.until-n.now))
 	return k, nil
 }
@@ -102,7 +110,7 @@ func (n *Node) makeRoomToKeep() bool {
 	if len(n.memory.kept) < maxKept {
 		return true
 	}
-	idle := slices.DeleteFunc(slices.Clone(n.memory.kept), func(k *keptRange) bool { return n.now-k.askedAt < inUse })
+	idle := slices.DeleteFunc(slices.Clone(n.memory.kept), func(k *keptRange) bool { return k.askedWithin(inUse, n.now) })
 	if len(idle) > 0 {
 		n.dropKept(slices.MinFunc(idle, func(a, b *keptRange) int { return cmp.Compare(a.until, b.until) }))
 	}
@@ -114,6 +122,7 @@ func (n *Node) openKept(k *keptRange) error {
 		return nil
 	}
 	k.feed = n.openFeed([]skipplus.Range{k.ids}, nil)
+	k.searchFrom, k.searching, k.finished = k.ids.From, false, false
 	return k.feed.err
 }
 
@@ -143,12 +152,16 @@ func (n *Node) searchOn(k *keptRange) {
 		return
 	}
 	k.searching = true
-	rest := skipplus.Range{From: k.ids.From + k.searched, To: k.ids.To}
+	feed, rest := k.feed, skipplus.Range{From: k.searchFrom, To: k.ids.To}
 	go func() {
 		answered := make(chan gateway.Answer, 1)
 		n.Range(gateway.RangeRequest{Range: rest, Limit: gateway.DefaultLimit, Timeout: gateway.MaxTimeout}, func(page gateway.Answer) { answered <- page })
 		page := <-answered
-		n.turn(func() { n.takePage(k, page) })
+		n.turn(func() {
+			if feed.err == nil {
+				n.takePage(k, page)
+			}
+		})
 	}()
 }
 
@@ -157,7 +170,10 @@ func (n *Node) takePage(k *keptRange, page gateway.Answer) {
 		k.searchPause = min(2*k.searchPause+time.Second, maxSearchPause)
 	} else {
 		n.memory.ledger.Missing(page.Silent, time.Now())
-		k.searchPause, k.finished, k.searched = 0, !page.More, page.Next-k.ids.From
+		k.searchPause, k.finished, k.searchFrom = 0, !page.More, page.Next
+	}
+	if k.finished {
+		k.feed.notes.Searched()
 	}
 	k.searching, k.searchAt = false, n.now+k.searchPause
 }

@@ -26,9 +26,8 @@ var (
 // Event is one of the core's, with the time of day.
 type Event struct {
 	watch.Event
-	Time time.Time
-	// After is set for a down that was not witnessed: the gateway still ran then.
-	After time.Time
+	// These are Unix milliseconds, to keep a backlog small. After is set for a down that was not witnessed: the gateway still ran then.
+	Time, After int64
 }
 
 // Feed hands a watch's events from under the node's mutex to a reader.
@@ -79,8 +78,12 @@ func (f *Feed) add(event watch.Event) {
 	if f.err != nil {
 		return
 	}
-	dated := Event{Event: event, Time: time.Now()}
-	if dated.After = f.notes.Note(event, dated.Time); f.Filled == nil {
+	learned := time.Now()
+	dated := Event{Event: event, Time: learned.UnixMilli()}
+	if after := f.notes.Note(event, learned); !after.IsZero() {
+		dated.After = after.UnixMilli()
+	}
+	if f.Filled == nil {
 		return
 	}
 	all, now := &f.node.feeds, f.node.now

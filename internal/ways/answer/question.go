@@ -17,6 +17,14 @@ type Question struct {
 	Range fernmoor.Span `json:"range"`
 }
 
+// Typed returns the id, the prefix or the two ends.
+func (q Question) Typed() []string {
+	if q.From != "" {
+		return []string{q.From, q.To}
+	}
+	return []string{q.ID + q.Prefix}
+}
+
 // ParseQuestion reads what is an id if it can be one, and otherwise a range.
 func ParseQuestion(text string) (Question, error) {
 	words := strings.Fields(text)

@@ -10,6 +10,7 @@ func commands() []*cobra.Command {
 		newLookupsCommand(),
 		newRangeCommand(),
 		newWatchCommand(),
+		newOutageCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
 	}

@@ -115,7 +115,10 @@ func (f *rangeFlags) filter() string {
 }
 
 func recordLine(record fernmoor.Record) string {
-	parts := []string{record.ID.String(), record.Address.String()}
+	parts := []string{record.ID.String(), "-"}
+	if record.Address.IsValid() {
+		parts[1] = record.Address.String()
+	}
 	if record.Name != "" {
 		parts = append(parts, printable(record.Name))
 	}

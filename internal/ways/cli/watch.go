@@ -82,7 +82,7 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 		parts = append(parts, "("+printable(event.Reason)+")")
 	}
 	if !event.After.IsZero() {
-		parts = append(parts, "("+between(event.After, event.Time)+")")
+		parts = append(parts, "("+dateWords(fernmoor.Date{After: event.After, Time: event.Time})+")")
 	}
 	if event.Partitioned {
 		parts = append(parts, "(cut off from most of the fleet)")
@@ -92,8 +92,4 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 		fmt.Fprint(cmd.ErrOrStderr(), remarks(fernmoor.Caveats{Conflict: event.Conflict}, event.Advice))
 	}
 	return err
-}
-
-func between(after, before time.Time) string {
-	return "between " + after.Local().Format(time.DateTime) + " and " + before.Local().Format(time.DateTime)
 }

@@ -94,9 +94,8 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 	for _, peer := range f.Silent {
 		known.Missing([]wire.Pointer{wire.Pointer(peer)}, now)
 	}
-	picture, err := notes.Picture(request, now)
-	picture.Searched = true
-	return picture, err
+	notes.Searched()
+	return notes.Picture(request, now)
 }
 
 // Retire retires nobody.

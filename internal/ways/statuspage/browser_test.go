@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"fernmoor.example/fernmoor"
@@ -30,12 +31,12 @@ const markup = `<img src=x onerror="document.title='ran'"><b>North</b>`
 
 // phone is a browser tab with a small screen.
 type phone struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
 // openPhone trusts the certificate with the key that has this hash.
-func openPhone(t *testing.T, trustedKey string) phone {
+func openPhone(t testing.TB, trustedKey string) phone {
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")
@@ -86,6 +87,11 @@ func (p phone) sees(step, id, text string) {
 	p.t.Helper()
 	p.await(fmt.Sprintf("document.getElementById(%q).checkVisibility() && document.getElementById(%[1]q).innerText.includes(%q)", id, text))
 	p.await(`document.documentElement.scrollWidth <= 360 && !document.querySelector("img, b")`)
+	p.shoot(step)
+}
+
+func (p phone) shoot(step string) {
+	p.t.Helper()
 	if *screenshots == "" {
 		return
 	}
@@ -102,6 +108,29 @@ func (p phone) enter(field chromedp.CSS, text string) {
 	p.t.Helper()
 	p.await(fmt.Sprintf(`document.querySelector(%q).value = "", true`, field))
 	p.do(chromedp.SendKeys(field, text+"\r"))
+}
+
+func (p phone) click(target chromedp.CSS) {
+	p.t.Helper()
+	p.do(chromedp.Click(target))
+}
+
+func (p phone) text(selector string) string {
+	p.t.Helper()
+	text, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q).innerText", selector)))
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	return text
+}
+
+// onEachPage runs a script now, and before those of each page that the tab loads.
+func (p phone) onEachPage(script string) {
+	p.t.Helper()
+	params := page.AddScriptToEvaluateOnNewDocumentParams{Source: script, RunImmediately: new(true)}
+	if _, err := chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, params); err != nil {
+		p.t.Fatal(err)
+	}
 }
 
 func testFleet() *directorytest.Fake {
@@ -158,6 +187,10 @@ func (f freezable) Write(text []byte) (int, error) {
 
 func openPage(t *testing.T) (phone, *agent) {
 	t.Parallel()
+	return signIn(t)
+}
+
+func signIn(t testing.TB) (phone, *agent) {
 	a := &agent{}
 	polled := testFleet()
 	polled.Full = true
@@ -166,6 +199,8 @@ func openPage(t *testing.T) (phone, *agent) {
 	t.Cleanup(a.Close)
 	key := sha256.Sum256(a.Certificate().RawSubjectPublicKeyInfo)
 	p := openPhone(t, base64.StdEncoding.EncodeToString(key[:]))
+	// Phones of 2021 lack these.
+	p.onEachPage(`delete Map.groupBy; delete Object.groupBy; delete AbortSignal.timeout; delete Array.prototype.at; delete Array.prototype.toSorted`)
 	p.do(chromedp.Navigate(a.URL))
 	p.sees("locked", "token-help", "needs its API token")
 	p.enter("#token", "wrong")
@@ -189,6 +224,7 @@ func TestPageOnAPhone(t *testing.T) {
 		{"found", "0101:0000:0000:0007", markup},
 		{"not-found", "00000000000000ff", "Not found"},
 		{"groups", "0101 0000 0000 0004", "10.0.0.4:7470"},
+		{"halves", "01010000 00000003", "10.0.0.3:7470"},
 		{"retry", "010200000000ffff", "being repaired"},
 		{"bad-id", "<b>x</b>", "not a hex digit"},
 		{"partial", "0102000000000000 / 61", "7 gateways confirmed so far"},
@@ -203,14 +239,14 @@ func TestPageOnAPhone(t *testing.T) {
 	for query, want := range map[string]string{"0101/16": "bits set past", "0101": "asked for 0000000000000101", "0101 0101": "to 0000000000000101"} {
 		p.enter("#query", query)
 		p.sees("suggestion", "result", want)
-		p.do(chromedp.Click(chromedp.CSS("#result .suggestion a")))
+		p.click("#result .suggestion a")
 		p.sees("first-page", "result", "The first 256 gateways")
 	}
-	p.do(chromedp.Click(chromedp.CSS("#more")))
+	p.click("#more")
 	p.sees("last-page", "result", "300 gateways reachable from here")
-	p.do(chromedp.Click(chromedp.CSS("#result a")))
+	p.click("#result a")
 	p.sees("linked", "result", "Show its status")
-	p.do(chromedp.Click(chromedp.CSS("#result .suggestion a")))
+	p.click("#result .suggestion a")
 	p.sees("far-status", "result", "Needs attention")
 }
 
@@ -244,7 +280,7 @@ func TestResultsAreAskedAgainIfWatchesAreRefusedAndErrorsClear(t *testing.T) {
 	p.await(green + ` && !document.getElementById("result-problem").innerText`)
 
 	a.broken.Store(new("/v1/gateways"))
-	p.do(chromedp.Click(chromedp.CSS("#more")))
+	p.click("#more")
 	p.await(`(box => box.height > 0 && box.top >= 0 && box.bottom <= innerHeight + 1)(document.getElementById("more-problem").getBoundingClientRect())`)
 	a.broken.Store(nil)
 
@@ -253,4 +289,12 @@ func TestResultsAreAskedAgainIfWatchesAreRefusedAndErrorsClear(t *testing.T) {
 	p.await("!" + green)
 	a.frozen.Store(false)
 	p.await(green + ` && !document.getElementById("outage").innerText`)
+}
+
+func TestAPageThatCannotStartSaysWhy(t *testing.T) {
+	p, a := openPage(t)
+	p.await(`!document.getElementById("unsupported")`)
+	a.broken.Store(new("/ui/picture.js"))
+	p.do(chromedp.Reload())
+	p.sees("unsupported", "unsupported", "a browser from 2021")
 }

@@ -1,34 +1,59 @@
 // Calls to the agent's HTTP API. The token lasts as long as the browser tab.
+// None is a stream: a browser has six connections to a host for all its tabs.
 
 const tokenKey = "fernmoor-token";
+// An answer must begin in the first time. A whole fleet's picture may need the second on a radio link.
 const patienceMs = 10000;
+const bodyPatienceMs = 60000;
 
 export class Unauthorized extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-async function request(path, signal) {
+// call returns the JSON answer, whatever its outcome. It throws if there is none.
+async function call(method, path, parameters) {
   const headers = new Headers();
   try {
     if (hasToken()) headers.set("Authorization", `Bearer ${sessionStorage.getItem(tokenKey)}`);
   } catch {
     throw new Unauthorized(); // it holds characters that no header, so no token, can
   }
-  const response = await fetch(path, { headers, cache: "no-store", signal });
-  if (response.status === 401) throw new Unauthorized();
-  return response;
-}
-
-// get returns the JSON answer, whatever its outcome. It throws if there is none.
-export const get = async (path) => (await request(path, AbortSignal.timeout(patienceMs))).json();
-
-// lines yields the JSON lines of a stream. EventSource could not send the token.
-export async function* lines(path, signal) {
-  const reader = (await request(path, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let rest = "", chunk; !(chunk = await reader.read()).done;) {
-    const whole = (rest + chunk.value).split("\n");
-    rest = whole.pop();
-    for (const line of whole) yield JSON.parse(line);
+  const control = new AbortController();
+  let timer = setTimeout(() => control.abort(), patienceMs);
+  try {
+    const url = parameters ? `${path}?${new URLSearchParams(parameters)}` : path;
+    const response = await fetch(url, { method, headers, cache: "no-store", signal: control.signal });
+    if (response.status === 401) throw new Unauthorized();
+    clearTimeout(timer);
+    timer = setTimeout(() => control.abort(), bodyPatienceMs);
+    return await response.json();
+  } finally {
+    clearTimeout(timer);
   }
 }
+
+export const get = (path, parameters) => call("GET", path, parameters);
+export const post = (path, parameters) => call("POST", path, parameters);
+
+// Contact tells whether the answers to a regular request are still coming. A frozen agent refuses
+// nothing, so trust goes by their age. That is by the time of day, which also runs while a phone sleeps.
+export class Contact {
+  heardAt = Date.now();
+  roundTripMs = 0;
+
+  constructor(allowedMs) {
+    this.allowedMs = allowedMs;
+  }
+
+  heard(askedAt) {
+    this.heardAt = Date.now();
+    this.roundTripMs = Math.min(Math.max(this.heardAt - askedAt, 0), this.allowedMs);
+  }
+
+  get lost() {
+    return ageOf(this.heardAt) > this.allowedMs + this.roundTripMs;
+  }
+}
+
+export const ageOf = (time) => Math.abs(Date.now() - time);

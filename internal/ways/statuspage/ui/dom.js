@@ -1,5 +1,7 @@
 // Builders for elements. Children are nodes or strings, and strings stay text.
 
+import { linkTo, readLink } from "./link.js";
+
 export const byId = (id) => document.getElementById(id);
 
 function fill(node, attributes, children) {
@@ -30,19 +32,45 @@ export const table = (headings, rows) =>
     html("thead", {}, tableRow(headings, "th")),
     html("tbody", {}, ...rows.map((cells) => tableRow(cells))));
 
-export const queryLink = (query, text) =>
-  html("a", { href: `#${encodeURIComponent(query)}`, class: text ? "" : "mono" }, text ?? query);
+// A link keeps the layout that is on show, unless it is given one.
+export const queryLink = (query, { layout = readLink().layout, ...attributes }, ...children) =>
+  html("a", { href: linkTo(query, layout), ...attributes }, ...children);
 
-export const idLink = (id) => queryLink(id);
+export const idLink = (id) => queryLink(id, { class: "mono" }, id);
 
-export const count = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+export const figure = new Intl.NumberFormat("en").format;
+
+export const count = (number, noun) => `${figure(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+const title = { summary: "", gateway: "", product: "Fernmoor" };
+
+export function showTitle(parts) {
+  const text = Object.values(Object.assign(title, parts)).filter(Boolean).join(" · ");
+  if (document.title !== text) document.title = text;
+}
+
+// patch gives a node some children, and keeps the elements that it can, so that focus and a tap under way survive.
+function patch(node, children) {
+  const old = [...node.childNodes];
+  children.forEach((child, i) => {
+    if (i >= old.length) node.append(child);
+    else if (old[i].nodeName !== child.nodeName || child.nodeType !== Node.ELEMENT_NODE) {
+      if (!old[i].isEqualNode(child)) old[i].replaceWith(child);
+    } else if (!old[i].isEqualNode(child)) {
+      for (const name of old[i].getAttributeNames()) if (!child.hasAttribute(name)) old[i].removeAttribute(name);
+      for (const { name, value } of child.attributes) if (old[i].getAttribute(name) !== value) old[i].setAttribute(name, value);
+      patch(old[i], [...child.childNodes]);
+    }
+  });
+  for (const spare of old.slice(children.length)) spare.remove();
+}
 
 const shown = new WeakMap();
 
-// redrawIfChanged spares a node whose data is the same, so polling keeps focus and selection.
+// redrawIfChanged spares a node whose data is the same.
 export function redrawIfChanged(node, data, draw) {
   const key = JSON.stringify(data);
   if (shown.get(node) === key) return;
   shown.set(node, key);
-  node.replaceChildren(...draw(data));
+  patch(node, [...html("div", {}, ...draw(data)).childNodes]);
 }

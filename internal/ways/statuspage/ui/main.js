@@ -1,29 +1,32 @@
 // Polls the agent's status while the page is in view, and asks for a token when one is needed.
 
-import { get, hasToken, setToken, Unauthorized } from "./api.js";
+import { Contact, get, hasToken, setToken, Unauthorized } from "./api.js";
 import { byId, notice, redrawIfChanged } from "./dom.js";
 import { showHealth, showStatus } from "./health.js";
 import { search, tickSearch, watchSearch } from "./search.js";
 
 // Polls cross the gateway's radio link too, so they are few and stop in a hidden tab.
 const pollMs = 2000;
-// A frozen agent refuses nothing, so trust goes by the age of its last answer.
 const silentMs = 3000;
 const tickMs = 250;
 
+const contact = new Contact(silentMs);
 let polling = false;
 let locked = false;
 let polledAt = -Infinity;
-let answeredAt = performance.now();
 let refusal;
 
 async function poll() {
   polling = true;
   polledAt = performance.now();
   try {
+    const askedAt = Date.now();
     const status = await get("v1/status");
     refusal = status.reason;
-    if (!refusal) showContent(status);
+    if (!refusal) {
+      contact.heard(askedAt);
+      showContent(status);
+    }
   } catch (error) {
     if (error instanceof Unauthorized) askForToken();
   }
@@ -31,7 +34,6 @@ async function poll() {
 }
 
 function showContent(status) {
-  answeredAt = performance.now();
   locked = false;
   showStatus(status);
   showOutage(false);
@@ -39,9 +41,9 @@ function showContent(status) {
 }
 
 function tick() {
-  if (document.hidden || locked) return;
-  if (!polling && performance.now() - polledAt >= pollMs) poll();
-  const silent = performance.now() - answeredAt > silentMs;
+  if (locked) return;
+  if (!document.hidden && !polling && performance.now() - polledAt >= pollMs) poll();
+  const silent = !document.hidden && contact.lost;
   if (silent) {
     showHealth("bad", "No answer");
     showOutage(true);
@@ -82,5 +84,8 @@ byId("token-form").addEventListener("submit", (event) => {
   poll();
 });
 watchSearch();
+// A page that comes back from the background must not show its old state as new, even for a moment.
+document.addEventListener("visibilitychange", tick);
+byId("unsupported").remove();
 setInterval(tick, tickMs);
 tick();

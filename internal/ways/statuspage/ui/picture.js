@@ -1,55 +1,167 @@
-// The outage picture of a wide range: its feeders by district, and who is dark since when.
+// The outage picture of a range: how far it can be trusted, who is dark since when, and its feeders by district.
+// Nothing in it is green unless the agent vouches for it now.
 
-import { byId, count, html, notice, queryLink } from "./dom.js";
-import { cutOffNotice, darkTable } from "./views.js";
+import { clock, dateOf } from "./dates.js";
+import { count, figure, html, notice, queryLink } from "./dom.js";
+import { inOrder } from "./follow.js";
+import { advice, cutOffNotice, refusal, stateTable, twinNotices } from "./views.js";
 
-// A feeder seldom has more gateways than this.
-const largestFeeder = 128;
-// The feeders' own links list the rest.
-const darkShown = 200;
+// Up to so many feeders have room for their names. Beyond that, a district's own picture has them.
+const namedCells = 120;
+const latestShown = 6;
+const clocksDifferMs = 60000;
 
-const prefixOf = (id, bits) => `${id.slice(0, bits / 4).padEnd(16, "0")}/${bits}`;
-const groupBy = (members, bits) => Map.groupBy(members, ({ gateway }) => prefixOf(gateway.id, bits));
+const sum = (feeders) => feeders.reduce((total, { up, suspect, dark }) =>
+  ({ up: total.up + up, suspect: total.suspect + suspect, dark: total.dark + dark }), { up: 0, suspect: 0, dark: 0 });
+const sizeOf = ({ up, suspect, dark }) => up + suspect + dark;
+const allDark = (feeder) => feeder.dark === sizeOf(feeder);
 
-// layoutOf returns the lengths of a district's and a feeder's prefix: as typed, or else a guess in whole bytes.
-function layoutOf(members) {
-  const typed = (id) => byId(id).value && byId(id).checkValidity() ? Number(byId(id).value) : undefined;
-  let guess = 16;
-  while (guess < 56 && members.length > groupBy(members, guess).size * largestFeeder / 2) guess += 8;
-  const feeder = typed("feeder-bits") ?? guess;
-  const district = Math.min(typed("district-bits") ?? 8 * Math.ceil(feeder / 16), feeder);
-  byId("feeder-bits").placeholder = feeder;
-  byId("district-bits").placeholder = district;
-  return { district, feeder };
+function masked(id, bits) {
+  const whole = Math.floor(bits / 4);
+  const part = bits % 4 ? (parseInt(id[whole], 16) & (0xf0 >> (bits % 4))).toString(16) : "";
+  return (id.slice(0, whole) + part).padEnd(16, "0");
 }
 
-const darkOf = (members) => members.filter(({ state }) => state === "dark");
+const districtName = (id, { district }) => masked(id, district).slice(0, Math.ceil(district / 4));
+const feederDigits = (id, { district, feeder }) => masked(id, feeder).slice(Math.floor(district / 4), Math.ceil(feeder / 4));
+const feederName = (id, layout) => `${districtName(id, layout)} ${feederDigits(id, layout)}`.trim();
 
-// feederCell says in figures, too, what its color says.
-function feederCell([prefix, members]) {
-  const dark = darkOf(members).length;
-  const lacking = dark > 0 || members.some(({ state }) => state === "suspect");
-  const label = `Feeder ${prefix}: ${dark} of ${members.length} dark`;
-  const cell = queryLink(prefix, dark ? `${dark}` : " ");
-  cell.className = `cell ${dark === members.length ? "bad" : lacking ? "warn" : "good"}`;
-  cell.title = cell.ariaLabel = label;
-  return cell;
+// A narrower picture would guess its layout from fewer ids, so links pass this one on.
+const pictureLink = (id, bits, layout, attributes, ...children) =>
+  queryLink(`watch ${masked(id, bits)}/${bits}`, { layout, ...attributes }, ...children);
+
+// trail names the range, and links to what holds it.
+function trail({ from, to }, layout) {
+  const within = (bits) => masked(from, bits) === masked(to, bits);
+  const steps = [[0, "Whole fleet"], [layout.district, `District ${districtName(from, layout)}`], [layout.feeder, `Feeder ${feederName(from, layout)}`]]
+    .filter(([bits]) => within(bits));
+  const size = BigInt(`0x${to}`) - BigInt(`0x${from}`) + BigInt(1);
+  const here = size === BigInt(1) << BigInt(64 - steps[steps.length - 1][0]) ? steps.pop()[1] : `${from} to ${to}`;
+  return html("nav", { class: "trail", "aria-label": "Range" },
+    ...steps.flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", { layout }, name), " › "]), html("strong", {}, here));
 }
 
-export function pictureView(follower) {
-  const members = follower.inState("up", "suspect", "dark");
-  const dark = darkOf(members);
-  const { district, feeder } = layoutOf(members);
-  const reachable = `${count(members.length - dark.length, "gateway")} reachable from here, ${dark.length.toLocaleString("en")} dark`;
-  const headline = follower.synced
-    ? notice(dark.length || follower.partitioned ? "warn" : "good", reachable, "One that went dark before this gateway began to watch is not shown.")
-    : notice("warn", `Not complete: ${reachable}`, follower.cause ? `Cause: ${follower.cause}.` : "The list is still filling.");
-  const districts = [...groupBy(members, district)].flatMap(([prefix, inside]) => [
-    html("h3", {}, html("span", { class: "mono" }, prefix), ` ${darkOf(inside).length} of ${inside.length.toLocaleString("en")} dark`),
-    html("div", { class: "cells" }, ...[...groupBy(inside, feeder)].map(feederCell)),
-  ]);
-  const latest = dark.sort((a, b) => b.since - a.since).slice(0, darkShown);
-  const heading = dark.length > darkShown ? `The last ${darkShown} to go dark` : "Dark";
-  return [headline, ...follower.partitioned ? [cutOffNotice()] : [], ...districts,
-    ...dark.length ? [html("h3", {}, heading), darkTable(latest)] : []];
+// standing returns a word and a sentence on what time the picture has seen.
+function standing({ picture, contact, refusal: refused }) {
+  const { status, reason, since, earlier, unconfirmed } = picture;
+  if (contact.lost) return ["No contact", `The gateway that serves this page last answered at ${clock(contact.heardAt)}. This is what it said then.`];
+  if (refused) return ["Not live", `Cause: ${refused.reason}. This is the picture of ${clock(picture.time)}.`];
+  if (status === "live") return ["Live", `Watching since ${clock(since)}.${earlier ? ` Not watched from ${clock(earlier)} until then.` : ""}`];
+  const last = earlier ? ` It was last complete at ${clock(earlier)}.` : "";
+  if (status === "stale") return ["Not live", `Cause: ${reason}.${last}`];
+  const known = picture.up + picture.suspect;
+  return ["Filling", `${figure(known - unconfirmed)}${unconfirmed ? ` of ${figure(known)}` : ""} confirmed so far.${last}`];
+}
+
+const isClear = ({ live, picture }) =>
+  live && picture.searched && !picture.partitioned && !picture.lost && picture.up > 0 && picture.up === sizeOf(picture);
+
+export function summaryOf(follower) {
+  const { live, picture: { up, suspect, dark } } = follower;
+  if (dark) return `${count(dark, "gateway")} dark`;
+  if (isClear(follower)) return "No gateway is dark";
+  if (!live) return "Not known";
+  if (suspect) return `${count(suspect, "gateway")} not answering`;
+  return up ? "None known to be dark" : "No gateway is known here";
+}
+
+function headline(follower, feeders) {
+  const { picture, live } = follower;
+  const [word, sentence] = standing(follower);
+  const whole = feeders.filter(allDark).length;
+  const partly = feeders.filter(({ dark }) => dark).length - whole;
+  const facts = [
+    [`${figure(picture.up)} of ${figure(sizeOf(picture))}`, live ? "reachable from here" : "reachable when last known"],
+    ...picture.suspect ? [[figure(picture.suspect), "not answering"]] : [],
+    ...feeders.length > 1 ? [[`${figure(whole)} of ${figure(feeders.length)}`, "feeders dark"], [figure(partly), "partly dark"]] : [],
+  ];
+  return html("div", { class: `headline ${picture.dark ? "bad" : isClear(follower) ? "good" : live ? "warn" : "unsure"}` },
+    html("p", { class: "summary", role: "status" }, summaryOf(follower)),
+    html("div", { class: "facts" }, ...facts.map(([number, words]) => html("p", {}, html("strong", {}, number), ` ${words}`))),
+    html("p", { class: "standing" }, html("span", { class: live ? "tag" : "tag off" }, word), ` ${sentence}`));
+}
+
+function caveats({ picture, contact, live }) {
+  const { partitioned, lost, searched, time } = picture;
+  return [
+    partitioned && cutOffNotice(),
+    lost && notice("warn", "Part of this gateway's record was lost", `Some that went dark before ${clock(lost)} may be missing, or be dated too late.`),
+    live && !searched && notice("warn", "Still searching", "Gateways that were dark before the watching began may be missing."),
+    Math.abs(Date.parse(time) - contact.heardAt) > clocksDifferMs &&
+      notice("warn", "The clocks differ", "Times are by the gateway's clock, which is over a minute from this device's."),
+  ].filter(Boolean);
+}
+
+const toneOf = (feeder, live) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) ? "warn" : live ? "good" : "unsure");
+const darkOf = (counts) => `${figure(counts.dark)} of ${figure(sizeOf(counts))} dark`;
+const labelOf = (feeder, layout) =>
+  `${["Feeder", feederName(feeder.id, layout), feeder.name].filter(Boolean).join(" ")}: ${darkOf(feeder)}${feeder.suspect ? `, ${feeder.suspect} not answering` : ""}`;
+
+// A cell says in figures, too, what its color says.
+function namedCell(feeder, layout, live) {
+  const label = labelOf(feeder, layout);
+  return pictureLink(feeder.id, layout.feeder, layout, { class: `cell ${toneOf(feeder, live)}`, title: label, "aria-label": label },
+    html("span", { class: "mono" }, feederDigits(feeder.id, layout) || districtName(feeder.id, layout)),
+    html("small", {}, feeder.dark ? `${feeder.dark}/${sizeOf(feeder)}` : feeder.suspect ? `${feeder.suspect}?` : "·"));
+}
+
+function district(feeders, { picture: { layout }, live }, named) {
+  const counts = sum(feeders);
+  const link = (attributes, ...children) => pictureLink(feeders[0].id, layout.district, layout, attributes, ...children);
+  const title = link({ class: "district-name" }, `District ${districtName(feeders[0].id, layout)}`, html("span", { class: counts.dark ? "some" : "" }, ` ${darkOf(counts)}`));
+  // Dots are too small for a finger, so all of them lead to the district.
+  const map = named ? html("div", { class: "cells" }, ...feeders.map((feeder) => namedCell(feeder, layout, live)))
+    : link({ class: "dots", tabindex: "-1", "aria-hidden": "true" },
+      ...feeders.map((feeder) => html("i", { class: toneOf(feeder, live), title: labelOf(feeder, layout) })));
+  return html("div", { class: "district" }, html("h3", {}, title), map);
+}
+
+function districts(feeders, follower) {
+  const groups = new Map();
+  for (const feeder of feeders) {
+    const name = districtName(feeder.id, follower.picture.layout);
+    if (!groups.has(name)) groups.set(name, []);
+    groups.get(name).push(feeder);
+  }
+  const named = groups.size === 1 || feeders.length <= namedCells;
+  const key = [["bad", "all dark"], ["warn", "some dark or not answering"], follower.live ? ["good", "all reachable"] : ["unsure", "not known now"]];
+  return html("div", { class: named ? "map" : "map overview" },
+    html("div", { class: named && groups.size === 1 ? "" : "districts" }, ...[...groups.values()].map((inside) => district(inside, follower, named))),
+    html("p", { class: "key muted" }, "Feeders: ", ...key.map(([tone, words]) => html("span", {}, html("i", { class: tone }), ` ${words} `))));
+}
+
+function feederList(heading, feeders, layout, expanded) {
+  if (!feeders.length) return [];
+  const latest = feeders.sort((a, b) => Date.parse(b.latest.time) - Date.parse(a.latest.time));
+  const rows = (expanded.has(heading) ? latest : latest.slice(0, latestShown)).map((feeder) =>
+    html("li", {}, pictureLink(feeder.id, layout.feeder, layout, {},
+      html("span", {}, html("span", { class: "mono" }, feederName(feeder.id, layout)), ` ${feeder.name ?? ""}`),
+      html("span", { class: "some" }, darkOf(feeder)),
+      html("small", {}, `${feeder.dark > 1 ? "The last went" : "It went"} ${dateOf(feeder.latest)}`))));
+  const toggle = html("button", { type: "button", class: "plain", "data-expand": heading }, expanded.has(heading) ? "Show the latest only" : `Show all ${figure(latest.length)}`);
+  return [html("h3", {}, `${heading} (${figure(latest.length)})`), html("ul", { class: "feeders" }, ...rows), ...latest.length > latestShown ? [toggle] : []];
+}
+
+function gatewayLists(follower, oneFeeder) {
+  const section = (heading, gateways) => (gateways.length ? [html("h3", {}, `${heading} (${gateways.length})`), stateTable(gateways)] : []);
+  return [...twinNotices(follower.inState("up")), ...section("Dark or not answering", follower.inState("suspect", "dark")),
+    ...oneFeeder ? section(follower.live ? "Reachable" : "Reachable when last known", follower.inState("up")) : []];
+}
+
+// expanded has the headings of the lists that are shown whole.
+export function pictureView(follower, range, expanded) {
+  const { picture, contact, refusal: refused } = follower;
+  if (!picture) {
+    if (refused) return [refusal(refused), ...advice(refused)];
+    return [contact.lost && !follower.asking ? notice("bad", "No picture", "The gateway that serves this page does not answer.") : html("p", { class: "muted" }, "Asking…")];
+  }
+  const feeders = inOrder(follower.feeders).filter(sizeOf);
+  const oneFeeder = feeders.length === 1 && follower.gateways;
+  const lists = [
+    ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter(allDark), picture.layout, expanded),
+    ...oneFeeder ? [] : feederList("Partly dark feeders", feeders.filter((feeder) => feeder.dark && !allDark(feeder)), picture.layout, expanded),
+    ...gatewayLists(follower, oneFeeder),
+  ];
+  return [trail(range, picture.layout), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
+    html("div", { class: "columns" }, html("div", { class: "lists" }, ...lists), ...oneFeeder || !feeders.length ? [] : [districts(feeders, follower)])];
 }

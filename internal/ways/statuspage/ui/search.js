@@ -1,150 +1,139 @@
-// The search box. The query lives in the URL's fragment, so links and Back work.
-// A result follows a watch. Without one it shows its age, and is asked for again while the page is in view.
+// The search box and its result. A result follows the agent's picture of it.
+// Without one it shows its age, and is asked for again while the page is in view.
 
-import { get, Unauthorized } from "./api.js";
-import { byId, html, notice, queryLink, redrawIfChanged } from "./dom.js";
+import { ageOf, get, post, Unauthorized } from "./api.js";
+import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
-import { pictureView } from "./picture.js";
+import { linkTo, readLink } from "./link.js";
+import { pictureView, summaryOf } from "./picture.js";
 import { conditionView, followedView, lookupView, moreProblem, rangeView } from "./views.js";
 
 const refreshMs = 5000;
+const retryMs = 1000;
 // A result that has missed its refresh no longer looks sure.
 const staleMs = refreshMs + 3000;
-// A picture of the whole fleet takes a phone a while to draw.
-const pictureMs = 1000;
 
 // The search on show. Each new one replaces it, so an answer to an old one changes nothing.
 let current;
-
-function currentQuery() {
-  try {
-    return decodeURIComponent(location.hash.slice(1)).trim();
-  } catch {
-    return location.hash.slice(1);
-  }
-}
-
-// questionOf reads a query. Ids may be written in groups, so two of them are told from one by their digits.
-function questionOf(query) {
-  const words = query.split(/\s+/);
-  const half = words.length / 2;
-  if (words[0] === "status" && words.length > 1) {
-    return { path: `v1/gateways/${encodeURIComponent(words.slice(1).join(" "))}/status`, view: conditionView };
-  }
-  if (words[0] === "watch" && words.length > 1) {
-    const { range } = questionOf(words.slice(1).join(" "));
-    if (range) return { range, wide: true };
-  }
-  if (query.includes("/")) return { range: { prefix: query }, view: rangeView };
-  if (words.length === 2 || (Number.isInteger(half) && words.join("").length >= 32)) {
-    return { range: { from: words.slice(0, half).join(" "), to: words.slice(half).join(" ") }, view: rangeView };
-  }
-  return { path: `v1/gateways/${encodeURIComponent(query)}?trace=true`, view: lookupView, only: { from: query, to: query } };
-}
+let agentSilent = false;
 
 export function watchSearch() {
   byId("search-form").addEventListener("submit", (event) => {
     event.preventDefault();
     const query = byId("query").value.trim();
-    if (query === currentQuery()) search();
-    else location.hash = encodeURIComponent(query);
+    if (query === current.query) search();
+    else location.hash = linkTo(query, current.layout);
   });
   addEventListener("hashchange", () => {
     search();
-    byId("search-form").scrollIntoView({ block: "nearest" });
+    if (current.verb === "watch") scrollTo(0, 0);
+    else byId("search-form").scrollIntoView({ block: "nearest" });
   });
   byId("more").addEventListener("click", () => showMore(current));
-  byId("watch-all").addEventListener("click", () => { location.hash = encodeURIComponent(`watch ${current.query}`); });
-  byId("layout").addEventListener("input", () => draw(current));
-  // A wide watch takes minutes to fill, so it goes on.
-  document.addEventListener("visibilitychange", () => current?.wide || current?.follower?.close());
+  byId("layout").addEventListener("change", () => {
+    location.replace(linkTo(current.query, { district: byId("district-bits").value, feeder: byId("feeder-bits").value }));
+  });
+  byId("result").addEventListener("click", ({ target: { dataset } }) => {
+    if (dataset.retire) retire(dataset.retire);
+    if (dataset.expand && !current.expanded.delete(dataset.expand)) current.expanded.add(dataset.expand);
+    draw(current);
+  });
 }
 
-// offerWatched links to the picture of each range that this gateway's other clients watch.
+// offerWatched links to the picture of each range that this gateway is watching.
 async function offerWatched(s) {
-  const { watched = [] } = s.query ? {} : await get("v1/watch/outage?from=0&to=0").catch(() => ({}));
+  const { watched = [] } = s.query ? {} : await get("v1/watch/outage", { from: 0, to: 0 }).catch(() => ({}));
   if (s !== current) return;
-  redrawIfChanged(byId("watched"), watched.slice(0, 8), (ranges) => ranges.map(({ from, to }) =>
-    html("p", { class: "suggestion" }, queryLink(`watch ${from} ${to}`, `Outage picture of ${from} to ${to}`))));
+  redrawIfChanged(byId("watched"), watched.filter(({ from, to }) => from !== to).slice(0, 8), (ranges) => ranges.map(({ from, to }) =>
+    html("p", { class: "suggestion" }, queryLink(`watch ${from} ${to}`, {}, `Outage picture of ${from} to ${to}`))));
 }
 
 export function search() {
-  const query = currentQuery();
+  const { query, layout } = readLink();
+  const [, verb, text] = query.match(/^(?:(status|watch)\s+)?([^]*)$/);
+  current = { query, layout, verb, text, seen: new Map(), expanded: new Set(), pages: 1, answers: 0, askedAt: -Infinity };
   byId("query").value = query;
-  current?.follower?.close();
-  current = { query, ...questionOf(query), seen: new Map(), pages: 1 };
-  if (current.wide) current.follower = new Follower(current.range);
+  byId("district-bits").value = layout.district ?? "";
+  byId("feeder-bits").value = layout.feeder ?? "";
+  byId("to-gateway").href = linkTo("", layout);
+  byId("to-picture").href = linkTo("watch 0/0", layout);
+  document.body.classList.toggle("picture", verb === "watch");
   offerWatched(current);
-  draw(current);
-  if (query && !current.wide) refresh(current);
+  tickSearch(agentSilent);
 }
 
-// follow shows what the watch has learned, and reports whether that is all there is to do.
-function follow(s) {
-  const { follower } = s;
-  if (!follower) return false;
-  follower.tick();
-  if (follower.version !== s.version && !s.asking && !(s.wide && performance.now() - s.drawnAt < pictureMs)) {
-    s.version = follower.version;
-    if (s.only && follower.synced) refresh(s);
-    else draw(s);
-  }
-  // The result counts as lost from the moment that the watch stops vouching, until the next answer.
-  if (follower.synced) Object.assign(s, { answeredAt: follower.heardAt, lost: true, failure: undefined });
-  if (!follower.synced && !s.wide) return false;
-  byId("result").classList.toggle("stale", !follower.synced && Boolean(follower.cause));
-  byId("result-age").textContent = follower.synced ? "Live." : "";
-  return true;
+// tickSearch asks for what is due, and keeps the result's age true.
+export function tickSearch(silent) {
+  agentSilent = silent;
+  const s = current;
+  if (!s) return;
+  if (!document.hidden || s.verb === "watch") s.follower?.tick();
+  if (s.query && !s.asking && isDue(s)) refresh(s);
+  draw(s);
 }
 
-// tickSearch keeps the age true, and refreshes what is due. A list of several pages would cost the fleet too much.
-export function tickSearch(agentSilent) {
-  if (!current?.query || follow(current)) return;
-  const age = performance.now() - current.answeredAt;
-  const dated = current.answer !== undefined && current.answer.status !== "error";
-  byId("result").classList.toggle("stale", dated && (agentSilent || current.lost || age > staleMs));
-  byId("result-age").textContent = !dated ? ""
-    : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.` +
-      (current.pages > 1 ? " Press Find to ask again." : "");
-  const due = performance.now() - current.askedAt > (current.failure || current.lost ? 1000 : refreshMs);
-  if (due && !current.asking && current.pages === 1 && current.answer?.status !== "error" && !agentSilent) refresh(current);
+const isFollowed = ({ follower }) => Boolean(follower?.live && follower.gateways);
+
+function isDue(s) {
+  // A list of several pages would cost the fleet too much.
+  if (document.hidden || s.pages > 1 || s.answer?.status === "error" || s.verb === "watch" && s.follower) return false;
+  if (agentSilent && s.answer) return false;
+  if (isFollowed(s)) return Boolean(s.question.id) && (s.version !== s.follower.version || !isSettled(s)) && ageOf(s.askedAt) > retryMs;
+  return ageOf(s.askedAt) > (s.failure || s.followedAt ? retryMs : refreshMs);
 }
 
-const pagePath = (range) => `v1/gateways?${new URLSearchParams(range)}`;
+const isSettled = ({ failure, answer }) => !failure && answer.status !== "retry";
 
-// ask returns the answer, or else a failure in words.
-async function ask(s, path) {
-  s.asking = true;
+// ask returns the answer, or else notes a failure in words.
+async function ask(s, path, parameters) {
   try {
-    return { answer: await get(path) };
+    const answer = await get(path, parameters);
+    s.failure = undefined;
+    return answer;
   } catch (error) {
-    return { failure: error instanceof Unauthorized ? "Sign in first." : "The gateway that serves this page did not answer." };
-  } finally {
-    s.asking = false;
-    s.askedAt = performance.now();
+    s.failure = error instanceof Unauthorized ? "Sign in first." : "The gateway that serves this page did not answer.";
+    return undefined;
   }
+}
+
+const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id ?? from, to: id ?? to });
+
+// answerTo has the agent read the text, with the parser that the commands use, and then asks what it means.
+async function answerTo(s) {
+  if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
+  if (!s.question) {
+    const parsed = await ask(s, "v1/parse", { text: s.text });
+    if (!parsed?.range) return parsed;
+    s.question = parsed;
+  }
+  if (s.verb === "watch") return undefined;
+  const { id } = s.question;
+  return id ? ask(s, `v1/gateways/${encodeURIComponent(id)}`, { trace: true }) : ask(s, "v1/gateways", rangeOf(s.question));
 }
 
 async function refresh(s) {
-  const { answer, failure } = await ask(s, s.path ?? pagePath(s.range));
-  if (s.pages > 1) return; // Show more has been pressed meanwhile
-  s.failure = failure;
-  if (answer) {
-    s.answer = answer;
-    s.answeredAt = performance.now();
-    s.lost = false;
-    for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
-    // A range of over a page is watched only on request, as that takes minutes of the gateway's budget.
-    const cheap = s.only ? answer.status !== "error" : s.range && answer.status === "complete" && !answer.next;
-    if (cheap && s === current) s.follower ??= new Follower(s.only ?? s.range);
+  s.asking = true;
+  const version = s.follower?.version;
+  const answer = await answerTo(s);
+  // A range of over a page is watched only on request, as that takes minutes of the gateway's budget.
+  const cheap = s.question?.id ? answer : answer?.status === "complete" && !answer.next;
+  if (s === current && s.question && !s.follower && (cheap || s.verb === "watch")) {
+    s.follower = new Follower({ ...rangeOf(s.question), ...s.verb === "watch" ? s.layout : {} });
+    await s.follower.tick(); // The answer alone would look green with gateways known to be dark.
   }
+  if (answer && s.pages === 1) {
+    Object.assign(s, { answer, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
+    for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
+  }
+  Object.assign(s, { asking: false, askedAt: Date.now() });
   draw(s);
 }
 
 async function showMore(s) {
   s.pages++;
   byId("more").disabled = true;
-  const { answer, failure } = await ask(s, pagePath({ ...s.range, from: s.answer.next }));
+  const page = {};
+  const answer = await ask(page, "v1/gateways", { ...rangeOf(s.question), from: s.answer.next });
   if (answer?.status === "complete") {
     const before = s.answer;
     s.answer = {
@@ -154,43 +143,71 @@ async function showMore(s) {
       conflict: before.conflict || answer.conflict ? [...before.conflict ?? [], ...answer.conflict ?? []] : undefined,
       partitioned: before.partitioned || answer.partitioned,
     };
+    s.answers++;
     s.moreFailure = undefined;
   } else {
     s.pages--;
-    s.moreFailure = failure ?? `Cause: ${answer.reason}.`;
+    s.moreFailure = page.failure ?? `Cause: ${answer.reason}.`;
   }
+  byId("more").disabled = false;
   draw(s);
+}
+
+async function retire(id) {
+  if (!confirm(`Was ${id} removed on purpose? It then no longer counts as dark at this gateway, unless it returns.`)) return;
+  const answer = await post("v1/picture/retire", { from: id, to: id }).catch(() => ({ reason: "the gateway that serves this page did not answer" }));
+  if (answer.reason) alert(`It was not retired: ${answer.reason}.`);
 }
 
 // vanished returns those that this search has listed before, and that a complete answer now lacks.
 function vanished({ answer, seen }) {
-  if (answer?.status !== "complete") return [];
+  if (answer.status !== "complete") return [];
   const listed = new Set([...answer.gateways, ...answer.silent ?? []].map((gateway) => gateway.id));
   return [...seen.values()].filter(({ id }) => !listed.has(id) && (answer.next === null || id < answer.next));
 }
 
+function resultView(s) {
+  const { verb, question, answer, follower } = s;
+  if (verb === "watch" && follower) return pictureView(follower, question.range, s.expanded);
+  if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
+  if (verb === "status") return conditionView(answer);
+  if (!question || question.id) return lookupView(answer, follower?.inState("dark")[0], verb ? `${verb} ` : "");
+  // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
+  return s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower);
+}
+
+function drawAge(s) {
+  const dated = s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error";
+  const age = ageOf(s.followedAt ?? s.answeredAt);
+  const live = isFollowed(s) && !s.failure;
+  byId("result").classList.toggle("stale", dated && !live && (agentSilent || Boolean(s.followedAt) || age > staleMs));
+  redrawIfChanged(byId("result-age"), !dated ? "" : live ? "Live."
+    : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${s.pages > 1 ? " Press Find to ask again." : ""}`,
+  (text) => [text]);
+}
+
 function draw(s) {
   if (s !== current) return;
-  const { query, answer, failure } = s;
-  redrawIfChanged(byId("result-problem"), [query, failure], () => !failure ? [] :
-    [notice("bad", `Could not ask about ${query}`, failure, "That says nothing about the gateways you asked for. Trying again.")]);
-  // Once a watch is lost, its last list stays, greyed, until there is a newer answer.
-  const followed = s.wide || s.range && (s.follower?.synced || s.lost);
-  const layout = ["district-bits", "feeder-bits"].map((id) => byId(id).value);
-  s.drawnAt = performance.now();
-  byId("layout").hidden = !s.wide;
-  byId("result").ariaLive = s.wide ? "off" : "polite";
-  redrawIfChanged(byId("result"), [query, answer, vanished(s), Boolean(failure), followed && s.follower.version, layout], ([, , gone]) => {
-    if (followed) return s.wide ? pictureView(s.follower) : followedView(s.follower, answer);
-    if (answer) return s.view(answer, gone);
-    return query && !failure ? [html("p", { class: "muted" }, "Asking…")] : [];
-  });
-  if (!answer && !s.wide) {
-    byId("result").classList.remove("stale");
-    byId("result-age").textContent = "";
-  }
-  byId("more").hidden = byId("watch-all").hidden = !answer?.next;
-  byId("more").disabled = false;
+  const { query, layout, verb, question, answer, follower } = s;
+  if (isFollowed(s) && verb !== "watch") s.followedAt = follower.contact.heardAt;
+  if (isFollowed(s) && !question.id) s.failure = undefined;
+  redrawIfChanged(byId("result-problem"), [query, s.failure], () => !s.failure ? [] :
+    [notice("bad", `Could not ask about ${query}`, s.failure, "That says nothing about the gateways you asked for. Trying again.")]);
+
+  const { time, cursor, kept_until: keptUntil, ...picture } = follower?.picture ?? {};
+  const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost, Boolean(s.followedAt), new Date().getDate()];
+  byId("result").setAttribute("aria-live", verb === "watch" ? "off" : "polite");
+  redrawIfChanged(byId("result"), [query, layout, s.answers, Boolean(s.failure), followed, [...s.expanded]], () => resultView(s));
+  drawAge(s);
+  // In a hidden tab, answers are too rare for more than the count.
+  showTitle({ summary: verb === "watch" && picture.status && (picture.dark || !document.hidden) ? summaryOf(follower) : "" });
+
+  byId("layout").hidden = verb !== "watch";
+  byId("district-bits").placeholder = picture.layout?.district ?? "";
+  byId("feeder-bits").placeholder = picture.layout?.feeder ?? "";
+  byId("more").hidden = !answer?.next;
+  byId("watch-all").hidden = Boolean(verb || !question || question.id);
+  byId("watch-all").href = linkTo(`watch ${query}`, layout);
   redrawIfChanged(byId("more-problem"), s.moreFailure ?? "", (text) => {
     if (text) requestAnimationFrame(() => byId("more-problem").scrollIntoView({ block: "nearest" }));
     return text ? [moreProblem(text)] : [];

@@ -1,28 +1,44 @@
 // Turns the API's answers into elements. Only an answer that leaves nothing to worry about is green.
 
+import { dateOf } from "./dates.js";
 import { count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 
 const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side.";
 
 export const cutOffNotice = () => notice("bad", "Cut off", cutOff);
 
-const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address]));
+const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, address }) => [idLink(id), address || "not known"]));
 
-const states = { suspect: "not answering", left: "stopped", silent: "silent" };
-const clock = new Intl.DateTimeFormat(undefined, { weekday: "short", hour: "2-digit", minute: "2-digit", second: "2-digit", hourCycle: "h23" });
+const deaths = { left: "Stopped", power: "Lost power", silent: "Went silent" };
 
-export const darkTable = (members) => table(["Id", "State"], members.map(({ gateway, state, reason, since }) => [
-  html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? gateway.address)),
-  html("span", {}, `${states[reason ?? state] ?? reason} since`, html("div", {}, clock.format(since))),
+function stateWords(gateway) {
+  if (gateway.state === "up") return gateway.address;
+  return `${gateway.state === "suspect" ? "Stopped answering" : deaths[gateway.reason] ?? "Went dark"} ${dateOf(gateway)}`;
+}
+
+// stateTable lists gateways of a picture.
+export const stateTable = (gateways) => table(["Gateway", gateways[0].state === "up" ? "Address" : "State"], gateways.map((gateway) => [
+  html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? (gateway.state === "up" ? "" : gateway.address ?? ""))),
+  html("span", { class: gateway.state === "up" ? "" : "words" }, stateWords(gateway)),
 ]));
 
+const conflictNotices = (conflict) =>
+  (conflict.length ? [notice("bad", "Two gateways use one id", "Either may be the copy."), gatewayTable(conflict)] : []);
+
+const conflictOf = (gateways) => gateways.filter(({ twin }) => twin).flatMap(({ id, address, twin }) => [{ id, address }, { id, address: twin }]);
+
+export const twinNotices = (gateways) => conflictNotices(conflictOf(gateways));
+
+// advice is for a question that may not be the one that was meant. The verb is how it began.
+export const advice = ({ hint, suggestion }, verb = "") => [
+  ...hint ? [html("p", {}, hint)] : [],
+  ...suggestion ? [html("p", { class: "suggestion" }, "Ask for ", queryLink(verb + suggestion, { class: "mono" }, suggestion), " instead")] : [],
+];
+
 // remarks are what any answer may carry besides its outcome.
-function remarks({ partitioned, hint, suggestion, silent = [], conflict = [] }, vanished = []) {
-  const parts = [];
-  if (partitioned) parts.push(cutOffNotice());
-  if (conflict.length) parts.push(notice("bad", "Two gateways use one id", "Either may be the copy."), gatewayTable(conflict));
-  if (hint) parts.push(html("p", {}, hint));
-  if (suggestion) parts.push(html("p", { class: "suggestion" }, "Ask for ", queryLink(suggestion), " instead"));
+function remarks(answer, vanished = [], verb = "") {
+  const { partitioned, silent = [], conflict = [] } = answer;
+  const parts = [...partitioned ? [cutOffNotice()] : [], ...conflictNotices(conflict), ...advice(answer, verb)];
   if (silent.length) parts.push(notice("bad", `${count(silent.length, "gateway")} went silent`), gatewayTable(silent));
   if (vanished.length) {
     parts.push(notice("bad", `${count(vanished.length, "gateway")} dropped out since you first asked`), gatewayTable(vanished));
@@ -30,7 +46,7 @@ function remarks({ partitioned, hint, suggestion, silent = [], conflict = [] }, 
   return parts;
 }
 
-function refusal({ status, reason }) {
+export function refusal({ status, reason }) {
   if (status === "retry") return notice("warn", "No sure answer yet", `Cause: ${reason}.`);
   if (status !== "not_found") return notice("bad", "Cannot ask that", reason);
   return notice("bad", "Not found",
@@ -66,14 +82,19 @@ const gatewayTerms = (gateway) => [
   ...profileTerms(gateway),
 ];
 
-export function lookupView(answer) {
-  if (answer.status !== "found") return [refusal(answer), ...remarks(answer)];
+// dark is the gateway as a picture has it, if that is so.
+export function lookupView(answer, dark, verb) {
+  if (answer.status === "not_found" && dark) {
+    return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([dark]),
+      html("button", { type: "button", class: "plain", "data-retire": dark.id }, "Retire it from the picture")];
+  }
+  if (answer.status !== "found") return [refusal(answer), ...remarks(answer, [], verb)];
   const { gateway, hops, path = [] } = answer;
   return [notice(answer.conflict ? "warn" : "good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
     ...gatewayTerms(gateway),
     ["Hops", `${hops}`],
     ["Path", path.length ? html("ol", {}, ...path.map((id) => html("li", {}, idLink(id)))) : ""],
-  ])), html("p", { class: "suggestion" }, queryLink(`status ${gateway.id}`, "Show its status"))];
+  ])), html("p", { class: "suggestion" }, queryLink(`status ${gateway.id}`, {}, "Show its status"))];
 }
 
 export function conditionView(answer) {
@@ -83,34 +104,35 @@ export function conditionView(answer) {
   ]))];
 }
 
-export function rangeView(answer, vanished) {
-  const { status, gateways = [], silent = [], next, partitioned } = answer;
+// The follower, if there is one, dates those that the answer lacks.
+export function rangeView(answer, vanished, follower) {
+  const { status, gateways = [], next, partitioned } = answer;
   const total = count(gateways.length, "gateway");
   const list = gateways.length ? [gatewayTable(gateways)] : [];
   if (status !== "complete") {
     return [refusal(answer), ...remarks(answer),
       ...list.length ? [html("p", {}, `${total} confirmed so far. There may be more.`)] : [], ...list];
   }
-  const lacking = silent.length + vanished.length > 0 || answer.conflict;
+  const dark = follower?.inState("suspect", "dark").filter(({ id }) => !gateways.some((listed) => listed.id === id)) ?? [];
+  const undated = (lacking = []) => lacking.filter(({ id }) => (follower?.gateways?.get(id)?.state ?? "up") === "up");
+  const [silent, gone] = [undated(answer.silent), undated(vanished)];
+  const lacking = dark.length + silent.length + gone.length > 0 || answer.conflict;
   const tone = lacking || partitioned || gateways.length === 0 ? "warn" : "good";
   const title = gateways.length === 0 && !next ? "No gateway is reachable from here"
     : `${next ? "The first " : ""}${total} reachable from here`;
-  return [notice(tone, title, "One that is off or cut off is not listed."), ...remarks(answer, vanished),
-    ...lacking && list.length ? [html("h3", {}, "Reachable")] : [], ...list];
+  return [notice(tone, title, "One that is off or cut off is not listed."),
+    ...dark.length ? [notice("bad", `${count(dark.length, "gateway")} dark or not answering`), stateTable(dark)] : [],
+    ...remarks({ ...answer, silent }, gone), ...lacking && list.length ? [html("h3", {}, "Reachable")] : [], ...list];
 }
 
-// followedView is a range as its watch has it. The answer that came before may know of more that are silent.
+// followedView is a range as its picture has it. The answer that came before may know of more that are silent.
 export function followedView(follower, { silent = [], hint, suggestion }) {
-  const twins = follower.inState("up").flatMap(({ conflict = [] }) => conflict);
-  const lacking = follower.inState("suspect", "dark");
-  const [headline, ...rest] = rangeView({
-    status: "complete", next: null, conflict: twins.length ? twins : undefined, hint, suggestion, partitioned: follower.partitioned,
-    gateways: follower.inState("up").map(({ gateway }) => gateway), silent: silent.filter(({ id }) => !follower.members.has(id)),
-  }, []);
-  if (!lacking.length) return [headline, ...rest];
-  headline.classList.replace("good", "warn");
-  return [headline, notice("bad", `${count(lacking.length, "gateway")} dark or not answering`), darkTable(lacking),
-    ...follower.inState("up").length ? [html("h3", {}, "Reachable")] : [], ...rest];
+  const gateways = follower.inState("up");
+  const conflict = conflictOf(gateways);
+  return rangeView({
+    status: "complete", next: null, gateways, conflict: conflict.length ? conflict : undefined, hint, suggestion,
+    partitioned: follower.picture.partitioned, silent: silent.filter(({ id }) => !follower.gateways?.has(id)),
+  }, [], follower);
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);

@@ -1,0 +1,187 @@
+package statuspage_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/emulation"
+	"github.com/chromedp/chromedp"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/profile"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
+)
+
+// scripted is a directory whose pictures come from a real ledger, with the events that a test dictates.
+type scripted struct {
+	*directorytest.Fake
+	notes *ledger.Watch
+}
+
+func (a *agent) script(fleet *directorytest.Fake) scripted {
+	s := scripted{fleet, ledger.New().Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
+	s.tell(watch.Up, fleet.Members...)
+	s.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
+	s.notes.Searched()
+	a.handler.Store(new(api.Handler(api.Config{Directory: s})))
+	return s
+}
+
+func (s scripted) tell(kind watch.Kind, peers ...fernmoor.Peer) {
+	for _, peer := range peers {
+		published, _ := profile.Profile(s.Profiles[peer.ID]).Encode()
+		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(peer), Run: 1, Profile: published, Reason: watch.ReasonPower}, time.Now())
+	}
+}
+
+func (s scripted) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error) {
+	if err := request.Layout.Check(); err != nil {
+		return fernmoor.Picture{}, err
+	}
+	return s.notes.Picture(request, time.Now())
+}
+
+func TestAResultFollowsItsPicture(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(testFleet())
+	p.enter("#query", "0101000000000000/61")
+	p.sees("live", "result-age", "Live")
+	p.await(green)
+
+	asked, member := fleet.Pages.Load(), fleet.Members[6]
+	fleet.tell(watch.Suspect, member)
+	p.sees("suspect", "result", "Stopped answering at")
+	fleet.tell(watch.Down, member)
+	for _, want := range []string{"6 gateways reachable", "Lost power at", markup} {
+		p.sees("dark", "result", want)
+	}
+	p.await("!" + green)
+	fleet.tell(watch.Up, member)
+	p.await(green)
+	if polls := fleet.Pages.Load() - asked; polls > 0 {
+		t.Errorf("the page asked for the range %d times beside its picture", polls)
+	}
+
+	// The page times this by its own clock, which a busy test machine does not slow.
+	a.frozen.Store(true)
+	p.await(`(window.frozenAt ??= performance.now()), new MutationObserver(() => {
+		if (document.querySelector("#result.stale")) window.staleAt ??= performance.now();
+	}).observe(document.getElementById("result"), {attributes: true}), true`)
+	p.await(`window.staleAt - window.frozenAt < 3000`)
+	a.frozen.Store(false)
+	p.await(green + ` && document.getElementById("result-age").innerText === "Live."`)
+}
+
+func TestAPictureKeepsItsLayoutAndNamesEachMistake(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(directorytest.NewFake(30, 20))
+	fleet.tell(watch.Down, fleet.Members[80:101]...)
+	p.enter("#query", "0100000000000000/8")
+	p.sees("wide", "result", "The first 256")
+	p.click("#watch-all")
+	p.sees("picture", "result", "21 of 600 dark")
+	p.await(`["good", "warn", "bad"].map((tone) => document.querySelectorAll(".cell." + tone).length).join() === "28,1,1"`)
+
+	p.enter("#district-bits", "12")
+	p.sees("districts", "result", "District 011")
+	p.do(chromedp.Reload())
+	p.sees("districts", "result", "0 of 300 dark")
+	fleet.notes.Note(watch.Event{Kind: watch.Stale, Reason: "this gateway hears no other"}, time.Now())
+	p.sees("stale-picture", "result", "hears no other")
+	p.await("!" + green)
+	p.click(".cell.bad")
+	p.sees("dark-feeder", "result", "Feeder 010 5")
+
+	fleet.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
+	for _, test := range []struct{ query, want string }{
+		{"watch 0101/16", "bits set past"},
+		{"watch north", "not a hex digit"},
+		{"watch 0102 0101", "swap"},
+		{"watch 0101 0102", "asked for 0000000000000101"},
+	} {
+		p.enter("#query", test.query)
+		p.sees("mistyped", "result", test.want)
+	}
+	p.click("#result .suggestion a")
+	p.sees("meant", "result", "40 of 40 reachable")
+	p.enter("#feeder-bits", "4")
+	p.sees("bad-layout", "result", "the district's is no longer")
+}
+
+// stormyFleet has 60,000 gateways in nine /16 districts of /32 feeders. A fifth of them are dark, most in one stretch.
+func stormyFleet(a *agent) scripted {
+	fleet, random := directorytest.NewFake(1, 2), rand.New(rand.NewPCG(1, 2))
+	places := []string{"Ashgrove", "Bracken Hill", "Coldwater", "Dunmore Road", "Elmstead", "Foxley Works", "Gorse End"}
+	fleet.Members = nil
+	for district, thousands := range []int{5, 8, 7, 12, 4, 6, 5, 6, 7} {
+		for feeder, end := 1, len(fleet.Members)+1000*thousands; len(fleet.Members) < end; feeder++ {
+			for unit := range min(8+random.IntN(57), end-len(fleet.Members)) {
+				id, n := fernmoor.ID((district+1)*0x1a3<<48|feeder<<32|unit+1), len(fleet.Members)
+				fleet.Members = append(fleet.Members, fernmoor.Peer{ID: id, Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(n >> 8), byte(n)}), 7470)})
+				fleet.Profiles[id] = fernmoor.Profile{Name: fmt.Sprintf("%s %d R%d", places[feeder%len(places)], feeder, unit+1)}
+			}
+		}
+	}
+	s := a.script(fleet)
+	s.tell(watch.Down, fleet.Members[16000:27900]...)
+	for i := range 100 {
+		s.tell(watch.Down, fleet.Members[28000+97*i])
+	}
+	return s
+}
+
+func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
+	p, a := openPage(t)
+	stormyFleet(a)
+	p.click("#to-picture")
+	for _, want := range []string{"12,000 gateways dark", "48,000 of 60,000 reachable", "District 068c", "7,942 of 12,000 dark"} {
+		p.sees("fleet", "result", want)
+	}
+	p.await(`document.querySelectorAll("*").length < 3000 && document.documentElement.scrollHeight < 5 * innerHeight`)
+	p.do(chromedp.EmulateViewport(1600, 900))
+	p.shoot("fleet-desk")
+	p.do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
+	p.click("[data-expand]")
+	p.sees("all-dark-feeders", "result", "068c 0001 Bracken Hill 1")
+	p.click(".district:nth-child(4) .dots")
+	p.sees("district", "result", "7,942 gateways dark")
+	p.click(".cell.bad")
+	for _, want := range []string{"Feeder 068c 0001", "Bracken Hill 1 R1", "Lost power at"} {
+		p.sees("feeder", "result", want)
+	}
+	p.click(".trail a")
+	p.sees("fleet", "result", "12,000 gateways dark")
+}
+
+// BenchmarkAWholeFleetOnAPhone slows the browser's processor to a quarter.
+func BenchmarkAWholeFleetOnAPhone(b *testing.B) {
+	p, a := signIn(b)
+	fleet := stormyFleet(a)
+	if _, err := chromedp.Call(p.ctx, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: 4}); err != nil {
+		b.Fatal(err)
+	}
+	p.await(`window.longest = 0, new PerformanceObserver((tasks) => { longest = Math.max(longest, ...tasks.getEntries().map((t) => t.duration)); })
+		.observe({type: "longtask"}), true`)
+	var opening time.Duration
+	for b.Loop() {
+		p.await(`location.hash = "", !document.querySelector(".headline")`)
+		start := time.Now()
+		p.await(`location.hash = "watch 0/0", document.querySelector(".summary")?.innerText === "12,000 gateways dark"`)
+		opening += time.Since(start)
+		fleet.tell(watch.Down, fleet.Members[40000:52000]...)
+		p.sees("", "result", "24,000 gateways dark")
+		fleet.tell(watch.Up, fleet.Members[40000:52000]...)
+	}
+	longest, _ := chromedp.Run(p.ctx, chromedp.Evaluate[float64]("longest"))
+	size, _ := chromedp.Run(p.ctx, chromedp.Evaluate[float64](`Math.max(...performance.getEntriesByType("resource").map((r) => r.transferSize))`))
+	b.ReportMetric(float64(opening.Milliseconds())/float64(b.N), "ms-to-open")
+	b.ReportMetric(longest, "ms-longest-task")
+	b.ReportMetric(size, "B-largest-answer")
+}

@@ -1,0 +1,191 @@
+package statuspage_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/ways/cli"
+)
+
+// asProgram makes the test binary behave as the fernmoor program.
+const asProgram = "RUN_AS_FERNMOOR"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(asProgram) != "" {
+		os.Exit(cli.Main(os.Args[1:], os.Stdout, os.Stderr))
+	}
+	os.Exit(m.Run())
+}
+
+// grid is an agent's process at a control center, and two /16 districts of two /32 feeders of three gateways.
+type grid struct {
+	t        *testing.T
+	feeders  [4][]*node.Node
+	dir, api string
+	process  *exec.Cmd
+}
+
+func startGrid(t *testing.T) *grid {
+	t.Parallel()
+	g := &grid{t: t, dir: t.TempDir()}
+	var all []*node.Node
+	for i := range 12 {
+		config := node.Config{ID: fernmoor.ID((1+i/6)<<48 | (1+i/3%2)<<32 | (1 + i%3)), Seeds: nodetest.Seeds(all[:min(i, 1)]...)}
+		config.Profile.Name = fmt.Sprintf("%s R%d", []string{"Ashgrove", "Bracken", "Coldwater", "Dunmore"}[i/3], 1+i%3)
+		all = append(all, nodetest.Start(t, config))
+		g.feeders[i/3] = append(g.feeders[i/3], all[i])
+	}
+	nodetest.AwaitStable(t, all)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	g.must(err)
+	g.api = listener.Addr().String()
+	g.must(cmp.Or(listener.Close(), os.WriteFile(filepath.Join(g.dir, "key"), []byte(fernmoor.FormatKey(nodetest.Key)), 0o600)))
+	g.startAgent()
+	return g
+}
+
+func (g *grid) must(err error) {
+	g.t.Helper()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+}
+
+func (g *grid) program(args ...string) *exec.Cmd {
+	command := exec.CommandContext(g.t.Context(), os.Args[0], append(args, "--api", g.api)...)
+	command.Env = []string{asProgram + "=1"}
+	return command
+}
+
+func (g *grid) startAgent() {
+	process := g.program("agent", "--id", "0001000100000009", "--listen", "127.0.0.1:0", "--seed", g.feeders[0][0].Address().String(),
+		"--data", filepath.Join(g.dir, "data"), "--key-file", filepath.Join(g.dir, "key"))
+	g.must(process.Start())
+	g.process = process
+	g.t.Cleanup(func() { _ = process.Wait() })
+	nodetest.Eventually(g.t, "the agent is ready", func() bool {
+		response, err := http.Get("http://" + g.api + "/readyz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+}
+
+func (g *grid) killAgent() {
+	g.must(g.process.Process.Kill())
+	_ = g.process.Wait()
+}
+
+func (g *grid) open(fragment string) phone {
+	p := openPhone(g.t, "")
+	p.do(chromedp.Navigate("http://" + g.api + "/" + fragment))
+	return p
+}
+
+// neverClear fails the test if any page of this tab, from now on, says for a moment that all is well.
+func (p phone) neverClear() {
+	p.onEachPage(`new MutationObserver(() => { if (document.querySelector(".headline.good")) sessionStorage.wasClear = "seen"; })
+		.observe(document, {subtree: true, childList: true, attributes: true})`)
+	p.t.Cleanup(func() { p.await(`!sessionStorage.wasClear`) })
+}
+
+func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
+	g := startGrid(t)
+	p := g.open("")
+	p.click("#to-picture")
+	for _, want := range []string{"No gateway is dark", "13 of 13 reachable", "Watching since", "District 0002"} {
+		p.sees("real-clear", "result", want)
+	}
+
+	// The feeder dies while no page is open.
+	p.do(chromedp.Navigate("about:blank"))
+	for _, gateway := range g.feeders[2] {
+		g.must(gateway.Kill())
+	}
+	nodetest.Eventually(t, "the file has three dark", func() bool { return g.stored(" dark ") == 3 })
+	p.await(`history.back(), true`)
+	p.sees("real-back", "result", "0002 0001 Coldwater")
+	p.neverClear()
+	witnessed := p.text(".feeders small")
+	p.do(chromedp.Reload())
+	p.sees("real-reload", "result", witnessed)
+	p.sees("real-reload", "result", "The last went at")
+	p.await(`window.up = new Set(), new EventSource("v1/watch?prefix=0/0").onmessage = ({data}) => {
+		const {event, gateway} = JSON.parse(data);
+		if (event === "reset") up.clear();
+		if (gateway) event === "down" ? up.delete(gateway.id) : up.add(gateway.id);
+		window.synced = event === "synced" ? up.size : window.synced;
+	}`)
+	p.await(`window.synced === 10`)
+
+	g.killAgent()
+	p.sees("real-no-contact", "result", "No contact")
+	p.await("!" + green)
+	g.must(g.feeders[3][1].Close())
+	g.startAgent()
+	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", witnessed} {
+		p.sees("real-restart", "result", want)
+	}
+	p.await(`window.synced === 9`)
+	listed, err := g.program("outage", "0002000000000000/16").CombinedOutput()
+	if want := `(?s)Coldwater R1  \(silent at .*Dunmore R2  \(silent between .*\n4 dark. Watching since`; err != nil || !regexp.MustCompile(want).Match(listed) {
+		t.Errorf("the command gave %v:\n%s", err, listed)
+	}
+	p.click(".cell.warn")
+	p.sees("real-feeder", "result", "Went silent between")
+	p.await(`history.back(), true`)
+	p.sees("real-restart", "result", "4 gateways dark")
+
+	g.killAgent()
+	g.must(os.Truncate(filepath.Join(g.dir, "data", "outage"), 30))
+	g.startAgent()
+	for _, want := range []string{"record was lost", "Watching since"} {
+		p.sees("real-torn", "result", want)
+	}
+	command := g.program("outage", "0/0")
+	if listed, _ = command.CombinedOutput(); command.ProcessState.ExitCode() != 3 || !bytes.Contains(listed, []byte("record was lost")) {
+		t.Errorf("with a torn file, the command gave %s:\n%s", command.ProcessState, listed)
+	}
+}
+
+func (g *grid) stored(text string) int {
+	content, _ := os.ReadFile(filepath.Join(g.dir, "data", "outage"))
+	return bytes.Count(content, []byte(text))
+}
+
+func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
+	g := startGrid(t)
+	p := g.open("#0002000200000000/32")
+	p.sees("real-list", "result-age", "Live")
+	p.await(`window.pictures = [1, 2, 3, 4, 5, 6].map((n) => open("/#watch 0/" + n, "_blank", "popup")), true`)
+	const allLive = `pictures.every((tab) => tab.document.querySelector(".tag")?.innerText === "Live" && tab.document.querySelector("#health.good"))`
+	p.await(allLive)
+
+	g.feeders[3][0].LastGasp()
+	g.must(g.feeders[3][0].Kill())
+	p.sees("real-power", "result", "Lost power at")
+	nodetest.Eventually(t, "the file has it", func() bool { return g.stored(" power ") == 1 })
+	g.killAgent()
+	p.sees("real-unasked", "outage", "does not answer")
+	g.startAgent()
+	p.sees("real-list", "result-age", "Live")
+	p.await(allLive + ` && !document.getElementById("result-problem").innerText && !document.getElementById("outage").innerText`)
+	p.sees("real-power", "result", "Lost power at")
+
+	p.enter("#query", "00020002 00000001")
+	p.sees("real-dark-id", "result", "Lost power at")
+	p.await(`window.confirm = () => true`)
+	p.click("[data-retire]")
+	p.await(`pictures[0].document.querySelector(".headline.good")`)
+}
