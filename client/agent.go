@@ -111,10 +111,7 @@ func (a *agent) get(ctx context.Context, path string, query url.Values, body any
 }
 
 func (a *agent) status(ctx context.Context) (status fernmoor.Status, err error) {
-	response, err := a.get(ctx, "v1/status", nil, &status)
-	if err == nil && (response.code != http.StatusOK || status.Bits == "") {
-		err = a.refusal(response)
-	}
+	err = a.getOwn(ctx, "v1/status", nil, &status, func() bool { return status.Bits != "" })
 	return status, err
 }
 

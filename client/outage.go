@@ -17,30 +17,55 @@ func (c *Client) Picture(ctx context.Context, request fernmoor.PictureRequest) (
 	query.Set("district", strconv.Itoa(request.Layout.District))
 	query.Set("feeder", strconv.Itoa(request.Layout.Feeder))
 	query.Set("cursor", request.Cursor)
-	return ask(ctx, c, fromSurest("v1/picture", query, func(p fernmoor.Picture) (given, sure bool) {
-		return p.Cursor != "", p.Status == fernmoor.PictureLive && p.Searched && !p.Partitioned
+	return ask(ctx, c, fromSurest(func(ctx context.Context, a *agent) (picture fernmoor.Picture, sure bool, err error) {
+		err = a.getOwn(ctx, "v1/picture", query, &picture, func() bool { return picture.Cursor != "" })
+		return picture, picture.Status == fernmoor.PictureLive && picture.Searched && !picture.Partitioned, err
 	}))
 }
 
 // Outage is like [fernmoor.Gateway.Outage]. It is that of one agent, chosen as by [Client.Picture].
 func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor.Outage, error) {
-	return ask(ctx, c, fromSurest("v1/watch/outage", rangesQuery(ranges...), func(o fernmoor.Outage) (given, sure bool) {
-		return o.Dark != nil, o.Complete
+	return ask(ctx, c, fromSurest(func(ctx context.Context, a *agent) (fernmoor.Outage, bool, error) {
+		outage, err := a.outage(ctx, ranges)
+		return outage, outage.Complete, err
 	}))
 }
 
+func (a *agent) outage(ctx context.Context, ranges []fernmoor.Range) (fernmoor.Outage, error) {
+	query, dark, complete := rangesQuery(ranges...), []fernmoor.Dark{}, true
+	for next := fernmoor.ID(0); ; {
+		var page struct {
+			fernmoor.Outage
+			Next *fernmoor.ID
+		}
+		query.Set("page", next.String())
+		err := a.getOwn(ctx, "v1/watch/outage", query, &page, func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) })
+		dark, complete = append(dark, page.Dark...), complete && page.Complete
+		if err != nil || page.Next == nil {
+			page.Dark, page.Complete = dark, complete
+			return page.Outage, err
+		}
+		next = *page.Next
+	}
+}
+
+// getOwn asks for what an agent knows by itself. Given tells the answer from another server's.
+func (a *agent) getOwn(ctx context.Context, path string, query url.Values, body any, given func() bool) error {
+	response, err := a.get(ctx, path, query, body)
+	if err == nil && (response.code != http.StatusOK || !given()) {
+		err = a.refusal(response)
+	}
+	return err
+}
+
 // fromSurest is the question for what each agent has seen by itself.
-func fromSurest[Value any](path string, query url.Values, judge func(Value) (given, sure bool)) question[Value] {
-	return question[Value]{try: func(ctx context.Context, a *agent) (r reply[Value]) {
-		response, err := a.get(ctx, path, query, &r.value)
-		given, sure := judge(r.value)
-		if err == nil && (response.code != http.StatusOK || !given) {
-			err = a.refusal(response)
+func fromSurest[Value any](get func(context.Context, *agent) (value Value, sure bool, err error)) question[Value] {
+	return question[Value]{try: func(ctx context.Context, a *agent) reply[Value] {
+		value, sure, err := get(ctx, a)
+		if err == nil && !sure {
+			return reply[Value]{value, nil, cutOff}
 		}
-		if r.err, r.worth = err, worthOf(err, false); err == nil && !sure {
-			r.worth = cutOff
-		}
-		return r
+		return reply[Value]{value, err, worthOf(err, false)}
 	}}
 }
 

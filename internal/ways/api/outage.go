@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"fernmoor.example/fernmoor"
@@ -11,21 +12,35 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-// rowBytes is what a dark gateway or a feeder takes in an answer.
-const rowBytes = 256
+const (
+	// rowBytes is what a dark gateway or a feeder takes in an answer.
+	rowBytes = 256
+	// outagePage is the most dark gateways in a page. Those of a blackout do not fit in the memory for one answer.
+	outagePage = 4096
+)
 
 // outage lists the dark gateways of some ranges, or all.
 func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 	var ranges []fernmoor.Range
-	q, err := parseRepeatable(r, "prefix", "from", "to")
-	if len(q.Values) > 0 {
+	var page fernmoor.ID
+	q, err := parseRepeatable(r, "prefix", "from", "to", "page")
+	if q.Has("prefix") || q.Has("from") || q.Has("to") {
 		ranges, _, err = q.watchedRanges()
+	}
+	if err == nil && q.Has("page") {
+		page, err = fernmoor.ParseID(q.Get("page"))
 	}
 	if err != nil {
 		fail(w, err)
 		return
 	}
-	outage := h.Directory.Outage(ranges...)
+	outage := answer.OutagePage{Outage: h.Directory.Outage(ranges...)}
+	if q.Has("page") {
+		outage.Dark = slices.DeleteFunc(outage.Dark, func(dark fernmoor.Dark) bool { return dark.Gateway.ID < page })
+	}
+	if q.Has("page") && len(outage.Dark) > outagePage {
+		outage.Dark, outage.Next = outage.Dark[:outagePage], &outage.Dark[outagePage].Gateway.ID
+	}
 	replyWithRows(w, r, len(outage.Dark), outage)
 }
 

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
+)
+
+func TestOutageExitsZeroOnlyWithACompleteList(t *testing.T) {
+	for _, test := range []struct {
+		args, want string
+		cutOff     bool
+		code       int
+	}{
+		{"0/0", "0101000000000002  -  (silent at ", false, exitOK},
+		{"0/0 --json", `"complete":true`, false, exitOK},
+		{"0/0", "cut off", true, exitRetry},
+		{"--retire 01010000 00000002", "retired: 0", false, exitOK},
+		{"0101/16", "did you mean", false, exitUsage},
+	} {
+		fleet := directorytest.NewFake(1, 3)
+		fleet.Silent, fleet.Partitioned = []fernmoor.Peer{{ID: fleet.Members[1].ID}}, test.cutOff
+		server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
+		var out strings.Builder
+		code := run(t.Context(), append([]string{"outage", "--api", server.URL}, strings.Fields(test.args)...), &out, &out)
+		if server.Close(); code != test.code || !strings.Contains(out.String(), test.want) {
+			t.Errorf("%s: exit %d, %s", test.args, code, &out)
+		}
+	}
+}
