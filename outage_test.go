@@ -54,7 +54,7 @@ func TestWhatAWatchSawOutlivesItAndItsGateway(t *testing.T) {
 
 func TestPicturesStayWatchedWithinTheirLimits(t *testing.T) {
 	t.Parallel()
-	config := node.Config{ID: 1, DataDir: t.TempDir()}
+	config := node.Config{ID: 1, Seeds: nodetest.Seeds(nodetest.Fleet(t, 2, node.Config{})...), DataDir: t.TempDir()}
 	g := (*fernmoor.Gateway)(nodetest.Start(t, config))
 	draw := func(id fernmoor.ID, layout fernmoor.Layout) (fernmoor.Picture, error) {
 		return g.Picture(fernmoor.PictureRequest{Range: fernmoor.Prefix(2*id, 64), Layout: layout})
