@@ -118,7 +118,7 @@ func (g *Gateway) follow(ctx context.Context, ranges []Range, yield func(Event) 
 		case <-feed.Filled:
 			events, err := feed.Take()
 			for _, event := range events {
-				if time.Since(event.Time) > node.MaxUnread {
+				if event.Overdue() {
 					return ErrSlowReader
 				}
 				if !yield(eventOf(event)) {

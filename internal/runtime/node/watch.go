@@ -28,7 +28,11 @@ type Event struct {
 	watch.Event
 	// These are Unix milliseconds, to keep a backlog small. After is set for a down that was not witnessed: the gateway still ran then.
 	Time, After int64
+	queuedAt    gateway.Time
 }
+
+// Overdue reports whether the event has waited too long for its reader.
+func (e *Event) Overdue() bool { return Clock()-e.queuedAt > MaxUnread }
 
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
@@ -40,7 +44,6 @@ type Feed struct {
 
 	// The rest is under the node's mutex.
 	waiting []Event
-	since   gateway.Time
 	err     error
 }
 
@@ -79,18 +82,15 @@ func (f *Feed) add(event watch.Event) {
 		return
 	}
 	learned := time.Now()
-	dated := Event{Event: event, Time: learned.UnixMilli()}
+	dated := Event{Event: event, Time: learned.UnixMilli(), queuedAt: f.node.now}
 	if after := f.notes.Note(event, learned); !after.IsZero() {
 		dated.After = after.UnixMilli()
 	}
 	if f.Filled == nil {
 		return
 	}
-	all, now := &f.node.feeds, f.node.now
-	if len(f.waiting) == 0 {
-		f.since = now
-	}
-	if now-f.since > MaxUnread {
+	all := &f.node.feeds
+	if len(f.waiting) > 0 && f.node.now-f.waiting[0].queuedAt > MaxUnread {
 		f.end(ErrSlowReader)
 	} else if all.backlog >= maxBacklog {
 		all.longest().end(ErrSlowReader)

@@ -23,8 +23,9 @@ func classify(head []byte) door.Class {
 	switch {
 	case bytes.HasPrefix(head, []byte("GET /v1/gateways")):
 		return door.Question
-	case bytes.HasPrefix(head, []byte("GET /v1/watch")), bytes.HasPrefix(head, []byte("GET /v1/health")),
-		bytes.HasPrefix(head, []byte("GET /v1/picture")), !bytes.HasPrefix(head, []byte("GET ")):
+	case bytes.HasPrefix(head, []byte("GET /v1/picture")):
+		return door.Report
+	case bytes.HasPrefix(head, []byte("GET /v1/watch")), bytes.HasPrefix(head, []byte("GET /v1/health")), !bytes.HasPrefix(head, []byte("GET ")):
 		return door.Stream
 	}
 	return door.Local

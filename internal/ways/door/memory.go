@@ -14,6 +14,8 @@ const (
 	Local Class = iota
 	// Question is a request to the fleet. It is also refused while the gateway is busy. Its answer cannot be a stream.
 	Question
+	// Report is a large answer of the agent's own, which must come when it is busy and when streams are many.
+	Report
 	// Stream is a request that sends a body or lasts.
 	Stream
 	// arriving is the memory for heads that are not whole yet.
@@ -22,7 +24,7 @@ const (
 )
 
 // classBytes is what all requests of a class may hold together.
-var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Stream: 12 << 20, arriving: 2 << 20}
+var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 << 20, Stream: 12 << 20, arriving: 2 << 20}
 
 // account is what is left of something, such as a class's memory.
 type account struct{ free atomic.Int64 }
