@@ -92,7 +92,7 @@ func TestADeathHasThoseHailedThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
 	r.run(newsShowsLife)
 	r.stop(70, 80)
 	r.watcher.OnNews(&wire.News{From: 200, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(80), Doubted: true}}}})
-	if r.run(3 * time.Second); !slices.Contains(r.events, "suspect 70.1") {
+	if r.run(4 * time.Second); !slices.Contains(r.events, "down 70.1 silent") {
 		t.Errorf("got %q", r.events)
 	}
 }

@@ -138,6 +138,9 @@ func TestBatchIsRightAndFitsTheBudget(t *testing.T) {
 	if o := f.ask(origin, ids, false); o.retries+o.othersFailed > 0 || o.requests > len(ids)/8 {
 		t.Errorf("a dense batch: %+v", o)
 	}
+	if o := f.ask(origin, f.sample(60), false); o.retries+o.othersFailed > 0 || float64(o.requests)/o.took.Seconds() > 240 {
+		t.Errorf("a sample, as an audit asks for it: %+v", o)
+	}
 	if o := f.ask(origin, ids, true); o.retries+o.othersFailed+o.listed > 0 {
 		t.Errorf("a batch with profiles: %+v", o)
 	} else if rate := float64(o.requests) / o.took.Seconds(); rate > 240 {

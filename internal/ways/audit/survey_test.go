@@ -4,9 +4,13 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
@@ -65,6 +69,42 @@ func TestSampleTakesABatchNotTheWholeFleet(t *testing.T) {
 	}
 	if listed := fleet.Listed.Load(); listed > 1000 {
 		t.Errorf("pages listed %d gateways to settle 600", listed)
+	}
+}
+
+// timedAgent answers each request after a round trip, and counts them. The agent paces the ids of a batch, so that is one request.
+type timedAgent struct {
+	*directorytest.Fake
+	requests, batches atomic.Int64
+}
+
+func (a *timedAgent) serve() {
+	a.requests.Add(1)
+	time.Sleep(100 * time.Millisecond)
+}
+
+func (a *timedAgent) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
+	a.serve()
+	return a.Fake.Range(ctx, r, limit)
+}
+
+func (a *timedAgent) Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
+	a.batches.Add(1)
+	a.serve()
+	return a.Fake.Lookups(ctx, batch)
+}
+
+func TestAnAuditAsksAtAQuarterOfTheBudgetAtMost(t *testing.T) {
+	for _, every := range []int{1, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			fleet, began := &timedAgent{Fake: directorytest.NewFake(1500, 40)}, time.Now()
+			if report, err := audit(t, fleet, inventoryOf(fleet.Members, every)); err != nil || report.Total.Found != len(fleet.Members)/every {
+				t.Fatalf("got %+v, %v", report.Total, err)
+			}
+			if rate := float64(fleet.requests.Load()) / time.Since(began).Seconds(); rate > 80 || fleet.batches.Load() > 1 {
+				t.Errorf("one id in %d: %.0f requests a second, of a budget of 320, and %d batches", every, rate, fleet.batches.Load())
+			}
+		})
 	}
 }
 
