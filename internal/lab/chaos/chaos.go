@@ -40,7 +40,7 @@ func (s *Script) Run(log Log) (found Findings) {
 		story.hear(event)
 	}}
 	var recorded bytes.Buffer
-	player, err := sim.NewPlayer(whole, options, record.NewWriter(&recorded, sim.Header))
+	player, err := sim.NewPlayer(whole, options, record.NewWriter(&recorded, sim.HeaderFor(whole)))
 	if err != nil {
 		return found.with(BrokenRepair, err)
 	}

@@ -106,7 +106,12 @@ func (t *troublemaker) mayLose(m *machine) bool {
 
 func (t *troublemaker) stop(m *machine) {
 	if t.mayLose(m) {
-		t.add(scenario.Fault{Op: scenario.OpStop, ID: m.id, Clean: !m.paused && t.now >= m.frozenUntil && t.oneIn(2)})
+		fault := scenario.Fault{Op: scenario.OpStop, ID: m.id}
+		if !m.paused && t.now >= m.frozenUntil {
+			fault.Clean = t.oneIn(3)
+			fault.LastGasp = !fault.Clean && t.oneIn(4)
+		}
+		t.add(fault)
 		m.up, m.paused = false, false
 	}
 }

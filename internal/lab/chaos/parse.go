@@ -45,7 +45,7 @@ func Parse(text string) (*Script, error) {
 	case len(p.scenario.Fleet) < minGateways:
 		return nil, fmt.Errorf("a script has at least %d gateways", minGateways)
 	case len(p.standing) > 0:
-		return nil, errors.New("a pause or a fault of links is never undone")
+		return nil, errors.New("a pause, a steal or a fault of links is never undone")
 	}
 	return p.Script, nil
 }
@@ -113,7 +113,7 @@ func (p *parser) timed(at time.Duration, op string, words []string) {
 
 var undoneBy = map[scenario.Op]scenario.Op{
 	scenario.OpPause: scenario.OpResume, scenario.OpPartition: scenario.OpHeal,
-	scenario.OpBlock: scenario.OpUnblock, scenario.OpDegrade: scenario.OpUndegrade,
+	scenario.OpBlock: scenario.OpUnblock, scenario.OpDegrade: scenario.OpUndegrade, scenario.OpSteal: scenario.OpUnsteal,
 }
 
 func (p *parser) fault(f scenario.Fault, words []string) {
@@ -131,6 +131,8 @@ func (p *parser) fault(f scenario.Fault, words []string) {
 	case scenario.OpStart, scenario.OpStop:
 		p.require(f.Op == scenario.OpStop || slices.Contains(disks, f.Disk), "disk must be one of %v", disks)
 		delete(p.standing, undoing{op: scenario.OpResume, id: f.ID})
+	case scenario.OpSteal:
+		p.require(p.scenario.Machines.Gateways > 0 && f.Share < 1, "a steal needs a share below 1, and machine= in the run's line")
 	default:
 	}
 	delete(p.standing, undoing{f.Op, f.ID, f.Group, f.To})

@@ -101,6 +101,7 @@ func (s *Script) runFields() []field {
 	return []field{
 		{"", (*string)(&s.mode)}, {"seed", &s.settings.Seed}, {"length", &sc.Length}, {"mended", &s.mendedAt}, {"slots", &sc.Slots},
 		{"attempt", &s.attempt}, {"stretch", (*float64)(&s.stretch)}, {"cold", &sc.Cold}, {"ipv6", &s.settings.IPv6},
+		{"machine", &sc.Machines.Gateways}, {"speed", &sc.Machines.Speed},
 		{"duplicate", &s.mischief.Duplicate}, {"reorder", &s.mischief.Reorder}, {"hold_up", &s.mischief.MaxHoldUp},
 	}
 }
@@ -132,7 +133,7 @@ func faultFields(f *scenario.Fault) []field {
 	id, group := field{"", &f.ID}, field{"", (*groupName)(&f.Group)}
 	switch f.Op {
 	case scenario.OpStop:
-		return []field{id, {"clean", &f.Clean}}
+		return []field{id, {"clean", &f.Clean}, {"last_gasp", &f.LastGasp}}
 	case scenario.OpStart:
 		return []field{id, {"slot", &f.Slot}, {"disk", (*string)(&f.Disk)}, {"seeds", &f.Seeds}}
 	case scenario.OpPause, scenario.OpResume:
@@ -145,7 +146,9 @@ func faultFields(f *scenario.Fault) []field {
 		return []field{group, {"to", (*groupName)(&f.To)}}
 	case scenario.OpDegrade:
 		return linkFields(group, &f.Extra)
-	case scenario.OpPartition, scenario.OpHeal, scenario.OpUndegrade:
+	case scenario.OpSteal:
+		return []field{group, {"share", &f.Share}}
+	case scenario.OpPartition, scenario.OpHeal, scenario.OpUndegrade, scenario.OpUnsteal:
 		return []field{group}
 	default:
 		return nil

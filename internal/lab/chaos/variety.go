@@ -20,12 +20,14 @@ const (
 	Budgets Variety = "budgets"
 	// Pairs of gateways cannot reach each other, though a third reaches both.
 	Pairs Variety = "pairs"
+	// CPU has gateways share a core, most of which is stolen for a while. Each still runs every 1.5 s.
+	CPU Variety = "cpu"
 	// Watchers follow ranges, in half of the runs that may have other varieties too.
 	Watchers Variety = "watchers"
 )
 
 // Varieties returns all varieties.
-func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, Watchers} }
+func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, CPU, Watchers} }
 
 const (
 	// longestOneWay is half of the longest round trip that the promises cover.
@@ -48,7 +50,7 @@ func (p *plan) vary(seed uint64) {
 	certain := pick(p.random, allowed)
 	for _, variety := range allowed {
 		if variety == certain || p.oneIn(3) {
-			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs}[variety]()
+			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs, CPU: p.stealCPU}[variety]()
 		}
 	}
 }
@@ -106,6 +108,19 @@ func (p *plan) varyBudgets() {
 		g.Round = pick(p.random, []time.Duration{10 * time.Millisecond, usual.Round, usual.Round, 250 * time.Millisecond, scenario.MaxRound})
 		g.RoundDatagrams = pick(p.random, []int{scenario.MinDatagrams, scenario.MinDatagrams, 16, usual.Datagrams, 256})
 	}
+}
+
+// stealCPU leaves a machine at least a fiftieth of its core. A turn of a millisecond or two for each of its gateways then takes under a second.
+func (p *plan) stealCPU() {
+	s := p.scenario
+	s.Machines = scenario.Machines{Gateways: 1 + p.random.IntN(8), Speed: 1}
+	group, from := fmt.Sprintf("starved%d", len(s.Groups)), p.between(0, p.quietAt)
+	for _, g := range p.some() {
+		s.Groups[group] = append(s.Groups[group], g.ID)
+	}
+	s.Faults = append(s.Faults,
+		scenario.Fault{At: from, Op: scenario.OpSteal, Group: group, Share: pick(p.random, []float64{0.9, 0.98})},
+		scenario.Fault{At: p.between(from, p.quietAt), Op: scenario.OpUnsteal, Group: group})
 }
 
 // blockPairs blocks pairs at random, or one gateway from those nearest to it. The first
