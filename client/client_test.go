@@ -181,11 +181,15 @@ func TestOnlyLoopbackDefaultsToPlainHTTP(t *testing.T) {
 	}
 }
 
-func TestWatchesAndBatchesHonorRetryAfter(t *testing.T) {
-	for _, kind := range []string{"watch", "batch"} {
+func TestStreamsHonorRetryAfter(t *testing.T) {
+	health := func(ctx context.Context, c *Client) (l listing) {
+		_, l.err = c.Health(ctx, fernmoor.Range{}, nil)
+		return l
+	}
+	for kind, request := range map[string]func(context.Context, *Client) listing{"watch": requests["watch"], "batch": requests["batch"], "health": health} {
 		synctest.Test(t, func(t *testing.T) {
 			var asked []time.Time
-			got := requests[kind](t.Context(), newClient(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
+			got := request(t.Context(), newClient(t, Config{}, func(w http.ResponseWriter, r *http.Request) {
 				asked = append(asked, time.Now())
 				respond(503, "4", retryBody)(w, r)
 			}))

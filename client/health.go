@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -41,25 +42,49 @@ func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(ans
 	return *fullest, fullest.Err()
 }
 
+// healthLine is a line of progress, or the report.
+type healthLine struct {
+	Status string `json:"status"`
+	fernmoor.Health
+}
+
+// health asks again, for up to the pause, if the agent says retry.
 func (a *agent) health(ctx context.Context, r fernmoor.Range, pause time.Duration, progress func(int)) (fernmoor.Health, error) {
-	var last struct {
-		Status string `json:"status"`
-		fernmoor.Health
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deadline := time.Now().Add(pause)
+	p := convene(ctx, []*agent{a}, errand[healthLine]{
+		try:      func(a *agent, tell func(healthLine) bool) error { return a.followHealth(ctx, r, pause, tell) },
+		deadline: func() time.Time { return deadline },
+	})
+	for !p.exhausted() {
+		select {
+		case report := <-p.reports:
+			if told := p.take(report); told && report.news.Status != "working" {
+				return report.news.Health, nil
+			} else if told && progress != nil {
+				progress(report.news.Answered)
+			}
+		case <-ctx.Done():
+			return fernmoor.Health{}, ctx.Err()
+		}
 	}
-	err := a.follow(ctx, stream{
+	return fernmoor.Health{}, p.failure()
+}
+
+func (a *agent) followHealth(ctx context.Context, r fernmoor.Range, pause time.Duration, tell func(healthLine) bool) error {
+	return a.follow(ctx, stream{
 		call:    call{method: http.MethodGet, path: "v1/health", query: url.Values{"from": {r.From.String()}, "to": {r.To.String()}}},
 		opening: pause, pause: pause,
-		take: func(line []byte) error {
-			switch err := json.Unmarshal(line, &last); {
-			case err == nil && (last.Status == "complete" || last.Status == "retry"):
-				return errEnough
-			case err != nil || last.Status != "working":
+		take: func(text []byte) error {
+			var line healthLine
+			if json.Unmarshal(text, &line) != nil || !slices.Contains([]string{"working", "complete", "retry"}, line.Status) {
 				return errGarbled
-			case progress != nil:
-				progress(last.Answered)
+			}
+			if !tell(line) || line.Status != "working" {
+				return errEnough
 			}
 			return nil
 		},
 	})
-	return last.Health, err
 }

@@ -28,18 +28,19 @@ func (h *handler) health(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	setHeaders(w, "application/x-ndjson")
-	w.Header().Set("X-Accel-Buffering", "no")
+	beginStream(w, jsonLines)
 	control, lines := http.NewResponseController(w), json.NewEncoder(w)
 	var toldAt time.Time
 	progress := func(answered int) {
 		if time.Since(toldAt) < time.Second {
 			return
 		}
-		if toldAt = time.Now(); lines.Encode(answer.Progress(answered)) != nil || control.Flush() != nil {
+		if toldAt = time.Now(); !h.admits(r) || lines.Encode(answer.Progress(answered)) != nil || control.Flush() != nil {
 			cancel()
 		}
 	}
 	progress(0)
-	_ = lines.Encode(answer.Health(h.Directory.Health(ctx, ids, progress))) // It fails only when the caller has gone.
+	if report, err := h.Directory.Health(ctx, ids, progress); h.admits(r) {
+		_ = lines.Encode(answer.Health(report, err)) // It fails only when the caller has gone.
+	}
 }
