@@ -3,8 +3,11 @@ package fernmoor_test
 import (
 	"context"
 	"errors"
+	"io"
+	"log/slog"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -164,5 +167,35 @@ func TestMembersYieldsOnlyCompletePages(t *testing.T) {
 		if !slices.Equal(ids, []fernmoor.ID{1, 2, 3}) || failures != wantErrors {
 			t.Errorf("up to %d: got %v and %d errors", to, ids, failures)
 		}
+	}
+}
+
+// nosyHandler asks the gateway for its status whenever that logs.
+type nosyHandler struct {
+	slog.Handler
+
+	gateway *atomic.Pointer[fernmoor.Gateway]
+	asked   chan fernmoor.Status
+}
+
+func (h nosyHandler) Handle(context.Context, slog.Record) error {
+	if gateway := h.gateway.Load(); gateway != nil {
+		h.asked <- gateway.Status()
+	}
+	return nil
+}
+
+func TestALogHandlerMayCallItsGateway(t *testing.T) {
+	t.Parallel()
+	handler := nosyHandler{slog.NewTextHandler(io.Discard, nil), new(atomic.Pointer[fernmoor.Gateway]), make(chan fernmoor.Status, 100)}
+	gateway, err := fernmoor.Start(fernmoor.Config{ID: 1, Keys: []fernmoor.Key{fernmoor.NewKey()}, Listen: "127.0.0.1:0", Logger: slog.New(handler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer gateway.Close()
+	handler.gateway.Store(gateway)
+	gateway.LastGasp()
+	if status := <-handler.asked; status.ID != 1 {
+		t.Errorf("got %+v", status)
 	}
 }

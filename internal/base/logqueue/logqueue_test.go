@@ -1,8 +1,9 @@
-package agent
+package logqueue
 
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"strings"
 	"testing"
 )
@@ -21,15 +22,15 @@ func (s *stalled) Write(line []byte) (int, error) {
 func TestStalledLogCostsOnlyCountedLines(t *testing.T) {
 	const lines = 3 * maxQueuedLines
 	out := &stalled{release: make(chan struct{})}
-	queue := newLogQueue(out)
+	log := Wrap(slog.New(slog.NewTextHandler(out, nil)))
 	for i := range lines {
-		fmt.Fprintln(queue, i)
+		log.With("n", i).Info("line")
 	}
 	close(out.release)
-	queue.close()
+	Flush(log)
 	text := out.text.String()
-	written, dropped := strings.Count(text, "\n"), int(queue.takeDropped())
-	if !strings.HasPrefix(text, "0\n1\n2\n") || written < maxQueuedLines || dropped == 0 || written+dropped != lines {
-		t.Errorf("wrote %d lines and dropped %d", written, dropped)
+	written := strings.Count(text, "msg=line")
+	if !strings.Contains(strings.Split(text, "\n")[2], "n=2") || written < maxQueuedLines || !strings.HasSuffix(text, fmt.Sprintf(" lines=%d\n", lines-written)) {
+		t.Errorf("wrote %d lines, ending in %q", written, text[len(text)-200:])
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
+	"fernmoor.example/fernmoor/internal/base/logqueue"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
@@ -25,10 +26,9 @@ import (
 
 // agent is a running gateway and its ways in.
 type agent struct {
-	log      *slog.Logger
-	logQueue *logQueue
-	node     *node.Node
-	secrets  *secrets
+	log     *slog.Logger
+	node    *node.Node
+	secrets *secrets
 	// servers are closed after the node, which ends their requests.
 	servers []io.Closer
 	// apiAddress is the first of the API's.
@@ -46,11 +46,12 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	powerFailures := make(chan os.Signal, 1)
 	notifyOfPowerFailure(powerFailures)
 
-	a := &agent{logQueue: newLogQueue(logOutput)}
-	defer a.logQueue.close()
-	if a.log, err = settings.Logger(a.logQueue); err != nil {
+	log, err := settings.Logger(logOutput)
+	if err != nil {
 		return err
 	}
+	a := &agent{log: logqueue.Wrap(log)}
+	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err
 	}

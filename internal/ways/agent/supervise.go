@@ -39,9 +39,6 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 			a.secrets.reload(a.log, false)
 			// This takes the node's mutex, so a stuck gateway starves the watchdog.
 			a.logWarnings()
-			if lines := a.logQueue.takeDropped(); lines > 0 {
-				a.log.Warn("log lines were dropped, because they were not read in time", "lines", lines)
-			}
 			if watchdog > 0 {
 				a.notify(daemon.SdNotifyWatchdog)
 			}
