@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -13,57 +14,127 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
-const chaosProgressPause = 30 * time.Second
+const (
+	chaosProgressPause = 30 * time.Second
+	// seedsListed is how many of each kind of failure a summary names.
+	seedsListed = 40
+)
+
+// chaosFlags say which scripts to play, and what to print.
+type chaosFlags struct {
+	runs                      int
+	seed                      uint64
+	mode, vary, script        string
+	log, brief, write, shrink bool
+}
 
 func newChaosCommand() *cobra.Command {
-	var (
-		runs int
-		seed uint64
-		mode string
-		log  bool
-		vary string
-	)
+	var f chaosFlags
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Search small simulated fleets for a broken promise",
 		Long: "Search small simulated fleets for a broken promise, on all cores.\n\n" +
 			"Each seed is one run of random faults and then quiet. Mode garbage has every fault and\n" +
 			"scrambled state; mode clean has only joins, restarts, crashes and pauses, and demands more.\n" +
-			"Gateways differ as --vary allows. With --vary pairs, a clean run has field links only, and blocked pairs.",
+			"Gateways differ as --vary allows. With --vary pairs, a clean run has field links only, and blocked pairs.\n\n" +
+			"A seed means another run when the generator changes. To keep one, save it with --write or --shrink.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			modes := map[string][]chaos.Mode{
-				"both": {chaos.Garbage, chaos.Clean}, string(chaos.Garbage): {chaos.Garbage}, string(chaos.Clean): {chaos.Clean},
-			}[mode]
-			varieties, err := parseVarieties(vary)
-			switch {
-			case err != nil:
-				return badInput(err)
-			case modes == nil:
-				return badInput(fmt.Errorf("--mode must be garbage, clean or both, not %q", mode))
-			case runs < 1:
-				return badInput(errors.New("--runs must be at least 1"))
-			}
-			// A seed has the same mode in any search, whatever the first seed was.
-			modeOf := func(seed uint64) chaos.Mode { return modes[seed%uint64(len(modes))] }
-			if log {
-				return searchAll(command, 1, func(int) error { return chaos.Run(modeOf(seed), seed, command.OutOrStdout(), varieties...) }, nil)
-			}
-			return searchAll(command, runs,
-				func(i int) error { return chaos.Run(modeOf(seed+uint64(i)), seed+uint64(i), nil, varieties...) },
-				func(i int) string {
-					return fmt.Sprintf("fernlab chaos --mode %s --vary %s --seed %d --log", modeOf(seed+uint64(i)), vary, seed+uint64(i))
-				})
-		},
+		RunE: func(command *cobra.Command, _ []string) error { return f.run(command) },
 	}
 	flags := command.Flags()
-	flags.IntVar(&runs, "runs", 1000, "how many seeds to try")
-	flags.Uint64Var(&seed, "seed", 1, "the first seed")
-	flags.StringVar(&mode, "mode", "both", "garbage, clean, or both in turn")
-	flags.StringVar(&vary, "vary", "links,budgets,pairs,watchers", "what may differ from gateway to gateway: any of links, budgets, pairs and watchers, or none")
-	flags.BoolVar(&log, "log", false, "replay one seed and print all that happens")
-	command.MarkFlagsMutuallyExclusive("log", "runs")
+	flags.IntVar(&f.runs, "runs", 1000, "how many seeds to try; with --script, 1")
+	flags.Uint64Var(&f.seed, "seed", 1, "the first seed; with --script, its own")
+	flags.StringVar(&f.mode, "mode", "both", "garbage, clean, or both in turn")
+	flags.StringVar(&f.vary, "vary", "links,budgets,pairs,watchers", "what may differ from gateway to gateway: any of links, budgets, pairs, cpu and watchers, or none")
+	flags.StringVar(&f.script, "script", "", "play a saved run: seeds then change only the luck of the network and the gateways")
+	flags.BoolVar(&f.log, "log", false, "replay one seed and print all that happens")
+	flags.BoolVar(&f.brief, "brief", false, "like --log, with only faults, joins, changes of neighbors and the request at fault")
+	flags.BoolVar(&f.write, "write", false, "print one seed's script")
+	flags.BoolVar(&f.shrink, "shrink", false, "like --write, without the lines that the failure does not need")
+	for _, single := range []string{"log", "brief"} {
+		command.MarkFlagsMutuallyExclusive(single, "runs", "write", "shrink")
+	}
+	command.MarkFlagsMutuallyExclusive("script", "mode")
+	command.MarkFlagsMutuallyExclusive("script", "vary")
 	return command
+}
+
+func (f *chaosFlags) run(command *cobra.Command) error {
+	source := f.generated
+	if f.script != "" {
+		source = func() (trials, error) { return f.saved(command.Flags().Changed) }
+	}
+	t, err := source()
+	if err != nil {
+		return badInput(err)
+	}
+	out := command.OutOrStdout()
+	switch {
+	case f.runs < 1:
+		return badInput(errors.New("--runs must be at least 1"))
+	case f.write:
+		fmt.Fprint(out, t.script(f.seed))
+		return nil
+	case f.shrink:
+		smaller := t.script(f.seed).Shrink(command.Context())
+		if smaller == nil {
+			return badInput(fmt.Errorf("seed %d passes, so there is no failure to shrink", f.seed))
+		}
+		fmt.Fprint(out, smaller)
+		return nil
+	case f.log || f.brief:
+		if len(t.script(f.seed).Run(chaos.Log{Out: out, Brief: f.brief})) > 0 {
+			return errBroken
+		}
+		return nil
+	}
+	seedOf := func(i int) uint64 { return f.seed + uint64(i) }
+	return searchAll(command, f.runs, func(i int) chaos.Findings { return t.script(seedOf(i)).Run(chaos.Log{}) }, seedOf, t.replay)
+}
+
+// trials gives each seed's script, and the command that replays it.
+type trials struct {
+	script func(seed uint64) *chaos.Script
+	replay func(seed uint64) string
+}
+
+func (f *chaosFlags) generated() (trials, error) {
+	modes := map[string][]chaos.Mode{
+		"both": {chaos.Garbage, chaos.Clean}, string(chaos.Garbage): {chaos.Garbage}, string(chaos.Clean): {chaos.Clean},
+	}[f.mode]
+	if modes == nil {
+		return trials{}, fmt.Errorf("--mode must be garbage, clean or both, not %q", f.mode)
+	}
+	varieties, err := parseVarieties(f.vary)
+	// A seed has the same mode in any search, whatever the first seed was.
+	modeOf := func(seed uint64) chaos.Mode { return modes[seed%uint64(len(modes))] }
+	return trials{
+		script: func(seed uint64) *chaos.Script { return chaos.Generate(modeOf(seed), seed, varieties...) },
+		replay: func(seed uint64) string {
+			return fmt.Sprintf("fernlab chaos --mode %s --vary %s --seed %d --brief", modeOf(seed), f.vary, seed)
+		},
+	}, err
+}
+
+func (f *chaosFlags) saved(given func(flag string) bool) (trials, error) {
+	text, err := os.ReadFile(f.script)
+	if err != nil {
+		return trials{}, err
+	}
+	script, err := chaos.Parse(string(text))
+	if err != nil {
+		return trials{}, fmt.Errorf("%s: %w", f.script, err)
+	}
+	if !given("seed") {
+		f.seed = script.Seed()
+	}
+	if !given("runs") {
+		f.runs = 1
+	}
+	replay := func(seed uint64) string {
+		return fmt.Sprintf("fernlab chaos --script %s --seed %d --brief", f.script, seed)
+	}
+	return trials{script.WithSeed, replay}, nil
 }
 
 func parseVarieties(list string) (varieties []chaos.Variety, err error) {
@@ -98,9 +169,9 @@ func newGraphsCommand() *cobra.Command {
 			graphs := chaos.Graphs(size)
 			seedOf := func(i int) uint64 { return seed + uint64(i/len(graphs)) }
 			return searchAll(command, assignments*len(graphs),
-				func(i int) error { return graphs[i%len(graphs)].Repair(seedOf(i)) },
-				func(i int) string {
-					return fmt.Sprintf("fernlab graphs --gateways %d --seed %d --assignments 1", size, seedOf(i))
+				func(i int) chaos.Findings { return graphs[i%len(graphs)].Repair(seedOf(i)) }, seedOf,
+				func(seed uint64) string {
+					return fmt.Sprintf("fernlab graphs --gateways %d --seed %d --assignments 1", size, seed)
 				})
 		},
 	}
@@ -111,31 +182,54 @@ func newGraphsCommand() *cobra.Command {
 	return command
 }
 
-// searchAll prints each failure: its first line and how to replay it or, with no replay, all of it.
-func searchAll(command *cobra.Command, count int, trial func(int) error, replay func(int) string) error {
+// searchAll prints each failure and how to replay it, and then the seeds of each kind. Any count
+// that it prints is of the first so many trials, so that searches of different lengths can be compared.
+func searchAll(command *cobra.Command, count int, trial func(int) chaos.Findings, seedOf func(int) uint64, replay func(seed uint64) string) error {
 	sim.PrepareHeap(0)
-	out, lastProgress, made, failed := command.OutOrStdout(), time.Now(), 0, 0
-	var byGravity [chaos.Gravities]int
-	chaos.Search(command.Context(), count, trial, func(index int, err error) {
-		if made++; err != nil {
-			failed++
-			gravity := chaos.GravityOf(err)
-			byGravity[gravity]++
-			if headline, _, _ := strings.Cut(err.Error(), "\n"); replay != nil {
-				fmt.Fprintf(out, "FAILED: %v: %s\n    replay: %s\n", gravity, headline, replay(index))
-			} else {
-				fmt.Fprintln(out, "FAILED:", err)
-			}
+	out, lastProgress := command.OutOrStdout(), time.Now()
+	var t tally
+	chaos.Search(command.Context(), count, trial, func(index int, found chaos.Findings) {
+		if kinds := t.add(seedOf(index), found); len(found) > 0 {
+			headline, _, _ := strings.Cut(found[0].Text, "\n")
+			fmt.Fprintf(out, "FAILED: %s: %s\n    replay: %s\n", strings.Join(kinds, ", "), headline, replay(seedOf(index)))
 		}
 		if time.Since(lastProgress) >= chaosProgressPause {
 			lastProgress = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "%d of %d runs, %d failed\n", made, count, failed)
+			fmt.Fprintln(command.ErrOrStderr(), "so far:", &t)
 		}
 	})
-	fmt.Fprintf(out, "%d runs, %d failed: %d with a wrong answer, %d with a false denial, %d with breakage, %d with refusals alone\n",
-		made, failed, byGravity[chaos.WrongAnswer], byGravity[chaos.FalseDenial], byGravity[chaos.Breakage], byGravity[chaos.Refusal])
-	if failed > 0 {
+	for kind, seeds := range t.seeds {
+		if listed := min(len(seeds), seedsListed); listed > 0 {
+			fmt.Fprintf(out, "%v, first %d of %d: %v\n", chaos.Kind(kind), listed, len(seeds), seeds[:listed])
+		}
+	}
+	fmt.Fprintln(out, &t)
+	if t.failed > 0 {
 		return errBroken
 	}
 	return command.Context().Err()
+}
+
+// tally counts a run under each kind of failure that it had.
+type tally struct {
+	runs, failed int
+	seeds        [chaos.Kinds][]uint64
+}
+
+func (t *tally) add(seed uint64, found chaos.Findings) (kinds []string) {
+	t.runs, t.failed = t.runs+1, t.failed+min(1, len(found))
+	for kind := range chaos.Kinds {
+		if found.Has(kind) {
+			t.seeds[kind], kinds = append(t.seeds[kind], seed), append(kinds, kind.String())
+		}
+	}
+	return kinds
+}
+
+func (t *tally) String() string {
+	var counts []string
+	for kind, seeds := range t.seeds {
+		counts = append(counts, fmt.Sprintf("%v %d", chaos.Kind(kind), len(seeds)))
+	}
+	return fmt.Sprintf("%d runs, %d failed: %s", t.runs, t.failed, strings.Join(counts, ", "))
 }

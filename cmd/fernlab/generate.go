@@ -14,7 +14,7 @@ const defaultGateways = 1000
 func newGenerateCommand() *cobra.Command {
 	var (
 		out      string
-		watchers string
+		variant  generate.Variant
 		gateways int
 		seed     uint64
 		names    []string
@@ -33,7 +33,7 @@ func newGenerateCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			s, err := generate.New(args[0], gateways, seed)
 			if err == nil {
-				err = generate.AddWatchers(s, watchers)
+				err = variant.Apply(s)
 			}
 			if err != nil {
 				return badInput(err)
@@ -47,12 +47,13 @@ func newGenerateCommand() *cobra.Command {
 	}
 	registerOut(command, &out, "to write")
 	registerFleet(command, &gateways, &seed, defaultGateways)
-	registerWatchers(command, &watchers)
+	registerVariant(command, &variant)
 	return command
 }
 
-func registerWatchers(command *cobra.Command, watchers *string) {
-	command.Flags().StringVar(watchers, "watchers", "none", generate.WatchersHelp)
+func registerVariant(command *cobra.Command, variant *generate.Variant) {
+	command.Flags().BoolVar(&variant.LastGasp, "last-gasp", false, "warn each gateway 100 ms before its power is cut")
+	command.Flags().StringVar(&variant.Watchers, "watchers", "none", generate.WatchersHelp)
 }
 
 func registerFleet(command *cobra.Command, gateways *int, seed *uint64, defaultSize int) {

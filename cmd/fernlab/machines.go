@@ -29,6 +29,7 @@ type playFlags struct {
 	site                      layout.Site
 	warmUp                    time.Duration
 	workers                   workerFlags
+	attempt                   attemptFlag
 }
 
 func newPlayCommand() *cobra.Command {
@@ -70,6 +71,7 @@ func newPlayCommand() *cobra.Command {
 	flags.StringVar(&f.data, "data", "", "a `folder` in which to keep the gateways' disks during the run (default OUT)")
 	registerOut(command, &f.out, "for this machine's record")
 	f.workers.register(command)
+	f.attempt.register(command)
 	command.MarkFlagsOneRequired("hosts", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("hosts", "hosts-file")
 	command.MarkFlagsMutuallyExclusive("scatter", "zones")
@@ -106,7 +108,7 @@ func (f *playFlags) settings(command *cobra.Command, s *scenario.Scenario) (sett
 		f.data = f.out
 	}
 	return fleet.Settings{
-		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, Key: keys[0], RecordDir: f.out,
+		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, Key: keys[0], RecordDir: f.out, Attempt: f.attempt.longest,
 		DataDir: filepath.Join(f.data, fmt.Sprintf("data-%d-machine%d", start.UnixMilli(), machine)),
 	}, plan.Save(f.out, machine)
 }

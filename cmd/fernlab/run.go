@@ -23,6 +23,7 @@ func newRunCommand() *cobra.Command {
 		simulator simFlags
 		workers   workerFlags
 		seed      uint64
+		attempt   attemptFlag
 	)
 	command := &cobra.Command{
 		Use:   "run DIR --out OUT",
@@ -36,7 +37,7 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			if !simulated {
-				settings := fleet.Settings{}
+				settings := fleet.Settings{Attempt: attempt.longest}
 				if err := cmp.Or(simulator.refuse(), workers.apply(&settings, args[0])); err != nil {
 					return err
 				}
@@ -47,7 +48,7 @@ func newRunCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := simulator.play(command, s, seed, recordDir); err != nil {
+			if err := simulator.play(command, s, seed, attempt.longest, recordDir); err != nil {
 				return err
 			}
 			result, err := verdict.Judge(s, report.Simulator(seed), out, recordDir)
@@ -57,6 +58,7 @@ func newRunCommand() *cobra.Command {
 	registerOut(command, &out, "for the report and the record")
 	command.Flags().BoolVar(&simulated, "sim", false, "play in the simulator")
 	command.Flags().Uint64Var(&seed, "seed", 1, "with --sim: the seed that the run replays from")
+	attempt.register(command)
 	simulator.register(command)
 	workers.register(command)
 	command.MarkFlagsMutuallyExclusive("sim", "per-process")

@@ -44,7 +44,7 @@ func (f *simFlags) refuse() error {
 }
 
 // play simulates a scenario and leaves its record in recordDir.
-func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint64, recordDir string) (err error) {
+func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint64, attempt time.Duration, recordDir string) (err error) {
 	if f.workers < 0 || f.workers > maxSimWorkers {
 		return badInput(fmt.Errorf("--workers must be from 1 to %d, not %d", maxSimWorkers, f.workers))
 	}
@@ -54,13 +54,14 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 		return badInput(err)
 	}
 	defer func() { err = errors.Join(err, finishProfiles()) }()
-	out, err := record.Create(recordDir, sim.Header)
+	out, err := record.Create(recordDir, sim.HeaderFor(s))
 	if err != nil {
 		return err
 	}
 	lastProgress := time.Now()
 	options := sim.Options{
 		Settings: sim.Settings{Seed: seed, Workers: f.workers, IPv6: f.ipv6},
+		Attempt:  attempt,
 		Progress: func(at time.Duration, _ *sim.World) {
 			if time.Since(lastProgress) >= simProgressPause {
 				lastProgress = time.Now()

@@ -64,57 +64,84 @@ func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study
 	return study.Trials(scenarios, f.sizes, f.seed, f.seeds), nil
 }
 
+// sweepFlags are the options of sweep.
+type sweepFlags struct {
+	trialFlags
+	variant generate.Variant
+	attempt attemptFlag
+	table   study.Table
+	each    bool
+	dir     string
+}
+
 func newSweepCommand() *cobra.Command {
-	var (
-		flags         trialFlags
-		dir, watchers string
-	)
+	var f sweepFlags
 	command := &cobra.Command{
 		Use:   "sweep [SCENARIO]...",
 		Short: "Simulate and check generated scenarios, all by default, and show the worst figures",
+		Long: "Simulate and check generated scenarios, all by default, and show a line for each.\n" +
+			"Times are in seconds: the worst seed's storm, damaged, live and join p99, and its slowest repair.\n" +
+			"Counts are summed over the seeds: requests given up, false and excused denials, and evictions of the living.",
 		RunE: func(command *cobra.Command, scenarios []string) error {
 			if len(scenarios) == 0 {
 				for _, kind := range generate.Kinds() {
 					scenarios = append(scenarios, kind.Name)
 				}
 			}
-			trials, err := flags.trials(command, scenarios)
+			trials, err := f.trials(command, scenarios)
 			if err != nil {
 				return err
 			}
 			for i := range trials {
-				trials[i].Watchers = watchers
+				trials[i].Variant, trials[i].Attempt = f.variant, f.attempt.longest
 			}
-			return sweep(command, trials, flags.memoryBytes(), dir)
+			return f.sweep(command, trials)
 		},
 	}
-	flags.register(command, []int{1000}, 1)
-	registerWatchers(command, &watchers)
-	command.Flags().StringVar(&dir, "out", "", "keep each run's report in a folder under this one")
+	f.register(command, []int{1000}, 1)
+	f.attempt.register(command)
+	registerVariant(command, &f.variant)
+	command.Flags().BoolVar(&f.each, "each", false, "also show a line for each seed as it ends, with each phase's storm p99")
+	command.Flags().BoolVar(&f.table.Wide, "wide", false, "show more figures")
+	command.Flags().StringVar(&f.dir, "out", "", "keep each run's report in a folder under this one")
 	return command
 }
 
-func sweep(command *cobra.Command, trials []study.Trial, memoryBytes int64, dir string) error {
+func (f *sweepFlags) sweep(command *cobra.Command, trials []study.Trial) error {
 	var verdict, saveErr error
-	out := command.OutOrStdout()
-	outcomes, err := study.Sweep(command.Context(), trials, memoryBytes, func(o study.Outcome) {
-		if dir != "" && saveErr == nil {
-			saveErr = o.Report.Save(filepath.Join(dir, fmt.Sprintf("%s-%d-%d", o.Scenario, o.Gateways, o.Seed)))
+	out, log := command.OutOrStdout(), command.ErrOrStderr()
+	outcomes, err := study.Sweep(command.Context(), trials, f.memoryBytes(), func(o study.Outcome) {
+		if f.dir != "" && saveErr == nil {
+			saveErr = o.Report.Save(filepath.Join(f.dir, fmt.Sprintf("%s-%d-%d", o.Scenario, o.Gateways, o.Seed)))
+		}
+		if f.each {
+			fmt.Fprintln(out, f.table.Line(o))
 		}
 		if o.Report.Watches != nil {
 			fmt.Fprintf(out, "%v: %s\n", o.Trial, strings.Join(o.Report.Watches.Lines(), "\n    "))
 		}
 		if o.Report.OK {
-			fmt.Fprintln(command.ErrOrStderr(), "passed:", o.Trial)
+			fmt.Fprintln(log, "passed:", o.Trial)
 			return
 		}
 		verdict = errBroken
 		first := o.Report.Violations[0]
-		fmt.Fprintf(out, "FAILED: %v: %s at %.0f ms: %s\n    replay: fernlab sweep %s --gateways %d --seed %d --watchers %s --out DIR\n",
-			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed, o.Watchers)
+		fmt.Fprintf(log, "FAILED: %v: %s at %.0f ms: %s\n    replay: fernlab sweep %s --gateways %d --seed %d%s --out DIR\n",
+			o.Trial, first.Promise, first.TimeMS, first.Detail, o.Scenario, o.Gateways, o.Seed, givenFlags(command, "watchers", "last-gasp", "attempt"))
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(study.WriteSweep(out, outcomes), saveErr, verdict)
+	return errors.Join(f.table.Write(out, outcomes), saveErr, verdict)
+}
+
+// givenFlags spells those of the named flags that the user set.
+func givenFlags(command *cobra.Command, names ...string) string {
+	var text strings.Builder
+	for _, name := range names {
+		if flag := command.Flags().Lookup(name); flag.Changed {
+			fmt.Fprintf(&text, " --%s=%s", name, flag.Value)
+		}
+	}
+	return text.String()
 }

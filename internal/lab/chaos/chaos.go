@@ -7,13 +7,16 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
+	"maps"
 	"runtime/debug"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Mode is a kind of run.
@@ -28,82 +31,84 @@ const (
 	Clean Mode = "clean"
 )
 
-// Run plays one seed, with some of the given varieties, and describes what broke.
-// It tells the run's story on log, unless that is nil.
-func Run(mode Mode, seed uint64, log io.Writer, varieties ...Variety) (err error) {
-	defer recoverInto(&err)
-	plan := newPlan(mode, varieties, seed)
-	options := sim.Options{Settings: plan.settings, Mischief: plan.mischief}
-	story := storyteller{plan: plan, out: log}
-	watched := lists{}
-	if options.Log = watched.follow; log != nil {
-		story.introduce()
-		options.Log = func(event record.Event) {
-			watched.follow(event)
-			story.tell(event)
+// Run plays the script, and returns what broke.
+func (s *Script) Run(log Log) (found Findings) {
+	defer recoverInto(&found)
+	whole, story, watched := s.playable(), newStory(s, log), lists{}
+	options := sim.Options{Settings: s.settings, Mischief: s.mischief, Attempt: s.attempt, Log: func(event record.Event) {
+		watched.follow(event)
+		story.hear(event)
+	}}
+	var recorded bytes.Buffer
+	player, err := sim.NewPlayer(whole, options, record.NewWriter(&recorded, sim.HeaderFor(whole)))
+	if err != nil {
+		return found.with(BrokenRepair, err)
+	}
+	found = found.with(BrokenRepair, s.play(player, watched))
+	found = found.with(Breakage, player.Close())
+	violations, err := judge(whole, recorded.Bytes())
+	for _, v := range violations {
+		if f := findingOf(v); s.demands(v.Promise, f.Kind) {
+			found = found.add(f)
 		}
 	}
-	var recorded bytes.Buffer
-	player, err := sim.NewPlayer(plan.scenario, options, record.NewWriter(&recorded, sim.Header))
-	if err != nil {
-		return err
-	}
-	repairErr := play(player, plan, watched)
-	if log != nil {
-		story.conclude(player)
-	}
-	if err := player.Close(); err != nil {
-		return err
-	}
-	return gravestFirst(append(judge(plan, recorded.Bytes()), repairErr)...)
+	story.tell(player, found)
+	return found.with(Breakage, err)
 }
 
 // recoverInto makes a panic in the core a finding like any other.
-func recoverInto(err *error) {
+func recoverInto(found *Findings) {
 	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		*found = found.with(Breakage, fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 	}
 }
 
-func play(player *sim.Player, plan *plan, watched lists) error {
-	for _, s := range plan.scrambles {
-		if err := player.PlayTo(s.at); err != nil {
+func (s *Script) play(player *sim.Player, watched lists) error {
+	for _, index := range slices.Sorted(maps.Keys(s.scrambles)) {
+		fault := s.scenario.Faults[index]
+		if err := player.PlayTo(fault.At); err != nil {
 			return err
 		}
-		player.Node(s.id).Scramble(plan.junkIn(player.World()))
+		var junk []wire.Pointer
+		for _, p := range s.scrambles[index] {
+			junk = append(junk, wire.Pointer{ID: p.ID, Address: player.World().Address(int(p.Slot))})
+		}
+		player.Node(fault.ID).Scramble(junk)
 	}
-	if err := player.PlayTo(plan.mendedAt); err != nil {
+	if err := player.PlayTo(s.mendedAt); err != nil {
 		return err
 	}
 	player.World().Mischief = sim.Mischief{}
-	quiet := beginQuiet(player.World(), plan.stretch)
+	quiet := beginQuiet(player.World(), s.stretch)
 	if err := player.Play(context.Background()); err != nil {
 		return err
 	}
 	if err := quiet.demandRepair(); err != nil {
 		return err
 	}
-	return watched.demandTruth(player.World(), plan.scenario.Watches, quiet.components())
+	return watched.demandTruth(player.World(), s.scenario.Watches, quiet.components())
 }
 
-func judge(plan *plan, recorded []byte) (findings []error) {
+func judge(s *scenario.Scenario, recorded []byte) ([]report.Violation, error) {
 	part, err := record.FromBytes(recorded)
 	if err != nil {
-		return []error{err}
+		return nil, err
 	}
-	verdict, err := check.Run(plan.scenario, part)
+	verdict, err := check.Run(s, part)
 	if err != nil {
-		return []error{err}
+		return nil, err
 	}
-	gravities := map[report.Kind]Gravity{report.Wrong: WrongAnswer, report.Denial: FalseDenial, report.Refusal: Refusal}
-	for _, v := range verdict.Violations {
-		gravity, isAnswer := gravities[v.Kind]
-		if !isAnswer {
-			gravity = Breakage
-		}
-		if plan.demands(v.Promise, gravity) {
-			findings = append(findings, finding{fmt.Errorf("%s at %v ms: %s", v.Promise, v.TimeMS, v.Detail), gravity})
-		}
+	return verdict.Violations, nil
+}
+
+// demands reports whether a violation that the checker has found fails this run.
+func (s *Script) demands(promise string, kind Kind) bool {
+	switch {
+	case promise == "P1" || promise == "P5":
+		return true
+	case kind == ForbiddenDenial:
+		return s.mischief.MaxHoldUp <= briefHoldUp
+	default:
+		return s.mode == Clean
 	}
-	return findings
 }

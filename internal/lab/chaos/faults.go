@@ -14,6 +14,8 @@ type machine struct {
 	id         skipplus.ID
 	slot       scenario.Slot
 	up, paused bool
+	// frozenUntil is when a plot's pause ends.
+	frozenUntil time.Duration
 }
 
 // troublemaker draws the faults of a plan, in time order.
@@ -23,6 +25,8 @@ type troublemaker struct {
 	machines []*machine
 	// undos end the link faults in force.
 	undos []scenario.Fault
+	// busyUntil is when the faults and requests of the plots so far are over.
+	busyUntil time.Duration
 }
 
 func (p *plan) planFaults() {
@@ -30,6 +34,16 @@ func (p *plan) planFaults() {
 	for _, g := range p.scenario.Fleet {
 		t.machines = append(t.machines, &machine{id: g.ID, slot: g.Slot, up: g.Up})
 	}
+	if p.plotted {
+		t.planPlots()
+	} else {
+		t.planAtRandom()
+	}
+}
+
+func (t *troublemaker) planAtRandom() {
+	p := t.plan
+	p.quietAt = p.between(2*time.Second, 40*time.Second)
 	kinds := t.kinds()
 	meanGap := pick(p.random, []time.Duration{200 * time.Millisecond, time.Second, 4 * time.Second})
 	for ; t.now < p.quietAt; t.now += p.between(0, 2*meanGap) {
@@ -75,10 +89,10 @@ func (t *troublemaker) add(fault scenario.Fault) {
 	t.scenario.Faults = append(t.scenario.Faults, fault)
 }
 
-// mayLose keeps a clean run within P8, which needs the rest to stay one
+// mayLose keeps a clean run or a plot within P8, which needs the rest to stay one
 // overlay: the first gateway, which is a seed of all, and most others run on.
 func (t *troublemaker) mayLose(m *machine) bool {
-	if !m.up || t.mode == Garbage {
+	if !m.up || !t.anchored() {
 		return m.up
 	}
 	running := 0
@@ -92,26 +106,37 @@ func (t *troublemaker) mayLose(m *machine) bool {
 
 func (t *troublemaker) stop(m *machine) {
 	if t.mayLose(m) {
-		t.add(scenario.Fault{Op: scenario.OpStop, ID: m.id, Clean: !m.paused && t.oneIn(2)})
+		fault := scenario.Fault{Op: scenario.OpStop, ID: m.id}
+		if !m.paused && t.now >= m.frozenUntil {
+			fault.Clean = t.oneIn(3)
+			fault.LastGasp = !fault.Clean && t.oneIn(4)
+		}
+		t.add(fault)
 		m.up, m.paused = false, false
 	}
 }
 
-func (t *troublemaker) start(m *machine) {
+func (t *troublemaker) cutPower(m *machine) {
+	t.add(scenario.Fault{Op: scenario.OpStop, ID: m.id})
+	m.up = false
+}
+
+func (t *troublemaker) anchored() bool { return t.mode == Clean || t.plotted }
+
+func (t *troublemaker) start(m *machine) { t.boot(m, pick(t.random, disks)) }
+
+func (t *troublemaker) boot(m *machine, disk scenario.Disk) {
 	if m.up {
 		return
 	}
 	if t.oneIn(3) || t.taken(m.slot) {
 		m.slot = t.freeSlot()
 	}
-	fault := scenario.Fault{
-		Op: scenario.OpStart, ID: m.id, Slot: m.slot, Clock: scenario.ClockRight,
-		Disk: pick(t.random, []scenario.Disk{scenario.DiskKept, scenario.DiskEmpty, scenario.DiskStale, scenario.DiskTorn}),
-	}
+	fault := scenario.Fault{Op: scenario.OpStart, ID: m.id, Slot: m.slot, Disk: disk}
 	for range t.random.IntN(3) {
 		fault.Seeds = append(fault.Seeds, pick(t.random, t.machines).slot)
 	}
-	if t.mode == Clean {
+	if t.anchored() {
 		fault.Seeds = append(fault.Seeds, t.machines[0].slot)
 	}
 	m.up = true
@@ -183,19 +208,18 @@ func (t *troublemaker) introduce(m *machine) {
 
 func (t *troublemaker) scramble(m *machine) {
 	if m.up {
-		t.add(scenario.Fault{Op: scenario.OpCorrupt, ID: m.id})
-		t.scrambles = append(t.scrambles, scramble{t.now, m.id})
+		t.add(scenario.Fault{Op: opScramble, ID: m.id})
 	}
 }
 
 func (t *troublemaker) partition(m *machine) {
-	t.breakLinks(scenario.Fault{Op: scenario.OpPartition, Group: t.groupWith(m)}, scenario.OpHeal)
+	t.breakLinks(scenario.Fault{Op: scenario.OpPartition, Group: t.groupWith(m)})
 }
 
 func (t *troublemaker) block(m *machine) {
 	groups := []string{t.groupWith(m), pick(t.random, []string{scenario.GroupAll, t.groupWith(pick(t.random, t.machines))})}
 	from := t.random.IntN(2)
-	t.breakLinks(scenario.Fault{Op: scenario.OpBlock, Group: groups[from], To: groups[1-from]}, scenario.OpUnblock)
+	t.breakLinks(scenario.Fault{Op: scenario.OpBlock, Group: groups[from], To: groups[1-from]})
 }
 
 func (t *troublemaker) degrade(m *machine) {
@@ -203,12 +227,12 @@ func (t *troublemaker) degrade(m *machine) {
 		Loss:  pick(t.random, []float64{0, 0.05, 0.2, 0.5}),
 		Delay: t.between(0, 300*time.Millisecond), Jitter: t.between(0, 300*time.Millisecond),
 	}
-	t.breakLinks(scenario.Fault{Op: scenario.OpDegrade, Group: t.groupWith(m), Extra: extra}, scenario.OpUndegrade)
+	t.breakLinks(scenario.Fault{Op: scenario.OpDegrade, Group: t.groupWith(m), Extra: extra})
 }
 
-func (t *troublemaker) breakLinks(fault scenario.Fault, undo scenario.Op) {
+func (t *troublemaker) breakLinks(fault scenario.Fault) {
 	t.add(fault)
-	t.undos = append(t.undos, scenario.Fault{Op: undo, Group: fault.Group, To: fault.To})
+	t.undos = append(t.undos, scenario.Fault{Op: undoneBy[fault.Op], Group: fault.Group, To: fault.To})
 }
 
 func (t *troublemaker) mendLinks(*machine) {
@@ -221,11 +245,17 @@ func (t *troublemaker) mendLinks(*machine) {
 
 // groupWith names a new group: m alone, with all to its left, or with a random half.
 func (t *troublemaker) groupWith(m *machine) string {
-	name, shape := fmt.Sprintf("group%d", len(t.scenario.Groups)), t.random.IntN(3)
-	for _, other := range t.machines {
-		if other == m || shape == 1 && other.id < m.id || shape == 2 && t.oneIn(2) {
-			t.scenario.Groups[name] = append(t.scenario.Groups[name], other.id)
-		}
+	shape := t.random.IntN(3)
+	return t.group(slices.DeleteFunc(slices.Clone(t.machines), func(other *machine) bool {
+		return other != m && (shape != 1 || other.id > m.id) && (shape != 2 || t.oneIn(2))
+	}))
+}
+
+// group names a new group.
+func (t *troublemaker) group(members []*machine) string {
+	name := fmt.Sprintf("group%d", len(t.scenario.Groups))
+	for _, m := range members {
+		t.scenario.Groups[name] = append(t.scenario.Groups[name], m.id)
 	}
 	return name
 }

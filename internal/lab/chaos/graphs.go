@@ -62,8 +62,8 @@ func (g Graph) String() string {
 
 // Repair plants the graph in a cold fleet on field links, and demands that it
 // settle with complete ranges. The seed picks the ids, and with them the bits.
-func (g Graph) Repair(seed uint64) (err error) {
-	defer recoverInto(&err)
+func (g Graph) Repair(seed uint64) (found Findings) {
+	defer recoverInto(&found)
 	world := sim.NewWorld(sim.Settings{Seed: seed<<32 | uint64(g.Edges)})
 	ids := randomIDs(rand.New(rand.NewPCG(seed, uint64(g.Size))), g.Size)
 	slices.Sort(ids)
@@ -80,7 +80,7 @@ func (g Graph) Repair(seed uint64) (err error) {
 		holder.Plant(planted, false)
 	}
 	if err := world.Settle(world.Expected(), repairLimit); err != nil {
-		return fmt.Errorf("graph %v: %w", g, err)
+		return found.with(BrokenRepair, fmt.Errorf("graph %v: %w", g, err))
 	}
 	return nil
 }

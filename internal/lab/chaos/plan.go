@@ -2,6 +2,8 @@ package chaos
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -9,7 +11,6 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	cleanTail = 40 * time.Second
 	// briefHoldUp is mere jitter. A longer one makes a bad link that the checker cannot see, so denials are not judged under it.
 	briefHoldUp = 50 * time.Millisecond
+	// roomForNewcomers spreads dense ids out. It is odd, so that they stay distinct.
+	roomForNewcomers = 101
 	// crowdReach is how long before and after its fault a crowd asks.
 	crowdReach = 2 * time.Second
 )
@@ -29,75 +32,86 @@ var links = map[string]scenario.Link{
 	"slow":  {Delay: 80 * time.Millisecond, Jitter: 40 * time.Millisecond, Loss: 0.01, KbitPerSecond: 1000},
 }
 
-// plan is all that a seed decides before its run.
+var disks = []scenario.Disk{scenario.DiskKept, scenario.DiskEmpty, scenario.DiskStale, scenario.DiskTorn}
+
+// plan draws a script.
 type plan struct {
-	mode     Mode
-	random   *rand.Rand
-	settings sim.Settings
-	mischief sim.Mischief
-	scenario *scenario.Scenario
-	// scrambles are faults that a scenario cannot express. Each has an empty
-	// corrupt at the same time, so the checker knows that garbage was planted.
-	scrambles []scramble
-	// quietAt is when faults stop, and mendedAt when the last blocked pair is mended.
-	quietAt, mendedAt time.Duration
-	varieties         []Variety
-	// stretch multiplies the promises' bounds, which are for round trips of up to 1 s.
-	stretch scenario.Stretch
+	*Script
+	random *rand.Rand
+	// quietAt is when faults stop, though a blocked pair may be mended later.
+	quietAt time.Duration
+	// plotted says that the faults are aimed, and not drawn at random.
+	plotted bool
+	// varieties are those that the run may have.
+	varieties []Variety
 }
 
-type scramble struct {
-	at time.Duration
-	id skipplus.ID
-}
-
-func newPlan(mode Mode, varieties []Variety, seed uint64) *plan {
-	p := &plan{mode: mode, stretch: 1, random: rand.New(rand.NewPCG(seed, uint64(len(mode))))}
-	p.settings = sim.Settings{Seed: seed, IPv6: p.oneIn(3)}
-	p.quietAt = p.between(2*time.Second, 40*time.Second)
-	p.scenario = &scenario.Scenario{Length: p.quietAt + time.Second, Links: links, Groups: map[string][]skipplus.ID{}}
+// Generate returns the script of a seed, with some of the given varieties.
+func Generate(mode Mode, seed uint64, varieties ...Variety) *Script {
+	p := &plan{Script: newScript(), random: rand.New(rand.NewPCG(seed, uint64(len(mode)))), varieties: varieties}
+	p.mode, p.settings, p.scenario.Links = mode, sim.Settings{Seed: seed, IPv6: p.oneIn(3)}, maps.Clone(links)
+	p.plotted = p.random.IntN(3) < map[Mode]int{Clean: 2, Garbage: 1}[mode]
 	p.planFleet()
+	p.planFaults()
+	p.mendedAt, p.scenario.Length = p.quietAt, p.quietAt+time.Second
 	if mode == Clean {
 		p.scenario.Length += cleanTail
 	} else if p.oneIn(2) {
-		p.mischief = sim.Mischief{
-			Duplicate: 0.3 * p.random.Float64(), Reorder: 0.3 * p.random.Float64(),
-			MaxHoldUp: pick(p.random, []time.Duration{briefHoldUp, time.Second, 10 * time.Second}),
-		}
+		p.planMischief()
 	}
-	p.planFaults()
 	p.planRequests()
-	p.mendedAt = p.quietAt
-	p.vary(varieties, seed)
-	return p
+	p.vary(seed)
+	p.finish()
+	return p.Script
 }
 
-// demands reports whether a violation that the checker has found fails this run.
-func (p *plan) demands(promise string, gravity Gravity) bool {
-	switch {
-	case promise == "P1" || promise == "P5":
-		return true
-	case gravity == FalseDenial:
-		return p.mischief.MaxHoldUp <= briefHoldUp
-	default:
-		return p.mode == Clean
+func (p *plan) planMischief() {
+	p.mischief = sim.Mischief{Duplicate: float64(p.random.IntN(30)) / 100, Reorder: float64(p.random.IntN(30)) / 100, MaxHoldUp: briefHoldUp}
+	if !p.plotted {
+		p.mischief.MaxHoldUp = pick(p.random, []time.Duration{briefHoldUp, time.Second, 10 * time.Second})
+	}
+}
+
+// finish puts the faults in order, draws the junk of scrambles, and calls the gateways g0, g1, ... along the line.
+func (p *plan) finish() {
+	faults := p.scenario.Faults
+	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	for i := range faults {
+		if faults[i].Op == opScramble {
+			faults[i].Op = scenario.OpCorrupt
+			for range 1 + p.random.IntN(32) {
+				p.scrambles[i] = append(p.scrambles[i], scenario.Planted{Pointer: p.junkPointer()})
+			}
+		}
+	}
+	for place, id := range slices.Sorted(slices.Values(p.scenario.Members(scenario.GroupAll))) {
+		p.names[id] = fmt.Sprintf("g%d", place)
 	}
 }
 
 func (p *plan) planFleet() {
 	// Most bugs need few gateways, and show more plainly there.
 	size := minGateways + p.random.IntN(pick(p.random, []int{3, 8, 16, maxGateways - minGateways + 1}))
+	if p.plotted {
+		// Only in a larger fleet are there gateways that know little of one another.
+		size = pick(p.random, []int{4, 10, 10, 16, 16, 32})
+		size += p.random.IntN(size)
+	}
 	s := p.scenario
 	s.Slots = 2*size + 2
 	mixedLinks := p.mode == Garbage && p.oneIn(3)
 	for i, id := range randomIDs(p.random, size) {
-		g := scenario.Gateway{ID: id, Link: "field", Slot: scenario.Slot(i), Up: i < minGateways || !p.oneIn(5)}
+		if p.plotted && id != 0 && id != skipplus.MaxID {
+			id *= roomForNewcomers
+		}
+		g := scenario.Gateway{ID: id, Link: "field", Slot: scenario.Slot(i), Up: i < minGateways || p.plotted || !p.oneIn(5)}
 		if mixedLinks {
 			g.Link = pick(p.random, []string{"field", "wired", "slow"})
 		}
 		s.Fleet = append(s.Fleet, g)
 	}
-	if s.Cold = p.mode == Garbage && p.oneIn(2); s.Cold {
+	s.Cold = p.mode == Garbage && !p.plotted && p.oneIn(2)
+	if s.Cold {
 		for _, g := range s.Fleet {
 			for count := p.random.IntN(4); g.Up && count > 0; count-- {
 				other := pick(p.random, s.Fleet)
@@ -124,43 +138,47 @@ func randomIDs(random *rand.Rand, count int) (ids []skipplus.ID) {
 	return ids
 }
 
+// planRequests asks anything of anyone. It asks less where plots ask too.
 func (p *plan) planRequests() {
-	var requests []scenario.Request
 	meanGap := pick(p.random, []time.Duration{50 * time.Millisecond, 150 * time.Millisecond, 500 * time.Millisecond})
+	if p.plotted {
+		meanGap = time.Second
+	}
 	for at := time.Duration(0); at < p.scenario.Length; at += p.between(0, 2*meanGap) {
-		from := p.anyID()
-		request := scenario.Request{At: at, Origin: pick(p.random, p.scenario.Fleet).ID, Range: skipplus.Range{From: from, To: from}}
-		if request.IsRange = p.oneIn(4); request.IsRange {
-			to := p.anyID()
-			request.Range = skipplus.Range{From: min(from, to), To: max(from, to)}
-		}
-		requests = append(requests, request)
+		a := p.askOf(p.anyID(), p.oneIn(4))
+		a.at, a.origins = at, []skipplus.ID{pick(p.random, p.scenario.Fleet).ID}
+		p.asks = append(p.asks, a)
 	}
-	if p.oneIn(4) {
-		requests = append(requests, p.crowd()...)
-		slices.SortStableFunc(requests, func(a, b scenario.Request) int { return cmp.Compare(a.At, b.At) })
+	if !p.plotted && p.oneIn(4) {
+		p.crowd()
 	}
-	p.scenario.Trace = scenario.TraceOf(requests)
+}
+
+// askOf looks an id up, or lists the ids between it and any other.
+func (p *plan) askOf(id skipplus.ID, isRange bool) ask {
+	other := id
+	if isRange {
+		other = p.anyID()
+	}
+	return ask{isRange: isRange, ids: skipplus.Range{From: min(id, other), To: max(id, other)}}
 }
 
 // crowd has everyone ask about one gateway while a fault strikes it. Answers
 // that are shared among many askers are the likeliest to be stale.
-func (p *plan) crowd() (requests []scenario.Request) {
+func (p *plan) crowd() {
 	struck := slices.DeleteFunc(slices.Clone(p.scenario.Faults), func(f scenario.Fault) bool { return f.Op.OnGroup() })
 	if len(struck) == 0 {
-		return nil
+		return
 	}
-	fault, other := pick(p.random, struck), p.anyID()
-	request := scenario.Request{Range: skipplus.Range{From: fault.ID, To: fault.ID}}
-	gap := pick(p.random, []time.Duration{2 * time.Millisecond, 5 * time.Millisecond})
-	if request.IsRange = p.oneIn(3); request.IsRange {
-		request.Range, gap = skipplus.Range{From: min(fault.ID, other), To: max(fault.ID, other)}, 3*gap
+	fault := pick(p.random, struck)
+	a := p.askOf(fault.ID, p.oneIn(3))
+	a.at, a.origins = max(0, fault.At-crowdReach), p.scenario.Members(scenario.GroupAll)
+	a.period = min(fault.At+crowdReach, p.scenario.Length) - a.at
+	a.gap = pick(p.random, []time.Duration{2 * time.Millisecond, 5 * time.Millisecond})
+	if a.isRange {
+		a.gap *= 3
 	}
-	for at := max(0, fault.At-crowdReach); at < min(fault.At+crowdReach, p.scenario.Length); at += gap {
-		request.At, request.Origin = at, pick(p.random, p.scenario.Fleet).ID
-		requests = append(requests, request)
-	}
-	return requests
+	p.asks = append(p.asks, a)
 }
 
 // anyID is mostly an id of the fleet, and otherwise next to one, or anywhere.
@@ -175,15 +193,6 @@ func (p *plan) junkPointer() scenario.Pointer {
 		return scenario.Pointer{ID: g.ID, Slot: g.Slot}
 	}
 	return scenario.Pointer{ID: p.anyID(), Slot: p.anySlot()}
-}
-
-func (p *plan) junkIn(world *sim.World) []wire.Pointer {
-	junk := make([]wire.Pointer, 1+p.random.IntN(32))
-	for i := range junk {
-		pointer := p.junkPointer()
-		junk[i] = wire.Pointer{ID: pointer.ID, Address: world.Address(int(pointer.Slot))}
-	}
-	return junk
 }
 
 func (p *plan) anySlot() scenario.Slot { return scenario.Slot(p.random.IntN(p.scenario.Slots)) }

@@ -175,9 +175,9 @@ func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration)
 			want = gateway.Answer{Outcome: gateway.Found, Gateway: target.Pointer()}
 		}
 		if got := call.Answer; got.Outcome != want.Outcome || got.Gateway != want.Gateway {
-			gravity := map[gateway.Outcome]Gravity{gateway.Found: WrongAnswer, gateway.NotFound: FalseDenial, gateway.Retry: Refusal}[got.Outcome]
-			return finding{fmt.Errorf("in a settled fleet, %v looked up %v: %v %v (%s), want %v",
-				call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome), gravity}
+			kind := map[gateway.Outcome]Kind{gateway.Found: WrongAnswer, gateway.NotFound: ForbiddenDenial, gateway.Retry: Refusal}[got.Outcome]
+			return failf(kind, "in a settled fleet, %v looked up %v: %v %v (%s), want %v",
+				call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome)
 		}
 	}
 	return nil

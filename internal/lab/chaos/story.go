@@ -3,147 +3,110 @@ package chaos
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// storyteller writes a run as text. It calls the gateways g0, g1, ... in id
-// order, and writes a pointer as NAME@SLOT.
-type storyteller struct {
-	plan *plan
-	out  io.Writer
-	ids  []skipplus.ID
+// Log asks for a run's story.
+type Log struct {
+	// Out is nil for no story.
+	Out io.Writer
+	// Brief ends the story at the gravest finding, and leaves out all requests and watches but the one at fault.
+	Brief bool
 }
 
-func (s *storyteller) introduce() {
-	sc := s.plan.scenario
-	s.ids = slices.Sorted(slices.Values(sc.Members(scenario.GroupAll)))
-	fmt.Fprintf(s.out, "%s run varying %v, %+v, mischief %+v, cold=%t, quiet from %v\n",
-		s.plan.mode, s.plan.varieties, s.plan.settings, s.plan.mischief, sc.Cold, s.plan.quietAt)
-	for _, id := range s.ids {
-		g := sc.Fleet[slices.IndexFunc(sc.Fleet, func(g scenario.Gateway) bool { return g.ID == id })]
-		fmt.Fprintf(s.out, "%s is %v: bits %08b, slot %d, up=%t, %s, %v kbit/s, %d datagrams in %v\n",
-			s.name(id), id, oracle.Bits(skipplus.DefaultNetwork, id)>>56, g.Slot, g.Up,
-			describeLink(sc.Links[g.Link]), sc.Links[g.Link].KbitPerSecond, sc.BudgetOf(g).Datagrams, sc.BudgetOf(g).Round)
-	}
-	for _, h := range sc.Pointers {
-		fmt.Fprintf(s.out, "%s holds %s\n", s.name(h.Holder), s.pointers(h.Pointer))
+// story tells a run in the words of its script.
+type story struct {
+	Log
+	script *Script
+	events []record.Event
+}
+
+func newStory(s *Script, log Log) *story { return &story{Log: log, script: s} }
+
+func (s *story) hear(event record.Event) {
+	if s.Out != nil {
+		s.events = append(s.events, event)
 	}
 }
 
-func (s *storyteller) conclude(player *sim.Player) {
-	for _, id := range s.ids {
-		if n := player.Node(id); n.Up() {
-			s.say(player.Now(), id, "ends with %+v", n.Status())
+var hexID = regexp.MustCompile(`\b[0-9a-f]{16}\b`)
+
+func (s *story) tell(player *sim.Player, found Findings) {
+	if s.Out == nil {
+		return
+	}
+	w := newWriter(s.script)
+	for _, line := range w.setting() {
+		fmt.Fprintln(s.Out, line)
+	}
+	offense := &report.Violation{TimeMS: scenario.Millis(player.Now())}
+	if len(found) > 0 && found[0].violation != nil {
+		offense = found[0].violation
+	}
+	for _, event := range s.events {
+		at, text := w.event(event)
+		if text != "" && (!s.Brief || scenario.Millis(at) <= offense.TimeMS && leadsTo(offense, event)) {
+			fmt.Fprintf(s.Out, "%9.3f %s\n", at.Seconds(), text)
 		}
 	}
+	if s.Brief {
+		found = found[:min(1, len(found))]
+	} else {
+		for _, n := range player.World().Up() {
+			fmt.Fprintf(s.Out, "%9.3f %s ends with %+v\n", player.Now().Seconds(), w.id(n.ID()), n.Status())
+		}
+	}
+	for _, f := range found {
+		fmt.Fprintln(s.Out, "FAILED:", hexID.ReplaceAllStringFunc(f.String(), func(text string) string {
+			id, _ := skipplus.ParseID(text)
+			return w.id(id)
+		}))
+	}
 }
 
-func (s *storyteller) tell(event record.Event) {
+func leadsTo(offense *report.Violation, event record.Event) bool {
+	switch e := event.(type) {
+	case record.Request:
+		return e.Row+1 == offense.Request
+	case record.Watched:
+		return e.Gateway.String() == offense.Watcher
+	default:
+		return true
+	}
+}
+
+// event returns no text for what a story leaves out.
+func (w writer) event(event record.Event) (at time.Duration, text string) {
 	switch e := event.(type) {
 	case record.Fault:
-		fmt.Fprintf(s.out, "%9.3f FAULT %s\n", e.Begin.Seconds(), s.fault(s.plan.scenario.Faults[e.Index]))
+		return e.Begin, "FAULT " + w.fault(e.Index)
 	case record.Join:
-		s.say(e.At, e.Gateway, "joined=%t", !e.Withdrawn)
+		return e.At, fmt.Sprintf("%s joined=%t", w.id(e.Gateway), !e.Withdrawn)
 	case record.Neighbor:
-		s.say(e.At, e.Gateway, "%s %s", [...]string{"adds", "removes", "evicts"}[e.Change], s.pointers(e.Peer))
+		return e.At, fmt.Sprintf("%s %s %s", w.id(e.Gateway), [...]string{"adds", "removes", "evicts"}[e.Change], w.pointer(e.Peer))
 	case record.Table:
-		s.say(e.At, e.Gateway, "has %s", s.pointers(e.Neighbors...))
+		return e.At, fmt.Sprintf("%s has %s", w.id(e.Gateway), joined(e.Neighbors, w.pointer))
 	case record.Watched:
-		s.watched(e)
+		text = fmt.Sprintf("%s watch: %v", w.id(e.Gateway), e.News)
+		if !slices.Contains([]record.News{record.Begun, record.Synced, record.Stale}, e.News) {
+			text += " " + w.pointer(e.Peer)
+		}
+		return e.At, text
 	case record.Request:
-		s.request(e)
-	}
-}
-
-func (s *storyteller) watched(e record.Watched) {
-	switch e.News {
-	case record.Begun:
-		for _, r := range s.plan.scenario.Watches[e.Gateway] {
-			s.say(e.At, e.Gateway, "watches %s..%s", s.name(r.From), s.name(r.To))
-		}
-	case record.Synced, record.Stale:
-		s.say(e.At, e.Gateway, "watch: %v", e.News)
+		last := e.Attempts[len(e.Attempts)-1]
+		question := w.ask(ask{origins: []skipplus.ID{e.Origin}, isRange: e.IsRange, ids: e.Range})
+		outcome := [...]string{"no answer", "retry", "found", "not found", "complete"}[last.Outcome]
+		return last.Answered, fmt.Sprintf("request %d, %s (attempt %d, sent %.3f): %s %s",
+			e.Row+1, question, len(e.Attempts), last.Sent.Seconds(), outcome, joined(last.Gateways, w.pointer))
 	default:
-		s.say(e.At, e.Gateway, "watch: %v %s", e.News, s.pointers(e.Peer))
+		return 0, ""
 	}
-}
-
-func (s *storyteller) request(r record.Request) {
-	question := "lookup " + s.name(r.Range.From)
-	if r.IsRange {
-		question = "range " + s.name(r.Range.From) + ".." + s.name(r.Range.To)
-	}
-	last := r.Attempts[len(r.Attempts)-1]
-	outcome := [...]string{"no answer", "retry", "found", "not found", "complete"}[last.Outcome]
-	s.say(last.Answered, r.Origin, "%s (attempt %d, sent %.3f): %s %s",
-		question, len(r.Attempts), last.Sent.Seconds(), outcome, s.pointers(last.Gateways...))
-}
-
-func (s *storyteller) fault(f scenario.Fault) string {
-	subject := fmt.Sprintf("%s %s", f.Op, s.name(f.ID))
-	switch {
-	case f.Op == scenario.OpDegrade:
-		return fmt.Sprintf("%s %s by %s", f.Op, s.group(f.Group), describeLink(f.Extra))
-	case f.Op.OnGroup():
-		return fmt.Sprintf("%s %s %s", f.Op, s.group(f.Group), s.group(f.To))
-	case f.Op == scenario.OpStop:
-		return fmt.Sprintf("%s clean=%t", subject, f.Clean)
-	case f.Op == scenario.OpStart:
-		return fmt.Sprintf("%s@%d disk=%s seeds=%v", subject, f.Slot, f.Disk, f.Seeds)
-	case f.Op == scenario.OpReaddress:
-		return fmt.Sprintf("%s@%d", subject, f.Slot)
-	case f.Op == scenario.OpCorrupt && f.Pointers == nil && slices.Contains(s.plan.scrambles, scramble{f.At, f.ID}):
-		return "scramble " + s.name(f.ID)
-	case f.Replace:
-		subject += " replace"
-	}
-	for _, p := range f.Pointers {
-		if subject += " " + s.pointers(p.Pointer); p.WrongBits {
-			subject += "(wrong bits)"
-		}
-	}
-	return subject
-}
-
-func (s *storyteller) say(at time.Duration, id skipplus.ID, format string, args ...any) {
-	fmt.Fprintf(s.out, "%9.3f %s %s\n", at.Seconds(), s.name(id), fmt.Sprintf(format, args...))
-}
-
-func (s *storyteller) name(id skipplus.ID) string {
-	place, member := slices.BinarySearch(s.ids, id)
-	if member {
-		return fmt.Sprintf("g%d", place)
-	}
-	return fmt.Sprintf("%v(<g%d)", id, place)
-}
-
-func (s *storyteller) group(group string) string {
-	var names []string
-	for _, id := range s.plan.scenario.Groups[group] {
-		names = append(names, s.name(id))
-	}
-	if names == nil {
-		return group
-	}
-	return fmt.Sprint(names)
-}
-
-func (s *storyteller) pointers(pointers ...scenario.Pointer) string {
-	texts := make([]string, len(pointers))
-	for i, p := range pointers {
-		texts[i] = fmt.Sprintf("%s@%d", s.name(p.ID), p.Slot)
-	}
-	return strings.Join(texts, " ")
-}
-
-func describeLink(l scenario.Link) string {
-	return fmt.Sprintf("%v+%v, loss %v, mtu %d", l.Delay, l.Jitter, l.Loss, l.MTU)
 }

@@ -1,10 +1,7 @@
 package chaos
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -23,12 +20,14 @@ const (
 	Budgets Variety = "budgets"
 	// Pairs of gateways cannot reach each other, though a third reaches both.
 	Pairs Variety = "pairs"
+	// CPU has gateways share a core, most of which is stolen for a while. Each still runs every 1.5 s.
+	CPU Variety = "cpu"
 	// Watchers follow ranges, in half of the runs that may have other varieties too.
 	Watchers Variety = "watchers"
 )
 
 // Varieties returns all varieties.
-func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, Watchers} }
+func Varieties() []Variety { return []Variety{Links, Budgets, Pairs, CPU, Watchers} }
 
 const (
 	// longestOneWay is half of the longest round trip that the promises cover.
@@ -36,28 +35,24 @@ const (
 	longestFade   = 1500 * time.Millisecond
 )
 
-// vary applies some of the allowed varieties, and at least one. It has its own
-// randomness, so that a seed has the same fleet, faults and requests with them as without.
-func (p *plan) vary(allowed []Variety, seed uint64) {
+// vary applies some of the allowed varieties, and at least one. Half of the plots are spared slow links,
+// small budgets and other blocks, which would make their faults miss the moment.
+func (p *plan) vary(seed uint64) {
+	allowed := p.varieties
 	others := slices.DeleteFunc(slices.Clone(allowed), func(v Variety) bool { return v == Watchers })
 	if len(others) < len(allowed) && (len(others) == 0 || seed%4 < 2) {
-		p.varieties = append(p.varieties, Watchers)
-		p.planWatches(seed)
+		p.planWatches()
 	}
-	if allowed = others; len(allowed) == 0 {
+	if len(others) == 0 || p.plotted && p.oneIn(2) {
 		return
 	}
-	defer func(usual *rand.Rand) { p.random = usual }(p.random)
-	p.random = rand.New(rand.NewPCG(seed, 0))
-	allowed = slices.Compact(slices.Sorted(slices.Values(allowed)))
+	allowed = slices.Compact(slices.Sorted(slices.Values(others)))
 	certain := pick(p.random, allowed)
 	for _, variety := range allowed {
 		if variety == certain || p.oneIn(3) {
-			p.varieties = append(p.varieties, variety)
-			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs}[variety]()
+			map[Variety]func(){Links: p.varyLinks, Budgets: p.varyBudgets, Pairs: p.blockPairs, CPU: p.stealCPU}[variety]()
 		}
 	}
-	slices.SortStableFunc(p.scenario.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 }
 
 // some returns one gateway of the fleet, a few, or all.
@@ -73,7 +68,6 @@ func (p *plan) some() (chosen []*scenario.Gateway) {
 // varyLinks gives the first gateway that it picks a share of the longest way, and the others at most the rest.
 func (p *plan) varyLinks() {
 	s, usual := p.scenario, links["slow"].Delay+links["slow"].Jitter
-	s.Links = maps.Clone(s.Links)
 	longest := pick(p.random, []time.Duration{usual, 2 * usual, longestOneWay / 3, longestOneWay / 2, longestOneWay - usual})
 	others := min(longest, longestOneWay-longest)
 	for i, g := range p.some() {
@@ -114,6 +108,19 @@ func (p *plan) varyBudgets() {
 		g.Round = pick(p.random, []time.Duration{10 * time.Millisecond, usual.Round, usual.Round, 250 * time.Millisecond, scenario.MaxRound})
 		g.RoundDatagrams = pick(p.random, []int{scenario.MinDatagrams, scenario.MinDatagrams, 16, usual.Datagrams, 256})
 	}
+}
+
+// stealCPU leaves a machine at least a fiftieth of its core. A turn of a millisecond or two for each of its gateways then takes under a second.
+func (p *plan) stealCPU() {
+	s := p.scenario
+	s.Machines = scenario.Machines{Gateways: 1 + p.random.IntN(8), Speed: 1}
+	group, from := fmt.Sprintf("starved%d", len(s.Groups)), p.between(0, p.quietAt)
+	for _, g := range p.some() {
+		s.Groups[group] = append(s.Groups[group], g.ID)
+	}
+	s.Faults = append(s.Faults,
+		scenario.Fault{At: from, Op: scenario.OpSteal, Group: group, Share: pick(p.random, []float64{0.9, 0.98})},
+		scenario.Fault{At: p.between(from, p.quietAt), Op: scenario.OpUnsteal, Group: group})
 }
 
 // blockPairs blocks pairs at random, or one gateway from those nearest to it. The first

@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -11,16 +9,24 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// planWatches has some gateways watch a range or two. It has its own randomness, and leaves the rest of the plan as it is.
-func (p *plan) planWatches(seed uint64) {
-	defer func(usual *rand.Rand) { p.random = usual }(p.random)
-	p.random = rand.New(rand.NewPCG(seed, 1))
-	p.scenario.Watches = map[skipplus.ID][]skipplus.Range{}
-	for _, g := range p.some() {
+// plotWatchers keeps the larger fleets cheap.
+const plotWatchers = 6
+
+// planWatches has some gateways watch a range or two, mostly one that a plot or a crowd asks about.
+func (p *plan) planWatches() {
+	watchers := p.some()
+	if p.plotted {
+		watchers = watchers[:min(len(watchers), plotWatchers)]
+	}
+	for _, g := range watchers {
 		for range 1 + p.random.IntN(2) {
 			from := p.anyID()
 			to := pick(p.random, []skipplus.ID{from, p.anyID(), p.anyID(), skipplus.MaxID})
-			p.scenario.Watches[g.ID] = append(p.scenario.Watches[g.ID], skipplus.Range{From: min(from, to), To: max(from, to)})
+			ids := skipplus.Range{From: min(from, to), To: max(from, to)}
+			if aimed := slices.DeleteFunc(slices.Clone(p.asks), func(a ask) bool { return a.gap == 0 }); len(aimed) > 0 && !p.oneIn(3) {
+				ids = pick(p.random, aimed).ids
+			}
+			p.scenario.Watches[g.ID] = append(p.scenario.Watches[g.ID], ids)
 		}
 	}
 }
@@ -60,13 +66,13 @@ func (all lists) demandTruth(world *sim.World, watches map[skipplus.ID][]skipplu
 				continue
 			}
 			if !l.synced {
-				return finding{fmt.Errorf("in a settled fleet, the watch at %v is not synced", watcher.ID()), Refusal}
+				return failf(StaleWatch, "in a settled fleet, the watch at %v is not synced", watcher.ID())
 			}
 			for _, n := range world.Nodes() {
 				slot, listed := l.members[n.ID()]
 				watched := slices.ContainsFunc(watches[watcher.ID()], func(r skipplus.Range) bool { return r.Contains(n.ID()) })
 				if listed && (!n.Up() || world.Address(int(slot)) != n.Address()) || !listed && watched && slices.Contains(overlay.Nodes, n) {
-					return fmt.Errorf("in a settled fleet, the watch at %v is wrong about %v: listed %t, at slot %d", watcher.ID(), n.ID(), listed, slot)
+					return failf(StaleWatch, "in a settled fleet, the watch at %v is wrong about %v: listed %t, at slot %d", watcher.ID(), n.ID(), listed, slot)
 				}
 			}
 		}

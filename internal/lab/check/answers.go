@@ -32,7 +32,7 @@ func (j *requestJudge) wrongf(promise string, r *record.Request, a *record.Attem
 	if promise == "P1" {
 		kind = report.Wrong
 	}
-	j.violatef(promise, kind, a.Answered, "%s sent at %v, %s", describe(r.Request), a.Sent, fmt.Sprintf(format, args...))
+	j.requestBrokef(r.Request, promise, kind, a.Answered, "sent at %v, %s", a.Sent, fmt.Sprintf(format, args...))
 }
 
 // judgeDeadlineOf is P1's "every request ends by its deadline".
@@ -42,8 +42,8 @@ func (j *requestJudge) judgeDeadlineOf(r *record.Request, a *record.Attempt, f *
 		return
 	}
 	if j.lives[f.origin].awake.cover(span{a.Sent, min(a.Answered, deadline)}.widened(f.clockError)) {
-		j.violatef("P1", report.Late, a.Answered, "%s sent at %v with a timeout of %v, had no answer after %v though its origin ran",
-			describe(r.Request), a.Sent, a.Timeout, min(a.Answered, deadline)-a.Sent)
+		j.requestBrokef(r.Request, "P1", report.Late, a.Answered, "sent at %v with a timeout of %v, had no answer after %v though its origin ran",
+			a.Sent, a.Timeout, min(a.Answered, deadline)-a.Sent)
 	}
 }
 
@@ -85,12 +85,12 @@ func (j *requestJudge) judgeHops(r *record.Request, a *record.Attempt, f *findin
 		return
 	}
 	if a.Hops >= len(j.ids) || a.Hops > loopHops && !j.mayHaveWalked(r, a, f) {
-		j.violatef("P6", report.Detour, a.Answered, "%s took %d hops among %d gateways, so it looped", describe(r.Request), a.Hops, len(j.ids))
+		j.requestBrokef(r.Request, "P6", report.Detour, a.Answered, "took %d hops among %d gateways, so it looped", a.Hops, len(j.ids))
 		return
 	}
 	size := j.epochs[j.epochAt(a.Sent)].sizeAround(f.origin)
 	if limit := 3 * math.Log2(float64(size)); float64(a.Hops) > limit && j.exact.cover(f.during(a)) {
-		j.violatef("P3", report.Detour, a.Answered, "%s took %d hops in a stable overlay of %d, over %.1f", describe(r.Request), a.Hops, size, limit)
+		j.requestBrokef(r.Request, "P3", report.Detour, a.Answered, "took %d hops in a stable overlay of %d, over %.1f", a.Hops, size, limit)
 	}
 }
 
@@ -123,7 +123,7 @@ func (j *requestJudge) judgePage(r *record.Request, a *record.Attempt, f *findin
 	if a.Outcome == record.Complete {
 		j.judgeOmissions(r, a, f, page)
 	}
-	if a.Outcome != record.Complete || f.missed {
+	if a.Outcome != record.Complete || f.missed || a.Answered-a.Sent > promptAnswer {
 		j.noteRefusedRange(a, f)
 	}
 }
@@ -147,9 +147,11 @@ func (j *requestJudge) judgeOmissions(r *record.Request, a *record.Attempt, f *f
 
 // noteRefusedRange times how long ranges take to be complete again. Long after
 // a fault, a first refusal is ordinary loss: an outage that old refuses twice.
+// Each 3 s for which an attempt is kept waiting count as a refusal.
 func (j *requestJudge) noteRefusedRange(a *record.Attempt, f *finding) {
-	const recently = 2*record.AttemptTimeout + time.Second
-	if f.refusals++; !j.lives[f.origin].awake.cover(f.during(a)) {
+	const recently = 2*promptAnswer + time.Second
+	f.refusals += max(1, int((a.Answered-a.Sent)/promptAnswer))
+	if !j.lives[f.origin].awake.cover(f.during(a)) {
 		return
 	}
 	for i, phase := range j.scenario.Phases {

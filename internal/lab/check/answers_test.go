@@ -393,3 +393,72 @@ func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 		}},
 	})
 }
+
+func TestTheEdgesOfP8(t *testing.T) {
+	// Gateway 31 asks for gateway 5. With unsettled, the fleet is not exact from 9 s to 60 s, so time to recover is an excuse.
+	unsettled := func(h *history) {
+		h.add(record.Table{At: 9 * sec, Gateway: id(20), Neighbors: h.pointers([]int{19, 21})})
+		h.settle(60*sec, span(0, fleetSize))
+	}
+	pause := func(h *history, at, length time.Duration, gateway int) {
+		h.on(at, scenario.OpPause, gateway)
+		h.on(at+length, scenario.OpResume, gateway)
+	}
+	restart := func(h *history, at time.Duration) {
+		h.move(at, scenario.OpStart, 5, 5)
+		h.join(at+sec, 5)
+	}
+	junkInPause := func(h *history) {
+		h.on(10*sec, scenario.OpPause, 12)
+		h.on(11*sec, scenario.OpCorrupt, 12)
+		h.on(50*sec, scenario.OpResume, 12)
+		h.settle(15*sec, allBut(12))
+		h.settle(51*sec, span(0, fleetSize))
+	}
+	deniedAt := func(at time.Duration, steps ...func(*history)) func(*history) {
+		return func(h *history) {
+			for _, step := range steps {
+				step(h)
+			}
+			h.lookup(at, 31, 5, notFound)
+		}
+	}
+	link := neighborsOf(5)[0]
+	oneLink := func(h *history) { h.block(8*sec, []int{5}, allBut(5, link)) }
+	runStories(t, []story{
+		{"junk that wakes with its gateway", "", deniedAt(52*sec, junkInPause)},
+		{"junk that is still asleep", "P8", deniedAt(20*sec, junkInPause)},
+		{"junk that woke 30 s ago", "P4", deniedAt(81*sec, junkInPause)},
+		{"after a pause of 1.6 s", "", deniedAt(15*sec, unsettled, func(h *history) { pause(h, 10*sec, 1600*ms, 5) })},
+		{"after a pause of 1.5 s", "P8", deniedAt(15*sec, unsettled, func(h *history) { pause(h, 10*sec, 1500*ms, 5) })},
+		{"after a fade that ran into a brief pause", "", deniedAt(15*sec, unsettled, func(h *history) {
+			h.fade(9*sec, 1200*ms, 5)
+			pause(h, 10*sec, sec, 5)
+		})},
+		{"after a pause and then a restart", "P8", deniedAt(20*sec, unsettled, func(h *history) {
+			pause(h, 10*sec, 5*sec, 5)
+			restart(h, 16*sec)
+		})},
+		{"after the origin's outage", "", deniedAt(26*sec, unsettled, func(h *history) { h.fade(10*sec, 15*sec, 31) })},
+		{"after the origin's outage, in which it restarted", "P8", deniedAt(26*sec, unsettled, func(h *history) {
+			h.fade(10*sec, 15*sec, 31)
+			restart(h, 16*sec)
+		})},
+		{"while its only link is sound", "P8", deniedAt(16*sec, unsettled, oneLink)},
+		{"after a fade of its only link", "P8", deniedAt(16*sec, unsettled, oneLink, func(h *history) { h.fade(10*sec, 1500*ms, link) })},
+		{"after an outage of its only link", "", deniedAt(16*sec, unsettled, oneLink, func(h *history) { h.fade(10*sec, 5*sec, link) })},
+	})
+}
+
+// Gateway 31 is last on the line, so nobody can vouch for the ids above it.
+func TestAFadeThatRunsIntoACrashIsOneSilence(t *testing.T) {
+	crashAfterFade := func(fade time.Duration) func(*history) {
+		return func(h *history) {
+			h.fade(9*sec, fade, 31)
+			h.on(10*sec, scenario.OpStop, 31)
+			h.lookup(10600*ms, 5, 31, notFound)
+			h.settle(15*sec, allBut(31))
+		}
+	}
+	runStories(t, []story{{"unbroken", "", crashAfterFade(1200 * ms)}, {"heard between", "P8", crashAfterFade(900 * ms)}})
+}

@@ -72,8 +72,10 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	}
 	c.findLives(seen.joins)
 	c.findCuts()
+	c.findSteals()
 	for place := range c.lives {
 		c.lives[place].findBadLinks(c.links.Paths(place))
+		c.lives[place].findOutages(c.links.Paths(place))
 	}
 	c.findEpochs()
 	c.replay(seen)
@@ -112,13 +114,28 @@ func (c *checker) notef(format string, args ...any) {
 }
 
 func (c *checker) violatef(promise string, kind report.Kind, at time.Duration, format string, args ...any) {
-	c.report.ViolationCounts[promise]++
-	list := c.listed[promise]
-	list = append(list, report.Violation{Promise: promise, Kind: kind, TimeMS: scenario.Millis(at), Detail: fmt.Sprintf(format, args...)})
+	c.violate(violationf(promise, kind, at, format, args...))
+}
+
+// requestBrokef is violatef for what became of one request.
+func (c *checker) requestBrokef(r scenario.Request, promise string, kind report.Kind, at time.Duration, format string, args ...any) {
+	v := violationf(promise, kind, at, "%s %s", describe(r), fmt.Sprintf(format, args...))
+	v.Request = r.Row + 1
+	c.violate(v)
+}
+
+func violationf(promise string, kind report.Kind, at time.Duration, format string, args ...any) report.Violation {
+	return report.Violation{Promise: promise, Kind: kind, TimeMS: scenario.Millis(at), Detail: fmt.Sprintf(format, args...)}
+}
+
+func (c *checker) violate(v report.Violation) {
+	c.report.Count(v.Promise, v.Kind)
+	list := c.listed[v.Promise]
+	list = append(list, v)
 	if len(list) == 2*violationsListed {
 		list = inTimeOrder(list)[:violationsListed]
 	}
-	c.listed[promise] = list
+	c.listed[v.Promise] = list
 }
 
 func (c *checker) listViolations() {

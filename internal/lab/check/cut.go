@@ -152,17 +152,10 @@ func (c *checker) walledOff(origin, target int32, during span) bool {
 
 // unbridged is walledOff for the gateways that the origin's overlay has at the end of a span.
 func (c *checker) unbridged(origin, target int32, during span) bool {
-	lasting := func(k *cut) bool { return k.touches(during) && k.to-k.from > longestFade }
-	if !slices.ContainsFunc(c.lives[origin].blocks, lasting) && !slices.ContainsFunc(c.lives[target].blocks, lasting) {
+	if !c.behindLastingBlock(origin, target, during) {
 		return false
 	}
-	present := func(other int32) bool {
-		l, now := &c.lives[other], instant(during.to)
-		return other != target && l.awake.cover(now) && !c.partitioned(origin, other, now) && c.connected(origin, other, now) && !l.newcomerAt(during.to)
-	}
-	bridges := func(other int32) bool {
-		return present(other) && !c.blocked(origin, other, during) && !c.blocked(other, target, during)
-	}
+	bridges := func(other int32) bool { return c.bridges(origin, other, target, during) }
 	if c.fleetNeighbors == nil {
 		c.fleetNeighbors = oracle.Fleet(c.parts[0].Network, c.ids)
 	}
@@ -171,9 +164,39 @@ func (c *checker) unbridged(origin, target int32, during span) bool {
 	}
 	asked, reaching := 0, 0
 	for other := int32(0); int(other) < len(c.ids); other += int32(1 + len(c.ids)/reachSample) {
-		asked, reaching = asked+oneIf(present(other)), reaching+oneIf(bridges(other))
+		asked, reaching = asked+oneIf(other != target && c.present(origin, other, during.to)), reaching+oneIf(bridges(other))
 	}
 	return 3*reaching < asked
+}
+
+func (c *checker) behindLastingBlock(origin, target int32, during span) bool {
+	lasting := func(k *cut) bool { return k.touches(during) && k.to-k.from > longestFade }
+	return slices.ContainsFunc(c.lives[origin].blocks, lasting) || slices.ContainsFunc(c.lives[target].blocks, lasting)
+}
+
+// present reports whether another gateway is a running part of the origin's overlay.
+func (c *checker) present(origin, other int32, at time.Duration) bool {
+	l, now := &c.lives[other], instant(at)
+	return l.awake.cover(now) && !c.partitioned(origin, other, now) && c.connected(origin, other, now) && !l.newcomerAt(at)
+}
+
+// bridges reports whether a gateway, which may be the origin, reaches both origin and target.
+func (c *checker) bridges(origin, other, target int32, during span) bool {
+	return other != target && c.present(origin, other, during.to) && !c.blocked(origin, other, during) && !c.blocked(other, target, during)
+}
+
+// onlyLinkFailed reports whether blocks left just one gateway to reach the target, and that one has lately had what would excuse the target itself.
+func (c *checker) onlyLinkFailed(origin, target int32, during, recent span) bool {
+	if !c.behindLastingBlock(origin, target, during) {
+		return false
+	}
+	var links []*life
+	for other := int32(0); int(other) < len(c.ids) && len(links) < 2; other++ {
+		if c.bridges(origin, other, target, during) {
+			links = append(links, &c.lives[other])
+		}
+	}
+	return len(links) == 1 && (links[0].badLink.touch(recent) || links[0].shaken.touch(recent))
 }
 
 // sidesAt numbers the sides of the partitions in force.

@@ -58,25 +58,31 @@ func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, 
 
 func (c *checker) excuseDenial(origin, target int32, during span, stretch scenario.Stretch) report.Excuse {
 	from, to, recent := &c.lives[origin], &c.lives[target], lately(during, stretch)
+	// A gateway that restarts is never denied once it is acknowledged, whatever befell it before, and whoever was deaf as it came.
+	run := to.bootAt(during.from)
+	thisRun := span{max(recent.from, run.from), recent.to}
+	originImpaired := func(when span) bool {
+		return from.badLink.touch(when) && !from.badLink.lastFrom(when.to).covers(instant(run.from))
+	}
 	switch {
 	case !c.connected(origin, target, during):
 		return report.DeniedWhileCutOff
 	case c.walledOff(origin, target, during):
 		return report.DeniedBehindBlock
-	case from.badLink.touch(during), to.badLink.touch(during):
+	case originImpaired(during), to.badLink.touch(during):
 		return report.DeniedOnBadLink
 	case c.inUpheaval(origin, during, stretch):
 		return report.DeniedInUpheaval
 	case c.exact.cover(during):
 		// What follows is time to recover, and the fleet has.
 		return ""
-	case to.shaken.touch(recent):
+	case to.shaken.touch(thisRun):
 		return report.DeniedAfterOwnOutage
-	case from.badLink.touch(recent), to.badLink.touch(recent):
+	case originImpaired(recent), to.badLink.touch(thisRun):
 		return report.DeniedOnBadLink
-	case c.walledOff(origin, target, recent):
+	case c.walledOff(origin, target, recent), c.onlyLinkFailed(origin, target, during, thisRun):
 		return report.DeniedBehindBlock
-	case from.adrift.touch(recent), to.adrift.touch(recent):
+	case from.adrift.touch(recent), to.adrift.touch(thisRun):
 		return report.DeniedWhileCutOff
 	default:
 		return ""

@@ -64,7 +64,8 @@ func beforeFade(during span) span {
 func (c *checker) heardLately(origin int32, id skipplus.ID, during span, stretch scenario.Stretch) bool {
 	target, inFleet := c.places[id]
 	l, before := &c.lives[target], beforeFade(during)
-	return inFleet && l.findable(before) && c.reachable(origin, target, before) && !l.goodbyes.touch(span{before.to, during.to}) &&
+	silence := span{before.to, during.to}
+	return inFleet && l.findable(before) && c.reachable(origin, target, before) && !l.goodbyes.touch(silence) && !l.fadedOut(silence) &&
 		c.excuseDenial(origin, target, before, stretch) == "" && !c.inUpheaval(origin, during, stretch)
 }
 
@@ -91,7 +92,7 @@ func (c *checker) outlastsFade(origin, target int32, during span) bool {
 	})
 }
 
-// fadedOut reports whether a gateway was silent throughout, since a fade ran into its pause.
+// fadedOut reports whether a gateway was silent throughout, since a fade ran into its pause or crash.
 func (l *life) fadedOut(during span) bool {
 	return slices.ContainsFunc(l.fades, func(fade span) bool {
 		return fade.from <= during.from && fade.to > during.from && !l.awake.touch(span{min(fade.to, during.to), during.to})

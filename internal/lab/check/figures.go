@@ -88,6 +88,7 @@ func (all selection) total(from, to int) (sum bucket, absent pool) {
 			sum.count, sum.attempts, sum.gaveUp = sum.count+b.count, sum.attempts+b.attempts, sum.gaveUp+b.gaveUp
 			sum.wrong, sum.missed, sum.right = sum.wrong+b.wrong, sum.missed+b.missed, sum.right+b.right
 			sum.found, sum.hops, sum.hopsMax = sum.found+b.found, sum.hops+b.hops, max(sum.hopsMax, b.hopsMax)
+			sum.excused += b.excused
 			absent = append(absent, b.absent)
 		}
 	}
@@ -98,7 +99,7 @@ func (all selection) waits(from, to int) report.Waits {
 	sum, _ := all.total(from, to)
 	timed, worst := all.timed(from, to), all.worstWindow(from, to, 1)
 	return report.Waits{
-		Count: timed.count(), GaveUp: sum.gaveUp, Denied: sum.missed, ExcusedDenials: sum.count - timed.count(),
+		Count: timed.count(), GaveUp: sum.gaveUp, Denied: sum.missed, ExcusedDenials: sum.excused,
 		P50MS: timed.percentile(50), P99MS: timed.percentile(99),
 		StormP99MS: worst.p99, WorstWindowS: worst.start, WorstWindowIn3S: worst.promptShare,
 	}

@@ -57,14 +57,15 @@ func TestSmallWindowsArePooled(t *testing.T) {
 	requireFigures(t, map[string][2]float64{"storm p99": {h.check(t).Lookups.StormP99MS, 100}})
 }
 
-func TestAnExcusedNotFoundIsCountedApart(t *testing.T) {
+func TestAnExcusedNotFoundIsTimedAndCountedApart(t *testing.T) {
 	h := newHistory(fleetSize)
 	h.split()
 	h.settle(55*sec, allBut())
 	h.lookup(51*sec, 20, 5, notFound)
 	r := h.check(t)
 	requireFigures(t, map[string][2]float64{
-		"answers": {float64(r.Answers.Count), 0}, "apart": {float64(r.Answers.ExcusedDenials), 1}, "uses": {float64(r.Excuses[report.DeniedInUpheaval]), 1},
+		"answers": {float64(r.Answers.Count), 1}, "wait": {r.Answers.StormP99MS, 100}, "denied": {float64(r.Answers.Denied), 0},
+		"apart": {float64(r.Answers.ExcusedDenials), 1}, "uses": {float64(r.Excuses[report.DeniedInUpheaval]), 1},
 		"wait among lookups": {r.Lookups.P50MS, 10000}, "missed": {float64(r.Lookups.Missed), 1}, "wrong": {float64(r.Lookups.Wrong), 0},
 	})
 }
@@ -119,6 +120,26 @@ func TestSlowJoinsDoNotImproveTheMeasure(t *testing.T) {
 			"gave up": {float64(r.Answers.GaveUp), counted}, "p50": {r.Answers.P50MS, 10000 * counted},
 		})
 	}
+}
+
+func TestAFirstJoinHasLonger(t *testing.T) {
+	h := newHistory(fleetSize)
+	h.Fleet[5].Up = false
+	h.settle(0, allBut(5))
+	h.move(20*sec, scenario.OpStart, 5, 5)
+	h.lookup(29*sec, 0, 5, notFound)
+	h.lookup(31*sec, 0, 5, notFound)
+	h.settle(40*sec, allBut())
+	h.join(40*sec, 5)
+	h.move(50*sec, scenario.OpStart, 5, 5)
+	h.lookup(56*sec, 0, 5, notFound)
+	h.settle(57*sec, allBut())
+	h.join(57*sec, 5)
+	r := h.check(t)
+	requireFigures(t, map[string][2]float64{
+		"denied": {float64(r.Answers.Denied), 2}, "false": {float64(r.Headline().FalseDenials), 0},
+		"joins": {float64(r.Joins.Count), 2}, "first joins": {float64(r.FirstJoins.Count), 1}, "first join": {r.FirstJoins.MaxMS, 20000},
+	})
 }
 
 func TestTheClientWaitsLongerOnALongRoundTrip(t *testing.T) {

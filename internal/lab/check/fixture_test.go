@@ -135,6 +135,7 @@ func (h *history) ask(request scenario.Request, takes time.Duration, replies ...
 	request.Row, request.Tag = len(h.requests), "test"
 	h.requests = append(h.requests, request)
 	call := record.NewCall(request, h.LinkPlan().Stretch(request))
+	call.LongestAttempt = 3 * sec
 	for now, done := request.At, false; !done; replies = replies[min(1, len(replies)-1):] {
 		call.Begin(now)
 		now, done = call.End(now+takes, replies[0])

@@ -18,6 +18,8 @@ type fault struct {
 	seen, span span
 	recorded   bool
 	epoch      int
+	// junk holds the corrupts that take effect with it: itself, or for a resume those that waited out the pause.
+	junk []*scenario.Fault
 }
 
 // join is a record.Join, with its writer's clock error.

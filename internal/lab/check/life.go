@@ -22,7 +22,7 @@ type life struct {
 	acknowledged spans
 	// counted adds those at which it has had time enough to join.
 	counted spans
-	// goodbyes holds its clean stops.
+	// goodbyes holds its clean stops and last gasps.
 	goodbyes spans
 	trouble
 	// neighbored holds the times at which it had a stable neighbor below its id, and above.
@@ -97,8 +97,8 @@ func (c *checker) findLives(joins map[int32][]join) {
 			tellers[place].start(longAgo, instant(longAgo))
 		}
 	}
-	for _, f := range c.faults {
-		if !f.Op.OnGroup() {
+	for i := range c.faults {
+		if f := &c.faults[i]; !f.Op.OnGroup() {
 			tellers[c.places[f.ID]].apply(f)
 		}
 	}
@@ -116,9 +116,12 @@ type biographer struct {
 	running, paused bool
 	// Since when it may have been at slot, and since when it surely has been awake.
 	mayFrom, sureFrom time.Duration
+	// pausedFrom is when its pause may have begun, and junk what has been planted since.
+	pausedFrom time.Duration
+	junk       []*scenario.Fault
 }
 
-func (b *biographer) apply(f fault) {
+func (b *biographer) apply(f *fault) {
 	if f.Op != scenario.OpIntroduce {
 		b.named(f.span)
 	}
@@ -128,17 +131,22 @@ func (b *biographer) apply(f fault) {
 		b.slot = f.Slot
 		b.start(f.seen.from, f.span)
 	case f.Op == scenario.OpStop:
-		if f.Clean {
+		if f.Clean || f.LastGasp {
 			b.goodbyes.add(f.span)
 		}
 		b.stop(f.span)
 	case !b.running:
 	case f.Op == scenario.OpPause && !b.paused:
 		b.sleep(f.span)
-		b.paused, b.mayFrom = true, f.span.from
+		b.paused, b.mayFrom, b.pausedFrom, b.junk = true, f.span.from, f.span.from, nil
 	case f.Op == scenario.OpResume && b.paused:
 		b.paused, b.mayFrom, b.sureFrom = false, f.span.from, f.span.to
-		b.shaken.add(f.span)
+		b.pauses.add(span{b.pausedFrom, f.span.to})
+		f.junk = b.junk
+	case f.Op == scenario.OpCorrupt && b.paused:
+		b.junk = append(b.junk, f.Fault)
+	case f.Op == scenario.OpCorrupt:
+		f.junk = []*scenario.Fault{f.Fault}
 	case f.Op == scenario.OpReaddress:
 		b.stays = append(b.stays, stay{span{b.mayFrom, f.span.to}, b.slot, b.paused})
 		b.slot, b.mayFrom = f.Slot, f.span.from

@@ -49,7 +49,7 @@ func (c *checker) measure(requests *requestJudge) {
 		r.Phases = append(r.Phases, c.measurePhase(phase, all, requests.lastRefusedRange[i]))
 	}
 	r.Peak.Pointers = max(r.Peak.Pointers, r.Peak.StableNeighbors)
-	r.Joins = c.measureJoins(span{0, forever})
+	r.Joins, r.FirstJoins = c.measureJoins(span{0, forever}, false), c.measureJoins(span{0, forever}, true)
 	r.IdleBytesPerGatewayS = c.measureIdle()
 	c.markFaults()
 	for i, s := range c.seconds {
@@ -86,7 +86,7 @@ func (c *checker) measurePhase(phase scenario.Phase, requests traffic, lastRefus
 	p := report.Phase{
 		Name: phase.Name, FromMS: scenario.Millis(phase.From), ToMS: scenario.Millis(phase.To),
 		RepairMS: since(e.exactFrom), DrainMS: since(e.drainedAt), RangesCompleteMS: since(lastRefusedRange),
-		Overlays: len(e.sizes), Joins: c.measureJoins(span{phase.From, phase.To}), Traffic: requests.figures(from, to),
+		Overlays: len(e.sizes), Joins: c.measureJoins(span{phase.From, phase.To}, false), Traffic: requests.figures(from, to),
 	}
 	bytes, gatewaySeconds := 0, 0
 	for _, s := range c.seconds[from:to] {
@@ -98,13 +98,18 @@ func (c *checker) measurePhase(phase scenario.Phase, requests traffic, lastRefus
 	return p
 }
 
+// newAt reports whether the gateway's id had never been acknowledged by then.
+func (l *life) newAt(at time.Duration) bool {
+	return !slices.ContainsFunc(l.boots, func(b boot) bool { return b.acknowledgedAt < at })
+}
+
 // measureJoins covers the starts within a span. A cold fleet starts at t=0.
-func (c *checker) measureJoins(within span) (joins report.Joins) {
+func (c *checker) measureJoins(within span, onlyFirst bool) (joins report.Joins) {
 	var all waits
 	for i := range c.lives {
 		for _, b := range c.lives[i].boots {
 			from := max(b.from, 0)
-			if b.acknowledgedAt == longAgo || !within.covers(instant(from)) || c.lives[i].outOfSight(from) {
+			if b.acknowledgedAt == longAgo || !within.covers(instant(from)) || c.lives[i].outOfSight(from) || onlyFirst && !c.lives[i].newAt(from) {
 				continue
 			}
 			if joins.Count++; b.acknowledgedAt == forever {

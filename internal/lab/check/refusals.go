@@ -76,8 +76,8 @@ func (j *requestJudge) judgeRefusals() {
 		if j.rested(r.during) {
 			promise = "P4"
 		}
-		j.violatef(promise, report.Refusal, r.during.to, "%s sent at %v, was refused for %v, with no recent fault at either end",
-			describe(r.request), r.request.At, (r.during.to - r.during.from).Round(time.Second))
+		j.requestBrokef(r.request, promise, report.Refusal, r.during.to, "sent at %v, was refused for %v, with no recent fault at either end",
+			r.request.At, (r.during.to - r.during.from).Round(time.Second))
 	}
 }
 

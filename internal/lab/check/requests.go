@@ -87,7 +87,7 @@ func (j *requestJudge) judgeUnended() error {
 			continue
 		}
 		if request.At >= j.lives[j.places[request.Origin]].watchedOutFrom {
-			j.violatef("P1", report.Late, request.At, "%s never ended", describe(request))
+			j.requestBrokef(request, "P1", report.Late, request.At, "never ended")
 		}
 	}
 	return nil
@@ -120,8 +120,8 @@ func (j *requestJudge) count(request *record.Request, f finding) {
 		o := outcome{class: timed, hops: -1, missed: f.denied, gaveUp: gaveUp || wait > record.Patience, wait: wait}
 		if o.gaveUp || f.denied || f.wrong {
 			o.wait = record.Patience
-		} else if f.excuse != "" {
-			o.class = untimed
+		} else {
+			o.excused = f.excuse != ""
 		}
 		tagged[kind].add(second, o)
 	}

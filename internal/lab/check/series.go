@@ -23,6 +23,7 @@ type outcome struct {
 	class                        class
 	attempts, hops               int
 	wrong, missed, gaveUp, right bool
+	excused                      bool
 	wait                         time.Duration
 }
 
@@ -62,7 +63,7 @@ func ratio(count, of int) float64 { return float64(count) / float64(max(of, 1)) 
 // bucket sums up the requests scheduled in one second.
 type bucket struct {
 	count, attempts, wrong, missed, gaveUp, right int
-	found, hops, hopsMax                          int
+	excused, found, hops, hopsMax                 int
 	timed, absent                                 waits
 }
 
@@ -85,6 +86,7 @@ func (s *series) add(second int, o outcome) {
 	b.attempts += o.attempts
 	b.wrong += oneIf(o.wrong)
 	b.missed += oneIf(o.missed)
+	b.excused += oneIf(o.excused)
 	b.right += oneIf(o.right)
 	if o.hops >= 0 {
 		b.found, b.hops, b.hopsMax = b.found+1, b.hops+o.hops, max(b.hopsMax, o.hops)

@@ -25,6 +25,8 @@ const (
 	findableAfter = 30 * time.Second
 	// joinAllowance is how long after it has a way in a gateway counts as acknowledged, whether or not it is.
 	joinAllowance = 5 * time.Second
+	// firstJoinAllowance is the same for an id that has never been acknowledged.
+	firstJoinAllowance = 10 * time.Second
 )
 
 // trouble is all that names one gateway, and so may excuse requests from it or about it.
@@ -35,8 +37,9 @@ type trouble struct {
 	// cause, since that is as long as P9 lets a gateway hold up its feeder.
 	troubled, onsets spans
 	blocks           []*cut
-	// shaken holds its own pauses and moves, and badLink the times that P8 does not cover its link.
+	// shaken holds its moves and the ends of its outages, and badLink the times that P8 does not cover its link.
 	shaken, badLink spans
+	pauses          spans
 	// fades holds the brief times at which its own link passed nothing.
 	fades []span
 	// adrift holds the moments at which faults parted it from the bulk of its
@@ -91,6 +94,26 @@ func (t *trouble) findBadLinks(paths []scenario.Path) {
 	}
 }
 
+// findOutages tells the pauses that are outages from those that P8 covers: brief ones, with no other trouble about.
+func (t *trouble) findOutages(paths []scenario.Path) {
+	for _, pause := range t.pauses {
+		about, brief := pause.widened(longestFade), pause.to-pause.from <= longestFade
+		for i, path := range paths {
+			stood := path.Since <= about.to && (i+1 == len(paths) || paths[i+1].Since >= about.from)
+			brief = brief && (!stood || sound(path))
+		}
+		if !brief {
+			t.shaken = append(t.shaken, instant(pause.to))
+		}
+	}
+	t.shaken = merged(t.shaken)
+}
+
+// sound reports whether a path has none of the troubles that P8 lists.
+func sound(p scenario.Path) bool {
+	return covered(p) && p.RoundTrip() <= scenario.AssumedRoundTrip && p.Loss() <= ordinaryLoss
+}
+
 // covered reports whether P8 holds on a path that has lasted. It allows for one trouble at a time.
 func covered(p scenario.Path) bool {
 	slow, lossy := p.RoundTrip() > scenario.AssumedRoundTrip, p.Loss() > ordinaryLoss
@@ -100,8 +123,7 @@ func covered(p scenario.Path) bool {
 
 // isFade reports whether a path is a brief break in one that had no other trouble.
 func isFade(before, fade scenario.Path, held span) bool {
-	sound := covered(before) && before.RoundTrip() <= scenario.AssumedRoundTrip && before.Loss() <= ordinaryLoss
-	return sound && fade.Since-before.Since >= longestFade && held.to-held.from <= longestFade
+	return sound(before) && fade.Since-before.Since >= longestFade && held.to-held.from <= longestFade
 }
 
 // finishLives works out what needs all of a gateway's troubles.
@@ -143,7 +165,14 @@ func (t *trouble) findOnsets() {
 
 // findCounted keeps slow joins from improving the measure.
 func (c *checker) findCounted(gateway int32) {
-	l, allowance := &c.lives[gateway], cmp.Or(c.scenario.JoinAllowance, joinAllowance)
+	l := &c.lives[gateway]
+	due := func(wayIn time.Duration) time.Duration {
+		allowance := cmp.Or(c.scenario.JoinAllowance, joinAllowance)
+		if l.newAt(wayIn) {
+			allowance = max(allowance, firstJoinAllowance)
+		}
+		return wayIn + allowance
+	}
 	noWayIn := slices.Concat(l.alone, l.badLink)
 	for _, k := range l.blocks {
 		if c.walledOff(gateway, gateway, instant(k.sure.from)) {
@@ -155,10 +184,10 @@ func (c *checker) findCounted(gateway int32) {
 		from := max(run.from, 0)
 		for _, gap := range gaps {
 			if gap.touches(run) {
-				counted, from = append(counted, span{from + allowance, gap.from}), gap.to
+				counted, from = append(counted, span{due(from), gap.from}), gap.to
 			}
 		}
-		counted = append(counted, span{from + allowance, run.to})
+		counted = append(counted, span{due(from), run.to})
 	}
 	l.counted = merged(counted)
 }

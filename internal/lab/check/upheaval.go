@@ -45,12 +45,12 @@ func countMembers(numbers []int32) []int32 {
 
 // noteUpheaval finds the overlays that an epoch's faults leave to be rebuilt.
 func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []int32) {
-	upset, mended := map[int32]bool{}, false
+	upset, mended, unseen := map[int32]bool{}, false, false
 	for _, f := range faults {
 		switch f.Op {
-		case scenario.OpCorrupt:
-			if gateway := r.places[f.ID]; overlays[gateway] != oracle.Absent {
-				upset[e.overlayOf(gateway)] = true
+		case scenario.OpCorrupt, scenario.OpResume:
+			if gateway := r.places[f.ID]; len(f.junk) > 0 && overlays[gateway] != oracle.Absent {
+				upset[e.overlayOf(gateway)], unseen = true, unseen || slices.ContainsFunc(f.junk, scrambles)
 			}
 		case scenario.OpHeal:
 			for _, id := range r.scenario.Members(f.Group) {
@@ -80,12 +80,12 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 		}
 	}
 	if len(upset) > 0 {
-		r.upheavals = append(r.upheavals, upheaval{r.current, upset, slices.ContainsFunc(faults, scrambles)})
+		r.upheavals = append(r.upheavals, upheaval{r.current, upset, unseen})
 	}
 }
 
 // scrambles reports whether a fault is a corrupt that touches no pointer, which is how the chaos search declares junk elsewhere.
-func scrambles(f *fault) bool {
+func scrambles(f *scenario.Fault) bool {
 	return f.Op == scenario.OpCorrupt && !f.Replace && len(f.Pointers) == 0
 }
 

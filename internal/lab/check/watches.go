@@ -119,7 +119,9 @@ func (w *watchJudge) take(e told) {
 }
 
 func (w *watchJudge) breakf(promise string, kind report.Kind, at time.Duration, format string, args ...any) {
-	w.violatef(promise, kind, at, "the watch at %s %s", w.ids[w.origin], fmt.Sprintf(format, args...))
+	v := violationf(promise, kind, at, "the watch at %s %s", w.ids[w.origin], fmt.Sprintf(format, args...))
+	v.Watcher = w.ids[w.origin].String()
+	w.violate(v)
 }
 
 func (w *watchJudge) takeChange(e told) {

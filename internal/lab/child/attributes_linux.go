@@ -9,3 +9,6 @@ import "syscall"
 func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
+
+// WarnOfPowerFailure sends SIGPWR.
+func (p *Process) WarnOfPowerFailure() error { return p.Signal(syscall.SIGPWR) }

@@ -130,6 +130,9 @@ func (p *Player) apply(ctx context.Context, m *member, fault scenario.Fault) err
 	}
 	switch fault.Op {
 	case scenario.OpStop:
+		if fault.LastGasp {
+			return m.lastGasp()
+		}
 		return m.stop(fault.Clean)
 	case scenario.OpPause:
 		return l.pause()

@@ -56,7 +56,9 @@ func (p *Player) playTrace(ctx context.Context) error {
 		}
 		p.costs.noteLag(p.recorder.now() - request.At)
 		clients.underWay.Add(1)
-		(&client{clients: clients, origin: origin, call: record.NewCall(request, links.Stretch(request))}).attempt()
+		call := record.NewCall(request, links.Stretch(request))
+		call.LongestAttempt = p.settings.Attempt
+		(&client{clients: clients, origin: origin, call: call}).attempt()
 	}
 	return nil
 }

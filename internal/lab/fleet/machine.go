@@ -23,6 +23,8 @@ import (
 
 // Settings say how one machine plays its share. They must survive encoding, for workers.
 type Settings struct {
+	// Attempt is the clients' record.Call.LongestAttempt.
+	Attempt time.Duration
 	// Site is where the run takes place. Without hosts it is a fresh block of loopback addresses.
 	Site layout.Site
 	// Machine is this one's place in Site.Hosts.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -72,6 +73,13 @@ func (m *member) stop(clean bool) error {
 	l.stopped.Store(true)
 	defer l.watch.end()
 	return l.Stop(clean)
+}
+
+// lastGasp warns a running gateway, and cuts its power a moment later.
+func (m *member) lastGasp() error {
+	err := m.life.Load().LastGasp()
+	time.Sleep(scenario.GaspLength)
+	return errors.Join(err, m.stop(false))
 }
 
 func (l *life) pause() error {

@@ -23,7 +23,7 @@ func (p *Player) startWatcher(m *member, l *life) {
 	go func() {
 		l.Watch(context.Background(), ranges, func(event fernmoor.Event) {
 			news, known := newsOf[event.Kind]
-			if event.Reason == "left" {
+			if event.Reason == "left" || event.Reason == "power" {
 				news = record.Left
 			}
 			if known {

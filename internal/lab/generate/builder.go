@@ -41,6 +41,8 @@ type builder struct {
 	loads  []load
 	// usualRequest draws the load that every phase has.
 	usualRequest func(*clients) scenario.Request
+	// loadPerGateway makes all load shrink with the share of the fleet that runs. Otherwise the survivors take over the dead's.
+	loadPerGateway bool
 	// moved holds the addresses that gateways took when their power returned.
 	moved map[int]scenario.Slot
 }

@@ -13,16 +13,23 @@ func (b *builder) rollCall(from, to time.Duration, gateways []int) {
 	b.listFeeders(from, to, size/60, gateways)
 }
 
-func (b *builder) askFor(from, to time.Duration, perSecond float64, gateways []int, tag string) {
-	b.loads = append(b.loads, load{from: from, to: to, perSecond: perSecond, pick: func(c *clients) scenario.Request {
-		return lookup(c.fleet[pickOne(c.random, gateways...)].ID, tag)
-	}})
+func (b *builder) askFor(from, to time.Duration, perSecond float64, gateways []int, tag string) *load {
+	return b.addLoad(from, to, perSecond, gateways, func(gateway int) scenario.Request { return lookup(b.fleet[gateway].ID, tag) })
 }
 
-func (b *builder) listFeeders(from, to time.Duration, perSecond float64, gateways []int) {
+func (b *builder) listFeeders(from, to time.Duration, perSecond float64, gateways []int) *load {
+	return b.addLoad(from, to, perSecond, gateways, func(gateway int) scenario.Request { return rangeOf(b.feederOf(gateway), "damaged") })
+}
+
+// addLoad adds requests about random ones of gateways, if there are any. The result is valid until the next load is added.
+func (b *builder) addLoad(from, to time.Duration, perSecond float64, gateways []int, about func(gateway int) scenario.Request) *load {
+	if len(gateways) == 0 {
+		to = from
+	}
 	b.loads = append(b.loads, load{from: from, to: to, perSecond: perSecond, pick: func(c *clients) scenario.Request {
-		return rangeOf(c.feederOf(pickOne(c.random, gateways...)), "damaged")
+		return about(pickOne(c.random, gateways...))
 	}})
+	return &b.loads[len(b.loads)-1]
 }
 
 // darkArea picks a fifth to a quarter of the line, and moves the hubs out of it.

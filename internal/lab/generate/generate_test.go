@@ -1,6 +1,7 @@
 package generate_test
 
 import (
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -174,7 +175,7 @@ func TestTrialsBeginWithTheMovingStorm(t *testing.T) {
 	}
 }
 
-func TestMixedUsesEveryOp(t *testing.T) {
+func TestMixedUsesEveryOpThatRealRunsHave(t *testing.T) {
 	s, _ := generated(t, "mixed", generate.MinGateways, 4)
 	ops := map[scenario.Op]bool{}
 	for _, fault := range s.Faults {
@@ -218,7 +219,7 @@ func TestReplacedTablesStayWeaklyConnected(t *testing.T) {
 }
 
 func TestRandomKindsAreSensibleOnAnySeed(t *testing.T) {
-	for _, name := range []string{"storm-random", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash"} {
+	for _, name := range []string{"storm-random", "weather-scan", "narrow-scan", "reclosers", "black-start", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash"} {
 		for seed := range uint64(150) {
 			s, err := generate.New(name, generate.MinGateways+int(seed*seed%500), seed)
 			if err != nil {
@@ -249,8 +250,12 @@ func TestRandomStormsHaveEachTwistOftenButNotAlways(t *testing.T) {
 		note := func(twist string, present bool) { twists[twist] = twists[twist] || present }
 		for _, g := range s.Fleet {
 			homes[g.ID] = g.Slot
-			note("newcomer", !g.Up)
 		}
+		note("newcomer in a hole", s.Groups["newcomers"] != nil)
+		note("front", s.Groups["storm"] != nil)
+		note("weather", s.Groups["weather"] != nil)
+		note("narrow feeder", s.Groups["narrow"] != nil)
+		note("blackout", s.Groups["lost"] != nil)
 		for _, f := range s.Faults {
 			if f.Op == scenario.OpStop {
 				stops[f.ID]++
@@ -268,6 +273,33 @@ func TestRandomStormsHaveEachTwistOftenButNotAlways(t *testing.T) {
 	for twist, count := range seen {
 		if count < seeds/6 || count > 5*seeds/6 {
 			t.Errorf("%d of %d storms have a %s", count, seeds, twist)
+		}
+	}
+}
+
+func TestABlackStartLosesEveryoneAndAsksOnlyWhatTheRunningWould(t *testing.T) {
+	const size = 600
+	for seed := range uint64(5) {
+		s, requests := generated(t, "black-start", size, seed)
+		early, up := s.Phases[len(s.Phases)-2], map[skipplus.ID]bool{}
+		for _, g := range s.Fleet {
+			up[g.ID] = g.Up
+		}
+		running := func() int {
+			return len(slices.DeleteFunc(slices.Collect(maps.Values(up)), func(on bool) bool { return !on }))
+		}
+		for _, f := range s.Faults {
+			if f.At == early.From && running() > 0 {
+				t.Errorf("seed %d: %d run when the return begins", seed, running())
+			}
+			up[f.ID] = f.Op == scenario.OpStart
+		}
+		if want := size - len(s.Groups["lost"]); running() != want || want == size {
+			t.Errorf("seed %d: %d run at the end, want %d", seed, running(), want)
+		}
+		asked := slices.DeleteFunc(requests, func(r scenario.Request) bool { return r.At < early.From || r.At >= early.To })
+		if perSecond := len(asked) / 30; perSecond < size/30 || perSecond > size/10 {
+			t.Errorf("seed %d: %d requests a second from the first quarter to return", seed, perSecond)
 		}
 	}
 }

@@ -20,38 +20,129 @@ type randomStorm struct {
 	*builder
 	// outages are by gateway.
 	outages [][]outage
+	// A start finds the disk that disks has for its gateway, or else one of usualDisks.
+	disks      map[int]scenario.Disk
+	usualDisks []scenario.Disk
+	marks      []mark
 }
 
+// mark is the beginning of a phase.
+type mark struct {
+	name string
+	at   time.Duration
+}
+
+func newRandomStorm(b *builder, disks ...scenario.Disk) *randomStorm {
+	return &randomStorm{
+		builder: b, outages: make([][]outage, len(b.fleet)), disks: map[int]scenario.Disk{}, usualDisks: disks,
+		marks: []mark{{"calm", 0}, {"storm", calmLength}},
+	}
+}
+
+// stormAtRandom has one kind of trouble on about half of the seeds, and up to all five on the others.
 func stormAtRandom(b *builder) {
-	b.quiet("calm", calmLength)
-	s, from := randomStorm{b, make([][]outage, len(b.fleet))}, b.Length
-	fronts, share := 1+b.random.IntN(3), b.between(0.1, 0.3)
-	for i := range fronts {
-		s.front(from+time.Duration(min(i, 1))*b.within(20*time.Second), b.stretch(share/float64(fronts)))
+	const from = calmLength
+	s := newRandomStorm(b, scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskTorn)
+	const fronts, weather, narrow, reclosers, blackout = 0, 1, 2, 3, 4
+	first, together := pickOne(b.random, fronts, fronts, fronts, weather, narrow, reclosers, blackout), b.oneIn(2)
+	has := func(kind, oneIn int) bool { return kind == first || together && b.oneIn(oneIn) }
+	if has(blackout, 5) {
+		lost, returns := s.blackout(from)
+		for _, gateway := range s.sample(lost, s.random.IntN(3)+s.scaled(60)) {
+			s.newcomer(gateway, returns+s.millis(10_000, 90_000))
+		}
+	}
+	if has(weather, 3) {
+		s.weather(from + b.within(calmLength))
+	}
+	if has(narrow, 3) {
+		s.narrowFeeders(from)
+	}
+	if has(reclosers, 3) {
+		s.reclosers(from)
+	}
+	if has(fronts, 2) {
+		s.fronts(from)
+	}
+	if !b.oneIn(4) {
+		s.newcomersInHoles()
 	}
 	if b.oneIn(2) {
-		s.scatteredFeeders(from)
+		s.outages[b.hubs[0]] = append(s.outages[b.hubs[0]], outage{from + b.within(time.Minute), forGood})
 	}
-	if b.oneIn(2) {
-		s.secondTrips()
-	}
-	if b.oneIn(2) {
-		s.outages[b.hubs[0]] = []outage{{from + b.within(time.Minute), forGood}}
-	}
-	struck := b.group("storm", slices.DeleteFunc(b.everyone(), func(gateway int) bool { return s.outages[gateway] == nil }))
-	s.switchPower(pickOne(b.random, 0, 0, 0.2, 1))
+	s.switchPower(pickOne(s.random, 0, 0, 0.2, 1))
 	if b.oneIn(2) {
 		s.flap(from)
 	}
+	s.finish()
+}
+
+// finish adds the phases. The last runs on for P4's 30 s and more, after the last fault and the last crowd.
+func (s *randomStorm) finish() {
+	var end time.Duration
+	for _, fault := range s.Faults {
+		end = max(end, fault.At)
+	}
+	for _, crowd := range s.loads {
+		end = max(end, crowd.to-calmLength)
+	}
+	end = end.Truncate(calmLength) + calmLength + longRepairLength
+	for i, next := range append(s.marks[1:], mark{at: end}) {
+		s.quiet(s.marks[i].name, next.at-s.Length)
+		phase := &s.Phases[i]
+		for _, fault := range s.Faults {
+			if fault.At < phase.To {
+				phase.LastFault = max(phase.LastFault, fault.At)
+			}
+		}
+	}
+	s.Phases[len(s.Phases)-1].ConvergedBy = &end
+}
+
+// fronts sends one to three over the fleet, and has clients call the roll of all that lose power.
+func (s *randomStorm) fronts(from time.Duration) {
+	fronts, share := 1+s.random.IntN(3), s.between(0.1, 0.3)
+	for i := range fronts {
+		s.front(from+time.Duration(min(i, 1))*s.within(20*time.Second), s.stretch(share/float64(fronts)))
+	}
+	if s.oneIn(2) {
+		s.scatteredFeeders(from)
+	}
+	if s.oneIn(2) {
+		s.secondTrips()
+	}
 	last := from
-	for _, fault := range b.Faults {
-		last = max(last, fault.At)
+	for _, o := range slices.Concat(s.outages...) {
+		if last = max(last, o.from); o.to != forGood {
+			last = max(last, o.to)
+		}
 	}
-	b.repair("storm", (last-from).Truncate(calmLength)+calmLength+longRepairLength, func(time.Duration) {})
-	b.Phases[len(b.Phases)-1].LastFault = last
-	if len(struck) > 0 {
-		b.rollCall(from, last+calmLength, struck)
+	s.rollCall(from, last+calmLength, s.group("storm", s.struck()))
+}
+
+func (s *randomStorm) struck() []int {
+	return slices.DeleteFunc(s.everyone(), func(gateway int) bool { return s.outages[gateway] == nil })
+}
+
+// newcomersInHoles turns some of the struck into ids that join for the first time, just after those around them have died.
+func (s *randomStorm) newcomersInHoles() {
+	for _, gateway := range s.sample(without(s.struck(), s.hubs), 3+s.random.IntN(4)+s.scaled(120)) {
+		if outages := merged(s.outages[gateway]); outages[0].from >= 0 && !s.inBlackout(outages[0].from) {
+			s.newcomer(gateway, outages[0].from+s.millis(100, 8000))
+			s.outages[gateway] = append(s.outages[gateway], outages[1:]...)
+		}
 	}
+}
+
+// inBlackout reports whether the hubs, too, lose power about then.
+func (s *randomStorm) inBlackout(at time.Duration) bool {
+	return slices.ContainsFunc(s.outages[s.hubs[0]], func(o outage) bool { return at > o.from-calmLength && at < o.to })
+}
+
+// newcomer makes a gateway one that has never run until it starts. Clients ask about it from just before.
+func (s *randomStorm) newcomer(gateway int, starts time.Duration) {
+	s.outages[gateway] = []outage{{-1, starts}}
+	s.askAbout(starts-time.Second, starts+repairLength, 8, s.group("newcomers", []int{gateway}), "newcomer")
 }
 
 // lose adds an outage. The hubs are spared, so that there is always a way in.
@@ -136,7 +227,7 @@ func (s *randomStorm) scatteredFeeders(from time.Duration) {
 func (s *randomStorm) secondTrips() {
 	share := s.between(0.1, 0.5)
 	for _, feeder := range s.feeders {
-		if earlier := s.outages[pickOne(s.random, feeder...)]; earlier != nil && earlier[0].to != forGood && s.random.Float64() < share {
+		if earlier := s.outages[pickOne(s.random, feeder...)]; earlier != nil && earlier[0].from >= 0 && earlier[0].to != forGood && s.random.Float64() < share {
 			s.trip(feeder, earlier[0].to+s.millis(100, 10_000))
 		}
 	}
@@ -196,7 +287,7 @@ func (s *randomStorm) switchPower(moving float64) {
 			if place < 0 || s.random.Float64() < moving {
 				place = s.random.IntN(len(vacant))
 			}
-			start := s.start(c.at, c.gateway, pickOne(s.random, scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskTorn))
+			start := s.start(c.at, c.gateway, cmp.Or(s.disks[c.gateway], pickOne(s.random, s.usualDisks...)))
 			start.Slot, s.moved[c.gateway] = vacant[place], vacant[place]
 			vacant = slices.Delete(vacant, place, place+1)
 			s.add(c.gateway, start)

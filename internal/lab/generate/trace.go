@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -18,6 +19,8 @@ type load struct {
 	// regular spaces the requests evenly. Otherwise they arrive as a Poisson process.
 	regular bool
 	pick    func(*clients) scenario.Request
+	// origins, if there are any, are the gateways that ask. The share of one that is down goes to anyone.
+	origins []int
 }
 
 func (b *builder) fieldLoad(from, to time.Duration, times float64) load {
@@ -131,12 +134,12 @@ func (b *builder) trace(seed uint64) iter.Seq2[scenario.Request, error] {
 					c.setRunning(faults[0].ID, op == scenario.OpStart)
 				}
 			}
-			if c.running == 0 {
+			if c.running == 0 || b.loadPerGateway && c.random.IntN(len(c.fleet)) >= c.running {
 				continue
 			}
 			request := source.pick(c)
 			request.Row, request.At = row, at
-			request.Origin = cmp.Or(request.Origin, c.fleet[c.order[c.random.IntN(c.running)]].ID)
+			request.Origin = c.originOf(source, request)
 			if row++; !yield(request, nil) {
 				return
 			}
@@ -144,24 +147,34 @@ func (b *builder) trace(seed uint64) iter.Seq2[scenario.Request, error] {
 	}
 }
 
+func (c *clients) originOf(source *load, request scenario.Request) skipplus.ID {
+	if len(source.origins) > 0 {
+		if id := c.fleet[pickOne(c.random, source.origins...)].ID; c.places[id] < c.running {
+			return id
+		}
+	}
+	return cmp.Or(request.Origin, c.fleet[c.order[c.random.IntN(c.running)]].ID)
+}
+
 // arrivals merges the loads in time order, to the millisecond.
 func arrivals(loads []load, random *rand.Rand) iter.Seq2[time.Duration, *load] {
 	return func(yield func(time.Duration, *load) bool) {
-		next := make([]time.Duration, len(loads))
-		for i := range loads {
-			next[i] = loads[i].from + loads[i].wait(random)/2
-		}
-		for {
-			first := -1
-			for i, at := range next {
-				if at < loads[i].to && (first < 0 || at < next[first]) {
-					first = i
-				}
+		var due agenda.Queue[*load]
+		plan := func(next agenda.Entry[*load]) {
+			if next.At < next.What.to {
+				due.Push(next)
 			}
-			if first < 0 || !yield(next[first].Truncate(time.Millisecond), &loads[first]) {
+		}
+		for i := range loads {
+			plan(agenda.Entry[*load]{At: loads[i].from + loads[i].wait(random)/2, Order: uint64(i), What: &loads[i]})
+		}
+		for due.Earliest() != agenda.Never {
+			next := due.Pop()
+			if !yield(next.At.Truncate(time.Millisecond), next.What) {
 				return
 			}
-			next[first] += loads[first].wait(random)
+			next.At += next.What.wait(random)
+			plan(next)
 		}
 	}
 }

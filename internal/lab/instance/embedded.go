@@ -121,6 +121,9 @@ func (e *embedded) Resume() error {
 	return nil
 }
 
+// LastGasp does nothing, since this core has none.
+func (*embedded) LastGasp() error { return nil }
+
 func (e *embedded) Stop(clean bool) error {
 	stop := e.node.Kill
 	if e.killed.Store(!clean); clean {

@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
-// Instance is a running gateway. While it is paused, only Ask, Resume and Stop may be called.
+// Instance is a running gateway. While it is paused, only Ask, Resume, LastGasp and Stop may be called.
 type Instance interface {
 	// Ask starts an attempt, and does not wait for it.
 	Ask(attempt Attempt)
@@ -35,6 +35,8 @@ type Instance interface {
 	Readdress(ctx context.Context, address netip.AddrPort) error
 	Pause() error
 	Resume() error
+	// LastGasp tells the gateway that its power is failing, and does not wait.
+	LastGasp() error
 	// Stop returns once the gateway is gone and its last observation is delivered.
 	// Unless it is clean, it is a power cut. It reports a gateway that had crashed.
 	Stop(clean bool) error

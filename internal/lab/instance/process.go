@@ -130,6 +130,8 @@ func (p *process) Pause() error  { return p.child.Signal(syscall.SIGSTOP) }
 func (p *process) Resume() error { return p.child.Signal(syscall.SIGCONT) }
 func (p *process) PID() int      { return p.child.Pid }
 
+func (p *process) LastGasp() error { return p.child.WarnOfPowerFailure() }
+
 func (p *process) Stop(clean bool) error {
 	var err error
 	if clean {

@@ -56,6 +56,9 @@ func New(s *scenario.Scenario, site Site) (*Layout, error) {
 			return nil, fmt.Errorf("link %q is shared, and real gateways each shape their own link: run this scenario with --sim", g.Link)
 		}
 	}
+	if s.Machines.Gateways > 0 {
+		return nil, errors.New(`the manifest has "machines", and real gateways run on the cores that there are: run this scenario with --sim`)
+	}
 	if site.Zones < 0 || site.Zones > len(site.Hosts) {
 		return nil, fmt.Errorf("%d hosts cannot form %d zones", len(site.Hosts), site.Zones)
 	}

@@ -3,6 +3,7 @@ package pack
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -18,6 +19,9 @@ const (
 	kindTraffic
 	kindWatched
 )
+
+// timeoutGuess is what timeouts are stored as differences from, so it is part of the format.
+const timeoutGuess = 3 * time.Second
 
 // entry is a fleet event, with what all kinds have in common brought forward.
 type entry struct {
@@ -148,7 +152,7 @@ func (c *coder) requests(requests *[]record.Request) {
 func (c *coder) attempt(r *record.Request, a, previous *record.Attempt) {
 	c.time("sent", &a.Sent, max(r.At, previous.Answered))
 	c.time("answered", &a.Answered, a.Sent)
-	c.time("timeout", &a.Timeout, record.AttemptTimeout)
+	c.time("timeout", &a.Timeout, timeoutGuess)
 	c.id("page", &a.From, r.Range.From)
 	number(c, "outcome", &a.Outcome, 0)
 	number(c, "hops", &a.Hops, 0)

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
@@ -11,8 +12,7 @@ import (
 const (
 	// Patience is how long a client retries: from the scheduled send, and for
 	// a wide range afresh from each complete page.
-	Patience       = 10 * time.Second
-	AttemptTimeout = 3 * time.Second
+	Patience = 10 * time.Second
 	// PageLimit is the API's default.
 	PageLimit = 256
 
@@ -27,6 +27,8 @@ const (
 // the reply to End. It repeats that until End says done, then writes Request.
 type Call struct {
 	Request Request
+	// LongestAttempt, unless zero, cuts each attempt short. Otherwise one has all the time that is left.
+	LongestAttempt time.Duration
 
 	stretch  scenario.Stretch
 	from     skipplus.ID
@@ -50,7 +52,7 @@ func NewCall(request scenario.Request, stretch scenario.Stretch) *Call {
 
 // Begin starts an attempt.
 func (c *Call) Begin(now time.Duration) Ask {
-	timeout := max(min(c.stretch.Of(AttemptTimeout), c.giveUpAt-now), shortestTimeout).Truncate(time.Millisecond)
+	timeout := max(min(c.stretch.Of(cmp.Or(c.LongestAttempt, Patience)), c.giveUpAt-now), shortestTimeout).Truncate(time.Millisecond)
 	c.Request.Attempts = append(c.Request.Attempts, Attempt{Sent: now, Timeout: timeout, From: c.from})
 	return Ask{Range: skipplus.Range{From: c.from, To: c.Request.Range.To}, Timeout: timeout}
 }

@@ -135,10 +135,20 @@ func TestClientBacksOffAndGivesUpInTime(t *testing.T) {
 			}
 			for i, attempt := range attempts[1:] {
 				pause, nominal := attempt.Sent-attempts[i].Answered, min(100*ms<<i, time.Second)
-				if pause < nominal*3/4 || pause > nominal*5/4 || attempt.Timeout > record.AttemptTimeout {
+				if pause < nominal*3/4 || pause > nominal*5/4 || attempt.Timeout != (time.Minute+record.Patience-attempt.Sent).Truncate(ms) {
 					t.Fatalf("pause %d is %v, then a timeout of %v", i, pause, attempt.Timeout)
 				}
 			}
+		}
+	}
+}
+
+func TestAnAttemptHasAllTheTimeUnlessItIsLimited(t *testing.T) {
+	for limit, want := range map[time.Duration]time.Duration{0: 2 * record.Patience, 3 * time.Second: 6 * time.Second} {
+		call := record.NewCall(scenario.Request{}, 2)
+		call.LongestAttempt = limit
+		if got := call.Begin(0).Timeout; got != want {
+			t.Errorf("with a limit of %v on a round trip of 2 s, the timeout is %v, want %v", limit, got, want)
 		}
 	}
 }
@@ -147,7 +157,7 @@ func TestClientFollowsPagesForAsLongAsTheyCome(t *testing.T) {
 	attempts := play(scenario.Request{IsRange: true, Range: skipplus.Range{To: 299}}, time.Second, func(ask record.Ask) record.Reply {
 		return record.Reply{Outcome: record.Complete, More: ask.Range.From < 290, Next: ask.Range.From + 10}
 	})
-	if last := attempts[len(attempts)-1]; len(attempts) != 30 || last.From != 290 || last.Timeout != record.AttemptTimeout {
+	if last := attempts[len(attempts)-1]; len(attempts) != 30 || last.From != 290 || last.Timeout != record.Patience {
 		t.Errorf("%d attempts, the last %+v", len(attempts), last)
 	}
 }

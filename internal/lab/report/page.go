@@ -14,7 +14,7 @@ var pageText string
 // page renders one HTML file that needs no script and nothing from outside.
 func (r *Report) page() ([]byte, error) {
 	layout, err := template.New("page").Funcs(template.FuncMap{
-		"span": span, "after": after,
+		"span": span, "after": after, "draw": r.draw,
 		"whole":     func(value float64) string { return fmt.Sprintf("%.0f", value) },
 		"percent":   func(share float64) string { return fmt.Sprintf("%.2f%%", 100*share) },
 		"row":       func(name string, waits Waits) NamedWaits { return NamedWaits{name, waits} },
@@ -28,7 +28,7 @@ func (r *Report) page() ([]byte, error) {
 		*Report
 		Charts   []chart
 		Promises []promiseRow
-	}{r, r.charts(), r.promiseRows()})
+	}{r, charts(), r.promiseRows()})
 	return page.Bytes(), err
 }
 

@@ -22,17 +22,21 @@ type Report struct {
 	// Violations lists the earliest of each promise. ViolationCounts counts them all.
 	Violations      []Violation    `json:"violations"`
 	ViolationCounts map[string]int `json:"violation_counts"`
+	// ViolationKinds counts the same by kind.
+	ViolationKinds map[Kind]int `json:"violation_kinds"`
 	// Excuses counts the requests, or for repair the deadlines, that each excuse kept from being a violation.
 	Excuses map[Excuse]int `json:"excuses"`
 	// Notes say what the record did not allow to be judged.
 	Notes []string `json:"notes"`
 
 	Traffic
-	ByTag     map[string]Traffic `json:"by_tag"`
-	Phases    []Phase            `json:"phases"`
-	Peak      Peak               `json:"peak"`
-	Joins     Joins              `json:"joins"`
-	Evictions Evictions          `json:"evictions"`
+	ByTag  map[string]Traffic `json:"by_tag"`
+	Phases []Phase            `json:"phases"`
+	Peak   Peak               `json:"peak"`
+	Joins  Joins              `json:"joins"`
+	// FirstJoins are those of the Joins whose id had never been acknowledged.
+	FirstJoins Joins     `json:"first_joins"`
+	Evictions  Evictions `json:"evictions"`
 	// Watches is nil for a scenario without any.
 	Watches *Watches `json:"watches,omitempty"`
 	// BytesSent is by all gateways over the whole run, with IPv4 and UDP headers.
@@ -52,7 +56,7 @@ func New(s *scenario.Scenario) *Report {
 	}
 	return &Report{
 		OK: true, Run: run, Gateways: len(s.Fleet), LengthS: s.Length.Seconds(),
-		Violations: []Violation{}, ViolationCounts: map[string]int{}, Excuses: map[Excuse]int{},
+		Violations: []Violation{}, ViolationCounts: map[string]int{}, ViolationKinds: map[Kind]int{}, Excuses: map[Excuse]int{},
 		Notes: []string{}, Phases: []Phase{}, Faults: []FaultMark{},
 	}
 }
@@ -60,7 +64,13 @@ func New(s *scenario.Scenario) *Report {
 // Fail adds a violation that the record does not show, ahead of the others.
 func (r *Report) Fail(v Violation) {
 	r.OK, r.Violations = false, append([]Violation{v}, r.Violations...)
-	r.ViolationCounts[v.Promise]++
+	r.Count(v.Promise, v.Kind)
+}
+
+// Count adds a violation to the counts.
+func (r *Report) Count(promise string, kind Kind) {
+	r.ViolationCounts[promise]++
+	r.ViolationKinds[kind]++
 }
 
 // Run says what was played. A scenario that was not generated goes by its folder, and has no seed.
@@ -79,6 +89,9 @@ type Violation struct {
 	Kind    Kind    `json:"kind"`
 	TimeMS  float64 `json:"t_ms"`
 	Detail  string  `json:"detail"`
+	// Request is the row of the trace, from 1, that got a wrong answer or none. Watcher is the gateway whose watch was at fault.
+	Request int    `json:"request,omitempty"`
+	Watcher string `json:"watcher,omitempty"`
 }
 
 // Traffic describes a set of requests.
@@ -105,7 +118,7 @@ type Waits struct {
 	// GaveUp had no definite answer in 10 s, and Denied a denial with no excuse. Both count as 10 s.
 	GaveUp int `json:"gave_up"`
 	Denied int `json:"denied"`
-	// ExcusedDenials are counted apart, and are not in Count.
+	// ExcusedDenials are answers with a denial that P8 excuses. They are timed like any other, and are in Count.
 	ExcusedDenials int     `json:"excused_denials"`
 	P50MS          float64 `json:"p50_ms"`
 	P99MS          float64 `json:"p99_ms"`
@@ -238,7 +251,10 @@ type Second struct {
 
 // Save writes report.json and report.html into dir.
 func (r *Report) Save(dir string) error {
-	data, jsonErr := json.MarshalIndent(r, "", " ")
+	data, jsonErr := json.MarshalIndent(struct {
+		Headline Headline `json:"headline"`
+		*Report
+	}{r.Headline(), r}, "", " ")
 	page, pageErr := r.page()
 	if err := errors.Join(jsonErr, pageErr, os.MkdirAll(dir, 0o750)); err != nil {
 		return err

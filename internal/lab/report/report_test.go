@@ -52,6 +52,7 @@ func TestJSONKeepsThePublishedNames(t *testing.T) {
 		"lookups":    {`"count"`, `"wrong"`, `"p50_ms"`, `"p99_ms"`, `"storm_p99_ms"`, `"worst_window_found_in_3s"`, `"hops_mean"`, `"hops_max"`},
 		"answers":    {`"count"`, `"gave_up"`, `"denied"`, `"p50_ms"`, `"storm_p99_ms"`},
 		"ranges":     {`"count"`, `"wrong"`, `"p50_ms"`, `"p99_ms"`, `"storm_p99_ms"`},
+		"headline":   {`"storm_p99_ms": 1500`, `"damaged_p99_ms"`, `"live_p99_ms"`, `"gave_up"`, `"false_denials"`, `"violations": 7`, `"join_p99_ms"`, `"repair_ms"`},
 		"phases":     {`"name"`, `"repair_ms": null`},
 		"peak":       {`"datagrams_per_round"`, `"pointers"`, `"stable_neighbors"`},
 	} {
@@ -70,9 +71,12 @@ func TestPageStandsAloneAndKeepsTextAsText(t *testing.T) {
 			t.Errorf("the page holds %s", banned)
 		}
 	}
-	// The path has a gap for the second with nothing to measure.
+	// The line of live ids has a gap for the second with nothing to measure.
+	if waits, _, _ := strings.Cut(page, "</svg>"); strings.Count(waits, "stroke:#2F81D6") != 2 || !strings.Contains(waits, ">10s</text>") {
+		t.Errorf("the chart of waits lacks its two steps, or its axis:\n%s", waits)
+	}
 	for _, wanted := range []string{
-		"&lt;script&gt;", "broken: P8 (7)", "1 s: 200 × stop", `d="M0 0H300M600 65H900"`, "Not-found is earned", "broken 7 ×<br>from 1.20 s",
+		"&lt;script&gt;", "broken: P8 (7)", "1 s: 200 × stop", "Not-found is earned", "broken 7 ×<br>from 1.20 s",
 		"generated from seed 42; simulator, seed 3", report.DeniedOnBadLink.Meaning(), "dead ids</dt><dd>2.50 s",
 	} {
 		if !strings.Contains(page, wanted) {

@@ -20,7 +20,7 @@ func (r *Report) Summary() string {
 	if a := r.Answers; a.Count > 0 {
 		add("answers", "%s", a.summary())
 		for _, kind := range a.Kinds() {
-			if kind.Count+kind.ExcusedDenials > 0 {
+			if kind.Count > 0 {
 				add("", "%s: %s", kind.Name, kind.summary())
 			}
 		}
@@ -63,6 +63,7 @@ func (r *Report) Summary() string {
 			add(v.Promise, "at %s: %s", span(v.TimeMS), v.Detail)
 		}
 	}
+	add("headline", "%s", r.Headline())
 	add("verdict", "%s", r.Verdict())
 	return strings.Join(lines, "\n") + "\n"
 }

@@ -23,14 +23,16 @@ const (
 	OpUnblock   Op = "unblock"
 	OpDegrade   Op = "degrade"
 	OpUndegrade Op = "undegrade"
+	OpSteal     Op = "steal"
+	OpUnsteal   Op = "unsteal"
 	OpCorrupt   Op = "corrupt"
 	OpIntroduce Op = "introduce"
 )
 
-// OnGroup reports whether the op acts on the links of Fault.Group, and not on Fault.ID.
+// OnGroup reports whether the op acts on the links or machines of Fault.Group, and not on Fault.ID.
 func (op Op) OnGroup() bool {
 	switch op {
-	case OpPartition, OpHeal, OpBlock, OpUnblock, OpDegrade, OpUndegrade:
+	case OpPartition, OpHeal, OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal:
 		return true
 	default:
 		return false
@@ -60,13 +62,19 @@ const (
 	ClockAhead Clock = "ahead_1y"
 )
 
+// GaspLength is how long a gateway still has power after it is told that it is failing.
+const GaspLength = 100 * time.Millisecond
+
 // Fault is a line of faults.jsonl. Only the fields of its Op are set.
+// Stored runs hold a digest of it as JSON, so a new field must be left out of that while it is zero.
 type Fault struct {
 	At time.Duration
 	Op Op
 	ID skipplus.ID
 	// Clean tells a stop with goodbyes from a power cut.
 	Clean bool
+	// LastGasp warns a gateway of its power cut, which comes GaspLength later.
+	LastGasp bool `json:",omitzero"`
 	// Slot is the address after a start or readdress.
 	Slot  Slot
 	Seeds []Slot
@@ -76,6 +84,8 @@ type Fault struct {
 	Group, To string
 	// Extra is what a degrade adds to the links of Group. Its rate is unused.
 	Extra Link
+	// Share is what a steal takes of the time of the machines of Group.
+	Share float64 `json:",omitzero"`
 	// Replace says that a corrupt first erases all that the gateway knows.
 	Replace  bool
 	Pointers []Planted

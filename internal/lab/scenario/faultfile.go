@@ -22,6 +22,7 @@ type faultJSON struct {
 	Group  string    `json:"group,omitempty"`
 	To     string    `json:"to,omitempty"`
 	linkJSON
+	Share    *float64      `json:"share,omitempty"`
 	Mode     string        `json:"mode,omitempty"`
 	Pointers []plantedJSON `json:"pointers,omitzero"`
 }
@@ -32,8 +33,11 @@ type plantedJSON struct {
 	Bits string   `json:"bits,omitempty"`
 }
 
+// How a gateway stops.
+const powerCut, clean, lastGasp = "power_cut", "clean", "last_gasp"
+
 var (
-	stopWords = words{"power_cut", "clean"}
+	stopWords = words{powerCut, clean}
 	modeWords = words{"add", "replace"}
 	bitsWords = words{"true", "random"}
 )
@@ -64,7 +68,7 @@ func (f *fields) readFaults(path string) error {
 func (f *fields) fault(in faultJSON, previous time.Duration) Fault {
 	fault := Fault{At: f.moment(f.required("t_ms", in.TimeMS), previous), Op: in.Op}
 	oneOf(f, "op", in.Op, OpStop, OpStart, OpPause, OpResume, OpReaddress, OpPartition, OpHeal,
-		OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpCorrupt, OpIntroduce)
+		OpBlock, OpUnblock, OpDegrade, OpUndegrade, OpSteal, OpUnsteal, OpCorrupt, OpIntroduce)
 	if in.Op.OnGroup() {
 		fault.Group = f.group("group", in.Group)
 	} else {
@@ -72,7 +76,8 @@ func (f *fields) fault(in faultJSON, previous time.Duration) Fault {
 	}
 	switch in.Op {
 	case OpStop:
-		fault.Clean = f.flag("how", in.How, stopWords)
+		how := oneOf(f, "how", in.How, powerCut, clean, lastGasp)
+		fault.Clean, fault.LastGasp = how == clean, how == lastGasp
 	case OpStart:
 		f.start(&fault, in)
 	case OpReaddress:
@@ -81,6 +86,8 @@ func (f *fields) fault(in faultJSON, previous time.Duration) Fault {
 		fault.To = f.group("to", in.To)
 	case OpDegrade:
 		fault.Extra = f.link("", in.linkJSON)
+	case OpSteal:
+		fault.Share = f.stolenShare(in.Share)
 	case OpCorrupt:
 		fault.Replace, fault.Pointers = f.flag("mode", in.Mode, modeWords), f.planted(in.Pointers)
 	case OpIntroduce:
@@ -132,6 +139,11 @@ func (fault Fault) toJSON() faultJSON {
 	switch fault.Op {
 	case OpStop:
 		out.How = stopWords.of(fault.Clean)
+		if fault.LastGasp {
+			out.How = lastGasp
+		}
+	case OpSteal:
+		out.Share = &fault.Share
 	case OpStart:
 		out.Addr, out.Seeds = new(float64(fault.Slot)), []float64{}
 	case OpReaddress:

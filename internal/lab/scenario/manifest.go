@@ -22,6 +22,7 @@ type manifestJSON struct {
 	RoundMS   *float64            `json:"round_ms,omitempty"`
 	Budget    *float64            `json:"budget,omitempty"`
 	Links     map[string]linkJSON `json:"links"`
+	Machines  *machinesJSON       `json:"machines,omitempty"`
 	Phases    []phaseJSON         `json:"phases"`
 }
 
@@ -68,6 +69,9 @@ func (f *fields) manifest(manifest manifestJSON) {
 	s.Round, s.RoundDatagrams = f.budget(manifest.RoundMS, manifest.Budget)
 	for _, name := range slices.Sorted(maps.Keys(manifest.Links)) {
 		s.Links[name] = f.link("links."+name+".", manifest.Links[name])
+	}
+	if manifest.Machines != nil {
+		s.Machines = f.machines(*manifest.Machines)
 	}
 	for i, phase := range manifest.Phases {
 		s.Phases = append(s.Phases, f.phase(fmt.Sprintf("phases[%d].", i), phase))
@@ -133,6 +137,9 @@ func (s *Scenario) writeManifest(path string) error {
 	}
 	if s.RoundDatagrams != 0 {
 		manifest.Budget = new(float64(s.RoundDatagrams))
+	}
+	if m := s.Machines; m.Gateways != 0 {
+		manifest.Machines = &machinesJSON{new(float64(m.Gateways)), &m.Speed}
 	}
 	for name, link := range s.Links {
 		manifest.Links[name] = link.toJSON()

@@ -31,9 +31,10 @@ type Scenario struct {
 
 	Length time.Duration
 	// Slots is the number of addresses, which run from 0.
-	Slots  int
-	Links  map[string]Link
-	Phases []Phase
+	Slots    int
+	Links    map[string]Link
+	Machines Machines
+	Phases   []Phase
 	// Round and RoundDatagrams are the fleet's settings, or zero for the default. BudgetOf is the way to read them.
 	Round          time.Duration
 	RoundDatagrams int

@@ -10,7 +10,7 @@ import (
 )
 
 // answerGrace is how long after its deadline a call is given up as lost.
-const answerGrace = time.Second
+const answerGrace = 2 * time.Second
 
 // Call is one request of a client to its gateway.
 type Call struct {
@@ -71,7 +71,7 @@ func (n *Node) await(call *Call) gateway.Answer {
 	return call.Answer
 }
 
-// Await runs the world until the calls have ended. It gives up on each a second after its deadline.
+// Await runs the world until the calls have ended. It gives up on each two seconds after its deadline.
 func (w *World) Await(calls ...*Call) bool {
 	for _, call := range calls {
 		if !w.RunUntil(call.Began+call.Timeout+answerGrace-w.now, func() bool { return call.Finished }) {
@@ -96,10 +96,16 @@ func (n *Node) begin(call *Call) {
 	tag := n.serial
 	n.calls[tag] = call
 	n.act(func() {
-		if call.IsRange {
-			n.core.Range(n.clock(), gateway.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: call.Timeout})
-		} else {
-			n.core.Lookup(n.clock(), gateway.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: call.Timeout, Trace: call.Trace})
+		timeout := call.Timeout
+		if n.waitsForCPU() {
+			// Otherwise the wait for a turn would make the answer late twice over.
+			timeout = max(call.Began+timeout-n.now, time.Millisecond)
+		}
+		switch {
+		case call.IsRange:
+			n.core.Range(n.clock(), gateway.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout})
+		default:
+			n.core.Lookup(n.clock(), gateway.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace})
 		}
 	})
 }

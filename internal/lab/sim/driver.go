@@ -79,19 +79,31 @@ func (n *Node) enqueue(e event) {
 // runTo handles all that is due before end, and returns when more is due.
 func (n *Node) runTo(end time.Duration) time.Duration {
 	for {
-		next := min(n.queue.Earliest(), n.wakeAt)
+		next := min(n.queue.Earliest(), n.wakeAt, n.process.turnAt)
 		if next >= end {
 			return next
 		}
 		n.now = next
 		n.shard.events++
-		if next == n.queue.Earliest() {
+		switch next {
+		case n.queue.Earliest():
 			n.handle(n.queue.Pop())
-		} else {
-			n.measured.Wakeups++
-			n.advance()
+		case n.wakeAt:
+			n.fireTimer()
+		default:
+			n.takeTurn()
 		}
 	}
+}
+
+func (n *Node) fireTimer() {
+	n.measured.Wakeups++
+	if !n.waitsForCPU() {
+		n.advance()
+		return
+	}
+	n.process.timerAt, n.wakeAt = n.now, never
+	n.wantTurn(n.now)
 }
 
 func (n *Node) handle(e event) {
@@ -100,6 +112,10 @@ func (n *Node) handle(e event) {
 		n.begin(what.call)
 	case what.kind == callExpires:
 		n.abort(what.call)
+	case what.kind == powerFails:
+		if n.now == n.powerFailsAt {
+			n.halt()
+		}
 	case n.core == nil || what.to != n.slot:
 	case what.kind == reachesLink:
 		// All addresses of a world are of one IP version.
@@ -107,9 +123,13 @@ func (n *Node) handle(e event) {
 			what.kind, e.At = reachesSocket, max(at, n.now)
 			n.queue.Push(e)
 		}
+	case n.waitsForCPU():
+		if len(n.process.unread) < unreadDatagrams {
+			n.process.unread = append(n.process.unread, e)
+			n.wantTurn(n.now)
+		}
 	case !n.paused:
-		n.core.Receive(n.clock(), n.world.Address(int(what.from)), what.datagram)
-		n.shard.buffers.recycle(what.datagram)
+		n.receive(*what)
 		n.advance()
 	case n.buffered < socketDatagrams:
 		n.buffered++
@@ -117,14 +137,25 @@ func (n *Node) handle(e event) {
 	}
 }
 
+func (n *Node) receive(arrival happening) {
+	n.core.Receive(n.clock(), n.world.Address(int(arrival.from)), arrival.datagram)
+	n.shard.buffers.recycle(arrival.datagram)
+}
+
+// reportLag does nothing, since this core cannot be told.
+func (*Node) reportLag(time.Duration) {}
+
 func (n *Node) receiving(from netip.AddrPort, datagram []byte) func() {
 	return func() { n.core.Receive(n.clock(), from, datagram) }
 }
 
-// act calls into the core, or has that wait if the process is paused.
+// act calls into the core, or has that wait if the process is paused or needs its turn.
 func (n *Node) act(action func()) {
 	switch {
 	case n.core == nil:
+	case n.waitsForCPU():
+		n.process.actions = append(n.process.actions, action)
+		n.wantTurn(n.now)
 	case n.paused:
 		n.backlog = append(n.backlog, action)
 	default:
@@ -137,7 +168,7 @@ func (n *Node) act(action func()) {
 func (n *Node) advance() {
 	next := n.core.Advance(n.clock()) - n.clockOffset
 	n.meterTable()
-	if n.leaving && n.core.Left() {
+	if n.leaving && n.powerFailsAt == never && n.core.Left() {
 		n.Save()
 		n.halt()
 		return

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -25,7 +26,8 @@ type Node struct {
 	queue       agenda.Queue[happening]
 	now, wakeAt time.Duration
 	shard       *shard
-	channel     *Channel
+	team        *team
+	process     process
 	// core is nil while the gateway is off.
 	core            *gateway.Gateway
 	slot            int32
@@ -53,11 +55,13 @@ type Node struct {
 	degradations []*link.Profile
 	// onGone is told when a clean stop is over.
 	onGone func(at time.Duration)
+	// powerFailsAt is never, except during a last gasp.
+	powerFailsAt time.Duration
 	// backlog is what a paused process does on waking; buffered counts the datagrams in it.
 	backlog  []func()
 	buffered int
 	calls    map[uint64]*Call
-	watch    *Watch
+	watches  []Watch
 	// earlierCounters sums the counters of the runs that have ended.
 	earlierCounters gateway.Counters
 }
@@ -98,7 +102,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	n.meter.Follow(&previous)
 	n.disk.boot()
 	n.core = gateway.New(n.clock(), config, driver{n})
-	n.openWatch()
+	n.openWatches()
 	n.advance()
 }
 
@@ -116,6 +120,20 @@ func (n *Node) stop(onGone func(at time.Duration)) {
 	n.control(func() { n.core.Leave(n.clock()) })
 }
 
+// LastGasp tells the gateway that its power is failing, and cuts it scenario.GaspLength later. Its disk stays as it is.
+func (n *Node) LastGasp() { n.lastGasp(func(time.Duration) {}) }
+
+func (n *Node) lastGasp(onGone func(at time.Duration)) {
+	if !n.Up() {
+		n.PowerCut()
+		onGone(n.now)
+		return
+	}
+	n.onGone, n.world.expected = onGone, nil
+	n.leaving, n.powerFailsAt, n.disk.saveAt = true, n.world.now+scenario.GaspLength, never
+	n.enqueue(n.newEvent(n.powerFailsAt, happening{kind: powerFails}))
+}
+
 // PowerCut ends the process at once.
 func (n *Node) PowerCut() {
 	n.now, n.world.expected = n.world.now, nil
@@ -131,6 +149,7 @@ func (n *Node) halt() {
 	n.meter.Flush()
 	n.earlierCounters = n.Counters()
 	n.core, n.paused, n.leaving, n.backlog, n.buffered, n.wakeAt = nil, false, false, nil, 0, never
+	n.powerFailsAt, n.process.timerAt, n.process.unread, n.process.actions = never, never, nil, nil
 	for _, call := range n.openCalls() {
 		n.abort(call)
 	}
@@ -151,6 +170,11 @@ func (n *Node) Pause() {
 func (n *Node) Resume() {
 	n.now = n.world.now
 	if !n.paused {
+		return
+	}
+	if n.waitsForCPU() {
+		n.paused, n.process.timerAt = false, min(n.process.timerAt, n.now)
+		n.wantTurn(n.now)
 		return
 	}
 	backlog := n.backlog

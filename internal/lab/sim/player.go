@@ -27,6 +27,7 @@ type Player struct {
 	out      *record.Writer
 	world    *World
 	nodes    map[skipplus.ID]*Node
+	machines []*Machine
 
 	faults  faultState
 	traffic trafficState
@@ -71,7 +72,7 @@ func (p *Player) prepare() error {
 	var up []*Node
 	sharing := channels{}
 	for _, g := range p.scenario.Fleet {
-		n, budget := sharing.add(w, g, p.scenario.Links[g.Link]), p.scenario.BudgetOf(g)
+		n, budget := p.add(g, sharing), p.scenario.BudgetOf(g)
 		n.Config.Round, n.Config.Budget = budget.Round, budget.Datagrams
 		n.Readdress(p.address(g.Slot))
 		p.nodes[g.ID] = n
@@ -91,7 +92,22 @@ func (p *Player) prepare() error {
 		p.observe()
 	}
 	p.faults, w.Mischief = newFaultState(w), p.options.Mischief
+	// Only now, since a fleet that has long been running did not all start at once.
+	for _, m := range p.machines {
+		m.SetSpeed(p.scenario.Machines.Speed)
+	}
 	return nil
+}
+
+func (p *Player) add(g scenario.Gateway, sharing channels) *Node {
+	link, perMachine := p.scenario.Links[g.Link], p.scenario.Machines.Gateways
+	if perMachine == 0 {
+		return sharing.add(p.world, g, link)
+	}
+	if len(p.nodes)%perMachine == 0 {
+		p.machines = append(p.machines, new(Machine))
+	}
+	return p.world.AddTo(p.machines[len(p.machines)-1], g.ID, link.Profile())
 }
 
 // channels has one for each feeder and shared link.

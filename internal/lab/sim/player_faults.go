@@ -13,7 +13,7 @@ import (
 // faultState is how far a Player has got with its faults.
 type faultState struct {
 	next int
-	// leaving counts the clean stops that are not over.
+	// leaving counts the clean stops and last gasps that are not over.
 	leaving int
 	// undo holds the ends of the link faults in force, by the fault that calls for them.
 	undo map[linkFault][]func()
@@ -47,7 +47,9 @@ func (p *Player) applyFaultsThrough(end time.Duration) {
 		applied := record.Fault{Index: p.faults.next, Begin: fault.At, End: fault.At}
 		switch {
 		case fault.Op == scenario.OpStop && fault.Clean:
-			p.stopCleanly(p.nodes[fault.ID], applied)
+			p.stopSlowly(p.nodes[fault.ID].stop, applied)
+		case fault.Op == scenario.OpStop && fault.LastGasp:
+			p.stopSlowly(p.nodes[fault.ID].lastGasp, applied)
 		case fault.Op.OnGroup():
 			p.write(applied)
 			p.applyToLinks(fault)
@@ -58,9 +60,10 @@ func (p *Player) applyFaultsThrough(end time.Duration) {
 	}
 }
 
-func (p *Player) stopCleanly(n *Node, applied record.Fault) {
+// stopSlowly records a stop once the gateway is gone.
+func (p *Player) stopSlowly(stop func(onGone func(at time.Duration)), applied record.Fault) {
 	p.faults.leaving++
-	n.stop(func(at time.Duration) {
+	stop(func(at time.Duration) {
 		p.faults.leaving--
 		applied.End = at - p.world.epoch
 		p.write(applied)
@@ -126,6 +129,8 @@ func (p *Player) applyToLinks(fault scenario.Fault) {
 		key.op, undo = scenario.OpUnblock, p.world.Block(p.members(fault.Group), p.members(fault.To))
 	case scenario.OpDegrade:
 		key.op, undo = scenario.OpUndegrade, p.world.Degrade(p.members(fault.Group), fault.Extra.Profile())
+	case scenario.OpSteal:
+		key.op, undo = scenario.OpUnsteal, p.world.Steal(p.members(fault.Group), fault.Share)
 	default:
 		for _, undo := range p.faults.undo[key] {
 			undo()

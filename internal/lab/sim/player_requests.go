@@ -36,6 +36,7 @@ func (p *Player) sendRequestsBefore(end time.Duration) error {
 	for ; t.more && t.err == nil && t.next.At < end; t.next, t.err, t.more = t.pull() {
 		t.open++
 		c := &client{Call: *record.NewCall(t.next, t.links.Stretch(t.next)), player: p}
+		c.LongestAttempt = p.options.Attempt
 		c.attempt(p.nodes[t.next.Origin], t.next.At, new(Call))
 	}
 	return t.err

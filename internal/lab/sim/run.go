@@ -19,10 +19,24 @@ const gatewaysPerWorker = 250
 // Header describes the simulator's part of a record, which is all of it.
 var Header = record.Header{Writer: "sim"}
 
+// longestStall is how long P8 lets a gateway go without the CPU.
+const longestStall = 1500 * time.Millisecond
+
+// HeaderFor is Header for a scenario that may have machines, on which a deadline has to wait for its turn.
+func HeaderFor(s *scenario.Scenario) record.Header {
+	header := Header
+	if s.Machines.Gateways > 0 {
+		header.DeadlineSlack = longestStall
+	}
+	return header
+}
+
 // Options adjust a run.
 type Options struct {
 	// If Settings.Workers is zero, Run chooses it to suit the fleet and the machine.
 	Settings
+	// Attempt is the clients' record.Call.LongestAttempt.
+	Attempt time.Duration
 	// Mischief begins at t=0, like any fault.
 	Mischief Mischief
 	// Progress, if set, is called after each simulated second.
@@ -39,13 +53,20 @@ type Summary struct {
 	WarmUpWall, PlayedWall time.Duration
 	Meter                  Meter
 	Counters               gateway.Counters
+	// Load has the highest figures of any machine.
+	Load Load
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("simulated %.0f s in %.1f s (%.2fx real time; workers: %d), after a warm-up of %.0f s in %.1f s\n"+
+	text := fmt.Sprintf("simulated %.0f s in %.1f s (%.2fx real time; workers: %d), after a warm-up of %.0f s in %.1f s\n"+
 		"%d datagrams, %d bytes with headers, %d timer wake-ups\ncore counters: %+v",
 		s.Played.Seconds(), s.PlayedWall.Seconds(), s.Played.Seconds()/s.PlayedWall.Seconds(), s.Workers,
 		s.WarmUp.Seconds(), s.WarmUpWall.Seconds(), s.Meter.Datagrams, s.Meter.PacketBytes, s.Meter.Wakeups, s.Counters)
+	if s.Load.Busy > 0 {
+		text += fmt.Sprintf("\nthe busiest core was %.0f%% busy, and the longest wait for a turn was %v",
+			100*s.Load.Busy.Seconds()/s.Played.Seconds(), s.Load.LongestStall.Round(time.Millisecond))
+	}
+	return text
 }
 
 // Run plays a whole scenario into out, and closes out.
@@ -65,13 +86,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options, out *record
 	err = p.Play(ctx)
 	summary.Played, summary.PlayedWall = p.Now(), time.Since(began)
 	summary.Meter, summary.Counters = p.world.Meter(), combine(p.world.Counters(), before, -1)
+	for _, m := range p.machines {
+		summary.Load = Load{max(summary.Load.Busy, m.Load().Busy), max(summary.Load.LongestStall, m.Load().LongestStall)}
+	}
 	return summary, errors.Join(err, p.Close())
 }
 
 // RunInMemory is Run with a record that never touches a disk.
 func RunInMemory(ctx context.Context, s *scenario.Scenario, options Options) (*record.Part, Summary, error) {
 	var buffer bytes.Buffer
-	summary, err := Run(ctx, s, options, record.NewWriter(&buffer, Header))
+	summary, err := Run(ctx, s, options, record.NewWriter(&buffer, HeaderFor(s)))
 	if err != nil {
 		return nil, summary, err
 	}

@@ -70,8 +70,8 @@ func (s *shard) run(w *World, end time.Duration) {
 	earliest := never
 	for i, due := range s.due {
 		if due < end {
-			if n := s.nodes[i]; n.channel != nil {
-				n.channel.runTo(end)
+			if n := s.nodes[i]; n.team != nil {
+				earliest = min(earliest, n.team.runTo(end))
 			} else {
 				s.due[i] = n.runTo(end)
 			}
@@ -90,6 +90,7 @@ const (
 	reachesSocket
 	callBegins
 	callExpires
+	powerFails
 )
 
 // event is something that will happen to one gateway. Its Order is the index

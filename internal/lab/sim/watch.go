@@ -15,22 +15,26 @@ type Watch struct {
 	Told  func(at time.Duration, event watch.Event)
 }
 
-// Watch gives the gateway its watch. It can have only one.
+// Watch gives the gateway another watch.
 func (n *Node) Watch(w Watch) {
-	n.watch = &w
-	n.control(n.openWatch)
+	tag := len(n.watches)
+	n.watches = append(n.watches, w)
+	n.control(func() { n.openWatch(tag) })
 }
 
-func (n *Node) openWatch() {
-	w := n.watch
-	if w == nil {
-		return
+func (n *Node) openWatches() {
+	for tag := range n.watches {
+		n.openWatch(tag)
 	}
+}
+
+func (n *Node) openWatch(tag int) {
+	w := n.watches[tag]
 	if w.Begun != nil {
 		n.observe(observation{later: w.Begun})
 	}
 	emit := func(event watch.Event) { n.observe(observation{later: func(at time.Duration) { w.Told(at, event) }}) }
-	if err := n.core.Watch(n.clock(), watch.Request{Ranges: w.Ranges, Emit: emit}); err != nil {
-		panic("a gateway refused its only watch: " + err.Error())
+	if err := n.core.Watch(n.clock(), watch.Request{Tag: uint64(tag), Ranges: w.Ranges, Emit: emit}); err != nil {
+		panic("a gateway refused a watch: " + err.Error())
 	}
 }

@@ -121,7 +121,7 @@ func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 		world: w, index: index, address: w.Address(index), slot: int32(index),
 		baseProfile: profile, link: link.Link{Profile: profile},
 		source: *rand.NewPCG(w.settings.Seed, uint64(index+1)*0x9e3779b97f4a7c15),
-		wakeAt: never,
+		wakeAt: never, powerFailsAt: never, process: process{turnAt: never, waitingSince: never, timerAt: never},
 	}
 	n.random = rand.New(&n.source)
 	home.add(n)

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -25,8 +26,9 @@ type Trial struct {
 	Scenario string
 	Gateways int
 	Seed     uint64
-	// Watchers is for generate.AddWatchers.
-	Watchers string
+	Variant  generate.Variant
+	// Attempt is for sim.Options.
+	Attempt time.Duration
 }
 
 func (t Trial) String() string {
@@ -70,7 +72,7 @@ func runAll[R any](ctx context.Context, trials []Trial, memoryBytes int64,
 		group.Go(func() error {
 			s, err := generate.New(t.Scenario, t.Gateways, t.Seed)
 			if err == nil {
-				err = generate.AddWatchers(s, t.Watchers)
+				err = t.Variant.Apply(s)
 			}
 			if err != nil {
 				return fmt.Errorf("%v: %w", t, err)
@@ -80,7 +82,7 @@ func runAll[R any](ctx context.Context, trials []Trial, memoryBytes int64,
 				return err
 			}
 			defer freeMemory.Release(needed)
-			if results[i], err = run(groupCtx, t, s, sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: workers}}); err != nil {
+			if results[i], err = run(groupCtx, t, s, sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: workers}, Attempt: t.Attempt}); err != nil {
 				return fmt.Errorf("%v: %w", t, err)
 			}
 			reporting.Lock()

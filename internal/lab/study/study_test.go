@@ -26,13 +26,14 @@ func TestASweepChecksEveryTrial(t *testing.T) {
 
 func TestTheSweepTableShowsTheWorstSeed(t *testing.T) {
 	good, bad := &report.Report{OK: true}, &report.Report{ViolationCounts: map[string]int{"P8": 2, "P1": 1}}
-	good.Answers.StormP99MS, bad.Answers.StormP99MS = 777, 333
-	bad.Violations, bad.Phases = []report.Violation{{Kind: report.Unrepaired}}, []report.Phase{{Name: "storm"}}
+	good.Answers.StormP99MS, bad.Answers.StormP99MS = 7770, 3330
+	good.Answers.GaveUp, bad.Answers.GaveUp = 400, 21
+	bad.ViolationKinds, bad.Phases = map[report.Kind]int{report.Unrepaired: 1}, []report.Phase{{Name: "storm"}}
 	var table strings.Builder
-	if err := WriteSweep(&table, []Outcome{{Trial{Scenario: "storm", Gateways: 10, Seed: 1}, good}, {Trial{Scenario: "storm", Gateways: 10, Seed: 2}, bad}}); err != nil {
+	if err := (Table{}).Write(&table, []Outcome{{Trial{Scenario: "storm", Gateways: 10, Seed: 1}, good}, {Trial{Scenario: "storm", Gateways: 10, Seed: 2}, bad}}); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"1/2", "777", "never", "P1:1 P8:2"} {
+	for _, want := range []string{"1/2", "7.77", "421", "never", "P1:1,P8:2"} {
 		if !strings.Contains(table.String(), want) {
 			t.Errorf("the table lacks %q:\n%s", want, &table)
 		}

@@ -73,7 +73,7 @@ func (m Merge) readPlan(s *scenario.Scenario) (plan Plan, outside []outsideFault
 	case err != nil:
 	case !found:
 		err = fmt.Errorf("nothing that 'fernlab play' wrote is in %v", m.Dirs)
-	case plan.Scenario != digest(s):
+	case !plan.isOf(s):
 		err = fmt.Errorf("the records in %v are of another scenario", m.Dirs)
 	case m.Outside != "":
 		outside, err = readOutside(m.Outside, plan, s.Length)

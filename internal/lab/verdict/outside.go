@@ -93,7 +93,7 @@ func (d declared) check() error {
 	switch {
 	case d.Op == scenario.OpStart:
 		return errors.New("a start needs no line: a machine that plays again records when it did")
-	case !onGateways && !d.Op.OnGroup():
+	case !onGateways && !d.Op.OnGroup(), d.Op == scenario.OpSteal, d.Op == scenario.OpUnsteal:
 		return fmt.Errorf("op %q is none of stop, pause, resume, partition, heal, block, unblock, degrade and undegrade", d.Op)
 	case len(d.Hosts) == 0:
 		return errors.New(`"hosts" is missing`)

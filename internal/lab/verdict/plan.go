@@ -34,14 +34,27 @@ type Plan struct {
 
 // NewPlan returns the plan for a run of s.
 func NewPlan(s *scenario.Scenario, start time.Time, names []string, site layout.Site) Plan {
-	return Plan{Start: start.UTC(), Names: names, Site: site, Scenario: digest(s)}
+	return Plan{Start: start.UTC(), Names: names, Site: site, Scenario: digest(digestedText(s))}
 }
 
-func digest(s *scenario.Scenario) string {
-	hash := sha256.New()
-	// Plain data always encodes, and a hash takes all that it is given.
-	_ = json.NewEncoder(hash).Encode([]any{s.Length, s.Slots, s.Links, s.Fleet, s.Groups, s.Pointers, s.Faults})
-	return hex.EncodeToString(hash.Sum(nil)[:8])
+// addedFields are in the digested text of every scenario, even when unset, and the first releases did not have them.
+var addedFields = strings.NewReplacer(`,"Shared":false,"MTU":0`, "", `,"Round":0,"RoundDatagrams":0`, "")
+
+// isOf reports whether this release or an earlier one made the plan for s.
+func (p Plan) isOf(s *scenario.Scenario) bool {
+	text := digestedText(s)
+	return p.Scenario == digest(text) || p.Scenario == digest(addedFields.Replace(text))
+}
+
+// digestedText is part of the stored format: a new field of these types must be left out of their JSON while it is zero.
+func digestedText(s *scenario.Scenario) string {
+	text, _ := json.Marshal([]any{s.Length, s.Slots, s.Links, s.Fleet, s.Groups, s.Pointers, s.Faults}) // Plain data always encodes.
+	return string(text) + "\n"
+}
+
+func digest(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:8])
 }
 
 // Save leaves one machine's copy in dir. It refuses a folder that another run has used.

@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// What an agent's work costs at speed 1, as measured on real processes on one core of a large AMD EPYC machine.
+const (
+	wakeUpCost = 100 * time.Microsecond
+	// datagramCost is paid once to send a datagram, and once to receive it.
+	datagramCost = 20 * time.Microsecond
+	requestCost  = 230 * time.Microsecond
+)
+
+const (
+	// timeSlice is about how long Linux lets a process keep a core that others wait for.
+	timeSlice = time.Millisecond
+	// unreadDatagrams is about what the agent's socket holds under Linux's default limit.
+	unreadDatagrams = 512
+)
+
+// Machine is one core that the processes of some gateways share. They take turns, in the order that they got work.
+// The zero value has no members, and computes in no time.
+type Machine struct {
+	team
+	speed  float64
+	thefts []*float64
+	// waiting have work, and the first of them runs at freeAt.
+	waiting []*Node
+	freeAt  time.Duration
+	load    Load
+}
+
+// Load says how short of CPU a machine was.
+type Load struct {
+	// Busy is the time for which a process had the core, or it was stolen from one.
+	Busy time.Duration
+	// LongestStall is the longest that a process with work went without a turn.
+	LongestStall time.Duration
+}
+
+// process is the work that a gateway has yet to get the CPU for.
+type process struct {
+	machine *Machine
+	// turnAt is never, unless the process is next to run.
+	turnAt time.Duration
+	// waitingSince is never, unless it is among the machine's waiting. preempted says that it has not slept since its last turn.
+	waitingSince time.Duration
+	preempted    bool
+	// timerAt is when its timer fired, or never.
+	timerAt time.Duration
+	unread  []event
+	actions []func()
+}
+
+// AddTo is Add for a gateway on a machine.
+func (w *World) AddTo(m *Machine, id skipplus.ID, profile link.Profile) *Node {
+	n := m.add(w, id, profile)
+	n.process.machine = m
+	return n
+}
+
+// SetSpeed makes computing take time from now on. Speed 1 is a core of a large server.
+func (m *Machine) SetSpeed(speed float64) { m.speed = speed }
+
+// Load returns the machine's load so far.
+func (m *Machine) Load() Load { return m.load }
+
+// Steal takes a share, below 1, of the time of a group's machines, until the returned function is called.
+func (w *World) Steal(group []*Node, share float64) (unsteal func()) {
+	var machines []*Machine
+	for _, n := range group {
+		if m := n.process.machine; !slices.Contains(m.thefts, &share) {
+			m.thefts, machines = append(m.thefts, &share), append(machines, m)
+		}
+	}
+	return func() {
+		for _, m := range machines {
+			m.thefts = without(m.thefts, &share)
+		}
+	}
+}
+
+// waitsForCPU reports whether the gateway works only in its turns.
+func (n *Node) waitsForCPU() bool { return n.process.machine != nil && n.process.machine.speed > 0 }
+
+// wantTurn queues the process, unless it is queued.
+func (n *Node) wantTurn(since time.Duration) {
+	p, m := &n.process, n.process.machine
+	if p.waitingSince != never {
+		return
+	}
+	p.waitingSince, m.waiting = since, append(m.waiting, n)
+	if len(m.waiting) == 1 {
+		m.planTurn(since)
+	}
+}
+
+func (m *Machine) planTurn(earliest time.Duration) {
+	next := m.waiting[0]
+	next.process.turnAt = max(earliest, m.freeAt)
+	next.shard.wake(next, next.process.turnAt)
+}
+
+// takeTurn runs the process at the head of the queue. All that it does takes effect now, and the core is busy afterwards.
+func (n *Node) takeTurn() {
+	p, m := &n.process, n.process.machine
+	m.load.LongestStall = max(m.load.LongestStall, n.now-p.waitingSince)
+	var taken float64
+	if n.core != nil && !n.paused {
+		taken = float64(n.work(time.Duration(float64(timeSlice)*m.speed))) / m.speed
+	}
+	for _, share := range m.thefts {
+		taken /= 1 - *share
+	}
+	m.freeAt = n.now + time.Duration(taken)
+	m.load.Busy += time.Duration(taken)
+
+	p.turnAt, p.waitingSince, m.waiting = never, never, m.waiting[1:]
+	if len(m.waiting) > 0 {
+		m.planTurn(n.now)
+	}
+	p.preempted = len(p.unread) > 0 && !n.paused
+	if p.preempted {
+		n.wantTurn(m.freeAt)
+	}
+}
+
+// work takes all requests and as many datagrams as fit in a slice, but at least one, and then advances the core. It returns the cost.
+func (n *Node) work(slice time.Duration) time.Duration {
+	p, sentBefore := &n.process, n.measured.Datagrams
+	cost := requestCost * time.Duration(len(p.actions))
+	if !p.preempted {
+		cost += wakeUpCost
+	}
+	oldest := min(p.timerAt, n.now)
+	if len(p.unread) > 0 {
+		oldest = min(oldest, p.unread[0].At)
+	}
+	n.reportLag(n.now - oldest)
+	batch := min(len(p.unread), max(1, int(slice/datagramCost)))
+	for _, e := range p.unread[:batch] {
+		n.receive(e.What)
+	}
+	for _, action := range p.actions {
+		action()
+	}
+	p.unread, p.actions, p.timerAt = slices.Delete(p.unread, 0, batch), nil, never
+	n.advance()
+	return cost + datagramCost*(time.Duration(batch)+time.Duration(n.measured.Datagrams-sentBefore))
+}

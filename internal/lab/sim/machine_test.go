@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+func fleetOnMachines(t *testing.T, machines, members int) (fleet, []*Machine) {
+	t.Helper()
+	f := fleet{NewWorld(Settings{Seed: 1}), t}
+	var all []*Machine
+	for i := range machines * members {
+		if i%members == 0 {
+			all = append(all, new(Machine))
+		}
+		f.AddTo(all[i/members], skipplus.ID((i+1)*idSpacing), FieldLink)
+	}
+	f.must(f.Converge(f.Nodes()))
+	return f, all
+}
+
+func TestGatewaysOnOneCoreWaitForEachOtherAndForAThief(t *testing.T) {
+	const members, speed = 6, 0.1
+	f, machines := fleetOnMachines(t, 2, members)
+	for _, m := range machines {
+		m.SetSpeed(speed)
+	}
+	// Each gets a request that sends nothing, so the last waits for just the others' requests.
+	lastTurn := func(nodes []*Node) (waited time.Duration) {
+		asked := f.Now()
+		for _, n := range nodes {
+			n.control(func() { waited = n.now - asked })
+		}
+		f.RunFor(time.Second)
+		return waited
+	}
+	alone := time.Duration((members - 1) * float64(wakeUpCost+requestCost) / speed)
+	require := func(when string, got, want time.Duration) {
+		t.Helper()
+		if got < want*99/100 || got > want*3/2 {
+			t.Errorf("%s, the last turn came after %v, want %v", when, got, want)
+		}
+	}
+	first, second := f.Nodes()[:members], f.Nodes()[members:]
+	require("before the steal", lastTurn(first), alone)
+	unsteal := f.Steal(first[:2], 0.9)
+	require("during the steal", lastTurn(first), 10*alone)
+	require("on the other machine", lastTurn(second), alone)
+	unsteal()
+	require("after the steal", lastTurn(first), alone)
+}
+
+func TestAGatewayOnAMachineSurvivesAPauseAndARestart(t *testing.T) {
+	f, machines := fleetOnMachines(t, 1, 8)
+	machines[0].SetSpeed(0.05)
+	nodes := f.Nodes()
+	nodes[2].Pause()
+	nodes[5].Stop()
+	f.RunFor(10 * time.Second)
+	nodes[2].Resume()
+	nodes[5].Start()
+	f.mustSettle(nodes)
+}
+
+func TestARunOnMachinesDoesNotDependOnTheWorkers(t *testing.T) {
+	t.Parallel()
+	s, err := generate.New("starved", 100, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recordOf := func(workers int) []byte {
+		var buffer bytes.Buffer
+		p, err := NewPlayer(s, Options{Settings: Settings{Seed: 1, Workers: workers}}, record.NewWriter(&buffer, HeaderFor(s)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := p.PlayTo(20 * time.Second); err != nil || p.Close() != nil {
+			t.Fatal(err)
+		}
+		return buffer.Bytes()
+	}
+	if !bytes.Equal(recordOf(1), recordOf(4)) {
+		t.Error("one worker and four give different records")
+	}
+}
