@@ -73,7 +73,7 @@ The manual gives the rules in brief. These are the cases at their edges.
 | P5 | A gateway passes its datagrams or bytes in any stretch as long as its round, or sends over 1,200 bytes at once. A table grows past 2,048 pointers by anything but planting. Only the simulator meters across a restart |
 | P6 | By P2's bound, a join is unacknowledged, or an overloaded fleet is not repaired. A lookup loops: it takes as many hops as there are gateways, or over 16 (unless it was walking along a line that was still being rebuilt) |
 | P7 | By P2's bound, the sides of a healed partition are still apart |
-| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before, or a block stood and the outage did outlast a fade. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since the last datagram that could still be on its way, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
+| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before (also before a crash), or a block stood and the outage did outlast a fade. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since the last datagram that could still be on its way, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
 | P9 | Any other refusal with no excuse |
 | `target` | A phase's `converged_by_ms` is missed, and P2's bound is not |
 | `crash` | An agent process ended by itself |
@@ -114,6 +114,26 @@ must only agree on whether each still runs.
 | A paused gateway is at no address | A request waited in a paused gateway's socket while the address changed, and was then answered. No protocol can tell that from a move just after the answer | It must have held the address, and have run, during the attempt |
 | Twice field load is overload | In a fleet of 10, seven requests in a second did it. That mislabelled a P2 as P6, and could have excused refusals | It also takes 100 requests a second |
 | Ranges are complete after the last refusal at a joined origin | A run with no fault "recovered" after 33 s, from a stray timeout. Cold starts showed 0 s with a p99 of 7 s | Late refusals must repeat, and origins that are joining count |
+
+## P8 as restated
+
+The search found two denials that the promise allows and the checker did not. Reading the promise against the code again showed three excuses that it does not give.
+`TestTheEdgesOfP8` has a history on each side of each line.
+
+| | Before | Now |
+|---|---|---|
+| Looser | Junk planted in a paused gateway upset no overlay, since a paused gateway is in none | It takes effect, and its 30 s begin, at the resume. While it sleeps it excuses nothing |
+| Looser | A fade counted toward the 1.5 s of silence before a pause, and not before a crash | Before both, if the fade lasted until then |
+| Looser | The faults of a gateway's only link excused nothing, unless it died | Where blocks leave just one gateway that reaches origin and target, its outage or bad link excuses as the target's would. Its fade does not |
+| Stricter | Any pause of the target excused 30 s | Only one of over 1.5 s, or within 1.5 s of other trouble on its link. A shorter one is a machine short of CPU |
+| Stricter | A pause, bad link or isolation excused a gateway that had since restarted and been acknowledged | Only what befell this run of it |
+| Stricter | The origin's bad link excused any denial | Not of a gateway that started while that link was bad. Without this, a neighbor that was deaf for 15 s could deny a returner unnoticed |
+
+Where it still differs from the words:
+
+- *Stricter.* A steal excuses no denial even if it stalls a gateway for over 1.5 s, since the record has no stalls. A fade of the only link that runs into the target's own fade is not added to it.
+- *Looser.* After a black start the whole overlay is excused until it is exact, for 30 s at most, though its gateways have restarted and been acknowledged. Islands that return apart
+  and know of each other only by a lost address are a heal, and the record cannot tell them from one overlay.
 
 ## Scenarios
 
