@@ -117,8 +117,8 @@ must only agree on whether each still runs.
 
 ## P8 as restated
 
-The search found two denials that the promise allows and the checker did not. Reading the promise against the code again showed three excuses that it does not give.
-`TestTheEdgesOfP8` has a history on each side of each line.
+The search found two denials that the promise allows and the checker did not. Reading the promise against the code again showed four excuses that it does not give.
+`answers_test.go` has a history on each side of each line.
 
 | | Before | Now |
 |---|---|---|
@@ -128,12 +128,11 @@ The search found two denials that the promise allows and the checker did not. Re
 | Stricter | Any pause of the target excused 30 s | Only one of over 1.5 s, or within 1.5 s of other trouble on its link. A shorter one is a machine short of CPU |
 | Stricter | A pause, bad link or isolation excused a gateway that had since restarted and been acknowledged | Only what befell this run of it |
 | Stricter | The origin's bad link excused any denial | Not of a gateway that started while that link was bad. Without this, a neighbor that was deaf for 15 s could deny a returner unnoticed |
+| Stricter | A black start excused all denials until the overlay was exact | Only refusals, and denials of those not yet acknowledged |
 
-Where it still differs from the words:
-
-- *Stricter.* A steal excuses no denial even if it stalls a gateway for over 1.5 s, since the record has no stalls. A fade of the only link that runs into the target's own fade is not added to it.
-- *Looser.* After a black start the whole overlay is excused until it is exact, for 30 s at most, though its gateways have restarted and been acknowledged. Islands that return apart
-  and know of each other only by a lost address are a heal, and the record cannot tell them from one overlay.
+It is stricter than the words in two places. A steal excuses no denial even if it stalls a gateway for over 1.5 s, since the record has no stalls.
+And a fade of a gateway's only link is not added to a fade of its own. Islands that return apart after a black start, and know of each other only by a
+lost address, would also be blamed for what is really a heal. That has not happened in 500 searched black starts.
 
 ## Scenarios
 

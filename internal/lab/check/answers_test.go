@@ -462,3 +462,20 @@ func TestAFadeThatRunsIntoACrashIsOneSilence(t *testing.T) {
 	}
 	runStories(t, []story{{"unbroken", "", crashAfterFade(1200 * ms)}, {"heard between", "P8", crashAfterFade(900 * ms)}})
 }
+
+// Everyone loses power at 10 s and returns at 12 s. The fleet is not exact until 26 s.
+func TestABlackStartExcusesNoDenialOfTheAcknowledged(t *testing.T) {
+	blackStart := func(reply record.Reply) func(*history) {
+		return func(h *history) {
+			h.on(10*sec, scenario.OpStop, span(0, fleetSize)...)
+			for gateway := range fleetSize {
+				h.move(12*sec, scenario.OpStart, gateway, scenario.Slot(gateway))
+			}
+			h.settle(13*sec, allBut(20))
+			h.join(14*sec, span(0, fleetSize)...)
+			h.lookup(15*sec, 31, 5, reply)
+			h.settle(26*sec, span(0, fleetSize))
+		}
+	}
+	runStories(t, []story{{"denied", "P8", blackStart(notFound)}, {"refused", "", blackStart(retry)}})
+}

@@ -71,7 +71,7 @@ func (c *checker) excuseDenial(origin, target int32, during span, stretch scenar
 		return report.DeniedBehindBlock
 	case originImpaired(during), to.badLink.touch(during):
 		return report.DeniedOnBadLink
-	case c.inUpheaval(origin, during, stretch):
+	case c.upheavalExcusesDenial(origin, target, during, stretch):
 		return report.DeniedInUpheaval
 	case c.exact.cover(during):
 		// What follows is time to recover, and the fleet has.

@@ -14,21 +14,32 @@ type upheaval struct {
 	overlays map[int32]bool
 	// unseen marks garbage in variables other than pointers. The record cannot show when those are right again.
 	unseen bool
+	// blackStart marks overlays whose only trouble is that all their gateways have restarted.
+	blackStart bool
+}
+
+// upheavalExcusesDenial leaves out a black start, since a gateway that restarts is never denied once it is acknowledged.
+func (c *checker) upheavalExcusesDenial(origin, target int32, during span, stretch scenario.Stretch) bool {
+	acknowledged := c.lives[target].joinedBy(during.from)
+	return slices.ContainsFunc(c.upheavals, func(u upheaval) bool {
+		return (!u.blackStart || !acknowledged) && c.upsets(u, origin, during, stretch)
+	})
 }
 
 func (c *checker) inUpheaval(gateway int32, during span, stretch scenario.Stretch) bool {
-	recent, exact := lately(during, stretch), c.exact.cover(during)
-	return slices.ContainsFunc(c.upheavals, func(u upheaval) bool {
-		e := &c.epochs[u.epoch]
-		if !e.burst.touches(recent) {
-			return false
-		}
-		if overlay := e.overlayOf(gateway); overlay != oracle.Absent && !u.overlays[overlay] {
-			return false
-		}
-		return u.unseen || !exact && !slices.ContainsFunc(c.epochs[u.epoch:max(u.epoch, c.epochAt(during.from))+1], func(later epoch) bool {
-			return later.exactFrom <= during.from
-		})
+	return slices.ContainsFunc(c.upheavals, func(u upheaval) bool { return c.upsets(u, gateway, during, stretch) })
+}
+
+func (c *checker) upsets(u upheaval, gateway int32, during span, stretch scenario.Stretch) bool {
+	e := &c.epochs[u.epoch]
+	if !e.burst.touches(lately(during, stretch)) {
+		return false
+	}
+	if overlay := e.overlayOf(gateway); overlay != oracle.Absent && !u.overlays[overlay] {
+		return false
+	}
+	return u.unseen || !c.exact.cover(during) && !slices.ContainsFunc(c.epochs[u.epoch:max(u.epoch, c.epochAt(during.from))+1], func(later epoch) bool {
+		return later.exactFrom <= during.from
 	})
 }
 
@@ -67,8 +78,15 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 	}
 	noteMerges(e, overlays, r.overlays, upset)
 
-	// With nobody acknowledged to grow from, an overlay starts cold.
-	grown := make([]bool, len(overlays))
+	if len(upset) > 0 {
+		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, unseen: unseen})
+	}
+	r.noteColdStarts(e, overlays, pieces)
+}
+
+// noteColdStarts finds the overlays with nobody acknowledged to grow from. The pointers of a scenario that begins so are planted garbage.
+func (r *replayer) noteColdStarts(e *epoch, overlays, pieces []int32) {
+	upset, grown := map[int32]bool{}, make([]bool, len(overlays))
 	for gateway, piece := range pieces {
 		if piece != oracle.Absent {
 			grown[overlays[gateway]] = true
@@ -80,7 +98,7 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 		}
 	}
 	if len(upset) > 0 {
-		r.upheavals = append(r.upheavals, upheaval{r.current, upset, unseen})
+		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, blackStart: !r.scenario.Cold})
 	}
 }
 
