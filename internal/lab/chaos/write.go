@@ -133,9 +133,9 @@ func (w writer) id(id skipplus.ID) string {
 	switch {
 	case w.names[id] != "":
 		return w.names[id]
-	case w.names[id-1] != "":
+	case id > 0 && w.names[id-1] != "":
 		return w.names[id-1] + "+1"
-	case w.names[id+1] != "":
+	case id < skipplus.MaxID && w.names[id+1] != "":
 		return w.names[id+1] + "-1"
 	default:
 		return fmt.Sprintf("%#x", uint64(id))
