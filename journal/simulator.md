@@ -98,11 +98,12 @@ which the exhaustive start graphs cover.
 | `links` | From 64 kbit/s up, up to 250 ms of jitter and 5% loss at each end, round trips of up to 3 s, an MTU of 576, fades of up to 1.5 s and spells of 25% loss |
 | `budgets` | Budgets of 8 to 256, and rounds of 10 ms to 1 s |
 | `pairs` | Up to 15% of pairs are blocked, or a gateway from those beside it. One gateway reaches everyone |
+| `cpu` | Up to 8 gateways share a core, and 90 or 98% of it is stolen for a while |
 | `watchers` | They watch one or two ranges, and must have the true list in the end. Beside other varieties, on half the seeds |
 
-Each run has at least one of those listed, and the default lists all four. `--vary pairs` keeps clean runs on field links with
-blocked pairs, and `--vary none` without. The last line counts each failed run once, under its gravest finding:
-a wrong answer, a false denial, breakage (a repair that does not end, a flood, a panic) or a refusal.
+Each run with random faults has at least one of those listed, and the default lists all but `cpu`. Other runs are [aimed](aimed-search.md). `--vary pairs` keeps clean runs on field links with
+blocked pairs, and `--vary none` without. The last line counts a failed run under each kind of finding that it had:
+a wrong answer, a forbidden denial, breakage (a flood, a panic, a missed deadline), a broken repair, a stale watch or a refusal.
 
 Once the faults stop, the search demands the following in order. Times grow in proportion to a round trip above 1 s, and threefold with a budget below the default.
 
@@ -116,7 +117,7 @@ Once the faults stop, the search demands the following in order. Times grow in p
 
 Components are judged by the stable sets when the faults stop. Temporary pointers cannot be seen
 from outside, so the loss of a link that only they made would go unnoticed here; `graphs` and the
-`hub-pointers` scenario cover that. A panic is a failure, and so is a run that lasts a minute.
+`hub-pointers` scenario cover that. A panic is a failure, and so is a run that lasts five minutes.
 
 ## What it found
 
