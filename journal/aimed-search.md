@@ -24,14 +24,14 @@ On 8ef3dc8's core, `fernlab chaos --vary links,pairs,watchers --seed 70000000`:
 | | First seeds |
 |---|---|
 | A returner is denied by a neighbor that faded for up to 1.5 s | 70001043, 70002438 |
-| A newcomer between two dead is left out of a `complete` range, seconds after its join, once its neighbors stop | 70004719, 70008404, 70009959 |
+| A newcomer between two dead is left out of a `complete` range, seconds after its join, once its neighbors stop | 70004719, 70008404 |
 
 Of the first 15,373 runs, 211 deny a living gateway and 265 refuse. Wrong answers: 0; breakage or a broken repair: 0; stale watches: 1.
 The earlier search, on its first 400 of those seeds, had no denial and 25 runs that refused. The share of refusals has fallen because half as many runs are random, not because the gateways improved.
 
-**Wrong guesses.** The newcomer is still rare, about one run in 3,000.
+**Wrong guesses.** The newcomer is still rare, at most 4 runs of the first 15,000.
 
-- We expected it to need a large fleet. It was first found with 11 gateways. What matters is that the deaf gateway is itself asked: by hand, 8 of 32 settings failed then, and 4 when others asked.
+- We expected it to need a large fleet. It was first found with 11 gateways. What matters is that the deaf gateway is itself asked: by hand, 9 of 32 settings failed then, and 3 when others asked.
 - We expected the best victims to be those who knew the dead and would not meet the newcomer. With those as half the choices, denials of any kind fell from 18 in 1,500 to 6 in 1,200. They are now one choice in five.
 - The first "wrong answer" was the search's own: a clean stop wakes a paused gateway, which then answers. Plots now cut the power of the paused.
 
