@@ -57,6 +57,13 @@ That took some aim: a fade of 1.5 s that began 1 to 2 s after the storm caught i
 Storm p99 covered live lookups alone. In `storm` at 1,000 that was 151 ms, while dead ids waited 7.9 s. It even improved when a mechanism
 was taken out and ranges gave up. It now covers all answers, and each kind is shown alone.
 
+An answer with an excused denial was left untimed. A range that rightly omits an unreachable member is the slowest kind, so that hid the worst
+of a run. It is now timed like any other, and counted apart as well.
+
+The client used to cut each attempt at 3 s, which threw a proof away just before its last verdict. It now hands over all that is left of its 10 s.
+That alone changes the figures of one and the same core, so builds must be compared with one client: [the baseline](baseline-0.3.md) has both.
+A range that is kept waiting is no longer refused, so each 3 s of waiting counts as a refusal for `ranges_complete_ms`.
+
 Windows slide, since fixed ones can split a burst in two. Copying and sorting each window would be ten times the work. So each
 second's waits are sorted once, and a percentile is a binary search on the value across the seconds of a window.
 
@@ -144,3 +151,24 @@ rows. So 50 adjacent gateways flood one another, at any size, and about 73% of t
 Phases last 20 to 40 s, because the scenarios are run hundreds of times. P2's 90 s would never
 elapse in them, so each timed phase sets its end as a deadline. A miss there fails the run,
 and is reported as `target`, not as P2.
+
+The first storms were the ones that the core had been tuned on. `weather-scan`, `narrow-scan`, `reclosers` and `black-start` come from a reviewer's script, which fixed every
+figure. Ours draw each figure from a band that begins at the script's, so that a core cannot be fitted to one shape, and no seed is mild by design.
+On the core of 8ef3dc8, at 1,000 gateways with 3 s attempts, seeds 1 and 2:
+
+| | The script | Ours |
+|---|---|---|
+| `weather-scan`, given up | 5,058; 5,699 | 6,755; 7,529 |
+| `narrow-scan`, given up | 1,402; 1,025 | 2,631; 2,292 |
+| `reclosers`, damaged p99 | 4.4; 5.5 s | 4.1; 9.9 s |
+| `black-start`, given up | 3,875; 3,779 | 8,158; 3,710 |
+
+Elsewhere the survivors take over the requests of the dead. In a black start that would put the whole fleet's load on the first three to return, and measure
+only their budget, so there load shrinks with the share that runs. Each of the four is written once, as a part that `storm-random` also draws.
+
+## Stored records
+
+A machine's plan holds a digest of its scenario, taken over Go types as JSON. Adding four fields changed every digest, and `merge` called the records of 68a61b5
+another scenario's. Ignoring the digest would have lost the check, and a new one would be a third to accept. So both released forms are accepted, new fields
+stay out of the JSON while they are zero, and records that both releases wrote are test data. A packed record stores timeouts as differences from 3 s: that figure
+was the client's constant, and is now the format's own.

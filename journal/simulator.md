@@ -18,7 +18,7 @@ a second with the first core, and one worker handles about 140,000, so one event
 | Budget | Datagrams and bytes are counted outside the core, over a sliding round and across restarts |
 | Warm-up | Without `pointers.csv`, gateways are planted with their true neighbors, and run until exact (90 s at most), until ranges complete (15 s at most), and 5 s more. Only a gateway that has not joined by then, or a wrong range, keeps the run from starting |
 
-Computing takes no simulated time, and there is no kernel, HTTP or clock drift. Those need
+Computing takes no simulated time, unless [CPU is scarce](scarce-cpu.md), and there is no kernel, HTTP or clock drift. Those need
 [real sockets](../docs/lab.md). With a zero-delay link in the fleet, a run uses little more than one core.
 
 ## Lock-step windows
