@@ -18,9 +18,9 @@ acceptance: build ## Real processes repair from a line, a storm, swapped address
 	bin/fernlab generate acceptance --gateways $(GATEWAYS) --seed $(SEED) --out out/acceptance/scenario
 	bin/fernlab run out/acceptance/scenario --out out/acceptance
 
-rollout: build ## Upgrade 200 processes from commit 68a61b5 under load, then roll a later build out and back
+rollout: build ## Upgrade 200 processes from release 0.2.0 under load, roll a later build out and back, and return to 0.2.0
 	rm -rf out/rollout && mkdir -p out/rollout/old
-	git archive 68a61b5 | tar -x -C out/rollout/old
+	git archive 8ef3dc8 | tar -x -C out/rollout/old
 	cd out/rollout/old && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
 	scripts/build-next.sh out/rollout/next
 	bin/fernlab rollout --old out/rollout/old/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout

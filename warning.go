@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, standby or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -66,6 +66,9 @@ func explain(w gateway.Warning) Warning {
 	case node.WarnExposedSecret:
 		warning.Explanation = "Every user of this gateway's machine can read its fleet key, API token or TLS key."
 		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
+	case node.WarnStandby:
+		warning.Explanation = "This agent runs beside an older one, which still serves the gateway's clients."
+		warning.NextStep = "Once every gateway has both, run 'fernmoor-next upgrade switch'."
 	case node.WarnAddressGone:
 		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."

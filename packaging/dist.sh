@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Builds a static binary and a Debian package for each kind of gateway, in dist/.
+# Builds a static binary and Debian packages for each kind of gateway, in dist/. The package
+# fernmoor-next runs the same program beside a release of another wire version.
 # Needs Go and dpkg-deb. The same commit and Go release give the same bytes.
 #
 #   VERSION=1.2.0    overrides the version that the source states
 #   TARGETS="arm64"  builds only some of amd64, arm64 and armv7
+#   DIST=folder      is made and used instead of dist
 set -euo pipefail
 cd "$(dirname "$0")/.."
 umask 022
@@ -11,7 +13,7 @@ umask 022
 command -v dpkg-deb >/dev/null || { echo "dist.sh: dpkg-deb is missing: install the dpkg package" >&2; exit 1; }
 
 export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
-stage=$(mktemp -d)
+dist=${DIST:-dist} stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
 # The version names the commit wherever git can tell it, whatever GOFLAGS says.
@@ -34,35 +36,56 @@ notices() {
 	done
 }
 
-# stage_common lays out all of the package but the binary and its control file.
-stage_common() {
-	local root=$stage/root
+# stage_docs PACKAGE installs the manual. A link to what is only in the source becomes that file's name.
+stage_docs() {
+	local docs=$stage/$1/usr/share/doc/$1
+	install -Dm644 -t "$docs" docs/*.* CHANGELOG.md
+	sed -Ei 's|\]\(\.\./CHANGELOG|](CHANGELOG|g; s|\]\(docs/|](|g; s|\[([^]]*)\]\(\.\./([^)#]*)[^)]*\)|\1 (`\2` in the source)|g' "$docs"/*.md
+	cp "$stage/notices" "$docs/copyright"
+	gzip -9n <CHANGELOG.md >"$docs/changelog.gz"
+}
+
+# These two lay out all of a package but its binary and what is in DEBIAN.
+stage_fernmoor() {
+	local root=$stage/fernmoor
+	stage_docs fernmoor
 	install -Dm644 packaging/fernmoor.service "$root/lib/systemd/system/fernmoor.service"
 	install -Dm644 packaging/agent.toml "$root/etc/fernmoor/agent.toml"
-	install -Dm644 -t "$root/usr/share/doc/fernmoor" docs/*.*
-	notices >"$root/usr/share/doc/fernmoor/copyright"
-	gzip -9n <CHANGELOG.md >"$root/usr/share/doc/fernmoor/changelog.gz"
-	"$stage/fernmoor" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
-	"$stage/fernmoor" completion zsh | install -Dm644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_fernmoor"
-	"$stage/fernmoor" completion fish | install -Dm644 /dev/stdin "$root/usr/share/fish/vendor_completions.d/fernmoor.fish"
-	install -Dm755 -t "$root/DEBIAN" packaging/deb/{postinst,prerm,postrm}
-	echo /etc/fernmoor/agent.toml >"$root/DEBIAN/conffiles"
+	"$stage/program" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
+	"$stage/program" completion zsh | install -Dm644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_fernmoor"
+	"$stage/program" completion fish | install -Dm644 /dev/stdin "$root/usr/share/fish/vendor_completions.d/fernmoor.fish"
+	echo /etc/fernmoor/agent.toml | install -Dm644 /dev/stdin "$root/DEBIAN/conffiles"
 }
 
+stage_next() {
+	local units=$stage/fernmoor-next/lib/systemd/system
+	stage_docs fernmoor-next
+	sed -E 's|^Description=.*|&, beside an older version|; s|doc/fernmoor/deploying|doc/fernmoor-next/upgrading|; s|^(ExecStart=/usr/bin/fernmoor)(.*)|\1-next\2 --beside|' \
+		packaging/fernmoor.service | install -Dm644 /dev/stdin "$units/fernmoor-next.service"
+	install -Dm644 packaging/switched.conf "$units/fernmoor.service.d/switched.conf"
+}
+
+# package NAME SCRIPTS BINARY ARCHITECTURE
 package() {
-	local binary=$1 architecture=$2 root=$stage/root
-	install -Dm755 "$binary" "$root/usr/bin/fernmoor"
-	sed "s/@VERSION@/$version/; s/@ARCHITECTURE@/$architecture/; s/@SIZE@/$(du -sk --apparent-size --exclude DEBIAN "$root" | cut -f1)/" \
-		packaging/deb/control >"$root/DEBIAN/control"
+	local name=$1 root=$stage/$1 size file
+	install -Dm755 "$3" "$root/usr/bin/$name"
+	size=$(du -sk --apparent-size --exclude DEBIAN "$root" | cut -f1)
+	for file in "$2"/*; do
+		sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@ARCHITECTURE@/$4/; s/@SIZE@/$size/" "$file" | install -Dm755 /dev/stdin "$root/DEBIAN/${file##*/}"
+	done
+	chmod 644 "$root/DEBIAN/control"
 	(cd "$root" && find lib usr -type f | LC_ALL=C sort | xargs md5sum >DEBIAN/md5sums)
-	dpkg-deb --root-owner-group -Zxz --build "$root" "dist/fernmoor_${version}_$architecture.deb" >/dev/null
+	dpkg-deb --root-owner-group -Z"${DPKG_DEB_COMPRESSOR_TYPE:-xz}" --build "$root" "$dist/${name}_${version}_$4.deb" >/dev/null
 }
 
-rm -rf dist
-mkdir dist
-build "$stage/fernmoor"
-version=$("$stage/fernmoor" --version | awk '{print $NF}')
-stage_common
+[ -n "${DIST:-}" ] || rm -rf dist
+mkdir "$dist"
+build "$stage/program"
+version=$("$stage/program" --version | awk '{print $NF}')
+wire=$("$stage/program" upgrade wire)
+notices >"$stage/notices"
+stage_fernmoor
+stage_next
 for target in ${TARGETS:-amd64 arm64 armv7}; do
 	case $target in
 	amd64 | arm64) go_arch=$target deb_arch=$target ;;
@@ -70,10 +93,11 @@ for target in ${TARGETS:-amd64 arm64 armv7}; do
 	*) echo "dist.sh: target $target is not amd64, arm64 or armv7" >&2 && exit 2 ;;
 	esac
 	echo "Building fernmoor $version for linux $target" >&2
-	GOOS=linux GOARCH=$go_arch GOARM=7 build "dist/fernmoor-linux-$target"
-	package "dist/fernmoor-linux-$target" "$deb_arch"
+	GOOS=linux GOARCH=$go_arch GOARM=7 build "$dist/fernmoor-linux-$target"
+	package fernmoor packaging/deb "$dist/fernmoor-linux-$target" "$deb_arch"
+	package fernmoor-next packaging/deb-next "$dist/fernmoor-linux-$target" "$deb_arch"
 done
-cp "$stage/root/usr/share/doc/fernmoor/copyright" dist/NOTICES
-cd dist
+cp "$stage/notices" "$dist/NOTICES"
+cd "$dist"
 sha256sum fernmoor* >SHA256SUMS
 ls -lh

@@ -27,7 +27,7 @@ func newRolloutCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&plan.Old, "old", "", "a fernmoor `program` from before 0.2.0, to upgrade from as the changelog says")
+	flags.StringVar(&plan.Old, "old", "", "a fernmoor `program` of another wire version, to upgrade from and go back to")
 	flags.StringVar(&plan.Next, "next", "", "a later fernmoor `program`, to roll out and back")
 	flags.IntVar(&plan.AtOnce, "at-once", 8, "how many gateways restart at the same time")
 	flags.DurationVar(&plan.Rest, "rest", 10*time.Second, "how long the load goes on after each step")

@@ -11,12 +11,13 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
+	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // askEvery is how often each gateway's client asks, as under field load.
 const askEvery = 3 * time.Second
 
-// load is a client on each gateway, which turns to another's agent while its own restarts.
+// load is a client on each gateway. It asks one agent at a time, so that one fleet's answer cannot cover for the other's.
 type load struct {
 	sites  []*site
 	cancel func()
@@ -24,60 +25,25 @@ type load struct {
 
 	mu    sync.Mutex
 	tally *Tally
-	fleet *audience
 }
 
-// audience is the clients of one fleet.
-type audience struct {
-	ports
-
-	clients []*client.Client
-	// open counts their requests under way.
-	open sync.WaitGroup
-}
-
-func startLoad(ctx context.Context, sites []*site, at ports, seed uint64) *load {
+func startLoad(ctx context.Context, sites []*site, seed uint64) *load {
 	l := &load{sites: sites, tally: new(Tally)}
-	l.moveTo(at)
 	sending, cancel := context.WithCancel(ctx)
 	l.cancel = cancel
 	l.asking.Go(func() {
 		random, ticks := rand.New(rand.NewPCG(seed, 1)), time.Tick(askEvery/time.Duration(len(sites)))
 		for ; sending.Err() == nil; <-ticks {
-			l.send(ctx, random.IntN(len(sites)), l.draw(random))
+			origin, ids := random.IntN(len(sites)), l.draw(random)
+			l.asking.Go(func() { l.send(ctx, origin, ids) })
 		}
 	})
 	return l
 }
 
-// moveTo has new requests go to another fleet, and waits for the answers from the last.
-func (l *load) moveTo(at ports) {
-	next := &audience{ports: at}
-	for i, s := range l.sites {
-		other := l.sites[(i+len(l.sites)/2)%len(l.sites)]
-		c, _ := client.New(client.Config{Address: s.at(at.api).String(), Fallbacks: []string{other.at(at.api).String()}}) // The addresses are sound.
-		next.clients = append(next.clients, c)
-	}
-	l.mu.Lock()
-	last := l.fleet
-	l.fleet = next
-	l.mu.Unlock()
-	last.dismiss()
-}
-
-func (a *audience) dismiss() {
-	if a != nil {
-		a.open.Wait()
-		for _, c := range a.clients {
-			c.Close()
-		}
-	}
-}
-
 func (l *load) stop() {
 	l.cancel()
 	l.asking.Wait()
-	l.fleet.dismiss()
 }
 
 // begin starts the tally of the requests that are sent from now on.
@@ -108,21 +74,33 @@ func (l *load) draw(random *rand.Rand) fernmoor.Range {
 }
 
 func (l *load) send(ctx context.Context, origin int, ids fernmoor.Range) {
+	var tally *Tally
+	l.count(func(current *Tally) { tally = current })
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	truth, began := truthOf(l.sites, ids), time.Now()
+	from, found, err := l.askFrom(ctx, origin, ids)
+	took, flaw := time.Since(began), truth.judge(found, err)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	tally, to := l.tally, l.fleet
-	to.open.Go(func() {
-		truth, began := truthOf(l.sites, ids, to.listen), time.Now()
-		found, err := ask(ctx, to.clients[origin], ids)
-		took, flaw := time.Since(began), truth.judge(found, err)
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		tally.waits = append(tally.waits, took)
-		if flaw != nil {
-			tally.Flaws = append(tally.Flaws, fmt.Errorf("%s, %v to %v from %v: %w", began.Format("15:04:05.000"), ids.From, ids.To, l.sites[origin].ID, flaw))
-		}
-	})
+	tally.waits = append(tally.waits, took)
+	if flaw != nil {
+		tally.Flaws = append(tally.Flaws, fmt.Errorf("%s, %v to %v from %v: %w", began.Format("15:04:05.000"), ids.From, ids.To, from.ID, flaw))
+	}
 }
+
+// askFrom turns to the next gateway only if its own restarts and gives no answer.
+func (l *load) askFrom(ctx context.Context, origin int, ids fernmoor.Range) (from *site, found []fernmoor.Peer, err error) {
+	for ; ; origin++ {
+		from = l.sites[origin%len(l.sites)]
+		turns := from.turns.Load()
+		if found, err = ask(ctx, from.client, ids); err == nil || ctx.Err() != nil || from.steadySince(turns) {
+			return from, found, err
+		}
+	}
+}
+
+func (s *site) steadySince(turns uint32) bool { return turns%2 == 0 && turns == s.turns.Load() }
 
 func ask(ctx context.Context, c *client.Client, ids fernmoor.Range) ([]fernmoor.Peer, error) {
 	if ids.From != ids.To {
@@ -140,18 +118,24 @@ func ask(ctx context.Context, c *client.Client, ids fernmoor.Range) ([]fernmoor.
 type truth []member
 
 type member struct {
-	peer  fernmoor.Peer
-	site  *site
-	turns uint32
+	site   *site
+	turns  uint32
+	beside bool
 }
 
-func truthOf(sites []*site, ids fernmoor.Range, port uint16) (t truth) {
+func truthOf(sites []*site, ids fernmoor.Range) (t truth) {
 	for _, s := range sites {
 		if ids.Contains(s.ID) {
-			t = append(t, member{fernmoor.Peer{ID: s.ID, Address: s.at(port)}, s, s.turns.Load()})
+			t = append(t, member{s, s.turns.Load(), s.beside.Load()})
 		}
 	}
 	return t
+}
+
+// is reports whether an agent of this gateway may have run at a peer's address while the request was open.
+func (m member) is(peer fernmoor.Peer) bool {
+	beside := m.beside || m.site.beside.Load()
+	return peer.ID == m.site.ID && (peer.Address == m.site.at(listenPort) || beside && peer.Address == m.site.at(listenPort+upgrade.PortShift))
 }
 
 // judge excuses only the absence of a gateway that was restarting while the request was open.
@@ -160,13 +144,13 @@ func (t truth) judge(found []fernmoor.Peer, err error) error {
 		return fmt.Errorf("%w: %w", ErrUnanswered, err)
 	}
 	for _, peer := range found {
-		if !slices.ContainsFunc(t, func(m member) bool { return m.peer == peer }) {
+		if !slices.ContainsFunc(t, func(m member) bool { return m.is(peer) }) {
 			return fmt.Errorf("%w: %v", ErrWrong, peer)
 		}
 	}
 	for _, m := range t {
-		if steady := m.turns%2 == 0 && m.turns == m.site.turns.Load(); steady && !slices.Contains(found, m.peer) {
-			return fmt.Errorf("%w of %v", ErrDenied, m.peer.ID)
+		if m.site.steadySince(m.turns) && !slices.ContainsFunc(found, m.is) {
+			return fmt.Errorf("%w of %v", ErrDenied, m.site.ID)
 		}
 	}
 	return nil

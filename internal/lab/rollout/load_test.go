@@ -8,18 +8,21 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 func TestOnlyARestartExcusesAnAbsence(t *testing.T) {
 	s := &site{Gateway: scenario.Gateway{ID: 7}, ip: netip.MustParseAddr("127.0.0.7")}
-	right, inOtherFleet := fernmoor.Peer{ID: 7, Address: s.at(newPorts.listen)}, fernmoor.Peer{ID: 7, Address: s.at(oldPorts.listen)}
+	right, shifted := fernmoor.Peer{ID: 7, Address: s.at(listenPort)}, fernmoor.Peer{ID: 7, Address: s.at(listenPort + upgrade.PortShift)}
 	for name, c := range map[string]struct {
 		before, after uint32
+		beside        bool
 		found         []fernmoor.Peer
 		err, want     error
 	}{
 		"found":                {found: []fernmoor.Peer{right}},
-		"at the wrong address": {found: []fernmoor.Peer{inOtherFleet}, want: ErrWrong},
+		"at the wrong address": {found: []fernmoor.Peer{shifted}, want: ErrWrong},
+		"beside the old agent": {found: []fernmoor.Peer{shifted}, beside: true},
 		"denied":               {want: ErrDenied},
 		"denied once back":     {before: 2, after: 2, want: ErrDenied},
 		"restarting":           {before: 1, after: 1},
@@ -27,7 +30,8 @@ func TestOnlyARestartExcusesAnAbsence(t *testing.T) {
 		"refused":              {before: 1, after: 1, err: io.EOF, want: ErrUnanswered},
 	} {
 		s.turns.Store(c.before)
-		truth := truthOf([]*site{s}, fernmoor.Range{To: 9}, newPorts.listen)
+		s.beside.Store(c.beside)
+		truth := truthOf([]*site{s}, fernmoor.Range{To: 9})
 		s.turns.Store(c.after)
 		if got := truth.judge(c.found, c.err); !errors.Is(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

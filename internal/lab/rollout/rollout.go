@@ -1,19 +1,18 @@
 // Package rollout rehearses upgrades on agent processes under load, and judges every answer.
 //
-// It first takes the changelog's step from a program with another wire version. It then
-// rolls a later build over the fleet, one with the same wire version, and rolls that back.
+// It takes the manual's steps from a program with another wire version. It rolls a later build
+// over the fleet, one with the same wire version, and rolls that back. Then it goes back to the first.
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,7 +20,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/lab/instance"
+	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // Plan is what to rehearse.
@@ -50,11 +49,6 @@ type rehearsal struct {
 	screen io.Writer
 }
 
-type step struct {
-	name string
-	take func(context.Context) error
-}
-
 // Run rehearses a plan, and returns what came of the requests of each step that it began.
 func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, err error) {
 	s, err := generate.New("idle", plan.Gateways, plan.Seed)
@@ -73,18 +67,17 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	}
 	defer claim.Close()
 	r := &rehearsal{Plan: plan, sites: sites, random: rand.New(rand.NewPCG(plan.Seed, 0)), screen: screen}
-	defer func() { err = errors.Join(err, r.stopAll(service), r.stopAll(second)) }()
-	first, steps := r.steps()
+	defer func() { err = errors.Join(err, r.stopAll()) }()
 	fmt.Fprintf(screen, "Starting %d gateways, with their logs in %s\n", len(sites), plan.Out)
-	if err := r.startAll(ctx, service, first); err != nil {
+	if err := r.startAll(ctx, cmp.Or(plan.Old, plan.Current)); err != nil {
 		return nil, err
 	}
-	r.load = startLoad(ctx, sites, first.ports, plan.Seed)
+	r.load = startLoad(ctx, sites, plan.Seed)
 	defer r.load.stop()
-	for _, next := range steps {
+	for _, next := range r.steps() {
 		fmt.Fprintln(screen, next.name)
 		tallies = append(tallies, r.load.begin(next.name))
-		if err := errors.Join(next.take(ctx), fleet.Sleep(ctx, plan.Rest)); err != nil {
+		if err := r.take(ctx, next); err != nil {
 			return tallies, err
 		}
 	}
@@ -100,70 +93,38 @@ func freshFolder(under string) (string, error) {
 	return os.MkdirTemp(under, "gateways-")
 }
 
-func (r *rehearsal) steps() (first build, steps []step) {
-	current := build{r.Current, newPorts}
-	roll := func(to build) func(context.Context) error {
-		return func(ctx context.Context) error { return r.roll(ctx, to) }
-	}
-	first, steps = current, []step{{"Before any change", func(context.Context) error { return nil }}}
-	if r.Old != "" {
-		first = build{r.Old, oldPorts}
-		steps = append(steps,
-			step{"The new fleet starts beside the old", func(ctx context.Context) error { return r.startAll(ctx, second, current) }},
-			step{"Clients move, and the old fleet stops", r.moveClients},
-			step{"The service takes over, on its old data folder", roll(current)})
-	}
-	if r.Next != "" {
-		steps = append(steps, step{"The next build rolls out", roll(build{r.Next, newPorts})}, step{"It is rolled back", roll(current)})
-	}
-	return first, steps
-}
-
-// startAll starts an agent on each gateway, and waits until an audit finds them all.
-func (r *rehearsal) startAll(ctx context.Context, as role, b build) error {
+// startAll starts each gateway's service, and waits until all are acknowledged.
+func (r *rehearsal) startAll(ctx context.Context, program string) error {
 	for _, s := range r.sites {
-		if err := s.start(as, b); err != nil {
+		s.programs[upgrade.Service] = program
+		if err := s.start(upgrade.Service); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		audit := exec.CommandContext(ctx, b.program, "audit", filepath.Join(r.Out, inventoryFile), "--api", r.sites[0].at(b.api).String())
-		audit.Env = instance.AgentEnvironment()
-		said, err := audit.CombinedOutput()
-		if err == nil {
-			return nil
-		}
-		if fleet.Sleep(ctx, time.Second) != nil || slices.ContainsFunc(r.sites, func(s *site) bool { return s.hasEnded(as) }) {
-			return fmt.Errorf("the audit did not find every gateway: %w: %s", err, said)
-		}
+	return r.roll(ctx, len(r.sites), func(ctx context.Context, s *site) error { return s.awaitJoins(ctx, false) })
+}
+
+func (r *rehearsal) stopAll() error {
+	return r.roll(context.Background(), len(r.sites), func(_ context.Context, s *site) error {
+		s.client.Close()
+		return errors.Join(s.stop(upgrade.Service), s.stop(upgrade.Next))
+	})
+}
+
+func (r *rehearsal) take(ctx context.Context, next step) error {
+	err := r.roll(ctx, r.AtOnce, next.take)
+	if err == nil && next.wanted != nil {
+		err = r.awaitComparison(ctx, next.wanted)
 	}
+	return cmp.Or(err, fleet.Sleep(ctx, r.Rest))
 }
 
-func (r *rehearsal) moveClients(context.Context) error {
-	r.load.moveTo(newPorts)
-	return r.stopAll(service)
-}
-
-func (r *rehearsal) stopAll(as role) error {
-	var group errgroup.Group
-	for _, s := range r.sites {
-		group.Go(func() error { return s.stop(as) })
-	}
-	return group.Wait()
-}
-
-// roll restarts each gateway as a build, in random order.
-func (r *rehearsal) roll(ctx context.Context, to build) error {
+// roll does something to each gateway, in random order.
+func (r *rehearsal) roll(ctx context.Context, atOnce int, take func(context.Context, *site) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(r.AtOnce)
+	group.SetLimit(atOnce)
 	for _, i := range r.random.Perm(len(r.sites)) {
-		group.Go(func() error {
-			skipped, err := r.sites[i].restart(ctx, to)
-			r.load.count(func(t *Tally) { t.Skipped += skipped })
-			return err
-		})
+		group.Go(func() error { return take(ctx, r.sites[i]) })
 	}
 	return group.Wait()
 }

@@ -1,12 +1,12 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -18,73 +18,87 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
 	"fernmoor.example/fernmoor/internal/lab/child"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/ways/config"
+	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 const (
-	inventoryFile, keyFile = "inventory.csv", "fleet.key"
-	seedCount              = 3
+	keyFile             = "fleet.key"
+	seedCount           = 3
+	listenPort, apiPort = 7470, 7471
 )
 
-// ports are those of one fleet.
-type ports struct{ listen, api uint16 }
-
-var oldPorts, newPorts = ports{7470, 7471}, ports{7480, 7481}
-
-// build is a program, and the ports that it runs on.
-type build struct {
-	program string
-	ports
-}
-
-// role is one of a gateway's two agents: the service, which goes by agent.toml, or the second one beside it.
-type role int
-
-const (
-	service role = iota
-	second
-)
-
-// site is one gateway's computer.
+// site is one gateway's computer, with a stand-in for its systemd.
 type site struct {
 	scenario.Gateway
 
-	ip     netip.Addr
-	seeds  []*site
-	dir    string
-	agents [2]*child.Process
-	// turns is odd from a restart's stop until its join is acknowledged.
+	ip      netip.Addr
+	dir     string
+	machine upgrade.Gateway
+	// client is a program that knows only the usual port.
+	client *client.Client
+	// programs and agents are by unit.
+	programs map[string]string
+	agents   map[string]*child.Process
+	// turns is odd from a restart's stop until its agents are acknowledged.
 	turns atomic.Uint32
+	// beside says that an agent may be at the shifted port.
+	beside atomic.Bool
 }
 
 // install gives each gateway an address and a folder. The addresses are held until the claim is closed.
+// The first gateway is a control center, whose API needs TLS and a token.
 func install(s *scenario.Scenario, dir string) (sites []*site, claim io.Closer, err error) {
 	block, claim, err := layout.ClaimLoopback()
 	if err != nil {
 		return nil, nil, err
 	}
-	ip, inventory := block.Block.Addr(), "id\n"
-	for _, g := range s.Fleet {
-		ip, inventory = ip.Next(), inventory+g.ID.String()+"\n"
-		at := &site{Gateway: g, ip: ip, dir: filepath.Join(dir, g.ID.String())}
-		faults, jsonErr := json.Marshal(node.FaultSpec{Link: s.Links[g.Link].Profile()})
-		err = errors.Join(err, jsonErr, os.Mkdir(at.dir, 0o700), at.write("faults.json", string(faults)))
-		sites = append(sites, at)
+	ip := block.Block.Addr()
+	var seeds []string
+	for i, g := range s.Fleet {
+		ip = ip.Next()
+		sites = append(sites, &site{Gateway: g, ip: ip, dir: filepath.Join(dir, g.ID.String()), programs: map[string]string{}, agents: map[string]*child.Process{}})
+		if i < seedCount {
+			seeds = append(seeds, strconv.Quote(sites[i].at(listenPort).String()))
+		}
 	}
-	for _, at := range sites {
-		at.seeds = sites[:seedCount]
+	err = os.WriteFile(filepath.Join(dir, keyFile), []byte(fernmoor.FormatKey(fernmoor.NewKey())+"\n"), 0o600)
+	for i, at := range sites {
+		faults, jsonErr := json.Marshal(node.FaultSpec{Link: s.Links[at.Link].Profile()})
+		err = errors.Join(err, jsonErr, os.Mkdir(at.dir, 0o700), at.write("faults.json", string(faults)), at.configure(seeds, i == 0))
 	}
-	err = errors.Join(err, os.WriteFile(filepath.Join(dir, inventoryFile), []byte(inventory), 0o600),
-		os.WriteFile(filepath.Join(dir, keyFile), []byte(fernmoor.FormatKey(fernmoor.NewKey())+"\n"), 0o600))
 	if err != nil {
 		return nil, nil, errors.Join(err, claim.Close())
 	}
 	return sites, claim, nil
+}
+
+// configure writes agent.toml, which no step changes.
+func (s *site) configure(seeds []string, secure bool) (err error) {
+	text := fmt.Sprintf("id = %q\nkey_file = %q\ndata = \"data\"\nlisten = %q\napi = %q\nseed = [%s]\n",
+		s.ID, filepath.Join("..", keyFile), s.at(listenPort), s.at(apiPort), strings.Join(seeds, ", "))
+	reach := client.Config{Address: s.at(apiPort).String()}
+	if secure {
+		text += "token_file = \"api.token\"\ntls_cert = \"api.crt\"\ntls_key = \"api.key\"\n"
+		reach.TokenFile, reach.CAFile, err = s.path("api.token"), s.path("api.crt"), s.writeSecrets()
+	}
+	if err = errors.Join(err, s.write("agent.toml", text)); err != nil {
+		return err
+	}
+	settings, err := config.Load(s.path("agent.toml"))
+	if err != nil {
+		return err
+	}
+	s.machine = upgrade.Gateway{Settings: *settings, Systemctl: s.systemctl}
+	s.client, err = client.New(reach)
+	return err
 }
 
 func (s *site) at(port uint16) netip.AddrPort { return netip.AddrPortFrom(s.ip, port) }
@@ -94,92 +108,98 @@ func (s *site) write(name, content string) error {
 	return os.WriteFile(s.path(name), []byte(content), 0o600)
 }
 
-// start writes the service's ports into agent.toml, and gives those of the second agent as flags.
-func (s *site) start(as role, b build) error {
-	command := exec.Command(b.program, "agent", "--config", s.path("agent.toml"), "--allow-faults", "--faults", s.path("faults.json"))
-	var seeds, seedFlags []string
-	for _, seed := range s.seeds {
-		seeds, seedFlags = append(seeds, strconv.Quote(seed.at(b.listen).String())), append(seedFlags, "--seed", seed.at(b.listen).String())
-	}
-	if as == second {
-		command.Args = append(append(command.Args, "--listen", s.at(b.listen).String(), "--api", s.at(b.api).String(), "--data", s.path("second")), seedFlags...)
-	} else if err := s.write("agent.toml", fmt.Sprintf("id = %q\nkey_file = %q\ndata = %q\nlisten = %q\napi = %q\nseed = [%s]\n",
-		s.ID, filepath.Join(s.dir, "..", keyFile), s.path("data"), s.at(b.listen), s.at(b.api), strings.Join(seeds, ", "))); err != nil {
-		return err
-	}
-	log, err := os.OpenFile(s.path("agent.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	command.Env, command.Stderr = instance.AgentEnvironment(), log
-	if s.agents[as], err = child.Start(command); err == nil {
-		s.agents[as].Yield()
-	}
-	return err
-}
-
-func (s *site) hasEnded(as role) bool {
-	select {
-	case <-s.agents[as].Exited():
-		return true
-	default:
-		return false
-	}
-}
-
-func (s *site) stop(as role) error {
-	agent := s.agents[as]
-	if agent == nil {
-		return nil
-	}
-	s.agents[as] = nil
-	defer time.AfterFunc(patience, func() { _ = agent.Kill() }).Stop()
-	if err := errors.Join(agent.Signal(syscall.SIGTERM), agent.Wait()); err != nil {
-		return fmt.Errorf("%w: see %s: %w", instance.ErrCrashed, s.path("agent.log"), err)
+// systemctl takes a stop for the start of a restart.
+func (s *site) systemctl(_ context.Context, verb, unit string) error {
+	switch verb {
+	case "start":
+		return s.start(unit)
+	case "stop":
+		s.turns.Or(1)
+		return s.stop(unit)
 	}
 	return nil
 }
 
-// restart leaves just the service running, as a build. It returns how many messages of unknown kinds the agent before had skipped.
-func (s *site) restart(ctx context.Context, b build) (skipped int, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	metrics, err := s.get(ctx, b, "/metrics")
+// start runs an agent as its unit in packaging/ does, on the gateway's link.
+func (s *site) start(unit string) error {
+	command := exec.Command(s.programs[unit], "agent", "--config", s.path("agent.toml"), "--allow-faults", "--faults", s.path("faults.json"))
+	command.Env = instance.AgentEnvironment()
+	if unit == upgrade.Next {
+		command.Args = append(command.Args, "--beside")
+		s.beside.Store(true)
+	} else {
+		environment, _ := os.ReadFile(upgrade.SwitchedFile(s.path("agent.toml"))) // It need not exist.
+		for line := range strings.Lines(string(environment)) {
+			if !strings.HasPrefix(line, "#") {
+				command.Env = append(command.Env, strings.TrimSpace(line))
+			}
+		}
+	}
+	log, err := os.OpenFile(s.path(unit+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	_, count, _ := strings.Cut(metrics, "\nfernmoor_unknown_messages_total ")
-	_, _ = fmt.Sscan(count, &skipped) // A build without the metric counts as none.
-	s.turns.Add(1)
-	if err := errors.Join(s.stop(second), s.stop(service), s.start(service, b)); err != nil {
-		return skipped, err
+	defer log.Close()
+	command.Stderr = log
+	agent, err := child.Start(command)
+	if err == nil {
+		s.agents[unit] = agent
+		agent.Yield()
 	}
-	for {
-		if _, err = s.get(ctx, b, "/readyz"); err == nil {
-			s.turns.Add(1)
-			return skipped, nil
-		}
-		if fleet.Sleep(ctx, 20*time.Millisecond) != nil || s.hasEnded(service) {
-			return skipped, fmt.Errorf("%v did not join again: see %s: %w", s.ID, s.path("agent.log"), err)
-		}
-	}
+	return err
 }
 
-func (s *site) get(ctx context.Context, b build, path string) (string, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.at(b.api).String()+path, http.NoBody)
+func (s *site) stop(unit string) error {
+	agent := s.agents[unit]
+	if agent == nil {
+		return nil
+	}
+	delete(s.agents, unit)
+	defer time.AfterFunc(patience, func() { _ = agent.Kill() }).Stop()
+	err := errors.Join(agent.Signal(syscall.SIGTERM), agent.Wait())
+	if unit == upgrade.Next {
+		s.beside.Store(false)
+	}
 	if err != nil {
-		return "", err
+		return fmt.Errorf("%w: see %s: %w", instance.ErrCrashed, s.path(unit+".log"), err)
 	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return "", err
+	if log, _ := os.ReadFile(s.path(unit + ".log")); strings.Contains(string(log), "damaged") {
+		return fmt.Errorf("an agent could not read what another had stored: see %s", s.path(unit+".log"))
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s gave %s", path, response.Status)
+	return nil
+}
+
+// awaitJoins ends a restart once the agent that serves is acknowledged, and the other too if its fleet has clients.
+func (s *site) awaitJoins(ctx context.Context, both bool) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	awaited := []*client.Client{s.client}
+	if both {
+		agents, err := s.machine.Agents()
+		if err != nil {
+			return err
+		}
+		defer agents.Close()
+		awaited = []*client.Client{agents.Old, agents.New}
 	}
-	return string(body), err
+	for len(awaited) > 0 {
+		if status, err := awaited[0].Status(ctx); err == nil && status.Joined {
+			awaited = awaited[1:]
+		} else if fleet.Sleep(ctx, 20*time.Millisecond) != nil || s.hasLostAnAgent() {
+			return fmt.Errorf("%v did not join: see the logs in %s: %w", s.ID, s.dir, cmp.Or(err, ctx.Err(), instance.ErrCrashed))
+		}
+	}
+	s.turns.Add(s.turns.Load() % 2)
+	return nil
+}
+
+func (s *site) hasLostAnAgent() bool {
+	for _, agent := range s.agents {
+		select {
+		case <-agent.Exited():
+			return true
+		default:
+		}
+	}
+	return false
 }

@@ -13,6 +13,8 @@ const (
 	WarnCrashLoop gateway.WarningCode = "crash_loop"
 	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
 	WarnExposedSecret gateway.WarningCode = "exposed_secret"
+	// WarnStandby: an agent of another wire version serves this gateway's clients. It is raised likewise.
+	WarnStandby gateway.WarningCode = "standby"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone gateway.WarningCode = "address_gone"
 )

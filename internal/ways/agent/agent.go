@@ -17,11 +17,13 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/logqueue"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
 	"fernmoor.example/fernmoor/internal/ways/dns"
 	"fernmoor.example/fernmoor/internal/ways/door"
+	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // agent is a running gateway and its ways in.
@@ -63,10 +65,11 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 }
 
 func (a *agent) start(settings *config.Settings) error {
+	standby, besideErr := upgrade.Adapt(settings)
 	nodeConfig, nodeErr := settings.Node()
 	listeners, apiErr := settings.Listeners()
 	dnsConfig, dnsErr := settings.DNSServer()
-	err := cmp.Or(nodeErr, apiErr, dnsErr)
+	err := cmp.Or(besideErr, nodeErr, apiErr, dnsErr)
 	if err != nil {
 		return err
 	}
@@ -74,6 +77,9 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
+	if standby {
+		nodeConfig.Troubles = func() []gateway.Warning { return append(a.secrets.troubles(), gateway.Warning{Code: node.WarnStandby}) }
+	}
 	if a.node, err = node.Start(nodeConfig); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []gateway.WarningCode{
 		gateway.WarnIsolated, gateway.WarnPartitioned, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
-		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnAddressGone,
+		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnStandby, node.WarnAddressGone,
 		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink, gateway.WarnShortOfCPU, node.WarnCrashLoop,
 	}
 )

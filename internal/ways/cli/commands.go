@@ -13,5 +13,6 @@ func commands() []*cobra.Command {
 		newOutageCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
+		newUpgradeCommand(),
 	}
 }
