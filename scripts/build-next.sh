@@ -47,4 +47,4 @@ func (c *codec) added() {
 }
 GO
 echo "{\"Replace\": {$replaced}}" >"$work/overlay.json"
-CGO_ENABLED=0 go build -overlay "$work/overlay.json" -o "$program" ./cmd/fernmoor
+CGO_ENABLED=0 go build -trimpath -overlay "$work/overlay.json" -o "$program" ./cmd/fernmoor

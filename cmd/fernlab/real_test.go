@@ -35,6 +35,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
+		"from 0.2.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },

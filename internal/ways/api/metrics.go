@@ -44,6 +44,10 @@ func newRequestMetrics() *requestMetrics {
 
 func (h *handler) writeMetrics(w http.ResponseWriter, r *http.Request) {
 	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
+	writeCompressed(w, r, func(w io.Writer) { h.printMetrics(w, r) })
+}
+
+func (h *handler) printMetrics(w io.Writer, r *http.Request) {
 	page := metricsPage{w}
 	page.family("fernmoor_build_info", "gauge", "version", "Always 1. The label names the build.")(build.Version(), 1)
 	if h.Node != nil {

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -15,6 +17,9 @@ import (
 
 // A step looks only at the gateway's few dozen neighbors, which lie all over the fleet. If each of 60,000 listed
 // both fleets, the upgrade would never end. Compare does that once.
+
+// checksAtOnce is within what a slow radio carries.
+const checksAtOnce = 6
 
 // patience outlasts the restart of a neighbor that is taking the same step. Tests replace it.
 var patience = 20 * time.Second
@@ -78,12 +83,17 @@ func everyNeighbor(ctx context.Context, giving, taking *client.Client, check fun
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return nil
 	}
+	var checks errgroup.Group
+	checks.SetLimit(checksAtOnce)
 	for _, neighbor := range status.Neighbors {
-		if err := check(neighbor.ID); err != nil {
-			return fmt.Errorf("gateway %s at %s %w", neighbor.ID, neighbor.Address.Addr(), err)
-		}
+		checks.Go(func() error {
+			if err := check(neighbor.ID); err != nil {
+				return fmt.Errorf("gateway %s at %s %w", neighbor.ID, neighbor.Address.Addr(), err)
+			}
+			return nil
+		})
 	}
-	return err
+	return errors.Join(err, checks.Wait())
 }
 
 func isIn(ctx context.Context, agent *client.Client, fleet string) func(fernmoor.ID) error {

@@ -1,0 +1,153 @@
+package upgrade
+
+import (
+	"context"
+	"net"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/config"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newGateway returns a machine with these settings, and the calls made to its systemd.
+func newGateway(t *testing.T, text string) (*Gateway, *[]string) {
+	t.Helper()
+	path, calls := filepath.Join(t.TempDir(), "agent.toml"), new([]string)
+	must(t, os.WriteFile(path, []byte("data = \"data\"\n"+text), 0o600))
+	settings, err := config.Load(path)
+	must(t, err)
+	return &Gateway{*settings, func(_ context.Context, verb, unit string) error {
+		*calls = append(*calls, verb+" "+strings.TrimSuffix(unit, ".service"))
+		return nil
+	}}, calls
+}
+
+func TestEachAgentOfAControlCenterGetsItsOwnPorts(t *testing.T) {
+	g, _ := newGateway(t, `advertise = "[fd00::1]:7470"
+seed = ["seeds.grid:7470", "10.0.0.2:9000"]
+api = "10.0.0.1:7471"
+dns = ":53"
+token_file = "t"
+tls_cert = "c"
+tls_key = "k"`)
+	for _, switched := range []bool{false, true} {
+		s := g.Settings
+		s.Beside = true
+		standby, err := Adapt(&s)
+		got := strings.Join(slices.Concat([]string{s.Listen, s.Advertise, filepath.Base(s.DataDir)}, s.Seeds, s.API, []string{s.DNS}), " ")
+		want := ":7480 [fd00::1]:7480 next seeds.grid:7480 10.0.0.2:9010 " + map[bool]string{false: "127.0.0.1:7481 ", true: "10.0.0.1:7471 :53"}[switched]
+		if listeners, _ := s.Listeners(); err != nil || standby == switched || got != want || !listeners[0].TLS || !listeners[0].Token {
+			t.Errorf("switched %v: got %q, standby %v, %+v, %v", switched, got, standby, listeners, err)
+		}
+		must(t, g.Switch(t.Context()))
+	}
+	if environment, _ := os.ReadFile(SwitchedFile(g.Settings.File)); !strings.HasSuffix(string(environment), "\nFERNMOOR_API=127.0.0.1:7481\nFERNMOOR_DNS=127.0.0.1:0\n") {
+		t.Errorf("the old agent gets %q", environment)
+	}
+	if _, err := Adapt(&g.Settings); err == nil || !strings.Contains(err.Error(), "dpkg --configure") {
+		t.Errorf("a second agent of this version may start: %v", err)
+	}
+}
+
+func TestWhatTheNewAgentStoredFollowsIt(t *testing.T) {
+	g, calls := newGateway(t, "")
+	data := g.Settings.DataDir
+	must(t, os.MkdirAll(filepath.Join(data, "next"), 0o700))
+	for name, content := range map[string]string{"peers": "old", "next/peers": "new", "next/fleet": "size", "next/runs": "3"} {
+		must(t, os.WriteFile(filepath.Join(data, name), []byte(content), 0o600))
+	}
+	holds := func(names ...string) (contents string) {
+		for _, name := range names {
+			content, _ := os.ReadFile(filepath.Join(data, name))
+			contents += string(content) + ","
+		}
+		return contents
+	}
+	must(t, g.markSwitched())
+	for range 2 { // as when dpkg is run again
+		*calls = nil
+		if must(t, g.Finish(t.Context())); g.Switched() || holds("peers", "fleet", "runs", "next/peers") != "new,size,,," {
+			t.Errorf("finished with %s", holds("peers", "fleet", "runs", "next/peers"))
+		}
+	}
+	if got := strings.Join(*calls, ", "); got != "stop fernmoor, stop fernmoor-next, disable fernmoor-next, enable fernmoor, start fernmoor" {
+		t.Errorf("finished by %s", got)
+	}
+	if must(t, g.Reopen(t.Context())); !g.Switched() || holds("peers", "next/peers", "next/fleet") != "new,new,size," || !slices.Contains(*calls, "enable fernmoor-next") {
+		t.Errorf("reopened with %s, by %v", holds("peers", "next/peers", "next/fleet"), *calls)
+	}
+}
+
+func TestAStepIsRefusedUntilTheNeighborsHaveTakenTheOneBefore(t *testing.T) {
+	patience = 20 * time.Millisecond
+	block, claim, err := layout.ClaimLoopback()
+	must(t, err)
+	defer claim.Close()
+	host := block.Block.Addr().Next().String()
+	const whole, lacking, standby, off = "whole", "lacking a neighbor", "on standby", "off"
+	serve := func(port, state string) (stop func()) {
+		if state == off {
+			return func() {}
+		}
+		fleet := directorytest.NewFake(1, 3)
+		fleet.Self.Neighbors = []fernmoor.Neighbor{{Peer: fleet.Members[1]}, {Peer: fleet.Members[2]}}
+		if state == lacking {
+			fleet.Members, fleet.Self.Neighbors = fleet.Members[:2], fleet.Self.Neighbors[:1]
+		} else if state == standby {
+			fleet.Self.Warnings = []fernmoor.Warning{{Code: "standby"}}
+		}
+		server := httptest.NewUnstartedServer(api.Handler(api.Config{Directory: fleet}))
+		must(t, server.Listener.Close())
+		server.Listener, err = net.Listen("tcp", net.JoinHostPort(host, port))
+		must(t, err)
+		server.Start()
+		return server.Close
+	}
+	type check = func(*Gateway, context.Context) error
+	for i, c := range []struct {
+		may              check
+		switched         bool
+		serving, standby string
+		refusal          string
+	}{
+		{(*Gateway).MaySwitch, false, whole, standby, ""},
+		{(*Gateway).MaySwitch, false, whole, lacking, "is missing from the new fleet (not found): install fernmoor-next"},
+		{(*Gateway).MaySwitch, false, whole, off, "install fernmoor-next"},
+		{(*Gateway).MayFinish, false, whole, whole, "upgrade switch"},
+		{(*Gateway).MayFinish, true, standby, whole, "has not switched: run 'fernmoor-next upgrade switch'"},
+		{(*Gateway).MayFinish, true, lacking, whole, "is missing from the new fleet"},
+		{(*Gateway).MayFinish, true, whole, lacking, ""},
+		{(*Gateway).MayGoBack, true, whole, lacking, "is missing from the old fleet (not found): install the earlier package"},
+		{(*Gateway).MayGoBack, true, off, whole, ""},
+		{(*Gateway).MayRemove, true, whole, whole, "upgrade back"},
+		{(*Gateway).MayRemove, false, whole, whole, "serves its clients from the new fleet"},
+		{(*Gateway).MayRemove, false, whole, standby, ""},
+	} {
+		g, _ := newGateway(t, `api = "`+host+`:7471"`)
+		if c.switched {
+			must(t, g.markSwitched())
+		}
+		stopServing, stopStandby := serve("7471", c.serving), serve("7481", c.standby)
+		if err := c.may(g, t.Context()); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("case %d: got %v, want %q", i, err, c.refusal)
+		}
+		stopServing()
+		stopStandby()
+	}
+}

@@ -1,0 +1,111 @@
+// Package packaging_test builds the Debian packages, and tries them with dpkg in a scratch root.
+package packaging_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func run(t *testing.T, command ...string) {
+	t.Helper()
+	if said, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", command, err, said)
+	}
+}
+
+func write(t *testing.T, path, content string) {
+	t.Helper()
+	_ = os.MkdirAll(filepath.Dir(path), 0o755)
+	if err := os.WriteFile(path, []byte(content), 0o755); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPackages(t *testing.T) {
+	if _, err := exec.LookPath("dpkg"); err != nil || runtime.GOOS != "linux" {
+		t.Skip("dpkg is not on PATH")
+	}
+	dist := filepath.Join(t.TempDir(), "dist")
+	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // dpkg wants to find ldconfig.
+	run(t, "env", "DIST="+dist, "TARGETS="+runtime.GOARCH, "VERSION=9.0", "DPKG_DEB_COMPRESSOR_TYPE=none", "./dist.sh")
+	deb := func(name string) string { return filepath.Join(dist, name+"_9.0_"+runtime.GOARCH+".deb") }
+
+	t.Run("refuse an upgrade that would split the fleet", func(t *testing.T) { testRefusals(t, deb("fernmoor"), deb("fernmoor-next")) })
+	t.Run("have no dead link", func(t *testing.T) {
+		root := t.TempDir()
+		run(t, "dpkg-deb", "-x", deb("fernmoor"), root)
+		testLinks(t, filepath.Join(root, "usr/share/doc/fernmoor"))
+		testLinks(t, "../docs")
+	})
+}
+
+// testRefusals only unpacks, which runs the checks and leaves the machine's users and services alone.
+func testRefusals(t *testing.T, current, next string) {
+	earlier := t.TempDir()
+	write(t, earlier+"/p/DEBIAN/control", "Package: fernmoor\nVersion: 0.2.0\nArchitecture: all\nMaintainer: none\nDescription: knows no 'upgrade'\n")
+	write(t, earlier+"/p/usr/bin/fernmoor", "#!/bin/sh\nexit 2\n")
+	write(t, earlier+"/p/etc/fernmoor/agent.toml", "")
+	run(t, "dpkg-deb", "--root-owner-group", "-b", earlier+"/p", earlier+"/p.deb")
+	for _, c := range []struct {
+		installed []string
+		refusal   string
+	}{
+		{nil, ""},
+		{[]string{current}, ""},
+		{[]string{earlier + "/p.deb"}, "split the fleet.\nNext step: install the package fernmoor-next"},
+		{[]string{earlier + "/p.deb", next}, "run 'fernmoor-next upgrade switch'"},
+	} {
+		root := t.TempDir()
+		write(t, root+"/var/lib/dpkg/updates/../status", "")
+		_ = os.Mkdir(root+"/var/lib/dpkg/updates", 0o755)
+		unpack := []string{"dpkg", "--root", root, "--log", root + "/log", "--force-not-root", "--force-script-chrootless", "--unpack"}
+		for _, deb := range c.installed {
+			run(t, append(unpack, deb)...)
+		}
+		said, err := exec.CommandContext(t.Context(), unpack[0], append(unpack[1:], current)...).CombinedOutput()
+		program, _ := os.ReadFile(root + "/usr/bin/fernmoor")
+		if refused := c.refusal != ""; (err != nil) != refused || !strings.Contains(string(said), c.refusal) || strings.HasPrefix(string(program), "#!") != refused {
+			t.Errorf("over %v: %v\n%s", c.installed, err, said)
+		}
+	}
+}
+
+var (
+	link       = regexp.MustCompile(`\]\(([^)#:]*)(?:#([^)]*))?\)`)
+	heading    = regexp.MustCompile(`(?m)^#+ (.*)$`)
+	notInSlugs = regexp.MustCompile(`[^\w -]`)
+)
+
+func testLinks(t *testing.T, dir string) {
+	pages, _ := filepath.Glob(dir + "/*.md")
+	if len(pages) < 10 {
+		t.Fatalf("%s has only %v", dir, pages)
+	}
+	for _, page := range pages {
+		text, _ := os.ReadFile(page)
+		for _, match := range link.FindAllStringSubmatch(string(text), -1) {
+			path := page
+			if match[1] != "" {
+				path = filepath.Join(dir, match[1])
+			}
+			if _, err := os.Stat(path); err != nil || match[2] != "" && !hasAnchor(path, match[2]) {
+				t.Errorf("%s has the dead link %s", page, match[0])
+			}
+		}
+	}
+}
+
+func hasAnchor(path, anchor string) bool {
+	text, _ := os.ReadFile(path)
+	for _, match := range heading.FindAllStringSubmatch(string(text), -1) {
+		if strings.ReplaceAll(notInSlugs.ReplaceAllString(strings.ToLower(match[1]), ""), " ", "-") == anchor {
+			return true
+		}
+	}
+	return false
+}
