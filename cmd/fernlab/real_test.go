@@ -203,3 +203,16 @@ func testRollout(t *testing.T, p programs) {
 func testFailover(t *testing.T, p programs) {
 	p.start(t, "failover", "--brief", "--gateways", "25", "--rest", "2s", "--out", t.TempDir()).succeed(t)
 }
+
+func testUpgrade(t *testing.T, p programs) {
+	const release = "8ef3dc8"
+	if exec.Command("git", "cat-file", "-e", release).Run() != nil {
+		t.Skip("this copy lacks the history")
+	}
+	dir := t.TempDir()
+	script := `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o old ./cmd/fernmoor`
+	if output, err := exec.Command("sh", "-c", script, "sh", release, dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	p.start(t, "rollout", "--old", filepath.Join(dir, "old"), "--gateways", "12", "--at-once", "4", "--rest", "0s", "--out", t.TempDir()).succeed(t)
+}
