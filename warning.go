@@ -57,21 +57,6 @@ func explain(w gateway.Warning) Warning {
 	case gateway.WarnOverBudget:
 		warning.Explanation = "This gateway was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise the budget if the link can carry it."
-	case node.WarnCrashLoop:
-		warning.Explanation = "This gateway keeps dying: each of its last 3 runs ended within 5 minutes, with no clean stop."
-		warning.NextStep = "Check its power, and look in the system's log for a panic, the watchdog or a lack of memory. The warning ends after 5 minutes of running."
-	case node.WarnCannotSave:
-		warning.Explanation = "This gateway cannot write its data folder. It works, but a restart may depend on its seeds."
-		warning.NextStep = "The log has the cause. Make the folder writable: the gateway tries again by itself."
-	case node.WarnExposedSecret:
-		warning.Explanation = "Every user of this gateway's machine can read its fleet key, API token or TLS key."
-		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
-	case node.WarnStandby:
-		warning.Explanation = "This agent runs beside an older one, which still serves the gateway's clients."
-		warning.NextStep = "Once every gateway has both, run 'fernmoor-next upgrade switch'."
-	case node.WarnAddressGone:
-		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
-		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."
 	case gateway.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."
@@ -81,7 +66,7 @@ func explain(w gateway.Warning) Warning {
 	return warning
 }
 
-// explainLink explains trouble with the link or a path, and says that it knows no other.
+// explainLink explains trouble with the link or a path.
 func explainLink(w gateway.Warning, peer string) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
@@ -100,6 +85,31 @@ func explainLink(w gateway.Warning, peer string) Warning {
 	case gateway.WarnLossyLink:
 		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
 		warning.NextStep = "Check the signal, and what else uses the link."
+	default:
+		return explainMachine(w)
+	}
+	return warning
+}
+
+// explainMachine explains trouble that lies on the gateway's own machine, and says that it knows no other.
+func explainMachine(w gateway.Warning) Warning {
+	warning := Warning{Code: string(w.Code), Peer: w.Peer}
+	switch w.Code {
+	case node.WarnCrashLoop:
+		warning.Explanation = "This gateway keeps dying: each of its last 3 runs ended within 5 minutes, with no clean stop."
+		warning.NextStep = "Check its power, and look in the system's log for a panic, the watchdog or a lack of memory. The warning ends after 5 minutes of running."
+	case node.WarnCannotSave:
+		warning.Explanation = "This gateway cannot write its data folder. It works, but a restart may depend on its seeds."
+		warning.NextStep = "The log has the cause. Make the folder writable: the gateway tries again by itself."
+	case node.WarnExposedSecret:
+		warning.Explanation = "Every user of this gateway's machine can read its fleet key, API token or TLS key."
+		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
+	case node.WarnStandby:
+		warning.Explanation = "This agent runs beside an older one, which still serves the gateway's clients."
+		warning.NextStep = "Once every gateway has both, run 'fernmoor-next upgrade switch'."
+	case node.WarnAddressGone:
+		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
+		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."
 	default:
 		warning.Explanation = "This gateway has trouble that the asking gateway's build does not know."
 		warning.NextStep = "Run 'fernmoor status' on the gateway itself."

@@ -61,7 +61,7 @@ func testRefusals(t *testing.T, current, next string) {
 		{[]string{earlier + "/p.deb", next}, "run 'fernmoor-next upgrade switch'"},
 	} {
 		root := t.TempDir()
-		write(t, root+"/var/lib/dpkg/updates/../status", "")
+		write(t, root+"/var/lib/dpkg/status", "")
 		_ = os.Mkdir(root+"/var/lib/dpkg/updates", 0o755)
 		unpack := []string{"dpkg", "--root", root, "--log", root + "/log", "--force-not-root", "--force-script-chrootless", "--unpack"}
 		for _, deb := range c.installed {

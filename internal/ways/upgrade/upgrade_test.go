@@ -107,9 +107,10 @@ func TestAStepIsRefusedUntilTheNeighborsHaveTakenTheOneBefore(t *testing.T) {
 		}
 		fleet := directorytest.NewFake(1, 3)
 		fleet.Self.Neighbors = []fernmoor.Neighbor{{Peer: fleet.Members[1]}, {Peer: fleet.Members[2]}}
-		if state == lacking {
+		switch state {
+		case lacking:
 			fleet.Members, fleet.Self.Neighbors = fleet.Members[:2], fleet.Self.Neighbors[:1]
-		} else if state == standby {
+		case standby:
 			fleet.Self.Warnings = []fernmoor.Warning{{Code: "standby"}}
 		}
 		server := httptest.NewUnstartedServer(api.Handler(api.Config{Directory: fleet}))
