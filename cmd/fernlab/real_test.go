@@ -37,6 +37,7 @@ func TestRealRuns(t *testing.T) {
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
 		"from 0.2.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
+		"what agents cost":          func(t *testing.T) { testCost(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {

@@ -71,7 +71,7 @@ func Measure(ctx context.Context, programs []string, gateways int, seed uint64, 
 	group, ctx := errgroup.WithContext(ctx)
 	for i, program := range programs {
 		group.Go(func() (err error) {
-			if all[i], err = measure(ctx, program, s, field, lookups); err != nil {
+			if all[i], err = measure(ctx, program, s, min(settle, 2*window), field, lookups); err != nil {
 				return fmt.Errorf("%s: %w", program, err)
 			}
 			return nil
@@ -80,14 +80,14 @@ func Measure(ctx context.Context, programs []string, gateways int, seed uint64, 
 	return all, group.Wait()
 }
 
-func measure(ctx context.Context, program string, s *scenario.Scenario, field, lookups []scenario.Request) (f Figures, err error) {
+func measure(ctx context.Context, program string, s *scenario.Scenario, pause time.Duration, field, lookups []scenario.Request) (f Figures, err error) {
 	a := &agents{}
 	defer func() { err = a.stop(err) }()
 	if f.Start, err = a.start(ctx, program, s); err != nil {
 		return f, err
 	}
 	f.Program = program
-	if f.Field, err = a.play(ctx, scenario.FieldLink(), settle, field); err != nil {
+	if f.Field, err = a.play(ctx, scenario.FieldLink(), pause, field); err != nil {
 		return f, err
 	}
 	if f.Plain, err = a.play(ctx, scenario.Link{}, time.Second, field); err != nil {

@@ -22,12 +22,18 @@ type lag struct {
 
 func (n *Node) starved() bool { return n.now < n.lag.until }
 
-// noticeLateness begins a turn, with a look at how long ago its alarms were due.
+// noticeLateness begins a turn, with a look at how long ago its alarms were due. A turn that is late reads
+// the socket first, whatever it is for: otherwise the core would judge silence with the answers lying unread.
 func (n *Node) noticeLateness() {
+	var late time.Duration
 	for _, at := range n.alarms[:DeadlineAlarm] {
-		if at != unknownAlarm && !n.paused {
-			n.noticeLag(n.now - at)
+		if at != unknownAlarm {
+			late = max(late, n.now-at)
 		}
+	}
+	if late > starvedAfter && !n.paused {
+		n.noticeLag(late)
+		n.receive()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -37,4 +38,16 @@ func TestADatagramThatLayUnreadCountsAsLag(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	seed.Resume()
 	nodetest.Eventually(t, "it knows that it lags", func() bool { return seed.Status().Lag > 0 })
+}
+
+func TestALateTurnReadsTheSocketWhateverItIsFor(t *testing.T) {
+	t.Parallel()
+	late := nodetest.Start(t, node.Config{ID: 1, Seeds: []string{silentAddress(t)}, TakeSeat: takeAbsentSeat})
+	caller := nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(late)})
+	nodetest.Eventually(t, "a call waits", func() bool { return caller.Status().Counters.SentDatagrams > 0 })
+	time.Sleep(3 * gateway.DefaultRound)
+	must(t, late.SetKeys([]wire.Key{nodetest.Key}))
+	if late.Status().Counters.ReceivedDatagrams == 0 {
+		t.Error("the core ran with the call unread")
+	}
 }
