@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ const (
 
 // Converge starts the given gateways and brings them to the state of a fleet
 // that has long been running: exact SKIP+, all joined, ranges complete, peers
-// saved. To save time it plants the true neighbors, which the gateways then prove.
+// saved. To save time it gives them the roster, and plants the true neighbors, which they then prove.
 func (w *World) Converge(nodes []*Node) error {
 	return w.converge(nodes, func(expected *Expectation) error { return w.Settle(expected, convergeLimit) })
 }
@@ -45,6 +46,14 @@ func (w *World) warmUp(nodes []*Node) error {
 
 func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	expected := Expect(nodes)
+	var ids []skipplus.ID
+	for _, n := range expected.Nodes {
+		ids = append(ids, n.ID())
+	}
+	all, _ := roster.Set{}.With(ids...)
+	for _, n := range nodes {
+		n.disk.roster = gateway.Roster{Known: all, Renewed: all}
+	}
 	w.startPlanted(expected.Nodes, func(i int) (planted []gateway.Planted) {
 		for _, pointer := range expected.Neighbors(i) {
 			planted = append(planted, gateway.Planted{Pointer: pointer})

@@ -2,13 +2,11 @@ package sim
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestAHotRangeThatStartsBesideItsLeftFlankIsComplete(t *testing.T) {
@@ -49,36 +47,4 @@ func TestAHotRangeIsCompleteOnceJunkIsRepaired(t *testing.T) {
 	f.mustSettle(nodes)
 	ids := skipplus.Range{From: nodes[60].ID() - 1, To: nodes[89].ID() + 1}
 	f.mustMostlyGet(gateway.Complete, 0, f.finish(f.schedule(5*time.Second, 200, nodes, *RangeCall(ids))))
-}
-
-func TestADeputyIsSentNoOlderEditionAfterANewer(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		f, nodes := newFleet(t, Settings{Seed: seed + 1}, crowdFleet)
-		f.must(f.Converge(nodes))
-		district, older := nodes[60:100], 0
-		for _, flank := range []*Node{nodes[59], nodes[100]} {
-			newest := map[netip.AddrPort]wire.Shield{}
-			flank.OnSend = func(to netip.AddrPort, datagram []byte) {
-				eachMessage(datagram, func(m wire.Message) {
-					s, ok := m.(*wire.Shield)
-					if !ok || !s.Deputize || !s.Gap {
-						return
-					}
-					if last, told := newest[to]; !told || int8(s.Edition-last.Edition) >= 0 {
-						newest[to] = *s
-					} else {
-						older++
-					}
-				})
-			}
-		}
-		for _, n := range district {
-			n.PowerCut()
-		}
-		f.finish(f.schedule(18*time.Second, crowdRate, except(nodes, district...), *LookupCall(district[10].ID())))
-		if older > 0 {
-			t.Errorf("seed %d: %d older editions followed a newer", seed+1, older)
-		}
-	}
 }

@@ -119,7 +119,7 @@ func TestAGatheredRangeTakesNoAddressFromAnotherQuery(t *testing.T) {
 	calls := f.schedule(2*time.Second, 50, nodes, *RangeCall(ids))
 	sealer := wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{FleetKey})
 	for i := range uint32(200) {
-		stray := &wire.Query{To: wire.Pointer{ID: ids.From, Address: elsewhere}, Nonce: uint64(i), Range: ids, Low: true, High: true}
+		stray := &wire.Query{To: wire.Pointer{ID: ids.From, Address: elsewhere}, Ticket: wire.Ticket{Search: i}, Purpose: wire.Open, Subject: ids.From, Range: ids}
 		feeder[0].Inject(elsewhere, sealer.Seal(nil, wire.Header{Sender: 1, Counter: i}, new(wire.Encoder).Append(nil, stray)))
 		f.RunFor(10 * time.Millisecond)
 	}

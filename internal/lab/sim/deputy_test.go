@@ -17,7 +17,7 @@ func watchDeputies(nodes []*Node) map[wire.Pointer]bool {
 	for _, n := range nodes {
 		n.OnSend = func(_ netip.AddrPort, datagram []byte) {
 			eachMessage(datagram, func(m wire.Message) {
-				if q, ok := m.(*wire.Query); ok && q.Diverted {
+				if q, ok := m.(*wire.Query); ok && q.Way == wire.Last && q.Purpose == wire.Locate && !q.Doubt {
 					diverted[q.To] = true
 				}
 			})
@@ -38,7 +38,7 @@ func TestDeputiesThatDieAreReplaced(t *testing.T) {
 	for deputy := range deputies {
 		f.At(deputy.Address).PowerCut()
 	}
-	// A shield lasts longer than this, so it is no mere renewal that replaces them.
+	// Word that it is to be spared lasts longer than this, so it is no mere renewal that replaces them.
 	f.RunFor(3 * time.Second)
 	replacedAt := f.Now()
 	clear(deputies)

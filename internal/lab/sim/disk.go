@@ -16,10 +16,11 @@ const (
 	lastSavePause   = time.Hour
 )
 
-// disk holds a gateway's remembered peers, and its fleet's size.
+// disk holds a gateway's remembered peers, its fleet's size and its roster.
 type disk struct {
 	peers         []wire.Pointer
 	fleet         gateway.FleetMemory
+	roster        gateway.Roster
 	saveAt, pause time.Duration
 }
 
@@ -35,6 +36,9 @@ func (d *disk) planSave(now time.Duration, random *rand.Rand) {
 // Save writes the gateway's peers to disk now. Like the agent, it keeps old peers in place of none.
 func (n *Node) Save() {
 	n.disk.saveAt = never
+	if n.core != nil {
+		n.disk.roster = n.core.Roster()
+	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers
 	}
@@ -43,10 +47,10 @@ func (n *Node) Save() {
 // Disk returns the peers last saved.
 func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 
-// SetDisk replaces the saved peers, and loses the fleet's size. Nil wipes the disk.
+// SetDisk replaces the saved peers, and loses the fleet's size and the roster. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
-	n.disk.peers, n.disk.fleet = slices.Clone(peers), gateway.FleetMemory{}
+	n.disk.peers, n.disk.fleet, n.disk.roster = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}
 }
 
-// TearDisk cuts each file to half, which leaves half the peers and no size.
+// TearDisk cuts each file to half, which leaves half the peers and nothing else.
 func (n *Node) TearDisk() { n.SetDisk(n.disk.peers[:len(n.disk.peers)/2]) }

@@ -47,18 +47,18 @@ func TestAWarmIDAnswersInBundlesAndNeverAfterItsDeath(t *testing.T) {
 	f.mustStayDead(warm, diedAt, calls)
 }
 
-func TestAShieldedGapDoesNotHideAGatewayThatReturnsToIt(t *testing.T) {
+func TestACrowdForADeadIDDoesNotHideAGatewayThatReturnsBesideIt(t *testing.T) {
 	f, nodes := convergedFleet(t, crowdFleet)
 	district := nodes[60:100]
 	living, returning := except(nodes, district...), district[20]
-	shields := countSent[*wire.Shield](nodes[59], nodes[100])
+	spares := countSent[*wire.Spare](living...)
 	for _, n := range district {
 		n.PowerCut()
 	}
 	crowd := f.schedule(18*time.Second, crowdRate, living, *LookupCall(district[10].ID()))
 	f.RunFor(13 * time.Second)
-	if *shields == 0 {
-		t.Fatal("the flanks issued no shield")
+	if *spares == 0 {
+		t.Fatal("nobody asked to be spared")
 	}
 	mendedAt := f.Now()
 	returning.Start(nodes[0].Address())
@@ -106,11 +106,11 @@ func TestALongerPathIsNotTakenForASlowLink(t *testing.T) {
 	f.RunFor(5 * time.Second)
 	f.Degrade(nodes, link.Profile{DelayMs: 150})
 	f.RunFor(20 * time.Second)
-	shields := countSent[*wire.Shield](warm)
+	spares := countSent[*wire.Spare](warm)
 
 	f.mustMostlyGet(gateway.Found, 0, f.finish(calls))
-	if *shields > 0 {
-		t.Errorf("it sent %d shields for a load that its link carries", *shields)
+	if *spares > 0 {
+		t.Errorf("it asked %d times to be spared a load that its link carries", *spares)
 	}
 }
 

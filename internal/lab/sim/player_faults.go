@@ -18,7 +18,7 @@ type faultState struct {
 	// undo holds the ends of the link faults in force, by the fault that calls for them.
 	undo map[linkFault][]func()
 	// firstDisks are the disks at t=0, by node index.
-	firstDisks [][]wire.Pointer
+	firstDisks []disk
 }
 
 type linkFault struct {
@@ -29,7 +29,7 @@ type linkFault struct {
 func newFaultState(w *World) faultState {
 	state := faultState{undo: map[linkFault][]func(){}}
 	for _, n := range w.nodes {
-		state.firstDisks = append(state.firstDisks, n.disk.peers)
+		state.firstDisks = append(state.firstDisks, n.disk)
 	}
 	return state
 }
@@ -107,7 +107,8 @@ func (p *Player) start(n *Node, fault scenario.Fault) {
 	case scenario.DiskEmpty:
 		n.SetDisk(nil)
 	case scenario.DiskStale:
-		n.SetDisk(p.faults.firstDisks[n.index])
+		n.SetDisk(p.faults.firstDisks[n.index].peers)
+		n.disk.roster = p.faults.firstDisks[n.index].roster
 	case scenario.DiskTorn:
 		n.TearDisk()
 	case scenario.DiskKept:

@@ -17,6 +17,8 @@ const (
 	EventNeighborRemoved
 	// EventPeerLost: Peer was a neighbor and stopped answering.
 	EventPeerLost
+	// EventRosterChanged: the roster is worth saving again.
+	EventRosterChanged
 )
 
 // Event is a change in a gateway's state.

@@ -26,3 +26,8 @@ func (r *Rate) LevelAt(now Time) float64 {
 	}
 	return 0
 }
+
+// Share returns the part of all time that the events take, if each takes so long.
+func (r *Rate) Share(now, each Time) float64 {
+	return r.LevelAt(now) * float64(each) / float64(RateMemory)
+}

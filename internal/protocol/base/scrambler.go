@@ -44,11 +44,6 @@ func (s Scrambler) Range() skipplus.Range {
 	return skipplus.Range{From: min(a, b), To: max(a, b)}
 }
 
-// Bound draws the end of a claim.
-func (s Scrambler) Bound() wire.Bound {
-	return [...]wire.Bound{{}, {Kind: wire.BoundEnd}, wire.BoundAt(s.Pointer().ID)}[s.IntN(3)]
-}
-
 // Challenge draws a challenge, open or not.
 func (s Scrambler) Challenge() Challenge {
 	return Challenge{Nonce: uint32(s.Either(0)), Tries: uint8(s.Either(0)), FirstAt: s.Time(), LastAt: s.Time(), Deaf: s.Time()}

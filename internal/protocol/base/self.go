@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // Self is what every layer knows of the gateway that it is part of.
@@ -67,6 +66,3 @@ func (s *Self) Audit() {
 	s.Bits, s.lateAt = s.BitsOf(s.ID), min(s.lateAt, s.Now)
 	maps.DeleteFunc(s.warnings, func(_ WarningCode, cause raised) bool { return cause.at > s.Now })
 }
-
-// SearchNonce returns a random number for a search, as long as the wire carries.
-func (s *Self) SearchNonce() uint64 { return s.Random.Uint64() >> (64 - 8*wire.NonceBytes) }

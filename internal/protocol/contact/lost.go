@@ -41,3 +41,13 @@ func (ks *Knocks) FindLost(id skipplus.ID) (wire.Pointer, bool) {
 
 // LostCount returns the number of lost peers.
 func (ks *Knocks) LostCount() int { return len(ks.candidates.lost) }
+
+// LostWithin returns the lost peers of a range.
+func (ks *Knocks) LostWithin(ids skipplus.Range) (lost []wire.Pointer) {
+	for _, k := range ks.candidates.lost {
+		if ids.Contains(k.ID) {
+			lost = append(lost, k.Pointer)
+		}
+	}
+	return lost
+}

@@ -47,6 +47,8 @@ type Config struct {
 	// Fleet is what Gateway.Fleet returned then. ExpectGateways, unless zero, states the fleet's size instead.
 	Fleet          FleetMemory
 	ExpectGateways int
+	// Roster is what Gateway.Roster returned then.
+	Roster Roster
 	// Profile is returned, unread, with each found answer about this gateway.
 	Profile []byte
 	// Version names the build to those who inquire.

@@ -11,28 +11,21 @@ type hooks Gateway
 
 func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
-	h.claims.Disturb()
-	h.crowds.Share(n)
+	h.tenure.Added(n)
 }
 
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	h.contacts.KeepLink(n, why)
-	h.claims.Removed(n, why)
-	if h.witness.Removed(n, why) {
-		h.router.Gone(n.ID)
-	}
+	h.tenure.Removed(n, why)
 }
 
 func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
-	h.witness.PresumedDead(n, lastView)
+	h.tenure.PresumedDead(n, lastView)
 }
 
-func (h *hooks) Reinstated(n *overlay.Neighbor) {
-	h.contacts.StableSetChanged()
-	h.witness.Reinstated(n)
-}
+func (h *hooks) Reinstated(*overlay.Neighbor) { h.contacts.StableSetChanged() }
 
 func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	if pointer.ID == h.self.ID {
@@ -41,18 +34,16 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	h.contacts.Sighted(pointer, bits)
 }
 
-func (h *hooks) Unsighted(id skipplus.ID) { h.contacts.Unsighted(id) }
-
-func (h *hooks) Yielded() { h.claims.Forget() }
-
-func (h *hooks) Accompany(n *overlay.Neighbor) { h.claims.Accompany(n) }
-
-func (h *hooks) Awaits(nonce uint64) bool {
-	return h.searches.Awaits(nonce) || h.crowds.Awaits(nonce) || h.inquests.Awaits(nonce)
+func (h *hooks) Unsighted(id skipplus.ID) {
+	h.contacts.Unsighted(id)
+	h.tenure.Unlisted(id)
 }
 
-func (h *hooks) OnReport(m *wire.Report) {
-	h.searches.OnReport(m)
-	h.crowds.OnReport(m)
-	h.inquests.OnReport(m)
+func (h *hooks) Yielded() { h.tenure.Restart() }
+
+func (h *hooks) Accompany(n *overlay.Neighbor) {
+	var m wire.Standing
+	h.tenure.Describe(&m)
+	h.roster.Describe(n, &m)
+	h.port.Put(&m)
 }

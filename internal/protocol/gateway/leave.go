@@ -7,15 +7,19 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
+
+// So many of the closest kin pass a goodbye on. They lie all over the line, so some keep their power.
+const messengers = 3
 
 // farewell is the state of a clean stop or a last gasp.
 type farewell struct {
 	begun, power bool
 	remaining    []netip.AddrPort
+	// messengers are asked to repeat the goodbye to all the other neighbors. One that missed it would hold up every denial.
+	messengers []*overlay.Neighbor
 }
 
 // Leave ends all requests and starts saying goodbye. Keep driving the gateway until Left.
@@ -52,9 +56,11 @@ func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
 	}
 	adjacent := slices.Clone(order)
 	level := func(n *overlay.Neighbor) int { return skipplus.Level(g.self.Bits, n.Bits) }
-	for _, n := range slices.SortedStableFunc(slices.Values(g.table.Neighbors), func(a, b *overlay.Neighbor) int { return level(b) - level(a) }) {
+	byLevel := slices.SortedStableFunc(slices.Values(g.table.Neighbors), func(a, b *overlay.Neighbor) int { return level(b) - level(a) })
+	for _, n := range byLevel {
 		add(n.Address)
 	}
+	g.farewell.messengers = byLevel[:min(len(byLevel), messengers)]
 	neighbors := len(order)
 	for _, watcher := range g.herald.Farewells() {
 		add(watcher)
@@ -77,21 +83,27 @@ func (g *Gateway) sendGoodbyes() Time {
 			return g.pacer.OpensAt(share)
 		}
 		g.port.Begin()
-		g.port.Put(&wire.Goodbye{Bounds: g.claims.Bounds(), Power: f.power})
+		onward := slices.ContainsFunc(f.messengers, func(n *overlay.Neighbor) bool { return n.Address == f.remaining[0] })
+		g.port.Put(&wire.Goodbye{ID: g.self.ID, Boot: g.port.Boot(), Power: f.power, Onward: onward})
 		g.pacer.Send(f.remaining[0], share)
 	}
 	return g.self.Now + base.SweepEvery
 }
 
-// onGoodbye drops a neighbor at once, and inherits its claim if that continues this gateway's own.
-func (g *Gateway) onGoodbye(from *session.Sender, m *wire.Goodbye) {
-	g.watcher.OnGoodbye(from, m)
-	n := g.table.Neighbors.At(from.Pointer)
-	if n == nil || n.Boot != from.Boot {
+// onGoodbye drops a neighbor at once, if the goodbye is of the run that is held.
+func (g *Gateway) onGoodbye(m *wire.Goodbye) {
+	g.watcher.OnGoodbye(m)
+	n := g.table.Neighbors.Find(m.ID)
+	if n == nil || n.Boot != m.Boot {
 		return
 	}
-	g.witness.Record(n, m.Bounds)
-	g.claims.Inherit(n, m)
+	if m.Onward {
+		for _, other := range g.table.ViewOf(n) {
+			if other.ID != g.self.ID {
+				g.pacer.Post(pacer.Chores, other.Address, &wire.Goodbye{ID: m.ID, Boot: m.Boot, Power: m.Power})
+			}
+		}
+	}
 	g.herald.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }

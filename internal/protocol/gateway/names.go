@@ -34,6 +34,7 @@ const (
 	EventNeighborAdded   = base.EventNeighborAdded
 	EventNeighborRemoved = base.EventNeighborRemoved
 	EventPeerLost        = base.EventPeerLost
+	EventRosterChanged   = base.EventRosterChanged
 
 	WarnIsolated           = base.WarnIsolated
 	WarnPartitioned        = base.WarnPartitioned

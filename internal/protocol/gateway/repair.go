@@ -15,8 +15,6 @@ var repairSteps = slices.Concat(keeping, mending)
 
 // keeping holds on to the neighbors that there are.
 var keeping = []step{
-	// Grants are few, and nobody can be denied in a piece that is on its way. Among many joiners the echoes never end.
-	func(g *Gateway, share pacer.Share) { g.claims.OfferGrants(share) },
 	func(g *Gateway, share pacer.Share) { g.exchange.SendEchoes(share) },
 	func(g *Gateway, share pacer.Share) {
 		if g.detector.Doubting() && !g.pacer.Slowed() && !g.detector.Strained() {
@@ -65,10 +63,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	}
 	g.detector.Judge()
 	g.contacts.Review()
-	g.claims.Review()
-	g.inquests.Review()
-	g.witness.SpeakForSurvivors()
-	g.witness.Entrust()
+	g.tenure.Review()
 
 	g.detector.Helpers.Refute(share)
 	first := g.firstStep()

@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -48,3 +49,9 @@ type FleetMemory = census.Memory
 
 // Fleet returns what to keep on disk of the fleet's size, at no cost. The zero value should replace nothing.
 func (g *Gateway) Fleet() FleetMemory { return g.census.Memory() }
+
+// Roster is a gateway's list of the fleet's ids. It never changes, so another goroutine may read it.
+type Roster = roster.Saved
+
+// Roster returns what to keep on disk of that list, at no cost.
+func (g *Gateway) Roster() Roster { return g.roster.Saved() }

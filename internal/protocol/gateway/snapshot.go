@@ -16,7 +16,7 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now Time) Status {
 	status := Status{
-		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.claims.Calm(),
+		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
 		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Lag: g.self.LagAt(now), Peak: g.pacer.Peak(),
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
@@ -29,6 +29,12 @@ func (g *Gateway) Status(now Time) Status {
 		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.self.Bits, n.Bits), RoundTrip: n.RoundTrip})
 	}
 	return status
+}
+
+// stable reports whether nothing that this gateway knows would change its neighbors.
+func (g *Gateway) stable() bool {
+	disturbed := slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() })
+	return len(g.table.Neighbors) > 0 && !disturbed && !g.contacts.Unsettled() && !g.contacts.Blocked()
 }
 
 func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
@@ -47,7 +53,7 @@ func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
 	if ok && !slices.Contains(warnings, Warning{Code: WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, Warning{Code: WarnWrongKey, Peer: peer}) {
 		warnings = append(warnings, Warning{Code: WarnRelayed, Peer: peer})
 	}
-	if degree := float64(len(g.table.Neighbors)); g.claims.Calm() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
+	if degree := float64(len(g.table.Neighbors)); g.stable() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
 		warnings = append(warnings, Warning{Code: WarnHighDegree})
 	}
 	if g.config.Troubles != nil {

@@ -11,21 +11,24 @@ import (
 )
 
 // MaxKin is how many of the best kin can be asked for.
-const MaxKin = 4
+const MaxKin = 8
+
+// likelyPerSide of a subject's likely neighbors are enough to find one that was so before a storm.
+const likelyPerSide = 3
 
 // A cousin shares cousinBits with a subject. More would leave a popular id's crowd to fewer of its deputies.
 const cousinBits = 3
 
-// Kinship ranks a gateway by how likely it is to know a subject: first by the bits
+// closeness ranks a gateway by how likely it is to know a subject: first by the bits
 // that they share, then by distance. In exact SKIP+, a gateway that knows no better kin
 // than itself is the subject's neighbor, wherever in the line the two lie.
-type Kinship struct {
+type closeness struct {
 	shared   int
 	distance uint64
 }
 
-// Above reports whether this is the closer kinship.
-func (k Kinship) Above(other Kinship) bool {
+// above reports whether this is the closer kinship.
+func (k closeness) above(other closeness) bool {
 	return k.shared > other.shared || k.shared == other.shared && k.distance < other.distance
 }
 
@@ -42,89 +45,75 @@ func (k Gateways) Subject(id skipplus.ID) Subject {
 	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt}
 }
 
-func (s Subject) kinship(id skipplus.ID, topBits uint16) Kinship {
-	return Kinship{min(bits.LeadingZeros16(topBits^s.topBits), s.enough), skipplus.Distance(id, s.id)}
+func (s Subject) kinship(id skipplus.ID, topBits uint16) closeness {
+	return closeness{min(bits.LeadingZeros16(topBits^s.topBits), s.enough), skipplus.Distance(id, s.id)}
 }
-
-// Own returns this gateway's kinship with a subject.
-func (k Gateways) Own(s Subject) Kinship { return s.kinship(k.self.ID, overlay.TopBits(k.self.Bits)) }
 
 // podium keeps the best few kin, the best first.
 type podium struct {
 	places [MaxKin]struct {
-		Kinship
+		closeness
 		wire.Pointer
 	}
 	filled, size int
 }
 
-func (p *podium) wants(kinship Kinship) bool {
-	return p.filled < p.size || kinship.Above(p.places[p.size-1].Kinship)
+func (p *podium) wants(kinship closeness) bool {
+	return p.filled < p.size || kinship.above(p.places[p.size-1].closeness)
 }
 
-func (p *podium) add(kinship Kinship, pointer wire.Pointer) {
+func (p *podium) add(kinship closeness, pointer wire.Pointer) {
 	place := 0
-	for ; place < p.filled && !kinship.Above(p.places[place].Kinship); place++ {
+	for ; place < p.filled && !kinship.above(p.places[place].closeness); place++ {
 		if p.places[place].ID == pointer.ID {
 			return
 		}
 	}
 	p.filled = min(p.filled+1, p.size)
 	copy(p.places[place+1:p.filled], p.places[place:])
-	p.places[place].Kinship, p.places[place].Pointer = kinship, pointer
-}
-
-func (p *podium) last() (wire.Pointer, Kinship, bool) {
-	last := p.places[max(p.filled-1, 0)]
-	return last.Pointer, last.Kinship, p.filled > 0
+	p.places[place].closeness, p.places[place].Pointer = kinship, pointer
 }
 
 // Kin returns the best kin of a subject, after passing over some. The subject is not its own kin.
-func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, Kinship, bool) {
-	best := k.rank(s, skip+1, skipplus.Range{To: skipplus.MaxID})
-	return best.last()
+func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, bool) {
+	best := k.rank(s, skip+1, skipplus.WholeLine)
+	return best.places[max(best.filled-1, 0)].Pointer, best.filled > 0
 }
 
-// BestKin returns a subject's few best kin, this gateway counted but not listed, and reports whether it is among them.
-func (k Gateways) BestKin(s Subject, count int) (kin []wire.Pointer, among bool) {
-	best := k.rank(s, count, skipplus.Range{To: skipplus.MaxID})
-	if among = best.wants(k.Own(s)); among {
-		best.filled = min(best.filled, best.size-1)
-	}
+// CloserKin appends up to so many of a subject's best kin, of those that are closer than this gateway.
+func (k Gateways) CloserKin(kin []wire.Pointer, s Subject, count int) []wire.Pointer {
+	best, own := k.rank(s, count, skipplus.WholeLine), s.kinship(k.self.ID, overlay.TopBits(k.self.Bits))
 	for _, place := range best.places[:best.filled] {
-		kin = append(kin, place.Pointer)
+		if place.above(own) {
+			kin = append(kin, place.Pointer)
+		}
 	}
-	return kin, among
+	return kin
 }
 
 // Cousin returns the nearest that shares a few bits with a subject, the best kin apart. It is as likely to know the subject as the
 // nearest of all, being on a level that reaches further. But those beside a dead district, or first back in it, do not draw its whole crowd.
 func (k Gateways) Cousin(s Subject) (wire.Pointer, bool) {
-	best, _, _ := k.Kin(s, 0)
+	best, _ := k.Kin(s, 0)
 	s.enough = cousinBits
-	cousin, _, ok := k.Kin(s, 0)
+	cousin, ok := k.Kin(s, 0)
 	if cousin == best {
-		cousin, _, ok = k.Kin(s, 1)
+		return k.Kin(s, 1)
 	}
 	return cousin, ok
 }
 
-// OtherWitnesses returns those who may have held a dead subject, though this gateway, its best kin, did not. Dead kin
-// in between were in the way, so they are the best kin on the subject's other side, and the best that lie nearer on each.
-func (k Gateways) OtherWitnesses(s Subject) (kin []wire.Pointer) {
-	within := func(end skipplus.ID) (skipplus.ID, bool) {
-		best := k.rank(s, 1, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
-		pointer, _, ok := best.last()
-		if ok {
-			kin = append(kin, pointer)
+// LikelyNeighbors returns those who would be a subject's highest neighbors: on each side its best kin, and the best of those that lie nearer.
+func (k Gateways) LikelyNeighbors(s Subject) (kin []wire.Pointer) {
+	for side, end := range [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID} {
+		for range likelyPerSide {
+			best := k.rank(s, 1, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
+			if best.filled == 0 {
+				break
+			}
+			kin, end = append(kin, best.places[0].Pointer), best.places[0].ID-skipplus.ID(base.Side(side).Step())
 		}
-		return pointer.ID, ok
 	}
-	side := base.SideOf(s.id, k.self.ID)
-	if far, ok := within([...]skipplus.ID{base.Left: skipplus.MaxID, base.Right: 0}[side]); ok {
-		within(far + skipplus.ID(side.Step()))
-	}
-	within(k.self.ID)
 	return kin
 }
 

@@ -97,15 +97,6 @@ func (k Gateways) Nearest(target skipplus.ID) iter.Seq[wire.Pointer] {
 	}
 }
 
-// Within appends, in order, the first of those inside a range, until the list holds most.
-func (k Gateways) Within(list []wire.Pointer, r skipplus.Range, most int) []wire.Pointer {
-	w := k.walkFrom(r.From, base.Right)
-	for pointer, ok := w.next(); ok && pointer.ID <= r.To && len(list) < most; pointer, ok = w.next() {
-		list = append(list, pointer)
-	}
-	return list
-}
-
 // Find returns the one with this id.
 func (k Gateways) Find(id skipplus.ID) (wire.Pointer, bool) {
 	w := k.walkFrom(id, base.Right)

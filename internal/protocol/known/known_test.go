@@ -82,12 +82,10 @@ func TestEachWalkGivesTheUsableOnceAndInOrder(t *testing.T) {
 		slices.SortStableFunc(nearest, func(a, b wire.Pointer) int {
 			return cmp.Compare(skipplus.Distance(a.ID, target), skipplus.Distance(b.ID, target))
 		})
-		within := f.where(func(id skipplus.ID) bool { return id >= target && id <= target+100 })
 		for name, lists := range map[string][2][]wire.Pointer{
 			"rightward": {slices.Collect(f.Outward(target, base.Right)), right},
 			"leftward":  {slices.Collect(f.Outward(target, base.Left)), left},
 			"nearest":   {slices.Collect(f.Nearest(target)), nearest},
-			"within":    {f.Within(nil, skipplus.Range{From: target, To: target + 100}, 3), within[:min(len(within), 3)]},
 		} {
 			if !slices.Equal(lists[0], lists[1]) {
 				t.Fatalf("%s from %d: got %s, want %s", name, target, coretest.Names(lists[0]), coretest.Names(lists[1]))
@@ -126,27 +124,29 @@ func TestKinRankBySharedBitsAndThenByDistance(t *testing.T) {
 		slices.SortFunc(want, func(a, b wire.Pointer) int { return rank(b.ID) - rank(a.ID) })
 		subject := f.Subject(target)
 		for skip := range known.MaxKin + 1 {
-			got, kinship, ok := f.Kin(subject, skip)
+			got, ok := f.Kin(subject, skip)
 			if ok != (len(want) > 0) || ok && rank(got.ID) != rank(want[min(skip, known.MaxKin-1, len(want)-1)].ID) {
 				t.Fatalf("kin %d of %d is %d, want from %s", skip, target, got.ID, coretest.Names(want))
 			}
-			if ok && kinship.Above(f.Own(subject)) != (rank(got.ID) > rank(own)) {
-				t.Fatalf("%d is wrongly ranked against this gateway, for %d", got.ID, target)
-			}
+		}
+		closer := slices.DeleteFunc(want[:min(len(want), 3)], func(p wire.Pointer) bool { return rank(p.ID) <= rank(own) })
+		if got := f.CloserKin(nil, subject, 3); !slices.EqualFunc(got, closer, func(a, b wire.Pointer) bool { return rank(a.ID) == rank(b.ID) }) {
+			t.Fatalf("the closer kin of %d are %s, want %s", target, coretest.Names(got), coretest.Names(closer))
 		}
 	})
 }
 
-func TestOtherWitnessesTakeInTheBestKinOnTheOtherSide(t *testing.T) {
+func TestLikelyNeighborsHaveNoBetterKinBeforeThemAndTakeInTheBestOnEachSide(t *testing.T) {
 	eachFixture(func(f fixture, target skipplus.ID) {
-		beyond := func(id skipplus.ID) bool { return skipplus.Between(own, target, id) }
-		got, across := f.OtherWitnesses(f.Subject(target)), f.where(beyond)
-		if len(across) > 0 && (!beyond(got[0].ID) || slices.ContainsFunc(across, func(p wire.Pointer) bool { return f.rank(p.ID, target) > f.rank(got[0].ID, target) })) {
-			t.Fatalf("for %d it gives %v, of %v", target, got, across)
-		}
-		for _, p := range got {
-			if target != own && !beyond(p.ID) && !skipplus.Between(own, p.ID, target) {
-				t.Fatalf("%d lies further from %d than this gateway does", p.ID, target)
+		got := f.LikelyNeighbors(f.Subject(target))
+		for _, id := range f.usable {
+			outranked := func(beyond bool) bool {
+				return slices.ContainsFunc(f.usable, func(other skipplus.ID) bool {
+					return other != target && other < target == (id < target) && f.rank(other, target) > f.rank(id, target) && (beyond || skipplus.Between(target, other, id))
+				})
+			}
+			if listed := slices.Contains(got, coretest.Peer(id)); listed && outranked(false) || !listed && id != target && !outranked(true) {
+				t.Fatalf("for %d it gives %s, which is wrong about %d", target, coretest.Names(got), id)
 			}
 		}
 	})
@@ -154,7 +154,7 @@ func TestOtherWitnessesTakeInTheBestKinOnTheOtherSide(t *testing.T) {
 
 func TestACousinIsTheNearestWithAFewBitsButNotTheBestKin(t *testing.T) {
 	eachFixture(func(f fixture, target skipplus.ID) {
-		best, _, _ := f.Kin(f.Subject(target), 0)
+		best, _ := f.Kin(f.Subject(target), 0)
 		cousins := f.where(func(id skipplus.ID) bool {
 			return id != target && id != best.ID && f.rank(id, target) > 2000
 		})

@@ -10,7 +10,7 @@ import (
 
 // Scramble sets all but the neighbors' pointers to junk, and swaps and doubles entries of the set.
 func (t *Table) Scramble(s base.Scrambler) {
-	t.spared = []spared{{s.Pointer().ID, s.Time()}}
+	t.spared = []spared{{s.Pointer().ID, s.Time(), s.Time()}}
 	slots := uint64(len(t.Neighbors) + 4)
 	for _, n := range t.Neighbors {
 		*n = Neighbor{

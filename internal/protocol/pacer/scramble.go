@@ -19,7 +19,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
 	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
 	for range s.IntN(32) {
-		p.Post(Queries, s.Pointer().Address, &wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64()})
+		p.Post(Queries, s.Pointer().Address, &wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Subject: s.Pointer().ID})
 		p.Post(Chores, s.Pointer().Address, &wire.Taken{Nonce: s.Uint32()})
 	}
 }

@@ -1,60 +1,33 @@
-// Package route takes each query one step further, or answers it.
+// Package route takes each query one step further, answers it, or hands it back to be kept.
 //
-// A query about one gateway goes by bits, to its kin. They are its neighbors, so they reach
-// it if it lives and can speak for it if it does not, and they lie all over the line. A range,
-// or an id that no kin has heard of, goes by id to its place, where members and flanks report.
+// A query about one gateway goes to its kin, who share the most bits with it. They are its neighbors, so they
+// reach it if it runs and have tenure for it if it does not, and they lie all over the line. Each hop is closer
+// kin than the last, and a query that is sent aside goes no further, so there are no loops.
 package route
 
 import (
-	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/claims"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/protocol/witness"
 )
 
 const (
-	// maxHops backs up the rule that each hop of a way gets strictly nearer, which already rules out loops.
+	// maxHops backs up the rule that each hop gets strictly closer.
 	maxHops = 24
 	// repeatsKept is plenty, since a repeat leaves right behind the first.
 	repeatsKept = 16
 )
-
-// Crowds keeps popular gateways from being swamped.
-type Crowds interface {
-	// Intercept is asked before a query is sent on to a hop, and reports whether it has taken the query instead.
-	Intercept(q *wire.Query, hop skipplus.ID) bool
-	// Ending is told of a query whose way along the line ends here, and Unheard of a lookup whose way by bits
-	// does, with no word of its subject. Each reports whether it has taken the query. Count is told of the others that end here.
-	Ending(q *wire.Query) bool
-	Unheard(q *wire.Query) bool
-	Count(q *wire.Query)
-	// OnDiverted takes a query that was sent to this gateway as a deputy.
-	OnDiverted(q *wire.Query)
-	// Collect takes a query for a range whose home this gateway is.
-	Collect(q *wire.Query)
-	// Ranged counts the datagrams sent for a search of a range.
-	Ranged(nonce uint64, datagrams int)
-	// Crowded reports that many search the same range as a query, and Tired that this gateway should open no more.
-	Crowded(q *wire.Query) bool
-	Tired() bool
-}
-
-// Searches are those that this gateway runs.
-type Searches interface {
-	// Adopt searches a query's range for its origin, and reports false if there is no room.
-	Adopt(q *wire.Query, origin reply.Asker) bool
-}
 
 // Parts are the layers that routing works with.
 type Parts struct {
@@ -64,12 +37,9 @@ type Parts struct {
 	Table    *overlay.Table
 	Detector *detector.Detector
 	Contacts *contact.Contacts
-	Claims   *claims.Claims
-	Witness  *witness.Witness
+	Tenure   *tenure.Tenure
+	Roster   *roster.Roster
 	Replier  *reply.Replier
-	Home     reply.Home
-	Crowds   Crowds
-	Searches Searches
 	// Profile is returned with each answer to a lookup of this gateway.
 	Profile []byte
 }
@@ -77,20 +47,24 @@ type Parts struct {
 // Router handles the queries that pass this gateway.
 type Router struct {
 	Parts
-	known known.Gateways
-	pace  pace
-	// lastHop sent the query that is being handled, if it has just arrived.
-	lastHop  netip.AddrPort
+	known    known.Gateways
 	receipts receipts
-	parked   parking
 	repeats  []queryKey
-	// strangers counts the first copies that came for an id that is not known here.
-	strangers base.Rate
+	demand   demand
+	// kept are the queries that have ended here unanswered, until Kept hands them over.
+	kept []wire.Query
+	// introducedAt is when slow neighbors were last introduced to their kin.
+	introducedAt base.Time
 }
 
 // New returns a router with no query in hand.
-func New(parts Parts) Router {
-	return Router{Parts: parts, known: known.In(parts.Self, parts.Table), pace: pace{parts.Self, parts.Pacer, parts.Detector}}
+func New(parts Parts) Router { return Router{Parts: parts, known: known.In(parts.Self, parts.Table)} }
+
+// queryKey tells a query from all others but its repeat.
+type queryKey struct {
+	ticket     wire.Ticket
+	subject    skipplus.ID
+	copy, hops uint8
 }
 
 // OnQuery takes in a query.
@@ -98,134 +72,222 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
 		return
 	}
-	if r.pace.strapped(q) {
-		if q.Careful && q.Receipt != 0 && q.Subject != r.Self.ID && !q.Range.Contains(r.Self.ID) {
-			return // its sender goes around
-		}
-		q.Receipt, q.Detour = 0, false
-	}
 	if q.Receipt != 0 {
 		r.giveReceipt(from.Address, q.Receipt)
 	}
-	if q.Receipt = 0; r.isRepeat(q) {
-		return
+	if key := (queryKey{q.Ticket, q.Subject, q.Copy, q.Hops}); q.Twice {
+		if slices.Contains(r.repeats, key) {
+			return
+		}
+		r.repeats = append(r.repeats[max(0, len(r.repeats)-repeatsKept+1):], key)
 	}
 	if !q.Origin.IsValid() {
 		q.Origin = from.Address
 	}
-	if q.Lookup && q.Hops > 0 {
-		q.Pass(from.ID)
-	}
-	if q.Hops++; q.Trace {
+	q.Receipt, q.Hops = 0, q.Hops+1
+	if q.Origin == q.To.Address && q.Subject != r.Self.ID {
+		q.Hops, q.Path = 0, nil // it is back at its origin, and its way begins here
+	} else if q.Trace {
 		q.Path = append(q.Path[:min(len(q.Path), maxHops)], r.Self.ID)
-		if q.Doubt && !r.Replier.Busy() {
-			r.Pacer.Post(pacer.Queries, q.Origin, &wire.Progress{Nonce: q.Nonce, Path: q.Path})
-		}
 	}
-	if r.Home.Awaits(q.Nonce) {
-		q.Hops, q.Passed, q.Path = 0, 0, q.Path[:0] // it is back at its origin, and starts afresh
+	if q.Trace && q.Doubt && r.Pacer.Afford(1) {
+		r.Replier.Directly(&wire.Report{Finding: wire.Passing}, reply.AskerOf(q))
 	}
-	if q.Diverted {
-		r.Crowds.OnDiverted(q)
+	r.step(q, 0)
+}
+
+// step takes a query one step, after some hops have failed to give a receipt for it.
+func (r *Router) step(q *wire.Query, failures uint8) {
+	switch {
+	case q.Purpose == wire.Expect:
+		r.tellRoster(q)
+	case q.Way == wire.Help:
+		r.keep(q)
+	case q.Purpose == wire.List:
+		r.toCollector(q, failures)
+	case q.Purpose == wire.Introduce:
+		r.introduce(q, failures)
+	case q.Way == wire.ByID:
+		r.follow(q, failures)
+	case q.Subject == r.Self.ID:
+		r.speak(q)
+	default:
+		r.seek(q, failures)
+	}
+}
+
+// seek takes a query toward those who can speak for its subject.
+func (r *Router) seek(q *wire.Query, failures uint8) {
+	subject, trusted := r.known.Find(q.Subject)
+	held := r.Table.Neighbors.Find(q.Subject) != nil
+	if trusted && !q.Doubt && !r.Table.Spares(q.Subject) && (q.Way != wire.Last || !held) {
+		r.Forward(q, subject) // nothing is gained by going around it, and a popular one would pay for the receipts
 		return
 	}
-	r.lastHop = from.Address
-	r.Handle(q, 0)
-	r.lastHop = netip.AddrPort{}
-}
-
-// Handle takes a query one step, after some hops have failed to give a receipt for it.
-func (r *Router) Handle(q *wire.Query, failures uint8) {
-	switch q.Way {
-	case wire.ByBits, wire.Referred:
-		r.seek(q, failures)
-	case wire.ByID:
-		r.follow(q, failures)
-	case wire.Beside, wire.Muster, wire.Along:
-		r.cover(q)
+	switch {
+	case held || q.Way == wire.Last || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
+		r.end(q)
+	case r.refer(q, failures), r.climb(q, failures):
+	default:
+		// This gateway is the best kin that runs. If closer kin have just died, it is not yet those who can deny.
+		q.Way = wire.Last
+		if r.Tenure.Judge(q.Subject, tenure.Recent) == tenure.Outside && r.Pacer.State() < pacer.Full {
+			for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
+				r.Forward(q, other)
+			}
+		}
+		r.end(q)
 	}
 }
 
-// queryKey tells a query from all others but its repeat.
-type queryKey struct {
-	nonce      uint64
-	subject    skipplus.ID
-	copy, hops uint8
+// end denies a query's subject, or keeps the query until that can be done or the subject has spoken.
+func (r *Router) end(q *wire.Query) {
+	r.count(q)
+	if _, lost := r.Contacts.Knocks.FindLost(q.Subject); lost || r.Tenure.Judge(q.Subject, AgeFor(q)) != tenure.Absent {
+		r.keep(q)
+		return
+	}
+	r.Replier.Reply(&wire.Report{Finding: wire.Result, Range: skipplus.Only(q.Subject)}, reply.AskerOf(q))
 }
 
-// isRepeat reports whether a query that was sent twice has been here already.
-func (r *Router) isRepeat(q *wire.Query) bool {
-	key := queryKey{q.Nonce, q.Subject, q.Copy, q.Hops}
-	if r.pace.strapped(q) && q.Subject == r.Self.ID {
-		key.copy, key.hops = q.Copy/4, 0 // one answer must do for the copies that come together
-	} else if !q.Lossy && !opensRange(q) {
-		return false
+// AgeFor returns how old a tenure must be to deny a query's subject.
+func AgeFor(q *wire.Query) tenure.Age {
+	if q.Way == wire.Last {
+		return tenure.Recent
 	}
-	if slices.Contains(r.repeats, key) {
-		return true
-	}
-	r.repeats = append(r.repeats[max(0, len(r.repeats)-repeatsKept+1):], key)
-	return false
+	return tenure.Settled
 }
 
-// Forward sends a query, and forgets it. It reports false if the query was shed.
-func (r *Router) Forward(q *wire.Query, to wire.Pointer) bool {
-	if r.standIn(q, to) {
-		return false
-	}
-	sent := *q
-	sent.To, sent.Lossy = to, q.Lossy || r.Replier.Lossy()
-	if q.Direct && q.Lookup {
-		sent.Lossy = false // polls are paced to fill most of their subject's link, and the next makes up for a lost one
-	}
-	if !q.Origin.IsValid() {
-		sent.Cost = wire.InPaceUnits(r.Pacer.Cost())
-	}
-	if (!q.Origin.IsValid() || q.Direct) && r.Replier.Busy() && r.Pacer.Waiting(pacer.Notices) < r.Self.Budget {
-		// A poll stands for many, and this gateway's own few queries could be shut out for good by others'.
-		return r.Pacer.Post(pacer.Notices, to.Address, &sent)
-	}
-	// All of a range waits for its first query, which is a small part of its bytes.
-	return r.Replier.Post(pacer.Queries, to.Address, &sent, sent.Lossy || opensRange(q) && q.Careful && q.Hops == 0)
-}
-
-// answer sends a report to a query's origin.
-func (r *Router) answer(q *wire.Query, m *wire.Report) {
-	m.Pace, m.Crowded = wire.InPaceUnits(r.Pacer.RoundTrip()), r.Crowds.Crowded(q)
-	if (q.Canvass || m.Dark && !q.Direct) && !r.pace.strapped(q) {
-		m.Near = r.near(q)
-	}
-	r.Replier.Reply(m, reply.AskerOf(q, r.lastHop))
-}
-
-// near returns the ids that the origin of a query may go on to ask about.
-func (r *Router) near(q *wire.Query) []skipplus.ID {
-	if !q.Arrival {
-		return r.Witness.Near(q.Range)
-	}
-	ids := r.Witness.Buried(q.Range)
-	for _, side := range base.BothSides {
-		if id, ok := r.Claims.Grave(side); ok {
-			ids = append(ids, id) // this gateway may be too young to hold the obituary
+// refer sends a query to a neighbor that holds its subject, and reports whether there is one.
+func (r *Router) refer(q *wire.Query, failures uint8) bool {
+	var best *overlay.Neighbor
+	holders := 0
+	for n := range r.known.Holders(q.Subject) {
+		// The farthest from a silent gateway is likeliest to have outlived it. A popular one needs all its neighbors.
+		if holders++; best == nil || q.Doubt && skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) || !q.Doubt && r.Self.Random.IntN(holders) == 0 {
+			best = n
 		}
 	}
-	slices.Sort(ids)
-	return slices.Compact(ids)
+	if best != nil {
+		r.relay(q, wire.Last, best.Pointer, failures)
+	}
+	return best != nil
 }
 
-// Advance goes around the hops that have stayed silent, and returns when it is next needed.
-func (r *Router) Advance() base.Time {
-	r.parked.dropOverdue(r.Self.Now)
-	return r.advanceReceipts()
+// climb sends a query to closer kin of its subject, and reports whether any is known.
+func (r *Router) climb(q *wire.Query, failures uint8) bool {
+	choices := 1
+	if r.Table.Spares(q.Subject) {
+		choices = known.MaxKin
+	}
+	var room [known.MaxKin]wire.Pointer
+	closer := r.known.CloserKin(room[:0], r.known.Subject(q.Subject), choices)
+	if len(closer) > 0 {
+		r.relay(q, wire.ByKin, closer[r.Self.Random.IntN(len(closer))], failures)
+	}
+	return len(closer) > 0
+}
+
+// toCollector takes a query to the best kin of its range's name, which leaves the work to a neighbor if that is far better placed.
+func (r *Router) toCollector(q *wire.Query, failures uint8) {
+	if r.climb(q, failures) {
+		return
+	}
+	n := r.BetterPlaced()
+	if n == nil && !r.Self.Joined {
+		n = r.Table.Quickest()
+	}
+	if n == nil || failures > 0 {
+		r.keep(q)
+		return
+	}
+	r.relay(q, wire.Help, n.Pointer, failures)
+}
+
+// BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
+func (r *Router) BetterPlaced() *overlay.Neighbor {
+	// Each end makes half of a round trip, so the neighbor's usual one follows from this gateway's.
+	n, cost := r.Table.Quickest(), r.Pacer.Cost()
+	if n == nil || n.Suspect(r.Self.Now) || 3*(max(2*n.EchoTakes()-r.Pacer.RoundTrip(), 0)+base.DefaultRound)/2+base.SlowRoundTrip >= cost {
+		return nil
+	}
+	return n
+}
+
+// follow takes a query along the line, to a member of its range or else to a gateway beside it.
+func (r *Router) follow(q *wire.Query, failures uint8) {
+	own := skipplus.Distance(r.Self.ID, q.Subject)
+	// Gateways that are near each other tend to fail together, so each failure leads further from the last.
+	next, found := r.nearest(q.Subject, 1<<(2*failures)/4, own)
+	if q.Range.Contains(r.Self.ID) || !found {
+		r.speak(q)
+		return
+	}
+	r.relay(q, wire.ByID, next, failures)
+}
+
+// nearest returns the known gateway that is nearest to an id, after passing over some, if any is within a distance.
+func (r *Router) nearest(id skipplus.ID, skip int, within uint64) (next wire.Pointer, found bool) {
+	for pointer := range r.known.Nearest(id) {
+		if skip < 0 || skipplus.Distance(pointer.ID, id) >= within {
+			break
+		}
+		next, found, skip = pointer, true, skip-1
+	}
+	return next, found
+}
+
+// Forward sends a query, and forgets it.
+func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
+	sent, lane := *q, pacer.Queries
+	sent.To, sent.Twice = to, q.Twice || r.Replier.Lossy()
+	if q.Origin.IsValid() {
+		r.Self.Counters.Forwarded++
+	} else if r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
+	}
+	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)
+}
+
+func (r *Router) keep(q *wire.Query) {
+	if len(r.kept) < 16*r.Self.Budget {
+		kept := *q
+		kept.Path = slices.Clone(q.Path)
+		r.kept = append(r.kept, kept)
+	}
+}
+
+// Kept hands over the queries that have ended here unanswered.
+func (r *Router) Kept() []wire.Query {
+	kept := r.kept
+	r.kept = nil
+	return kept
+}
+
+// Advance does the work that is due.
+func (r *Router) Advance() {
+	r.goAroundSilent()
+	r.introduceSlow()
+}
+
+// DueAt returns when Advance is next needed.
+func (r *Router) DueAt() base.Time {
+	at := base.Never
+	if len(r.receipts.awaited) > 0 {
+		at = r.receipts.awaited[0].dueAt
+	}
+	if r.Tenure.Bereaved() {
+		at = min(at, r.introducedAt+introduceEvery)
+	}
+	return at
 }
 
 // Scramble sets all state to junk.
 func (r *Router) Scramble(s base.Scrambler) {
-	r.lastHop, r.repeats = s.Pointer().Address, []queryKey{{nonce: s.Uint64(), subject: s.Pointer().ID, copy: uint8(s.Uint32()), hops: uint8(s.Uint32())}}
-	r.receipts.last, r.strangers = uint16(s.Uint32()), s.Rate()
-	for range 1 + s.IntN(3) {
-		q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Nonce: s.Uint64(), Way: wire.Way(s.IntN(6)), Range: s.Range(), Subject: s.Pointer().ID, Careful: s.Flag()}
-		r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), dueAt: s.Time()})
-		r.parked = append(r.parked, parked{subject: q.Subject, asker: reply.AskerOf(&q, r.lastHop), until: s.Time()})
-	}
+	r.repeats = []queryKey{{wire.Ticket{Search: s.Uint32()}, s.Pointer().ID, uint8(s.Uint32()), uint8(s.Uint32())}}
+	r.receipts.last, r.introducedAt = uint16(s.Uint32()), s.Time()
+	r.demand = demand{subject: s.Pointer().ID, queries: s.Rate(), ranges: s.Rate(), sparedAt: s.Time()}
+	q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Ticket: wire.Ticket{Search: s.Uint32()}, Way: wire.Way(s.IntN(4)), Subject: s.Pointer().ID, Careful: s.Flag()}
+	r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), dueAt: s.Time()})
+	r.keep(&q)
 }

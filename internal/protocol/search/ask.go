@@ -5,121 +5,138 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/canvass"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// eagerAttempts follow each other closely. Later ones come every slowRetry.
-	eagerAttempts = 3
-	slowRetry     = time.Second
-	// A search canvasses after unheardHedges even with no sign of the dead, or on a slow path after longestUnheard.
-	unheardHedges, longestUnheard = 4, 1300 * time.Millisecond
-	// signCredit is how many gateways it may ask about on such a sign.
-	signCredit = 8
-)
+// slowRetry is the time between tries once a few have failed, on any but a slow path.
+const slowRetry = time.Second
 
-// ask makes one attempt, and sets the time of the next.
-func (ss *Searches) ask(s *search) {
+// ask is the one schedule on which anything is asked for again. Its zero value is due at once.
+type ask struct {
+	tries uint8
+	// askedAt is when the first of these tries was sent.
+	askedAt, dueAt base.Time
+}
+
+func (a *ask) due(now base.Time) bool { return a.tries == 0 || a.dueAt <= now }
+
+// tried notes a try whose answer should take a given time. The first few follow each other
+// closely, unless the link is so full that they may be what holds the answer up.
+func (ss *Searches) tried(a *ask, takes base.Time) {
+	if takes = min(takes.Abs(), pacer.MaxRoundTrip); a.tries == 0 {
+		a.askedAt = ss.Self.Now
+	}
+	if a.tries >= base.BriefTries || ss.Pacer.State() >= pacer.Full || ss.Self.Lagging() {
+		takes = max(takes, ss.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)))
+	}
+	a.tries, a.dueAt = a.tries%math.MaxInt8+1, ss.Self.Now+takes+ss.Pacer.Backlog()
+}
+
+// callTakes is how long nearly all calls take to be answered, and routeTakes a query that goes through the overlay.
+func (ss *Searches) callTakes(s *search) base.Time {
+	return max(ss.Pacer.Timeout(0), s.roundTrip*5/4)
+}
+
+func (ss *Searches) routeTakes(s *search) base.Time {
+	return ss.callTakes(s) + min(3*ss.Pacer.RoundTrip()/2, slowRetry)
+}
+
+// query returns a query of a search, dated now.
+func (ss *Searches) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
+	now := ss.Self.Now
+	return &wire.Query{
+		Ticket: wire.Ticket{Search: s.number, Stamp: uint32((now - s.began) / time.Microsecond)}, Purpose: purpose, Way: way,
+		Subject: s.want.From, Range: s.want, Left: wire.SpanOf(s.waiters[len(s.waiters)-1].deadline - now), Careful: s.lavish, Trace: s.trace,
+	}
+}
+
+// pursue sends the queries that are due, as far as there is room, and returns when it is next needed.
+func (ss *Searches) pursue(s *search) base.Time {
 	now := ss.Self.Now
 	if len(ss.Table.Neighbors) == 0 && s.want.From != ss.Self.ID {
-		s.askAt = now + ss.Self.Round
-		return
+		return now + ss.Self.Round
 	}
-	if s.lookup {
-		s.askAt = now + ss.askForTarget(s)
-	} else {
-		s.askAt = now + ss.askForRange(s)
+	next := ss.handOver(s)
+	if s.collectors > 0 {
+		return next
 	}
-	if unheard := !s.lookup && !s.opened && s.attempts > 0 && s.lavish && !s.adopted; s.canvasses() && (unheard || now-s.began >= min(unheardHedges*canvass.Hedge(ss.Pacer), longestUnheard) && !s.adopted && (s.lookup || s.attempts > 1)) {
-		ss.allowCanvass(s, 2)
-	}
-	s.attempts = min(s.attempts, math.MaxUint8-1) + 1
-}
-
-// patience is how long an attempt that goes through the overlay is given.
-func (ss *Searches) patience(s *search) base.Time {
-	wait := max(canvass.Hedge(ss.Pacer), 2*s.pace)
-	if s.attempts >= eagerAttempts {
-		return max(wait, ss.Self.Jitter(slowRetry))
-	}
-	return wait
-}
-
-// query returns the next query of a search, for one part of what it wants.
-func (ss *Searches) query(s *search, part skipplus.Range) wire.Query {
-	q := wire.Query{
-		Nonce: s.nonce, Way: wire.ByID, Range: part, Subject: part.From, Low: true, High: true,
-		Doubt: s.attempts > 0, Detour: s.attempts > 1, Copy: s.copies,
-	}
-	if s.copies++; s.copies == 0 {
-		s.copies = math.MaxUint8 / 2
-	}
-	if s.collected != nil {
-		q.Weight = 2 // it stands for another gateway's too
-	}
-	if s.lookup {
-		q.Lookup, q.Trace = true, s.trace
-	} else {
-		q.Quota = s.quota(part)
-	}
-	return q
-}
-
-// launch sends a query through the overlay. Receipts are worth their cost to all but a busy origin.
-func (ss *Searches) launch(s *search, q *wire.Query) {
-	q.Careful = s.lavish
-	ss.Router.Launch(q)
-}
-
-// askForTarget sends a lookup to its target's kin. It goes two ways at first, since then no single loss delays it.
-func (ss *Searches) askForTarget(s *search) base.Time {
-	copies := 1
-	if s.lavish && (s.attempts == 0 || s.attempts == 1 && ss.Pacer.RoundTrip() <= base.SlowRoundTrip) && s.proof.Len() == 0 {
-		copies = 2
-	}
-	for range copies {
-		q := ss.query(s, s.want)
-		// What witnesses keep of the flanks' claims may be stale, so late tries ask the flanks themselves in turn.
-		if s.flanksAsked == 0 || s.attempts <= eagerAttempts || s.attempts%2 == 1 {
-			q.Way = wire.ByBits
+	next = min(next, ss.nextRound(s, max(ss.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+	since := s.roundAt
+	// A search may always send a little, or others' queries could shut it out.
+	room, end, waiting := max(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), 1), s.want.To, false
+	count := 0
+	for e, settled := range s.page(s.want, s.limit, since, true) {
+		if count++; count == s.limit {
+			end = e.ID
 		}
-		ss.launch(s, &q)
+		switch {
+		case settled:
+			continue
+		case !e.likely() && !e.opens && now < s.rosterAt:
+			next = min(next, s.rosterAt)
+		case !e.due(now):
+			next = min(next, e.dueAt)
+		case room <= 0:
+			next = min(next, now+max(ss.Pacer.Takes(base.MinBudget), ss.Pacer.Backlog()))
+		default:
+			room -= ss.askAbout(s, e)
+			next = min(next, e.dueAt)
+		}
+		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
 	}
-	return ss.patience(s)
+	if s.purpose == wire.List && !waiting {
+		next = min(next, ss.askAboutHoles(s, end, since))
+	}
+	return next
 }
 
-// askFlanks sends a lookup along the line, since its target's kin have not heard of it.
-func (ss *Searches) askFlanks(s *search) {
-	retried := s.attempts > 1
-	if s.flanksAsked > 2 || s.flanksAsked == 2 && (s.dark || !retried) {
-		return // a flank that has not answered by now is better left alone
+// nextRound begins a round for the waiters that came after the last one began, unless that was less than a rest ago.
+// It returns when the next is due.
+func (ss *Searches) nextRound(s *search, rest base.Time) base.Time {
+	switch {
+	case s.waiters[len(s.waiters)-1].since <= s.roundAt:
+	case ss.Self.Now < s.roundAt+rest:
+		return s.roundAt + rest
+	default:
+		s.roundAt, s.weight = ss.Self.Now, s.arrivals
+		s.arrivals = 0
 	}
-	s.flanksAsked++
-	q := ss.query(s, s.want)
-	q.Copy = q.Copy&^3 | q.Copy&1
-	// A busy flank gives no receipts, and each that is missed would send the query to it again. So only a retry asks for them.
-	q.Careful = s.lavish && retried
-	ss.Router.Launch(&q)
-	s.askAt = max(s.askAt, ss.Self.Now+canvass.Hedge(ss.Pacer))
+	return base.Never
 }
 
-// canvasses reports whether a search makes its own way among the dead. A client's crowded range leaves that to its home.
-func (s *search) canvasses() bool {
-	return s.lookup || !s.crowded || s.homeless || s.collected != nil && s.errand == 0 || s.cutAt > 0
-}
-
-// allowCanvass lets the search's canvass ask about more gateways, and starts it if there is none.
-func (ss *Searches) allowCanvass(s *search, credit int) {
-	if s.canvassAt = ss.Self.Now; s.canvass != nil {
-		s.canvass.Allow(credit)
-		return
+// askAbout makes one try for a gateway's word or denial, and returns how many datagrams that takes.
+// One whose address is known is called. Its kin are asked if it is not, or if a call has gone unanswered.
+func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
+	purpose, takes := min(s.purpose, wire.Call), ss.routeTakes(s)
+	if e.opens {
+		purpose = wire.Open
 	}
-	s.canvass = canvass.New(ss.Self, ss.Pacer, ss.Router, wire.Query{Nonce: s.nonce, Trace: s.trace}, credit)
-	s.canvass.Awaited, s.canvass.LeastRoom = s.roll.awaits, s.leastRoom
-	s.canvass.Follow(ss.Witness.Near(s.want)...)
-	for _, heard := range s.proof.Statements() {
-		s.canvass.FollowBounds(heard.Left, heard.Right)
+	q := ss.query(s, purpose, wire.ByKin)
+	q.Subject, q.Copy = e.ID, e.tries
+	called := e.likely()
+	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
+		q.Twice = e.tries == 1 && !s.dark
+		ss.Forward(q, e.Pointer)
+		// Nearly always a datagram was lost, unless the dead are known to be near.
+		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
+			ss.tried(&e.ask, ss.callTakes(s))
+			return datagrams
+		}
 	}
+	// A member that is looked up only because the roster names it is likely dead.
+	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
+	if !called && e.tries > 0 {
+		q.Copy++
+	}
+	if e.tries > 0 {
+		ss.Self.Counters.Hedged++
+	}
+	ss.Launch(q)
+	if datagrams++; s.lavish && purpose == wire.Locate && e.tries == 0 {
+		q.Copy++
+		ss.Launch(q)
+	}
+	ss.tried(&e.ask, takes)
+	return datagrams
 }

@@ -1,150 +1,129 @@
 package search
 
 import (
-	"time"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/canvass"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
-	// waveQuota is how many known gateways one query is spread over.
-	waveQuota = 72
-	// maxHolesAsked bounds the holes that one attempt asks for.
-	maxHolesAsked = 16
-	// popularTakes is how long a range may take that is gathered with others.
-	popularTakes = 1100 * time.Millisecond
-	// A range has so many homes, so that one on a poor link does not hold up every request. homeStride sets their names apart.
-	homes      = 2
-	homeStride = 0x9e3779b97f4a7c15
+	// spareEntries is the room in a proof for the dead and for those past the limit. A wider hole waits for its flanks' tenure.
+	spareEntries = 384
+	// One member in openEvery is asked for the addresses of those around it.
+	openEvery = 32
+	// maxHolesAsked bounds the holes that one try asks about.
+	maxHolesAsked = 8
+	// maxCollected is the longest page that a collector finds.
+	maxCollected = 256
+	// nameStride sets a range's names apart. Each has its own collector.
+	nameStride = 0x9e3779b97f4a7c15
 )
 
-// askForRange opens a range, then mends what was lost, and if holes remain canvasses or turns to the range's home. It returns how long to wait.
-func (ss *Searches) askForRange(s *search) base.Time {
-	switch {
-	case !s.canvasses() && (s.dark || s.home > 0 || s.attempts >= eagerAttempts):
-		return ss.askHome(s)
-	case s.attempts == 0 && s.opened: // by a lead
-		return s.roll.lateAt - ss.Self.Now
-	case !s.opened && s.canvass != nil && s.proof.Len() > 0:
-		ss.allowCanvass(s, signCredit) // it is making its way, and the flanks may be hard pressed
-		return ss.patience(s)
-	case !s.opened:
-		q := ss.query(s, s.want)
-		q.Doubt = false // the way there failed, which is no reason to ask the members apart
-		ss.launch(s, &q)
-		return max(ss.patience(s), popularTakes, 2*ss.Pacer.RoundTrip()) // receipts see to the way there
-	case s.attempts >= eagerAttempts:
-		if s.canvasses() && (s.pace <= base.SlowRoundTrip || s.dark) {
-			ss.allowCanvass(s, signCredit)
+func (s *search) full() bool { return len(s.entries) >= 2*s.limit+spareEntries }
+
+// planRange enters the ids that the roster expects, and picks a few at random to open the range.
+// Their lookups go by kin, so the crowd for a dead district is spread over the fleet and spares its flanks.
+func (ss *Searches) planRange(s *search) {
+	for id := range ss.Roster.Within(s.want) {
+		if len(s.entries) >= s.limit+spareEntries/2 {
+			break
 		}
-		ss.mend(s, maxHolesAsked/4) // all must close, and they are most likely waiting for the same repair
-		return ss.patience(s)
+		s.enter(id)
 	}
-	if s.dark {
-		ss.allowCanvass(s, signCredit)
+	page := s.entries[:min(len(s.entries), s.limit)]
+	for stride := min((len(page)+1)/2, openEvery); len(page) > 0; page = page[min(stride, len(page)):] {
+		page[ss.Self.Random.IntN(min(stride, len(page)))].opens = true
 	}
-	if ss.mend(s, maxHolesAsked); !s.lavish {
-		return ss.patience(s)
+	if s.want.Contains(ss.Self.ID) {
+		s.enter(ss.Self.ID).opens = true
 	}
-	return ss.callTakes(s)
+	s.rosterAt = ss.Self.Now + ss.routeTakes(s)
+	if s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil {
+		s.collectors = 1
+	}
 }
 
-// mend asks for the first holes of the page that neither the roll call nor a verdict is about to close.
-func (ss *Searches) mend(s *search, most int) {
-	page := s.page()
-	for hole := range s.proof.Holes(page) {
-		if s.roll.explains(hole, &s.proof) {
-			continue
+// askAboutHoles asks about the stretches up to end for which nobody has vouched, and returns when to do so again.
+// Two other rosters can say who might be there. So can the tenure of those beside the hole, once that is old enough.
+func (ss *Searches) askAboutHoles(s *search, end skipplus.ID, since base.Time) base.Time {
+	if s.holes.askedAt < since && s.waiters[0].since > s.holes.askedAt {
+		s.holes = ask{}
+	}
+	if !s.holes.due(ss.Self.Now) {
+		return s.holes.dueAt
+	}
+	asked := 0
+	for hole := range s.gaps(skipplus.Range{From: s.want.From, To: end}, since) {
+		if asked == 0 && !s.full() {
+			ss.askRosters(s, skipplus.Range{From: hole.From, To: end})
 		}
-		if s.dark && s.proof.Living(page) == 0 && s.attempts%eagerAttempts > 0 {
-			continue
+		if ss.askBeside(s, hole); asked == maxHolesAsked {
+			break
 		}
-		if s.dark && s.proof.Living(page) == 0 || !ss.askBeside(s, hole) {
-			q := ss.query(s, hole)
-			ss.launch(s, &q)
-		}
-		if most--; most == 0 {
-			return
-		}
+		asked++
 	}
-}
-
-// advanceWave follows the progress of a range: it asks for the next wave, or waits for the rest of this one.
-func (ss *Searches) advanceWave(s *search, m *wire.Report) {
-	now, last := ss.Self.Now, m.Run[len(m.Run)-1]
-	switch {
-	case s.attempts > 1: // the mending goes on at its own pace
-	case now < s.roll.lateAt:
-		s.askAt = s.roll.lateAt
-	default:
-		s.askAt = now + ss.burstGap(s)
+	if asked == 0 {
+		return base.Never
 	}
-	if m.Cut && last.ID < s.page().To && last.ID >= s.cutAt {
-		ss.askNextWave(s, last)
-	}
-	if s.cutAt > last.ID {
-		s.askAt = now + max(canvass.Hedge(ss.Pacer), 2*s.pace)
-	}
+	ss.tried(&s.holes, ss.routeTakes(s))
+	return s.holes.dueAt
 }
 
-// askNextWave has the last member of a wave open the next.
-func (ss *Searches) askNextWave(s *search, last wire.Pointer) {
-	s.cutAt, s.attempts = last.ID+1, 1
-	q := ss.query(s, skipplus.Range{From: s.cutAt, To: s.want.To})
-	q.Way, q.Doubt, q.Detour = wire.Beside, false, false
-	ss.Router.Forward(&q, last)
-}
-
-// askHome leaves a range to the gateway that searches it for all who ask. That lies anywhere on the
-// line, so it outlives the range, and what it costs the range does not grow with the crowd.
-func (ss *Searches) askHome(s *search) base.Time {
-	q := ss.query(s, s.want)
-	s.home++
-	q.Way, q.Collect, q.Copy = wire.ByBits, true, 0
-	q.Subject = s.want.From + skipplus.ID((s.nonce+uint64(s.home))%homes)*homeStride
-	ss.launch(s, &q)
-	return max(2*canvass.Hedge(ss.Pacer), ss.patience(s)) // then the other home, in case this one is stuck
-}
-
-// quota keeps the reports of one wave within the page.
-func (s *search) quota(part skipplus.Range) uint8 {
-	before := s.proof.Living(skipplus.Range{From: s.want.From, To: part.From})
-	return uint8(min(waveQuota, max(s.limit-before, 1)))
-}
-
-// askBeside sends a query to the living gateways on either side of a hole, which saves the routing. It reports whether there are any.
-func (ss *Searches) askBeside(s *search, hole skipplus.Range) bool {
-	var sides []wire.Pointer
-	for _, beside := range s.proof.Around(hole) {
-		if beside.Fate == wire.Alive && !hole.Contains(beside.ID) {
-			sides = append(sides, beside.Pointer)
+// askRosters asks one neighbor more than is needed, each once.
+func (ss *Searches) askRosters(s *search, ids skipplus.Range) {
+	q, neighbors := ss.query(s, wire.Expect, wire.Last), ss.Table.Neighbors
+	q.Range = ids
+	wanted := 3
+	for _, i := range ss.Self.Random.Perm(len(neighbors)) {
+		if n := neighbors[i]; wanted > 0 && !n.Suspect(ss.Self.Now) && !ss.Detector.Unheard(n) && (s.holes.tries > 0 || !s.want.Contains(n.ID)) {
+			ss.Forward(q, n.Pointer)
+			wanted--
 		}
 	}
-	q := ss.query(s, hole)
-	q.Way = wire.Beside
-	if len(sides) == 2 && (!s.lavish || ss.Pacer.OnSlowLink()) {
-		sides = sides[s.attempts%2:][:1]
-	}
-	for _, side := range sides {
-		ss.Router.Forward(&q, side)
-	}
-	return len(sides) > 0
 }
 
-// page returns the part of a range up to where its limit is reached.
-func (s *search) page() skipplus.Range {
-	if s.proof.Len() >= s.limit {
-		if members := s.proof.Members(s.want, s.limit); len(members) == s.limit {
-			return skipplus.Range{From: s.want.From, To: members[s.limit-1].ID}
+// askBeside asks the nearest gateways known on either side of a hole, or looks for them along the line.
+// A dead district has only two flanks, so those are left alone while the roster may do.
+func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
+	q, asked := ss.query(s, wire.Open, wire.ByKin), false
+	q.Range, q.Copy = hole, s.holes.tries
+	from, _ := s.search(hole.From)
+	for _, i := range [...]int{from - 1, from + len(s.within(hole))} {
+		if i >= 0 && i < len(s.entries) && s.entries[i].likely() {
+			q.Subject, asked = s.entries[i].ID, s.want.Contains(s.entries[i].ID) || asked
+			ss.Forward(q, s.entries[i].Pointer)
 		}
 	}
-	return s.want
+	expected := len(s.within(hole))
+	if !asked && expected == 0 || expected > openEvery*4 || s.holes.tries >= base.BriefTries {
+		q.Way, q.Subject = wire.ByID, [...]skipplus.ID{hole.From, hole.To}[s.holes.tries%2]
+		ss.Launch(q)
+	}
 }
 
-// burstGap is how long after a report the next of its burst may come. Those still missing then are lost.
-func (ss *Searches) burstGap(s *search) base.Time {
-	return max(ss.Pacer.Timeout(0)*2/3, s.pace*2/3)
+// handOver has another gateway do a client's search, and returns when it is next needed. A range goes to its collector if it is
+// crowded or this gateway is badly placed. A search that hears nothing goes to a neighbor, in case only neighbors reach this gateway.
+func (ss *Searches) handOver(s *search) base.Time {
+	now, a := ss.Self.Now, &s.handOver
+	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s); {
+	case s.role != origin || len(ss.Table.Neighbors) == 0:
+		return base.Never
+	case s.collectors == 0 && now < helpAt:
+		return helpAt
+	case !a.due(now):
+		return a.dueAt
+	}
+	q := ss.query(s, s.purpose, wire.Help)
+	q.Limit, q.Copy = uint16(s.limit), a.tries
+	if s.collectors > 0 && a.tries%4 != 3 {
+		// A collector may be cut off from the range, so a long wait turns to another.
+		turn := (now-s.began)/(5*slowRetry+4*ss.Pacer.RoundTrip()) + base.Time(s.number%uint32(s.collectors))
+		q.Way, q.Subject = wire.ByKin, s.want.From+(s.want.To+skipplus.ID(turn))*nameStride
+		q.Careful = s.collectors == 1
+		ss.Launch(q)
+	} else {
+		ss.Forward(q, ss.Table.Draw().Pointer)
+	}
+	ss.tried(a, slowRetry/2+ss.routeTakes(s))
+	return a.dueAt
 }

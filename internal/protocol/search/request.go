@@ -48,7 +48,7 @@ type Reason string
 const (
 	ReasonNotJoined Reason = "this gateway has not joined yet"
 	ReasonIsolated  Reason = "this gateway has no neighbors"
-	ReasonBusy      Reason = "this gateway is over its message budget"
+	ReasonBusy      Reason = "this gateway is over its message budget or short of CPU"
 	ReasonRepairing Reason = "that part of the directory is being repaired"
 	ReasonFirewall  Reason = "a firewall lets only replies in to this gateway"
 	ReasonTimeout   Reason = "no answer in time"

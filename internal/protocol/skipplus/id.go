@@ -43,6 +43,12 @@ func Between(a, x, b ID) bool { return min(a, b) < x && x < max(a, b) }
 // Range is a stretch of the line. It includes both ends.
 type Range struct{ From, To ID }
 
+// WholeLine holds every id.
+var WholeLine = Range{To: MaxID}
+
+// Only returns the range of one id.
+func Only(id ID) Range { return Range{From: id, To: id} }
+
 // Contains reports whether id lies in the range.
 func (r Range) Contains(id ID) bool { return r.From <= id && id <= r.To }
 

@@ -112,7 +112,7 @@ func (h *Herald) Audit() {
 // Scramble sets all state to junk, but for the run and the profile, which are settings.
 func (h *Herald) Scramble(s base.Scrambler) {
 	junk := func() wire.Adjacent {
-		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: s.Bound(), LostPower: s.Flag()}
+		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: wire.Departure{ID: s.Pointer().ID, Goodbye: s.Flag(), Power: s.Flag()}}
 	}
 	for i := range h.leases {
 		h.leases[i].until, h.leases[i].hail = s.Time(), wire.Hail{Nonce: uint32(s.Either(0)), At: s.Pointer().Address, Run: s.Uint32()}
@@ -121,7 +121,7 @@ func (h *Herald) Scramble(s base.Scrambler) {
 	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})
 	h.leases = base.Disorder(s, h.leases, func(l lease) lease { return l })
 	h.told = wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}, Watchers: uint16(s.Either(0)), Twinned: s.Flag()}
-	h.departed = [2]departure{{s.Bound(), s.Flag()}, {s.Bound(), s.Flag()}}
+	h.departed = [2]wire.Departure{junk().Departed, junk().Departed}
 	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
 	h.lull = lull{s.Time()}
 	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}

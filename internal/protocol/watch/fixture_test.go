@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/claims"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -17,6 +16,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -84,7 +84,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	table.Use(new(overlay.Workspace))
 	table.Add(coretest.Peer(ownID+1), self.BitsOf(ownID+1))
 	probes := detector.New(&self, port, &lanes, &table)
-	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Claims: new(claims.New(&self, port, &lanes, &table, &probes, nil)), Searcher: r}
+	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
 	r.Partitioned = func() bool { return false }
 	r.watcher, r.herald = NewWatcher(r.Parts), NewHerald(r.Parts, []byte("profile"))
 	r.start(members...)
@@ -222,4 +222,8 @@ func synced(t *testing.T) *rig {
 	}
 	r.expect(time.Second, "up 20.1", "up 30.1", "up 40.1", "synced")
 	return r
+}
+
+func goodbyeOf(from *session.Sender) *wire.Goodbye {
+	return &wire.Goodbye{ID: from.ID, Boot: from.Boot}
 }

@@ -167,8 +167,8 @@ func (w *Watcher) allSynced() bool {
 }
 
 // OnGoodbye takes a member's own word that it is stopping.
-func (w *Watcher) OnGoodbye(from *session.Sender, goodbye *wire.Goodbye) {
-	if m := w.roster.find(from.ID); m != nil && m.run != 0 && m.boot == from.Boot {
+func (w *Watcher) OnGoodbye(goodbye *wire.Goodbye) {
+	if m := w.roster.find(goodbye.ID); m != nil && m.run != 0 && m.boot == goodbye.Boot {
 		m.departed, m.lostPower = true, goodbye.Power
 		w.dismiss(m)
 		w.drop(m)

@@ -40,7 +40,7 @@ type Herald struct {
 	// told is the outlook that is being sent, or was last, less the count of watchers.
 	told wire.Outlook
 	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
-	departed [2]departure
+	departed [2]wire.Departure
 	// The round under way has untold leases to go, from the one at cursor.
 	cursor, untold int
 	// repeats counts the rounds since the last change. The next is due at repeatAt.
@@ -49,11 +49,6 @@ type Herald struct {
 	lull     lull
 	errands  []errand
 	pace     pace
-}
-
-type departure struct {
-	who       wire.Bound
-	lostPower bool
 }
 
 type lease struct {
@@ -145,11 +140,10 @@ func (h *Herald) look() wire.Outlook {
 	outlook := wire.Outlook{Twinned: h.Self.TwinAt().IsValid()}
 	for _, side := range base.BothSides {
 		a := &outlook.Sides[side]
-		if gone := &h.departed[side]; gone.who.Kind != wire.BoundNone && h.Table.Neighbors.Find(gone.who.ID) != nil {
-			*gone = departure{}
+		if gone := &h.departed[side]; gone.Goodbye && h.Table.Neighbors.Find(gone.ID) != nil {
+			*gone = wire.Departure{}
 		}
-		a.Vouched = h.Self.Joined && h.Claims.Vouches(side)
-		a.Departed, a.LostPower = h.departed[side].who, h.departed[side].lostPower
+		a.Vouched, a.Departed = h.Tenure.Vouches(side), h.departed[side]
 		if n := h.Table.Adjacent(side); n != nil {
 			a.Pointer, a.Mark, a.Doubted = n.Pointer, uint16(n.Boot), n.Doubted()
 		}
@@ -160,7 +154,7 @@ func (h *Herald) look() wire.Outlook {
 // Departing notes a neighbor's goodbye, before it is removed.
 func (h *Herald) Departing(n *overlay.Neighbor, goodbye *wire.Goodbye) {
 	if side := base.SideOf(h.Self.ID, n.ID); n == h.Table.Adjacent(side) && len(h.leases) > 0 {
-		h.departed[side] = departure{wire.BoundAt(n.ID), goodbye.Power}
+		h.departed[side] = wire.Departure{ID: n.ID, Goodbye: true, Power: goodbye.Power}
 	}
 }
 

@@ -32,7 +32,7 @@ func TestALeaseBringsNewsOfEachChangeUntilItEnds(t *testing.T) {
 	r.herald.Departing(neighbor, &wire.Goodbye{})
 	r.Table.Remove(neighbor, overlay.Departed)
 	sent := r.run(30 * time.Second)
-	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.News).Outlook.Sides[base.Right] != (wire.Adjacent{Departed: wire.BoundAt(neighbor.ID)}) {
+	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.News).Outlook.Sides[base.Right] != (wire.Adjacent{Departed: wire.Departure{ID: neighbor.ID, Goodbye: true}}) {
 		t.Errorf("got %d, first %+v", len(sent), sent[0].message)
 	}
 	if farewells := r.herald.Farewells(); len(farewells) != 1 {

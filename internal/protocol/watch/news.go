@@ -86,8 +86,8 @@ func (w *Watcher) considerSkipped(skipped roster, next *wire.Adjacent, spread ba
 		if w.Self.Now-m.heardAt < justHeard {
 			continue
 		}
-		if next.Departed == wire.BoundAt(m.ID) {
-			m.departed, m.lostPower = true, next.LostPower
+		if next.Departed.Goodbye && next.Departed.ID == m.ID {
+			m.departed, m.lostPower = true, next.Departed.Power
 		}
 		w.summon(m, spread)
 		if (next.Vouched || m.doubted || m.departed) && w.covered.contains(m.ID) {

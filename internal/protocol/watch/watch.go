@@ -15,13 +15,13 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/claims"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -103,7 +103,7 @@ type Parts struct {
 	Pacer    *pacer.Pacer
 	Table    *overlay.Table
 	Detector *detector.Detector
-	Claims   *claims.Claims
+	Tenure   *tenure.Tenure
 	Searcher Searcher
 	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew.
 	Partitioned func() bool

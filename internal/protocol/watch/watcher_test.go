@@ -29,7 +29,7 @@ func TestNewsLeadsToJoinsRestartsAndDeaths(t *testing.T) {
 	r.expect(moment, "down 30.2 silent")
 	r.stop(20)
 	outlook := r.outlook(10)
-	outlook.Sides[base.Right].Departed = wire.BoundAt(20)
+	outlook.Sides[base.Right].Departed = wire.Departure{ID: 20, Goodbye: true}
 	r.watcher.OnNews(&wire.News{From: 10, Outlook: outlook})
 	r.expect(moment, "down 20.1 left")
 }
@@ -38,7 +38,7 @@ func TestFalseNewsChangesNothing(t *testing.T) {
 	r := synced(t)
 	for _, next := range []wire.Adjacent{
 		{Vouched: true}, {Pointer: coretest.Peer(25)}, {Pointer: coretest.Peer(30), Doubted: true}, {Pointer: coretest.Peer(1)},
-		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.BoundAt(30)},
+		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.Departure{ID: 30, Goodbye: true}},
 	} {
 		r.watcher.OnNews(&wire.News{From: 20, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{base.Right: next}}})
 		r.expect(10 * time.Second)
@@ -55,9 +55,9 @@ func TestOnlyAFreshWordOrGoodbyeOfThisRunCounts(t *testing.T) {
 	r.start(30)
 	r.news(20)
 	r.expect(moment, "up 30.2")
-	r.watcher.OnGoodbye(old, &wire.Goodbye{})
+	r.watcher.OnGoodbye(goodbyeOf(old))
 	r.expect(moment)
-	r.watcher.OnGoodbye(r.sender(30), &wire.Goodbye{})
+	r.watcher.OnGoodbye(goodbyeOf(r.sender(30)))
 	r.stop(30)
 	r.expect(moment, "down 30.2 left")
 }
@@ -120,7 +120,7 @@ func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
 
 func TestAGapThatNobodyWouldTellOfIsSearched(t *testing.T) {
 	r := synced(t)
-	r.watcher.OnGoodbye(r.sender(5), &wire.Goodbye{})
+	r.watcher.OnGoodbye(goodbyeOf(r.sender(5)))
 	r.stop(5)
 	r.start(12)
 	r.frozen = map[skipplus.ID]wire.Outlook{20: {Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(15), Doubted: true}, r.outlook(20).Sides[base.Right]}}}

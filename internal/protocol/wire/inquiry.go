@@ -114,17 +114,6 @@ func (m *Condition) Detach() *Condition {
 	return &kept
 }
 
-// Progress tells the origin of a traced lookup how far a later try has come, in case no answer follows.
-type Progress struct {
-	Nonce uint64
-	Path  []skipplus.ID
-}
-
-func (m *Progress) fields(c *codec) {
-	integer(c, &m.Nonce, NonceBytes)
-	c.ids(&m.Path)
-}
-
 // maxLabelBytes keeps a Condition within a datagram. A longer label is cut.
 const maxLabelBytes = 64
 

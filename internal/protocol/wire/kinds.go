@@ -16,7 +16,7 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(0))
 	case *Sync:
 		m.fields(c.begin(1))
-	case *Claims:
+	case *Standing:
 		m.fields(c.begin(2))
 	case *Refer:
 		m.fields(c.begin(3))
@@ -38,7 +38,7 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(11))
 	case *Receipt:
 		m.fields(c.begin(12))
-	case *Shield:
+	case *Spare:
 		m.fields(c.begin(13))
 	case *Bundle:
 		m.fields(c.begin(14))
@@ -52,8 +52,6 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(51))
 	case *News:
 		m.fields(c.begin(52))
-	case *Progress:
-		m.fields(c.begin(47))
 	case *Relay:
 		m.fields(c.begin(relayKind))
 	case *Direct:
@@ -66,14 +64,12 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(21))
 	case *Sought:
 		m.fields(c.begin(19))
-	case *Grant:
+	case *Enlist:
 		m.fields(c.begin(32))
-	case *Arrived:
+	case *Compare:
 		m.fields(c.begin(33))
-	case *Survivor:
+	case *Page:
 		m.fields(c.begin(34))
-	case *Obituary:
-		m.fields(c.begin(35))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -82,7 +78,7 @@ func (c *codec) message(message Message) {
 var blanks = byKind(
 	blank[From],
 	blank[Sync],
-	blank[Claims],
+	blank[Standing],
 	blank[Refer],
 	blank[Suspect],
 	blank[Handoff],
@@ -92,7 +88,6 @@ var blanks = byKind(
 	blank[Heard],
 	blank[Inquiry],
 	blank[Condition],
-	blank[Progress],
 	blank[Hail],
 	blank[Word],
 	blank[News],
@@ -105,12 +100,11 @@ var blanks = byKind(
 	blank[Query],
 	blank[Report],
 	blank[Receipt],
-	blank[Shield],
+	blank[Spare],
 	blank[Bundle],
-	blank[Grant],
-	blank[Arrived],
-	blank[Survivor],
-	blank[Obituary],
+	blank[Enlist],
+	blank[Compare],
+	blank[Page],
 )
 
 // kinds is the number of kinds that this build has room for. It skips higher ones like any that it does not know.

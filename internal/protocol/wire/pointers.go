@@ -95,16 +95,10 @@ func Fitting(pointers []Pointer, room int) []Pointer {
 	return pointers
 }
 
-func (c *codec) pointers(pointers *[]Pointer) { c.pointerList(pointers) }
+func (c *codec) pointers(pointers *[]Pointer) { c.pointerList(pointers, beforeFirst) }
 
-// pointersThen moves a list and one more pointer, which is written as its difference from the list's last.
-func (c *codec) pointersThen(pointers *[]Pointer, last *Pointer) {
-	flat := c.pointerList(pointers)
-	c.pointerAfter(last, &flat)
-}
-
-func (c *codec) pointerList(pointers *[]Pointer) (last flatPointer) {
-	last = beforeFirst
+// pointerList moves a list whose first pointer follows last, and returns its own last.
+func (c *codec) pointerList(pointers *[]Pointer, last flatPointer) flatPointer {
 	for i := range count(c, pointers) {
 		c.pointerAfter(&(*pointers)[i], &last)
 	}

@@ -130,7 +130,7 @@ func (m *Handoff) fields(c *codec) {
 	c.pointers(&m.Pointers)
 }
 
-// Taken says that the sender now holds every pointer of the Handoff with this Nonce, or has had the grant.
+// Taken says that the sender now holds every pointer of the Handoff with this Nonce.
 type Taken struct{ Nonce uint32 }
 
 func (m *Taken) fields(c *codec) { integer(c, &m.Nonce, 4) }

@@ -97,9 +97,14 @@ type Adjacent struct {
 	Mark uint16
 	// Doubted: it has stopped answering. Vouched: no acknowledged gateway lies before it.
 	Doubted, Vouched bool
-	// Departed may name one that was adjacent before, and said goodbye. With LostPower, that was its last gasp.
-	Departed  Bound
-	LostPower bool
+	// Departed may name one that was adjacent before.
+	Departed Departure
+}
+
+// Departure names a gateway if it has said Goodbye. With Power, that was its last gasp.
+type Departure struct {
+	ID             skipplus.ID
+	Goodbye, Power bool
 }
 
 func (m *Outlook) fields(c *codec) {
@@ -116,7 +121,12 @@ func (m *Outlook) fields(c *codec) {
 		}
 	}
 	integer(c, &m.Watchers, 2)
-	c.boundFrom(&left.Departed, left.ID)
-	c.boundFrom(&right.Departed, right.ID)
-	c.flags(&left.LostPower, &right.LostPower)
+	c.flags(&left.Departed.Goodbye, &right.Departed.Goodbye, &left.Departed.Power, &right.Departed.Power)
+	for side := range m.Sides {
+		if a := &m.Sides[side]; a.Departed.Goodbye {
+			c.idNear(&a.Departed.ID, a.ID)
+		} else {
+			a.Departed.ID = 0
+		}
+	}
 }

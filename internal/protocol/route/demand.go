@@ -1,0 +1,86 @@
+package route
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Bundles can answer queries for one id up to hotLoad times the budget. Beyond that they would fill the link on their way in.
+	hotLoad = 1.5
+	// spareEvery is how often the neighbors are told while that lasts.
+	spareEvery = 3 * time.Second
+	// Ranges that take over crowdedLoad of a member's budget go to their collector. They are counted over rangeMemories times a rate's memory.
+	crowdedLoad, rangeMemories = 0.15, 8
+	// One collector can send a list every collectEvery, besides its calls.
+	collectEvery, maxCollectors = 40 * time.Millisecond, 16
+)
+
+// demand measures the queries that end at this gateway.
+type demand struct {
+	// subject draws more of them than all others together, if any does. queries is its lead.
+	subject  skipplus.ID
+	queries  base.Rate
+	sparedAt base.Time
+	ranges   base.Rate
+}
+
+// count notes a query that ends here. If its subject draws too many, the neighbors are told to share them out.
+func (r *Router) count(q *wire.Query) {
+	d, now := &r.demand, r.Self.Now
+	switch {
+	case q.Way == wire.ByID:
+		return
+	case q.Subject == d.subject:
+		d.queries.Add(now, float64(max(q.Weight, 1)))
+	case d.queries.LevelAt(now) < 1:
+		d.subject, d.queries = q.Subject, base.Rate{Level: 1, At: now}
+	default:
+		d.queries.Add(now, -1)
+	}
+	most := hotLoad
+	if r.Table.Spares(d.subject) {
+		most /= 2
+	}
+	// A neighbor that gathers for a popular gateway is meant to get many.
+	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < spareEvery || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
+		return
+	}
+	d.sparedAt = now
+	r.Table.Spare(d.subject, 0)
+	r.tellNeighbors(&wire.Spare{Subject: d.subject, Rest: wire.SpanOf(r.Pacer.Takes(len(r.Table.Neighbors)) * 3 / 4), Onward: true})
+}
+
+// OnSpare takes in word of a popular id, and passes it to all who know of that id through this gateway.
+func (r *Router) OnSpare(m *wire.Spare) {
+	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward {
+		r.tellNeighbors(&wire.Spare{Subject: m.Subject, Rest: m.Rest})
+	}
+}
+
+func (r *Router) tellNeighbors(m *wire.Spare) {
+	for _, n := range r.Table.Neighbors {
+		if n.ID != m.Subject && !n.Doubted() {
+			r.Pacer.Post(pacer.Chores, n.Address, m)
+		}
+	}
+	r.Self.RepairSoon()
+}
+
+// collectors counts a range's query, and returns how many collectors the ranges need, which is none while they are few.
+// A range opens at two of its members and then calls them all, so an Open stands for a call to half of those that it names.
+func (r *Router) collectors(q *wire.Query, named int) uint8 {
+	weight, now := 1, r.Self.Now/rangeMemories
+	if q.Purpose == wire.Open {
+		weight = min(named, maxNear) / 2
+	}
+	r.demand.ranges.Add(now, float64(weight))
+	if r.demand.ranges.Share(now, r.Pacer.Takes(1))/rangeMemories < crowdedLoad {
+		return 0
+	}
+	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))
+}

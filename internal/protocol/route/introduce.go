@@ -1,0 +1,38 @@
+package route
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// introduceEvery is well within the time that a new tenure needs.
+const introduceEvery = time.Second
+
+// introduceSlow speaks up for neighbors on very slow links, while others around them die. This gateway
+// may be the only one that still holds them, and they cannot find their new neighbors before those gain tenure.
+func (r *Router) introduceSlow() {
+	if (r.Self.Now-r.introducedAt).Abs() < introduceEvery || !r.Tenure.Bereaved() {
+		return
+	}
+	r.introducedAt = r.Self.Now
+	for _, n := range r.Table.Neighbors {
+		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Doubted() && r.Pacer.Afford(1) {
+			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
+		}
+	}
+}
+
+// introduce tells each hop that should hold a gateway of it, and at the best kin those who are likely to.
+func (r *Router) introduce(q *wire.Query, failures uint8) {
+	if r.Tenure.Lives(q.Subject) {
+		r.Contacts.OnRefer(&wire.Refer{Pointers: []wire.Pointer{{ID: q.Subject, Address: q.Origin}}})
+	}
+	if q.Way == wire.Last || r.climb(q, failures) {
+		return
+	}
+	q.Way = wire.Last
+	for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
+		r.Forward(q, other)
+	}
+}

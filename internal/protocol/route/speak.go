@@ -1,0 +1,76 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxNear is about the largest feeder.
+	maxNear = 64
+	// ListBytes is the room that a report has for its lists, and leaves some for a bundle's origins.
+	ListBytes = session.MaxMessageBytes * 4 / 5
+)
+
+// speak gives this gateway's own word.
+func (r *Router) speak(q *wire.Query) {
+	r.count(q)
+	m := wire.Report{Finding: wire.OwnWord, Range: skipplus.Only(r.Self.ID), Living: []wire.Pointer{q.To}, Twin: r.Self.TwinAt()}
+	if q.Purpose == wire.Locate {
+		m.Profile = r.Profile
+		r.Replier.Reply(&m, reply.AskerOf(q))
+		return
+	}
+	if q.Purpose == wire.Open {
+		m.Near = r.membersNear(q.Range)
+	}
+	for side, end := range [...]*skipplus.ID{base.Left: &m.Range.From, base.Right: &m.Range.To} {
+		settled, next := r.Tenure.Gap(base.Side(side), tenure.Settled)
+		*end, _ = r.Tenure.Gap(base.Side(side), tenure.Recent)
+		m.Recent = m.Recent || *end != settled
+		if base.Usable(next.Address) && !slices.Contains(m.Near, next) {
+			m.Near = append(m.Near, next)
+		}
+	}
+	m.Silent = wire.Fitting(r.Contacts.Knocks.LostWithin(m.Range), ListBytes/8)
+	m.Collectors = r.collectors(q, len(m.Near))
+	r.Replier.Reply(&m, reply.AskerOf(q))
+}
+
+// membersNear returns the known members of a range that lie nearest to this gateway, in order.
+func (r *Router) membersNear(ids skipplus.Range) (members []wire.Pointer) {
+	for _, side := range base.BothSides {
+		count := 0
+		for pointer := range r.known.Outward(min(max(r.Self.ID, ids.From), ids.To), side) {
+			if count++; count > maxNear || !ids.Contains(pointer.ID) {
+				break
+			}
+			members = append(members, pointer)
+		}
+	}
+	slices.SortFunc(members, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
+	for len(wire.Fitting(members, ListBytes*3/4)) < len(members) {
+		if members[len(members)/2].ID < r.Self.ID {
+			members = members[2:]
+		} else {
+			members = members[:len(members)-2]
+		}
+	}
+	return members
+}
+
+// tellRoster names the ids that are expected in a range. A roster that is not trusted says nothing.
+func (r *Router) tellRoster(q *wire.Query) {
+	if r.Roster.Trusted() {
+		m := wire.Report{Finding: wire.Expected}
+		m.Roster, m.Range = wire.FittingIDs(r.Roster.Within(q.Range), q.Range, ListBytes)
+		r.Replier.Directly(&m, reply.AskerOf(q))
+	}
+}

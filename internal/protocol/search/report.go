@@ -1,0 +1,183 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// restPerEntry lies between two passes over a proof, which keeps a wide one cheap.
+const restPerEntry = 2 * time.Microsecond
+
+// OnReport takes in a report from a gateway, and reports whether it is for one of these searches.
+func (ss *Searches) OnReport(from skipplus.ID, m *wire.Report) bool {
+	s, now := ss.table.byNumber[m.Ticket.Search], ss.Self.Now
+	if s == nil {
+		return false
+	}
+	at := min(s.began+base.Time(m.Ticket.Stamp)*time.Microsecond, now)
+	if len(m.Path) > len(s.word.Path) && s.trace {
+		s.word.Path = slices.Clone(m.Path)
+	}
+	if m.Finding == wire.Passing {
+		return true
+	}
+	s.heardAt = now
+	switch m.Finding {
+	case wire.OwnWord:
+		ss.hearWord(s, m, at)
+	case wire.Result:
+		ss.hearResult(s, m, at)
+	case wire.Expected:
+		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from}, m.Roster)
+	case wire.Pending:
+		for i, silent := 0, s.within(m.Range); i < len(silent); i++ {
+			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))
+		}
+		s.rosterAt, s.dark = min(s.rosterAt, now), true
+	default:
+		s.handOver.tries, s.handOver.dueAt = 1, now+slowRetry+ss.routeTakes(s)
+	}
+	ss.wake(s, now+base.Time(len(s.entries)/maxCollected*maxCollected)*restPerEntry)
+	return true
+}
+
+// lives notes a gateway's own word, at first hand or from a collector. It returns nil if there is no room.
+func (s *search) lives(gateway wire.Pointer, at base.Time) *entry {
+	if _, known := s.search(gateway.ID); !known && (s.full() || s.purpose != wire.List) {
+		return nil
+	}
+	e := s.enter(gateway.ID)
+	if at >= e.aliveAt {
+		e.Pointer, e.spokeFrom, e.aliveAt = gateway, gateway.Address, at
+	}
+	if at >= e.askedAt {
+		e.ask = ask{}
+	}
+	return e
+}
+
+func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
+	now, speaker := ss.Self.Now, m.Living[0]
+	if s.purpose != wire.List {
+		if e := s.lives(speaker, at); e != nil && e.aliveAt == at {
+			s.word, e.twin = m.Clone(), m.Twin
+		}
+		return
+	}
+	// Each end makes half of a round trip.
+	s.roundTrip = max(s.roundTrip-s.roundTrip/64, (m.RoundTrip.Duration()+ss.Pacer.RoundTrip())/2)
+	s.makeRoom(len(m.Near) + 1)
+	e := s.lives(speaker, at)
+	if e == nil {
+		return
+	}
+	if e.opens && s.rosterAt > now {
+		s.rosterAt = now + 2*ss.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
+	}
+	e.twin, e.opens = m.Twin, false
+	for _, other := range m.Near {
+		if !s.name(other, at) {
+			return // its cover would pass over one that is not entered
+		}
+	}
+	s.keepAddresses(m.Silent)
+	s.addCover(cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	if s.role == origin && s.limit <= maxCollected && s.handOver.tries == 0 && len(s.covers) <= 2 && s.collectors == 0 {
+		s.collectors = m.Collectors
+	}
+}
+
+// name enters a gateway that another takes for running, and reports whether there is room.
+func (s *search) name(gateway wire.Pointer, at base.Time) bool {
+	if _, known := s.search(gateway.ID); !known && s.full() {
+		return false
+	}
+	e := s.enter(gateway.ID)
+	if e.Address != gateway.Address && e.aliveAt < at && (e.namedAt < at || !e.Address.IsValid()) {
+		e.Address, e.ask = gateway.Address, ask{}
+	}
+	e.namedAt = max(e.namedAt, at)
+	return true
+}
+
+// makeRoom drops the last entries of a proof that is full, with the covers that reach them.
+func (s *search) makeRoom(count int) {
+	keep := 2*s.limit + spareEntries - count
+	if keep >= len(s.entries) {
+		return
+	}
+	from := s.entries[keep].ID
+	s.entries, s.expected = s.entries[:keep], cover{}
+	s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.To >= from })
+}
+
+// keepAddresses notes where silent gateways were last heard, for the answer.
+func (s *search) keepAddresses(silent []wire.Pointer) {
+	for _, gateway := range silent {
+		if s.want.Contains(gateway.ID) && len(s.word.Silent) < spareEntries && !slices.Contains(s.word.Silent, gateway) {
+			s.word.Silent = append(s.word.Silent, gateway)
+		}
+	}
+}
+
+// hearResult takes in a denial, or a part of a collector's list.
+func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
+	if s.makeRoom(len(m.Living) + 1); m.Range.From == m.Range.To && s.want.Contains(m.Range.From) {
+		s.enter(m.Range.From)
+	}
+	for i, gateway := range m.Living {
+		e := s.lives(gateway, at)
+		if e == nil {
+			return
+		}
+		if i == len(m.Living)-1 {
+			e.twin = m.Twin
+		}
+	}
+	for i, denied := 0, s.within(m.Range); i < len(denied); i++ {
+		e := &denied[i]
+		// Whatever others say, this gateway is here, and a neighbor that it has no doubt of must be tried first.
+		n := ss.Table.Neighbors.Find(e.ID)
+		if n != nil && e.aliveAt < at {
+			ss.Detector.Probe(n)
+		}
+		if e.aliveAt >= at || e.ID == ss.Self.ID || n != nil && !n.Doubted() {
+			e.namedAt = max(e.namedAt, at)
+			continue
+		}
+		if e.absentAt = max(e.absentAt, at); at >= e.askedAt {
+			e.ask, e.opens = ask{}, false
+		}
+		s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.own && c.by == e.ID })
+	}
+	if s.keepAddresses(m.Silent); m.Range.From < m.Range.To {
+		s.addCover(cover{Range: m.Range, at: at, firm: true})
+	} else if s.dark = true; len(s.covers) == 0 {
+		s.rosterAt = min(s.rosterAt, ss.Self.Now)
+	}
+}
+
+// hearRoster enters the ids that a roster expects. Where two have named all theirs, nobody else runs.
+func (ss *Searches) hearRoster(s *search, c cover, ids []skipplus.ID) {
+	for _, id := range ids {
+		if _, known := s.search(id); !known && s.full() {
+			c.To = id - 1
+			break
+		}
+		s.enter(id)
+	}
+	last := s.expected
+	if s.expected, s.rosterAt = c, min(s.rosterAt, ss.Self.Now); len(ss.Table.Neighbors) > 2 {
+		c.From, c.To, c.at = max(c.From, last.From), min(c.To, last.To), min(c.at, last.at)
+		if last.by == c.by || last.at < s.began {
+			return
+		}
+	}
+	if c.From <= c.To && c.To <= s.want.To {
+		s.addCover(c)
+	}
+}

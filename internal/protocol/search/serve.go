@@ -1,0 +1,180 @@
+package search
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/route"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// maxSilent bounds the silent gateways that one answer names.
+const maxSilent = MaxLimit
+
+// serve ends the waits that the proof has caught up with, and those that have run out.
+func (ss *Searches) serve(s *search) {
+	now, served := ss.Self.Now, 0
+	for _, w := range s.waiters {
+		living, part, whole := s.result(s.want, s.limit, w.since)
+		// What is absent from a part of the network, only a member of that part may say.
+		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
+			break
+		}
+		if served++; s.role == origin {
+			ss.deliver(ss.answerOf(s, living, part))
+		} else {
+			ss.tell(s, w, living, part)
+		}
+	}
+	s.waiters = s.waiters[served:]
+	if s.role == origin && len(s.waiters) > 0 && s.waiters[0].deadline <= now {
+		ss.giveUp(s, ss.whyUnanswered(s))
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return w.deadline <= now })
+}
+
+// tell sends another gateway what it has waited for, in as few reports as that takes.
+func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skipplus.Range) {
+	to, waited := w.asker, ss.Self.Now-w.since
+	to.Twice = to.Twice || waited > slowRetry/2 // a second try would come late
+	if s.purpose != wire.List && len(living) > 0 {
+		if living[0].ID != ss.Self.ID {
+			to.Hops++
+		}
+		if len(to.Path) > 0 && living[0].ID != ss.Self.ID {
+			to.Path = append(to.Path, living[0].ID)
+		}
+		ss.Replier.Reply(&s.word, to)
+		return
+	}
+	if s.role == keeper {
+		to.Ticket.Stamp += uint32(waited * 15 / 16 / time.Microsecond) // the clocks may differ in speed
+	}
+	for m := (wire.Report{Finding: wire.Result}); ; part.From = m.Range.To + 1 {
+		m.Living, m.Range, m.Twin = wire.Fitting(living, route.ListBytes*7/8), part, netip.AddrPort{}
+		for i, member := range m.Living {
+			if m.Twin = s.enter(member.ID).twin; m.Twin.IsValid() {
+				m.Living = m.Living[:i+1]
+				break
+			}
+		}
+		if living = living[len(m.Living):]; len(living) > 0 {
+			m.Range.To = living[0].ID - 1
+		}
+		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
+		if ss.Replier.Reply(&m, to); len(living) == 0 {
+			return
+		}
+	}
+}
+
+func (ss *Searches) answerOf(s *search, living []wire.Pointer, part skipplus.Range) Answer {
+	answer := Answer{Tag: s.waiters[0].tag, Outcome: Complete, Conflict: s.conflicts(living), Path: s.word.Path}
+	switch {
+	case s.purpose == wire.List:
+		answer.Members, answer.Silent = living, ss.silentIn(s, part)
+		if answer.More = part.To < s.want.To && !s.endsAt(part.To); answer.More {
+			answer.Next = part.To + 1
+		}
+		if len(living) == 0 {
+			answer.Flanks = s.flanks()
+		}
+	case len(living) == 0:
+		answer.Outcome, answer.Silent = NotFound, s.word.Silent
+	default:
+		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
+		if answer.Gateway.ID != ss.Self.ID {
+			answer.Hops, answer.Path = int(s.word.Hops), s.word.Path
+		}
+	}
+	return answer
+}
+
+// endsAt reports whether the rest of the range after a full page is known to be empty.
+func (s *search) endsAt(last skipplus.ID) bool {
+	living, _, whole := s.result(skipplus.Range{From: last + 1, To: s.want.To}, 1, s.began)
+	return whole && len(living) == 0
+}
+
+func (s *search) conflicts(living []wire.Pointer) (conflicts []wire.Pointer) {
+	for _, member := range living {
+		if twin := s.enter(member.ID).twin; twin.IsValid() {
+			conflicts = append(conflicts, member, wire.Pointer{ID: member.ID, Address: twin})
+		}
+	}
+	return conflicts
+}
+
+// flanks returns the nearest gateways on either side of an empty range that are taken for running.
+func (s *search) flanks() (flanks []wire.Pointer) {
+	for _, e := range s.entries {
+		switch {
+		case !e.likely():
+		case e.ID < s.want.From:
+			flanks = []wire.Pointer{e.Pointer}
+		case e.ID > s.want.To:
+			return append(flanks, e.Pointer)
+		}
+	}
+	return flanks
+}
+
+// silentIn lists the gateways of a range that were expected and have not spoken, each with its last address if that was given.
+func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Pointer) {
+	var expected proof
+	for id := range ss.Roster.Within(part) {
+		if len(expected.entries) == maxSilent+s.limit {
+			break
+		}
+		expected.enter(id)
+	}
+	for _, e := range s.within(part) {
+		if e.aliveAt >= s.began {
+			expected.enter(e.ID).aliveAt = e.aliveAt
+		} else if e.namedAt < s.began {
+			expected.enter(e.ID) // another roster has it
+		}
+	}
+	for _, gateway := range s.word.Silent {
+		expected.enter(gateway.ID).Address = gateway.Address
+	}
+	for _, e := range expected.within(part) {
+		if e.aliveAt < s.began && len(silent) < maxSilent {
+			silent = append(silent, e.Pointer)
+		}
+	}
+	return silent
+}
+
+func (ss *Searches) whyUnanswered(s *search) Reason {
+	switch {
+	case len(ss.Table.Neighbors) == 0:
+		return ReasonIsolated
+	case !ss.Self.Joined:
+		return ReasonNotJoined
+	case ss.Self.Warns(base.WarnRepliesOnly):
+		return ReasonFirewall
+	case s.heardAt > s.began:
+		return ReasonRepairing
+	default:
+		return ReasonTimeout
+	}
+}
+
+func (ss *Searches) giveUp(s *search, reason Reason) {
+	answer := Answer{Tag: s.waiters[0].tag, Reason: reason, Path: s.word.Path}
+	if s.purpose == wire.List {
+		answer.Members = s.living(s.want, s.limit, s.began)
+		answer.Conflict = s.conflicts(answer.Members)
+	}
+	ss.deliver(answer)
+}
+
+func (ss *Searches) deliver(answer Answer) {
+	c := &ss.Self.Counters
+	*[...]*uint64{Retry: &c.Retry, Found: &c.Found, NotFound: &c.NotFound, Complete: &c.Complete}[answer.Outcome]++
+	ss.answer(answer)
+}

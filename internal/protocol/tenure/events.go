@@ -1,0 +1,70 @@
+package tenure
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Added follows a new neighbor.
+func (t *Tenure) Added(n *overlay.Neighbor) {
+	if t.find(n.ID) == nil && t.Judge(n.ID, Recent) != Outside {
+		t.stranger = n
+	}
+	t.forget(n.ID)
+}
+
+// PresumedDead starts the clock for the stretch that a neighbor's death would add, since repair starts on it now.
+func (t *Tenure) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
+	t.remember(n.ID, 0)
+	for _, pointer := range lastView {
+		t.Unlisted(pointer.ID)
+	}
+}
+
+// Removed follows a neighbor that has left. Only a verdict or its own goodbye lets it be denied at once.
+func (t *Tenure) Removed(n *overlay.Neighbor, why overlay.Removal) {
+	switch why {
+	case overlay.Displaced, overlay.Silent, overlay.Departed:
+	case overlay.Erased, overlay.Yielded:
+		t.Restart()
+	default:
+		t.remember(n.ID, t.needs(Recent))
+	}
+}
+
+// Unlisted follows an id that has left a view. Views drop a suspect before its verdict,
+// so one that this gateway has not tried itself may only be in a fade.
+func (t *Tenure) Unlisted(id skipplus.ID) {
+	if len(t.Table.Hints.WithID(id)) == 0 && t.Table.Neighbors.Find(id) == nil && t.find(id) == nil && t.inRange(id, t.Self.Now-t.needs(Recent)) {
+		t.remember(id, base.MinSilence)
+	}
+}
+
+// Lives notes word that a gateway runs, and reports whether it belongs among the neighbors and is not there.
+func (t *Tenure) Lives(id skipplus.ID) bool {
+	missing := t.Table.Neighbors.Find(id) == nil && t.inRange(id, t.Self.Now)
+	if missing {
+		t.remember(id, t.needs(Recent))
+	}
+	return missing
+}
+
+// heard follows a neighbor's newest Sync.
+func (t *Tenure) heard(n *overlay.Neighbor) {
+	surprise := n == t.stranger && !n.Joining
+	switch {
+	case t.Self.Now >= t.deafAt(), surprise && t.Judge(n.ID, Settled) != Outside:
+		// Others may have joined unseen, as across a partition that has just healed.
+		t.Restart()
+	case surprise:
+		// Repair is taking longer than it was given, so the stretch that was gained starts again.
+		for i := range t.former {
+			if f := &t.former[i]; skipplus.Between(t.Self.ID, f.id, n.ID) {
+				f.at = t.Self.Now
+			}
+		}
+	}
+	t.heardAt, t.stranger = t.Self.Now, nil
+}

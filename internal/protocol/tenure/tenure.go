@@ -1,0 +1,235 @@
+// Package tenure holds the one rule by which a gateway may say that an id is absent, and the join that keeps it true.
+//
+// In SKIP+, whoever runs within a gateway's range is its neighbor. So its own table says who is absent there,
+// and nothing about the dead need be stored. It has tenure for an id that has lain in its range for some
+// seconds, during which it was awake and heard its neighbors. It denies that id unless it holds it, has just heard
+// of it, or finds it in a neighbor's view. A lost message leaves such a veto standing, and so only delays a denial.
+package tenure
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// leastTenure, and some round trips, are what repair is given to find whoever runs in a stretch that a range has gained.
+	leastTenure = 2500 * time.Millisecond
+	// After settledAfter more, even a survivor on the slowest link has been found.
+	settledAfter = 15 * time.Second
+	maxFormer    = 256
+)
+
+var lineEnds = [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
+
+// Age is how old a tenure must be.
+type Age uint8
+
+const (
+	// Recent will do for a query that has been to the best kin of its subject, and met nobody who knows of it.
+	Recent Age = iota
+	// Settled will do for any.
+	Settled
+)
+
+// Standing is what a gateway can say of an id.
+type Standing uint8
+
+const (
+	// Outside its tenure, it can say nothing.
+	Outside Standing = iota
+	// Vetoed is within its tenure, but may be running.
+	Vetoed
+	// Absent may be denied.
+	Absent
+)
+
+// Parts are the layers that tenure works with.
+type Parts struct {
+	Self     *base.Self
+	Pacer    *pacer.Pacer
+	Table    *overlay.Table
+	Detector *detector.Detector
+	Contacts *contact.Contacts
+}
+
+// Tenure is a gateway's right to deny.
+type Tenure struct {
+	Parts
+	// since is when this gateway found its place, or never while it looks for it. heardAt is when a neighbor last spoke.
+	since, heardAt base.Time
+	// former is in order of at.
+	former []former
+	// stranger has just become a neighbor, though it lay within the tenure.
+	stranger *overlay.Neighbor
+	join     join
+}
+
+// former is a gateway that was lately in range and is no neighbor. It goes on ending ranges until the tenure beyond it is old enough.
+type former struct {
+	id   skipplus.ID
+	bits skipplus.Bits
+	at   base.Time
+	// vetoUntil is in the past if it had a verdict or said goodbye.
+	vetoUntil base.Time
+}
+
+// New returns the tenure of a gateway that has just started, which is none.
+func New(parts Parts) Tenure {
+	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now, join: join{listedAt: base.LongAgo}}
+}
+
+// needs returns how long an id must have lain in range.
+func (t *Tenure) needs(age Age) base.Time {
+	exchange := max(t.Pacer.RoundTrip(), base.Time(t.Detector.Slack())*wire.SlackUnit) + t.Self.Lag
+	return leastTenure + 3*exchange + base.Time(age)*settledAfter
+}
+
+// deafAt is when the silence of all neighbors is longer than an idle fleet explains.
+func (t *Tenure) deafAt() base.Time { return t.heardAt + base.AdjacentEvery + 4*t.Pacer.Timeout(0) }
+
+// holds reports whether there is any tenure of an age.
+func (t *Tenure) holds(age Age) bool {
+	return t.Self.Joined && t.since+t.needs(age) <= t.Self.Now && t.Self.Now < t.deafAt() && len(t.Table.Neighbors) > 0
+}
+
+// inRange reports whether an id has been in range since a time. All who may have run in between count as ending the range.
+func (t *Tenure) inRange(id skipplus.ID, since base.Time) bool {
+	own, bits, walk := t.Self.ID, t.Self.BitsOf(id), skipplus.NewWalk(t.Self.Bits)
+	for n := range t.Table.Neighbors.Outward(own, base.SideOf(own, id)) {
+		if !skipplus.Between(own, n.ID, id) {
+			break
+		}
+		walk.Pass(n.Bits)
+	}
+	if id == own || !walk.Wants(bits) {
+		return false
+	}
+	for _, f := range t.former {
+		if f.at > since && skipplus.Between(own, f.id, id) {
+			walk.Pass(f.bits)
+		}
+	}
+	hints, top := &t.Table.Hints, overlay.TopBits(t.Self.Bits)
+	for _, h := range hints.Entries[hints.Search(min(own, id)):max(hints.Search(max(own, id)), hints.Search(min(own, id)))] {
+		if h.TopBits != top && h.ID != id {
+			walk.Pass(skipplus.Bits(h.TopBits) << 48)
+		}
+	}
+	return walk.Wants(bits)
+}
+
+// Judge applies the rule to an id.
+func (t *Tenure) Judge(id skipplus.ID, age Age) Standing {
+	if !t.holds(age) || !t.inRange(id, t.Self.Now-t.needs(age)) {
+		return Outside
+	}
+	if f := t.find(id); f != nil && t.Self.Now < f.vetoUntil || t.Table.Neighbors.Find(id) != nil || len(t.Table.Hints.WithID(id)) > 0 {
+		return Vetoed
+	}
+	return Absent
+}
+
+// Gap applies the rule to all ids on one side at once. It returns how far they are absent, which is this gateway's
+// own id if none is, and the gateway just beyond if its address is known.
+func (t *Tenure) Gap(side base.Side, age Age) (end skipplus.ID, next wire.Pointer) {
+	own, step := t.Self.ID, skipplus.ID(side.Step())
+	end = lineEnds[side]
+	endBefore := func(id skipplus.ID) bool {
+		nearer := id != own && base.SideOf(own, id) == side && skipplus.Distance(own, id) <= skipplus.Distance(own, end)
+		if nearer {
+			end = id - step
+		}
+		return nearer
+	}
+	if n := t.Table.Adjacent(side); n != nil && endBefore(n.ID) {
+		next = n.Pointer
+	}
+	if hints, i := &t.Table.Hints, t.Table.Hints.Beside(own, side); hints.Has(i) && endBefore(hints.Entries[i].ID) {
+		next = hints.Pointer(hints.Entries[i])
+	}
+	if !t.holds(age) {
+		return own, next
+	}
+	// The range at level 0 ends where both values of the first bit have been seen.
+	var seenAt [2]uint64
+	since := t.Self.Now - t.needs(age)
+	for _, f := range t.former {
+		if t.Self.Now < f.vetoUntil {
+			endBefore(f.id)
+		}
+		if at, away := &seenAt[f.bits>>63], skipplus.Distance(own, f.id); f.at > since && base.SideOf(own, f.id) == side && (*at == 0 || away < *at) {
+			*at = away
+		}
+	}
+	if away := max(seenAt[0], seenAt[1]); min(seenAt[0], seenAt[1]) > 0 && away < skipplus.Distance(own, end) {
+		end = own + skipplus.ID(away)*step
+	}
+	return end, next
+}
+
+// Vouches reports whether all ids up to the adjacent neighbor on one side, or to the end of the line, are absent.
+func (t *Tenure) Vouches(side base.Side) bool {
+	end, _ := t.Gap(side, Recent)
+	if n := t.Table.Adjacent(side); n != nil {
+		return t.holds(Recent) && end+skipplus.ID(side.Step()) == n.ID
+	}
+	return end == lineEnds[side]
+}
+
+// Bereaved reports whether a neighbor has gone so lately that the tenure beyond it is not settled.
+func (t *Tenure) Bereaved() bool {
+	return len(t.former) > 0 && t.Self.Now-t.former[len(t.former)-1].at < t.needs(Settled)
+}
+
+func (t *Tenure) find(id skipplus.ID) *former {
+	if i := slices.IndexFunc(t.former, func(f former) bool { return f.id == id }); i >= 0 {
+		return &t.former[i]
+	}
+	return nil
+}
+
+func (t *Tenure) forget(id skipplus.ID) {
+	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.id == id })
+}
+
+// remember notes that an id has just been in range, and keeps it from being denied for a while.
+func (t *Tenure) remember(id skipplus.ID, veto base.Time) {
+	if t.forget(id); len(t.former) >= maxFormer {
+		t.since, t.former = max(t.since, t.former[0].at), t.former[1:]
+	}
+	t.former = append(t.former, former{id, t.Self.BitsOf(id), t.Self.Now, t.Self.Now + veto})
+}
+
+// Restart gives up all tenure. The gateway finds its place again, as a joiner does.
+func (t *Tenure) Restart() {
+	t.since, t.heardAt, t.join.obstacles = base.Never, t.Self.Now, nil
+	t.Self.RepairSoon()
+}
+
+// Audit drops the former neighbors that no longer matter, and gives up a tenure that junk has touched.
+func (t *Tenure) Audit() {
+	now, needs := t.Self.Now, t.needs(Settled)
+	if t.since > now || t.heardAt > now || slices.ContainsFunc(t.former, func(f former) bool { return f.at > now || f.vetoUntil > now+needs }) {
+		t.since, t.heardAt = base.Never, min(t.heardAt, now)
+	}
+	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.at > now || f.vetoUntil > now+needs || f.at < now-2*needs })
+	if len(t.former) == 0 {
+		t.former = nil
+	}
+	t.join.listedAt = min(t.join.listedAt, now+needs)
+}
+
+// Scramble sets all state to junk.
+func (t *Tenure) Scramble(s base.Scrambler) {
+	t.since, t.heardAt = s.Time(), s.Time()
+	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time()}}
+	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, unplaced: []skipplus.ID{s.Pointer().ID}, reviewAt: s.Time(), listedAt: s.Time()}
+}

@@ -1,0 +1,88 @@
+package wire
+
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
+// Standing follows each Sync to a neighbor.
+type Standing struct {
+	// Roster is the digest of the sender's roster, or zero while that is not to be relied on.
+	Roster uint32
+	// Unplaced: the sender is joining, and has yet to be held by all whom it knows should.
+	Unplaced bool
+	// Unlisted: the receiver is new to the sender's roster, so others may not have it yet.
+	Unlisted bool
+}
+
+func (m *Standing) fields(c *codec) {
+	integer(c, &m.Roster, 4)
+	c.flags(&m.Unplaced, &m.Unlisted)
+}
+
+// Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
+type Goodbye struct {
+	ID   skipplus.ID
+	Boot uint64
+	// Power: its power is failing.
+	Power bool
+	// Onward asks the receiver to tell all its neighbors, which it may not live to do.
+	Onward bool
+}
+
+func (m *Goodbye) fields(c *codec) {
+	c.id(&m.ID)
+	integer(c, &m.Boot, BootBytes)
+	c.flags(&m.Power, &m.Onward)
+}
+
+// Enlist spreads ids that are new to the roster. They are in order.
+type Enlist struct{ IDs []skipplus.ID }
+
+func (m *Enlist) fields(c *codec) { c.ascending(&m.IDs, 0) }
+
+// RosterPlace is how far the comparison of two rosters has come.
+type RosterPlace struct {
+	Generation uint64
+	// Renewed: it is at the ids that have been enlisted again in this generation, having been through all.
+	Renewed bool
+	From    skipplus.ID
+}
+
+func (p *RosterPlace) fields(c *codec) {
+	integer(c, &p.Generation, 8)
+	c.flags(&p.Renewed)
+	c.id(&p.From)
+}
+
+// Compare describes the next pieces of the sender's roster, and asks for a Page from the first that differs.
+type Compare struct {
+	RosterPlace
+	// Piece i ends with the id Ends[i], and has the digest Sums[i].
+	Ends []skipplus.ID
+	Sums []uint32
+}
+
+func (m *Compare) fields(c *codec) {
+	m.RosterPlace.fields(c)
+	c.ascending(&m.Ends, m.From)
+	if c.reading {
+		resize(&m.Sums, len(m.Ends))
+	}
+	for i := range m.Sums {
+		integer(c, &m.Sums[i], 4)
+	}
+}
+
+// Page answers a Compare. Up to To, the sender has nothing that the receiver lacks but these ids.
+type Page struct {
+	RosterPlace
+	To  skipplus.ID
+	IDs []skipplus.ID
+	// Trusted: the sender relies on its roster.
+	Trusted bool
+}
+
+func (m *Page) fields(c *codec) {
+	m.RosterPlace.fields(c)
+	c.flags(&m.Trusted)
+	c.idNear(&m.To, m.From)
+	c.ascending(&m.IDs, m.From)
+}

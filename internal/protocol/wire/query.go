@@ -1,0 +1,146 @@
+package wire
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Purpose says what a Query asks for.
+type Purpose uint8
+
+// The purposes.
+const (
+	// Locate asks for Subject's word and profile.
+	Locate Purpose = iota
+	// Call asks for Subject's word, with the stretch around it that is empty.
+	Call
+	// Open is a Call that also asks for the addresses known in Range.
+	Open
+	// List asks for the first Limit gateways of Range. Subject only names its collector.
+	List
+	// Expect asks for the ids that the receiver's roster has in Range.
+	Expect
+	// Introduce asks for nothing. It tells Subject's kin that Subject lives, at Origin.
+	Introduce
+	purposes
+)
+
+// Way says how a Query travels on from its receiver.
+type Way uint8
+
+// The ways.
+const (
+	// ByKin leads toward those who share the most bits with Subject.
+	ByKin Way = iota
+	// ByID leads along the line, toward Subject.
+	ByID
+	// Last ends at the receiver, which is Subject or is thought to know of it.
+	Last
+	// Help has the receiver run the whole search for the origin.
+	Help
+	ways
+)
+
+// Ticket comes back in the Report that answers a Query.
+type Ticket struct {
+	Search uint32
+	// Stamp is when the query was sent, in microseconds since the search began. A gateway that
+	// keeps a query until it can deny its subject adds that time, so a stamp always dates what the report says.
+	Stamp uint32
+}
+
+func (t *Ticket) fields(c *codec) {
+	integer(c, &t.Search, 4)
+	integer(c, &t.Stamp, 4)
+}
+
+// Span is a short time as it travels, in units of 64 ms.
+type Span uint8
+
+const spanUnit = 64 * time.Millisecond
+
+// SpanOf rounds a time up, to at most 16 s.
+func SpanOf(d time.Duration) Span { return Span(min(max(d+spanUnit-1, 0)/spanUnit, 255)) }
+
+// Duration returns the time that a Span stands for.
+func (s Span) Duration() time.Duration { return time.Duration(s) * spanUnit }
+
+// Query asks about one gateway or one range.
+type Query struct {
+	// To is the intended receiver, at the address that this datagram was sent to.
+	To Pointer
+	// Origin gets the report. The first hop fills it in from the datagram.
+	Origin  netip.AddrPort
+	Ticket  Ticket
+	Purpose Purpose
+	Way     Way
+	Subject skipplus.ID
+	// Range travels with Open, List and Expect, and Limit with List.
+	Range skipplus.Range
+	Limit uint16
+	// Left is how much longer the origin will wait.
+	Left Span
+	// Copy numbers the queries for one subject, so that they take different paths.
+	Hops, Copy uint8
+	// Weight is how many requests it stands for, if more than one.
+	Weight uint8
+	// Receipt, unless zero, asks the receiver for a Receipt with this number.
+	Receipt uint16
+	// Doubt: Subject has been silent, so its neighbors are to try it and to answer for it.
+	Doubt bool
+	// Careful asks every hop to get a Receipt from the next, or try another.
+	Careful bool
+	// Twice: it has met a link that loses much, so it and its report are each sent twice.
+	Twice bool
+	// Trace asks for the Path.
+	Trace bool
+	Path  []skipplus.ID
+}
+
+func (m *Query) fields(c *codec) {
+	receipt := m.Receipt != 0
+	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt)
+	packed := uint8(m.Purpose)<<4 | uint8(m.Way)
+	integer(c, &packed, 1)
+	m.Purpose, m.Way = Purpose(packed>>4), Way(packed&15)
+	c.failed = c.failed || m.Purpose >= purposes || m.Way >= ways
+	m.Ticket.fields(c)
+	flat := beforeFirst
+	c.pointerAfter(&m.To, &flat)
+	c.idNear(&m.Subject, m.To.ID)
+	integer(c, &m.Left, 1)
+	if m.Purpose == Open || m.Purpose == List || m.Purpose == Expect {
+		c.rangeNear(&m.Range, m.Subject)
+	} else {
+		m.Range = skipplus.Range{}
+	}
+	optional(c, m.Purpose == List, &m.Limit, 2, 0)
+	optional(c, receipt, &m.Receipt, 2, 0)
+	c.address(&m.Origin)
+	integer(c, &m.Hops, 1)
+	integer(c, &m.Copy, 1)
+	integer(c, &m.Weight, 1)
+	c.ids(&m.Path)
+}
+
+// Receipt says that the Query with this number has arrived.
+type Receipt struct{ Number uint16 }
+
+func (m *Receipt) fields(c *codec) { integer(c, &m.Number, 2) }
+
+// Spare says that Subject draws more queries than one gateway can take. They are to go to its neighbors, who gather them.
+type Spare struct {
+	Subject skipplus.ID
+	// Rest is the least time between two calls from one neighbor.
+	Rest Span
+	// Onward asks the receiver to tell its own neighbors.
+	Onward bool
+}
+
+func (m *Spare) fields(c *codec) {
+	c.id(&m.Subject)
+	c.flags(&m.Onward)
+	integer(c, &m.Rest, 1)
+}
