@@ -14,21 +14,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
-// knownFailures are the cases that the gateways still fail, and how. All others must pass.
-var knownFailures = map[string]Kind{
-	"absent-id-past-the-end-of-the-line":  Refusal,
-	"answers-blocked-from-most-neighbors": ForbiddenDenial,
-	"blocked-origin-on-slow-links":        ForbiddenDenial,
-	"blocked-origins-in-a-crowd":          ForbiddenDenial,
-	"blocked-pair-and-three-fades":        ForbiddenDenial,
-	"blocked-pair-with-fading-third":      ForbiddenDenial,
-	"newcomer-between-two-dead":           ForbiddenDenial,
-	"return-while-neighbors-are-deaf":     ForbiddenDenial,
-	"return-while-neighbors-fade":         ForbiddenDenial,
-	"second-watch-while-cut-off":          WrongAnswer,
-	"slow-gateway-at-the-end-of-the-line": ForbiddenDenial,
-}
-
 // casesSeeds is how many times a case is played, since the moment that matters moves with every change to the gateways.
 const casesSeeds = 16
 
@@ -39,18 +24,9 @@ func TestCases(t *testing.T) {
 		script := readScript(t, path)
 		cases[strings.TrimSuffix(filepath.Base(path), ".txt")] = func(turn uint64) Findings { return script.WithSeed(script.Seed() + turn).Run(Log{}) }
 	}
-	for name := range knownFailures {
-		if cases[name] == nil {
-			t.Errorf("there is no case %s", name)
-		}
-	}
 	for name, play := range cases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if kind, known := knownFailures[name]; known {
-				mustFail(t, kind, play)
-				return
-			}
 			for turn := range uint64(casesSeeds) {
 				if found := play(turn); len(found) > 0 {
 					t.Fatalf("with its seed plus %d:\n%v", turn, found)

@@ -71,7 +71,7 @@ func (w *Watcher) try(m *member) {
 	helper := w.Table.Neighbors[w.Self.Random.IntN(len(w.Table.Neighbors))]
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
 	switch direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.watchers > fewWatchers; {
-	case m.ID == w.Self.ID && m.run != 0 && !m.suspect && to == m.Address:
+	case m.ID == w.Self.ID && m.run != 0 && !m.suspect && !m.untold && to == m.Address:
 		w.post(w.pace.lane(), to, hail) // only a new address needs the link to prove it
 	case direct || helper.ID == m.ID || helper.Doubted():
 		w.Pacer.Post(w.pace.lane(), to, hail)
@@ -136,8 +136,8 @@ func (w *Watcher) OnWord(from *session.Sender, word *wire.Word) {
 	if word.Run != m.run {
 		m.profile = slices.Clone(word.Profile)
 	}
-	if word.Run != m.run || word.At != m.Address || word.Twin != m.twin || m.suspect {
-		m.Address, m.run, m.twin, m.suspect = word.At, word.Run, word.Twin, false
+	if word.Run != m.run || word.At != m.Address || word.Twin != m.twin || m.suspect || m.untold {
+		m.Address, m.run, m.twin, m.suspect, m.untold = word.At, word.Run, word.Twin, false, false
 		w.tell(m.event(Up))
 	}
 	if !w.allSynced() {

@@ -17,6 +17,8 @@ type listing struct {
 	twin    netip.AddrPort
 	run     uint32
 	suspect bool
+	// untold: some client has yet to be told that it is up.
+	untold bool
 }
 
 func (l *listing) event(kind Kind) Event {

@@ -161,7 +161,7 @@ func NewWatcher(parts *Parts) Watcher {
 // ErrTooMany matches the refusals of [Watcher.Open].
 var ErrTooMany = errors.New("this gateway is at its limit")
 
-// Open starts a watch, and tells it at once of the members that other watches have found.
+// Open starts a watch, and tells it at once of the members for which other watches vouch. The rest are hailed first.
 func (w *Watcher) Open(request Request) error {
 	c, covered := &client{tag: request.Tag, emit: request.Emit}, slices.Clone(w.covered)
 	for _, r := range request.Ranges {
@@ -185,13 +185,18 @@ func (w *Watcher) Open(request Request) error {
 	for _, r := range fresh {
 		w.recheck(r)
 	}
+	cutOff := w.whyCutOff()
+	if cutOff != "" {
+		c.disown(wholeLine, cutOff)
+	}
 	for _, r := range c.ranges {
 		for _, m := range w.roster.within(r) {
-			if m.run != 0 {
+			// This gateway's own address may have changed unannounced, and nobody would have told it.
+			if cutOff != "" || w.lapsed || m.unsettled() || m.ID == w.Self.ID {
+				m.owed, m.untold = true, true
+				w.summon(m, spreadFor(m.watchers))
+			} else {
 				c.emit(m.event(Up))
-			}
-			if m.suspect {
-				c.emit(m.event(Suspect))
 			}
 		}
 	}
