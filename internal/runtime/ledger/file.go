@@ -22,12 +22,12 @@ import (
 // the same thing. Times are Unix milliseconds, or 0 if unknown. One space parts the fields, which may be empty.
 //
 //	fernmoor outage 1 LINES_OF_THE_SNAPSHOT
-//	lost TIME
+//	times LOST_AT CUT_OFF_AT
 //	gateway ID STATE TIME ALIVE_AT WITNESSED REASON ADDRESS BOOT PROFILE_IN_HEX
 //	range FROM TO WATCHED_UNTIL KEPT_UNTIL
 const (
 	headerFormat = "fernmoor outage 1 %d\n"
-	lostFormat   = "lost %d\n"
+	timesFormat  = "times %d %d\n"
 	rangeFormat  = "range %016x %016x %d %d\n"
 
 	// spareLines may be added to the smallest file before it is written anew.
@@ -66,7 +66,7 @@ func (l *Ledger) Unsaved(t time.Time, last bool) (content []byte, whole bool) {
 	}
 	if whole = f.rewrite || f.added > len(l.members)+spareLines; whole {
 		const lineBytes = 140
-		content = fmt.Appendf(make([]byte, 0, lineBytes*len(l.members)), headerFormat+lostFormat, 1+len(l.members)+len(l.spans), l.lostAt)
+		content = fmt.Appendf(make([]byte, 0, lineBytes*len(l.members)), headerFormat+timesFormat, 1+len(l.members)+len(l.spans), l.lostAt, l.cutAt)
 	}
 	// The dark come first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
 	for _, living := range []bool{false, true} {
@@ -158,7 +158,7 @@ func (l *Ledger) readLine(line string, now instant) bool {
 		*l.span(r) = s
 		return true
 	}
-	_, err := fmt.Sscanf(line, lostFormat, &l.lostAt)
+	_, err := fmt.Sscanf(line, timesFormat, &l.lostAt, &l.cutAt)
 	return err == nil
 }
 

@@ -79,10 +79,10 @@ type Ledger struct {
 	epoch  uint32
 	// lostAt is when something that was known got lost.
 	lostAt instant
-	// partitioned is what the watches last said of that.
-	partitioned bool
-	clock       clock
-	file        file
+	// cutAt is since when the gateway has been cut off from most of the fleet, if it is.
+	cutAt instant
+	clock clock
+	file  file
 }
 
 // New returns a ledger that knows nothing.

@@ -107,6 +107,14 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 77 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
 		"before any watch": {func(b *bench) { b.Missing([]wire.Pointer{{ID: 2}, {ID: 3}}, b.now) }, "3 before 100"},
+		"beyond a cut": {func(b *bench) {
+			b.note(watch.Down, 2)
+			b.note(watch.Stale, 0)
+			b.watch.Note(watch.Event{Kind: watch.Synced, Partitioned: true}, b.now)
+			b.run(50)
+			_ = b.crash(0)
+			b.open(1)
+		}, "2 85 to 150"},
 		"retired": {func(b *bench) {
 			b.note(watch.Down, 2)
 			b.Retire(all)
@@ -205,7 +213,7 @@ func TestAFileThatIsCutAnywhereNeverLooksHealthy(t *testing.T) {
 }
 
 func TestAFileOfTheFirstFormatOpensAroundItsDamage(t *testing.T) {
-	const stored = "fernmoor outage 1 4\nlost 0\n" +
+	const stored = "fernmoor outage 1 4\ntimes 0 0\n" +
 		"gateway 0000000000000002 dark 1799150500000 1799150400000 true power 10.0.0.2:7470 7 016e054e6f727468\n%s" +
 		"gateway 0000000000000001 up 1799150400000 1799150400000 false  10.0.0.1:7470 9 \n" +
 		"range 0000000000000000 ffffffffffffffff 1799150600000 1799160000000\n"

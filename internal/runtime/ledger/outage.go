@@ -73,12 +73,12 @@ func (l *Ledger) Trust(ranges []skipplus.Range, now time.Time) Trust {
 			least = t
 		}
 	}
-	least.Searched, least.Partitioned, least.Lost = searched, l.partitioned, l.lately(instantOf(now))
+	least.Searched, least.Partitioned, least.Lost = searched, l.cutAt != 0, l.lately(instantOf(now))
 	return least
 }
 
 func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
-	t := Trust{Partitioned: l.partitioned, Lost: l.lately(now)}
+	t := Trust{Partitioned: l.cutAt != 0, Lost: l.lately(now)}
 	var until instant
 	for r, s := range l.spans {
 		if Covers(r, ids) {

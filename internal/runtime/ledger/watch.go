@@ -13,6 +13,8 @@ import (
 const (
 	// noticeWithin is how long a watch may go on vouching for the dead, or after its own link has failed.
 	noticeWithin = 15 * time.Second
+	// cutNoticeWithin is how long before a gateway knows that it is cut off the far side may have begun to fall silent.
+	cutNoticeWithin = 30 * time.Second
 	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
 	TickEvery, minPause = time.Second, 5 * time.Second
 	// maxSpans is far above what is open in practice. Forgetting a closed one only widens dates.
@@ -58,7 +60,7 @@ func (l *Ledger) advance(t time.Time) instant {
 	}
 	c.now = now
 	for _, s := range l.spans {
-		if s.vouching > 0 && !c.justWoke() {
+		if s.vouching > 0 && !c.justWoke() && l.cutAt == 0 {
 			s.until = now
 		}
 	}
@@ -144,7 +146,9 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	case watch.Suspect:
 		l.noteSuspect(id, now)
 	case watch.Down:
-		l.partitioned = l.partitioned || event.Partitioned
+		if event.Partitioned {
+			l.noteCut(now)
+		}
 		if i, found := l.search(id); found {
 			l.darken(l.members[i], event.Reason, l.vouchedSince(skipplus.Prefix(id, 64)) != nil && !l.clock.justWoke(), now)
 			return l.members[i].after()
@@ -153,11 +157,35 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		w.cause = event.Reason
 		w.setSynced(false, now)
 	case watch.Synced:
-		w.cause, l.partitioned = "", event.Partitioned
+		if w.cause = ""; event.Partitioned {
+			l.noteCut(now)
+		} else {
+			l.noteHeal(now)
+		}
 		w.darkenUnlisted(now)
 		w.setSynced(true, now)
 	}
 	return time.Time{}
+}
+
+func (l *Ledger) noteCut(now instant) {
+	if l.cutAt == 0 {
+		l.cutAt, l.file.rewrite, l.file.due = now, true, true
+	}
+}
+
+// noteHeal widens the dates of those that fell silent with the cut and are still dark: they may have run on beyond it.
+func (l *Ledger) noteHeal(now instant) {
+	if l.cutAt == 0 {
+		return
+	}
+	for _, m := range l.members {
+		if m.state == Dark && m.reason == watch.ReasonSilent && m.at >= l.cutAt.add(-cutNoticeWithin) {
+			m.at, m.witnessed = now, false
+			l.touch(m)
+		}
+	}
+	l.cutAt, l.file.rewrite, l.file.due = 0, true, true
 }
 
 // darkenUnlisted finds those that went while nobody watched: the list is complete without them.
@@ -182,7 +210,9 @@ func (w *Watch) setSynced(synced bool, now instant) {
 		case !synced:
 			s.vouching--
 		case s.vouching == 0:
-			s.vouching, s.earlier, s.since, s.until = 1, s.until, now, now
+			if s.vouching, s.earlier, s.since = 1, s.until, now; w.ledger.cutAt == 0 {
+				s.until = now
+			}
 		default:
 			s.vouching++
 		}

@@ -60,7 +60,8 @@ func (k *keptRange) askedWithin(span time.Duration, now gateway.Time) bool {
 func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 	var kept keptRange
 	err := ErrStopping
-	n.turn(func() {
+	// Running the core first lets it notice a pause, which makes the picture stale.
+	n.call(func() {
 		if n.closing || n.rejoin != nil {
 			return
 		}
