@@ -2,6 +2,7 @@ package fernmoor
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type Outage struct {
 	Lost time.Time `json:"lost,omitzero"`
 	// Dark is in id order. Only a [Picture] adds those that were dark before their range was first watched.
 	Dark []Dark `json:"dark"`
+	// Next is where the following page starts, if this is one and not the last.
+	Next *ID `json:"next,omitempty"`
 }
 
 // Span is a [Range] as JSON has it.
@@ -65,12 +68,29 @@ const (
 )
 
 // Outage returns who is dark in some ranges, or anywhere, and since when. It starts no watch.
-func (g *Gateway) Outage(ranges ...Range) (outage Outage) {
-	g.node().ReadLedger(func(known *ledger.Ledger) { outage = outageOf(known, ranges, time.Now()) })
+func (g *Gateway) Outage(ranges ...Range) Outage { return g.OutagePage(0, math.MaxInt, ranges...) }
+
+// OutagePage is like [Gateway.Outage], with up to limit dark gateways from an id on.
+func (g *Gateway) OutagePage(start ID, limit int, ranges ...Range) (outage Outage) {
+	g.node().ReadLedger(func(known *ledger.Ledger) {
+		now := time.Now()
+		outage = emptyOutage(known, ranges, now)
+		for d := range known.Deaths(start) {
+			switch {
+			case len(ranges) > 0 && !slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }):
+			case len(outage.Dark) >= limit:
+				outage.Next = new(d.Gateway.ID)
+				return
+			default:
+				seconds := max(0, int(now.Sub(d.Time).Seconds()))
+				outage.Dark = append(outage.Dark, Dark{memberOf(d.Event), d.Reason, d.Date, seconds, d.Checked})
+			}
+		}
+	})
 	return outage
 }
 
-func outageOf(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
+func emptyOutage(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
 	outage, asked := Outage{Watched: []Span{}, Dark: []Dark{}}, ranges
 	for _, r := range known.Watched() {
 		if outage.Watched = append(outage.Watched, Span(r)); len(ranges) == 0 {
@@ -80,12 +100,6 @@ func outageOf(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
 	trust := known.Trust(asked, now)
 	outage.Since, outage.Partitioned, outage.Lost = trust.Since, trust.Partitioned, trust.Lost
 	outage.Complete = !trust.Since.IsZero() && trust.Searched && !trust.Partitioned && trust.Lost.IsZero()
-	known.Deaths(func(d ledger.Death) {
-		if len(ranges) == 0 || slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }) {
-			seconds := max(0, int(now.Sub(d.Time).Seconds()))
-			outage.Dark = append(outage.Dark, Dark{memberOf(d.Event), d.Reason, d.Date, seconds, d.Checked})
-		}
-	})
 	return outage
 }
 

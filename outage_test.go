@@ -47,6 +47,10 @@ func TestWhatAWatchSawOutlivesItAndItsGateway(t *testing.T) {
 	if len(dark) != 2 || dark[0].Date != seen.Dark[0].Date || dark[0].Reason != "left" {
 		t.Fatalf("after a restart: %+v", dark)
 	}
+	first, second := g.OutagePage(0x40, 1), g.OutagePage(0x41, 1)
+	if len(first.Dark) != 1 || first.Next == nil || *first.Next != 0x60 || len(second.Dark) != 1 || second.Next != nil {
+		t.Errorf("in pages: %+v, %+v", first, second)
+	}
 	if date := dark[1].Date; date.Witnessed || date.After.IsZero() || date.After.After(died) || date.Time.Before(died) {
 		t.Errorf("a death at %s is dated %+v", died, date)
 	}

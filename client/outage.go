@@ -34,16 +34,13 @@ func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor
 func (a *agent) outage(ctx context.Context, ranges []fernmoor.Range) (fernmoor.Outage, error) {
 	query, dark, complete := rangesQuery(ranges...), []fernmoor.Dark{}, true
 	for next := fernmoor.ID(0); ; {
-		var page struct {
-			fernmoor.Outage
-			Next *fernmoor.ID
-		}
+		var page fernmoor.Outage
 		query.Set("page", next.String())
 		err := a.getOwn(ctx, "v1/watch/outage", query, &page, func() bool { return page.Dark != nil && (page.Next == nil || *page.Next > next) })
 		dark, complete = append(dark, page.Dark...), complete && page.Complete
 		if err != nil || page.Next == nil {
 			page.Dark, page.Complete = dark, complete
-			return page.Outage, err
+			return page, err
 		}
 		next = *page.Next
 	}

@@ -30,6 +30,8 @@ const (
 	timesFormat  = "times %d %d\n"
 	rangeFormat  = "range %016x %016x %d %d\n"
 
+	// lineBytes is a guess, which spares a large save from growing its buffer.
+	lineBytes = 140
 	// spareLines may be added to the smallest file before it is written anew.
 	spareLines = 1000
 	// The file is told that a range is still watched after a tenth of the time that it has been, within these bounds.
@@ -65,8 +67,9 @@ func (l *Ledger) Unsaved(t time.Time, last bool) (content []byte, whole bool) {
 		return nil, false
 	}
 	if whole = f.rewrite || f.added > len(l.members)+spareLines; whole {
-		const lineBytes = 140
 		content = fmt.Appendf(make([]byte, 0, lineBytes*len(l.members)), headerFormat+timesFormat, 1+len(l.members)+len(l.spans), l.lostAt, l.cutAt)
+	} else {
+		content = make([]byte, 0, lineBytes*min(l.serial-f.serial, uint64(len(l.members))))
 	}
 	// The dark come first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
 	for _, living := range []bool{false, true} {

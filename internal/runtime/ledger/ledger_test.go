@@ -79,7 +79,7 @@ func (b *bench) picture(request Request) Picture {
 // dark gives each dark gateway and its date, in seconds from the start.
 func (b *bench) dark() string {
 	var parts []string
-	b.Deaths(func(d Death) {
+	for d := range b.Deaths(0) {
 		date := fmt.Sprint("at ", d.Time.Sub(start).Seconds())
 		if !d.After.IsZero() {
 			date = fmt.Sprint(d.After.Sub(start).Seconds(), " to ", d.Time.Sub(start).Seconds())
@@ -87,7 +87,7 @@ func (b *bench) dark() string {
 			date = fmt.Sprint("before ", d.Time.Sub(start).Seconds())
 		}
 		parts = append(parts, fmt.Sprint(uint64(d.Gateway.ID), " ", date))
-	})
+	}
 	return strings.Join(parts, ", ")
 }
 

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -92,14 +93,16 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 	return t
 }
 
-// Deaths calls each with the dark gateways in id order. Each must not call the ledger.
-func (l *Ledger) Deaths(each func(Death)) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, m := range l.members {
-		if m.state == Dark {
+// Deaths yields the dark gateways from an id on, in order. The ledger is locked meanwhile.
+func (l *Ledger) Deaths(start skipplus.ID) iter.Seq[Death] {
+	return func(yield func(Death) bool) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, m := range l.within(skipplus.Range{From: start, To: skipplus.MaxID}) {
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile, Reason: m.reason}
-			each(Death{event, m.date(), max(m.at, l.watchedUntil(m.ID)).time()})
+			if m.state == Dark && !yield(Death{event, m.date(), max(m.at, l.watchedUntil(m.ID)).time()}) {
+				return
+			}
 		}
 	}
 }

@@ -88,7 +88,7 @@ func (n *Node) saveOutage(last bool) bool {
 	}
 	err := n.disk.write(func(folder *store.Folder) error {
 		content, whole := n.memory.ledger.Unsaved(time.Now(), last)
-		if content == nil {
+		if len(content) == 0 {
 			return nil
 		}
 		return folder.SaveOutage(content, whole)

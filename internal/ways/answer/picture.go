@@ -17,13 +17,6 @@ func Picture(typed []string, picture fernmoor.Picture) AdvisedPicture {
 	return advised
 }
 
-// OutagePage is an outage, or a part of it.
-type OutagePage struct {
-	fernmoor.Outage
-	// Next is where the following page starts.
-	Next *fernmoor.ID `json:"next,omitempty"`
-}
-
 // Retired says how many dark gateways were taken out of the picture.
 type Retired struct {
 	Count int `json:"retired"`

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"strconv"
 
 	"fernmoor.example/fernmoor"
@@ -15,8 +14,8 @@ import (
 const (
 	// rowBytes is what a dark gateway or a feeder takes in an answer.
 	rowBytes = 256
-	// outagePage is the most dark gateways in a page. Those of a blackout do not fit in the memory for one answer.
-	outagePage = 4096
+	// These are the most dark gateways in a page, and in an answer without pages. Those of a blackout do not fit in memory at once.
+	outagePage, outageUnpaged = 4096, 32768
 )
 
 // outage lists the dark gateways of some ranges, or all.
@@ -34,12 +33,14 @@ func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	outage := answer.OutagePage{Outage: h.Directory.Outage(ranges...)}
+	limit := outageUnpaged
 	if q.Has("page") {
-		outage.Dark = slices.DeleteFunc(outage.Dark, func(dark fernmoor.Dark) bool { return dark.Gateway.ID < page })
+		limit = outagePage
 	}
-	if q.Has("page") && len(outage.Dark) > outagePage {
-		outage.Dark, outage.Next = outage.Dark[:outagePage], &outage.Dark[outagePage].Gateway.ID
+	outage := h.Directory.OutagePage(page, limit, ranges...)
+	if outage.Next != nil && !q.Has("page") {
+		fail(w, invalid.Errorf("over %d gateways are dark: ask with page=0, and then with page set to next", limit))
+		return
 	}
 	replyWithRows(w, r, len(outage.Dark), outage)
 }

@@ -22,7 +22,7 @@ type Directory interface {
 	Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
-	Outage(ranges ...fernmoor.Range) fernmoor.Outage
+	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage
 	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
 	Retire(r fernmoor.Range) (int, error)
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)

@@ -67,12 +67,19 @@ func (f *Fake) Event(kind fernmoor.EventKind, peer fernmoor.Peer) fernmoor.Event
 	return event
 }
 
-// Outage says that the whole fleet is watched, and that the silent have been dark for an hour.
-func (f *Fake) Outage(...fernmoor.Range) fernmoor.Outage {
+// OutagePage says that the whole fleet is watched, and that the silent have been dark for an hour.
+func (f *Fake) OutagePage(start fernmoor.ID, limit int, _ ...fernmoor.Range) fernmoor.Outage {
 	outage := fernmoor.Outage{Watched: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Dark: []fernmoor.Dark{}}
 	outage.Since, outage.Complete, outage.Partitioned = time.Now().Add(-2*time.Hour), !f.Partitioned, f.Partitioned
 	then := fernmoor.Date{Time: time.Now().Add(-time.Hour), Witnessed: true}
 	for _, peer := range f.Silent {
+		if peer.ID < start {
+			continue
+		}
+		if len(outage.Dark) == limit {
+			outage.Next = &peer.ID
+			break
+		}
 		outage.Dark = append(outage.Dark, fernmoor.Dark{Gateway: f.Event(fernmoor.EventDown, peer).Gateway, Reason: "silent", Date: then, Seconds: 3600})
 	}
 	return outage

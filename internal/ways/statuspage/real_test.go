@@ -153,6 +153,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	for _, want := range []string{"record was lost", "Watching since"} {
 		p.sees("real-torn", "result", want)
 	}
+	p.await("!" + green)
 	command := g.program("outage", "0/0")
 	if listed, _ = command.CombinedOutput(); command.ProcessState.ExitCode() != 3 || !bytes.Contains(listed, []byte("record was lost")) {
 		t.Errorf("with a torn file, the command gave %s:\n%s", command.ProcessState, listed)

@@ -53,8 +53,13 @@ function standing({ picture, contact, refusal: refused }) {
   return ["Filling", `${figure(known - unconfirmed)}${unconfirmed ? ` of ${figure(known)}` : ""} confirmed so far.${last}`];
 }
 
-const isClear = ({ live, picture }) =>
-  live && picture.searched && !picture.partitioned && !picture.lost && picture.up > 0 && picture.up === sizeOf(picture);
+// isSure says that a feeder with none known to be dark has none.
+const isSure = ({ live, picture }) => live && picture.searched && !picture.lost;
+
+function isClear(follower) {
+  const { picture } = follower;
+  return isSure(follower) && !picture.partitioned && picture.up > 0 && picture.up === sizeOf(picture);
+}
 
 export function summaryOf(follower) {
   const { live, picture: { up, suspect, dark } } = follower;
@@ -92,27 +97,27 @@ function caveats({ picture, contact, live }) {
   ].filter(Boolean);
 }
 
-const toneOf = (feeder, live) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) ? "warn" : live ? "good" : "unsure");
+const toneOf = (feeder, sure) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) ? "warn" : sure ? "good" : "unsure");
 const darkOf = (counts) => `${figure(counts.dark)} of ${figure(sizeOf(counts))} dark`;
 const labelOf = (feeder, layout) =>
   `${["Feeder", feederName(feeder.id, layout), feeder.name].filter(Boolean).join(" ")}: ${darkOf(feeder)}${feeder.suspect ? `, ${feeder.suspect} not answering` : ""}`;
 
 // A cell says in figures, too, what its color says.
-function namedCell(feeder, layout, live) {
+function namedCell(feeder, layout, sure) {
   const label = labelOf(feeder, layout);
-  return pictureLink(feeder.id, layout.feeder, layout, { class: `cell ${toneOf(feeder, live)}`, title: label, "aria-label": label },
+  return pictureLink(feeder.id, layout.feeder, layout, { class: `cell ${toneOf(feeder, sure)}`, title: label, "aria-label": label },
     html("span", { class: "mono" }, feederDigits(feeder.id, layout) || districtName(feeder.id, layout)),
     html("small", {}, feeder.dark ? `${feeder.dark}/${sizeOf(feeder)}` : feeder.suspect ? `${feeder.suspect}?` : "·"));
 }
 
-function district(feeders, { picture: { layout }, live }, named) {
+function district(feeders, layout, sure, named) {
   const counts = sum(feeders);
   const link = (attributes, ...children) => pictureLink(feeders[0].id, layout.district, layout, attributes, ...children);
   const title = link({ class: "district-name" }, `District ${districtName(feeders[0].id, layout)}`, html("span", { class: counts.dark ? "some" : "" }, ` ${darkOf(counts)}`));
   // Dots are too small for a finger, so all of them lead to the district.
-  const map = named ? html("div", { class: "cells" }, ...feeders.map((feeder) => namedCell(feeder, layout, live)))
+  const map = named ? html("div", { class: "cells" }, ...feeders.map((feeder) => namedCell(feeder, layout, sure)))
     : link({ class: "dots", tabindex: "-1", "aria-hidden": "true" },
-      ...feeders.map((feeder) => html("i", { class: toneOf(feeder, live), title: labelOf(feeder, layout) })));
+      ...feeders.map((feeder) => html("i", { class: toneOf(feeder, sure), title: labelOf(feeder, layout) })));
   return html("div", { class: "district" }, html("h3", {}, title), map);
 }
 
@@ -124,9 +129,9 @@ function districts(feeders, follower) {
     groups.get(name).push(feeder);
   }
   const named = groups.size === 1 || feeders.length <= namedCells;
-  const key = [["bad", "all dark"], ["warn", "some dark or not answering"], follower.live ? ["good", "all reachable"] : ["unsure", "not known now"]];
+  const key = [["bad", "all dark"], ["warn", "some dark or not answering"], isSure(follower) ? ["good", "all reachable"] : ["unsure", "not known for sure"]];
   return html("div", { class: named ? "map" : "map overview" },
-    html("div", { class: named && groups.size === 1 ? "" : "districts" }, ...[...groups.values()].map((inside) => district(inside, follower, named))),
+    html("div", { class: named && groups.size === 1 ? "" : "districts" }, ...[...groups.values()].map((inside) => district(inside, follower.picture.layout, isSure(follower), named))),
     html("p", { class: "key muted" }, "Feeders: ", ...key.map(([tone, words]) => html("span", {}, html("i", { class: tone }), ` ${words} `))));
 }
 
