@@ -10,15 +10,13 @@ type Challenge struct {
 	Nonce           uint32
 	Tries           uint8
 	FirstAt, LastAt Time
-	// Deaf is how much of the time since FirstAt this gateway was stalled.
-	Deaf Time
 }
 
 // Open reports whether an echo is awaited.
-func (c *Challenge) Open() bool { return c.Nonce != 0 }
+func (c Challenge) Open() bool { return c.Nonce != 0 }
 
 // Matches reports whether an echo answers this challenge.
-func (c *Challenge) Matches(echo uint32) bool { return c.Open() && echo&^TryMask == c.Nonce }
+func (c Challenge) Matches(echo uint32) bool { return c.Open() && echo&^TryMask == c.Nonce }
 
 // Try returns the nonce for one more try, opening the challenge if need be.
 func (s *Self) Try(c *Challenge) uint32 {
@@ -35,5 +33,5 @@ func (c *Challenge) Audit(now Time) {
 	if c.Nonce &^= TryMask; !c.Open() {
 		*c = Challenge{}
 	}
-	c.FirstAt, c.LastAt, c.Deaf = min(c.FirstAt, now), min(c.LastAt, now), max(c.Deaf, 0)
+	c.FirstAt, c.LastAt = min(c.FirstAt, now), min(c.LastAt, now)
 }

@@ -7,24 +7,28 @@ import (
 )
 
 const (
-	// A lag under leastLag is the noise of any machine, and one over MaxLag is an outage.
-	leastLag, MaxLag = 50 * time.Millisecond, 2 * time.Second
+	// leastLag is the noise of any machine.
+	leastLag = 50 * time.Millisecond
+	// MaxLag is the most that is allowed for. More is an outage.
+	MaxLag = 2 * time.Second
 	// From laggingFrom, a late answer says more of the processor than of the link.
 	laggingFrom = 120 * time.Millisecond
-	// lagHalfLife is long, since a starved process is run promptly now and then.
-	lagHalfLife = 4 * time.Second
+	// A lag that recurs halves in lagMemory, since a starved process is run promptly now and then. A single pause is forgotten far sooner.
+	lagMemory = 4 * time.Second
 )
 
 // NoteLag takes in how long some work has just waited for the processor.
 func (s *Self) NoteLag(lag Time) {
-	if lag >= laggingFrom && s.Lagging() && s.Now-s.lateAt >= DefaultRound {
-		s.Warn(WarnShortOfCPU, netip.AddrPort{}) // a single pause is not worth an operator's time
+	if lag < leastLag {
+		return
 	}
-	if lag >= laggingFrom {
-		s.lateAt = s.Now
+	// What waited out the same pause is not late a second time.
+	if since := s.Now - s.lateAt; since >= lag/2 {
+		s.lateAgain = since < lagMemory
 	}
-	if lag >= leastLag {
-		s.Lag = min(max(s.Lag, lag), MaxLag)
+	s.Lag, s.lateAt = min(max(s.Lag, lag), MaxLag), s.Now
+	if s.lateAgain && lag >= laggingFrom {
+		s.Warn(WarnShortOfCPU, netip.AddrPort{})
 	}
 }
 
@@ -41,7 +45,11 @@ func (s *Self) SetClock(now Time) {
 
 // LagAt returns what Lag will be at a later time, if no more work is late.
 func (s *Self) LagAt(now Time) Time {
-	lag := Time(float64(min(s.Lag, MaxLag)) * math.Exp2(-float64((now-s.Now).Abs())/float64(lagHalfLife)))
+	halfLife := lagMemory
+	if !s.lateAgain {
+		halfLife /= 8
+	}
+	lag := Time(float64(min(s.Lag, MaxLag)) * math.Exp2(-float64((now-s.Now).Abs())/float64(halfLife)))
 	if lag < leastLag {
 		return 0
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestLagRisesAtOnceFadesSlowlyAndIsWarnedOfWhenItRecurs(t *testing.T) {
+func TestLagRisesAtOnceAndIsRememberedAndWarnedOfWhenItRecurs(t *testing.T) {
 	s := NewSelf(0, 1, "", DefaultRound, DefaultBudget, rand.NewPCG(1, 2), nil)
 	for _, step := range []struct {
 		what              string
@@ -16,8 +16,10 @@ func TestLagRisesAtOnceFadesSlowlyAndIsWarnedOfWhenItRecurs(t *testing.T) {
 		{"noise", time.Second, 20 * time.Millisecond, 0, false, false},
 		{"one pause", 2 * time.Second, time.Second, time.Second, true, false},
 		{"another datagram of that pause", 2 * time.Second, 900 * time.Millisecond, time.Second, true, false},
-		{"a prompt turn", 6 * time.Second, 0, time.Second / 2, true, false},
-		{"late again", 10 * time.Second, 200 * time.Millisecond, time.Second / 4, true, true},
+		{"a prompt turn", 2500 * time.Millisecond, 0, time.Second / 2, true, false},
+		{"the pause forgotten", 5 * time.Second, 0, 0, false, false},
+		{"late again", 5500 * time.Millisecond, time.Second, time.Second, true, true},
+		{"a prompt turn after that", 9500 * time.Millisecond, 0, time.Second / 2, true, true},
 		{"long after", time.Minute, 0, 0, false, false},
 		{"an outage", time.Hour, 10 * time.Minute, MaxLag, true, false},
 	} {

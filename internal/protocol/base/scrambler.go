@@ -46,7 +46,7 @@ func (s Scrambler) Range() skipplus.Range {
 
 // Challenge draws a challenge, open or not.
 func (s Scrambler) Challenge() Challenge {
-	return Challenge{Nonce: uint32(s.Either(0)), Tries: uint8(s.Either(0)), FirstAt: s.Time(), LastAt: s.Time(), Deaf: s.Time()}
+	return Challenge{Nonce: uint32(s.Either(0)), Tries: uint8(s.Either(0)), FirstAt: s.Time(), LastAt: s.Time()}
 }
 
 // Disorder swaps two entries of a table, half the time, and as often puts a double of one anywhere.
@@ -64,7 +64,7 @@ func Disorder[Table ~[]Entry, Entry any](s Scrambler, table Table, double func(E
 // Scramble sets the common state to junk. It may withdraw a join, but never makes one up, since the driver is told of each.
 func (s *Self) Scramble(junk Scrambler) {
 	s.Bits, s.RepairAt, s.AuditAt = skipplus.Bits(junk.Either(uint64(s.Bits))), junk.Time(), junk.Time()
-	s.Lag, s.lateAt = junk.Time(), junk.Time()
+	s.Lag, s.lateAt, s.lateAgain = junk.Time(), junk.Time(), junk.Flag()
 	for _, code := range [...]WarningCode{WarnDuplicateID, WarnOverBudget} {
 		s.warnings[code] = raised{junk.Time(), junk.Pointer().Address}
 	}

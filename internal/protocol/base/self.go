@@ -23,8 +23,9 @@ type Self struct {
 	// Now is the time of the call under way.
 	Now Time
 	// Lag is the longest that work has lately waited for the processor. It is zero on a machine that keeps up.
-	// lateAt is when some last waited long.
+	// lateAt is when some last did. lateAgain: that was soon after the time before.
 	Lag, lateAt Time
+	lateAgain   bool
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 
@@ -40,7 +41,7 @@ type Self struct {
 func NewSelf(now Time, id skipplus.ID, network string, round Time, budget int, chance rand.Source, notice func(Event)) Self {
 	return Self{
 		ID: id, Bits: skipplus.BitsOf(network, id), Network: network, Round: round, Budget: budget,
-		Now: now, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
+		Now: now, lateAt: LongAgo, RepairAt: now, Random: *rand.New(chance), Notice: notice, warnings: map[WarningCode]raised{},
 	}
 }
 

@@ -126,7 +126,7 @@ func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 		return base.BriefTries
 	case k.duty == hearsay:
 		return hearsayTries
-	case len(c.candidates.lost)+others >= maxLost && !c.detector.LinkWorkedSince(k.challenge.FirstAt):
+	case len(c.candidates.lost)+others >= maxLost && !c.detector.Own.LinkWorkedSince(k.challenge.FirstAt):
 		return base.TryMask // it would push another lost peer out, and the fault may be here
 	}
 	return c.detector.VerdictTries() * 2 / 3

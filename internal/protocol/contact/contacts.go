@@ -65,7 +65,9 @@ func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, 
 
 // NewSync returns a Sync with what every receiver is told about this gateway.
 func (p *parts) NewSync(echo uint32) wire.Sync {
-	return wire.Sync{Echo: echo, Joined: p.self.Joined, Flooded: p.pacer.Flooded(), Fragile: p.pacer.Fragile(), Deaf: p.detector.Deaf(), Slack: p.detector.Slack()}
+	m := wire.Sync{Echo: echo, Joined: p.self.Joined}
+	p.detector.Own.Describe(&m)
+	return m
 }
 
 // Len returns the number of candidates, leaving out seeds and lost peers.

@@ -105,7 +105,9 @@ func (f *fixture) hear(from wire.Pointer, m wire.Sync) { f.Exchange.OnSync(f.sen
 func (f *fixture) befriend(pointers ...wire.Pointer) {
 	for _, pointer := range pointers {
 		n := f.Table.Add(pointer, f.Self.BitsOf(pointer.ID))
-		n.Confirmed, n.Boot, n.HeardAt = true, f.sender(pointer).Boot, f.Self.Now
+		n.Boot = f.sender(pointer).Boot
+		n.Echoed(f.Self.Now, 0)
+		n.Synced(f.Self.Now, &wire.Sync{})
 	}
 }
 

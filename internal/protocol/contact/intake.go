@@ -59,9 +59,9 @@ func (c *Contacts) KeepLink(n *overlay.Neighbor, why overlay.Removal) {
 	case overlay.Displaced:
 		// It is told, along with who took its place.
 		k := c.candidates.insert(n.Pointer, held)
-		k.echo, k.owed, k.alive = n.Echo, n.Mutual() || n.Echo != 0, n.Confirmed && !n.Doubted()
+		k.echo, k.owed, k.alive = n.Echo, n.Mutual() || n.Echo != 0, n.Confirmed() && !n.Doubted()
 	case overlay.Unproved:
-		c.candidates.insert(n.Pointer, held).challenge = n.Challenge
+		c.candidates.insert(n.Pointer, held).challenge = n.Challenge()
 		c.reconsider()
 	case overlay.Yielded:
 		c.candidates.insert(n.Pointer, held)

@@ -86,7 +86,9 @@ func (f *fixture) play(t *testing.T, d *datadriven.TestData, pointers []wire.Poi
 	case "evict":
 		f.Table.Remove(f.Table.Neighbors.At(pointers[0]), overlay.Silent)
 	case "probe":
-		f.asked[pointers[0].Address] = f.Self.Try(&f.Table.Neighbors.At(pointers[0]).Challenge)
+		var m wire.Sync
+		f.Detector.Try(f.Table.Neighbors.At(pointers[0]), &m)
+		f.asked[pointers[0].Address] = m.Nonce
 	case "stall":
 		f.ForgetChallenges()
 	default:

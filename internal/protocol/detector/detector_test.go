@@ -24,7 +24,7 @@ func with(kind string, words ...string) func(string) bool {
 }
 
 func inState(neighbors []*overlay.Neighbor, state peer.State) bool {
-	return !slices.ContainsFunc(neighbors, func(n *overlay.Neighbor) bool { return n.State != state })
+	return !slices.ContainsFunc(neighbors, func(n *overlay.Neighbor) bool { return n.State() != state })
 }
 
 func TestALoneCrashIsToldToAllWitnessesAndJudgedInTwoSeconds(t *testing.T) {
@@ -39,11 +39,11 @@ func TestALoneCrashIsToldToAllWitnessesAndJudgedInTwoSeconds(t *testing.T) {
 		}
 	}
 	expected := o.Detector.VerdictAt(dead)
-	if o.run(1450 * ms); dead.State != peer.Presumed || len(o.receivers(with("Seek"))) < 4 {
-		t.Fatalf("state %d, after calls to %v", dead.State, o.receivers(with("Seek")))
+	if o.run(1450 * ms); dead.State() != peer.Presumed || len(o.receivers(with("Seek"))) < 4 {
+		t.Fatalf("state %d, after calls to %v", dead.State(), o.receivers(with("Seek")))
 	}
-	if o.run(100 * ms); dead.State != peer.Dead || o.Table.Neighbors.Find(dead.ID) != nil || (o.Self.Now-expected).Abs() > 100*ms {
-		t.Errorf("state %d at %v, with the verdict expected at %v", dead.State, o.Self.Now, expected)
+	if o.run(100 * ms); dead.State() != peer.Dead || o.Table.Neighbors.Find(dead.ID) != nil || (o.Self.Now-expected).Abs() > 100*ms {
+		t.Errorf("state %d at %v, with the verdict expected at %v", dead.State(), o.Self.Now, expected)
 	}
 }
 
@@ -65,10 +65,10 @@ func TestAnothersVerdictEndsTheWaitOnlyForThatRunOfASilentNeighbor(t *testing.T)
 	for n, boot := range map[*overlay.Neighbor]uint64{dead: dead.Boot, restarted: restarted.Boot + 1, living: living.Boot} {
 		o.Detector.OnVerdict(&wire.Verdict{ID: n.ID, Boot: boot})
 	}
-	if o.run(600 * ms); dead.State != peer.Dead || restarted.State >= peer.Dead || living.Doubted() {
-		t.Errorf("states %d, %d and %d", dead.State, restarted.State, living.State)
+	if o.run(600 * ms); dead.State() != peer.Dead || restarted.State() >= peer.Dead || living.Doubted() {
+		t.Errorf("states %d, %d and %d", dead.State(), restarted.State(), living.State())
 	}
-	if told := o.receivers(with("Verdict")); len(told) != peer.FewWitnesses {
+	if told := o.receivers(with("Verdict")); len(told) != 4 {
 		t.Errorf("it passed the verdict on to %v", told)
 	}
 }
@@ -85,7 +85,7 @@ func TestAnObserverThatNobodyAnswersGivesNoVerdictAndNamesItsOutage(t *testing.T
 	o = newObserver(t)
 	all = o.silence(o.Table.Neighbors...)
 	if o.run(6 * time.Second); !inState(all, peer.Abandoned) {
-		t.Errorf("%d neighbors are left, the first in state %d", len(o.Table.Neighbors), all[0].State)
+		t.Errorf("%d neighbors are left, the first in state %d", len(o.Table.Neighbors), all[0].State())
 	}
 }
 
@@ -94,8 +94,8 @@ func TestASuspectThatAHelperReachesIsTriedThroughIt(t *testing.T) {
 	blocked, helper := o.silence(o.Table.Neighbors[3])[0], coretest.Peer(999)
 	o.run(time.Second)
 	o.Detector.Helpers.OnSought(o.sender(helper), &wire.Sought{By: blocked.Pointer, Answering: true})
-	if o.run(1500 * ms); blocked.State >= peer.Dead || !slices.Equal(o.receivers(with("Relay")), []netip.AddrPort{helper.Address}) {
-		t.Errorf("state %d, and tries through %v", blocked.State, o.receivers(with("Relay")))
+	if o.run(1500 * ms); blocked.State() >= peer.Dead || !slices.Equal(o.receivers(with("Relay")), []netip.AddrPort{helper.Address}) {
+		t.Errorf("state %d, and tries through %v", blocked.State(), o.receivers(with("Relay")))
 	}
 }
 
@@ -114,7 +114,9 @@ func TestAStrangerIsTriedThroughASlowHolderWhoseEchoIsLate(t *testing.T) {
 	o := newObserver(t)
 	stranger := o.Table.ViewOf(o.Table.Neighbors[0])[0]
 	for _, n := range o.Table.Neighbors {
-		n.RoundTrip, n.Challenge.Tries = time.Second, 2
+		n.Echoed(o.Self.Now, time.Second)
+		o.Detector.Try(n, new(wire.Sync))
+		o.Detector.Try(n, new(wire.Sync))
 	}
 	if relay := o.Detector.Helpers.RelayFor(stranger, true); !relay.IsValid() {
 		t.Error("it has no relay")
@@ -124,12 +126,12 @@ func TestAStrangerIsTriedThroughASlowHolderWhoseEchoIsLate(t *testing.T) {
 func TestTriesThroughAHelperSlowDownAndEndInNoVerdictWhileItIsHeard(t *testing.T) {
 	o := newObserver(t)
 	blocked, began := o.silence(o.Table.Neighbors[3])[0], o.Self.Now
-	for ; blocked.State < peer.Dead && o.Self.Now < began+time.Minute; o.run(500 * ms) {
+	for ; blocked.State() < peer.Dead && o.Self.Now < began+time.Minute; o.run(500 * ms) {
 		o.Detector.Helpers.OnSought(o.sender(coretest.Peer(999)), &wire.Sought{By: blocked.Pointer, Answering: true})
 	}
 	relayed := slices.DeleteFunc(o.sent, func(s sent) bool { return !with("Relay")(s.message) })
-	if perSecond := float64(len(relayed)) / (o.Self.Now - began).Seconds(); blocked.State != peer.Abandoned || perSecond > 2 {
-		t.Errorf("state %d after %v, and %.1f relayed tries a second", blocked.State, o.Self.Now-began, perSecond)
+	if perSecond := float64(len(relayed)) / (o.Self.Now - began).Seconds(); blocked.State() != peer.Abandoned || perSecond > 2 {
+		t.Errorf("state %d after %v, and %.1f relayed tries a second", blocked.State(), o.Self.Now-began, perSecond)
 	}
 }
 
@@ -168,11 +170,11 @@ func TestATrialBeginsAnewIfWordOfTheSuspectMayHaveGoneAstray(t *testing.T) {
 		suspect := o.silence(o.Table.Neighbors[3])[0]
 		astray(o, suspect)
 		o.sent = nil
-		if o.run(1800 * ms); suspect.State >= peer.Dead || len(o.receivers(with("Seek"))) < 4 {
-			t.Errorf("%s: state %d, after new calls to %v", name, suspect.State, o.receivers(with("Seek")))
+		if o.run(1800 * ms); suspect.State() >= peer.Dead || len(o.receivers(with("Seek"))) < 4 {
+			t.Errorf("%s: state %d, after new calls to %v", name, suspect.State(), o.receivers(with("Seek")))
 		}
-		if o.run(time.Second); suspect.State != peer.Dead {
-			t.Errorf("%s: state %d after two trials", name, suspect.State)
+		if o.run(time.Second); suspect.State() != peer.Dead {
+			t.Errorf("%s: state %d after two trials", name, suspect.State())
 		}
 	}
 }
@@ -184,8 +186,8 @@ func TestARelayThatBringsAnothersDatagramsFromASuspectsAddressDelaysNoVerdict(t 
 		o.Port.Unwrap(o.sender(coretest.Peer(999)), &wire.Relay{From: wire.Pointer{ID: 998, Address: dead.Address}}, func(session.Sender) {})
 		o.run(450 * ms)
 	}
-	if dead.State != peer.Dead {
-		t.Errorf("state %d", dead.State)
+	if dead.State() != peer.Dead {
+		t.Errorf("state %d", dead.State())
 	}
 }
 
@@ -193,7 +195,7 @@ func TestASuspectThatKeepsSendingIsSparedOnlyForAWhile(t *testing.T) {
 	for flooded, patience := range map[bool]base.Time{false: base.MaxPatience, true: time.Minute} {
 		o := newObserver(t)
 		deaf, began := o.silence(o.Table.Neighbors[3])[0], o.Self.Now
-		for ; deaf.State < peer.Dead && o.Self.Now < began+2*time.Minute; o.run(500 * ms) {
+		for ; deaf.State() < peer.Dead && o.Self.Now < began+2*time.Minute; o.run(500 * ms) {
 			o.sync(deaf, wire.Sync{Flooded: flooded})
 			o.Detector.HeardFrom(o.sender(deaf.Pointer))
 		}
@@ -211,8 +213,8 @@ func TestASuspectThatSaysThatItIsDeafIsNotSpared(t *testing.T) {
 		o.Detector.HeardFrom(o.sender(deaf.Pointer))
 		o.run(550 * ms)
 	}
-	if deaf.State != peer.Dead {
-		t.Errorf("state %d", deaf.State)
+	if deaf.State() != peer.Dead {
+		t.Errorf("state %d", deaf.State())
 	}
 }
 
@@ -274,7 +276,7 @@ func TestAnothersSuspicionIsOnlyAReasonToProbe(t *testing.T) {
 	began := o.Self.Now
 	o.Detector.OnSuspect(o.sender(all[1].Pointer), &wire.Suspect{Reach: 2, IDs: []skipplus.ID{named.ID}})
 	o.run(3 * time.Second)
-	if !inState(all, peer.Alive) || slices.ContainsFunc(all, func(n *overlay.Neighbor) bool { return n.HeardAt <= began }) {
+	if !inState(all, peer.Alive) || slices.ContainsFunc(all, func(n *overlay.Neighbor) bool { return n.HeardAt() <= began }) {
 		t.Error("the alarm did not end with all neighbors heard")
 	}
 	if got := o.receivers(with("Sync", "Suspected")); !slices.Equal(got, []netip.AddrPort{named.Address}) {
@@ -305,18 +307,18 @@ func TestASlowNeighborThatWasJustHeardIsSparedAProbe(t *testing.T) {
 	o := newObserver(t)
 	slow := o.Table.Neighbors[0]
 	o.sync(slow, wire.Sync{Slack: uint8(4 * time.Second / wire.SlackUnit)})
-	if o.Detector.Probe(slow); slow.ProbeAt != o.Self.Now+8*time.Second {
-		t.Errorf("it is probed in %v", slow.ProbeAt-o.Self.Now)
+	if o.Detector.Probe(slow); slow.ProbeAt() != o.Self.Now+8*time.Second {
+		t.Errorf("it is probed in %v", slow.ProbeAt()-o.Self.Now)
 	}
-	if o.Detector.ProbeNow(slow); slow.ProbeAt != o.Self.Now {
-		t.Errorf("what cannot wait waits %v", slow.ProbeAt-o.Self.Now)
+	if o.Detector.ProbeNow(slow); slow.ProbeAt() != o.Self.Now {
+		t.Errorf("what cannot wait waits %v", slow.ProbeAt()-o.Self.Now)
 	}
 }
 
 func TestAFloodThatLastsIsToldToAllNeighbors(t *testing.T) {
 	o := newObserver(t)
 	for range 100 {
-		o.Detector.NoteFlood()
+		o.Detector.Own.NoteFlood()
 		o.step()
 	}
 	if told := o.receivers(with("Sync", "Flooded")); len(told) != len(o.Table.Neighbors) {
@@ -329,14 +331,14 @@ func TestAStallWithdrawsEverySuspicion(t *testing.T) {
 	suspect := o.silence(o.Table.Neighbors[3])[0]
 	o.run(1900 * ms)
 	o.Self.Now += 200 * ms
-	o.Detector.AllowForDeafness(200 * ms)
-	if o.step(); suspect.State >= peer.Dead {
+	o.Self.NoteLag(200 * ms)
+	if o.step(); suspect.State() >= peer.Dead {
 		t.Fatal("a verdict came before the socket could be read")
 	}
 	o.Self.Now += time.Minute
 	o.Detector.UnconfirmAll()
-	if o.run(time.Second); suspect.State >= peer.Dead || suspect.Confirmed {
-		t.Errorf("state %d, a second after a stall", suspect.State)
+	if o.run(time.Second); suspect.State() >= peer.Dead || suspect.Confirmed() {
+		t.Errorf("state %d, a second after a stall", suspect.State())
 	}
 }
 
@@ -378,8 +380,8 @@ func TestJunkInTheDetectorDelaysNoVerdictOnceAudited(t *testing.T) {
 		o.Detector.Audit()
 		o.run(3 * time.Second)
 		dead := o.silence(o.Table.Neighbors[3])[0]
-		if o.run(2500 * ms); dead.State != peer.Dead || o.Self.Counters.Evictions != 1 {
-			t.Errorf("seed %d: state %d, and %d evictions", seed, dead.State, o.Self.Counters.Evictions)
+		if o.run(2500 * ms); dead.State() != peer.Dead || o.Self.Counters.Evictions != 1 {
+			t.Errorf("seed %d: state %d, and %d evictions", seed, dead.State(), o.Self.Counters.Evictions)
 		}
 	}
 }
@@ -390,8 +392,8 @@ func TestASuspectThatWasSilentBeforeItSaidThatItIsDeafMayHaveFaded(t *testing.T)
 	o.run(1900 * ms)
 	o.sync(faded, wire.Sync{Deaf: true})
 	o.Detector.HeardFrom(o.sender(faded.Pointer))
-	if o.run(time.Second); faded.State >= peer.Dead {
-		t.Errorf("state %d", faded.State)
+	if o.run(time.Second); faded.State() >= peer.Dead {
+		t.Errorf("state %d", faded.State())
 	}
 }
 
@@ -403,8 +405,8 @@ func TestAFloodedSuspectIsSparedWhileOnlyItsAnswersToQueriesCome(t *testing.T) {
 		o.run(500 * ms)
 		o.Detector.HeardFrom(o.sender(flooded.Pointer))
 	}
-	if flooded.State >= peer.Dead {
-		t.Errorf("state %d", flooded.State)
+	if flooded.State() >= peer.Dead {
+		t.Errorf("state %d", flooded.State())
 	}
 }
 

@@ -99,7 +99,7 @@ func (o *observer) sync(n *overlay.Neighbor, m wire.Sync) {
 func (o *observer) step() {
 	o.Self.Now += 10 * ms
 	for _, n := range slices.Clone(o.Table.Neighbors) {
-		if c := n.Challenge; c.Open() && !o.silent[n.ID] && o.Self.Now >= c.FirstAt+o.roundTrip {
+		if c := n.Challenge(); c.Open() && !o.silent[n.ID] && o.Self.Now >= c.FirstAt+o.roundTrip {
 			o.sync(n, wire.Sync{Echo: c.Nonce})
 		}
 	}

@@ -126,7 +126,7 @@ func TestScenarios(t *testing.T) {
 				p.wait(period)
 			case "add": // the first gateway gains the second as a neighbor
 				s := p.stacks[ids[0]]
-				s.Table.Add(coretest.Peer(ids[1]), s.Self.BitsOf(ids[1])).Confirmed = true
+				s.Table.Add(coretest.Peer(ids[1]), s.Self.BitsOf(ids[1])).Echoed(s.Self.Now, 0)
 			case "send":
 				if p.send(ids[0]); d.HasArg("lost") {
 					p.flying[ids[0]] = nil

@@ -18,9 +18,9 @@ func TestTheProbeThatIsLongestDueGoesFirst(t *testing.T) {
 	r.Self.Now += time.Second
 	for i, id := range want {
 		r.Doubt(id)
-		r.Neighbor(id).ProbeAt = r.Self.Now - time.Duration(len(want)-i)*900*time.Millisecond
+		r.Neighbor(id).Reschedule(r.Self.Now - time.Duration(len(want)-i)*900*time.Millisecond)
 	}
-	r.Neighbor(60).ProbeAt = base.LongAgo // the proof of this gateway's own link
+	r.Neighbor(60).Reschedule(base.LongAgo) // the proof of this gateway's own link
 	r.Exchange.SendProbes(pacer.SpareRepair)
 	var got []skipplus.ID
 	for _, sent := range repairtest.Only[*wire.Sync](r.Take()) {

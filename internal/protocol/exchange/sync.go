@@ -15,7 +15,7 @@ const syncReserve = 64
 // answerAt puts echoes before all else, since a late one makes its receiver more patient with the dead.
 func (e *Exchange) answerAt(n *overlay.Neighbor) base.Time {
 	if n.Echo != 0 {
-		return min(n.HeardAt, e.self.Now)
+		return min(n.HeardAt(), e.self.Now)
 	}
 	return base.Never
 }
@@ -24,7 +24,7 @@ func (e *Exchange) answerAt(n *overlay.Neighbor) base.Time {
 // time, so changes arrive in order and those made meanwhile travel together.
 func (e *Exchange) routineAt(n *overlay.Neighbor) base.Time {
 	switch {
-	case n.Challenge.Open():
+	case n.Probing():
 		return base.Never
 	case n.WasTold() && e.pacer.Crowded():
 		// A gateway that serves a crowd leaves news to its neighbors for a while: they mostly have the same.
@@ -45,7 +45,7 @@ func (e *Exchange) SendUrgentProbes(share pacer.Share) {
 
 // SendProbes challenges the neighbors that are due.
 func (e *Exchange) SendProbes(share pacer.Share) {
-	e.syncNeighbors(share, func(n *overlay.Neighbor) base.Time { return n.ProbeAt })
+	e.syncNeighbors(share, (*overlay.Neighbor).ProbeAt)
 }
 
 // SendNews tells the neighbors what has changed.
@@ -70,7 +70,7 @@ func (e *Exchange) syncNeighbors(share pacer.Share, dueAt func(*overlay.Neighbor
 			return
 		}
 		e.sendSync(next, share)
-		e.self.RepairBy(next.ProbeAt)
+		e.self.RepairBy(next.ProbeAt())
 	}
 }
 
@@ -91,7 +91,7 @@ func (e *Exchange) EchoUnpaced() {
 
 func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	m := e.contacts.NewSync(n.Echo)
-	m.Neighbor, m.Wanted, m.Laggard = true, true, e.detector.Laggard(n)
+	m.Neighbor, m.Wanted, m.Slowest = true, true, e.detector.Own.Slowest(n)
 	suspicions := e.detector.Alarm()
 	if !n.Doubted() && share != pacer.Echoes {
 		suspicions = e.detector.Suspicions()
@@ -99,8 +99,8 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	e.port.Begin()
 
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
-	fresh := !n.Challenge.Open() && share != pacer.Echoes
-	ask := n.ProbeAt <= e.self.Now && share != pacer.Echoes
+	fresh := !n.Probing() && share != pacer.Echoes
+	ask := n.ProbeAt() <= e.self.Now && share != pacer.Echoes
 	if fresh && n.Welcome() && !e.table.ToldView(n) {
 		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*(len(suspicions.IDs)+len(suspicions.Unsure)))
 		ask = true
@@ -174,7 +174,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 		return n
 	}
 	// Overtaken by a newer Sync, which knew better. But this one may have carried news.
-	n.ProbeAt = min(e.self.Now+e.pacer.Timeout(n.EchoTakes()), e.detector.NextProbe(n))
+	n.Reschedule(min(e.self.Now+e.pacer.Timeout(n.EchoTakes()), e.detector.NextProbe(n)))
 	return nil
 }
 
@@ -185,18 +185,18 @@ const reorderReach = 1 << 10
 func (e *Exchange) onNeighborSync(n *overlay.Neighbor, m *wire.Sync, echoed bool) {
 	e.detector.OnSync(n, m)
 	e.table.ApplyView(n, m)
-	if n.Challenge.Open() {
+	if n.Probing() {
 		return
 	}
 	n.HearNeed(m, e.self.Now)
 	switch {
 	case echoed && (n.ID > e.self.ID || !n.InOrder()):
-		n.ProbeAt = e.detector.NextProbe(n)
+		n.Reschedule(e.detector.NextProbe(n))
 	case n.InOrder() && (echoed || m.Nonce != 0):
 		// It probes, so this end need not, unless its next probe fails to come. If both have probed, the lower id goes on.
-		n.ProbeAt = e.detector.NextProbe(n) + e.pacer.Timeout(n.EchoTakes())
+		n.Reschedule(e.detector.NextProbe(n) + e.pacer.Timeout(n.EchoTakes()))
 	case !n.InOrder():
-		n.ProbeAt = min(n.ProbeAt, e.detector.NextProbe(n))
+		n.ProbeBy(e.detector.NextProbe(n))
 	}
 }
 

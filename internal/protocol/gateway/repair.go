@@ -17,7 +17,7 @@ var repairSteps = slices.Concat(keeping, mending)
 var keeping = []step{
 	func(g *Gateway, share pacer.Share) { g.exchange.SendEchoes(share) },
 	func(g *Gateway, share pacer.Share) {
-		if g.detector.Doubting() && !g.pacer.Slowed() && !g.detector.Strained() {
+		if g.detector.Doubting() && !g.pacer.Slowed() && !g.detector.Own.Strained() {
 			g.pacer.Drain(pacer.Chores, share) // verdicts wait for them, here and elsewhere
 		}
 	},
@@ -82,7 +82,7 @@ func (g *Gateway) firstStep() int {
 		return 0
 	}
 	oneIn := rareTurn
-	if g.detector.Strained() || g.pacer.Slowed() {
+	if g.detector.Own.Strained() || g.pacer.Slowed() {
 		oneIn = frequentTurn
 	}
 	switch g.self.Random.IntN(oneIn) {

@@ -26,7 +26,7 @@ func (g *Gateway) Status(now Time) Status {
 	}
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.table.Neighbors))
 	for _, n := range g.table.Neighbors {
-		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.self.Bits, n.Bits), RoundTrip: n.RoundTrip})
+		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.self.Bits, n.Bits), RoundTrip: n.RoundTrip()})
 	}
 	return status
 }

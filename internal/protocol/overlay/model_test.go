@@ -71,7 +71,7 @@ func (m *model) rule(u int, views graph) Rule {
 	r := Rule{id: skipplus.ID(u), bits: m.bits[u], hints: new(Hints)}
 	for v := range views[u].all() {
 		n := &Neighbor{Pointer: coretest.Peer(skipplus.ID(v)), Bits: m.bits[v], Slot: uint16(v)}
-		n.Confirmed = true
+		n.Echoed(0, 0)
 		r.neighbors = append(r.neighbors, n)
 		var view []sighting
 		for w := range views[v].all() {

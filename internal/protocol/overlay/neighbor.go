@@ -43,7 +43,7 @@ type Neighbor struct {
 func (n *Neighbor) InOrder() bool { return n.answers() && n.ViewCurrent() }
 
 // answers reports whether a neighbor has echoed, and is no suspect.
-func (n *Neighbor) answers() bool { return n.Confirmed && !n.Doubted() }
+func (n *Neighbor) answers() bool { return n.Confirmed() && !n.Doubted() }
 
 // selectedBy moves a walk past a neighbor, and reports whether SKIP+ selects it. One presumed dead keeps nobody out.
 func (n *Neighbor) selectedBy(walk *skipplus.Walk) bool {

@@ -49,7 +49,7 @@ func (f *fixture) PresumedDead(n *Neighbor, lastView []wire.Pointer) {
 func (f *fixture) add(ids ...skipplus.ID) {
 	for _, id := range ids {
 		if bits := f.self.BitsOf(id); f.Rule().Wants(id, bits) {
-			f.Add(coretest.Peer(id), bits).Confirmed = true
+			f.Add(coretest.Peer(id), bits).Echoed(0, 0)
 		} else {
 			f.say("does not want %d", id)
 		}
@@ -204,7 +204,8 @@ func TestAnAuditAndAFewSyncsMendAnyJunk(t *testing.T) {
 	for seed := range uint64(300) {
 		f.Scramble(coretest.Scrambler(seed, f.self.Now))
 		for _, n := range f.Neighbors {
-			n.Watch = peer.Watch{Confirmed: true} // the detector's to mend
+			n.Watch = peer.Watch{} // the detector's to mend
+			n.Echoed(0, 0)
 		}
 		f.Audit()
 		f.Reselect()

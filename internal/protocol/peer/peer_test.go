@@ -7,12 +7,13 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
 	ms         = time.Millisecond
 	fieldTrip  = 90 * ms
-	controlGap = 120 * ms
+	controlGap = 100 * ms
 	began      = time.Hour
 )
 
@@ -54,40 +55,41 @@ func (t *trial) run() (State, base.Time) {
 		if at >= echoAt {
 			return Alive, at
 		}
-		if w.Challenge.Open() && t.judge(&c) {
-			return w.State, at
+		if w.Probing() && t.judge(&c) {
+			return w.state, at
 		}
-		if w.ProbeAt <= c.Now {
-			self.Try(&w.Challenge)
-			if w.ProbeAt = c.Now + w.Tried(&c); !t.silent(at+t.roundTrip/2) && !t.cut(at) && !t.cut(at+t.roundTrip) {
+		if w.probeAt <= c.Now {
+			c.Trial(w).Try(&self, 0)
+			if !t.silent(at+t.roundTrip/2) && !t.cut(at) && !t.cut(at+t.roundTrip) {
 				echoAt = min(echoAt, at+t.roundTrip)
 			}
 		}
 	}
-	return w.State, base.Never
+	return w.state, base.Never
 }
 
 func (t *trial) judge(c *Conditions) (over bool) {
 	w := &t.watch
-	event, _ := w.Judge(c)
-	if w.Apply(event); event == Lingered {
+	event, _ := c.Trial(w).Judge()
+	w.Apply(event)
+	if event == Lingered {
 		t.presumedAt = c.Now - began
 	}
-	if calls, _ := w.Calls(); w.Doubted() && calls == 0 && w.CallableAt(c) <= c.Now {
-		w.Called(c, fieldTrip)
+	if w.Doubted() && !w.Accused() && c.Trial(w).CallAt() <= c.Now {
+		c.Trial(w).Called(fieldTrip)
 	}
-	return w.State >= Dead
+	return w.state >= Dead
 }
 
 func field(silent, cut func(base.Time) bool) trial {
-	return trial{watch: Watch{RoundTrip: fieldTrip}, roundTrip: fieldTrip, silent: silent, cut: cut}
+	return trial{watch: Watch{roundTrip: fieldTrip}, roundTrip: fieldTrip, silent: silent, cut: cut}
 }
 
 func TestHowAChallengeEnds(t *testing.T) {
 	heardUntil := func(end base.Time) func(*Watch, *Conditions) {
 		return func(w *Watch, c *Conditions) {
 			if at := c.Now - began; at < end && at%(500*ms) == 0 {
-				w.Heard(c.Now, base.MaxPatience)
+				w.excuse(c.Now)
 			}
 		}
 	}
@@ -96,30 +98,30 @@ func TestHowAChallengeEnds(t *testing.T) {
 		want     State
 		from, to base.Time
 	}{
-		"a crash":                     {func(*trial) {}, Dead, 1950 * ms, 2050 * ms},
-		"a crash that others saw":     {func(t *trial) { t.watch.Reported = true }, Dead, 1950 * ms, 2050 * ms},
-		"a crash among 30":            {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 1950 * ms, 2050 * ms},
-		"a crash that another judged": {func(t *trial) { t.watch.Seconded(began) }, Dead, 300 * ms, 500 * ms},
-		"a verdict on one just heard": {func(t *trial) { t.watch.HeardAt = began - time.Second; t.watch.Seconded(began) }, Dead, 1950 * ms, 2050 * ms},
+		"a crash":                     {func(*trial) {}, Dead, 2100 * ms, 2200 * ms},
+		"a crash that others saw":     {func(t *trial) { t.watch.reported = true }, Dead, 2100 * ms, 2200 * ms},
+		"a crash among 30":            {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 2100 * ms, 2200 * ms},
+		"a crash that another judged": {func(t *trial) { t.watch.Report(began, true) }, Dead, 200 * ms, 300 * ms},
+		"a verdict on one just heard": {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 2100 * ms, 2200 * ms},
 		"a crash under heavy loss":    {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
-		"an unmeasured peer":          {func(t *trial) { t.watch.RoundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
-		"a peer on a small budget":    {func(t *trial) { t.watch.Slack = 4 * time.Second }, Dead, 10 * time.Second, 20 * time.Second},
-		"a peer that may be jammed":   {func(t *trial) { t.watch.Fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
+		"an unmeasured peer":          {func(t *trial) { t.watch.roundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
+		"a peer on a small budget":    {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
+		"a peer that may be jammed":   {func(t *trial) { t.watch.said.fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
 		"a crash among jams":          {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
-		"a peer with a slow neighbor": {func(t *trial) { t.watch.Laggard = 30 }, Dead, 4 * time.Second, 4500 * ms},
-		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6950 * ms, 7500 * ms},
+		"a peer with a slow neighbor": {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 4 * time.Second, 4500 * ms},
+		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6850 * ms, 7400 * ms},
 		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, base.MaxPatience, 18 * time.Second},
 		"a peer that is heard by an observer that drops": {func(t *trial) {
-			t.flooded, t.each = true, func(w *Watch, c *Conditions) { c.Link.Dropped(c.Now); w.HeardAt = c.Now }
+			t.flooded, t.each = true, func(w *Watch, c *Conditions) { c.Link.Dropped(c.Now); w.heardAt = c.Now }
 		}, Abandoned, longestTrial, longestTrial + time.Second},
 		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
 		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
-		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3 * time.Second, 3500 * ms},
+		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3500 * ms, 3900 * ms},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, base.MaxPatience, 16 * time.Second},
 		"a peer that states 3 s": {func(t *trial) {
-			t.silent, t.roundTrip, t.watch.Slack = never, promisedRoundTrip, promisedRoundTrip
+			t.silent, t.roundTrip, t.watch.said.slack = never, promisedRoundTrip, uint8(promisedRoundTrip/wire.SlackUnit)
 		}, Alive, promisedRoundTrip, promisedRoundTrip},
 	} {
 		trial := field(always, never)
@@ -157,8 +159,8 @@ func TestAVerdictComesWhenItWasExpected(t *testing.T) {
 	var earliest, latest = base.Never, base.LongAgo
 	trial := field(always, never)
 	trial.each = func(w *Watch, c *Conditions) {
-		if w.Challenge.Open() {
-			earliest, latest = min(earliest, w.VerdictAt(c)-began), max(latest, w.VerdictAt(c)-began)
+		if w.Probing() {
+			earliest, latest = min(earliest, c.Trial(w).VerdictAt()-began), max(latest, c.Trial(w).VerdictAt()-began)
 		}
 	}
 	if _, at := trial.run(); at-earliest > 20*ms || latest-at > 20*ms {
@@ -181,12 +183,12 @@ func TestOnlyASuspectCanBeCondemnedAndAnEchoAcquitsAnyNeighbor(t *testing.T) {
 }
 
 func TestOneSlowEchoHardlyLengthensARoundTrip(t *testing.T) {
-	w := Watch{RoundTrip: fieldTrip}
-	if w.Measured(250 * ms); w.RoundTrip != 130*ms {
-		t.Errorf("after a passing queue: %v", w.RoundTrip)
+	w := Watch{roundTrip: fieldTrip}
+	if w.Echoed(0, 250*ms); w.roundTrip != 130*ms {
+		t.Errorf("after a passing queue: %v", w.roundTrip)
 	}
-	if w.Measured(promisedRoundTrip); w.EchoTakes() != promisedRoundTrip {
-		t.Errorf("after a change of path: %v", w.RoundTrip)
+	if w.Echoed(0, promisedRoundTrip); w.EchoTakes() != promisedRoundTrip {
+		t.Errorf("after a change of path: %v", w.roundTrip)
 	}
 }
 
@@ -213,7 +215,7 @@ func TestNoJunkKeepsADeadNeighbor(t *testing.T) {
 		dead := field(always, never)
 		dead.watch.Scramble(coretest.Scrambler(seed, began))
 		dead.watch.Audit(began, base.SweepEvery)
-		dead.watch.ProbeAt = min(dead.watch.ProbeAt, began+base.AdjacentEvery) // as the detector's audit does
+		dead.watch.ProbeBy(began + base.AdjacentEvery) // as the detector's audit does
 		if got, at := dead.run(); got < Dead || at > time.Minute {
 			t.Errorf("seed %d: state %d after %v", seed, got, at)
 		}

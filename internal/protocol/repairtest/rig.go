@@ -53,7 +53,8 @@ func (r *Rig) record(to netip.AddrPort, datagram []byte) {
 func (r *Rig) Befriend(ids ...skipplus.ID) {
 	for _, id := range ids {
 		n := r.Table.Add(coretest.Peer(id), ^r.Self.Bits)
-		n.Confirmed, n.Boot = true, 1
+		n.Boot = 1
+		n.Echoed(r.Self.Now, 0)
 		r.Show(id)
 	}
 }
@@ -69,14 +70,15 @@ func (r *Rig) Show(holder skipplus.ID, others ...skipplus.ID) {
 		m.Digest += base.Fingerprint(pointer)
 	}
 	r.Table.ApplyView(n, &m)
-	n.HeardAt, n.ProbeAt = r.Self.Now, base.Never
+	n.Synced(r.Self.Now, &m)
+	n.Reschedule(base.Never)
 }
 
 // Doubt makes a neighbor a suspect.
 func (r *Rig) Doubt(id skipplus.ID) { r.Neighbor(id).Apply(peer.Missed) }
 
 // Probed reports whether a probe of a neighbor has been asked for since it last answered.
-func (r *Rig) Probed(id skipplus.ID) bool { return r.Neighbor(id).ProbeAt != base.Never }
+func (r *Rig) Probed(id skipplus.ID) bool { return r.Neighbor(id).ProbeAt() != base.Never }
 
 // Clog fills the lane of the queries with receipts, until it sheds them.
 func (r *Rig) Clog() {

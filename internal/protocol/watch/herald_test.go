@@ -49,7 +49,7 @@ func TestAStormsChangesAreToldTogether(t *testing.T) {
 	r.hailFrom(7, 0)
 	r.run(time.Second)
 	for id := range skipplus.ID(stormSilent) {
-		r.Table.Add(coretest.Peer(ownID+2+id), r.Self.BitsOf(ownID+2+id)).State = peer.Suspect
+		r.Table.Add(coretest.Peer(ownID+2+id), r.Self.BitsOf(ownID+2+id)).Apply(peer.Missed)
 	}
 	for id := range skipplus.ID(3) {
 		r.Table.Add(coretest.Peer(ownID-3+id), r.Self.BitsOf(ownID-3+id))

@@ -42,11 +42,13 @@ type Sync struct {
 	NeedView bool
 	// Slack is how long the sender's echoes may take, if its budget is small or its link slow, in units of SlackUnit.
 	Slack uint8
+	// Lag is how long its work has lately waited for the processor, in the same units.
+	Lag uint8
 
 	// The rest travels only with Neighbor.
 	Tally Tally
-	// Laggard is the most Slack that any other neighbor of the sender has stated.
-	Laggard uint8
+	// Slowest is the most Slack that any other neighbor of the sender has stated.
+	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
 
@@ -63,11 +65,12 @@ const SlackUnit = 50 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
-	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack > 0, m.Laggard > 0 && m.Neighbor
+	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack > 0 || m.Lag > 0, m.Slowest > 0 && m.Neighbor
 	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf, &lags)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
+	optional(c, slow, &m.Lag, 1, 0)
 	if !m.Neighbor {
 		c.address(&m.At)
 		if m.Relayed {
@@ -75,13 +78,13 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Tally, m.Suspected, m.Laggard = Tally{}, false, 0
+		m.Tally, m.Suspected, m.Slowest = Tally{}, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
 	m.Tally.fields(c)
-	optional(c, lags, &m.Laggard, 1, 0)
+	optional(c, lags, &m.Slowest, 1, 0)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)

@@ -1,0 +1,132 @@
+package detector
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// accusation is another gateway's word that a neighbor does not answer it.
+type accusation struct {
+	suspect skipplus.ID
+	by      netip.AddrPort
+}
+
+// vouch tells an accuser that a neighbor lives: at once if that has echoed since the accuser missed it, or else when it next does.
+// The suspect's own answer is not enough, since it may never learn of this accuser.
+func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
+	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
+		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
+	}
+	if h.self.Now-n.EchoedAt() < peer.CallGap {
+		h.answerAccusers(n)
+	} else if !n.Probing() {
+		n.ProbeBy(max(n.EchoedAt()+rest(n), h.self.Now))
+	}
+}
+
+// answerAccusers vouches for a neighbor that has just echoed.
+func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
+	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
+		if a.suspect == n.ID {
+			h.pacer.Post(pacer.Chores, a.by, &wire.Sought{By: n.Pointer, Answering: true})
+		}
+		return a.suspect == n.ID
+	})
+}
+
+// OnSought takes in a third gateway's word that it hears both this one and another.
+func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
+	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() {
+		n.HeardBy(h.self.Now, from.Address)
+	}
+	if m.Answering {
+		return
+	}
+	if h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
+		h.seek(from.Address, []wire.Pointer{m.By}, true)
+	}
+	h.bearer = from.Address
+	if len(h.seekers) < maxSuspects && !slices.Contains(h.seekers, m.By) {
+		h.seekers = append(h.seekers, m.By)
+	}
+	h.self.RepairSoon()
+}
+
+// answerSeekers answers a second way, and ahead of the chores. The way that a try came may not lead back, and a seeker need be no neighbor.
+func (h *Helpers) answerSeekers(share pacer.Share) {
+	if len(h.seekers) == 0 || !h.pacer.MaySend(min(h.answeredAt, h.self.Now)+h.controlGap(), share) {
+		return
+	}
+	prompt := func(n *overlay.Neighbor) bool {
+		return idle(n) && n.Address != h.bearer && h.prompt(n) && !slices.Contains(h.seekers, n.Pointer)
+	}
+	if n := h.anyNeighbor(func(n *overlay.Neighbor) bool { return prompt(n) && h.self.Now-n.HeardAt() < peer.CallGap }, prompt); n != nil {
+		h.bearer = n.Address
+	}
+	if base.Usable(h.bearer) {
+		h.answer(h.bearer, h.seekers, share)
+	}
+	h.seekers, h.answeredAt = nil, h.self.Now
+}
+
+// answer has a messenger tell others that this gateway lives. The caller has asked the gate.
+func (h *Helpers) answer(messenger netip.AddrPort, told []wire.Pointer, share pacer.Share) {
+	if first := h.fitting(told); len(first) > 0 {
+		h.port.Begin()
+		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
+		h.pacer.Send(messenger, share)
+		h.seek(messenger, told[len(first):], true)
+	}
+}
+
+// OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.
+// Its tries may be arriving and the echoes not, so it is probed in turn.
+func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.Sync) {
+	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() || n.Doubted() {
+		h.accusedAt = h.self.Now // others may not get through at all
+	}
+	if h.self.Lagging() {
+		// It knows why, and may not run again before the verdicts. One turn's budget would not answer all who ask.
+		h.accusedAt = h.self.Now
+		if m.Lag == 0 {
+			h.refuteThrough(n, 0)
+		}
+		return
+	}
+	h.ProbeNow(n)
+	if !from.Via.IsValid() {
+		h.port.DropPath(n.Address) // the echoes may be going to a relay that is gone
+	}
+}
+
+// refuteThrough picks a neighbor that has just been heard to tell all the others that this gateway lives, if that is in doubt.
+func (h *Helpers) refuteThrough(helper *overlay.Neighbor, ownDelay base.Time) {
+	gap := peer.CallGap + ownDelay
+	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < base.MinSilence+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
+		h.refutedAt, h.messenger = h.self.Now, helper.Address
+	}
+}
+
+// Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
+func (h *Helpers) Refute(share pacer.Share) {
+	h.answerSeekers(share)
+	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
+		return
+	}
+	var told []wire.Pointer
+	for _, n := range h.table.Neighbors {
+		if n.Address != h.messenger && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
+			told = append(told, n.Pointer)
+		}
+	}
+	h.answer(h.messenger, told, share)
+	h.messenger = netip.AddrPort{}
+}

@@ -1,0 +1,281 @@
+package peer
+
+import (
+	"math"
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Conditions are what the observer knows of itself.
+type Conditions struct {
+	Now  base.Time
+	Link *OwnLink
+	// Loss is the share of its tries that living peers leave unanswered.
+	Loss float64
+	// Typical is the mean round trip of late, and Usual how long it waits for an echo from a peer that it knows nothing of.
+	Typical, Usual base.Time
+	// Lag is how long its work waits for the processor.
+	Lag base.Time
+	// Suspects is how many it has.
+	Suspects int
+	// Flooded: its link is full. Storm: many have failed together.
+	Flooded, Storm bool
+	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
+	Narrow bool
+	Jams   int
+}
+
+// Trial applies the rules to one neighbor. It is dead once it has been silent for longer than a fade,
+// has then missed the closing tries while this gateway's own link worked, and others have had time to try it.
+type Trial struct {
+	w *Watch
+	c *Conditions
+}
+
+// Trial returns the rules as they apply to a neighbor under these conditions.
+func (c *Conditions) Trial(w *Watch) Trial { return Trial{w, c} }
+
+// evidence is what has been gathered against a neighbor that does not answer.
+type evidence struct {
+	// So many of the closing tries were sent, from closingFrom to closedAt. covered: the link is known to have worked then.
+	closed                uint8
+	closingFrom, closedAt base.Time
+	covered               bool
+	// owed counts down the tries that it is due for having been heard.
+	owed uint8
+	// outlived: it was still being heard when patience ran out.
+	outlived bool
+	// calls counts the times that other gateways were asked to try it, from firstCallAt to calledAt.
+	calls                 uint8
+	firstCallAt, calledAt base.Time
+	// helperTakes is the round trip to the slowest of them that is waited for.
+	helperTakes base.Time
+	// witnesses are its other neighbors.
+	witnesses []wire.Pointer
+	// helper is a gateway that has lately heard it, if there is one.
+	helper netip.AddrPort
+}
+
+// triesFor returns how many tries a living peer fails with these odds, as a natural logarithm, if each is lost with this chance.
+func triesFor(odds, loss float64) uint8 {
+	return uint8(min(math.Ceil(odds/math.Log(min(max(loss, leastLoss), 0.9))), base.TryMask))
+}
+
+// VerdictTries returns how many tries must go unanswered, if each is lost with this chance.
+func VerdictTries(loss float64) uint8 { return max(triesFor(verdictOdds, loss), fewestTries) }
+
+// DoubtTries is how many unanswered tries make a suspect.
+func (t Trial) DoubtTries() uint8 {
+	tries := triesFor(doubtOdds, t.loss())
+	switch {
+	case t.w.condemned:
+		return base.BriefTries
+	case tries == base.BriefTries && (t.shunned() || t.c.Storm):
+		return tries - 1 // that sign counts for one
+	}
+	return tries
+}
+
+func (t Trial) shunned() bool { return t.w.challenge.FirstAt < t.w.shunnedUntil }
+
+// mayBeJammed takes several jams for shared channels, on which a neighbor may be too jammed to say so.
+func (t Trial) mayBeJammed() bool { return t.w.said.fragile || t.c.Narrow || t.c.Jams > 1 }
+
+// loss is the chance that a try goes unanswered although the neighbor lives.
+func (t Trial) loss() float64 {
+	if t.mayBeJammed() {
+		return max(t.c.Loss, fragileLoss)
+	}
+	return t.c.Loss
+}
+
+// lag is how long a try and its echo may wait for the two processors.
+func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base.MaxLag) }
+
+// wait is how long an echo is waited for. If all round trips have grown, the neighbor's own last one is out of date.
+func (t Trial) wait() base.Time {
+	takes := max(t.w.EchoTakes(), t.c.Link.Delay(), t.c.Typical*3/4)
+	if t.mayBeJammed() {
+		takes = max(takes, jammedTakes)
+	}
+	return max(takes*5/4+base.DefaultRound/4, base.DefaultRound) + t.lag()
+}
+
+// lastWait is how long the echo of the last closing try is waited for.
+func (t Trial) lastWait() base.Time {
+	if t.w.roundTrip == 0 {
+		return max(t.wait(), promisedRoundTrip-fade)
+	}
+	return t.wait()
+}
+
+// seen returns the evidence, without making room for any.
+func (t Trial) seen() evidence {
+	if t.w.evidence == nil {
+		return evidence{}
+	}
+	return *t.w.evidence
+}
+
+func (t Trial) silentSince() base.Time { return max(t.w.challenge.FirstAt, t.w.excusedUntil) }
+
+// firstCallAt is when others were first asked, or about when they will be.
+func (t Trial) firstCallAt() base.Time {
+	w := t.w
+	switch left := int(t.DoubtTries()) - int(w.challenge.Tries); {
+	case w.Accused():
+		return w.evidence.firstCallAt
+	case w.Doubted():
+		return t.c.Now
+	case left > 0:
+		return max(w.probeAt, t.c.Now) + base.Time(left-1)*TryGap + t.wait()
+	}
+	return max(w.probeAt, t.c.Now)
+}
+
+// ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since
+// the tries before that call may have been lost by chance, to a block or to this gateway's own link, and a fade begun only then.
+func (t Trial) ClosesAt() base.Time {
+	return max(t.silentSince(), t.firstCallAt()-(closingTries-1)*TryGap) + fade
+}
+
+// triesLeft is how many more tries a verdict needs.
+func (t Trial) triesLeft() int {
+	loss := t.loss()
+	if t.mayBeJammed() && (t.c.Jams > 0 || t.c.Loss >= fragileLoss/2) {
+		loss = max(loss, jammedLoss)
+	}
+	return max(int(VerdictTries(loss))-int(t.w.challenge.Tries), int(min(t.seen().owed, heardTries)))
+}
+
+// Try counts one more try and returns its nonce. The next follows after linkGap at least.
+func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
+	w, now := t.w, t.c.Now
+	nonce := self.Try(&w.challenge)
+	gap := max(linkGap, min(t.lag()/2, floodedGap))
+	switch {
+	case w.excusedUntil > now:
+		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried
+	case w.Doubted():
+		gap = max(gap, t.suspectGap())
+	default:
+		gap = max(gap, t.openingGap())
+	}
+	if t.mayBeJammed() {
+		gap = max(gap, min(w.Slack()/4, floodedGap), jammedGap)
+	}
+	if w.Helper().IsValid() {
+		// It lives, and if the echo is long in coming, the tries may be what fills the relay.
+		gap = max(gap, min((now-w.challenge.FirstAt)/16, floodedGap))
+	}
+	w.probeAt = now + gap
+	return nonce
+}
+
+// openingGap gives the first try its round trip, since nearly all are answered. The rest follow closely, as any one's echo will do.
+func (t Trial) openingGap() base.Time {
+	tries, wait := t.w.challenge.Tries, max(t.wait(), t.c.Typical*5/4)
+	switch {
+	case tries >= t.DoubtTries():
+		return max(wait, min(t.c.Usual, wait+3*TryGap/2))
+	case t.w.condemned || t.shunned() && !t.w.reported && t.DoubtTries() < base.BriefTries:
+		return max(TryGap/2, wait/4)
+	case t.w.reported:
+		return max(TryGap, wait/base.Time(t.DoubtTries()+2))
+	case tries == 1:
+		return wait - wait/8
+	}
+	return max(TryGap, wait/base.Time(t.DoubtTries()))
+}
+
+// suspectGap spreads the tries that a verdict needs over the fade, and then counts off the closing ones.
+func (t Trial) suspectGap() base.Time {
+	q, left := t.w.gathered(), t.ClosesAt()-t.c.Now
+	q.owed = min(max(q.owed, 1), heardTries) - 1
+	wanted := t.triesLeft() - closingTries
+	switch {
+	case left > 0:
+		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
+		if !t.w.PresumedDead() && (t.c.Storm || !t.w.reported) {
+			gap = min(gap, 3*TryGap/2) // repair is waiting, or nobody else may be trying it
+		}
+		gap = max(gap, TryGap, t.w.Slack()/8, left-fade)
+		if outlasts := t.silentSince() + fade - t.c.Now; outlasts > 0 && outlasts < left {
+			left = outlasts // the verdict of whoever reported it waits for this try
+		}
+		if gap+TryGap/2 > left {
+			return left
+		}
+		return gap
+	case wanted >= 0:
+		return TryGap
+	case q.closed >= closingTries:
+		return longestGap
+	case q.closed == 0:
+		q.closingFrom = t.c.Now
+	}
+	q.closed, q.closedAt = q.closed+1, t.c.Now
+	if q.closed < closingTries {
+		return TryGap
+	}
+	return longestGap
+}
+
+// Doubt makes it a suspect, given the counter of its newest Sync and its other neighbors.
+func (t Trial) Doubt(counter uint32, witnesses []wire.Pointer) {
+	t.w.Apply(Missed)
+	t.w.counter, t.w.gathered().witnesses = counter, witnesses
+}
+
+// Witnesses returns a suspect's other neighbors.
+func (t Trial) Witnesses() []wire.Pointer { return t.seen().witnesses }
+
+// Calls is how often others have been asked to try a suspect.
+func (t Trial) Calls() uint8 { return t.seen().calls }
+
+// CallAt is when others are next to be asked. The first call waits until a try was missed while this gateway's link worked.
+func (t Trial) CallAt() base.Time {
+	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+fade
+	switch {
+	case q.calls == 0 && !link.WorkedAfter(firstAt):
+		return base.Never
+	case q.calls == 0 && link.since > firstAt+2*t.wait()+longestGap:
+		return link.since + longestGap + t.wait()
+	case closesAt > t.c.Now+base.MinSilence:
+		return closesAt - base.MinSilence // it has said that its link is full
+	case q.calls == 0:
+		return t.c.Now
+	case q.calls == 1 && !t.w.reported:
+		return q.calledAt // one lost datagram must not decide
+	case q.calledAt < q.firstCallAt+fade && !t.c.Storm:
+		return q.firstCallAt + fade // the others may have met a fade
+	}
+	return q.calledAt + base.MinSilence + t.w.EchoTakes()
+}
+
+// Called notes that other gateways have been asked to try the suspect, some of them with this round trip.
+func (t Trial) Called(helperTakes base.Time) {
+	q, now := t.w.gathered(), t.c.Now
+	if q.calls == 0 {
+		q.firstCallAt, q.helperTakes, q.closed, q.covered = now, helperTakes, 0, false
+	}
+	q.calls, q.calledAt = min(q.calls, math.MaxUint8-1)+1, now
+}
+
+// HasSlowWitness reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
+func (t Trial) HasSlowWitness() bool { return t.slowestWitness() > slowPeer }
+
+func (t Trial) slowestWitness() base.Time { return min(period(t.w.said.slowest), promisedRoundTrip) }
+
+// Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
+func (t Trial) Retry() bool {
+	w, now := t.w, t.c.Now
+	if now >= w.challenge.FirstAt+base.MaxPatience {
+		return false
+	}
+	w.excusedUntil, w.condemned = max(w.excusedUntil, now), false
+	w.evidence = &evidence{owed: heardTries, witnesses: t.Witnesses()}
+	return true
+}

@@ -1,0 +1,97 @@
+package peer
+
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
+// Judge returns what has happened to a neighbor that is being tried, and if nothing, when to ask again.
+func (t Trial) Judge() (event Event, next base.Time) {
+	w, now := t.w, t.c.Now
+	if !w.Doubted() {
+		if w.challenge.Tries >= t.DoubtTries() && w.probeAt <= now {
+			return Missed, now
+		}
+		return Nothing, base.Never
+	}
+	verdictAt, presumeAt, expiresAt := t.condemnAt(), t.presumeAt(), t.expiresAt()
+	switch {
+	case verdictAt <= now && !w.gathered().outlived:
+		return Condemned, now
+	case min(verdictAt, expiresAt) <= now:
+		return Expired, now
+	case presumeAt <= now:
+		return Lingered, now
+	}
+	return Nothing, min(verdictAt, presumeAt, expiresAt)
+}
+
+// VerdictAt returns when a neighbor that is being tried will be found dead, if it stays silent and others answer.
+func (t Trial) VerdictAt() base.Time {
+	q, now := t.seen(), t.c.Now
+	if q.closed < closingTries {
+		left := max(closingTries-int(q.closed), t.triesLeft())
+		q.closedAt = max(t.ClosesAt()+(closingTries-1)*TryGap, max(t.w.probeAt, now)+base.Time(left-1)*TryGap)
+	}
+	// A call goes to a helper and back, and from there to the suspect and back, which this gateway's own link has no part in.
+	helper := min(max(q.helperTakes, t.c.Link.Delay()), promisedRoundTrip)
+	// The calls lie as close together on slow paths, but fewer are answered in that time, and each waits in longer queues.
+	helper += max(helper-slowPeer, 0) / 2
+	// Word through the slowest witness crosses that one's link four times. Word through the others may follow a fade.
+	called := t.wait() + max(2*helper-t.c.Link.Delay(), 5*t.slowestWitness()/2, fade+min(helper, longestGap))
+	return max(q.closedAt+t.lastWait(), t.firstCallAt()+called)
+}
+
+// condemnAt is never, until all the evidence but the last wait is in.
+func (t Trial) condemnAt() base.Time {
+	q, link := t.w.gathered(), t.c.Link
+	switch {
+	case t.w.condemned:
+		return t.c.Now // the other has outlasted a fade, proved its link and called the helpers
+	case q.closed < closingTries || !link.WorkedAfter(t.c.Now-base.MinSilence-2*t.wait()):
+		return base.Never
+	}
+	provedFrom := q.closingFrom
+	if t.c.Flooded {
+		provedFrom -= fade * 2 / 3 // a few echoes get through a link that drops most
+	}
+	if !q.covered && max(link.since, link.droppedAt) > provedFrom {
+		q.closed = 0
+		t.w.ProbeBy(t.c.Now + TryGap)
+		return base.Never
+	}
+	q.covered = q.covered || link.until >= (q.closingFrom+q.closedAt)/2
+	if !q.covered || q.calls == 0 {
+		return base.Never
+	}
+	return t.VerdictAt()
+}
+
+// presumeAt asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.
+func (t Trial) presumeAt() base.Time {
+	w, odds := t.w, loneOdds
+	if t.c.Storm && w.excusedUntil <= w.challenge.FirstAt+longestGap {
+		odds = stormOdds
+	}
+	if w.PresumedDead() || t.Calls() == 0 || w.challenge.Tries < triesFor(odds, t.loss()) {
+		return base.Never
+	}
+	silence := 2 * max(t.lastWait(), t.c.Usual)
+	if t.c.Link.droppedAt > w.challenge.FirstAt {
+		silence += base.MinSilence
+	}
+	return max(t.silentSince()+silence, w.evidence.firstCallAt+t.wait())
+}
+
+// expiresAt comes early if nobody else answers either, since repair must then look beyond the neighbors.
+func (t Trial) expiresAt() base.Time {
+	w := t.w
+	if w.challenge.Tries < VerdictTries(t.loss()) {
+		return max(w.challenge.FirstAt, w.excusedUntil) + longestTrial
+	}
+	if heardUntil := min(w.heardAt+2*base.MinSilence, w.challenge.FirstAt+longestTrial); !w.said.deaf && t.c.Now < heardUntil {
+		return heardUntil // it lives, and its removal could lead to a denial
+	}
+	latest := min(t.silentSince()+base.MaxPatience+2*t.wait(), max(w.challenge.FirstAt, w.excusedUntil)+longestTrial)
+	if t.c.Flooded {
+		return latest
+	}
+	return min(latest, max(t.silentSince(), t.c.Link.until)+2*(base.MinSilence+t.lastWait()+t.slowestWitness()))
+}
