@@ -13,9 +13,7 @@ const (
 	// stormSuspects at once are a sign that a whole area has failed.
 	stormSuspects = 3
 	// maxReach is how many hops an alarm travels on the word of one gateway.
-	maxReach = 2
-	// maxRepeats is how often the time between alarms doubles.
-	maxRepeats                              = 3
+	maxReach                                = 2
 	maxSuspects, maxSwamped, maxAccusations = 24, 4, 32
 
 	// fewWitnesses are told of a suspect that others tell of too, and of its verdict.
