@@ -52,5 +52,8 @@ Three things were not obvious:
 - In a fleet of 60,000 a seed is tried again after 12 minutes at the soonest, so two lost datagrams would have marked a healthy newcomer for that long.
   Silent seeds are now tried at doubling intervals while they are the cause of a mark, and at once when another seed first answers.
 
+**Cost.** Of 3,000 newcomers that joined 1,000 through three seeds at once, a third of them on 20% loss, 483 were still marked after 10 s, 29 after 30 s and 3 after 60 s:
+flooded seeds are silent too. Of 100 restarts in a fleet of 2,000, none was marked when acknowledged.
+
 **Founders.** The search found two newcomers that founded a fleet, while the only seed of one was blocked from it. The other had no seeds, so no rule about seeds
 could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Until somebody acknowledged is in reach, every other knock on a silent seed now goes through a neighbor.

@@ -87,13 +87,19 @@ func everyNeighbor(ctx context.Context, giving, taking *client.Client, check fun
 	checks.SetLimit(checksAtOnce)
 	for _, neighbor := range status.Neighbors {
 		checks.Go(func() error {
-			if err := check(neighbor.ID); err != nil {
+			if err := check(neighbor.ID); err != nil && stillHas(ctx, giving, neighbor.ID) {
 				return fmt.Errorf("gateway %s at %s %w", neighbor.ID, neighbor.Address.Addr(), err)
 			}
 			return nil
 		})
 	}
 	return errors.Join(err, checks.Wait())
+}
+
+// stillHas tells a neighbor that is behind from one that has just left, which many do while the fleet takes a step.
+func stillHas(ctx context.Context, agent *client.Client, id fernmoor.ID) bool {
+	status, err := agent.Status(ctx)
+	return err != nil || slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == id })
 }
 
 func isIn(ctx context.Context, agent *client.Client, fleet string) func(fernmoor.ID) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/client"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
@@ -150,5 +151,25 @@ func TestAStepIsRefusedUntilTheNeighborsHaveTakenTheOneBefore(t *testing.T) {
 		}
 		stopServing()
 		stopStandby()
+	}
+}
+
+func TestANeighborThatLeavesDuringItsCheckHoldsNothingUp(t *testing.T) {
+	fleet := directorytest.NewFake(1, 3)
+	server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
+	defer server.Close()
+	agent, err := client.New(client.Config{Address: server.URL})
+	must(t, err)
+	for _, leaves := range []bool{false, true} {
+		fleet.Self.Neighbors = []fernmoor.Neighbor{{Peer: fleet.Members[1]}}
+		err := everyNeighbor(t.Context(), agent, nil, func(fernmoor.ID) error {
+			if leaves {
+				fleet.Self.Neighbors = nil
+			}
+			return context.DeadlineExceeded
+		})
+		if (err == nil) != leaves {
+			t.Errorf("leaves %v: got %v", leaves, err)
+		}
 	}
 }
