@@ -91,6 +91,7 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 	if err != nil {
 		return nil, a.failure(ctx, "cannot reach", errors.Unwrap(err))
 	}
+	a.pulse.heard()
 	return reply, nil
 }
 

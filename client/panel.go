@@ -48,7 +48,8 @@ type report[News any] struct {
 type seat struct {
 	stage stage
 	// err is what ended its latest attempt.
-	err error
+	err   error
+	since time.Time
 }
 
 type stage int
@@ -78,6 +79,9 @@ func (p *panel[News]) keepAsking(ctx context.Context, i int, e errand[News]) {
 			return false
 		}
 	}
+	reach := func(next stage, err error) bool {
+		return send(report[News]{from: i, seat: &seat{next, err, time.Now()}})
+	}
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		began := time.Now()
 		err := e.try(p.agents[i], func(news News) bool { return send(report[News]{from: i, news: news}) })
@@ -91,10 +95,10 @@ func (p *panel[News]) keepAsking(ctx context.Context, i int, e errand[News]) {
 		// Jitter keeps clients that were refused together from returning together.
 		wait += rand.N(wait / 4)
 		if deadline := e.deadline(); err == nil || !deadline.IsZero() && time.Until(deadline) < wait+firstBackoff {
-			send(report[News]{from: i, seat: &seat{finished, err}})
+			reach(finished, err)
 			return
 		}
-		if !send(report[News]{from: i, seat: &seat{resting, err}}) || !sleep(ctx, wait) || !send(report[News]{from: i, seat: &seat{trying, err}}) {
+		if !reach(resting, err) || !sleep(ctx, wait) || !reach(trying, err) {
 			return
 		}
 	}
@@ -125,13 +129,14 @@ func (s seat) out() bool { return s.stage == finished || s.stage == resting && !
 // awaits reports whether an agent may yet overturn a negative answer. A cut-off agent's answer is
 // worth so little that it waits for any agent which responds at all.
 func (p *panel[News]) awaits(i int, cutOff bool) bool {
-	if p.seats[i].out() {
-		return false
+	s := p.seats[i]
+	if s.stage == finished || len(p.agents) == 1 {
+		return !s.out()
 	}
-	if len(p.agents) == 1 {
-		return true
+	health, answeredAt := p.agents[i].pulse.health()
+	if s.out() && !answeredAt.After(s.since) {
+		return false // It has failed, and has given no sign of being back.
 	}
-	health := p.agents[i].pulse.health()
 	return health == working || cutOff && health == adrift
 }
 

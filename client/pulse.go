@@ -41,11 +41,13 @@ type pulse struct {
 	wantedAt time.Time
 	// Each of these is when that trouble began, or zero.
 	unansweredSince, isolatedSince, unjoinedSince time.Time
-	// roundTrip is how long the latest answered probe took.
-	roundTrip time.Duration
+	// answeredAt and roundTrip are those of the latest probe that was answered.
+	answeredAt time.Time
+	roundTrip  time.Duration
 }
 
-func (p *pulse) health() health {
+// health also returns when a probe was last answered.
+func (p *pulse) health() (health, time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.wantedAt = time.Now(); !p.running {
@@ -57,11 +59,20 @@ func (p *pulse) health() health {
 	}
 	switch {
 	case lasted(p.unansweredSince, max(grace, 2*p.roundTrip)):
-		return silent
+		return silent, p.answeredAt
 	case lasted(p.isolatedSince, grace), lasted(p.unjoinedSince, joinGrace):
-		return adrift
+		return adrift, p.answeredAt
 	}
-	return working
+	return working, p.answeredAt
+}
+
+// heard takes any response as a sign of life, which starts the grace of an unanswered probe afresh.
+func (p *pulse) heard() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.unansweredSince.IsZero() {
+		p.unansweredSince = time.Now()
+	}
 }
 
 func (p *pulse) run() {
@@ -95,7 +106,7 @@ func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Du
 	if err != nil && !isRetry(err) { // An agent that is too busy for its status is still at work.
 		return probeEvery
 	}
-	p.unansweredSince, p.roundTrip = time.Time{}, time.Since(began)
+	p.unansweredSince, p.answeredAt, p.roundTrip = time.Time{}, time.Now(), time.Since(began)
 	mark(&p.isolatedSince, slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == "isolated" }))
 	mark(&p.unjoinedSince, err == nil && !status.Joined)
 	return max(probeEvery, p.roundTrip) // A narrow link is left half free.

@@ -56,7 +56,7 @@ type view struct {
 	heardAt time.Time
 }
 
-func (v *view) vouches() bool { return v.synced && !v.lapsed }
+func (v *view) vouches() bool { return v.synced && v.trustFrom.IsZero() }
 
 // member is one gateway: what each agent has last said of it, and what the caller has. That is nil while it is down.
 type member struct {
@@ -165,24 +165,31 @@ func (r *roll) lose(from int, cause string) {
 // restarting reports whether a stream has only just ended, so that its agent may be back in a moment.
 func (v *view) restarting() bool { return !v.lapsed && time.Since(v.lostAt) < grace }
 
+// setLapsed reports whether anything has changed.
+func (v *view) setLapsed(lapsed bool) bool {
+	was := v.lapsed
+	if v.lapsed = lapsed; lapsed {
+		v.lapsedAt = time.Now()
+	}
+	switch {
+	case lapsed && !was:
+		v.trustFrom = time.Now()
+	case v.synced && !v.vouches() && time.Since(v.lapsedAt) > thawTakes:
+		v.trustFrom = time.Time{}
+	default:
+		return lapsed != was
+	}
+	return true
+}
+
 // review keeps the time going. It must be called several times a second.
 func (r *roll) review() {
 	changed := false
 	for i := range r.views {
 		v := &r.views[i]
 		// A synced agent says stale by itself when it hears nobody, so only its silence counts, and only when it matters.
-		matters := !v.synced || v.lapsed || time.Since(r.disputedAt) < denialLasts
-		lapsed := len(r.views) > 1 && matters && !r.awaits(i, v.synced) && !v.restarting()
-		if lapsed {
-			v.lapsedAt = time.Now()
-		}
-		if lapsed && !v.lapsed {
-			v.trustFrom, v.lapsed, changed = time.Now(), true, true
-		} else if !lapsed && v.lapsed && (!v.synced || time.Since(v.lapsedAt) > thawTakes) {
-			if v.lapsed, changed = false, true; v.synced {
-				v.trustFrom = time.Time{}
-			}
-		}
+		matters := !v.vouches() || time.Since(r.disputedAt) < denialLasts
+		changed = v.setLapsed(len(r.views) > 1 && matters && !r.awaits(i, v.synced) && !v.restarting()) || changed
 	}
 	if changed {
 		r.judgeAll()

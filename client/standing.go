@@ -67,7 +67,7 @@ func (r *roll) conclude() {
 	if !vouched || r.told.Kind == fernmoor.EventSynced {
 		return
 	}
-	filling := func(v view) bool { return !v.synced && !v.lapsed }
+	filling := func(v view) bool { return !v.vouches() && !v.lapsed }
 	if slices.ContainsFunc(r.views, filling) && time.Since(r.vouchedSince) < r.patience {
 		return
 	}

@@ -192,3 +192,16 @@ func TestAWatchThatNoAgentTakesEndsWithTheReason(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgentThatHasJustReturnedIsWaitedFor(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		a.Remove(3)
+		b.frozen.Store(true)
+		a.say("suspect 1", "up 1")
+		v.expect(2*time.Second, "")
+		b.frozen.Store(false)
+		v.expect(500*time.Millisecond, "")
+		a.say("down 3")
+		v.expect(time.Minute, "")
+	})
+}

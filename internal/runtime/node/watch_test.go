@@ -34,3 +34,10 @@ func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventAgesAfterItIsTaken(t *testing.T) {
+	fresh, old := Event{queuedAt: Clock()}, Event{queuedAt: Clock() - MaxUnread - 1}
+	if fresh.Overdue() || !old.Overdue() {
+		t.Errorf("overdue: the fresh one %t, the old one %t", fresh.Overdue(), old.Overdue())
+	}
+}
