@@ -30,6 +30,7 @@ type Status struct {
 	// Hints counts the entries of its neighbors' own tables, which shorten lookups.
 	Hints    int       `json:"hints"`
 	Reach    Reach     `json:"reach"`
+	Roster   Roster    `json:"roster"`
 	Budget   Budget    `json:"budget"`
 	Sent     Traffic   `json:"sent"`
 	Received Traffic   `json:"received"`
@@ -57,6 +58,13 @@ type Reach struct {
 	SeedsSilent bool `json:"seeds_silent,omitempty"`
 }
 
+// Roster describes a gateway's list of the ids that have lately been in the fleet.
+type Roster struct {
+	IDs int `json:"ids"`
+	// Trusted says that it has caught up with the fleet's. Until then, ranges over fresh damage take longer.
+	Trusted bool `json:"trusted"`
+}
+
 // Budget is a gateway's cap on sending, and how near it has come.
 type Budget struct {
 	RoundMs float64 `json:"round_ms"`
@@ -81,6 +89,7 @@ func (g *Gateway) Status() Status {
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
 		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach(core.Reach),
+		Roster:   Roster{core.RosterIDs, core.RosterTrusted},
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},
 		Sent:     Traffic{core.Counters.SentDatagrams, core.Counters.SentBytes},
 		Received: Traffic{core.Counters.ReceivedDatagrams, core.Counters.ReceivedBytes},

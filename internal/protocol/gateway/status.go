@@ -26,8 +26,11 @@ type Status struct {
 	Lost      int
 	Hints     int
 	Reach     census.Reach
-	Round     time.Duration
-	Budget    int
+	// RosterIDs is the size of the roster.
+	RosterIDs     int
+	RosterTrusted bool
+	Round         time.Duration
+	Budget        int
 	// LinkBytes is what the link is believed to carry in a round, with headers. It is at most what the budget is sized for.
 	LinkBytes int
 	Link      pacer.Link

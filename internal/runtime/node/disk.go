@@ -13,7 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
-// Peers are saved soon after the first change, which is when a gateway has
+// Peers and the roster are saved soon after the first change, which is when a gateway has
 // most to lose. Then the pause grows, to spare the flash.
 const (
 	firstSavePause  = time.Second
@@ -21,6 +21,8 @@ const (
 	lastSavePause   = time.Hour
 	// maxPutOffs of 1 to 3 s each let a gateway that is always starved save all the same.
 	maxPutOffs = 10
+	// A roster that has only aged is not worth a save until it is staleRosterAge older, or the node stops.
+	staleRosterAge = 24 * time.Hour
 )
 
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
@@ -41,21 +43,35 @@ type disk struct {
 	putOff  int
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu         sync.Mutex
-	folder     *store.Folder // Nil once closed.
-	saved      []wire.Pointer
-	savedFleet gateway.FleetMemory
+	mu          sync.Mutex
+	folder      *store.Folder // Nil once closed.
+	saved       []wire.Pointer
+	savedFleet  gateway.FleetMemory
+	savedRoster gateway.Roster
 }
 
-// openDisk returns the peers of an earlier run.
-func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
+// keepsake is what a core leaves for the next run.
+type keepsake struct {
+	peers  []wire.Pointer
+	roster gateway.Roster
+	// last: the core has said goodbye.
+	last bool
+}
+
+// keepsake is called under the node's mutex.
+func (n *Node) keepsake() keepsake {
+	return keepsake{n.core.Remembered(), n.core.Roster(), n.closing || n.rejoin != nil}
+}
+
+// openDisk puts what an earlier run has left into the core's settings.
+func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	open := store.Open
 	if skipLock {
 		open = store.OpenUnlocked
 	}
 	folder, err := open(dir)
 	if folder == nil {
-		return nil, err
+		return err
 	}
 	n.disk = &disk{folder: folder, pause: firstSavePause}
 	if err != nil {
@@ -74,11 +90,15 @@ func (n *Node) openDisk(dir string, skipLock bool) ([]wire.Pointer, error) {
 	}
 	n.disk.savedFleet = fleet
 	n.disk.fleet.Store(&fleet)
+	if n.disk.savedRoster, err = folder.LoadRoster(n.network); err != nil {
+		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
+	}
 	n.disk.countRun()
-	return peers, nil
+	core.Remembered, core.Roster = peers, n.disk.savedRoster
+	return nil
 }
 
-// planSave notes, under the node's mutex, that the peers may have changed.
+// planSave notes, under the node's mutex, that the peers or the roster may have changed.
 func (n *Node) planSave() {
 	d := n.disk
 	if d == nil || d.planned || n.stopped {
@@ -138,18 +158,18 @@ func (n *Node) putOffSave() bool {
 	return true
 }
 
-// Save writes the peers to the data folder now, if they have changed.
+// Save writes the peers and the roster to the data folder now, if they have changed.
 func (n *Node) Save() error {
-	var peers []wire.Pointer
-	n.turn(func() { peers = n.core.Remembered() })
-	return n.save(peers)
+	var k keepsake
+	n.turn(func() { k = n.keepsake() })
+	return n.save(k)
 }
 
-func (n *Node) save(peers []wire.Pointer) error {
+func (n *Node) save(k keepsake) error {
 	if n.disk == nil {
 		return nil
 	}
-	err := n.disk.save(peers)
+	err := n.disk.save(n.network, k)
 	if err != nil {
 		n.log.Warn("going on without a save", "error", err)
 	}
@@ -157,27 +177,43 @@ func (n *Node) save(peers []wire.Pointer) error {
 }
 
 // save never writes an empty list: old peers are a better way back in than none.
-func (d *disk) save(peers []wire.Pointer) error {
-	if len(peers) == 0 {
+func (d *disk) save(network string, k keepsake) error {
+	if len(k.peers) == 0 {
 		return nil
 	}
 	return d.write(func(folder *store.Folder) error {
 		fleet := d.fleetMemory()
-		if slices.Equal(peers, d.saved) && fleet == d.savedFleet && !d.failing.Load() {
+		newPeers, newRoster := !slices.Equal(k.peers, d.saved) || d.failing.Load(), k.outdates(d.savedRoster)
+		if !newPeers && !newRoster && fleet == d.savedFleet {
 			return nil
 		}
-		err := folder.Save(peers)
+		var err error
+		if newPeers {
+			err = folder.Save(k.peers)
+		}
 		if err == nil && fleet != d.savedFleet {
 			err = folder.SaveFleet(fleet)
+		}
+		if err == nil && newRoster {
+			err = folder.SaveRoster(network, k.roster)
 		}
 		if d.failing.Store(err != nil); err != nil {
 			d.saveErrors.Add(1)
 			return fmt.Errorf("cannot save the peers: %w", err)
 		}
 		d.saves.Add(1)
-		d.saved, d.savedFleet = peers, fleet
+		if d.saved, d.savedFleet = k.peers, fleet; newRoster {
+			d.savedRoster = k.roster
+		}
 		return nil
 	})
+}
+
+// outdates reports whether a saved roster is worth replacing. Within a generation, a roster only grows.
+func (k keepsake) outdates(saved gateway.Roster) bool {
+	r, aged := k.roster, k.roster.Age-saved.Age
+	grown := r.Generation != saved.Generation || r.Known.Len() != saved.Known.Len() || r.Renewed.Len() != saved.Renewed.Len()
+	return grown || aged >= staleRosterAge || k.last && aged > 0
 }
 
 // write gives work its turn at the folder, unless that has been closed.

@@ -63,3 +63,24 @@ func TestASeedsNameCountsBeforeItIsResolved(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestARosterThatHasOnlyAgedIsSavedDailyAndAtAStop(t *testing.T) {
+	saved := gateway.Roster{Generation: 1, Age: time.Hour}
+	one, _ := saved.Known.With(1)
+	for name, c := range map[string]struct {
+		keepsake
+		want bool
+	}{
+		"the same at a stop": {keepsake{roster: saved, last: true}, false},
+		"older":              {keepsake{roster: gateway.Roster{Generation: 1, Age: 5 * time.Hour}}, false},
+		"older at a stop":    {keepsake{roster: gateway.Roster{Generation: 1, Age: 2 * time.Hour}, last: true}, true},
+		"days older":         {keepsake{roster: gateway.Roster{Generation: 1, Age: 48 * time.Hour}}, true},
+		"a new generation":   {keepsake{roster: gateway.Roster{Generation: 2}}, true},
+		"a new id":           {keepsake{roster: gateway.Roster{Generation: 1, Known: one}}, true},
+		"a renewed id":       {keepsake{roster: gateway.Roster{Generation: 1, Renewed: one}}, true},
+	} {
+		if got := c.outdates(saved); got != c.want {
+			t.Errorf("%s: saved is %v", name, got)
+		}
+	}
+}

@@ -55,7 +55,7 @@ func (n *Node) startAgain() {
 		n.publish(Observation{Kind: NeighborRemoved, ID: neighbor.ID, Address: neighbor.Address})
 	}
 	config := n.coreConfig
-	config.Remembered, config.Fleet = n.core.Remembered(), n.core.Fleet()
+	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
 	n.startCore(config)
 }
 
@@ -64,6 +64,6 @@ func (n *Node) startCore(config gateway.Config) {
 	_, _ = rand.Read(config.Entropy[:]) // It is documented never to fail.
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
 	n.core = gateway.New(n.now, config, (*driver)(n))
-	config.Remembered, config.Workspace = nil, nil
+	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil
 	n.coreConfig = config
 }

@@ -1,5 +1,5 @@
 // Package store keeps a gateway's data folder: a lock, a file of peers to rejoin
-// through, the fleet's size, and a count of runs. A gateway works without any of it, so damage costs time only.
+// through, the fleet's size and roster, and a count of runs. A gateway works without any of it, so damage costs time only.
 package store
 
 import (
@@ -71,7 +71,7 @@ func (f *Folder) claim() error {
 func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
-		if stem := strings.TrimRight(entry.Name(), "0123456789"); slices.Contains([]string{"." + peersName, "." + fleetName, "." + outageName}, stem) {
+		if stem := strings.TrimRight(entry.Name(), "0123456789"); slices.Contains([]string{"." + peersName, "." + fleetName, "." + outageName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}
@@ -93,13 +93,17 @@ func (f *Folder) Load() ([]wire.Pointer, error) {
 
 // read returns as much of a file as it could get.
 func (f *Folder) read(name string) (string, error) {
+	content, err := f.readUpTo(name, maxFileBytes)
+	return string(content), err
+}
+
+func (f *Folder) readUpTo(name string, limit int64) ([]byte, error) {
 	file, err := os.Open(filepath.Join(f.dir, name))
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
-	return string(content), err
+	return io.ReadAll(io.LimitReader(file, limit))
 }
 
 // Save replaces the saved peers, atomically and durably.
