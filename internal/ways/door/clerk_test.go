@@ -1,12 +1,15 @@
 package door
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 // openMirror serves a handler that describes each request, to requests of one class.
@@ -61,4 +64,16 @@ func TestAClerkAnswersAsNetHTTPDoes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAClientThatTakesNoAnswersIsNotReadEither(t *testing.T) {
+	const moreThanKernelsHold = 128 << 20
+	v, pipeline := openMirror(t, Question).visit(t, strings.Repeat(get("/long"), 4)), strings.Repeat(get("/", "Pad: "+strings.Repeat("p", 200)), 1000)
+	for sent := 0; sent < moreThanKernelsHold; sent += len(pipeline) {
+		must(t, v.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+		if _, err := io.WriteString(v, pipeline); errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
+	t.Error("the door read it all")
 }
