@@ -16,14 +16,14 @@ type Outage struct {
 	// Since is from when the ranges asked for, or else all of Watched, have been watched without a break.
 	// It is zero if they are not vouched for now.
 	Since time.Time `json:"since,omitzero"`
-	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, a picture has searched
-	// them for gateways that were dark before, and neither Partitioned nor Lost is set.
+	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, the fleet's roster has
+	// been searched for gateways that were dark before, and neither Partitioned nor Lost is set.
 	Complete bool `json:"complete"`
 	// Partitioned is as in [Caveats].
 	Partitioned bool `json:"partitioned,omitempty"`
 	// Lost is when some of what was remembered got lost, if that was in the last day.
 	Lost time.Time `json:"lost,omitzero"`
-	// Dark is in id order. Only a [Picture] adds those that were dark before their range was first watched.
+	// Dark is in id order. Of one that was dark before it was watched, only the id is known.
 	Dark []Dark `json:"dark"`
 	// Next is where the following page starts, if this is one and not the last.
 	Next *ID `json:"next,omitempty"`

@@ -56,6 +56,23 @@ func TestWhatAWatchSawOutlivesItAndItsGateway(t *testing.T) {
 	}
 }
 
+func TestANewcomersPictureShowsThoseThatWereDarkBefore(t *testing.T) {
+	t.Parallel()
+	fleet := nodetest.Fleet(t, 6, node.Config{})
+	if err := fleet[4].Close(); err != nil {
+		t.Fatal(err)
+	}
+	g := (*fernmoor.Gateway)(nodetest.Start(t, node.Config{ID: 0x15, Seeds: nodetest.Seeds(fleet[0])}))
+	var picture fernmoor.Picture
+	nodetest.Eventually(t, "the picture is complete", func() bool {
+		picture, _ = g.Picture(fernmoor.PictureRequest{Range: fernmoor.Prefix(0, 0)})
+		return picture.Status == fernmoor.PictureLive && picture.Searched
+	})
+	if dark := g.Outage().Dark; picture.Up != 6 || len(dark) != 1 || dark[0].Gateway.ID != 0x50 || dark[0].Witnessed || !dark[0].After.IsZero() {
+		t.Errorf("got %+v, with these dark: %+v", picture.Counts, dark)
+	}
+}
+
 func TestPicturesStayWatchedWithinTheirLimits(t *testing.T) {
 	t.Parallel()
 	config := node.Config{ID: 1, Seeds: nodetest.Seeds(nodetest.Fleet(t, 2, node.Config{})...), DataDir: t.TempDir()}

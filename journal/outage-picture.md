@@ -42,7 +42,8 @@ Three gaps were not obvious:
 - **A paused process** learns that it is stale only when it wakes, so the time of `stale` says nothing. The ledger is told the time each second, and takes a jump for sleep.
 - **A partition** is witnessed, but what lies beyond it is not. The first version dated a gateway that died on the far side to the moment of the cut. Now the heal widens such dates to the whole cut.
   It also widens those of the 30 s before, since the mark comes after the first `down`.
-- **Before the first watch** nobody has seen anything. Only the fleet's roster knows who is missing, and until it has been consulted the picture is not green.
+- **Before the first watch** nobody has seen anything. Only the fleet's roster knows who is missing, and until it is trusted the picture is not green. The first version (4b6a0e2) paged through
+  the range for its `silent` ids. That costs 235 searches at 60,000, and cannot tell "none" from a roster that is still filling. On the old core it found 11 of 42, where the local roster gives all 42.
 
 On 200 real processes, 40 that were killed showed in 4.8 s. After `kill -9` of the agent their times were unchanged, and one killed meanwhile was dated to a span of 15 s.
 

@@ -55,3 +55,6 @@ type Roster = roster.Saved
 
 // Roster returns what to keep on disk of that list, at no cost.
 func (g *Gateway) Roster() Roster { return g.roster.Saved() }
+
+// RosterTrusted reports whether that list has every acknowledged gateway, as far as can be told.
+func (g *Gateway) RosterTrusted() bool { return g.roster.Trusted() }

@@ -121,7 +121,7 @@ func (l *Ledger) Load(content io.Reader, now time.Time) error {
 	defer l.mu.Unlock()
 	err := l.read(bufio.NewReader(content), instantOf(now))
 	if err != nil {
-		l.lostAt, l.file.due = instantOf(now), true
+		l.noteLoss(instantOf(now))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -134,10 +135,14 @@ func (l *Ledger) dropOldest(now instant) {
 	}
 	slices.SortFunc(l.members, func(a, b *member) int { return cmp.Compare(rank(a), rank(b)) })
 	l.members = slices.Delete(l.members, 0, len(l.members)/8)
-	slices.SortFunc(l.members, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
+	slices.SortFunc(l.members, byID)
 	l.epoch++
-	l.lostAt, l.file.rewrite, l.file.due = now, true, true
+	l.noteLoss(now)
 }
+
+func byID(a, b *member) int { return cmp.Compare(a.ID, b.ID) }
+
+func (l *Ledger) noteLoss(now instant) { l.lostAt, l.file.rewrite, l.file.due = now, true, true }
 
 func (l *Ledger) touch(m *member) {
 	l.serial++
@@ -200,15 +205,24 @@ func (m *member) after() time.Time {
 	return m.aliveAt.time()
 }
 
-// Missing takes in gateways that a complete range expected and did not reach. Those that no watch has seen were dark before.
-func (l *Ledger) Missing(gateways []wire.Pointer, now time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, gateway := range gateways {
-		if m := l.member(gateway.ID, instantOf(now)); m.state == "" {
-			m.Pointer, m.state, m.reason, m.at = gateway, Dark, watch.ReasonSilent, instantOf(now)
-			l.touch(m)
+// expect adds, as dark, those of some ids that no watch has seen.
+func (l *Ledger) expect(ids iter.Seq[skipplus.ID], now instant) {
+	var unseen []*member
+	for id := range ids {
+		if _, found := l.search(id); found {
+			continue
 		}
+		if len(l.members)+len(unseen) >= maxMembers {
+			l.noteLoss(now)
+			break
+		}
+		m := &member{Pointer: wire.Pointer{ID: id}, state: Dark, reason: watch.ReasonSilent, at: now}
+		l.touch(m)
+		unseen = append(unseen, m)
+	}
+	if len(unseen) > 0 {
+		l.members = append(l.members, unseen...)
+		slices.SortFunc(l.members, byID)
 	}
 }
 

@@ -3,9 +3,11 @@ package ledger
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +50,10 @@ func (b *bench) note(kind watch.Kind, ids ...skipplus.ID) {
 		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
 		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1, Profile: published, Reason: "silent"}, b.now)
 	}
+}
+
+func (b *bench) search(roster ...skipplus.ID) {
+	b.watch.Search(func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values(roster) }, b.now)
 }
 
 func (b *bench) run(seconds int) {
@@ -106,7 +112,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(20); b.note(watch.Down, 2) }, "2 at 3720"},
 		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 77 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
-		"before any watch": {func(b *bench) { b.Missing([]wire.Pointer{{ID: 2}, {ID: 3}}, b.now) }, "3 before 100"},
+		"before any watch": {func(b *bench) { b.search(2, 3) }, "3 before 100"},
 		"beyond a cut": {func(b *bench) {
 			b.note(watch.Down, 2)
 			b.note(watch.Stale, 0)
@@ -115,13 +121,22 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 			_ = b.crash(0)
 			b.open(1)
 		}, "2 85 to 150"},
+		"within a gap": {func(b *bench) {
+			b.search(1, 2)
+			b.note(watch.Stale, 0)
+			b.search(1, 2, 3, 4)
+			b.run(9)
+			b.note(watch.Up, 4)
+			b.note(watch.Synced, 0)
+			b.search(1, 2, 3, 4)
+		}, "3 before 109"},
 		"retired": {func(b *bench) {
 			b.note(watch.Down, 2)
 			b.Retire(all)
 			b.run(1)
 			_ = b.crash(0)
-			b.Missing([]wire.Pointer{{ID: 2}}, b.now)
 			b.open(1)
+			b.search(1, 2)
 		}, ""},
 	} {
 		b := newBench(t, 1, 2)
@@ -230,12 +245,13 @@ func TestAFileOfTheFirstFormatOpensAroundItsDamage(t *testing.T) {
 func TestAFullLedgerKeepsTheWatchedAndSaysThatItLostSome(t *testing.T) {
 	b := newBench(t, 0)
 	b.run(1)
-	dark := make([]wire.Pointer, maxMembers)
-	for i := range dark {
-		dark[i].ID = skipplus.ID(i + 1)
+	roster := make([]skipplus.ID, maxMembers+1)
+	for i := range roster {
+		roster[i] = skipplus.ID(i)
 	}
-	b.Missing(dark, b.now)
-	if p := b.picture(Request{}); p.Up != 1 || p.Dark >= maxMembers || p.Lost.IsZero() {
+	b.search(roster...)
+	b.note(watch.Up, skipplus.MaxID)
+	if p := b.picture(Request{}); p.Up != 2 || p.Up+p.Dark > maxMembers || p.Lost.IsZero() {
 		t.Errorf("got %+v, lost at %s", p.Counts, p.Lost)
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -27,7 +28,7 @@ type span struct {
 	watches, vouching int
 	// It was vouched for without a break from since to until, and before that up to earlier.
 	since, until, earlier instant
-	// searched: while it has been watched, it was searched for those that were dark before.
+	// searched: in that time it was searched for those that were dark before.
 	searched bool
 	// keptUntil is for how long the gateway watches it with no reader.
 	keptUntil instant
@@ -217,7 +218,7 @@ func (w *Watch) setSynced(synced bool, now instant) {
 			s.vouching++
 		}
 		if s.vouching == 0 {
-			s.savedAt = 0
+			s.savedAt, s.searched = 0, false
 		}
 	}
 }
@@ -228,18 +229,20 @@ func (w *Watch) Close(now time.Time) {
 	defer w.ledger.mu.Unlock()
 	w.setSynced(false, w.ledger.advance(now))
 	for _, r := range w.ranges {
-		s := w.ledger.spans[r]
-		s.watches--
-		s.searched = s.searched && s.watches > 0
+		w.ledger.spans[r].watches--
 	}
 }
 
-// Searched notes that [Ledger.Missing] has been told of all the watch's ranges.
-func (w *Watch) Searched() {
+// Search compares a complete list with the ids that the fleet expects, once after each break in it.
+// Those that no watch has seen were dark before.
+func (w *Watch) Search(expected func(skipplus.Range) iter.Seq[skipplus.ID], now time.Time) {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	for _, r := range w.ranges {
-		w.ledger.spans[r].searched = true
+		if s := w.ledger.spans[r]; w.synced && !s.searched {
+			s.searched = true
+			w.ledger.expect(expected(r), instantOf(now))
+		}
 	}
 }
 

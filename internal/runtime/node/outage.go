@@ -67,6 +67,9 @@ func (n *Node) tend() {
 		if awake = !n.paused && n.rejoin == nil && !n.closing; awake {
 			n.memory.ledger.Tick(time.Now())
 			n.tendKept()
+			for f := range n.feeds.open {
+				f.searchRoster()
+			}
 		}
 		if len(n.feeds.open)+len(n.memory.kept) > 0 || n.memory.saving.Load() {
 			n.planTending()

@@ -24,8 +24,6 @@ const (
 	maxKept = 32
 	// inUse is for how long after a request a range does not make way for another.
 	inUse = 5 * time.Second
-
-	maxSearchPause = time.Minute
 )
 
 // keptRange is one that the node watches with no reader.
@@ -34,12 +32,6 @@ type keptRange struct {
 	until, askedAt gateway.Time
 	// feed is nil or has ended if the watch is yet to be opened.
 	feed *Feed
-
-	// The search for those that were dark before goes page by page, once for each feed.
-	searchFrom          skipplus.ID
-	searching, finished bool
-	searchAt            gateway.Time
-	searchPause         time.Duration
 }
 
 func (k *keptRange) open() bool { return k.feed != nil && k.feed.err == nil }
@@ -67,7 +59,7 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 		}
 		var k *keptRange
 		if k, err = n.keep(request.Range); err == nil {
-			n.searchOn(k)
+			k.feed.searchRoster()
 			kept = *k
 		}
 	})
@@ -84,7 +76,7 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	m := &n.memory
 	i := slices.IndexFunc(m.kept, func(k *keptRange) bool {
-		return ledger.Covers(k.ids, ids) && k.finished && k.open() && k.feed.notes.Synced()
+		return ledger.Covers(k.ids, ids) && k.open() && k.feed.notes.Synced()
 	})
 	if i < 0 {
 		i = slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == ids })
@@ -123,7 +115,6 @@ func (n *Node) openKept(k *keptRange) error {
 		return nil
 	}
 	k.feed = n.openFeed([]skipplus.Range{k.ids}, nil)
-	k.searchFrom, k.searching, k.finished = k.ids.From, false, false
 	return k.feed.err
 }
 
@@ -135,46 +126,13 @@ func (n *Node) dropKept(k *keptRange) {
 	n.memory.ledger.Keep(k.ids, time.Time{})
 }
 
-// tendKept ends what has run out, opens what a restart has closed, and goes on with the searches.
+// tendKept ends what has run out, and opens what a restart has closed.
 func (n *Node) tendKept() {
 	for _, k := range slices.Clone(n.memory.kept) {
 		if n.now >= k.until {
 			n.dropKept(k)
-		} else if n.openKept(k) == nil {
-			n.searchOn(k)
+		} else {
+			_ = n.openKept(k) // It is tried again, and whoever asks is told.
 		}
 	}
-}
-
-// searchOn asks for the next page, if that is due. A watch hears only of the
-// living, but a range also names those that the fleet expects and cannot reach.
-func (n *Node) searchOn(k *keptRange) {
-	if k.finished || k.searching || n.now < k.searchAt || !n.seen.joined {
-		return
-	}
-	k.searching = true
-	feed, rest := k.feed, skipplus.Range{From: k.searchFrom, To: k.ids.To}
-	go func() {
-		answered := make(chan gateway.Answer, 1)
-		n.Range(gateway.RangeRequest{Range: rest, Limit: gateway.DefaultLimit, Timeout: gateway.MaxTimeout}, func(page gateway.Answer) { answered <- page })
-		page := <-answered
-		n.turn(func() {
-			if feed.err == nil {
-				n.takePage(k, page)
-			}
-		})
-	}()
-}
-
-func (n *Node) takePage(k *keptRange, page gateway.Answer) {
-	if page.Outcome == gateway.Retry {
-		k.searchPause = min(2*k.searchPause+time.Second, maxSearchPause)
-	} else {
-		n.memory.ledger.Missing(page.Silent, time.Now())
-		k.searchPause, k.finished, k.searchFrom = 0, !page.More, page.Next
-	}
-	if k.finished {
-		k.feed.notes.Searched()
-	}
-	k.searching, k.searchAt = false, n.now+k.searchPause
 }

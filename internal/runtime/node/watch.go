@@ -101,6 +101,13 @@ func (f *Feed) add(event watch.Event) {
 	}
 }
 
+// searchRoster lets the ledger find those that the watch never saw, since they were dark before it looked.
+func (f *Feed) searchRoster() {
+	if core := f.node.core; core.RosterTrusted() {
+		f.notes.Search(core.Roster().Known.Within, time.Now())
+	}
+}
+
 func (all *feeds) longest() (longest *Feed) {
 	for f := range all.open {
 		if longest == nil || len(f.waiting) > len(longest.waiting) {

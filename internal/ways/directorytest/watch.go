@@ -90,8 +90,7 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 	if f.Full {
 		return fernmoor.Picture{}, errFull
 	}
-	known, now := ledger.New(), time.Now()
-	notes := known.Open([]fernmoor.Range{request.Range})
+	notes, now := ledger.New().Open([]fernmoor.Range{request.Range}), time.Now()
 	for _, event := range f.listing([]fernmoor.Range{request.Range}) {
 		kinds := map[fernmoor.EventKind]watch.Kind{fernmoor.EventUp: watch.Up, fernmoor.EventStale: watch.Stale, fernmoor.EventSynced: watch.Synced}
 		published, _ := profile.Profile(event.Gateway.Profile).Encode()
@@ -99,10 +98,13 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 			Kind: kinds[event.Kind], Gateway: wire.Pointer(event.Gateway.Peer), Run: 1, Profile: published, Reason: event.Reason, Partitioned: event.Partitioned,
 		}, now)
 	}
-	for _, peer := range f.Silent {
-		known.Missing([]wire.Pointer{wire.Pointer(peer)}, now)
-	}
-	notes.Searched()
+	notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] {
+		var ids []fernmoor.ID
+		for _, peer := range f.Silent {
+			ids = append(ids, peer.ID)
+		}
+		return slices.Values(ids)
+	}, now)
 	return notes.Picture(request, now)
 }
 

@@ -2,8 +2,10 @@ package statuspage_test
 
 import (
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +31,6 @@ func (a *agent) script(fleet *directorytest.Fake) scripted {
 	s := scripted{fleet, ledger.New().Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
 	s.tell(watch.Up, fleet.Members...)
 	s.notes.Note(watch.Event{Kind: watch.Synced}, time.Now())
-	s.notes.Searched()
 	a.handler.Store(new(api.Handler(api.Config{Directory: s})))
 	return s
 }
@@ -45,6 +46,7 @@ func (s scripted) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, er
 	if err := request.Layout.Check(); err != nil {
 		return fernmoor.Picture{}, err
 	}
+	s.notes.Search(func(fernmoor.Range) iter.Seq[fernmoor.ID] { return slices.Values([]fernmoor.ID{}) }, time.Now())
 	return s.notes.Picture(request, time.Now())
 }
 

@@ -155,7 +155,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	g.killAgent()
 	g.must(os.Truncate(filepath.Join(g.dir, "data", "outage"), 30))
 	g.startAgent()
-	for _, want := range []string{"record was lost", "Watching since"} {
+	for _, want := range []string{"record was lost", "Watching since", "4 gateways dark", "Went silent before"} {
 		p.sees("real-torn", "result", want)
 	}
 	p.await("!" + green)

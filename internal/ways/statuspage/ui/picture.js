@@ -91,7 +91,7 @@ function caveats({ picture, contact, live }) {
   return [
     partitioned && cutOffNotice(),
     lost && notice("warn", "Part of this gateway's record was lost", `Some that went dark before ${clock(lost)} may be missing, or be dated too late.`),
-    live && !searched && notice("warn", "Still searching", "Gateways that were dark before the watching began may be missing."),
+    live && !searched && notice("warn", "Still learning who belongs to the fleet", "Gateways that were dark before the watching began may be missing."),
     Math.abs(Date.parse(time) - contact.heardAt) > clocksDifferMs &&
       notice("warn", "The clocks differ", "Times are by the gateway's clock, which is over a minute from this device's."),
   ].filter(Boolean);
