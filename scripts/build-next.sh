@@ -22,9 +22,10 @@ edit() {
 
 edit "$wire/header.go" 's/^(\tRevision = [0-9]+)/\1 + 1/'
 edit "$wire/kinds.go" 's/^\tcase \*From:/\tcase *Greeting:\n\t\tm.fields(c.begin(62))\n&/; s/^\tblank\[From\],/& blank[Greeting],/'
-edit "$wire/repair.go" 's/^(func \(m \*Sync\) )fields/\1released/'
-edit "$wire/search.go" 's/^(func \(m \*(Query|Report)\) )fields/\1released/'
-edit "$wire/watch.go" 's/^(func \(m \*Word\) )fields/\1released/'
+grown='^(func \(m \*(Sync|Query|Report|Word)\) )fields'
+for file in $(grep -lE "$grown" "$wire"/*.go); do
+	edit "$file" "s/$grown/\1released/"
+done
 edit "$PWD/internal/protocol/session/port.go" \
 	's/^func \(p \*Port\) Put\(message wire.Message\) \{/&\n\tif _, ok := message.(*wire.Sync); ok {\n\t\tdefer p.Put(\&wire.Greeting{})\n\t}/'
 cat >"$work/next.go" <<'GO'
