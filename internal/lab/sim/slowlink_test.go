@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -121,4 +122,24 @@ func askForASlowSurvivor(t *testing.T, seed uint64) []*Call {
 		t.Error(f.Differences())
 	}
 	return f.finish(calls)
+}
+
+// The weather begins with suspects and an alarm, so load, delay and loss all rise together, as on a link that fills.
+func TestLossAndJitterOnAnEmptyLinkCostNoRate(t *testing.T) {
+	f, nodes := convergedFleet(t, 200)
+	wet := nodes[40:120]
+	f.Degrade(wet, link.Profile{DelayMs: 70, JitterMs: 130, Loss: 0.09})
+	f.schedule(15*time.Second, 8, wet, *RangeCall(skipplus.Range{From: wet[20].ID(), To: wet[50].ID()}))
+	held := 0
+	for range 15 {
+		f.RunFor(time.Second)
+		for _, n := range wet {
+			if n.Status().Link.Rate < FieldLink.KbitS*1000/8/2 {
+				held++
+			}
+		}
+	}
+	if share := float64(held) / float64(15*len(wet)); share > 0.05 {
+		t.Errorf("they hold back for %.0f%% of the time", 100*share)
+	}
 }

@@ -413,7 +413,7 @@ func TestAFloodedSuspectIsSparedWhileOnlyItsAnswersToQueriesCome(t *testing.T) {
 func TestOnlyAFarSlowerNeighborIsSparedAndOnlyWhileItIsBusy(t *testing.T) {
 	o := newObserver(t)
 	all := o.Table.Neighbors
-	o.sync(all[0], wire.Sync{Slack: 20, Tally: wire.Tally{Strain: 1}})
+	o.sync(all[0], wire.Sync{Slack: 20, Busy: true})
 	o.sync(all[1], wire.Sync{Slack: 20})
 	o.sync(all[2], wire.Sync{Flooded: true})
 	if named := o.Detector.Suspicions().Swamped; !slices.Equal(named, []skipplus.ID{all[0].ID}) || !o.Table.Spares(all[0].ID) {

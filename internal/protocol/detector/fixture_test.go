@@ -89,10 +89,6 @@ func (o *observer) sync(n *overlay.Neighbor, m wire.Sync) {
 	for _, pointer := range m.Added {
 		m.Digest += base.Fingerprint(pointer)
 	}
-	// It has had the last numbered Sync, or the link would be taken for a slow one.
-	edge, now := n.Lag, o.Self.Now
-	o.Self.Now += time.Minute
-	m.Tally.Got, o.Self.Now = (o.Pacer.Tally(&edge).Number-1)%wire.TallyNumbers, now
 	o.Exchange.OnSync(o.sender(n.Pointer), &m)
 }
 

@@ -113,7 +113,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 		n.TellAt = base.Never
 	}
 	n.Echo = 0
-	m.Tally = e.pacer.Tally(&n.Lag)
+	e.pacer.Stamp(&n.Lag, &m)
 
 	e.detector.Steer(n, &m)
 	if routine(n, &m) {
@@ -163,9 +163,6 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 		return nil
 	}
 	if from.Boot != n.Boot || from.Counter > n.Counter || from.Counter+reorderReach < n.Counter {
-		if from.Boot != n.Boot {
-			n.Lag.Restart()
-		}
 		n.Boot, n.Counter = from.Boot, from.Counter
 		e.pacer.ReadSync(&n.Lag, m, from.Via.IsValid())
 		if e.onNeighborSync(n, m, echoed); m.Suspected {

@@ -140,7 +140,8 @@ func (r *rig) run(period base.Time) {
 }
 
 func (r *rig) probe(n *peer) {
-	m := wire.Sync{Neighbor: true, Nonce: r.self.Try(&n.challenge), Tally: r.Tally(&n.near)}
+	m := wire.Sync{Neighbor: true, Nonce: r.self.Try(&n.challenge)}
+	r.Stamp(&n.near, &m)
 	n.probeAt = r.self.Now + r.Timeout(0)
 	sentAt := r.self.Now
 	r.arrive = func() { r.echo(n, m, sentAt) }
@@ -154,7 +155,8 @@ func (r *rig) echo(n *peer, m wire.Sync, sentAt base.Time) {
 	const echoBytes, otherClock = 56, 12345 * ms
 	n.self.Now = r.self.Now + otherClock
 	n.ReadSync(&n.far, &m, false)
-	reply := wire.Sync{Neighbor: true, Echo: m.Nonce, Tally: n.Tally(&n.far)}
+	reply := wire.Sync{Neighbor: true, Echo: m.Nonce}
+	n.Stamp(&n.far, &reply)
 	r.carry(&r.down, echoBytes, func() {
 		r.MeterInbound(echoBytes)
 		r.ReadSync(&n.near, &reply, false)

@@ -149,6 +149,11 @@ func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow bool) {
 	}
 }
 
+// pause holds all that is paced until a time, and repair goes first after it.
+func (g *gate) pause(until base.Time) {
+	g.idleAt, g.drainedAt = max(g.idleAt, until), max(g.drainedAt, until)+promptLag
+}
+
 func (g *gate) crowded(now base.Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }
 
 func (g *gate) count(sent sending, sign int) {

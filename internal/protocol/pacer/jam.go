@@ -11,8 +11,10 @@ import (
 
 const (
 	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to
-	// jamTries, adds jamPerLoss. So the points mount once two tries in five are lost, which is more than weather takes.
-	jamPerLoss, jamTries = 1.5, 4
+	// jamTries, adds jamPerLoss. So the points mount once nearly half the tries are lost, which is more than weather takes.
+	jamPerLoss, jamTries = 1.2, 4
+	// On a link that is known to be slow or to jam, and so is paced already, one try in three is too many.
+	jamPerSlowLoss = 2
 	// At jamPoints the ceiling is cut, and half of them come off.
 	jamPoints = 14
 	jamFading = 4 * time.Second
@@ -54,11 +56,11 @@ func (j *jam) age(now base.Time) {
 }
 
 // echoed takes in an echo that came after so many lost tries, under these loads.
-func (j *jam) echoed(now base.Time, lost uint8, prompt bool, out, in float64) {
+func (j *jam) echoed(now base.Time, lost uint8, prompt, slow bool, out, in float64) {
 	j.age(now)
 	weight := jamPerLoss
-	if j.ceiling > 0 && out < 3*quietLoad {
-		weight *= 4.0 / 3 // this link is known to jam, and so small a load is not the cause
+	if slow || j.ceiling > 0 && out < 3*quietLoad {
+		weight = jamPerSlowLoss
 	}
 	j.points += weight*float64(min(lost, jamTries)) - 1
 	switch {
@@ -86,16 +88,16 @@ func (j *jam) full(now base.Time) bool { return j.ceiling > 0 && (now-j.cutAt).A
 func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest base.Time) {
 	now := p.self.Now
 	took := cmp.Or(roundTrip, p.RoundTrip())
-	prompt := took < quickest+base.Time(queueLag/2+3*math.Sqrt(p.variance))*time.Millisecond
+	prompt := took < quickest+queueDepth/2
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
-	if since(p.jam.cutAt) || try > 0 && (since(p.up.fellAt) || prompt && p.justFaded(now)) {
+	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.fellAt) || prompt && since(p.fadedAt)) {
 		return // its tries are accounted for
 	}
 	in := load(&p.received, now)
 	if took <= base.SlowRoundTrip || in >= freeCeiling {
 		try = 0 // no queue took the others, or one on a link that is not narrow
 	}
-	p.jam.echoed(now, try, prompt, load(&p.sent, now), in)
+	p.jam.echoed(now, try, prompt, p.capacity.slow(), load(&p.sent, now), in)
 }
 
 // Jammed reports whether the link is losing so much behind a queue that all who use it must hold back.

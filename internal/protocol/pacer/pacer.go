@@ -14,7 +14,16 @@ type Pacer struct {
 	self *base.Self
 	port *session.Port
 
-	gauge
+	timing
+	capacity capacity
+	jam      jam
+	// sent and received count bytes, with headers.
+	sent, received base.Rate
+	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
+	unanswered          uint8
+	fadedAt             base.Time
+	sampledAt, pausedAt base.Time
+
 	gate  gate
 	lanes [laneCount]outbox
 	// floodedUntil: the link was lately full. distrustUntil: a late wake-up has spoiled measured times.
@@ -25,7 +34,8 @@ type Pacer struct {
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
-		gauge:        newGauge(self.Now, self.Round, float64(self.Budget*linkBytesPerDatagram)/self.Round.Seconds()),
+		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
+		capacity:     newCapacity(float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()),
 		floodedUntil: self.Now, distrustUntil: self.Now,
 	}
 	p.gate.spend(self.Now)
@@ -50,7 +60,8 @@ func (p *Pacer) Peak() int { return p.gate.peak }
 // Audit recounts the gate, and lets each estimate drift toward what it would be afresh.
 func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
-	p.audit()
+	p.capacity.audit()
+	p.fadedAt = min(p.fadedAt, p.self.Now)
 	p.jam.age(p.self.Now)
 	p.floodedUntil, p.distrustUntil = min(p.floodedUntil, p.self.Now+base.MinSilence), min(p.distrustUntil, p.self.Now+base.MinSilence)
 }
@@ -70,5 +81,10 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	bytes := p.port.Emit(to, share != Lookups)
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
-	p.gate.pace(p.self.Now, share, p.airTime(bytes+packetOverhead), p.Slowed())
+	p.capacity.send(p.self.Now, bytes+packetOverhead)
+	if p.capacity.slow() && (p.self.Now-p.pausedAt).Abs() > pauseEvery && p.atLimit() {
+		p.pausedAt = p.self.Now
+		p.gate.pause(p.self.Now + queueDepth*5/4)
+	}
+	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed())
 }

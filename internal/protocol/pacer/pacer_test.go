@@ -80,7 +80,7 @@ func TestScrambleCoversThePacer(t *testing.T) {
 		p.Discard(Queries)
 		p.Scramble(s)
 	}, map[string]string{
-		"timing.floor": "a setting", "belief.rates": "settings", "gate.round": "a setting", "gate.limit": "a setting",
+		"timing.floor": "a setting", "capacity.rates": "settings", "gate.round": "a setting", "gate.limit": "a setting",
 		"gate.recent": sent, "gate.head": sent, "gate.total": sent, "gate.lookup": sent, "gate.peak": "a statistic",
 	})
 	var edge Edge

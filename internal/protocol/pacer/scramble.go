@@ -9,11 +9,8 @@ import (
 
 // Scramble sets the estimates and timers to junk, and fills the lanes with it.
 func (p *Pacer) Scramble(s base.Scrambler) {
-	p.up.scramble(s)
-	p.down.scramble(s)
-	p.sent, p.received, p.variance, p.path, p.sampledAt = s.Rate(), s.Rate(), float64(junk(s))*1e5, uint8(s.Uint32()), s.Time()
-	p.passes, p.unanswered, p.fadedAt = uint8(s.Uint32()), uint8(s.Uint32()), s.Time()
-	p.movedAt, p.moves = s.Time(), s.Rate()
+	p.capacity.scramble(s)
+	p.sent, p.received, p.sampledAt, p.pausedAt, p.fadedAt, p.unanswered = s.Rate(), s.Rate(), s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
 	p.jam = jam{points: float64(junk(s)) * jamPoints, ceiling: float64(junk(s)) * freeCeiling, at: s.Time(), cutAt: s.Time(), roseAt: s.Time()}
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
@@ -24,22 +21,22 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	}
 }
 
-func (b *belief) scramble(s base.Scrambler) {
-	// Most of the weight goes to one rate and weather, which is harder to recover from than noise.
-	b.chances[s.IntN(rungs)][s.IntN(len(weathers))] = junk(s) * 1000
-	b.atMost[s.IntN(rungs)], b.named, b.changedAt, b.fellAt = junk(s), uint8(s.Either(s.Uint64N(rungs))), s.Time(), s.Time()
+func (c *capacity) scramble(s base.Scrambler) {
+	// Most of the weight goes to one guess, which is harder to recover from than noise.
+	c.chances = [rungs + 1][len(kinds)]float32{}
+	c.chances[s.IntN(rungs)][s.IntN(len(kinds))], c.weather = junk(s), weather{junk(s), junk(s), junk(s)}
+	c.passes = uint8(s.Uint32())
+	c.ahead[s.IntN(rungs)], c.aheadAt = junk(s), s.Time()
+	c.rung, c.changedAt, c.fellAt, c.expected = uint8(s.Either(s.Uint64N(rungs))), s.Time(), s.Time(), s.Flag()
 }
 
 // Scramble sets an edge to junk.
 func (e *Edge) Scramble(s base.Scrambler) {
-	small := func() uint8 { return uint8(s.Either(s.Uint64N(wire.TallyNumbers))) }
 	*e = Edge{
-		number: small(), judged: small(), unheard: small(), got: small(), missed: small(), lag: small(), paths: small(),
-		started: s.Flag(), calibrated: s.Flag(), offset: uint16(s.Uint32()), numberedAt: s.Time(),
+		nonce: s.Uint32(), inbound: junk(s) * 1e5, usual: junk(s), timed: s.Flag(),
+		triedAt: s.Time(), sentAt: s.Time(), askedAt: s.Time(),
 	}
-	for i := range e.loads {
-		e.loads[i] = junk(s) * 1e5
-	}
+	e.ahead[s.IntN(rungs)] = junk(s)
 }
 
 func junk(s base.Scrambler) float32 {

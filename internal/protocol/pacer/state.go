@@ -27,14 +27,11 @@ func (p *Pacer) State() State {
 		return Jammed
 	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries):
 		return Full
-	case p.OnSlowLink() || p.Backlog() > p.self.Round || p.lagging():
+	case p.OnSlowLink() || p.Backlog() > p.self.Round || p.self.Lagging():
 		return Queued
 	}
 	return Clear
 }
-
-// lagging reports whether the gateway is short of processor time.
-func (p *Pacer) lagging() bool { return p.self.Lag > p.self.Round/2 }
 
 // Afford reports whether so many small datagrams that are not needed, such as second copies, would hold up nothing that is.
 func (p *Pacer) Afford(datagrams int) bool {

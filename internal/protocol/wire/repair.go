@@ -46,7 +46,10 @@ type Sync struct {
 	Lag uint8
 
 	// The rest travels only with Neighbor.
-	Tally Tally
+	// Held is how long the Echo waited at the sender, in units of HeldUnit, up to MaxHeld.
+	Held uint8
+	// Busy: the sender's link carries enough to fill a slow one.
+	Busy bool
 	// Slowest is the most Slack that any other neighbor of the sender has stated.
 	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
@@ -59,6 +62,9 @@ type Sync struct {
 	Removed        []skipplus.ID
 	Added          []Pointer
 }
+
+// HeldUnit and MaxHeld are the unit and the limit of Sync.Held.
+const HeldUnit, MaxHeld = 8 * time.Millisecond, 127
 
 // SlackUnit is the unit of Sync.Slack.
 const SlackUnit = 50 * time.Millisecond
@@ -78,12 +84,17 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Tally, m.Suspected, m.Slowest = Tally{}, false, 0
+		m.Held, m.Busy, m.Suspected, m.Slowest = 0, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	m.Tally.fields(c)
+	load := m.Held << 1
+	if m.Busy {
+		load |= 1
+	}
+	integer(c, &load, 1)
+	m.Held, m.Busy = load>>1, load&1 != 0
 	optional(c, lags, &m.Slowest, 1, 0)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)

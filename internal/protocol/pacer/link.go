@@ -1,0 +1,151 @@
+package pacer
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+// linkBytesPerDatagram is the link that each datagram of the budget is sized for: a quarter more than it may fill.
+const linkBytesPerDatagram = base.DefaultRoundBytes * 5 / 4 / base.DefaultBudget
+
+const (
+	// quietLoad is the traffic, in bytes a second, that cannot queue on any link of its own that the promises cover.
+	quietLoad = 4000
+	// Traffic above testedShare of a rate puts it to the test.
+	testedShare = 0.6
+	// sampleGap is the least time between two probes for readings, and they add at most a sampleShare to the load.
+	sampleGap   = 100 * time.Millisecond
+	sampleShare = 0.06
+	probeBytes  = 90
+	// restingGaps lie between them while they bring no news of a fast link.
+	restingGaps = 6
+	// usedShare of a slow link is planned with, which leaves room for what is not paced.
+	usedShare = 0.9
+	// A busy slow link is left to drain at every pauseEvery. A queue that never empties could not be told from weather.
+	pauseEvery = 1500 * time.Millisecond
+	// A full link still delivers. One that brings nothing for fadeGap, while fadeSyncs go out, has faded.
+	fadeGap, fadeSyncs = 700 * time.Millisecond, 32
+)
+
+// Link is all that is estimated of a gateway's own link.
+type Link struct {
+	// Rate is what it is taken to carry, in bytes a second. It is at most what the budget is sized for.
+	Rate float64
+	// RoundTrip is the mean over all peers, and Loss the share of tries that living neighbors leave unanswered.
+	RoundTrip base.Time
+	Loss      float64
+	// Pressure is 1 or more while the link is so full that it must be dropping datagrams.
+	Pressure float64
+}
+
+// Link returns the estimates of the link. The other methods of this file are readings of them.
+func (p *Pacer) Link() Link {
+	return Link{Rate: p.rate(), RoundTrip: p.RoundTrip(), Loss: p.loss, Pressure: p.pressure()}
+}
+
+func load(traffic *base.Rate, now base.Time) float64 {
+	return traffic.LevelAt(now) / base.RateMemory.Seconds()
+}
+
+// rate is what may be sent, in bytes a second.
+func (p *Pacer) rate() float64 {
+	if p.capacity.slow() {
+		return p.jam.limit(usedShare * p.capacity.rate())
+	}
+	return p.jam.limit(p.capacity.rate())
+}
+
+// atLimit reports whether the gateway is sending enough to test the link's rate. Repair alone must be able to.
+func (p *Pacer) atLimit() bool { return load(&p.sent, p.self.Now) > p.capacity.rate()*0.45 }
+
+// pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that. A jammed link is full at any load.
+func (p *Pacer) pressure() float64 {
+	if p.Jammed() {
+		return 1
+	}
+	return max(load(&p.received, p.self.Now)/0.9, load(&p.sent, p.self.Now)/1.25) / p.capacity.rate()
+}
+
+// OnSlowLink reports whether the link carries less than the budget, and is too busy just now for datagrams that are not needed.
+func (p *Pacer) OnSlowLink() bool {
+	return p.Slowed() && (p.Flooded() || p.pressure() > 0.5)
+}
+
+// Slowed reports whether the uplink carries less than the budget, and so sets the pace.
+func (p *Pacer) Slowed() bool { return p.capacity.slow() || p.Narrow() }
+
+// AirTime is how long the uplink takes over so many bytes.
+func (p *Pacer) AirTime(bytes int) base.Time {
+	return base.Time(float64(bytes) / p.rate() * float64(time.Second))
+}
+
+// LinkBytes is what the link carries in a round.
+func (p *Pacer) LinkBytes() int { return max(1, int(p.rate()*p.self.Round.Seconds()+0.5)) }
+
+// Capacity is the budget that such a link bears, in datagrams a round.
+func (p *Pacer) Capacity() float64 { return float64(p.LinkBytes()) / linkBytesPerDatagram }
+
+// Budget is how many small datagrams a round may hold: those configured, or fewer if the link is too slow for them.
+func (p *Pacer) Budget() int {
+	return min(max(p.LinkBytes()/SmallPacket, base.MinBudget/2), p.self.Budget)
+}
+
+// Budgets returns a rate of datagrams as a multiple of the capacity.
+func (p *Pacer) Budgets(r *base.Rate) float64 {
+	return load(r, p.self.Now) * p.self.Round.Seconds() / p.Capacity()
+}
+
+// Interval returns the time between events that cost some datagrams each, if they are to take some budgets in all.
+func (p *Pacer) Interval(datagrams, budgets float64) base.Time {
+	return base.Time(float64(p.self.Round) * datagrams / (budgets * p.Capacity()))
+}
+
+// WantsSample reports that some neighbor should be probed for a reading of the link, since lookups bring none.
+// Those probes take no more of a small budget than one datagram a round does of the default.
+func (p *Pacer) WantsSample() bool {
+	now, gap := p.self.Now, max(sampleGap, p.self.Round*base.DefaultBudget/base.Time(p.self.Budget))
+	if !p.Slowed() && p.capacity.expected {
+		gap *= restingGaps
+	}
+	since := (now - p.sampledAt).Abs()
+	if since < gap {
+		return false
+	}
+	traffic := max(load(&p.sent, now), load(&p.received, now))
+	if traffic < min(quietLoad, testedShare*p.rate()) || since.Seconds()*traffic*sampleShare < probeBytes {
+		return false
+	}
+	p.sampledAt, p.capacity.expected = now, false
+	return true
+}
+
+// MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
+func (p *Pacer) MeterInbound(bytes int) (full bool) {
+	if p.self.Now-p.received.At >= fadeGap && p.unanswered >= fadeSyncs {
+		p.fadedAt = p.self.Now
+	}
+	p.unanswered = 0
+	p.received.Add(p.self.Now, float64(bytes+packetOverhead))
+	return p.pressure() >= 1
+}
+
+// NoteFlood notes that the link is full, in either direction.
+func (p *Pacer) NoteFlood() { p.floodedUntil = p.self.Now + time.Second }
+
+// Flooded reports whether the link was full within the last second.
+func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
+
+// Distrusted reports whether a late wake-up has lately spoiled measured times.
+func (p *Pacer) Distrusted() bool { return p.self.Now < p.distrustUntil }
+
+// WokeLate discounts what was measured while this gateway was not listening.
+func (p *Pacer) WokeLate(late base.Time) {
+	if late > base.LateWake {
+		p.distrustUntil = p.self.Now + base.MinSilence
+	}
+	if late < base.Stall {
+		// On a starved machine retries are not late answers' cure but their cause.
+		p.deviation = max(p.deviation, late/2)
+	}
+}
