@@ -15,6 +15,7 @@ import (
 // asker is gateway 1, with the ends of its inquiries by tag.
 type asker struct {
 	Inquiries
+	port  *session.Port
 	ended map[uint64]*wire.Condition
 }
 
@@ -23,7 +24,7 @@ func newAsker() *asker {
 	port := session.New(&self, coretest.Peer(1).Address, netip.AddrPort{}, []wire.Key{{1}}, nil)
 	port.Use(new(session.Workspace))
 	lanes := pacer.New(&self, &port)
-	a := &asker{ended: map[uint64]*wire.Condition{}}
+	a := &asker{port: &port, ended: map[uint64]*wire.Condition{}}
 	a.Inquiries = New(&self, &lanes, a)
 	return a
 }
@@ -37,8 +38,9 @@ func (a *asker) Inquired(tag uint64, condition *wire.Condition) { a.ended[tag] =
 func (a *asker) sent(at base.Time) int {
 	a.self.Now = at
 	a.Advance()
-	defer a.pacer.Discard(pacer.Queries)
-	return a.pacer.Waiting(pacer.Queries)
+	queued := a.pacer.Waiting(pacer.Queries)
+	*a.pacer = pacer.New(a.self, a.port)
+	return queued
 }
 
 func TestAsksAgainUntilTheRightGatewayAnswers(t *testing.T) {

@@ -105,12 +105,12 @@ func (c *capacity) queues(rung int, r *reading) (up, down float32) {
 	return r.ahead[rung], min(max(r.inbound/c.rates[rung]-0.6, 0)/0.35, 1)
 }
 
-// observe takes in a reading, and returns the part of its delay that is left unexplained.
+// observe takes in a reading, and returns the part of its delay that was not foreseen.
 func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
-	queued := r.late - c.weather.late
+	queued, jump := r.late-c.weather.late, float32(0)
 	if !r.lost {
 		up, down := c.queues(0, &r)
-		c.weather.notice(queued, min(up, deepQueue)+down)
+		jump = c.weather.notice(queued, min(up, deepQueue)+down)
 	}
 	unexplained, lostToWeather := c.weigh(&r)
 	c.weather.follow(r.lost, unexplained, lostToWeather)
@@ -123,7 +123,7 @@ func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
 	}
 	c.settle()
 	c.choose(now)
-	return unexplained
+	return unexplained + jump
 }
 
 // weigh multiplies each guess's chance by that of the reading. It returns the mean delay that the guesses

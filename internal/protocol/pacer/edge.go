@@ -67,5 +67,5 @@ func (p *Pacer) readDelay(e *Edge, took float32) {
 		return
 	}
 	r := reading{ahead: &e.ahead, inbound: float32(load(&p.received, p.self.Now)), late: late, atLimit: p.atLimit()}
-	e.usual += p.capacity.observe(p.self.Now, r) / 7
+	e.usual += p.capacity.observe(p.self.Now, r) / 4
 }

@@ -40,24 +40,11 @@ const (
 	Notices
 	// Queries are the lookups, the ranges and their answers.
 	Queries
-	// Renewals are never sent from their lane. They trickle into the notices.
-	Renewals
 	laneCount
 )
 
 // Waiting returns how many datagrams wait in a lane.
 func (p *Pacer) Waiting(l Lane) int { return len(p.lanes[l].parcels) }
-
-// Discard empties a lane.
-func (p *Pacer) Discard(l Lane) { p.lanes[l].parcels = nil }
-
-// Promote moves the first datagram of a lane that is not empty to the end of another, if that has room.
-func (p *Pacer) Promote(from, to Lane) {
-	if p.Waiting(to) < maxChores {
-		p.lanes[to].parcels = append(p.lanes[to].parcels, p.lanes[from].parcels[0])
-		p.lanes[from].parcels = slices.Delete(p.lanes[from].parcels, 0, 1)
-	}
-}
 
 // PostApart queues a message in a datagram of its own. The caller has seen to it that there is room.
 func (p *Pacer) PostApart(l Lane, to netip.AddrPort, message wire.Message) {

@@ -57,7 +57,7 @@ func (p *Pacer) rate() float64 {
 }
 
 // atLimit reports whether the gateway is sending enough to test the link's rate. Repair alone must be able to.
-func (p *Pacer) atLimit() bool { return load(&p.sent, p.self.Now) > p.capacity.rate()*0.45 }
+func (p *Pacer) atLimit() bool { return load(&p.sent, p.self.Now) > p.capacity.rate()/2 }
 
 // pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that. A jammed link is full at any load.
 func (p *Pacer) pressure() float64 {
@@ -65,11 +65,6 @@ func (p *Pacer) pressure() float64 {
 		return 1
 	}
 	return max(load(&p.received, p.self.Now)/0.9, load(&p.sent, p.self.Now)/1.25) / p.capacity.rate()
-}
-
-// OnSlowLink reports whether the link carries less than the budget, and is too busy just now for datagrams that are not needed.
-func (p *Pacer) OnSlowLink() bool {
-	return p.Slowed() && (p.Flooded() || p.pressure() > 0.5)
 }
 
 // Slowed reports whether the uplink carries less than the budget, and so sets the pace.
@@ -83,22 +78,14 @@ func (p *Pacer) AirTime(bytes int) base.Time {
 // LinkBytes is what the link carries in a round.
 func (p *Pacer) LinkBytes() int { return max(1, int(p.rate()*p.self.Round.Seconds()+0.5)) }
 
-// Capacity is the budget that such a link bears, in datagrams a round.
-func (p *Pacer) Capacity() float64 { return float64(p.LinkBytes()) / linkBytesPerDatagram }
-
 // Budget is how many small datagrams a round may hold: those configured, or fewer if the link is too slow for them.
 func (p *Pacer) Budget() int {
 	return min(max(p.LinkBytes()/SmallPacket, base.MinBudget/2), p.self.Budget)
 }
 
-// Budgets returns a rate of datagrams as a multiple of the capacity.
-func (p *Pacer) Budgets(r *base.Rate) float64 {
-	return load(r, p.self.Now) * p.self.Round.Seconds() / p.Capacity()
-}
-
 // Interval returns the time between events that cost some datagrams each, if they are to take some budgets in all.
 func (p *Pacer) Interval(datagrams, budgets float64) base.Time {
-	return base.Time(float64(p.self.Round) * datagrams / (budgets * p.Capacity()))
+	return base.Time(float64(p.self.Round) * datagrams / budgets * linkBytesPerDatagram / float64(p.LinkBytes()))
 }
 
 // WantsSample reports that some neighbor should be probed for a reading of the link, since lookups bring none.
@@ -136,14 +123,8 @@ func (p *Pacer) NoteFlood() { p.floodedUntil = p.self.Now + time.Second }
 // Flooded reports whether the link was full within the last second.
 func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
 
-// Distrusted reports whether a late wake-up has lately spoiled measured times.
-func (p *Pacer) Distrusted() bool { return p.self.Now < p.distrustUntil }
-
 // WokeLate discounts what was measured while this gateway was not listening.
 func (p *Pacer) WokeLate(late base.Time) {
-	if late > base.LateWake {
-		p.distrustUntil = p.self.Now + base.MinSilence
-	}
 	if late < base.Stall {
 		// On a starved machine retries are not late answers' cure but their cause.
 		p.deviation = max(p.deviation, late/2)

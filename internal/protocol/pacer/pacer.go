@@ -26,8 +26,8 @@ type Pacer struct {
 
 	gate  gate
 	lanes [laneCount]outbox
-	// floodedUntil: the link was lately full. distrustUntil: a late wake-up has spoiled measured times.
-	floodedUntil, distrustUntil base.Time
+	// floodedUntil: the link was lately full.
+	floodedUntil base.Time
 }
 
 // New returns a pacer whose first round counts as spent.
@@ -36,7 +36,7 @@ func New(self *base.Self, port *session.Port) Pacer {
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
 		capacity:     newCapacity(float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()),
-		floodedUntil: self.Now, distrustUntil: self.Now,
+		floodedUntil: self.Now,
 	}
 	p.gate.spend(self.Now)
 	return p
@@ -63,7 +63,7 @@ func (p *Pacer) Audit() {
 	p.capacity.audit()
 	p.fadedAt = min(p.fadedAt, p.self.Now)
 	p.jam.age(p.self.Now)
-	p.floodedUntil, p.distrustUntil = min(p.floodedUntil, p.self.Now+base.MinSilence), min(p.distrustUntil, p.self.Now+base.MinSilence)
+	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.MinSilence)
 }
 
 // MaySend reports whether repair work that falls due at the given time can go

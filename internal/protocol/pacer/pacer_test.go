@@ -77,7 +77,7 @@ func TestScrambleCoversThePacer(t *testing.T) {
 	p.Post(Queries, coretest.Peer(2).Address, &wire.Taken{})
 	const sent = "what has been sent is a fact: forgetting it would break the budget"
 	coretest.MustScrambleAll(t, p, func(s base.Scrambler) {
-		p.Discard(Queries)
+		p.lanes[Queries].parcels = nil
 		p.Scramble(s)
 	}, map[string]string{
 		"timing.floor": "a setting", "capacity.rates": "settings", "gate.round": "a setting", "gate.limit": "a setting",

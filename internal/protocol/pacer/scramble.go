@@ -14,7 +14,7 @@ func (p *Pacer) Scramble(s base.Scrambler) {
 	p.jam = jam{points: float64(junk(s)) * jamPoints, ceiling: float64(junk(s)) * freeCeiling, at: s.Time(), cutAt: s.Time(), roseAt: s.Time()}
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
-	p.floodedUntil, p.distrustUntil = s.Time(), s.Time()
+	p.floodedUntil = s.Time()
 	for range s.IntN(32) {
 		p.Post(Queries, s.Pointer().Address, &wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Subject: s.Pointer().ID})
 		p.Post(Chores, s.Pointer().Address, &wire.Taken{Nonce: s.Uint32()})

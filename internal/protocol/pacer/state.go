@@ -27,7 +27,7 @@ func (p *Pacer) State() State {
 		return Jammed
 	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries):
 		return Full
-	case p.OnSlowLink() || p.Backlog() > p.self.Round || p.self.Lagging():
+	case p.Slowed() && p.pressure() > 0.5 || p.Backlog() > p.self.Round || p.self.Lagging():
 		return Queued
 	}
 	return Clear
@@ -47,3 +47,11 @@ func (p *Pacer) Cost() base.Time {
 	}
 	return p.RoundTrip() + sending + p.self.Lag
 }
+
+// Takes is how long the budget and the link need for so many queries or reports.
+func (p *Pacer) Takes(datagrams int) base.Time {
+	return p.self.Round * base.Time(datagrams) / base.Time(p.Budget())
+}
+
+// Backlog is how long a query that is posted now would wait.
+func (p *Pacer) Backlog() base.Time { return p.Takes(p.Waiting(Notices) + p.Waiting(Queries)) }

@@ -18,10 +18,12 @@ var unknownWeather = weather{variance: 2 * leastVariance, loss: leastLoss}
 
 // notice takes in a probe's delay beyond the weather's, and the most of it that any rate would explain.
 // The further the delay lies above that, or below none, the surer it is that the weather has changed.
-func (w *weather) notice(queued, explicable float32) {
+func (w *weather) notice(queued, explicable float32) (jump float32) {
 	beyond := max(-queued, queued-explicable, 0)
 	surprise := beyond * beyond / (4 * w.variance)
-	w.late += jumpGain * queued * surprise * surprise / (1 + surprise*surprise)
+	jump = jumpGain * queued * surprise * surprise / (1 + surprise*surprise)
+	w.late += jump
+	return jump
 }
 
 // follow takes in what the guesses have left unexplained of a reading.
