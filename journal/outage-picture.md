@@ -35,7 +35,9 @@ Plain watches are remembered but not kept open, since a program that stops one e
 ## Dating
 
 The ledger keeps, for each range, until when it was vouched for. A gateway that is next found missing went between then and now. Stamping each member instead would mean a write of 60,000 lines
-to say that nothing had changed. The earlier end is moved back by 15 s, since a watch vouches for the dead, and for a failed link, for up to 10 s.
+to say that nothing had changed. The earlier end is moved back by 30 s, since a watch vouches for the dead for a while. The first figure was 15 s, from the 10 s after which a mute member makes it stale.
+Then a simulated watch of 2,000 in `storm-weather` (seed 77) saw crashes up to 28 s late and never went stale. A witnessed time is when the watch learned it, so it is late by as much.
+If every notice of a death is lost, both can be later still.
 
 Three gaps were not obvious:
 
@@ -45,7 +47,7 @@ Three gaps were not obvious:
 - **Before the first watch** nobody has seen anything. Only the fleet's roster knows who is missing, and until it is trusted the picture is not green. The first version (4b6a0e2) paged through
   the range for its `silent` ids. That costs 235 searches at 60,000, and cannot tell "none" from a roster that is still filling. On the old core it found 11 of 42, where the local roster gives all 42.
 
-On 200 real processes, 40 that were killed showed in 4.8 s. After `kill -9` of the agent their times were unchanged, and one killed meanwhile was dated to a span of 15 s.
+On 200 real processes, 40 that were killed showed in 4.8 s. After `kill -9` of the agent their times were unchanged, and one killed meanwhile lay within its span.
 
 ## The file
 

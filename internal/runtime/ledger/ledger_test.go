@@ -105,12 +105,12 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"witnessed":        {func(b *bench) { b.note(watch.Down, 2) }, "2 at 100"},
 		"told twice":       {func(b *bench) { b.note(watch.Down, 2); b.run(5); b.note(watch.Down, 2) }, "2 at 100"},
 		"returned":         {func(b *bench) { b.note(watch.Down, 2); b.note(watch.Up, 2) }, ""},
-		"while stale":      {func(b *bench) { b.note(watch.Stale, 0); b.run(50); b.note(watch.Down, 2) }, "2 85 to 150"},
+		"while stale":      {func(b *bench) { b.note(watch.Stale, 0); b.run(50); b.note(watch.Down, 2) }, "2 70 to 150"},
 		"joined meanwhile": {func(b *bench) { b.note(watch.Stale, 0); b.run(9); b.note(watch.Up, 3); b.run(9); b.note(watch.Down, 3) }, "3 109 to 118"},
-		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 85 to 150"},
-		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 85 to 3702"},
-		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(20); b.note(watch.Down, 2) }, "2 at 3720"},
-		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 77 to 161"},
+		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 70 to 150"},
+		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 70 to 3702"},
+		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(40); b.note(watch.Down, 2) }, "2 at 3740"},
+		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 62 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
 		"before any watch": {func(b *bench) { b.search(2, 3) }, "3 before 100"},
 		"beyond a cut": {func(b *bench) {
@@ -120,7 +120,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 			b.run(50)
 			_ = b.crash(0)
 			b.open(1)
-		}, "2 85 to 150"},
+		}, "2 70 to 150"},
 		"within a gap": {func(b *bench) {
 			b.search(1, 2)
 			b.note(watch.Stale, 0)
@@ -236,7 +236,7 @@ func TestAFileOfTheFirstFormatOpensAroundItsDamage(t *testing.T) {
 		b := &bench{t: t, now: start, file: fmt.Appendf(nil, stored, damage)}
 		err := b.crash(300 * time.Second)
 		b.open()
-		if (err != nil) != (damage != "") || b.dark() != "1 185 to 300, 2 at 100" || b.picture(Request{}).Gateways[1].Name != "North" || len(b.Kept()) != 1 {
+		if (err != nil) != (damage != "") || b.dark() != "1 170 to 300, 2 at 100" || b.picture(Request{}).Gateways[1].Name != "North" || len(b.Kept()) != 1 {
 			t.Errorf("%.20q: %v, %s", damage, err, b.dark())
 		}
 	}

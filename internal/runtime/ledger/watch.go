@@ -12,10 +12,8 @@ import (
 )
 
 const (
-	// noticeWithin is how long a watch may go on vouching for the dead, or after its own link has failed.
-	noticeWithin = 15 * time.Second
-	// cutNoticeWithin is how long before a gateway knows that it is cut off the far side may have begun to fall silent.
-	cutNoticeWithin = 30 * time.Second
+	// noticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
+	noticeWithin = 30 * time.Second
 	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
 	TickEvery, minPause = time.Second, 5 * time.Second
 	// maxSpans is far above what is open in practice. Forgetting a closed one only widens dates.
@@ -181,7 +179,7 @@ func (l *Ledger) noteHeal(now instant) {
 		return
 	}
 	for _, m := range l.members {
-		if m.state == Dark && m.reason == watch.ReasonSilent && m.at >= l.cutAt.add(-cutNoticeWithin) {
+		if m.state == Dark && m.reason == watch.ReasonSilent && m.at >= l.cutAt.add(-noticeWithin) {
 			m.at, m.witnessed = now, false
 			l.touch(m)
 		}
