@@ -12,18 +12,18 @@ Seeds run from 101, and "Passed" says how many were played. The first seeds of t
 
 | Scenario | Gateways | Passed | Storm | Damaged | Live | Gave up | False denials | Living evicted | Join | Repair |
 |---|---|---|---|---|---|---|---|---|---|---|
-| `black-start` | 1,000 | 0 of 3 | 10.00 | 10.00 | 0.57 | 15,617 | 0 | 0 | 8.97 | 0.92 |
+| `black-start` | 1,000 | 0 of 10 | 10.00 | 10.00 | 0.87 | 52,367 | 0 | 0 | 13.31 | 0.92 |
 | `calm` | 1,000 | 3 of 3 | 0.45 | 0.45 | 0.15 | 0 | 0 | 0 | 1.43 | 0.51 |
-| `links-random` | 1,000 | 2 of 3 | 5.71 | 4.44 | 4.54 | 10 | 0 | 0 | 6.69 | 3.09 |
-| `narrow-scan` | 1,000 | 0 of 5 | 10.00 | 10.00 | 7.37 | 3,328 | 0 | 0 | 0.00 | 34.83 |
+| `links-random` | 1,000 | 7 of 10 | 10.00 | 8.53 | 4.54 | 495 | 0 | 0 | 8.09 | 3.09 |
+| `narrow-scan` | 1,000 | 0 of 10 | 10.00 | 10.00 | 10.00 | 7,257 | 0 | 0 | 0.00 | 38.08 |
 | `partition` | 1,000 | 3 of 3 | 6.09 | 10.00 | 0.21 | 58 | 0 | 0 | 1.37 | 4.15 |
 | `partition-interleaved` | 1,000 | 3 of 3 | 2.91 | 5.87 | 0.39 | 0 | 0 | 0 | 1.30 | 4.22 |
 | `reclosers` | 1,000 | 6 of 6 | 3.10 | 6.09 | 0.25 | 2 | 0 | 0 | 3.98 | 3.79 |
 | `rejoin` | 1,000 | 5 of 5 | 0.46 | 0.58 | 0.18 | 0 | 0 | 0 | 2.24 | 0.91 |
 | `restart` | 1,000 | 3 of 3 | 0.58 | 0.90 | 0.20 | 0 | 0 | 0 | 7.14 | 1.41 |
-| `shared-channel` | 1,000 | 0 of 3 | 10.00 | 10.00 | 10.00 | 33,664 | 0 | 573 | 48.89 | never |
-| `slow-radio` | 1,000 | 2 of 3 | 4.67 | 9.68 | 3.58 | 3 | 0 | 0 | 9.09 | 14.39 |
-| `slow-survivors` | 1,000 | 0 of 3 | 9.08 | 10.00 | 9.08 | 111 | 0 | 0 | 0.00 | 31.35 |
+| `shared-channel` | 1,000 | 0 of 10 | 10.00 | 10.00 | 10.00 | 147,254 | 0 | 1,102 | 49.32 | never |
+| `slow-radio` | 1,000 | 9 of 10 | 6.72 | 10.00 | 3.58 | 8 | 0 | 0 | 9.90 | 15.00 |
+| `slow-survivors` | 1,000 | 0 of 10 | 10.00 | 10.00 | 9.08 | 440 | 0 | 0 | 0.00 | 35.11 |
 | `storm` | 1,000 | 10 of 10 | 2.54 | 3.96 | 0.23 | 0 | 0 | 0 | 3.33 | 4.29 |
 | `storm-front` | 1,000 | 10 of 10 | 2.46 | 3.70 | 0.18 | 0 | 0 | 0 | 3.15 | 3.34 |
 | `storm-scattered` | 1,000 | 10 of 10 | 2.46 | 4.51 | 0.34 | 0 | 0 | 0 | 3.00 | 3.53 |
@@ -50,9 +50,9 @@ This is the client of 8ef3dc8, `--attempt 3s`. The difference from the table abo
 |---|---|---|---|---|---|---|---|---|---|---|
 | `black-start` | 1,000 | 0 of 3 | 10.00 | 10.00 | 0.64 | 15,931 | 0 | 0 | 8.93 | 0.92 |
 | `links-random` | 1,000 | 1 of 3 | 10.00 | 10.00 | 6.25 | 2,289 | 0 | 0 | 5.60 | 2.81 |
-| `narrow-scan` | 1,000 | 0 of 3 | 10.00 | 10.00 | 10.00 | 5,464 | 0 | 0 | 0.00 | 29.31 |
+| `narrow-scan` | 1,000 | 0 of 10 | 10.00 | 10.00 | 10.00 | 21,102 | 0 | 0 | 0.00 | 46.32 |
 | `shared-channel` | 1,000 | 0 of 3 | 10.00 | 10.00 | 10.00 | 44,255 | 0 | 859 | 48.27 | never |
 | `slow-radio` | 1,000 | 2 of 3 | 5.95 | 10.00 | 4.17 | 22 | 0 | 0 | 9.51 | 14.93 |
-| `slow-survivors` | 1,000 | 0 of 3 | 10.00 | 10.00 | 10.00 | 768 | 0 | 0 | 0.00 | 35.64 |
-| `storm-weather` | 1,000 | 0 of 3 | 10.00 | 10.00 | 2.10 | 719 | 0 | 0 | 3.01 | 0.82 |
-| `weather-scan` | 1,000 | 0 of 3 | 10.00 | 0.00 | 10.00 | 20,736 | 0 | 0 | 0.00 | 0.00 |
+| `slow-survivors` | 1,000 | 0 of 10 | 10.00 | 10.00 | 10.00 | 4,134 | 0 | 0 | 0.00 | 43.59 |
+| `storm-weather` | 1,000 | 0 of 10 | 10.00 | 10.00 | 2.93 | 2,430 | 0 | 0 | 3.37 | 0.82 |
+| `weather-scan` | 1,000 | 0 of 10 | 10.00 | 0.00 | 10.00 | 69,783 | 0 | 0 | 0.00 | 0.00 |
