@@ -27,4 +27,7 @@ messages that it had, a callback, and `Fulfill`. The rest is in `internal/runtim
 | Calm | 60,000 | 44.6 s |
 | A fifth loses power 2 s into it | All 48,000 left, each once | 39.4 s |
 
-**Left open.** A collector that dies at work is noticed only by its timeout of 22 s. In a fleet of 600 that was most of a survey through a storm, which took 27 s against 5.
+On 200 real agents in the middle of `make rollout`, the command took 4.1 s.
+
+**Dead collectors.** One that dies at work is noticed only by its timeout. At first that was always 22 s, which the slowest page may need, and a survey of 600
+through a storm took 26 to 69 s on four seeds. Spares come from pages already gathered, so they tend to die together. Giving only the first try 7 s left 11 to 54 s, and the first three tries 11 to 24 s.

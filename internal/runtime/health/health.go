@@ -25,7 +25,9 @@ const (
 	pageSize = 40
 	// inquiryTimeout outlasts the longest round trip that is supported.
 	listTimeout, inquiryTimeout = 8 * time.Second, 4 * time.Second
-	// pieceTimeout allows for a listing, and for three waves of inquiries that all go unanswered.
+	// quickTimeout allows for one gateway that does not answer. It is how long a dead collector holds a piece up.
+	quickTimeout = inquiryTimeout + 3*time.Second
+	// pieceTimeout, for the last tries, allows for a listing, and for three waves of inquiries that all go unanswered.
 	pieceTimeout = listTimeout + 3*inquiryTimeout + 2*time.Second
 )
 

@@ -15,7 +15,8 @@ const (
 	// A survey starts pieces with at most one part in budgetShare of the budget.
 	budgetShare = 4
 	// maxFailures in a row, each by another collector, give a stretch up.
-	maxFailures = 4
+	// The first quickTries go to gateways that may have died with the last, and are not given long.
+	maxFailures, quickTries = 5, 3
 	// maxSpares is how many gateways that have answered are kept to take over from one that fails.
 	maxSpares = 64
 )
@@ -60,7 +61,11 @@ func (s *Survey) Round() {
 			p.collector, s.turn = s.spares[s.turn%len(s.spares)], s.turn+1
 		}
 		s.waiting, s.open[p.ids] = s.waiting[1:], true
-		s.core.Inquire(gateway.InquiryRequest{Gateway: p.collector, Timeout: pieceTimeout, Collect: &p.ids}, func(answer gateway.Answer) { s.answered(p, answer) })
+		request := gateway.InquiryRequest{Gateway: p.collector, Timeout: quickTimeout, Collect: &p.ids}
+		if p.failures >= quickTries {
+			request.Timeout = pieceTimeout
+		}
+		s.core.Inquire(request, func(answer gateway.Answer) { s.answered(p, answer) })
 	}
 }
 

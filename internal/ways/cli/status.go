@@ -75,7 +75,7 @@ func printCondition(table io.Writer, c fernmoor.Condition) {
 	// An agent from before 0.2.0, as met during the upgrade, gives neither its version nor its reach.
 	fmt.Fprintf(table, "version\t%s\nstate\t%s\n", printable(cmp.Or(c.Version, "before 0.2.0")), describeState(c))
 	if c.Reach.Now > 0 {
-		fmt.Fprintf(table, "reaches\tabout %d gateways, of %d within the last day\n", c.Reach.Now, c.Reach.Before)
+		fmt.Fprintf(table, "reaches\tabout %d gateways, of the %d that it expects\n", c.Reach.Now, c.Reach.Before)
 	}
 	fmt.Fprintf(table, "keys\t%s\n", strings.Join(c.Keys, ", "))
 }

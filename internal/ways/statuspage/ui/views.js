@@ -61,7 +61,7 @@ export const profileTerms = ({ name, ports = {}, tags = [] }) => [
 
 export const conditionTerms = ({ version, reach, keys }) => [
   ["Version", version],
-  ["Reaches", `about ${count(reach.now, "gateway")}, of ${reach.before.toLocaleString("en")} within the last day`],
+  ["Reaches", `about ${count(reach.now, "gateway")}, of the ${reach.before.toLocaleString("en")} that it expects`],
   ["Keys", html("span", { class: "mono" }, keys.join(", "))],
 ];
 
