@@ -36,16 +36,6 @@ func TestCases(t *testing.T) {
 	}
 }
 
-func mustFail(t *testing.T, kind Kind, play func(uint64) Findings) {
-	t.Helper()
-	for turn := range uint64(20 * casesSeeds) {
-		if play(turn).Has(kind) {
-			return
-		}
-	}
-	t.Errorf("it has no %v any more: take it off the known failures", kind)
-}
-
 func readScript(t *testing.T, path string) *Script {
 	t.Helper()
 	text, err := os.ReadFile(path)

@@ -37,7 +37,9 @@ func (ss *Searches) planRange(s *search) {
 	if s.want.Contains(ss.Self.ID) {
 		s.enter(ss.Self.ID).opens = true
 	}
-	s.rosterAt = ss.Self.Now + ss.routeTakes(s)
+	if s.rosterAt = ss.Self.Now + ss.routeTakes(s); s.flanksBy > ss.Self.Now {
+		ss.Launch(ss.query(s, wire.Open, wire.ByID))
+	}
 	if s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil {
 		s.collectors = 1
 	}
@@ -54,7 +56,7 @@ func (ss *Searches) askAboutHoles(s *search, end skipplus.ID, since base.Time) b
 	}
 	asked := 0
 	for hole := range s.gaps(skipplus.Range{From: s.want.From, To: end}, since) {
-		if asked == 0 && !s.full() {
+		if asked == 0 && !s.full() && (s.dark || s.holes.tries > 0) {
 			ss.askRosters(s, skipplus.Range{From: hole.From, To: end})
 		}
 		if ss.askBeside(s, hole); asked == maxHolesAsked {

@@ -23,6 +23,8 @@ type RangeRequest struct {
 	Range   skipplus.Range
 	Limit   int
 	Timeout time.Duration
+	// Flanks asks for Answer.Flanks.
+	Flanks bool
 }
 
 // Outcome is the kind of an Answer.
@@ -73,7 +75,7 @@ type Answer struct {
 	// More says that a Complete page ends before the range does. The next starts at Next.
 	More bool
 	Next skipplus.ID
-	// Flanks, with a Complete range that is empty, are the living gateways beside it that have reported.
+	// Flanks, with a Complete range that is empty, are the gateways beside it, if they were found in time.
 	Flanks []wire.Pointer
 
 	// Silent lists, in id order, the gateways asked about that are known to have

@@ -83,7 +83,7 @@ type former struct {
 
 // New returns the tenure of a gateway that has just started, which is none.
 func New(parts Parts) Tenure {
-	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now, join: join{listedAt: base.LongAgo}}
+	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now}
 }
 
 // needs returns how long an id must have lain in range.
@@ -231,5 +231,5 @@ func (t *Tenure) Audit() {
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt = s.Time(), s.Time()
 	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time()}}
-	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, unplaced: []skipplus.ID{s.Pointer().ID}, reviewAt: s.Time(), listedAt: s.Time()}
+	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, unplaced: []skipplus.ID{s.Pointer().ID}, reviewAt: s.Time(), listing: listing(s.IntN(4)), listedAt: s.Time()}
 }

@@ -134,7 +134,7 @@ func (w *Watcher) startSurveys(unhailed int) {
 		if ids.From == ids.To && w.roster.find(ids.From) != nil {
 			w.Searcher.Lookup(search.LookupRequest{Tag: tag, ID: ids.From, Timeout: surveyTimeout})
 		} else {
-			w.Searcher.Range(search.RangeRequest{Tag: tag, Range: ids, Limit: pageSize, Timeout: surveyTimeout})
+			w.Searcher.Range(search.RangeRequest{Tag: tag, Range: ids, Limit: pageSize, Timeout: surveyTimeout, Flanks: len(w.roster.within(ids)) == 0})
 		}
 	}
 }
