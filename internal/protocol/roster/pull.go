@@ -17,16 +17,16 @@ const (
 	piecesCompared = 30
 	// A pull that brings up to fewIDs has only overtaken the news.
 	fewIDs = 16
-	// After a pull that brought nothing, a trusted roster rests for longRest. Any other rest is short.
-	shortRest, longRest = time.Second, 10 * time.Second
-	// foundAfter is how long a roster must stay as it is to be trusted where no other is, as after a black start.
-	foundAfter = 4 * time.Second
+	// rest lies between two pulls, and is given to news before a difference is looked into.
+	rest = time.Second
 )
 
 // pull is a pass over a neighbor's roster, a page at a time, for the ids that this one lacks.
 type pull struct {
 	// source is not valid between pulls.
-	source  netip.AddrPort
+	source netip.AddrPort
+	// digest is what the source said that it has. A second pull from a roster with the same would bring nothing.
+	digest  uint32
 	place   wire.RosterPlace
 	tries   uint8
 	learned int
@@ -46,14 +46,17 @@ func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 		return
 	case m.Roster == r.digest():
 		r.trusted, p.source = true, netip.AddrPort{}
-	case !r.trusted && (!p.source.IsValid() || p.doubtful), !p.source.IsValid() && p.dueAt <= r.self.Now && len(r.news) == 0:
-		r.beginPull(n)
+	case !r.trusted && (!p.source.IsValid() || p.doubtful):
+		r.beginPull(n, m.Roster)
+	case len(r.news) > 0 && r.self.Now-r.news[len(r.news)-1].at < rest:
+	case !p.source.IsValid() && p.dueAt <= r.self.Now && (m.Roster != p.digest || r.self.Now-p.dueAt > base.SweepEvery):
+		r.beginPull(n, m.Roster)
 	}
 	p.quietSince = r.self.Now
 }
 
-func (r *Roster) beginPull(from *overlay.Neighbor) {
-	r.pull = pull{source: from.Address, place: wire.RosterPlace{Generation: r.saved.Generation}, dueAt: r.self.Now, quietSince: r.pull.quietSince}
+func (r *Roster) beginPull(from *overlay.Neighbor, digest uint32) {
+	r.pull = pull{source: from.Address, digest: digest, place: wire.RosterPlace{Generation: r.saved.Generation}, dueAt: r.self.Now, quietSince: r.pull.quietSince}
 }
 
 func (r *Roster) advancePull() base.Time {
@@ -64,9 +67,9 @@ func (r *Roster) advancePull() base.Time {
 	case p.dueAt > now:
 		return p.dueAt
 	case !p.source.IsValid():
-		r.beginPull(r.table.Draw())
+		r.beginPull(r.table.Draw(), 0)
 	case p.tries >= base.BriefTries || p.place.Generation != r.saved.Generation:
-		p.source, p.dueAt = netip.AddrPort{}, now+shortRest
+		p.source, p.digest, p.dueAt = netip.AddrPort{}, 0, now+rest
 		return p.dueAt
 	}
 	if p.dueAt = now + 2*r.pacer.Timeout(0); r.pacer.State() != pacer.Clear {
@@ -95,13 +98,13 @@ func (r *Roster) OnCompare(from *session.Sender, m *wire.Compare) {
 	if r.pacer.State() != pacer.Clear {
 		return
 	}
-	set, page, start := r.setAt(m.RosterPlace), wire.Page{RosterPlace: m.RosterPlace, Trusted: r.Trusted()}, m.From
+	set, page, start := r.setAt(m.RosterPlace), wire.Page{RosterPlace: m.RosterPlace, Trusted: r.caughtUp()}, m.From
 	page.Generation = r.saved.Generation
 	for i, end := range m.Ends {
 		if set.digest(skipplus.Range{From: start, To: end}) != m.Sums[i] {
-			rest := skipplus.Range{From: start, To: skipplus.MaxID}
-			page.IDs, rest = wire.FittingIDs(set.Within(rest), rest, session.MaxMessageBytes-48)
-			page.To = rest.To
+			part := skipplus.Range{From: start, To: skipplus.MaxID}
+			page.IDs, part = wire.FittingIDs(set.Within(part), part, session.MaxMessageBytes-48)
+			page.To = part.To
 			break
 		}
 		page.To, start = end, end+1
@@ -130,10 +133,9 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 	case m.To < skipplus.MaxID:
 	case !m.Renewed:
 		p.place.Renewed = true
-		r.trusted = r.trusted || !p.doubtful || now-p.quietSince > foundAfter+r.SpreadTakes()
-	case r.trusted && p.learned == 0:
-		p.source, p.dueAt = netip.AddrPort{}, now+longRest
+		// Where no roster is trusted, as after a black start, those that have stopped growing are.
+		r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
 	default:
-		p.source, p.dueAt = netip.AddrPort{}, now+shortRest
+		p.source, p.dueAt = netip.AddrPort{}, now+rest
 	}
 }

@@ -101,7 +101,7 @@ func (r *Router) step(q *wire.Query, failures uint8) {
 	switch {
 	case q.Purpose == wire.Expect:
 		r.tellRoster(q)
-	case q.Way == wire.Help:
+	case q.Way == wire.Help, q.Way == wire.Last && q.Purpose == wire.List:
 		r.keep(q)
 	case q.Purpose == wire.List:
 		r.toCollector(q, failures)
@@ -201,7 +201,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 		r.keep(q)
 		return
 	}
-	r.relay(q, wire.Help, n.Pointer, failures)
+	r.relay(q, wire.Last, n.Pointer, failures)
 }
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.

@@ -58,7 +58,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return now + ss.Self.Round
 	}
 	next := ss.handOver(s)
-	if s.collectors > 0 {
+	if s.handedOver {
 		return next
 	}
 	next = min(next, ss.nextRound(s, max(ss.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))

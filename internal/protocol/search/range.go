@@ -40,9 +40,7 @@ func (ss *Searches) planRange(s *search) {
 	if s.rosterAt = ss.Self.Now + ss.routeTakes(s); s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
-	if s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil {
-		s.collectors = 1
-	}
+	s.handedOver = s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil
 }
 
 // askAboutHoles asks about the stretches up to end for which nobody has vouched, and returns when to do so again.
@@ -103,28 +101,32 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
 	}
 }
 
-// handOver has another gateway do a client's search, and returns when it is next needed. A range goes to its collector if it is
-// crowded or this gateway is badly placed. A search that hears nothing goes to a neighbor, in case only neighbors reach this gateway.
+// handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
+// any range of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
 func (ss *Searches) handOver(s *search) base.Time {
 	now, a := ss.Self.Now, &s.handOver
 	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s); {
-	case s.role != origin || len(ss.Table.Neighbors) == 0:
+	case len(ss.Table.Neighbors) == 0 || s.role != origin && !s.handedOver:
 		return base.Never
-	case s.collectors == 0 && now < helpAt:
+	case !s.handedOver && now < helpAt:
 		return helpAt
 	case !a.due(now):
 		return a.dueAt
 	}
 	q := ss.query(s, s.purpose, wire.Help)
 	q.Limit, q.Copy = uint16(s.limit), a.tries
-	if s.collectors > 0 && a.tries%4 != 3 {
-		// A collector may be cut off from the range, so a long wait turns to another.
-		turn := (now-s.began)/(5*slowRetry+4*ss.Pacer.RoundTrip()) + base.Time(s.number%uint32(s.collectors))
-		q.Way, q.Subject = wire.ByKin, s.want.From+(s.want.To+skipplus.ID(turn))*nameStride
-		q.Careful = s.collectors == 1
+	// Whoever has the search may be cut off from the range, so a long wait turns to another.
+	turn := (now - s.waiters[0].since) / (5*slowRetry + 4*ss.Pacer.RoundTrip())
+	switch better := ss.BetterPlaced(); {
+	case s.collectors > 0 && (a.tries%4 != 3 || s.role == helper):
+		turn += base.Time(s.number % uint32(s.collectors))
+		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+skipplus.ID(turn))*nameStride, s.collectors == 1
 		ss.Launch(q)
-	} else {
+	case better != nil && a.tries < base.BriefTries && turn == 0:
+		ss.Forward(q, better.Pointer)
+	default:
 		ss.Forward(q, ss.Table.Draw().Pointer)
+		s.handedOver = s.collectors > 0
 	}
 	ss.tried(a, slowRetry/2+ss.routeTakes(s))
 	return a.dueAt

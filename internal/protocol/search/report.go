@@ -86,8 +86,8 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	}
 	s.keepAddresses(m.Silent)
 	s.addCover(cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
-	if s.role == origin && s.limit <= maxCollected && s.handOver.tries == 0 && len(s.covers) <= 2 && s.collectors == 0 {
-		s.collectors = m.Collectors
+	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper) {
+		s.handedOver, s.collectors, s.handOver = true, m.Collectors, ask{}
 	}
 }
 
@@ -154,7 +154,10 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 		}
 		s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.own && c.by == e.ID })
 	}
-	if s.keepAddresses(m.Silent); m.Range.From < m.Range.To {
+	if s.keepAddresses(m.Silent); s.handedOver && at >= s.handOver.askedAt {
+		s.handOver.tries, s.handOver.askedAt, s.handOver.dueAt = 1, at, ss.Self.Now+ss.callTakes(s) // for the rest, or for later waiters
+	}
+	if m.Range.From < m.Range.To {
 		s.addCover(cover{Range: m.Range, at: at, firm: true})
 	} else if s.dark = true; len(s.covers) == 0 {
 		s.rosterAt = min(s.rosterAt, ss.Self.Now)
