@@ -17,16 +17,20 @@ const (
 	piecesCompared = 30
 	// A pull that brings up to fewIDs has only overtaken the news.
 	fewIDs = 16
-	// rest lies between two pulls, and is given to news before a difference is looked into.
-	rest = time.Second
+	// rest lies between two pulls.
+	rest = time.Second / 2
 )
+
+// offer is a neighbor's roster. Its source is not valid if there is none, and its digest is zero if that was not given.
+type offer struct {
+	source netip.AddrPort
+	digest uint32
+}
 
 // pull is a pass over a neighbor's roster, a page at a time, for the ids that this one lacks.
 type pull struct {
-	// source is not valid between pulls.
-	source netip.AddrPort
-	// digest is what the source said that it has. A second pull from a roster with the same would bring nothing.
-	digest  uint32
+	// offer is the one being pulled. Between pulls only its digest is left, since a roster with the same would bring nothing.
+	offer
 	place   wire.RosterPlace
 	tries   uint8
 	learned int
@@ -40,37 +44,40 @@ type pull struct {
 
 // OnStanding compares a neighbor's digest with this roster's.
 func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
-	p := &r.pull
 	switch {
 	case m.Roster == 0:
 		return
-	case m.Roster == r.digest():
-		r.trusted, p.source = true, netip.AddrPort{}
-	case !r.trusted && (!p.source.IsValid() || p.doubtful):
-		r.beginPull(n, m.Roster)
-	case len(r.news) > 0 && r.self.Now-r.news[len(r.news)-1].at < rest:
-	case !p.source.IsValid() && p.dueAt <= r.self.Now && (m.Roster != p.digest || r.self.Now-p.dueAt > base.SweepEvery):
-		r.beginPull(n, m.Roster)
+	case m.Roster == r.digest() && !r.trusted:
+		r.trusted, r.pull.source = true, netip.AddrPort{}
+	case m.Roster != r.digest() && (m.Roster != r.pull.digest || !r.trusted):
+		r.differs = offer{n.Address, m.Roster}
 	}
-	p.quietSince = r.self.Now
-}
-
-func (r *Roster) beginPull(from *overlay.Neighbor, digest uint32) {
-	r.pull = pull{source: from.Address, digest: digest, place: wire.RosterPlace{Generation: r.saved.Generation}, dueAt: r.self.Now, quietSince: r.pull.quietSince}
+	r.pull.quietSince = r.self.Now
 }
 
 func (r *Roster) advancePull() base.Time {
 	p, now := &r.pull, r.self.Now
 	switch {
-	case !p.source.IsValid() && (r.trusted || !r.self.Joined || len(r.table.Neighbors) == 0):
+	case p.source.IsValid() && (!p.doubtful || !r.differs.source.IsValid()):
+	case !r.differs.source.IsValid() && (r.trusted || !r.self.Joined || len(r.table.Neighbors) == 0):
 		return base.Never
-	case p.dueAt > now:
+	case p.dueAt > now && r.trusted:
+	case r.differs.source.IsValid():
+		*p = pull{offer: r.differs, place: wire.RosterPlace{Generation: r.saved.Generation}, dueAt: now, quietSince: p.quietSince}
+		r.differs = offer{}
+	case p.dueAt <= now:
+		r.differs.source = r.table.Draw().Address
+		return r.advancePull()
+	}
+	if p.dueAt > now {
 		return p.dueAt
-	case !p.source.IsValid():
-		r.beginPull(r.table.Draw(), 0)
-	case p.tries >= base.BriefTries || p.place.Generation != r.saved.Generation:
-		p.source, p.digest, p.dueAt = netip.AddrPort{}, 0, now+rest
-		return p.dueAt
+	}
+	if p.tries >= base.BriefTries || p.place.Generation != r.saved.Generation {
+		// What that roster had is still unknown, so another is tried.
+		if p.offer = (offer{}); !r.differs.source.IsValid() && len(r.table.Neighbors) > 0 {
+			r.differs.source = r.table.Draw().Address
+		}
+		return r.advancePull()
 	}
 	if p.dueAt = now + 2*r.pacer.Timeout(0); r.pacer.State() != pacer.Clear {
 		return p.dueAt // nothing waits for a roster

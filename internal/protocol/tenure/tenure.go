@@ -95,8 +95,8 @@ func (t *Tenure) needs(age Age) base.Time {
 // deafAt is when the silence of all neighbors is longer than an idle fleet explains.
 func (t *Tenure) deafAt() base.Time { return t.heardAt + base.AdjacentEvery + 4*t.Pacer.Timeout(0) }
 
-// holds reports whether there is any tenure of an age.
-func (t *Tenure) holds(age Age) bool {
+// Holds reports whether there is any tenure of an age.
+func (t *Tenure) Holds(age Age) bool {
 	return t.Self.Joined && t.since+t.needs(age) <= t.Self.Now && t.Self.Now < t.deafAt() && len(t.Table.Neighbors) > 0
 }
 
@@ -128,7 +128,7 @@ func (t *Tenure) inRange(id skipplus.ID, since base.Time) bool {
 
 // Judge applies the rule to an id.
 func (t *Tenure) Judge(id skipplus.ID, age Age) Standing {
-	if !t.holds(age) || !t.inRange(id, t.Self.Now-t.needs(age)) {
+	if !t.Holds(age) || !t.inRange(id, t.Self.Now-t.needs(age)) {
 		return Outside
 	}
 	if f := t.find(id); f != nil && t.Self.Now < f.vetoUntil || t.Table.Neighbors.Find(id) != nil || len(t.Table.Hints.WithID(id)) > 0 {
@@ -155,7 +155,7 @@ func (t *Tenure) Gap(side base.Side, age Age) (end skipplus.ID, next wire.Pointe
 	if hints, i := &t.Table.Hints, t.Table.Hints.Beside(own, side); hints.Has(i) && endBefore(hints.Entries[i].ID) {
 		next = hints.Pointer(hints.Entries[i])
 	}
-	if !t.holds(age) {
+	if !t.Holds(age) {
 		return own, next
 	}
 	// The range at level 0 ends where both values of the first bit have been seen.
@@ -179,7 +179,7 @@ func (t *Tenure) Gap(side base.Side, age Age) (end skipplus.ID, next wire.Pointe
 func (t *Tenure) Vouches(side base.Side) bool {
 	end, _ := t.Gap(side, Recent)
 	if n := t.Table.Adjacent(side); n != nil {
-		return t.holds(Recent) && end+skipplus.ID(side.Step()) == n.ID
+		return t.Holds(Recent) && end+skipplus.ID(side.Step()) == n.ID
 	}
 	return end == lineEnds[side]
 }
