@@ -115,16 +115,23 @@ func TestForbiddenDependencies(t *testing.T) {
 			return under(path, "internal/protocol/gateway", "internal/protocol/wire", "internal/runtime/node")
 		}},
 	} {
-		seen := map[string]bool{}
-		for queue := []string{rule.folder}; len(queue) > 0; queue = queue[1:] {
-			for _, path := range graph[queue[0]] {
-				if rule.forbidden(path) {
-					t.Errorf("%s imports %s, but %s", queue[0], path, rule.reason)
-				}
-				if !seen[path] {
-					seen[path], queue = true, append(queue, path)
-				}
+		for path := range reachedFrom(graph, rule.folder) {
+			if rule.forbidden(path) {
+				t.Errorf("%s depends on %s, but %s", rule.folder, path, rule.reason)
 			}
 		}
 	}
+}
+
+// reachedFrom returns what a package imports, directly or through others of the module.
+func reachedFrom(graph map[string][]string, folder string) map[string]bool {
+	seen := map[string]bool{}
+	for queue := []string{folder}; len(queue) > 0; queue = queue[1:] {
+		for _, path := range graph[queue[0]] {
+			if !seen[path] {
+				seen[path], queue = true, append(queue, path)
+			}
+		}
+	}
+	return seen
 }

@@ -1,0 +1,176 @@
+package archtest
+
+import (
+	"bytes"
+	"go/ast"
+	"go/build"
+	"go/importer"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"io"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+)
+
+const (
+	core = "internal/protocol"
+	// maxMethods is about as many as a reader can keep in mind.
+	maxMethods = 50
+	// maxCoreLines only ever goes down. What is added to the core is paid for by what that makes needless.
+	maxCoreLines = 17500
+)
+
+// yetToShrink are the types that are still over the limit. They may not grow.
+var yetToShrink = map[string]int{"contact.Contacts": 54, "detector.Detector": 52, "watch.Watcher": 53}
+
+// coreFiles returns the source files of each package of the core, without tests and their helpers.
+func coreFiles(t *testing.T) map[string][]string {
+	t.Helper()
+	files := map[string][]string{}
+	for folder := range imports(t) {
+		if !under(folder, core) || under(folder, core+"/coretest", core+"/repairtest") {
+			continue
+		}
+		found, err := build.ImportDir(filepath.Join(root, folder), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range found.GoFiles {
+			files[folder] = append(files[folder], filepath.Join(found.Dir, name))
+		}
+	}
+	return files
+}
+
+// compiled maps all that the core imports to the compiler's record of its types.
+var compiled = sync.OnceValues(func() (map[string]string, error) {
+	out, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}}\t{{.Export}}", module+"/"+core+"/gateway").Output()
+	exports := map[string]string{}
+	for line := range strings.Lines(string(out)) {
+		importPath, file, _ := strings.Cut(strings.TrimSpace(line), "\t")
+		exports[importPath] = file
+	}
+	return exports, err
+})
+
+// coreTypes returns every type that the core declares, exported or not.
+func coreTypes(t *testing.T) (all []*types.Named) {
+	t.Helper()
+	exports, err := compiled()
+	if err != nil {
+		t.Fatal(err)
+	}
+	positions, checked, files := token.NewFileSet(), map[string]*types.Package{}, coreFiles(t)
+	outside := importer.ForCompiler(positions, "gc", func(importPath string) (io.ReadCloser, error) { return os.Open(exports[importPath]) })
+	var load importerFunc
+	load = func(importPath string) (*types.Package, error) {
+		names := files[strings.TrimPrefix(importPath, module+"/")]
+		if names == nil {
+			return outside.Import(importPath)
+		}
+		if checked[importPath] != nil {
+			return checked[importPath], nil
+		}
+		var parsed []*ast.File
+		for _, name := range names {
+			file, err := parser.ParseFile(positions, name, nil, parser.SkipObjectResolution)
+			if err != nil {
+				return nil, err
+			}
+			parsed = append(parsed, file)
+		}
+		found, err := (&types.Config{Importer: load, IgnoreFuncBodies: true}).Check(importPath, positions, parsed, nil)
+		checked[importPath] = found
+		return found, err
+	}
+	for _, folder := range slices.Sorted(maps.Keys(files)) {
+		found, err := load(module + "/" + folder)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range found.Scope().Names() {
+			if declared, ok := found.Scope().Lookup(name).(*types.TypeName); ok && !declared.IsAlias() {
+				all = append(all, declared.Type().(*types.Named))
+			}
+		}
+	}
+	return all
+}
+
+type importerFunc func(importPath string) (*types.Package, error)
+
+func (f importerFunc) Import(importPath string) (*types.Package, error) { return f(importPath) }
+
+func nameOf(named *types.Named) string { return named.Obj().Pkg().Name() + "." + named.Obj().Name() }
+
+func folderOf(named *types.Named) string { return path.Join(core, named.Obj().Pkg().Name()) }
+
+// A type's methods are all that its own package can call on it, those of embedded types too.
+func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
+	for _, named := range coreTypes(t) {
+		count := 0
+		for method := range types.NewMethodSet(types.NewPointer(named)).Methods() {
+			if method.Obj().Exported() || method.Obj().Pkg() == named.Obj().Pkg() {
+				count++
+			}
+		}
+		if count > max(maxMethods, yetToShrink[nameOf(named)]) {
+			t.Errorf("%s has %d methods, %d of them its own, and the limit is %d: give a part of its job to another type",
+				nameOf(named), count, named.NumMethods(), maxMethods)
+		}
+	}
+}
+
+// Imports point downward, so a circle needs a package to keep an interface that a higher one implements.
+// Only package gateway may be that one: its hooks are the one place that shows all calls upward.
+func TestNoPackagesOfTheCoreCallEachOtherInACircle(t *testing.T) {
+	all, graph, kept := coreTypes(t), imports(t), 0
+	for _, caller := range all {
+		for _, face := range interfacesKeptBy(caller) {
+			kept++
+			for _, callee := range all {
+				if folderOf(callee) != core+"/gateway" && types.Implements(types.NewPointer(callee), face) && reachedFrom(graph, folderOf(callee))[folderOf(caller)] {
+					t.Errorf("%s may call %s, whose package lies above it: pass the call through gateway's hooks", nameOf(caller), nameOf(callee))
+				}
+			}
+		}
+	}
+	if kept == 0 {
+		t.Error("not even the hooks were found")
+	}
+}
+
+func interfacesKeptBy(named *types.Named) (kept []*types.Interface) {
+	if fields, ok := named.Underlying().(*types.Struct); ok {
+		for field := range fields.Fields() {
+			if face, ok := field.Type().Underlying().(*types.Interface); ok && face.NumMethods() > 0 {
+				kept = append(kept, face)
+			}
+		}
+	}
+	return kept
+}
+
+func TestTheCoreDoesNotGrow(t *testing.T) {
+	lines := 0
+	for _, names := range coreFiles(t) {
+		for _, name := range names {
+			content, err := os.ReadFile(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			lines += bytes.Count(content, []byte("\n"))
+		}
+	}
+	if t.Logf("the core has %d lines", lines); lines > maxCoreLines {
+		t.Errorf("that is over its limit of %d", maxCoreLines)
+	}
+}
