@@ -22,7 +22,7 @@ func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
-	h.tenure.PresumedDead(n, lastView)
+	h.tenure.PresumedDead(n)
 }
 
 func (h *hooks) Reinstated(*overlay.Neighbor) { h.contacts.StableSetChanged() }
@@ -34,6 +34,8 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	h.contacts.Sighted(pointer, bits)
 }
 
+func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }
+
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
 	h.tenure.Unlisted(id)
@@ -43,7 +45,7 @@ func (h *hooks) Yielded() { h.tenure.Restart() }
 
 func (h *hooks) Accompany(n *overlay.Neighbor) {
 	var m wire.Standing
-	h.tenure.Describe(&m)
+	h.tenure.Describe(n, &m)
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
 }

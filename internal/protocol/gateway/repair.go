@@ -63,7 +63,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	}
 	g.detector.Judge()
 	g.contacts.Review()
-	g.tenure.Review()
+	g.tenure.Review(g.roster.SpreadTakes())
 
 	g.detector.Helpers.Refute(share)
 	first := g.firstStep()

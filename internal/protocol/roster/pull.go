@@ -140,6 +140,9 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 	case m.To < skipplus.MaxID:
 	case !m.Renewed:
 		p.place.Renewed = true
+		if !r.trusted && !p.doubtful {
+			r.grewAt = now // it may also have ids from its disk that others have yet to pull
+		}
 		// Where no roster is trusted, as after a black start, those that have stopped growing are.
 		r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
 	default:

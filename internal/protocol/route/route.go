@@ -272,10 +272,7 @@ func (r *Router) Advance() {
 
 // DueAt returns when Advance is next needed.
 func (r *Router) DueAt() base.Time {
-	at := base.Never
-	if len(r.receipts.awaited) > 0 {
-		at = r.receipts.awaited[0].dueAt
-	}
+	at := r.receiptDueAt()
 	if r.Tenure.Bereaved() {
 		at = min(at, r.introducedAt+introduceEvery)
 	}
@@ -285,9 +282,10 @@ func (r *Router) DueAt() base.Time {
 // Scramble sets all state to junk.
 func (r *Router) Scramble(s base.Scrambler) {
 	r.repeats = []queryKey{{wire.Ticket{Search: s.Uint32()}, s.Pointer().ID, uint8(s.Uint32()), uint8(s.Uint32())}}
-	r.receipts.last, r.introducedAt = uint16(s.Uint32()), s.Time()
+	r.receipts = receipts{last: uint16(s.Uint32()), missed: uint16(s.Uint32()), missedSentAt: s.Time(), slowest: s.Time()}
+	r.introducedAt = s.Time()
 	r.demand = demand{subject: s.Pointer().ID, queries: s.Rate(), ranges: s.Rate(), sparedAt: s.Time()}
 	q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Ticket: wire.Ticket{Search: s.Uint32()}, Way: wire.Way(s.IntN(4)), Subject: s.Pointer().ID, Careful: s.Flag()}
-	r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), dueAt: s.Time()})
+	r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), sentAt: s.Time()})
 	r.keep(&q)
 }

@@ -16,17 +16,15 @@ func (t *Tenure) Added(n *overlay.Neighbor) {
 }
 
 // PresumedDead starts the clock for the stretch that a neighbor's death would add, since repair starts on it now.
-func (t *Tenure) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
-	t.remember(n.ID, 0)
-	for _, pointer := range lastView {
-		t.Unlisted(pointer.ID)
-	}
-}
+func (t *Tenure) PresumedDead(n *overlay.Neighbor) { t.remember(n.ID, 0) }
 
 // Removed follows a neighbor that has left. Only a verdict or its own goodbye lets it be denied at once.
 func (t *Tenure) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	switch why {
-	case overlay.Displaced, overlay.Silent, overlay.Departed:
+	case overlay.Displaced, overlay.Silent:
+	case overlay.Departed:
+		t.remember(n.ID, 0)
+		t.find(n.ID).left = true
 	case overlay.Erased, overlay.Yielded:
 		t.Restart()
 	default:
@@ -34,10 +32,23 @@ func (t *Tenure) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	}
 }
 
+// Forgot follows a view that has been dropped. A gateway that is looking for its place drops many, and denies nobody.
+func (t *Tenure) Forgot(view []wire.Pointer) {
+	if t.since != base.Never {
+		for _, pointer := range view {
+			t.Unlisted(pointer.ID)
+		}
+	}
+}
+
 // Unlisted follows an id that has left a view. Views drop a suspect before its verdict,
-// so one that this gateway has not tried itself may only be in a fade.
+// so one that this gateway has not just tried itself may only be in a fade.
 func (t *Tenure) Unlisted(id skipplus.ID) {
-	if len(t.Table.Hints.WithID(id)) == 0 && t.Table.Neighbors.Find(id) == nil && t.find(id) == nil && t.inRange(id, t.Self.Now-t.needs(Recent)) {
+	if len(t.Table.Hints.WithID(id)) > 0 || t.Table.Neighbors.Find(id) != nil {
+		return
+	}
+	since := t.Self.Now - t.needs(Recent)
+	if f := t.find(id); (f == nil || !f.left && f.at < since-base.MinSilence) && t.inRange(id, since) {
 		t.remember(id, base.MinSilence)
 	}
 }

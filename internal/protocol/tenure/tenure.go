@@ -79,6 +79,8 @@ type former struct {
 	at   base.Time
 	// vetoUntil is in the past if it had a verdict or said goodbye.
 	vetoUntil base.Time
+	// left: it said goodbye.
+	left bool
 }
 
 // New returns the tenure of a gateway that has just started, which is none.
@@ -205,7 +207,7 @@ func (t *Tenure) remember(id skipplus.ID, veto base.Time) {
 	if t.forget(id); len(t.former) >= maxFormer {
 		t.since, t.former = max(t.since, t.former[0].at), t.former[1:]
 	}
-	t.former = append(t.former, former{id, t.Self.BitsOf(id), t.Self.Now, t.Self.Now + veto})
+	t.former = append(t.former, former{id: id, bits: t.Self.BitsOf(id), at: t.Self.Now, vetoUntil: t.Self.Now + veto})
 }
 
 // Restart gives up all tenure. The gateway finds its place again, as a joiner does.
@@ -224,12 +226,12 @@ func (t *Tenure) Audit() {
 	if len(t.former) == 0 {
 		t.former = nil
 	}
-	t.join.listedAt = min(t.join.listedAt, now+needs)
+	t.join.listedAt = min(t.join.listedAt, now+base.MaxPatience)
 }
 
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt = s.Time(), s.Time()
-	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time()}}
-	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, unplaced: []skipplus.ID{s.Pointer().ID}, reviewAt: s.Time(), listing: listing(s.IntN(4)), listedAt: s.Time()}
+	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag()}}
+	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time()}
 }

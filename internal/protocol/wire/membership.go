@@ -6,15 +6,15 @@ import "fernmoor.example/fernmoor/internal/protocol/skipplus"
 type Standing struct {
 	// Roster is the digest of the sender's roster, or zero while that is not to be relied on.
 	Roster uint32
-	// Unplaced: the sender is joining, and has yet to be held by all whom it knows should.
-	Unplaced bool
-	// Unlisted: the receiver is new to the sender's roster, so others may not have it yet.
-	Unlisted bool
+	// The rest is how long a receiver that is joining should wait. Unsure: the sender's view may lack some who run,
+	// as it is joining too or has just lost a neighbor. Unlisted: the receiver is new to its roster, and so may be to others.
+	Unsure, Unlisted Span
 }
 
 func (m *Standing) fields(c *codec) {
 	integer(c, &m.Roster, 4)
-	c.flags(&m.Unplaced, &m.Unlisted)
+	integer(c, &m.Unsure, 1)
+	integer(c, &m.Unlisted, 1)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
