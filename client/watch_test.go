@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 type viewer struct {
 	t *testing.T
 	// pace is how long it takes for an event.
-	pace time.Duration
+	pace atomic.Int64
 
 	mu     sync.Mutex
 	events []string
@@ -36,9 +37,8 @@ func watchThrough(t *testing.T, sites ...*site) *viewer {
 			if v.err = err; event.Kind != fernmoor.EventHeartbeat && err == nil {
 				v.events, v.last = append(v.events, text), event
 			}
-			pace := v.pace
 			v.mu.Unlock()
-			sleep(t.Context(), pace)
+			sleep(t.Context(), time.Duration(v.pace.Load()))
 		}
 	}()
 	return v
@@ -173,11 +173,11 @@ func TestACallerThatFallsBehindStartsAfresh(t *testing.T) {
 		only := newSite(t, 1, 2, 3)
 		v := watchThrough(t, only)
 		v.expect(time.Second, listed)
-		v.pace = 20 * time.Second
+		v.pace.Store(int64(20 * time.Second))
 		only.Remove(3)
 		only.say("suspect 1", "up 1", "suspect 2", "up 2", "down 3")
 		v.expect(41*time.Second, "suspect 1, up 1, stale")
-		v.pace = 0
+		v.pace.Store(0)
 		v.expect(time.Minute, "down 3, synced")
 	})
 }
