@@ -1,6 +1,58 @@
 # What a gateway costs in CPU and memory
 
-## Problem
+A real agent pays for waking up, and a simulated gateway for cache misses. The agent comes first here.
+
+## The agent: problem
+
+Sixty agents filled a small machine's core in a storm. A calm agent sent 4 datagrams a second, and its threads were scheduled 88 times.
+`fernlab cost` was written first. It runs 100 agents of each program that it is given, at the same time, and reads the scheduler's own accounts.
+*Calm* is field load on field links, which the agents imitate themselves. *Bare* is the same on plain loopback. Lookups come at 30 a second for each agent.
+
+On a quiet 32-core AMD EPYC virtual machine, with `--window 12s`, as the median and range of three alternating runs:
+
+| | 8ef3dc8 | The runtime's changes alone (67165b2) | With the new answering layers (94b615e) |
+|---|---|---|---|
+| Calm, µs of CPU a second | 3,030 (3,015-3,086) | 1,200 (1,172-1,221) | 1,208 (1,114-1,265) |
+| Bare | 1,217 (1,163-1,312) | 689 (655-695) | 583 (543-643) |
+| Times scheduled a second, calm | 88 | 18 | 18 |
+| HTTP lookups per CPU-second | 1,091 (1,025-1,105) | 1,707 (1,696-1,801) | 2,051 (1,827-2,265) |
+| Most resident, MiB | 13.4 | 13.4 | 13.8 |
+
+The middle column is from an earlier sitting, in which 8ef3dc8 gave 3,132, 1,256 and 1,055. We aimed at half the calm cost and twice the lookups.
+The first is met. The second is missed, at 1.88 times, and part of that holds only on a local network, where a busy client's lookup is now sent once.
+
+## The agent: what was kept
+
+Go's monitor thread sleeps while the process does. Every Go timer and every ordinary system call wakes it, and it then polls at 20 µs. So, in 0f95071:
+
+- **The seat waits on its own epoll set,** of the socket and a kernel timer. Go sees one file. That also keeps the socket out of Go's set, which asks to be woken when a send has left.
+- **The clock, and short TCP reads and writes, are raw calls.** A write gets a deadline only if it must wait, since a deadline that was moved still wakes the process at its old time.
+- **Simple questions skip `net/http`'s server,** which took two new goroutines each. A lasting goroutine uses its parser and the same handlers. A test compares the two ways.
+
+The monitor thread is also what preempts a goroutine and polls the network while one runs. So a loop that goes eight calls without waiting makes one ordinary call.
+Beside a client that pipelined a million requests a second, `/readyz` took at most 28 ms, against 52.
+
+A rough prototype with a kernel timer and raw calls had gone before. Side by side on a busy machine, with 50 agents each, 8ef3dc8, the prototype and this gave
+1,388, 1,105 and 766 µs a second on bare loopback, and 953, 1,251 and 1,483 lookups. Each is one run.
+
+## The agent: what did not pay
+
+Half of what is left is in the kernel, mostly the switch to a sleeping process and the interrupt that starts it. In a storm the protocol is a fifth, and the cipher about 2%.
+A datagram costs its receiver about 100 µs, whatever it says. So only fewer datagrams give much more: with one query and no receipts, the old core went from 1,483 lookups to 1,972.
+
+| Idea | Result |
+|---|---|
+| On a modeled link, do not wake for an arrival if an alarm comes within the link's delay (bda2955) | 0.433% of a core through `storm-front` at 66, against 0.439%. We had guessed a fifth less. Removed |
+| The same, with the link's times rounded to 2 ms | 0.419%, and it blurs the link. Not committed |
+| No timer for a request's context, one poll less a wake-up and fewer yields, together | 2,054 and 2,031 lookups, against 2,015 and 1,970. Not committed |
+| The receiver holds a datagram for both ends' links | Not built. It would save one wake-up in three, but the lab's datagrams would no longer be the product's |
+| Read the key file only if its time has changed | Not built. The check every 5 s is about 5% of a calm agent, and a copy that keeps the time would be missed |
+| A quicker start, or a cheaper stream of events for the lab | Not built. A start takes 8 ms, and the stream about 2% of a storm |
+
+The modeled link still doubles an agent's cost. With 200 agents on one core through `storm-front`, both builds kept every promise:
+8ef3dc8 at 0.46% of a core each with a median wait of 180 ms, and 94b615e at 0.38% with 101 ms. A full core batches its wake-ups, so the gain is least there.
+
+## The simulator: problem
 
 A simulated storm of 60,000 took 1,106 CPU-seconds and 14 GiB (536fcf6), so the whole catalog at full size was out of
 reach, and the two `-overload` scenarios were left out of every sweep. That is 23 µs a datagram, where the
@@ -11,7 +63,7 @@ were run side by side. On it, a load that depends on the one before takes 150 to
 
 The test of a pure speed-up was that a storm of 8,000 wrote the same record, byte for byte.
 
-## What was kept
+## The simulator: what was kept
 
 | Change | Effect on a storm of 8,000, unless stated |
 |---|---|
@@ -41,7 +93,7 @@ A gateway at 60,000 holds about 2,100 hints for 1,200 ids, and they were over ha
 The price is a second cache miss to read an address: 2% of the profile. The book is never edited in place. It is
 copied without its dead lines when it is full, so there is no free list for a fault to corrupt.
 
-## What did not pay
+## The simulator: what did not pay
 
 None of these was committed.
 

@@ -45,6 +45,40 @@ copying stacks: each firing starts a goroutine whose stack must grow deep inside
 The clocks won. Their cost is that a slow callback in one node delays others of the same process. What remains is
 flat: a third is system calls, and nothing else passes 5%.
 
+A lone agent has since left Go's timers altogether: see [what a gateway costs](gateway-cost.md).
+
+## Lag
+
+A starved gateway took its own lateness for loss. The node now tells the core how late an alarm rang, and how long each datagram lay unread by the kernel's stamp.
+Alarms alone would miss a gateway that has none due. Off Linux the stamp is taken by the goroutine that reads, so it misses a process that is not run at all.
+
+For 2 s after a lag of 120 ms, only 16 requests may be under way. Refusing all would hide the living behind a few lookups of the dead.
+The node forgets the lag sooner than the core, so that one pause does not shut a busy client out for long.
+
+The first version made things worse. Reporting lag makes the core run, also in a turn that was only for the modeled link, and it then judged silence with the
+answers lying unread. With half of 200 agents behind two greedy processes, it denied the living 79 times, against 16 at 8ef3dc8. A late turn now reads
+the socket first (f1bd684), which gave 14. With the detector's allowance for lag (94b615e), two runs gave 0 and 10, and 2,410 and 2,767 of 7,050 requests gave up, against 1,482.
+Those runs shed down to 4 requests, which field load reaches. With no shedding, one run sent as many bytes, repaired as soon, denied nobody and gave up 1,928.
+So shedding field load bought nothing, and the limit became 16.
+The machine's load was 60 to 310 on 32 cores, so these runs compare poorly. The denials are not traced: the agents may have waited longer than the 1.5 s that is promised.
+
+## Last gasp
+
+A gateway has about 46 neighbors, and may send 32 datagrams before its power goes. So the order matters: the adjacent two, the best kin up to half the budget, some watchers,
+and the rest. Watchers come early because the adjacent two, who would tell them, are likely on the same feeder. The signal has its own goroutine, since the one for reloads reads files.
+
+If the power holds, the node starts a new core with what it would have saved. Reviving the old one would need every layer to take back a goodbye.
+The price is that its counters start again, and that its own watches end, as in a restart.
+
+Among 40 agents on loopback, a watcher had `power` 1 to 6 ms after the signal, a lookup said not-found within 9 ms, and the gateway was back after 5.1 s.
+In `storm` on 100 processes (seed 4417, on the old answering layers), storm p99 fell from 2.40 s to 0.44 s, and damaged feeders' from 1.71 s to 0.38 s.
+
+## A client that does not read
+
+Once the kernel held only 16 KiB of unsent answers, one pipelining client outran the writing of its own refusals. Its requests then held the memory for everyone's:
+in 6 s it got 900 answers, where it had got 12,000, and 1 or 2 of 75 other lookups got in. The door now reads nothing while a write waits (20efe32).
+That gave 8,500 answers, and 6 to 10 of 60 others. At 8ef3dc8 it was about 15 of 35.
+
 ## Threads
 
 Go's idle threads spin for work, and many small wake-ups keep them spinning.
@@ -55,7 +89,7 @@ Go's idle threads spin for work, and many small wake-ups keep them spinning.
 | Idle agent, share of a core | 0.045% | 0.051% | | 0.054% |
 
 So an agent with the default budget uses 1, and a process of many gateways should get no more than its load needs.
-An idle agent's threads are scheduled 17 times a second. It held at most 11.7 MiB, of which 3.3 MiB was private, and 9 threads.
+An idle agent's threads were then scheduled 17 times a second. It held at most 11.7 MiB, of which 3.3 MiB was private, and 9 threads.
 
     go test ./internal/runtime/node -run '^$' -bench Lookups -benchtime 100000x    # with GOMAXPROCS set
     scripts/idle-cost.sh bin/fernmoor 100 60

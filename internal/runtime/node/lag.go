@@ -6,19 +6,15 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
-// Work that has waited starvedAfter shows a starved processor, which is taken to last starvedFor.
+// Work that has waited starvedAfter shows a starved processor, and from shedFrom one that is far behind. Either is taken to last starvedFor.
 const (
 	starvedAfter = 50 * time.Millisecond
+	shedFrom     = 120 * time.Millisecond
 	starvedFor   = 2 * time.Second
 )
 
-// lag is the longest that work has lately waited for the processor. The core remembers
-// it for longer, to judge silence by. Clients are let in again as soon as it has passed.
-type lag struct {
-	longest time.Duration
-	// longestAt is when that was, and until is when the processor no longer counts as starved.
-	longestAt, until gateway.Time
-}
+// lag holds until when the processor counts as starved, and as far behind. The core keeps its own, longer memory to judge silence by.
+type lag struct{ until, shedUntil gateway.Time }
 
 func (n *Node) starved() bool { return n.now < n.lag.until }
 
@@ -42,8 +38,8 @@ func (n *Node) noticeLag(waited time.Duration) {
 	if waited <= starvedAfter {
 		return
 	}
-	if waited > n.lag.longest || n.now-n.lag.longestAt > starvedFor {
-		n.lag.longest, n.lag.longestAt = waited, n.now
+	if waited >= shedFrom {
+		n.lag.shedUntil = n.now + starvedFor
 	}
 	n.lag.until = n.now + starvedFor
 	// Requests that have waited out a stall in their sockets could no longer end on time, so they are refused for as long again.

@@ -12,7 +12,7 @@ import (
 
 func TestALateNodeTellsItsCoreAndServesOnlyAFewClients(t *testing.T) {
 	t.Parallel()
-	const stall, requests = 1200 * time.Millisecond, 10
+	const stall, requests = 1200 * time.Millisecond, 24
 	n := nodetest.Start(t, node.Config{ID: 2, Seeds: []string{silentAddress(t)}, Budget: 1024, TakeSeat: takeAbsentSeat})
 	time.Sleep(stall)
 	request, refused := gateway.LookupRequest{Timeout: gateway.MaxTimeout}, 0

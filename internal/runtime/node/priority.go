@@ -15,9 +15,8 @@ const (
 	busyRoundShare = 10
 	// crowdOfClients is how many requests must be under way for refusing more to spare the processor.
 	crowdOfClients = 32
-	// From a lag of shedFrom, the crowd that is served shrinks in proportion, down to fewClients.
-	shedFrom   = 120 * time.Millisecond
-	fewClients = 4
+	// fewClients are served at once while the processor is far behind. Field load stays below that, even if every request waits for the dead.
+	fewClients = 16
 )
 
 // priority puts the protocol before the node's clients. It is read without the mutex.
@@ -57,12 +56,8 @@ func (n *Node) noticeRefusal(answer gateway.Answer) {
 func (n *Node) crowded() bool { return len(n.waiting.clients) >= crowdOfClients }
 
 // shedding reports whether the processor is so short that one more request would take it from repair.
-// A few are always let in, since those that wait for the dead must not shut out all others.
 func (n *Node) shedding() bool {
-	if !n.starved() || n.lag.longest < shedFrom {
-		return false
-	}
-	return len(n.waiting.clients) >= max(int(crowdOfClients*shedFrom/n.lag.longest), fewClients)
+	return n.now < n.lag.shedUntil && len(n.waiting.clients) >= fewClients
 }
 
 // timeToWork is how much of its timeout a request may use. When clients starve the
