@@ -76,7 +76,7 @@ func (p *pair) deliver(from skipplus.ID, datagrams ...[]byte) {
 			var message wire.Message
 			message, err = s.Port.Next(&sender)
 			if m, isSync := message.(*wire.Sync); isSync {
-				fmt.Fprintf(&p.log, "%d: %s", from, coretest.Describe(m, "Neighbor", "Wanted", "Digest", "Held", "Busy"))
+				fmt.Fprintf(&p.log, "%d: %s", from, coretest.Describe(m, "Neighbor", "Wanted", "Digest", "Held", "Slowed", "Busy"))
 				if s.Exchange.OnSync(&sender, m) == nil {
 					p.log.WriteString(", not believed")
 				}

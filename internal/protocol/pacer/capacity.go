@@ -62,7 +62,7 @@ type capacity struct {
 	weather weather
 	ahead   backlogs
 	aheadAt base.Time
-	// rung is the rate to plan with, since changedAt. It last fell at fellAt.
+	// rung is the rate to plan with, since changedAt. It last fell by several at fellAt.
 	rung              uint8
 	changedAt, fellAt base.Time
 	passes            uint8
@@ -122,7 +122,7 @@ func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
 		c.climb(testedClimb * float32(c.passes))
 	}
 	c.settle()
-	c.choose(now)
+	c.choose(now, &r)
 	return unexplained + jump
 }
 
@@ -157,15 +157,20 @@ func (c *capacity) weigh(r *reading) (unexplained, lostToWeather float32) {
 	return unexplained / total, lostToWeather / total
 }
 
-// choose lets the rate fall at once, and rise a rung at a time.
-func (c *capacity) choose(now base.Time) {
+// choose lets the rate fall at once, if the traffic of this reading needs it to, and rise a rung at a time.
+func (c *capacity) choose(now base.Time, r *reading) {
 	switch rung := c.quantile(sure); {
-	case rung < min(c.rung, fastRung):
-		c.rung, c.changedAt, c.fellAt = c.quantile(safe), now, now
-	case rung < c.rung:
-		c.rung = rung
 	case rung > c.rung && (now-c.changedAt).Abs() >= riseGap:
 		c.rung, c.changedAt = c.rung+1, now
+	case rung >= c.rung:
+	case rung >= fastRung:
+		c.rung = rung
+	case r.ahead[rung] >= 0.5 || r.inbound >= testedShare*c.rates[rung]:
+		rung = c.quantile(safe)
+		if c.rung-rung >= 3 {
+			c.fellAt = now
+		}
+		c.rung, c.changedAt = rung, now
 	}
 }
 
@@ -219,7 +224,7 @@ func (c *capacity) settle() {
 func (c *capacity) audit() {
 	c.climb(idleClimb)
 	c.settle()
-	c.rung = c.quantile(sure)
+	c.rung = max(min(c.rung, rungs), c.quantile(sure))
 }
 
 func (c *capacity) slow() bool { return c.rung < fastRung }

@@ -28,7 +28,7 @@ func (e *Edge) Recent(now, period base.Time) bool { return (now - e.sentAt).Abs(
 func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 	now := p.self.Now
 	in := load(&p.received, now)
-	e.sentAt, m.Busy = now, max(in, load(&p.sent, now)) > quietLoad
+	e.sentAt, m.Slowed, m.Busy = now, p.Slowed(), max(in, load(&p.sent, now)) > quietLoad
 	p.unanswered = min(p.unanswered, fadeSyncs) + 1
 	if m.Echo != 0 {
 		m.Held = uint8(min((now-e.askedAt).Abs()/wire.HeldUnit, wire.MaxHeld))
@@ -41,6 +41,7 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 // ReadSync learns from a neighbor's newest Sync.
 func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 	now := p.self.Now
+	p.jam.hear(m.Slowed)
 	if m.Nonce != 0 {
 		e.askedAt = now
 	}
@@ -50,8 +51,8 @@ func (p *Pacer) ReadSync(e *Edge, m *wire.Sync, relayed bool) {
 	e.nonce = 0
 	try, took := m.Echo&base.TryMask, now-e.triedAt-base.Time(m.Held)*wire.HeldUnit
 	switch {
-	case relayed || !m.Neighbor || p.self.Lag > 0 || m.Lag > 0:
-		// Its delay was not this link's.
+	case relayed || !m.Neighbor || p.self.Lag > 0 || m.Lag > 0 || m.Slowed && !p.Slowed():
+		// A relay, a processor or the neighbor's own link is the likelier cause of what befell it.
 	case try == 0 && m.Held < wire.MaxHeld && Plausible(took):
 		p.readDelay(e, float32(took)/float32(queueDepth))
 	case try > 0 && try < outageTries && e.triedAt > p.fadedAt:

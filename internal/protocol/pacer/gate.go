@@ -34,6 +34,8 @@ const (
 	SmallPacket = 200
 	// promptLag is the queue that lookups may build on a slow link.
 	promptLag = 45 * time.Millisecond
+	// sharedBurst is how much of its unused part of a channel a gateway may save up for lookups. The others seldom need theirs at the same moment.
+	sharedBurst = 1500 * time.Millisecond
 	// maxAirTime is more than the slowest link takes over the longest datagram.
 	maxAirTime = 500 * time.Millisecond
 )
@@ -139,9 +141,13 @@ func (g *gate) record(now base.Time, s Share, bytes int) {
 }
 
 // pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
-func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow bool) {
+func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow, shared bool) {
 	if slow {
-		g.drainedAt = min(max(g.drainedAt, now)+airTime, now+maxAirTime)
+		from := now
+		if shared {
+			from -= sharedBurst
+		}
+		g.drainedAt = min(max(g.drainedAt, from)+airTime, now+maxAirTime)
 		airTime = airTime * 8 / base.Time(eighths[SpareRepair])
 	}
 	if s < Echoes {

@@ -16,7 +16,7 @@ func flood(budget int, size func(Share) int) (sent []sending) {
 		for _, s := range []Share{ReservedRepair, Lookups, SpareRepair} {
 			for bytes := size(s); bytes > 0 && g.admits(now, s); bytes = size(s) {
 				g.record(now, s, bytes)
-				g.pace(now, s, base.Time(bytes+packetOverhead)*base.DefaultRound/base.Time(budget*linkBytesPerDatagram), false)
+				g.pace(now, s, base.Time(bytes+packetOverhead)*base.DefaultRound/base.Time(budget*linkBytesPerDatagram), false, false)
 				sent = append(sent, sending{at: now, bytes: uint16(bytes), lookup: s == Lookups})
 			}
 		}

@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to
-	// jamTries, adds jamPerLoss. So the points mount once nearly half the tries are lost, which is more than weather takes.
-	jamPerLoss, jamTries = 1.2, 4
-	// On a link that is known to be slow or to jam, and so is paced already, one try in three is too many.
-	jamPerSlowLoss = 2
+	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to jamTries, adds some.
+	jamTries = 4
+	// joinsWithin is how long a new gateway may be busy joining.
+	joinsWithin = 15 * time.Second
 	// At jamPoints the ceiling is cut, and half of them come off.
 	jamPoints = 14
 	jamFading = 4 * time.Second
@@ -33,6 +32,8 @@ const (
 // The ceiling outlasts the jam, since the channel is free only until all who share it have the same news again.
 type jam struct {
 	points float64
+	// slowPeers is the share of the last Syncs whose senders were slowed.
+	slowPeers float64
 	// ceiling is in bytes a second, or zero.
 	ceiling           float64
 	at, cutAt, roseAt base.Time
@@ -55,24 +56,34 @@ func (j *jam) age(now base.Time) {
 	}
 }
 
-// echoed takes in an echo that came after so many lost tries, under these loads.
-func (j *jam) echoed(now base.Time, lost uint8, prompt, slow bool, out, in float64) {
+// echoed takes in an echo that came after lost tries worth so many points, under these loads.
+func (j *jam) echoed(now base.Time, points float64, prompt bool, out, in float64) {
 	j.age(now)
-	weight := jamPerLoss
-	if slow || j.ceiling > 0 && out < 3*quietLoad {
-		weight = jamPerSlowLoss
-	}
-	j.points += weight*float64(min(lost, jamTries)) - 1
+	j.points += points - 1
 	switch {
 	case j.points >= jamPoints && out > j.limit(quietLoad)/2 && out > in/2:
 		// Most datagrams ask or answer, so what still arrives is about this gateway's part of the channel.
 		j.ceiling = max(min(j.limit(out)/2, in), in/2, j.limit(2*quietLoad)/2, leastCeiling)
 		j.points, j.cutAt, j.roseAt = jamPoints/2, now, now
-	case j.points <= 0 && prompt && out > testedShare*j.ceiling && (now-j.roseAt).Abs() >= riseGap:
+	case j.points <= 0 && (prompt || !j.amongSlow()) && out > testedShare*j.ceiling && (now-j.roseAt).Abs() >= riseGap:
 		j.ceiling, j.roseAt = j.ceiling*(1+jamRise), now
 	}
 	j.age(now)
 }
+
+// hear notes whether a neighbor says that it is slowed.
+func (j *jam) hear(slowed bool) {
+	if !(j.slowPeers >= 0 && j.slowPeers <= 1) {
+		j.slowPeers = 0
+	}
+	j.slowPeers -= j.slowPeers / 16
+	if slowed {
+		j.slowPeers += 1.0 / 16
+	}
+}
+
+// amongSlow tells a jam, which slows a gateway's nearest neighbors too, from weather, which seldom slows any.
+func (j *jam) amongSlow() bool { return j.slowPeers > 0.25 }
 
 // limit returns a rate, or the ceiling if that is lower.
 func (j *jam) limit(rate float64) float64 {
@@ -97,7 +108,20 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 	if took <= base.SlowRoundTrip || in >= freeCeiling {
 		try = 0 // no queue took the others, or one on a link that is not narrow
 	}
-	p.jam.echoed(now, try, prompt, p.capacity.slow(), load(&p.sent, now), in)
+	p.jam.echoed(now, p.lossPoints()*float64(min(try, jamTries)), prompt, load(&p.sent, now), in)
+}
+
+// lossPoints is what a lost try adds to a jam. The points mount once a try in lossPoints+1 is lost.
+func (p *Pacer) lossPoints() float64 {
+	switch {
+	case p.Slowed() && p.jam.amongSlow():
+		return 3 // so weather is unlikely, and it is paced already
+	case (p.self.Now - p.startedAt).Abs() < joinsWithin:
+		return 2 // those who share a channel tend to start together
+	case p.capacity.slow():
+		return 1.4
+	}
+	return 1.1 // more than weather takes
 }
 
 // Jammed reports whether the link is losing so much behind a queue that all who use it must hold back.

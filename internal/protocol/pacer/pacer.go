@@ -22,7 +22,7 @@ type Pacer struct {
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
 	unanswered          uint8
 	fadedAt             base.Time
-	sampledAt, pausedAt base.Time
+	startedAt, sampledAt, pausedAt base.Time
 
 	gate  gate
 	lanes [laneCount]outbox
@@ -34,7 +34,7 @@ type Pacer struct {
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
-		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
+		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo, startedAt: self.Now,
 		capacity:     newCapacity(float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()),
 		floodedUntil: self.Now,
 	}
@@ -86,5 +86,5 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 		p.pausedAt = p.self.Now
 		p.gate.pause(p.self.Now + queueDepth*5/4)
 	}
-	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed())
+	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed(), p.Narrow())
 }

@@ -26,6 +26,7 @@ func TestTheFirstRoundCountsAsSpent(t *testing.T) {
 func TestASlowLinkPacesAllButEchoes(t *testing.T) {
 	p := newPacer(1, func(netip.AddrPort, []byte) {})
 	p.self.Now, p.jam.ceiling = time.Second, 12*kbit
+	p.gate.drainedAt = p.self.Now // it has saved nothing up
 	p.port.Begin()
 	p.port.Put(&wire.Suspect{IDs: append(make([]skipplus.ID, 50), 1)})
 	p.Send(coretest.Peer(2).Address, ReservedRepair)

@@ -12,8 +12,8 @@ import (
 const (
 	// Bundles can answer queries for one id up to hotLoad times the budget. Beyond that they would fill the link on their way in.
 	hotLoad = 1.5
-	// spareEvery is how often the neighbors are told while that lasts.
-	spareEvery = 3 * time.Second
+	// The neighbors are told at spareEvery while that lasts, with at most one datagram in spareShare.
+	spareEvery, spareShare = 3 * time.Second, 8
 	// Ranges that take over crowdedLoad of a member's budget go to their collector. They are counted over rangeMemories times a rate's memory.
 	crowdedLoad, rangeMemories = 0.15, 8
 	// One collector can send a list every collectEvery, besides its calls.
@@ -47,7 +47,7 @@ func (r *Router) count(q *wire.Query) {
 		most /= 2
 	}
 	// A neighbor that gathers for a popular gateway is meant to get many.
-	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < spareEvery || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
+	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
 		return
 	}
 	d.sparedAt = now

@@ -48,8 +48,8 @@ type Sync struct {
 	// The rest travels only with Neighbor.
 	// Held is how long the Echo waited at the sender, in units of HeldUnit, up to MaxHeld.
 	Held uint8
-	// Busy: the sender's link carries enough to fill a slow one.
-	Busy bool
+	// Slowed: the sender's link carries less than its budget. Busy: it is carrying enough to fill a slow one.
+	Slowed, Busy bool
 	// Slowest is the most Slack that any other neighbor of the sender has stated.
 	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
@@ -64,7 +64,7 @@ type Sync struct {
 }
 
 // HeldUnit and MaxHeld are the unit and the limit of Sync.Held.
-const HeldUnit, MaxHeld = 8 * time.Millisecond, 127
+const HeldUnit, MaxHeld = 8 * time.Millisecond, 63
 
 // SlackUnit is the unit of Sync.Slack.
 const SlackUnit = 50 * time.Millisecond
@@ -84,21 +84,29 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Held, m.Busy, m.Suspected, m.Slowest = 0, false, false, 0
+		m.Held, m.Slowed, m.Busy, m.Suspected, m.Slowest = 0, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
 	m.At, m.Hub, m.Knock, m.Relayed = netip.AddrPort{}, netip.AddrPort{}, false, false
-	load := m.Held << 1
-	if m.Busy {
-		load |= 1
-	}
-	integer(c, &load, 1)
-	m.Held, m.Busy = load>>1, load&1 != 0
+	m.loadFields(c)
 	optional(c, lags, &m.Slowest, 1, 0)
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
+}
+
+// loadFields moves Held, Slowed and Busy as one byte.
+func (m *Sync) loadFields(c *codec) {
+	load := m.Held << 2
+	if m.Slowed {
+		load |= 2
+	}
+	if m.Busy {
+		load |= 1
+	}
+	integer(c, &load, 1)
+	m.Held, m.Slowed, m.Busy = load>>2, load&2 != 0, load&1 != 0
 }
 
 // Refer is hearsay: gateways that the receiver may want as neighbors.

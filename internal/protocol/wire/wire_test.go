@@ -21,7 +21,7 @@ var (
 func samples() []Message {
 	return []Message{
 		&From{Address: six.Address},
-		&Sync{Nonce: 1, Echo: 2, Neighbor: true, Held: 100, Busy: true, Reset: true, Digest: 3, Removed: []skipplus.ID{4}, Added: []Pointer{four, six}},
+		&Sync{Nonce: 1, Echo: 2, Neighbor: true, Held: 50, Slowed: true, Busy: true, Reset: true, Digest: 3, Removed: []skipplus.ID{4}, Added: []Pointer{four, six}},
 		&Sync{Nonce: 1, At: four.Address, Wanted: true},
 		&Standing{Roster: 1, Unsure: 2, Unlisted: 3},
 		&Enlist{IDs: []skipplus.ID{0, 1, skipplus.MaxID}},
