@@ -69,7 +69,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	if k.challenged() {
 		if k.dueAt <= c.self.Now || !k.challenge.Open() {
 			if !k.challenge.Open() {
-				k.challenge = c.openChallenge(k.Address)
+				k.challenge = c.cookies.challenge(k.Address)
 			}
 			c.self.Try(&k.challenge)
 			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))

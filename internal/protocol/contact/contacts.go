@@ -30,6 +30,7 @@ type parts struct {
 	table      *overlay.Table
 	detector   *detector.Detector
 	candidates *table
+	cookies    cookies
 	hooks      Hooks
 }
 
@@ -56,7 +57,7 @@ type Contacts struct {
 
 // Init readies an empty set of contacts in place, since its parts point at it.
 func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, stable *overlay.Table, watch *detector.Detector, hooks Hooks) {
-	shared := parts{self, port, link, stable, watch, &c.own, hooks}
+	shared := parts{self, port, link, stable, watch, &c.own, cookies{self, port}, hooks}
 	*c = Contacts{
 		parts: shared, own: table{self: self, stable: stable},
 		Knocks: Knocks{shared}, Courier: Courier{parts: shared}, Twin: Twin{parts: shared, contacts: c},
@@ -98,16 +99,4 @@ func (c *Contacts) Remembered() []wire.Pointer {
 		}
 	}
 	return peers
-}
-
-// Encroached reports whether a candidate, or a gateway in some neighbor's view, lies before the adjacent neighbor on one side.
-func (c *Contacts) Encroached(side base.Side) bool {
-	adjacent := c.table.Adjacent(side)
-	inside := func(id skipplus.ID) bool {
-		return id != c.self.ID && base.SideOf(c.self.ID, id) == side && (adjacent == nil || skipplus.Between(c.self.ID, id, adjacent.ID))
-	}
-	hints := &c.table.Hints
-	nearest := hints.Beside(c.self.ID, side)
-	return hints.Has(nearest) && inside(hints.Entries[nearest].ID) ||
-		slices.ContainsFunc(c.candidates.active, func(k *candidate) bool { return c.promising(k) && inside(k.ID) })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -19,22 +20,27 @@ const (
 	cookieTickShift = 25
 )
 
-// openChallenge returns a challenge for an address, with a cookie as its nonce.
-func (p *parts) openChallenge(address netip.AddrPort) base.Challenge {
-	return base.Challenge{Nonce: p.cookieAt(address, p.self.Now/cookieTick), FirstAt: p.self.Now}
+type cookies struct {
+	self *base.Self
+	port *session.Port
 }
 
-func (p *parts) cookieAt(address netip.AddrPort, tick base.Time) uint32 {
-	digest := base.Fingerprint(wire.Pointer{ID: skipplus.ID(p.port.Boot() + uint64(tick)), Address: address})
+// challenge returns a challenge for an address, with a cookie as its nonce.
+func (c cookies) challenge(address netip.AddrPort) base.Challenge {
+	return base.Challenge{Nonce: c.at(address, c.self.Now/cookieTick), FirstAt: c.self.Now}
+}
+
+func (c cookies) at(address netip.AddrPort, tick base.Time) uint32 {
+	digest := base.Fingerprint(wire.Pointer{ID: skipplus.ID(c.port.Boot() + uint64(tick)), Address: address})
 	return uint32(tick)<<cookieTickShift | max(digest&(1<<cookieTickShift-1)&^base.TryMask, base.TryMask+1)
 }
 
-// cookieAge returns at most how long ago an echoed nonce was made for an address, or zero if it was not.
-func (p *parts) cookieAge(address netip.AddrPort, echo uint32) base.Time {
-	tick := p.self.Now / cookieTick
+// age returns at most how long ago an echoed nonce was made for an address, or zero if it was not.
+func (c cookies) age(address netip.AddrPort, echo uint32) base.Time {
+	tick := c.self.Now / cookieTick
 	tick -= (tick - base.Time(echo>>cookieTickShift)) & (cookieTicks - 1)
-	if p.cookieAt(address, tick) != echo&^base.TryMask {
+	if c.at(address, tick) != echo&^base.TryMask {
 		return 0
 	}
-	return max(p.self.Now-tick*cookieTick, 1)
+	return max(c.self.Now-tick*cookieTick, 1)
 }

@@ -100,7 +100,7 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	if k.wait >= longest && !alone {
 		k.wait = base.Never
 	}
-	k.challenge = ks.openChallenge(k.Address)
+	k.challenge = ks.cookies.challenge(k.Address)
 	ks.self.RepairBy(k.knockAt(longest))
 	if ks.candidates.atNeighbor(k) || ks.leavesToOthers(k) {
 		return
@@ -127,7 +127,7 @@ func (ks *Knocks) leavesToOthers(k *candidate) bool {
 // whoever answered must be held. A seed stays, so its answer need only be passed on.
 func (ks *Knocks) answer(echo uint32) (netip.AddrPort, duty, bool) {
 	answered := func(k *candidate) bool {
-		return k.challenge.Open() && (k.challenge.Matches(echo) || ks.cookieAge(k.Address, echo) > 0)
+		return k.challenge.Open() && (k.challenge.Matches(echo) || ks.cookies.age(k.Address, echo) > 0)
 	}
 	if i := slices.IndexFunc(ks.candidates.lost, answered); i >= 0 {
 		k := ks.candidates.lost[i]
@@ -142,7 +142,7 @@ func (ks *Knocks) answer(echo uint32) (netip.AddrPort, duty, bool) {
 	if k.challenge.Matches(echo) {
 		ks.pacer.ObserveFirst(ks.self.Now - k.sentAt)
 	} else {
-		ks.pacer.ObserveFirst(ks.cookieAge(k.Address, echo))
+		ks.pacer.ObserveFirst(ks.cookies.age(k.Address, echo))
 	}
 	k.challenge, k.wait = base.Challenge{}, base.Never
 	ks.hear(k.Address)

@@ -20,8 +20,8 @@ type Pacer struct {
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
-	unanswered          uint8
-	fadedAt             base.Time
+	unanswered                     uint8
+	fadedAt                        base.Time
 	startedAt, sampledAt, pausedAt base.Time
 
 	gate  gate

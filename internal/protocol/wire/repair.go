@@ -63,8 +63,11 @@ type Sync struct {
 	Added          []Pointer
 }
 
-// HeldUnit and MaxHeld are the unit and the limit of Sync.Held.
-const HeldUnit, MaxHeld = 8 * time.Millisecond, 63
+// The unit and the limit of Sync.Held.
+const (
+	HeldUnit = 8 * time.Millisecond
+	MaxHeld  = 63
+)
 
 // SlackUnit is the unit of Sync.Slack.
 const SlackUnit = 50 * time.Millisecond
