@@ -59,8 +59,8 @@ The first version made things worse. Reporting lag makes the core run, also in a
 answers lying unread. With half of 200 agents behind two greedy processes, it denied the living 79 times, against 16 at 8ef3dc8. A late turn now reads
 the socket first (f1bd684), which gave 14. With the detector's allowance for lag (94b615e), two runs gave 0 and 10, and 2,410 and 2,767 of 7,050 requests gave up, against 1,482.
 Those runs shed down to 4 requests, which field load reaches. With no shedding, one run sent as many bytes, repaired as soon, denied nobody and gave up 1,928.
-So shedding field load bought nothing, and the limit became 16.
-The machine's load was 60 to 310 on 32 cores, so these runs compare poorly. The denials are not traced: the agents may have waited longer than the 1.5 s that is promised.
+So shedding field load bought nothing, and the limit became 16. One run of that (958d7a7) denied nobody and gave up 1,717, but evicted 13 of the living.
+The machine's load was 60 to 390 on 32 cores, so these runs compare poorly. The denials are not traced: the agents may have waited longer than the 1.5 s that is promised.
 
 ## Last gasp
 
