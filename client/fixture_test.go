@@ -29,6 +29,9 @@ type site struct {
 	busyUntil time.Time
 	delay     time.Duration
 
+	// removals orders a test's changes before later requests, which the fake clock alone does not.
+	removals atomic.Int32
+
 	conns   chan net.Conn
 	closing sync.Once
 	mu      sync.Mutex
@@ -48,6 +51,7 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 	}
 	handler := api.Handler(api.Config{Directory: s.Fake})
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.removals.Load()
 		if r.URL.Path != "/v1/status" && time.Now().Before(s.busyUntil) {
 			respond(503, "1", `{"status":"retry","reason":"busy"}`)(w, r)
 		} else if r.URL.Path == "/v1/status" || sleep(t.Context(), s.delay) {
@@ -62,6 +66,11 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		_ = server.Close()
 	})
 	return s
+}
+
+func (s *site) Remove(ids ...fernmoor.ID) {
+	s.Fake.Remove(ids...)
+	s.removals.Add(1)
 }
 
 func (s *site) Accept() (net.Conn, error) {
