@@ -9,7 +9,7 @@ their radios, or to run `fernmoor status ID` 60,000 times. The aim was one comma
 |---|---|---|
 | List the range, and ask each gateway | 60,000 datagrams, so 250 s, before any listing or retry | Too slow by arithmetic. Not built |
 | Broadcast down the skip graph, and add up on the way back | About 30 datagrams | Not built. Every gateway holds state for it, one death loses a subtree, and "nobody is missing" would need a second proof beside the ranges' |
-| Hand out pages to collectors that live there | Measured: 2,049 datagrams sent, 785 kB received | Chosen |
+| Hand out pages to collectors that live there | Measured: 2,110 datagrams sent, 787 kB received | Chosen |
 
 **Choice.** A collector lists 40 gateways with an ordinary range, asks each with an ordinary inquiry, and answers in one datagram. So the report is as
 complete as ranges are, and a page that fails is simply asked of another gateway. The core only carries the question and the answer: two more fields in
@@ -20,12 +20,12 @@ messages that it had, a callback, and `Fulfill`. The rest is in `internal/runtim
 - **Where to cut.** Pages one after another would be 1,500 round trips of over a second, and cutting the id line evenly finds it nearly all empty. A collector's far
   neighbors lie at doubling distances by rank, whatever the layout, so it names three. The asker cuts there only while it has room for more pieces, since each cut leaves a page part empty.
 
-**Measured** in the simulator on field links, with 2% of gateways on another version and no other load (`go test ./internal/runtime/health -v -gateways 60000 -seed 7`):
+**Measured** in the simulator on field links, with 2% of gateways on another version and no other load (`go test ./internal/runtime/health -v -gateways 60000 -seed 12`):
 
 | | Answered | Time |
 |---|---|---|
-| Calm | 60,000 | 44.6 s |
-| A fifth loses power 2 s into it | All 48,000 left, each once | 39.4 s |
+| Calm | 60,000 | 44.5 s |
+| A fifth loses power 2 s into it | All 48,000 left, each once, and 12,000 named as silent | 56.6 s |
 
 On 200 real agents in the middle of `make rollout`, the command took 4.1 s.
 
