@@ -36,7 +36,7 @@ func coreFiles(t *testing.T) map[string][]string {
 	t.Helper()
 	files := map[string][]string{}
 	for folder := range imports(t) {
-		if !under(folder, core) || under(folder, core+"/coretest", core+"/repairtest") {
+		if !under(folder, core) || under(folder, core+"/coretest", core+"/repairtest", core+"/route/routetest") {
 			continue
 		}
 		found, err := build.ImportDir(filepath.Join(root, folder), 0)

@@ -106,7 +106,7 @@ func TestForbiddenDependencies(t *testing.T) {
 		forbidden      func(path string) bool
 	}{
 		{"the gateway's program links no lab or test code", "cmd/fernmoor", func(path string) bool {
-			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "testing")
+			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "testing")
 		}},
 		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)
