@@ -29,7 +29,7 @@ const (
 )
 
 // yetToShrink are the types that are still over the limit. They may not grow.
-var yetToShrink = map[string]int{"detector.Detector": 52, "watch.Watcher": 53}
+var yetToShrink = map[string]int{"watch.Watcher": 53}
 
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
 func coreFiles(t *testing.T) map[string][]string {

@@ -13,7 +13,7 @@ const (
 	MaxLag = 2 * time.Second
 	// From laggingFrom, a late answer says more of the processor than of the link.
 	laggingFrom = 120 * time.Millisecond
-	// A lag that recurs halves in lagMemory, since a starved process is run promptly now and then. A single pause is forgotten far sooner.
+	// A lag that recurs within lagMemory fades slowly, since a starved process is run promptly now and then.
 	lagMemory = 4 * time.Second
 )
 
@@ -24,9 +24,9 @@ func (s *Self) NoteLag(lag Time) {
 	}
 	// What waited out the same pause is not late a second time.
 	if since := s.Now - s.lateAt; since >= lag/2 {
-		s.lateAgain = since < lagMemory
+		s.lateAgain = since-lag < lagMemory
 	}
-	s.Lag, s.lateAt = min(max(s.Lag, lag), MaxLag), s.Now
+	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= MaxLag/2
 	if s.lateAgain && lag >= laggingFrom {
 		s.Warn(WarnShortOfCPU, netip.AddrPort{})
 	}
@@ -34,6 +34,17 @@ func (s *Self) NoteLag(lag Time) {
 
 // Lagging reports whether this gateway is so short of CPU that more datagrams can only do harm.
 func (s *Self) Lagging() bool { return s.Lag >= laggingFrom }
+
+// Behind reports whether the datagrams in hand have waited so long that their senders have asked elsewhere.
+func (s *Self) Behind() bool { return s.behind && s.lateAt == s.Now }
+
+// SteadyLag is the lag that others should expect. A single pause foretells little.
+func (s *Self) SteadyLag() Time {
+	if s.lateAgain {
+		return s.Lag
+	}
+	return min(s.Lag, laggingFrom)
+}
 
 // SetClock begins a call, and lets the lag fade.
 func (s *Self) SetClock(now Time) {
@@ -45,9 +56,9 @@ func (s *Self) SetClock(now Time) {
 
 // LagAt returns what Lag will be at a later time, if no more work is late.
 func (s *Self) LagAt(now Time) Time {
-	halfLife := lagMemory
+	halfLife := lagMemory / 2
 	if !s.lateAgain {
-		halfLife /= 8
+		halfLife /= 4
 	}
 	lag := Time(float64(min(s.Lag, MaxLag)) * math.Exp2(-float64((now-s.Now).Abs())/float64(halfLife)))
 	if lag < leastLag {

@@ -19,7 +19,7 @@ func TestLagRisesAtOnceAndIsRememberedAndWarnedOfWhenItRecurs(t *testing.T) {
 		{"a prompt turn", 2500 * time.Millisecond, 0, time.Second / 2, true, false},
 		{"the pause forgotten", 5 * time.Second, 0, 0, false, false},
 		{"late again", 5500 * time.Millisecond, time.Second, time.Second, true, true},
-		{"a prompt turn after that", 9500 * time.Millisecond, 0, time.Second / 2, true, true},
+		{"a prompt turn after that", 7500 * time.Millisecond, 0, time.Second / 2, true, true},
 		{"long after", time.Minute, 0, 0, false, false},
 		{"an outage", time.Hour, 10 * time.Minute, MaxLag, true, false},
 	} {

@@ -64,7 +64,7 @@ func Disorder[Table ~[]Entry, Entry any](s Scrambler, table Table, double func(E
 // Scramble sets the common state to junk. It may withdraw a join, but never makes one up, since the driver is told of each.
 func (s *Self) Scramble(junk Scrambler) {
 	s.Bits, s.RepairAt, s.AuditAt = skipplus.Bits(junk.Either(uint64(s.Bits))), junk.Time(), junk.Time()
-	s.Lag, s.lateAt, s.lateAgain = junk.Time(), junk.Time(), junk.Flag()
+	s.Lag, s.lateAt, s.lateAgain, s.behind = junk.Time(), junk.Time(), junk.Flag(), junk.Flag()
 	for _, code := range [...]WarningCode{WarnDuplicateID, WarnOverBudget} {
 		s.warnings[code] = raised{junk.Time(), junk.Pointer().Address}
 	}

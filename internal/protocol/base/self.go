@@ -23,9 +23,9 @@ type Self struct {
 	// Now is the time of the call under way.
 	Now Time
 	// Lag is the longest that work has lately waited for the processor. It is zero on a machine that keeps up.
-	// lateAt is when some last did. lateAgain: that was soon after the time before.
-	Lag, lateAt Time
-	lateAgain   bool
+	// lateAt is when some last did. lateAgain: that was soon after the time before. behind: it was for a second.
+	Lag, lateAt       Time
+	lateAgain, behind bool
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 

@@ -14,6 +14,7 @@ const (
 	stormSuspects = 3
 	// maxReach is how many hops an alarm travels on the word of one gateway.
 	maxReach                                = 2
+	maxFalseAlarms                          = 5
 	maxSuspects, maxSwamped, maxAccusations = 24, 4, 32
 
 	// fewWitnesses are told of a suspect that others tell of too, and of its verdict.

@@ -122,7 +122,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && n.Slack() == 0 {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && n.Slack() == 0 && (!n.Lagging() || k.self.Lagging()) {
 			best.add(kinship, n.Pointer)
 		}
 	}

@@ -25,7 +25,7 @@ func (p *Pacer) State() State {
 	switch {
 	case p.Jammed():
 		return Jammed
-	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries):
+	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries) || p.self.SteadyLag() > base.SlowRoundTrip:
 		return Full
 	case p.Slowed() && p.pressure() > 0.5 || p.Backlog() > p.self.Round || p.self.Lagging():
 		return Queued

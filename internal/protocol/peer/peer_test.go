@@ -155,19 +155,6 @@ func TestAPlaceIsFilledSoonerInAStorm(t *testing.T) {
 	}
 }
 
-func TestAVerdictComesWhenItWasExpected(t *testing.T) {
-	var earliest, latest = base.Never, base.LongAgo
-	trial := field(always, never)
-	trial.each = func(w *Watch, c *Conditions) {
-		if w.Probing() {
-			earliest, latest = min(earliest, c.Trial(w).VerdictAt()-began), max(latest, c.Trial(w).VerdictAt()-began)
-		}
-	}
-	if _, at := trial.run(); at-earliest > 20*ms || latest-at > 20*ms {
-		t.Errorf("expected from %v to %v, and given at %v", earliest, latest, at)
-	}
-}
-
 func TestOnlyASuspectCanBeCondemnedAndAnEchoAcquitsAnyNeighbor(t *testing.T) {
 	if Alive.After(Condemned) != Alive || Alive.After(Expired) != Alive {
 		t.Error("a neighbor can leave without having been a suspect")

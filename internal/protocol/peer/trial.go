@@ -18,6 +18,8 @@ type Conditions struct {
 	Typical, Usual base.Time
 	// Lag is how long its work waits for the processor.
 	Lag base.Time
+	// Several neighbors began to lag shortly before StarvingUntil.
+	StarvingUntil base.Time
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together.
@@ -68,7 +70,10 @@ func VerdictTries(loss float64) uint8 { return max(triesFor(verdictOdds, loss), 
 
 // DoubtTries is how many unanswered tries make a suspect.
 func (t Trial) DoubtTries() uint8 {
-	tries := triesFor(doubtOdds, t.loss())
+	tries := triesFor(doubtOdds, t.seenLoss())
+	if t.c.Narrow || t.c.Jams > 0 {
+		tries = triesFor(doubtOdds, t.loss()) // a false alarm could start a jam, or keep one up
+	}
 	switch {
 	case t.w.condemned:
 		return base.BriefTries
@@ -86,10 +91,13 @@ func (t Trial) mayBeJammed() bool { return t.w.said.fragile || t.c.Narrow || t.c
 // loss is the chance that a try goes unanswered although the neighbor lives.
 func (t Trial) loss() float64 {
 	if t.mayBeJammed() {
-		return max(t.c.Loss, fragileLoss)
+		return max(t.seenLoss(), fragileLoss)
 	}
-	return t.c.Loss
+	return t.seenLoss()
 }
+
+// seenLoss is the worse end's, since a mean over all neighbors hides a few that are in bad weather.
+func (t Trial) seenLoss() float64 { return max(t.c.Loss, min(float64(t.w.said.loss)/100, jammedLoss)) }
 
 // lag is how long a try and its echo may wait for the two processors.
 func (t Trial) lag() base.Time { return t.c.Lag + min(period(t.w.said.lag), base.MaxLag) }
@@ -119,26 +127,29 @@ func (t Trial) seen() evidence {
 	return *t.w.evidence
 }
 
-func (t Trial) silentSince() base.Time { return max(t.w.challenge.FirstAt, t.w.excusedUntil) }
+// silentSince is when its silence begins to count.
+func (t Trial) silentSince() base.Time {
+	return max(t.w.challenge.FirstAt+t.stall(), t.w.excusedUntil)
+}
 
-// firstCallAt is when others were first asked, or about when they will be.
-func (t Trial) firstCallAt() base.Time {
-	w := t.w
-	switch left := int(t.DoubtTries()) - int(w.challenge.Tries); {
-	case w.Accused():
-		return w.evidence.firstCallAt
-	case w.Doubted():
-		return t.c.Now
-	case left > 0:
-		return max(w.probeAt, t.c.Now) + base.Time(left-1)*TryGap + t.wait()
+// stall is how long it may fail to answer for want of a processor at either end. That grows faster than the lag:
+// a process that gets less time than its work needs falls further behind with each turn, until it cannot even say so.
+func (t Trial) stall() base.Time {
+	lag := max(t.c.Lag, period(t.w.said.lag))
+	if t.w.challenge.FirstAt < t.c.StarvingUntil {
+		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
 	}
-	return max(w.probeAt, t.c.Now)
+	return min(base.Time(8*lag.Seconds()*float64(lag)), longestStall)
 }
 
 // ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since
 // the tries before that call may have been lost by chance, to a block or to this gateway's own link, and a fade begun only then.
 func (t Trial) ClosesAt() base.Time {
-	return max(t.silentSince(), t.firstCallAt()-(closingTries-1)*TryGap) + fade
+	calledAt := t.c.Now
+	if t.w.Accused() {
+		calledAt = t.w.evidence.firstCallAt
+	}
+	return max(t.silentSince(), calledAt-(closingTries-1)*TryGap) + fade
 }
 
 // triesLeft is how many more tries a verdict needs.

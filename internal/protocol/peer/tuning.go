@@ -23,8 +23,8 @@ const (
 	CallGap = 3 * TryGap
 	// A gateway whose round trip is over slowPeer is waited for apart.
 	slowPeer = 950 * time.Millisecond
-	// NotableLag is one that all neighbors are told of.
-	NotableLag = 250 * time.Millisecond
+	// NotableLag is one that all neighbors are told of. It puts a verdict off by longestStall at most.
+	NotableLag, longestStall = 250 * time.Millisecond, 20 * time.Second
 	// The promises hold up to promisedRoundTrip.
 	promisedRoundTrip, longestRoundTrip = 3 * time.Second, 5 * time.Second
 	// fewestTries are needed for a verdict on a link with little loss. heardTries more are needed

@@ -23,20 +23,14 @@ func (t Trial) Judge() (event Event, next base.Time) {
 	return Nothing, min(verdictAt, presumeAt, expiresAt)
 }
 
-// VerdictAt returns when a neighbor that is being tried will be found dead, if it stays silent and others answer.
-func (t Trial) VerdictAt() base.Time {
-	q, now := t.seen(), t.c.Now
-	if q.closed < closingTries {
-		left := max(closingTries-int(q.closed), t.triesLeft())
-		q.closedAt = max(t.ClosesAt()+(closingTries-1)*TryGap, max(t.w.probeAt, now)+base.Time(left-1)*TryGap)
-	}
+// helpersTake is how long word of a living suspect may take to come through others, from the first call.
+func (t Trial) helpersTake() base.Time {
 	// A call goes to a helper and back, and from there to the suspect and back, which this gateway's own link has no part in.
-	helper := min(max(q.helperTakes, t.c.Link.Delay()), promisedRoundTrip)
+	helper := min(max(t.w.evidence.helperTakes, t.c.Link.Delay()), promisedRoundTrip)
 	// The calls lie as close together on slow paths, but fewer are answered in that time, and each waits in longer queues.
 	helper += max(helper-slowPeer, 0) / 2
 	// Word through the slowest witness crosses that one's link four times. Word through the others may follow a fade.
-	called := t.wait() + max(2*helper-t.c.Link.Delay(), 5*t.slowestWitness()/2, fade+min(helper, longestGap))
-	return max(q.closedAt+t.lastWait(), t.firstCallAt()+called)
+	return t.wait() + max(2*helper-t.c.Link.Delay(), 5*t.slowestWitness()/2, fade+min(helper, longestGap))
 }
 
 // condemnAt is never, until all the evidence but the last wait is in.
@@ -61,7 +55,7 @@ func (t Trial) condemnAt() base.Time {
 	if !q.covered || q.calls == 0 {
 		return base.Never
 	}
-	return t.VerdictAt()
+	return max(q.closedAt+t.lastWait(), q.firstCallAt+t.helpersTake())
 }
 
 // presumeAt asks more of a lone suspect than of one in a storm, so that loss never disturbs a calm fleet.

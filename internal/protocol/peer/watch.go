@@ -35,8 +35,8 @@ type Watch struct {
 
 // statement is what a neighbor's newest Sync said of itself, in the units of the wire.
 type statement struct {
-	slack, lag, slowest    uint8
-	deaf, fragile, flooded bool
+	slack, lag, slowest, loss uint8
+	deaf, fragile, flooded    bool
 }
 
 func period(units uint8) base.Time { return base.Time(units) * wire.SlackUnit }
@@ -135,10 +135,10 @@ func (w *Watch) Echoed(now, roundTrip base.Time) {
 func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 
 // Report notes that another gateway gets no answer from it, or has even reached a verdict.
-// A verdict is ignored if the neighbor was heard here during the silence that it rests on.
+// A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
 func (w *Watch) Report(now base.Time, verdict bool) {
 	w.reported = true
-	w.condemned = w.condemned || verdict && max(w.heardAt, w.excusedUntil) < now-fade
+	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-fade
 }
 
 // Reported reports whether another gateway has got no answer from it since its last echo.
@@ -154,7 +154,7 @@ func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 
 func (w *Watch) Synced(now base.Time, m *wire.Sync) {
 	// One that was silent too may have been in a fade, which has ended now.
 	deaf := m.Deaf && now-w.heardAt < base.MinSilence/2+w.Slack()
-	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
+	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
 	w.heardAt, w.condemned = now, false
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
@@ -196,7 +196,7 @@ func (w *Watch) Helper() netip.AddrPort {
 // gateway may send and not receive, so patience runs out. It is then let go without a verdict.
 func (w *Watch) excuse(until base.Time) {
 	last := w.challenge.FirstAt + base.MaxPatience
-	if w.said.flooded {
+	if w.said.flooded || w.Lagging() {
 		last = w.challenge.FirstAt + floodedPatience // a full link may pass its answers to queries and none of its Syncs
 	}
 	if w.Probing() && until > last {
@@ -243,7 +243,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 	stated := func() uint8 { return small() % uint8(promisedRoundTrip/wire.SlackUnit) }
 	*w = Watch{
 		state: State(s.IntN(int(Dead))), confirmed: s.Flag(), reported: s.Flag(), condemned: s.Flag(), unrest: small(), counter: s.Uint32(),
-		said:      statement{stated(), stated(), small(), s.Flag(), s.Flag(), s.Flag()},
+		said:      statement{stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},
 		challenge: s.Challenge(), probeAt: s.Time(), heardAt: s.Time(), echoedAt: s.Time(), shunnedUntil: s.Time(), excusedUntil: s.Time(), roundTrip: s.Time(),
 		evidence: &evidence{
 			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),

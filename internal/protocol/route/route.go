@@ -69,7 +69,7 @@ type queryKey struct {
 
 // OnQuery takes in a query.
 func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
-	if q.To.ID != r.Self.ID || q.Hops >= maxHops {
+	if q.To.ID != r.Self.ID || q.Hops >= maxHops || r.Self.Behind() && q.Subject != r.Self.ID && q.Purpose != wire.Open {
 		return
 	}
 	if q.Receipt != 0 {

@@ -28,7 +28,7 @@ func (ss *Searches) tried(a *ask, takes base.Time) {
 		a.askedAt = ss.Self.Now
 	}
 	if a.tries >= base.BriefTries || ss.Pacer.State() >= pacer.Full || ss.Self.Lagging() {
-		takes = max(takes, ss.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)))
+		takes = max(takes, ss.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)), 2*base.Time(a.tries)*ss.Self.SteadyLag())
 	}
 	a.tries, a.dueAt = a.tries%math.MaxInt8+1, ss.Self.Now+takes+ss.Pacer.Backlog()
 }

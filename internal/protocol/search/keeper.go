@@ -57,13 +57,15 @@ func (ss *Searches) lastAddress(id skipplus.ID) (wire.Pointer, bool) {
 func (ss *Searches) tellPending(s *search, q *wire.Query, to reply.Asker) {
 	n, standing := ss.Table.Neighbors.Find(q.Subject), ss.Tenure.Judge(q.Subject, s.age)
 	if n != nil && q.Doubt && ss.Detector.Overdue(n) && !ss.Table.Spares(n.ID) {
-		ss.Detector.Probe(n)
+		ss.Detector.Shun(n)
 	}
 	if standing != tenure.Vetoed || n != nil && !n.Doubted() {
 		return
 	}
 	due := slowRetry / 4
-	if n != nil {
+	if n != nil && n.Lagging() {
+		due = 4 * slowRetry // its verdict is far off
+	} else if n != nil {
 		due = slowRetry
 	}
 	ss.Replier.Reply(&wire.Report{Finding: wire.Pending, Range: s.want, Due: wire.SpanOf(due)}, to)
