@@ -131,7 +131,7 @@ The search found two denials that the promise allows and the checker did not. Re
 |---|---|---|
 | Looser | Junk planted in a paused gateway upset no overlay, since a paused gateway is in none | It takes effect, and its 30 s begin, at the resume. While it sleeps it excuses nothing |
 | Looser | A fade counted toward the 1.5 s of silence before a pause, and not before a crash | Before both, if the fade lasted until then |
-| Looser | The faults of a gateway's only link excused nothing, unless it died | Where blocks leave just one gateway that reaches origin and target, its outage or bad link excuses as the target's would. Its fade does not |
+| Looser | The faults of a gateway's only link excused nothing, unless it died | Where blocks leave just one gateway that reaches the target, its outage or bad link excuses as the target's would. Its fade does not |
 | Stricter | Any pause of the target excused 30 s | Only one of over 1.5 s, or within 1.5 s of other trouble on its link. A shorter one is a machine short of CPU |
 | Stricter | A pause, bad link or isolation excused a gateway that had since restarted and been acknowledged | Only what befell this run of it |
 | Stricter | The origin's bad link excused any denial | Not of a gateway that started while that link was bad. Without this, a neighbor that was deaf for 15 s could deny a returner unnoticed |

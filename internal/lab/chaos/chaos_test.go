@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -20,20 +19,6 @@ func search(t *testing.T, count int, trial func(int) Findings) {
 	})
 }
 
-// failingSeeds are those of TestGeneratedRunsKeepThePromises that are known to fail, with their gravest finding and its cause.
-var failingSeeds = map[string]struct {
-	kind  Kind
-	cause string
-}{
-	"links 18":   {Refusal, "an absent id beside gateways that crash in a loop on slow links"},
-	"links 27":   {ForbiddenDenial, "a neighbor that was deaf during a first join denies the newcomer"},
-	"links 29":   {ForbiddenDenial, "a neighbor that was deaf during a return denies the returner"},
-	"links 30":   {Refusal, "absent ids in a fleet of two, with a round trip of 2.7 s"},
-	"links 34":   {Refusal, "a range before the first gateway, with a round trip of 1 s in the fleet"},
-	"budgets 29": {ForbiddenDenial, "as links 29"},
-	"budgets 34": {Refusal, "as links 34"},
-}
-
 func TestGeneratedRunsKeepThePromises(t *testing.T) {
 	for name, c := range map[string]struct {
 		mode      Mode
@@ -49,10 +34,9 @@ func TestGeneratedRunsKeepThePromises(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			search(t, c.seeds, func(seed int) Findings {
 				script := Generate(c.mode, uint64(seed), c.varieties...)
-				known, isKnown := failingSeeds[fmt.Sprint(name, " ", seed)]
 				return slices.DeleteFunc(script.Run(Log{}), func(f Finding) bool {
 					// No refusal is promised against with a budget or round that is not the default.
-					return isKnown && f.Kind >= known.kind || f.Kind == Refusal && !hasDefaults(script.scenario)
+					return f.Kind == Refusal && !hasDefaults(script.scenario)
 				})
 			})
 		})

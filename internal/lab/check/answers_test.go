@@ -447,6 +447,10 @@ func TestTheEdgesOfP8(t *testing.T) {
 		{"while its only link is sound", "P8", deniedAt(16*sec, unsettled, oneLink)},
 		{"after a fade of its only link", "P8", deniedAt(16*sec, unsettled, oneLink, func(h *history) { h.fade(10*sec, 1500*ms, link) })},
 		{"after an outage of its only link", "", deniedAt(16*sec, unsettled, oneLink, func(h *history) { h.fade(10*sec, 5*sec, link) })},
+		{"after an outage of the origin's only link", "P8", deniedAt(16*sec, unsettled, func(h *history) {
+			h.block(8*sec, []int{31}, allBut(31, link))
+			h.fade(10*sec, 5*sec, link)
+		})},
 	})
 }
 

@@ -192,7 +192,7 @@ func (c *checker) onlyLinkFailed(origin, target int32, during, recent span) bool
 	}
 	var links []*life
 	for other := int32(0); int(other) < len(c.ids) && len(links) < 2; other++ {
-		if c.bridges(origin, other, target, during) {
+		if other != target && c.present(origin, other, during.to) && !c.blocked(other, target, during) {
 			links = append(links, &c.lives[other])
 		}
 	}
