@@ -19,6 +19,15 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
+// waits shows the race detector that what a test changed before a wait comes before what is read after it.
+var waits atomic.Int32
+
+func wait(pause time.Duration) {
+	waits.Add(1)
+	time.Sleep(pause)
+	synctest.Wait()
+}
+
 // site is an agent on the fake clock, with the real API in front of a fake directory.
 type site struct {
 	*directorytest.Fake
@@ -28,9 +37,6 @@ type site struct {
 	// busyUntil has all but the status refused, and delay makes the same late.
 	busyUntil time.Time
 	delay     time.Duration
-
-	// removals orders a test's changes before later requests, which the fake clock alone does not.
-	removals atomic.Int32
 
 	conns   chan net.Conn
 	closing sync.Once
@@ -51,7 +57,7 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 	}
 	handler := api.Handler(api.Config{Directory: s.Fake})
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.removals.Load()
+		waits.Load()
 		if r.URL.Path != "/v1/status" && time.Now().Before(s.busyUntil) {
 			respond(503, "1", `{"status":"retry","reason":"busy"}`)(w, r)
 		} else if r.URL.Path == "/v1/status" || sleep(t.Context(), s.delay) {
@@ -66,11 +72,6 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		_ = server.Close()
 	})
 	return s
-}
-
-func (s *site) Remove(ids ...fernmoor.ID) {
-	s.Fake.Remove(ids...)
-	s.removals.Add(1)
 }
 
 func (s *site) Accept() (net.Conn, error) {

@@ -99,6 +99,7 @@ func playWatch(t *testing.T, random *rand.Rand) {
 	}
 	// An agent that has only just started counts once the client has had the time to notice.
 	reached := func(id fernmoor.ID) bool {
+		waits.Load()
 		return slices.ContainsFunc(players, func(p *player) bool { return !p.off.Load() && time.Since(p.startedAt) > time.Second && p.reaches(id) })
 	}
 	var mu sync.Mutex
@@ -121,8 +122,7 @@ func playWatch(t *testing.T, random *rand.Rand) {
 		}
 	}()
 	for range 60 {
-		time.Sleep(time.Millisecond << random.IntN(13))
-		synctest.Wait()
+		wait(time.Millisecond << random.IntN(13))
 		players[random.IntN(len(players))].move(random)
 	}
 	players[0].start()
@@ -130,7 +130,7 @@ func playWatch(t *testing.T, random *rand.Rand) {
 		synctest.Wait()
 		p.resync()
 	}
-	time.Sleep(2 * DefaultTimeout)
+	wait(2 * DefaultTimeout)
 	mu.Lock()
 	defer mu.Unlock()
 	for id := range fernmoor.ID(playedIDs) {

@@ -47,8 +47,7 @@ func watchThrough(t *testing.T, sites ...*site) *viewer {
 // expect lets some time pass, and compares the events since the last call.
 func (v *viewer) expect(within time.Duration, want string) {
 	v.t.Helper()
-	time.Sleep(within)
-	synctest.Wait()
+	wait(within)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if got := strings.Join(v.events, ", "); got != want {
