@@ -177,7 +177,7 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 // climb sends a query to closer kin of its subject, and reports whether any is known.
 func (r *Router) climb(q *wire.Query, failures uint8) bool {
 	choices := 1
-	if r.Table.Spares(q.Subject) {
+	if r.Table.Spares(q.Subject) && q.Purpose != wire.List {
 		choices = known.MaxKin
 	}
 	var room [known.MaxKin]wire.Pointer
@@ -193,6 +193,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	if r.climb(q, failures) {
 		return
 	}
+	r.count(q)
 	n := r.BetterPlaced()
 	if n == nil && !r.Self.Joined {
 		n = r.Table.Quickest()

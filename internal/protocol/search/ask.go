@@ -126,17 +126,22 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
-	if !called && e.tries > 0 {
-		q.Copy++
-	}
-	if e.tries > 0 {
-		ss.Self.Counters.Hedged++
-	}
-	ss.Launch(q)
-	if datagrams++; s.lavish && purpose == wire.Locate && e.tries == 0 {
-		q.Copy++
+	switch {
+	case e.denier.Address.IsValid():
+		q.Way = wire.Last
+		ss.Forward(q, e.denier)
+		e.denier = wire.Pointer{} // until it has answered again
+	case q.Doubt:
+		q.Copy++ // the first way leads past the subject's own area, which is likely in trouble too
 		ss.Launch(q)
+		ss.Self.Counters.Hedged += uint64(min(e.tries, 1))
+	default:
+		ss.Launch(q)
+		if q.Copy++; s.lavish && purpose == wire.Locate {
+			ss.Launch(q)
+		}
 	}
+	datagrams++
 	ss.tried(&e.ask, takes)
 	return datagrams
 }

@@ -28,6 +28,8 @@ type entry struct {
 	aliveAt, absentAt, namedAt base.Time
 	// spokeFrom is the address that its own word proved, and twin where another gateway uses its id.
 	spokeFrom, twin netip.AddrPort
+	// denier last denied it, and is asked again without a search for its kin.
+	denier wire.Pointer
 	// opens: it is asked at once, and for the addresses of the others.
 	opens bool
 	ask

@@ -11,6 +11,8 @@ const (
 	spareEntries = 384
 	// One member in openEvery is asked for the addresses of those around it.
 	openEvery = 32
+	// Up to fewMembers are as cheap to look up as a collector is to find.
+	fewMembers = 4
 	// maxHolesAsked bounds the holes that one try asks about.
 	maxHolesAsked = 8
 	// maxCollected is the longest page that a collector finds.
@@ -105,6 +107,10 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
 // any range of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
 func (ss *Searches) handOver(s *search) base.Time {
 	now, a := ss.Self.Now, &s.handOver
+	if s.role != collector && s.purpose == wire.List && s.limit <= maxCollected && !s.handedOver && a.tries == 0 && len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt {
+		// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
+		s.handedOver, s.collectors, s.dark = true, 1, true
+	}
 	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s); {
 	case len(ss.Table.Neighbors) == 0 || s.role != origin && !s.handedOver:
 		return base.Never
@@ -114,7 +120,7 @@ func (ss *Searches) handOver(s *search) base.Time {
 		return a.dueAt
 	}
 	q := ss.query(s, s.purpose, wire.Help)
-	q.Limit, q.Copy = uint16(s.limit), a.tries
+	q.Limit, q.Copy, q.Doubt = uint16(s.limit), a.tries, s.dark && s.handedOver
 	// Whoever has the search may be cut off from the range, so a long wait turns to another.
 	turn := (now - s.waiters[0].since) / (5*slowRetry + 4*ss.Pacer.RoundTrip())
 	switch better := ss.BetterPlaced(); {

@@ -12,8 +12,8 @@ import (
 // restPerEntry lies between two passes over a proof, which keeps a wide one cheap.
 const restPerEntry = 2 * time.Microsecond
 
-// OnReport takes in a report from a gateway, and reports whether it is for one of these searches.
-func (ss *Searches) OnReport(from skipplus.ID, m *wire.Report) bool {
+// OnReport takes in a report, whose sender is zero if a courier brought it. It reports whether it is for one of these searches.
+func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	s, now := ss.table.byNumber[m.Ticket.Search], ss.Self.Now
 	if s == nil {
 		return false
@@ -25,24 +25,36 @@ func (ss *Searches) OnReport(from skipplus.ID, m *wire.Report) bool {
 	if m.Finding == wire.Passing {
 		return true
 	}
-	s.heardAt = now
+	if s.heardAt = now; m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending || m.Finding == wire.Result && len(m.Living) == 0) {
+		s.meetDead(m, from, now)
+	}
 	switch m.Finding {
 	case wire.OwnWord:
 		ss.hearWord(s, m, at)
 	case wire.Result:
 		ss.hearResult(s, m, at)
 	case wire.Expected:
-		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from}, m.Roster)
+		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from.ID}, m.Roster)
 	case wire.Pending:
 		for i, silent := 0, s.within(m.Range); i < len(silent); i++ {
 			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))
 		}
-		s.rosterAt, s.dark = min(s.rosterAt, now), true
 	default:
 		s.handOver.tries, s.handOver.dueAt = 1, now+slowRetry+ss.routeTakes(s)
 	}
 	ss.wake(s, now+base.Time(len(s.entries)/maxCollected*maxCollected)*restPerEntry)
 	return true
+}
+
+// meetDead notes that a member of a range is dead or in doubt, and who has denied it. An origin that has heard
+// no member yet leaves the rest to the collector, and any other looks them up at once.
+func (s *search) meetDead(m *wire.Report, from wire.Pointer, now base.Time) {
+	if i, known := s.search(m.Range.From); known && m.Finding == wire.Result {
+		s.entries[i].denier = from
+	}
+	if s.dark = true; s.role == collector && len(s.covers) == 0 {
+		s.rosterAt = min(s.rosterAt, now)
+	}
 }
 
 // lives notes a gateway's own word, at first hand or from a collector. It returns nil if there is no room.
@@ -159,8 +171,6 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 	}
 	if m.Range.From < m.Range.To {
 		s.addCover(cover{Range: m.Range, at: at, firm: true})
-	} else if s.dark = true; len(s.covers) == 0 {
-		s.rosterAt = min(s.rosterAt, ss.Self.Now)
 	}
 }
 

@@ -19,6 +19,9 @@ func (ss *Searches) serve(s *search) {
 	now, served := ss.Self.Now, 0
 	for _, w := range s.waiters {
 		living, part, whole := s.result(s.want, s.limit, w.since)
+		if !whole && w.since < s.roundAt {
+			living, part, whole = s.result(s.want, s.limit, s.roundAt) // a later round may have ruled out one that was named before
+		}
 		// What is absent from a part of the network, only a member of that part may say.
 		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
 			break
