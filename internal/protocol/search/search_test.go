@@ -77,7 +77,7 @@ func (g *gateway) receive(from skipplus.ID, message wire.Message) {
 	case *wire.Receipt:
 		g.Router.OnReceipt(m)
 	case *wire.Report:
-		g.searches.OnReport(from, m)
+		g.searches.OnReport(coretest.Peer(from), m)
 	}
 }
 
