@@ -45,6 +45,14 @@ the gateway up, by the same rule. It does the same before it acts on a denial th
 - To close vanished watchers we set `TCP_USER_TIMEOUT` on the listener, and ignored the error. Go listens with Multipath TCP by default, which refuses that option. The test, which
   drops a real socket's packets, caught it.
 
+## On 200 processes
+
+`fernlab failover` passed on seeds 1, 11, 12, 13 and 21, the last at f113949, on a 32-core virtual machine that other jobs overloaded several times over.
+The list was true 3.5 to 8.3 s after the storm, and neither the cut nor a restart brought any `down`. With the first agent deaf, a death showed in 3.7 to 3.8 s
+in four runs, and in 6.9 s in one, which was not traced. In eight more trials at 60 processes it showed within 0.2 s of the later of the deaf agent's `stale` and the other's own `down`.
+
+Go 1.26's race detector can crash on these tests' fake timers. With `GOMAXPROCS=1` it runs them, and finds nothing.
+
 ## Limits
 
 An agent that is off for over a second reaches nobody, so what only it reached is reported down. Holding that back is what `--down-after` is for.
