@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,7 +26,6 @@ func idleTicks(stat string, usable *unix.CPUSet) (idle, all int) {
 }
 
 // watchCores returns the times when those cores were all but fully used, so that the agents had to wait for them.
-// That excuses nothing. It only helps to tell a fault of the product from a machine that is too small.
 func (c clock) watchCores(ctx context.Context) (full []span, err error) {
 	const step, leastIdlePercent = 250 * time.Millisecond, 5
 	var usable unix.CPUSet
@@ -45,4 +45,16 @@ func (c clock) watchCores(ctx context.Context) (full []span, err error) {
 		last, lastIdle, lastAll = now, idle, all
 	}
 	return full, nil
+}
+
+// loaded returns the times when the machine kept the agents or their network waiting.
+func (r *record) loaded() []span {
+	return slices.Concat(r.CoresFull, slices.DeleteFunc(slices.Clone(r.Stalls), func(s span) bool { return s.To-s.From < round }))
+}
+
+// inDoubt tells whether a violation rests on timing, and the machine was loaded around its start. That excuses nothing.
+// It only helps to tell a fault of the product from a machine that is too small.
+func (r *record) inDoubt(v violation) bool {
+	timed := slices.Contains([]string{"P1 late", "P2", "P4", "P8", "P9", "watch", "last gasp", "two agents"}, v.Promise)
+	return timed && slices.ContainsFunc(r.loaded(), span{v.At - requestTimeout, v.At + requestTimeout}.overlaps)
 }

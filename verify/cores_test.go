@@ -4,6 +4,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,5 +15,14 @@ func TestOnlyUsableCoresCount(t *testing.T) {
 	usable.Set(1)
 	if idle, all := idleTicks(stat, &usable); idle != 6 || all != 71 {
 		t.Errorf("%d idle of %d, want 6 of 71", idle, all)
+	}
+}
+
+func TestALoadedMachineCastsDoubtOnlyOnTiming(t *testing.T) {
+	rec := &record{CoresFull: []span{seconds(50, 51)}}
+	for v, want := range map[violation]bool{{"P1 late", 49 * time.Second, ""}: true, {"P1 late", time.Minute, ""}: false, {"P1", 50 * time.Second, ""}: false} {
+		if rec.inDoubt(v) != want {
+			t.Errorf("%v: want in doubt %t", v, want)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,6 +40,7 @@ type fleet struct {
 	fail         context.CancelCauseFunc
 	watched      map[id][]idRange
 	watches      sync.WaitGroup
+	calm         atomic.Bool // The last fault is over.
 
 	mu      sync.Mutex // Guards all below, and the agents and lives in it.
 	rec     *record
@@ -73,19 +75,23 @@ func (f *fleet) agent(i id) (a *agent) {
 	return a
 }
 
+// listener returns a gateway's agent if its API is up.
+func (f *fleet) listener(i id) (a *agent) {
+	f.locked(func() {
+		if running := f.running[i]; running != nil && running.listening {
+			a = running
+		}
+	})
+	return a
+}
+
 func (f *fleet) keyFile() string { return filepath.Join(f.dir, "fleet.key") }
 
 // start runs an agent at a lower priority than this process, which is its network and its clients.
 func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	f.must(f.prepareDisk(i, disk))
-	a := &agent{slot: slot, life: &life{
-		pointer: pointer{i, slotAddress(slot)}, Disk: disk, Exists: span{f.now(), never}, Serves: span{never, never},
-	}}
-	f.locked(func() {
-		a.index = len(f.agents)
-		a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
-		f.agents, f.rec.Lives = append(f.agents, a), append(f.rec.Lives, a.life)
-	})
+	a := f.newLife(i, slot, disk)
+	a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
 	a.cmd = exec.Command("nice", "-n", "15", f.program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
 		"--data", f.dataDir(i), "--key-file", f.keyFile(), "--allow-faults")
 	for _, seed := range seedSlots {
@@ -102,7 +108,22 @@ func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 		f.fail(err)
 		return
 	}
-	f.locked(func() { f.running[i] = a })
+	f.admit(a)
+}
+
+func (f *fleet) newLife(i id, slot int, disk string) *agent {
+	a := &agent{slot: slot, life: &life{
+		pointer: pointer{i, slotAddress(slot)}, Disk: disk, Exists: span{f.now(), never}, Serves: span{never, never},
+	}}
+	f.locked(func() {
+		a.index = len(f.agents)
+		f.agents, f.rec.Lives = append(f.agents, a), append(f.rec.Lives, a.life)
+	})
+	return a
+}
+
+func (f *fleet) admit(a *agent) {
+	f.locked(func() { f.running[a.ID] = a })
 	go f.awaitAcknowledgement(a)
 }
 
@@ -128,11 +149,38 @@ func (f *fleet) awaitAcknowledgement(a *agent) {
 	}
 }
 
-// stop ends an agent with SIGKILL or SIGTERM.
-func (f *fleet) stop(i id, signal syscall.Signal) {
-	a := f.agent(i)
-	f.locked(func() { a.Serves.To, a.Left = f.now(), signal == syscall.SIGTERM; delete(f.running, i) })
+// A last gasp has gaspTime for its goodbyes. If the power holds, the gateway joins again after gaspPause.
+const (
+	gaspTime  = 100 * time.Millisecond
+	gaspPause = 5 * time.Second
+)
+
+func (f *fleet) dismiss(i id, signal syscall.Signal) *agent {
+	a, goodbye := f.agent(i), map[syscall.Signal]string{syscall.SIGTERM: left, syscall.SIGPWR: power}[signal]
+	f.locked(func() { a.Serves.To, a.Goodbye = f.now(), goodbye; delete(f.running, i) })
 	f.must(a.cmd.Process.Signal(signal))
+	return a
+}
+
+// outliveGasp warns of a power cut that does not come.
+func (f *fleet) outliveGasp(i id) {
+	f.count("last gasp, but no power cut", i)
+	before := f.dismiss(i, syscall.SIGPWR)
+	time.Sleep(gaspPause - gaspTime)
+	f.locked(func() { before.Exists.To = f.now() })
+	a := f.newLife(i, before.slot, keptDisk)
+	a.api, a.cmd = before.api, before.cmd
+	f.admit(a)
+}
+
+// stop ends an agent with SIGKILL or SIGTERM, or with SIGPWR and then SIGKILL.
+func (f *fleet) stop(i id, signal syscall.Signal) {
+	a := f.dismiss(i, signal)
+	if signal == syscall.SIGPWR {
+		time.Sleep(gaspTime)
+		signal = syscall.SIGKILL
+		_ = a.cmd.Process.Kill() // If it has ended by itself, that shows below.
+	}
 	hung := time.AfterFunc(10*time.Second, func() { _ = a.cmd.Process.Kill() }) // It may have ended meanwhile.
 	err := a.cmd.Wait()
 	hung.Stop()
@@ -156,16 +204,26 @@ func (f *fleet) hurt(i id, kind string, length time.Duration) {
 		radio.lossy.Store(on && kind == lossy)
 		radio.lossiest.Store(on && kind == lossiest)
 		if kind == paused {
-			f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
+			f.freeze(a, on)
 		}
 	})
 }
 
-// impose keeps an outage up for a while, and records it.
+func (f *fleet) freeze(a *agent, on bool) {
+	f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
+}
+
+// impose counts an outage, and aims the load at its start and its end.
 func (f *fleet) impose(a *agent, kind string, length time.Duration, set func(on bool)) {
+	f.count(kind, a.ID)
+	f.endure(a, kind, length, set)
+	f.locked(func() { f.touched = append(f.touched, a.ID) })
+}
+
+// endure keeps an outage up for a while, and records it.
+func (f *fleet) endure(a *agent, kind string, length time.Duration, set func(on bool)) {
 	const takesHold = 100 * time.Millisecond // A signal reaches a process's threads one by one.
 	o := outage{Kind: kind}
-	f.count(kind, a.ID)
 	o.Maybe.From = f.now()
 	set(true)
 	o.Surely.From = f.now() + takesHold
@@ -173,7 +231,7 @@ func (f *fleet) impose(a *agent, kind string, length time.Duration, set func(on 
 	o.Surely.To = f.now()
 	set(false)
 	o.Maybe.To = f.now()
-	f.locked(func() { a.Outages, f.touched = append(a.Outages, o), append(f.touched, a.ID) })
+	f.locked(func() { a.Outages = append(a.Outages, o) })
 }
 
 // live returns the running agents in order of id.

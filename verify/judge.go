@@ -50,12 +50,16 @@ func judge(rec *record) []violation {
 	}
 	for _, l := range rec.Lives {
 		c.judgeWatch(l)
+		c.judgeGasp(l)
 	}
 	for i := range rec.Vigils {
 		c.judgeVigil(&rec.Vigils[i])
 	}
 	for i := range rec.Requests {
 		c.judgeRequest(&rec.Requests[i])
+	}
+	for i := range rec.Commands {
+		c.judgeCommand(&rec.Commands[i])
 	}
 	slices.SortStableFunc(c.violations, func(a, b violation) int { return cmp.Compare(a.At, b.At) })
 	return c.violations
@@ -73,6 +77,14 @@ func (c *court) judgeBudget(i id) {
 	}
 	if at, detail := overAnyWindow(all); detail != "" {
 		c.violations = append(c.violations, violation{"P5", at, fmt.Sprintf("%v, across a restart, %s", i, detail)})
+	}
+}
+
+// judgeGasp demands that a last gasp sends something in time. Whether that was a goodbye shows in the watches.
+func (c *court) judgeGasp(l *life) {
+	inTime := func(d datagram) bool { return span{d.At, d.At}.within(span{l.Serves.To, l.Serves.To + gaspTime}) }
+	if l.Goodbye == power && len(l.Sent) > 0 && !slices.ContainsFunc(l.Sent, inTime) {
+		c.violations = append(c.violations, violation{"last gasp", l.Serves.To, fmt.Sprintf("%v sent nothing within %v", l.ID, gaspTime)})
 	}
 }
 
@@ -132,10 +144,43 @@ func (c *court) judgeRequest(r *request) {
 	if len(r.Answer.Conflict) > 0 {
 		c.blame("API", r, "names a conflict, but no id ever ran twice at once: %v", r.Answer.Conflict)
 	}
+	c.judgeSilent(r)
+	c.judgeMark(r)
 	if r.isLookup() {
 		c.judgeLookup(r)
 	} else {
 		c.judgeRange(r)
+	}
+}
+
+// judgeSilent demands that those named as silent were asked about, have run, and were not reached. The list may lack some.
+func (c *court) judgeSilent(r *request) {
+	junk := slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Junk && p.Faults.From <= r.During.To })
+	for n, named := range r.Answer.Silent {
+		known := slices.ContainsFunc(c.lives[named.ID], func(l *life) bool {
+			return l.Exists.From <= r.During.To && (named.Address == "" || named.Address == l.Address)
+		})
+		switch {
+		case !r.asked().holds(named.ID) || n > 0 && named.ID <= r.Answer.Silent[n-1].ID:
+			c.blame("silent", r, "names %v out of order or out of range", named)
+		case r.Answer.lists(named.ID):
+			c.blame("silent", r, "names %v, and returns it too", named)
+		case !known && !junk:
+			c.blame("silent", r, "names %v, which never ran there", named)
+		case r.Answer.Status == complete && r.Answer.Next != nil && named.ID >= *r.Answer.Next && c.owed(r, c.reachable(named.ID, r.During)):
+			c.blame("silent", r, "names %v, which lies past the page and runs", named)
+		}
+	}
+}
+
+// judgeMark demands the mark from a gateway that restarted while cut off, and forbids it in a calm fleet.
+func (c *court) judgeMark(r *request) {
+	denies := r.Answer.Status == notFound || r.Answer.Status == complete
+	if denies && !r.Answer.Partitioned && c.Lives[r.Origin].CutOff && r.During.within(c.Split.Stands) {
+		c.blame("cut off", r, "%s without the mark, from a gateway that restarted while cut off", r.Answer.Status)
+	}
+	if r.Answer.Partitioned && c.quiet(r.During) {
+		c.blame("cut off", r, "marked partitioned after %v without faults", quietTime)
 	}
 }
 
@@ -158,7 +203,7 @@ func wellFormed(r *request) bool {
 func (c *court) judgeDeadline(r *request) {
 	waited := cmp.Or(r.Waited, r.During.To-r.During.From) - c.Lives[r.Origin].frozen(r.During)
 	if waited > cmp.Or(r.Timeout, requestTimeout)+httpAllowance {
-		c.blame("P1", r, "ended after %v, past its deadline", waited)
+		c.blame("P1 late", r, "ended after %v, past its deadline", waited)
 	}
 }
 
@@ -198,7 +243,7 @@ func (c *court) judgeReturned(r *request, got pointer) {
 	switch origin, l := c.Lives[r.Origin], c.ran(got, r.During); {
 	case l == nil:
 		c.blame("P1", r, "returned %v, which did not run there then", got)
-	case l != origin && (l.silenced(r.During) || origin.silenced(r.During)):
+	case l != origin && (l.silenced(r.During) || origin.silenced(r.During) || c.apart(origin.ID, l.ID, r.During)):
 		c.blame("P1", r, "returned %v, which cannot have answered after the request began", got)
 	}
 }
@@ -222,85 +267,25 @@ func (c *court) judgeRange(r *request) {
 		c.judgeReturned(r, got)
 	}
 	if r.Answer.Status == complete {
-		c.judgeOmissions(r, last)
-	} else if c.due(r) {
-		c.blame("P4", r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
+		c.judgeOmissions(r, last, func(l *life) bool { return c.owed(r, l) })
 	}
 }
 
-func (c *court) judgeOmissions(r *request, last id) {
+func (c *court) judgeOmissions(r *request, last id, owed func(*life) bool) {
 	first, _ := slices.BinarySearch(c.line, r.From)
 	for _, member := range c.line[first:] {
 		if member > last {
 			break
 		}
-		if slices.ContainsFunc(r.Answer.Gateways, func(p pointer) bool { return p.ID == member }) {
+		if r.Answer.lists(member) {
 			continue
 		}
-		if l := c.reachable(member, r.During); c.owed(r, l) {
+		if l := c.reachable(member, r.During); owed(l) {
 			promise := "P8"
 			if c.quiet(r.During) {
 				promise = "P4"
 			}
-			c.blame(promise, r, "complete without %v, acknowledged since %.3f s", member, l.Serves.From.Seconds())
+			c.blame(promise, r, "%s without %v, acknowledged since %.3f s", r.Answer.Status, member, l.Serves.From.Seconds())
 		}
 	}
-}
-
-// ran returns the life that had this id and address at some moment of s.
-func (c *court) ran(p pointer, s span) *life {
-	for _, l := range c.lives[p.ID] {
-		if l.pointer == p && l.Exists.overlaps(s) {
-			return l
-		}
-	}
-	return nil
-}
-
-// reachable returns the gateway's life if it was acknowledged, running and no worse off than P8 covers, all through s.
-func (c *court) reachable(i id, s span) *life {
-	for _, l := range c.lives[i] {
-		if s.within(l.Serves) && !l.troubled(s) {
-			return l
-		}
-	}
-	return nil
-}
-
-// quiet tells whether no fault came during s or in the 30 s before it.
-func (c *court) quiet(s span) bool {
-	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return s.overlaps(span{p.Faults.From, p.Faults.To + quietTime}) })
-}
-
-// due tells whether one attempt had to succeed: all was quiet, and its timeout suited its round trip.
-func (c *court) due(r *request) bool {
-	return c.quiet(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
-}
-
-// exact tells whether s lies between a repair and the next fault.
-func (c *court) exact(s span) bool {
-	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return s.overlaps(span{p.Faults.From, p.Repaired}) })
-}
-
-// merging tells whether the fleet was split or held garbage during s. That ends once it is exact again, and
-// 30 s after the last fault at the latest.
-func (c *court) merging(s span) bool {
-	return slices.ContainsFunc(c.Phases, func(p phase) bool {
-		return p.Merges && s.overlaps(span{p.Faults.From, min(p.Repaired, p.Faults.To+quietTime)})
-	})
-}
-
-// owed tells whether the request had no right to deny a reachable target. What happened to third parties is no
-// excuse, and neither is a pause of the origin. Nothing is while the fleet is exact.
-func (c *court) owed(r *request, target *life) bool {
-	recently := span{r.During.From - quietTime, r.During.To}
-	originWasCut := slices.ContainsFunc(c.Lives[r.Origin].Outages, func(o outage) bool {
-		return o.Kind != paused && !o.tolerated() && o.Maybe.overlaps(recently)
-	})
-	return c.undeniable(target, r.During) && (!originWasCut || c.exact(r.During))
-}
-
-// undeniable tells whether neither a merge nor its own outage excuses the denial of a reachable target.
-func (c *court) undeniable(target *life, s span) bool {
-	return target != nil && !c.merging(s) && (c.exact(s) || !target.troubled(span{s.From - quietTime, s.To}))
 }

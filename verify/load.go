@@ -18,7 +18,7 @@ type stream struct {
 
 // streams are the field's load, three crowds, and extra requests aimed at whatever has just happened.
 func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
-	const field = 1.0 / 3
+	const field, commandsPerSecond = 1.0 / 3, 5
 	anyone := func() id { return p.line[random.IntN(len(p.line))] }
 	rank := newZipf(len(p.line))
 	nearTrouble := func() id {
@@ -41,10 +41,27 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 		}
 	}
 	once := func(origin *agent, r request, path string) { f.ask(origin, r, path) }
-	lookups, feeders := asking(lookup, once), asking(listFeeder, once)
+	// P4 lets a calm fleet refuse a feeder or an absent id, but not for long.
+	untilAnsweredInCalm := func(origin *agent, r request, path string) {
+		if f.calm.Load() {
+			f.insist(origin, r, path)
+		} else {
+			once(origin, r, path)
+		}
+	}
+	lookups, feeders := asking(lookup, once), asking(listFeeder, untilAnsweredInCalm)
+	twoAgents := func(origin *agent) func() {
+		agents, about := []*agent{origin, f.listener(nearTrouble())}, []id{anyone(), nearTrouble()}[random.IntN(2)]
+		agents, q := shuffled(agents, random), []question{lookup, lookup, listFeeder}[random.IntN(3)]
+		return func() {
+			if !slices.Contains(agents, nil) && agents[0] != agents[1] {
+				f.askBoth(agents[0], agents[1], q, about)
+			}
+		}
+	}
 	return []stream{
 		{field * 0.85, lookups("zipf", func() id { return p.popular[rank.draw(random)] })},
-		{field * 0.05, lookups("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
+		{field * 0.05, asking(lookup, untilAnsweredInCalm)("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
 		{field * 0.10, feeders("feeder", anyone)},
 		{0.5, lookups("hot", func() id { return p.hot })},
 		{0.25, lookups("warm", func() id { return p.warm })},
@@ -54,6 +71,7 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 		{0.04, asking(lookup, f.insist)("insistent", nearTrouble)},
 		{0.01, asking(lookup, f.insist)("insistent", func() id { return nearTrouble() + 1 })},
 		{0.01, asking(listFeeder, f.insist)("insistent", nearTrouble)},
+		{commandsPerSecond / float64(len(p.line)), twoAgents},
 		{0.001, func(origin *agent) func() {
 			a, b, limit := anyone(), anyone(), []int{16, 64, 256}[random.IntN(3)]
 			return func() { f.listPages(origin, min(a, b), max(a, b), limit) }
@@ -74,13 +92,7 @@ func (f *fleet) load(ctx context.Context, p *plan, random *rand.Rand) {
 		next := slices.Index(due, slices.Min(due))
 		f.sleepUntil(due[next])
 		due[next] += time.Duration(random.ExpFloat64() / streams[next].perGatewaySecond / float64(len(p.line)) * float64(time.Second))
-		var origin *agent
-		f.locked(func() {
-			if a := f.running[p.line[random.IntN(len(p.line))]]; a != nil && a.listening {
-				origin = a
-			}
-		})
-		if origin != nil {
+		if origin := f.listener(p.line[random.IntN(len(p.line))]); origin != nil {
 			outstanding.Go(streams[next].draw(origin))
 		}
 	}

@@ -10,11 +10,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 const (
 	exitBroken = 1
 	exitFailed = 2
+	exitLoaded = 3
 
 	minGateways = 100
 	maxGateways = 2000
@@ -92,8 +94,11 @@ func check(o options) (int, error) {
 func verdict(rec *record) int {
 	violations := judge(rec)
 	printReport(os.Stdout, rec, violations)
-	if len(violations) > 0 {
+	switch {
+	case len(violations) == 0:
+		return 0
+	case slices.ContainsFunc(violations, func(v violation) bool { return !rec.inDoubt(v) }):
 		return exitBroken
 	}
-	return 0
+	return exitLoaded
 }

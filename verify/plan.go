@@ -21,6 +21,7 @@ type plan struct {
 	// Crowds ask for these: hot and warm by id, and head by its feeder, whose first gateway it is.
 	hot, warm, head id
 	distant         []id // They get long round trips, and no other fault.
+	newcomers       []id // They have never run, until their phase.
 }
 
 func newPlan(gateways int, random *rand.Rand) *plan {
@@ -39,6 +40,7 @@ func newPlan(gateways int, random *rand.Rand) *plan {
 	others = slices.DeleteFunc(others, func(i id) bool { return i == p.head })
 	p.founders, p.hot, p.warm = others[:3], others[3], others[4]
 	p.distant = others[5:][:max(3, gateways/100)]
+	p.newcomers = others[5+len(p.distant):][:max(4, gateways/80)]
 	return p
 }
 
@@ -69,7 +71,7 @@ type draft struct {
 }
 
 func (p *plan) draft(random *rand.Rand) *draft {
-	spared := slices.Concat(p.founders, p.crowded(), p.distant)
+	spared := slices.Concat(p.founders, p.crowded(), p.distant, p.newcomers)
 	return &draft{random, slices.DeleteFunc(slices.Clone(p.line), func(i id) bool { return slices.Contains(spared, i) })}
 }
 

@@ -95,13 +95,14 @@ func (s *schedule) playPhases() {
 		phase
 		deal func()
 	}{
-		{phase{Name: "cold start", Merges: true}, s.boot},
+		{phase{Name: "cold start", Founds: true}, s.boot},
 		{phase{Name: "churn"}, s.churn},
+		{phase{Name: "arrivals"}, s.arrivals},
 		{phase{Name: "cut links", Local: true}, s.cuts},
 		{phase{Name: "poor links", Local: true}, s.poorLinks},
 		{phase{Name: "trouble", Local: true}, s.trouble},
 		{phase{Name: "partition", Merges: true}, s.partition},
-		{phase{Name: "garbage", Merges: true}, s.garbage},
+		{phase{Name: "garbage", Merges: true, Junk: true}, s.garbage},
 	} {
 		p = next.phase
 		if len(s.rec.Phases) > 0 {
@@ -119,6 +120,9 @@ func (s *schedule) playPhases() {
 		fmt.Printf("%-10s  faults %v, exact SKIP+ %.1f s later\n", p.Name, p.Faults, (p.Repaired - p.Faults.To).Seconds())
 		s.watchCalm(s.now() + 2*time.Second)
 	}
-	s.watchCalm(max(p.Repaired, p.Faults.To+quietTime) + calmTime)
-	s.probeInterfaces()
+	s.calm.Store(true)
+	quiet := max(p.Repaired, p.Faults.To+quietTime)
+	s.later((quiet - s.now()).Seconds(), func() { s.probeInterfaces(); s.probeFrozenAgent() })
+	s.watchCalm(quiet + calmTime)
+	s.pending.Wait()
 }

@@ -8,6 +8,15 @@ import (
 	"strings"
 )
 
+func (f *fleet) expectExit(api, args string, code int, prints string) {
+	cmd := exec.Command(f.program, strings.Fields(args)...)
+	cmd.Env = []string{"FERNMOOR_API=" + api}
+	output, err := cmd.CombinedOutput()
+	if cmd.ProcessState.ExitCode() != code || !strings.Contains(string(output), prints) {
+		f.saw("API", "fernmoor %s: want exit code %d and %q, got %v: %.200s", args, code, prints, err, output)
+	}
+}
+
 // probeInterfaces tries the documented exit codes and error answers on the calm fleet.
 func (s *schedule) probeInterfaces() {
 	api, live, dead := s.live()[0].api, s.agent(s.hot), s.founders[0].String()
@@ -26,12 +35,7 @@ func (s *schedule) probeInterfaces() {
 		{"range 0101/16", 2, "0101000000000000/16"},
 		{"status --api 127.0.0.1:1", 4, ""},
 	} {
-		cmd := exec.Command(s.program, strings.Fields(c.args)...)
-		cmd.Env = []string{"FERNMOOR_API=" + api}
-		output, err := cmd.CombinedOutput()
-		if cmd.ProcessState.ExitCode() != c.code || !strings.Contains(string(output), c.prints) {
-			s.saw("API", "fernmoor %s: want exit code %d and %q, got %v: %.200s", c.args, c.code, c.prints, err, output)
-		}
+		s.expectExit(api, c.args, c.code, c.prints)
 	}
 	for _, query := range []string{"/pylon", "/1?timeout=61s", "/1?color=red", "?from=2&to=1", "?prefix=0/0&limit=4097", "?prefix=1/16"} {
 		var got answer

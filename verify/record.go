@@ -63,11 +63,12 @@ const (
 	lengthened = "round trip lengthened"
 )
 
+// longestFade is also the longest pause that counts as a machine short of CPU.
 const longestFade = 1500 * time.Millisecond
 
 // tolerated tells whether P8 forbids a denial in spite of the outage.
 func (o outage) tolerated() bool {
-	if o.Kind == fade {
+	if o.Kind == fade || o.Kind == paused {
 		return o.Maybe.To-o.Maybe.From <= longestFade
 	}
 	return slices.Contains([]string{slow, lossy, slowest, lossiest, blocked}, o.Kind)
@@ -82,14 +83,23 @@ type datagram struct {
 	Bytes int
 }
 
-// life is one process of one gateway.
+// The reasons for a gateway's being down.
+const (
+	silence = "silent"
+	left    = "left"
+	power   = "power"
+)
+
+// life is one process of one gateway. A process that outlives its last gasp begins another.
 type life struct {
 	pointer
 	Disk       string
 	Exists     span          // From before its start until it was reaped.
 	UnjoinedAt time.Duration // /readyz last said no after this.
 	Serves     span          // From its first acknowledgement seen, until it was told to stop.
-	Left       bool          // It was stopped cleanly.
+	Goodbye    string        // The reason that it had to give for its end, if any.
+	Heard      bool          // No other fault stood in that goodbye's way.
+	CutOff     bool          // It started while cut off, and had the means to know.
 	Looping    bool          // It is one turn of a crash loop.
 	Outages    []outage
 	Watch      *watch     `json:",omitempty"`
@@ -131,6 +141,13 @@ type answer struct {
 	Gateways []pointer `json:"gateways,omitempty"`
 	Next     *id       `json:"next,omitempty"`
 	Conflict []pointer `json:"conflict,omitempty"`
+	Silent   []pointer `json:"silent,omitempty"`
+
+	Partitioned bool `json:"partitioned,omitempty"`
+}
+
+func (a *answer) lists(i id) bool {
+	return a.Status == found && a.Gateway.ID == i || slices.ContainsFunc(a.Gateways, func(p pointer) bool { return p.ID == i })
 }
 
 const (
@@ -165,6 +182,19 @@ type vigil struct {
 	Patience time.Duration
 }
 
+// command is a request that `fernmoor lookup` or `range` made of two agents. Its Code is the exit code.
+type command struct {
+	request
+	Second int // Like Origin.
+}
+
+// split is a partition.
+type split struct {
+	Stands span
+	Sides  map[id]int
+	Parts  map[id]int // The same number for those that neighbors on their own side still connect.
+}
+
 // idRange includes both ends.
 type idRange struct{ From, To id }
 
@@ -185,6 +215,8 @@ type event struct {
 	Kind    string `json:"event"`
 	Reason  string `json:"reason,omitempty"`
 	Gateway member `json:"gateway,omitzero"`
+
+	Partitioned bool `json:"partitioned,omitempty"`
 }
 
 type member struct {
@@ -196,7 +228,9 @@ type member struct {
 type phase struct {
 	Name     string
 	Faults   span
+	Founds   bool          // There is no fleet yet, so parts may form apart. They must say so.
 	Merges   bool          // The fleet is not one overlay, or holds garbage, until it is repaired.
+	Junk     bool          // It plants ids and addresses that no gateway has.
 	Local    bool          // Its faults are those of single gateways, which P9 keeps from spreading.
 	Repaired time.Duration // The end of the first of two exact surveys in a row, or never.
 	Setbacks []setback
@@ -225,6 +259,8 @@ type record struct {
 	Phases           []phase
 	Requests         []request
 	Vigils           []vigil
+	Commands         []command
+	Split            split
 	Distant          map[id]time.Duration // The round trips of some gateways,
 	Far              span                 // and when they had them.
 	Faults           map[string]int

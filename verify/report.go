@@ -19,11 +19,11 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 	}
 	printRequests(w, rec)
 	printCoverage(w, rec)
-	counts := map[string]int{}
+	counts, inDoubt := map[string]int{}, 0
 	for _, v := range violations {
 		counts[v.Promise]++
-		if slices.ContainsFunc(rec.CoresFull, span{v.At, v.At + requestTimeout + httpAllowance}.overlaps) {
-			v.Detail += " (the cores were full then)"
+		if rec.inDoubt(v) {
+			v.Detail, inDoubt = v.Detail+" (the machine was loaded then)", inDoubt+1
 		}
 		fmt.Fprintf(w, "VIOLATION %s at %.3f s: %s\n", v.Promise, v.At.Seconds(), v.Detail)
 	}
@@ -32,6 +32,9 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 		fmt.Fprintf(w, ", %s: %d", promise, counts[promise])
 	}
 	fmt.Fprintln(w)
+	if inDoubt > 0 {
+		fmt.Fprintf(w, "The machine was too loaded to judge the timing of %d of them. They still count: run this seed on a quieter or larger one.\n", inDoubt)
+	}
 }
 
 func printRequests(w io.Writer, rec *record) {
@@ -48,7 +51,7 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "absent", "feeder", "hot feeder", "page", "insistent", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "insistent", "total"} {
 		n := outcomes[tag]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}
@@ -76,6 +79,24 @@ func printVigilsAndWatches(w io.Writer, c *court) {
 	fmt.Fprintf(w, "watches: %d, with %d up, %d suspect, %d down, %d stale and %d synced\n", watches, events[up], events[suspect], events[down], events[stale], events[synced])
 }
 
+func printCaveats(w io.Writer, c *court) {
+	var silent, cutOff, commanded int
+	for i := range c.Requests {
+		r := &c.Requests[i]
+		silent += len(r.Answer.Silent)
+		if r.Answer.Partitioned && c.Lives[r.Origin].CutOff {
+			cutOff++
+		}
+	}
+	for i := range c.Commands {
+		if status := c.Commands[i].Answer.Status; status == found || status == notFound || status == complete {
+			commanded++
+		}
+	}
+	fmt.Fprintf(w, "named as silent: %d; marked answers from those that restarted while cut off: %d\n", silent, cutOff)
+	fmt.Fprintf(w, "commands with two agents: %d of %d were answered\n", commanded, len(c.Commands))
+}
+
 // printCoverage shows how much the rules had to bite on, and how well the instruments worked.
 func printCoverage(w io.Writer, rec *record) {
 	c := newCourt(rec)
@@ -95,6 +116,7 @@ func printCoverage(w io.Writer, rec *record) {
 	}
 	fmt.Fprintf(w, "\nlookups of live gateways: %d had to be found (at most %d hops), %d more could not be denied, %d were denied with an excuse\n", quiet, hops, owed, excused)
 	printVigilsAndWatches(w, c)
+	printCaveats(w, c)
 	var total, mostDatagrams, mostBytes int
 	for _, l := range rec.Lives {
 		datagrams, bytes := busiest(l.Sent, time.Second)
@@ -108,5 +130,5 @@ func printCoverage(w io.Writer, rec *record) {
 	for _, s := range rec.CoresFull {
 		full += s.To - s.From
 	}
-	fmt.Fprintf(w, "the cores were full for %.0f s; the check itself stalled %d times, for at most %v\n\n", full.Seconds(), len(rec.Stalls), longest.Round(time.Millisecond))
+	fmt.Fprintf(w, "the cores were full for %.0f s of %.0f; the check itself stalled %d times, for at most %v\n\n", full.Seconds(), rec.End.Seconds(), len(rec.Stalls), longest.Round(time.Millisecond))
 }

@@ -37,8 +37,9 @@ func slotAddress(slot int) string { return fmt.Sprintf("10.0.%d.%d:7470", slot>>
 
 // radio is the link of one slot.
 type radio struct {
-	mute, deaf, slow, slowest, lossy, lossiest, farSide atomic.Bool
+	mute, deaf, slow, slowest, lossy, lossiest atomic.Bool
 
+	side   atomic.Int64 // Of a partition.
 	delay  atomic.Int64 // More, one way.
 	barred sync.Map     // The radios that this one cannot send to.
 
@@ -142,7 +143,7 @@ func (r *router) deliver(from, to *radio, packet []byte, due time.Duration) {
 
 func (r *router) blocked(from, to *radio) bool {
 	_, barred := from.barred.Load(to)
-	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.farSide.Load() != to.farSide.Load()
+	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.side.Load() != to.side.Load()
 }
 
 // overflowed counts the datagrams that found a queue full.

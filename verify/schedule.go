@@ -32,7 +32,7 @@ func (s *schedule) homeSlot(i id) int { return 1 + slices.Index(s.line, i) }
 func (s *schedule) seedSlot() int { return s.homeSlot(s.founders[s.random.IntN(len(s.founders))]) }
 
 func (s *schedule) takeDown(i id, signal syscall.Signal) {
-	s.count(map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "clean stop"}[signal], i)
+	s.count(map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGTERM: "clean stop", syscall.SIGPWR: "last gasp"}[signal], i)
 	s.stop(i, signal)
 }
 
@@ -46,7 +46,8 @@ func (s *schedule) bringBack(i id, slot int, disk string, seedSlots ...int) {
 
 // boot starts the whole fleet at once, through three hubs.
 func (s *schedule) boot() {
-	order, seeds := shuffled(s.line, s.random), map[id]int{}
+	order := slices.DeleteFunc(shuffled(s.line, s.random), func(i id) bool { return slices.Contains(s.newcomers, i) })
+	seeds := map[id]int{}
 	for _, i := range order {
 		seeds[i] = s.seedSlot()
 	}
@@ -73,16 +74,46 @@ func (s *schedule) churn() {
 	for n, i := range d.scattered(28) {
 		s.restart(i, 1.2*float64(n))
 	}
+	s.starve(slices.Concat(d.adjacent(s.percent(3)), d.scattered(s.percent(3))), 30*time.Second)
 }
 
-// storm kills many at once. They return together through one hub, on one another's addresses.
+// starve stands for a machine that is short of CPU: its agents all wait for up to 1.3 s, and then run for a moment.
+func (s *schedule) starve(machine []id, length time.Duration) {
+	type turn struct{ waits, runs time.Duration }
+	var turns []turn
+	for rest := length; rest > 0; {
+		t := turn{time.Duration(100+s.random.IntN(1200)) * time.Millisecond, time.Duration(40+s.random.IntN(80)) * time.Millisecond}
+		turns, rest = append(turns, t), rest-t.waits-t.runs
+	}
+	for _, i := range machine {
+		a := s.agent(i)
+		s.count("starved of CPU", i)
+		s.later(0, func() {
+			for _, t := range turns {
+				s.endure(a, paused, t.waits, func(on bool) { s.freeze(a, on) })
+				time.Sleep(t.runs)
+			}
+		})
+	}
+	s.expectWarning(machine[0], length, "a starved machine", "short_of_cpu")
+}
+
+// storm kills many at once, a fifth of them after a last gasp. They return together through one hub, on one another's addresses.
 func (s *schedule) storm(victims []id) {
 	slots, hub := make([]int, len(victims)), s.seedSlot()
 	for n, i := range shuffled(victims, s.random) {
 		slots[n] = s.homeSlot(i)
 	}
 	s.later(5, func() {
-		each(victims, func(_ int, i id) { s.takeDown(i, syscall.SIGKILL) })
+		var gasps sync.WaitGroup
+		each(victims, func(n int, i id) {
+			if n%5 == 4 && !slices.Contains(s.crowded(), i) {
+				gasps.Go(func() { s.takeDown(i, syscall.SIGPWR) })
+			} else {
+				s.takeDown(i, syscall.SIGKILL)
+			}
+		})
+		gasps.Wait()
 		time.Sleep(17 * time.Second)
 		each(victims, func(n int, i id) { s.bringBack(i, slots[n], disks[n%len(disks)], hub) })
 	})
@@ -114,7 +145,7 @@ func (s *schedule) cuts() {
 	}
 	// Whoever answers for a crowd's gateway must stop the moment that it falls silent.
 	for n, i := range s.crowded() {
-		s.later(1, func() { s.hurt(i, paused, 1500*time.Millisecond) })
+		s.later(1, func() { s.hurt(i, paused, coveredFade) })
 		s.later(6, func() { s.hurt(i, []string{mute, deaf, severed}[n], 5*time.Second) })
 	}
 }
@@ -128,24 +159,7 @@ func (s *schedule) poorLinks() {
 	for n, i := range d.scattered(15) {
 		s.restart(i, 1.2*float64(n))
 	}
-}
-
-// partition cuts a third of the fleet off, one block and some scattered, and kills every seed meanwhile.
-func (s *schedule) partition() {
-	d := s.draft(s.random)
-	far := slices.Concat(d.adjacent(s.percent(25)), d.scattered(s.percent(8)))
-	set := func(apart bool) {
-		for _, i := range far {
-			s.router.radios[s.agent(i).slot].farSide.Store(apart)
-		}
-	}
-	set(true)
-	s.count("partition and heal", far[0])
-	for _, i := range s.founders {
-		s.takeDown(i, syscall.SIGKILL)
-	}
-	time.Sleep(20 * time.Second)
-	set(false)
+	s.starve(d.scattered(s.percent(1)), 19*time.Second)
 }
 
 type planted struct {

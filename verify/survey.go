@@ -87,9 +87,9 @@ const surveyGap = 500 * time.Millisecond
 func (f *fleet) awaitRepair(p *phase) {
 	for p.Repaired = never; p.Repaired != never || f.now() < p.Faults.To+repairLimit(f.rec.Gateways); time.Sleep(surveyGap) {
 		found := f.survey()
-		switch left := slices.Concat(found.wrong, found.unsettled); {
-		case len(left) > 0:
-			p.Repaired, p.Setbacks = never, append(p.Setbacks, setback{f.now(), len(found.wrong), len(found.unsettled), left[0]})
+		switch amiss := slices.Concat(found.wrong, found.unsettled); {
+		case len(amiss) > 0:
+			p.Repaired, p.Setbacks = never, append(p.Setbacks, setback{f.now(), len(found.wrong), len(found.unsettled), amiss[0]})
 		case p.Repaired != never:
 			return
 		default:

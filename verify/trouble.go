@@ -13,6 +13,8 @@ const (
 	troubleTime = 40 * time.Second
 	// settleTime is how long a round trip must have held before P8 covers it.
 	settleTime = time.Minute
+	// coveredFade stays within longestFade though the check's own timers run late.
+	coveredFade = longestFade - 100*time.Millisecond
 )
 
 // lengthenLinks gives the distant gateways their round trips, which last until the end of the trouble phase.
@@ -46,30 +48,30 @@ func (s *schedule) trouble() {
 	s.sleepUntil(s.rec.Far.From + settleTime - 20*time.Second)
 	d, neighbors := s.draft(s.random), skipPlus(s.line, bitsOf)
 	// A distant gateway that has had its minute loses its neighbors, but for one and those that no fault may touch.
-	s.crash(25, d.among(shuffled(neighbors[s.distant[0]], s.random)[1:]...))
+	s.crash(25, troubleTime.Seconds(), d.among(shuffled(neighbors[s.distant[0]], s.random)[1:]...))
 
 	troubled := slices.Clone(s.distant)
 	for _, i := range s.distant {
-		s.expectWarning(i, "a long round trip", "slow_link")
+		s.expectWarning(i, troubleTime, "a long round trip", "slow_link")
 	}
 	for range max(1, len(s.line)/250) {
 		v := d.scattered(8)
 		troubled = append(troubled, v...)
 		s.crashLoop(v[0])
-		s.expectWarning(v[0], "a crash loop", "crash_loop")
+		s.expectWarning(v[0], troubleTime, "a crash loop", "crash_loop")
 		s.repeat(v[1], severed, 4*time.Second, 3*time.Second)
-		s.expectWarning(v[1], "a flapping link", "link_outage", "isolated")
-		s.repeat(v[2], fade, longestFade-100*time.Millisecond, 4*time.Second)
+		s.expectWarning(v[1], troubleTime, "a flapping link", "link_outage", "isolated")
+		s.repeat(v[2], fade, coveredFade, 4*time.Second)
 		s.later(0, func() { s.hurt(v[3], slowest, troubleTime) })
 		s.later(0, func() { s.hurt(v[4], lossiest, troubleTime) })
-		s.expectWarning(v[4], "30% loss", "lossy_link")
+		s.expectWarning(v[4], troubleTime, "30% loss", "lossy_link")
 		s.block(v[5], neighbors[v[5]], true, true)
 		s.block(v[6], flanks(neighbors[v[6]], v[6]), true, true)
 		outward := s.random.IntN(2) == 0
 		s.block(v[7], slices.Concat(flanks(neighbors[v[7]], v[7]), shuffled(s.line, s.random)[:s.percent(20)]), outward, !outward)
 	}
 	for _, i := range troubled {
-		s.crash(5+20*s.random.Float64(), []id{d.beside(i)})
+		s.crash(5+20*s.random.Float64(), troubleTime.Seconds(), []id{d.beside(i)})
 	}
 	s.pending.Wait()
 	s.shortenLinks()
@@ -81,12 +83,12 @@ func flanks(neighbors []id, i id) []id {
 	return neighbors[max(0, at-1):min(at+1, len(neighbors))]
 }
 
-// crash kills gateways, which return when the trouble ends.
-func (s *schedule) crash(seconds float64, victims []id) {
+// crash kills gateways at one second from now, and brings them back at another.
+func (s *schedule) crash(seconds, back float64, victims []id) {
 	for _, i := range victims {
 		slot, seed := s.agent(i).slot, s.seedSlot()
 		s.later(seconds, func() { s.takeDown(i, syscall.SIGKILL) })
-		s.later(troubleTime.Seconds(), func() { s.bringBack(i, slot, keptDisk, seed) })
+		s.later(back, func() { s.bringBack(i, slot, keptDisk, seed) })
 	}
 }
 
@@ -94,9 +96,9 @@ func (s *schedule) crash(seconds float64, victims []id) {
 func (s *schedule) crashLoop(i id) {
 	type turn struct{ off, runs time.Duration }
 	var turns []turn
-	for left := troubleTime; left > 8*time.Second; {
+	for rest := troubleTime; rest > 8*time.Second; {
 		t := turn{time.Duration(len(turns)%3) * 1650 * time.Millisecond, time.Duration(200+s.random.IntN(3800)) * time.Millisecond}
-		turns, left = append(turns, t), left-t.off-t.runs
+		turns, rest = append(turns, t), rest-t.off-t.runs
 	}
 	slot, seed := s.agent(i).slot, s.seedSlot()
 	s.later(1, func() {
@@ -145,16 +147,16 @@ func (s *schedule) block(i id, others []id, outward, inward bool) {
 			}
 		})
 	})
-	s.expectWarning(i, "blocked neighbors", "relayed", "replies_only")
+	s.expectWarning(i, troubleTime, "blocked neighbors", "relayed", "replies_only")
 }
 
 // expectWarning demands that a gateway's status shows one of some warnings while its trouble lasts.
 // It also keeps the load aimed at the gateway.
-func (s *schedule) expectWarning(i id, cause string, codes ...string) {
+func (s *schedule) expectWarning(i id, length time.Duration, cause string, codes ...string) {
 	s.later(0, func() {
 		var got status
 		warned := false
-		for end := s.now() + troubleTime - time.Second; s.now() < end; time.Sleep(time.Second) {
+		for end := s.now() + length - time.Second; s.now() < end; time.Sleep(time.Second) {
 			if a := s.agent(i); a != nil {
 				got = status{}
 				_, _ = call(http.MethodGet, a.api, "/v1/status", nil, &got) // No answer is no warning.

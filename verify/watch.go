@@ -33,6 +33,7 @@ type roster struct {
 	members []id // All that ever ran in the watched ranges.
 	listed  map[id]event
 	inSync  bool
+	marked  bool // The last synced said partitioned.
 	blamed  map[string]bool
 }
 
@@ -92,7 +93,7 @@ func (r *roster) take(e event) {
 	case up, suspect, down:
 		r.takeChange(e)
 	case synced:
-		r.inSync = true
+		r.inSync, r.marked = true, e.Partitioned
 		r.judgeList(e.At, newsAge)
 	case stale:
 		r.inSync = false
@@ -130,10 +131,17 @@ func (r *roster) takeChange(e event) {
 // judgeDown is P8 for a watch, except that the watcher's own outage is no excuse.
 func (r *roster) judgeDown(e event) {
 	who := e.Gateway
-	left := slices.ContainsFunc(r.lives[who.ID], func(l *life) bool { return l.pointer == who.pointer && l.Left && l.Serves.To <= e.At })
-	if s := r.before(e.At, newsAge, who.ID); r.undeniable(r.reachable(who.ID, s), s) {
+	s := r.before(e.At, newsAge, who.ID)
+	gave := func(l *life) bool { return l.pointer == who.pointer && l.Goodbye == e.Reason && l.Serves.To <= e.At }
+	wasHeard := func(l *life) bool {
+		return l.Heard && s.overlaps(span{l.Serves.To, l.Serves.To}) && !r.watcher.touched(s)
+	}
+	switch lives := r.lives[who.ID]; {
+	case r.undeniable(r.watcher, r.reachable(who.ID, s), s, e.Partitioned):
 		r.blame(e.At, who, "is down ("+e.Reason+"), but runs and is acknowledged")
-	} else if e.Reason != "silent" && (e.Reason != "left" || !left) {
+	case e.Reason == silence && slices.ContainsFunc(lives, wasHeard):
+		r.blame(e.At, who, "is down as silent, but said goodbye")
+	case e.Reason == "" || e.Reason != silence && !slices.ContainsFunc(lives, gave):
 		r.blame(e.At, who, "is down for a wrong reason: "+e.Reason)
 	}
 }
@@ -145,11 +153,11 @@ func (r *roster) judgeList(at, age time.Duration) {
 		s := r.before(at, age, i)
 		e, isListed := r.listed[i]
 		switch l := r.reachable(i, s); {
-		case r.undeniable(l, s) && !isListed:
+		case r.undeniable(r.watcher, l, s, r.marked) && !isListed:
 			r.blame(at, i, "is missing, though acknowledged"+when)
-		case r.undeniable(l, s) && e.At < l.Exists.From:
+		case r.undeniable(r.watcher, l, s, r.marked) && e.At < l.Exists.From:
 			r.blame(at, i, "has had no event, though restarted"+when)
-		case e.Kind == up && r.ran(e.Gateway.pointer, s) == nil && !r.merging(s):
+		case e.Kind == up && r.ran(e.Gateway.pointer, s) == nil && !r.merging(r.watcher.ID, i, s):
 			r.blame(at, e.Gateway, "is up, though gone"+when)
 		}
 	}
@@ -168,8 +176,8 @@ func (r *roster) judgeHearing(at time.Duration) {
 // judgeSettled demands exactly the true list, once changes have stopped.
 func (r *roster) judgeSettled(now event) {
 	const when = " after 30 s without faults"
-	if !r.inSync {
-		r.blame(now.At, "the list", "is not synced"+when)
+	if !r.inSync || r.marked {
+		r.blame(now.At, "the list", "is stale or marked partitioned"+when)
 		return
 	}
 	for _, i := range r.members {

@@ -8,7 +8,7 @@ import (
 )
 
 func told(second float64, kind string, who id, reason string) event {
-	return event{seconds(second, second).From, kind, reason, member{at(who), 1}}
+	return event{At: seconds(second, second).From, Kind: kind, Reason: reason, Gateway: member{at(who), 1}}
 }
 
 func TestDoctoredWatches(t *testing.T) {
@@ -39,6 +39,11 @@ func TestDoctoredWatches(t *testing.T) {
 		{"a stranger", true, then(told(20, up, 40, "")), nil},
 		{"a death", false, then(told(41, suspect, 20, ""), told(43, down, 20, "silent")), []doctor{died}},
 		{"a crash called a goodbye", true, then(told(43, down, 20, "left")), []doctor{died}},
+		{"a crash called a last gasp", true, then(told(43, down, 20, "power")), []doctor{died}},
+		{"a last gasp", false, then(told(40.2, down, 20, "power")), []doctor{died, gasped}},
+		{"a last gasp called a clean stop", true, then(told(40.2, down, 20, "left")), []doctor{died, gasped}},
+		{"a last gasp unheard", true, then(told(43, down, 20, "silent")), []doctor{died, gasped}},
+		{"a last gasp lost in a fade", false, then(told(43, down, 20, "silent")), []doctor{died, gasped, suffers(origin, fade, 40, 41)}},
 		{"a death missed", true, then(), []doctor{died}},
 		{"suspect for good", true, then(told(41, suspect, 20, "")), []doctor{died}},
 		{"synced with the dead", true, then(told(50, synced, 0, ""), told(51, down, 20, "silent")), []doctor{died}},
