@@ -13,7 +13,7 @@ func (f *fleet) expectExit(api, args string, code int, prints string) {
 	cmd.Env = []string{"FERNMOOR_API=" + api}
 	output, err := cmd.CombinedOutput()
 	if cmd.ProcessState.ExitCode() != code || !strings.Contains(string(output), prints) {
-		f.saw("API", "fernmoor %s: want exit code %d and %q, got %v: %.200s", args, code, prints, err, output)
+		f.saw("command", "fernmoor %s: want exit code %d and %q, got %v: %.200s", args, code, prints, err, output)
 	}
 }
 
