@@ -3,6 +3,7 @@ package pacer
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -10,11 +11,10 @@ import (
 )
 
 const (
-	// outboxRounds is how many rounds of budget an outbox holds. A message that
-	// waited longer would arrive after its origin had sent another.
+	// outboxRounds is how many rounds of budget the lane of queries holds, and longestWait how long either lane of lookups
+	// may keep a message on a slow link or a small budget. One that waited longer would arrive after its origin had sent another.
 	outboxRounds = 2
-	// slowOutboxRounds is how many rounds of a slow link it holds, which must take a burst.
-	slowOutboxRounds = 5
+	longestWait  = 500 * time.Millisecond
 	// maxChores lets the repair lane hold a message for every neighbor, however small the budget.
 	maxChores = 128
 	// packingReach is how far back a message looks for a datagram to share.
@@ -76,10 +76,14 @@ func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
 
 // depth is how many datagrams a lane holds.
 func (p *Pacer) depth(l Lane) int {
-	if l != Queries {
-		return max(outboxRounds*p.self.Budget, maxChores)
+	most := max(outboxRounds*p.self.Budget, maxChores)
+	switch l {
+	case Chores:
+		return most
+	case Queries:
+		most = outboxRounds * p.self.Budget
 	}
-	return min(outboxRounds*p.self.Budget, slowOutboxRounds*p.Budget())
+	return min(most, int(longestWait/p.Takes(1)))
 }
 
 // Drain sends parcels while the share lasts.
