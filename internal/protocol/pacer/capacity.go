@@ -46,6 +46,8 @@ type reading struct {
 	// ahead is what it would have met on the uplink, and inbound the load on the downlink, in bytes a second.
 	ahead   *backlogs
 	inbound float32
+	// delivered is that load when the echo came. Late echoes of a burst always find more, so it predicts nothing.
+	delivered float32
 	// late is its round trip less what is usual for that neighbor.
 	late float32
 	// atLimit: it came back while the gateway was sending nearly all that it may.
@@ -102,7 +104,7 @@ func (c *capacity) queues(rung int, r *reading) (up, down float32) {
 		return 0, 0
 	}
 	// What arrives has passed the queue, so a full downlink shows its rate and not the demand.
-	return r.ahead[rung], min(max(r.inbound/c.rates[rung]-0.6, 0)/0.35, 1)
+	return r.ahead[rung], min(max(r.inbound/c.rates[rung]-0.65, 0)/0.35, 1)
 }
 
 // observe takes in a reading, and returns the part of its delay that was not foreseen.
@@ -110,7 +112,7 @@ func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
 	queued, jump := r.late-c.weather.late, float32(0)
 	if !r.lost {
 		up, down := c.queues(0, &r)
-		jump = c.weather.notice(queued, min(up, deepQueue)+down)
+		jump = c.weather.notice(queued, min(up+down, deepQueue))
 	}
 	unexplained, lostToWeather := c.weigh(&r)
 	c.weather.follow(r.lost, unexplained, lostToWeather)
@@ -133,7 +135,7 @@ func (c *capacity) weigh(r *reading) (unexplained, lostToWeather float32) {
 	w := &c.weather
 	for rung := range c.chances {
 		up, down := c.queues(rung, r)
-		exceeded := rung < rungs && r.inbound > 1.4*c.rates[rung]
+		exceeded := rung < rungs && max(r.inbound, r.delivered) > 1.4*c.rates[rung]
 		if exceeded {
 			down = 0
 		}

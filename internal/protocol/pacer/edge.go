@@ -8,6 +8,9 @@ import (
 // outageTries in a row are seldom lost to a full link, so they show a fade or a block.
 const outageTries = 6
 
+// usualFor is how long a neighbor's round trip is taken to hold, untried.
+const usualFor = 4 * base.LongestSweep
+
 // Edge turns the probes of one neighbor into readings of this gateway's link. Its zero value is ready.
 type Edge struct {
 	// nonce is that of the last first try, until it is echoed. It left at triedAt, under these loads.
@@ -34,6 +37,7 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 		m.Held = uint8(min((now-e.askedAt).Abs()/wire.HeldUnit, wire.MaxHeld))
 	}
 	if m.Nonce != 0 && m.Nonce&base.TryMask == 0 {
+		e.timed = e.timed && e.triedAt <= now && now-e.triedAt < usualFor
 		e.nonce, e.triedAt, e.ahead, e.inbound = m.Nonce, now, *p.capacity.send(now, 0), float32(in)
 	}
 }
@@ -67,6 +71,6 @@ func (p *Pacer) readDelay(e *Edge, took float32) {
 		e.timed, e.usual = true, took-p.capacity.weather.late
 		return
 	}
-	r := reading{ahead: &e.ahead, inbound: float32(load(&p.received, p.self.Now)), late: late, atLimit: p.atLimit()}
+	r := reading{ahead: &e.ahead, inbound: e.inbound, delivered: float32(load(&p.received, p.self.Now)), late: late, atLimit: p.atLimit()}
 	e.usual += p.capacity.observe(p.self.Now, r) / 4
 }

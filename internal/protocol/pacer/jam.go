@@ -12,8 +12,6 @@ import (
 const (
 	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to jamTries, adds some.
 	jamTries = 4
-	// joinsWithin is how long a new gateway may be busy joining.
-	joinsWithin = 15 * time.Second
 	// At jamPoints the ceiling is cut, and half of them come off.
 	jamPoints = 14
 	jamFading = 4 * time.Second
@@ -116,7 +114,7 @@ func (p *Pacer) lossPoints() float64 {
 	switch {
 	case p.Slowed() && p.jam.amongSlow():
 		return 3 // so weather is unlikely, and it is paced already
-	case (p.self.Now - p.startedAt).Abs() < joinsWithin:
+	case !p.self.Joined:
 		return 2 // those who share a channel tend to start together
 	case p.capacity.slow():
 		return 1.4

@@ -20,9 +20,9 @@ type Pacer struct {
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
-	unanswered                     uint8
-	fadedAt                        base.Time
-	startedAt, sampledAt, pausedAt base.Time
+	unanswered          uint8
+	fadedAt             base.Time
+	sampledAt, pausedAt base.Time
 
 	gate  gate
 	lanes [laneCount]outbox
@@ -34,7 +34,7 @@ type Pacer struct {
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
-		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo, startedAt: self.Now,
+		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
 		capacity:     newCapacity(float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()),
 		floodedUntil: self.Now,
 	}
