@@ -143,3 +143,14 @@ func TestLossAndJitterOnAnEmptyLinkCostNoRate(t *testing.T) {
 		t.Errorf("they hold back for %.0f%% of the time", 100*share)
 	}
 }
+
+func TestAPathOfSecondsCostsABusyGatewayNoRate(t *testing.T) {
+	f, nodes := convergedFleet(t, 150)
+	distant := nodes[110:111]
+	f.Degrade(distant, link.Profile{DelayMs: 1500})
+	f.schedule(20*time.Second, 55, nodes, *LookupCall(distant[0].ID()))
+	f.RunFor(20 * time.Second)
+	if estimate := distant[0].Status().Link; estimate.Rate < FieldLink.KbitS*1000/8/2 {
+		t.Errorf("%+v", estimate)
+	}
+}

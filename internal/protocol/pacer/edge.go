@@ -72,5 +72,5 @@ func (p *Pacer) readDelay(e *Edge, took float32) {
 		return
 	}
 	r := reading{ahead: &e.ahead, inbound: e.inbound, delivered: float32(load(&p.received, p.self.Now)), late: late, atLimit: p.atLimit()}
-	e.usual += p.capacity.observe(p.self.Now, r) / 4
+	e.usual += min(max(p.capacity.observe(p.self.Now, r), -deepQueue), deepQueue) / 4
 }

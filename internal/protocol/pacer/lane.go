@@ -76,12 +76,12 @@ func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
 
 // depth is how many datagrams a lane holds.
 func (p *Pacer) depth(l Lane) int {
-	most := max(outboxRounds*p.self.Budget, maxChores)
-	switch l {
-	case Chores:
+	most := outboxRounds * p.self.Budget
+	if l != Queries {
+		most = max(most, maxChores)
+	}
+	if l == Chores {
 		return most
-	case Queries:
-		most = outboxRounds * p.self.Budget
 	}
 	return min(most, int(longestWait/p.Takes(1)))
 }

@@ -22,6 +22,9 @@ func (w *weather) notice(queued, explicable float32) (jump float32) {
 	beyond := max(-queued, queued-explicable, 0)
 	surprise := beyond * beyond / (4 * w.variance)
 	jump = jumpGain * queued * surprise * surprise / (1 + surprise*surprise)
+	if beyond > 3 {
+		jump = queued // or what is left of a long step would pass for a queue
+	}
 	w.late += jump
 	return jump
 }
