@@ -29,7 +29,7 @@ A candidate's fourth try goes through a neighbor that holds it, so new edges for
 - A suspect answered a seeker only through the helper that had brought the try, and only as a chore. The way back may be blocked, and a slow link's chores wait. It now also answers through a neighbor
   that it has just heard, before all else. From the third call on, helpers are drawn from all neighbors, since the same few outer ones kept failing.
 - After a fade, edges stayed on a relay, and a fade of that relay then evicted them. An accusation that comes directly is now answered directly.
-- The link estimator took what a block lost for a slow link, so tallies that come through a relay are not read.
+- The link estimator took what a block lost for a slow link, so echoes that come through a relay are not read.
 
 ## When one gateway is the only way
 

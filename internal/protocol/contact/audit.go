@@ -36,7 +36,8 @@ func (t *table) audit() {
 	t.active = slices.CompactFunc(t.active, func(a, b *candidate) bool { return a.Pointer == b.Pointer })
 	t.dropIf(func(c *candidate) bool { return t.stable.Neighbors.At(c.Pointer) != nil })
 	for _, c := range t.active {
-		if c.bits = t.self.BitsOf(c.ID); c.state >= knocking {
+		c.bits = t.self.BitsOf(c.ID)
+		if c.state >= knocking {
 			c.state = surplus
 		}
 	}
@@ -52,7 +53,8 @@ func (t *table) audit() {
 func auditKnocked(shelf []*candidate) []*candidate {
 	kept := shelf[:0]
 	for _, c := range shelf {
-		if c.duty = held; c.state != spared {
+		c.duty = held
+		if c.state != spared {
 			c.state = knocking
 		}
 		if !slices.ContainsFunc(kept, func(other *candidate) bool { return other.Address == c.Address }) {

@@ -109,7 +109,8 @@ func (c *Contacts) giveUpSilent() {
 		}
 	}
 	for _, k := range silent {
-		if c.candidates.giveUp(k); k.duty >= hearsay {
+		c.candidates.giveUp(k)
+		if k.duty >= hearsay {
 			c.Distrust(k.Pointer)
 		}
 	}

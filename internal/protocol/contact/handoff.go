@@ -32,7 +32,8 @@ func (co *Courier) PassOnCallers(share pacer.Share) {
 	crowded := callers > maxAnsweredCallers
 	if crowded {
 		// Waiting a little fills the batches, and leaves the hub budget for its own repair.
-		if co.passedAt = min(co.passedAt, co.self.Now); !co.pacer.MaySend(co.passedAt+co.self.Round/2, share) {
+		co.passedAt = min(co.passedAt, co.self.Now)
+		if !co.pacer.MaySend(co.passedAt+co.self.Round/2, share) {
 			return
 		}
 		co.passedAt = co.self.Now
@@ -70,7 +71,8 @@ func (co *Courier) handOff(share pacer.Share, keep bool, due func(*candidate) bo
 				heir = n
 			}
 		}
-		if batches[heir] = co.sendHandoff(heir, batches[heir], keep, share); len(batches[heir]) == 0 {
+		batches[heir] = co.sendHandoff(heir, batches[heir], keep, share)
+		if len(batches[heir]) == 0 {
 			delete(batches, heir)
 		}
 	}

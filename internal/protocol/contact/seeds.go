@@ -36,7 +36,8 @@ func (ks *Knocks) RetrySilentSeeds(gap base.Time) {
 func (ks *Knocks) hear(address netip.AddrPort) {
 	for _, k := range ks.candidates.seeds {
 		if k.Address == address && !k.alive {
-			if k.alive = true; ks.self.Joined {
+			k.alive = true
+			if ks.self.Joined {
 				ks.RetrySilentSeeds(time.Second)
 			}
 		}
@@ -46,7 +47,8 @@ func (ks *Knocks) hear(address netip.AddrPort) {
 // detour picks a relay for every other knock on a seed that has never answered, while no gateway in reach is acknowledged.
 // Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
 func (ks *Knocks) detour(k *candidate) netip.AddrPort {
-	if k.relayed = !k.relayed && k.lostAt == 0 && !k.alive && !ks.table.Anchored(); k.relayed && k.wait > firstKnock {
+	k.relayed = !k.relayed && k.lostAt == 0 && !k.alive && !ks.table.Anchored()
+	if k.relayed && k.wait > firstKnock {
 		return ks.detector.Helpers.RelayFor(k.Pointer, false)
 	}
 	return netip.AddrPort{}

@@ -86,7 +86,8 @@ func (c *Contacts) choose(side base.Side) {
 			k.on(unwanted)
 			continue
 		case hoped.Wants(k.bits) || impatient && k.duty != rumor:
-			if k.on(wantedNow); !k.overdue() && !known && k.duty != rumor {
+			k.on(wantedNow)
+			if !k.overdue() && !known && k.duty != rumor {
 				hoped.Pass(k.bits)
 			}
 		default:

@@ -89,7 +89,8 @@ func (t *table) dropIf(done func(*candidate) bool) { t.active = slices.DeleteFun
 
 // giveUp takes out an active candidate, and keeps its link as a lost peer if it was held.
 func (t *table) giveUp(c *candidate) {
-	if t.remove(c); c.duty >= held {
+	t.remove(c)
+	if c.duty >= held {
 		t.lose(c.Pointer)
 	}
 }

@@ -53,7 +53,8 @@ func (g *Gateway) repair(share pacer.Share) {
 		g.behindSince = base.Never
 		return
 	}
-	if g.behindSince = min(g.behindSince, g.self.Now); !g.pacer.Admits(share) {
+	g.behindSince = min(g.behindSince, g.self.Now)
+	if !g.pacer.Admits(share) {
 		return
 	}
 	g.self.RepairAt = base.Never

@@ -5,11 +5,16 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
-const outageTries = 6
-
-// usualFor is how long a neighbor's round trip is taken to hold, untried.
-const usualFor = 4 * base.LongestSweep
+const (
+	// outageTries in a row are seldom lost to a full link, so they show a fade or a block.
+	outageTries = 6
+	// usualFor is how long a neighbor's round trip is taken to hold, untried.
+	usualFor = 4 * base.LongestSweep
+	// sampleGap is the least time between two probes for readings, or restingGaps times that while they bring no news of a fast link.
+	sampleGap, restingGaps = base.DefaultRound, 6
+	// They take probeBytes each, and add at most a sampleShare to the load.
+	probeBytes, sampleShare = 90, 0.06
+)
 
 // Edge turns the probes of one neighbor into readings of this gateway's link. Its zero value is ready.
 type Edge struct {
@@ -26,6 +31,25 @@ type Edge struct {
 
 // Recent reports whether the neighbor has been sent a Sync within a period.
 func (e *Edge) Recent(now, period base.Time) bool { return (now - e.sentAt).Abs() < period }
+
+// WantsSample reports that some neighbor should be probed for a reading of the link, since lookups bring none.
+// Those probes take no more of a small budget than one datagram a round does of the default.
+func (p *Pacer) WantsSample() bool {
+	now, gap := p.self.Now, max(sampleGap, p.self.Round*base.DefaultBudget/base.Time(p.self.Budget))
+	if !p.Slowed() && p.capacity.expected {
+		gap *= restingGaps
+	}
+	since := (now - p.sampledAt).Abs()
+	if since < gap {
+		return false
+	}
+	traffic := max(load(&p.sent, now), load(&p.received, now))
+	if traffic < min(quietLoad, testedShare*p.rate()) || since.Seconds()*traffic*sampleShare < probeBytes {
+		return false
+	}
+	p.sampledAt, p.capacity.expected = now, false
+	return true
+}
 
 // Stamp notes a Sync that is about to go to a neighbor, and fills in what that needs for its own readings.
 func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {

@@ -141,6 +141,7 @@ func (g *gate) record(now base.Time, s Share, bytes int) {
 }
 
 // pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
+// On a shared one they may also use what was left over just before.
 func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow, shared bool) {
 	if slow {
 		from := now

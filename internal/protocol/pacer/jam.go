@@ -11,10 +11,9 @@ import (
 
 const (
 	// Each echo takes a point off a jam, and so does each jamFading. Each try that was lost before a slow echo, up to jamTries, adds some.
-	jamTries = 4
+	jamTries, jamFading = 4, 4 * time.Second
 	// At jamPoints the ceiling is cut, and half of them come off.
 	jamPoints = 14
-	jamFading = 4 * time.Second
 	// jamLasts is how long a link counts as full after a cut.
 	jamLasts = 3 * time.Second
 	// The ceiling rises by jamRise with a prompt echo under a load near it, at most every riseGap. Untested, it doubles in jamMemory.
@@ -26,7 +25,7 @@ const (
 )
 
 // jam holds a gateway to less and less while its tries are lost behind a queue. On a shared channel the others
-// cause that loss, so it hardly follows this gateway's load, and no belief about a rate explains it.
+// cause that loss, so it hardly follows this gateway's load, and no guess at a rate explains it.
 // The ceiling outlasts the jam, since the channel is free only until all who share it have the same news again.
 type jam struct {
 	points float64
@@ -46,10 +45,12 @@ func (j *jam) age(now base.Time) {
 		j.ceiling = 0
 	}
 	elapsed := (now - j.at).Abs().Seconds()
-	if j.points, j.at = min(j.points-elapsed/jamFading.Seconds(), jamPoints), now; !(j.points > 0) {
+	j.points, j.at = min(j.points-elapsed/jamFading.Seconds(), jamPoints), now
+	if !(j.points > 0) {
 		j.points = 0
 	}
-	if j.ceiling *= 1 + elapsed*math.Ln2/jamMemory.Seconds(); !(j.ceiling >= leastCeiling && j.ceiling < freeCeiling) {
+	j.ceiling *= 1 + elapsed*math.Ln2/jamMemory.Seconds()
+	if !(j.ceiling >= leastCeiling && j.ceiling < freeCeiling) {
 		j.ceiling = 0
 	}
 }
@@ -117,7 +118,7 @@ func (p *Pacer) lossPoints() float64 {
 	case !p.self.Joined:
 		return 2 // those who share a channel tend to start together
 	case p.capacity.slow():
-		return 1.4
+		return 1.4 // it is paced, but may have mistaken weather for a queue
 	}
 	return 1.1 // more than weather takes
 }

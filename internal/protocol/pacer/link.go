@@ -14,12 +14,6 @@ const (
 	quietLoad = 4000
 	// Traffic above testedShare of a rate puts it to the test.
 	testedShare = 0.6
-	// sampleGap is the least time between two probes for readings, and they add at most a sampleShare to the load.
-	sampleGap   = 100 * time.Millisecond
-	sampleShare = 0.06
-	probeBytes  = 90
-	// restingGaps lie between them while they bring no news of a fast link.
-	restingGaps = 6
 	// usedShare of a slow link is planned with, which leaves room for what is not paced.
 	usedShare = 0.9
 	// A busy slow link is left to drain at every pauseEvery. A queue that never empties could not be told from weather.
@@ -86,25 +80,6 @@ func (p *Pacer) Budget() int {
 // Interval returns the time between events that cost some datagrams each, if they are to take some budgets in all.
 func (p *Pacer) Interval(datagrams, budgets float64) base.Time {
 	return base.Time(float64(p.self.Round) * datagrams / budgets * linkBytesPerDatagram / float64(p.LinkBytes()))
-}
-
-// WantsSample reports that some neighbor should be probed for a reading of the link, since lookups bring none.
-// Those probes take no more of a small budget than one datagram a round does of the default.
-func (p *Pacer) WantsSample() bool {
-	now, gap := p.self.Now, max(sampleGap, p.self.Round*base.DefaultBudget/base.Time(p.self.Budget))
-	if !p.Slowed() && p.capacity.expected {
-		gap *= restingGaps
-	}
-	since := (now - p.sampledAt).Abs()
-	if since < gap {
-		return false
-	}
-	traffic := max(load(&p.sent, now), load(&p.received, now))
-	if traffic < min(quietLoad, testedShare*p.rate()) || since.Seconds()*traffic*sampleShare < probeBytes {
-		return false
-	}
-	p.sampledAt, p.capacity.expected = now, false
-	return true
 }
 
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.

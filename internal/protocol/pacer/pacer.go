@@ -1,5 +1,6 @@
-// Package pacer holds every datagram to the budget. It owns the gate, the lanes in
-// which messages wait, and the estimates of the link's rate, round trip and loss.
+// Package pacer holds every datagram to the budget. It owns the gate, the lanes in which messages wait, and the
+// estimates of the link: timing for round trip and loss, capacity for the rate of a link of one's own, and jam for a shared one.
+// The layers that answer requests go by State, Cost and Afford.
 package pacer
 
 import (
@@ -20,8 +21,9 @@ type Pacer struct {
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
-	unanswered          uint8
-	fadedAt             base.Time
+	unanswered uint8
+	fadedAt    base.Time
+	// sampledAt is when a probe was last asked for, and pausedAt when the uplink was last left to drain.
 	sampledAt, pausedAt base.Time
 
 	gate  gate

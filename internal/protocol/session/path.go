@@ -114,7 +114,8 @@ func (p *Port) route(to netip.AddrPort, repair bool) netip.AddrPort {
 // PassOn readies a Relay that is for another gateway, and returns where it goes next, if anywhere.
 // Only its first relay may hand it to a second, so it cannot go round in circles.
 func (p *Port) PassOn(from *Sender, m *wire.Relay) (next netip.AddrPort, ok bool) {
-	if next = m.To; !m.From.Address.IsValid() {
+	next = m.To
+	if !m.From.Address.IsValid() {
 		m.From, m.Boot, m.Counter = from.Pointer, from.Boot, from.Counter
 		next = p.nextHop(m.To)
 	}
