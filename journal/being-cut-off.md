@@ -51,9 +51,13 @@ Three things were not obvious:
 - A site that is cut off from its seeds is cut off from DNS too. A name without an address counts as a silent seed.
 - In a fleet of 60,000 a seed is tried again after 12 minutes at the soonest, so two lost datagrams would have marked a healthy newcomer for that long.
   Silent seeds are now tried at doubling intervals while they are the cause of a mark, and at once when another seed first answers.
+- A fleet that was cut in its first 30 s counted its small side as the whole. For that long after a start, a gateway now also counts each second while it is stable.
 
 **Cost.** Of 3,000 newcomers that joined 1,000 through three seeds at once, a third of them on 20% loss, 483 were still marked after 10 s, 29 after 30 s and 3 after 60 s:
 flooded seeds are silent too. Of 100 restarts in a fleet of 2,000, none was marked when acknowledged.
 
 **Founders.** The search found two newcomers that founded a fleet, while the only seed of one was blocked from it. The other had no seeds, so no rule about seeds
 could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Until somebody acknowledged is in reach, every other knock on a silent seed now goes through a neighbor.
+
+**Left open.** `TestJunkLeavesNoWarning` passes on its own seed, but 5 of 90 others leave one gateway of 12 falsely marked after a round of scrambling. The early
+counts are not the cause: the two seeds that were tried fail without them too. It has not been traced.

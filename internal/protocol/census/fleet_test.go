@@ -202,3 +202,15 @@ func TestNewcomersBlockedFromTheSeedsFoundNoFleetOfTheirOwn(t *testing.T) {
 		t.Errorf("got %+v", answer)
 	}
 }
+
+func TestAFleetThatIsCutSoonAfterItFormedSaysSo(t *testing.T) {
+	world, nodes := converged(t, 200)
+	district, rest := nodes[:40], nodes[40:]
+	world.Partition(district)
+	settle(t, world, district, rest)
+	world.RunFor(counted)
+	district[5].Start(addresses(district[:3]...)...)
+	if settle(t, world, district); warned(district) != len(district) || warned(rest) > 0 {
+		t.Errorf("warned %d of %d and %d of %d", warned(district), len(district), warned(rest), len(rest))
+	}
+}
