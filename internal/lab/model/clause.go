@@ -1,0 +1,52 @@
+package model
+
+// Clause is a part of the design, or something that it assumes.
+type Clause uint32
+
+// The clauses of the rule, of the join and of the roster, and then the assumptions.
+const (
+	// VetoByViews: an id that a neighbor's view lists is not denied.
+	VetoByViews Clause = 1 << iota
+	// VetoOutlastsViews: nor is it for a while after the last view has dropped it.
+	VetoOutlastsViews
+	// VetoOutlastsListers: or after that view itself has been dropped.
+	VetoOutlastsListers
+	// FormerNeighbors go on ending ranges for a while.
+	FormerNeighbors
+	// RestartAfterDeafness: a gateway that has heard nobody for long gives up its tenure.
+	RestartAfterDeafness
+
+	// WaitForPlace: a joiner waits until all that it knows of in its range hold it.
+	WaitForPlace
+	// WaitAmongJoiners: it waits as long as a tenure needs if a neighbor is joining too.
+	WaitAmongJoiners
+	// WaitAfterLoss: or if a neighbor has lately lost one of its own.
+	WaitAfterLoss
+	// WaitAfterOwnLoss: or if it has itself.
+	WaitAfterOwnLoss
+
+	// WaitForSpread: a joiner that is new to a trusted roster waits for the news to spread.
+	WaitForSpread
+	// WaitWithoutRoster: so does one whose neighbors have no trusted roster.
+	WaitWithoutRoster
+	// WaitAfterPull: a roster that has only just caught up counts as none, for it may have more than the others.
+	WaitAfterPull
+	// DistrustDisk: a roster from disk is not trusted until it has caught up.
+	DistrustDisk
+
+	// RepairInTime assumes that repair is done at some moment of each wait, and before each verdict on a gateway that runs.
+	RepairInTime
+	// FadesEndInTime assumes that a fade ends before any verdict on it, and before a wait that began in it.
+	FadesEndInTime
+	// OneTroubleAtATime assumes that no view drops a blocked gateway in the seconds after the judge's own verdict on it.
+	OneTroubleAtATime
+	// NewsGetsOut assumes that a newcomer's neighbors do not all crash before one has told another gateway of it.
+	NewsGetsOut
+	// SpreadInTime assumes that by the end of a wait, what one running roster had, all have.
+	SpreadInTime
+)
+
+// design is the whole, less some clauses.
+type design struct{ without Clause }
+
+func (d design) with(c Clause) bool { return d.without&c == 0 }
