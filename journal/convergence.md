@@ -84,37 +84,17 @@ others must receive from each. At 1 Mbit/s that is about 1,400 callers a second.
 
 ## 7. A denial is safe: model-checked, under assumptions
 
-This step holds while faults go on. An origin leaves an id out of an answer only on a witness's verdict on that id, or on two claims that pass over it,
-one from each side. Beyond the last gateway, one claim does, but only a living gateway's. A claim may be a living gateway's own, or the copy that a witness holds: a will, or once
-its owner is dead, an obituary.
+This step holds while faults go on. An origin leaves an id out of an answer only on the word of a gateway with tenure for it, or if two trusted rosters both lack it.
 
 | Step | Status |
 |---|---|
-| `proof` accounts for an id in no other way | measured: it equals a naive version on 5,000 random sets of reports |
+| A search accounts for an id in no other way | measured: its proof equals a naive version on 100,000 random sets of reports |
+| The stretch that a gateway vouches for holds only ids that it would deny one by one | measured, on random tables |
 | A gateway within the promises gets no verdict | assumed here, and measured by `fernlab chaos` |
-| A claim that is cut and granted has one owner, as the granter gives the piece up first and a grant is good for one run | proved |
-| Once a joiner is *safe* from a side, no claim from that side passes over it | model-checked |
-| It is acknowledged when safe from both sides, or from one for 1.5 s, so no two claims pass over it | model-checked |
-| The real gateways do the same | measured: 19 plots of joins and returns among the dead |
+| No gateway with tenure denies one that is acknowledged | model-checked |
+| No two trusted rosters lack one | model-checked |
 
-A joiner is safe from a side after three things.
-
-1. It holds the piece, or its adjacent neighbor is clear from that side and its claim stops short.
-2. Its arrival has found the nearest dead gateway there, whose witnesses cut their obituaries at it. It waits for any nearer one that has no verdict yet.
-3. The adjacent neighbor has lived 0.9 s more, in which it tells its witnesses of the cut.
-
-The model has no clock. It takes the following as given, and finds a false denial when one of the first four is taken away.
-
-| Assumption | What stands behind it |
-|---|---|
-| Of the notices to witnesses that concern one joiner, at most one is lost or comes after the wait. None is, if one side admitted it. Beyond the last gateway both sides admit it | A cut claim is sent until it is echoed. Word of an arrival is sent once, so at 1% loss about one witness in a hundred keeps the old claim. It is used only while the district is dark |
-| An arrival reaches every obituary that passes over the joiner | For ten minutes a will stops at the nearest dead inside the claim, so obituaries do not overlap, and each gateway leads later joiners to those dead. A goodbye, and the will held by the neighbor across the gap, still carry the whole claim |
-| If a granter dies before it has published, its witnesses are told before a joiner further on is acknowledged | The joiner next to it tells them when it presumes it dead. That is a race, which the plots have not lost |
-| A hold-down outlasts the time in which a living gateway inside the gap is heard of | 4 s or 12 round trips, counted for the stretch and passed between neighbors ([vigils](vigils.md)). The last quarter must be quiet. Witnesses speak up for slow survivors |
-| A joiner hears of each gateway between it and its adjacent neighbor | It follows that neighbor's claim and view, and the views in obituaries. One with no witness is passed over |
-| A returner reaches its own witnesses within the wait | Not so for one on a path of seconds. P8 allows 30 s after a gateway's own outage |
-
-Partitions, junk and the length of the hold-down are outside the model. [The model check](model-check.md) has its bounds and what it found.
+[The model check](model-check.md) has the five assumptions, the bounds, and the runs that still end in a denial.
 
 ## Repair times at `ec9144d`
 

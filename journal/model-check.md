@@ -2,50 +2,75 @@
 
 ## Problem
 
-Once witnesses answer for the dead, a claim outlives its owner in some 40 copies. One that is older than a join can deny the joiner. Thousands of chaos runs
-had not shown that, since they seldom put a new id among the dead and ask about it in the same second.
+Tenure lets one gateway deny an id from its own table. That is safe only if a joiner is not acknowledged while some gateway has it in range and knows nothing of it.
+The argument was short: being neighbors is mutual, so the joiner waits for all in its own range. But a joiner learns of them from views, and views change while it reads them.
+Random runs seldom put two joins, or a join and a fade, into the same half second at the same place.
 
-## Two checks
+## The model
 
-**Plots** (`internal/lab/sim/denial_test.go`) run 200 real gateways, and ask about each joiner 50 times a second from the moment that it is acknowledged.
+`internal/lab/model` visits every state of 3 to 5 gateways, in every order of their roles. It restates the rule and the join, since the real layers hang on timers and cannot be
+compared as states, so it can drift from the code. Ranges come from the real `skipplus.Walk`. Bits matter only through them, which leaves 1 pattern for 3 gateways, 2 for 4 and 11 for 5.
 
-**The model** (`internal/lab/model`) visits every state of 3 to 5 gateways. The real `claims` and `witness` hang on timers and tables that cannot be copied or
-compared as states, so the model restates their rules and uses the real `proof` and `claims.Passes`. It can therefore drift from the code, and the plots are the check on that.
+- One gateway is the judge. Only its denials are checked, so the others need no tenure, and keep no views once acknowledged.
+- A lost message is a step not taken. The judge may miss any view for any time.
+- Any two gateways may meet, however they heard of each other. A meeting is one step, and gives a joiner the other's view.
+- There is no clock. One step ends all waits at once, whenever the assumptions allow.
+- A gateway that no reachable one holds is in an outage of its own, and may be denied.
 
-| Fleet (L lasts, M may crash, N joins) | Crashes, restarts, lost notices | Sides that admit | States |
-|---|---|---|---|
-| LMNML | 2, 0, 1 | both | 82,096 |
-| LMNML | 2, 0, 0 | one | 29,929 |
-| LMMNL | 2, 0, 0 | one | 27,599 |
-| LNNL | 1, 0, 0 | one | 288,490 |
-| LMN | 1, 1, 0 | both | 94,613 |
-| LNNL (`-deep`) | 1, 0, 1 | both | 578,357 |
-| LMNNL (`-deep`) | 1, 0, 0 | one | 2,938,907 |
-| LMNL (`-deep`) | 1, 1, 0 | one | 1,373,927 |
-| LMNL (`-deep`) | 1, 1, 1 | both | 3,370,608 |
+A second model has four rosters and a newcomer, with saves, pulls, crashes and a blackout. It fails when two trusted rosters lack the acknowledged newcomer.
+Junk, partitions, relays, goodbyes, generations and queries' routes are in neither.
 
-All are safe. The first five take 3 s, and all nine 77 s and 3 GB. With two witnesses for each gateway the first passed 3 million states, so the model keeps only
-the worst informed witness, publishes longer claims at once and acknowledges at the first moment allowed.
+| Assumption | What stands behind it |
+|---|---|
+| At some moment of each wait, all hold those whom they want and can reach, and the judge has their views. So too before a verdict on one that runs | A wait is 2.5 s and three round trips. An acknowledged stranger within a tenure restarts it |
+| A fade ends before a verdict, and before a wait that began in it | A fade is at most 1.5 s. A verdict and the shortest veto take 2 s |
+| No view drops a blocked gateway in the seconds after the judge's verdict on it | Nothing. It is the price of denying the dead at their verdict. Such a verdict needs every relay to fail |
+| A newcomer's neighbors do not all crash before one has passed on the news | They tell it within 200 ms |
+| After the wait for the spread, what one running roster had, all have | News is pushed, and each Sync carries a digest |
 
-## What they found
+## What it found
 
-| False denial | Found by | Mended by |
+With every clause of the first design on. All are runs of the model. Only the last was reproduced on the real code.
+
+| False denial | Mended by |
+|---|---|
+| The judge fades, and views drop it. A gateway joins meanwhile, and the judge comes back with its tenure whole | A neighbor that has lately lost one of its own has the joiner wait as long as a tenure needs |
+| A joiner and a gateway that has just died together displace the judge from the only view that listed it | The same, and the joiner waits after a loss of its own |
+| Two joiners do that | A joiner waits if a neighbor is joining too |
+| Two joiners meet only each other, and count as placed. One then meets an acknowledged gateway, whose view it no longer reads | The same, and obstacles are looked for until the acknowledgement |
+| The only neighbor that lists a blocked gateway is displaced or restarts, and its view goes without a trace | A dropped view leaves the same short veto as a changed one |
+| An old verdict on a blocked gateway keeps that veto from starting | Only a verdict of the last few seconds does |
+| The neighbors that had the news die, and the wait for the spread runs out all the same | Each neighbor states how long its own news still needs |
+| After a blackout, old disks come to trust one another. A neighbor with a newer disk catches up from them, and lets the newcomer straight back in | A roster that has just caught up does not vouch at once |
+
+The first design waited only for neighbors that had not found their own place. Patching that failed three times in the model: a gateway counted as placed only with an acknowledged
+neighbor, then looked again, then waited until those it displaced were held by others. Each left a longer run. One rule ended them: a join is quick only among calm, acknowledged neighbors.
+
+## Bounds
+
+A is acknowledged at the start, J joins, and the judge is in lower case. All of these are safe.
+
+| Fleet | Faults | States |
 |---|---|---|
-| Both flanks fade for 1.5 s, and the next ones out spare the joiner | plot, 2 seeds in 10 | The arrival waits for anybody between the joiner and its adjacent neighbor |
-| Both flanks die before they publish | plot, 2 in 10 | The wait starts anew with each adjacent neighbor, and the joiner tells a dead one's witnesses |
-| A new id just ahead of a front arrives before the obituaries exist | plot, 2 in 10 | Both of the above |
-| Returners hide old obituaries from a joiner, and a second trip exposes them | plot, 24 in 30 | Each gateway remembers the nearest dead, for later joiners |
-| A returner's inherited claim passes over a joiner that has its grant from further out | model | A reported claim is waited for, grant or not |
-| A flank takes over the dead and dies, and its obituary passes over theirs | model; then a plot at 1,500 gateways, 3 in 12. At 200, none in 40 | For ten minutes a will stops at the nearest dead |
+| aAJ | a crash, a return and a fade; a block and a fade; deafness | 41,416; 6,960; 841 |
+| jAJ | a crash and a return | 14,231 |
+| aAJJ, jAAJ | none | 18,932; 6,111 |
+| aAAJ | a crash | 26,395 |
+| aAAA | two crashes and a return; a block, a fade and a crash | 120,920; 270,061 |
+| aAAAJ | none | 20,464 |
+| Rosters | two crashes; a blackout | 47,485; 92,327 |
+| aAAJ (`-deep`) | a fade; deafness; a crash and a return | 95,084; 97,443; 578,293 |
+| aAJJ, aJJJ (`-deep`) | a crash; none | 372,449; 186,396 |
+| aAAAA (`-deep`) | a crash and a return; a crash and a block | 840,518; 745,993 |
+| aAAAJ, aAAJJ (`-deep`) | a crash; none | 8,192,488; 8,724,247 |
+| Rosters (`-deep`) | a blackout and a crash | 946,088 |
 
-## What it cost, and what failed
+`go test ./internal/lab/model` takes a few seconds, and with `-deep` about three minutes on one core. The test also takes away each of 13 clauses and
+5 assumptions in turn, and wants a denial each time. `-v` prints those runs.
 
-- The first four took the join p99 in `storm-front` at 1,000 from 2.6 to 3.6 s (seed 1).
-- Waiting for both sides left joins inside a moving storm at a p99 of 14 to 28 s (`storm-random` at 2,000, seeds 1301, 1304, 1354). Clearing each side apart, and
-  admitting on one after 1.5 s, gave 4 to 19 s. The price is the allowance for one lost notice. What remains is a district of hundreds that returns at once and waits for a hold-down.
-- Stopping wills at the dead makes a second trip's ranges go through the first one's obituaries too. Storm p99 stayed the same in four of five runs, and went from 2.1 to 6.8 s in `storm-random` seed 1304.
-- Asking every third neighbor for obituaries did not find the hidden ones: 22 seeds in 30 still failed.
-- Waiting for every gateway in between, even with a grant, took the join p99 in `storm-front` at 2,000 to 4.3 to 6.4 s, against 3.3 to 3.7 s.
-- Keeping a restarted gateway's old will did nothing for `crash-loop`. Its claims were whole, and the verdict was late.
+## What is left
 
-The assumptions that remain are in [Why repair converges](convergence.md#7-a-denial-is-safe-model-checked-under-assumptions).
+- **A block and a join together.** b is blocked from the judge, with no relay, and has dropped it. A joiner between them displaces the judge from the only other view, and so never hears of it.
+  A test keeps this run. Waiting until the displaced are held by others mends it in the model. It was not built, since a real gateway is in dozens of views.
+- **A block and, within seconds of its verdict, a fade, a crash or a join** that takes the blocked gateway out of the last view. That is the third assumption.
+- With five gateways, nearly all are neighbors. A chain of joiners that hide one another needs six or more, which the search cannot finish.

@@ -123,29 +123,34 @@ func TestANewcomerIsListedThoughOldDisksReturnFirst(t *testing.T) {
 			}
 		}
 		g.RunFor(30 * time.Second)
-		want := map[*sim.Call][]wire.Pointer{}
-		for step := range 400 {
-			if step%4 == 0 && len(late) > 0 {
-				late[0].Start()
-				late = late[1:]
-			}
-			if call, members := g.ask(lonely); len(members) > 0 {
-				want[call] = members
-			}
-			g.RunFor(100 * time.Millisecond)
-		}
-		g.RunFor(11 * time.Second)
-		complete := 0
-		for call, members := range want {
-			if call.Answer.Outcome != gateway.Complete {
-				continue
-			}
-			if complete++; !slices.Equal(call.Answer.Members, members) {
-				g.t.Errorf("at %v, %v left it out", call.Began, call.Origin.ID())
-			}
-		}
-		if complete < 100 {
-			g.t.Errorf("only %d ranges were complete once it was acknowledged", complete)
-		}
+		g.mustListAsTheyReturn(lonely, late)
 	})
+}
+
+// mustListAsTheyReturn starts gateways one by one, and keeps asking for a range. No answer may lack one that is acknowledged.
+func (g grid) mustListAsTheyReturn(r skipplus.Range, late []*sim.Node) {
+	want := map[*sim.Call][]wire.Pointer{}
+	for step := range 400 {
+		if step%4 == 0 && len(late) > 0 {
+			late[0].Start()
+			late = late[1:]
+		}
+		if call, members := g.ask(r); len(members) > 0 {
+			want[call] = members
+		}
+		g.RunFor(100 * time.Millisecond)
+	}
+	g.RunFor(11 * time.Second)
+	complete := 0
+	for call, members := range want {
+		if call.Answer.Outcome != gateway.Complete {
+			continue
+		}
+		if complete++; !slices.Equal(call.Answer.Members, members) {
+			g.t.Errorf("at %v, %v left it out", call.Began, call.Origin.ID())
+		}
+	}
+	if complete < 100 {
+		g.t.Errorf("only %d ranges were complete once it was acknowledged", complete)
+	}
 }
