@@ -94,7 +94,7 @@ This step holds while faults go on. An origin leaves an id out of an answer only
 | No gateway with tenure denies one that is acknowledged | model-checked |
 | No two trusted rosters lack one | model-checked |
 
-[The model check](model-check.md) has the five assumptions, the bounds, and the runs that still end in a denial.
+[The model check](model-check.md) has the four assumptions, the bounds, and the runs that still end in a denial.
 
 ## Repair times at `ec9144d`
 

@@ -25,7 +25,6 @@ Junk, partitions, relays, goodbyes, generations and queries' routes are in neith
 | At some moment of each wait, all hold those whom they want and can reach, and the judge has their views. So too before a verdict on one that runs | A wait is 2.5 s and three round trips. An acknowledged stranger within a tenure restarts it |
 | A fade ends before a verdict, and before a wait that began in it | A fade is at most 1.5 s. A verdict and the shortest veto take 2 s |
 | No view drops a blocked gateway in the seconds after the judge's verdict on it | Nothing. It is the price of denying the dead at their verdict. Such a verdict needs every relay to fail |
-| A newcomer's neighbors do not all crash before one has passed on the news | They tell it within 200 ms |
 | After the wait for the spread, what one running roster had, all have | News is pushed, and each Sync carries a digest |
 
 ## What it found
@@ -40,8 +39,8 @@ With every clause of the first design on. All are runs of the model. Only the la
 | Two joiners meet only each other, and count as placed. One then meets an acknowledged gateway, whose view it no longer reads | The same, and obstacles are looked for until the acknowledgement |
 | The only neighbor that lists a blocked gateway is displaced or restarts, and its view goes without a trace | A dropped view leaves the same short veto as a changed one |
 | An old verdict on a blocked gateway keeps that veto from starting | Only a verdict of the last few seconds does |
-| The neighbors that had the news die, and the wait for the spread runs out all the same | Each neighbor states how long its own news still needs |
-| After a blackout, old disks come to trust one another. A neighbor with a newer disk catches up from them, and lets the newcomer straight back in | A roster that has just caught up does not vouch at once |
+| The neighbors that had the news die, and the wait for the spread runs out all the same | Each neighbor states how long its own news still needs, and after a loss the joiner asks again |
+| After a blackout, old disks come to trust one another. A neighbor with a newer disk catches up from them, and lets the newcomer straight back in | A roster that has just caught up has joiners wait. The first try hid its digest meanwhile, so nobody pulled from it: a unit test showed that, and the model could not |
 
 The first design waited only for neighbors that had not found their own place. Patching that failed three times in the model: a gateway counted as placed only with an acknowledged
 neighbor, then looked again, then waited until those it displaced were held by others. Each left a longer run. One rule ended them: a join is quick only among calm, acknowledged neighbors.
@@ -52,21 +51,21 @@ A is acknowledged at the start, J joins, and the judge is in lower case. All of 
 
 | Fleet | Faults | States |
 |---|---|---|
-| aAJ | a crash, a return and a fade; a block and a fade; deafness | 41,416; 6,960; 841 |
-| jAJ | a crash and a return | 14,231 |
-| aAJJ, jAAJ | none | 18,932; 6,111 |
-| aAAJ | a crash | 26,395 |
-| aAAA | two crashes and a return; a block, a fade and a crash | 120,920; 270,061 |
+| aAJ | a crash, a return and a fade; a block and a fade; deafness | 45,518; 6,978; 841 |
+| jAJ | a crash and a return | 15,869 |
+| aAJJ, jAAJ | none | 19,936; 6,509 |
+| aAAJ | a crash | 27,483 |
+| aAAA | two crashes and a return; a block, a fade and a crash | 144,859; 270,061 |
 | aAAAJ | none | 20,464 |
-| Rosters | two crashes; a blackout | 47,485; 92,327 |
-| aAAJ (`-deep`) | a fade; deafness; a crash and a return | 95,084; 97,443; 578,293 |
-| aAJJ, aJJJ (`-deep`) | a crash; none | 372,449; 186,396 |
-| aAAAA (`-deep`) | a crash and a return; a crash and a block | 840,518; 745,993 |
-| aAAAJ, aAAJJ (`-deep`) | a crash; none | 8,192,488; 8,724,247 |
-| Rosters (`-deep`) | a blackout and a crash | 946,088 |
+| Rosters | two crashes; a blackout | 62,991; 101,367 |
+| aAAJ (`-deep`) | a fade; deafness; a crash and a return | 102,833; 100,905; 683,381 |
+| aAJJ, aJJJ (`-deep`) | a crash; none | 396,333; 215,360 |
+| aAAAA (`-deep`) | a crash and a return; a crash and a block | 1,231,936; 745,993 |
+| aAAAJ, aAAJJ (`-deep`) | a crash; none | 9,152,810; 9,571,028 |
+| Rosters (`-deep`) | a blackout and a crash | 775,830 |
 
-`go test ./internal/lab/model` takes a few seconds, and with `-deep` about three minutes on one core. The test also takes away each of 13 clauses and
-5 assumptions in turn, and wants a denial each time. `-v` prints those runs.
+`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each of 14 clauses and
+4 assumptions in turn, and wants a denial each time. `-v` prints those runs.
 
 ## What is left
 

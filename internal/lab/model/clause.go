@@ -29,8 +29,10 @@ const (
 	WaitForSpread
 	// WaitWithoutRoster: so does one whose neighbors have no trusted roster.
 	WaitWithoutRoster
-	// WaitAfterPull: a roster that has only just caught up counts as none, for it may have more than the others.
+	// WaitAfterPull: and one whose neighbor's roster has only just caught up, for that may have more than the others.
 	WaitAfterPull
+	// WaitAgainAfterLoss: the news may have died with a neighbor, so what the rosters have said counts no longer.
+	WaitAgainAfterLoss
 	// DistrustDisk: a roster from disk is not trusted until it has caught up.
 	DistrustDisk
 
@@ -40,8 +42,6 @@ const (
 	FadesEndInTime
 	// OneTroubleAtATime assumes that no view drops a blocked gateway in the seconds after the judge's own verdict on it.
 	OneTroubleAtATime
-	// NewsGetsOut assumes that a newcomer's neighbors do not all crash before one has told another gateway of it.
-	NewsGetsOut
 	// SpreadInTime assumes that by the end of a wait, what one running roster had, all have.
 	SpreadInTime
 )

@@ -81,8 +81,8 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	needs := map[Clause]check{
 		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, FormerNeighbors: crash, RestartAfterDeafness: deafness,
 		WaitForPlace: fade, WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crash,
-		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, DistrustDisk: blackout,
-		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, NewsGetsOut: restart, SpreadInTime: restart,
+		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, WaitAgainAfterLoss: restart, DistrustDisk: blackout,
+		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, SpreadInTime: restart,
 	}
 	for clause := Clause(1); clause <= SpreadInTime; clause <<= 1 {
 		if run := needs[clause].run(clause).Counterexample; run == nil {

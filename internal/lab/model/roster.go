@@ -30,7 +30,7 @@ type rosters struct {
 	seasoned set
 	// heard are the running neighbors whose standing the newcomer has had.
 	heard set
-	// The newcomer has been vouched for by a trusted roster, is unlisted until the next wait, and has waited since it first had a neighbor.
+	// The newcomer has heard a trusted roster since it last lost a neighbor, is unlisted until the next wait, and has waited since it first had a neighbor.
 	vouched, unlisted, waited, joined bool
 	crashes                           uint8
 	blackout                          bool
@@ -54,6 +54,9 @@ func (m *rosterModel) steps(from *rosters, next func(*rosters, step)) {
 		*s = *from
 		change(s)
 		s.trusted, s.has, s.news = s.trusted&s.running, s.has&s.running, s.news&s.running
+		if s.heard&^s.running != 0 && m.with(WaitAgainAfterLoss) {
+			s.vouched, s.waited = false, false
+		}
 		s.seasoned, s.heard = s.seasoned&s.trusted, s.heard&s.running
 		s.waited = s.waited && s.heard != 0
 		next(s, by)
@@ -79,7 +82,7 @@ func (m *rosterModel) gateway(s *rosters, g int, try func(step, func(*rosters)))
 		})
 		return
 	}
-	if s.crashes < m.Crashes && (s.has != only(g) || !m.with(NewsGetsOut)) {
+	if s.crashes < m.Crashes {
 		try(step{text: "X crashes", x: g}, func(s *rosters) { s.crashes, s.running = s.crashes+1, s.running&^only(g) })
 	}
 	try(step{text: "X saves", x: g}, func(s *rosters) { s.saved.put(g, s.has.has(g)) })
@@ -110,8 +113,11 @@ func (m *rosterModel) newcomer(s *rosters, try func(step, func(*rosters))) {
 		try(step{text: "the newcomer hears X's standing", x: n}, func(s *rosters) {
 			s.learn(n, true)
 			s.heard.put(n, true)
-			s.vouched = s.vouched || s.seasoned.has(n) || s.trusted.has(n) && !m.with(WaitAfterPull)
-			s.unlisted = s.unlisted || (s.trusted&s.news).has(n) && m.with(WaitForSpread)
+			if s.trusted.has(n) {
+				// The shortest wait that any trusted roster states will do.
+				waits := s.news.has(n) && m.with(WaitForSpread) || !s.seasoned.has(n) && m.with(WaitAfterPull)
+				s.vouched, s.unlisted = true, waits && (s.unlisted || !s.vouched)
+			}
 		})
 	}
 	if s.heard != 0 && s.heard == neighbors && !s.unlisted && (s.vouched || s.waited || !m.with(WaitWithoutRoster)) {

@@ -108,7 +108,7 @@ func (m *tenureModel) repairs(s *world, g int, try try) {
 	}
 }
 
-// joins are the steps of Tenure.Review. After a wait no obstacle counts, which is sooner than in the code.
+// joins are the steps of Tenure.Review. No obstacle counts for a joiner that has to wait anyway, which is laxer than the code.
 func (m *tenureModel) joins(s *world, g int, try try) {
 	t := &s.tables[g]
 	if s.joined.has(g) || t.holds == 0 {
@@ -117,7 +117,7 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 	held := t.holds&^t.heldBy|t.hints()&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
 	sure := t.anchors != 0 && held && !t.unsure && (!t.bereaved || !m.with(WaitAfterOwnLoss))
 	switch {
-	case !s.placed.has(g) && t.heldBy != 0 && (held || s.waited.has(g)):
+	case !s.placed.has(g) && t.heldBy != 0 && (held || t.unsure || s.waited.has(g)):
 		try(step{text: "X is placed", x: g}, func(s *world) { s.placed.put(g, true) })
 	case s.placed.has(g) && (sure || s.waited.has(g)):
 		try(step{text: "X is acknowledged", x: g}, func(s *world) { s.joined.put(g, true) })
