@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // agent is the process behind a life.
@@ -209,8 +210,12 @@ func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	})
 }
 
+// freeze waits for a pause to take hold. On a busy machine, other threads have run on for seconds after the signal.
 func (f *fleet) freeze(a *agent, on bool) {
 	f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
+	if on {
+		f.must(unix.Waitid(unix.P_PID, a.cmd.Process.Pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
+	}
 }
 
 // impose counts an outage, and aims the load at its start and its end.
@@ -222,12 +227,11 @@ func (f *fleet) impose(a *agent, kind string, length time.Duration, set func(on 
 
 // endure keeps an outage up for a while, and records it.
 func (f *fleet) endure(a *agent, kind string, length time.Duration, set func(on bool)) {
-	const takesHold = 100 * time.Millisecond // A signal reaches a process's threads one by one.
 	o := outage{Kind: kind}
 	o.Maybe.From = f.now()
 	set(true)
-	o.Surely.From = f.now() + takesHold
-	time.Sleep(length)
+	o.Surely.From = f.now()
+	f.sleepUntil(o.Maybe.From + length)
 	o.Surely.To = f.now()
 	set(false)
 	o.Maybe.To = f.now()

@@ -122,7 +122,8 @@ func (s *schedule) playPhases() {
 	}
 	s.calm.Store(true)
 	quiet := max(p.Repaired, p.Faults.To+quietTime)
-	s.later((quiet - s.now()).Seconds(), func() { s.probeInterfaces(); s.probeFrozenAgent() })
+	s.later((quiet - s.now()).Seconds(), s.probeFrozenAgent)
 	s.watchCalm(quiet + calmTime)
+	s.probeInterfaces()
 	s.pending.Wait()
 }
