@@ -123,7 +123,7 @@ func (s *schedule) playPhases() {
 	s.calm.Store(true)
 	quiet := max(p.Repaired, p.Faults.To+quietTime)
 	s.later((quiet - s.now()).Seconds(), s.probeFrozenAgent)
-	s.watchCalm(quiet + calmTime)
+	s.watchCalm(max(quiet+calmTime, p.Repaired+quietTime)) // A warning that the repair raised takes 30 s to end.
 	s.probeInterfaces()
 	s.pending.Wait()
 }
