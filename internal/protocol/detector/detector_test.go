@@ -38,7 +38,7 @@ func TestALoneCrashIsToldToAllWitnessesAndJudgedInTwoSeconds(t *testing.T) {
 			t.Errorf("witness %v was not told", witness)
 		}
 	}
-	if o.run(1450 * ms); dead.State() != peer.Presumed || len(o.receivers(with("Seek"))) < 4 {
+	if o.run(1550 * ms); dead.State() != peer.Presumed || len(o.receivers(with("Seek"))) < 4 {
 		t.Fatalf("state %d, after calls to %v", dead.State(), o.receivers(with("Seek")))
 	}
 	if o.run(100 * ms); dead.State() != peer.Dead || o.Table.Neighbors.Find(dead.ID) != nil {
@@ -248,17 +248,6 @@ func TestAnAccusedGatewayAnswersToAllThroughOneThatHearsIt(t *testing.T) {
 	}
 }
 
-func TestASeekerIsAnsweredByASecondWay(t *testing.T) {
-	o := newObserver(t)
-	helper := coretest.Peer(998)
-	o.Detector.Helpers.OnSought(o.sender(helper), &wire.Sought{By: coretest.Peer(999)})
-	o.run(200 * ms)
-	ways := o.receivers(with("Seek", "Answering", "999"))
-	if !slices.ContainsFunc(o.Table.Neighbors, func(n *overlay.Neighbor) bool { return slices.Contains(ways, n.Address) }) {
-		t.Errorf("it answered only through %v, which it may not reach", ways)
-	}
-}
-
 func TestAHelperTriesThoseThatItDoesNotSuspectItself(t *testing.T) {
 	o := newObserver(t)
 	suspect, stranger := o.silence(o.Table.Neighbors[3])[0], coretest.Peer(999)
@@ -420,5 +409,51 @@ func TestOnlyAFarSlowerNeighborIsSparedAndOnlyWhileItIsBusy(t *testing.T) {
 	}
 	if o.run(overlay.SpareFor); o.Table.Spares(all[0].ID) || len(o.Detector.Suspicions().Swamped) > 0 {
 		t.Error("it is spared for ever")
+	}
+}
+
+func TestAnEchoThatWaitedForEitherProcessorIsNoLoss(t *testing.T) {
+	for name, test := range map[string]struct{ own, peers base.Time }{"own": {own: time.Second}, "peer's": {peers: time.Second}, "no": {}} {
+		o := newObserver(t)
+		n := o.silence(o.Table.Neighbors[3])[0]
+		o.run(600 * ms)
+		o.Self.NoteLag(test.own)
+		o.sync(n, wire.Sync{Echo: n.Challenge().Nonce | 2, Lag: uint8(test.peers / wire.SlackUnit)})
+		if lost := o.Pacer.Loss() > 0; n.Doubted() || lost != (name == "no") {
+			t.Errorf("%s lag: doubted %t, loss %.2f", name, n.Doubted(), o.Pacer.Loss())
+		}
+	}
+}
+
+func TestAlarmsThatFindNobodyDeadGrowRarer(t *testing.T) {
+	o := newObserver(t)
+	far, probes := o.Table.Neighbors[0], 0
+	for range 500 {
+		heardAt := far.HeardAt()
+		o.Detector.RaiseAlarm()
+		o.run(100 * ms)
+		if far.HeardAt() != heardAt {
+			probes++
+		}
+	}
+	if probes < 4 || probes > 6 || o.Detector.InStorm() {
+		t.Errorf("%d alarms in 50 s", probes)
+	}
+	o.silence(o.Table.Neighbors[3])
+	if o.run(2 * time.Second); !o.Detector.InStorm() {
+		t.Error("a death did not end the wait")
+	}
+}
+
+func TestACanvassAsksOnlyThoseWhoListTheIDAndNotAgainAtOnce(t *testing.T) {
+	o := newObserver(t)
+	id := o.Table.ViewOf(o.Table.Neighbors[0])[0].ID
+	for range 30 {
+		o.Detector.Canvass(id)
+		o.step()
+	}
+	asked := slices.DeleteFunc(o.sent, func(s sent) bool { return !with("Suspect", "Unsure")(s.message) })
+	if len(asked) != len(o.Table.Hints.WithID(id)) || asked[0].to != o.Table.Neighbors[0].Address {
+		t.Errorf("it sent %v", asked)
 	}
 }

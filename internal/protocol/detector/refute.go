@@ -53,38 +53,12 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	if h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
 		h.seek(from.Address, []wire.Pointer{m.By}, true)
 	}
-	h.bearer = from.Address
-	if len(h.seekers) < maxSuspects && !slices.Contains(h.seekers, m.By) {
-		h.seekers = append(h.seekers, m.By)
+	// Its other neighbors may be missing it too. This way may not lead back, so it is tried often, and takes no turn from one that does.
+	if !h.messenger.IsValid() && (h.self.Now-h.answeredAt).Abs() >= peer.TryGap+h.self.Lag && (h.self.Now-h.refutedAt).Abs() >= peer.CallGap {
+		h.answeredAt, h.messenger = h.self.Now, from.Address
 	}
+	h.accusedAt = h.self.Now
 	h.self.RepairSoon()
-}
-
-// answerSeekers answers a second way, and ahead of the chores. The way that a try came may not lead back, and a seeker need be no neighbor.
-func (h *Helpers) answerSeekers(share pacer.Share) {
-	if len(h.seekers) == 0 || !h.pacer.MaySend(min(h.answeredAt, h.self.Now)+h.controlGap(), share) {
-		return
-	}
-	prompt := func(n *overlay.Neighbor) bool {
-		return idle(n) && n.Address != h.bearer && h.prompt(n) && !slices.Contains(h.seekers, n.Pointer)
-	}
-	if n := h.anyNeighbor(func(n *overlay.Neighbor) bool { return prompt(n) && h.self.Now-n.HeardAt() < peer.CallGap }, prompt); n != nil {
-		h.bearer = n.Address
-	}
-	if base.Usable(h.bearer) {
-		h.answer(h.bearer, h.seekers, share)
-	}
-	h.seekers, h.answeredAt = nil, h.self.Now
-}
-
-// answer has a messenger tell others that this gateway lives. The caller has asked the gate.
-func (h *Helpers) answer(messenger netip.AddrPort, told []wire.Pointer, share pacer.Share) {
-	if first := h.fitting(told); len(first) > 0 {
-		h.port.Begin()
-		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
-		h.pacer.Send(messenger, share)
-		h.seek(messenger, told[len(first):], true)
-	}
 }
 
 // OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.
@@ -97,7 +71,7 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 		// It knows why, and may not run again before the verdicts. One turn's budget would not answer all who ask.
 		h.accusedAt = h.self.Now
 		if m.Lag == 0 {
-			h.refuteThrough(n, 0)
+			h.refuteThrough(n.Address, 0)
 		}
 		return
 	}
@@ -107,17 +81,16 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 	}
 }
 
-// refuteThrough picks a neighbor that has just been heard to tell all the others that this gateway lives, if that is in doubt.
-func (h *Helpers) refuteThrough(helper *overlay.Neighbor, ownDelay base.Time) {
+// refuteThrough picks a gateway that has just been heard to tell all neighbors that this gateway lives, if that is in doubt.
+func (h *Helpers) refuteThrough(messenger netip.AddrPort, ownDelay base.Time) {
 	gap := peer.CallGap + ownDelay
 	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < base.MinSilence+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
-		h.refutedAt, h.messenger = h.self.Now, helper.Address
+		h.refutedAt, h.messenger = h.self.Now, messenger
 	}
 }
 
 // Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
 func (h *Helpers) Refute(share pacer.Share) {
-	h.answerSeekers(share)
 	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {
 		return
 	}
@@ -127,6 +100,11 @@ func (h *Helpers) Refute(share pacer.Share) {
 			told = append(told, n.Pointer)
 		}
 	}
-	h.answer(h.messenger, told, share)
+	if first := h.fitting(told); len(first) > 0 {
+		h.port.Begin()
+		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
+		h.pacer.Send(h.messenger, share)
+		h.seek(h.messenger, told[len(first):], true)
+	}
 	h.messenger = netip.AddrPort{}
 }

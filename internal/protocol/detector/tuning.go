@@ -19,8 +19,8 @@ const (
 
 	// fewWitnesses are told of a suspect that others tell of too, and of its verdict.
 	fewWitnesses = 4
-	// A gateway with only fewNeighbors calls them all.
-	fewNeighbors = 10
+	// A call goes to fewHelpers, or to manyHelpers if nobody else is calling.
+	fewHelpers, manyHelpers = 3, 12
 	// outerNeighbors on each side count as far off.
 	outerNeighbors = 2
 

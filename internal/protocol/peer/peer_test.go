@@ -98,11 +98,11 @@ func TestHowAChallengeEnds(t *testing.T) {
 		want     State
 		from, to base.Time
 	}{
-		"a crash":                     {func(*trial) {}, Dead, 2100 * ms, 2200 * ms},
-		"a crash that others saw":     {func(t *trial) { t.watch.reported = true }, Dead, 2100 * ms, 2200 * ms},
+		"a crash":                     {func(*trial) {}, Dead, 2200 * ms, 2300 * ms},
+		"a crash that others saw":     {func(t *trial) { t.watch.reported = true }, Dead, 2200 * ms, 2300 * ms},
 		"a crash among 30":            {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 2100 * ms, 2200 * ms},
 		"a crash that another judged": {func(t *trial) { t.watch.Report(began, true) }, Dead, 200 * ms, 300 * ms},
-		"a verdict on one just heard": {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 2100 * ms, 2200 * ms},
+		"a verdict on one just heard": {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 2200 * ms, 2300 * ms},
 		"a crash under heavy loss":    {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
 		"an unmeasured peer":          {func(t *trial) { t.watch.roundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
 		"a peer on a small budget":    {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
@@ -116,7 +116,7 @@ func TestHowAChallengeEnds(t *testing.T) {
 		}, Abandoned, longestTrial, longestTrial + time.Second},
 		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 4 * time.Second, 5 * time.Second},
 		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 5 * time.Second, 6 * time.Second},
-		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3500 * ms, 3900 * ms},
+		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3500 * ms, 4 * time.Second},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, base.MaxPatience, 16 * time.Second},

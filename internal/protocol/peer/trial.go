@@ -260,7 +260,7 @@ func (t Trial) CallAt() base.Time {
 		return t.c.Now
 	case q.calls == 1 && !t.w.reported:
 		return q.calledAt // one lost datagram must not decide
-	case q.calledAt < q.firstCallAt+fade && !t.c.Storm:
+	case q.calledAt < q.firstCallAt+fade && t.c.Suspects == 1:
 		return q.firstCallAt + fade // the others may have met a fade
 	}
 	return q.calledAt + base.MinSilence + t.w.EchoTakes()

@@ -29,8 +29,12 @@ func (t Trial) helpersTake() base.Time {
 	helper := min(max(t.w.evidence.helperTakes, t.c.Link.Delay()), promisedRoundTrip)
 	// The calls lie as close together on slow paths, but fewer are answered in that time, and each waits in longer queues.
 	helper += max(helper-slowPeer, 0) / 2
+	afterFade := fade + min(helper, longestGap)
+	if t.c.Suspects == 1 {
+		afterFade += TryGap // telling all its witnesses takes more than a round's budget
+	}
 	// Word through the slowest witness crosses that one's link four times. Word through the others may follow a fade.
-	return t.wait() + max(2*helper-t.c.Link.Delay(), 5*t.slowestWitness()/2, fade+min(helper, longestGap))
+	return t.wait() + max(2*helper-t.c.Link.Delay(), 5*t.slowestWitness()/2, afterFade)
 }
 
 // condemnAt is never, until all the evidence but the last wait is in.

@@ -137,11 +137,11 @@ func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 // Report notes that another gateway gets no answer from it, or has even reached a verdict.
 // A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
 func (w *Watch) Report(now base.Time, verdict bool) {
-	w.reported = true
+	w.reported = w.reported || !w.Accused()
 	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-fade
 }
 
-// Reported reports whether another gateway has got no answer from it since its last echo.
+// Reported reports whether another gateway was the first to tell of its silence.
 func (w *Watch) Reported() bool { return w.reported }
 
 // Condemned reports whether another gateway has reached a verdict that holds here too.

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// The tries that meet the block say nothing of a fade that begins after them.
+func TestAGatewayThatOneNeighborReachesOutlastsAFadeAtAnyMoment(t *testing.T) {
+	for delay := time.Duration(0); delay < 800*time.Millisecond; delay += 100 * time.Millisecond {
+		t.Run(fmt.Sprint("after ", delay), func(t *testing.T) {
+			f, nodes := convergedFleet(t, fieldFleet)
+			target := nodes[len(nodes)/2]
+			neighbors := neighborsOf(target, nodes)
+			f.RunFor(20 * time.Second)
+			f.cut([]*Node{target}, except(nodes, target, neighbors[0]))
+			calls := f.schedule(4*time.Second, 10, neighbors[1:], *LookupCall(target.ID()))
+			f.RunFor(delay)
+			mend := f.Degrade([]*Node{target}, link.Profile{Loss: 1})
+			f.RunFor(1450 * time.Millisecond)
+			mend()
+			f.mustNeverGet(gateway.NotFound, f.finish(calls))
+		})
+	}
+}
+
+func TestGatewaysThatRunOnlyEveryFadeAreKeptAndKeepOthers(t *testing.T) {
+	f, nodes := convergedFleet(t, 100)
+	starved := nodes[30:60]
+	f.forbidEvictions()
+	calls := f.schedule(30*time.Second, 10, except(nodes, starved...), *LookupCall(starved[10].ID()))
+	for range 20 {
+		for _, n := range starved {
+			n.Pause()
+		}
+		f.RunFor(1490 * time.Millisecond)
+		for _, n := range starved {
+			n.Resume()
+		}
+		f.RunFor(10 * time.Millisecond)
+	}
+	if !warns(starved[10], gateway.WarnShortOfCPU) || warns(starved[10], gateway.WarnLossyLink) || warns(nodes[29], gateway.WarnLossyLink) {
+		t.Errorf("it warns of %v, and a gateway beside the machine of %v", starved[10].Status().Warnings, nodes[29].Status().Warnings)
+	}
+	f.mustNeverGet(gateway.NotFound, f.finish(calls))
+	f.mustSettle(nodes)
+}
