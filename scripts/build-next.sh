@@ -22,7 +22,7 @@ edit() {
 
 edit "$wire/header.go" 's/^(\tRevision = [0-9]+)/\1 + 1/'
 edit "$wire/kinds.go" 's/^\tcase \*From:/\tcase *Greeting:\n\t\tm.fields(c.begin(62))\n&/; s/^\tblank\[From\],/& blank[Greeting],/'
-grown='^(func \(m \*(Sync|Query|Report|Word)\) )fields'
+grown='^(func \(m \*(Sync|Query|Report|Update)\) )fields'
 for file in $(grep -lE "$grown" "$wire"/*.go); do
 	edit "$file" "s/$grown/\1released/"
 done
@@ -37,7 +37,7 @@ func (m *Greeting) fields(c *codec) { c.added() }
 func (m *Sync) fields(c *codec)     { m.released(c); c.added() }
 func (m *Query) fields(c *codec)    { m.released(c); c.added() }
 func (m *Report) fields(c *codec)   { m.released(c); c.added() }
-func (m *Word) fields(c *codec)     { m.released(c); c.added() }
+func (m *Update) fields(c *codec)   { m.released(c); c.added() }
 
 // added is the new field. From an earlier build it must read as zero.
 func (c *codec) added() {

@@ -28,9 +28,6 @@ const (
 	maxCoreLines = 17500
 )
 
-// yetToShrink are the types that are still over the limit. They may not grow.
-var yetToShrink = map[string]int{"watch.Watcher": 53}
-
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
 func coreFiles(t *testing.T) map[string][]string {
 	t.Helper()
@@ -122,7 +119,7 @@ func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
 				count++
 			}
 		}
-		if count > max(maxMethods, yetToShrink[nameOf(named)]) {
+		if count > maxMethods {
 			t.Errorf("%s has %d methods, %d of them its own, and the limit is %d: give a part of its job to another type",
 				nameOf(named), count, named.NumMethods(), maxMethods)
 		}

@@ -18,7 +18,7 @@ func (g *Gateway) audit() {
 	g.contacts.Audit()
 	g.tenure.Audit()
 	g.roster.Audit()
-	g.herald.Audit()
+	g.publisher.Audit()
 	g.watcher.Audit()
 	g.self.RepairSoon()
 }

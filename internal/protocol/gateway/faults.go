@@ -34,6 +34,6 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	g.replier.Scramble(s)
 	g.router.Scramble(s)
 	g.searches.Scramble(s)
-	g.herald.Scramble(s)
+	g.publisher.Scramble(s)
 	g.watcher.Scramble(s)
 }

@@ -62,7 +62,7 @@ func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
 	}
 	g.farewell.messengers = byLevel[:min(len(byLevel), messengers)]
 	neighbors := len(order)
-	for _, watcher := range g.herald.Farewells() {
+	for _, watcher := range g.publisher.Farewells() {
 		add(watcher)
 	}
 	kin, early := min(neighbors, g.self.Budget/2), min(len(order), neighbors+g.self.Budget/4)
@@ -104,6 +104,6 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 			}
 		}
 	}
-	g.herald.Departing(n, m)
+	g.publisher.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }

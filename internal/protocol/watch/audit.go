@@ -3,126 +3,103 @@ package watch
 import (
 	"cmp"
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// longestLease is the most that a hail can ask for.
-const longestLease = math.MaxUint16 * time.Second
+var longestSpread = wire.Span(math.MaxUint8).Duration()
 
 // Audit derives again what can be derived, and pulls the timers back into their range.
 func (w *Watcher) Audit() {
-	now, s := w.Self.Now, &w.surveys
+	now, s := w.Self.Now, &w.searches
+	slices.SortStableFunc(w.members, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
+	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
-	w.roster.order()
 	// Junk may have hidden a change, so any sign of it has everything looked at again.
-	junk := max(w.heardAt, w.steppedAt) > now || !s.sound(now)
-	for _, m := range w.roster {
-		junk = junk || !m.sound(now)
-	}
-	if junk {
-		w.heardAt, w.steppedAt, w.surveys = min(w.heardAt, now), base.LongAgo, surveys{}
-		for _, m := range w.roster {
-			*m = member{listing: m.listing, lead: m.Address, heardAt: base.LongAgo, toldAt: base.LongAgo, foundAt: base.LongAgo, hailAt: now, askedAt: now, accusedAt: base.Never}
+	if max(w.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
+		slices.ContainsFunc(s.open, func(open openSearch) bool { return open.began > now || open.began < now-search.MaxTimeout }) {
+		w.heardAt, w.passedAt, w.searches, w.crowd = min(w.heardAt, now), base.LongAgo, searches{}, 0
+		for i, m := range w.members {
+			w.members[i] = newMember(m.listing)
 		}
-		w.survey(wholeLine)
+		w.relist(skipplus.WholeLine)
 	}
-	latest := now + w.renewEvery()
-	for _, m := range w.roster {
-		m.hail.Audit(now)
-		if m.hailAt = min(m.hailAt, latest); m.unsettled() && !m.owed && !m.hail.Open() {
-			w.summon(m, beatEvery+spreadFor(m.watchers))
+	latest := now + w.renewalPeriod()
+	for _, m := range w.members {
+		m.question.Audit(now)
+		m.askAt = min(m.askAt, latest)
+		if m.owed || m.run == 0 || m.suspect {
+			w.schedule(m, sampleEvery+m.spread)
 		}
 	}
 	wanted := s.wanted
 	s.wanted = nil
 	for _, r := range wanted {
-		w.survey(r)
+		w.list(r)
 	}
-	if !w.lapsed {
-		w.review()
+	if !w.cutOff {
+		w.checkGaps()
 	}
-	w.pace.audit(now)
-	w.beatAt, s.restUntil = min(w.beatAt, now+w.beatPeriod()), min(s.restUntil, now+2*firstRest<<maxDoublings)
+	w.limiter.opensAt = min(w.limiter.opensAt, now+base.MinSilence)
+	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
+	w.sampleAt, s.restUntil = min(w.sampleAt, now+w.samplePeriod()), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
+	s.turnAt = min(s.turnAt, now+feederSize*w.crowd/idsPerSpread)
 	w.wake()
 }
 
-func (r *roster) order() {
-	slices.SortStableFunc(*r, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
-	*r = slices.CompactFunc(*r, func(a, b *member) bool { return a.ID == b.ID })
-}
-
-func (s *surveys) sound(now base.Time) bool {
-	return !slices.ContainsFunc(s.open, func(open survey) bool { return open.began > now || open.began < now-2*surveyTimeout })
-}
-
 func (m *member) sound(now base.Time) bool {
-	return max(m.heardAt, m.toldAt, m.foundAt) <= now && (m.askedAt <= now || m.askedAt == base.Never) && (m.accusedAt <= now || m.accusedAt == base.Never) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
-		m.watchers <= MaxWatchers && (!m.hail.Open() || max(m.hail.FirstAt, m.hail.LastAt) <= now && m.hailAt <= now+2*(slowestTry+spreadFor(m.watchers)))
+	return m.heardAt <= now && (m.doubtedAt <= now || !m.doubted()) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip && m.spread <= longestSpread &&
+		(!m.question.Open() || max(m.question.FirstAt, m.question.LastAt) <= now && m.askAt <= now+2*slowestTry+longestSpread)
 }
 
 // Scramble sets all state to junk, but for the clients and what they have been told.
 func (w *Watcher) Scramble(s base.Scrambler) {
 	if s.Flag() {
-		w.enroll(s.Pointer(), 0)
+		w.add(s.Pointer(), 0)
 	}
-	for _, m := range w.roster {
+	junk := func() sight { return sight{s.Pointer().ID, uint16(s.Uint32()), s.Flag(), s.Flag()} }
+	for _, m := range w.members {
 		*m = member{
-			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), watchers: uint16(s.Either(0)),
-			hail: s.Challenge(), hailAt: s.Time(), accusedAt: s.Time(), foundAt: s.Time(), doubted: s.Flag(), departed: s.Flag(), lostPower: s.Flag(), owed: s.Flag(),
-			sees: [2]skipplus.ID{s.Pointer().ID, s.Pointer().ID}, askedAt: s.Time(), toldAt: s.Time(),
+			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), spread: wire.Span(s.Either(0)).Duration(),
+			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), departed: s.Flag(), lostPower: s.Flag(),
 		}
 	}
-	w.surveys = surveys{
-		wanted: spans{s.Range()}, open: []survey{{s.Uint64(), s.Range(), s.Time(), spans{s.Range()}}}, cursor: s.Pointer().ID,
-		resting: spans{s.Range()}, restUntil: s.Time(), rests: uint8(s.Uint32()),
-	}
-	w.address, w.untended = s.Pointer().Address, spans{s.Range()}
-	w.pace, w.lull, w.lapsed, w.partitioned = pace{s.Time(), s.Flag()}, lull{s.Time()}, s.Flag(), s.Flag()
-	w.heardAt, w.dueAt, w.steppedAt, w.beatAt = s.Time(), s.Time(), s.Time(), s.Time()
+	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32())}
+	w.address, w.crowd = s.Pointer().Address, wire.Span(s.Either(0)).Duration()
+	w.limiter, w.cutOff, w.partitioned = limiter{s.Time()}, s.Flag(), s.Flag()
+	w.heardAt, w.dueAt, w.passedAt, w.sampleAt = s.Time(), s.Time(), s.Time(), s.Time()
 }
 
-// Audit drops the leases that have run out, and restores their order.
-func (h *Herald) Audit() {
-	now, before := h.Self.Now, len(h.leases)
-	h.leases = slices.DeleteFunc(h.leases, func(l lease) bool { return l.until <= now || l.until > now+longestLease })
-	slices.SortFunc(h.leases, compareLeases)
-	h.leases = slices.CompactFunc(h.leases, func(a, b lease) bool { return a.to == b.to })
-	if h.untold = min(max(h.untold, 0), len(h.leases)); h.untold > 0 && len(h.leases) < before {
-		h.untold = len(h.leases) // the cursor has slipped
+// Audit drops the subscriptions that have run out, and restores their order.
+func (p *Publisher) Audit() {
+	now := p.Self.Now
+	p.subscribers = slices.DeleteFunc(p.subscribers, func(s subscriber) bool { return s.until <= now || s.until > now+math.MaxUint16*time.Second })
+	slices.SortFunc(p.subscribers, compareSubscribers)
+	p.subscribers = slices.CompactFunc(p.subscribers, func(a, b subscriber) bool { return a.to == b.to })
+	p.pending = slices.ContainsFunc(p.subscribers, func(s subscriber) bool { return s.due })
+	if p.repeatAt != base.Never {
+		p.repeatAt = min(p.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
 	}
-	h.owed = nil
-	for _, l := range h.leases {
-		if l.hail.Nonce != 0 {
-			h.owed = append(h.owed, l.to)
-		}
-	}
-	if h.repeatAt != base.Never {
-		h.repeatAt = min(h.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
-	}
-	h.pace.audit(now)
+	p.limiter.opensAt = min(p.limiter.opensAt, now+base.MinSilence)
 }
 
 // Scramble sets all state to junk, but for the run and the profile, which are settings.
-func (h *Herald) Scramble(s base.Scrambler) {
+func (p *Publisher) Scramble(s base.Scrambler) {
 	junk := func() wire.Adjacent {
 		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: wire.Departure{ID: s.Pointer().ID, Goodbye: s.Flag(), Power: s.Flag()}}
 	}
-	for i := range h.leases {
-		h.leases[i].until, h.leases[i].hail = s.Time(), wire.Hail{Nonce: uint32(s.Either(0)), At: s.Pointer().Address, Run: s.Uint32()}
+	p.subscribers = append(p.subscribers[:min(len(p.subscribers), MaxWatchers-2)], subscriber{to: s.Pointer().Address})
+	for i, old := range p.subscribers {
+		p.subscribers[i] = subscriber{old.to, s.Time(), wire.Subscribe{Nonce: uint32(s.Either(0)), At: s.Pointer().Address, Run: s.Uint32()}, s.Flag()}
 	}
-	h.owed = []netip.AddrPort{s.Pointer().Address}
-	h.leases = append(h.leases[:min(len(h.leases), MaxWatchers-2)], lease{to: s.Pointer().Address, until: s.Time()})
-	h.leases = base.Disorder(s, h.leases, func(l lease) lease { return l })
-	h.told = wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}, Watchers: uint16(s.Either(0)), Twinned: s.Flag()}
-	h.departed = [2]wire.Departure{junk().Departed, junk().Departed}
-	h.cursor, h.untold, h.repeats, h.repeatAt, h.pace = int(s.Either(0)), s.IntN(2*len(h.leases)), uint8(s.Either(0)), s.Time(), pace{s.Time(), s.Flag()}
-	h.lull = lull{s.Time()}
-	h.errands = []errand{{s.Pointer().Address, &wire.News{From: s.Pointer().ID, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{junk(), junk()}}}}}
+	p.subscribers = base.Disorder(s, p.subscribers, func(s subscriber) subscriber { return s })
+	p.told = wire.Surroundings{Sides: [2]wire.Adjacent{junk(), junk()}, Twin: s.Pointer().Address}
+	p.departed = [2]wire.Departure{junk().Departed, junk().Departed}
+	p.pending, p.repeats, p.repeatAt, p.limiter = s.Flag(), uint8(s.Either(0)), s.Time(), limiter{s.Time()}
 }

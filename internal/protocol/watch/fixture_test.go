@@ -27,18 +27,18 @@ const (
 
 var feeder = skipplus.Range{From: 10, To: 99}
 
-// rig is one gateway's watcher and herald. The test plays all the others, and the searches.
+// rig is one gateway's watcher and publisher. The test plays all the others, and the searches.
 type rig struct {
 	*Parts
-	t       *testing.T
-	watcher Watcher
-	herald  Herald
+	t         *testing.T
+	watcher   Watcher
+	publisher Publisher
 
-	// running holds the run of each gateway that answers hails. Those in listed are what searches find.
+	// running holds the run of each gateway that answers questions. Those in listed are what searches find.
 	running map[skipplus.ID]uint32
 	listed  []skipplus.ID
-	// frozen holds the outlooks of those that have fallen behind.
-	frozen map[skipplus.ID]wire.Outlook
+	// frozen holds the surroundings of those that have fallen behind.
+	frozen map[skipplus.ID]wire.Surroundings
 	// deaf: nothing is heard. refusal, if set, ends every search.
 	deaf    bool
 	refusal search.Reason
@@ -46,6 +46,7 @@ type rig struct {
 
 	asked    []search.RangeRequest
 	searches int
+	searched []string
 	sent     []letter
 	events   []string
 }
@@ -86,7 +87,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	probes := detector.New(&self, port, &lanes, &table)
 	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
 	r.Partitioned = func() bool { return false }
-	r.watcher, r.herald = NewWatcher(r.Parts), NewHerald(r.Parts, []byte("profile"))
+	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.start(members...)
 	return r
 }
@@ -106,7 +107,7 @@ func (r *rig) stop(ids ...skipplus.ID) {
 }
 
 func (r *rig) Lookup(request search.LookupRequest) {
-	r.asked = append(r.asked, search.RangeRequest{Tag: request.Tag, Range: only(request.ID)})
+	r.asked = append(r.asked, search.RangeRequest{Tag: request.Tag, Range: skipplus.Only(request.ID)})
 }
 
 func (r *rig) Range(request search.RangeRequest) { r.asked = append(r.asked, request) }
@@ -120,7 +121,8 @@ func (r *rig) answerSearch(request search.RangeRequest) {
 			answer.More, answer.Next = true, id
 		}
 	}
-	switch r.searches++; {
+	r.searches, r.searched = r.searches+1, append(r.searched, fmt.Sprintf("%d-%d", request.Range.From, request.Range.To))
+	switch {
 	case r.refusal != "":
 		answer = search.Answer{Tag: request.Tag, Reason: r.refusal}
 	case request.Limit == 0 && len(answer.Members) > 0:
@@ -135,8 +137,8 @@ func (r *rig) sender(id skipplus.ID) *session.Sender {
 	return &session.Sender{Pointer: coretest.Peer(id), Boot: bootOf(id, r.running[id])}
 }
 
-// outlook is what a listed gateway sees.
-func (r *rig) outlook(id skipplus.ID) (outlook wire.Outlook) {
+// surroundings is what a listed gateway sees.
+func (r *rig) surroundings(id skipplus.ID) (surroundings wire.Surroundings) {
 	if old, ok := r.frozen[id]; ok {
 		return old
 	}
@@ -144,15 +146,19 @@ func (r *rig) outlook(id skipplus.ID) (outlook wire.Outlook) {
 	for _, side := range base.BothSides {
 		if j := i + side.Step(); j >= 0 && j < len(r.listed) {
 			next := r.sender(r.listed[j])
-			outlook.Sides[side] = wire.Adjacent{Pointer: next.Pointer, Mark: uint16(next.Boot)}
+			surroundings.Sides[side] = wire.Adjacent{Pointer: next.Pointer, Mark: uint16(next.Boot)}
 		}
-		outlook.Sides[side].Vouched = true
+		surroundings.Sides[side].Vouched = true
 	}
-	return outlook
+	return surroundings
 }
 
 func (r *rig) news(from skipplus.ID) {
-	r.watcher.OnNews(&wire.News{From: from, Outlook: r.outlook(from)})
+	r.tell(from, r.surroundings(from))
+}
+
+func (r *rig) tell(from skipplus.ID, seen wire.Surroundings) {
+	r.watcher.OnUpdate(&wire.Update{From: from, Surroundings: seen})
 }
 
 // run lets time pass, and returns what was sent meanwhile.
@@ -164,16 +170,16 @@ func (r *rig) run(period base.Time) []letter {
 		}
 		if r.Self.Now%(8*time.Second) == 0 {
 			r.watcher.Audit()
-			r.herald.Audit()
+			r.publisher.Audit()
 		}
 		asked, before := r.asked, len(r.sent)
 		r.asked = nil
 		r.watcher.Advance()
-		r.herald.Advance()
+		r.publisher.Advance()
 		r.Pacer.Drain(pacer.Notices, pacer.Lookups)
 		r.Pacer.Drain(pacer.Queries, pacer.Lookups)
 		for _, l := range r.sent[before:] {
-			r.answerHail(l)
+			r.answerQuestion(l)
 		}
 		for _, request := range asked {
 			r.answerSearch(request)
@@ -182,15 +188,15 @@ func (r *rig) run(period base.Time) []letter {
 	return r.sent
 }
 
-func (r *rig) answerHail(l letter) {
+func (r *rig) answerQuestion(l letter) {
 	ip := l.to.Addr().As4()
 	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
-	if hail, ok := l.message.(*wire.Hail); ok && r.running[id] != 0 && !r.deaf {
-		word := &wire.Word{Nonce: hail.Nonce, At: hail.At, Run: r.running[id], Full: r.full}
+	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf {
+		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full}
 		if slices.Contains(r.listed, id) {
-			word.Outlook = r.outlook(id)
+			word.Surroundings = r.surroundings(id)
 		}
-		r.watcher.OnWord(r.sender(id), word)
+		r.watcher.OnUpdate(word)
 	}
 }
 
@@ -211,6 +217,14 @@ func (r *rig) expect(period base.Time, want ...string) {
 		r.t.Fatalf("got %q, want %q", r.events, want)
 	}
 	r.events = nil
+}
+
+// expectInAnyOrder is expect for events whose order is luck. They are given sorted.
+func (r *rig) expectInAnyOrder(period base.Time, want ...string) {
+	r.t.Helper()
+	r.run(period)
+	slices.Sort(r.events)
+	r.expect(0, want...)
 }
 
 // synced returns a rig that watches members 20, 30 and 40, between flanks 5 and 200.

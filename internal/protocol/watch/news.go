@@ -1,98 +1,143 @@
 package watch
 
 import (
-	"time"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// Of the members that a gateway passes over without vouching for the gap, the nearest fewSkipped are hailed.
-	// A joiner's first neighbors may lie anywhere.
-	fewSkipped = 4
-	// A member heard within justHeard is not doubted on another's word, which may be older.
-	justHeard = 200 * time.Millisecond
-	// From wideRoster members on, a storm's news can fill the link.
-	wideRoster = 256
-)
+// Of the members that a gateway passes over without vouching for the gap, the nearest fewSkipped are asked.
+// A joiner's first neighbors may lie anywhere.
+const fewSkipped = 4
 
-// OnNews takes in a member's news.
-func (w *Watcher) OnNews(news *wire.News) {
-	sender := w.roster.find(news.From)
-	if w.lapsed || sender == nil {
+// OnUpdate takes in an answer or news, and looks into whatever it and the list disagree on.
+// No event rests on what a gateway says of others, so news that is late, repeated or wrong costs a few questions.
+func (w *Watcher) OnUpdate(update *wire.Update) {
+	m := w.members.find(update.From)
+	if m == nil || w.cutOff {
 		return
 	}
-	if len(w.roster) >= wideRoster && w.Pacer.Flooded() {
-		w.disown(wholeLine, ReasonFlooded)
-		w.surveyLater(wholeLine)
-	}
-	w.consider(sender, &news.Outlook, false)
-}
-
-// consider looks into whatever an outlook and the roster disagree on. No event rests on
-// an outlook, so one that is late, repeated or wrong costs a few hails. With first, its sender is new to the roster.
-func (w *Watcher) consider(sender *member, outlook *wire.Outlook, first bool) {
-	from, spread := sender.ID, spreadFor(outlook.Watchers)
-	sender.sees, sender.toldAt = [2]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}, w.Self.Now
-	if outlook.Twinned != sender.twin.IsValid() {
-		w.summon(sender, spread)
+	first := m.run == 0
+	m.heardAt, m.spread = w.Self.Now, update.Spread.Duration()
+	w.crowd = max(w.crowd, m.spread)
+	switch {
+	case m.question.Matches(update.Nonce) && update.Run != 0:
+		w.onAnswer(m, update)
+	case update.Twin != m.twin:
+		w.require(m)
+	case len(w.members) >= pageSize && w.Pacer.Flooded():
+		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
 	}
 	for _, side := range base.BothSides {
-		next := &outlook.Sides[side]
-		present := next.Address.IsValid()
-		if present && (next.ID == from || base.SideOf(from, next.ID) != side) {
-			continue
-		}
-		if present {
-			sender.sees[side] = next.ID - skipplus.ID(side.Step())
-		}
-		w.considerSkipped(w.roster.skipped(from, side, next), next, spread)
-		switch m := w.roster.find(next.ID); {
-		case !present:
-		case m == nil:
-			// Two strangers in a row may be the first of thousands, which only a search finds quickly.
-			gap, atEdge := w.roster.gap(next.ID), w.covered.contains(from) && !w.covered.contains(next.ID)
-			if !next.Doubted && w.enroll(next.Pointer, outlook.Watchers) && first && !atEdge {
-				w.survey(gap)
+		next, before := &update.Sides[side], m.sides[side]
+		end := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[side]
+		if next.Address.IsValid() {
+			if next.ID == m.ID || base.SideOf(m.ID, next.ID) != side {
+				continue
 			}
-		case next.Doubted:
-			m.doubted = true
-			w.summon(m, spread)
-		case next.Address != m.lead || next.Mark != uint16(m.boot) && m.run != 0:
-			m.watchers = max(m.watchers, outlook.Watchers)
-			w.resummon(m, next.Pointer, spread)
+			end = next.ID - skipplus.ID(side.Step())
+			w.meet(m, next, first)
+		}
+		m.sides[side] = sight{end, next.Mark, next.Doubted, next.Vouched}
+		// Two members that disagree would otherwise have each other asked for ever.
+		if update.Nonce == 0 || m.sides[side] != before {
+			w.checkSkipped(m, side, next)
+			w.checkAdjacent(m, next)
 		}
 	}
 }
 
-// skipped returns the members between a gateway and the one next to it.
-func (r roster) skipped(from skipplus.ID, side base.Side, next *wire.Adjacent) roster {
-	begin, end := r.bounds(only(from))
-	between := [...]roster{r[:begin], r[end:]}[side]
-	if next.Address.IsValid() {
-		begin, end = between.bounds(only(next.ID))
-		between = [...]roster{between[end:], between[:begin]}[side]
+// meet enters a stranger that a member names. Two in a row may be the first of thousands, which only a search
+// finds quickly. For the same reason, a new flank's word of a still nearer one is not followed.
+func (w *Watcher) meet(m *member, next *wire.Adjacent, first bool) {
+	if next.Doubted || w.members.find(next.ID) != nil || first && !w.covered.overlaps(skipplus.Range{From: min(m.ID, next.ID), To: max(m.ID, next.ID)}) {
+		return
 	}
-	if !next.Vouched && len(between) > fewSkipped {
-		between = [...]roster{between[len(between)-fewSkipped:], between[:fewSkipped]}[side]
+	if first && w.covered.contains(next.ID) {
+		w.list(w.members.gap(next.ID))
 	}
-	return between
+	w.add(next.Pointer, m.spread)
 }
 
-func (w *Watcher) considerSkipped(skipped roster, next *wire.Adjacent, spread base.Time) {
+func (w *Watcher) checkAdjacent(teller *member, next *wire.Adjacent) {
+	switch m := w.members.find(next.ID); {
+	case m == nil || !next.Address.IsValid():
+	case next.Doubted:
+		w.require(m)
+	case next.Address != m.lead || next.Mark != uint16(m.boot) && m.run != 0:
+		m.spread = max(m.spread, teller.spread)
+		w.follow(m, next.Pointer)
+	}
+}
+
+// checkSkipped looks into the members between a gateway and the one that it takes to be next.
+func (w *Watcher) checkSkipped(teller *member, side base.Side, next *wire.Adjacent) {
+	end := teller.sides[side].end
+	if end == teller.ID {
+		return
+	}
+	beside := teller.ID + skipplus.ID(side.Step())
+	skipped := w.members.within(skipplus.Range{From: min(beside, end), To: max(beside, end)})
+	if !next.Vouched && len(skipped) > fewSkipped {
+		skipped = [...]memberList{skipped[len(skipped)-fewSkipped:], skipped[:fewSkipped]}[side]
+	}
+	if len(skipped) > fewSkipped {
+		w.doubtAll(skipped)
+		return
+	}
 	for _, m := range skipped {
-		if w.Self.Now-m.heardAt < justHeard {
-			continue
+		if w.Self.Now-m.provedAt < 2*w.Self.Round+m.roundTrip {
+			continue // the news may be older than that answer
 		}
 		if next.Departed.Goodbye && next.Departed.ID == m.ID {
 			m.departed, m.lostPower = true, next.Departed.Power
 		}
-		w.summon(m, spread)
-		if (next.Vouched || m.doubted || m.departed) && w.covered.contains(m.ID) {
-			m.doubted = true
-			w.accuse(m)
+		w.require(m)
+		if next.Vouched || m.departed {
+			w.doubt(m)
 		}
 	}
+}
+
+// doubt has a search decide whether a member is gone. A flank is only asked.
+func (w *Watcher) doubt(m *member) {
+	if !w.covered.contains(m.ID) {
+		w.require(m)
+	} else if !m.doubted() {
+		m.doubtedAt = w.Self.Now
+		w.wake()
+	}
+}
+
+// doubtAll is doubt for members in a row. One range costs less than many lookups, and others may share it.
+func (w *Watcher) doubtAll(row memberList) {
+	added := 0
+	for _, m := range row {
+		if !m.doubted() {
+			added++
+		}
+		w.doubt(m)
+	}
+	if added <= fewSkipped {
+		return
+	}
+	ids := w.members.between(w.members.bounds(skipplus.Range{From: row[0].ID, To: row[len(row)-1].ID}))
+	w.list(ids)
+	if added > pageSize {
+		w.goStale(ids, ReasonBehind)
+	}
+}
+
+// doubtBeside doubts up to half a page of members on each side of an id, as far as one that was heard about the time that it died.
+func (w *Watcher) doubtBeside(id skipplus.ID, diedBy base.Time) {
+	near := w.members.around(skipplus.Only(id), pageSize/2)
+	unheard := func(m *member) bool { return m.heardAt < diedBy-sampleEvery && m.run != 0 }
+	from, to := near.bounds(skipplus.Only(id))
+	for inside := true; inside && from > 0 && unheard(near[from-1]); from-- {
+		inside = w.covered.contains(near[from-1].ID)
+	}
+	for inside := true; inside && to < len(near) && unheard(near[to]); to++ {
+		inside = w.covered.contains(near[to].ID)
+	}
+	w.doubtAll(near[from:to])
 }

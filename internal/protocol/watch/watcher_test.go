@@ -28,9 +28,9 @@ func TestNewsLeadsToJoinsRestartsAndDeaths(t *testing.T) {
 	r.news(40)
 	r.expect(moment, "down 30.2 silent")
 	r.stop(20)
-	outlook := r.outlook(10)
-	outlook.Sides[base.Right].Departed = wire.Departure{ID: 20, Goodbye: true}
-	r.watcher.OnNews(&wire.News{From: 10, Outlook: outlook})
+	surroundings := r.surroundings(10)
+	surroundings.Sides[base.Right].Departed = wire.Departure{ID: 20, Goodbye: true}
+	r.tell(10, surroundings)
 	r.expect(moment, "down 20.1 left")
 }
 
@@ -40,18 +40,18 @@ func TestFalseNewsChangesNothing(t *testing.T) {
 		{Vouched: true}, {Pointer: coretest.Peer(25)}, {Pointer: coretest.Peer(30), Doubted: true}, {Pointer: coretest.Peer(1)},
 		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.Departure{ID: 30, Goodbye: true}},
 	} {
-		r.watcher.OnNews(&wire.News{From: 20, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{base.Right: next}}})
+		r.tell(20, wire.Surroundings{Sides: [2]wire.Adjacent{base.Right: next}})
 		r.expect(10 * time.Second)
 	}
-	if len(r.watcher.roster) != 5 {
-		t.Errorf("the roster has %d", len(r.watcher.roster))
+	if len(r.watcher.members) != 5 {
+		t.Errorf("the list has %d", len(r.watcher.members))
 	}
 }
 
 func TestOnlyAFreshWordOrGoodbyeOfThisRunCounts(t *testing.T) {
 	r := synced(t)
 	old := r.sender(30)
-	r.watcher.OnWord(old, &wire.Word{Nonce: 64, Run: 9, At: old.Address})
+	r.watcher.OnUpdate(&wire.Update{From: 30, Nonce: 64, Run: 9, At: old.Address})
 	r.start(30)
 	r.news(20)
 	r.expect(moment, "up 30.2")
@@ -74,38 +74,38 @@ func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 
 	r.refusal, r.searches = search.ReasonRepairing, 0
 	r.stop(20, 30, 40, 5, 200)
-	r.expect(4*time.Second, "suspect 30.1", "stale "+string(search.ReasonRepairing), "suspect 20.1", "suspect 40.1")
+	r.expectInAnyOrder(4*time.Second, "stale "+string(search.ReasonRepairing), "suspect 20.1", "suspect 30.1", "suspect 40.1")
 	r.expect(time.Minute)
 	r.searches = 0
 	if r.expect(time.Minute); r.searches > 3 {
 		t.Errorf("%d searches in the second minute of refusals", r.searches)
 	}
 	r.refusal = ""
-	r.expect(3*time.Minute, "down 20.1 silent", "down 30.1 silent", "down 40.1 silent", "synced")
+	r.expectInAnyOrder(3*time.Minute, "down 20.1 silent", "down 30.1 silent", "down 40.1 silent", "synced")
 }
 
-func TestADeathHasThoseHailedThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
+func TestADeathHasThoseSoughtThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
 	r := newRig(t, 5, 20, 70, 80, 200)
 	_ = r.watch(1, feeder)
 	r.run(time.Second)
-	r.events, r.watcher.beatAt = nil, r.Self.Now+time.Minute // no beat is to find them
-	r.run(newsShowsLife)
+	r.events, r.watcher.sampleAt = nil, r.Self.Now+time.Minute // no sample is to find them
+	r.run(3 * time.Second)
 	r.stop(70, 80)
-	r.watcher.OnNews(&wire.News{From: 200, Outlook: wire.Outlook{Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(80), Doubted: true}}}})
+	r.tell(200, wire.Surroundings{Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(80), Doubted: true}}})
 	if r.run(4 * time.Second); !slices.Contains(r.events, "down 70.1 silent") {
 		t.Errorf("got %q", r.events)
 	}
 }
 
-func TestAWatcherThatCannotHailAsFastAsNewsComesIsStale(t *testing.T) {
+func TestAWatcherThatCannotAskAsFastAsNewsComesIsStale(t *testing.T) {
 	r := synced(t)
 	r.start(30)
 	r.news(20)
 	for range 12 {
-		r.watcher.pace.opensAt = r.Self.Now + 2*time.Second
+		r.watcher.limiter.opensAt = r.Self.Now + 2*time.Second
 		r.run(time.Second)
 	}
-	r.expect(3*time.Second, "stale "+ReasonMute, "up 30.2", "synced")
+	r.expect(3*time.Second, "stale "+ReasonBehind, "up 30.2", "synced")
 }
 
 func TestAJoinerThatDoesNotAnswerLeavesTheListStale(t *testing.T) {
@@ -123,7 +123,7 @@ func TestAGapThatNobodyWouldTellOfIsSearched(t *testing.T) {
 	r.watcher.OnGoodbye(goodbyeOf(r.sender(5)))
 	r.stop(5)
 	r.start(12)
-	r.frozen = map[skipplus.ID]wire.Outlook{20: {Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(15), Doubted: true}, r.outlook(20).Sides[base.Right]}}}
+	r.frozen = map[skipplus.ID]wire.Surroundings{20: {Sides: [2]wire.Adjacent{{Pointer: coretest.Peer(15), Doubted: true}, r.surroundings(20).Sides[base.Right]}}}
 	r.expect(20*time.Second, "up 12.1")
 }
 
@@ -154,35 +154,35 @@ func TestOwnOutageAndStallAreStale(t *testing.T) {
 	r.watcher.Stalled()
 	r.expect(time.Second, "stale "+ReasonStalled, "synced")
 	r.Port.LearnAddress(coretest.Peer(ownID + 7).Address)
-	if hails := len(r.run(time.Second)); hails < 4 {
-		t.Errorf("only %d leases were taken from the new address", hails)
+	if questions := len(r.run(time.Second)); questions < 4 {
+		t.Errorf("only %d subscriptions were taken from the new address", questions)
 	}
 	r.expect(0, "stale "+ReasonMoved, "synced")
 }
 
-func TestIdleCostsAHailEveryBeat(t *testing.T) {
+func TestIdleCostsAQuestionEveryTwoSeconds(t *testing.T) {
 	r := synced(t)
-	if hails := len(r.run(2 * time.Minute)); hails < 58 || hails > 63 || r.searches > 1 {
-		t.Errorf("%d hails and %d searches", hails, r.searches)
+	if questions := len(r.run(2 * time.Minute)); questions < 58 || questions > 63 || r.searches > 1 {
+		t.Errorf("%d questions and %d searches", questions, r.searches)
 	}
 	r.watcher.Close(1)
-	if sent := len(r.run(time.Minute)); sent > 0 || len(r.watcher.roster) > 0 {
+	if sent := len(r.run(time.Minute)); sent > 0 || len(r.watcher.members) > 0 {
 		t.Errorf("%d were sent after the watch had ended", sent)
 	}
 }
 
-func TestWatchesShareOneRoster(t *testing.T) {
+func TestWatchesShareOneList(t *testing.T) {
 	r := synced(t)
 	searches := r.searches
-	_ = r.watch(2, only(30))
+	_ = r.watch(2, skipplus.Only(30))
 	if r.expect(moment, "up 30.1", "synced"); r.searches != searches {
 		t.Error("it searched again")
 	}
 	r.watcher.Close(1)
 	r.start(40)
 	r.news(30)
-	if r.expect(moment); len(r.watcher.roster) != 3 {
-		t.Errorf("the roster has %d", len(r.watcher.roster))
+	if r.expect(moment); len(r.watcher.members) != 3 {
+		t.Errorf("the list has %d", len(r.watcher.members))
 	}
 }
 
@@ -191,9 +191,9 @@ func TestAWideRangeIsListedInPagesWithinThePace(t *testing.T) {
 	for id := range skipplus.ID(1000) {
 		r.start(1000 + 2*id)
 	}
-	_ = r.watch(1, wholeLine)
-	if hails := len(r.run(2 * time.Second)); hails > 340 || hails < 280 {
-		t.Errorf("%d hails in 2 s", hails)
+	_ = r.watch(1, skipplus.WholeLine)
+	if questions := len(r.run(2 * time.Second)); questions > 340 || questions < 280 {
+		t.Errorf("%d questions in 2 s", questions)
 	}
 	if r.run(6 * time.Second); len(r.events) != 1001 || r.events[1000] != "synced" {
 		t.Fatalf("%d events", len(r.events))
@@ -202,7 +202,7 @@ func TestAWideRangeIsListedInPagesWithinThePace(t *testing.T) {
 	dead := slices.Clone(r.listed[100:700])
 	r.stop(dead...)
 	r.news(r.listed[99])
-	if r.run(time.Second); len(r.events) != len(dead) || r.searches > 4 {
+	if r.run(time.Second); len(r.events) != len(dead)+2 || r.events[0] != "stale "+ReasonBehind || r.events[len(dead)+1] != "synced" || r.searches > 4 {
 		t.Errorf("%d events after %d searches", len(r.events), r.searches)
 	}
 }
@@ -229,12 +229,12 @@ func TestTheWatcherRecoversFromAnyState(t *testing.T) {
 		r.start(25)
 		r.run(20 * time.Second)
 		var up []skipplus.ID
-		for _, m := range r.watcher.roster.within(feeder) {
-			if !m.unsettled() {
+		for _, m := range r.watcher.members.within(feeder) {
+			if m.settled() {
 				up = append(up, m.ID)
 			}
 		}
-		if !slices.Equal(up, []skipplus.ID{20, 25, 40}) || !r.watcher.allSynced() || slices.Contains(r.events, "down 20.1 silent") {
+		if !slices.Equal(up, []skipplus.ID{20, 25, 40}) || !r.watcher.clients[0].synced || slices.Contains(r.events, "down 20.1 silent") {
 			t.Errorf("seed %d: %v are up after %q", seed, up, r.events)
 		}
 	}
@@ -245,10 +245,10 @@ func TestTheWatcherRecoversFromAnyState(t *testing.T) {
 	})
 }
 
-func TestSpansAgreeWithASet(t *testing.T) {
+func TestIDSetsAgreeWithASet(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, first := range []skipplus.ID{0, skipplus.MaxID - 31} {
-		var s spans
+		var s idSet
 		var set [32]bool
 		for range 1000 {
 			a, b, add := random.IntN(32), random.IntN(32), random.IntN(2) == 0

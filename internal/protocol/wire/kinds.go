@@ -46,12 +46,10 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(48))
 	case *Condition:
 		m.fields(c.begin(49))
-	case *Hail:
+	case *Subscribe:
 		m.fields(c.begin(50))
-	case *Word:
+	case *Update:
 		m.fields(c.begin(51))
-	case *News:
-		m.fields(c.begin(52))
 	case *Relay:
 		m.fields(c.begin(relayKind))
 	case *Direct:
@@ -88,9 +86,8 @@ var blanks = byKind(
 	blank[Heard],
 	blank[Inquiry],
 	blank[Condition],
-	blank[Hail],
-	blank[Word],
-	blank[News],
+	blank[Subscribe],
+	blank[Update],
 	blank[Relay],
 	blank[Direct],
 	blank[Seek],

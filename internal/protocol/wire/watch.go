@@ -6,88 +6,80 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// Hail asks a gateway for its Word, and for its News from now on.
-type Hail struct {
+// Subscribe asks a gateway for an Update now, and for one at each change from now on.
+type Subscribe struct {
 	Nonce uint32
-	// At is where it was sent. The Word repeats that, and so proves the address.
+	// At is where it was sent. The answer repeats that, and so proves the address.
 	At netip.AddrPort
-	// LeaseSeconds is how long the News is wanted.
-	LeaseSeconds uint16
-	// Run is that of the last Word. While it lasts, the profile is left out.
+	// Seconds is how long the subscription is to last.
+	Seconds uint16
+	// Run is that of the last answer. While it lasts, the profile is left out.
 	Run uint32
 }
 
-func (m *Hail) fields(c *codec) {
+func (m *Subscribe) fields(c *codec) {
 	integer(c, &m.Nonce, 4)
 	c.address(&m.At)
-	integer(c, &m.LeaseSeconds, 2)
+	integer(c, &m.Seconds, 2)
 	integer(c, &m.Run, 4)
 }
 
-// Word answers a Hail.
-type Word struct {
-	Nonce uint32
-	At    netip.AddrPort
-	// Run is drawn at each start, and is not zero. Unlike the header's boot number, it outlasts a stall.
-	Run uint32
-	// Full: there was no room for the lease.
-	Full    bool
-	Outlook Outlook
-	Profile []byte
-	// Others have hailed too, and the receiver is to pass the word on to them.
-	Others []Hailer
-	// From and Boot are those of the gateway whose word it is, if it has been passed on. Otherwise Boot is zero.
+// Update says what a gateway sees beside it. With a nonce it answers a Subscribe, and proves that the gateway runs.
+// Without, it is news, which only says where to look.
+type Update struct {
 	From skipplus.ID
+	Surroundings
+	// Spread is the time over which its subscribers should spread their questions, since they are many or it is slow.
+	Spread Span
+	// Others are more subscribers, to whom the receiver is to pass it on.
+	Others []Recipient
+
+	Nonce uint32
+	// The rest is sent only with a nonce.
+	At netip.AddrPort
+	// Run is drawn at each start, and is not zero. Unlike the boot number, it outlasts a stall.
+	Run  uint32
 	Boot uint64
-	// Twin, if valid, is where another gateway uses the same id.
-	Twin netip.AddrPort
+	// Full: there was no room for the subscription.
+	Full    bool
+	Profile []byte
 }
 
-// Hailer is a watcher that waits for a Word.
-type Hailer struct {
+// Recipient is a subscriber, with the nonce of its question if it has one open.
+type Recipient struct {
 	Address netip.AddrPort
 	Nonce   uint32
 }
 
-func (m *Word) fields(c *codec) {
-	integer(c, &m.Nonce, 4)
-	c.address(&m.At)
-	integer(c, &m.Run, 4)
-	m.Outlook.fields(c)
-	c.flags(&m.Full)
-	c.profile(&m.Profile)
+// Bytes returns what a recipient adds to an Update.
+func (r Recipient) Bytes() int { return 3 + r.Address.Addr().BitLen()/8 + 4*int(min(r.Nonce, 1)) }
+
+func (m *Update) fields(c *codec) {
+	c.id(&m.From)
+	answers := m.Nonce != 0
+	c.flags(&answers, &m.Full)
+	m.Surroundings.fields(c)
+	integer(c, &m.Spread, 1)
 	for i := range count(c, &m.Others) {
 		c.address(&m.Others[i].Address)
-		integer(c, &m.Others[i].Nonce, 4)
+		optional(c, answers, &m.Others[i].Nonce, 4, 0)
 	}
-	c.id(&m.From)
+	optional(c, answers, &m.Nonce, 4, 0)
+	if !answers {
+		m.At, m.Run, m.Boot, m.Profile = netip.AddrPort{}, 0, 0, nil
+		return
+	}
+	c.address(&m.At)
+	integer(c, &m.Run, 4)
 	integer(c, &m.Boot, BootBytes)
-	c.address(&m.Twin)
+	c.profile(&m.Profile)
 }
 
-// News tells a watcher that a gateway's Outlook has changed. It proves nothing, and only says where to look.
-type News struct {
-	From    skipplus.ID
-	Outlook Outlook
-	// Others are more watchers, whom the receiver is to tell.
-	Others []netip.AddrPort
-}
-
-func (m *News) fields(c *codec) {
-	c.id(&m.From)
-	m.Outlook.fields(c)
-	for i := range count(c, &m.Others) {
-		c.address(&m.Others[i])
-	}
-}
-
-// Outlook is what a gateway sees on its left and on its right.
-type Outlook struct {
+// Surroundings are the gateways on the left and on the right of one.
+type Surroundings struct {
 	Sides [2]Adjacent
-	// Watchers counts the gateway's leases, scaled by how slowly it serves them.
-	Watchers uint16
-	// Twinned: it knows of another gateway with its id.
-	Twinned bool
+	// Twin, if valid, is where another gateway uses the same id.
+	Twin netip.AddrPort
 }
 
 // Adjacent is the nearest neighbor on one side. With none, its address is not valid.
@@ -107,26 +99,23 @@ type Departure struct {
 	Goodbye, Power bool
 }
 
-func (m *Outlook) fields(c *codec) {
-	left, right := &m.Sides[0], &m.Sides[1]
-	present := [...]bool{left.Address.IsValid(), right.Address.IsValid()}
-	c.flags(&present[0], &present[1], &left.Doubted, &right.Doubted, &left.Vouched, &right.Vouched, &m.Twinned)
-	flat := beforeFirst
+func (m *Surroundings) fields(c *codec) {
+	previous := beforeFirst
 	for side := range m.Sides {
-		if a := &m.Sides[side]; present[side] {
-			c.pointerAfter(&a.Pointer, &flat)
-			integer(c, &a.Mark, 2)
+		a := &m.Sides[side]
+		present := a.Address.IsValid()
+		c.flags(&present, &a.Doubted, &a.Vouched, &a.Departed.Goodbye, &a.Departed.Power)
+		if present {
+			c.pointerAfter(&a.Pointer, &previous)
 		} else {
-			a.Pointer, a.Mark = Pointer{}, 0
+			a.Pointer = Pointer{}
 		}
-	}
-	integer(c, &m.Watchers, 2)
-	c.flags(&left.Departed.Goodbye, &right.Departed.Goodbye, &left.Departed.Power, &right.Departed.Power)
-	for side := range m.Sides {
-		if a := &m.Sides[side]; a.Departed.Goodbye {
+		optional(c, present, &a.Mark, 2, 0)
+		if a.Departed.Goodbye {
 			c.idNear(&a.Departed.ID, a.ID)
 		} else {
 			a.Departed.ID = 0
 		}
 	}
+	c.address(&m.Twin)
 }

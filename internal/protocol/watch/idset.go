@@ -7,47 +7,37 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// spans is a set of ids, as ranges in order that neither overlap nor touch.
-type spans []skipplus.Range
-
-var wholeLine = skipplus.Range{To: skipplus.MaxID}
-
-func only(id skipplus.ID) skipplus.Range { return skipplus.Range{From: id, To: id} }
-
-func overlap(a, b skipplus.Range) bool { return a.From <= b.To && b.From <= a.To }
-
-func intersection(a, b skipplus.Range) skipplus.Range {
-	return skipplus.Range{From: max(a.From, b.From), To: min(a.To, b.To)}
-}
+// idSet is a set of ids, as ranges in order that neither overlap nor touch.
+type idSet []skipplus.Range
 
 // widened adds the id at either end.
 func widened(r skipplus.Range) skipplus.Range {
 	return skipplus.Range{From: max(r.From, 1) - 1, To: min(r.To, skipplus.MaxID-1) + 1}
 }
 
-// meeting returns the bounds of the spans that overlap a range.
-func (s spans) meeting(r skipplus.Range) (from, to int) {
+// meeting returns the bounds of the ranges that overlap a range.
+func (s idSet) meeting(r skipplus.Range) (from, to int) {
 	from = sort.Search(len(s), func(i int) bool { return s[i].To >= r.From })
 	return from, from + sort.Search(len(s)-from, func(i int) bool { return s[from+i].From > r.To })
 }
 
 // within returns the part of the set that lies in a range.
-func (s spans) within(r skipplus.Range) (part spans) {
+func (s idSet) within(r skipplus.Range) (part idSet) {
 	from, to := s.meeting(r)
 	for _, span := range s[from:to] {
-		part = append(part, intersection(span, r))
+		part = append(part, skipplus.Range{From: max(span.From, r.From), To: min(span.To, r.To)})
 	}
 	return part
 }
 
-func (s spans) overlaps(r skipplus.Range) bool {
+func (s idSet) overlaps(r skipplus.Range) bool {
 	from, to := s.meeting(r)
 	return from < to
 }
 
-func (s spans) contains(id skipplus.ID) bool { return s.overlaps(only(id)) }
+func (s idSet) contains(id skipplus.ID) bool { return s.overlaps(skipplus.Only(id)) }
 
-func (s *spans) add(r skipplus.Range) {
+func (s *idSet) add(r skipplus.Range) {
 	from, to := s.meeting(widened(r))
 	if from < to {
 		r = skipplus.Range{From: min(r.From, (*s)[from].From), To: max(r.To, (*s)[to-1].To)}
@@ -55,12 +45,12 @@ func (s *spans) add(r skipplus.Range) {
 	*s = slices.Replace(*s, from, to, r)
 }
 
-func (s *spans) remove(r skipplus.Range) {
+func (s *idSet) remove(r skipplus.Range) {
 	from, to := s.meeting(r)
 	if from == to {
 		return
 	}
-	var rest spans
+	var rest idSet
 	if first := (*s)[from]; first.From < r.From {
 		rest = append(rest, skipplus.Range{From: first.From, To: r.From - 1})
 	}

@@ -1,0 +1,147 @@
+package watch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// overdueAfter is how long a list may be in doubt and still count as synced.
+const overdueAfter = 10 * time.Second
+
+// client is one open watch, and what it has been told.
+type client struct {
+	tag    uint64
+	ranges idSet
+	emit   func(Event)
+	// since is when it was opened. It hears of a member once that has answered a later question.
+	since base.Time
+	// doubtedAt is when its list came into doubt, or never.
+	doubtedAt     base.Time
+	synced, stale bool
+}
+
+// Open starts a watch. Members that other watches know of are asked again, since they may have just died.
+func (w *Watcher) Open(request Request) error {
+	now := w.Self.Now
+	c, covered := &client{tag: request.Tag, emit: request.Emit, since: now, doubtedAt: now}, slices.Clone(w.covered)
+	for _, r := range request.Ranges {
+		c.ranges.add(r)
+		covered.add(r)
+	}
+	switch {
+	case len(w.clients) >= MaxWatches:
+		return fmt.Errorf("%w of %d watches", ErrTooMany, MaxWatches)
+	case len(covered) > MaxRanges:
+		return fmt.Errorf("%w of %d watched ranges", ErrTooMany, MaxRanges)
+	}
+	if len(w.clients) == 0 {
+		w.heardAt = now // nobody was testing the link
+	}
+	added := slices.Clone(c.ranges)
+	for _, r := range w.covered {
+		added.remove(r)
+	}
+	w.clients, w.covered = append(w.clients, c), covered
+	for _, r := range added {
+		w.relist(r)
+	}
+	for _, r := range c.ranges {
+		for _, m := range w.members.within(r) {
+			w.schedule(m, m.spread)
+		}
+	}
+	w.wake()
+	return nil
+}
+
+// Close ends a watch. Its subscriptions run out by themselves.
+func (w *Watcher) Close(tag uint64) {
+	w.clients = slices.DeleteFunc(w.clients, func(c *client) bool { return c.tag == tag })
+	w.cover()
+}
+
+// cover works out again what is watched, and forgets the rest.
+func (w *Watcher) cover() {
+	w.covered = nil
+	for _, c := range w.clients {
+		for _, r := range c.ranges {
+			w.covered.add(r)
+		}
+	}
+	w.prune()
+	if len(w.clients) == 0 {
+		w.searches = searches{}
+	}
+}
+
+// tell passes an event to the watches that have been told of a member.
+func (w *Watcher) tell(m *member, event Event) {
+	for _, c := range w.clients {
+		if c.since <= m.provedAt && c.ranges.contains(m.ID) {
+			c.emit(event)
+		}
+	}
+}
+
+// tellUp follows the answer to a question that was first asked at a time. All watches hear of a change, and new ones in any case.
+func (w *Watcher) tellUp(m *member, askedAt base.Time, changed bool) {
+	before := m.provedAt
+	m.provedAt = max(before, askedAt)
+	for _, c := range w.clients {
+		switch {
+		case !c.ranges.contains(m.ID):
+		case c.since > m.provedAt:
+			w.schedule(m, m.spread)
+		case changed || c.since > before:
+			c.emit(m.event(Up))
+		}
+		if !c.synced {
+			w.wake()
+		}
+	}
+}
+
+// goStale tells the watches that touch a range that it cannot be vouched for.
+func (w *Watcher) goStale(r skipplus.Range, reason string) {
+	for _, c := range w.clients {
+		if c.ranges.overlaps(r) {
+			c.goStale(reason)
+		}
+	}
+}
+
+func (c *client) goStale(reason string) {
+	if !c.stale {
+		c.synced, c.stale = false, true
+		c.emit(Event{Kind: Stale, Reason: reason})
+	}
+}
+
+// vouch tells a watch when its list has become whole, and when it has been in doubt too long.
+func (w *Watcher) vouch(c *client, unsettled memberList) {
+	has := func(test func(*member) bool) bool {
+		return slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return slices.ContainsFunc(w.members.within(r), test) })
+	}
+	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return len(unsettled.within(r)) > 0 || w.searches.lists(r) }) {
+		c.doubtedAt = base.Never
+		if !c.synced && !has(func(m *member) bool { return m.provedAt < c.since }) {
+			c.synced, c.stale = true, false
+			c.emit(Event{Kind: Synced, Partitioned: w.partitioned})
+		}
+		return
+	}
+	c.doubtedAt = min(c.doubtedAt, w.Self.Now)
+	switch overdueAt := c.doubtedAt + overdueAfter; {
+	case c.stale:
+	case w.Self.Now < overdueAt:
+		w.dueAt = min(w.dueAt, overdueAt)
+	case has((*member).silent):
+		c.goStale(ReasonMute)
+	case c.synced:
+		c.goStale(ReasonBehind)
+	}
+}

@@ -1,0 +1,147 @@
+package watch
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// listing is what the clients have been told of a gateway. Its run is zero until it has answered.
+type listing struct {
+	wire.Pointer
+	profile []byte
+	twin    netip.AddrPort
+	run     uint32
+	suspect bool
+	// provedAt is when the last question that it has answered was first asked.
+	provedAt base.Time
+}
+
+func (l *listing) event(kind Kind) Event {
+	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin}
+}
+
+// member is a gateway in a watched range, or a flank: the nearest one outside.
+type member struct {
+	listing
+	// lead is the address at which it was last said to be.
+	lead netip.AddrPort
+	// boot and roundTrip are those of its last answer. heardAt, spread and sides are those of any update.
+	boot                       uint64
+	roundTrip, heardAt, spread base.Time
+	sides                      [2]sight
+
+	// question is open until it is answered. Its next try, or the next question, is due at askAt.
+	question base.Challenge
+	askAt    base.Time
+	// doubtedAt is when there was last reason to think it gone, or never. Its answer or a later search settles that.
+	doubtedAt base.Time
+	// owed: the list cannot be vouched for until it has answered. departed and lostPower: it is said to have said goodbye.
+	owed, departed, lostPower bool
+}
+
+// sight is what a member has said of one side. It would tell of a joiner as far as end.
+type sight struct {
+	end              skipplus.ID
+	mark             uint16
+	doubted, vouched bool
+}
+
+func newMember(l listing) *member {
+	return &member{listing: l, lead: l.Address, heardAt: base.LongAgo, askAt: base.Never, doubtedAt: base.Never}
+}
+
+func (m *member) silent() bool  { return m.question.Tries > quickTries }
+func (m *member) doubted() bool { return m.doubtedAt != base.Never }
+func (m *member) settled() bool { return m.run != 0 && !m.owed && !m.suspect && !m.doubted() }
+
+// memberList is sorted by id.
+type memberList []*member
+
+func (l memberList) search(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(l, id, func(m *member, id skipplus.ID) int { return cmp.Compare(m.ID, id) })
+}
+
+func (l memberList) find(id skipplus.ID) *member {
+	if i, found := l.search(id); found {
+		return l[i]
+	}
+	return nil
+}
+
+// bounds returns the places of the members in a range.
+func (l memberList) bounds(ids skipplus.Range) (from, to int) {
+	from, _ = l.search(ids.From)
+	to, found := l.search(ids.To)
+	if found {
+		to++
+	}
+	return from, max(from, to)
+}
+
+func (l memberList) within(ids skipplus.Range) memberList { return l.around(ids, 0) }
+
+// around is within, with up to so many more on either side.
+func (l memberList) around(ids skipplus.Range, more int) memberList {
+	from, to := l.bounds(ids)
+	return l[max(from-more, 0):min(to+more, len(l))]
+}
+
+// between returns the ids between the members that lie just outside some places.
+func (l memberList) between(from, to int) skipplus.Range {
+	ids := skipplus.WholeLine
+	if from > 0 {
+		ids.From = l[from-1].ID + 1
+	}
+	if to < len(l) {
+		ids.To = l[to].ID - 1
+	}
+	return ids
+}
+
+// gap returns the ids between the members on either side of an id.
+func (l memberList) gap(id skipplus.ID) skipplus.Range { return l.between(l.bounds(skipplus.Only(id))) }
+
+// wants reports whether an id lies in a watched range, or nearer to one than any other member.
+func (w *Watcher) wants(id skipplus.ID) bool {
+	return w.covered.contains(id) || w.covered.overlaps(widened(w.members.gap(id)))
+}
+
+// prune drops the flanks that nearer ones have replaced, and what is no longer watched.
+func (w *Watcher) prune() {
+	if spare := func(m *member) bool { return !w.wants(m.ID) }; slices.ContainsFunc(w.members, spare) {
+		w.members = slices.DeleteFunc(slices.Clone(w.members), spare)
+	}
+}
+
+// add enters a gateway that is said to exist, if it is wanted and not yet there.
+func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
+	switch i, found := w.members.search(gateway.ID); {
+	case found || !w.wants(gateway.ID):
+	case len(w.members) >= MaxMembers:
+		w.listLater(skipplus.Only(gateway.ID), ReasonTooWide)
+	default:
+		m := newMember(listing{Pointer: gateway, provedAt: base.LongAgo})
+		w.members, m.spread = slices.Insert(w.members, i, m), spread
+		w.schedule(m, spread)
+	}
+}
+
+// remove tells the clients that a member is down, and forgets it.
+func (w *Watcher) remove(m *member) {
+	event := m.event(Down)
+	event.Partitioned, event.Reason = w.Partitioned(), ReasonSilent
+	if m.departed && m.lostPower {
+		event.Reason = ReasonPower
+	} else if m.departed {
+		event.Reason = ReasonLeft
+	}
+	w.tell(m, event)
+	from, to := w.members.bounds(skipplus.Only(m.ID))
+	w.members = slices.Delete(w.members, from, to)
+	w.wake()
+}

@@ -1,0 +1,199 @@
+package watch
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// News goes out in about directUpdates datagrams. Beyond that each receiver passes it on to others.
+	directUpdates = 48
+	// After directRounds of the same news, neighbors pass it on to detourOthers each, in case the direct way is blocked.
+	directRounds, detourOthers = 2, 8
+	// Up to fewSubscribers need not spread their questions. More ask at answersPerDatagram times the rate of datagrams.
+	fewSubscribers, answersPerDatagram = 64, 3
+)
+
+// repeatGaps follow each round of the same news. No subscriber acknowledges it, as thousands could not.
+var repeatGaps = [...]base.Time{time.Second, 3 * time.Second, 12 * time.Second}
+
+// Publisher serves the gateways that watch this one.
+type Publisher struct {
+	*Parts
+	run     uint32
+	profile []byte
+	// subscribers is sorted by address. pending: some may be due an update.
+	subscribers []subscriber
+	pending     bool
+
+	// told is what is being sent, or was last.
+	told wire.Surroundings
+	// departed is the adjacent neighbor on each side that last said goodbye, until it is back.
+	departed [2]wire.Departure
+	// repeats counts the rounds since the last change. The next is due at repeatAt.
+	repeats  uint8
+	repeatAt base.Time
+	limiter  limiter
+}
+
+type subscriber struct {
+	to    netip.AddrPort
+	until base.Time
+	// question is zero once it has been answered.
+	question wire.Subscribe
+	due      bool
+}
+
+func compareSubscribers(a, b subscriber) int { return a.to.Compare(b.to) }
+
+// NewPublisher returns the publisher of a gateway that has just started.
+func NewPublisher(parts *Parts, profile []byte) Publisher {
+	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
+}
+
+// OnSubscribe grants or renews a subscription. The answer waits for its turn, so that a crowd neither
+// fills the queue that lookups need nor has to ask again.
+func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
+	if len(p.subscribers) == 0 {
+		p.told, p.repeatAt = p.look(), base.Never
+	}
+	s := subscriber{to: from, until: p.Self.Now + base.Time(m.Seconds)*time.Second, question: *m, due: true}
+	switch i, found := slices.BinarySearchFunc(p.subscribers, s, compareSubscribers); {
+	case found:
+		p.subscribers[i], p.pending = s, true
+	case len(p.subscribers) < MaxWatchers:
+		p.subscribers, p.pending = slices.Insert(p.subscribers, i, s), true
+	case p.limiter.opensAt <= p.Self.Now:
+		refusal := p.update(m)
+		refusal.Full = true
+		p.limiter.post(p.Parts, from, &refusal)
+	}
+}
+
+// PassOn sends a popular gateway's update to the recipients that came with it.
+func (p *Publisher) PassOn(m *wire.Update) {
+	passed := *m
+	for _, to := range m.Others {
+		passed.Nonce, passed.Others = to.Nonce, nil
+		p.Pacer.Post(pacer.Notices, to.Address, &passed)
+	}
+}
+
+// Departing notes a neighbor's goodbye, before it is removed.
+func (p *Publisher) Departing(n *overlay.Neighbor, goodbye *wire.Goodbye) {
+	if side := base.SideOf(p.Self.ID, n.ID); n == p.Table.Adjacent(side) && len(p.subscribers) > 0 {
+		p.departed[side] = wire.Departure{ID: n.ID, Goodbye: true, Power: goodbye.Power}
+	}
+}
+
+// Farewells returns the subscribers that are to get this gateway's goodbye. The rest hear from the neighbors.
+func (p *Publisher) Farewells() (addresses []netip.AddrPort) {
+	for _, s := range p.subscribers[:min(len(p.subscribers), fewSubscribers)] {
+		addresses = append(addresses, s.to)
+	}
+	return addresses
+}
+
+// Advance sends the updates that are due, and returns when it is next needed.
+func (p *Publisher) Advance() base.Time {
+	if len(p.subscribers) == 0 {
+		return base.Never
+	}
+	p.startRound()
+	for p.pending {
+		if p.limiter.opensAt > p.Self.Now {
+			return p.limiter.opensAt
+		}
+		p.send()
+	}
+	return p.repeatAt
+}
+
+func (p *Publisher) look() wire.Surroundings {
+	seen := wire.Surroundings{Twin: p.Self.TwinAt()}
+	for _, side := range base.BothSides {
+		a := &seen.Sides[side]
+		if gone := &p.departed[side]; gone.Goodbye && p.Table.Neighbors.Find(gone.ID) != nil {
+			*gone = wire.Departure{}
+		}
+		a.Vouched, a.Departed = p.Tenure.Vouches(side), p.departed[side]
+		if n := p.Table.Adjacent(side); n != nil {
+			a.Pointer, a.Mark, a.Doubted = n.Pointer, uint16(n.Boot), n.Doubted()
+		}
+	}
+	return seen
+}
+
+// startRound makes all subscribers due if the surroundings have changed, or it is time to repeat them.
+func (p *Publisher) startRound() {
+	switch seen := p.look(); {
+	case seen != p.told:
+		p.told, p.repeats = seen, 0
+	case p.repeatAt <= p.Self.Now:
+		p.repeats++
+	default:
+		return
+	}
+	for i := range p.subscribers {
+		p.subscribers[i].due = true
+	}
+	p.pending, p.repeatAt = true, base.Never
+	if int(p.repeats) < len(repeatGaps) {
+		p.repeatAt = p.Self.Now + p.Self.Jitter(repeatGaps[p.repeats])
+	}
+}
+
+func (p *Publisher) update(question *wire.Subscribe) wire.Update {
+	spread := (p.Pacer.Takes(2*len(p.subscribers)) - 2*fewSubscribers*base.DefaultRound/base.DefaultBudget) / answersPerDatagram
+	if p.Self.Round > base.DefaultRound {
+		spread = max(spread, p.Self.Round) // even one answer may wait a round
+	}
+	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: wire.SpanOf(spread), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
+	if question.Run != p.run {
+		m.Profile = p.profile
+	}
+	return m
+}
+
+// send sends one datagram, to a subscriber that is due and through it to some that want the same.
+// It starts at a random one, so that no subscriber always has that work.
+func (p *Publisher) send() {
+	var m wire.Update
+	var to netip.AddrPort
+	others, room := (len(p.subscribers)-1)/directUpdates, 0
+	p.pending = false
+	start := p.Self.Random.IntN(len(p.subscribers))
+	for turn := range p.subscribers {
+		s := &p.subscribers[(start+turn)%len(p.subscribers)]
+		recipient := wire.Recipient{Address: s.to, Nonce: s.question.Nonce}
+		switch {
+		case !s.due:
+			continue
+		case !to.IsValid():
+			m, to = p.update(&s.question), s.to
+			room = session.MaxMessageBytes - p.Port.SizeOf(&m) - len(p.profile) + len(m.Profile) - recipient.Bytes()
+			if m.Nonce == 0 && p.repeats >= directRounds && len(p.Table.Neighbors) > 0 {
+				to, m.Others, others = p.Table.Draw().Address, []wire.Recipient{recipient}, max(others+1, detourOthers)
+			}
+		case len(m.Others) >= others || room < recipient.Bytes() || s.question.At != m.At:
+			p.pending = true
+			continue
+		default:
+			m.Others, room = append(m.Others, recipient), room-recipient.Bytes()
+			if s.question.Run != p.run {
+				m.Profile = p.profile
+			}
+		}
+		s.due, s.question = false, wire.Subscribe{}
+	}
+	if to.IsValid() {
+		p.limiter.post(p.Parts, to, &m)
+	}
+}

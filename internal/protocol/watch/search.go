@@ -1,0 +1,214 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// TagBit is set in the tag of each search that a watcher starts, and in no other.
+	TagBit = 1 << 63
+
+	// searchTimeout grows with this gateway's round trip, from a second up.
+	searchTimeout = 8 * time.Second
+	// After a range has failed, none is searched for a second, and twice as long each time, up to maxDoublings.
+	// Otherwise the watchers of an overloaded gateway would keep it so.
+	maxDoublings = 7
+	pageSize     = 256
+	maxWanted    = 4096
+	// The searches under way may be about idsPerDatagram ids for each datagram of the budget. Each counts for searchCost more.
+	idsPerDatagram, searchCost = 16, 8
+	// In a crowd, a watcher searches for idsPerSpread in the time of a spread. An unlisted range counts for feederSize.
+	idsPerSpread, feederSize = 4, 32
+)
+
+// searches are those that a watcher makes: of ranges to be listed, and for members that are in doubt.
+type searches struct {
+	wanted idSet
+	open   []openSearch
+	// No range is searched until restUntil. failures counts those that have failed in a row.
+	restUntil base.Time
+	// turnAt, unless zero, is when this watcher has its turn in a crowd.
+	turnAt   base.Time
+	failures uint8
+}
+
+type openSearch struct {
+	tag   uint64
+	ids   skipplus.Range
+	began base.Time
+	// size is about how many ids it asks for.
+	size int
+	// lookup: it is for one member that is in doubt.
+	lookup bool
+}
+
+// lists reports whether any part of a range is yet to be listed.
+func (s *searches) lists(r skipplus.Range) bool {
+	return s.wanted.overlaps(r) || slices.ContainsFunc(s.open, func(open openSearch) bool { return open.lists(r) })
+}
+
+func (s openSearch) lists(r skipplus.Range) bool {
+	return !s.lookup && s.ids.From <= r.To && r.From <= s.ids.To
+}
+
+// list has the watched parts of a range searched.
+func (w *Watcher) list(r skipplus.Range) {
+	if len(w.searches.wanted) >= maxWanted {
+		r = skipplus.WholeLine
+	}
+	for _, watched := range w.covered.within(r) {
+		w.searches.wanted.add(watched)
+	}
+	w.wake()
+}
+
+// listLater is list after a rest, for a range that cannot be vouched for meanwhile.
+func (w *Watcher) listLater(r skipplus.Range, reason string) {
+	w.goStale(r, reason)
+	w.list(r)
+	if s := &w.searches; s.restUntil <= w.Self.Now {
+		s.failures = min(s.failures, maxDoublings)
+		s.restUntil, s.failures = w.Self.Now+w.Self.Jitter(time.Second<<s.failures), s.failures+1
+	}
+}
+
+// relist has a range searched, and each of its members asked, before it is vouched for.
+func (w *Watcher) relist(r skipplus.Range) {
+	w.list(r)
+	w.searches.restUntil, w.searches.failures = w.Self.Now, 0
+	for _, m := range w.members.around(r, 1) {
+		m.question, m.heardAt, m.doubtedAt = base.Challenge{}, base.LongAgo, base.Never
+		w.require(m)
+	}
+}
+
+// startSearches starts as many as may be under way. The watchers of a popular range would all do so at once, so each waits for a random turn.
+func (w *Watcher) startSearches() {
+	s, now := &w.searches, w.Self.Now
+	planned, ids := w.planSearches()
+	if s.turnAt == 0 && ids > 1 {
+		s.turnAt = now + base.Time(w.Self.Random.Int64N(int64(w.crowd)+1))*base.Time(min(ids, feederSize))/idsPerSpread
+	}
+	if now < s.turnAt {
+		w.dueAt = min(w.dueAt, s.turnAt)
+		return
+	}
+	s.turnAt = 0
+	if now < s.restUntil {
+		w.dueAt = min(w.dueAt, s.restUntil)
+	}
+	for _, next := range planned {
+		w.start(next)
+	}
+}
+
+// planSearches picks lookups for the members in doubt that no range is about to settle, and then ranges.
+// It also returns about how many ids they ask for.
+func (w *Watcher) planSearches() (planned []openSearch, ids int) {
+	s, room, unasked, resting := &w.searches, idsPerDatagram*w.Pacer.Budget(), 0, w.Self.Now < w.searches.restUntil
+	var busy idSet
+	for _, open := range s.open {
+		busy.add(open.ids)
+		room -= open.size + searchCost
+	}
+	for _, m := range w.members {
+		if m.run == 0 && !m.question.Open() {
+			unasked++
+		}
+		if m.doubted() && room > 0 && !busy.contains(m.ID) && !s.wanted.contains(m.ID) {
+			planned, ids, room = append(planned, openSearch{ids: skipplus.Only(m.ID), size: 1, lookup: true}), ids+1, room-1-searchCost
+		}
+	}
+	// No page is asked for while two of them wait for their first question. One that keeps failing holds no other up.
+	for turn := min(len(s.wanted), feederSize); turn > 0 && room > 0 && !resting && unasked < 2*pageSize; turn-- {
+		r := s.wanted[w.Self.Random.IntN(len(s.wanted))]
+		members := w.members.within(r)
+		if len(members) > pageSize {
+			members, r.To = members[:pageSize*7/8], members[pageSize*7/8].ID // a search holds only so many of the dead
+		}
+		if size := cmp.Or(len(members), feederSize); !slices.ContainsFunc(slices.Concat(s.open, planned), func(other openSearch) bool { return other.lists(r) }) {
+			planned, ids, room = append(planned, openSearch{ids: r, size: size}), ids+size, room-size-searchCost
+		}
+	}
+	return planned, ids
+}
+
+// start may be answered before it returns.
+func (w *Watcher) start(s openSearch) {
+	s.tag, s.began = w.Self.Random.Uint64()|TagBit, w.Self.Now
+	w.searches.open = append(w.searches.open, s)
+	timeout := max(searchTimeout, searchTimeout/time.Second*w.Pacer.RoundTrip())
+	if s.lookup {
+		w.Searcher.Lookup(search.LookupRequest{Tag: s.tag, ID: s.ids.From, Timeout: timeout})
+	} else {
+		w.searches.wanted.remove(s.ids)
+		w.Searcher.Range(search.RangeRequest{Tag: s.tag, Range: s.ids, Limit: pageSize, Timeout: timeout, Flanks: len(w.members.within(s.ids)) == 0})
+	}
+}
+
+// OnAnswer takes in the answer to a search. It starts no other.
+func (w *Watcher) OnAnswer(answer search.Answer) {
+	i := slices.IndexFunc(w.searches.open, func(s openSearch) bool { return s.tag == answer.Tag })
+	if i < 0 {
+		return
+	}
+	s, found := w.searches.open[i], answer.Members
+	w.searches.open = slices.Delete(w.searches.open, i, i+1)
+	w.wake()
+	switch m := w.members.find(s.ids.From); {
+	case answer.Outcome == search.Found:
+		found = []wire.Pointer{answer.Gateway}
+	case answer.Outcome != search.Retry:
+		if answer.More {
+			w.list(skipplus.Range{From: answer.Next, To: s.ids.To})
+			s.ids.To = answer.Next - 1
+		}
+		w.searches.failures = 0
+		w.onAbsent(s, found)
+	case !s.lookup:
+		w.listLater(s.ids, string(answer.Reason))
+	case m != nil && m.doubted():
+		// One whose lookup is refused, or keeps failing, is asked instead, and looked up again with the slow tries.
+		if w.Self.Now-s.began < searchTimeout || w.Self.Now-m.doubtedAt > slowestTry {
+			m.doubtedAt = base.Never
+		}
+		w.goStale(s.ids, string(answer.Reason))
+		w.require(m)
+	}
+	for _, gateway := range slices.Concat(found, answer.Flanks) {
+		switch m := w.members.find(gateway.ID); {
+		case m == nil:
+			w.add(gateway, w.crowd)
+		case m.lead != gateway.Address:
+			w.follow(m, gateway)
+		case m.doubtedAt <= s.began:
+			m.doubtedAt = base.Never
+		}
+	}
+}
+
+// onAbsent removes the members that a search has left out. One that was in no doubt
+// may only be waiting to be acknowledged, so it is asked, and searched for once more.
+func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer) {
+	for _, m := range slices.Clone(w.members.within(s.ids)) {
+		_, listed := slices.BinarySearchFunc(found, m.ID, func(p wire.Pointer, id skipplus.ID) int { return cmp.Compare(p.ID, id) })
+		switch {
+		case listed || m.heardAt > s.began:
+		case m.doubtedAt > s.began:
+			w.require(m)
+			w.doubt(m)
+		case m.departed:
+			w.remove(m)
+		default:
+			w.remove(m)
+			defer w.doubtBeside(m.ID, m.doubtedAt) // once the rest are gone too
+		}
+	}
+}
