@@ -77,11 +77,6 @@ func (p *Pacer) Budget() int {
 	return min(max(p.LinkBytes()/SmallPacket, base.MinBudget/2), p.self.Budget)
 }
 
-// Interval returns the time between events that cost some datagrams each, if they are to take some budgets in all.
-func (p *Pacer) Interval(datagrams, budgets float64) base.Time {
-	return base.Time(float64(p.self.Round) * datagrams / budgets * linkBytesPerDatagram / float64(p.LinkBytes()))
-}
-
 // MeterInbound counts a datagram that has arrived, and reports whether the link is so full that it must be dropping others.
 func (p *Pacer) MeterInbound(bytes int) (full bool) {
 	if p.self.Now-p.received.At >= fadeGap && p.unanswered >= fadeSyncs {
