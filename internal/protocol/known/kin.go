@@ -38,11 +38,13 @@ type Subject struct {
 	topBits uint16
 	// enough is how many shared bits count.
 	enough int
+	// slowToo: a neighbor that is slow or short of CPU counts like any other.
+	slowToo bool
 }
 
 // Subject hashes an id once, for all the rankings that follow.
 func (k Gateways) Subject(id skipplus.ID) Subject {
-	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt}
+	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt, false}
 }
 
 func (s Subject) kinship(id skipplus.ID, topBits uint16) closeness {
@@ -104,7 +106,9 @@ func (k Gateways) Cousin(s Subject) (wire.Pointer, bool) {
 }
 
 // LikelyNeighbors returns those who would be a subject's highest neighbors: on each side its best kin, and the best of those that lie nearer.
+// They include the slow, whom routes avoid, since one of those may be the only gateway with the subject in its range.
 func (k Gateways) LikelyNeighbors(s Subject) (kin []wire.Pointer) {
+	s.slowToo = true
 	for side, end := range [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID} {
 		for range likelyPerSide {
 			best := k.rank(s, 1, skipplus.Range{From: min(s.id, end), To: max(s.id, end)})
@@ -122,7 +126,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && n.Slack() == 0 && (!n.Lagging() || k.self.Lagging()) {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || n.Slack() == 0 && (!n.Lagging() || k.self.Lagging())) {
 			best.add(kinship, n.Pointer)
 		}
 	}
