@@ -10,27 +10,37 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-// A lost grant shows as a join that waits for the hold-down.
-func TestAMassJoinLosesNoGrant(t *testing.T) {
-	t.Parallel()
-	f, nodes := newFleet(t, Settings{Seed: 1}, 300)
-	joiners := nodes[20:280]
-	f.must(f.Converge(except(nodes, joiners...)))
-	f.Degrade(joiners, link.Profile{Loss: 0.02})
-	for i, n := range joiners {
-		n.Start(nodes[i%20].Address())
-	}
-	var lastLink time.Duration
-	f.OnEvent = func(at time.Duration, _ *Node, e gateway.Event) {
-		if e.Kind == gateway.EventNeighborAdded {
-			lastLink = at
-		}
-	}
-	for _, n := range joiners {
-		f.mustJoin(n)
-	}
-	if wait := f.Now() - lastLink; wait > 2*time.Second {
-		t.Errorf("the last join came %v after the last new neighbor", wait)
+// A join that a lost message holds up waits until its obstacle is given up, which takes longer than either limit.
+func TestNoJoinOfACrowdIsLeftWaiting(t *testing.T) {
+	for name, c := range map[string]struct {
+		known bool
+		limit time.Duration
+	}{"returns": {true, 5 * time.Second}, "first joins": {false, 10 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, nodes := newFleet(t, Settings{Seed: 1}, 300)
+			joiners := nodes[20:280]
+			if c.known {
+				f.must(f.Converge(nodes))
+				for _, n := range joiners {
+					n.PowerCut()
+				}
+				f.mustSettle(f.Up())
+			} else {
+				f.must(f.Converge(except(nodes, joiners...)))
+			}
+			f.Degrade(joiners, link.Profile{Loss: 0.02})
+			began := f.Now()
+			for i, n := range joiners {
+				n.Start(nodes[i%20].Address())
+			}
+			for _, n := range joiners {
+				f.mustJoin(n)
+			}
+			if took := f.Now() - began; took > c.limit {
+				t.Errorf("the last join took %v, want at most %v", took, c.limit)
+			}
+		})
 	}
 }
 

@@ -10,7 +10,18 @@ import (
 // MostSeedsSilent reports whether over half of the seeds have not answered since the start.
 // A name that has no address yet is silent, and the gateway's own address is no seed.
 func (ks *Knocks) MostSeedsSilent() bool {
-	silent, heard := int(ks.candidates.unresolved), 0
+	silent, heard := ks.countSeeds()
+	return silent > heard
+}
+
+// AnySilent reports whether a seed or a lost peer has yet to answer.
+func (ks *Knocks) AnySilent() bool {
+	silent, _ := ks.countSeeds()
+	return silent+ks.LostCount() > 0
+}
+
+func (ks *Knocks) countSeeds() (silent, heard int) {
+	silent = int(ks.candidates.unresolved)
 	for _, k := range ks.candidates.seeds {
 		switch {
 		case k.Address == ks.port.Address():
@@ -20,7 +31,7 @@ func (ks *Knocks) MostSeedsSilent() bool {
 			silent++
 		}
 	}
-	return silent > heard
+	return silent, heard
 }
 
 // RetrySilentSeeds brings forward the knocks on those that have never answered, unless the last was less than gap ago.
@@ -48,8 +59,8 @@ func (ks *Knocks) hear(address netip.AddrPort) {
 // Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
 func (ks *Knocks) detour(k *candidate) netip.AddrPort {
 	k.relayed = !k.relayed && k.lostAt == 0 && !k.alive && !ks.table.Anchored()
-	if k.relayed && k.wait > firstKnock {
-		return ks.detector.Helpers.RelayFor(k.Pointer, false)
+	if k.relayed && k.wait > firstKnock && len(ks.table.Neighbors) > 0 {
+		return ks.table.Draw().Address
 	}
 	return netip.AddrPort{}
 }

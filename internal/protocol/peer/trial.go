@@ -278,7 +278,7 @@ func (t Trial) Called(helperTakes base.Time) {
 // HasSlowWitness reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
 func (t Trial) HasSlowWitness() bool { return t.slowestWitness() > slowPeer }
 
-func (t Trial) slowestWitness() base.Time { return min(period(t.w.said.slowest), promisedRoundTrip) }
+func (t Trial) slowestWitness() base.Time { return t.w.Slowest() }
 
 // Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
 func (t Trial) Retry() bool {

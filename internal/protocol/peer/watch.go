@@ -76,6 +76,9 @@ func (w *Watch) RoundTrip() base.Time { return w.roundTrip }
 // Slack is how long it says that its link or budget may keep an echo.
 func (w *Watch) Slack() base.Time { return period(w.said.slack) }
 
+// Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
+func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), promisedRoundTrip) }
+
 // EchoTakes is how long an echo may take, lag apart.
 func (w *Watch) EchoTakes() base.Time { return max(w.roundTrip, w.Slack()) }
 

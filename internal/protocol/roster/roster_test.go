@@ -232,3 +232,18 @@ func TestScrambleLeavesNothingOut(t *testing.T) {
 	m := newFleet(t, saved(0, 70)).members[0]
 	coretest.MustScrambleAll(t, &m.Roster, m.Scramble, nil)
 }
+
+func TestADiskThatKnowsMoreThanTheFleetVouchesOnlyOnceTheFleetHasCaughtUp(t *testing.T) {
+	f := settledFleet(t, 4, roster.Saved{})
+	host := f.members[0]
+	host.restart(saved(0, 99))
+	host.Befriend(99)
+	host.Neighbor(99).Joining = true
+	for range soon / base.DefaultRound {
+		f.run(base.DefaultRound)
+		if told := host.standingFor(99); told.Roster != 0 && told.Unlisted == 0 && !f.members[3].Saved().Known.Has(99) {
+			t.Fatal("it would let 99 return at once, while others lack it")
+		}
+	}
+	f.mustAllTrust([]skipplus.ID{1, 2, 3, 4, 99})
+}

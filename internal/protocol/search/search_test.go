@@ -316,7 +316,7 @@ func TestARetryNamesItsCause(t *testing.T) {
 	for want, spoil := range map[search.Reason]func(*fleet, *gateway){
 		search.ReasonTimeout: func(f *fleet, _ *gateway) { f.lost = func(_, _ skipplus.ID, _ wire.Message) bool { return true } },
 		search.ReasonNotJoined: func(_ *fleet, g *gateway) {
-			g.Self.Joined, g.Standing = false, wire.Standing{Unlisted: wire.SpanOf(timeout)}
+			g.Self.Joined, g.Standing = false, wire.Standing{Roster: 1, Unlisted: wire.SpanOf(timeout)}
 		},
 		search.ReasonStopping: func(_ *fleet, g *gateway) { g.searches.Stop() },
 	} {

@@ -16,15 +16,27 @@ func (t *Tenure) Added(n *overlay.Neighbor) {
 }
 
 // PresumedDead starts the clock for the stretch that a neighbor's death would add, since repair starts on it now.
-func (t *Tenure) PresumedDead(n *overlay.Neighbor) { t.remember(n.ID, 0) }
+// News of this gateway's join may have died with it.
+func (t *Tenure) PresumedDead(n *overlay.Neighbor) {
+	t.lose(n)
+	if j := &t.join; j.vouched {
+		j.vouched, j.listedAt = false, max(j.listedAt, t.Self.Now+t.needs(Recent))
+	}
+}
+
+// lose remembers a dead neighbor. Repair must now find its neighbors, so the clock starts late by what the slowest of them needs.
+func (t *Tenure) lose(n *overlay.Neighbor) *former {
+	f := t.remember(n.ID, 0)
+	f.at += n.Slowest()
+	return f
+}
 
 // Removed follows a neighbor that has left. Only a verdict or its own goodbye lets it be denied at once.
 func (t *Tenure) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	switch why {
 	case overlay.Displaced, overlay.Silent:
 	case overlay.Departed:
-		t.remember(n.ID, 0)
-		t.find(n.ID).left = true
+		t.lose(n).left = true
 	case overlay.Erased, overlay.Yielded:
 		t.Restart()
 	default:
@@ -73,7 +85,7 @@ func (t *Tenure) heard(n *overlay.Neighbor) {
 		// Repair is taking longer than it was given, so the stretch that was gained starts again.
 		for i := range t.former {
 			if f := &t.former[i]; skipplus.Between(t.Self.ID, f.id, n.ID) {
-				f.at = t.Self.Now
+				f.at = max(f.at, t.Self.Now)
 			}
 		}
 	}

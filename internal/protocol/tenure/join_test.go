@@ -1,8 +1,12 @@
 package tenure_test
 
 import (
+	"net/netip"
 	"testing"
+	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -102,16 +106,45 @@ func TestAJoinIsNotHeldUpByWhatLiesOutOfRange(t *testing.T) {
 
 func TestAJoinWaitsForTheRostersUnlessATrustedOneHadIt(t *testing.T) {
 	for name, says := range map[string][2]wire.Standing{
-		"it is new to one": {{Roster: 1}, {Roster: 1, Unlisted: wire.SpanOf(spread)}},
-		"none is trusted":  {{}, {}},
+		"it is new to all that are trusted": {{Roster: 1, Unlisted: wire.SpanOf(spread)}, {}},
+		"none is trusted":                   {{}, {}},
 	} {
 		r := newRig(t, false, near, edge)
 		r.says[near], r.says[edge] = says[0], says[1]
 		r.pass(r.Self.Round)
-		r.says[edge] = says[0]
+		r.says[near] = says[1]
 		r.pass(spread - moment)
 		r.mustBeJoined(name, false)
 		r.pass(2 * moment)
+		r.mustBeJoined(name, true)
+	}
+}
+
+func TestOneRostersWordEndsTheWaitUnlessANeighborHasDiedSince(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		r := newRig(t, false, near, edge)
+		r.says[near], r.says[edge] = wire.Standing{Roster: 1, Unlisted: wire.SpanOf(time.Second)}, wire.Standing{Roster: 1, Unlisted: wire.SpanOf(spread)}
+		if r.pass(moment); dies {
+			r.lose(near, overlay.Silent)
+		}
+		r.pass(spread / 2)
+		r.mustBeJoined("half way", !dies)
+	}
+}
+
+func TestAFewFoundAFleetLaterWhileAnyHasASilentSeed(t *testing.T) {
+	for name, spoil := range map[string]func(*rig){
+		"its own":      func(r *rig) { r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(beyond).Address}) },
+		"a neighbor's": func(r *rig) { r.says[near] = wire.Standing{Unanswered: wire.SpanOf(base.MaxPatience)} },
+	} {
+		r := newRig(t, false, near)
+		r.Neighbor(near).Joining, r.says[near] = true, wire.Standing{}
+		spoil(r)
+		r.pass(moment)
+		r.says[near] = wire.Standing{}
+		r.pass(base.MaxPatience - time.Second)
+		r.mustBeJoined(name, false)
+		r.pass(2 * time.Second)
 		r.mustBeJoined(name, true)
 	}
 }

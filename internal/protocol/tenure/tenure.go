@@ -65,7 +65,7 @@ type Tenure struct {
 	Parts
 	// since is when this gateway found its place, or never while it looks for it. heardAt is when a neighbor last spoke.
 	since, heardAt base.Time
-	// former is in order of at.
+	// former is in order of loss.
 	former []former
 	// stranger has just become a neighbor, though it lay within the tenure.
 	stranger *overlay.Neighbor
@@ -203,11 +203,12 @@ func (t *Tenure) forget(id skipplus.ID) {
 }
 
 // remember notes that an id has just been in range, and keeps it from being denied for a while.
-func (t *Tenure) remember(id skipplus.ID, veto base.Time) {
+func (t *Tenure) remember(id skipplus.ID, veto base.Time) *former {
 	if t.forget(id); len(t.former) >= maxFormer {
-		t.since, t.former = max(t.since, t.former[0].at), t.former[1:]
+		t.since, t.former = max(t.since, min(t.former[0].at, t.Self.Now)), t.former[1:]
 	}
 	t.former = append(t.former, former{id: id, bits: t.Self.BitsOf(id), at: t.Self.Now, vetoUntil: t.Self.Now + veto})
+	return &t.former[len(t.former)-1]
 }
 
 // Restart gives up all tenure. The gateway finds its place again, as a joiner does.
@@ -219,19 +220,20 @@ func (t *Tenure) Restart() {
 // Audit drops the former neighbors that no longer matter, and gives up a tenure that junk has touched.
 func (t *Tenure) Audit() {
 	now, needs := t.Self.Now, t.needs(Settled)
-	if t.since > now || t.heardAt > now || slices.ContainsFunc(t.former, func(f former) bool { return f.at > now || f.vetoUntil > now+needs }) {
+	junk := func(f former) bool { return max(f.at, f.vetoUntil) > now+needs }
+	if t.since > now || t.heardAt > now || slices.ContainsFunc(t.former, junk) {
 		t.since, t.heardAt = base.Never, min(t.heardAt, now)
 	}
-	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.at > now || f.vetoUntil > now+needs || f.at < now-2*needs })
+	t.former = slices.DeleteFunc(t.former, func(f former) bool { return junk(f) || f.at < now-2*needs })
 	if len(t.former) == 0 {
 		t.former = nil
 	}
-	t.join.listedAt = min(t.join.listedAt, now+base.MaxPatience)
+	t.join.listedAt, t.join.foundAt = min(t.join.listedAt, now+base.MaxPatience), min(t.join.foundAt, now+base.MaxPatience)
 }
 
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt = s.Time(), s.Time()
 	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag()}}
-	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time()}
+	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }

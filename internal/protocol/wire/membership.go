@@ -8,13 +8,15 @@ type Standing struct {
 	Roster uint32
 	// The rest is how long a receiver that is joining should wait. Unsure: the sender's view may lack some who run,
 	// as it is joining too or has just lost a neighbor. Unlisted: the receiver is new to its roster, and so may be to others.
-	Unsure, Unlisted Span
+	// Unanswered: the sender is one of a few that have found only one another, and is still trying others.
+	Unsure, Unlisted, Unanswered Span
 }
 
 func (m *Standing) fields(c *codec) {
 	integer(c, &m.Roster, 4)
 	integer(c, &m.Unsure, 1)
 	integer(c, &m.Unlisted, 1)
+	integer(c, &m.Unanswered, 1)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
