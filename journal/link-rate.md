@@ -3,35 +3,52 @@
 ## Problem
 
 The default budget is sized for 1 Mbit/s. A gateway that fills a 128 kbit/s radio loses its own probes, and living neighbors are evicted. With no estimate
-at all, `slow-radio` at 1,000 (seed 5101) was never repaired: 34 living gateways evicted, 25 denials, 910 MB sent. With one it took 10.3 s and 191 MB, with no eviction.
+at all, an early `slow-radio` at 1,000 was never repaired: 34 living gateways evicted, 25 denials, 910 MB sent. With one it took 10.3 s and 191 MB.
 
-The first estimator was a list of rules over one-way lag, each added for one symptom. Printing its beliefs showed what it missed: in `radio-feeders` no
-radio at all had found its rate, since jitter of 150 ms kept resetting it as a changed path. It could not see a link that drops without queueing either.
+The opposite mistake costs as much. Release 0.2.0 (8ef3dc8) took any one-way delay above an edge's baseline for a queue. In `weather-scan`, where no queue drops anything,
+its gateways spent a tenth of their time believing in under half their rate, and that is a quarter of those in the weather. One such member holds up every range of its feeder.
 
 ## Options
 
 | Option | Why not, or why |
 |---|---|
 | A setting | A fleet mixes links, and a wrong setting is unsafe |
-| Timed trains of padding | Not built. They cost metered bytes, a token bucket lets them through, and a link changes after the test |
-| Loss alone (commit 8451fd6) | Immune to jitter, path changes and a starved processor, and half the size. But a link is full for seconds before it drops, and the reports of loss are lost too. On `slow-radio` at 1,000 (seeds 1, 2) next to no gateway found its rate, and repair took up to 57.4 s against 12.5 s |
-| **One Bayesian filter over delay and loss** | Each reading carries the load that it met, so late feedback needs no epochs. What the rules did by hand, telling a queue from noise, a longer path or the peer's queue, is a row of a table or a factor |
+| Timed trains of padding, or the spacing of arrivals | Not built. Padding is metered, and a policer or a radio that bundles frames shows no spacing |
+| Loss alone (8451fd6) | A link is full for seconds before it drops. `slow-radio` took up to 57 s to repair, against 12.5 |
+| A filter over 14 rates and a table of seven weathers, fed by one-way tallies (8ef3dc8) | Finds a steady overload in about a second. But weather that is not in the table is a slow link, and pacing never refutes that |
+| Each guess learns its own weather | Immune to weather only if it learns fast, and then it takes a standing queue for weather too. Tried on the test link and never committed |
+| **Guesses predict each probe's delay; what none predicts is one shared weather** (2fc466c) | Needs only round trips, so the tallies went, and a Sync is two bytes shorter |
 
-For each direction the filter weighs 14 rates against seven weathers. On a test link at 64 to 128 kbit/s, offered 300, it is near the rate in 2 to 4 s, also with 250 ms of jitter.
-It then uses over 90% of the link and loses 1 to 10% of what it sends, where an unpaced sender loses over half.
+`pacer/capacity.go` runs a queue for each of 12 rates over the bytes actually sent. A probe that leaves behind a burst should be late on a slow link, and one that leaves
+in a gap should not. Weather delays both. So the evidence is the contrast, and bursty traffic brings it for free. Steady traffic has none, so a busy slow link is left to drain every 1.5 s.
+Without that pause 71 checks on the test link failed, against 21: the standing queue crept into the weather, and the rate climbed away.
+
+| At 400 gateways, on the new answering layers | Old filter | New |
+|---|---|---|
+| `weather-scan`: time spent believing in under half the rate | 10.6% | 1.1% |
+| The same run: requests given up; live p99 | 39; 3.3 s | 5; 1.4 s |
+| `slow-radio`: links found, over the run; storm p99; repair | 25%; 4.6 s; 6.7 s | 61%; 5.8 s; 8.2 s |
+| Checks that fail on the test link with 15 seeds in place of the five that the tests use | 1 | 4 to 7, over the last few changes |
+
+Those are single runs, and the constants were fitted on the test link and on `weather-scan` at 300. The new filter is slower to find a steady overload (2 to 6 s against 1 to 4),
+and slow radios pay for the pause and for rates that are named too low. With the filter switched off, `slow-radio` at 300 did as well as with it: at that size the queues seldom overflow.
+It is no smaller than the old one, which we had hoped for.
 
 ## What failed
 
 | Symptom | Cause | Change |
 |---|---|---|
-| A shared uplink was never found | One belief for both directions: the free downlink kept refuting it | Two beliefs |
-| A tenth of the jittery radios believed in 40 kbit/s | The receiver judged lateness by its own jitter, which was small | It reports the lag, and the sender judges |
-| A tenth of the fast links in `mixed-links` believed in under 200 kbit/s | A new edge could report lateness but not promptness, so slow peers were never outweighed | It reports both, unless the link is lossy |
-| Living gateways behind a block, or after a fade of 1.5 s, were evicted | They took the lost tries for a slow link, and slowed down when they had to prove themselves | Relayed Syncs, and those after six lost tries, give no reading |
-| After junk, a gateway stayed at 2 kB/s for 40 s | Answers used all of that, so it sent no probe and got no reading. Lifting the rate after a run of good readings missed those, and made a 30 kbit/s link drop 16 to 24% | The filter names no rate below 42 kbit/s |
-| Fades of 1.4 s left a field link believing in 2 to 20 kB/s, and 6 to 24% of its lookups were refused | It retries all neighbors meanwhile, so the loss came with load | No readings for 2 s after a silence of 0.7 s in which 32 Syncs went out: under 1% |
-| Repair alone never raised a belief | It is paced below the load that counted as a test | A lower threshold |
-| Resetting the belief whenever "a longer path" won | A full queue looks the same, and links then dropped a third | Only a jump while both ends are quiet resets the offsets |
+| Most fast links in `mixed-links` were slowed after a cold start | The first echoes of a burst come from the nearest peers, so the later ones looked like a queue | An edge's first round trip only sets what is usual for it |
+| A fifth of the fast links in `narrow-scan` were slowed | Their slow peers' queues | A Sync says whether its sender is slowed, and a fast link ignores those: under 1% |
+| Gateways at the rim of the weather were slowed | Late echoes of a burst always arrive under more load than early ones | Predict from the load when the probe left |
+| A busy gateway whose paths grew by 0.6 to 3 s sank to 4 kB/s | Part of the step was left for a queue to explain | No guess explains more than 400 ms, and a step far beyond is all weather |
+| The weather's delay flew about under jitter | It jumped on any outlier | The jump grows with the fourth power of the surprise |
+| A shared uplink was never found | The free downlink kept refuting it | A kind of guess in which only the uplink queues |
+| Living gateways behind a block, or after a fade, were evicted | They took the lost tries for a slow link | Relayed echoes, those after six tries and those across a fade give no reading |
+| Repair alone never raised a rate | It is paced below the load that counted as a test | A lower threshold |
+
+These did nothing, or harm: swinging the pace by 40% for contrast; pausing a link that is merely lossy (a tenth of its throughput); ignoring the first readings after a change of weather;
+and forgetting a rate under light load, which took `narrow-scan` from 151 requests given up to 259.
 
 ## A shared channel
 
@@ -39,7 +56,7 @@ There the others cause a gateway's loss, so loss hardly follows its own load and
 A calm gateway sends 0.35 kB/s, and its part of a channel is 2 to 5. After a storm it sent 6 to 8 for as long as we watched, and over half of that was
 retries, echoes, calls to helpers, relays, probes for readings and notices that its link was full. Each of those grows with loss.
 
-So a second, blunt rule stands beside the filter (`pacer/jam.go`). Every echo says which try got through. When two tries in five are lost
+So a second, blunt rule stands beside the filter (`pacer/jam.go`). Every echo says which try got through. When too many are lost
 and the round trip is over 250 ms, the gateway cuts its *ceiling* to what it still receives, or by half, down to 1 kB/s.
 The ceiling rises by 12% at a time under load, but only doubles in two minutes without. A gateway that has one says that it is *fragile*, and
 [is judged with more care](failure-detection.md#the-rules).
@@ -59,15 +76,43 @@ Other parts of the core changed between some rows. These did not work:
 - Calling every new gateway fragile. Its far neighbors kept that word for a minute.
 - One try a request among jammed neighbors. It saved a seventh of the give-ups at 16 kbit/s a gateway, and roll calls took the room.
 
-At 1,000 (seeds 7201 to 7220) no answer was wrong, but 2 to 61 living gateways were evicted in a run, and 3 to 60% of the requests gave up.
+In 0.2.0, at 1,000 (seeds 7201 to 7220) no answer was wrong, but 2 to 61 living gateways were evicted in a run, and 3 to 60% of the requests gave up.
 There the largest feeder has 17 to 33 kbit/s for each gateway. A join costs about 40 kB each way, so a feeder of 60 that returns at once needs 20 s of a 1 Mbit/s channel
 with nothing else on it. Meanwhile those outside keep calling and asking: one such downlink of 130 kB/s was offered 500. They see little loss overall, so they do not hold back.
 
+### Weather against jams
+
+Weather at both ends loses a try in three, which is too near a jam's two in five. Seven of 400 gateways that took a ceiling in weather never left it, and cost `weather-scan` 340 requests.
+A higher threshold for all brought evictions back on shared channels. What tells the two apart is the company: a jam slows most of a gateway's neighbors too, and weather hardly any.
+So a cut needs one try lost in four among slowed neighbors, one in three while joining, and nearly half otherwise. Among fast neighbors the ceiling also rises without prompt echoes. That took the 340 to 12.
+
+### What fills a channel
+
+We had assumed that its members do. A count on the fullest channel showed that they were down to 4 kB/s each, while outsiders offered its downlink 350 of its 130 kB/s.
+A third of that was relayed. Loss makes a peer try a relay, the best relay is the target's neighbor on the same channel, and the path then lasts until a three-way test gets through.
+
+| On `shared-channel` at 400, seeds 2 and 3 | Given up | Exact after the return |
+|---|---|---|
+| Before | 240, 193 | over 40 s, 16 s |
+| No relays at all, as a bound | 210, 149 | 28, 12 s |
+| More frequent tests of the direct way | 242, 258 | over 40, 17 s |
+| A jammed gateway seldom adopts a relay's path | 152, 279 | 30, 14 s |
+| **Seven in eight relayed tries go directly, if either end or the relay is fragile** | 176, 191 | 32, 15 s |
+| **And lookups may save up a second of the ceiling** (1.5 s now) | 82, 180 | 31, 14 s |
+
+What is left is calls from outside to members that do not answer yet, at 100 kB/s, and the verdicts, which take over 10 s where links are fragile.
+
+## A small budget
+
+With 8 datagrams a second, the lane of notices held half a minute of bundles, so nearly every request about such a gateway gave up: 720 to 850 in each `small-budget` at 300.
+Both lanes of lookups now hold half a second at most, and seeds 1 to 8 gave up 2 in all. Holding bundles back until the lane was empty did no better.
+
 ## Sparing a slow gateway
 
+These figures are from 0.2.0.
 In `slow-survivors` seven 8 kB/s links were offered 110 kB/s, two thirds of it queries, and most of those only passing through or after a flank's claims.
 The senders know the survivor from a neighbor's view. They are about 700, so it cannot tell them itself, and a missed receipt turns each away for only 4 s.
-Its neighbors tell them instead, on their fast links (`detector/swamped.go`). They then send it only what needs its own word, and its neighbors give its claims.
+Its neighbors tell them instead, on their fast links (`Detector.OnSync`). They then send it only what needs its own word, and its neighbors give its claims.
 
 | Step, at 1,000, seed 2 | Given up | Exact |
 |---|---|---|
@@ -82,9 +127,8 @@ What is left is its own repair. It loses nearly all its neighbors, and tries hun
 
 ## Limits
 
-A queue that stood from an edge's first Sync shows no lag. If under about 30% of probes are lost to it, it passes for noise until the link is next quiet. A buffer of seconds is found, but in some
-runs lost again, as its lag passes for a longer path.
-A busy gateway learns that all paths have grown from its quiet neighbors. One that is busy both ways when only its own path grows by 300 ms held itself to about 220 kbit/s in half the runs, and to 32 in the worst of 15.
+An overload that begins with no change in the load, and never pauses, can pass for weather. Only a jam then ends it, once half the tries are lost.
+In the first 15 s of heavy weather, gateways under load still believe in under half their rate for 3 to 6% of the time.
 
-Trying the leads from inside an outage last is a trade-off. At 8,000, seeds 701 and 702, it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
-from 4.3 s to 5.2 s. Commit d0f51de does it on every link; now only a slow one does.
+Trying the leads from inside an outage last is a trade-off. At 8,000 it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
+from 4.3 s to 5.2 s, so only a slow link does it. At 2,000 it still saves 1 to 2.5 s of 20 (seeds 1 and 2, no clients).
