@@ -20,7 +20,7 @@ its gateways spent a tenth of their time believing in under half their rate, and
 | **Guesses predict each probe's delay; what none predicts is one shared weather** (2fc466c) | Needs only round trips, so the tallies went, and a Sync is two bytes shorter |
 
 `pacer/capacity.go` runs a queue for each of 12 rates over the bytes actually sent. A probe that leaves behind a burst should be late on a slow link, and one that leaves
-in a gap should not. Weather delays both. So the evidence is the contrast, and bursty traffic brings it for free. Steady traffic has none, so a busy slow link is left to drain every 1.5 s.
+in a gap should not. Weather delays both. So the evidence is the contrast, and bursty traffic brings it for free. Steady traffic has none, so a busy slow link is left to drain after 1.2 s at its limit.
 Without that pause 71 checks on the test link failed, against 21: the standing queue crept into the weather, and the rate climbed away.
 
 | At 400 gateways, on the new answering layers | Old filter | New |
@@ -84,7 +84,7 @@ with nothing else on it. Meanwhile those outside keep calling and asking: one su
 
 Weather at both ends loses a try in three, which is too near a jam's two in five. Seven of 400 gateways that took a ceiling in weather never left it, and cost `weather-scan` 340 requests.
 A higher threshold for all brought evictions back on shared channels. What tells the two apart is the company: a jam slows most of a gateway's neighbors too, and weather hardly any.
-So a cut needs one try lost in four among slowed neighbors, one in three while joining, and nearly half otherwise. Among fast neighbors the ceiling also rises without prompt echoes. That took the 340 to 12.
+So a cut needs one try lost in four among slowed neighbors, one in three while joining, and over half on a link that seems fast. Among fast neighbors the ceiling also rises without prompt echoes. That took the 340 to 12.
 
 ### What fills a channel
 

@@ -59,12 +59,14 @@ func (j *jam) age(now base.Time) {
 func (j *jam) echoed(now base.Time, points float64, prompt bool, out, in float64) {
 	j.age(now)
 	j.points += points - 1
+	// Late echoes with little loss, among neighbors that are not slowed, are weather.
+	clears := prompt && out > testedShare*j.ceiling || !prompt && !j.amongSlow()
 	switch {
 	case j.points >= jamPoints && out > j.limit(quietLoad)/2 && out > in/2:
 		// Most datagrams ask or answer, so what still arrives is about this gateway's part of the channel.
 		j.ceiling = max(min(j.limit(out)/2, in), in/2, j.limit(2*quietLoad)/2, leastCeiling)
 		j.points, j.cutAt, j.roseAt = jamPoints/2, now, now
-	case j.points <= 0 && (prompt || !j.amongSlow()) && out > testedShare*j.ceiling && (now-j.roseAt).Abs() >= riseGap:
+	case j.points <= 0 && clears && (now-j.roseAt).Abs() >= riseGap:
 		j.ceiling, j.roseAt = j.ceiling*(1+jamRise), now
 	}
 	j.age(now)
@@ -120,7 +122,7 @@ func (p *Pacer) lossPoints() float64 {
 	case p.capacity.slow():
 		return 1.4 // it is paced, but may have mistaken weather for a queue
 	}
-	return 1.1 // more than weather takes
+	return 0.8 // more than weather takes
 }
 
 // Jammed reports whether the link is losing so much behind a queue that all who use it must hold back.

@@ -16,8 +16,8 @@ const (
 	testedShare = 0.6
 	// usedShare of a slow link is planned with, which leaves room for what is not paced.
 	usedShare = 0.9
-	// A busy slow link is left to drain at every pauseEvery. A queue that never empties could not be told from weather.
-	pauseEvery = 1500 * time.Millisecond
+	// A slow link that has been busy for pauseEvery is left to drain. A queue that never empties could not be told from weather.
+	pauseEvery = 1200 * time.Millisecond
 	// A full link still delivers. One that brings nothing for fadeGap, while fadeSyncs go out, has faded.
 	fadeGap, fadeSyncs = 700 * time.Millisecond, 32
 )

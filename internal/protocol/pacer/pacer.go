@@ -23,8 +23,8 @@ type Pacer struct {
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
 	unanswered uint8
 	fadedAt    base.Time
-	// sampledAt is when a probe was last asked for, and pausedAt when the uplink was last left to drain.
-	sampledAt, pausedAt base.Time
+	// sampledAt is when a probe was last asked for, and restedAt when the uplink last had time to drain.
+	sampledAt, restedAt base.Time
 
 	gate  gate
 	lanes [laneCount]outbox
@@ -84,8 +84,10 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
 	p.capacity.send(p.self.Now, bytes+packetOverhead)
-	if p.capacity.slow() && (p.self.Now-p.pausedAt).Abs() > pauseEvery && p.atLimit() {
-		p.pausedAt = p.self.Now
+	if !p.capacity.slow() || !p.atLimit() {
+		p.restedAt = p.self.Now
+	} else if (p.self.Now - p.restedAt).Abs() > pauseEvery {
+		p.restedAt = p.self.Now
 		p.gate.pause(p.self.Now + queueDepth*5/4)
 	}
 	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed(), p.Narrow())

@@ -10,7 +10,7 @@ import (
 // Scramble sets the estimates and timers to junk, and fills the lanes with it.
 func (p *Pacer) Scramble(s base.Scrambler) {
 	p.capacity.scramble(s)
-	p.sent, p.received, p.sampledAt, p.pausedAt, p.fadedAt, p.unanswered = s.Rate(), s.Rate(), s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
+	p.sent, p.received, p.sampledAt, p.restedAt, p.fadedAt, p.unanswered = s.Rate(), s.Rate(), s.Time(), s.Time(), s.Time(), uint8(s.Uint32())
 	p.jam = jam{slowPeers: float64(junk(s)), points: float64(junk(s)) * jamPoints, ceiling: float64(junk(s)) * freeCeiling, at: s.Time(), cutAt: s.Time(), roseAt: s.Time()}
 	p.timing = timing{floor: p.floor, smooth: s.Time(), deviation: s.Time(), loss: s.NormFloat64()}
 	p.gate.idleAt, p.gate.drainedAt, p.gate.owedUntil, p.gate.crowdedAt = s.Time(), s.Time(), s.Time(), s.Time()
