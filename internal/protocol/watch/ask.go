@@ -27,9 +27,19 @@ func (w *Watcher) renewalPeriod() base.Time {
 
 // schedule has a member asked at a random time within the spread, unless its tries are under way.
 func (w *Watcher) schedule(m *member, spread base.Time) {
+	m.inBulk = false
 	if !m.question.Open() && m.askAt > w.Self.Now+spread {
 		m.askAt = w.Self.Now + base.Time(w.Self.Random.Int64N(int64(spread)+1))
 		w.dueAt = min(w.dueAt, m.askAt)
+	}
+}
+
+// scheduleAll is schedule for many. More than a page take their time, behind all other questions.
+func (w *Watcher) scheduleAll(members memberList) {
+	for _, m := range members {
+		inBulk := len(members) > pageSize && !m.question.Open() && (m.inBulk || m.askAt > w.Self.Now+m.spread)
+		w.schedule(m, m.spread)
+		m.inBulk = inBulk
 	}
 }
 
@@ -48,19 +58,17 @@ func (w *Watcher) follow(m *member, at wire.Pointer) {
 	w.require(m)
 }
 
-// askAll sends the tries that are due, as far as the limiter allows. Those for members that are up and in question go first.
+// askAll sends the tries that are due, as far as the limiter allows.
 func (w *Watcher) askAll() {
-	for _, first := range [...]bool{true, false} {
+	for rank := 0; rank < 3 && w.limiter.opensAt <= w.Self.Now; rank++ {
 		for _, m := range w.members {
-			urgent := (m.question.Open() || m.owed && m.heardAt != base.LongAgo) && !m.silent()
-			if max(m.askAt, w.limiter.opensAt) <= w.Self.Now && urgent == first {
+			if max(m.askAt, w.limiter.opensAt) <= w.Self.Now && m.rank() == rank {
 				w.try(m)
 			}
 		}
 	}
 	next := base.Never
-	for i := len(w.members) - 1; i >= 0; i-- {
-		m := w.members[i]
+	for _, m := range slices.Backward(w.members) {
 		next = min(next, m.askAt)
 		if m.silent() && !w.covered.contains(m.ID) {
 			w.remove(m) // a flank needs no search, as no client hears of it
@@ -101,7 +109,8 @@ func (w *Watcher) try(m *member) {
 	if m.run == 0 {
 		m.spread = max(m.spread, w.crowd)
 	}
-	m.askAt = now + gap + m.spread
+	m.askAt, m.inBulk = now+gap+m.spread, false
+	// Searches come ever more seldom than tries.
 	if m.silent() && (turn%2 == 0 && turn < 3*quickTries || turn%quickTries == 0) {
 		w.noteSilence(m)
 	}

@@ -34,7 +34,7 @@ func (w *Watcher) Audit() {
 	for _, m := range w.members {
 		m.question.Audit(now)
 		m.askAt = min(m.askAt, latest)
-		if m.owed || m.run == 0 || m.suspect {
+		if (m.owed || m.run == 0 || m.suspect) && m.askAt > now {
 			w.schedule(m, sampleEvery+m.spread)
 		}
 	}
@@ -48,7 +48,7 @@ func (w *Watcher) Audit() {
 	}
 	w.limiter.opensAt = min(w.limiter.opensAt, now+base.MinSilence)
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
-	w.sampleAt, s.restUntil = min(w.sampleAt, now+w.samplePeriod()), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
+	w.sampleAt, s.restUntil = min(w.sampleAt, now+max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
 	s.turnAt = min(s.turnAt, now+feederSize*w.crowd/idsPerSpread)
 	w.wake()
 }
@@ -67,7 +67,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 	for _, m := range w.members {
 		*m = member{
 			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), spread: wire.Span(s.Either(0)).Duration(),
-			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), departed: s.Flag(), lostPower: s.Flag(),
+			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), departed: s.Flag(), lostPower: s.Flag(), inBulk: s.Flag(),
 		}
 	}
 	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32())}

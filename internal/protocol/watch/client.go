@@ -50,9 +50,7 @@ func (w *Watcher) Open(request Request) error {
 		w.relist(r)
 	}
 	for _, r := range c.ranges {
-		for _, m := range w.members.within(r) {
-			w.schedule(m, m.spread)
-		}
+		w.scheduleAll(w.members.within(r))
 	}
 	w.wake()
 	return nil

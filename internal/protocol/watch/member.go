@@ -42,6 +42,8 @@ type member struct {
 	doubtedAt base.Time
 	// owed: the list cannot be vouched for until it has answered. departed and lostPower: it is said to have said goodbye.
 	owed, departed, lostPower bool
+	// inBulk: it is due only as one of thousands.
+	inBulk bool
 }
 
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
@@ -58,6 +60,17 @@ func newMember(l listing) *member {
 func (m *member) silent() bool  { return m.question.Tries > quickTries }
 func (m *member) doubted() bool { return m.doubtedAt != base.Never }
 func (m *member) settled() bool { return m.run != 0 && !m.owed && !m.suspect && !m.doubted() }
+
+// rank orders the questions that are due. Those that keep a list true go first.
+func (m *member) rank() int {
+	switch {
+	case m.inBulk:
+		return 2
+	case m.run == 0 || m.silent():
+		return 1
+	}
+	return 0
+}
 
 // memberList is sorted by id.
 type memberList []*member

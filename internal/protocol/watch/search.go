@@ -83,10 +83,11 @@ func (w *Watcher) listLater(r skipplus.Range, reason string) {
 func (w *Watcher) relist(r skipplus.Range) {
 	w.list(r)
 	w.searches.restUntil, w.searches.failures = w.Self.Now, 0
-	for _, m := range w.members.around(r, 1) {
-		m.question, m.heardAt, m.doubtedAt = base.Challenge{}, base.LongAgo, base.Never
-		w.require(m)
+	members := w.members.around(r, 1)
+	for _, m := range members {
+		m.question, m.askAt, m.doubtedAt, m.owed = base.Challenge{}, base.Never, base.Never, true
 	}
+	w.scheduleAll(members)
 }
 
 // startSearches starts as many as may be under way. The watchers of a popular range would all do so at once, so each waits for a random turn.

@@ -89,7 +89,7 @@ func (w *Watcher) Advance() {
 	}
 	w.catchUp()
 	if now >= w.sampleAt {
-		w.sampleAt = now + w.samplePeriod()
+		w.sampleAt = now + max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))
 		w.prune()
 		for _, r := range w.covered {
 			w.sample(r)
@@ -158,10 +158,6 @@ func (w *Watcher) catchUp() {
 			w.list(skipplus.WholeLine)
 		}
 	}
-}
-
-func (w *Watcher) samplePeriod() base.Time {
-	return max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))
 }
 
 // sample asks the member of a range that was asked longest ago, and so renews the subscriptions in turn.

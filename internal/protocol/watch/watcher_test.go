@@ -207,6 +207,31 @@ func TestAWideRangeIsListedInPagesWithinThePace(t *testing.T) {
 	}
 }
 
+func TestANewWatchIsToldOfNobodyWhoHasNotAnsweredSince(t *testing.T) {
+	r := synced(t)
+	r.stop(30)
+	_ = r.watch(2, skipplus.Only(30))
+	r.expect(2*time.Second, "suspect 30.1", "down 30.1 silent", "synced") // only the last is the new watch's
+}
+
+func TestASecondWideWatchHoldsNoNarrowOneUp(t *testing.T) {
+	r := newRig(t)
+	for id := range skipplus.ID(1000) {
+		r.start(1000 + id)
+	}
+	_ = r.watch(1, skipplus.WholeLine)
+	r.run(10 * time.Second)
+	_ = r.watch(2, skipplus.WholeLine)
+	r.run(time.Second)
+	_ = r.watch(3, skipplus.Only(1999))
+	if r.run(moment); !r.watcher.clients[2].synced || r.watcher.clients[1].synced {
+		t.Error("the narrow watch is not synced first")
+	}
+	if r.run(10 * time.Second); !r.watcher.clients[1].synced || slices.Contains(r.events, "stale "+ReasonBehind) {
+		t.Error("the wide watches are not both synced throughout")
+	}
+}
+
 func TestLimits(t *testing.T) {
 	r := newRig(t, 20)
 	r.full = true
