@@ -71,7 +71,7 @@ func (w *Watcher) askAll() {
 	for _, m := range slices.Backward(w.members) {
 		next = min(next, m.askAt)
 		if m.silent() && !w.covered.contains(m.ID) {
-			w.remove(m) // a flank needs no search, as no client hears of it
+			w.remove(m, ReasonSilent) // a flank needs no search, as no client hears of it
 		}
 	}
 	w.dueAt = min(w.dueAt, max(next, w.limiter.opensAt))
@@ -138,7 +138,7 @@ func (w *Watcher) onAnswer(m *member, answer *wire.Update) {
 		m.profile = slices.Clone(answer.Profile)
 	}
 	m.Address, m.run, m.twin, m.suspect = answer.At, answer.Run, answer.Twin, false
-	m.lead, m.boot, m.doubtedAt, m.departed, m.owed = answer.At, answer.Boot, base.Never, false, answer.Full
+	m.lead, m.boot, m.doubtedAt, m.owed = answer.At, answer.Boot, base.Never, answer.Full
 	m.question, m.askAt = base.Challenge{}, now+w.Self.Jitter(w.renewalPeriod()*4/5)
 	w.tellUp(m, askedAt, changed)
 	if answer.Full {
@@ -146,10 +146,13 @@ func (w *Watcher) onAnswer(m *member, answer *wire.Update) {
 	}
 }
 
-// OnGoodbye takes a member's own word that it is stopping.
+// OnGoodbye takes a member's own word that it is stopping, whoever passes it on.
 func (w *Watcher) OnGoodbye(goodbye *wire.Goodbye) {
-	if m := w.members.find(goodbye.ID); m != nil && m.run != 0 && m.boot == goodbye.Boot {
-		m.departed, m.lostPower = true, goodbye.Power
-		w.remove(m)
+	switch m := w.members.find(goodbye.ID); {
+	case m == nil || m.run == 0 || m.boot != goodbye.Boot:
+	case goodbye.Power:
+		w.remove(m, ReasonPower)
+	default:
+		w.remove(m, ReasonLeft)
 	}
 }

@@ -67,7 +67,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 	for _, m := range w.members {
 		*m = member{
 			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), spread: wire.Span(s.Either(0)).Duration(),
-			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), departed: s.Flag(), lostPower: s.Flag(), inBulk: s.Flag(),
+			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), inBulk: s.Flag(),
 		}
 	}
 	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32())}
@@ -92,7 +92,7 @@ func (p *Publisher) Audit() {
 // Scramble sets all state to junk, but for the run and the profile, which are settings.
 func (p *Publisher) Scramble(s base.Scrambler) {
 	junk := func() wire.Adjacent {
-		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: wire.Departure{ID: s.Pointer().ID, Goodbye: s.Flag(), Power: s.Flag()}}
+		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: wire.Departure{ID: s.Pointer().ID, Boot: s.Uint64(), Power: s.Flag()}}
 	}
 	p.subscribers = append(p.subscribers[:min(len(p.subscribers), MaxWatchers-2)], subscriber{to: s.Pointer().Address})
 	for i, old := range p.subscribers {

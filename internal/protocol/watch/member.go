@@ -40,10 +40,8 @@ type member struct {
 	askAt    base.Time
 	// doubtedAt is when there was last reason to think it gone, or never. Its answer or a later search settles that.
 	doubtedAt base.Time
-	// owed: the list cannot be vouched for until it has answered. departed and lostPower: it is said to have said goodbye.
-	owed, departed, lostPower bool
-	// inBulk: it is due only as one of thousands.
-	inBulk bool
+	// owed: the list cannot be vouched for until it has answered. inBulk: it is due only as one of thousands.
+	owed, inBulk bool
 }
 
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
@@ -145,14 +143,9 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 }
 
 // remove tells the clients that a member is down, and forgets it.
-func (w *Watcher) remove(m *member) {
+func (w *Watcher) remove(m *member, reason string) {
 	event := m.event(Down)
-	event.Partitioned, event.Reason = w.Partitioned(), ReasonSilent
-	if m.departed && m.lostPower {
-		event.Reason = ReasonPower
-	} else if m.departed {
-		event.Reason = ReasonLeft
-	}
+	event.Partitioned, event.Reason = w.Partitioned(), reason
 	w.tell(m, event)
 	from, to := w.members.bounds(skipplus.Only(m.ID))
 	w.members = slices.Delete(w.members, from, to)

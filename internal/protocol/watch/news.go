@@ -11,7 +11,7 @@ import (
 const fewSkipped = 4
 
 // OnUpdate takes in an answer or news, and looks into whatever it and the list disagree on.
-// No event rests on what a gateway says of others, so news that is late, repeated or wrong costs a few questions.
+// But for a goodbye, no event rests on what it says of others, so news that is late, repeated or wrong costs a few questions.
 func (w *Watcher) OnUpdate(update *wire.Update) {
 	m := w.members.find(update.From)
 	if m == nil || w.cutOff {
@@ -30,6 +30,9 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	}
 	for _, side := range base.BothSides {
 		next, before := &update.Sides[side], m.sides[side]
+		if gone := next.Departed; gone.Boot != 0 {
+			w.OnGoodbye(&wire.Goodbye{ID: gone.ID, Boot: gone.Boot, Power: gone.Power})
+		}
 		end := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[side]
 		if next.Address.IsValid() {
 			if next.ID == m.ID || base.SideOf(m.ID, next.ID) != side {
@@ -89,11 +92,8 @@ func (w *Watcher) checkSkipped(teller *member, side base.Side, next *wire.Adjace
 		if w.Self.Now-m.provedAt < 2*w.Self.Round+m.roundTrip {
 			continue // the news may be older than that answer
 		}
-		if next.Departed.Goodbye && next.Departed.ID == m.ID {
-			m.departed, m.lostPower = true, next.Departed.Power
-		}
 		w.require(m)
-		if next.Vouched || m.departed {
+		if next.Vouched {
 			w.doubt(m)
 		}
 	}

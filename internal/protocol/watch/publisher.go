@@ -89,7 +89,7 @@ func (p *Publisher) PassOn(m *wire.Update) {
 // Departing notes a neighbor's goodbye, before it is removed.
 func (p *Publisher) Departing(n *overlay.Neighbor, goodbye *wire.Goodbye) {
 	if side := base.SideOf(p.Self.ID, n.ID); n == p.Table.Adjacent(side) && len(p.subscribers) > 0 {
-		p.departed[side] = wire.Departure{ID: n.ID, Goodbye: true, Power: goodbye.Power}
+		p.departed[side] = wire.Departure{ID: n.ID, Boot: goodbye.Boot, Power: goodbye.Power}
 	}
 }
 
@@ -120,7 +120,7 @@ func (p *Publisher) look() wire.Surroundings {
 	seen := wire.Surroundings{Twin: p.Self.TwinAt()}
 	for _, side := range base.BothSides {
 		a := &seen.Sides[side]
-		if gone := &p.departed[side]; gone.Goodbye && p.Table.Neighbors.Find(gone.ID) != nil {
+		if gone := &p.departed[side]; gone.Boot != 0 && p.Table.Neighbors.Find(gone.ID) != nil {
 			*gone = wire.Departure{}
 		}
 		a.Vouched, a.Departed = p.Tenure.Vouches(side), p.departed[side]

@@ -28,10 +28,10 @@ func TestASubscriptionBringsNewsOfEachChangeUntilItEnds(t *testing.T) {
 		t.Errorf("%d were sent with nothing changed", len(sent))
 	}
 	neighbor := r.Table.Neighbors[0]
-	r.publisher.Departing(neighbor, &wire.Goodbye{})
+	r.publisher.Departing(neighbor, &wire.Goodbye{Boot: 9})
 	r.Table.Remove(neighbor, overlay.Departed)
 	sent := r.run(30 * time.Second)
-	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.Update).Sides[base.Right] != (wire.Adjacent{Departed: wire.Departure{ID: neighbor.ID, Goodbye: true}}) {
+	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.Update).Sides[base.Right] != (wire.Adjacent{Departed: wire.Departure{ID: neighbor.ID, Boot: 9}}) {
 		t.Errorf("got %d, first %+v", len(sent), sent[0].message)
 	}
 	if farewells := r.publisher.Farewells(); len(farewells) != 1 {

@@ -205,10 +205,8 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer) {
 		case m.doubtedAt > s.began:
 			w.require(m)
 			w.doubt(m)
-		case m.departed:
-			w.remove(m)
 		default:
-			w.remove(m)
+			w.remove(m, ReasonSilent)
 			defer w.doubtBeside(m.ID, m.doubtedAt) // once the rest are gone too
 		}
 	}

@@ -29,7 +29,7 @@ func TestNewsLeadsToJoinsRestartsAndDeaths(t *testing.T) {
 	r.expect(moment, "down 30.2 silent")
 	r.stop(20)
 	surroundings := r.surroundings(10)
-	surroundings.Sides[base.Right].Departed = wire.Departure{ID: 20, Goodbye: true}
+	surroundings.Sides[base.Right].Departed = wire.Departure{ID: 20, Boot: bootOf(20, 1)}
 	r.tell(10, surroundings)
 	r.expect(moment, "down 20.1 left")
 }
@@ -38,7 +38,7 @@ func TestFalseNewsChangesNothing(t *testing.T) {
 	r := synced(t)
 	for _, next := range []wire.Adjacent{
 		{Vouched: true}, {Pointer: coretest.Peer(25)}, {Pointer: coretest.Peer(30), Doubted: true}, {Pointer: coretest.Peer(1)},
-		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.Departure{ID: 30, Goodbye: true}},
+		{Pointer: wire.Pointer{ID: 30, Address: coretest.Peer(77).Address}}, {Pointer: coretest.Peer(40), Departed: wire.Departure{ID: 30, Boot: bootOf(30, 2)}},
 	} {
 		r.tell(20, wire.Surroundings{Sides: [2]wire.Adjacent{base.Right: next}})
 		r.expect(10 * time.Second)

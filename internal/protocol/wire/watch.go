@@ -93,28 +93,30 @@ type Adjacent struct {
 	Departed Departure
 }
 
-// Departure names a gateway if it has said Goodbye. With Power, that was its last gasp.
+// Departure repeats a goodbye, unless its Boot is zero. With Power, that was a last gasp.
 type Departure struct {
-	ID             skipplus.ID
-	Goodbye, Power bool
+	ID    skipplus.ID
+	Boot  uint64
+	Power bool
 }
 
 func (m *Surroundings) fields(c *codec) {
 	previous := beforeFirst
 	for side := range m.Sides {
 		a := &m.Sides[side]
-		present := a.Address.IsValid()
-		c.flags(&present, &a.Doubted, &a.Vouched, &a.Departed.Goodbye, &a.Departed.Power)
+		present, departed := a.Address.IsValid(), a.Departed.Boot != 0
+		c.flags(&present, &a.Doubted, &a.Vouched, &departed, &a.Departed.Power)
 		if present {
 			c.pointerAfter(&a.Pointer, &previous)
 		} else {
 			a.Pointer = Pointer{}
 		}
 		optional(c, present, &a.Mark, 2, 0)
-		if a.Departed.Goodbye {
+		if departed {
 			c.idNear(&a.Departed.ID, a.ID)
+			integer(c, &a.Departed.Boot, BootBytes)
 		} else {
-			a.Departed.ID = 0
+			a.Departed = Departure{}
 		}
 	}
 	c.address(&m.Twin)

@@ -35,7 +35,7 @@ func samples() []Message {
 		&Twin{Address: four.Address},
 		&Heard{},
 		&Subscribe{Nonce: 1, At: six.Address, Seconds: 2, Run: 3},
-		&Update{Nonce: 1, At: four.Address, Run: 2, Full: true, Surroundings: Surroundings{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: Departure{4, true, true}}}}, Profile: []byte("profile")},
+		&Update{Nonce: 1, At: four.Address, Run: 2, Full: true, Surroundings: Surroundings{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: Departure{4, 5, true}}}}, Profile: []byte("profile")},
 		&Update{Nonce: 1, Run: 2, Others: []Recipient{{six.Address, 3}}, From: 4, Boot: 5, Surroundings: Surroundings{Twin: six.Address}},
 		&Update{From: 1, Surroundings: Surroundings{Sides: [2]Adjacent{{Pointer: four, Doubted: true}, {Pointer: six}}}, Spread: 2, Others: []Recipient{{Address: four.Address}}},
 		&Inquiry{To: 1, Nonce: 2, Collect: true, Range: skipplus.Range{From: 3, To: 4}},
