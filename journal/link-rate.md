@@ -100,6 +100,8 @@ A third of that was relayed. Loss makes a peer try a relay, the best relay is th
 | **Seven in eight relayed tries go directly, if either end or the relay is fragile** | 176, 191 | 32, 15 s |
 | **And lookups may save up a second of the ceiling** (1.5 s now) | 82, 180 | 31, 14 s |
 
+Not handing ranges to a "better placed" neighbor, where either end is fragile, later took seeds 2, 3 and 5 from 498, 167 and 120 given up to 308, 63 and 86.
+Asking for collectors sooner, and fewer notices to spare, changed little.
 What is left is calls from outside to members that do not answer yet, at 100 kB/s, and the verdicts, which take over 10 s where links are fragile.
 
 ## A small budget

@@ -212,6 +212,9 @@ func (r *Router) BetterPlaced() *overlay.Neighbor {
 	if n == nil || n.Suspect(r.Self.Now) || 3*(max(2*n.EchoTakes()-r.Pacer.RoundTrip(), 0)+base.DefaultRound)/2+base.SlowRoundTrip >= cost {
 		return nil
 	}
+	if fragile, _ := n.Jam(); fragile || r.Pacer.Fragile() {
+		return nil // a jam comes and goes faster than round trips are measured, and may hold both
+	}
 	return n
 }
 
