@@ -49,7 +49,7 @@ func (w *Watcher) Audit() {
 	w.limiter.opensAt = min(w.limiter.opensAt, now+base.MinSilence)
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
 	w.sampleAt, s.restUntil = min(w.sampleAt, now+max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
-	s.turnAt = min(s.turnAt, now+feederSize*w.crowd/idsPerSpread)
+	s.waitingSince = min(s.waitingSince, now)
 	w.wake()
 }
 
@@ -70,7 +70,7 @@ func (w *Watcher) Scramble(s base.Scrambler) {
 			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), inBulk: s.Flag(),
 		}
 	}
-	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32())}
+	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32()), uint8(s.Uint32())}
 	w.address, w.crowd = s.Pointer().Address, wire.Span(s.Either(0)).Duration()
 	w.limiter, w.cutOff, w.partitioned = limiter{s.Time()}, s.Flag(), s.Flag()
 	w.heardAt, w.dueAt, w.passedAt, w.sampleAt = s.Time(), s.Time(), s.Time(), s.Time()

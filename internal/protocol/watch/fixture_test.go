@@ -43,6 +43,7 @@ type rig struct {
 	deaf    bool
 	refusal search.Reason
 	full    bool
+	spread  wire.Span
 
 	asked    []search.RangeRequest
 	searches int
@@ -192,7 +193,7 @@ func (r *rig) answerQuestion(l letter) {
 	ip := l.to.Addr().As4()
 	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
 	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf {
-		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full}
+		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread}
 		if slices.Contains(r.listed, id) {
 			word.Surroundings = r.surroundings(id)
 		}

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -34,9 +35,10 @@ type searches struct {
 	open   []openSearch
 	// No range is searched until restUntil. failures counts those that have failed in a row.
 	restUntil base.Time
-	// turnAt, unless zero, is when this watcher has its turn in a crowd.
-	turnAt   base.Time
-	failures uint8
+	// Searches have been waiting to start since waitingSince. turn is this watcher's place in a crowd.
+	waitingSince base.Time
+	turn         uint8
+	failures     uint8
 }
 
 type openSearch struct {
@@ -94,14 +96,16 @@ func (w *Watcher) relist(r skipplus.Range) {
 func (w *Watcher) startSearches() {
 	s, now := &w.searches, w.Self.Now
 	planned, ids := w.planSearches()
-	if s.turnAt == 0 && ids > 1 {
-		s.turnAt = now + base.Time(w.Self.Random.Int64N(int64(w.crowd)+1))*base.Time(min(ids, feederSize))/idsPerSpread
+	if ids == 0 {
+		s.waitingSince, s.turn = now, uint8(w.Self.Random.Uint32())
 	}
-	if now < s.turnAt {
-		w.dueAt = min(w.dueAt, s.turnAt)
+	// The wait grows with the work, and a lone lookup has none.
+	wait := w.crowd * base.Time(min(ids+len(s.open)-1, feederSize)) / idsPerSpread * base.Time(s.turn) / math.MaxUint8
+	if turnAt := s.waitingSince + wait; ids > 0 && now < turnAt {
+		w.dueAt = min(w.dueAt, turnAt)
 		return
 	}
-	s.turnAt = 0
+	s.waitingSince = now
 	if now < s.restUntil {
 		w.dueAt = min(w.dueAt, s.restUntil)
 	}

@@ -15,7 +15,7 @@ import (
 const (
 	// sampleEvery is how often one member of each range is asked, since a range that dies whole sends no news.
 	sampleEvery = base.AdjacentEvery
-	// A member is sampled only once in so many times its spread, and round trips.
+	// A popular or distant member is spared for so many times its spread and round trip, if the list does not grow overdue.
 	sampleSpreads, sampleTrips = 12, 8
 	// restPerMember lies between two passes over the members, which keeps a wide watch cheap.
 	restPerMember = 2 * time.Microsecond
@@ -100,7 +100,7 @@ func (w *Watcher) Advance() {
 	w.startSearches()
 	var unsettled memberList
 	for _, m := range w.members {
-		if !m.settled() {
+		if !m.settled() || m.question.Open() && now-m.question.FirstAt > sampleEvery+2*m.roundTrip {
 			unsettled = append(unsettled, m)
 		}
 	}
@@ -160,21 +160,20 @@ func (w *Watcher) catchUp() {
 	}
 }
 
-// sample asks the member of a range that was asked longest ago, and so renews the subscriptions in turn.
+// sample asks the gateway in or beside a range that was asked longest ago, and so renews the subscriptions in turn.
+// Any one that answers would have told of deaths beside it.
 func (w *Watcher) sample(r skipplus.Range) {
-	members, fresh := w.members.within(r), sampleEvery/4
-	if len(members) == 0 {
-		members, fresh = w.members.around(r, 1), 2*sampleEvery // no death can be missed here
-	} else if r.Contains(w.Self.ID) {
-		fresh = sampleEvery * 3 / 2 // this gateway outlives whatever it is to see, and sends news itself
+	members, fresh := w.members.around(r, 1), sampleEvery/4
+	if r.Contains(w.Self.ID) || len(w.members.within(r)) == 0 {
+		fresh = sampleEvery * 3 / 2 // this gateway outlives whatever it is to see, or there is nobody to lose
 	}
 	var oldest *member
 	for _, m := range members {
-		age := w.Self.Now - m.provedAt
-		if age < fresh {
+		rest := (sampleSpreads*m.spread + sampleTrips*m.roundTrip) / base.Time(len(members))
+		if w.Self.Now-m.provedAt < min(max(fresh, rest), overdueAfter) {
 			return
 		}
-		if m.run != 0 && !m.question.Open() && age > sampleSpreads*m.spread+sampleTrips*m.roundTrip && (oldest == nil || m.provedAt < oldest.provedAt) {
+		if m.run != 0 && !m.question.Open() && (oldest == nil || m.provedAt < oldest.provedAt) {
 			oldest = m
 		}
 	}

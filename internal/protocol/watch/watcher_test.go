@@ -232,6 +232,19 @@ func TestASecondWideWatchHoldsNoNarrowOneUp(t *testing.T) {
 	}
 }
 
+func TestOneOfACrowdDoesNotVouchLongForARangeThatHasDiedWhole(t *testing.T) {
+	r := newRig(t, 5, 20, 30, 40, 200)
+	r.spread = wire.SpanOf(8 * time.Second)
+	_ = r.watch(1, feeder)
+	if r.run(12 * time.Second); !r.watcher.clients[0].synced {
+		t.Fatalf("got %q", r.events)
+	}
+	r.stop(5, 20, 30, 40, 200)
+	if r.run(27 * time.Second); r.watcher.clients[0].synced {
+		t.Errorf("still synced after %q", r.events)
+	}
+}
+
 func TestLimits(t *testing.T) {
 	r := newRig(t, 20)
 	r.full = true
