@@ -10,6 +10,7 @@ import (
 	"maps"
 	"runtime/debug"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -30,6 +31,9 @@ const (
 	// Clean has joins, restarts, crashes and pauses, and demands every promise.
 	Clean Mode = "clean"
 )
+
+// turnsTake is enough for processes that share a core to carry out the last faults.
+const turnsTake = 100 * time.Millisecond
 
 // Run plays the script, and returns what broke.
 func (s *Script) Run(log Log) (found Findings) {
@@ -75,7 +79,11 @@ func (s *Script) play(player *sim.Player, watched lists) error {
 		}
 		player.Node(fault.ID).Scramble(junk)
 	}
-	if err := player.PlayTo(s.mendedAt); err != nil {
+	quietAt := s.mendedAt
+	if s.scenario.Machines.Gateways > 0 {
+		quietAt += turnsTake
+	}
+	if err := player.PlayTo(quietAt); err != nil {
 		return err
 	}
 	player.World().Mischief = sim.Mischief{}
