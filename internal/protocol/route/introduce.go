@@ -3,6 +3,8 @@ package route
 import (
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -17,7 +19,7 @@ func (r *Router) introduceSlow() {
 	}
 	r.introducedAt = r.Self.Now
 	for _, n := range r.Table.Neighbors {
-		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Doubted() && r.Pacer.Afford(1) {
+		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
 		}
 	}
@@ -25,7 +27,7 @@ func (r *Router) introduceSlow() {
 
 // introduce tells each hop that should hold a gateway of it, and at the best kin those who are likely to.
 func (r *Router) introduce(q *wire.Query, failures uint8) {
-	if r.Tenure.Lives(q.Subject) {
+	if r.Tenure.Lives(q.Subject, 0) {
 		r.Contacts.OnRefer(&wire.Refer{Pointers: []wire.Pointer{{ID: q.Subject, Address: q.Origin}}})
 	}
 	if q.Way == wire.Last || r.climb(q, failures) {

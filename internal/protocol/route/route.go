@@ -244,6 +244,9 @@ func (r *Router) nearest(id skipplus.ID, skip int, within uint64) (next wire.Poi
 // Forward sends a query, and forgets it.
 func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
 	sent, lane := *q, pacer.Queries
+	if q.Purpose == wire.Introduce {
+		lane = pacer.Notices // the queries for its subject must not crowd it out
+	}
 	sent.To, sent.Twice = to, q.Twice || r.Replier.Lossy()
 	if q.Origin.IsValid() {
 		r.Self.Counters.Forwarded++

@@ -3,6 +3,7 @@ package tenure
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -66,10 +67,11 @@ func (t *Tenure) Unlisted(id skipplus.ID) {
 }
 
 // Lives notes word that a gateway runs, and reports whether it belongs among the neighbors and is not there.
-func (t *Tenure) Lives(id skipplus.ID) bool {
-	missing := t.Table.Neighbors.Find(id) == nil && t.inRange(id, t.Self.Now)
+// That looks past those who are presumed dead, as the clock beyond them is running. slack is how slow it says it is.
+func (t *Tenure) Lives(id skipplus.ID, slack base.Time) bool {
+	missing := id != t.Self.ID && t.Table.Neighbors.Find(id) == nil && t.Table.Rule().Wants(id, t.Self.BitsOf(id))
 	if missing {
-		t.remember(id, t.needs(Recent))
+		t.remember(id, t.needs(Recent)+min(slack, pacer.MaxRoundTrip))
 	}
 	return missing
 }

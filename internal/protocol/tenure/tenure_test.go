@@ -176,7 +176,7 @@ func TestOnlyAVerdictOrGoodbyeLetsANeighborBeDeniedAtOnce(t *testing.T) {
 
 func TestWordThatAGatewayLivesVetoes(t *testing.T) {
 	r := tenured(t, near, edge)
-	if r.tenure.Lives(near) || r.tenure.Lives(beyond) || !r.tenure.Lives(inside) {
+	if r.tenure.Lives(near, 0) || r.tenure.Lives(beyond, 0) || !r.tenure.Lives(inside, 0) {
 		t.Error("it is wrong about who is missing among its neighbors")
 	}
 	r.pass(moment)
@@ -242,7 +242,7 @@ func TestAGapHoldsOnlyWhatIsAbsent(t *testing.T) {
 			case 3:
 				r.Show(n.ID, draw())
 			case 4:
-				r.tenure.Lives(draw())
+				r.tenure.Lives(draw(), 0)
 			default:
 				r.pass(time.Duration(random.IntN(30)) * r.Self.Round)
 			}
