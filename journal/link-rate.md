@@ -107,7 +107,7 @@ What is left is calls from outside to members that do not answer yet, at 100 kB/
 ## A small budget
 
 With 8 datagrams a second, the lane of notices held half a minute of bundles, so nearly every request about such a gateway gave up: 720 to 850 in each `small-budget` at 300.
-Both lanes of lookups now hold half a second at most, and seeds 1 to 8 gave up 2 in all. Holding bundles back until the lane was empty did no better.
+Both lanes of lookups now hold half a second at most, and seeds 1 to 8 gave up 2 in all. What remained were the seconds in which such a gateway told all its neighbors to spare it. Without those notices, seeds 1 to 12 keep every promise. Holding bundles back until the lane was empty did no better.
 
 ## Sparing a slow gateway
 
@@ -126,6 +126,20 @@ Its neighbors tell them instead, on their fast links (`Detector.OnSync`). They t
 Rationing the queries that do need its word, to one in 3 s from each sender, cut the lookups given up from 133 to 37, but ranges over it then never all completed.
 Slower calls and later news to it gained nothing. At 8,000 (seed 2201) the fleet is exact after 59 s, where it never was.
 What is left is its own repair. It loses nearly all its neighbors, and tries hundreds of the dead to find the new ones, which fills its uplink for half a minute.
+
+## Where it stands
+
+At 1,000 gateways, seed 101 unless stated, against 0.2.0 with its own client. The new figures include the new answering layers, which earn most of the gain.
+
+| Scenario | Given up, then and now | Exact after, then and now |
+|---|---|---|
+| `weather-scan` | 7,099; 200 | |
+| `narrow-scan` | 2,027; 83 to 207 over three builds | 28 s; 17 to 19 s |
+| `slow-survivors` | 247; 53 | 36 s; 23 s |
+| `slow-radio` | 13; 12 to 26 | 13 s; 13 to 16 s |
+| `shared-channel`, seeds 101 and 102 | 18,011 and 4,175; 1,439 and 890 | Never, with 3 and 9 of the living evicted; 28 and 30 s, with none |
+
+In an earlier run of that `weather-scan`, 330 gave up, and 94 with filter and jam both switched off. So the estimates still cost something there.
 
 ## Limits
 

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // heavy is a demand that a field link carries and no radio does.
@@ -202,4 +203,21 @@ func TestWeatherIsNoJam(t *testing.T) {
 			}
 		}
 	})
+}
+
+// One try in three is what bad weather loses, and what a channel loses that is only a little too full.
+func TestTheSameLossIsAJamOnlyAmongSlowedNeighbors(t *testing.T) {
+	for _, slowed := range []bool{false, true} {
+		p := newPacer(1, nil)
+		p.self.Joined, p.jam.points, p.capacity.rung = true, 0, 3
+		for echo := range 60 {
+			p.self.Now += 100 * ms
+			p.sent.Add(p.self.Now, 800)
+			p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Slowed: slowed}, false)
+			p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, uint8(echo%2), 500*ms, 90*ms)
+		}
+		if p.Narrow() != slowed {
+			t.Errorf("neighbors slowed: %v; %+v", slowed, p.jam)
+		}
+	}
 }

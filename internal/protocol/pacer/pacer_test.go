@@ -126,3 +126,16 @@ func TestTheStateFollowsLanesLinkAndProcessor(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallBudgetKeepsNoLookupWaitingForLong(t *testing.T) {
+	p := newPacer(1, nil)
+	p.self.Round, p.self.Budget = time.Second, base.MinBudget
+	for _, lane := range []Lane{Notices, Queries} {
+		for id := range skipplus.ID(100) {
+			p.Post(lane, coretest.Peer(id+2).Address, &wire.Taken{})
+		}
+	}
+	if p.Backlog() > time.Second || p.Waiting(Notices) == 0 || p.Waiting(Queries) == 0 {
+		t.Errorf("%d notices and %d queries wait, for %v", p.Waiting(Notices), p.Waiting(Queries), p.Backlog())
+	}
+}

@@ -50,6 +50,9 @@ func (r *Router) count(q *wire.Query) {
 	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
 		return
 	}
+	if r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
+		return // the telling would hold up its answers for seconds, and its neighbors know that it is slow
+	}
 	d.sparedAt = now
 	r.Table.Spare(d.subject, 0)
 	r.tellNeighbors(&wire.Spare{Subject: d.subject, Rest: wire.SpanOf(r.Pacer.Takes(len(r.Table.Neighbors)) * 3 / 4), Onward: true})
