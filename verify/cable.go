@@ -71,9 +71,9 @@ func (c *cable) listen(fd int, handle func(packet []byte, sent time.Time)) error
 	}
 }
 
-func (c *cable) send(packet []byte) error {
+func (c *cable) send(fd int, packet []byte) error {
 	to := c.gateways // Sendto writes into its address.
-	return unix.Sendto(c.sockets[0], packet, 0, &to)
+	return unix.Sendto(fd, packet, 0, &to)
 }
 
 // missed returns how many packets the kernel dropped since the last call, because the router read too slowly.

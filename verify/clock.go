@@ -14,8 +14,6 @@ func (c clock) now() time.Duration { return time.Since(c.zero) }
 
 func (c clock) sleepUntil(t time.Duration) { time.Sleep(t - c.now()) }
 
-func (c clock) at(t time.Duration, do func()) { time.AfterFunc(t-c.now(), do) }
-
 // watchStalls returns the times when this process did not run, as a sign of a machine that is too busy.
 func (c clock) watchStalls(ctx context.Context) []span {
 	const step, notable = 10 * time.Millisecond, 50 * time.Millisecond

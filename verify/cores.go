@@ -49,12 +49,12 @@ func (c clock) watchCores(ctx context.Context) (full []span, err error) {
 
 // loaded returns the times when the machine kept the agents or their network waiting.
 func (r *record) loaded() []span {
-	return slices.Concat(r.CoresFull, slices.DeleteFunc(slices.Clone(r.Stalls), func(s span) bool { return s.To-s.From < round }))
+	return slices.Concat(r.CoresFull, r.RouterLate, slices.DeleteFunc(slices.Clone(r.Stalls), func(s span) bool { return s.To-s.From < round }))
 }
 
 // inDoubt tells whether a violation rests on timing, and the machine was loaded around its start. That excuses nothing.
 // It only helps to tell a fault of the product from a machine that is too small.
 func (r *record) inDoubt(v violation) bool {
-	timed := slices.Contains([]string{"P1 late", "P2", "P4", "P8", "P9", "watch", "last gasp", "two agents", "command"}, v.Promise)
+	timed := slices.Contains([]string{"P1 late", "P2", "P4", "P8", "P9", "watch", "last gasp", "two agents", "command", "cut off"}, v.Promise)
 	return timed && slices.ContainsFunc(r.loaded(), span{v.At - requestTimeout, v.At + requestTimeout}.overlaps)
 }

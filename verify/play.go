@@ -53,6 +53,7 @@ func (f *fleet) play(ctx context.Context) {
 	watching, endWatch := context.WithCancel(ctx)
 	var watch, load sync.WaitGroup
 	watch.Go(func() { f.rec.Stalls = f.watchStalls(watching) })
+	watch.Go(func() { f.rec.RouterLate = f.router.watchLateness(watching) })
 	watch.Go(func() {
 		var err error
 		f.rec.CoresFull, err = f.watchCores(watching)
@@ -81,8 +82,8 @@ func (f *fleet) play(ctx context.Context) {
 func (f *fleet) countMissed() {
 	missed, err := f.router.cable.missed()
 	f.must(err)
-	late := f.router.late.Swap(0)
-	f.rec.Late, f.rec.Overflowed = f.rec.Late+int(late), f.router.overflowed()
+	late := int(f.router.late.Load()) - f.rec.Late
+	f.rec.Late, f.rec.Overflowed = f.rec.Late+late, f.router.overflowed()
 	if f.rec.Missed += missed; missed > 0 || late > 0 {
 		fmt.Printf("the check lacked CPU before %.0f s: it lost %d datagrams, and delivered %d over %v late\n", f.now().Seconds(), missed, late, round)
 	}

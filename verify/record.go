@@ -266,6 +266,7 @@ type record struct {
 	Faults           map[string]int
 	Stalls           []span
 	CoresFull        []span
+	RouterLate       []span
 	Missed           int         // Datagrams that the router failed to see.
 	Late, Overflowed int         // Those that it delivered late, and that found a queue full.
 	Seen             []violation // Those found on the spot, in surveys, exit codes and the probes of the interfaces.

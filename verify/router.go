@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -82,6 +83,7 @@ type router struct {
 	cable    *cable
 	fail     func(error)
 	radios   [1 << 16]radio
+	couriers [cableSockets]courier
 	blackout atomic.Bool
 	late     atomic.Int64 // Datagrams delivered more than a round after they were due.
 }
@@ -97,6 +99,7 @@ func startRouter(c clock, seed uint64, fail func(error)) (*router, error) {
 	r := &router{clock: c, cable: cable, fail: fail}
 	for i, fd := range cable.sockets {
 		random := rand.New(rand.NewPCG(seed, uint64(100+i)))
+		go r.carry(&r.couriers[i], fd)
 		go func() {
 			fail(cable.listen(fd, func(packet []byte, sent time.Time) { r.route(packet, sent.Sub(c.zero), random) }))
 		}()
@@ -122,21 +125,30 @@ func (r *router) route(packet []byte, sent time.Duration, random *rand.Rand) {
 	// Two distant gateways pay only the longer delay, as their sum would pass what is promised.
 	distance := time.Duration(max(from.delay.Load(), to.delay.Load()))
 	arrives := left + distance + linkDelay + time.Duration(random.Int64N(int64(linkJitter)))
-	r.clock.at(arrives, func() {
-		if through, ok := to.pass(&to.downlink, arrives, len(packet)); ok {
-			r.clock.at(through, func() { r.deliver(from, to, packet, through) })
-		}
-	})
+	r.couriers[int(binary.BigEndian.Uint16(packet[18:]))%len(r.couriers)].take(flight{from: from, to: to, packet: packet, due: arrives})
 }
 
-func (r *router) deliver(from, to *radio, packet []byte, due time.Duration) {
-	if r.blocked(from, to) {
+// carry delivers a courier's packets through one socket, for ever.
+func (r *router) carry(c *courier, fd int) {
+	for ; ; time.Sleep(courierStep) {
+		for f, ok := c.next(r.clock.now()); ok; f, ok = c.next(r.clock.now()) {
+			if f.through {
+				r.deliver(f, fd)
+			} else if f.due, f.through = f.to.pass(&f.to.downlink, f.due, len(f.packet)); f.through {
+				c.take(f)
+			}
+		}
+	}
+}
+
+func (r *router) deliver(f flight, fd int) {
+	if r.blocked(f.from, f.to) {
 		return
 	}
-	if r.clock.now()-due > round {
+	if r.clock.now()-f.due > round {
 		r.late.Add(1)
 	}
-	if err := r.cable.send(packet); err != nil {
+	if err := r.cable.send(fd, f.packet); err != nil {
 		r.fail(fmt.Errorf("writing to the cable: %w", err))
 	}
 }
@@ -144,6 +156,19 @@ func (r *router) deliver(from, to *radio, packet []byte, due time.Duration) {
 func (r *router) blocked(from, to *radio) bool {
 	_, barred := from.barred.Load(to)
 	return barred || r.blackout.Load() || from.mute.Load() || to.deaf.Load() || from.side.Load() != to.side.Load()
+}
+
+// watchLateness returns the times when the router delivered datagrams late.
+func (r *router) watchLateness(ctx context.Context) (behind []span) {
+	const step = 250 * time.Millisecond
+	for before := r.late.Load(); ctx.Err() == nil; {
+		from := r.clock.now()
+		time.Sleep(step)
+		if late := r.late.Load(); late > before {
+			behind, before = append(behind, span{from, r.clock.now()}), late
+		}
+	}
+	return behind
 }
 
 // overflowed counts the datagrams that found a queue full.
