@@ -67,7 +67,7 @@ func (o *observer) play(t *testing.T, d *datadriven.TestData) {
 			o.lag[id] = uint8(lag / wire.SlackUnit)
 			o.sync(n, wire.Sync{Lag: o.lag[id]})
 		case "condemned": // by another of its neighbors
-			o.Detector.OnVerdict(&wire.Verdict{ID: id, Boot: n.Boot, Lag: uint8(lag / wire.SlackUnit)})
+			o.Detector.OnVerdict(&wire.Verdict{ID: id, Boot: n.Boot})
 		default:
 			d.Fatalf(t, "no such command")
 		}

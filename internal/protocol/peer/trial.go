@@ -139,10 +139,6 @@ func (t Trial) stall() base.Time {
 	if t.w.challenge.FirstAt < t.c.StarvingUntil {
 		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
 	}
-	return stallFor(lag)
-}
-
-func stallFor(lag base.Time) base.Time {
 	return min(base.Time(8*lag.Seconds()*float64(lag)), longestStall)
 }
 
@@ -247,9 +243,6 @@ func (t Trial) Doubt(counter uint32, witnesses []wire.Pointer) {
 // Witnesses returns a suspect's other neighbors.
 func (t Trial) Witnesses() []wire.Pointer { return t.seen().witnesses }
 
-// Lag is what it last said of its lag, which a verdict has allowed for.
-func (t Trial) Lag() uint8 { return t.w.said.lag }
-
 // Calls is how often others have been asked to try a suspect.
 func (t Trial) Calls() uint8 { return t.seen().calls }
 
@@ -260,7 +253,7 @@ func (t Trial) CallAt() base.Time {
 	case q.calls == 0 && !link.WorkedAfter(firstAt):
 		return base.Never
 	case q.calls == 0 && link.since > firstAt+2*t.wait()+longestGap:
-		return link.since + longestGap + t.wait() - t.lag()
+		return link.since + longestGap + t.wait()
 	case closesAt > t.c.Now+base.MinSilence:
 		return closesAt - base.MinSilence // it has said that its link is full
 	case q.calls == 0:

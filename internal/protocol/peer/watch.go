@@ -137,15 +137,11 @@ func (w *Watch) Echoed(now, roundTrip base.Time) {
 // Unconfirm has it prove itself again.
 func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 
-// Report notes that another gateway gets no answer from it.
-func (w *Watch) Report() { w.reported = w.reported || !w.Accused() }
-
-// Condemn notes another gateway's verdict. That is ignored if the neighbor was heard here
-// during the silence that it rests on, or has stated more lag here than the other allowed for.
-func (w *Watch) Condemn(now base.Time, allowedLag uint8) {
-	w.Report()
-	allowed := !w.Lagging() || stallFor(period(allowedLag)) >= stallFor(period(w.said.lag))
-	w.condemned = w.condemned || allowed && max(w.heardAt, w.excusedUntil) < now-fade
+// Report notes that another gateway gets no answer from it, or has even reached a verdict.
+// A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
+func (w *Watch) Report(now base.Time, verdict bool) {
+	w.reported = w.reported || !w.Accused()
+	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-fade
 }
 
 // Reported reports whether another gateway was the first to tell of its silence.

@@ -86,12 +86,9 @@ func (m *Dial) fields(c *codec) { c.flags(&m.Back) }
 type Verdict struct {
 	ID   skipplus.ID
 	Boot uint64
-	// Lag is what that gateway had last told the sender, in units of SlackUnit.
-	Lag uint8
 }
 
 func (m *Verdict) fields(c *codec) {
 	c.id(&m.ID)
 	integer(c, &m.Boot, BootBytes)
-	integer(c, &m.Lag, 1)
 }
