@@ -16,7 +16,7 @@ const (
 	MaxPatience = 15 * time.Second
 	// ShunFor is how long a suspected hint is left unused. Its holder reaches a verdict sooner.
 	ShunFor = 4 * time.Second
-	// A wake-up later than LateWake spoils measurements, and one later than Stall voids all claims.
+	// A wake-up later than LateWake spoils measurements, and one later than Stall ends all tenure.
 	LateWake = 300 * time.Millisecond
 	Stall    = 2 * time.Second
 	// warnFor is how long a warning outlives its last cause.

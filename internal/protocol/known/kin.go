@@ -16,7 +16,7 @@ const MaxKin = 8
 // likelyPerSide of a subject's likely neighbors are enough to find one that was so before a storm.
 const likelyPerSide = 3
 
-// A cousin shares cousinBits with a subject. More would leave a popular id's crowd to fewer of its deputies.
+// A cousin shares cousinBits with a subject. More would leave a popular id's crowd to fewer of its keepers.
 const cousinBits = 3
 
 // closeness ranks a gateway by how likely it is to know a subject: first by the bits
