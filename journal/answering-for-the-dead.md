@@ -1,5 +1,7 @@
 # Answering for the dead
 
+Routing by kin stands. The rest was last in 8ef3dc8, and [tenure](tenure.md) replaced it.
+
 ## Problem
 
 The old headline, 0.2 to 0.7 s, counted lookups of the living only. Once the checker timed every answer, the same core gave 7 to 10 s ([baseline](baseline.md)).
@@ -52,7 +54,7 @@ That wait is most of a calm join's 1.4 s. A denial takes both sides, so one safe
 - **A join takes 1.4 s, where it took 0.2 s.** An obituary can deny a joiner, so the joiner must find and amend those that cover it, and wait until its neighbors' shorter claims are
   with their witnesses. With 1,000 real processes, join p99 in a storm went from 1.3 to 3.3 s.
 - **An absent id takes about 290 ms, where it took 190.** It first learns that no kin has heard of it. On paths over 250 ms one copy now goes to the flanks at once.
-- **More ways to be wrong.** The [model check](model-check.md) and directed tests found six, and random storms two more (below).
+- **More ways to be wrong.** A model check and directed tests found six, and random storms two more (below).
 
 ## What went wrong
 

@@ -7,18 +7,18 @@
 ## The rules
 
 One gate meters every datagram over a sliding round. Repair may always have half, and lookups seven eighths when repair leaves it. Repair is
-paced, so that lookups do not queue behind it on the link. A gateway with a quarter of a round's queries waiting sends nothing optional. With a
-whole round's it refuses new requests at once, unless it makes only a few. On a [slower link](../docs/deploying.md#slower-links) it sends less than the budget.
+paced, so that lookups do not queue behind it on the link. A gateway whose queries have to wait sends nothing optional. With a
+whole round's waiting it refuses new requests at once, unless it makes only a few. On a [slower link](../docs/deploying.md#slower-links) it sends less than the budget.
 
 | Table | Cap at the default budget |
 |---|---|
 | Neighbors and candidates together | 2,048 |
 | Lost peers, seeds | 48, 64 |
 | Entries of neighbors' views | 32,768 |
-| Obituaries, and pointers in each | 96, 96 |
-| Own requests in flight; askers parked for verdicts | 1,024; 512 |
+| Ids in the roster; former neighbors that tenure remembers | 1,048,576; 256 |
+| Searches; waiters of each | 1,024; 1,024 |
 | Datagrams waiting in the lookup lane | 64 |
-| Shields, and queries gathered under each | 64, 512 |
+| Spared ids | 32 |
 
 ## Choices
 
@@ -34,7 +34,7 @@ the last 32 sends holds for any. The window is 2% longer than a round, because a
 The first test of the gate failed: under full load repair got 24 to 31% of the budget, not half. Pacing made it miss the moment at which a slot came free, and lookups
 took it. Now lookups are held to their half for a moment whenever repair is refused its own.
 
-Shields first went in the repair lane, where a busy flank's announcements starved its challenges. They are caused by lookups, so lookups pay for them.
+Shields, which told of a popular id, first went in the repair lane, where a busy flank's announcements starved its challenges. They are caused by lookups, so lookups pay for them.
 
 The budget bounds what a gateway sends, not what it is sent. Every serious stall that we found was a full *downlink*, which only the senders can
 relieve: see hot-ids.md.

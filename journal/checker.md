@@ -152,7 +152,7 @@ Phases last 20 to 40 s, because the scenarios are run hundreds of times. P2's 90
 elapse in them, so each timed phase sets its end as a deadline. A miss there fails the run,
 and is reported as `target`, not as P2.
 
-The first storms were the ones that the core had been tuned on. `weather-scan`, `narrow-scan`, `reclosers` and `black-start` come from a reviewer's script, which fixed every
+The first storms were the ones that the core had been tuned on. `weather-scan`, `narrow-scan`, `reclosers` and `black-start` come from an earlier script, which fixed every
 figure. Ours draw each figure from a band that begins at the script's, so that a core cannot be fitted to one shape, and no seed is mild by design.
 On the core of 8ef3dc8, at 1,000 gateways with 3 s attempts, seeds 1 and 2:
 

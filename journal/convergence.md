@@ -20,7 +20,7 @@ Say that u *links* to v if u holds, as a neighbor, held candidate, lost peer or 
 ## 1. Junk drains: proved, and measured
 
 Every 8 s or so an audit derives again all that can be derived (the tables' order, bits, digests, the selection, the gate's counts) and pulls each
-timer back into its range. Estimates that deadlines depend on are checked on every call. Queues, shields and grants expire.
+timer back into its range. Estimates that deadlines depend on are checked on every call. Queues, searches and word of spared ids expire.
 Stored counters and boot numbers yield to a fresh echo. Each neighbor is probed within 90 s at 1,000 gateways and 190 s in the largest fleets, and every Sync carries a
 digest, so a wrong copy of a view is replaced. After that, the only state that matters is which pointers are held.
 

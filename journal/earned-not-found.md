@@ -1,6 +1,6 @@
 # Earned not-found, and joins
 
-The claims still stand. The hold-down is now only the fallback, behind [witnesses](answering-for-the-dead.md).
+This design was last in 8ef3dc8. [Tenure](tenure.md) replaced it.
 
 ## Problem
 

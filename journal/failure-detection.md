@@ -2,7 +2,7 @@
 
 ## Problem
 
-A witness answers not-found from its own verdict, so a verdict must be right, and every tenth of a second in it is added to the headline.
+A verdict lifts the veto on a denial, so a verdict must be right, and every tenth of a second in it is added to the headline.
 The first detector (68a61b5) was neither right nor quick. It timed a peer by the observer's mean round trip, so a survivor at 1.7 s was denied for good.
 It took one observer's silence for death, so a gateway blocked from its neighbors was denied too. And it doubled its wait, or raised it to 15 s, on five kinds of excuse.
 

@@ -1,5 +1,7 @@
 # Hot ids
 
+Bundles stand. Shields and deputies were last in 8ef3dc8, and became sparing and [keepers](range-search.md).
+
 ## Problem
 
 Under field load at 60,000 the top id draws 1,500 lookups a second, and about 30% of all lookups go to ids that one radio cannot

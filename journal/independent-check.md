@@ -116,14 +116,14 @@ Two more were stopped in their first minute, for a newer commit and for more cor
 
 The last kind is new, and came in a phase with CPU to spare. It probably follows from `80fad65`, since which only a living gateway's claim counts past the end of the line.
 
-## Reviews of tests that their authors changed
+## Reviews of changed tests
 
 | Change | Judgment |
 |---|---|
 | Not-found is earned by a witness, a goodbye or 1.5 s of silence; half a round trip of slack; heals and garbage excuse a lone gateway; a fade that runs into a pause | As strict as P8. None touches the rule for a target that is running and in reach |
 | Refusals excused past half the origin's budget | Too loose, and now the whole budget. 500 chaos runs had the same findings either way |
 | Denials excused for 30 s after a gateway loses every stable pointer to the bulk | Beyond P8's words if "reaches" means the link. Kept, since nobody then knows of the gateway. Removing it changed nothing in 500 chaos runs |
-| A block's excuse asks for a helper that reaches the origin too | Slightly wider than P8's words, but only where a block names one of the two |
+| A block's excuse asks for a third gateway that reaches the origin too | Slightly wider than P8's words, but only where a block names one of the two |
 | No refusal deadline in chaos runs with a small budget | Allowed: the promises are for default settings. One such gateway exempts its whole fleet, so those runs say nothing about P9 |
 | The lab's client pipelines past 32 attempts to one agent | Answers and deadlines are judged as before. The flood is somewhat lighter, so overload figures do not compare with older ones |
 | The audit's tests | Sound, but a sample may now list 3,000 gateways where it could list 1,000 (it lists 1,408 to 2,040), and the audit's test of its request rate is gone |

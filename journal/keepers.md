@@ -1,5 +1,7 @@
 # Keeping obituaries alive
 
+This design was last in 8ef3dc8. [Tenure](tenure.md) and [the roster](roster.md) replaced it, and *keeper* now means another thing.
+
 ## Problem
 
 Ranges over a dead district gave up, and we had put that down to "a few in a hundred have no living witness". The static model says 0.02%. We had never traced one.

@@ -1,5 +1,7 @@
 # The crowd for a gap
 
+This design was last in 8ef3dc8. [Tenure](tenure.md) replaced it.
+
 ## Problem
 
 Storms that took under 3 s at 8,000 gateways took 5 to 10 s at 60,000. We took `storm-front` for a matter of dying flanks, and were wrong: traced at 60,000, its first 11 s had

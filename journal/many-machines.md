@@ -110,8 +110,8 @@ A minute of record packs to about 0.7 KB a gateway.
 
 ### Getting the machines
 
-For an hour and a half, requests for as few as 6 machines were refused: "no nodes could be started right now". That left time for one rehearsal, on the 14 machines
-that came of 16, and none for the one on 100. The request for 978 more ended with "not every new node could be started". It gave 858, and took 21 minutes where we had allowed 11 to 15.
+For an hour and a half, requests for as few as 6 machines were refused. That left time for one rehearsal, on the 14 machines
+that came of 16, and none for the one on 100. The request for 978 more gave 858, and took 21 minutes where we had allowed 11 to 15.
 Start-up is paid for, so that used 430 of our 500 core-hours, and the rest would have held them for under five minutes. We let all but 145 go.
 
 The rehearsal had by then shown that 60 processes are too many for such a core. It would have been wiser to ask for 250 machines, and spend the time on several densities.

@@ -1,5 +1,7 @@
 # A district that returns before its flanks have claimed it
 
+This design was last in 8ef3dc8. [Tenure](tenure.md) replaced it.
+
 ## Problem
 
 Of 12 random storms at 2,000 gateways (seeds 3401 to 3412), six had a storm p99 over 3 s, and six a join p99 over 7 s. We expected more holes among the dead.

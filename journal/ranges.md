@@ -1,5 +1,7 @@
 # Ranges
 
+This design was last in 8ef3dc8. [One search](range-search.md) replaced it.
+
 ## Problem
 
 A calm range cost two queries and two reports for each member, and on radios 13% of ranges gave up. A range over the dead waited for the flanks. And each member's word must still be given after the request

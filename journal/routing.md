@@ -1,6 +1,6 @@
 # Routing
 
-Lookups have since come to go [by bits](answering-for-the-dead.md), and [ranges](ranges.md) have changed.
+Lookups have since come to go [by bits](answering-for-the-dead.md), and [one search](range-search.md) has replaced the ranges, deputies and shields below.
 
 ## Problem
 

@@ -1,5 +1,7 @@
 # Who times the hold-down
 
+This design was last in 8ef3dc8. [Tenure](tenure.md) replaced it.
+
 ## Problem
 
 The chaos search refused absent ids for 10 s in 105 of 6,000 clean runs, and four of the seeds were in the test suite. A trace of every change of a claim showed one cause.

@@ -67,7 +67,7 @@ func TestAHotDeadIDIsNotFound(t *testing.T) {
 	f.mustNeverGet(gateway.Found, calls)
 }
 
-// The crowd is answered from leases, which must all have run out by the time that the join is acknowledged.
+// Many gateways deny the id to the crowd, and all must have stopped by the time that the join is acknowledged.
 func TestAHotAbsentIDIsNeverDeniedOnceItHasJoined(t *testing.T) {
 	for seed := range uint64(3) {
 		f, nodes := newFleet(t, Settings{Seed: seed + 1}, crowdFleet)

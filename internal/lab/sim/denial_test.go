@@ -106,7 +106,7 @@ func (p *plot) comeBack(i int) {
 }
 
 // orphan cuts the power to a district but for one ward, and to that one's neighbors elsewhere. Nobody but the
-// origins is left to speak for it, so it has only the hold-down in which to notice, and to find the flanks.
+// origins is left to speak for it, so it must notice, and find its new neighbors, before those gain tenure.
 func (p *plot) orphan(from, to int) {
 	p.wait(p.upTo(3 * time.Second))
 	ward := p.nodes[from+p.random.IntN(to-from)]

@@ -31,7 +31,7 @@ func TestAnEchoReadAfterAPauseIsNoRoundTrip(t *testing.T) {
 	joiner.Pause()
 	f.RunFor(6 * time.Second)
 	joiner.Resume()
-	// A 5 s round trip would stretch the hold-down to a minute.
+	// A 5 s round trip would stretch the wait for tenure.
 	f.must(f.Settle(f.Expected(), 30*time.Second))
 }
 

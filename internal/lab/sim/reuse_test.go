@@ -7,7 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
-// Deep in a dead district only witnesses can answer so soon, and a stranger's echo must not cost them their verdict.
+// Deep in a dead district only former neighbors can answer so soon, and a stranger's echo must not cost them their verdict.
 func TestTheDeadAreAnsweredForThoughTheirAddressesAreReused(t *testing.T) {
 	f, nodes := convergedFleet(t, 300)
 	district, heirs := nodes[100:140], nodes[200:203]

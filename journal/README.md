@@ -1,0 +1,83 @@
+# The journal
+
+Each page records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commit that a page names.
+[How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures.
+The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise.
+
+## Answering
+
+| Page | Decision | Status |
+|---|---|---|
+| [tenure](tenure.md) | One rule for not-found, and joins | Stands |
+| [roster](roster.md) | Every gateway keeps the fleet's ids | Stands |
+| [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
+| [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
+| [watches](watches.md) | Members tell their watchers | Stands |
+| [routing](routing.md) | Routing on views, with copies and receipts | Stands, but queries go by kin, and its ranges and deputies gave way to [range-search](range-search.md) |
+| [hot-ids](hot-ids.md) | Serving a popular id | Bundles stand. Shields and deputies became sparing and keepers, in [range-search](range-search.md) |
+| [answering-for-the-dead](answering-for-the-dead.md) | Witnesses keep obituaries | Routing by kin stands. The rest was replaced by [tenure](tenure.md) |
+| [earned-not-found](earned-not-found.md) | Claims, and the hold-down | Replaced by [tenure](tenure.md) |
+| [vigils](vigils.md) | Who times the hold-down | Replaced by [tenure](tenure.md) |
+| [mass-returns](mass-returns.md) | Clearing a returning district's joins | Replaced by [tenure](tenure.md) |
+| [keepers](keepers.md) | Keeping obituaries alive. Today's keepers are another thing | Replaced by [tenure](tenure.md) and the [roster](roster.md) |
+| [leases](leases.md) | Repeating the answer for a gap | Replaced by [tenure](tenure.md), which many gateways hold at once |
+| [ranges](ranges.md) | Roll calls, homes and agents | Replaced by [range-search](range-search.md) |
+| [dead-district](dead-district.md) | Shielding the flanks of a dead district | Replaced by witnesses, and those by [tenure](tenure.md). Last in 68a61b5 |
+
+## The overlay and its links
+
+| Page | Decision | Status |
+|---|---|---|
+| [repair-rules](repair-rules.md) | SKIP+ within a budget | Stands |
+| [convergence](convergence.md) | Why repair converges | Stands |
+| [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
+| [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
+| [relays](relays.md) | Neighbors that cannot reach each other | Stands |
+| [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |
+| [budget](budget.md) | One gate over a sliding round | Stands |
+| [link-rate](link-rate.md) | Finding a link's rate, and shared channels | Stands |
+| [being-cut-off](being-cut-off.md) | Knowing that most of the fleet is out of reach | Stands |
+| [wire-security](wire-security.md) | Sealing datagrams | Stands |
+| [wire-4](wire-4.md) | A new wire version, not a grown one | Stands |
+| [core-layers](core-layers.md) | Layers that each own their state | Stands, though the answering layers that it names are gone |
+
+## The agent and its clients
+
+All of these stand.
+
+| Page | Decision |
+|---|---|
+| [runtime](runtime.md) | Sockets, timers and the last gasp |
+| [gateway-cost](gateway-cost.md) | What a gateway costs in CPU and memory |
+| [clients](clients.md) | Clients that flood or stall |
+| [api-access](api-access.md) | A token needs TLS |
+| [failover](failover.md) | Asking several agents at once |
+| [batches](batches.md) | 5,000 ids from one gateway |
+| [audit](audit.md) | Auditing 60,000 rows within one budget |
+| [dns](dns.md) | Feeders that do not fit a datagram |
+| [outage-picture](outage-picture.md) | The agent remembers who is dark |
+| [fleet-health](fleet-health.md) | Gathering every gateway's status |
+| [upgrade](upgrade.md) | Two fleets side by side |
+
+## Testing
+
+All of these stand. Their runs on earlier cores are kept as they were.
+
+| Page | Decision |
+|---|---|
+| [simulator](simulator.md) | The real core on simulated time, and the chaos search |
+| [aimed-search](aimed-search.md) | Aiming faults at joins and deaths |
+| [scarce-cpu](scarce-cpu.md) | Simulated machines |
+| [checker](checker.md) | One checker, the measure and its excuses |
+| [independent-check](independent-check.md) | A second check, from outside |
+| [process-fleet](process-fleet.md) | Scenarios on real sockets |
+| [loops](loops.md) | 60,000 gateways on one machine |
+| [many-machines](many-machines.md) | The fleet on separate machines |
+
+## Baselines
+
+| Page | The core of | Status |
+|---|---|---|
+| [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | The present core is compared with it |
+| [baseline](baseline.md) | 68a61b5 | Superseded |
+| [first-version](first-version.md) | f33c28b | Superseded, but for `make bench` |
