@@ -26,11 +26,14 @@ func (r *Router) introduceSlow() {
 }
 
 // introduce tells each hop that should hold a gateway of it, and at the best kin those who are likely to.
+// Each that lacks it passes that on once, since they may not yet agree on who its kin are.
 func (r *Router) introduce(q *wire.Query, failures uint8) {
-	if r.Tenure.Lives(q.Subject, 0) {
+	expected, missing := r.Tenure.Expects(q.Subject), r.Tenure.Lives(q.Subject, 0)
+	if missing {
 		r.Contacts.OnRefer(&wire.Refer{Pointers: []wire.Pointer{{ID: q.Subject, Address: q.Origin}}})
 	}
-	if q.Way == wire.Last || r.climb(q, failures) {
+	onward := q.Way == wire.Last || r.climb(q, failures)
+	if onward && (expected || !missing) {
 		return
 	}
 	q.Way = wire.Last

@@ -125,7 +125,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		return
 	}
 	switch {
-	case held || q.Way == wire.Last || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
+	case held || q.Way == wire.Last || r.Tenure.Expects(q.Subject) || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
 		r.end(q)
 	case r.refer(q, failures), r.climb(q, failures):
 	default:

@@ -246,6 +246,19 @@ func TestASlowNeighborIsIntroducedToItsKinWhileOthersDie(t *testing.T) {
 	}
 }
 
+func TestWordOfAMissingGatewayIsPassedOnOnceAndHoldsItsQueries(t *testing.T) {
+	r, introduction := routetest.InFleet(1000, fleet), query(wire.Introduce, 1001)
+	introduction.Way = wire.Last
+	if sent, _ := pass(r, introduction); len(sent) == 0 {
+		t.Error("it kept the word to itself")
+	}
+	for _, q := range []wire.Query{introduction, query(wire.Locate, 1001)} {
+		if sent, told := pass(r, q); len(sent)+len(told) > 0 {
+			t.Errorf("after %+v it sent %+v and %+v", q, sent, told)
+		}
+	}
+}
+
 func TestScrambleLeavesNothingOut(t *testing.T) {
 	r := routetest.InFleet(1000, fleet)
 	coretest.MustScrambleAll(t, &r.Router, r.Router.Scramble, map[string]string{"Parts.Profile": "it is a setting", "Router.known": "it holds no state"})

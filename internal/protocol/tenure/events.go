@@ -71,9 +71,15 @@ func (t *Tenure) Unlisted(id skipplus.ID) {
 func (t *Tenure) Lives(id skipplus.ID, slack base.Time) bool {
 	missing := id != t.Self.ID && t.Table.Neighbors.Find(id) == nil && t.Table.Rule().Wants(id, t.Self.BitsOf(id))
 	if missing {
-		t.remember(id, t.needs(Recent)+min(slack, pacer.MaxRoundTrip))
+		t.remember(id, t.needs(Recent)+min(slack, pacer.MaxRoundTrip)).lives = true
 	}
 	return missing
+}
+
+// Expects reports whether a gateway that belongs among the neighbors has lately been said to run.
+func (t *Tenure) Expects(id skipplus.ID) bool {
+	f := t.find(id)
+	return f != nil && f.lives && t.Self.Now < f.vetoUntil
 }
 
 // heard follows a neighbor's newest Sync.

@@ -79,8 +79,8 @@ type former struct {
 	at   base.Time
 	// vetoUntil is in the past if it had a verdict or said goodbye.
 	vetoUntil base.Time
-	// left: it said goodbye.
-	left bool
+	// left: it said goodbye. lives: its veto rests on word that it runs.
+	left, lives bool
 }
 
 // New returns the tenure of a gateway that has just started, which is none.
@@ -234,6 +234,6 @@ func (t *Tenure) Audit() {
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt = s.Time(), s.Time()
-	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag()}}
+	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
 	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }
