@@ -27,6 +27,8 @@ type fleet struct {
 	members []*member
 	// lost, if set, picks the messages that do not arrive.
 	lost func(wire.Message) bool
+	// mute, if set, gets nothing through.
+	mute *member
 	sent int
 }
 
@@ -85,7 +87,7 @@ func (f *fleet) run(period time.Duration) {
 func (f *fleet) sync(from *member) {
 	from.Audit()
 	for _, n := range from.Table.Neighbors {
-		if int(n.ID) <= len(f.members) {
+		if int(n.ID) <= len(f.members) && from != f.mute {
 			to := f.members[n.ID-1]
 			to.OnStanding(to.Neighbor(from.Self.ID), from.standingFor(n.ID))
 		}
@@ -93,7 +95,7 @@ func (f *fleet) sync(from *member) {
 }
 
 func (f *fleet) deliver(from *member, s repairtest.Sent[wire.Message]) {
-	if f.sent++; s.To < 1 || int(s.To) > len(f.members) || f.lost != nil && f.lost(s.Message) {
+	if f.sent++; from == f.mute || s.To < 1 || int(s.To) > len(f.members) || f.lost != nil && f.lost(s.Message) {
 		return
 	}
 	switch to := f.members[s.To-1]; m := s.Message.(type) {
@@ -114,6 +116,14 @@ func (f *fleet) mustAllTrust(want []skipplus.ID) {
 			f.t.Fatalf("%d has %d ids, want %d, and trusts them: %v", m.Self.ID, len(got), len(want), m.Trusted())
 		}
 	}
+}
+
+func TestRostersThatStartEmptyHaveANeighborThatAnswersNoPull(t *testing.T) {
+	f := newFleet(t, roster.Saved{}, roster.Saved{}, roster.Saved{})
+	f.mute = f.members[0]
+	f.run(soon)
+	f.members = f.members[1:]
+	f.mustAllTrust([]skipplus.ID{1, 2, 3})
 }
 
 func TestNoDiskIsTrustedAloneAndABlackStartMergesThemAll(t *testing.T) {
