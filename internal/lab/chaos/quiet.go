@@ -22,8 +22,6 @@ const (
 	reunionLimit = 20 * time.Minute
 	// findLimit is P4's.
 	findLimit = 30 * time.Second
-	// holdDownRounds is how long a gateway waits to claim a gap. With the longest round that alone is over findLimit.
-	holdDownRounds = 40
 
 	coolDown   = 30 * time.Second
 	idlePeriod = time.Minute
@@ -135,7 +133,7 @@ func (q *quiet) demandRepair() error {
 // demandCalm wants settled overlays to answer rightly, stay as they are, and fall idle.
 func (q *quiet) demandCalm(overlays []*sim.Expectation) error {
 	for _, overlay := range overlays {
-		if err := q.world.Settle(overlay, q.stretch.Of(findLimit)+addedHoldDown(overlay.Nodes)); err != nil {
+		if err := q.world.Settle(overlay, q.stretch.Of(findLimit)); err != nil {
 			return fmt.Errorf("P4: %w", err)
 		}
 		if err := demandLookups(q.world, overlay.Nodes, q.stretch.Of(record.Patience)); err != nil {
@@ -144,14 +142,6 @@ func (q *quiet) demandCalm(overlays []*sim.Expectation) error {
 	}
 	q.world.RunFor(q.stretch.Of(coolDown))
 	return q.demandIdle()
-}
-
-// addedHoldDown is how much longer than by default the slowest member's hold-down is.
-func addedHoldDown(members []*sim.Node) (added time.Duration) {
-	for _, n := range members {
-		added = max(added, holdDownRounds*(n.Config.Round-gateway.DefaultRound))
-	}
-	return added
 }
 
 // demandLookups has each member find the one half way round, and be told that an absent id is absent.
