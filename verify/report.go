@@ -100,11 +100,16 @@ func printCaveats(w io.Writer, c *court) {
 // printCoverage shows how much the rules had to bite on, and how well the instruments worked.
 func printCoverage(w io.Writer, rec *record) {
 	c := newCourt(rec)
-	var owed, quiet, excused, hops int
+	var owed, quiet, excused, hops, calmRanges, calmRetries int
 	for i := range rec.Requests {
 		r := &rec.Requests[i]
 		target := c.reachable(r.From, r.During)
 		switch {
+		case !r.isLookup() && c.due(r):
+			calmRanges++
+			if r.Answer.Status == retry {
+				calmRetries++
+			}
 		case !r.isLookup() || target == nil:
 		case c.quiet(r.During):
 			quiet, hops = quiet+1, max(hops, r.Answer.Hops)
@@ -115,6 +120,7 @@ func printCoverage(w io.Writer, rec *record) {
 		}
 	}
 	fmt.Fprintf(w, "\nlookups of live gateways: %d had to be found (at most %d hops), %d more could not be denied, %d were denied with an excuse\n", quiet, hops, owed, excused)
+	fmt.Fprintf(w, "ranges after 30 s without faults: %d of %d attempts got a retry\n", calmRetries, calmRanges)
 	printVigilsAndWatches(w, c)
 	printCaveats(w, c)
 	var total, mostDatagrams, mostBytes int
