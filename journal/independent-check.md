@@ -135,3 +135,69 @@ The last kind is new, and came in a phase with CPU to spare. It probably follows
 | No denial is too soon when a block runs into a pause or partition | Accepted only if that outlasts 1.5 s in the end. A shorter one is a fade, which P8 covers |
 | The slow survivor's test pools three seeds, after one run failed | Looser in form, but accepted. Twelve seeds miss 5 to 21 lookups of 80, 17.5% in all, against a limit of 25% |
 | The test of junk on a slow link probes every edge itself | Looser. It no longer shows that the gateway's own probes clear that junk within 30 s |
+
+## For 0.3.0
+
+**Problem.** The core was replaced, and P8 restated. The check never aimed at a return or a first join, starved nobody, and knew nothing of the mark, two agents, last gasps or `silent`.
+Read against the promises again, it also gave excuses that they do not.
+
+| | Before | Now |
+|---|---|---|
+| Stricter | The origin's outage excused its denials for 30 s | It excuses nothing. That excuse covered exactly the neighbor that misses a return |
+| Stricter | Any pause of the target excused 30 s | Only one of over 1.5 s. The crowds' pause went from 1.5 to 1.4 s, so that it is judged |
+| Stricter | A partition excused every denial | Until the heal, each connected part is held to P8, and nobody may be found across it |
+| Stricter | The cold start excused every denial | Only those marked `partitioned` |
+| Looser | One retry of a range in a calm fleet broke P4 | P4 allows 10 s, so every calm feeder request is repeated and held to that. The report counts the retries. This was decided before any run of the new core had one |
+
+Two rules are still stricter than the words, since every build so far has kept them: an exact fleet ends a target's 30 s, and repair includes `joined` and `stable`.
+
+| Question | Options | Chosen |
+|---|---|---|
+| How to starve a machine | A busy loop on one core, or a CPU quota, is real, but nobody knows whether an agent still ran every 1.5 s. Stopping and continuing a group together gives that in the record | The last. It shows no lag that builds up inside a running agent |
+| Where to restart while cut off | The far third lies near the threshold, where the manual allows a few to judge wrongly | A third side of 7%. Those with a size on disk get only a seed that answers, so the seeds cannot stand in for it |
+| A loaded machine | Excusing what happens then would let a product that fills the cores pass | Such violations are marked and counted. The exit code is 3 if there are no others |
+
+**Where the check was wrong.** It gave a pause 100 ms to take hold. On a full machine an agent answered for 2.4 s after `SIGSTOP`, which showed as 8 wrong answers. It now waits for the kernel's word.
+Its router set two timers for each datagram, so once it fell behind, each late one took a thread. At 1,000 gateways it missed 3.3 million datagrams and delivered 8.3 million late, with the cores full for under half the time.
+With 20 queues, the next run missed none, and 43,000 were late in its cold start. Seeds 9101 and 9102 may have had the same cause.
+
+### Runs while the core was being tuned
+
+All shared 32 cores with other work, which kept them full for half of each run or more. So late answers are left out here, and refusals are upper bounds.
+
+| Seed | Gateways | Commit | Violations |
+|---|---|---|---|
+| 11001 | 150 | `d4af459` | By the old rules: 5 P6 |
+| 11002, 11003 | 150 | `01db3d5` | Beside distant gateways, some stayed unstable for 90 s, which ended both runs. 1 P9 each, 3 P4, 1 P6 |
+| 11004 | 150 | `071cf8c` | 3 P6, 4 P9, 5 `silent`, 2 of watches. One command took a working agent for frozen, and gave the other's marked list |
+| 11005 | 200 | `6229b92` | The machine was far too full: 107 P4, three commands like it and a watch through two agents, 2 P6, 2 `silent`, and the false P1 above |
+| 11006 | 150 | `222c1ee` | 3 P6 |
+| 11007, 11008 | 300, 100 | `5cd79f0` | 11 and 2 P6, 2 and 8 P9 (two of them by commands), 8 `silent` |
+| 11009 | 150 | `08ac840` | 9 P6, 1 `silent` |
+| 11010 | 1,000 | `b13457c` | The router collapsed, and the cold start never ended. 839 denials |
+| 11011 | 1,000 | `bfcd073` | 22 P8, 18 P9, 10 P6, 1 P4, 24 of watches |
+
+| | What happened |
+|---|---|
+| P8 | No agent denied a returner, a newcomer, a starved gateway or one on its own side of the partition. But in a cold start of 1,000, the first are acknowledged after 4.5 s, while the overlay takes 15 s, and for 2 s some were denied with no mark |
+| P6 | While an overlay is being sorted, a query's last step aside can go back to a gateway that it has passed |
+| P9 | The waits for overlapping faults in one feeder add up, to between 10 and 13 s, or 27 s with a distant gateway |
+| P4 | On a full machine, 2 to 4% of attempts at ranges got a retry after 30 s without faults, in three runs of five. One request was refused for 11 s |
+| `silent` | A gateway that had moved was named twice, once with each address |
+
+### Reviews of changes since `8ef3dc8`
+
+| Change | Judgment |
+|---|---|
+| The lab's checker: junk planted in a pause counts from the resume; a fade runs into a crash; excused answers are timed; a first join has 10 s | Sound: each is in the promises' words |
+| A steal excuses refusals from and about its machines, and no denial | Sound. A steal of any share earns it, so a slight one tests nothing of P9 there |
+| A lone link's outage excuses a denial | Too wide, and narrowed: it also held where the origin had one link and the whole fleet reached the target |
+| The origin's bad link excuses a denial, unless the target restarted meanwhile | Narrower than it was, but still more than P8 gives. This check gives none |
+| The search's test listed seven seeds that might fail | Removed. Three were denials, and any less grave failure passed with them. Six passed by then |
+| Junk on a slow link; the audit's rate; `down` behind the dead | All three are as strict as they first were. The audit counts a batch as one request, so the pace of its ids rests on the batch's own test |
+| A lone crash's verdict may take 2.2 to 2.3 s, where it was 1.95 to 2.05, and 4 s after the observer's fade, where it was 3.5 | Looser, with cause: the fade is now counted from the first call to others. On 50 real processes a crash was answered for in 2.02 to 2.16 s, against 2.05 to 2.08 |
+| A mass join has 5 s in all, or 10 s for first joins, where it had 2 s after the last new neighbor | Accepted: first joins now wait for the roster, and these are the measure's own allowances |
+| A flooded downlink need not leave the uplink alone | Lost with the estimator that could tell the two apart |
+| Tests of deputies' editions, a second way to answer seekers, the verdict's forecast, and news held back in a storm | Gone with what they tested. Searches, routing and replies have new tests |
+| The example's test no longer goes through HTTP | It covers nine histories where it had one, but no longer runs the example's own client |
+| Clients, commands, pages, sockets and the log queue | As strict, or changed to the new interface |
