@@ -31,8 +31,13 @@ Real processes, on a host that other work kept busy. Each row is one run unless 
 | And the square of the lag | 56 | 779 |
 | And 8 s for all whose tries begin as others start to lag (on the way to c25e540), three runs | 0, 0, 0 | 1, 3, 1 |
 | The same at 6aea8d0, five runs | 0 in each | 0, 0, 0, 2, 0 |
+| The same rules on later commits, four runs | 0, 0, 0, 7 | 1, 0, 0, 137 |
+| And taking over verdicts that allowed for the lag (9becc35), two runs | 9, 0 | 144, 5 |
 
-The second and third rows also wrote a trace to a file. Only the chosen rule was committed. A flat 30 s for any lagging neighbor was tried too, but that run had the second fault below, so it shows nothing.
+So the fault is rare now, and not gone. Neither bad run was traced. Both evicted about 140 at once, which suggests that a machine can freeze before any two of its gateways have spoken.
+The last row was removed for its denials before the row above it showed the same, so it may be no worse. It did repair sooner, once in 29 s, and deserves more runs.
+
+The second and third rows also wrote a trace to a file, and the third was not committed. A flat 30 s for any lagging neighbor was tried too, but that run had the second fault below, so it shows nothing.
 
 ## What we had wrong
 
@@ -43,9 +48,11 @@ The second and third rows also wrote a trace to a file. Only the chosen rule was
 
 ## The price
 
-A gateway that dies while its machine is starved is denied up to 30 s later, and its place stays empty as long. In none of those runs was the fleet exact again 34 s after the processor came back, where 8ef3dc8's rules took 23 s from the last death.
+A gateway that dies while its machine is starved is denied up to 30 s later, and its place stays empty as long. In no run of the chosen rules was the fleet exact again 34 s after the processor came back, where 8ef3dc8's rules took 23 s from the last death.
 Ending the wait when its machine's other gateways recover has not been tried.
 
-480 agents on one core, with nothing else starving them, denied and evicted nobody, and were exact 18 s after the storm (c25e540, one run). Of 17,257 requests, 572 gave up.
+480 agents on one core, with nothing else starving them, denied and evicted nobody, and were exact 18 and 13 s after the storm (c25e540 and d51a6d4). Of about 17,000 requests, 572 and 424 gave up.
 The simulator's `storm-crowded` at 1,000 is harsher. At 078a0ff it evicted 29,071 of the living and never repaired. Since c25e540 most machines keep up, but a tenth of the gateways still lagged by a second 30 s after the front.
 By then over half of the datagrams are queries, their receipts and their answers. The simulator has no runtime to refuse clients.
+
+`fernlab chaos --mode clean --vary links,pairs,cpu --seed 9201297` denied a gateway at d51a6d4, the one such run in 4,000. It fell silent for 2.2 s just after a steal of 98%, before it had stated any lag. Whether it ran every 1.5 s was not checked.
