@@ -14,3 +14,13 @@ func testCost(t *testing.T, p programs) {
 		}
 	}
 }
+
+func testWaits(t *testing.T, p programs) {
+	run := p.start(t, "waits", "--gateways", "12", "--samples", "2", "--bare")
+	run.succeed(t)
+	for _, line := range []string{`lookup( +[\d.]+, \d+ \(2\)){4}`, `batch of 5,000( +[\d.]+, \d+ \(1\)| +-){4}`, `.* 0 requests had no definite answer.`} {
+		if !regexp.MustCompile(`(?m)^` + line + `$`).MatchString(run.output.String()) {
+			t.Errorf("no line matches %s in\n%s", line, run.output.String())
+		}
+	}
+}

@@ -38,6 +38,7 @@ func TestRealRuns(t *testing.T) {
 		"from 0.2.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"what agents cost":          func(t *testing.T) { testCost(t, p) },
+		"how long clients wait":     func(t *testing.T) { testWaits(t, p) },
 		"an agent crashes":          func(t *testing.T) { testCrashIsReported(t, p) },
 		"killing the lab ends them": func(t *testing.T) { testNothingOutlivesTheLab(t, p) },
 	} {

@@ -24,12 +24,18 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
-const joinLimit = 90 * time.Second
+const (
+	joinLimit = 90 * time.Second
+	dnsPort   = 7453
+)
 
 // agents is a fleet of processes, with nothing recorded.
 type agents struct {
 	running   map[skipplus.ID]instance.Instance
 	addresses map[skipplus.ID]netip.AddrPort
+	places    *layout.Layout
+	// servesDNS is set before the start.
+	servesDNS bool
 	dir       string
 	resources []io.Closer
 }
@@ -40,6 +46,7 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 	if err != nil {
 		return 0, err
 	}
+	a.places = places
 	var starting Usage
 	joins := make(chan struct{}, len(s.Fleet))
 	for i, g := range s.Fleet {
@@ -47,7 +54,7 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 		a.addresses[g.ID] = places.Endpoint(g.Slot)
 		started, err := spawner.Launch(ctx, instance.Spec{
 			ID: g.ID, Address: a.addresses[g.ID], API: places.API(g.ID), Seeds: []netip.AddrPort{a.addresses[s.Fleet[i/2].ID]},
-			DataDir: filepath.Join(a.dir, g.ID.String()), Budget: s.Budget(),
+			DataDir: filepath.Join(a.dir, g.ID.String()), Budget: s.Budget(), DNS: a.dns(g.ID),
 			Observe: func(o node.Observation) {
 				if o.Kind == node.Joined {
 					joined()
@@ -72,6 +79,20 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 		}
 	}
 	return starting.CPU / time.Duration(len(s.Fleet)), nil
+}
+
+func (a *agents) dns(id skipplus.ID) netip.AddrPort {
+	if !a.servesDNS {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(a.addresses[id].Addr(), dnsPort)
+}
+
+func (a *agents) setLinks(ctx context.Context, link scenario.Link) (err error) {
+	for _, agent := range a.running {
+		err = errors.Join(err, agent.SetConditions(ctx, instance.Conditions{Link: link.Profile()}))
+	}
+	return err
 }
 
 func (a *agents) prepare(program string, s *scenario.Scenario) (spawner instance.Spawner, places *layout.Layout, err error) {
@@ -109,10 +130,7 @@ func (a *agents) stop(err error) error {
 
 // play sets the links, pauses, and measures the requests, each sent once and on schedule. A wrong answer to a lookup is an error.
 func (a *agents) play(ctx context.Context, link scenario.Link, pause time.Duration, requests []scenario.Request) (w Window, err error) {
-	for _, agent := range a.running {
-		err = errors.Join(err, agent.SetConditions(ctx, instance.Conditions{Link: link.Profile()}))
-	}
-	if err := errors.Join(err, fleet.Sleep(ctx, pause)); err != nil {
+	if err := errors.Join(a.setLinks(ctx, link), fleet.Sleep(ctx, pause)); err != nil {
 		return w, err
 	}
 	datagramsBefore, sentErr := a.datagrams(ctx)

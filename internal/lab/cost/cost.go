@@ -1,5 +1,5 @@
-// Package cost measures what agents cost their machine. It drives them only from
-// outside, so it can be pointed at any build of fernmoor, and at several at once.
+// Package cost measures what agents cost their machine, and how long they keep a client waiting.
+// It drives them only from outside, so it can be pointed at any build of fernmoor.
 package cost
 
 import (

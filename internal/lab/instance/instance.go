@@ -75,6 +75,8 @@ type Spec struct {
 	Seeds        []netip.AddrPort
 	DataDir      string
 	Budget       scenario.Budget
+	// DNS is where a process answers DNS, if it is set.
+	DNS netip.AddrPort
 	// Conditions hold from the first datagram.
 	Conditions Conditions
 	// Observe is told of each change, in order. It must be quick, and must not call the instance.

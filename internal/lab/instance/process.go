@@ -78,6 +78,9 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 	for _, seed := range spec.Seeds {
 		command.Args = append(command.Args, "--seed", seed.String())
 	}
+	if spec.DNS.IsValid() {
+		command.Args = append(command.Args, "--dns", spec.DNS.String())
+	}
 	command.Env, command.Stderr = AgentEnvironment(), s.Log
 	started, err := child.Start(command)
 	if err != nil {
