@@ -17,12 +17,14 @@ Only the last was built. The others fell to arithmetic, for a feeder of 32 and d
 
 ## The rules
 
-The watcher lists a range with a search, and then hails each member and the gateway on either side. The reply is the member's own word,
-and starts a lease. For as long as that lasts, the member sends news whenever a neighbor next to it changes, and repeats it after about 1, 4 and 16 s, the last two times through other gateways.
-News only says where to look: `up` needs a reply to a hail, and `down` a goodbye or a search.
+The watcher lists a range with a search, and then subscribes to each member and the gateway on either side. The answer is the member's own word.
+While the subscription lasts, the member sends news whenever a neighbor next to it changes, and repeats it after about 1, 4 and 16 s, the last two times through other gateways.
+News only says where to look: `up` needs an answer, and `down` a goodbye or a search.
 
-Every 2 s the watcher hails one member in turn, or every 4 s in its own feeder. That renews the leases, and finds a range that has died whole.
-A popular gateway has its watchers pass news and replies on to one another. All watches of one gateway share their leases.
+Every 2 s the watcher asks one member in turn, or every 4 s in its own feeder. That renews the subscriptions, and finds a range that has died whole.
+A popular gateway has its watchers pass updates on to one another. All watches of one gateway share their subscriptions.
+
+The sections up to "Rebuilt on tenure" use the first version's names: a *hail* is now a `Subscribe`, a *word* and *news* are an `Update`, and an *outlook* is its `Surroundings`.
 
 ## News is a hint
 
@@ -91,9 +93,47 @@ Storm p99 without watchers, and with every gateway watching its feeder. Each is 
 
 All passed but `storm-front` at 8,000, where one request was refused for 10 s without watchers, and two with them.
 
+## Rebuilt on tenure
+
+The first version, ported to the new searches, is d4af459. It had three wrong answers and one collapse.
+
+- **A second watch took the first one's list on trust.** After 40 s without a link it opened with `up` for the dead. Asking again only the unsettled members still let through
+  whoever had died in the last few seconds. Now each watch hears of a member only once that has answered a question asked after the watch began. The price is that a second wide watch fills as slowly as the first.
+- **A wide watch stayed `synced` while a minute behind** (`storm-weather`: deaths seen after 25 s, and 67 s at worst). Staleness was judged by member, and a member's clock began only when the watcher got to it.
+  It is now judged by watch: 10 s without a moment free of doubt, or over a page in doubt at once. That also covers thousands that return.
+- **With 4,000 watchers, a feeder that died whole stayed `synced`.** Each member was spared for 96 s, and all had been asked at the start. The rest now applies to the range and its flanks together, and is at most 10 s.
+- **A thousand watchers of a dying feeder all searched at once,** and again for each new flank. Each range of the dead is over 100 datagrams, or a wait at one collector, which got 900 queries a second.
+
+Small fleets with one slow gateway also never fell idle. That was not traced. It ended when sampling began to allow for the round trip, empty ranges were no longer searched every 2 s,
+and an answer that repeats the last one stopped setting off questions: two members that doubt each other had each other asked for ever.
+
+`storm-front` at 1,000, seed 501, one run each. The layers below changed between rows, so only large differences count:
+
+| Version | `popular`: given up; crash seen p50 | `far`: given up; crash seen p50 |
+|---|---|---|
+| d4af459 | 230; 19.9 s | 14; 3.4 s |
+| Lookups for a few in doubt, one range for many | not finished | 1; 4.8 s |
+| That, holding all back for the first 2.5 s of a storm as before | | 5; 4.9 s |
+| A crowd takes turns | 443; 16.3 s | |
+| That, once ranges of the dead went to a collector | 0; 9.4 s | 1; 5.4 s |
+| Turns twice as long, and new flanks sought only every 8 s (kept) | 0; 11.4 s | 0; 5.1 s |
+
+So a far watcher now learns of a storm's deaths later, and the fleet's lookups keep their promise.
+
+| Mechanism | Fate |
+|---|---|
+| Holding back in a storm | Gone: no gain in that run or in `reclosers` |
+| Asking 32 members on each side of a silent one | One range search, up to the nearest member heard lately |
+| Joining and splitting the spans to search, and searching apart after a failure | Gone: a range now looks up each id itself, and apart a crowd cost 32 times as much |
+| Two messages, and a queue of those to pass on | One message, passed on at once as `reply` does. Its bundles carry reports and tickets, so sharing them would have added code |
+| A lookup after news of a goodbye | Gone: the news names the run, like any goodbye that is passed on |
+| A gateway's shortcut to itself | Gone: its own address is proved over the network |
+| Spreading a crowd's questions | Kept, and extended to searches |
+| The watcher's own test of deafness | Kept. Tenure's is shorter than a probe interval and a fade together, and a watch of 60,000 takes six minutes to fill again |
+
+Not built: subscribing with a lookup, which would have reused its retries. A keeper answers many origins with one call, so the member would never learn of them.
+
 ## Left undone
 
-A wide watch fills at the pace of its own hails, about 150 gateways a second. Members could pass hails on as they do words, for about three times that before the watcher's
-link is full. With 2,000 watchers a return takes 3 s, as they spread their hails; putting the run into lookups would let deputies answer, at 14 bytes on every found.
-
-An empty range for which no search names a living flank, as in a dark district, is searched every 2 s.
+A wide watch fills at the pace of its own questions, about 150 gateways a second. With 1,000 watchers a return takes 2 s, as they spread their questions.
+A crowd's first searches are not spread, since nobody has yet said that it is one.
