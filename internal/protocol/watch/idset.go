@@ -21,15 +21,6 @@ func (s idSet) meeting(r skipplus.Range) (from, to int) {
 	return from, from + sort.Search(len(s)-from, func(i int) bool { return s[from+i].From > r.To })
 }
 
-// within returns the part of the set that lies in a range.
-func (s idSet) within(r skipplus.Range) (part idSet) {
-	from, to := s.meeting(r)
-	for _, span := range s[from:to] {
-		part = append(part, skipplus.Range{From: max(span.From, r.From), To: min(span.To, r.To)})
-	}
-	return part
-}
-
 func (s idSet) overlaps(r skipplus.Range) bool {
 	from, to := s.meeting(r)
 	return from < to

@@ -66,7 +66,7 @@ func (w *Watcher) checkAdjacent(teller *member, next *wire.Adjacent) {
 	switch m := w.members.find(next.ID); {
 	case m == nil || !next.Address.IsValid():
 	case next.Doubted:
-		w.require(m)
+		w.checkRumor(teller, m)
 	case next.Address != m.lead || next.Mark != uint16(m.boot) && m.run != 0:
 		m.spread = max(m.spread, teller.spread)
 		w.follow(m, next.Pointer)
@@ -92,10 +92,18 @@ func (w *Watcher) checkSkipped(teller *member, side base.Side, next *wire.Adjace
 		if w.Self.Now-m.provedAt < 2*w.Self.Round+m.roundTrip {
 			continue // the news may be older than that answer
 		}
-		w.require(m)
+		w.checkRumor(teller, m)
 		if next.Vouched {
 			w.doubt(m)
 		}
+	}
+}
+
+// checkRumor asks a member that another has lost touch with. A crowd waits for the verdict instead:
+// its questions would keep a member that is only overloaded in doubt.
+func (w *Watcher) checkRumor(teller, m *member) {
+	if teller.spread < sampleEvery {
+		w.require(m)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 	// After directRounds of the same news, neighbors pass it on to detourOthers each, in case the direct way is blocked.
 	directRounds, detourOthers = 2, 8
 	// Up to fewSubscribers need not spread their questions. More ask at answersPerDatagram times the rate of datagrams.
-	fewSubscribers, answersPerDatagram = 64, 3
+	fewSubscribers, answersPerDatagram = 64, 2
 )
 
 // repeatGaps follow each round of the same news. No subscriber acknowledges it, as thousands could not.

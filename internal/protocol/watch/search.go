@@ -60,12 +60,16 @@ func (s openSearch) lists(r skipplus.Range) bool {
 	return !s.lookup && s.ids.From <= r.To && r.From <= s.ids.To
 }
 
-// list has the watched parts of a range searched.
+// list has the watched parts of a range searched. A crowd asks for whole ranges, since only equal ones share a collector.
 func (w *Watcher) list(r skipplus.Range) {
 	if len(w.searches.wanted) >= maxWanted {
 		r = skipplus.WholeLine
 	}
-	for _, watched := range w.covered.within(r) {
+	from, to := w.covered.meeting(r)
+	for _, watched := range w.covered[from:to] {
+		if w.crowd == 0 || len(w.members.within(watched)) >= pageSize {
+			watched = skipplus.Range{From: max(watched.From, r.From), To: min(watched.To, r.To)}
+		}
 		w.searches.wanted.add(watched)
 	}
 	w.wake()
@@ -172,7 +176,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 		found = []wire.Pointer{answer.Gateway}
 	case answer.Outcome != search.Retry:
 		if answer.More {
-			w.list(skipplus.Range{From: answer.Next, To: s.ids.To})
+			defer w.list(skipplus.Range{From: answer.Next, To: s.ids.To}) // once this page is entered
 			s.ids.To = answer.Next - 1
 		}
 		w.searches.failures = 0

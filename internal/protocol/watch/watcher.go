@@ -1,13 +1,10 @@
 package watch
 
 import (
-	"cmp"
 	"net/netip"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -124,11 +121,7 @@ func (w *Watcher) whyCutOff() string {
 // deafAt allows for the time between the probes of an idle overlay, and for a fade.
 // It is later than tenure's, since a wide watch takes minutes to fill again.
 func (w *Watcher) deafAt() base.Time {
-	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.quickest().EchoTakes())
-}
-
-func (w *Watcher) quickest() *overlay.Neighbor {
-	return slices.MinFunc(w.Table.Neighbors, func(a, b *overlay.Neighbor) int { return cmp.Compare(a.EchoTakes(), b.EchoTakes()) })
+	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.Table.Quickest().EchoTakes())
 }
 
 // listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.
@@ -137,7 +130,7 @@ func (w *Watcher) listen() base.Time {
 	if quietAt := w.heardAt + base.AdjacentEvery*5/4; w.Self.Now < quietAt {
 		return quietAt
 	}
-	w.Detector.Probe(w.quickest())
+	w.Detector.Probe(w.Table.Quickest())
 	return w.deafAt()
 }
 
