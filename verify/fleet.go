@@ -210,7 +210,7 @@ func (f *fleet) hurt(i id, kind string, length time.Duration) {
 	})
 }
 
-// freeze waits for a pause to take hold. On a busy machine, other threads have run on for seconds after the signal.
+// freeze waits for a pause to take hold, since the signal reaches a process's threads one by one.
 func (f *fleet) freeze(a *agent, on bool) {
 	f.must(a.cmd.Process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[on]))
 	if on {
