@@ -157,13 +157,14 @@ Two rules are still stricter than the words, since every build so far has kept t
 | Where to restart while cut off | The far third lies near the threshold, where the manual allows a few to judge wrongly | A third side of 7%. Those with a size on disk get only a seed that answers, so the seeds cannot stand in for it |
 | A loaded machine | Excusing what happens then would let a product that fills the cores pass | Such violations are marked and counted. The exit code is 3 if there are no others |
 
-**Where the check was wrong.** It gave a pause 100 ms to take hold. On a full machine an agent answered for 2.4 s after `SIGSTOP`, which showed as 8 wrong answers. It now waits for the kernel's word.
+**Where the check was wrong.** Twice, paused agents answered, which showed as 8 and 208 wrong answers. We first blamed a slow `SIGSTOP`, and made the check wait for it.
+The second time every agent had logged a `SIGHUP`: the shell that started the run had ended, and the kernel wakes a process group that it leaves orphaned. The run now has a group of its own.
 Its router set two timers for each datagram, so once it fell behind, each late one took a thread. At 1,000 gateways it missed 3.3 million datagrams and delivered 8.3 million late, with the cores full for under half the time.
 With 20 queues, the next run missed none, and 43,000 were late in its cold start. Seeds 9101 and 9102 may have had the same cause.
 
 ### Runs while the core was being tuned
 
-All shared 32 cores with other work, which kept them full for half of each run or more. So late answers are left out here, and refusals are upper bounds.
+All shared 32 cores with other work, which kept them full for about half of a run or more. So late answers are left out here, and refusals are upper bounds.
 
 | Seed | Gateways | Commit | Violations |
 |---|---|---|---|
@@ -176,6 +177,7 @@ All shared 32 cores with other work, which kept them full for half of each run o
 | 11009 | 150 | `08ac840` | 9 P6, 1 `silent` |
 | 11010 | 1,000 | `b13457c` | The router collapsed, and the cold start never ended. 839 denials |
 | 11011 | 1,000 | `bfcd073` | 22 P8, 18 P9, 10 P6, 1 P4, 24 of watches |
+| 11012 | 300 | `f9f9878` | The cores were full for only 26 s. 15 P6, 6 `silent`, and the false P1 above |
 
 | | What happened |
 |---|---|
