@@ -14,6 +14,9 @@ func (t *Tenure) Added(n *overlay.Neighbor) {
 		t.stranger = n
 	}
 	t.forget(n.ID)
+	if !t.Table.Anchored() && n == t.Table.Adjacent(base.SideOf(t.Self.ID, n.ID)) {
+		t.since = base.Never // no fleet is founded where the line is still sorting itself
+	}
 }
 
 // PresumedDead starts the clock for the stretch that a neighbor's death would add, since repair starts on it now.

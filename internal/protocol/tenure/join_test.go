@@ -149,6 +149,18 @@ func TestAFewFoundAFleetLaterWhileAnyHasASilentSeed(t *testing.T) {
 	}
 }
 
+func TestNoFleetIsFoundedUntilTheAdjacentNeighborsHaveStoppedChanging(t *testing.T) {
+	r := newRig(t, false, edge)
+	r.Neighbor(edge).Joining, r.says[edge], r.says[near] = true, wire.Standing{}, wire.Standing{}
+	r.pass(spread - time.Second)
+	r.meet(near)
+	r.Neighbor(near).Joining = true
+	r.pass(spread - time.Second)
+	r.mustBeJoined("soon after a change", false)
+	r.pass(2 * time.Second)
+	r.mustBeJoined("in the end", true)
+}
+
 func TestAGatewayWithNoNeighborNeitherJoinsNorDenies(t *testing.T) {
 	r := newRig(t, false)
 	r.pass(long)
