@@ -133,7 +133,20 @@ So a far watcher now learns of a storm's deaths later, and the fleet's lookups k
 
 Not built: subscribing with a lookup, which would have reused its retries. A keeper answers many origins with one call, so the member would never learn of them.
 
+At 8,000 (`storm-front`, seed 7101), `center` and `far` gave nothing up. With `popular`, which is 4,000 watchers, the returning members are overloaded for a minute or two:
+
+| Version | Given up | Wrong lists |
+|---|---|---|
+| As above | 243 | 1,101 |
+| Sampling bounded to 10 s, and a turn that grows with the work | 261 | 1 |
+| A crowd ignores mere doubts, asks a third more slowly, and lists only whole ranges | 102 | 0 |
+
+An overloaded member is doubted by its neighbors, and that news had all 4,000 ask it again. Their searches of small gaps were all different, so none shared a collector.
+
 ## Left undone
+
+Those 4,000 still break P9 for the feeder that they watch, and learn of its death after 42 s at the median, stale meanwhile. Each still subscribes to every member, so one return
+costs 4,000 questions. A relay of subscriptions, one watcher for many, would end that.
 
 A wide watch fills at the pace of its own questions, about 150 gateways a second. With 1,000 watchers a return takes 2 s, as they spread their questions.
 A crowd's first searches are not spread, since nobody has yet said that it is one.
