@@ -18,20 +18,9 @@ func (r *Router) introduceSlow() {
 		return
 	}
 	r.introducedAt = r.Self.Now
-	doubted := 0
 	for _, n := range r.Table.Neighbors {
-		if n.Doubted() {
-			doubted++
-		} else if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
-		}
-	}
-	// One that has lost most of its neighbors speaks up for itself, as it may be blocked from those who take their place.
-	if 2*doubted > len(r.Table.Neighbors) && r.Self.Joined {
-		for _, n := range r.Table.Neighbors {
-			if !n.Doubted() {
-				r.Forward(&wire.Query{Purpose: wire.Introduce, Subject: r.Self.ID, Careful: true}, n.Pointer)
-			}
 		}
 	}
 }
