@@ -457,3 +457,14 @@ func TestACanvassAsksOnlyThoseWhoListTheIDAndNotAgainAtOnce(t *testing.T) {
 		t.Errorf("it sent %v", asked)
 	}
 }
+
+func TestAGatewayThatIsShortOfCPUPassesNoAlarmOn(t *testing.T) {
+	for lag, passes := range map[time.Duration]bool{0: true, 200 * ms: false} {
+		o := newObserver(t)
+		o.Self.NoteLag(lag)
+		o.Detector.OnSuspect(o.sender(coretest.Peer(999)), &wire.Suspect{Reach: 2})
+		if reach := o.Detector.Alarm().Reach; (reach > 0) != passes {
+			t.Errorf("with a lag of %v, its Syncs carry an alarm of %d hops", lag, reach)
+		}
+	}
+}
