@@ -12,7 +12,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [roster](roster.md) | Every gateway keeps the fleet's ids | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
-| [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands, with three kinds of denial left |
+| [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands, with four kinds of denial left |
 | [watches](watches.md) | Members tell their watchers | Stands |
 | [routing](routing.md) | Routing on views, with copies and receipts | Stands, but queries go by kin, and its ranges and deputies gave way to [range-search](range-search.md) |
 | [hot-ids](hot-ids.md) | Serving a popular id | Bundles stand. Shields and deputies became sparing and keepers, in [range-search](range-search.md) |
