@@ -36,7 +36,11 @@ func (r *Router) introduce(q *wire.Query, failures uint8) {
 	if onward && (expected || !missing) {
 		return
 	}
-	q.Way = wire.Last
+	// All who hold it introduce it to the same best kin, and one word will do for many.
+	if q.Subject == r.passedOn && (r.Self.Now-r.passedOnAt).Abs() < introduceEvery/2 {
+		return
+	}
+	q.Way, r.passedOn, r.passedOnAt = wire.Last, q.Subject, r.Self.Now
 	for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
 		r.Forward(q, other)
 	}
