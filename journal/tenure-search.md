@@ -2,7 +2,17 @@
 
 The [model](model-check.md) checks the rule. It has no slow links, full lanes or seeds, and every fault below lay in one of those.
 They were found by `fernlab chaos --vary links,pairs,watchers` and by `distant-survivor`, and traced in the decoded datagrams.
-A seed means another run once the core changes, so each cause has a saved script or a unit test.
+A seed's luck changes with the core, so most causes have a saved script or a unit test. The introductions' lane and receipts, and the helper that forgets, have neither.
+
+| Search | Runs | Denials | Breakage | Broken repair | Stale watch | Refusals |
+|---|---|---|---|---|---|---|
+| The old core | 70,939 | 1,000 | 0 | 2 | 3 | 1.8% |
+| Tenure as first landed | 13,141 | 4 | 3 | 5 | 0 | 0.65% |
+| With all below but the cold start | 19,799 | 3 | 1 | 0 | 2 | 0.48% |
+| With all below | 9,807 | 2 | 2 | 1 | 0 | 0.32% |
+
+No run had a wrong answer. So denials went from about 1 run in 3,000 to 1 in 6,000, on few cases, and not to none. Each breakage was a lookup that passed one gateway twice.
+`storm-random` at 2,000 had no false denial in 30 seeds. `--vary budgets` had only refusals, 35 in 4,200 runs. `--vary cpu` had no denial in 2,674 runs, but some answers came late, under a steal of 98% in the one that I read.
 
 ## Denials that were fixed
 
@@ -24,10 +34,10 @@ Wrong guesses:
 
 ## Denials that are left
 
-- **A fleet founded in ignorance** (garbage 70003268). Two gateways hold no working pointer to the rest, whose knocks on them are lost or blocked. They see what a cold start of two sees, and that must end. A longer wait makes it rarer, never impossible.
-- **A fade that all but runs into an outage** (clean 70010251: a gap of 9 ms before a pause; garbage 70024308: into a block toward everybody). Others see one silence. The checker counts two.
+- **A fleet founded in ignorance** (garbage 70003268 and 70123466). Two gateways hold no working pointer to the rest, whose knocks on them are lost or blocked. They see what a cold start of two sees, and that must end. A longer wait makes it rarer, never impossible.
+- **A fade that all but runs into an outage** (clean 70010251 and 70097241: gaps of 9 and 13 ms before a pause; garbage 70024308: into a block toward everybody). Others see one silence. The checker counts two.
 - **A false verdict through two relays** (clean 70081405, four gateways). The denier is blocked from the subject and from its only other neighbor. That neighbor loses 25%, and the way round takes over 2 s. Both get verdicts together, so no view is left to veto. This one is not known to be unavoidable.
-- **A survivor that is blocked from all who should now hold it** (clean 70085691; 40 of 60 runs with other luck). It is blocked from the nearest 20 of 50 gateways, and then ten of its neighbors die. Far ones still reach it, but links through relays take longer to make than a tenure does. Having it introduce itself whenever most of its neighbors are in doubt (95eb525) left 12 of 60, since the veto still lapses first. I took that out: overload also puts most neighbors in doubt, and I had not measured what it adds there. This one can be avoided.
+- **A survivor that is blocked from all who should now hold it** (clean 70085691; 40 of 60 runs with other luck). It is blocked from the nearest 20 of 50 gateways, and then ten of its neighbors die. Far ones still reach it, but links through relays take longer to make than a tenure does. Having it introduce itself whenever most of its neighbors are in doubt (95eb525) left 12 of 60, since the veto still lapses first. I took that out: overload also puts most neighbors in doubt, and I had not measured what it adds there. This one can be avoided. Clean 70121611 is a small form of it: the relay to a blocked neighbor stops, and the gateway goes on using it for 2.2 s.
 
 ## Joins
 
