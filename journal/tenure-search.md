@@ -12,7 +12,7 @@ A seed's luck changes with the core, so most causes have a saved script or a uni
 | With all below | 9,807 | 2 | 2 | 1 | 0 | 0.32% |
 
 No run had a wrong answer. So denials went from about 1 run in 3,000 to 1 in 6,000, on few cases, and not to none. Each breakage was a lookup that passed one gateway twice.
-`storm-random` at 2,000 had no false denial in 30 seeds. `--vary budgets` had only refusals, 35 in 4,200 runs. `--vary cpu` had no denial in 2,674 runs, but some answers came late, under a steal of 98% in the one that I read.
+`storm-random` at 2,000 had no false denial in 30 seeds, but 10 of them broke P9 or P4 by refusing, and 73,277 requests gave up in all. The one whose links I read had 64 kbit/s links. `--vary budgets` had only refusals, 35 in 4,200 runs. `--vary cpu` had no denial in 2,674 runs, but some answers came late, under a steal of 98% in the one that I read.
 
 ## Denials that were fixed
 
