@@ -164,7 +164,7 @@ With 20 queues, the next run missed none, and 43,000 were late in its cold start
 
 ### Runs while the core was being tuned
 
-All shared 32 cores with other work, which kept them full for about half of a run or more. So late answers are left out here, and refusals are upper bounds.
+Up to 11011, other work kept the 32 cores full for about half of a run or more. So late answers are left out here, and refusals are upper bounds.
 
 | Seed | Gateways | Commit | Violations |
 |---|---|---|---|
@@ -178,13 +178,16 @@ All shared 32 cores with other work, which kept them full for about half of a ru
 | 11010 | 1,000 | `b13457c` | The router collapsed, and the cold start never ended. 839 denials |
 | 11011 | 1,000 | `bfcd073` | 22 P8, 18 P9, 10 P6, 1 P4, 24 of watches |
 | 11012 | 300 | `f9f9878` | The cores were full for only 26 s. 15 P6, 6 `silent`, and the false P1 above |
+| 11013 | 200 | `d4c91b0`, `6a8c2e1` | Ranges collapsed both times, the second on a quiet machine: 268 and 303 P4, 242 and 319 P9. The second also had one denial, 5 P6, 6 `silent`, and 4 of commands and watches |
+| 11014 | 200 | `6a8c2e1` | A quiet machine. 6 P6, 2 P9, 1 `silent` |
 
 | | What happened |
 |---|---|
-| P8 | No agent denied a returner, a newcomer, a starved gateway or one on its own side of the partition. But in a cold start of 1,000, the first are acknowledged after 4.5 s, while the overlay takes 15 s, and for 2 s some were denied with no mark |
+| P8 | One lookup was denied early in the churn of 11013, and was not traced. And in a cold start of 1,000, the first are acknowledged after 4.5 s, while the overlay takes 15 s, and for 2 s some were denied with no mark |
 | P6 | While an overlay is being sorted, a query's last step aside can go back to a gateway that it has passed |
 | P9 | The waits for overlapping faults in one feeder add up, to between 10 and 13 s, or 27 s with a distant gateway |
 | P4 | On a full machine, 2 to 4% of attempts at ranges got a retry after 30 s without faults, in three runs of five. One request was refused for 11 s |
+| Collapse | With three feeders of 45, one of them drawing 20 ranges a second, three quarters of all attempts at ranges still got a retry a minute after the last fault, with CPU to spare. It was not traced |
 | `silent` | A gateway that had moved was named twice, once with each address |
 
 ### Reviews of changes since `8ef3dc8`
