@@ -183,7 +183,7 @@ Up to 11011, other work kept the 32 cores full for about half of a run or more. 
 
 | | What happened |
 |---|---|
-| P8 | One lookup was denied early in the churn of 11013, and was not traced. And in a cold start of 1,000, the first are acknowledged after 4.5 s, while the overlay takes 15 s, and for 2 s some were denied with no mark |
+| P8 | In 11013, a starved gateway was denied 2.8 s after its machine began to starve, having run twice for under 0.1 s. And in a cold start of 1,000, the first are acknowledged after 4.5 s, while the overlay takes 15 s, and for 2 s some were denied with no mark |
 | P6 | While an overlay is being sorted, a query's last step aside can go back to a gateway that it has passed |
 | P9 | The waits for overlapping faults in one feeder add up, to between 10 and 13 s, or 27 s with a distant gateway |
 | P4 | On a full machine, 2 to 4% of attempts at ranges got a retry after 30 s without faults, in three runs of five. One request was refused for 11 s |
