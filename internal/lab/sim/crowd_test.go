@@ -74,7 +74,7 @@ func TestAHotAbsentIDIsNeverDeniedOnceItHasJoined(t *testing.T) {
 		joiner := nodes[77]
 		others := except(nodes, joiner)
 		f.must(f.Converge(others))
-		calls := f.schedule(5*time.Second, crowdRate, others, *LookupCall(joiner.ID()))
+		calls := f.schedule(8*time.Second, crowdRate, others, *LookupCall(joiner.ID()))
 		f.RunFor(2 * time.Second)
 		joiner.Start(others[0].Address())
 		f.mustJoin(joiner)

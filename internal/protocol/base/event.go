@@ -41,6 +41,8 @@ type Counters struct {
 	// Forwarded counts requests passed on, Hedged the repeats of requests along
 	// other paths, and Shed the messages dropped for want of budget.
 	Forwarded, Hedged, Shed uint64
+	// Unheard counts the searches that were left to a neighbor because no report came.
+	Unheard uint64
 	// NeighborChanges counts entries to and exits from the stable set.
 	NeighborChanges uint64
 	// Evictions counts neighbors given up for silence.

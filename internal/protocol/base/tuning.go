@@ -32,3 +32,6 @@ const (
 
 // SlowRoundTrip is one of which a request has only a handful, so that a leg costs more than the bytes do.
 const SlowRoundTrip = 250 * time.Millisecond
+
+// UsualCost is how long a gateway on a good link takes to call a feeder. One that needs twice that says so, and looks for help.
+const UsualCost = 200 * time.Millisecond

@@ -135,7 +135,8 @@ func (c *capacity) weigh(r *reading) (unexplained, lostToWeather float32) {
 	w := &c.weather
 	for rung := range c.chances {
 		up, down := c.queues(rung, r)
-		exceeded := rung < rungs && max(r.inbound, r.delivered) > 1.4*c.rates[rung]
+		filled := rung < rungs && max(r.inbound, r.delivered) > 1.1*c.rates[rung]
+		exceeded := filled && max(r.inbound, r.delivered) > 1.4*c.rates[rung]
 		if exceeded {
 			down = 0
 		}
@@ -144,6 +145,8 @@ func (c *capacity) weigh(r *reading) (unexplained, lostToWeather float32) {
 			chance, passes := &c.chances[rung][k], (1-dropped*kind.drops)*(1-w.loss)
 			if exceeded && kind.up == kind.down {
 				*chance *= 0.3 // its downlink could hardly have delivered so much
+			} else if filled && kind.up != kind.down {
+				*chance *= 0.6 // no reading tells a slow uplink from weather, so the guess would outlast its cause
 			}
 			if r.lost {
 				lostToWeather += *chance * w.loss

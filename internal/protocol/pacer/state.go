@@ -35,6 +35,9 @@ func (p *Pacer) State() State {
 
 // Afford reports whether so many small datagrams that are not needed, such as second copies, would hold up nothing that is.
 func (p *Pacer) Afford(datagrams int) bool {
+	if p.Lossy() && !p.Slowed() {
+		return p.State() < Full && p.Backlog() < p.RoundTrip()/3 // a retry would hold things up for longer
+	}
 	return p.State() == Clear && !p.Narrow() && p.Waiting(Notices)+p.Waiting(Queries)+datagrams <= p.Room()
 }
 

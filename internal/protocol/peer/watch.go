@@ -35,8 +35,8 @@ type Watch struct {
 
 // statement is what a neighbor's newest Sync said of itself, in the units of the wire.
 type statement struct {
-	slack, lag, slowest, loss uint8
-	deaf, fragile, flooded    bool
+	slack, lag, slowest, loss, cost uint8
+	deaf, fragile, flooded          bool
 }
 
 func period(units uint8) base.Time { return base.Time(units) * wire.SlackUnit }
@@ -81,6 +81,9 @@ func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), promise
 
 // EchoTakes is how long an echo may take, lag apart.
 func (w *Watch) EchoTakes() base.Time { return max(w.roundTrip, w.Slack()) }
+
+// Cost is how long it says that it would take to call a feeder.
+func (w *Watch) Cost() base.Time { return max(period(w.said.cost), base.UsualCost) }
 
 // Lagging reports whether it says that it is so short of CPU that queries should go round it.
 func (w *Watch) Lagging() bool { return period(w.said.lag) >= NotableLag }
@@ -157,7 +160,7 @@ func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 
 func (w *Watch) Synced(now base.Time, m *wire.Sync) {
 	// One that was silent too may have been in a fade, which has ended now.
 	deaf := m.Deaf && now-w.heardAt < base.MinSilence/2+w.Slack()
-	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
+	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
 	w.heardAt, w.condemned = now, false
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
@@ -246,7 +249,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 	stated := func() uint8 { return small() % uint8(promisedRoundTrip/wire.SlackUnit) }
 	*w = Watch{
 		state: State(s.IntN(int(Dead))), confirmed: s.Flag(), reported: s.Flag(), condemned: s.Flag(), unrest: small(), counter: s.Uint32(),
-		said:      statement{stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},
+		said:      statement{uint8(s.Uint32()), stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},
 		challenge: s.Challenge(), probeAt: s.Time(), heardAt: s.Time(), echoedAt: s.Time(), shunnedUntil: s.Time(), excusedUntil: s.Time(), roundTrip: s.Time(),
 		evidence: &evidence{
 			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),

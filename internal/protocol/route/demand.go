@@ -11,11 +11,12 @@ import (
 
 const (
 	// Bundles can answer queries for one id up to hotLoad times the budget. Beyond that they would fill the link on their way in.
-	hotLoad = 1.5
+	hotLoad = 2.25
 	// The neighbors are told at spareEvery while that lasts, with at most one datagram in spareShare.
 	spareEvery, spareShare = 3 * time.Second, 8
-	// Ranges that take over crowdedLoad of a member's budget go to their collector. They are counted over rangeMemories times a rate's memory.
-	crowdedLoad, rangeMemories = 0.15, 8
+	// Ranges go to a collector once they take all of a member's budget, or busyLoad of it while it has other trouble.
+	// They are counted over rangeMemories times a rate's memory.
+	busyLoad, rangeMemories = 0.15, 8
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
@@ -43,8 +44,8 @@ func (r *Router) count(q *wire.Query) {
 		d.queries.Add(now, -1)
 	}
 	most := hotLoad
-	if r.Table.Spares(d.subject) {
-		most /= 2
+	if r.Table.Spares(d.subject) || r.Detector.Doubting() {
+		most /= 2 // so that it stays spared, or since repair is about to take half
 	}
 	// A neighbor that gathers for a popular gateway is meant to get many.
 	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
@@ -82,7 +83,13 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 		weight = min(named, maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
-	if r.demand.ranges.Share(now, r.Pacer.Takes(1))/rangeMemories < crowdedLoad {
+	// The last Open or two would pass for a crowd on a slow link.
+	rate := base.Rate{Level: r.demand.ranges.Level - base.KV("allow", maxNear/2), At: now}
+	most := base.KV("crowd", 0.3)
+	if r.Pacer.State() >= pacer.Full || base.K("takes") && r.Pacer.Takes(32) >= 4e8 {
+		most = busyLoad
+	}
+	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most {
 		return 0
 	}
 	return uint8(min(1+r.demand.ranges.Share(now, collectEvery)/rangeMemories, maxCollectors))

@@ -89,7 +89,7 @@ func (r *Router) OnQuery(from *session.Sender, q *wire.Query) {
 	}
 	q.Receipt, q.Hops = 0, q.Hops+1
 	if q.Origin == q.To.Address && q.Subject != r.Self.ID {
-		q.Hops, q.Path = 0, nil // it is back at its origin, and its way begins here
+		q.Hops, q.Passed, q.Path = 0, 0, nil // it is back at its origin, and its way begins here
 	} else if q.Trace {
 		q.Path = append(q.Path[:min(len(q.Path), maxHops)], r.Self.ID)
 	}
@@ -136,7 +136,9 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		q.Way = wire.Last
 		if r.Tenure.Judge(q.Subject, tenure.Recent) == tenure.Outside && r.Pacer.State() < pacer.Full {
 			for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
-				r.Forward(q, other)
+				if q.Passed&q.Mark(other.ID) == 0 {
+					r.Forward(q, other)
+				}
 			}
 		}
 		r.end(q)
@@ -166,6 +168,9 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 	var best *overlay.Neighbor
 	holders := 0
 	for n := range r.known.Holders(q.Subject) {
+		if q.Passed&q.Mark(n.ID) != 0 {
+			continue
+		}
 		// The farthest from a silent gateway is likeliest to have outlived it. A popular one needs all its neighbors.
 		if holders++; best == nil || q.Doubt && skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) || !q.Doubt && r.Self.Random.IntN(holders) == 0 {
 			best = n
@@ -201,6 +206,9 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	if n == nil && !r.Self.Joined {
 		n = r.Table.Quickest()
 	}
+	if n == nil && q.Range.Contains(r.Self.ID) {
+		n = r.farthestFrom(q.Range) // a member needs its budget for the calls
+	}
 	if n == nil || failures > 0 {
 		r.keep(q)
 		return
@@ -208,11 +216,21 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	r.relay(q, wire.Last, n.Pointer, failures)
 }
 
+// farthestFrom returns the neighbor in good standing that lies farthest outside a range, or nil.
+func (r *Router) farthestFrom(ids skipplus.Range) (farthest *overlay.Neighbor) {
+	for _, n := range r.Table.Neighbors {
+		if !ids.Contains(n.ID) && !n.Suspect(r.Self.Now) && n.Slack() == 0 && (farthest == nil || skipplus.Distance(n.ID, ids.From) > skipplus.Distance(farthest.ID, ids.From)) {
+			farthest = n
+		}
+	}
+	return farthest
+}
+
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.
 func (r *Router) BetterPlaced() *overlay.Neighbor {
-	// Each end makes half of a round trip, so the neighbor's usual one follows from this gateway's.
 	n, cost := r.Table.Quickest(), r.Pacer.Cost()
-	if n == nil || n.Suspect(r.Self.Now) || 3*(max(2*n.EchoTakes()-r.Pacer.RoundTrip(), 0)+base.DefaultRound)/2+base.SlowRoundTrip >= cost {
+	// A range takes about three rounds of calls, and a neighbor adds a round trip.
+	if base.K("nohelp") || base.K("dry") && r.Pacer.Loss() > base.KV("dry", 0) && !r.Pacer.Slowed() || n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil
 	}
 	if fragile, _ := n.Jam(); fragile || r.Pacer.Fragile() {
@@ -253,7 +271,12 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
 	sent.To, sent.Twice = to, q.Twice || r.Replier.Lossy()
 	if q.Origin.IsValid() {
 		r.Self.Counters.Forwarded++
-	} else if r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if to.ID != q.Subject && q.Hops > 0 {
+			sent.Passed |= q.Mark(r.Self.ID)
+		} else {
+			sent.Passed = 0
+		}
+	} else if q.Purpose != wire.Call && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
 	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)

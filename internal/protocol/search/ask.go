@@ -33,20 +33,34 @@ func (ss *Searches) tried(a *ask, takes base.Time) {
 	a.tries, a.dueAt = a.tries%math.MaxInt8+1, ss.Self.Now+takes+ss.Pacer.Backlog()
 }
 
+// hurry follows a verdict that was waited for. Those who died together have theirs together,
+// so the rest are likely held up by the gateway that was asked, and another is tried soon.
+func (ss *Searches) hurry(s *search) {
+	s.verdictAt = ss.Self.Now
+	for i := range s.entries {
+		s.entries[i].dueAt = min(s.entries[i].dueAt, ss.Self.Now+ss.routeTakes(s))
+	}
+}
+
 // callTakes is how long nearly all calls take to be answered, and routeTakes a query that goes through the overlay.
 func (ss *Searches) callTakes(s *search) base.Time {
-	return max(ss.Pacer.Timeout(0), s.roundTrip*5/4)
+	return max(ss.ReplyTakes(), s.roundTrip*5/4)
 }
 
 func (ss *Searches) routeTakes(s *search) base.Time {
-	return ss.callTakes(s) + min(3*ss.Pacer.RoundTrip()/2, slowRetry)
+	return ss.callTakes(s) + min(5*ss.Pacer.RoundTrip()/4, slowRetry)
+}
+
+// stamp dates a ticket. It rounds up, or word that was asked for as a round began would be too old for it.
+func (s *search) stamp(at base.Time) uint32 {
+	return uint32((at - s.began + time.Microsecond - 1) / time.Microsecond)
 }
 
 // query returns a query of a search, dated now.
 func (ss *Searches) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
 	now := ss.Self.Now
 	return &wire.Query{
-		Ticket: wire.Ticket{Search: s.number, Stamp: uint32((now - s.began) / time.Microsecond)}, Purpose: purpose, Way: way,
+		Ticket: wire.Ticket{Search: s.number, Stamp: s.stamp(now)}, Purpose: purpose, Way: way,
 		Subject: s.want.From, Range: s.want, Left: wire.SpanOf(s.waiters[len(s.waiters)-1].deadline - now), Careful: s.lavish, Trace: s.trace,
 	}
 }
@@ -58,15 +72,33 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return now + ss.Self.Round
 	}
 	next := ss.handOver(s)
+	if s.handedOver && s.collectors == 0 && !ss.Pacer.Slowed() {
+		// The neighbor may be busy for others, and a link that is only long can do the work too.
+		aloneAt := s.began + slowRetry + base.Time(base.KV("alone", 3))*ss.Pacer.RoundTrip()
+		if s.handedOver = now < aloneAt; s.handedOver {
+			next, s.rosterAt = min(next, aloneAt), aloneAt+2*ss.routeTakes(s)
+		}
+	}
 	if s.handedOver {
 		return next
 	}
-	next = min(next, ss.nextRound(s, max(ss.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+	if !s.behind {
+		next = min(next, ss.nextRound(s, max(ss.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+	} else {
+		next = min(next, now+ss.Self.Round)
+	}
+	s.behind = false
 	since := s.roundAt
 	// A search may always send a little, or others' queries could shut it out.
-	room, end, waiting := max(ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries), 1), s.want.To, false
-	count := 0
-	for e, settled := range s.page(s.want, s.limit, since, true) {
+	room, end, waiting := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries)-ss.Pacer.Waiting(pacer.Notices), s.want.To, false
+	if room < 1 && now >= s.pushAt {
+		room, s.pushAt = 1, now+ss.Pacer.Takes(base.MinBudget)
+	}
+	count, hopeful := 0, now < since+ss.routeTakes(s)
+	if hopeful && s.role != origin {
+		next = min(next, since+ss.routeTakes(s))
+	}
+	for e, settled := range s.page(s.want, s.limit, since, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
 		}
@@ -78,6 +110,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		case !e.due(now):
 			next = min(next, e.dueAt)
 		case room <= 0:
+			s.behind = true
 			next = min(next, now+max(ss.Pacer.Takes(base.MinBudget), ss.Pacer.Backlog()))
 		default:
 			room -= ss.askAbout(s, e)
@@ -114,12 +147,15 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
-	called := e.likely()
+	called, patience := e.likely(), uint8(1)
+	if s.roundTrip > base.SlowRoundTrip {
+		patience++ // slow paths tend to lose more
+	}
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
-		q.Twice = e.tries == 1 && !s.dark
+		q.Twice = e.tries > 0 && !s.dark
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
-		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
+		if datagrams++; e.tries == 0 || e.tries <= patience && !s.dark {
 			ss.tried(&e.ask, ss.callTakes(s))
 			return datagrams
 		}
@@ -142,6 +178,8 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 		}
 	}
 	datagrams++
-	ss.tried(&e.ask, takes)
+	if ss.tried(&e.ask, takes); ss.Self.Now-s.verdictAt < slowRetry {
+		e.dueAt = ss.Self.Now + takes
+	}
 	return datagrams
 }

@@ -39,7 +39,10 @@ func (ss *Searches) planRange(s *search) {
 	if s.want.Contains(ss.Self.ID) {
 		s.enter(ss.Self.ID).opens = true
 	}
-	if s.rosterAt = ss.Self.Now + ss.routeTakes(s); s.flanksBy > ss.Self.Now {
+	if s.rosterAt = ss.Self.Now + ss.routeTakes(s); ss.Pacer.Lossy() {
+		s.rosterAt += 2 * ss.routeTakes(s) // silence says little
+	}
+	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
 	s.handedOver = s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil
@@ -109,9 +112,9 @@ func (ss *Searches) handOver(s *search) base.Time {
 	now, a := ss.Self.Now, &s.handOver
 	if s.role != collector && s.purpose == wire.List && s.limit <= maxCollected && !s.handedOver && a.tries == 0 && len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt {
 		// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
-		s.handedOver, s.collectors, s.dark = true, 1, true
+		s.handedOver, s.collectors, s.blind = true, 1, true
 	}
-	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s); {
+	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s) + s.promised; {
 	case len(ss.Table.Neighbors) == 0 || s.role != origin && !s.handedOver:
 		return base.Never
 	case !s.handedOver && now < helpAt:
@@ -120,7 +123,10 @@ func (ss *Searches) handOver(s *search) base.Time {
 		return a.dueAt
 	}
 	q := ss.query(s, s.purpose, wire.Help)
-	q.Limit, q.Copy, q.Doubt = uint16(s.limit), a.tries, s.dark && s.handedOver
+	q.Limit, q.Copy, q.Doubt = uint16(s.limit), a.tries, s.blind
+	// Any word since the last waiter came will do, so a collector may already have it.
+	since := max(s.waiters[len(s.waiters)-1].since, s.began)
+	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf((now-since)*15/16), 1)-1
 	// Whoever has the search may be cut off from the range, so a long wait turns to another.
 	turn := (now - s.waiters[0].since) / (5*slowRetry + 4*ss.Pacer.RoundTrip())
 	switch better := ss.BetterPlaced(); {
@@ -133,6 +139,7 @@ func (ss *Searches) handOver(s *search) base.Time {
 	default:
 		ss.Forward(q, ss.Table.Draw().Pointer)
 		s.handedOver = s.collectors > 0
+		ss.Self.Counters.Unheard++
 	}
 	ss.tried(a, slowRetry/2+ss.routeTakes(s))
 	return a.dueAt

@@ -18,14 +18,18 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	if s == nil {
 		return false
 	}
-	at := min(s.began+base.Time(m.Ticket.Stamp)*time.Microsecond, now)
+	at := s.began + base.Time(m.Ticket.Stamp)*time.Microsecond
+	if at > now {
+		return true // no query was dated so, and its word might be old
+	}
 	if len(m.Path) > len(s.word.Path) && s.trace {
 		s.word.Path = slices.Clone(m.Path)
 	}
 	if m.Finding == wire.Passing {
 		return true
 	}
-	if s.heardAt = now; m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending || m.Finding == wire.Result && len(m.Living) == 0) {
+	s.heardAt, s.promised = now, m.Due.Duration()
+	if m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending || m.Finding == wire.Result && len(m.Living) == 0) {
 		s.meetDead(m, from, now)
 	}
 	switch m.Finding {
@@ -35,8 +39,10 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 		ss.hearResult(s, m, at)
 	case wire.Expected:
 		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from.ID}, m.Roster)
+	case wire.Declined:
+		s.handedOver, s.rosterAt = s.collectors > 0, now+2*ss.routeTakes(s)
 	case wire.Pending:
-		for i, silent := 0, s.within(m.Range); i < len(silent); i++ {
+		for i, silent := 0, s.within(m.Range); i < len(silent) && now-s.verdictAt >= slowRetry; i++ {
 			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))
 		}
 	default:
@@ -80,8 +86,8 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		}
 		return
 	}
-	// Each end makes half of a round trip.
-	s.roundTrip = max(s.roundTrip-s.roundTrip/64, (m.RoundTrip.Duration()+ss.Pacer.RoundTrip())/2)
+	// Each end makes half of a round trip, and the other's was rounded up.
+	s.roundTrip = max(s.roundTrip-s.roundTrip/64, (m.RoundTrip.Duration()-wire.Span(1).Duration()/2+ss.Pacer.RoundTrip())/2)
 	s.makeRoom(len(m.Near) + 1)
 	e := s.lives(speaker, at)
 	if e == nil {
@@ -98,6 +104,9 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	}
 	s.keepAddresses(m.Silent)
 	s.addCover(cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	if s.blind && m.Collectors == 0 && !s.dark && (m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration() || ss.Pacer.Lossy() || s.role == helper) {
+		s.handedOver, s.blind, s.collectors = false, false, 0 // the first word was only late
+	}
 	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper) {
 		s.handedOver, s.collectors, s.handOver = true, m.Collectors, ask{}
 	}
@@ -130,7 +139,7 @@ func (s *search) makeRoom(count int) {
 // keepAddresses notes where silent gateways were last heard, for the answer.
 func (s *search) keepAddresses(silent []wire.Pointer) {
 	for _, gateway := range silent {
-		if s.want.Contains(gateway.ID) && len(s.word.Silent) < spareEntries && !slices.Contains(s.word.Silent, gateway) {
+		if s.want.Contains(gateway.ID) && len(s.word.Silent) < spareEntries && !slices.ContainsFunc(s.word.Silent, func(p wire.Pointer) bool { return p.ID == gateway.ID }) {
 			s.word.Silent = append(s.word.Silent, gateway)
 		}
 	}
@@ -158,16 +167,19 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 			ss.Detector.Probe(n)
 		}
 		if e.aliveAt >= at || e.ID == ss.Self.ID || n != nil && !n.Doubted() {
-			e.namedAt = max(e.namedAt, at)
+			e.namedAt, s.handedOver = max(e.namedAt, at), s.handedOver && e.aliveAt >= at
 			continue
+		}
+		if e.tries >= base.BriefTries && !e.heard(s.roundAt) {
+			ss.hurry(s)
 		}
 		if e.absentAt = max(e.absentAt, at); at >= e.askedAt {
 			e.ask, e.opens = ask{}, false
 		}
 		s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.own && c.by == e.ID })
 	}
-	if s.keepAddresses(m.Silent); s.handedOver && at >= s.handOver.askedAt {
-		s.handOver.tries, s.handOver.askedAt, s.handOver.dueAt = 1, at, ss.Self.Now+ss.callTakes(s) // for the rest, or for later waiters
+	if s.keepAddresses(m.Silent); s.handedOver && s.handOver.tries > 0 && m.Range.From < m.Range.To {
+		s.handOver.tries, s.handOver.dueAt = 1, ss.Self.Now+ss.callTakes(s) // for the rest, or for later waiters
 	}
 	if m.Range.From < m.Range.To {
 		s.addCover(cover{Range: m.Range, at: at, firm: true})

@@ -80,10 +80,12 @@ type Query struct {
 	// Range travels with Open, List and Expect, and Limit with List.
 	Range skipplus.Range
 	Limit uint16
-	// Left is how much longer the origin will wait.
-	Left Span
+	// Left is how much longer the origin will wait. Word that was given up to Age before the query left will do, and is what Ticket dates.
+	Left, Age Span
 	// Copy numbers the queries for one subject, so that they take different paths.
 	Hops, Copy uint8
+	// Passed marks the earlier hops, a bit each. A hop adds itself when it sends the query on.
+	Passed uint32
 	// Weight is how many requests it stands for, if more than one.
 	Weight uint8
 	// Receipt, unless zero, asks the receiver for a Receipt with this number.
@@ -111,6 +113,7 @@ func (m *Query) fields(c *codec) {
 	c.pointerAfter(&m.To, &flat)
 	c.idNear(&m.Subject, m.To.ID)
 	integer(c, &m.Left, 1)
+	optional(c, m.Purpose == List || m.Way == Help, &m.Age, 1, 0)
 	if m.Purpose == Open || m.Purpose == List || m.Purpose == Expect {
 		c.rangeNear(&m.Range, m.Subject)
 	} else {
@@ -122,7 +125,15 @@ func (m *Query) fields(c *codec) {
 	integer(c, &m.Hops, 1)
 	integer(c, &m.Copy, 1)
 	integer(c, &m.Weight, 1)
+	integer(c, &m.Passed, 4)
 	c.ids(&m.Path)
+}
+
+// Mark returns a hop's bit in Passed. Which others share it differs from copy to copy, so no way stays barred.
+func (m *Query) Mark(hop skipplus.ID) uint32 {
+	const golden = 0x9e3779b97f4a7c15
+	mixed := (uint64(hop) ^ (uint64(m.Ticket.Search)+uint64(m.Copy))*golden) * golden
+	return 1 << ((mixed ^ mixed>>32) * golden >> 59)
 }
 
 // Receipt says that the Query with this number has arrived.

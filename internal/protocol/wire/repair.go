@@ -46,6 +46,8 @@ type Sync struct {
 	Lag uint8
 	// Loss is the percentage of its tries that go unanswered, if that is more than field links lose.
 	Loss uint8
+	// Cost is how long it would take to call a feeder, in units of SlackUnit, if that is long.
+	Cost uint8
 
 	// The rest travels only with Neighbor.
 	// Held is how long the Echo waited at the sender, in units of HeldUnit, up to MaxHeld.
@@ -76,13 +78,14 @@ const SlackUnit = 50 * time.Millisecond
 
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
-	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack|m.Lag|m.Loss != 0, m.Slowest > 0 && m.Neighbor
+	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack|m.Lag|m.Loss|m.Cost != 0, m.Slowest > 0 && m.Neighbor
 	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf, &lags)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
 	optional(c, slow, &m.Lag, 1, 0)
 	optional(c, slow, &m.Loss, 1, 0)
+	optional(c, slow, &m.Cost, 1, 0)
 	if !m.Neighbor {
 		c.address(&m.At)
 		if m.Relayed {
