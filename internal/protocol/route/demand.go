@@ -14,9 +14,9 @@ const (
 	hotLoad = 2.25
 	// The neighbors are told at spareEvery while that lasts, with at most one datagram in spareShare.
 	spareEvery, spareShare = 3 * time.Second, 8
-	// Ranges go to a collector once they take all of a member's budget, or busyLoad of it while it has other trouble.
+	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.
 	// They are counted over rangeMemories times a rate's memory.
-	busyLoad, rangeMemories = 0.15, 8
+	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
@@ -83,10 +83,10 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 		weight = min(named, maxNear) / 2
 	}
 	r.demand.ranges.Add(now, float64(weight))
-	// The last Open or two would pass for a crowd on a slow link.
-	rate := base.Rate{Level: r.demand.ranges.Level - base.KV("allow", maxNear/2), At: now}
-	most := base.KV("crowd", 0.3)
-	if r.Pacer.State() >= pacer.Full || base.K("takes") && r.Pacer.Takes(32) >= 4e8 {
+	// A single Open would pass for a crowd on a slow link.
+	rate := base.Rate{Level: r.demand.ranges.Level - maxNear/2, At: now}
+	most := crowdLoad
+	if r.Pacer.State() >= pacer.Full {
 		most = busyLoad
 	}
 	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most {

@@ -230,7 +230,7 @@ func (r *Router) farthestFrom(ids skipplus.Range) (farthest *overlay.Neighbor) {
 func (r *Router) BetterPlaced() *overlay.Neighbor {
 	n, cost := r.Table.Quickest(), r.Pacer.Cost()
 	// A range takes about three rounds of calls, and a neighbor adds a round trip.
-	if base.K("nohelp") || base.K("dry") && r.Pacer.Loss() > base.KV("dry", 0) && !r.Pacer.Slowed() || n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
+	if n == nil || n.Suspect(r.Self.Now) || cost < 2*base.UsualCost || 3*n.Cost()+n.EchoTakes() > 5*cost/2 {
 		return nil
 	}
 	if fragile, _ := n.Jam(); fragile || r.Pacer.Fragile() {

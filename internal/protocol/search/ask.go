@@ -74,7 +74,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 	next := ss.handOver(s)
 	if s.handedOver && s.collectors == 0 && !ss.Pacer.Slowed() {
 		// The neighbor may be busy for others, and a link that is only long can do the work too.
-		aloneAt := s.began + slowRetry + base.Time(base.KV("alone", 3))*ss.Pacer.RoundTrip()
+		aloneAt := s.began + slowRetry + 3*ss.Pacer.RoundTrip()
 		if s.handedOver = now < aloneAt; s.handedOver {
 			next, s.rosterAt = min(next, aloneAt), aloneAt+2*ss.routeTakes(s)
 		}
