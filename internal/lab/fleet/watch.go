@@ -34,6 +34,8 @@ type watch struct {
 	sizes    *record.Meter
 	// bornAt is set for a life that began on record.
 	bornAt *time.Duration
+	// beganAt is the time of the state that the record begins with. A change that was still on its way then goes after it.
+	beganAt time.Duration
 }
 
 // newWatch takes a nil recorder for a life that begins before the record does.
@@ -58,6 +60,7 @@ func (w *watch) begin(r *recorder, presumedJoined bool) {
 	defer w.mu.Unlock()
 	w.recorder, w.sizes = r, record.NewMeter(w.id, w.round, r.Write)
 	now := r.now()
+	w.beganAt = now
 	r.Write(record.Table{At: now, Gateway: w.id, Neighbors: w.neighbors})
 	w.sizes.Sizes(now, w.stable, w.temporary)
 	if w.joined != presumedJoined {
@@ -109,7 +112,7 @@ func (w *watch) observe(o node.Observation) {
 	if w.recorder == nil {
 		return
 	}
-	switch at := w.recorder.at(o.UnixNs); o.Kind {
+	switch at := max(w.recorder.at(o.UnixNs), w.beganAt); o.Kind {
 	case node.Joined, node.Unjoined:
 		w.recorder.Write(record.Join{At: at, Gateway: w.id, Withdrawn: !w.joined})
 	case node.NeighborAdded, node.NeighborRemoved, node.PeerLost:
