@@ -39,8 +39,6 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 		ss.hearResult(s, m, at)
 	case wire.Expected:
 		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from.ID}, m.Roster)
-	case wire.Declined:
-		s.handedOver, s.rosterAt = s.collectors > 0, now+2*ss.routeTakes(s)
 	case wire.Pending:
 		for i, silent := 0, s.within(m.Range); i < len(silent) && now-s.verdictAt >= slowRetry; i++ {
 			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))

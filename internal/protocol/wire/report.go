@@ -24,8 +24,6 @@ const (
 	Expected
 	// Passing: the query has come as far as Path. It is sent only for a trace.
 	Passing
-	// Declined: the sender has no room to help with Range.
-	Declined
 	findings
 )
 
