@@ -34,8 +34,10 @@ Wrong guesses:
 
 ## Denials that are left
 
-- **A fleet founded in ignorance** (garbage 70003268 and 70123466). Two gateways hold no working pointer to the rest, whose knocks on them are lost or blocked. They see what a cold start of two sees, and that must end. A longer wait makes it rarer, never impossible.
-- **A fade that all but runs into an outage** (clean 70010251 and 70097241: gaps of 9 and 13 ms before a pause; garbage 70024308: into a block toward everybody). Others see one silence. The checker counts two.
+The last two kinds plainly break P8.
+
+- **A fleet founded in ignorance** (garbage 70003268 and 70123466). Two gateways hold no working pointer to the rest, whose knocks on them are lost or blocked. They see what a cold start of two sees, and that must end. A longer wait makes it rarer, never impossible. A review agreed as to the kind, but not for 70003268: the rest held a founder's address, with a clear path for about 6 s, and did not knock. So the checker goes on reporting it.
+- **A fade that all but runs into an outage** (clean 70010251 and 70097241: gaps of 9 and 13 ms before a pause; garbage 70024308: into a block toward everybody). Others see one silence. The checker counts two. A review confirmed, for the first and the last, that P8 allows these.
 - **A false verdict through two relays** (clean 70081405, four gateways). The denier is blocked from the subject and from its only other neighbor. That neighbor loses 25%, and the way round takes over 2 s. Both get verdicts together, so no view is left to veto. This one is not known to be unavoidable.
 - **A survivor that is blocked from all who should now hold it** (clean 70085691; 40 of 60 runs with other luck). It is blocked from the nearest 20 of 50 gateways, and then ten of its neighbors die. Far ones still reach it, but links through relays take longer to make than a tenure does. Having it introduce itself whenever most of its neighbors are in doubt (95eb525) left 12 of 60, since the veto still lapses first. We took that out: overload also puts most neighbors in doubt, and we had not measured what it adds there. This one can be avoided. Clean 70121611 is a small form of it: the relay to a blocked neighbor stops, and the gateway goes on using it for 2.2 s.
 
