@@ -203,7 +203,7 @@ func TestNoJunkKeepsADeadNeighbor(t *testing.T) {
 		dead.watch.Scramble(coretest.Scrambler(seed, began))
 		dead.watch.Audit(began, base.SweepEvery)
 		dead.watch.ProbeBy(began + base.AdjacentEvery) // as the detector's audit does
-		if got, at := dead.run(); got < Dead || at > time.Minute {
+		if got, at := dead.run(); got < Dead || at > 20*time.Second {
 			t.Errorf("seed %d: state %d after %v", seed, got, at)
 		}
 	}

@@ -17,6 +17,8 @@ type Watch struct {
 	// unrest counts the probes since the edge was last in order.
 	unrest uint8
 	said   statement
+	// saidCheck is derived from said. The dead never send another statement, so junk in theirs would set the pace of their trial.
+	saidCheck uint16
 	// counter is that of its newest datagram since it became a suspect.
 	counter uint32
 
@@ -37,6 +39,14 @@ type Watch struct {
 type statement struct {
 	slack, lag, slowest, loss, cost uint8
 	deaf, fragile, flooded          bool
+}
+
+// check is zero for the zero statement.
+func (s statement) check() (sum uint16) {
+	for _, part := range [...]uint8{s.slack, s.lag, s.slowest, s.loss, s.cost} {
+		sum = sum*40503 + uint16(part)
+	}
+	return sum
 }
 
 func period(units uint8) base.Time { return base.Time(units) * wire.SlackUnit }
@@ -161,7 +171,7 @@ func (w *Watch) Synced(now base.Time, m *wire.Sync) {
 	// One that was silent too may have been in a fade, which has ended now.
 	deaf := m.Deaf && now-w.heardAt < base.MinSilence/2+w.Slack()
 	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
-	w.heardAt, w.condemned = now, false
+	w.saidCheck, w.heardAt, w.condemned = w.said.check(), now, false
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
 		// A hub goes on saying that its link is full only to those that it holds, or is about to.
@@ -229,6 +239,9 @@ func (w *Watch) gathered() *evidence {
 // Audit pulls every time back into its range, given the period of routine probes.
 func (w *Watch) Audit(now, sweep base.Time) {
 	w.challenge.Audit(now)
+	if w.saidCheck != w.said.check() {
+		w.said, w.saidCheck = statement{}, 0
+	}
 	if w.roundTrip < 0 || w.roundTrip > longestRoundTrip {
 		w.roundTrip = 0
 	}
@@ -250,7 +263,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 	*w = Watch{
 		state: State(s.IntN(int(Dead))), confirmed: s.Flag(), reported: s.Flag(), condemned: s.Flag(), unrest: small(), counter: s.Uint32(),
 		said:      statement{uint8(s.Uint32()), stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},
-		challenge: s.Challenge(), probeAt: s.Time(), heardAt: s.Time(), echoedAt: s.Time(), shunnedUntil: s.Time(), excusedUntil: s.Time(), roundTrip: s.Time(),
+		saidCheck: uint16(s.Uint32()), challenge: s.Challenge(), probeAt: s.Time(), heardAt: s.Time(), echoedAt: s.Time(), shunnedUntil: s.Time(), excusedUntil: s.Time(), roundTrip: s.Time(),
 		evidence: &evidence{
 			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),
 			calls: small(), firstCallAt: s.Time(), calledAt: s.Time(), helperTakes: s.Time(), witnesses: []wire.Pointer{s.Pointer()}, helper: s.Pointer().Address,
