@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -26,8 +27,8 @@ type Status struct {
 	Lost      int
 	Hints     int
 	Reach     census.Reach
-	// RosterIDs is the size of the roster.
-	RosterIDs     int
+	// Roster has the ids of all who have been in the fleet lately.
+	Roster        roster.Set
 	RosterTrusted bool
 	Round         time.Duration
 	Budget        int

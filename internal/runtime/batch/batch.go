@@ -55,8 +55,9 @@ type Result struct {
 type Batch struct {
 	waiting []stretch
 	// open counts the ids without a result.
-	open   int
-	gaps   gapCosts
+	open int
+	// singly says that every id is looked up.
+	singly bool
 	pace   pace
 	flying int
 }
@@ -66,7 +67,7 @@ func New(ids []skipplus.ID, profiles bool, now gateway.Time, status gateway.Stat
 	all := stretch{ids: slices.Compact(slices.Sorted(slices.Values(ids)))}
 	b := &Batch{open: len(all.ids), pace: newPace(now, status)}
 	// A few ids are answered soonest one by one.
-	b.gaps.joinNone = profiles || len(all.ids) <= status.Budget
+	b.singly = profiles || len(all.ids) <= status.Budget
 	b.requeue(all)
 	return b
 }
@@ -78,7 +79,7 @@ func (b *Batch) Done() bool { return b.open == 0 }
 func (b *Batch) Round(now gateway.Time, status gateway.Status) (requests []*Request) {
 	b.pace.review(now, status)
 	for len(b.waiting) > 0 && b.flying < MaxInFlight && b.pace.allows(len(requests)) {
-		request := b.take()
+		request := b.take(status)
 		b.pace.started(request.weight)
 		b.flying++
 		requests = append(requests, request)
@@ -86,11 +87,11 @@ func (b *Batch) Round(now gateway.Time, status gateway.Status) (requests []*Requ
 	return requests
 }
 
-func (b *Batch) take() *Request {
+func (b *Batch) take(status gateway.Status) *Request {
 	head, limit := &b.waiting[0], b.pace.pageLimit()
 	count, weight := 1, 1
-	if head.tries < rangeTries {
-		count, weight = b.gaps.join(head.ids, limit*7/8) // with room for more strangers than expected
+	if head.tries < rangeTries && !b.singly && status.RosterTrusted {
+		count, weight = group(head.ids, status.Roster, limit)
 	}
 	request := &Request{
 		Range:   skipplus.Range{From: head.ids[0], To: head.ids[count-1]},
@@ -168,9 +169,6 @@ func (b *Batch) settlePage(request *Request, page gateway.Answer) (results []Res
 		} else {
 			rest.ids = append(rest.ids, id)
 		}
-	}
-	if complete {
-		b.gaps.learn(request.ids, page)
 	}
 	if !complete || len(results) == 0 {
 		rest.tries++

@@ -171,11 +171,15 @@ var idle = gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBu
 // A model directory shows what a batch asks of a fleet that is too large to simulate in a test.
 func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
 	const size, every = 60000, 50
-	var ids []skipplus.ID
-	for id := skipplus.ID(0); id < size; id += every {
-		ids = append(ids, id)
+	var all, ids []skipplus.ID
+	for id := range skipplus.ID(size) {
+		if all = append(all, id); id%every == 0 {
+			ids = append(ids, id)
+		}
 	}
 	status, listed, found := idle, 0, 0
+	status.Roster, _ = status.Roster.With(all...)
+	status.RosterTrusted = true
 	for b := batch.New(ids, false, 0, status); !b.Done(); {
 		for _, request := range b.Round(0, status) {
 			answer := gateway.Answer{Outcome: gateway.Found}
@@ -186,7 +190,7 @@ func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
 			found += len(b.Answer(request, answer))
 		}
 	}
-	if found != len(ids) || listed > size/10 {
+	if found != len(ids) || listed > 0 {
 		t.Errorf("%d results for %d ids took lists of %d", found, len(ids), listed)
 	}
 }
@@ -232,6 +236,8 @@ func BenchmarkBatch(b *testing.B) {
 			ids      []skipplus.ID
 			profiles bool
 		}{
+			{"scattered100", f.sample(100), false},
+			{"scattered1000", f.sample(1000), false},
 			{"scattered5000", f.sample(5000), false},
 			{"adjacent5000", all[:min(5000, len(all))], false},
 			{"profiles5000", f.sample(5000), true},
