@@ -18,8 +18,7 @@ const MaxBatch = 65536
 type Batch struct {
 	// IDs may be in any order. One that is repeated is answered once.
 	IDs []ID
-	// Profiles asks for each gateway's profile too. That is several times slower,
-	// since ids that lie close together can then not be asked as one range.
+	// Profiles asks for each gateway's profile too.
 	Profiles bool
 	// Timeout bounds each of up to three tries for an id, not the batch. By default a try has all
 	// the time until the context's deadline, or [DefaultTimeout] if there is none.
@@ -57,7 +56,7 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 			return
 		}
 		began, status := time.Now(), g.node().Status()
-		plan := batch.New(b.IDs, b.Profiles, 0, status)
+		plan := batch.New(b.IDs, 0, status)
 		// The node answers under its mutex, so there is room for all that can be under way.
 		replies := make(chan reply, min(len(b.IDs), batch.MaxInFlight))
 		rounds := time.NewTicker(status.Round)
@@ -82,24 +81,20 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 }
 
 type reply struct {
-	request *batch.Request
+	request batch.Request
 	answer  *gateway.Answer
 }
 
-func (g *Gateway) startAll(requests []*batch.Request, timeout time.Duration, replies chan<- reply) {
+func (g *Gateway) startAll(requests []batch.Request, timeout time.Duration, replies chan<- reply) {
 	for _, request := range requests {
 		done := func(answer gateway.Answer) { replies <- reply{request, &answer} }
-		if request.Limit == 0 {
-			g.node().Lookup(gateway.LookupRequest{ID: request.Range.From, Timeout: timeout}, done)
-		} else {
-			g.node().Range(gateway.RangeRequest{Range: request.Range, Limit: request.Limit, Timeout: timeout}, done)
-		}
+		g.node().Lookup(gateway.LookupRequest{ID: request.ID, Timeout: timeout}, done)
 	}
 }
 
 func resultOf(result batch.Result, withProfile bool) Result {
 	if !withProfile {
-		result.Profile = nil // Or a gateway would seem to have one only when it happened to be asked alone.
+		result.Profile = nil
 	}
 	found := foundOf(result.Answer)
 	return Result{ID: result.ID, Err: errorOf(result.Answer), Gateway: found.Gateway, Caveats: found.Caveats}

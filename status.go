@@ -89,7 +89,7 @@ func (g *Gateway) Status() Status {
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
 		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach(core.Reach),
-		Roster:   Roster{core.Roster.Len(), core.RosterTrusted},
+		Roster:   Roster{core.RosterIDs, core.RosterTrusted},
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},
 		Sent:     Traffic{core.Counters.SentDatagrams, core.Counters.SentBytes},
 		Received: Traffic{core.Counters.ReceivedDatagrams, core.Counters.ReceivedBytes},

@@ -16,9 +16,9 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now Time) Status {
 	status := Status{
-		ID: g.self.ID, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
+		ID: g.self.ID, Network: g.self.Network, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
-		Roster: g.Roster().Known, RosterTrusted: g.roster.Trusted(),
+		RosterIDs: g.Roster().Known.Len(), RosterTrusted: g.roster.Trusted(),
 		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Lag: g.self.LagAt(now), Peak: g.pacer.Peak(),
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
 	}

@@ -6,7 +6,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
-	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -14,6 +13,7 @@ import (
 // Status is a snapshot of a gateway.
 type Status struct {
 	ID      skipplus.ID
+	Network string
 	Bits    skipplus.Bits
 	Address netip.AddrPort
 	Joined  bool
@@ -27,8 +27,8 @@ type Status struct {
 	Lost      int
 	Hints     int
 	Reach     census.Reach
-	// Roster has the ids of all who have been in the fleet lately.
-	Roster        roster.Set
+	// RosterIDs is the size of the roster.
+	RosterIDs     int
 	RosterTrusted bool
 	Round         time.Duration
 	Budget        int

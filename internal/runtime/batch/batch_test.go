@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
 
@@ -73,23 +72,22 @@ func (f fleet) sample(count int) []skipplus.ID {
 
 // outcome is how a batch fared, and the lookups that another client made meanwhile, one a round.
 type outcome struct {
-	took                               time.Duration
-	requests, listed, retries, refused int
-	othersFailed                       int
+	took                       time.Duration
+	requests, retries, refused int
+	othersFailed               int
 }
 
 // ask runs a batch, and fails unless each id gets one result and no result is wrong.
-func (f fleet) ask(origin *sim.Node, ids []skipplus.ID, profiles bool) (o outcome) {
+func (f fleet) ask(origin *sim.Node, ids []skipplus.ID) (o outcome) {
 	began, open := f.Now(), map[skipplus.ID]bool{}
 	for _, id := range ids {
 		open[id] = true
 	}
-	b := batch.New(ids, profiles, began, origin.Status())
+	b := batch.New(ids, began, origin.Status())
 	for !b.Done() {
 		for _, request := range b.Round(f.Now(), origin.Status()) {
 			o.requests++
-			origin.Ask(f.Now(), &sim.Call{IsRange: request.Limit > 0, Range: request.Range, Limit: request.Limit, Done: func(call *sim.Call) {
-				o.listed += len(call.Answer.Members)
+			origin.Ask(f.Now(), &sim.Call{Range: skipplus.Only(request.ID), Done: func(call *sim.Call) {
 				if call.Answer.Reason == gateway.ReasonBusy {
 					o.refused++
 				}
@@ -135,74 +133,31 @@ func TestBatchIsRightAndFitsTheBudget(t *testing.T) {
 	for _, id := range f.sample(50) {
 		ids = append(ids, id, id+1<<20, 0, skipplus.MaxID) // repeated, and absent
 	}
-	if o := f.ask(origin, ids, false); o.retries+o.othersFailed > 0 || o.requests > len(ids)/8 {
+	if o := f.ask(origin, ids); o.retries+o.othersFailed > 0 || o.took > 4*time.Second {
 		t.Errorf("a dense batch: %+v", o)
 	}
-	if o := f.ask(origin, f.sample(60), false); o.retries+o.othersFailed > 0 || float64(o.requests)/o.took.Seconds() > 240 {
+	if o := f.ask(origin, f.sample(60)); o.retries+o.othersFailed > 0 || o.took > time.Second {
 		t.Errorf("a sample, as an audit asks for it: %+v", o)
-	}
-	if o := f.ask(origin, ids, true); o.retries+o.othersFailed+o.listed > 0 {
-		t.Errorf("a batch with profiles: %+v", o)
-	} else if rate := float64(o.requests) / o.took.Seconds(); rate > 240 {
-		t.Errorf("%.0f lookups a second, of a budget of 320", rate)
 	}
 
 	for _, n := range f.Nodes()[200:300] {
 		n.PowerCut()
 	}
-	f.ask(origin, ids, false)
+	f.ask(origin, ids)
 	f.RunFor(30 * time.Second)
-	if o := f.ask(origin, ids, false); o.retries > 0 {
+	if o := f.ask(origin, ids); o.retries > 0 {
 		t.Errorf("after a storm: %+v", o)
 	}
 }
 
 func TestBatchOnASlowRadioWaitsAndIsRight(t *testing.T) {
 	f := newFleet(t, 600, 1, center{gateway.DefaultBudget, 64})
-	for _, profiles := range []bool{false, true} {
-		if o := f.ask(f.Nodes()[placeOf(0, 1, 600)], idsOf(f.Nodes()), profiles); o.retries+o.othersFailed > 0 {
-			t.Errorf("profiles %v: %+v", profiles, o)
-		}
+	if o := f.ask(f.Nodes()[placeOf(0, 1, 600)], idsOf(f.Nodes())); o.retries+o.othersFailed > 0 {
+		t.Errorf("%+v", o)
 	}
 }
 
 var idle = gateway.Status{Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, LinkBytes: gateway.DefaultRoundBytes}
-
-// A model directory shows what a batch asks of a fleet that is too large to simulate in a test.
-func TestSparseBatchDoesNotListTheFleet(t *testing.T) {
-	const size, every = 60000, 50
-	var all, ids []skipplus.ID
-	for id := range skipplus.ID(size) {
-		if all = append(all, id); id%every == 0 {
-			ids = append(ids, id)
-		}
-	}
-	status, listed, found := idle, 0, 0
-	status.Roster, _ = status.Roster.With(all...)
-	status.RosterTrusted = true
-	for b := batch.New(ids, false, 0, status); !b.Done(); {
-		for _, request := range b.Round(0, status) {
-			answer := gateway.Answer{Outcome: gateway.Found}
-			if request.Limit > 0 {
-				answer = pageOfEveryID(request)
-			}
-			listed += len(answer.Members)
-			found += len(b.Answer(request, answer))
-		}
-	}
-	if found != len(ids) || listed > 0 {
-		t.Errorf("%d results for %d ids took lists of %d", found, len(ids), listed)
-	}
-}
-
-func pageOfEveryID(request *batch.Request) gateway.Answer {
-	page := gateway.Answer{Outcome: gateway.Complete, Next: request.Range.From}
-	for ; page.Next <= request.Range.To && len(page.Members) < request.Limit; page.Next++ {
-		page.Members = append(page.Members, wire.Pointer{ID: page.Next})
-	}
-	page.More = page.Next <= request.Range.To
-	return page
-}
 
 func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
 	status := idle
@@ -212,7 +167,7 @@ func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
 	}
 	for _, reason := range []gateway.Reason{gateway.ReasonNotJoined, gateway.ReasonIsolated, gateway.ReasonStopping, gateway.ReasonBusy} {
 		var results []batch.Result
-		b := batch.New(ids, false, 0, status)
+		b := batch.New(ids, 0, status)
 		for range 200 {
 			for _, request := range b.Round(0, status) {
 				results = append(results, b.Answer(request, gateway.Answer{Reason: reason})...)
@@ -232,24 +187,21 @@ func BenchmarkBatch(b *testing.B) {
 	all := idsOf(f.Nodes())
 	for i, c := range centers {
 		for _, kind := range []struct {
-			name     string
-			ids      []skipplus.ID
-			profiles bool
+			name string
+			ids  []skipplus.ID
 		}{
-			{"scattered100", f.sample(100), false},
-			{"scattered1000", f.sample(1000), false},
-			{"scattered5000", f.sample(5000), false},
-			{"adjacent5000", all[:min(5000, len(all))], false},
-			{"profiles5000", f.sample(5000), true},
-			{"all", all, false},
+			{"scattered100", f.sample(100)},
+			{"scattered5000", f.sample(5000)},
+			{"adjacent5000", all[:min(5000, len(all))]},
+			{"all", all},
 		} {
 			b.Run(fmt.Sprintf("budget%d-%dkbit/%s", c.budget, c.kbitS, kind.name), func(b *testing.B) {
 				for b.Loop() {
 					f.tb = b
-					o := f.ask(f.Nodes()[placeOf(i, len(centers), len(all))], kind.ids, kind.profiles)
+					o := f.ask(f.Nodes()[placeOf(i, len(centers), len(all))], kind.ids)
 					b.ReportMetric(o.took.Seconds(), "s")
 					for unit, count := range map[string]int{
-						"requests": o.requests, "listed": o.listed, "retry": o.retries, "refused": o.refused, "others-refused": o.othersFailed,
+						"requests": o.requests, "retry": o.retries, "refused": o.refused, "others-refused": o.othersFailed,
 					} {
 						b.ReportMetric(float64(count), unit)
 					}

@@ -9,6 +9,8 @@ import (
 const (
 	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
 	share = 0.75
+	// maxBurst times the budget may start in a round. More could fill the queue, which would refuse other clients.
+	maxBurst = 1.5
 	// minWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
 	minWindow = 32
 	// backlog is how long the link may need for all that is expected, at about memberBytes a gateway.
@@ -24,9 +26,8 @@ const (
 // is received shows a round trip later, so that sets a window.
 type pace struct {
 	budget int
-	// burst is how many requests may start in a round, and window how many gateways may be expected at once.
+	// burst is how many requests may start in a round, and window how many may be under way.
 	burst, window float64
-	expected      int
 	// busyRounds counts those in a row in which the gateway refused, and answered nothing.
 	busyRounds int
 
@@ -49,21 +50,16 @@ func newPace(now gateway.Time, status gateway.Status) pace {
 	}
 }
 
-func (p *pace) allows(startedInRound int) bool {
+func (p *pace) allows(startedInRound, flying int) bool {
 	p.lastRound.heldByBurst = float64(startedInRound) >= p.burst
-	p.lastRound.heldByWindow = float64(p.expected) >= p.window
+	p.lastRound.heldByWindow = float64(flying) >= p.window
 	return !p.lastRound.heldByBurst && !p.lastRound.heldByWindow
 }
 
-func (p *pace) pageLimit() int { return min(gateway.DefaultLimit, int(p.window)/2) }
-
-func (p *pace) started(weight int) { p.expected += weight }
-
-func (p *pace) ended(weight int, answer gateway.Answer) {
-	p.expected -= weight
+func (p *pace) ended(answer gateway.Answer) {
 	switch {
 	case answer.Outcome != gateway.Retry:
-		p.lastRound.answered += weight
+		p.lastRound.answered++
 	case answer.Reason == gateway.ReasonBusy:
 		p.lastRound.refused = true
 	case answer.Reason == gateway.ReasonTimeout:
@@ -96,7 +92,7 @@ func (p *pace) review(now gateway.Time, status gateway.Status) {
 		p.window += float64(last.answered)
 	}
 	// However busy others keep the gateway, a batch gets a part.
-	p.burst = max(p.burst, 1)
+	p.burst = max(min(p.burst, maxBurst*float64(p.budget)), 1)
 	p.window = max(min(p.window, float64(status.LinkBytes)/memberBytes*float64(backlog)/float64(status.Round)), minWindow)
 
 	if last.answered > 0 {

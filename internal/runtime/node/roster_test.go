@@ -28,8 +28,8 @@ func TestTheRosterOutlastsAPowerCutAndATornFileIsRefilled(t *testing.T) {
 		alone := config
 		alone.Faults.Link.Loss = 1
 		n := nodetest.Start(t, alone)
-		if s := n.Status(); s.Roster.Len() != want || s.RosterTrusted {
-			t.Errorf("it starts with %d ids, want %d, and trusts them: %v", s.Roster.Len(), want, s.RosterTrusted)
+		if s := n.Status(); s.RosterIDs != want || s.RosterTrusted {
+			t.Errorf("it starts with %d ids, want %d, and trusts them: %v", s.RosterIDs, want, s.RosterTrusted)
 		}
 		must(t, n.Kill())
 	}
@@ -42,7 +42,7 @@ func TestTheRosterOutlastsAPowerCutAndATornFileIsRefilled(t *testing.T) {
 	must(t, os.Truncate(filepath.Join(dir, "roster"), 30))
 	startAlone(1)
 	n = nodetest.Start(t, config)
-	nodetest.Eventually(t, "it is refilled", func() bool { return n.Status().Roster.Len() == size && n.Status().RosterTrusted })
+	nodetest.Eventually(t, "it is refilled", func() bool { return n.Status().RosterIDs == size && n.Status().RosterTrusted })
 	must(t, n.Close())
 	if got := onDisk().Known.Len(); got != size {
 		t.Errorf("a clean stop left %d ids", got)

@@ -103,7 +103,7 @@ func (p metricsPage) health(s gateway.Status) {
 	p.gauge("fernmoor_lost_peers", "Silent peers that are still probed slowly.", float64(s.Lost))
 	p.gauge("fernmoor_hints", "Entries of the neighbors' own tables, kept for routing.", float64(s.Hints))
 	p.gauge("fernmoor_reachable_gateways", "Gateways that this one reaches, by its own estimate.", float64(s.Reach.Now))
-	p.gauge("fernmoor_roster_ids", "Ids that have lately been in the fleet, running or not.", float64(s.Roster.Len()))
+	p.gauge("fernmoor_roster_ids", "Ids that have lately been in the fleet, running or not.", float64(s.RosterIDs))
 	p.gauge("fernmoor_roster_trusted", "1 once the roster has caught up with the fleet's.", float64(oneIf(s.RosterTrusted)))
 	p.gauge("fernmoor_link_bytes_per_second", "What the link is believed to carry, at most what the budget is sized for.", s.Link.Rate)
 	p.gauge("fernmoor_link_round_trip_seconds", "Mean round trip to peers.", s.Link.RoundTrip.Seconds())

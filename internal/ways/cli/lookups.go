@@ -47,7 +47,7 @@ func newLookupsCommand() *cobra.Command {
 		}
 		return cmp.Or(unsure, absent)
 	})
-	command.Flags().BoolVar(&profiles, "profile", false, "show each gateway's name, ports and tags, which is slower")
+	command.Flags().BoolVar(&profiles, "profile", false, "show each gateway's name, ports and tags")
 	return command
 }
 
