@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Bundles can answer queries for one id up to hotLoad times the budget. Beyond that they would fill the link on their way in.
-	hotLoad = 2.25
+	// Bundles could answer queries for one id at twice hotLoad times the budget, but a crowd fills the link before word of it has spread.
+	hotLoad = 1.1
 	// The neighbors are told at spareEvery while that lasts, with at most one datagram in spareShare.
 	spareEvery, spareShare = 3 * time.Second, 8
 	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.

@@ -166,13 +166,13 @@ func AgeFor(q *wire.Query) tenure.Age {
 // refer sends a query to a neighbor that holds its subject, and reports whether there is one.
 func (r *Router) refer(q *wire.Query, failures uint8) bool {
 	var best *overlay.Neighbor
-	holders := 0
+	holders, far := 0, q.Doubt && !r.Table.Spares(q.Subject)
 	for n := range r.known.Holders(q.Subject) {
 		if q.Passed&q.Mark(n.ID) != 0 {
 			continue
 		}
 		// The farthest from a silent gateway is likeliest to have outlived it. A popular one needs all its neighbors.
-		if holders++; best == nil || q.Doubt && skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) || !q.Doubt && r.Self.Random.IntN(holders) == 0 {
+		if holders++; best == nil || far && skipplus.Distance(n.ID, q.Subject) > skipplus.Distance(best.ID, q.Subject) || !far && r.Self.Random.IntN(holders) == 0 {
 			best = n
 		}
 	}
