@@ -24,8 +24,9 @@ var (
 
 const (
 	// Origins and seeds lie below safeBelow.
-	safeBelow = 60
-	askEvery  = 20 * time.Millisecond
+	safeBelow      = 60
+	askEvery       = 20 * time.Millisecond
+	distantTimeout = 10 * time.Second
 )
 
 // plot is a fleet in which the wards are asked about all the time, from the moment that each is acknowledged.
@@ -34,6 +35,8 @@ type plot struct {
 	nodes  []*Node
 	random *rand.Rand
 	wards  []*Node
+	// patient gives each call distantTimeout. The default is no longer than a distant ward's round trip.
+	patient bool
 	// answered counts the definite answers, and denials describes the false ones.
 	answered int
 	denials  []string
@@ -54,6 +57,9 @@ func (p *plot) play(period time.Duration, done func() bool) {
 		call := LookupCall(ward.ID())
 		if reach := skipplus.ID([]int{0, idSpacing / 20, 4 * idSpacing}[p.random.IntN(3)]); reach > 0 {
 			call = RangeCall(skipplus.Range{From: ward.ID() - reach, To: ward.ID() + reach})
+		}
+		if p.patient {
+			call.Timeout = distantTimeout
 		}
 		call.Done = func(c *Call) { p.judge(c, ward) }
 		p.nodes[p.random.IntN(safeBelow)].Ask(p.Now(), call)
@@ -226,6 +232,7 @@ var plots = map[string]func(*plot){
 		p.cut(districtAt, districtAt+20)
 	},
 	"a distant joiner": func(p *plot) {
+		p.patient = true
 		p.play(time.Minute, joined(p.newcomer(districtAt, 5, distant)))
 	},
 	"a joiner that cannot reach its flanks at first": func(p *plot) {
@@ -307,8 +314,8 @@ func playPlot(t *testing.T, seed uint64, act func(*plot)) {
 	act(p)
 	p.wait(15 * time.Second)
 	p.finish(p.calls)
-	if p.answered == 0 {
-		t.Errorf("none of %d calls got a definite answer", len(p.calls))
+	if p.answered == 0 || p.patient && p.answered < len(p.calls) {
+		t.Errorf("only %d of %d calls got a definite answer", p.answered, len(p.calls))
 	}
 	if len(p.denials) > 0 {
 		t.Errorf("%d of %d answers are false, the first %s", len(p.denials), p.answered, p.denials[0])
