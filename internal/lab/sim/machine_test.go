@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -82,6 +84,39 @@ func TestAGatewayOnAMachineSurvivesAPauseAndARestart(t *testing.T) {
 	nodes[2].Resume()
 	nodes[5].Start()
 	f.mustSettle(nodes)
+}
+
+func TestAGatewayThatRunsForAMomentTellsAllItsNeighborsAndIsNotDenied(t *testing.T) {
+	t.Parallel()
+	f, machines := fleetOnMachines(t, 60, 1)
+	for _, m := range machines {
+		m.SetSpeed(1)
+	}
+	f.RunFor(3 * time.Second)
+	nodes := f.Nodes()
+	starved, told := nodes[30], map[netip.AddrPort]bool{}
+	neighbors := starved.Status().Neighbors
+	starved.OnSend = func(to netip.AddrPort, _ []byte) { told[to] = true }
+	calls := f.schedule(5*time.Second, 40, nodes[:20], *LookupCall(starved.ID()))
+	for turn := range 4 {
+		starved.Pause()
+		f.RunFor(1400 * time.Millisecond)
+		clear(told)
+		starved.Resume()
+		f.RunFor(2 * time.Millisecond)
+		if turn > 0 {
+			continue
+		}
+		for _, n := range neighbors {
+			if !told[n.Address] {
+				t.Errorf("neighbor %v got no word in the first turn", n.ID)
+			}
+		}
+		for _, n := range nodes[27:30] {
+			n.PowerCut()
+		}
+	}
+	f.mustNeverGet(gateway.NotFound, f.finish(calls))
 }
 
 func TestARunOnMachinesDoesNotDependOnTheWorkers(t *testing.T) {

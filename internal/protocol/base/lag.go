@@ -13,6 +13,8 @@ const (
 	MaxLag = 2 * time.Second
 	// From laggingFrom, a late answer says more of the processor than of the link.
 	laggingFrom = 120 * time.Millisecond
+	// LongPause is one after which others are well on their way to a verdict.
+	LongPause = 500 * time.Millisecond
 	// A lag that recurs within lagMemory fades slowly, since a starved process is run promptly now and then.
 	lagMemory = 4 * time.Second
 )
@@ -34,6 +36,9 @@ func (s *Self) NoteLag(lag Time) {
 
 // Lagging reports whether this gateway is so short of CPU that more datagrams can only do harm.
 func (s *Self) Lagging() bool { return s.Lag >= laggingFrom }
+
+// Starved reports whether this turn may be the last before others give this gateway up.
+func (s *Self) Starved() bool { return s.Lag >= LongPause }
 
 // Behind reports whether the datagrams in hand have waited so long that their senders have asked elsewhere.
 func (s *Self) Behind() bool { return s.behind && s.lateAt == s.Now }

@@ -89,6 +89,16 @@ func (h *Helpers) refuteThrough(messenger netip.AddrPort, ownDelay base.Time) {
 	}
 }
 
+// RefuteTwice does not rely on one messenger after a pause, since whoever spoke during it may have stopped since.
+func (h *Helpers) RefuteTwice(share pacer.Share) {
+	first := h.messenger
+	h.Refute(share)
+	if n := h.anyNeighbor(func(n *overlay.Neighbor) bool { return idle(n) && !n.Lagging() && n.Address != first }); n != nil && first.IsValid() {
+		h.messenger = n.Address
+		h.Refute(share)
+	}
+}
+
 // Refute sends that answer. It goes before all else, since echoes that do not arrive may fill the budget.
 func (h *Helpers) Refute(share pacer.Share) {
 	if !base.Usable(h.messenger) || !h.pacer.MaySend(h.self.Now, share) {

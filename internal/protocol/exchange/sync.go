@@ -14,10 +14,13 @@ const syncReserve = 64
 
 // answerAt puts echoes before all else, since a late one makes its receiver more patient with the dead.
 func (e *Exchange) answerAt(n *overlay.Neighbor) base.Time {
-	if n.Echo != 0 {
-		return min(n.HeardAt(), e.self.Now)
+	switch {
+	case n.Echo == 0:
+		return base.Never
+	case e.self.Starved() && n.Lag.Recent(e.self.Now, e.self.Round):
+		return e.self.Now + e.self.Round/2 // its tries have piled up, and others have had no word yet
 	}
-	return base.Never
+	return min(n.HeardAt(), e.self.Now)
 }
 
 // routineAt is when a neighbor should get news. One change is in flight at a
@@ -87,6 +90,20 @@ func (e *Exchange) EchoUnpaced() {
 			e.sendSync(n, pacer.Echoes)
 		}
 	}
+}
+
+// Excuse sends each neighbor one brief Sync at once, as far as the budget goes, and first those that wait for an echo.
+// On a slow link only those get one.
+func (e *Exchange) Excuse() {
+	e.syncNeighbors(pacer.Echoes, func(n *overlay.Neighbor) base.Time {
+		switch {
+		case n.Echo != 0:
+			return e.self.Now - 1
+		case n.Lagging() || e.pacer.Slowed() || n.Lag.Recent(e.self.Now, e.self.Round):
+			return base.Never
+		}
+		return e.self.Now
+	})
 }
 
 func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {

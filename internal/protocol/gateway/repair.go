@@ -47,6 +47,21 @@ var mending = []step{
 	func(g *Gateway, share pacer.Share) { g.contacts.Knocks.Knock(share) },
 }
 
+// showLife comes first in a turn, and is not paced. A starved gateway may get only one round's budget before a verdict,
+// and what has piled up in its socket would spend that on lookups and on the same few neighbors.
+func (g *Gateway) showLife() {
+	news := g.detector.Own.TellLag()
+	if news {
+		g.detector.Helpers.RefuteTwice(pacer.Echoes)
+	}
+	if g.self.Starved() && !g.contacts.IsHub() && !g.pacer.Slowed() {
+		g.contacts.AnswerCallers(pacer.Echoes) // their ranges may have grown to include it, and they deny whom they cannot find
+	}
+	if news {
+		g.exchange.Excuse()
+	}
+}
+
 // repair reviews the tables, and sends what they call for.
 func (g *Gateway) repair(share pacer.Share) {
 	if g.self.Now < g.self.RepairAt {
