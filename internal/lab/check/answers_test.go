@@ -225,6 +225,22 @@ func TestP8NotFoundIsEarned(t *testing.T) {
 }
 
 func TestP8ASilenceMayYetBeAFade(t *testing.T) {
+	pauseAfterFade := func(gap time.Duration) func(*history) {
+		return func(h *history) {
+			h.slow(5, 20*ms)
+			h.fade(8800*ms-gap, 1200*ms, 5)
+			pause(h)
+			h.feeder(11*sec, h.complete(4, 6, 7))
+		}
+	}
+	blockAfterFade := func(gap, length time.Duration, to []int) func(*history) {
+		return func(h *history) {
+			h.fade(8800*ms, 1200*ms, 5)
+			h.block(10*sec+gap, []int{5}, to)
+			h.fault(scenario.Fault{At: 10*sec + gap + length, Op: scenario.OpUnblock, Group: h.group([]int{5}), To: h.group(to)})
+			h.lookup(10200*ms, 31, 5, notFound)
+		}
+	}
 	runStories(t, []story{
 		{"in a pause that may yet be a fade", "P8", func(h *history) { pause(h); h.feeder(11*sec, h.complete(4, 6, 7)) }},
 		{"in a pause that a fade ran into", "", func(h *history) {
@@ -237,6 +253,12 @@ func TestP8ASilenceMayYetBeAFade(t *testing.T) {
 			pause(h)
 			h.feeder(11*sec, h.complete(4, 6, 7))
 		}},
+		{"in a pause that began before any try could arrive after a fade", "", pauseAfterFade(19 * ms)},
+		{"in a pause that began once a try could", "P8", pauseAfterFade(21 * ms)},
+		{"after a fade that ran into a block toward all", "", blockAfterFade(-100*ms, 800*ms, allBut(5))},
+		{"after a fade that ran into a block toward all but one", "P8", blockAfterFade(-100*ms, 800*ms, allBut(5, 4))},
+		{"after a fade and a block that were no longer than a fade together", "P8", blockAfterFade(-100*ms, 400*ms, allBut(5))},
+		{"after a fade and a block with a gap between", "P8", blockAfterFade(50*ms, 800*ms, allBut(5))},
 		{"in a pause that a block ran into", "", func(h *history) {
 			h.block(9*sec, []int{5}, []int{4})
 			pause(h)

@@ -76,6 +76,7 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	for place := range c.lives {
 		c.lives[place].findBadLinks(c.links.Paths(place))
 		c.lives[place].findOutages(c.links.Paths(place))
+		c.findSilences(int32(place))
 	}
 	c.findEpochs()
 	c.replay(seen)

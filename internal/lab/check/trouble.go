@@ -40,7 +40,7 @@ type trouble struct {
 	// shaken holds its moves and the ends of its outages, and badLink the times that P8 does not cover its link.
 	shaken, badLink spans
 	pauses          spans
-	// fades holds the brief times at which its own link passed nothing.
+	// fades holds the brief times at which its own link passed nothing. Each ends when a datagram sent after it can first arrive.
 	fades []span
 	// adrift holds the moments at which faults parted it from the bulk of its
 	// overlay, and alone the times at which it had no way in to any other gateway.
@@ -76,7 +76,7 @@ func (t *trouble) findBadLinks(paths []scenario.Path) {
 		switch {
 		case i > 0 && isFade(paths[i-1], path, held):
 			if bad.to = longAgo; path.Own.Loss >= 1 {
-				t.fades = append(t.fades, held)
+				t.fades = append(t.fades, span{held.from, held.to + paths[i-1].Own.Delay})
 			}
 		case !covered(path):
 		case path.RoundTrip() > scenario.AssumedRoundTrip:
@@ -107,6 +107,25 @@ func (t *trouble) findOutages(paths []scenario.Path) {
 		}
 	}
 	t.shaken = merged(t.shaken)
+}
+
+// findSilences finds the fades that outlast a fade by running into a block between their gateway and all others.
+func (c *checker) findSilences(gateway int32) {
+	l := &c.lives[gateway]
+	for _, k := range l.blocks {
+		for _, fade := range l.fades {
+			silence := span{fade.from, k.to}
+			if k.from >= fade.from && k.from <= fade.to && silence.to-silence.from > longestFade && c.silences(k, gateway) {
+				l.badLink = merged(append(l.badLink, silence))
+			}
+		}
+	}
+}
+
+// silences reports whether a block stops all that a gateway sends, or all that is sent to it.
+func (c *checker) silences(k *cut, gateway int32) bool {
+	others := func(g *group) bool { return len(g.members)-oneIf(g.has(gateway)) == len(c.ids)-1 }
+	return k.group.has(gateway) && others(k.receivers) || k.receivers.has(gateway) && others(k.group)
 }
 
 // sound reports whether a path has none of the troubles that P8 lists.
