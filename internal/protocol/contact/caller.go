@@ -43,7 +43,11 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 		reply.At, reply.Wanted = from.Address, c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID))
 		c.pacer.Post(pacer.Chores, from.Address, &reply)
 	}
-	if k := c.candidates.add(from.Pointer, caller); k != nil {
+	owed := caller
+	if m.Joined && !c.table.Anchored() && c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
+		owed = held // it shows that there is a fleet, so none may be founded, even if no answer reaches it
+	}
+	if k := c.candidates.add(from.Pointer, owed); k != nil {
 		k.echo, k.owed = m.Nonce, true
 	}
 	if from.Source != from.Address && !m.Joined && m.Echo == 0 && !c.pacer.Flooded() {

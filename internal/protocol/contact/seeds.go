@@ -2,6 +2,7 @@ package contact
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -14,10 +15,10 @@ func (ks *Knocks) MostSeedsSilent() bool {
 	return silent > heard
 }
 
-// AnySilent reports whether a seed or a lost peer has yet to answer.
+// AnySilent reports whether a seed, a lost peer or one that will become so has yet to answer.
 func (ks *Knocks) AnySilent() bool {
 	silent, _ := ks.countSeeds()
-	return silent+ks.LostCount() > 0
+	return silent+ks.LostCount() > 0 || slices.ContainsFunc(ks.candidates.active, func(k *candidate) bool { return k.duty == held && k.overdue() })
 }
 
 func (ks *Knocks) countSeeds() (silent, heard int) {

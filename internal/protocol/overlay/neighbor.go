@@ -29,8 +29,8 @@ type Neighbor struct {
 	Lag pacer.Edge
 
 	edge edge
-	// Joining: it has said that it is not acknowledged yet.
-	Joining bool
+	// Joining: it has said that it is not acknowledged yet. Blocked: it has said that it needs a relay for one of its neighbors.
+	Joining, Blocked bool
 	// viewDigest is that of its view as held here.
 	viewDigest uint32
 

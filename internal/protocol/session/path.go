@@ -217,6 +217,12 @@ func (p *Port) DropSilentPath(address netip.AddrPort, period base.Time) bool {
 // silence is how long a path's relay has brought nothing.
 func (p *Port) silence(w *path) base.Time { return (p.self.Now + pathLife - w.until).Abs() }
 
+// NeedsRelay reports whether an address is reached through a relay, and the direct way has failed a test since.
+func (p *Port) NeedsRelay(address netip.AddrPort) bool {
+	w := p.pathTo(address)
+	return w != nil && w.via.IsValid() && w.tests > 1
+}
+
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.
 func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {
 	for _, w := range p.paths {

@@ -1,6 +1,8 @@
 package tenure
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
@@ -28,11 +30,24 @@ func (t *Tenure) PresumedDead(n *overlay.Neighbor) {
 	}
 }
 
-// lose remembers a dead neighbor. Repair must now find its neighbors, so the clock starts late by what the slowest of them needs.
+// lose remembers a dead neighbor. Repair must now find its neighbors, so the clock starts late by what the slowest of them needs,
+// and later still near a block.
 func (t *Tenure) lose(n *overlay.Neighbor) *former {
 	f := t.remember(n.ID, 0)
 	f.at += n.Slowest()
+	if t.blocked || n.Blocked || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Blocked }) {
+		f.at += relayedRepair
+	}
 	return f
+}
+
+// reviewBlocks tells the neighbors when this gateway comes to need a relay, since it may not live to tell them later.
+func (t *Tenure) reviewBlocks() {
+	blocked := slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return t.Port.NeedsRelay(n.Address) })
+	if blocked != t.blocked {
+		t.blocked = blocked
+		t.Detector.TellAll()
+	}
 }
 
 // Removed follows a neighbor that has left. Only a verdict or its own goodbye lets it be denied at once.

@@ -15,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -24,7 +25,9 @@ const (
 	leastTenure = 2500 * time.Millisecond
 	// After settledAfter more, even a survivor on the slowest link has been found.
 	settledAfter = 15 * time.Second
-	maxFormer    = 256
+	// relayedRepair is how much longer repair is given near a block. A survivor there learns late of the deaths, and must find relays.
+	relayedRepair = 5 * time.Second
+	maxFormer     = 256
 )
 
 var lineEnds = [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
@@ -54,6 +57,7 @@ const (
 // Parts are the layers that tenure works with.
 type Parts struct {
 	Self     *base.Self
+	Port     *session.Port
 	Pacer    *pacer.Pacer
 	Table    *overlay.Table
 	Detector *detector.Detector
@@ -69,7 +73,9 @@ type Tenure struct {
 	former []former
 	// stranger has just become a neighbor, though it lay within the tenure.
 	stranger *overlay.Neighbor
-	join     join
+	// blocked: a neighbor is reached only through a relay.
+	blocked bool
+	join    join
 }
 
 // former is a gateway that was lately in range and is no neighbor. It goes on ending ranges until the tenure beyond it is old enough.
@@ -233,7 +239,7 @@ func (t *Tenure) Audit() {
 
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
-	t.since, t.heardAt = s.Time(), s.Time()
+	t.since, t.heardAt, t.blocked = s.Time(), s.Time(), s.Flag()
 	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
 	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }

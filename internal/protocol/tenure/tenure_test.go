@@ -35,7 +35,7 @@ type rig struct {
 func newRig(t *testing.T, joined bool, neighbors ...skipplus.ID) *rig {
 	r := &rig{Rig: repairtest.NewRig(own), t: t, says: map[skipplus.ID]wire.Standing{}}
 	r.Self.Joined = joined
-	r.tenure = tenure.New(tenure.Parts{Self: &r.Self, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts})
+	r.tenure = tenure.New(tenure.Parts{Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts})
 	for _, id := range neighbors {
 		r.meet(id)
 	}
@@ -170,6 +170,20 @@ func TestOnlyAVerdictOrGoodbyeLetsANeighborBeDeniedAtOnce(t *testing.T) {
 		r.mustJudge("at once", beyond, tenure.Outside)
 		r.pass(long)
 		r.mustJudge("in the end", edge, tenure.Absent)
+		r.mustJudge("in the end", beyond, tenure.Absent)
+	}
+}
+
+func TestNearABlockGainedTenureWaitsForRelaysAndTheDeadDoNot(t *testing.T) {
+	for blocked, want := range map[skipplus.ID]tenure.Standing{near: tenure.Outside, edge: tenure.Outside, 0: tenure.Absent} {
+		r := tenured(t, near, edge)
+		r.says[blocked] = wire.Standing{Roster: 1, Blocked: true}
+		r.pass(moment)
+		r.lose(edge, overlay.Departed)
+		r.mustJudge("at once", edge, tenure.Absent)
+		r.pass(long / 5)
+		r.mustJudge("after the usual wait", beyond, want)
+		r.pass(long / 5)
 		r.mustJudge("in the end", beyond, tenure.Absent)
 	}
 }

@@ -86,7 +86,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	table.Use(new(overlay.Workspace))
 	table.Add(coretest.Peer(ownID+1), self.BitsOf(ownID+1))
 	probes := detector.New(&self, port, &lanes, &table)
-	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
+	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
 	r.Partitioned = func() bool { return false }
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.start(members...)

@@ -10,6 +10,8 @@ type Standing struct {
 	// as it is joining too or has just lost a neighbor. Unlisted: the receiver is new to its roster, and so may be to others.
 	// Unanswered: the sender is one of a few that have found only one another, and is still trying others.
 	Unsure, Unlisted, Unanswered Span
+	// Blocked: the sender reaches one of its neighbors only through a relay.
+	Blocked bool
 }
 
 func (m *Standing) fields(c *codec) {
@@ -17,6 +19,7 @@ func (m *Standing) fields(c *codec) {
 	integer(c, &m.Unsure, 1)
 	integer(c, &m.Unlisted, 1)
 	integer(c, &m.Unanswered, 1)
+	c.flags(&m.Blocked)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.

@@ -23,7 +23,7 @@ func samples() []Message {
 		&From{Address: six.Address},
 		&Sync{Nonce: 1, Echo: 2, Neighbor: true, Held: 50, Slowed: true, Busy: true, Reset: true, Digest: 3, Removed: []skipplus.ID{4}, Added: []Pointer{four, six}},
 		&Sync{Nonce: 1, At: four.Address, Wanted: true},
-		&Standing{Roster: 1, Unsure: 2, Unlisted: 3, Unanswered: 4},
+		&Standing{Roster: 1, Unsure: 2, Unlisted: 3, Unanswered: 4, Blocked: true},
 		&Enlist{IDs: []skipplus.ID{0, 1, skipplus.MaxID}},
 		&Compare{RosterPlace{Generation: 1, Renewed: true, From: 2}, []skipplus.ID{2, skipplus.MaxID}, []uint32{3, 4}},
 		&Page{RosterPlace: RosterPlace{From: 2}, To: 9, IDs: []skipplus.ID{2, 7}, Trusted: true},

@@ -35,7 +35,7 @@ type Rig struct {
 func InFleet(own skipplus.ID, fleet []skipplus.ID) *Rig {
 	r := &Rig{Rig: repairtest.NewRig(own)}
 	all, _ := roster.Set{}.With(fleet...)
-	r.Tenure = tenure.New(tenure.Parts{Self: &r.Self, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts})
+	r.Tenure = tenure.New(tenure.Parts{Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts})
 	r.Roster = roster.New(&r.Self, &r.Pacer, &r.Table, roster.Saved{Known: all, Renewed: all})
 	r.Replier = reply.New(&r.Self, &r.Port, &r.Pacer)
 	r.Router = route.New(route.Parts{
