@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +48,28 @@ func TestAHotRangeIsCompleteOnceJunkIsRepaired(t *testing.T) {
 	f.mustSettle(nodes)
 	ids := skipplus.Range{From: nodes[60].ID() - 1, To: nodes[89].ID() + 1}
 	f.mustMostlyGet(gateway.Complete, 0, f.finish(f.schedule(5*time.Second, 200, nodes, *RangeCall(ids))))
+}
+
+func TestALongPageIsSharedAmongNeighborsAndOutlastsThem(t *testing.T) {
+	f, nodes := convergedFleet(t, 600)
+	origin, members := nodes[20], nodes[100:500]
+	list := func() *Call {
+		call := RangeCall(skipplus.Range{From: members[0].ID() - 1, To: members[len(members)-1].ID() + 1})
+		call.Limit, call.Timeout = len(members), 10*time.Second
+		return f.finish(f.schedule(time.Second, 1, []*Node{origin}, *call))[0]
+	}
+	before := origin.Status().Counters.SentDatagrams
+	if got := list().Answer; got.Outcome != gateway.Complete || !slices.Equal(got.Members, pointersTo(members)) {
+		t.Fatalf("%v, with %d members", got.Outcome, len(got.Members))
+	}
+	if sent := origin.Status().Counters.SentDatagrams - before; sent > uint64(len(members)/4) {
+		t.Errorf("the origin sent %d datagrams for %d members", sent, len(members))
+	}
+
+	for _, n := range slices.Concat(nodes[:20], nodes[21:60], members[200:210]) {
+		n.PowerCut()
+	}
+	if got := list().Answer; got.Outcome != gateway.Complete || !slices.Equal(got.Members, pointersTo(slices.Concat(members[:200], members[210:]))) {
+		t.Errorf("after its neighbors died: %v, with %d members", got.Outcome, len(got.Members))
+	}
 }

@@ -1,7 +1,10 @@
 package search
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -17,6 +20,8 @@ const (
 	maxHolesAsked = 8
 	// maxCollected is the longest page that a collector finds.
 	maxCollected = 256
+	// leastShare is the fewest members of a long page that one neighbor is given.
+	leastShare = 64
 	// nameStride sets a range's names apart. Each has its own collector.
 	nameStride = 0x9e3779b97f4a7c15
 )
@@ -33,6 +38,7 @@ func (ss *Searches) planRange(s *search) {
 		s.enter(id)
 	}
 	page := s.entries[:min(len(s.entries), s.limit)]
+	count := len(page)
 	for stride := min((len(page)+1)/2, openEvery); len(page) > 0; page = page[min(stride, len(page)):] {
 		page[ss.Self.Random.IntN(min(stride, len(page)))].opens = true
 	}
@@ -46,6 +52,40 @@ func (ss *Searches) planRange(s *search) {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
 	s.handedOver = s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil
+	if s.role == origin && s.lavish && count > 3*leastShare/2 {
+		ss.shareOut(s, count)
+	}
+}
+
+// shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
+// Whatever they have not accounted for in good time is searched for as usual.
+func (ss *Searches) shareOut(s *search, count int) {
+	now := ss.Self.Now
+	helpers := slices.DeleteFunc(slices.Clone(ss.Table.Neighbors), func(n *overlay.Neighbor) bool {
+		return n.Suspect(now) || n.Joining || n.Cost() > base.UsualCost
+	})
+	share := max(leastShare, (count-1)/max(len(helpers), 1)+1)
+	if share > maxCollected || len(helpers) < 2 {
+		return
+	}
+	ss.Self.Random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
+	q := ss.query(s, wire.List, wire.Help)
+	q.Limit, q.Twice = maxCollected, true
+	for i := 0; i*share < count; i++ {
+		q.Subject, q.Range.To = q.Range.From, s.want.To
+		if end := min((i+1)*share, count); end < len(s.entries) {
+			q.Range.To = s.entries[end].ID - 1
+		}
+		ss.Forward(q, helpers[i].Pointer)
+		q.Range.From = q.Range.To + 1
+	}
+	s.promised = 3*ss.routeTakes(s) + base.Time(share)*base.UsualCost/32
+	s.handedOver, s.rosterAt, s.holes = false, now+s.promised+ss.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
+	for i := range s.entries[:count] {
+		if e := &s.entries[i]; e.opens {
+			e.ask = s.holes
+		}
+	}
 }
 
 // askAboutHoles asks about the stretches up to end for which nobody has vouched, and returns when to do so again.
