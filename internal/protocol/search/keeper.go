@@ -23,8 +23,8 @@ func (ss *Searches) keep(s *search) base.Time {
 		if ss.Forward(q, gateway); n != nil && e.tries > 0 {
 			ss.Missed(gateway)
 		}
-		takes := ss.Pacer.Timeout(0)
-		if n != nil {
+		takes := ss.ReplyTakes()
+		if n != nil && n.EchoTakes() > takes {
 			takes = ss.Pacer.Timeout(n.EchoTakes())
 		}
 		ss.tried(&e.ask, takes)
