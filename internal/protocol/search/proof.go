@@ -119,7 +119,7 @@ func (p *proof) page(want skipplus.Range, limit int, since base.Time, hopeful bo
 					reach = c
 				}
 			}
-			ruledOut := reach != nil && e.ID <= reach.To && e.namedAt < since && !(hopeful && e.likely())
+			ruledOut := reach != nil && e.ID <= reach.To && e.namedAt < since && (!hopeful || !e.likely())
 			if e.aliveAt < since && (e.absentAt >= since || ruledOut) {
 				continue
 			}
