@@ -29,6 +29,7 @@ func TestGeneratedRunsKeepThePromises(t *testing.T) {
 		"clean":   {Clean, nil, 100},
 		"pairs":   {Clean, []Variety{Pairs}, 50},
 		"links":   {Clean, []Variety{Links}, 40},
+		"cpu":     {Clean, []Variety{CPU}, 20},
 		"budgets": {Clean, []Variety{Links, Budgets}, 40},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/check"
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/record"
+	judged "fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -141,6 +143,35 @@ func TestARunOnMachinesDoesNotDependOnTheWorkers(t *testing.T) {
 	}
 }
 
+func mustKeepThePromises(t *testing.T, s *scenario.Scenario) *judged.Report {
+	t.Helper()
+	part, _, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := check.Run(s, part)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.OK {
+		t.Error(r.Summary())
+	}
+	return r
+}
+
+// Half of the machines lose 96% of their core for as long as the storm lasts.
+func TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted(t *testing.T) {
+	t.Parallel()
+	s, err := generate.New("starved", 200, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := mustKeepThePromises(t, s)
+	if denied := r.Lookups.Missed + r.Ranges.Missed; denied > 0 || r.Evictions.OfTheLiving > 0 || r.Evictions.Count == 0 {
+		t.Errorf("%d denials of the living, excused ones too, and evictions %+v", denied, r.Evictions)
+	}
+}
+
 func TestLastGaspsSpareTheWaitForAVerdict(t *testing.T) {
 	t.Parallel()
 	play := func(variant generate.Variant) (deadP99MS float64) {
@@ -148,18 +179,7 @@ func TestLastGaspsSpareTheWaitForAVerdict(t *testing.T) {
 		if err != nil || variant.Apply(s) != nil {
 			t.Fatal(err)
 		}
-		part, _, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: 1}})
-		if err != nil {
-			t.Fatal(err)
-		}
-		r, err := check.Run(s, part)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !r.OK {
-			t.Error(r.Summary())
-		}
-		return r.Answers.Dead.P99MS
+		return mustKeepThePromises(t, s).Answers.Dead.P99MS
 	}
 	silent, warned := play(generate.Variant{}), play(generate.Variant{LastGasp: true, Watchers: "own"})
 	if warned > silent/2 {
