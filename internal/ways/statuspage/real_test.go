@@ -175,7 +175,9 @@ func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
 	p := g.open("#0002000200000000/32")
 	p.sees("real-list", "result-age", "Live")
 	p.await(`window.pictures = [1, 2, 3, 4, 5, 6].map((n) => open("/#watch 0/" + n, "_blank", "popup")), true`)
-	const allLive = `pictures.every((tab) => tab.document.querySelector(".tag")?.innerText === "Live" && tab.document.querySelector("#health.good"))`
+	// On a busy test machine the agent rightly warns that it is short of CPU. No other trouble is allowed.
+	const allLive = `pictures.every(({document: page}) => page.querySelector(".tag")?.innerText === "Live" && (page.querySelector("#health.good") ||
+		page.querySelector("#health.warn") && page.querySelector("#troubles > :only-child")?.textContent.includes("short_of_cpu")))`
 	p.await(allLive)
 
 	g.feeders[3][0].LastGasp()
