@@ -99,6 +99,13 @@ func TestNewEdgesFormAcrossABlock(t *testing.T) {
 	}
 }
 
+func everyNth(nodes []*Node, step int) (picked []*Node) {
+	for i := 0; i < len(nodes); i += step {
+		picked = append(picked, nodes[i])
+	}
+	return picked
+}
+
 func TestTroubleOnAGatewaysOwnLinkEvictsNobodyAndIsNamed(t *testing.T) {
 	t.Run("fades", func(t *testing.T) {
 		f, nodes := convergedFleet(t, 300)
@@ -114,22 +121,35 @@ func TestTroubleOnAGatewaysOwnLinkEvictsNobodyAndIsNamed(t *testing.T) {
 	t.Run("loss", func(t *testing.T) {
 		f, nodes := convergedFleet(t, 300)
 		f.forbidEvictions()
-		for i := 0; i < len(nodes); i += 10 {
-			mend := f.Degrade(nodes[i:][:1], link.Profile{Loss: 0.3})
-			f.keepAsking(time.Minute, nodes, nodes[i].ID())
-			f.mustWarn(nodes[i], gateway.WarnLossyLink)
+		// Thirty gateways take their turns five at a time.
+		for first := 0; first < 60; first += 10 {
+			lossy := everyNth(nodes[first:], 60)
+			mend := f.Degrade(lossy, link.Profile{Loss: 0.3})
+			var calls []*Call
+			for _, n := range lossy {
+				calls = append(calls, f.schedule(time.Minute, 10, nodes, *LookupCall(n.ID()))...)
+			}
+			f.finish(calls)
+			for _, n := range lossy {
+				f.mustWarn(n, gateway.WarnLossyLink)
+			}
 			mend()
 		}
 	})
 	t.Run("delay", func(t *testing.T) {
 		f, nodes := convergedFleet(t, 300)
-		for i := 0; i < len(nodes); i += 30 {
+		for _, first := range []int{0, 30} {
+			far := everyNth(nodes[first:], 60)
 			f.OnEvent = nil
-			setLink(nodes[i], farLink(3*time.Second))
+			for _, n := range far {
+				setLink(n, farLink(3*time.Second))
+			}
 			f.RunFor(time.Minute)
 			f.forbidEvictions()
 			f.RunFor(90 * time.Second)
-			f.mustWarn(nodes[i], gateway.WarnSlowLink)
+			for _, n := range far {
+				f.mustWarn(n, gateway.WarnSlowLink)
+			}
 		}
 	})
 	t.Run("outage", func(t *testing.T) {
