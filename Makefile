@@ -3,7 +3,7 @@ SEED ?= 1
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance rollout failover verify test lint clean
+.PHONY: build demo bench acceptance rollout failover verify test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -32,8 +32,18 @@ verify: build ## Check the promises from outside, with code that shares nothing 
 	go build -o bin/verify ./verify
 	bin/verify --gateways $(GATEWAYS) --seed $(SEED)
 
+# Tests on real sockets mostly wait, and simulated ones only compute. Side by side, with the latter
+# giving way, they keep a small machine full. Vetting is left to lint.
+SIMULATED = ./internal/protocol/... ./internal/lab/sim ./internal/lab/chaos ./internal/lab/check ./internal/runtime/batch ./internal/runtime/health
+
 test: ## Run the tests
-	go test ./...
+	@$(MAKE) --no-print-directory --keep-going -j2 test-real test-simulated
+
+test-real:
+	@go test -vet=off $(filter-out $(shell go list $(SIMULATED)),$(shell go list ./...))
+
+test-simulated:
+	@GOGC=300 nice -n 19 go test -vet=off $(SIMULATED)
 
 lint: $(GOLANGCI_LINT) ## Vet and lint all code, tests included
 	go vet ./...
