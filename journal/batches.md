@@ -27,3 +27,28 @@ to the believed link rate, from a small first window (7dbdf53), none were. That 
 **Real sockets.** 5,000 gateways in one process and one agent, all on field links, before that last change, twice each:
 5.0 and 5.3 s through HTTP, 5.0 and 5.7 s through `fernmoor lookups`, 8.5 and 9.4 s with profiles. `fernmoor range 0/0`
 took 22 s, and 55 s with profiles, since it waits for each page before it asks for the next.
+
+## Ranges no longer pay
+
+**Problem.** `fernlab waits` showed 4.1 s for a batch of 100 scattered ids among 1,000 processes, where one lookup takes 0.14 s. The batch began by guessing that gaps were
+small, and listed 700 to 1,700 gateways before it had learned better. The simulator then showed worse. Since wire 4 the origin of a range calls each member itself, a datagram each,
+so a range lists about 230 members a second and no longer 1,200.
+
+**Options.** Simulated seconds on field links and the default budget, one run each.
+
+| Way | Fleet | 100 scattered | 5,000 scattered | 5,000 adjacent |
+|---|---|---|---|---|
+| Learn the gaps from pages (d4c91b0) | 8,000 | 8.8 | 33.0 | 20.2 |
+| Count each gap in the roster (a2643cc) | 8,000 | 0.9 | 28.7 | 24.9 |
+| The same, for runs of 4 with no stranger | 8,000 | 0.9 | 21.3 | 24.7 |
+| Lookups only, in id order | 8,000 | 0.7 | 14.6 | 14.8 |
+| Sorted first by 2, 3, 4 or 6 of the id's bits | 8,000 | 0.8 | 10.5, 12.6, 11.9, 14.0 | 9.9, 11.5, 11.3, 14.3 |
+| By 1 bit, with at most 1.4, 1.6 or 2 budgets started a round | 6,000 | not run | 13.0, 11.8, 10.6 | 13.5, 11.9, 11.0 |
+| **By 1 bit, with 1.5 budgets (6943fc5)** | 60,000 | 1.0 | 12.1 | 13.2 |
+
+The first three rows are from before the range fixes of d88e0ef. After those, at 6,000, the roster's way took 26.4 and 22.3 s.
+
+**Wrong guess.** That exact counts would mend it. They mended the small batch, but a lookup now beats a range even where every member is asked for, since lookups share datagrams and calls cannot.
+
+**Choice.** Lookups only, which took 200 lines away, and profiles now cost nothing more. The faster orders and paces had 1 or 2 of another client's 110 lookups refused in most runs, hence one bit and the cap.
+**Worse:** all 60,000 ids take 135 s (46 s on a budget of 128), where wire 3 took 45 s (15 s). Two of the other client's 1,353 lookups were refused in that run.
