@@ -44,7 +44,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 
 ## The agent and its clients
 
-All of these stand.
+All of these stand, though a batch no longer uses ranges.
 
 | Page | Decision |
 |---|---|

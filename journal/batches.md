@@ -1,5 +1,7 @@
 # Answering 5,000 ids from one gateway
 
+The pace stands. Since ranges came to call each member from the origin, a batch only looks ids up: with ranges, 5,000 ids took 20 to 33 s in the simulator, and without them about 12 s.
+
 **Problem.** A control center that asked 5,000 ids at once had 96% refused. At a datagram a lookup, the default budget
 needs 18 s for them and leaves nothing for anyone else. The target is 15 s.
 

@@ -11,8 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// watchDeputies returns the set of gateways that queries are diverted to. The caller may clear it.
-func watchDeputies(nodes []*Node) map[wire.Pointer]bool {
+// watchKeepers returns the set of gateways that queries are diverted to. The caller may clear it.
+func watchKeepers(nodes []*Node) map[wire.Pointer]bool {
 	diverted := map[wire.Pointer]bool{}
 	for _, n := range nodes {
 		n.OnSend = func(_ netip.AddrPort, datagram []byte) {
@@ -26,36 +26,36 @@ func watchDeputies(nodes []*Node) map[wire.Pointer]bool {
 	return diverted
 }
 
-func TestDeputiesThatDieAreReplaced(t *testing.T) {
+func TestKeepersThatDieAreReplaced(t *testing.T) {
 	f, nodes := convergedFleet(t, crowdFleet)
 	hot := nodes[77]
-	deputies := watchDeputies(nodes)
+	keepers := watchKeepers(nodes)
 	calls := f.schedule(6*time.Second, crowdRate, except(nodes, hot), *LookupCall(hot.ID()))
 	f.RunFor(2 * time.Second)
-	if len(deputies) == 0 {
-		t.Fatal("the crowd got no deputies")
+	if len(keepers) == 0 {
+		t.Fatal("the crowd got no keepers")
 	}
-	for deputy := range deputies {
-		f.At(deputy.Address).PowerCut()
+	for keeper := range keepers {
+		f.At(keeper.Address).PowerCut()
 	}
 	// Word that it is to be spared lasts longer than this, so it is no mere renewal that replaces them.
 	f.RunFor(3 * time.Second)
 	replacedAt := f.Now()
-	clear(deputies)
+	clear(keepers)
 	calls = slices.DeleteFunc(f.finish(calls), func(c *Call) bool { return c.Aborted })
-	for deputy := range deputies {
-		if f.At(deputy.Address) == nil {
-			t.Errorf("queries still go to the dead deputy %v", deputy)
+	for keeper := range keepers {
+		if f.At(keeper.Address) == nil {
+			t.Errorf("queries still go to the dead keeper %v", keeper)
 		}
 	}
-	if len(deputies) == 0 {
-		t.Error("no deputies took over")
+	if len(keepers) == 0 {
+		t.Error("no keepers took over")
 	}
 	f.mustMostlyGet(gateway.Found, replacedAt, calls)
 }
 
-// Such answers are limited by the bytes of a deputy's budget, not by its datagrams.
-func TestDeputiesAreEnoughForTheLongestAnswers(t *testing.T) {
+// Such answers are limited by the bytes of a keeper's budget, not by its datagrams.
+func TestKeepersAreEnoughForTheLongestAnswers(t *testing.T) {
 	t.Parallel()
 	f, _, calls := longAnswerCrowd(t)
 	f.mustMostlyGet(gateway.Found, 0, calls)
