@@ -43,7 +43,7 @@ test-real:
 	@go test -vet=off $(filter-out $(shell go list $(SIMULATED)),$(shell go list ./...))
 
 test-simulated:
-	@GOGC=300 nice -n 19 go test -vet=off $(SIMULATED)
+	@GOGC=300 nice go test -vet=off $(SIMULATED)
 
 lint: $(GOLANGCI_LINT) ## Vet and lint all code, tests included
 	go vet ./...

@@ -59,5 +59,9 @@ flooded seeds are silent too. Of 100 restarts in a fleet of 2,000, none was mark
 **Founders.** The search found two newcomers that founded a fleet, while the only seed of one was blocked from it. The other had no seeds, so no rule about seeds
 could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Until somebody acknowledged is in reach, every other knock on a silent seed now goes through a neighbor.
 
-**Left open.** `TestJunkLeavesNoWarning` passes on its own seed, but 5 of 90 others leave one gateway of 12 falsely marked after a round of scrambling. The early
-counts are not the cause: the two seeds that were tried fail without them too. It has not been traced.
+**Junk that lasted.** After scrambling, one gateway of 12 stayed falsely marked in 18 of 30 seeds. The census takes a gain that has lasted four audits, and junk neighbors
+lasted a minute: their scrambled statements claimed up to 12.75 s of slack, and the dead never send another. Watches waited for the same verdicts, in 15 of 30 seeds.
+The first guesses, the early counts and the length of the window, were wrong. Capping a stated slack would have hurt small budgets, so a statement now has a check,
+and the audit forgets one that fails it. Then no mark was left in 120 seeds. One watch in 120 took 46 s, behind a single verdict of 40 s that has not been traced.
+
+Estimates of fleets of 6 to 50 run from 0.6 to 1.8 times the truth. When a tenth of such a fleet died, none of 7,800 gateways was marked.

@@ -127,6 +127,19 @@ Rationing the queries that do need its word, to one in 3 s from each sender, cut
 Slower calls and later news to it gained nothing. At 8,000 (seed 2201) the fleet is exact after 59 s, where it never was.
 What is left is its own repair. It loses nearly all its neighbors, and tries hundreds of the dead to find the new ones, which fills its uplink for half a minute.
 
+## A link that slows under load
+
+The first late probes raised the weather's variance until no reading counted, and the standing queue then became the weather's mean.
+The first figure is for a drop to 128 kbit/s under 190 of load. The others are at 600 gateways, on two or three seeds.
+
+| Cap on the variance | Seeds of 40 that send over 1.2 times the link | `weather-scan` given up | `storm-weather` given up |
+|---|---|---|---|
+| None | 6 | 0 | 4 |
+| 0.3 on each reading's share | 0 | 4 | 17 |
+| 0.6 on each reading's share | 2 | 0 | 10 |
+| 0.3, while probes come late behind over 144 kbit/s | 1 | 0 | 6 |
+| 0.45, likewise (chosen, as the weaker) | 1 | 0 | 6 |
+
 ## Where it stands
 
 At 1,000 gateways, seed 101 unless stated, against 0.2.0 with its own client. The new figures include the new answering layers, which earn most of the gain.
