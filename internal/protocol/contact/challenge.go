@@ -86,7 +86,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Begin()
 	c.port.Put(&m)
 	c.detector.Put(c.detector.Alarm())
-	if tries := k.challenge.Tries; k.challenged() && tries > base.BriefTries && tries%2 == 0 {
+	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && (tries > base.BriefTries || k.member) {
 		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, c.unlikely(k))) // the direct way may be blocked
 	}
 	if k.owed || k.challenge.Tries == 1 {

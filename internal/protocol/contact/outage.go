@@ -26,7 +26,7 @@ func (c *Contacts) oddsOf(k *candidate) odds {
 
 // unlikely candidates wait for all other repair. After a storm there are hundreds, and nearly all are dead.
 func (c *Contacts) unlikely(k *candidate) bool {
-	return c.detector.Doubting() &&
+	return c.detector.Doubting() && !k.member &&
 		(k.duty == rumor || k.duty == hearsay && (k.challenge.Open() || c.outage.Contains(k.ID)))
 }
 

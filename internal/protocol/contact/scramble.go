@@ -33,7 +33,7 @@ func (c *candidate) scramble(s base.Scrambler) {
 	}
 	*c = candidate{
 		Pointer: c.Pointer, bits: skipplus.Bits(s.Uint64()), duty: owed, state: state(s.Either(s.Uint64N(uint64(states)))),
-		alive: s.Flag(), relayed: s.Flag(), owed: s.Flag(), echo: s.Uint32(), handoff: s.Uint32(), via: s.Pointer().Address,
+		alive: s.Flag(), member: s.Flag(), relayed: s.Flag(), owed: s.Flag(), echo: s.Uint32(), handoff: s.Uint32(), via: s.Pointer().Address,
 		challenge: s.Challenge(), dueAt: s.Time(), pace: pace{lostAt: s.Time(), sentAt: s.Time(), wait: s.Time(), stretch: uint8(s.Uint32())},
 	}
 }

@@ -18,7 +18,7 @@ func (ks *Knocks) MostSeedsSilent() bool {
 // AnySilent reports whether a seed, a lost peer or one that will become so has yet to answer.
 func (ks *Knocks) AnySilent() bool {
 	silent, _ := ks.countSeeds()
-	return silent+ks.LostCount() > 0 || slices.ContainsFunc(ks.candidates.active, func(k *candidate) bool { return k.duty == held && k.overdue() })
+	return silent+ks.LostCount() > 0 || slices.ContainsFunc(ks.candidates.active, func(k *candidate) bool { return k.duty == held && (k.member || k.overdue()) })
 }
 
 func (ks *Knocks) countSeeds() (silent, heard int) {
