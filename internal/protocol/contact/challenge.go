@@ -86,8 +86,10 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Begin()
 	c.port.Put(&m)
 	c.detector.Put(c.detector.Alarm())
-	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && (tries > base.BriefTries || k.member) {
-		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, c.unlikely(k))) // the direct way may be blocked
+	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 {
+		// The direct way may be blocked. Until that is likely, only a neighbor that holds it is asked.
+		onlyHolders := c.unlikely(k) || tries < base.BriefTries && !k.member
+		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, onlyHolders))
 	}
 	if k.owed || k.challenge.Tries == 1 {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {

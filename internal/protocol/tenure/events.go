@@ -73,13 +73,13 @@ func (t *Tenure) Forgot(view []wire.Pointer) {
 }
 
 // Unlisted follows an id that has left a view. Views drop a suspect before its verdict,
-// so one that this gateway has not just tried itself may only be in a fade.
+// so one that this gateway has not just tried itself may only be in a fade. That also goes for one whose tenure is still to come.
 func (t *Tenure) Unlisted(id skipplus.ID) {
 	if len(t.Table.Hints.WithID(id)) > 0 || t.Table.Neighbors.Find(id) != nil {
 		return
 	}
 	since := t.Self.Now - t.needs(Recent)
-	if f := t.find(id); (f == nil || !f.left && f.at < since-base.MinSilence) && t.inRange(id, since) {
+	if f := t.find(id); (f == nil || !f.left && f.at < since-base.MinSilence) && t.inRange(id, base.Never) {
 		t.remember(id, base.MinSilence)
 	}
 }
