@@ -34,7 +34,7 @@ verify: build ## Check the promises from outside, with code that shares nothing 
 
 # Tests on real sockets mostly wait, and simulated ones only compute. Side by side, with the latter
 # giving way, they keep a small machine full. Vetting is left to lint.
-SIMULATED = ./internal/protocol/... ./internal/lab/sim ./internal/lab/chaos ./internal/lab/check ./internal/runtime/batch ./internal/runtime/health
+SIMULATED = ./internal/lab/sim ./internal/lab/chaos ./internal/lab/check ./internal/protocol/... ./internal/runtime/batch ./internal/runtime/health
 
 test: ## Run the tests
 	@$(MAKE) --no-print-directory --keep-going -j2 test-real test-simulated
