@@ -44,19 +44,13 @@ func TestAllWitnessesOfACrashGiveTheirVerdictsTogether(t *testing.T) {
 }
 
 func TestAGatewayThatSomebodyStillReachesIsNeverEvicted(t *testing.T) {
-	everyThird := func(nodes []*Node) (third []*Node) {
-		for group := range slices.Chunk(nodes, 3) {
-			third = append(third, group[0])
-		}
-		return third
-	}
 	// Each returns those that the gateway is cut from.
 	blocks := map[string]func(neighbors, others []*Node) []*Node{
 		"one neighbor":  func(neighbors, _ []*Node) []*Node { return neighbors[len(neighbors)/2:][:1] },
 		"all neighbors": func(neighbors, _ []*Node) []*Node { return neighbors },
 		"all but one":   func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors[1:], others) },
 		"all but a third": func(neighbors, others []*Node) []*Node {
-			return slices.Concat(neighbors, except(others, everyThird(others)...))
+			return slices.Concat(neighbors, except(others, everyNth(others, 3)...))
 		},
 		"all but far away": func(neighbors, others []*Node) []*Node { return slices.Concat(neighbors, others[:len(others)*2/3]) },
 	}
@@ -65,22 +59,29 @@ func TestAGatewayThatSomebodyStillReachesIsNeverEvicted(t *testing.T) {
 			t.Run(name+", "+way, func(t *testing.T) {
 				f, nodes := convergedFleet(t, 500)
 				f.forbidEvictions()
-				for i := 40; i < 300; i += 50 {
-					alone, neighbors := nodes[i:][:1], neighborsOf(nodes[i], nodes)
-					from := blocked(neighbors, except(except(nodes, neighbors...), nodes[i]))
-					mend := map[string]func() func(){
+				cutOff := everyNth(nodes[40:300], 50)
+				var mends []func()
+				for _, n := range cutOff {
+					alone, neighbors := []*Node{n}, neighborsOf(n, nodes)
+					from := blocked(neighbors, except(except(nodes, neighbors...), n))
+					mends = append(mends, map[string]func() func(){
 						"in":   func() func() { return f.Block(from, alone) },
 						"out":  func() func() { return f.Block(alone, from) },
 						"both": func() func() { return f.cut(alone, from) },
-					}[way]()
-					f.RunFor(100 * time.Second)
-					if !f.RunUntil(5*time.Second, f.Exact) || !warns(nodes[i], gateway.WarnRelayed) {
-						t.Fatalf("%+v\n%s", nodes[i].Status().Warnings, f.Differences())
-					}
+					}[way]())
+				}
+				relayed := func() []*Node {
+					return slices.DeleteFunc(slices.Clone(cutOff), func(n *Node) bool { return !warns(n, gateway.WarnRelayed) })
+				}
+				f.RunFor(100 * time.Second)
+				if !f.RunUntil(5*time.Second, f.Exact) || len(relayed()) < len(cutOff) {
+					t.Fatalf("only %v warn of a relay\n%s", pointersTo(relayed()), f.Differences())
+				}
+				for _, mend := range mends {
 					mend()
-					if f.RunFor(70 * time.Second); warns(nodes[i], gateway.WarnRelayed) {
-						t.Fatal("the direct way was not taken back")
-					}
+				}
+				if f.RunFor(70 * time.Second); len(relayed()) > 0 {
+					t.Errorf("%v did not take the direct way back", pointersTo(relayed()))
 				}
 			})
 		}
