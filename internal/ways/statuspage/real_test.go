@@ -98,6 +98,19 @@ func (g *grid) open(fragment string) phone {
 	return p
 }
 
+// goBack waits until the earlier page is there. Questions to a tab fail while it changes pages.
+func (p phone) goBack() {
+	p.t.Helper()
+	left, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](`setTimeout(() => history.back()), location.href`))
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	nodetest.Eventually(p.t, "the tab has gone back", func() bool {
+		at, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](`document.readyState === "complete" ? location.href : ""`))
+		return err == nil && at != "" && at != left
+	})
+}
+
 // neverClear fails the test if any page of this tab, from now on, says for a moment that all is well.
 func (p phone) neverClear() {
 	p.onEachPage(`new MutationObserver(() => { if (document.querySelector(".headline.good")) sessionStorage.wasClear = "seen"; })
@@ -119,7 +132,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 		g.must(gateway.Kill())
 	}
 	nodetest.Eventually(t, "the file has three dark", func() bool { return g.stored(" dark ") == 3 })
-	p.await(`history.back(), true`)
+	p.goBack()
 	p.sees("real-back", "result", "0002 0001 Coldwater")
 	p.neverClear()
 	witnessed := p.text(".feeders small")
@@ -149,7 +162,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	}
 	p.click(".cell.warn")
 	p.sees("real-feeder", "result", "Went silent between")
-	p.await(`history.back(), true`)
+	p.goBack()
 	p.sees("real-restart", "result", "4 gateways dark")
 
 	g.killAgent()
