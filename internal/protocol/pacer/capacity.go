@@ -116,7 +116,7 @@ func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
 	}
 	unexplained, lostToWeather := c.weigh(&r)
 	c.weather.follow(r.lost, unexplained, lostToWeather)
-	if r.ahead[rungs/2] > 1 && queued > 0.5 {
+	if r.ahead[rungs/2] > 1 && queued > 0.5 && c.weather.loss < 2*leastLoss {
 		// A link that has slowed under such a load would pass for wild weather, in which no reading counts.
 		c.weather.variance = min(c.weather.variance, loadedVariance)
 	}

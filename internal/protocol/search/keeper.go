@@ -23,9 +23,12 @@ func (ss *Searches) keep(s *search) base.Time {
 		if ss.Forward(q, gateway); n != nil && e.tries > 0 {
 			ss.Missed(gateway)
 		}
-		takes := ss.ReplyTakes()
-		if n != nil && n.EchoTakes() > takes {
+		takes := ss.Pacer.Timeout(0)
+		if n != nil {
 			takes = ss.Pacer.Timeout(n.EchoTakes())
+		}
+		if n != nil && n.Cost() <= base.UsualCost && n.EchoTakes() <= ss.ReplyTakes() {
+			takes = ss.ReplyTakes() // it can afford a call too many
 		}
 		ss.tried(&e.ask, takes)
 	}
