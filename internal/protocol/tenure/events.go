@@ -31,14 +31,31 @@ func (t *Tenure) PresumedDead(n *overlay.Neighbor) {
 }
 
 // lose remembers a dead neighbor. Repair must now find its neighbors, so the clock starts late by what the slowest of them needs,
-// and later still near a block.
+// and later still near a block or where most have gone.
 func (t *Tenure) lose(n *overlay.Neighbor) *former {
 	f := t.remember(n.ID, 0)
 	f.at += n.Slowest()
 	if t.blocked || n.Blocked || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Blocked }) {
 		f.at += relayedRepair
 	}
+	if t.lostMost() {
+		t.shatteredAt = t.Self.Now
+	}
+	if age := t.Self.Now - t.shatteredAt; age >= 0 && age < shatteredRepair {
+		f.at = max(f.at, t.shatteredAt+shatteredRepair)
+	}
 	return f
+}
+
+// lostMost reports whether half of many neighbors are silent at once.
+func (t *Tenure) lostMost() bool {
+	silent := 0
+	for _, n := range t.Table.Neighbors {
+		if n.Missing(t.Self.Now) {
+			silent++
+		}
+	}
+	return silent >= fewNeighbors && 2*silent >= len(t.Table.Neighbors)
 }
 
 // reviewBlocks tells the neighbors when this gateway comes to need a relay, since it may not live to tell them later.

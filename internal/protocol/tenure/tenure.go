@@ -27,7 +27,9 @@ const (
 	settledAfter = 15 * time.Second
 	// relayedRepair is how much longer repair is given near a block. A survivor there learns late of the deaths, and must find relays.
 	relayedRepair = 5 * time.Second
-	maxFormer     = 256
+	// shatteredRepair is how much longer it is given where most have gone. Some survivors are then left with hardly a neighbor.
+	shatteredRepair = 2500 * time.Millisecond
+	maxFormer       = 256
 )
 
 var lineEnds = [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
@@ -75,7 +77,9 @@ type Tenure struct {
 	stranger *overlay.Neighbor
 	// blocked: a neighbor is reached only through a relay.
 	blocked bool
-	join    join
+	// shatteredAt is when most neighbors were last silent at once.
+	shatteredAt base.Time
+	join        join
 }
 
 // former is a gateway that was lately in range and is no neighbor. It goes on ending ranges until the tenure beyond it is old enough.
@@ -91,7 +95,7 @@ type former struct {
 
 // New returns the tenure of a gateway that has just started, which is none.
 func New(parts Parts) Tenure {
-	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now}
+	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now, shatteredAt: base.LongAgo}
 }
 
 // needs returns how long an id must have lain in range.
@@ -239,7 +243,7 @@ func (t *Tenure) Audit() {
 
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
-	t.since, t.heardAt, t.blocked = s.Time(), s.Time(), s.Flag()
+	t.since, t.heardAt, t.shatteredAt, t.blocked = s.Time(), s.Time(), s.Time(), s.Flag()
 	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
 	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }

@@ -309,3 +309,21 @@ func TestJunkCostsOnlyTime(t *testing.T) {
 		}
 	}
 }
+
+func TestGainedTenureWaitsLongerWhereMostNeighborsHaveGone(t *testing.T) {
+	for silent, want := range map[bool]tenure.Standing{true: tenure.Outside, false: tenure.Absent} {
+		r := tenured(t, append(repairtest.Span(1, 99, 1), near, edge)...)
+		for _, n := range r.Table.Neighbors {
+			if silent {
+				n.Shun(r.Self.Now)
+				r.Detector.Try(n, &wire.Sync{})
+			}
+		}
+		r.lose(edge, overlay.Departed)
+		r.mustJudge("at once", edge, tenure.Absent)
+		r.pass(long / 7)
+		r.mustJudge("after the usual wait", beyond, want)
+		r.pass(long / 7)
+		r.mustJudge("in the end", beyond, tenure.Absent)
+	}
+}
