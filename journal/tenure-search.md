@@ -8,10 +8,13 @@ A seed's luck changes with the core, so most causes have a saved script or a uni
 |---|---|---|---|---|---|---|
 | The old core | 70,939 | 1,000 | 0 | 2 | 3 | 1.8% |
 | Tenure as first landed | 13,141 | 4 | 3 | 5 | 0 | 0.65% |
-| With all below but the cold start | 19,799 | 3 | 1 | 0 | 2 | 0.48% |
-| With all below | 9,807 | 2 | 2 | 1 | 0 | 0.32% |
+| With all in the next table but the cold start | 19,799 | 3 | 1 | 0 | 2 | 0.48% |
+| With all in the next table | 9,807 | 2 | 2 | 1 | 0 | 0.32% |
+| The same, and later fixes to routes and ranges (d88e0ef) | 98,125 | 3 | 0 | 3 | 1 | 0.35% |
+| With [blocks](#blocks) too (e460a79), on the first of those seeds | 7,667 | 0 | 0 | 0 | 0 | 0.50% |
 
-No run had a wrong answer. So denials went from about 1 run in 3,000 to 1 in 6,000, on few cases, and not to none. Each breakage was a lookup that passed one gateway twice.
+No run had a wrong answer. The two short searches had a denial in 1 run of 6,000, and the long one in 1 of 33,000. Two of those eight were the checker's mistake.
+We replayed eight of the last row's new refusals 12 times each: 32 of 96 failed before the changes for blocks, and 37 after. Each breakage was a lookup that passed one gateway twice.
 `storm-random` at 2,000 had no false denial in 30 seeds, but 10 of them broke P9 or P4 by refusing, and 73,277 requests gave up in all. The one whose links we read had 64 kbit/s links. `--vary budgets` had only refusals, 35 in 4,200 runs. `--vary cpu` had no denial in 2,674 runs, but some answers came late, under a steal of 98% in the one that we read.
 
 ## Denials that were fixed
@@ -32,14 +35,47 @@ Wrong guesses:
 - For 70067739, we first kept a roster from trusting itself while a neighbor had shown a trusted one. The gateway one hop further then trusts itself, and the first matches it.
 - For the cold start, we first had any new neighbor start the wait again. In a black start they never stop coming: join p99 went from 4.4 to 8.5 s, and storm p99 from 3.4 to 9.9 s. With adjacent neighbors only, they are 4.5 and 4.3 s. A cold start from a line is acknowledged at 7.0 s, where it was 4.6 s.
 
+## Blocks
+
+Tenure gives repair 2.5 s and three round trips to find a survivor. One that is blocked from its neighbors learns late of their deaths, and is found only through a relay.
+Each cell is how many of 100 replays, with other luck, had a denial. Each row includes those above it.
+
+| Change | Clean 70085691: blocked from 20 of 50, then ten die | The same, shrunk: blocked one way, 1.5 s before | Blocked both ways, 1.5 s before |
+|---|---|---|---|
+| None | 49 of 60 | 4 of 16 | 42 |
+| A gateway tells its neighbors that it needs a relay, and tenure beyond a death nearby takes 5 s more | 0 of 60 | 39 | |
+| An acknowledged caller that misses an echo is tried through any relay at once | | 5 | 43 |
+| Any candidate's second try goes through a neighbor that holds it | | 1 | 26 |
+| An id that leaves the last view is vetoed even if its tenure is still to come | | 0 | 11 |
+
+The first change also took clean 70121611 from 14 of 60 to none. There the only holder of a gateway lost its relay, and then faded.
+The dead themselves are denied as soon as before. At 1,000, over 3 seeds, storm and damaged p99 were:
+
+| | Before and after the first change | Before and after the other three |
+|---|---|---|
+| `storm` | 2.50, 3.67 s; 2.50, 3.67 s | 2.54, 3.95 s; 2.53, 3.70 s |
+| `storm-front` | 2.39, 3.29 s; 2.40, 3.08 s | 2.39, 3.26 s; 2.38, 3.40 s |
+| `storm-weather` | 7.93, 10 s; 8.25, 10 s | Not run |
+
+What lost, on the shrunk case with its 39:
+
+- A survivor that introduces itself left 23, and 12 of 60 in the full case (95eb525). A lost introduction still causes a denial, and it adds traffic when most neighbors are in doubt, as in overload.
+- Preferring a relay that has just worked left 45, and relaying sooner once a neighbor needs a relay left 29 to 31. The survivor often does not know yet that it is blocked. It does know who has called it.
+
+Garbage 70003268 founded a second fleet in 60 of 60 replays. We had thought that nobody knocked on the founders. A member did, but the answers were blocked, and a caller is forgotten after three tries.
+Such a caller is now held, and counts as a silent seed does: 0 of 200 in the saved case. Waiting until it had missed two tries left 12.
+
+The checker took a fade and an outage for two silences if a few milliseconds lay between (clean 70010251, 70097241 and 80023793), or if the outage was a block toward everybody (garbage 70024308).
+P8 calls each one silence. A fade now lasts until a datagram sent after it can cross the gateway's link. A second reader checked that change.
+
 ## Denials that are left
 
-The last two kinds plainly break P8.
+All but the first plainly break P8.
 
-- **A fleet founded in ignorance** (garbage 70003268 and 70123466). Two gateways hold no working pointer to the rest, whose knocks on them are lost or blocked. They see what a cold start of two sees, and that must end. A longer wait makes it rarer, never impossible. A review agreed as to the kind, but not for 70003268: the rest held a founder's address, with a clear path for about 6 s, and did not knock. So the checker goes on reporting it.
-- **A fade that all but runs into an outage** (clean 70010251 and 70097241: gaps of 9 and 13 ms before a pause; garbage 70024308: into a block toward everybody). Others see one silence. The checker counts two. A review confirmed, for the first and the last, that P8 allows these.
-- **A false verdict through two relays** (clean 70081405, four gateways). The denier is blocked from the subject and from its only other neighbor. That neighbor loses 25%, and the way round takes over 2 s. Both get verdicts together, so no view is left to veto. This one is not known to be unavoidable.
-- **A survivor that is blocked from all who should now hold it** (clean 70085691; 40 of 60 runs with other luck). It is blocked from the nearest 20 of 50 gateways, and then ten of its neighbors die. Far ones still reach it, but links through relays take longer to make than a tenure does. Having it introduce itself whenever most of its neighbors are in doubt (95eb525) left 12 of 60, since the veto still lapses first. We took that out: overload also puts most neighbors in doubt, and we had not measured what it adds there. This one can be avoided. Clean 70121611 is a small form of it: the relay to a blocked neighbor stops, and the gateway goes on using it for 2.2 s.
+- **A fleet founded in ignorance** (garbage 80058150 and 80077790, so 2 runs in 98,125; 35 and 16 to 18 of 40 replays). Two gateways see what a cold start of two sees, and that must end. In the first, their only other seed is cut off for longer than the 15 s that they wait. In the second they have no seed, and the only pointer to them is junk in a gateway 2.4 s away. A longer wait makes it rarer, never impossible.
+- **A block both ways that begins just before the neighbors die** (the last column above, 11 of 100; made by hand, and met by no search). Nobody has yet needed a relay, and neither end hears the other call. The veto from the dropped view can lapse before a new view lists the survivor.
+- **A false verdict through two relays** (clean 70081405, four gateways; 10 of 400 replays before the changes for blocks, and 3 of 800 after). The denier is blocked from the subject and from its only other holder. That one loses 25%, and the way round takes over 2 s. Both are given up together, so no view is left to veto. Withholding the verdict on a suspect that has used up its retries changed nothing.
+- **`slow-survivors` at 60,000** (seed 9101 on 0cb0bac: 6 denials and one eviction of the living). It is not traced, and 24 seeds at 1,000 and 48 at 3,000 had no denial. Seed 409 at 3,000 also evicts one living gateway. We guessed that it was a jammed survivor, but none of the eight was evicted.
 
 ## Joins
 
