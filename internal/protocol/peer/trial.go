@@ -20,7 +20,7 @@ type Conditions struct {
 	Lag base.Time
 	// Several neighbors began to lag shortly before StarvingUntil.
 	StarvingUntil base.Time
-	// Starving: a large part of its neighbors lag now.
+	// Starving: many of its neighbors are far behind now.
 	Starving bool
 	// Suspects is how many it has.
 	Suspects int
