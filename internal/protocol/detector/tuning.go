@@ -12,8 +12,6 @@ const (
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.
 	stormSuspects = 3
-	// A sixth of the neighbors that are far behind, and no fewer than fewestStarving, show starved machines.
-	fewestStarving = 3
 	// maxReach is how many hops an alarm travels on the word of one gateway.
 	maxReach                                = 2
 	maxFalseAlarms                          = 5

@@ -20,8 +20,6 @@ type Conditions struct {
 	Lag base.Time
 	// Several neighbors began to lag shortly before StarvingUntil.
 	StarvingUntil base.Time
-	// Starving: many of its neighbors are far behind now.
-	Starving bool
 	// Suspects is how many it has.
 	Suspects int
 	// Flooded: its link is full. Storm: many have failed together.
@@ -137,9 +135,6 @@ func (t Trial) silentSince() base.Time {
 // stall is how long it may fail to answer for want of a processor at either end. That grows faster than the lag:
 // a process that gets less time than its work needs falls further behind with each turn, until it cannot even say so.
 func (t Trial) stall() base.Time {
-	if t.c.Starving {
-		return longestStall // on such a machine, a process can go from prompt turns to none at all
-	}
 	lag := max(t.c.Lag, period(t.w.said.lag))
 	if t.w.challenge.FirstAt < t.c.StarvingUntil {
 		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so

@@ -98,9 +98,6 @@ func (w *Watch) Cost() base.Time { return max(period(w.said.cost), base.UsualCos
 // Lagging reports whether it says that it is so short of CPU that queries should go round it.
 func (w *Watch) Lagging() bool { return period(w.said.lag) >= NotableLag }
 
-// FarBehind reports whether it says that it keeps waiting a second for the processor, which a machine that is merely full seldom causes.
-func (w *Watch) FarBehind() bool { return period(w.said.lag) >= base.MaxLag/2 }
-
 // Jam reports whether it last said that its link may jam without warning, and whether it has.
 func (w *Watch) Jam() (fragile, jammed bool) { return w.said.fragile, w.said.fragile && w.said.flooded }
 
