@@ -1,6 +1,7 @@
 package sim
 
 import (
+"fernmoor.example/fernmoor/internal/protocol/base"
 	"slices"
 	"time"
 
@@ -54,6 +55,7 @@ type process struct {
 	// timerAt is when its timer fired, or never.
 	timerAt time.Duration
 	unread  []event
+ read int
 	actions []func()
 }
 
@@ -150,6 +152,9 @@ func (n *Node) work(slice time.Duration) time.Duration {
 		action()
 	}
 	p.unread, p.actions, p.timerAt = slices.Delete(p.unread, 0, batch), nil, never
-	n.advance()
+	if p.read += batch; !base.X(256) || len(p.unread) == 0 || p.read >= 128 {
+ p.read = 0
+ n.advance()
+}
 	return cost + datagramCost*(time.Duration(batch)+time.Duration(n.measured.Datagrams-sentBefore))
 }
