@@ -1,7 +1,6 @@
 package sim
 
 import (
-"fernmoor.example/fernmoor/internal/protocol/base"
 	"slices"
 	"time"
 
@@ -55,7 +54,6 @@ type process struct {
 	// timerAt is when its timer fired, or never.
 	timerAt time.Duration
 	unread  []event
- read int
 	actions []func()
 }
 
@@ -152,9 +150,6 @@ func (n *Node) work(slice time.Duration) time.Duration {
 		action()
 	}
 	p.unread, p.actions, p.timerAt = slices.Delete(p.unread, 0, batch), nil, never
-	if p.read += batch; !base.X(256) || len(p.unread) == 0 || p.read >= 128 {
- p.read = 0
- n.advance()
-}
+	n.advance()
 	return cost + datagramCost*(time.Duration(batch)+time.Duration(n.measured.Datagrams-sentBefore))
 }

@@ -28,7 +28,7 @@ func (s *Self) NoteLag(lag Time) {
 	if since := s.Now - s.lateAt; since >= lag/2 {
 		s.lateAgain = since-lag < lagMemory
 	}
-	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= MaxLag/2 || X(64) && lag >= MaxLag/5
+	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= MaxLag/2
 	if s.lateAgain && lag >= laggingFrom {
 		s.Warn(WarnShortOfCPU, netip.AddrPort{})
 	}

@@ -54,7 +54,7 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		h.seek(from.Address, []wire.Pointer{m.By}, true)
 	}
 	// Its other neighbors may be missing it too. This way may not lead back, so it is tried often, and takes no turn from one that does.
-	if !h.messenger.IsValid() && !(base.X(512) && h.self.Lagging() && !h.self.Starved()) && (h.self.Now-h.answeredAt).Abs() >= peer.TryGap+h.self.Lag && (h.self.Now-h.refutedAt).Abs() >= peer.CallGap {
+	if !h.messenger.IsValid() && (h.self.Now-h.answeredAt).Abs() >= peer.TryGap+h.self.Lag && (h.self.Now-h.refutedAt).Abs() >= peer.CallGap {
 		h.answeredAt, h.messenger = h.self.Now, from.Address
 	}
 	h.accusedAt = h.self.Now
@@ -67,9 +67,6 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 	if m.Nonce&base.TryMask < base.BriefTries || from.Via.IsValid() || n.Doubted() {
 		h.accusedAt = h.self.Now // others may not get through at all
 	}
-	if base.X(512) && h.self.Lagging() && !h.self.Starved() {
- return
-}
 	if h.self.Lagging() {
 		// It knows why, and may not run again before the verdicts. One turn's budget would not answer all who ask.
 		h.accusedAt = h.self.Now
@@ -87,7 +84,6 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 // refuteThrough picks a gateway that has just been heard to tell all neighbors that this gateway lives, if that is in doubt.
 func (h *Helpers) refuteThrough(messenger netip.AddrPort, ownDelay base.Time) {
 	gap := peer.CallGap + ownDelay
- if base.X(512) && h.self.Lagging() && !h.self.Starved() {gap=base.MinSilence}
 	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < base.MinSilence+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
 		h.refutedAt, h.messenger = h.self.Now, messenger
 	}

@@ -166,7 +166,6 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 	w, now := t.w, t.c.Now
 	nonce := self.Try(&w.challenge)
 	gap := max(linkGap, min(t.lag()/2, floodedGap))
-	if base.X(16) {gap=max(gap,min(t.lag(),2*floodedGap))}
 	switch {
 	case w.excusedUntil > now:
 		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried
