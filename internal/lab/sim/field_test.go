@@ -3,7 +3,7 @@ package sim
 // Each test here is a way in which a similar directory has failed in the field.
 
 import (
-	"net/netip"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
-	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 const (
@@ -124,21 +123,26 @@ func TestFieldAMachineMovesToAnotherFleet(t *testing.T) {
 }
 
 func TestFieldANeighborListOutgrowsOnePacket(t *testing.T) {
-	t.Parallel()
-	const size, smallestMTU = 80, 576
-	f, _ := newFleet(t, Settings{Seed: 1, IPv6: true}, 0)
-	// With one value of the first bit missing, everyone is everyone's neighbor.
-	for id := skipplus.ID(0); len(f.Nodes()) < size; id += skipplus.MaxID / 1000 {
-		if oracle.Bits(skipplus.DefaultNetwork, id)>>63 == 0 {
-			f.Add(id, FieldLink).Start(f.Address(0))
-		}
-	}
-	f.mustSettle(f.Nodes())
-	if stable, _ := f.Nodes()[0].TableSize(); stable != size-1 {
-		t.Errorf("a gateway has %d neighbors, want %d", stable, size-1)
-	}
-	if largest := link.PacketBytes(netip.MustParseAddrPort("192.0.2.1:1"), f.Meter().LargestDatagram); largest > smallestMTU {
-		t.Errorf("over IPv4 a packet would have had %d bytes", largest)
+	// A datagram fits IPv4's smallest MTU. Over IPv6, a relayed one may name one longer address more than there is room for.
+	const size, fitsIPv4, longerAddress = 80, 576 - 20 - 8, 16 - 4
+	for ipv6, most := range map[bool]int{false: fitsIPv4, true: fitsIPv4 + longerAddress} {
+		t.Run(fmt.Sprint("IPv6 ", ipv6), func(t *testing.T) {
+			t.Parallel()
+			f, _ := newFleet(t, Settings{Seed: 1, IPv6: ipv6}, 0)
+			// With one value of the first bit missing, everyone is everyone's neighbor.
+			for id := skipplus.ID(0); len(f.Nodes()) < size; id += skipplus.MaxID / 1000 {
+				if oracle.Bits(skipplus.DefaultNetwork, id)>>63 == 0 {
+					f.Add(id, FieldLink).Start(f.Address(0))
+				}
+			}
+			f.mustSettle(f.Nodes())
+			if stable, _ := f.Nodes()[0].TableSize(); stable != size-1 {
+				t.Errorf("a gateway has %d neighbors, want %d", stable, size-1)
+			}
+			if largest := f.Meter().LargestDatagram; largest > most {
+				t.Errorf("a datagram had %d bytes, and the limit is %d", largest, most)
+			}
+		})
 	}
 }
 
