@@ -44,16 +44,21 @@ func (w *World) warmUp(nodes []*Node) error {
 	})
 }
 
-func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
-	expected := Expect(nodes)
+// giveRosters puts the ids of all these gateways, which are in order, on the disk of each.
+func giveRosters(nodes []*Node) {
 	var ids []skipplus.ID
-	for _, n := range expected.Nodes {
+	for _, n := range nodes {
 		ids = append(ids, n.ID())
 	}
 	all, _ := roster.Set{}.With(ids...)
 	for _, n := range nodes {
 		n.disk.roster = gateway.Roster{Known: all, Renewed: all}
 	}
+}
+
+func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
+	expected := Expect(nodes)
+	giveRosters(expected.Nodes)
 	w.startPlanted(expected.Nodes, func(i int) (planted []gateway.Planted) {
 		for _, pointer := range expected.Neighbors(i) {
 			planted = append(planted, gateway.Planted{Pointer: pointer})
