@@ -37,6 +37,7 @@ verify: build ## Check the promises from outside, with code that shares nothing 
 SIMULATED = ./internal/lab/sim ./internal/lab/chaos ./internal/lab/check ./internal/protocol/... ./internal/runtime/batch ./internal/runtime/health
 
 test: ## Run the tests
+	@go build ./...
 	@$(MAKE) --no-print-directory --keep-going -j2 test-real test-simulated
 
 test-real:
