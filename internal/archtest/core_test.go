@@ -25,7 +25,7 @@ const (
 	// maxMethods is about as many as a reader can keep in mind.
 	maxMethods = 50
 	// maxCoreLines only ever goes down. What is added to the core is paid for by what that makes needless.
-	maxCoreLines = 17500
+	maxCoreLines = 16600
 )
 
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
