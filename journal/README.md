@@ -75,6 +75,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |
 | [many-machines](many-machines.md) | The fleet on separate machines |
+| [rig-density](rig-density.md) | How many agents a small machine holds |
 
 ## Baselines
 
