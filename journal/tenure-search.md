@@ -12,9 +12,11 @@ A seed's luck changes with the core, so most causes have a saved script or a uni
 | With all in the next table | 9,807 | 2 | 2 | 1 | 0 | 0.32% |
 | The same, and later fixes to routes and ranges (d88e0ef) | 98,125 | 3 | 0 | 3 | 1 | 0.35% |
 | With [blocks](#blocks) too (e460a79), on the first of those seeds | 7,667 | 0 | 0 | 0 | 0 | 0.50% |
+| Fresh seeds from 81000000 (bd5a72b) | 100,000 | 5 | 0 | 3 | 1 | |
 
-No run had a wrong answer. The two short searches had a denial in 1 run of 6,000, and the long one in 1 of 33,000. Two of those eight were the checker's mistake.
-We replayed eight of the last row's new refusals 12 times each: 32 of 96 failed before the changes for blocks, and 37 after. Each breakage was a lookup that passed one gateway twice.
+No run had a wrong answer. The two short searches had a denial in 1 run of 6,000, and the two long ones in 1 of 33,000 and 1 of 20,000. Three of those thirteen were the checker's mistake.
+So the searches do not show that the changes for blocks made denials rarer; only the replays do.
+We replayed eight of e460a79's new refusals 12 times each: 32 of 96 failed before the changes for blocks, and 37 after. Each breakage was a lookup that passed one gateway twice.
 `storm-random` at 2,000 had no false denial in 30 seeds, but 10 of them broke P9 or P4 by refusing, and 73,277 requests gave up in all. The one whose links we read had 64 kbit/s links. `--vary budgets` had only refusals, 35 in 4,200 runs. `--vary cpu` had no denial in 2,674 runs, but some answers came late, under a steal of 98% in the one that we read.
 
 ## Denials that were fixed
@@ -70,9 +72,20 @@ P8 calls each one silence. A fade now lasts until a datagram sent after it can c
 
 ## Denials that are left
 
-All but the first plainly break P8.
+All but the first two plainly break P8.
 
+- **A fade that runs into a partition** (garbage 81022234; 21 of 30 replays). The origin's side meets one silence of 2.4 s, which P8 allows. The checker still counts two.
 - **A fleet founded in ignorance** (garbage 80058150 and 80077790, so 2 runs in 98,125; 35 and 16 to 18 of 40 replays). Two gateways see what a cold start of two sees, and that must end. In the first, their only other seed is cut off for longer than the 15 s that they wait. In the second they have no seed, and the only pointer to them is junk in a gateway 2.4 s away. A longer wait makes it rarer, never impossible.
+- **A blocked gateway whose only way to the denier is one slow relay** (4 runs in 100,000, all in fleets of 3 to 6). Tries through that relay fail or are never made, so the denier does not hold the gateway. Only the relay's view could veto, and it does not.
+
+  | Clean seed | Replays of 30 | The relay's link | Why no view vetoes |
+  |---|---|---|---|
+  | 81027859 | 11 | 64 kbit/s, with a fade | It still holds the gateway, but the denier does not yet hold the relay. Its other neighbors have given verdicts. |
+  | 81048833 | 1 | 64 kbit/s, jammed, with 25% loss | It holds the gateway, but the denier has no current copy of its view. |
+  | 81049645 | 3 | 96 kbit/s, a round trip of 1.3 s | The same. The gateway joined after the block, once its obstacle had stood too long to count. |
+  | 81083875 | 1 | 64 kbit/s, a round trip of 1 s | It does not hold the gateway either. Each word of life vetoes for 2.8 s, and the next comes later. |
+
+  In the second and third, a denier that knows it lacks a living neighbor's view could hold back. That is untried, and a flapping neighbor must not stop denials by it (P9).
 - **A block both ways that begins just before the neighbors die** (the last column above, 11 of 100; made by hand, and met by no search). Nobody has yet needed a relay, and neither end hears the other call. The veto from the dropped view can lapse before a new view lists the survivor.
 - **A false verdict through two relays** (clean 70081405, four gateways; 10 of 400 replays before the changes for blocks, and 3 of 800 after). The denier is blocked from the subject and from its only other holder. That one loses 25%, and the way round takes over 2 s. Both are given up together, so no view is left to veto. Withholding the verdict on a suspect that has used up its retries changed nothing.
 - **`slow-survivors` at 60,000** (seed 9101 on 0cb0bac: 6 denials and one eviction of the living). It is not traced, and 24 seeds at 1,000 and 48 at 3,000 had no denial. Seed 409 at 3,000 also evicts one living gateway. We guessed that it was a jammed survivor, but none of the eight was evicted.
@@ -96,4 +109,4 @@ if the obstacle was dead, the gateways that it hid are only then being found. We
 
 - **For ever, in a calm fleet** (clean 70003041). Routes avoid slow neighbors, and a dead id's best kin may be the only one with it in range. It is now asked last.
 - **A range that never completes in 3 s** (garbage 70003138). One request every 4 s kept a helper alive, and with it the belief that the range was crowded. A helper now forgets that.
-- The rest that we traced are overload or distance: dozens of requests a second, with their copies, into one 64 kbit/s link; or fleets of two or three whose only neighbor is 2.5 s away, so that 10 s hold two tries. The last few broken repairs were whole-line ranges from a badly placed origin through a slow collector.
+- The rest that we traced are overload or distance: dozens of requests a second, with their copies, into one 64 kbit/s link; or fleets of two or three whose only neighbor is 2.5 s away, so that 10 s hold two tries. The three broken repairs of the last search were not traced: 81018574 and 81096424 left a range refused in a settled fleet, and 81031520 idled at 437 bytes/s, where 400 are allowed. Nor was its stale watch, 81003824. Earlier broken repairs were whole-line ranges from a badly placed origin through a slow collector.
