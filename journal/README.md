@@ -55,6 +55,7 @@ All of these stand, though a batch no longer uses ranges.
 | [failover](failover.md) | Asking several agents at once |
 | [batches](batches.md) | 5,000 ids from one gateway |
 | [alternatives](alternatives.md) | Beside etcd, memberlist and the Kademlias |
+| [standing-benchmark](standing-benchmark.md) | Every run of `make bench` and `fernlab waits` |
 | [audit](audit.md) | Auditing 60,000 rows within one budget |
 | [dns](dns.md) | Feeders that do not fit a datagram |
 | [outage-picture](outage-picture.md) | The agent remembers who is dark |
