@@ -54,3 +54,6 @@ The first three rows are from before the range fixes of d88e0ef. After those, at
 
 **Choice.** Lookups only, which took 200 lines away, and profiles now cost nothing more. The faster orders and paces had 1 or 2 of another client's 110 lookups refused in most runs, hence one bit and the cap.
 **Worse:** all 60,000 ids take 135 s (46 s on a budget of 128), where wire 3 took 45 s (15 s). Two of the other client's 1,353 lookups were refused in that run.
+
+**Since overtaken in part.** Ranges were made faster afterwards: at 1214cb2 one page lists 1,000 gateways in 0.9 s. Among 1,000 processes a batch of 100 now takes 0.85 s (was 4.1), but one of 5,000 ids,
+of which 4,000 are absent, takes 12 s (was 5.6). So grouping dense ids by the roster (a2643cc) would probably win again. It has not been measured on the faster ranges.

@@ -53,3 +53,18 @@ The first runs were at 659d7c0, on seeds 23101 and 23102. These are p50s, lowest
 
 The worst gap was the small batch, which [is mended](batches.md#ranges-no-longer-pay). The first DNS query for a large feeder [lists it twice](dns.md), by choice. A command pays 9 ms to start.
 A run with 5,300 processes failed as agents exited with code 2. Their log was not kept; the likely cause is that machine's limit of 32,768 threads and processes.
+
+The last run, at 1214cb2 on seed 23301, is in the manual. The VM's host was busy then (its cores waited 847 s in all). Again nothing was wrong or refused. A crash took 2,510 to 2,600 to show in an
+id, a feeder or a watch, and 3,150 at worst, which misses the 2.5 s asked. Ranges had become much faster: up to 512 took 701 through HTTP, 1,099 in Go, 1,405 through DNS and 1,414 with the command.
+**The worst gap left** is the whole fleet: 887 in one HTTP page, but 2,751 in Go and 2,966 with the command, which ask for pages of 256 in turn.
+
+## `fernlab cost`
+
+One run, on the same busy host: 100 agents of each build at once, seed 23302, windows of 15 s.
+
+| | 8ef3dc8 | 1214cb2 |
+|---|---|---|
+| Calm CPU, µs a second: field links, bare loopback | 3,610, 1,525 | 1,369, 697 |
+| Wake-ups a second | 79.7 | 16.5 |
+| HTTP lookups per CPU-second | 658 | 1,273 |
+| Most resident, MiB | 13.7 | 14.1 |
