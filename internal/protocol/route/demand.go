@@ -14,7 +14,7 @@ const (
 	hotLoad = 1.1
 	// The neighbors are told at spareEvery while that lasts, with at most one datagram in spareShare.
 	spareEvery, spareShare = 3 * time.Second, 8
-	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is slow or full.
+	// Ranges go to a collector once they take crowdLoad of a member's budget, or busyLoad while its link is full.
 	// They are counted over rangeMemories times a rate's memory.
 	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
 	// One collector can send a list every collectEvery, besides its calls.
@@ -86,7 +86,7 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	// A single Open would pass for a crowd on a slow link.
 	rate := base.Rate{Level: r.demand.ranges.Level - maxNear/2, At: now}
 	most := crowdLoad
-	if r.Pacer.State() >= pacer.Full || r.Pacer.Slowed() {
+	if r.Pacer.State() >= pacer.Full {
 		most = busyLoad
 	}
 	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most {
