@@ -138,7 +138,10 @@ The first figure is for a drop to 128 kbit/s under 190 of load. The others are a
 | 0.3 on each reading's share | 0 | 4 | 17 |
 | 0.6 on each reading's share | 2 | 0 | 10 |
 | 0.3, while probes come late behind over 144 kbit/s | 1 | 0 | 6 |
-| 0.45, likewise (chosen, as the weaker) | 1 | 0 | 6 |
+| 0.45, likewise (fbd38dd) | 1 | 0 | 6 |
+
+None is kept, so this fault stands. At 1,000 gateways the last one broke a promise in 7 of 24 runs of `weather-scan`, against 0 of 12 without it. Left out of lossy weather (c0ba554) it broke none of 26.
+But the builds that had it took 15 to 20 s to repair storms and cuts of 60,000, against 5 to 12 s before it. Other changes came in between, so it is only the chief suspect.
 
 ## Where it stands
 

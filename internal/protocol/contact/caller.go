@@ -48,7 +48,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 		owed = held // it shows that there is a fleet, so none may be founded, even if no answer reaches it
 	}
 	if k := c.candidates.add(from.Pointer, owed); k != nil {
-		k.echo, k.owed, k.member = m.Nonce, true, m.Joined
+		k.echo, k.owed, k.member = m.Nonce, true, owed == held
 	}
 	if from.Source != from.Address && !m.Joined && m.Echo == 0 && !c.pacer.Flooded() {
 		c.pacer.Post(pacer.Chores, from.Source, &wire.Heard{})

@@ -16,7 +16,7 @@ type candidate struct {
 	state state
 	// alive: it has answered this gateway, or the one that handed it over.
 	alive bool
-	// member: it has called, and said that it is acknowledged. So its silence is no sign of death.
+	// member: it has called, and said that it is acknowledged, before this gateway knew any that is. So its silence is no sign of death.
 	member bool
 	// relayed: it called a hub, which passed it on unanswered. For a seed, the last knock was through a neighbor.
 	relayed bool

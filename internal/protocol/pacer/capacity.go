@@ -116,10 +116,6 @@ func (c *capacity) observe(now base.Time, r reading) (unexplained float32) {
 	}
 	unexplained, lostToWeather := c.weigh(&r)
 	c.weather.follow(r.lost, unexplained, lostToWeather)
-	if r.ahead[rungs/2] > 1 && queued > 0.5 && c.weather.loss < 2*leastLoss {
-		// A link that has slowed under such a load would pass for wild weather, in which no reading counts.
-		c.weather.variance = min(c.weather.variance, loadedVariance)
-	}
 	c.expected = !r.lost && unexplained*unexplained < 2*leastVariance
 	if r.lost || queued > 1 {
 		c.passes = 0

@@ -8,8 +8,7 @@ const (
 	jumpGain = 0.82
 	// Weather is taken to lose from leastLoss to mostLoss of the probes.
 	leastLoss, mostLoss = 0.06, 0.5
-	// Its variance is at most loadedVariance while probes come late behind much traffic.
-	leastVariance, loadedVariance = 0.05, 0.45
+	leastVariance       = 0.05
 )
 
 // weather is what happens to probes at any load. Its delays are multiples of queueDepth.

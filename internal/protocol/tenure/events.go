@@ -31,31 +31,33 @@ func (t *Tenure) PresumedDead(n *overlay.Neighbor) {
 }
 
 // lose remembers a dead neighbor. Repair must now find its neighbors, so the clock starts late by what the slowest of them needs,
-// and later still near a block or where most have gone.
+// and later still near a block or where many have gone.
 func (t *Tenure) lose(n *overlay.Neighbor) *former {
 	f := t.remember(n.ID, 0)
 	f.at += n.Slowest()
 	if t.blocked || n.Blocked || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Blocked }) {
 		f.at += relayedRepair
 	}
-	if t.lostMost() {
+	if t.lostMany() {
 		t.shatteredAt = t.Self.Now
 	}
-	if age := t.Self.Now - t.shatteredAt; age >= 0 && age < shatteredRepair {
-		f.at = max(f.at, t.shatteredAt+shatteredRepair)
+	for i, age := 0, t.Self.Now-t.shatteredAt; age >= 0 && age < shatteredRepair && i < len(t.former); i++ {
+		if young := &t.former[i]; young.at > t.Self.Now-t.needs(Recent) {
+			young.at = max(young.at, t.shatteredAt+shatteredRepair)
+		}
 	}
 	return f
 }
 
-// lostMost reports whether half of many neighbors are silent at once.
-func (t *Tenure) lostMost() bool {
+// lostMany reports whether a quarter of the neighbors, and more than a few, are silent at once.
+func (t *Tenure) lostMany() bool {
 	silent := 0
 	for _, n := range t.Table.Neighbors {
 		if n.Missing(t.Self.Now) {
 			silent++
 		}
 	}
-	return silent >= fewNeighbors && 2*silent >= len(t.Table.Neighbors)
+	return silent >= fewNeighbors && 4*silent >= len(t.Table.Neighbors)
 }
 
 // reviewBlocks tells the neighbors when this gateway comes to need a relay, since it may not live to tell them later.

@@ -27,7 +27,7 @@ const (
 	settledAfter = 15 * time.Second
 	// relayedRepair is how much longer repair is given near a block. A survivor there learns late of the deaths, and must find relays.
 	relayedRepair = 5 * time.Second
-	// shatteredRepair is how much longer it is given where most have gone. Some survivors are then left with hardly a neighbor.
+	// shatteredRepair is how much longer it is given where many have gone. Some survivors are then left with hardly a neighbor.
 	shatteredRepair = 2500 * time.Millisecond
 	maxFormer       = 256
 )
@@ -77,7 +77,7 @@ type Tenure struct {
 	stranger *overlay.Neighbor
 	// blocked: a neighbor is reached only through a relay.
 	blocked bool
-	// shatteredAt is when most neighbors were last silent at once.
+	// shatteredAt is when many neighbors were last silent at once.
 	shatteredAt base.Time
 	join        join
 }
