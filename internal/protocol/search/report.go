@@ -105,7 +105,9 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	if s.blind && m.Collectors == 0 && !s.dark && (m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration() || ss.Pacer.Lossy() || s.role == helper) {
 		s.handedOver, s.blind, s.collectors = false, false, 0 // the first word was only late
 	}
-	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper) {
+	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
+	late := now-s.began > ss.routeTakes(s)
+	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper || late) {
 		s.handedOver, s.collectors, s.handOver = true, m.Collectors, ask{}
 	}
 }
