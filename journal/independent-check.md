@@ -206,3 +206,59 @@ Up to 11011, other work kept the 32 cores full for about half of a run or more. 
 | Tests of deputies' editions, a second way to answer seekers, the verdict's forecast, and news held back in a storm | Gone with what they tested. Searches, routing and replies have new tests |
 | The example's test no longer goes through HTTP | It covers nine histories where it had one, but no longer runs the example's own client |
 | Clients, commands, pages, sockets and the log queue | As strict, or changed to the new interface |
+
+### After the collapse was fixed
+
+These runs and reviews are by a second checker, who wrote neither the product nor `verify/`. At `d88e0ef`, other work kept the cores full for three quarters of each whole run, and every violation fell in such a spell.
+
+| Seed | Gateways | Violations |
+|---|---|---|
+| 11013 | 200 | 234 late answers, 5 P9, a last gasp that took over 100 ms, and a status that warned in the calm |
+| 51884 | 150 | 59 late answers, 6 P9 |
+| 24978 | 200 | 207 late answers |
+| 11011, the cold start alone | 1,000 | 747 late answers. Exact after 18.6 s |
+
+None had a false denial, a path that passed a gateway twice, or a retry of a range in the calm. The latest answer was 3.2 s past its deadline.
+The longest refusals were of a feeder with a 64 kbit/s member, a crash loop and two crashes: over 12.6 s, and 34.7 s from an origin with a 3 s round trip.
+One gateway that was blocked from its neighbors for 40 s never warned `relayed`.
+
+### The five runs at `bd5a72b`
+
+**Three runs pass, and two do not.** None had a wrong or late answer or a false denial, and all kept the budget.
+The seeds were drawn beforehand and each was run once, two or three at a time, on 32 cores that were full for at most 1 s of a run. No datagram was missed or delivered late.
+
+| Seed | Gateways | Requests | Lookups that had to be found; that could not be denied | Slowest repair | Retries of calm ranges | Violations |
+|---|---|---|---|---|---|---|
+| 44539 | 300 | 106,097 | 12,264; 47,112 | 32.6 s | 60 of 1,619 | **2 of watches** |
+| 52752 | 150 | 47,620 | 2,378; 26,523 | 6.7 s | 0 of 304 | None |
+| 65196 | 200 | 65,195 | 3,062; 34,635 | 12.2 s | 0 of 406 | None |
+| 37747 | 250 | 83,411 | 4,533; 45,057 | 13.7 s | 0 of 626 | None |
+| 85166 | 200 | 65,168 | 3,288; 36,393 | 10.8 s | 0 of 419 | **3 P9** |
+
+| | What happened |
+|---|---|
+| Watch | Two lists were stale until 38 and 39 s after the garbage, where 30 s are allowed. Neighbors were exact after 7 s. But with feeders of 38 to 63 and 45 ranges a second, 70% of attempts at ranges still got a retry after 10 s, and half after 27 s. It looks like the collapse, except that it ended by itself |
+| P9 | A feeder with a 64 kbit/s member, a blocked one and one to five crashes was twice refused for over 12.6 s. One with a crash loop, a flapping member, a blocked one and five crashes took 10.8 s |
+
+These fleets are smaller than the 1,000 of the earlier series, so the counts do not compare.
+
+### The second checker's reviews
+
+| Change | Judgment |
+|---|---|
+| A calm range has 10 s, where one retry failed a run | Looser, and exactly P4's words. A steady share of retries now shows only in the report |
+| The crowd for a hot absent id lasts 8 s, where it was 5 | As strict about denials. The first join starts at 2 s and takes 4.3 s, so no call came after it. By accident the test had also bounded that join at 3 s, and now at 6 |
+| The rebuilt watch's tests | As strict, but for two lists of events that may come in any order. A new test lets one of a crowd stay synced for 27 s with a feeder that has died whole: that is within P4, and far from the target of 5 s |
+| The pacer's tests | Junk on a slow link is stricter. The starved process is now given its lag, and no longer has to distrust its readings |
+| A fade lasts until a datagram sent after it can arrive, and one that runs into a block toward all is an outage | Sound: others see one silence, and stories hold both edges |
+| A distant joiner's calls have 10 s; junk keeps a dead neighbor for 20 s at most | Stricter: every call must be answered, where one in 750 sufficed, and the limit was 60 s |
+| A batch only looks ids up | Looser. Both limits on its rate went, and the audit's rate rested on them. What is left is that another client's lookups never fail |
+| Blocked, lossy and distant gateways are troubled several at once; the blocked have 300 around them, where they had 500; a hub's callers start with rosters | The same assertions. The hub's test no longer covers callers that start with nothing |
+| Over IPv6 a datagram may have 560 bytes, where it was 548 | Looser, and documented for relayed datagrams. IPv4 is now run itself, and held to 548 |
+| The page's badge may warn of `short_of_cpu` alone | Sound: on a busy machine that warning is true |
+
+| Denial called unavoidable | Judgment |
+|---|---|
+| 70010251 and 70024308: a fade, and then a pause 9 ms later or a block toward all | Confirmed. Others see one silence of 2.7 or 2.2 s, which P8 calls the gateway's own outage |
+| 70004138 and 70003268: two or three found a fleet of their own | Confirmed as a kind, since founders with no working pointer see a cold start. Refuted for both runs: in the first, a knock had 6 s in which to pass. We took the second for unavoidable, as the reply to a knock was blocked, but `832f3a7` ended it: hearing the knock is enough |
+| 81022234: a fade that runs into a partition | One silence by P8's words. We did not replay it |
