@@ -1,12 +1,12 @@
 # How many agents a small machine holds
 
 The aim was 60 agent processes on each one-core machine. An earlier core, `b4bfa55`, [held 20, and collapsed at 60](many-machines.md#a-full-core-feeds-on-its-retries).
-**Sixty was not reached.** On 24 machines, 45 held in its one run. On 250, 30 held in one run of two.
+**Sixty was not reached.** On 24 machines, 45 held in its one run. On 250, 30 held in one run of two, and 20 in its one run.
 
 ## Every run
 
 All were on one-core AMD EPYC virtual machines, with `--zones 6`. Processors differ by up to a factor of two between machines, and traffic passes a tunnel that runs on the same core.
-Each row is one run. Storm and live are p99 in seconds, and 10 means that requests gave up. A cut or heal took up to 4 s to reach 250 machines, which blurs their repair times.
+Each row is one run. Storm and live are p99 in seconds, and 10 means that requests gave up. A cut or heal took up to 5 s to reach 250 machines, which blurs their repair times.
 
 | Commit | Machines × agents | Scenario and seed | Storm | Live | Gave up | Living evicted | False denials | Slowest repair | Promises |
 |---|---|---|---|---|---|---|---|---|---|
@@ -23,6 +23,8 @@ Each row is one run. Storm and live are p99 in seconds, and 10 means that reques
 | b123da4 | 24 × 45 | `storm-front` 3307 | 2.9 | 0.45 | 1 | 0 | 0 | 4.2 | Held |
 | e460a79 | 250 × 30 | `trial-outside` 3308 | 10 | 1.9 | 1,408 | 69 | **2** | 25.2 | **P1, P8 broken** |
 | e460a79 | Simulated | `trial` 3308 | 3.0 | 0.42 | 0 | 0 | 0 | 16.3 | Held |
+| e460a79 | 250 × 20 | `trial-outside` 3309 | 3.2 | 0.67 | 0 | 0 | 0 | 16.3 | Held |
+| e460a79 | Simulated | `trial` 3309 | 2.9 | 0.34 | 0 | 0 | 0 | 4.5 | Held |
 
 The first three real runs all held, and we took 60 as reached on 24 machines. Two more seeds showed that to be luck.
 
@@ -74,4 +76,5 @@ the lab just after, so it was sorted ahead of the state that lacked it. 2b88bb7 
 ## Not done
 
 No run on 1,000 machines was tried, for want of time. None of the 250 was refused, and 203 started in under three minutes. Between 30 and 60 to a core, nothing was tried on 250.
-The simulated cut of seed 3308 took 16.3 s to repair, where two earlier builds and seeds took about 5. That was not traced.
+The simulated cut of seed 3308 took 16.3 s to repair, where two earlier builds and seeds took about 5. That was not traced,
+and nor was the real front of seed 3309, which took as long with only two cores full.
