@@ -10,7 +10,7 @@ const (
 	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
 	share = 0.75
 	// maxBurst times the budget may start in a round. More could fill the queue, which would refuse other clients.
-	maxBurst = 1.5
+	maxBurst = 0.9
 	// minWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
 	minWindow = 32
 	// backlog is how long the link may need for all that is expected, at about memberBytes a gateway.
