@@ -9,6 +9,8 @@ import (
 const (
 	// share of the budget is what a batch lets the gateway's traffic rise to. The rest is for its other clients.
 	share = 0.75
+	// Above usedUp, some of the round is likely still queued, and the next burst would come on top of that.
+	usedUp = 0.9
 	// maxBurst times the budget may start in a round. More could fill the queue, which would refuse other clients.
 	maxBurst = 0.9
 	// minWindow is also the first, since a slow link shows only under load. A larger budget is set for a faster link, and starts higher.
@@ -80,6 +82,8 @@ func (p *pace) review(now gateway.Time, status gateway.Status) {
 	switch {
 	case last.refused:
 		p.burst /= 2
+	case sent > usedUp:
+		p.burst *= 0.7
 	case sent > share:
 		p.burst *= 0.9
 	case last.heldByBurst:
