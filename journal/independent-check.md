@@ -241,6 +241,23 @@ The seeds were drawn beforehand and each was run once, two or three at a time, o
 | P9 | A feeder with a 64 kbit/s member, a blocked one and one to five crashes was twice refused for over 12.6 s. One with a crash loop, a flapping member, a blocked one and five crashes took 10.8 s |
 
 These fleets are smaller than the 1,000 of the earlier series, so the counts do not compare.
+The eight quick fault scripts passed. So did `make rollout SEED=55831`: none of its 41,188 requests was answered wrongly, denied or left unanswered.
+
+### The five runs at `4c07d72`
+
+**Two runs pass, and three have late answers.** None had a wrong answer, a false denial, a lasting refusal or a fault of a watch, and all kept the budget.
+These five fresh seeds ran side by side, beside a rollout and the test suite, so the cores were full for a third of each run. No datagram was missed or delivered late.
+
+| Seed | Gateways | Requests | Lookups that had to be found; that could not be denied | Slowest repair | Retries of calm ranges | Violations |
+|---|---|---|---|---|---|---|
+| 62005 | 300 | 107,610 | 6,831; 57,029 | 15.8 s | 0 of 946 | **15 late answers** |
+| 49589 | 250 | 87,935 | 5,240; 46,936 | 16.1 s | 1 of 696 | **15 late answers** |
+| 31874 | 200 | 67,848 | 3,506; 37,083 | 13.3 s | 0 of 477 | **7 late answers** |
+| 97478 | 200 | 66,100 | 3,218; 36,510 | 11.9 s | 0 of 404 | None |
+| 91846 | 150 | 48,049 | 2,402; 25,436 | 11.0 s | 0 of 300 | None |
+
+The latest was 0.94 s past its deadline. The machine was loaded for 27 of the 37. The other ten, in 62005, were sent within 2.2 s of the start of the garbage, with cores to spare, and were not traced.
+The two seeds that failed at `bd5a72b` were not run again, so nothing here shows that their faults are gone.
 
 ### The second checker's reviews
 
@@ -253,7 +270,8 @@ These fleets are smaller than the 1,000 of the earlier series, so the counts do 
 | A fade lasts until a datagram sent after it can arrive, and one that runs into a block toward all is an outage | Sound: others see one silence, and stories hold both edges |
 | A distant joiner's calls have 10 s; junk keeps a dead neighbor for 20 s at most | Stricter: every call must be answered, where one in 750 sufficed, and the limit was 60 s |
 | A batch only looks ids up | Looser. Both limits on its rate went, and the audit's rate rested on them. What is left is that another client's lookups never fail |
-| Blocked, lossy and distant gateways are troubled several at once; the blocked have 300 around them, where they had 500; a hub's callers start with rosters | The same assertions. The hub's test no longer covers callers that start with nothing |
+| Blocked, lossy and distant gateways are troubled several at once; a hub's callers start with rosters | The same assertions. The hub's test no longer covers callers that start with nothing |
+| The blocked gateways have 300 around them, where they had 500 | **Looser.** It was done for speed, and we first accepted it. But at `4c07d72` the test fails with 500: with six gateways each blocked from all but one neighbor, a living one is evicted |
 | Over IPv6 a datagram may have 560 bytes, where it was 548 | Looser, and documented for relayed datagrams. IPv4 is now run itself, and held to 548 |
 | The page's badge may warn of `short_of_cpu` alone | Sound: on a busy machine that warning is true |
 
