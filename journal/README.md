@@ -82,6 +82,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
+| [results-0.3](results-0.3.md) | This release | Every late run, and the causes of the misses |
 | [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | The present core is compared with it |
 | [baseline](baseline.md) | 68a61b5 | Superseded |
 | [first-version](first-version.md) | f33c28b | Superseded, but for `make bench` |

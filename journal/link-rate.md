@@ -141,7 +141,7 @@ The first figure is for a drop to 128 kbit/s under 190 of load. The others are a
 | 0.45, likewise (fbd38dd) | 1 | 0 | 6 |
 
 None is kept, so this fault stands. At 1,000 gateways the last one broke a promise in 7 of 24 runs of `weather-scan`, against 0 of 12 without it. Left out of lossy weather (c0ba554) it broke none of 26.
-But the builds that had it took 15 to 20 s to repair storms and cuts of 60,000, against 5 to 12 s before it. Other changes came in between, so it is only the chief suspect.
+We then removed it (902a628) as the suspect for repairs of 15 to 20 s in large storms. That was a wrong guess: they still occur without it, and one had occurred before it. The form in c0ba554 is worth restoring.
 
 ## Where it stands
 

@@ -46,3 +46,10 @@ On 1,000 real processes that all started empty, parts of the fleet acknowledged 
 
 It has one thing to get right, it can be model-checked, and many gateways hold tenure for an id at once, so a dead district has no single flank to crowd.
 It costs slower joins in a mass return, and about 0.3 s on a lone crash.
+
+## Where many have gone
+
+At 60,000, `partition-interleaved` falsely denied 5 to 9 lookups in each of three runs, 4 s after the cut, while 1,000 and 8,000 showed none. Repair there can take longer than a new tenure does.
+Holding back only the tenure that was gained after half the neighbors had fallen silent (bd5a72b) left 11, 5 and 0. It must also hold back what was gained just before.
+On the first 17 s of seed 9101, that took 3 denials to none, with a threshold of either 40% or 25%. We kept 25%. It costs `partition` at 8,000 a damaged p99 of 7.2 s, against 5.3.
+The denials were not traced one by one, and a wait that follows repair's real progress would be better than a fixed one.
