@@ -77,7 +77,7 @@ answered. A living neighbor that misses seven tries in a row, or three along wit
 
 Steps 3 and 4 give no useful bound: taken literally they allow time linear in n. Repair is much faster, because views and referrals make
 a search take a logarithmic number of steps and all levels form at once. That it stays within log² n is measured, not proved:
-see [repair time against size](../docs/benchmarks.md#repair-time-against-size).
+see repair time against size (`fernlab scaling`).
 
 One term cannot be avoided under a budget. A gateway that alone holds d pointers must send them, and one that alone is known by d
 others must receive from each. At 1 Mbit/s that is about 1,400 callers a second.

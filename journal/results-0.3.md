@@ -57,7 +57,7 @@ All are `fernlab sweep ... --wide`. Times are p99 in seconds, the worst of a row
 ## 902a628 at 1,000 (from seed 5001), 2,000 (6001) and 8,000 (9101)
 
 `fernlab chaos --vary links,pairs,watchers`, 100,000 runs from seed 82000000: no wrong answer, 3 denials, 2 broken repairs, 1 stale watch and 421 refusals. None was traced.
-Two of the hundred runs at 2,000 had not ended.
+Of 100 runs at 2,000, 98 ended in time, and two of the three of `partition-interleaved` at 60,000.
 
 | Scenario | Gateways | Passed | Storm | Damaged | Live | Gave up | False denials | Living evicted |
 |---|---|---|---|---|---|---|---|---|
