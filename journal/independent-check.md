@@ -257,7 +257,7 @@ These five fresh seeds ran side by side, beside a rollout and the test suite, so
 | 91846 | 150 | 48,049 | 2,402; 25,436 | 11.0 s | 0 of 300 | None |
 
 The latest was 0.94 s past its deadline. The machine was loaded for 27 of the 37. The other ten, in 62005, were sent within 2.2 s of the start of the garbage, with cores to spare, and were not traced.
-The two seeds that failed at `bd5a72b` were not run again, so nothing here shows that their faults are gone.
+The two seeds that failed at `bd5a72b` were not run again, so nothing here shows that their faults are gone. The eight quick fault scripts passed. So did `make rollout SEED=86745`.
 
 ### The second checker's reviews
 
