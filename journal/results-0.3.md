@@ -1,6 +1,6 @@
 # The last sweeps of 0.3.0, and why targets were missed
 
-All are `fernlab sweep ... --wide`. Times are p99 in seconds, the worst of a row's seeds, and counts are sums. After 902a628 the core had one more change (4c07d72), for crowded ranges only.
+All are `fernlab sweep ... --wide`. Times are p99 in seconds, the worst of a row's seeds, and counts are sums. After 902a628 the core had two more changes: 4c07d72, for crowded ranges, and the one to early relays below.
 
 ## Causes of the misses
 
@@ -12,7 +12,7 @@ All are `fernlab sweep ... --wide`. Times are p99 in seconds, the worst of a row
 - **Slow links at scale.** With a whole fleet of 60,000 on slow links, repair and lookups fill them. Those runs predate the end of [multiplying receipts](range-search.md), and were not repeated.
 - **`storm-crowded` and `starved`** do not repair; see [short of CPU](short-of-cpu.md). One `storm-crowded` run just before 902a628 had 2 false denials.
 - **Overload.** An origin that asks ten times its budget has 1.46 million requests refused, against 1.1 million on the baseline. Its lookups probably no longer share datagrams.
-- **A known regression.** Six of 500 gateways, each blocked from all but one neighbor at once, evict a living neighbor since 902a628. `TestAGatewayThatSomebodyStillReachesIsNeverEvicted` runs 300, and passes.
+- **Early relays.** 902a628 kept them to gateways with at most 16 candidates. Six of 500 gateways, each blocked from all but one neighbor at once, then evicted a living neighbor. That cap is gone, and its removal was not measured at 60,000.
 
 `black-start`, `shared-channel` and `rejoin` were started at 60,000 on 0cb0bac, and had not ended after 40 minutes. `fernlab scaling` was not run on this core.
 

@@ -57,9 +57,9 @@ func TestAGatewayThatSomebodyStillReachesIsNeverEvicted(t *testing.T) {
 	for name, blocked := range blocks {
 		for _, way := range []string{"in", "out", "both"} {
 			t.Run(name+", "+way, func(t *testing.T) {
-				f, nodes := convergedFleet(t, 300)
+				f, nodes := convergedFleet(t, 500)
 				f.forbidEvictions()
-				cutOff := everyNth(nodes[40:], 50)
+				cutOff := everyNth(nodes[40:300], 50)
 				var mends []func()
 				for _, n := range cutOff {
 					alone, neighbors := []*Node{n}, neighborsOf(n, nodes)

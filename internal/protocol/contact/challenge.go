@@ -86,9 +86,8 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Begin()
 	c.port.Put(&m)
 	c.detector.Put(c.detector.Alarm())
-	// In a large repair a first try is missed since its receiver is dead or busy, and early relays would add to that.
-	const fewCandidates = 16
-	early := k.member || c.self.Joined && len(c.candidates.active) <= fewCandidates
+	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
+	early := k.member || c.self.Joined
 	if tries := k.challenge.Tries; k.challenged() && tries%2 == 0 && (tries > base.BriefTries || early) {
 		// The direct way may be blocked. Until that is likely, only a neighbor that holds it is asked.
 		onlyHolders := c.unlikely(k) || tries < base.BriefTries && !k.member
