@@ -44,7 +44,7 @@ var layers = [][]string{
 	{"internal/protocol/coretest"},
 	{"internal/protocol/base"},
 	{"internal/protocol/wire"},
-	{"internal/protocol/skipplus"},
+	{"internal/protocol/skipplus", "internal/protocol/safety"},
 	{"internal/base/agenda", "internal/base/build", "internal/base/invalid", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/textfile"},
 }
 

@@ -10,15 +10,12 @@ const (
 	SweepEvery    = 60 * time.Second
 	// LongestSweep is what SweepEvery grows to in the largest fleets.
 	LongestSweep = 150 * time.Second
-	// MinSilence is the least silence that ends in a verdict.
-	MinSilence = 2 * time.Second
-	// MaxPatience bounds how long a full link, at either end, can put a verdict off.
-	MaxPatience = 15 * time.Second
+	// Soon is the furthest ahead that an audit leaves a timer which is only ever set for a moment.
+	Soon = 2 * time.Second
 	// ShunFor is how long a suspected hint is left unused. Its holder reaches a verdict sooner.
 	ShunFor = 4 * time.Second
-	// A wake-up later than LateWake spoils measurements, and one later than Stall ends all tenure.
+	// A wake-up later than LateWake spoils measurements.
 	LateWake = 300 * time.Millisecond
-	Stall    = 2 * time.Second
 	// warnFor is how long a warning outlives its last cause.
 	warnFor       = 30 * time.Second
 	DefaultRound  = 100 * time.Millisecond

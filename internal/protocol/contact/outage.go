@@ -2,6 +2,7 @@ package contact
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -60,7 +61,7 @@ func (c *Contacts) outageEnd(side base.Side, bound skipplus.ID) skipplus.ID {
 		end = n.ID
 	}
 	for _, k := range c.candidates.lost {
-		if c.self.Now-k.lostAt < base.MaxPatience && skipplus.Between(end, k.ID, bound) {
+		if c.self.Now-k.lostAt < safety.Patience && skipplus.Between(end, k.ID, bound) {
 			end = k.ID
 		}
 	}

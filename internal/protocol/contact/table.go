@@ -112,7 +112,7 @@ func (t *table) lose(pointer wire.Pointer) *candidate {
 func (t *table) mostCrowdedLoss() int {
 	best, least := 1, 0.0
 	for i := 1; i < len(t.lost)-1; i++ {
-		spacing := t.lost[i+1].lostAt - t.lost[i-1].lostAt + t.self.Jitter(base.MinSilence)
+		spacing := t.lost[i+1].lostAt - t.lost[i-1].lostAt + t.self.Jitter(lostTogether)
 		if crowding := float64(spacing) / float64(t.self.Now-t.lost[i].lostAt+base.SweepEvery); i == 1 || crowding < least {
 			best, least = i, crowding
 		}

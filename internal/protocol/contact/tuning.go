@@ -12,6 +12,8 @@ const (
 	lostKnock = 2500 * time.Millisecond
 	minKnock  = 10 * time.Second
 	maxKnock  = 80 * time.Second
+	// Peers that were lost within lostTogether count as one outage.
+	lostTogether = 2 * time.Second
 	// seedKnock is the time between knocks that one seed gets from the whole fleet.
 	seedKnock = 200 * time.Millisecond
 	// knockersInPart is about how many knock on the seeds, of gateways that have found only one another.

@@ -119,4 +119,4 @@ func (tw *Twin) Await(share pacer.Share) {
 // Yielded reports whether this gateway has given its id up.
 func (tw *Twin) Yielded() bool { return tw.yielded }
 
-func (tw *Twin) audit() { tw.dueAt = min(tw.dueAt, tw.self.Now+base.MinSilence) }
+func (tw *Twin) audit() { tw.dueAt = min(tw.dueAt, tw.self.Now+base.Soon) }

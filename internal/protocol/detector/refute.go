@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -84,7 +85,7 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 // refuteThrough picks a gateway that has just been heard to tell all neighbors that this gateway lives, if that is in doubt.
 func (h *Helpers) refuteThrough(messenger netip.AddrPort, ownDelay base.Time) {
 	gap := peer.CallGap + ownDelay
-	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < base.MinSilence+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
+	if h.accusedAt > h.refutedAt && h.self.Now-h.accusedAt < safety.Verdict+gap && (h.self.Now-h.refutedAt).Abs() >= gap {
 		h.refutedAt, h.messenger = h.self.Now, messenger
 	}
 }

@@ -6,8 +6,12 @@ import (
 
 // These constants tune one gateway, and its caps apply on insertion. Gateways that differ in them still work together.
 const (
-	// deafAfter outlasts a fade, and the first try after it.
-	deafAfter = 1700 * time.Millisecond
+	// doubtLingers is how long after the last suspect the neighbors are still searched for one.
+	doubtLingers = 2 * time.Second
+	// A relay is relied on for relayProofLasts after it has worked, and given up when it has brought nothing for silentRelay.
+	relayProofLasts, silentRelay = 2 * time.Second, time.Second
+	// swampedToldFor is how long Syncs name a swamped neighbor, and lagOverToldIn how soon they say that a lag is over.
+	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.

@@ -1,6 +1,8 @@
 package exchange
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -9,8 +11,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// syncReserve is the room that a view leaves for the other messages of its datagram.
-const syncReserve = 64
+const (
+	// syncReserve is the room that a view leaves for the other messages of its datagram.
+	syncReserve = 64
+	// urgentLead is how long an urgent probe counts as having waited.
+	urgentLead = 2 * time.Second
+	// jammedEchoGap is the least time between unpaced echoes to one neighbor in a jam.
+	jammedEchoGap = time.Second
+)
 
 // answerAt puts echoes before all else, since a late one makes its receiver more patient with the dead.
 func (e *Exchange) answerAt(n *overlay.Neighbor) base.Time {
@@ -63,7 +71,7 @@ func (e *Exchange) syncNeighbors(share pacer.Share, dueAt func(*overlay.Neighbor
 		for _, n := range e.table.Neighbors {
 			at := dueAt(n)
 			if at == base.LongAgo {
-				at = e.self.Now - base.MinSilence // what is most urgent may recur for ever, so it outranks only so much waiting
+				at = e.self.Now - urgentLead // what is most urgent may recur for ever, so it outranks only so much waiting
 			}
 			if at < nextAt {
 				next, nextAt = n, at
@@ -85,7 +93,7 @@ func (e *Exchange) EchoUnpaced() {
 	}
 	for _, n := range e.table.Neighbors {
 		// In a jam they all try that often, and an echo for each try would keep it up.
-		rested := !e.pacer.Jammed() || !n.Lag.Recent(e.self.Now, base.MinSilence/2)
+		rested := !e.pacer.Jammed() || !n.Lag.Recent(e.self.Now, jammedEchoGap)
 		if n.Echo&base.TryMask >= base.BriefTries && rested && e.pacer.Admits(pacer.Echoes) {
 			e.sendSync(n, pacer.Echoes)
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// SpareFor is how long word that a gateway is swamped holds.
 	SpareFor = 16 * time.Second
+	// longestRest keeps the calls to a swamped gateway within what its askers will wait.
+	longestRest = 2 * time.Second
 	// maxSpared is few, since only those that stand out are spared.
 	maxSpared = 32
 )
@@ -44,7 +46,7 @@ func (t *Table) spareOf(id skipplus.ID) spared {
 }
 
 // Rest returns the least time between two calls to a gateway.
-func (t *Table) Rest(id skipplus.ID) base.Time { return min(t.spareOf(id).rest, base.MinSilence) }
+func (t *Table) Rest(id skipplus.ID) base.Time { return min(t.spareOf(id).rest, longestRest) }
 
 // Spares reports whether a gateway is spared.
 func (t *Table) Spares(id skipplus.ID) bool { return t.spareOf(id).until != base.LongAgo }

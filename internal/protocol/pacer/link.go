@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
 // linkBytesPerDatagram is the link that each datagram of the budget is sized for: a quarter more than it may fill.
@@ -95,7 +96,7 @@ func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
 
 // WokeLate discounts what was measured while this gateway was not listening.
 func (p *Pacer) WokeLate(late base.Time) {
-	if late < base.Stall {
+	if late < safety.Stall {
 		// On a starved machine retries are not late answers' cure but their cause.
 		p.deviation = max(p.deviation, late/2)
 	}

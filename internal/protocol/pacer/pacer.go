@@ -65,7 +65,7 @@ func (p *Pacer) Audit() {
 	p.capacity.audit()
 	p.fadedAt = min(p.fadedAt, p.self.Now)
 	p.jam.age(p.self.Now)
-	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.MinSilence)
+	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.Soon)
 }
 
 // MaySend reports whether repair work that falls due at the given time can go

@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -104,13 +105,13 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"a crash that another judged": {func(t *trial) { t.watch.Report(began, true) }, Dead, 200 * ms, 300 * ms},
 		"a verdict on one just heard": {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 2200 * ms, 2300 * ms},
 		"a crash under heavy loss":    {func(t *trial) { t.loss = 0.5 }, Dead, 3 * time.Second, 4 * time.Second},
-		"an unmeasured peer":          {func(t *trial) { t.watch.roundTrip = 0 }, Dead, promisedRoundTrip, 4 * time.Second},
+		"an unmeasured peer":          {func(t *trial) { t.watch.roundTrip = 0 }, Dead, safety.LongestRoundTrip, 4 * time.Second},
 		"a peer on a small budget":    {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
 		"a peer that may be jammed":   {func(t *trial) { t.watch.said.fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
 		"a crash among jams":          {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
 		"a peer with a slow neighbor": {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 4 * time.Second, 4500 * ms},
 		"a peer heard for a while":    {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 6850 * ms, 7400 * ms},
-		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, base.MaxPatience, 18 * time.Second},
+		"a peer that only sends":      {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, safety.Patience, 18 * time.Second},
 		"a peer that is heard by an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(w *Watch, c *Conditions) { c.Link.Dropped(c.Now); w.heardAt = c.Now }
 		}, Abandoned, longestTrial, longestTrial + time.Second},
@@ -119,10 +120,10 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 3500 * ms, 4 * time.Second},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
-		}, Abandoned, base.MaxPatience, 16 * time.Second},
+		}, Abandoned, safety.Patience, 16 * time.Second},
 		"a peer that states 3 s": {func(t *trial) {
-			t.silent, t.roundTrip, t.watch.said.slack = never, promisedRoundTrip, uint8(promisedRoundTrip/wire.SlackUnit)
-		}, Alive, promisedRoundTrip, promisedRoundTrip},
+			t.silent, t.roundTrip, t.watch.said.slack = never, safety.LongestRoundTrip, uint8(safety.LongestRoundTrip/wire.SlackUnit)
+		}, Alive, safety.LongestRoundTrip, safety.LongestRoundTrip},
 	} {
 		trial := field(always, never)
 		test.change(&trial)
@@ -174,7 +175,7 @@ func TestOneSlowEchoHardlyLengthensARoundTrip(t *testing.T) {
 	if w.Echoed(0, 250*ms); w.roundTrip != 130*ms {
 		t.Errorf("after a passing queue: %v", w.roundTrip)
 	}
-	if w.Echoed(0, promisedRoundTrip); w.EchoTakes() != promisedRoundTrip {
+	if w.Echoed(0, safety.LongestRoundTrip); w.EchoTakes() != safety.LongestRoundTrip {
 		t.Errorf("after a change of path: %v", w.roundTrip)
 	}
 }
@@ -182,10 +183,10 @@ func TestOneSlowEchoHardlyLengthensARoundTrip(t *testing.T) {
 func TestALinksDelayIgnoresSlowPeersAndFollowsAChange(t *testing.T) {
 	link := NewOwnLink(0)
 	for at := base.Time(0); at < time.Minute; at += time.Second {
-		if link.Measured(at, promisedRoundTrip); at < 30*time.Second && at%(5*time.Second) == 0 {
+		if link.Measured(at, safety.LongestRoundTrip); at < 30*time.Second && at%(5*time.Second) == 0 {
 			link.Measured(at, fieldTrip)
 		}
-		if got := link.Delay(); at < 30*time.Second && got != fieldTrip || at >= 45*time.Second && got != promisedRoundTrip {
+		if got := link.Delay(); at < 30*time.Second && got != fieldTrip || at >= 45*time.Second && got != safety.LongestRoundTrip {
 			t.Fatalf("after %v: %v", at, got)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -114,7 +115,7 @@ func (t Trial) wait() base.Time {
 // lastWait is how long the echo of the last closing try is waited for.
 func (t Trial) lastWait() base.Time {
 	if t.w.roundTrip == 0 {
-		return max(t.wait(), promisedRoundTrip-fade)
+		return max(t.wait(), safety.LongestRoundTrip-safety.Fade)
 	}
 	return t.wait()
 }
@@ -139,7 +140,7 @@ func (t Trial) stall() base.Time {
 	if t.w.challenge.FirstAt < t.c.StarvingUntil {
 		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
 	}
-	return min(base.Time(8*lag.Seconds()*float64(lag)), longestStall)
+	return min(base.Time(8*lag.Seconds()*float64(lag)), safety.LongestStall)
 }
 
 // ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since
@@ -149,7 +150,7 @@ func (t Trial) ClosesAt() base.Time {
 	if t.w.Accused() {
 		calledAt = t.w.evidence.firstCallAt
 	}
-	return max(t.silentSince(), calledAt-(closingTries-1)*TryGap) + fade
+	return max(t.silentSince(), calledAt-(closingTries-1)*TryGap) + safety.Fade
 }
 
 // triesLeft is how many more tries a verdict needs.
@@ -212,8 +213,8 @@ func (t Trial) suspectGap() base.Time {
 		if !t.w.PresumedDead() && (t.c.Storm || !t.w.reported) {
 			gap = min(gap, 3*TryGap/2) // repair is waiting, or nobody else may be trying it
 		}
-		gap = max(gap, TryGap, t.w.Slack()/8, left-fade)
-		if outlasts := t.silentSince() + fade - t.c.Now; outlasts > 0 && outlasts < left {
+		gap = max(gap, TryGap, t.w.Slack()/8, left-safety.Fade)
+		if outlasts := t.silentSince() + safety.Fade - t.c.Now; outlasts > 0 && outlasts < left {
 			left = outlasts // the verdict of whoever reported it waits for this try
 		}
 		if gap+TryGap/2 > left {
@@ -248,22 +249,22 @@ func (t Trial) Calls() uint8 { return t.seen().calls }
 
 // CallAt is when others are next to be asked. The first call waits until a try was missed while this gateway's link worked.
 func (t Trial) CallAt() base.Time {
-	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+fade
+	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+safety.Fade
 	switch {
 	case q.calls == 0 && !link.WorkedAfter(firstAt):
 		return base.Never
 	case q.calls == 0 && link.since > firstAt+2*t.wait()+longestGap:
 		return link.since + longestGap + t.wait()
-	case closesAt > t.c.Now+base.MinSilence:
-		return closesAt - base.MinSilence // it has said that its link is full
+	case closesAt > t.c.Now+safety.Verdict:
+		return closesAt - safety.Verdict // it has said that its link is full
 	case q.calls == 0:
 		return t.c.Now
 	case q.calls == 1 && !t.w.reported:
 		return q.calledAt // one lost datagram must not decide
-	case q.calledAt < q.firstCallAt+fade && t.c.Suspects == 1:
-		return q.firstCallAt + fade // the others may have met a fade
+	case q.calledAt < q.firstCallAt+safety.Fade && t.c.Suspects == 1:
+		return q.firstCallAt + safety.Fade // the others may have met a fade
 	}
-	return q.calledAt + base.MinSilence + t.w.EchoTakes()
+	return q.calledAt + safety.Verdict + t.w.EchoTakes()
 }
 
 // Called notes that other gateways have been asked to try the suspect, some of them with this round trip.
@@ -283,7 +284,7 @@ func (t Trial) slowestWitness() base.Time { return t.w.Slowest() }
 // Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
 func (t Trial) Retry() bool {
 	w, now := t.w, t.c.Now
-	if now >= w.challenge.FirstAt+base.MaxPatience {
+	if now >= w.challenge.FirstAt+safety.Patience {
 		return false
 	}
 	w.excusedUntil, w.condemned = max(w.excusedUntil, now), false

@@ -7,26 +7,22 @@ import (
 )
 
 const (
-	// fade is the longest silence that a living gateway may keep, and a little for a try on its way.
-	fade = 1550 * time.Millisecond
-	// The closingTries follow it, TryGap apart.
+	// The closingTries follow a fade, TryGap apart.
 	closingTries = 3
 	// TryGap is the least time between two tries of a suspect, and longestGap the most, unless a round trip or the link calls for more.
 	TryGap, longestGap = 100 * time.Millisecond, 400 * time.Millisecond
 	// floodedGap is the time between tries of one whose link is full. The tries of all its neighbors could keep it so.
 	floodedGap = time.Second
-	// floodedPatience is how long one that keeps saying so may leave tries unanswered.
-	floodedPatience = time.Minute
 	// longestTrial ends any other wait.
 	longestTrial = 40 * time.Second
 	// CallGap is the least time between two calls to other gateways.
 	CallGap = 3 * TryGap
 	// A gateway whose round trip is over slowPeer is waited for apart.
 	slowPeer = 950 * time.Millisecond
-	// NotableLag is one that all neighbors are told of. It puts a verdict off by longestStall at most.
-	NotableLag, longestStall = 250 * time.Millisecond, 20 * time.Second
-	// The promises hold up to promisedRoundTrip.
-	promisedRoundTrip, longestRoundTrip = 3 * time.Second, 5 * time.Second
+	// NotableLag is one that all neighbors are told of.
+	NotableLag = 250 * time.Millisecond
+	// A round trip over longestRoundTrip is junk.
+	longestRoundTrip = 5 * time.Second
 	// fewestTries are needed for a verdict on a link with little loss. heardTries more are needed
 	// after a suspect was heard, since its link must be losing many.
 	fewestTries, heardTries = 9, 13

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -87,7 +88,7 @@ func (w *Watch) RoundTrip() base.Time { return w.roundTrip }
 func (w *Watch) Slack() base.Time { return period(w.said.slack) }
 
 // Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
-func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), promisedRoundTrip) }
+func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), safety.LongestRoundTrip) }
 
 // EchoTakes is how long an echo may take, lag apart.
 func (w *Watch) EchoTakes() base.Time { return max(w.roundTrip, w.Slack()) }
@@ -154,7 +155,7 @@ func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 // A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
 func (w *Watch) Report(now base.Time, verdict bool) {
 	w.reported = w.reported || !w.Accused()
-	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-fade
+	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-safety.Fade
 }
 
 // Reported reports whether another gateway was the first to tell of its silence.
@@ -169,15 +170,15 @@ func (w *Watch) Accused() bool { return w.evidence != nil && w.evidence.calls > 
 // Synced takes in what its newest Sync says about its silences.
 func (w *Watch) Synced(now base.Time, m *wire.Sync) {
 	// One that was silent too may have been in a fade, which has ended now.
-	deaf := m.Deaf && now-w.heardAt < base.MinSilence/2+w.Slack()
+	deaf := m.Deaf && now-w.heardAt < safety.Verdict/2+w.Slack()
 	w.said = statement{slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded}
 	w.saidCheck, w.heardAt, w.condemned = w.said.check(), now, false
 	switch {
 	case m.Flooded && !m.Neighbor && !m.Wanted:
 		// A hub goes on saying that its link is full only to those that it holds, or is about to.
-		w.excuse(now + base.MaxPatience - base.MinSilence)
+		w.excuse(now + safety.Patience - safety.FloodExcuse)
 	case m.Flooded:
-		w.excuse(now + base.MinSilence)
+		w.excuse(now + safety.FloodExcuse)
 	case !w.Probing():
 		w.excusedUntil = min(w.excusedUntil, now)
 	}
@@ -211,9 +212,9 @@ func (w *Watch) Helper() netip.AddrPort {
 // excuse starts its silence anew, from a time that may lie ahead. Being heard proves less than an echo, since a
 // gateway may send and not receive, so patience runs out. It is then let go without a verdict.
 func (w *Watch) excuse(until base.Time) {
-	last := w.challenge.FirstAt + base.MaxPatience
+	last := w.challenge.FirstAt + safety.Patience
 	if w.said.flooded || w.Lagging() {
-		last = w.challenge.FirstAt + floodedPatience // a full link may pass its answers to queries and none of its Syncs
+		last = w.challenge.FirstAt + safety.FloodedPatience // a full link may pass its answers to queries and none of its Syncs
 	}
 	if w.Probing() && until > last {
 		until, w.gathered().outlived = last, true
@@ -245,7 +246,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 	if w.roundTrip < 0 || w.roundTrip > longestRoundTrip {
 		w.roundTrip = 0
 	}
-	if w.excusedUntil > now+base.MaxPatience {
+	if w.excusedUntil > now+safety.Patience {
 		w.excusedUntil = now
 	}
 	w.heardAt, w.echoedAt, w.shunnedUntil = min(w.heardAt, now), min(w.echoedAt, now), min(w.shunnedUntil, now+base.ShunFor)
@@ -259,7 +260,7 @@ func (w *Watch) Audit(now, sweep base.Time) {
 // Scramble sets the state to junk. The last two states are left out, as a neighbor leaves the table on entering them.
 func (w *Watch) Scramble(s base.Scrambler) {
 	small := func() uint8 { return uint8(s.Either(0)) }
-	stated := func() uint8 { return small() % uint8(promisedRoundTrip/wire.SlackUnit) }
+	stated := func() uint8 { return small() % uint8(safety.LongestRoundTrip/wire.SlackUnit) }
 	*w = Watch{
 		state: State(s.IntN(int(Dead))), confirmed: s.Flag(), reported: s.Flag(), condemned: s.Flag(), unrest: small(), counter: s.Uint32(),
 		said:      statement{uint8(s.Uint32()), stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -135,14 +135,14 @@ func TestOneRostersWordEndsTheWaitUnlessANeighborHasDiedSince(t *testing.T) {
 func TestAFewFoundAFleetLaterWhileAnyHasASilentSeed(t *testing.T) {
 	for name, spoil := range map[string]func(*rig){
 		"its own":      func(r *rig) { r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(beyond).Address}) },
-		"a neighbor's": func(r *rig) { r.says[near] = wire.Standing{Unanswered: wire.SpanOf(base.MaxPatience)} },
+		"a neighbor's": func(r *rig) { r.says[near] = wire.Standing{Unanswered: wire.SpanOf(safety.Patience)} },
 	} {
 		r := newRig(t, false, near)
 		r.Neighbor(near).Joining, r.says[near] = true, wire.Standing{}
 		spoil(r)
 		r.pass(moment)
 		r.says[near] = wire.Standing{}
-		r.pass(base.MaxPatience - time.Second)
+		r.pass(safety.Patience - time.Second)
 		r.mustBeJoined(name, false)
 		r.pass(2 * time.Second)
 		r.mustBeJoined(name, true)

@@ -8,29 +8,20 @@ package tenure
 
 import (
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/detector"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-const (
-	// leastTenure, and some round trips, are what repair is given to find whoever runs in a stretch that a range has gained.
-	leastTenure = 2500 * time.Millisecond
-	// After settledAfter more, even a survivor on the slowest link has been found.
-	settledAfter = 15 * time.Second
-	// relayedRepair is how much longer repair is given near a block. A survivor there learns late of the deaths, and must find relays.
-	relayedRepair = 5 * time.Second
-	// shatteredRepair is how much longer it is given where many have gone. Some survivors are then left with hardly a neighbor.
-	shatteredRepair = 2500 * time.Millisecond
-	maxFormer       = 256
-)
+// maxFormer caps the former neighbors that are remembered.
+const maxFormer = 256
 
 var lineEnds = [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
 
@@ -100,12 +91,17 @@ func New(parts Parts) Tenure {
 
 // needs returns how long an id must have lain in range.
 func (t *Tenure) needs(age Age) base.Time {
-	exchange := max(t.Pacer.RoundTrip(), base.Time(t.Detector.Slack())*wire.SlackUnit) + t.Self.Lag
-	return leastTenure + 3*exchange + base.Time(age)*settledAfter
+	return t.Link().Repair() + base.Time(age)*safety.Settling
+}
+
+// Link returns the measurements that the waits of a denial are derived from.
+func (t *Tenure) Link() safety.Link {
+	slack := base.Time(t.Detector.Slack()) * wire.SlackUnit
+	return safety.Link{RoundTrip: t.Pacer.RoundTrip(), Echo: t.Pacer.Timeout(0), Slack: slack, Lag: t.Self.Lag}
 }
 
 // deafAt is when the silence of all neighbors is longer than an idle fleet explains.
-func (t *Tenure) deafAt() base.Time { return t.heardAt + base.AdjacentEvery + 4*t.Pacer.Timeout(0) }
+func (t *Tenure) deafAt() base.Time { return t.heardAt + t.Link().DeafAfter(base.AdjacentEvery) }
 
 // Holds reports whether there is any tenure of an age.
 func (t *Tenure) Holds(age Age) bool {
@@ -238,7 +234,7 @@ func (t *Tenure) Audit() {
 	if len(t.former) == 0 {
 		t.former = nil
 	}
-	t.join.listedAt, t.join.foundAt = min(t.join.listedAt, now+base.MaxPatience), min(t.join.foundAt, now+base.MaxPatience)
+	t.join.listedAt, t.join.foundAt = min(t.join.listedAt, now+safety.Patience), min(t.join.foundAt, now+safety.Patience)
 }
 
 // Scramble sets all state to junk.

@@ -46,7 +46,7 @@ func (w *Watcher) Audit() {
 	if !w.cutOff {
 		w.checkGaps()
 	}
-	w.limiter.opensAt = min(w.limiter.opensAt, now+base.MinSilence)
+	w.limiter.opensAt = min(w.limiter.opensAt, now+base.Soon)
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
 	w.sampleAt, s.restUntil = min(w.sampleAt, now+max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
 	s.waitingSince = min(s.waitingSince, now)
@@ -86,7 +86,7 @@ func (p *Publisher) Audit() {
 	if p.repeatAt != base.Never {
 		p.repeatAt = min(p.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
 	}
-	p.limiter.opensAt = min(p.limiter.opensAt, now+base.MinSilence)
+	p.limiter.opensAt = min(p.limiter.opensAt, now+base.Soon)
 }
 
 // Scramble sets all state to junk, but for the run and the profile, which are settings.

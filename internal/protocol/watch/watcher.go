@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -121,7 +122,7 @@ func (w *Watcher) whyCutOff() string {
 // deafAt allows for the time between the probes of an idle overlay, and for a fade.
 // It is later than tenure's, since a wide watch takes minutes to fill again.
 func (w *Watcher) deafAt() base.Time {
-	return w.heardAt + base.AdjacentEvery + base.MinSilence*3/4 + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.Table.Quickest().EchoTakes())
+	return w.heardAt + base.AdjacentEvery + safety.LongestFade + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.Table.Quickest().EchoTakes())
 }
 
 // listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.

@@ -1,0 +1,33 @@
+package safety
+
+import "time"
+
+// The waits of tenure.
+const (
+	// repair, and repairExchanges, are what it takes to find whoever runs in a stretch that a range has gained:
+	// one exchange to learn of it, one to prove it and one for its view. repair lets a fade, or a few lost tries, hold those up.
+	repair, repairExchanges = LongestFade + time.Second, 3
+	// Settling is how much longer it takes until even a survivor on the slowest link has been found.
+	Settling = Patience
+	// RelayedRepair is how much longer repair takes near a block, where each of its tries may first go the direct way in vain.
+	RelayedRepair = 2 * repair
+	// ShatteredRepair is how much longer it takes where many have gone. Some survivors then have hardly a neighbor, and need two rounds of it.
+	ShatteredRepair = repair
+	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
+	UnlistedVeto = Verdict
+	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
+	Stall = Verdict
+	// deafEchoes of silence from all neighbors, past their probes, are more than chance explains.
+	deafEchoes = 4
+)
+
+// Repair is how long an id must have lain in range before its best kin may deny it.
+func (l Link) Repair() time.Duration { return repair + repairExchanges*l.exchange() }
+
+// DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.
+func (l Link) DeafAfter(probeEvery time.Duration) time.Duration {
+	return probeEvery + deafEchoes*l.Echo
+}
+
+// LastCall is how long a lost peer gets to answer from its last address, as after a heal.
+func (l Link) LastCall() time.Duration { return l.Echo }
