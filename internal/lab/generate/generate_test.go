@@ -219,7 +219,8 @@ func TestReplacedTablesStayWeaklyConnected(t *testing.T) {
 }
 
 func TestRandomKindsAreSensibleOnAnySeed(t *testing.T) {
-	for _, name := range []string{"storm-random", "weather-scan", "narrow-scan", "reclosers", "black-start", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash"} {
+	for _, name := range []string{"storm-random", "weather-scan", "narrow-scan", "reclosers", "black-start", "links-random", "crash-loop", "distant-survivor", "blocked-pairs", "one-crash",
+		"mixed-storm", "popular-on-narrow", "popular-in-weather", "control-centers"} {
 		for seed := range uint64(150) {
 			s, err := generate.New(name, generate.MinGateways+int(seed*seed%500), seed)
 			if err != nil {
@@ -256,6 +257,9 @@ func TestRandomStormsHaveEachTwistOftenButNotAlways(t *testing.T) {
 		note("weather", s.Groups["weather"] != nil)
 		note("narrow feeder", s.Groups["narrow"] != nil)
 		note("blackout", s.Groups["lost"] != nil)
+		note("mix of links", s.Groups["drizzle"] != nil)
+		note("crowd", s.Groups["popular"] != nil)
+		note("control center", s.Groups["centers"] != nil)
 		for _, f := range s.Faults {
 			if f.Op == scenario.OpStop {
 				stops[f.ID]++

@@ -23,7 +23,9 @@ type randomStorm struct {
 	// A start finds the disk that disks has for its gateway, or else one of usualDisks.
 	disks      map[int]scenario.Disk
 	usualDisks []scenario.Disk
-	marks      []mark
+	// gaspShare is that of the power cuts that give a last gasp.
+	gaspShare float64
+	marks     []mark
 }
 
 // mark is the beginning of a phase.
@@ -39,18 +41,39 @@ func newRandomStorm(b *builder, disks ...scenario.Disk) *randomStorm {
 	}
 }
 
-// stormAtRandom has one kind of trouble on about half of the seeds, and up to all five on the others.
+// stormAtRandom has one kind of trouble on about two fifths of the seeds, and up to all nine on the others.
 func stormAtRandom(b *builder) {
 	const from = calmLength
 	s := newRandomStorm(b, scenario.DiskKept, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskTorn)
-	const fronts, weather, narrow, reclosers, blackout = 0, 1, 2, 3, 4
-	first, together := pickOne(b.random, fronts, fronts, fronts, weather, narrow, reclosers, blackout), b.oneIn(2)
+	const (
+		fronts = iota
+		weather
+		narrow
+		reclosers
+		blackout
+		mixedLinks
+		crowdOnNarrow
+		crowdInWeather
+		centers
+	)
+	first := pickOne(b.random, fronts, fronts, fronts, weather, narrow, reclosers, blackout, mixedLinks, mixedLinks, crowdOnNarrow, crowdInWeather, centers)
+	together := !b.oneIn(3)
 	has := func(kind, oneIn int) bool { return kind == first || together && b.oneIn(oneIn) }
 	if has(blackout, 5) {
 		lost, returns := s.blackout(from)
 		for _, gateway := range s.sample(lost, s.random.IntN(3)+s.scaled(60)) {
 			s.newcomer(gateway, returns+s.millis(10_000, 90_000))
 		}
+	}
+	// A later trouble's links replace an earlier one's, so the one that sets them all comes first.
+	if has(mixedLinks, 4) {
+		s.mixedStorm(from)
+	}
+	if has(crowdOnNarrow, 6) {
+		s.popularOnNarrow(from)
+	}
+	if has(crowdInWeather, 6) {
+		s.popularInWeather(from)
 	}
 	if has(weather, 3) {
 		s.weather(from + b.within(calmLength))
@@ -60,6 +83,9 @@ func stormAtRandom(b *builder) {
 	}
 	if has(reclosers, 3) {
 		s.reclosers(from)
+	}
+	if has(centers, 5) {
+		s.controlCenters(from)
 	}
 	if has(fronts, 2) {
 		s.fronts(from)
@@ -295,7 +321,8 @@ func (s *randomStorm) switchPower(moving float64) {
 		case c.at < 0:
 			s.fleet[c.gateway].Up = false
 		default:
-			s.cutPower(c.at, []int{c.gateway})
+			gasps := s.gaspShare > 0 && s.random.Float64() < s.gaspShare
+			s.add(c.gateway, scenario.Fault{At: c.at, Op: scenario.OpStop, LastGasp: gasps})
 		}
 		vacant = append(vacant, s.slotOf(c.gateway))
 	}

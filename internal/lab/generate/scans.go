@@ -22,9 +22,8 @@ func alone(trouble func(*randomStorm, time.Duration)) func(*builder) {
 
 // weather kills nobody. It degrades two fifths of the line or more, and half of those gateways scan its feeders.
 func (s *randomStorm) weather(from time.Duration) {
-	wet, clears := s.group("weather", s.stretch(s.between(0.4, 0.48))), from+s.millis(70_000, 80_000)
-	s.onLinks(from, scenario.OpDegrade, "weather").Extra = scenario.Link{Loss: s.percent(9, 10), Delay: s.millis(70, 90), Jitter: s.millis(130, 150)}
-	s.onLinks(clears, scenario.OpUndegrade, "weather")
+	wet, clears := s.stretch(s.between(0.4, 0.48)), from+s.millis(70_000, 80_000)
+	s.rain("weather", wet, from, clears, scenario.Link{Loss: s.percent(9, 10), Delay: s.millis(70, 90), Jitter: s.millis(130, 150)})
 	scan := s.listFeeders(from+s.millis(0, 5000), clears, float64(len(s.fleet))/s.between(8, 9), wet)
 	scan.origins = s.part(wet, 0.5)
 }
@@ -43,12 +42,21 @@ func (b *builder) askers() []int {
 	return pickOne(b.random, nil, nil, b.part(b.everyone(), b.between(0.2, 0.5)))
 }
 
+// largeFeedersFirst returns all feeders in random order, but those of 30 gateways or more before the rest.
+func (b *builder) largeFeedersFirst() [][]int {
+	const large = 30
+	feeders := b.someFeeders(len(b.feeders))
+	slices.SortStableFunc(feeders, func(x, y []int) int { return cmp.Compare(min(len(y), large), min(len(x), large)) })
+	return feeders
+}
+
+func (b *builder) narrowLink() scenario.Link {
+	return scenario.Link{Delay: b.millis(110, 130), Jitter: b.millis(80, 100), Loss: b.percent(1.5, 2), KbitPerSecond: 64}
+}
+
 // narrowFeeders puts a few large feeders on 64 kbit/s. Each loses a third of its members or more, and draws a crowd.
 func (s *randomStorm) narrowFeeders(from time.Duration) {
-	const large = 30
-	feeders := s.someFeeders(len(s.feeders))
-	slices.SortStableFunc(feeders, func(x, y []int) int { return cmp.Compare(min(len(y), large), min(len(x), large)) })
-	link := scenario.Link{Delay: s.millis(110, 130), Jitter: s.millis(80, 100), Loss: s.percent(1.5, 2), KbitPerSecond: 64}
+	feeders, link := s.largeFeedersFirst(), s.narrowLink()
 	stagger := pickOne(s.random, time.Millisecond, 5*time.Second)
 	for _, feeder := range feeders[:min(3+s.random.IntN(2), len(feeders)/2)] {
 		s.putOn(s.group("narrow", feeder), "narrow", link)
