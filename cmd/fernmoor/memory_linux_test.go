@@ -49,6 +49,7 @@ func TestClientsCannotSwellTheAgent(t *testing.T) {
 	batch := `{"ids":["1"` + strings.Repeat(`,"0101000000000007"`, fernmoor.MaxBatch-1) + "]}"
 	stall(t, p.API, 10, fmt.Sprintf("POST /v1/lookups?timeout=60s%sContent-Length: %d\r\n\r\n%s", host, len(batch), batch))
 	stall(t, p.API, 100, "POST /v1/lookups"+host+"Content-Length: 1000\r\n\r\n{")
+	stall(t, p.API, 450, "GET /v1/watch?prefix=0/0"+host+"\r\n")
 	stall(t, p.API, 600, "GET /v1/gateways/2?timeout=60s"+host+"\r\n")
 	stall(t, p.API, 300, "GET /v1/gateways/2?timeout=60s"+host+headers.String()+"\r\n")
 	stall(t, p.API, 20, strings.Repeat("GET /openapi.json"+host+"\r\n", 1000))

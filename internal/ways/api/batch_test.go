@@ -33,6 +33,8 @@ func TestBadBatchesNameTheCause(t *testing.T) {
 		`{"ids":[17]}`:                 "not the JSON",
 		`{"id":["1"]}`:                 "unknown field",
 		`{"ids":["1"]}{"ids":["2"]}`:   "more after",
+		`{"ids":["1"]}}`:               "more after",
+		`{"ids":["1"]} ]`:              "more after",
 		`{"ids":["1","x"]}`:            "ids[1]: ",
 		batchOf(fernmoor.MaxBatch + 1): "limit of 65536",
 	} {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A body may take as long as the narrowest supported link needs, but may not stall.
-	leastBytesPerSecond = 4000
+	leastBytesPerSecond = door.LeastBytesPerSecond
 	bodyStallTimeout    = 10 * time.Second
 	// A body comes to about bodyGrowth times its length, as text, as ids and as their answers, and no batch to more than maxBodyCostBytes.
 	bodyGrowth, maxBodyCostBytes = 12, 11 << 20
@@ -55,10 +55,17 @@ func (u *upload) decode(statedBytes int64, value any) error {
 	decoder := json.NewDecoder(u)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(value)
-	if err == nil && decoder.More() {
-		err = errors.New("there is more after the first value")
+	if err != nil {
+		return err
 	}
-	return err
+	switch _, err = decoder.Token(); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err == nil, errors.As(err, new(*json.SyntaxError)):
+		return errors.New("there is more after the first value")
+	default:
+		return err
+	}
 }
 
 func (u *upload) Read(into []byte) (int, error) {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net"
 	"net/http"
+	"net/url"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
@@ -19,16 +20,45 @@ func Serve(listener net.Listener, config door.Config) *door.Server {
 	return door.Serve(listener, config)
 }
 
+// classes go by the start of a request's path. The first that fits counts.
+var classes = []struct {
+	prefix []byte
+	class  door.Class
+}{
+	{[]byte("/v1/gateways"), door.Question},
+	{[]byte("/v1/picture"), door.Report},
+	{[]byte("/v1/watch/outage"), door.Report},
+	{[]byte("/v1/watch"), door.Watch},
+	{[]byte("/v1/health"), door.Bulk},
+	{[]byte("/v1/debug"), door.Bulk},
+}
+
 func classify(head []byte) door.Class {
-	switch {
-	case bytes.HasPrefix(head, []byte("GET /v1/gateways")):
-		return door.Question
-	case bytes.HasPrefix(head, []byte("GET /v1/picture")):
-		return door.Report
-	case bytes.HasPrefix(head, []byte("GET /v1/watch")), bytes.HasPrefix(head, []byte("GET /v1/health")), !bytes.HasPrefix(head, []byte("GET ")):
-		return door.Stream
+	method, rest, _ := bytes.Cut(head, []byte(" "))
+	target, _, _ := bytes.Cut(rest, []byte(" "))
+	path := pathOf(target)
+	for _, known := range classes {
+		if bytes.HasPrefix(path, known.prefix) {
+			return known.class
+		}
 	}
-	return door.Local
+	if string(method) == http.MethodGet || string(method) == http.MethodHead {
+		return door.Local
+	}
+	return door.Bulk
+}
+
+// pathOf returns the path by which a request will be routed. Its target may be a whole URL, and may have escapes.
+func pathOf(target []byte) []byte {
+	path, _, _ := bytes.Cut(target, []byte("?"))
+	if bytes.HasPrefix(path, []byte("/")) && !bytes.Contains(path, []byte("%")) {
+		return path
+	}
+	parsed, err := url.ParseRequestURI(string(path))
+	if err != nil {
+		return nil // net/http refuses it at once.
+	}
+	return []byte(parsed.Path)
 }
 
 // explain words the answers that the door gives by itself.

@@ -153,6 +153,18 @@ func TestFormsOfRequest(t *testing.T) {
 	}
 }
 
+func TestTheDoorsOwnErrorsAreDated(t *testing.T) {
+	h := openHouse(t)
+	for _, text := range []string{get("/a", "Cookie: "+strings.Repeat("c", MaxHeadBytes)), "\x16\x03\x01"} {
+		response, err := http.ReadResponse(h.visit(t, text).reader, nil)
+		must(t, err)
+		must(t, response.Body.Close())
+		if _, err := http.ParseTime(response.Header.Get("Date")); err != nil {
+			t.Errorf("%s: %v", response.Status, err)
+		}
+	}
+}
+
 func TestPipelinedRequestsRunTogetherAndAreAnsweredInOrder(t *testing.T) {
 	h := openHouse(t)
 	v := h.visit(t, get("/ask/wait")+get("/ask/quick")+get("/ask/wait"))

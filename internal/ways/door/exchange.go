@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,24 +58,14 @@ func (e *exchange) Read(into []byte) (int, error) {
 }
 
 func (e *exchange) Write(data []byte) (int, error) {
-	if !e.awaitTurn() {
-		return 0, os.ErrDeadlineExceeded
-	}
+	e.awaitTurn()
 	e.caller.server.config.Gateway.Attend()
 	return e.caller.write(data)
 }
 
-func (e *exchange) awaitTurn() bool {
-	if e.turn == nil {
-		return true
-	}
-	select {
-	case <-e.turn:
-		e.turn = nil
-		return true
-	case <-time.After(turnTimeout):
-		e.caller.abort()
-		return false
+func (e *exchange) awaitTurn() {
+	if e.turn != nil {
+		<-e.turn
 	}
 }
 
@@ -84,9 +73,7 @@ func (e *exchange) awaitTurn() bool {
 func (e *exchange) Close() error {
 	e.closing.Do(func() {
 		c := e.caller
-		if e.turn != nil {
-			<-e.turn
-		}
+		e.awaitTurn()
 		if !e.last && !e.answered.Load() {
 			c.abort()
 		}

@@ -14,23 +14,28 @@ const (
 	Local Class = iota
 	// Question is a request to the fleet. It is also refused while the gateway is busy. Its answer cannot be a stream.
 	Question
-	// Report is a large answer of the agent's own, which must come when it is busy and when streams are many.
+	// Report is a large answer of the agent's own, which must come when it is busy and whatever else is open.
 	Report
-	// Stream is a request that sends a body or lasts.
-	Stream
+	// Watch is a request that lasts for as long as its client likes.
+	Watch
+	// Bulk is a request that sends a body, or works through much of the fleet.
+	Bulk
 	// arriving is the memory for heads that are not whole yet.
 	arriving
 	classes
 )
 
 // classBytes is what all requests of a class may hold together.
-var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 << 20, Stream: 12 << 20, arriving: 2 << 20}
+var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 2 << 20}
 
 // account is what is left of something, such as a class's memory.
 type account struct{ free atomic.Int64 }
 
+// charge takes an amount, and reports whether there was that much. If not, the caller must release it.
+func (a *account) charge(amount int) bool { return a.free.Add(-int64(amount)) >= 0 }
+
 func (a *account) reserve(amount int) bool {
-	if a.free.Add(-int64(amount)) < 0 {
+	if !a.charge(amount) {
 		a.release(amount)
 		return false
 	}
@@ -39,21 +44,34 @@ func (a *account) reserve(amount int) bool {
 
 func (a *account) release(amount int) { a.free.Add(int64(amount)) }
 
-// reserve charges for a new request. A stream also keeps its connection from being reused, so it takes one of the places for streams.
+// placesOf returns the accounts from which a request of a class takes one place, since it keeps its connection from others.
+func (s *Server) placesOf(class Class) []*account {
+	switch class {
+	case Watch:
+		return []*account{&s.watchPlaces, &s.lastingPlaces}
+	case Bulk:
+		return []*account{&s.lastingPlaces}
+	default:
+		return nil
+	}
+}
+
+// reserve charges for a new request.
 func (s *Server) reserve(class Class, bytes int) bool {
-	if class == Stream && !s.streamPlaces.reserve(1) {
-		return false
+	fits := s.accounts[class].charge(bytes)
+	for _, places := range s.placesOf(class) {
+		fits = places.charge(1) && fits
 	}
-	if !s.accounts[class].reserve(bytes) {
-		s.release(class, 0)
-		return false
+	if !fits {
+		s.release(class, bytes)
 	}
-	return true
+	return fits
 }
 
 func (s *Server) release(class Class, bytes int) {
-	if s.accounts[class].release(bytes); class == Stream {
-		s.streamPlaces.release(1)
+	s.accounts[class].release(bytes)
+	for _, places := range s.placesOf(class) {
+		places.release(1)
 	}
 }
 

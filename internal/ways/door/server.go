@@ -17,14 +17,11 @@ const (
 	MaxConnections    = 2048
 	MaxTLSConnections = 256
 	MaxHeadBytes      = 32 << 10
-	// keptFromStreams of the connections are always there for lookups, health checks and scrapes.
-	keptFromStreams = 32
+	// Watches leave keptFromWatches of the connections to others. Bulk requests may take half of those,
+	// so the rest are always there for lookups, health checks and scrapes.
+	keptFromWatches = 32
 
-	readTimeout = 10 * time.Second
-	// stallTimeout ends a connection whose client takes in nothing.
-	stallTimeout = 10 * time.Second
-	// turnTimeout ends one that has pipelined a request behind a stream. It outlasts any lookup.
-	turnTimeout  = 90 * time.Second
+	readTimeout  = 10 * time.Second
 	idleTimeout  = 2 * time.Minute
 	closeTimeout = time.Second
 
@@ -35,7 +32,7 @@ const (
 type Config struct {
 	Handler http.Handler
 	Gateway Gateway
-	// Classify sorts a request by the first bytes of its head.
+	// Classify sorts a request by its head.
 	Classify func(head []byte) Class
 	// Explain returns the JSON body of an answer that the door gives by itself.
 	Explain func(code int, reason string) []byte
@@ -48,15 +45,15 @@ type Config struct {
 	Log         *slog.Logger
 }
 
-// Server serves HTTP/1.1. Pipelined GETs run at the same time, and are answered in order.
+// Server serves HTTP/1.1. Pipelined questions run at the same time, and are answered in order.
 type Server struct {
 	config Config
 	// refusals are refusalsPerWrite whole responses.
 	refusals []byte
 	tls      *tls.Config
 
-	// streamPlaces are the connections that streams may yet take.
-	streamPlaces account
+	// watchPlaces are the connections that watches may yet take, and lastingPlaces those left for watches and bulk requests together.
+	watchPlaces, lastingPlaces account
 
 	lobby *Lobby
 	lent  lender
@@ -95,7 +92,9 @@ func Listen(address string) (net.Listener, error) {
 // Serve starts serving.
 func Serve(listener net.Listener, config Config) *Server {
 	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}, questions: make(chan *exchange)}
-	s.refusals = bytes.Repeat(s.response(http.StatusServiceUnavailable, "", "keep-alive"), refusalsPerWrite)
+	// These are made in advance, so they have no Date. RFC 9110 allows that for a code from 500 up.
+	head, body := s.response(http.StatusServiceUnavailable, "", "Connection: keep-alive\r\n")
+	s.refusals = bytes.Repeat(append(head, body...), refusalsPerWrite)
 	if s.ledger = newLedger(config.Scale); config.Beside != nil {
 		s.ledger = config.Beside.ledger
 	}
@@ -107,20 +106,24 @@ func Serve(listener net.Listener, config Config) *Server {
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return config.Certificate(), nil },
 		}
 	}
-	s.streamPlaces.free.Store(int64(places - keptFromStreams))
+	s.watchPlaces.free.Store(int64(places - keptFromWatches))
+	s.lastingPlaces.free.Store(int64(places - keptFromWatches/2))
 	go func() { _ = s.inner().Serve(s.lent) }() // It ends only when Close ends the lending.
 	s.lobby = OpenLobby(listener, places, config.Log, s.serveGuest)
 	return s
 }
 
-func (s *Server) response(code int, reason, connection string) []byte {
-	text := fmt.Appendf(nil, "HTTP/1.1 %d %s\r\nConnection: %s\r\n", code, http.StatusText(code), connection)
+// response returns an answer of the door's own. Each of the further headers ends with its line break.
+func (s *Server) response(code int, reason, headers string) (head, body []byte) {
+	head = fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n%s", code, http.StatusText(code), headers)
 	if code == http.StatusServiceUnavailable {
-		text = append(text, "Retry-After: 1\r\n"...)
+		head = append(head, "Retry-After: 1\r\n"...)
 	}
-	body := s.config.Explain(code, reason)
-	return fmt.Appendf(text, "Content-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	body = s.config.Explain(code, reason)
+	return fmt.Appendf(head, "Content-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: %d\r\n\r\n", len(body)), body
 }
+
+func dateHeader() string { return "Date: " + time.Now().UTC().Format(http.TimeFormat) + "\r\n" }
 
 type exchangeKey struct{}
 

@@ -2,7 +2,9 @@ package door
 
 import (
 	"errors"
+	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,4 +25,18 @@ func limitBacklog(_, _ string, listener syscall.RawConn) error {
 		return err // An emulated kernel may lack them, and serves all the same.
 	}
 	return errors.Join(err, refusal)
+}
+
+// limitStalls changes how long the kernel waits for one connection's client. It counts the time for which a client takes in nothing, too.
+func limitStalls(conn net.Conn, limit time.Duration) {
+	stream, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	// These fail only once the client has gone, or on a kernel that has no such limit.
+	if raw, err := stream.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+		})
+	}
 }

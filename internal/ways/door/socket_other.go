@@ -2,6 +2,12 @@
 
 package door
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+	"time"
+)
 
 func limitBacklog(_, _ string, _ syscall.RawConn) error { return nil }
+
+func limitStalls(net.Conn, time.Duration) {}

@@ -47,8 +47,8 @@ func (r *rationed) Read(into []byte) (int, error) {
 }
 
 // handshake returns nil if it fails.
-func (s *Server) handshake(guest *Guest) net.Conn {
-	raw := &rationed{impatient{guest}, s.config.Gateway, maxSealedBytes}
+func (s *Server) handshake(guest net.Conn) net.Conn {
+	raw := &rationed{guest, s.config.Gateway, maxSealedBytes}
 	conn := sealedConn{tls.Server(raw, s.tls), raw}
 	_ = guest.SetDeadline(time.Now().Add(readTimeout)) // If it fails, so does the handshake.
 	err := conn.HandshakeContext(s.ctx)
@@ -57,7 +57,7 @@ func (s *Server) handshake(guest *Guest) net.Conn {
 		return conn
 	}
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
-		_, _ = io.WriteString(guest, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
+		_, _ = io.WriteString(guest, "HTTP/1.0 400 Bad Request\r\n"+dateHeader()+"\r\nClient sent an HTTP request to an HTTPS server.\n")
 	}
 	// This is the caller's fault, with which anyone could fill the log.
 	s.config.Log.Debug("TLS handshake failed", "from", guest.RemoteAddr(), "error", err)

@@ -1,0 +1,43 @@
+package door
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/rawio"
+)
+
+func TestAWriteLastsWhileItsReaderKeepsUp(t *testing.T) {
+	// A reader's kernel takes so much at once, and then nothing until that has been read.
+	const gulpBytes, answerBytes = 256 << 10, 2 << 20
+	const readingAGulp = gulpBytes * time.Second / LeastBytesPerSecond
+	for name, c := range map[string]struct {
+		pause  time.Duration
+		hoards bool
+		// cutBy is zero if the whole answer must be written.
+		cutBy time.Duration
+	}{
+		"the slowest reader": {pause: readingAGulp},
+		"one that stops":     {pause: time.Hour, cutBy: readingAGulp + 2*stallTimeout},
+		"one that hoards":    {pause: readingAGulp, hoards: true, cutBy: stallTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			near, far := net.Pipe()
+			go func() {
+				for err := error(nil); err == nil; time.Sleep(c.pause) {
+					_, err = io.CopyN(io.Discard, far, gulpBytes)
+				}
+			}()
+			began, p := time.Now(), &patient{Guest: &Guest{Conn: rawio.Wrap(near)}, hoards: func() bool { return c.hoards }}
+			written, err := p.Write(make([]byte, answerBytes))
+			if whole := written == answerBytes && err == nil; whole != (c.cutBy == 0) || !whole && time.Since(began) > c.cutBy {
+				t.Errorf("%s: %d bytes were written in %v: %v", name, written, time.Since(began), err)
+			}
+			must(t, near.Close())
+			time.Sleep(2 * c.pause) // The reader ends.
+		})
+	}
+}
