@@ -210,7 +210,11 @@ func (w *World) nextDue() time.Duration {
 
 func (w *World) runWindow(end time.Duration) {
 	w.phase ^= 1
-	w.eachShard(w.recentEvents, func(s *shard) { s.run(w, end) })
+	if len(w.shards) == 1 {
+		w.shards[0].run(w, end) // Most windows of a small fleet hold one event, which costs less than sharing it out.
+	} else {
+		w.eachShard(w.recentEvents, func(s *shard) { s.run(w, end) })
+	}
 	w.now, w.recentEvents = end, 0
 	for _, s := range w.shards {
 		w.recentEvents += s.events

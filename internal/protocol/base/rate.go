@@ -21,10 +21,14 @@ func (r *Rate) Add(now Time, events float64) {
 
 // LevelAt returns about how many events the last RateMemory held.
 func (r *Rate) LevelAt(now Time) float64 {
-	if elapsed := now - r.At; elapsed >= 0 && elapsed < 16*RateMemory && r.Level >= 0 && r.Level < math.MaxUint32 {
-		return r.Level * math.Exp(-float64(elapsed)/float64(RateMemory))
+	elapsed := now - r.At
+	switch plausible := r.Level > 0 && r.Level < math.MaxUint32; {
+	case !plausible || elapsed < 0 || elapsed >= 16*RateMemory:
+		return 0
+	case elapsed == 0:
+		return r.Level
 	}
-	return 0
+	return r.Level * math.Exp(-float64(elapsed)/float64(RateMemory))
 }
 
 // Share returns the part of all time that the events take, if each takes so long.

@@ -66,14 +66,24 @@ func sampleOf(table *overlay.Table) (s sample) {
 		if i > 0 && hints[i-1].ID == hint.ID || len(neighbors) > 0 && neighbors[0].ID == hint.ID {
 			continue
 		}
-		after, _ := slices.BinarySearch(tops, hint.TopBits)
-		s.known[max(shared(tops[max(after-1, 0)], hint.TopBits), shared(tops[min(after, len(tops)-1)], hint.TopBits))]++
+		s.known[mostShared(tops, hint.TopBits)]++
 	}
 	for depth := range maxDepth {
 		s.cells[depth+1] += s.cells[depth]
 		s.known[maxDepth-1-depth] += s.known[maxDepth-depth]
 	}
 	return s
+}
+
+// mostShared returns the most leading bits that any of the sorted tops shares with another.
+// Bits are random, so it bisects by arithmetic: the processor would guess half of any branches wrong.
+func mostShared(tops []uint16, other uint16) int {
+	at := 0
+	for left := len(tops); left > 1; left -= left / 2 {
+		below := (int(tops[at+left/2]) - int(other)) >> (bits.UintSize - 1)
+		at += left / 2 & below
+	}
+	return max(shared(tops[at], other), shared(tops[min(at+1, len(tops)-1)], other))
 }
 
 func shared(a, b uint16) int { return bits.LeadingZeros16(a ^ b) }

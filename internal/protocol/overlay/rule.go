@@ -88,13 +88,21 @@ func (r Rule) Heir(id skipplus.ID) *Neighbor {
 // take reports whether the hint can be counted on. If not, the rule also picks those that it would displace.
 func (r Rule) Picks(side base.Side, take func(*Hint) bool) {
 	s, taken := r.Selector(side), r.id
-	for i := r.hints.Beside(r.id, side); r.hints.Has(i); i += side.Step() {
-		h := &r.hints.Entries[i]
-		n, bits := s.MoveTo(h.ID), r.bitsOf(h)
-		if h.ID != taken && !s.Wants(bits) || n != nil && n.Address == r.hints.Pointer(*h).Address {
+	entries, step, top, most := r.hints.Entries, side.Step(), TopBits(r.bits), TopBits(s.Spread())
+	// held is the last hint that was found to be a neighbor's own pointer. Many views have each of those.
+	var held *Hint
+	for i := r.hints.Beside(r.id, side); i >= 0 && i < len(entries); i += step {
+		h := &entries[i]
+		if h.TopBits^top > most && h.ID != taken || held != nil && h.ID == held.ID && h.address == held.address {
 			continue
 		}
-		if take(h) && n == nil {
+		n, bits := s.MoveTo(h.ID), r.bitsOf(h)
+		most = TopBits(s.Spread())
+		switch {
+		case h.ID != taken && !s.Wants(bits):
+		case n != nil && n.Address == r.hints.Pointer(*h).Address:
+			held = h
+		case take(h) && n == nil:
 			s.Pass(bits)
 			taken = h.ID
 		}

@@ -25,7 +25,7 @@ func (p *Pacer) State() State {
 	switch {
 	case p.Jammed():
 		return Jammed
-	case p.Flooded() || p.Waiting(Queries) >= p.depth(Queries) || p.self.SteadyLag() > base.SlowRoundTrip:
+	case p.Flooded() || p.Waiting(Queries) > 0 && p.Waiting(Queries) >= p.depth(Queries) || p.self.SteadyLag() > base.SlowRoundTrip:
 		return Full
 	case p.Slowed() && p.pressure() > 0.5 || p.Backlog() > p.self.Round || p.self.Lagging():
 		return Queued
@@ -53,6 +53,9 @@ func (p *Pacer) Cost() base.Time {
 
 // Takes is how long the budget and the link need for so many queries or reports.
 func (p *Pacer) Takes(datagrams int) base.Time {
+	if datagrams == 0 {
+		return 0 // the usual backlog, which so costs no divisions
+	}
 	return p.self.Round * base.Time(datagrams) / base.Time(p.Budget())
 }
 

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+	"sort"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -48,7 +49,8 @@ type cover struct {
 }
 
 func (p *proof) search(id skipplus.ID) (int, bool) {
-	return slices.BinarySearchFunc(p.entries, id, func(e entry, id skipplus.ID) int { return cmp.Compare(e.ID, id) })
+	i := sort.Search(len(p.entries), func(i int) bool { return p.entries[i].ID >= id }) // by index, as entries are too large to copy
+	return i, i < len(p.entries) && p.entries[i].ID == id
 }
 
 // enter returns the entry for an id, which is valid until the next is added.

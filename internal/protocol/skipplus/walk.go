@@ -1,5 +1,7 @@
 package skipplus
 
+import "math/bits"
+
 // Walk selects SKIP+ neighbors on one side of a gateway, at all levels in one
 // pass. Show it the gateways of that side in order, nearest first.
 //
@@ -20,6 +22,9 @@ func (w *Walk) Wants(other Bits) bool {
 	shared := uint64(2)<<Level(w.self, other) - 1
 	return shared&^(w.same&w.diff) != 0
 }
+
+// Spread has ones in all the bits in which a gateway that is wanted from here on may differ from the walker.
+func (w *Walk) Spread() Bits { return ^Bits(0) >> bits.TrailingZeros64(^(w.same & w.diff)) }
 
 // Pass moves the walk past a gateway and reports whether it is a neighbor.
 func (w *Walk) Pass(other Bits) bool {
