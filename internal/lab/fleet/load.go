@@ -157,7 +157,7 @@ func (p *Player) reply(answer gateway.Answer) record.Reply {
 	if answer.Outcome == gateway.Found {
 		listed = []wire.Pointer{answer.Gateway}
 	}
-	reply := record.Reply{Outcome: outcomes[answer.Outcome], Hops: answer.Hops, More: answer.More, Next: answer.Next}
+	reply := record.Reply{Outcome: outcomes[answer.Outcome], Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned}
 	for _, pointer := range listed {
 		reply.Gateways = append(reply.Gateways, scenario.Pointer{ID: pointer.ID, Slot: p.layout.Slot(pointer.Address)})
 	}

@@ -19,7 +19,7 @@ func (p *Player) startWatcher(m *member, l *life) {
 	if len(ranges) == 0 || p.recorder == nil {
 		return
 	}
-	l.watch.writeNews(record.Begun, scenario.Pointer{})
+	l.watch.writeNews(record.Watched{News: record.Begun})
 	go func() {
 		l.Watch(context.Background(), ranges, func(event fernmoor.Event) {
 			news, known := newsOf[event.Kind]
@@ -27,19 +27,21 @@ func (p *Player) startWatcher(m *member, l *life) {
 				news = record.Left
 			}
 			if known {
-				l.watch.writeNews(news, scenario.Pointer{ID: event.Gateway.ID, Slot: p.layout.Slot(event.Gateway.Address)})
+				peer := scenario.Pointer{ID: event.Gateway.ID, Slot: p.layout.Slot(event.Gateway.Address)}
+				l.watch.writeNews(record.Watched{News: news, Peer: peer, Partitioned: event.Partitioned})
 			}
 		})
 		if !l.stopped.Load() {
-			l.watch.writeNews(record.Stale, scenario.Pointer{}) // the stream has broken
+			l.watch.writeNews(record.Watched{News: record.Stale}) // the stream has broken
 		}
 	}()
 }
 
-func (w *watch) writeNews(news record.News, peer scenario.Pointer) {
+func (w *watch) writeNews(event record.Watched) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.recorder != nil {
-		w.recorder.Write(record.Watched{At: w.recorder.now(), Gateway: w.id, News: news, Peer: peer})
+		event.At, event.Gateway = w.recorder.now(), w.id
+		w.recorder.Write(event)
 	}
 }

@@ -200,6 +200,7 @@ type answerBody struct {
 
 func (b *answerBody) answer() (gateway.Answer, error) {
 	answer := gateway.Answer{Reason: gateway.Reason(b.Reason), Gateway: wire.Pointer{ID: b.Gateway.ID, Address: b.Gateway.Address}, Hops: b.Hops}
+	answer.Partitioned = b.Partitioned
 	for _, member := range b.Gateways {
 		answer.Members = append(answer.Members, wire.Pointer{ID: member.ID, Address: member.Address})
 	}

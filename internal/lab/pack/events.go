@@ -109,7 +109,7 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 	case kindWatched:
 		e, _ := in.event.(record.Watched)
 		c.time("news time", &e.At, last.watched.At)
-		number(c, "news", &e.News, record.Up)
+		marked(c, "news", &e.News, &e.Partitioned, record.Up)
 		c.pointer("member", &e.Peer, last.watched.Peer.ID)
 		e.Gateway = in.gateway
 		last.watched = e
@@ -121,6 +121,13 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 		last.traffic = e
 		return e
 	}
+}
+
+// marked codes an outcome or news and its mark as one number.
+func marked[Kind record.Outcome | record.News](c *coder, column string, kind *Kind, partitioned *bool, guess Kind) {
+	stored := record.WithMark(*kind, *partitioned)
+	number(c, column, &stored, int(guess))
+	*kind, *partitioned = record.CutMark[Kind](stored)
 }
 
 func (c *coder) traffic(e *record.Traffic, last record.Traffic) {
@@ -154,7 +161,7 @@ func (c *coder) attempt(r *record.Request, a, previous *record.Attempt) {
 	c.time("answered", &a.Answered, a.Sent)
 	c.time("timeout", &a.Timeout, timeoutGuess)
 	c.id("page", &a.From, r.Range.From)
-	number(c, "outcome", &a.Outcome, 0)
+	marked(c, "outcome", &a.Outcome, &a.Partitioned, 0)
 	number(c, "hops", &a.Hops, 0)
 	c.pointers("listed", &a.Gateways, a.From)
 	if c.flag("more", &a.More); a.More {

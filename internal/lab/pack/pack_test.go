@@ -37,7 +37,7 @@ func TestPackingLosesNothing(t *testing.T) {
 	}
 	var whole bytes.Buffer
 	writer := record.NewWriter(&whole, sim.Header)
-	paged := record.Reply{Outcome: record.Complete, More: true, Next: 7, Gateways: []scenario.Pointer{{ID: 3, Slot: scenario.NoSlot}}}
+	paged := record.Reply{Outcome: record.Complete, More: true, Next: 7, Partitioned: true, Gateways: []scenario.Pointer{{ID: 3, Slot: scenario.NoSlot}}}
 	writer.Write(record.Request{Request: scenario.Request{Row: 1 << 30}, Attempts: []record.Attempt{{Reply: paged}}})
 	if _, err := sim.Run(t.Context(), s, sim.Options{}, writer); err != nil {
 		t.Fatal(err)

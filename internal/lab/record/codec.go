@@ -111,7 +111,7 @@ func (r Request) encode(e *encoder) {
 	for _, a := range r.Attempts {
 		e.time(a.Sent)
 		e.time(a.Answered)
-		e.ints(int(a.Timeout.Milliseconds()), int(a.Outcome), a.Hops)
+		e.ints(int(a.Timeout.Milliseconds()), WithMark(a.Outcome, a.Partitioned), a.Hops)
 		e.id(a.From, r.Range.From)
 		e.pointers(a.Gateways, a.From)
 		if e.flag(a.More); a.More {
@@ -196,7 +196,8 @@ func (d *decoder) event() Event {
 			PeakDatagrams: d.int(), PeakBytes: d.int(), LargestBytes: d.int(),
 		}
 	case kindWatched:
-		return Watched{At: at, Gateway: gateway, News: News(d.int()), Peer: d.pointer(gateway)}
+		news, partitioned := CutMark[News](d.int())
+		return Watched{At: at, Gateway: gateway, News: news, Partitioned: partitioned, Peer: d.pointer(gateway)}
 	case kindRequest:
 		return d.request(at, gateway)
 	default:
@@ -215,7 +216,8 @@ func (d *decoder) request(at time.Duration, origin skipplus.ID) (r Request) {
 	for i := range r.Attempts {
 		a := &r.Attempts[i]
 		a.Sent, a.Answered, a.Timeout = d.time(), d.time(), time.Duration(d.int())*time.Millisecond
-		a.Outcome, a.Hops, a.From = Outcome(d.int()), d.int(), d.id(r.Range.From)
+		a.Outcome, a.Partitioned = CutMark[Outcome](d.int())
+		a.Hops, a.From = d.int(), d.id(r.Range.From)
 		a.Gateways = d.pointers(a.From)
 		if a.More = d.flag(); a.More {
 			a.Next = d.id(a.From)

@@ -131,6 +131,8 @@ type Reply struct {
 	// More says that a Complete page ends early. The following one starts at Next.
 	More bool
 	Next skipplus.ID
+	// Partitioned is the mark of an origin that is cut off.
+	Partitioned bool
 }
 
 // Attempt is one call to the origin's API.

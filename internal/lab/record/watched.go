@@ -32,10 +32,12 @@ type Watched struct {
 	News    News
 	// Peer comes with Up, Suspect, Left and Silent.
 	Peer scenario.Pointer
+	// Partitioned is as in a Reply.
+	Partitioned bool
 }
 
 func (w Watched) encode(e *encoder) {
 	e.begin(kindWatched, w.At, w.Gateway)
-	e.ints(int(w.News))
+	e.ints(WithMark(w.News, w.Partitioned))
 	e.pointer(w.Peer, w.Gateway)
 }

@@ -29,7 +29,7 @@ func (p *Player) beginWatches(lead time.Duration) {
 			Ranges: ranges,
 			Begun:  func(at time.Duration) { write(at, record.Watched{News: record.Begun}) },
 			Told: func(at time.Duration, e watch.Event) {
-				write(at, record.Watched{News: newsOf(e), Peer: p.recorded(e.Gateway)})
+				write(at, record.Watched{News: newsOf(e), Peer: p.recorded(e.Gateway), Partitioned: e.Partitioned})
 			},
 		})
 	}

@@ -39,6 +39,8 @@ type attemptJSON struct {
 	Next       *skipplus.ID  `json:"next"`
 	Hops       int           `json:"hops"`
 	Gateways   []pointerJSON `json:"gateways"`
+
+	Partitioned bool `json:"partitioned,omitempty"`
 }
 
 type pointerJSON struct {
@@ -96,7 +98,7 @@ func lineOf(r record.Request) requestLine {
 	for _, a := range r.Attempts {
 		attempt := attemptJSON{
 			SentMS: scenario.Millis(a.Sent), AnsweredMS: scenario.Millis(a.Answered), Status: statuses[a.Outcome],
-			From: a.From, Hops: a.Hops, Gateways: make([]pointerJSON, len(a.Gateways)),
+			From: a.From, Hops: a.Hops, Gateways: make([]pointerJSON, len(a.Gateways)), Partitioned: a.Partitioned,
 		}
 		if a.More {
 			attempt.Next = &a.Next
