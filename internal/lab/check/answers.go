@@ -139,7 +139,7 @@ func (j *requestJudge) judgeOmissions(r *record.Request, a *record.Attempt, f *f
 			continue
 		}
 		if promise := j.judgeDenial(r, a, f, place); promise != "" {
-			j.wrongf(promise, r, a, f, "was complete without %s, %s", j.ids[place], j.standing(place, a.Sent))
+			j.wrongf(promise, r, a, f, "was complete without %s, %s", j.ids[place], j.standing(place, a.Sent, f))
 			break
 		}
 	}

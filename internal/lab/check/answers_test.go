@@ -461,7 +461,7 @@ func TestTheEdgesOfP8(t *testing.T) {
 			pause(h, 10*sec, 5*sec, 5)
 			restart(h, 16*sec)
 		})},
-		{"after the origin's outage", "", deniedAt(26*sec, unsettled, func(h *history) { h.fade(10*sec, 15*sec, 31) })},
+		{"after the origin's outage", "P8", deniedAt(26*sec, unsettled, func(h *history) { h.fade(10*sec, 15*sec, 31) })},
 		{"after the origin's outage, in which it restarted", "P8", deniedAt(26*sec, unsettled, func(h *history) {
 			h.fade(10*sec, 15*sec, 31)
 			restart(h, 16*sec)

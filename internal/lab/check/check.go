@@ -42,6 +42,7 @@ type checker struct {
 	links *scenario.LinkPlan
 	// partitions are few. Blocks may be many, so each is listed with the lives that it names.
 	partitions []*cut
+	exiles     []exile
 	epochs     []epoch
 	// epochStarts repeats the start of each epoch's burst, for quick searching.
 	epochStarts []time.Duration
@@ -81,6 +82,9 @@ func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
 	c.findEpochs()
 	c.replay(seen)
 	c.finishLives()
+	if err := c.findMarks(seen.watched); err != nil {
+		return nil, err
+	}
 	requests, err := c.judgeRequests()
 	if err != nil {
 		return nil, err

@@ -21,7 +21,7 @@ func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *fi
 		return
 	}
 	if promise := j.judgeDenial(r, a, f, target); promise != "" {
-		j.wrongf(promise, r, a, f, "was not found, though it was %s", j.standing(target, a.Sent))
+		j.wrongf(promise, r, a, f, "was not found, though it was %s", j.standing(target, a.Sent, f))
 	}
 }
 
@@ -30,6 +30,10 @@ func (j *requestJudge) judgeNotFound(r *record.Request, a *record.Attempt, f *fi
 // a join excuses nothing, or else a gateway could escape P8 by giving up.
 func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, target int32) (promise string) {
 	l, during := &c.lives[target], f.during(a)
+	if !a.Partitioned && c.owesMark(f.origin, target, during, c.links.Stretch(r.Request)) {
+		f.denied, f.unmarked = true, true
+		return "P8"
+	}
 	if !l.awake.cover(during) || c.partitioned(f.origin, target, during) {
 		if !l.acknowledged.cover(during) || !c.deniedTooSoon(f.origin, target, during, c.links.Stretch(r.Request)) {
 			return ""
@@ -58,18 +62,14 @@ func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, 
 
 func (c *checker) excuseDenial(origin, target int32, during span, stretch scenario.Stretch) report.Excuse {
 	from, to, recent := &c.lives[origin], &c.lives[target], lately(during, stretch)
-	// A gateway that restarts is never denied once it is acknowledged, whatever befell it before, and whoever was deaf as it came.
-	run := to.bootAt(during.from)
-	thisRun := span{max(recent.from, run.from), recent.to}
-	originImpaired := func(when span) bool {
-		return from.badLink.touch(when) && !from.badLink.lastFrom(when.to).covers(instant(run.from))
-	}
+	// A gateway that restarts is never denied once it is acknowledged, whatever befell it before.
+	thisRun := to.sinceBoot(recent, during.from)
 	switch {
 	case !c.connected(origin, target, during):
 		return report.DeniedWhileCutOff
 	case c.walledOff(origin, target, during):
 		return report.DeniedBehindBlock
-	case originImpaired(during), to.badLink.touch(during):
+	case to.badLink.touch(during):
 		return report.DeniedOnBadLink
 	case c.upheavalExcusesDenial(origin, target, during, stretch):
 		return report.DeniedInUpheaval
@@ -78,7 +78,7 @@ func (c *checker) excuseDenial(origin, target int32, during span, stretch scenar
 		return ""
 	case to.shaken.touch(thisRun):
 		return report.DeniedAfterOwnOutage
-	case originImpaired(recent), to.badLink.touch(thisRun):
+	case to.badLink.touch(thisRun):
 		return report.DeniedOnBadLink
 	case c.walledOff(origin, target, recent), c.onlyLinkFailed(origin, target, during, thisRun):
 		return report.DeniedBehindBlock
@@ -108,8 +108,10 @@ func (c *checker) rested(during span) bool {
 }
 
 // standing words a findable gateway's state, for a violation's detail.
-func (c *checker) standing(gateway int32, at time.Duration) string {
+func (c *checker) standing(gateway int32, at time.Duration, f *finding) string {
 	switch held := c.lives[gateway].acknowledged.lastFrom(at); {
+	case f.unmarked:
+		return "live beyond a cut, with no mark from an origin that had marked an answer since the cut began"
 	case held.to <= at:
 		return fmt.Sprintf("live, and had withdrawn its join at %v for no fault of its own", held.to)
 	case held.from > 0:

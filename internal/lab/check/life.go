@@ -28,6 +28,8 @@ type life struct {
 	// neighbored holds the times at which it had a stable neighbor below its id, and above.
 	neighbored [2]spans
 	boots      []boot
+	// marks are the times of its answers that were marked partitioned, in order, if it was ever on an exile's small side.
+	marks []time.Duration
 }
 
 // stay is a stretch at one address.
@@ -68,6 +70,11 @@ func (l *life) findable(during span) bool {
 // joinedBy reports whether the gateway's join had been acknowledged since it last started.
 func (l *life) joinedBy(at time.Duration) bool {
 	return slices.ContainsFunc(l.boots, func(b boot) bool { return b.covers(instant(at)) && b.acknowledgedAt <= at })
+}
+
+// sinceBoot cuts off the part of a span that came before the run that the gateway was in at a time.
+func (l *life) sinceBoot(whole span, at time.Duration) span {
+	return span{max(whole.from, l.bootAt(at).from), whole.to}
 }
 
 // newcomerAt reports whether the gateway has had no neighbor since it started, nor yet the time for a join.

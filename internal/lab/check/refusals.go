@@ -40,7 +40,7 @@ func (c *checker) excuseRefusal(r *record.Request, origin, first, end int32, dur
 		return report.RefusedAfterOwnFault
 	}
 	for member := first; r.IsRange && member < end; member++ {
-		if l := &c.lives[member]; l.onsets.touch(recent) || l.adrift.touch(recent) {
+		if l := &c.lives[member]; l.onsets.touch(recent) || l.adrift.touch(recent) || l.starvedSilences.touch(instant(during.from)) {
 			return report.RefusedAfterMemberFault
 		}
 	}

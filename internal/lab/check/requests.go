@@ -37,6 +37,8 @@ type finding struct {
 	denied   bool
 	excuse   report.Excuse
 	refusals int
+	// unmarked: the denial lacked a mark that its origin owed.
+	unmarked bool
 }
 
 func (c *checker) judgeRequests() (*requestJudge, error) {

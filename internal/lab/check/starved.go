@@ -1,6 +1,19 @@
 package check
 
-import "fernmoor.example/fernmoor/internal/lab/scenario"
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+// P9's exception, as the manual states it.
+const (
+	// saysShortFor is how long after it last waited for the processor a gateway may still say that it is short of CPU.
+	saysShortFor = 10 * time.Second
+	// longestStarvedWait is how much longer it may then be waited for.
+	longestStarvedWait = 20 * time.Second
+)
 
 // findSteals has each steal name the gateways on its machines for as long as it stands. That excuses their refusals, and no denial.
 func (c *checker) findSteals() {
@@ -16,7 +29,24 @@ func (c *checker) findSteals() {
 			}
 		}
 		for _, id := range c.scenario.OnMachinesOf(steal.Group) {
-			c.lives[c.places[id]].named(held)
+			l := &c.lives[c.places[id]]
+			l.named(held)
+			l.steals = append(l.steals, held)
+		}
+	}
+}
+
+// findStarvedSilences finds the waits of P9's exception: those for a gateway that fell silent just after it was short of CPU.
+// The record does not show what it said, so a pause or a steal stands for that.
+func (l *life) findStarvedSilences() {
+	for i, run := range l.awake {
+		silence := span{run.to, forever}
+		if i+1 < len(l.awake) {
+			silence.to = l.awake[i+1].from
+		}
+		justBefore := l.sinceBoot(span{run.to - saysShortFor, run.to - 1}, run.to-1)
+		if silence.to-silence.from > longestFade && (l.pauses.touch(justBefore) || slices.ContainsFunc(l.steals, justBefore.touches)) {
+			l.starvedSilences.add(span{silence.from, min(silence.to, silence.from+longestStarvedWait)})
 		}
 	}
 }

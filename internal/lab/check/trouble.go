@@ -40,6 +40,9 @@ type trouble struct {
 	// shaken holds its moves and the ends of its outages, and badLink the times that P8 does not cover its link.
 	shaken, badLink spans
 	pauses          spans
+	steals          []span
+	// starvedSilences holds the times at which P9 lets it be waited for, since it fell silent while short of CPU.
+	starvedSilences spans
 	// fades holds the brief times at which its own link passed nothing. Each ends when a datagram sent after it can first arrive.
 	fades []span
 	// adrift holds the moments at which faults parted it from the bulk of its
@@ -152,6 +155,7 @@ func (c *checker) finishLives() {
 		l := &c.lives[place]
 		l.troubled = merged(l.faults)
 		l.findOnsets()
+		l.findStarvedSilences()
 		c.findCounted(int32(place))
 		if c.homes = append(c.homes, scenario.NoSlot); len(l.stays) == 1 && l.awake.cover(span{0, c.end}) && l.stays[0].to == forever {
 			c.homes[place] = l.stays[0].slot

@@ -12,8 +12,8 @@ import (
 type upheaval struct {
 	epoch    int
 	overlays map[int32]bool
-	// unseen marks garbage in variables other than pointers. The record cannot show when those are right again.
-	unseen bool
+	// garbage says that some was planted, and unseen that it lay in variables other than pointers. The record cannot show when those are right again.
+	garbage, unseen bool
 	// blackStart marks overlays whose only trouble is that all their gateways have restarted.
 	blackStart bool
 }
@@ -56,12 +56,14 @@ func countMembers(numbers []int32) []int32 {
 
 // noteUpheaval finds the overlays that an epoch's faults leave to be rebuilt.
 func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []int32) {
-	upset, mended, unseen := map[int32]bool{}, false, false
+	upset := map[int32]bool{}
+	var mended, garbage, unseen bool
 	for _, f := range faults {
 		switch f.Op {
 		case scenario.OpCorrupt, scenario.OpResume:
 			if gateway := r.places[f.ID]; len(f.junk) > 0 && overlays[gateway] != oracle.Absent {
-				upset[e.overlayOf(gateway)], unseen = true, unseen || slices.ContainsFunc(f.junk, scrambles)
+				upset[e.overlayOf(gateway)], garbage = true, true
+				unseen = unseen || slices.ContainsFunc(f.junk, scrambles)
 			}
 		case scenario.OpHeal:
 			for _, id := range r.scenario.Members(f.Group) {
@@ -79,7 +81,7 @@ func (r *replayer) noteUpheaval(e *epoch, faults []*fault, overlays, pieces []in
 	noteMerges(e, overlays, r.overlays, upset)
 
 	if len(upset) > 0 {
-		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, unseen: unseen})
+		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, garbage: garbage, unseen: unseen})
 	}
 	r.noteColdStarts(e, overlays, pieces)
 }
@@ -98,7 +100,7 @@ func (r *replayer) noteColdStarts(e *epoch, overlays, pieces []int32) {
 		}
 	}
 	if len(upset) > 0 {
-		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, blackStart: !r.scenario.Cold})
+		r.upheavals = append(r.upheavals, upheaval{epoch: r.current, overlays: upset, garbage: r.scenario.Cold, blackStart: !r.scenario.Cold})
 	}
 }
 

@@ -82,7 +82,7 @@ func (w *watchJudge) follow(events []told) {
 	checkAt, clockError := listCheckEvery, time.Duration(0)
 	checkUntil := func(until time.Duration) {
 		for ; checkAt < min(until, w.end); checkAt += listCheckEvery {
-			w.judgeList(checkAt, clockError)
+			w.judgeList(checkAt, clockError, true) // only an event can owe a mark
 		}
 	}
 	for _, e := range events {
@@ -107,7 +107,7 @@ func (w *watchJudge) take(e told) {
 			w.waits.sync.add(e.At - w.begunAt)
 		}
 		w.synced, w.turnedAt = true, e.At
-		w.judgeList(e.At, e.clockError)
+		w.judgeList(e.At, e.clockError, e.Partitioned)
 	case record.Stale:
 		if w.synced {
 			w.report.Watches.Stale++
@@ -170,10 +170,15 @@ func (l *life) bootAt(at time.Duration) boot {
 	return boot{span: instant(longAgo)}
 }
 
-// denial judges the absence of a gateway from the list as that from a complete range.
-func (w *watchJudge) denial(gateway int32, during span, clockError time.Duration) (promise string) {
+// denial judges the absence of a gateway from the list as that from a complete range. It words the gateway's state too.
+func (w *watchJudge) denial(gateway int32, during span, clockError time.Duration, marked bool) (promise, standing string) {
 	r := &record.Request{Request: scenario.Request{Origin: w.ids[w.origin], IsRange: true, Range: skipplus.Range{From: w.ids[gateway], To: w.ids[gateway]}}}
-	return w.judgeDenial(r, &record.Attempt{Sent: during.from, Answered: during.to}, &finding{origin: w.origin, clockError: clockError}, gateway)
+	a := &record.Attempt{Sent: during.from, Answered: during.to, Reply: record.Reply{Partitioned: marked}}
+	f := &finding{origin: w.origin, clockError: clockError}
+	if promise = w.judgeDenial(r, a, f, gateway); promise == "" {
+		return "", ""
+	}
+	return promise, w.standing(gateway, during.from, f)
 }
 
 func (w *watchJudge) judgeDown(e told, gateway int32, up told) {
@@ -184,8 +189,8 @@ func (w *watchJudge) judgeDown(e told, gateway int32, up told) {
 	}
 	if reason := w.unearned(w.origin, e.Peer.ID, during.widened(e.clockError), w.stretch); reason != "" && !saidGoodbye {
 		w.breakf("P8", report.Denial, e.At, "said down of %s %s", e.Peer.ID, reason)
-	} else if promise := w.denial(gateway, during, e.clockError); promise != "" && !saidGoodbye {
-		w.breakf(promise, report.Denial, e.At, "said down of %s, though it was %s", e.Peer.ID, w.standing(gateway, during.from))
+	} else if promise, standing := w.denial(gateway, during, e.clockError, e.Partitioned); promise != "" && !saidGoodbye {
+		w.breakf(promise, report.Denial, e.At, "said down of %s, though it was %s", e.Peer.ID, standing)
 	}
 	if ended := l.bootAt(up.At).to; ended <= e.At && ended > up.At {
 		[...]*waits{&w.waits.crash, &w.waits.stop}[oneIf(l.goodbyes.touch(instant(ended)))].add(e.At - ended)
@@ -197,7 +202,7 @@ func (c *checker) afterGarbage(at time.Duration) bool {
 }
 
 // judgeList wants a synced list to be true of every gateway that has not changed for 30 s, or since the watch began.
-func (w *watchJudge) judgeList(at, clockError time.Duration) {
+func (w *watchJudge) judgeList(at, clockError time.Duration, marked bool) {
 	recent := lately(instant(at), w.stretch)
 	during := span{max(recent.from, w.begunAt), at}
 	if w.flawed || !w.lives[w.origin].awake.cover(during.widened(clockError)) {
@@ -210,9 +215,9 @@ func (w *watchJudge) judgeList(at, clockError time.Duration) {
 	for _, r := range w.ranges {
 		for gateway, end := w.within(r); gateway < end && !w.flawed; gateway++ {
 			if last := w.last[gateway]; last.News != record.Up {
-				if promise := w.denial(gateway, during, clockError); promise != "" {
+				if promise, standing := w.denial(gateway, during, clockError, marked); promise != "" {
 					w.flawed = true
-					w.breakf(promise, report.Denial, at, "was synced without %s, %s", w.ids[gateway], w.standing(gateway, during.from))
+					w.breakf(promise, report.Denial, at, "was synced without %s, %s", w.ids[gateway], standing)
 				}
 			} else if flaw := w.outdated(gateway, last, recent.widened(clockError)); flaw != "" && !w.hindered(gateway, recent) {
 				w.flawed = true
