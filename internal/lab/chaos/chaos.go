@@ -68,6 +68,9 @@ func recoverInto(found *Findings) {
 }
 
 func (s *Script) play(player *sim.Player, watched lists) error {
+	for _, r := range s.rosters {
+		r.store(player)
+	}
 	for _, index := range slices.Sorted(maps.Keys(s.scrambles)) {
 		fault := s.scenario.Faults[index]
 		if err := player.PlayTo(fault.At); err != nil {
@@ -88,6 +91,9 @@ func (s *Script) play(player *sim.Player, watched lists) error {
 	}
 	player.World().Mischief = sim.Mischief{}
 	quiet := beginQuiet(player.World(), s.stretch)
+	for _, r := range s.rosters {
+		quiet.catchUp += catchUpPerID * time.Duration(r.more)
+	}
 	if err := player.Play(context.Background()); err != nil {
 		return err
 	}

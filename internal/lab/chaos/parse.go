@@ -74,6 +74,12 @@ func (p *parser) line(words []string) {
 		p.fields(rest, holdsFields(&h))
 		p.requireMembers(h.Holder)
 		sc.Pointers = append(sc.Pointers, h)
+	case "roster":
+		var r storedRoster
+		p.fields(rest, rosterFields(&r))
+		p.requireMembers(r.holders...)
+		p.require(r.more <= maxMoreIDs, "a roster has at most %d more ids", maxMoreIDs)
+		p.rosters = append(p.rosters, r)
 	case "watch":
 		origin, ids := skipplus.ID(0), skipplus.Range{}
 		p.fields(rest, watchFields(&origin, &ids))
@@ -81,7 +87,7 @@ func (p *parser) line(words []string) {
 		sc.Watches[origin] = append(sc.Watches[origin], ids)
 	default:
 		at, err := time.ParseDuration(kind)
-		p.require(err == nil && at >= 0 && len(rest) > 0, "want run, link, gateway, holds, watch, or a time and what happens then, not %q", kind)
+		p.require(err == nil && at >= 0 && len(rest) > 0, "want run, link, gateway, holds, roster, watch, or a time and what happens then, not %q", kind)
 		if p.err == nil {
 			p.timed(at, rest[0], rest[1:])
 		}

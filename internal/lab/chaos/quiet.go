@@ -43,6 +43,8 @@ type quiet struct {
 	began   time.Duration
 	ties    []tie
 	stretch scenario.Stretch
+	// catchUp is how much longer the fleet may take to fall idle, since it has a long roster to pass round.
+	catchUp time.Duration
 }
 
 func beginQuiet(world *sim.World, stretch scenario.Stretch) *quiet {
@@ -140,7 +142,7 @@ func (q *quiet) demandCalm(overlays []*sim.Expectation) error {
 			return fmt.Errorf("P4: %w", err)
 		}
 	}
-	q.world.RunFor(q.stretch.Of(coolDown))
+	q.world.RunFor(q.stretch.Of(coolDown + q.catchUp))
 	return q.demandIdle()
 }
 

@@ -20,6 +20,7 @@ import (
 //	gateway b id=0x200 slot=1 link=field up
 //	gateway c id=0x300 slot=2 link=field
 //	watch a ids=b..c
+//	roster c ids=0x1000..0xffff more=500
 //	1s start c slot=2 disk=empty seeds=0,1
 //	1s degrade a,b loss=1
 //	2.4s undegrade a,b
@@ -27,6 +28,7 @@ import (
 //	2s range a+1..0xfff from=b
 //
 // Faults are those of a scenario, in time order, and all have been undone when the links are mended.
+// A roster line puts its gateways, and so many more ids spread over a range, on the disks of those gateways.
 // A group is its members, with "/2" added to tell it from another that has the same. A pointer is ID@SLOT.
 type Script struct {
 	mode     Mode
@@ -39,6 +41,7 @@ type Script struct {
 	asks     []ask
 	// scrambles hold the junk of each empty corrupt that stands for a scramble, by its place among the faults.
 	scrambles map[int][]scenario.Planted
+	rosters   []storedRoster
 	// mendedAt is when the last fault has ended.
 	mendedAt time.Duration
 	// stretch multiplies the promises' bounds, which are for round trips of up to 1 s.
@@ -122,6 +125,10 @@ func holdsFields(h *scenario.Holding) []field {
 
 func watchFields(origin *skipplus.ID, ids *skipplus.Range) []field {
 	return []field{{"", origin}, {"ids", ids}}
+}
+
+func rosterFields(r *storedRoster) []field {
+	return []field{{"", &r.holders}, {"ids", &r.spread}, {"more", &r.more}}
 }
 
 func askFields(a *ask) []field {

@@ -99,14 +99,21 @@ func (w writer) event(event record.Event) (at time.Duration, text string) {
 		if !slices.Contains([]record.News{record.Begun, record.Synced, record.Stale}, e.News) {
 			text += " " + w.pointer(e.Peer)
 		}
-		return e.At, text
+		return e.At, text + markText(e.Partitioned)
 	case record.Request:
 		last := e.Attempts[len(e.Attempts)-1]
 		question := w.ask(ask{origins: []skipplus.ID{e.Origin}, isRange: e.IsRange, ids: e.Range})
 		outcome := [...]string{"no answer", "retry", "found", "not found", "complete"}[last.Outcome]
 		return last.Answered, fmt.Sprintf("request %d, %s (attempt %d, sent %.3f): %s %s",
-			e.Row+1, question, len(e.Attempts), last.Sent.Seconds(), outcome, joined(last.Gateways, w.pointer))
+			e.Row+1, question, len(e.Attempts), last.Sent.Seconds(), outcome+markText(last.Partitioned), joined(last.Gateways, w.pointer))
 	default:
 		return 0, ""
 	}
+}
+
+func markText(partitioned bool) string {
+	if partitioned {
+		return " (partitioned)"
+	}
+	return ""
 }

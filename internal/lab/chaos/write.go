@@ -60,6 +60,9 @@ func (w writer) setting() []string {
 	for _, h := range sc.Pointers {
 		lines = append(lines, w.line("holds", holdsFields(&h)))
 	}
+	for _, r := range w.rosters {
+		lines = append(lines, w.line("roster", rosterFields(&r)))
+	}
 	for _, g := range sc.Fleet {
 		for _, ids := range sc.Watches[g.ID] {
 			lines = append(lines, w.line("watch", watchFields(&g.ID, &ids)))

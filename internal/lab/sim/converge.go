@@ -50,10 +50,15 @@ func giveRosters(nodes []*Node) {
 	for _, n := range nodes {
 		ids = append(ids, n.ID())
 	}
-	all, _ := roster.Set{}.With(ids...)
+	all := rosterOf(ids)
 	for _, n := range nodes {
-		n.disk.roster = gateway.Roster{Known: all, Renewed: all}
+		n.disk.roster = all
 	}
+}
+
+func rosterOf(sorted []skipplus.ID) gateway.Roster {
+	all, _ := roster.Set{}.With(sorted...)
+	return gateway.Roster{Known: all, Renewed: all}
 }
 
 func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {

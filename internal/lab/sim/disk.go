@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -51,6 +52,9 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}
 }
+
+// SetRoster replaces the saved roster by these ids, which are in order.
+func (n *Node) SetRoster(ids []skipplus.ID) { n.disk.roster = rosterOf(ids) }
 
 // TearDisk cuts each file to half, which leaves half the peers and nothing else.
 func (n *Node) TearDisk() { n.SetDisk(n.disk.peers[:len(n.disk.peers)/2]) }
