@@ -33,7 +33,9 @@ type Self struct {
 	Random   rand.Rand
 	Counters Counters
 	// Notice reports an event to the driver.
-	Notice   func(Event)
+	Notice func(Event)
+	// Trace is nil, except in the lab.
+	Trace    func(Trace)
 	warnings map[WarningCode]raised
 }
 

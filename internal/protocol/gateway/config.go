@@ -57,6 +57,8 @@ type Config struct {
 	Troubles func() []Warning
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
+	// Trace, if set, is shown the steps of searches and joins. Nor may it call the gateway.
+	Trace func(base.Trace)
 	// Budget is the most datagrams sent in any stretch of time one Round long.
 	Round  time.Duration
 	Budget int

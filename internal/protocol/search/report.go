@@ -28,6 +28,9 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	if m.Finding == wire.Passing {
 		return true
 	}
+	if ss.Self.Trace != nil {
+		ss.Self.Trace(base.TraceOfReport(m))
+	}
 	s.heardAt, s.promised = now, m.Due.Duration()
 	if m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending || m.Finding == wire.Result && len(m.Living) == 0) {
 		s.meetDead(m, from, now)

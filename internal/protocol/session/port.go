@@ -205,6 +205,9 @@ func (p *Port) Emit(to netip.AddrPort, repair bool) int {
 		p.payload = p.work.outgoing[fromBytes-len(from) : fromBytes+len(p.payload)]
 		copy(p.payload, from)
 	}
+	if p.self.Trace != nil {
+		p.self.Trace(base.Trace{Kind: base.TraceSending, Messages: p.payload})
+	}
 	datagram := seal(p.work.scratch[:], p.header, p.payload)
 	p.self.Counters.SentDatagrams++
 	p.self.Counters.SentBytes += uint64(len(datagram))

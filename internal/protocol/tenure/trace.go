@@ -1,0 +1,43 @@
+package tenure
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Hold tells the lab what keeps a keeper from denying an id.
+func (t *Tenure) Hold(id skipplus.ID, age Age) base.Hold {
+	switch n, standing := t.Table.Neighbors.Find(id), t.Judge(id, age); {
+	case n != nil:
+		return "keeper: its own trial"
+	case !t.Holds(age):
+		return "keeper: no tenure at all"
+	case !t.inRange(id, base.Never):
+		return "keeper: not in its range"
+	case standing == Outside:
+		return "keeper: tenure too young"
+	case len(t.Table.Hints.WithID(id)) > 0:
+		return "keeper: a view still lists it"
+	case standing == Vetoed:
+		return "keeper: veto after the last view"
+	default:
+		return "keeper: last call to a lost peer"
+	}
+}
+
+// trace tells the lab what keeps a join from being acknowledged.
+func (j *join) trace(t *Tenure) {
+	if t.Self.Trace == nil || t.Self.Joined {
+		return
+	}
+	hold := base.Hold("tenure's timer, as views are in doubt")
+	switch {
+	case t.since == base.Never:
+		hold = "until all in range hold it"
+	case t.Self.Now < j.listedAt:
+		hold = "until rosters have it"
+	case !j.vouched:
+		hold = "tenure's timer, as no roster vouches"
+	}
+	t.Self.Trace(base.Trace{Kind: base.TraceJoining, Hold: hold})
+}
