@@ -36,12 +36,12 @@ type agent struct {
 // fleet starts, stops and hurts agents, and keeps the record.
 type fleet struct {
 	clock
-	program, dir string
-	router       *router
-	fail         context.CancelCauseFunc
-	watched      map[id][]idRange
-	watches      sync.WaitGroup
-	calm         atomic.Bool // The last fault is over.
+	program, other, dir string
+	router              *router
+	fail                context.CancelCauseFunc
+	watched             map[id][]idRange
+	watches             sync.WaitGroup
+	calm                atomic.Bool // The last fault is over.
 
 	mu      sync.Mutex // Guards all below, and the agents and lives in it.
 	rec     *record
@@ -88,12 +88,20 @@ func (f *fleet) listener(i id) (a *agent) {
 
 func (f *fleet) keyFile() string { return filepath.Join(f.dir, "fleet.key") }
 
+// programOf gives half of the gateways the other build, if there is one. The last of their bits decides, which SKIP+ never looks at.
+func (f *fleet) programOf(i id) string {
+	if f.other != "" && bitsOf(i)&1 == 1 {
+		return f.other
+	}
+	return f.program
+}
+
 // start runs an agent at a lower priority than this process, which is its network and its clients.
 func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	f.must(f.prepareDisk(i, disk))
 	a := f.newLife(i, slot, disk)
 	a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
-	a.cmd = exec.Command("nice", "-n", "15", f.program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
+	a.cmd = exec.Command("nice", "-n", "15", f.programOf(i), "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
 		"--data", f.dataDir(i), "--key-file", f.keyFile(), "--allow-faults")
 	for _, seed := range seedSlots {
 		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))

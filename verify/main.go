@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 
 type options struct {
 	program  string
+	other    string
+	only     string
 	out      string
 	record   string
 	gateways int
@@ -33,6 +36,8 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.program, "fernmoor", "bin/fernmoor", "the program to check")
+	flag.StringVar(&o.other, "other", "", "another build, which half of the agents run")
+	flag.StringVar(&o.only, "only", "", "end after the cold start and these phases, with commas between; \"cold start\" runs that alone")
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
@@ -63,6 +68,12 @@ func dispatch(o options) (int, error) {
 	}
 	if _, err := os.Stat(o.program); err != nil {
 		return 0, fmt.Errorf("run make build first: %w", err)
+	}
+	if _, err := os.Stat(cmp.Or(o.other, o.program)); err != nil {
+		return 0, fmt.Errorf("--other: %w", err)
+	}
+	if _, err := chooseActs(o.only); err != nil {
+		return 0, err
 	}
 	if !isolated() {
 		return rerunIsolated()

@@ -22,10 +22,14 @@ const calmTime = 12 * time.Second
 
 // play runs the whole schedule under load, and returns what happened.
 func play(o options, dir string) (*record, error) {
+	chosen, err := chooseActs(o.only)
+	if err != nil {
+		return nil, err
+	}
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
 	f := &fleet{
-		clock: clock{time.Now()}, program: o.program, dir: dir, fail: fail, running: map[id]*agent{},
+		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, fail: fail, running: map[id]*agent{},
 		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}},
 	}
 	f.rec.Zero = f.zero
@@ -37,7 +41,7 @@ func play(o options, dir string) (*record, error) {
 		return nil, err
 	}
 	done := make(chan struct{})
-	go func() { f.play(ctx); close(done) }()
+	go func() { f.play(ctx, chosen); close(done) }()
 	select {
 	case <-ctx.Done():
 	case <-done:
@@ -45,7 +49,7 @@ func play(o options, dir string) (*record, error) {
 	return f.rec, context.Cause(ctx)
 }
 
-func (f *fleet) play(ctx context.Context) {
+func (f *fleet) play(ctx context.Context, chosen []act) {
 	random := rand.New(rand.NewPCG(f.rec.Seed, 1))
 	s := &schedule{fleet: f, plan: newPlan(f.rec.Gateways, random), random: random}
 	f.watched = s.plan.watched(random)
@@ -60,7 +64,7 @@ func (f *fleet) play(ctx context.Context) {
 		f.must(err)
 	})
 	load.Go(func() { f.load(loading, s.plan, rand.New(rand.NewPCG(f.rec.Seed, 2))) })
-	s.playPhases()
+	s.playPhases(chosen)
 	endLoad()
 	load.Wait()
 	endWatch()
@@ -90,26 +94,14 @@ func (f *fleet) countMissed() {
 }
 
 // playPhases ends at the first phase that is not repaired, as the later ones assume a whole fleet.
-func (s *schedule) playPhases() {
+func (s *schedule) playPhases(chosen []act) {
 	var p phase
-	for _, next := range []struct {
-		phase
-		deal func()
-	}{
-		{phase{Name: "cold start", Founds: true}, s.boot},
-		{phase{Name: "churn"}, s.churn},
-		{phase{Name: "arrivals"}, s.arrivals},
-		{phase{Name: "cut links", Local: true}, s.cuts},
-		{phase{Name: "poor links", Local: true}, s.poorLinks},
-		{phase{Name: "trouble", Local: true}, s.trouble},
-		{phase{Name: "partition", Merges: true}, s.partition},
-		{phase{Name: "garbage", Merges: true, Junk: true}, s.garbage},
-	} {
+	for _, next := range chosen {
 		p = next.phase
 		if len(s.rec.Phases) > 0 {
 			p.Faults.From = s.now()
 		}
-		next.deal()
+		next.deal(s)
 		s.pending.Wait()
 		p.Faults.To = s.now()
 		s.awaitRepair(&p)
@@ -120,6 +112,9 @@ func (s *schedule) playPhases() {
 		}
 		fmt.Printf("%-10s  faults %v, exact SKIP+ %.1f s later\n", p.Name, p.Faults, (p.Repaired - p.Faults.To).Seconds())
 		s.watchCalm(s.now() + 2*time.Second)
+	}
+	if len(chosen) < len(acts) {
+		return
 	}
 	s.calm.Store(true)
 	quiet := max(p.Repaired, p.Faults.To+quietTime)
