@@ -55,8 +55,8 @@ func explain(w gateway.Warning) Warning {
 		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
 		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."
 	case gateway.WarnOverBudget:
-		warning.Explanation = "This gateway was asked to send more than its budget allows, and has refused some requests."
-		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise the budget if the link can carry it."
+		warning.Explanation = "This gateway is overloaded: it was asked to send more than its budget allows, and has refused some requests."
+		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise its --budget if the link can carry it."
 	case gateway.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."

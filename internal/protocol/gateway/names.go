@@ -75,10 +75,13 @@ const (
 	NotFound = search.NotFound
 	Complete = search.Complete
 
-	ReasonNotJoined = search.ReasonNotJoined
-	ReasonIsolated  = search.ReasonIsolated
-	ReasonBusy      = search.ReasonBusy
-	ReasonRepairing = search.ReasonRepairing
-	ReasonTimeout   = search.ReasonTimeout
-	ReasonStopping  = search.ReasonStopping
+	ReasonNotJoined  = search.ReasonNotJoined
+	ReasonIsolated   = search.ReasonIsolated
+	ReasonBusy       = search.ReasonBusy
+	ReasonOverloaded = search.ReasonOverloaded
+	ReasonRepairing  = search.ReasonRepairing
+	ReasonTimeout    = search.ReasonTimeout
+	ReasonStopping   = search.ReasonStopping
+
+	OverloadAdvice = search.OverloadAdvice
 )

@@ -110,7 +110,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		case !e.due(now):
 			next = min(next, e.dueAt)
 		case room <= 0:
-			s.behind = true
+			s.behind, s.behindAt = true, now
 			next = min(next, now+max(ss.Pacer.Takes(base.MinBudget), ss.Pacer.Backlog()))
 		default:
 			room -= ss.askAbout(s, e)

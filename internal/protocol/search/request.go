@@ -46,15 +46,19 @@ func (o Outcome) String() string {
 // Reason says, in plain words, why an Answer is Retry.
 type Reason string
 
-// The reasons.
+// OverloadAdvice ends each reason that blames overload.
+const OverloadAdvice = "ask less, or raise its --budget if link and CPU allow"
+
+// The reasons. ReasonBusy refuses a request at once, and ReasonOverloaded ends one that was tried.
 const (
-	ReasonNotJoined Reason = "this gateway has not joined yet"
-	ReasonIsolated  Reason = "this gateway has no neighbors"
-	ReasonBusy      Reason = "this gateway is over its message budget or short of CPU"
-	ReasonRepairing Reason = "that part of the directory is being repaired"
-	ReasonFirewall  Reason = "a firewall lets only replies in to this gateway"
-	ReasonTimeout   Reason = "no answer in time"
-	ReasonStopping  Reason = "this gateway is stopping"
+	ReasonNotJoined  Reason = "this gateway has not joined yet"
+	ReasonIsolated   Reason = "this gateway has no neighbors"
+	ReasonBusy       Reason = "this gateway is overloaded, being over its message budget or short of CPU: " + OverloadAdvice
+	ReasonOverloaded Reason = "this gateway is overloaded, so the request waited too long for its message budget: " + OverloadAdvice
+	ReasonRepairing  Reason = "that part of the directory is being repaired"
+	ReasonFirewall   Reason = "a firewall lets only replies in to this gateway"
+	ReasonTimeout    Reason = "no answer in time"
+	ReasonStopping   Reason = "this gateway is stopping"
 )
 
 // Answer ends a request. Its slices belong to the driver.

@@ -163,11 +163,23 @@ func (ss *Searches) whyUnanswered(s *search) Reason {
 		return ReasonNotJoined
 	case ss.Self.Warns(base.WarnRepliesOnly):
 		return ReasonFirewall
+	case ss.overloaded(s):
+		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+		return ReasonOverloaded
 	case s.heardAt > s.began:
 		return ReasonRepairing
 	default:
 		return ReasonTimeout
 	}
+}
+
+// overloaded reports whether the budget is what held a search up: it lacked room to ask, or left its work to another for that.
+// One that has met the dead had them to wait for, so only the later half of its time counts.
+func (ss *Searches) overloaded(s *search) bool {
+	if s.dark {
+		return s.behindAt > s.began+(ss.Self.Now-s.began)/2
+	}
+	return s.behindAt >= s.began || ss.Pacer.Backlog() > ss.Self.Round || s.handedOver && ss.Pacer.Crowded()
 }
 
 func (ss *Searches) giveUp(s *search, reason Reason) {

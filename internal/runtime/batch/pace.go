@@ -64,7 +64,7 @@ func (p *pace) ended(answer gateway.Answer) {
 		p.lastRound.answered++
 	case answer.Reason == gateway.ReasonBusy:
 		p.lastRound.refused = true
-	case answer.Reason == gateway.ReasonTimeout:
+	case answer.Reason == gateway.ReasonTimeout, answer.Reason == gateway.ReasonOverloaded:
 		p.lastRound.timedOut = true
 	}
 }

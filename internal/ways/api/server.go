@@ -8,11 +8,12 @@ import (
 	"net/url"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-const reasonTooMany = "this gateway has more requests than its message budget, its processor or its memory allows"
+const reasonTooMany = "this gateway is overloaded, with more requests than its message budget, processor or memory allows: " + gateway.OverloadAdvice
 
 // Serve starts serving. It fills in the config's Classify and Explain.
 func Serve(listener net.Listener, config door.Config) *door.Server {

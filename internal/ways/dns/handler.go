@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	errTooMany = errors.New("too many queries are already waiting")
+	errTooMany = errors.New("this gateway is overloaded, and too many queries are already waiting: ask less")
 	errBusy    = errors.New(string(gateway.ReasonBusy))
 )
 
