@@ -39,7 +39,7 @@ func (b Batch) Check() error {
 // Result is the answer for one id of a batch.
 type Result struct {
 	ID ID
-	// Err is nil if the gateway was found, and else [ErrNotFound] or a [*RetryError].
+	// Err is nil if the gateway was found, and else [ErrNotFound] or a [*RetryError] such as [ErrConflict].
 	Err error
 	// Gateway ran at its address at some moment between the start of the batch and this result.
 	Gateway Record
@@ -97,5 +97,5 @@ func resultOf(result batch.Result, withProfile bool) Result {
 		result.Profile = nil
 	}
 	found := foundOf(result.Answer)
-	return Result{ID: result.ID, Err: errorOf(result.Answer), Gateway: found.Gateway, Caveats: found.Caveats}
+	return Result{ID: result.ID, Err: cmp.Or(errorOf(result.Answer), found.Contested()), Gateway: found.Gateway, Caveats: found.Caveats}
 }

@@ -2,6 +2,7 @@ package fernmoor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -27,7 +28,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
 	found, err := g.Lookup(ctx, id)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrConflict) {
 		return Condition{Caveats: found.Caveats}, err
 	}
 	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
@@ -48,5 +49,5 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	for i, fingerprint := range far.Keys {
 		condition.Keys[i] = wire.FormatFingerprint(fingerprint)
 	}
-	return condition, nil
+	return condition, condition.Contested()
 }

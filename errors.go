@@ -12,6 +12,10 @@ var (
 	// It does not say that the gateway is switched off: it may be cut off.
 	ErrNotFound = errors.New("not found")
 
+	// ErrConflict is the [*RetryError] for an id that two running gateways use. Either may be a copy or stolen,
+	// so neither is to be called. The result that comes with it is whole, and has both addresses in [Caveats].
+	ErrConflict error = &RetryError{Reason: "two gateways use one id", After: retryAfter}
+
 	// ErrInvalid matches every error that is about bad input or a bad setting.
 	ErrInvalid = invalid.Err
 )

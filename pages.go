@@ -1,6 +1,7 @@
 package fernmoor
 
 import (
+	"cmp"
 	"context"
 	"iter"
 )
@@ -16,8 +17,10 @@ type Pager interface {
 // Members yields every gateway of a range in id order, asking for pages as
 // they are needed. If a page fails it yields that error and ends. What came
 // before is complete, so the caller can resume after the last id it saw.
+// A peer carries no marks, so a list that is in [Caveats.Doubt] yields that error after its last gateway.
 func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 	return func(yield func(Peer, error) bool) {
+		var doubt error
 		for page, err := range Pages(ctx, pager, r) {
 			if err != nil {
 				yield(Peer{}, err)
@@ -28,6 +31,10 @@ func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 					return
 				}
 			}
+			doubt = cmp.Or(doubt, page.Doubt())
+		}
+		if doubt != nil {
+			yield(Peer{}, doubt)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func (g *Gateway) lookUpMembers(ctx context.Context, members []Peer) (map[ID]Res
 		if err != nil {
 			return results, err
 		}
+		if errors.Is(result.Err, ErrConflict) {
+			result.Err = nil // The page has the conflict.
+		}
 		results[result.ID] = result
 	}
 	return results, nil

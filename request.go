@@ -1,6 +1,7 @@
 package fernmoor
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -55,6 +56,23 @@ type Caveats struct {
 	Partitioned bool `json:"partitioned,omitempty"`
 }
 
+// Contested returns [ErrConflict] if there is a conflict, and else nil.
+func (c Caveats) Contested() error {
+	if len(c.Conflict) > 0 {
+		return ErrConflict
+	}
+	return nil
+}
+
+// Doubt returns a [*RetryError] if a complete list cannot be taken at its word: it has an id that two
+// gateways use, or comes from a gateway that is cut off.
+func (c Caveats) Doubt() error {
+	if c.Partitioned {
+		return &RetryError{Reason: "the gateway that was asked is cut off", After: retryAfter}
+	}
+	return c.Contested()
+}
+
 // Found is the answer to a lookup. The gateway itself gave it, after the lookup began.
 type Found struct {
 	Gateway Record `json:"gateway"`
@@ -77,7 +95,7 @@ type PageOf[Member Peer | Record] struct {
 }
 
 // Lookup finds the gateway with an id. It hedges and retries until the
-// context's deadline, and fails with [ErrNotFound], a [*RetryError], or the
+// context's deadline, and fails with [ErrNotFound], a [*RetryError] such as [ErrConflict], or the
 // context's error if that is canceled.
 func (g *Gateway) Lookup(ctx context.Context, id ID) (Found, error) { return g.lookup(ctx, id, false) }
 
@@ -88,7 +106,8 @@ func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) 
 	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
 		g.node().Lookup(gateway.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
 	})
-	return foundOf(answer), err
+	found := foundOf(answer)
+	return found, cmp.Or(err, found.Contested())
 }
 
 func foundOf(answer gateway.Answer) Found {

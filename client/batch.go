@@ -230,6 +230,7 @@ func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bo
 		return true
 	}
 	result := *e.best
+	result.Err = cmp.Or(result.Err, result.Contested())
 	delete(r.held, result.ID)
 	e.best, r.open = nil, r.open-1
 	return yield(result, nil)

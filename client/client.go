@@ -135,7 +135,7 @@ func baseURLs(config Config) (bases []*url.URL, err error) {
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 // Lookup finds the gateway with an id. The directory's refusals are
-// [fernmoor.ErrNotFound] and, once time is up, a [*fernmoor.RetryError].
+// [fernmoor.ErrNotFound], [fernmoor.ErrConflict] and, once time is up, a [*fernmoor.RetryError].
 func (c *Client) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
 	return c.lookup(ctx, id, url.Values{})
 }
@@ -146,7 +146,8 @@ func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, err
 }
 
 func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
-	return askDirectory(ctx, c, aboutGateway[fernmoor.Found]("v1/gateways/"+id.String(), query))
+	found, err := askDirectory(ctx, c, aboutGateway[fernmoor.Found]("v1/gateways/"+id.String(), query))
+	return found, cmp.Or(err, found.Contested())
 }
 
 // Range returns the first page of a range: at most limit gateways, or
@@ -168,7 +169,8 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 
 // StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
 func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
-	return askDirectory(ctx, c, aboutGateway[fernmoor.Condition]("v1/gateways/"+id.String()+"/status", url.Values{}))
+	condition, err := askDirectory(ctx, c, aboutGateway[fernmoor.Condition]("v1/gateways/"+id.String()+"/status", url.Values{}))
+	return condition, cmp.Or(err, condition.Contested())
 }
 
 // Status returns a snapshot of an agent's own gateway: of the first in the list that answers.

@@ -168,6 +168,9 @@ func (r *watchRun) check(ctx context.Context, ids []fernmoor.ID) {
 			if err != nil {
 				return // They are asked for again.
 			}
+			if errors.Is(result.Err, fernmoor.ErrConflict) {
+				result.Err = nil // The id is in use, which is all that was in doubt.
+			}
 			select {
 			case results <- result:
 			case <-ctx.Done():

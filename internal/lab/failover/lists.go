@@ -14,11 +14,13 @@ import (
 // Each of these returns the ids that a client finds, in its own way.
 
 func byRange(ctx context.Context, c *client.Client, _ []fernmoor.ID) (found []fernmoor.ID, err error) {
-	for peer, err := range c.All(ctx, fernmoor.Prefix(0, 0)) {
+	for page, err := range fernmoor.Pages(ctx, c, fernmoor.Prefix(0, 0)) {
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, peer.ID)
+		for _, peer := range page.Gateways {
+			found = append(found, peer.ID)
+		}
 	}
 	return found, nil
 }

@@ -34,8 +34,16 @@ func OutcomeOf(err error, success string) Outcome {
 	return Outcome{Status: "error", Reason: err.Error()}
 }
 
+// Failure returns the error of a lookup, unless the gateway did answer. A conflict is a mark on that answer.
+func Failure(err error) error {
+	if errors.Is(err, fernmoor.ErrConflict) {
+		return nil
+	}
+	return err
+}
+
 func lookupOutcome(typed string, err error) Outcome {
-	outcome := OutcomeOf(err, "found")
+	outcome := OutcomeOf(Failure(err), "found")
 	if errors.Is(err, fernmoor.ErrNotFound) {
 		outcome.Advice = ForAbsent(typed)
 	}
@@ -44,7 +52,7 @@ func lookupOutcome(typed string, err error) Outcome {
 
 // Lookup returns the answer to a lookup of the id that was typed.
 func Lookup(typed string, found fernmoor.Found, err error) any {
-	if err != nil {
+	if Failure(err) != nil {
 		return miss(typed, found.Path, found.Caveats, err)
 	}
 	return struct {
@@ -55,7 +63,7 @@ func Lookup(typed string, found fernmoor.Found, err error) any {
 
 // Condition returns the answer to a request for the status of the id that was typed.
 func Condition(typed string, condition fernmoor.Condition, err error) any {
-	if err != nil {
+	if Failure(err) != nil {
 		return miss(typed, nil, condition.Caveats, err)
 	}
 	return struct {

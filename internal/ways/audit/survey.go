@@ -207,7 +207,7 @@ func (s *survey) record(result fernmoor.Result) {
 
 func findingOf(result fernmoor.Result) Finding {
 	switch {
-	case result.Err == nil:
+	case result.Err == nil, errors.Is(result.Err, fernmoor.ErrConflict):
 		finding := Finding{Outcome: Found, Address: result.Gateway.Address, Conflict: about(result.ID, result.Conflict)}
 		if both := finding.Conflict; len(both) > 1 {
 			finding.Note = fmt.Sprintf("conflict: two gateways use this id, at %s and at %s", both[0].Address, both[1].Address)

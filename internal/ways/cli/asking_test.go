@@ -170,8 +170,8 @@ func TestTwinsAreNeverAPlainAnswer(t *testing.T) {
 	server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
 	defer server.Close()
 	for command, code := range map[string]int{
-		"lookup 0101000000000007": exitOK, "lookups 0101000000000007": exitOK, "range 0/0": exitOK, "range 0/0 --profile": exitOK,
-		"audit " + saved(t, "0101000000000007"): exitRetry,
+		"lookup 0101000000000007": exitRetry, "lookups 0101000000000007 0101000000000001": exitRetry, "status 0101000000000007": exitRetry,
+		"range 0/0": exitRetry, "range 0/0 --profile": exitRetry, "audit " + saved(t, "0101000000000007"): exitRetry,
 	} {
 		for form, want := range map[string]string{"": "at 10.0.0.7:7470 and at 10.9.9.9:7470", "--json": `"conflict":[{"id":"0101000000000007","address":"10.0.0.7:7470"},{`} {
 			if got, output := askAgent(t, server.URL, command+" "+form); got != code || !strings.Contains(output, want) {

@@ -45,7 +45,7 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
-// An exit code cannot carry the mark of an agent that is cut off. So what such an agent leaves out exits as a retry.
+// An exit code cannot carry a mark. So what a cut-off agent leaves out exits as a retry, as does an id that two gateways use.
 
 // missOf returns the error with which a lookup ends its command.
 func missOf(caveats fernmoor.Caveats, err error) error {
@@ -57,8 +57,8 @@ func missOf(caveats fernmoor.Caveats, err error) error {
 
 // gapsOf returns the error with which a complete list ends its command.
 func gapsOf(caveats fernmoor.Caveats) error {
-	if caveats.Partitioned {
-		return reported(&fernmoor.RetryError{Reason: "the agent is cut off"})
+	if doubt := caveats.Doubt(); doubt != nil {
+		return reported(doubt)
 	}
 	return nil
 }

@@ -36,14 +36,14 @@ func newLookupCommand() *cobra.Command {
 		found, err := lookup(cmd.Context(), id)
 		if flags.json {
 			return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Lookup(typed, found, err)), missOf(found.Caveats, err))
-		} else if err != nil {
+		} else if answer.Failure(err) != nil {
 			if trace && answer.OutcomeOf(err, "").Status != "error" {
 				printProgress(cmd.ErrOrStderr(), found.Path)
 			}
 			return explainMiss(typed, id, found.Caveats, err)
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), remarks(found.Caveats, answer.Advice{}))
-		return printFound(cmd.OutOrStdout(), found, trace)
+		return cmp.Or(printFound(cmd.OutOrStdout(), found, trace), err)
 	})
 	command.Flags().BoolVar(&trace, "trace", false, "show the gateways that the lookup passed")
 	return command

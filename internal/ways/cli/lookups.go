@@ -83,7 +83,7 @@ func printResult(w io.Writer, typed string, result fernmoor.Result, asJSON bool)
 		return printJSON(w, answer.Line(typed, result))
 	}
 	line, advice := recordLine(result.Gateway), answer.Advice{}
-	if result.Err != nil {
+	if answer.Failure(result.Err) != nil {
 		line = fmt.Sprintf("%s  %v", result.ID, result.Err)
 	}
 	if errors.Is(result.Err, fernmoor.ErrNotFound) {

@@ -28,7 +28,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		Use:   "fernmoor",
 		Short: "A directory of gateways, with no central server",
 		Long: "A directory of gateways, with no central server.\n\n" +
-			"Exit codes: 0 found or complete, 1 not found, 2 bad usage, 3 retry or the agent cut off, 4 any other failure.",
+			"Exit codes: 0 found or complete, 1 not found, 2 bad usage, 3 retry, a conflict or the agent cut off, 4 any other failure.",
 		Version:       build.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

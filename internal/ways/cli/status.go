@@ -59,14 +59,15 @@ func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed st
 	far, err := agent.StatusOf(cmd.Context(), id)
 	if f.json {
 		return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Condition(typed, far, err)), missOf(far.Caveats, err))
-	} else if err != nil {
+	} else if answer.Failure(err) != nil {
 		return explainMiss(typed, id, far.Caveats, err)
 	}
+	fmt.Fprint(cmd.ErrOrStderr(), remarks(far.Caveats, answer.Advice{}))
 	table := newTable(cmd.OutOrStdout())
 	printCondition(table, far)
 	fmt.Fprintf(table, "neighbors\t%d stable\n", far.Neighbors)
 	printWarnings(table, far.Warnings)
-	return table.Flush()
+	return cmp.Or(table.Flush(), err)
 }
 
 func printCondition(table io.Writer, c fernmoor.Condition) {

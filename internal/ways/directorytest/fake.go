@@ -113,13 +113,13 @@ func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error)
 		return fernmoor.Found{Caveats: f.caveats(r)}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
 	}
 	caveats := fernmoor.Caveats{Conflict: f.caveats(fernmoor.Range{From: id, To: id}).Conflict}
-	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2, Caveats: caveats}, nil
+	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2, Caveats: caveats}, caveats.Contested()
 }
 
 // Trace is like Lookup, with a path through the second member.
 func (f *Fake) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
 	found, err := f.Lookup(ctx, id)
-	if found.Path = []fernmoor.ID{f.Members[1].ID}; err == nil {
+	if found.Path = []fernmoor.ID{f.Members[1].ID}; found.Gateway.Address.IsValid() {
 		found.Path = append(found.Path, id)
 	}
 	return found, err

@@ -139,6 +139,8 @@ func (r resolver) members(ctx context.Context, rest fernmoor.Range) (members []f
 			return nil, err
 		case page.Partitioned:
 			return nil, errCutOff
+		case page.Contested() != nil:
+			return nil, page.Contested()
 		case page.Next != nil:
 			rest.From = *page.Next
 		case len(members) == 0:
