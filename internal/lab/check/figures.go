@@ -12,7 +12,7 @@ const (
 	smallestWindow = 100
 )
 
-// kind names a series. Each request is in one of the first two, and in at most one of the answerKinds.
+// kind names a series. Each request is in one of the first two, and in one of the answerKinds or of the leftOutKinds.
 type kind uint8
 
 const (
@@ -23,10 +23,16 @@ const (
 	absentID
 	wholeFeeder
 	damagedFeeder
+	originNotReady
+	wideRange
+	targetNotReady
 	kindCount
 )
 
-var answerKinds = []kind{liveID, deadID, absentID, wholeFeeder, damagedFeeder}
+var (
+	answerKinds  = []kind{liveID, deadID, absentID, wholeFeeder, damagedFeeder}
+	leftOutKinds = []kind{originNotReady, wideRange, targetNotReady}
+)
 
 // trafficSeries holds the requests with one tag.
 type trafficSeries [kindCount]series
@@ -63,6 +69,7 @@ func (t traffic) figures(from, to int) report.Traffic {
 			Waits: waitsOf(answerKinds...), Live: waitsOf(liveID), Dead: waitsOf(deadID), Absent: waitsOf(absentID),
 			WholeFeeders: waitsOf(wholeFeeder), DamagedFeeders: waitsOf(damagedFeeder),
 		},
+		LeftOut: report.LeftOut{OriginNotReady: waitsOf(originNotReady), WideRanges: waitsOf(wideRange), TargetNotReady: waitsOf(targetNotReady)},
 		Lookups: t.of(allLookups).requests(from, to), Ranges: t.of(allRanges).requests(from, to),
 	}
 }

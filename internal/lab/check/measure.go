@@ -61,6 +61,10 @@ func (c *checker) measure(requests *requestJudge) {
 			return nil
 		}
 		s.AnswerP99MS, s.LiveP99MS, s.NotFoundP99MS = p99(answerKinds...), p99(liveID), p99(deadID, absentID)
+		s.FeederP99MS, s.LeftOut = p99(wholeFeeder, damagedFeeder), all.of(leftOutKinds...).timed(i, i+1).count()
+		if w := all.of(answerKinds...).timed(i, i+1); w.count() > 0 {
+			s.AnsweredIn3S = new(w.promptShare())
+		}
 		if w := all.of(allLookups).timed(i, i+1); w.count() > 0 {
 			s.LookupP50MS, s.LookupP99MS, s.FoundIn3S = new(w.percentile(50)), new(w.percentile(99)), new(w.promptShare())
 		}

@@ -118,15 +118,13 @@ func (j *requestJudge) count(request *record.Request, f finding) {
 	second, tagged := j.secondIndex(request.At), j.tagged(request.Tag)
 	j.seconds[second].Requests++
 
-	if kind, measured := j.kindOf(request, f.origin, first, end, during); measured {
-		o := outcome{class: timed, hops: -1, missed: f.denied, gaveUp: gaveUp || wait > record.Patience, wait: wait}
-		if o.gaveUp || f.denied || f.wrong {
-			o.wait = record.Patience
-		} else {
-			o.excused = f.excuse != ""
-		}
-		tagged[kind].add(second, o)
+	measured := outcome{class: timed, hops: -1, missed: f.denied, gaveUp: gaveUp || wait > record.Patience, wait: wait}
+	if measured.gaveUp || f.denied || f.wrong {
+		measured.wait = record.Patience
+	} else {
+		measured.excused = f.excuse != ""
 	}
+	tagged[j.kindOf(request, f.origin, first, end, during)].add(second, measured)
 
 	o := outcome{attempts: len(request.Attempts), wrong: f.wrong, missed: f.missed, hops: -1, gaveUp: gaveUp, wait: record.Patience}
 	o.class, o.right = j.classOf(request, f.origin, first, end, during), !gaveUp && !f.wrong && !f.missed && !last.More
@@ -140,36 +138,36 @@ func (j *requestJudge) count(request *record.Request, f finding) {
 	tagged[[...]kind{allLookups, allRanges}[oneIf(request.IsRange)]].add(second, o)
 }
 
-// kindOf places a request in the measure over all answers. What it asked about is taken as
+// kindOf places a request in the measure over all answers, or among those that it leaves out. What it asked about is taken as
 // it was at the scheduled send, unless it was lost before the answer.
-func (c *checker) kindOf(r *record.Request, origin, first, end int32, during span) (_ kind, measured bool) {
+func (c *checker) kindOf(r *record.Request, origin, first, end int32, during span) kind {
 	during.to = min(during.to, during.from+record.Patience)
 	if l := &c.lives[origin]; !l.awake.cover(during) || !l.counted.cover(during) {
-		return 0, false
+		return originNotReady
 	}
 	lost := func(gateway int32) bool {
 		return c.homes[gateway] == scenario.NoSlot && !c.lives[gateway].awake.cover(during) || c.partitioned(origin, gateway, during)
 	}
 	if r.IsRange {
 		if end-first > record.PageLimit {
-			return 0, false
+			return wideRange
 		}
 		for member := first; member < end; member++ {
 			if lost(member) {
-				return damagedFeeder, true
+				return damagedFeeder
 			}
 		}
-		return wholeFeeder, true
+		return wholeFeeder
 	}
 	if first == end {
-		return absentID, true
+		return absentID
 	}
 	target, sent := &c.lives[first], instant(during.from)
 	joining := target.awake.cover(sent) && !target.counted.cover(sent) && !c.partitioned(origin, first, sent)
 	if joining || target.outOfSight(during.to) || c.blocked(origin, first, during) {
-		return 0, false
+		return targetNotReady
 	}
-	return [...]kind{liveID, deadID}[oneIf(lost(first))], true
+	return [...]kind{liveID, deadID}[oneIf(lost(first))]
 }
 
 // classOf places a request in the figures for all lookups or all ranges.

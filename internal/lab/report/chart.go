@@ -44,7 +44,8 @@ type measure struct {
 	value func(Second) *float64
 }
 
-func charts() []chart {
+// charts draws the requests that the table of answers counts, so that the two agree.
+func (r *Report) charts() []chart {
 	count := func(n int) *float64 { return new(float64(n)) }
 	percent := func(share *float64) *float64 {
 		if share == nil {
@@ -53,18 +54,24 @@ func charts() []chart {
 		return new(100 * *share)
 	}
 	return []chart{
-		{Title: "p99 of the wait for a right answer", waits: true, Measures: []measure{
+		{Title: "p99 of the wait for a right answer, each second", waits: true, Measures: []measure{
 			{"live ids", func(s Second) *float64 { return s.LiveP99MS }},
-			{"ranges", func(s Second) *float64 { return s.RangeP99MS }},
+			{"feeders", func(s Second) *float64 { return s.FeederP99MS }},
 			{"dead and absent ids", func(s Second) *float64 { return s.NotFoundP99MS }},
 		}},
 		{Title: "Right within 3 s, %", Measures: []measure{
-			{"live ids", func(s Second) *float64 { return percent(s.FoundIn3S) }},
-			{"ranges", func(s Second) *float64 { return percent(s.CompleteIn3S) }},
+			{"each second", func(s Second) *float64 { return percent(s.AnsweredIn3S) }},
+			{"the worst 10 s, as in the table", func(s Second) *float64 {
+				if s.AnsweredIn3S == nil {
+					return nil
+				}
+				return percent(&r.Answers.WorstWindowIn3S)
+			}},
 		}},
 		{Title: "Requests a second", Measures: []measure{
 			{"sent", func(s Second) *float64 { return count(s.Requests) }},
 			{"answered right", func(s Second) *float64 { return count(s.RightAnswers) }},
+			{"left out", func(s Second) *float64 { return count(s.LeftOut) }},
 		}},
 		{Title: "Gateways", Measures: []measure{
 			{"running", func(s Second) *float64 { return count(s.Running) }},

@@ -97,6 +97,7 @@ type Violation struct {
 // Traffic describes a set of requests.
 type Traffic struct {
 	Answers Answers  `json:"answers"`
+	LeftOut LeftOut  `json:"left_out"`
 	Lookups Requests `json:"lookups"`
 	Ranges  Requests `json:"ranges"`
 }
@@ -110,6 +111,29 @@ type Answers struct {
 	// A damaged feeder has a member that is down or across a partition.
 	WholeFeeders   Waits `json:"whole_feeders"`
 	DamagedFeeders Waits `json:"damaged_feeders"`
+}
+
+// LeftOut is the requests that Answers does not count.
+type LeftOut struct {
+	// OriginNotReady came from a gateway that was joining, or that stopped or paused before the answer.
+	OriginNotReady Waits `json:"origin_not_ready"`
+	WideRanges     Waits `json:"wide_ranges"`
+	// TargetNotReady asked for a gateway that was joining, behind a block, or no longer recorded.
+	TargetNotReady Waits `json:"target_not_ready"`
+}
+
+// Kinds returns each kind alone.
+func (l LeftOut) Kinds() []NamedWaits {
+	return []NamedWaits{
+		{"from a gateway that was joining or had stopped", l.OriginNotReady},
+		{"ranges of over 256 gateways", l.WideRanges},
+		{"for a gateway that was joining or blocked", l.TargetNotReady},
+	}
+}
+
+// Count returns how many there are in all.
+func (l LeftOut) Count() int {
+	return l.OriginNotReady.Count + l.WideRanges.Count + l.TargetNotReady.Count
 }
 
 // Waits describes the waits for a right and definite answer.
@@ -228,17 +252,22 @@ type FaultMark struct {
 // Second is one second of the run. Waits belong to the second of the scheduled
 // send, right answers to the one they arrived in, and tables to its end.
 type Second struct {
-	TimeS         int      `json:"t_s"`
-	Requests      int      `json:"requests"`
-	RightAnswers  int      `json:"right_answers"`
+	TimeS        int `json:"t_s"`
+	Requests     int `json:"requests"`
+	LeftOut      int `json:"left_out"`
+	RightAnswers int `json:"right_answers"`
+	// These are over the requests that Answers counts.
 	AnswerP99MS   *float64 `json:"answer_p99_ms"`
 	LiveP99MS     *float64 `json:"live_p99_ms"`
 	NotFoundP99MS *float64 `json:"dead_or_absent_p99_ms"`
-	LookupP50MS   *float64 `json:"lookup_p50_ms"`
-	LookupP99MS   *float64 `json:"lookup_p99_ms"`
-	RangeP99MS    *float64 `json:"range_p99_ms"`
-	FoundIn3S     *float64 `json:"found_in_3s"`
-	CompleteIn3S  *float64 `json:"complete_in_3s"`
+	FeederP99MS   *float64 `json:"feeder_p99_ms"`
+	AnsweredIn3S  *float64 `json:"answered_in_3s"`
+	// These are over those that Lookups and Ranges time.
+	LookupP50MS  *float64 `json:"lookup_p50_ms"`
+	LookupP99MS  *float64 `json:"lookup_p99_ms"`
+	RangeP99MS   *float64 `json:"range_p99_ms"`
+	FoundIn3S    *float64 `json:"found_in_3s"`
+	CompleteIn3S *float64 `json:"complete_in_3s"`
 
 	Running          int `json:"running"`
 	WrongTables      int `json:"wrong_tables"`
@@ -252,9 +281,10 @@ type Second struct {
 // Save writes report.json and report.html into dir.
 func (r *Report) Save(dir string) error {
 	data, jsonErr := json.MarshalIndent(struct {
-		Headline Headline `json:"headline"`
+		Headline Headline          `json:"headline"`
+		NotTried map[string]string `json:"not_tried"`
 		*Report
-	}{r.Headline(), r}, "", " ")
+	}{r.Headline(), r.NotTried(), r}, "", " ")
 	page, pageErr := r.page()
 	if err := errors.Join(jsonErr, pageErr, os.MkdirAll(dir, 0o750)); err != nil {
 		return err

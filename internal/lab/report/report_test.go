@@ -2,8 +2,10 @@ package report_test
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -92,5 +94,33 @@ func TestSummaryEndsWithTheVerdict(t *testing.T) {
 	summary := sample().Summary()
 	if !strings.HasSuffix(summary, "broken: P8 (7)\n") || !strings.Contains(summary, "storm p99 1.50 s") || !strings.Contains(summary, "exact never") {
 		t.Error(summary)
+	}
+}
+
+func TestAPromiseThatWasNotTriedSaysWhy(t *testing.T) {
+	asked := report.Traffic{Lookups: report.Requests{Count: 5, HopsMax: 2}}
+	faults := func(ops ...string) (marks []report.FaultMark) {
+		for i, op := range ops {
+			marks = append(marks, report.FaultMark{TimeS: i, Op: op, Count: 1})
+		}
+		return marks
+	}
+	repaired, broken := []report.Second{{}, {TimeS: 1, WrongTables: 3}, {TimeS: 2}}, []report.Second{{}, {TimeS: 1}, {TimeS: 2, WrongTables: 3}}
+	for want, r := range map[string]report.Report{
+		"P1 P2 P3 P4 P6 P7 P8 P9": {Timeline: repaired},
+		"P2 P6 P7 P8 P9":          {Traffic: asked, Timeline: repaired},
+		"P6 P7":                   {Traffic: asked, Timeline: repaired, Faults: faults("stop")},
+		"P7":                      {Traffic: asked, Timeline: repaired, Faults: faults("partition", "corrupt")},
+		"":                        {Traffic: asked, Timeline: repaired, Faults: faults("partition", "heal")},
+		"P2 P7":                   {Traffic: asked, Timeline: broken, Faults: faults("partition", "heal")},
+		"P2":                      {Traffic: asked, Timeline: broken, Faults: faults("partition", "heal"), ViolationCounts: map[string]int{"P7": 1}},
+	} {
+		r.Gateways, r.BytesSent = 100, 1
+		if got := strings.Join(slices.Sorted(maps.Keys(r.NotTried())), " "); got != want {
+			t.Errorf("not tried: got %q, want %q", got, want)
+		}
+		if got := strings.Count(saved(t, &r, "report.html"), "not tried:"); got != len(strings.Fields(want)) {
+			t.Errorf("the page has %d rows that were not tried, for %q", got, want)
+		}
 	}
 }

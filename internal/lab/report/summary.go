@@ -25,6 +25,11 @@ func (r *Report) Summary() string {
 			}
 		}
 	}
+	for _, kind := range r.LeftOut.Kinds() {
+		if kind.Count > 0 {
+			add("left out", "%d %s", kind.Count, kind.Name)
+		}
+	}
 	if l := r.Lookups; l.Count > 0 {
 		add("lookups", "%s; hops mean %.2f, max %d", l.summary(), l.HopsMean, l.HopsMax)
 	}
@@ -56,6 +61,10 @@ func (r *Report) Summary() string {
 	}
 	for _, note := range r.Notes {
 		add("note", "%s", note)
+	}
+	notTried := r.NotTried()
+	for _, promise := range slices.Sorted(maps.Keys(notTried)) {
+		add("not tried", "%s: %s", promise, notTried[promise])
 	}
 	shown := map[string]int{}
 	for _, v := range r.Violations {
