@@ -23,11 +23,54 @@ every kind of stall with a DNS flood, and peaks at 51 MiB.
 |---|---|
 | Lower the counts | A head of 32 KiB parses to about half a megabyte, so the bound would allow a few dozen connections. A refusal would cost as much as before. Not built |
 | A faster HTTP library | It would serve a connection's requests one after another, and every handler would need rewriting. Not built |
-| A door in front of `net/http` | Chosen. It finds only where a plain GET ends, and refuses with bytes made in advance: 1.8 µs each when pipelined. What it admits is charged to a fixed account and lent to `net/http`, which still does all parsing and framing |
+| A door in front of `net/http` | Chosen. It finds only where a plain GET ends, and refuses with bytes made in advance: 1.8 µs each when pipelined. What it admits is charged to a fixed account. `net/http` parses it all, and frames every answer but those of [the clerks](#the-clerks) and the door's own refusals |
 
 The price is about 950 lines. Fewer requests may be under way (about 400, where the core took 1,024), and a request with a body ends its connection.
 
 For priority, every 16th piece of work for a client reads the gateway's socket and runs its timers. That needs no help from the scheduler.
+
+## The clerks
+
+A plain GET of a lookup or a range skips `net/http`'s server: a lasting goroutine calls its parser and the same handler, and writes the answer's head by hand
+(`door/clerk.go`, 115 lines). That came in with other changes, so nobody knew what it gained. It was to go unless it paid by itself.
+
+Each figure is the median of three runs of 3 s, taken in turn, with the server on one thread. Other jobs took 6 to 20 of the 32 cores, and runs differ by up to half.
+The virtual machine has no instruction counters. First with a handler that does nothing but wait (`go test ./internal/ways/door -run xxx -bench CostOf -benchtime 1x`):
+
+| Connections, each asking in a closed loop | CPU in µs a request: clerk | `net/http` behind the door | `net/http` with no door | Peak MiB, in that order |
+|---|---|---|---|---|
+| 1 | 51 | 61 | 82 | 14, 14, 14 |
+| 100 | 15 | 34 | 24 | 15, 15, 15 |
+| 2,000 | 20 | 34 | 27 | 30, 33, 72 |
+| 100, answered after 100 ms | 50 | 61 | 56 | 15, 16, 15 |
+| 2,000, answered after 100 ms | 51 | 53 | 44 | 44, 90, 84 |
+
+Then the whole agent, with a large budget, looking up four others on loopback:
+
+| Connections; lookups a second | CPU in µs a lookup: clerk | `net/http` behind the door |
+|---|---|---|
+| 1; 500 | 207 | 291 |
+| 100; 5,000 | 93 | 116 |
+| 2,000; 5,000 | 102 | 124 |
+| 100; all that it can | 57 | 84 |
+
+The clerks stay. They save 18 to 32% of a whole lookup, and half the memory of a crowd that waits. A test holds their answers to those of `net/http`.
+
+They saved no CPU for 2,000 that wait, since only eight were kept between requests, and a crowd ends in bursts. An agent with a larger budget now keeps up to 512.
+That took the last two rows of the first table to 43 and 39 µs, for 1 MiB. It changed nothing where answers come at once.
+
+## Slow readers, and watches that crowd others out
+
+A reader of 5,000 bytes a second was reset, for two reasons. A write had 10 s whatever its length. And the reader's kernel took in a buffer's worth and then nothing for over 10 s,
+which `TCP_USER_TIMEOUT` treats as it does a client that has vanished. Progress cannot be seen from this side, so a deadline for each piece would not have been enough.
+
+Each byte that is written now earns the time to read it at 4,000 bytes a second, up to 2 minutes, and the kernel's limit follows. A watcher that vanishes has earned next to nothing, and still goes in 10 s.
+The price is that a frozen client holds its one answer for up to 130 s. One that holds many, by pipelining, gets only the 10 s while memory for questions is short.
+A watch's own limit stays: an event that has waited 30 s for its reader would mislead it.
+
+Requests were sorted by their first bytes, so a watch that named a whole URL or had an escape in its path took the memory of `/readyz`, and 73 were enough. Long heads and requests pipelined behind
+a watch did the same in other ways, and plain watches shut out HEAD, batches and the outage list. Sorting now goes by the routed path, only questions run ahead on a connection, and watches have 12 MiB of their own.
+With every class full, watches included, `TestClientsCannotSwellTheAgent` peaks at 57 to 59 MiB.
 
 ## The overload scenarios
 
