@@ -11,59 +11,108 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/generate"
+	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/roofline"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/lab/verdict"
 )
 
+// runFlags are the options of run.
+type runFlags struct {
+	out                 string
+	simulated, roofline bool
+	simulator           simFlags
+	workers             workerFlags
+	seed                uint64
+	attempt             attemptFlag
+}
+
 func newRunCommand() *cobra.Command {
-	var (
-		out       string
-		simulated bool
-		simulator simFlags
-		workers   workerFlags
-		seed      uint64
-		attempt   attemptFlag
-	)
+	var f runFlags
 	command := &cobra.Command{
 		Use:   "run DIR --out OUT",
 		Short: "Play a scenario folder, and check the record against each promise",
 		Long: "Play a scenario folder on real processes and sockets, or in the simulator.\n" +
 			"Writes OUT/report.json, OUT/report.html and OUT/record, in place of any earlier ones.",
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			s, err := load(args[0])
-			if err != nil {
-				return err
-			}
-			if !simulated {
-				settings := fleet.Settings{Attempt: attempt.longest}
-				if err := cmp.Or(simulator.refuse(), workers.apply(&settings, args[0])); err != nil {
-					return err
-				}
-				result, err := verdict.Play(command.Context(), s, settings, out, command.ErrOrStderr())
-				return announce(command, result, err)
-			}
-			recordDir, err := verdict.Clear(out)
-			if err != nil {
-				return err
-			}
-			if err := simulator.play(command, s, seed, attempt.longest, recordDir); err != nil {
-				return err
-			}
-			result, err := verdict.Judge(s, report.Simulator(seed), out, recordDir)
-			return announce(command, result, err)
-		},
+		RunE: func(command *cobra.Command, args []string) error { return f.run(command, args[0]) },
 	}
-	registerOut(command, &out, "for the report and the record")
-	command.Flags().BoolVar(&simulated, "sim", false, "play in the simulator")
-	command.Flags().Uint64Var(&seed, "seed", 1, "with --sim: the seed that the run replays from")
-	attempt.register(command)
-	simulator.register(command)
-	workers.register(command)
+	registerOut(command, &f.out, "for the report and the record")
+	command.Flags().BoolVar(&f.simulated, "sim", false, "play in the simulator")
+	command.Flags().Uint64Var(&f.seed, "seed", 1, "with --sim: the seed that the run replays from")
+	registerRoofline(command, &f.roofline)
+	f.attempt.register(command)
+	f.simulator.register(command)
+	f.workers.register(command)
 	command.MarkFlagsMutuallyExclusive("sim", "per-process")
 	command.MarkFlagsMutuallyExclusive("sim", "profile")
 	return command
+}
+
+func registerRoofline(command *cobra.Command, wanted *bool) {
+	command.Flags().BoolVar(wanted, "roofline", false, "set waits and bytes beside their floors; the simulator also shows where the excess goes")
+}
+
+func (f *runFlags) run(command *cobra.Command, dir string) error {
+	s, err := load(dir)
+	if err != nil {
+		return err
+	}
+	var gauge *roofline.Gauge
+	if f.roofline {
+		gauge = roofline.New(s)
+	}
+	var result verdict.Result
+	if f.simulated {
+		result, err = f.simulate(command, s, gauge)
+	} else {
+		result, err = f.play(command, s, dir)
+	}
+	if gauge != nil && result.Report != nil {
+		err = errors.Join(err, f.addRoofline(command, gauge, result.Report))
+	}
+	return announce(command, result, err)
+}
+
+func (f *runFlags) play(command *cobra.Command, s *scenario.Scenario, dir string) (verdict.Result, error) {
+	settings := fleet.Settings{Attempt: f.attempt.longest}
+	if err := cmp.Or(f.simulator.refuse(), f.workers.apply(&settings, dir)); err != nil {
+		return verdict.Result{}, err
+	}
+	return verdict.Play(command.Context(), s, settings, f.out, command.ErrOrStderr())
+}
+
+// simulate takes a nil gauge if there is to be no roofline.
+func (f *runFlags) simulate(command *cobra.Command, s *scenario.Scenario, gauge *roofline.Gauge) (verdict.Result, error) {
+	recordDir, err := verdict.Clear(f.out)
+	if err != nil {
+		return verdict.Result{}, err
+	}
+	options := sim.Options{Settings: sim.Settings{Seed: f.seed}, Attempt: f.attempt.longest}
+	if gauge != nil {
+		options.Tap = gauge.Tap()
+	}
+	if err := f.simulator.play(command, s, options, recordDir); err != nil {
+		return verdict.Result{}, err
+	}
+	return verdict.Judge(s, report.Simulator(f.seed), f.out, recordDir)
+}
+
+// addRoofline reads the record once more, so the verdict is reached and saved as it would be without it.
+func (f *runFlags) addRoofline(command *cobra.Command, gauge *roofline.Gauge, r *report.Report) error {
+	parts, err := record.Open(filepath.Join(f.out, "record"))
+	if err != nil {
+		return err
+	}
+	gauged, err := gauge.Check(parts...)
+	if err != nil {
+		return err
+	}
+	r.Roofline = gauged.Roofline
+	fmt.Fprint(command.OutOrStdout(), "\n", r.Roofline, "\n")
+	return r.Save(f.out)
 }
 
 // load reads a scenario that is to be judged.

@@ -44,7 +44,7 @@ func (f *simFlags) refuse() error {
 }
 
 // play simulates a scenario and leaves its record in recordDir.
-func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint64, attempt time.Duration, recordDir string) (err error) {
+func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, options sim.Options, recordDir string) (err error) {
 	if f.workers < 0 || f.workers > maxSimWorkers {
 		return badInput(fmt.Errorf("--workers must be from 1 to %d, not %d", maxSimWorkers, f.workers))
 	}
@@ -59,15 +59,12 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, seed uint6
 		return err
 	}
 	lastProgress := time.Now()
-	options := sim.Options{
-		Settings: sim.Settings{Seed: seed, Workers: f.workers, IPv6: f.ipv6},
-		Attempt:  attempt,
-		Progress: func(at time.Duration, _ *sim.World) {
-			if time.Since(lastProgress) >= simProgressPause {
-				lastProgress = time.Now()
-				fmt.Fprintf(command.ErrOrStderr(), "simulated %.0f of %.0f s\n", at.Seconds(), s.Length.Seconds())
-			}
-		},
+	options.Workers, options.IPv6 = f.workers, f.ipv6
+	options.Progress = func(at time.Duration, _ *sim.World) {
+		if time.Since(lastProgress) >= simProgressPause {
+			lastProgress = time.Now()
+			fmt.Fprintf(command.ErrOrStderr(), "simulated %.0f of %.0f s\n", at.Seconds(), s.Length.Seconds())
+		}
 	}
 	summary, err := sim.Run(command.Context(), s, options, out)
 	if err == nil {

@@ -67,11 +67,12 @@ func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study
 // sweepFlags are the options of sweep.
 type sweepFlags struct {
 	trialFlags
-	variant generate.Variant
-	attempt attemptFlag
-	table   study.Table
-	each    bool
-	dir     string
+	variant  generate.Variant
+	attempt  attemptFlag
+	table    study.Table
+	each     bool
+	roofline bool
+	dir      string
 }
 
 func newSweepCommand() *cobra.Command {
@@ -93,7 +94,7 @@ func newSweepCommand() *cobra.Command {
 				return err
 			}
 			for i := range trials {
-				trials[i].Variant, trials[i].Attempt = f.variant, f.attempt.longest
+				trials[i].Variant, trials[i].Attempt, trials[i].Roofline = f.variant, f.attempt.longest, f.roofline
 			}
 			return f.sweep(command, trials)
 		},
@@ -101,6 +102,7 @@ func newSweepCommand() *cobra.Command {
 	f.register(command, []int{1000}, 1)
 	f.attempt.register(command)
 	registerVariant(command, &f.variant)
+	registerRoofline(command, &f.roofline)
 	command.Flags().BoolVar(&f.each, "each", false, "also show a line for each seed as it ends, with each phase's storm p99")
 	command.Flags().BoolVar(&f.table.Wide, "wide", false, "show more figures")
 	command.Flags().StringVar(&f.dir, "out", "", "keep each run's report in a folder under this one")
@@ -119,6 +121,9 @@ func (f *sweepFlags) sweep(command *cobra.Command, trials []study.Trial) error {
 		}
 		if o.Report.Watches != nil {
 			fmt.Fprintf(out, "%v: %s\n", o.Trial, strings.Join(o.Report.Watches.Lines(), "\n    "))
+		}
+		if o.Report.Roofline != nil {
+			fmt.Fprintf(out, "\nRoofline of %v\n%v\n", o.Trial, o.Report.Roofline)
 		}
 		if o.Report.OK {
 			fmt.Fprintln(log, "passed:", o.Trial)

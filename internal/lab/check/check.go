@@ -54,6 +54,7 @@ type checker struct {
 	exact     spans
 	upheavals []upheaval
 
+	see     func(Judged)
 	seconds []second
 	report  *report.Report
 	listed  map[string][]report.Violation
@@ -63,10 +64,16 @@ type checker struct {
 // the rest is judged, and the report's notes say what could not be. An error
 // means that the record is unreadable, or belongs to another scenario.
 func Run(s *scenario.Scenario, parts ...*record.Part) (*report.Report, error) {
+	return Observe(s, func(Judged) {}, parts...)
+}
+
+// Observe is Run, and shows each request to see once it is judged.
+func Observe(s *scenario.Scenario, see func(Judged), parts ...*record.Part) (*report.Report, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("there is no record to check")
 	}
 	c := newChecker(s, slices.SortedStableFunc(slices.Values(parts), func(a, b *record.Part) int { return cmp.Compare(a.Since, b.Since) }))
+	c.see = see
 	seen, err := c.readFleetEvents()
 	if err != nil {
 		return nil, err

@@ -124,7 +124,9 @@ func (j *requestJudge) count(request *record.Request, f finding) {
 	} else {
 		measured.excused = f.excuse != ""
 	}
-	tagged[j.kindOf(request, f.origin, first, end, during)].add(second, measured)
+	asked := j.kindOf(request, f.origin, first, end, during)
+	tagged[asked].add(second, measured)
+	j.see(Judged{Request: request.Request, Kind: slices.Index(answerKinds, asked), Wait: measured.wait, GaveUp: measured.gaveUp})
 
 	o := outcome{attempts: len(request.Attempts), wrong: f.wrong, missed: f.missed, hops: -1, gaveUp: gaveUp, wait: record.Patience}
 	o.class, o.right = j.classOf(request, f.origin, first, end, during), !gaveUp && !f.wrong && !f.missed && !last.More

@@ -44,6 +44,9 @@ type Report struct {
 	// IdleBytesPerGatewayS includes IPv4 and UDP headers.
 	IdleBytesPerGatewayS *float64 `json:"idle_bytes_per_gateway_s"`
 
+	// Roofline is nil unless it was asked for.
+	Roofline *Roofline `json:"roofline,omitempty"`
+
 	Faults   []FaultMark `json:"faults"`
 	Timeline []Second    `json:"timeline"`
 }

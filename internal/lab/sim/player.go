@@ -64,6 +64,9 @@ func (p *Player) write(event record.Event) {
 	if p.options.Log != nil {
 		p.options.Log(event)
 	}
+	if p.options.Tap != nil {
+		p.options.Tap.Record(event)
+	}
 }
 
 // prepare builds the fleet and brings it to its state at t=0.
@@ -79,6 +82,9 @@ func (p *Player) prepare() error {
 		if g.Up {
 			up = append(up, n)
 		}
+	}
+	if p.options.Tap != nil {
+		w.attach(p.options.Tap)
 	}
 	if p.scenario.Cold {
 		p.beginWatches(0)
@@ -197,6 +203,9 @@ func (p *Player) PlayTo(at time.Duration) error {
 		p.world.RunTo(p.world.epoch + end)
 		if end%record.Patience == 0 {
 			p.world.abortOverdueCalls()
+		}
+		if p.options.Tap != nil {
+			p.options.Tap.Collect(end)
 		}
 		if p.options.Progress != nil && end%time.Second == 0 {
 			p.options.Progress(end, p.world)

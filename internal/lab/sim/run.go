@@ -43,6 +43,8 @@ type Options struct {
 	Progress func(at time.Duration, world *World)
 	// Log, if set, is shown each event as it is recorded.
 	Log func(record.Event)
+	// Tap, if set, watches the run from inside.
+	Tap Tap
 }
 
 // Summary is what a run cost, and what the gateways did from t=0 on.

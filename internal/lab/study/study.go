@@ -29,6 +29,8 @@ type Trial struct {
 	Variant  generate.Variant
 	// Attempt is for sim.Options.
 	Attempt time.Duration
+	// Roofline adds one to a sweep's report.
+	Roofline bool
 }
 
 func (t Trial) String() string {

@@ -5,7 +5,9 @@ import (
 	"errors"
 
 	"fernmoor.example/fernmoor/internal/lab/check"
+	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/roofline"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
@@ -22,6 +24,11 @@ func Sweep(ctx context.Context, trials []Trial, memoryBytes int64, done func(Out
 }
 
 func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options sim.Options) (Outcome, error) {
+	judge := func(parts ...*record.Part) (*report.Report, error) { return check.Run(s, parts...) }
+	if t.Roofline {
+		gauge := roofline.New(s)
+		options.Tap, judge = gauge.Tap(), gauge.Check
+	}
 	part, _, err := sim.RunInMemory(ctx, s, options)
 	if errors.Is(err, sim.ErrNoWarmUp) {
 		unplayed := report.New(s)
@@ -31,7 +38,7 @@ func playAndCheck(ctx context.Context, t Trial, s *scenario.Scenario, options si
 	if err != nil {
 		return Outcome{}, err
 	}
-	verdict, err := check.Run(s, part)
+	verdict, err := judge(part)
 	if err == nil {
 		verdict.Run.Runner = report.Simulator(t.Seed)
 	}

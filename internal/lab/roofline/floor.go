@@ -1,0 +1,182 @@
+package roofline
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+const (
+	// questionBytes is a query or an answer with all its headers, and callBytes one that names no route.
+	questionBytes, callBytes = 100, 85
+	// Above lossyPath, a second copy of each call is quicker than retries.
+	lossyPath = 0.05
+	// mostLoss keeps a floor finite on a link that fades.
+	mostLoss = 0.3
+	// callers is how many gateways share the calls of a range that goes through SKIP+, one for each copy of its query.
+	callers = 2
+)
+
+// meanHops is the length of a route in exact SKIP+ with views: 1.7 among 1,000 gateways, and 2.45 among 60,000.
+func meanHops(gateways int) float64 { return max(1, 1.7+0.127*math.Log2(float64(gateways)/1000)) }
+
+// floor is the least wait for any design, which may know every address, and for one that finds gateways through SKIP+.
+type floor struct{ direct, routed time.Duration }
+
+func (a floor) later(b floor) floor { return floor{max(a.direct, b.direct), max(a.routed, b.routed)} }
+
+// ideal plays one request or join on the scenario's links, with empty queues and no time lost to any timer but a retry's.
+type ideal struct {
+	*fleet
+	random *rand.Rand
+	at     time.Duration
+	origin int32
+	// own is the origin's link, and typical that of the gateways on the way.
+	own, typical scenario.Link
+	// near: the origin has what it asks about in its own table, or in a neighbor's view.
+	near bool
+}
+
+func (f *fleet) ideal(origin int32, at time.Duration, seed int) *ideal {
+	path := f.paths.PathAt(int(origin), at)
+	return &ideal{fleet: f, random: rand.New(rand.NewPCG(uint64(seed), uint64(origin))), at: at, origin: origin, own: path.Own, typical: path.Peer}
+}
+
+func airTime(l scenario.Link, bytes int) time.Duration {
+	if l.KbitPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(8*bytes) / l.KbitPerSecond * float64(time.Millisecond))
+}
+
+// cross sends a datagram from the first link to the last by way of the others, and sends it again once it is overdue.
+func (i *ideal) cross(copies int, way ...scenario.Link) (takes time.Duration) {
+	for {
+		var overdue time.Duration
+		first := never
+		for range copies {
+			arrives, lost := time.Duration(0), false
+			overdue = 0
+			for hop := 1; hop < len(way); hop++ {
+				for _, l := range way[hop-1 : hop+1] {
+					least := l.Delay + airTime(l, questionBytes)
+					arrives += least + time.Duration(i.random.Float64()*float64(l.Jitter))
+					overdue += least + l.Jitter
+					lost = lost || i.random.Float64() < min(l.Loss, mostLoss)
+				}
+			}
+			if !lost {
+				first = min(first, arrives)
+			}
+		}
+		if first < never {
+			return takes + first
+		}
+		takes += overdue
+	}
+}
+
+// route sends two copies of a query from the origin through SKIP+. The links that follow its last relay are given.
+func (i *ideal) route(then ...scenario.Link) time.Duration {
+	way := append(make([]scenario.Link, 0, 8), i.own)
+	if !i.near {
+		relays := max(1, int(meanHops(len(i.gateways))+i.random.Float64())-1)
+		way = append(way, slices.Repeat([]scenario.Link{i.typical}, relays)...)
+	}
+	return i.cross(2, append(way, then...)...)
+}
+
+// sees reports whether a gateway is the origin, its neighbor, or a neighbor's neighbor.
+func (i *ideal) sees(gateway int32) bool {
+	holds := func(holder int32) bool {
+		_, found := slices.BinarySearch(i.neighbors[gateway], holder)
+		return found || holder == gateway
+	}
+	return holds(i.origin) || slices.ContainsFunc(i.neighbors[i.origin], holds)
+}
+
+// request returns the floor of a lookup or a range.
+func (i *ideal) request(r scenario.Request) floor {
+	first, end := i.within(r.Range)
+	i.near = i.sees(min(first, int32(len(i.gateways)-1)))
+	var least floor
+	var living []scenario.Link
+	for member := first; member < end; member++ {
+		if l, lost := i.lost(i.origin, member, i.at, i.at); lost {
+			least = least.later(i.denial(member, l))
+		} else if member != i.origin {
+			living = append(living, i.link(member, i.at))
+		}
+	}
+	switch {
+	case r.IsRange && len(living) > 0:
+		least = least.later(i.callAll(living))
+	case len(living) > 0:
+		least = floor{i.cross(2, i.own, living[0], i.own), i.route(living[0], i.own)}
+	case r.IsRange || first == end || first != i.origin:
+		least = least.later(floor{i.cross(2, i.own, i.typical, i.own), i.route(i.typical, i.own)})
+	}
+	least.direct = min(least.direct, least.routed)
+	return least
+}
+
+// callAll hears each of a range's members. The origin calls them itself, or its query reaches gateways that know their addresses.
+func (i *ideal) callAll(members []scenario.Link) (least floor) {
+	own, others, reached := i.BudgetOf(i.gateways[i.origin]), i.Budget(), i.route(i.typical)
+	for turn, member := range members {
+		copies := 1
+		if i.own.Loss+member.Loss > lossyPath {
+			copies = 2
+		}
+		sent := max(time.Duration(turn/own.Datagrams)*own.Round, airTime(i.own, turn*callBytes))
+		passed := max(time.Duration(turn/callers/others.Datagrams)*others.Round, airTime(i.typical, turn/callers*callBytes))
+		heard := reached + passed + i.cross(copies, i.typical, member, i.own)
+		least = least.later(floor{sent + i.cross(copies, i.own, member, i.own), heard})
+	}
+	return least
+}
+
+// denial returns the wait until a lost gateway may be denied, which is none if that was long ago.
+func (i *ideal) denial(gateway int32, l loss) floor {
+	subject, since := i.link(gateway, i.at), i.at-l.from
+	if l.announced {
+		return floor{i.cross(2, subject, i.own) - since, i.cross(2, subject, i.typical, i.own) - since}
+	}
+	// Its slowest neighbor may be the only one to reach it. So that one tries it after the fade, and says that it heard nothing.
+	witness := i.slowestNeighbor(gateway)
+	tried := safety.LongestFade + i.cross(2, witness, subject, witness) - since
+	return floor{tried + i.cross(2, witness, i.own), i.route(i.typical) + tried + i.cross(2, witness, i.typical, i.own)}
+}
+
+func (i *ideal) slowestNeighbor(gateway int32) scenario.Link {
+	slowest := i.typical
+	for _, n := range i.neighbors[gateway] {
+		if _, lost := i.lost(i.origin, n, i.at, i.at); lost {
+			continue
+		}
+		if l := i.link(n, i.at); 2*l.Delay+l.Jitter > 2*slowest.Delay+slowest.Jitter {
+			slowest = l
+		}
+	}
+	return slowest
+}
+
+// join returns the floor of the origin's join. It learns its neighbors from a seed, and each that runs must prove it and say so.
+// One that has just fallen silent may be in a fade, and must be waited for.
+func (i *ideal) join() (least floor) {
+	found := floor{i.cross(2, i.own, i.typical, i.own), i.route(i.typical, i.own)}
+	for _, n := range i.neighbors[i.origin] {
+		if l, lost := i.lost(i.origin, n, i.at, i.at); lost {
+			least = least.later(i.denial(n, l))
+			continue
+		}
+		neighbor := i.link(n, i.at)
+		greeted := i.cross(2, i.own, neighbor, i.own)
+		least = least.later(floor{found.direct + greeted, found.routed + greeted + i.cross(2, i.own, neighbor, i.own)})
+	}
+	return least.later(found)
+}
