@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -10,24 +11,34 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	var (
-		out      string
-		gateways int
-		seed     uint64
+		out       string
+		gateways  int
+		seed      uint64
+		withMixed bool
 	)
 	command := &cobra.Command{
 		Use:   "bench --out OUT",
-		Short: "Time a storm on real processes, idle traffic and the cost of a lookup",
+		Short: "Time two storms on real processes, idle traffic and the cost of a lookup",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			figures, err := bench.Run(command.Context(), gateways, seed, out, command.ErrOrStderr())
 			verdictErr := announce(command, figures.Storm, err)
-			if err == nil {
-				fmt.Fprint(command.OutOrStdout(), "\n", figures)
+			if err != nil {
+				return verdictErr
 			}
+			// The mixed storm comes last, so that the other figures are taken as earlier commits took them.
+			var mixed bench.Mixed
+			if withMixed {
+				fmt.Fprintln(command.OutOrStdout())
+				mixed, err = bench.RunMixed(command.Context(), gateways, seed, out, command.ErrOrStderr())
+				verdictErr = errors.Join(verdictErr, announce(command, mixed.Result, err))
+			}
+			fmt.Fprint(command.OutOrStdout(), "\n", mixed.Figures(), figures)
 			return verdictErr
 		},
 	}
-	registerOut(command, &out, "for the storm's report and record")
+	registerOut(command, &out, "for the storms' reports and records")
+	command.Flags().BoolVar(&withMixed, "mixed", true, "also play mixed-storm, which takes about three minutes")
 	registerFleet(command, &gateways, &seed, defaultGateways)
 	return command
 }

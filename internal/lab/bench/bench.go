@@ -41,17 +41,23 @@ func (f Figures) String() string {
 		repair = fmt.Sprintf("%.0f", *r.Phases[i].RepairMS)
 	}
 	var text strings.Builder
+	text.WriteString(answerFigures(r))
+	fmt.Fprintf(&text, "storm_p99_ms %.0f\n", r.Lookups.StormP99MS)
+	fmt.Fprintf(&text, "repair_ms %s\n", repair)
+	fmt.Fprintf(&text, "hops_mean %.2f\n", r.Lookups.HopsMean)
+	fmt.Fprintf(&text, "idle_bytes_per_gateway_s %.0f\n", f.IdleBytesPerS)
+	fmt.Fprintf(&text, "lookups_per_cpu_s %.0f\n", f.LookupsPerCPUSecond)
+	return text.String()
+}
+
+func answerFigures(r *report.Report) string {
+	var text strings.Builder
 	fmt.Fprintf(&text, "answers_storm_p99_ms %.0f\n", r.Answers.StormP99MS)
 	for _, kind := range r.Answers.Kinds() {
 		fmt.Fprintf(&text, "%s_p99_ms %.0f\n", strings.ReplaceAll(kind.Name, " ", "_"), kind.StormP99MS)
 	}
 	fmt.Fprintf(&text, "answers_gave_up %d\nanswers_denied %d\n", r.Answers.GaveUp, r.Answers.Denied)
 	fmt.Fprintf(&text, "join_p99_ms %.0f\n", r.Joins.P99MS)
-	fmt.Fprintf(&text, "storm_p99_ms %.0f\n", r.Lookups.StormP99MS)
-	fmt.Fprintf(&text, "repair_ms %s\n", repair)
-	fmt.Fprintf(&text, "hops_mean %.2f\n", r.Lookups.HopsMean)
-	fmt.Fprintf(&text, "idle_bytes_per_gateway_s %.0f\n", f.IdleBytesPerS)
-	fmt.Fprintf(&text, "lookups_per_cpu_s %.0f\n", f.LookupsPerCPUSecond)
 	return text.String()
 }
 

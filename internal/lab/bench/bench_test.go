@@ -46,3 +46,13 @@ func TestOutputIsThatOfTheFirstVersion(t *testing.T) {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 }
+
+func TestTheMixedStormsFiguresHaveNamesOfTheirOwn(t *testing.T) {
+	r := new(report.Report)
+	r.Answers.DamagedFeeders.StormP99MS, r.Joins.P99MS = 6200, 7100
+	got := Mixed{verdict.Result{Report: r}}.Figures()
+	if !strings.Contains(got, "\nmixed_damaged_feeders_p99_ms 6200\n") || !strings.HasSuffix(got, "\nmixed_join_p99_ms 7100\n") ||
+		strings.Count(got, "mixed_") != strings.Count(got, "\n") {
+		t.Errorf("got\n%s", got)
+	}
+}
