@@ -18,11 +18,11 @@ func (b *builder) mixLinks() {
 		b.putOn(slices.Concat(feeders[:count]...), name, link)
 		feeders = feeders[count:]
 	}
-	deal("far-satellite", b.between(0.06, 0.1), scenario.Link{
+	deal("far-satellite", b.between(0.07, 0.1), scenario.Link{
 		Delay: b.millis(270, 310), Jitter: b.millis(45, 70), Loss: b.percent(0.5, 0.9), KbitPerSecond: b.kbit(192, 320),
 	})
-	deal("radio", b.between(0.07, 0.11), scenario.Link{
-		Delay: b.millis(60, 80), Jitter: b.millis(30, 50), Loss: b.percent(0.9, 1.4), KbitPerSecond: b.kbit(68, 88),
+	deal("radio", b.between(0.08, 0.12), scenario.Link{
+		Delay: b.millis(60, 80), Jitter: b.millis(30, 50), Loss: b.percent(0.9, 1.4), KbitPerSecond: b.kbit(64, 84),
 	})
 	deal(fiberLink, b.between(0.12, 0.25), scenario.Link{Delay: b.millis(2, 5), Jitter: time.Millisecond, KbitPerSecond: b.kbit(10_000, 50_000)})
 	deal(cellularLink, 1, scenario.Link{
@@ -39,12 +39,12 @@ func (b *builder) rain(name string, gateways []int, from, to time.Duration, extr
 	b.onLinks(to, scenario.OpUndegrade, name)
 }
 
-// mixedStorm passes over two fifths of a fleet on mixed links, in mild weather. Half of the
+// mixedStorm passes over nearly half of a fleet on mixed links, in mild weather. Over half of the
 // feeders there lose their far members, some with a last gasp, and are scanned until crews bring them back.
 func (s *randomStorm) mixedStorm(from time.Duration) {
 	s.mixLinks()
 	s.gaspShare = s.between(0.2, 0.4)
-	wet := s.stretch(s.between(0.38, 0.46))
+	wet := s.stretch(s.between(0.42, 0.5))
 	s.rain("drizzle", wet, from, from+s.millis(85_000, 100_000), scenario.Link{
 		Loss: s.percent(2.3, 3), Delay: s.millis(25, 40), Jitter: s.millis(55, 75),
 	})
@@ -52,7 +52,7 @@ func (s *randomStorm) mixedStorm(from time.Duration) {
 	begins, passage := from+calmLength, s.millis(30_000, 45_000)
 	crews, work := begins+passage+s.millis(10_000, 20_000), s.millis(30_000, 45_000)
 	reached, askers := s.course(wet, passage), s.askers()
-	for _, feeder := range s.feedersIn(wet, s.between(0.5, 0.6)) {
+	for _, feeder := range s.feedersIn(wet, s.between(0.55, 0.65)) {
 		at, back := begins+reached(feeder[0]), crews+s.within(work)
 		spared := s.random.IntN(max(1, len(feeder)*2/3))
 		for _, gateway := range s.eitherWay(feeder)[spared:] {
@@ -61,7 +61,7 @@ func (s *randomStorm) mixedStorm(from time.Duration) {
 				s.disks[gateway] = scenario.DiskEmpty
 			}
 		}
-		s.listFeeders(at, at+s.millis(28_000, 35_000), s.between(1.4, 2), feeder).origins = askers
+		s.listFeeders(at, at+s.millis(28_000, 35_000), s.between(1.8, 2.4), feeder).origins = askers
 	}
 	s.askFor(begins, crews+work, float64(len(s.fleet))/s.between(16, 20), wet, "poll").origins = s.askers()
 }
