@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"unicode/utf8"
 )
@@ -144,7 +145,7 @@ func (r *Roofline) jobTable() Table {
 		}
 		t.add(job.Job, fmt.Sprint(job.Count), amount(job.Datagrams), amount(job.FloorDatagrams), amount(job.Bytes), amount(job.FloorBytes), blankIfZero("%.1f", ratio))
 		for _, p := range job.Purposes {
-			if p.Bytes > notable*job.Bytes {
+			if p.Bytes > notable*math.Abs(job.Bytes) {
 				t.add("· "+p.Name, "", amount(p.Datagrams), "", amount(p.Bytes), "", "")
 			}
 		}
@@ -172,7 +173,7 @@ func (l Links) table() Table {
 func load(share float64) string { return fmt.Sprintf("%.0f%%", 100*share) }
 
 func amount(value float64) string {
-	if value < 10 {
+	if math.Abs(value) < 10 {
 		return blankIfZero("%.2f", value)
 	}
 	return fmt.Sprintf("%.0f", value)

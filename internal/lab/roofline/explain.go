@@ -242,7 +242,13 @@ func (e *explainer) arrive(s *search, earlier []mark, arrival *mark, lost string
 
 func (e *explainer) before(s *search, line *mark, to time.Duration) {
 	if line.line == wholeLine {
-		e.idle(s, to, "before the hand-over", s.about)
+		for e.at < to {
+			name := "before the hand-over"
+			if s.states.at(e.at).handedOver {
+				name = "hand-over waits to be sent"
+			}
+			e.idle(s, s.states.end(e.at, to), name, s.about)
+		}
 		return
 	}
 	e.opening(s, to)

@@ -80,15 +80,26 @@ func (i *ideal) cross(copies int, way ...scenario.Link) (takes time.Duration) {
 	}
 }
 
-// route sends two copies of a query from the origin through SKIP+. The links that follow its last relay are given.
+// route sends two copies of a query from the origin through SKIP+, until it is at a gateway that knows its subject, and then over some more links.
 func (i *ideal) route(then ...scenario.Link) time.Duration {
-	way := append(make([]scenario.Link, 0, 8), i.own)
+	relays := 1
 	if !i.near {
-		relays := max(1, int(meanHops(len(i.gateways))+i.random.Float64())-1)
-		way = append(way, slices.Repeat([]scenario.Link{i.typical}, relays)...)
+		relays = max(1, int(meanHops(len(i.gateways))+i.random.Float64())-1)
 	}
-	return i.cross(2, append(way, then...)...)
+	return i.cross(2, slices.Concat([]scenario.Link{i.own}, slices.Repeat([]scenario.Link{i.typical}, relays), then)...)
 }
+
+// lookUp returns the floor of a lookup of a gateway that runs.
+func (i *ideal) lookUp(target scenario.Link) floor {
+	direct := i.cross(2, i.own, target, i.own)
+	if i.near {
+		return floor{direct, direct}
+	}
+	return floor{direct, i.route(target, i.own)}
+}
+
+// askKin returns the floor of a question that any gateway which knows its subject can answer.
+func (i *ideal) askKin() floor { return floor{i.cross(2, i.own, i.typical, i.own), i.route(i.own)} }
 
 // sees reports whether a gateway is the origin, its neighbor, or a neighbor's neighbor.
 func (i *ideal) sees(gateway int32) bool {
@@ -114,19 +125,26 @@ func (i *ideal) request(r scenario.Request) floor {
 	}
 	switch {
 	case r.IsRange && len(living) > 0:
-		least = least.later(i.callAll(living))
+		called := i.callAll(living)
+		if first <= i.origin && i.origin < end {
+			called.routed = min(called.routed, called.direct) // A member has the addresses itself.
+		}
+		least = least.later(called)
 	case len(living) > 0:
-		least = floor{i.cross(2, i.own, living[0], i.own), i.route(living[0], i.own)}
+		least = i.lookUp(living[0])
 	case r.IsRange || first == end || first != i.origin:
-		least = least.later(floor{i.cross(2, i.own, i.typical, i.own), i.route(i.typical, i.own)})
+		least = least.later(i.askKin())
 	}
 	least.direct = min(least.direct, least.routed)
 	return least
 }
 
-// callAll hears each of a range's members. The origin calls them itself, or its query reaches gateways that know their addresses.
+// callAll hears each of a range's members. The origin calls them itself, or its query reaches gateways among them, which know their addresses.
 func (i *ideal) callAll(members []scenario.Link) (least floor) {
-	own, others, reached := i.BudgetOf(i.gateways[i.origin]), i.Budget(), i.route(i.typical)
+	own, others, reached := i.BudgetOf(i.gateways[i.origin]), i.Budget(), i.route()
+	if !i.near {
+		reached = i.route(i.typical)
+	}
 	for turn, member := range members {
 		copies := 1
 		if i.own.Loss+member.Loss > lossyPath {
@@ -149,7 +167,7 @@ func (i *ideal) denial(gateway int32, l loss) floor {
 	// Its slowest neighbor may be the only one to reach it. So that one tries it after the fade, and says that it heard nothing.
 	witness := i.slowestNeighbor(gateway)
 	tried := safety.LongestFade + i.cross(2, witness, subject, witness) - since
-	return floor{tried + i.cross(2, witness, i.own), i.route(i.typical) + tried + i.cross(2, witness, i.typical, i.own)}
+	return floor{tried + i.cross(2, witness, i.own), i.route() + tried + i.cross(2, witness, i.typical, i.own)}
 }
 
 func (i *ideal) slowestNeighbor(gateway int32) scenario.Link {
@@ -168,7 +186,7 @@ func (i *ideal) slowestNeighbor(gateway int32) scenario.Link {
 // join returns the floor of the origin's join. It learns its neighbors from a seed, and each that runs must prove it and say so.
 // One that has just fallen silent may be in a fade, and must be waited for.
 func (i *ideal) join() (least floor) {
-	found := floor{i.cross(2, i.own, i.typical, i.own), i.route(i.typical, i.own)}
+	found := floor{i.cross(2, i.own, i.typical, i.own), i.route(i.typical, i.own)} // The seed is one more relay.
 	for _, n := range i.neighbors[i.origin] {
 		if l, lost := i.lost(i.origin, n, i.at, i.at); lost {
 			least = least.later(i.denial(n, l))

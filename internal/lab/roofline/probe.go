@@ -53,9 +53,10 @@ type note struct {
 
 // listener is the probe on one of the simulator's workers. It keeps what it sees until the tap collects it.
 type listener struct {
-	fleet   *fleet
-	links   *links
-	decoder wire.Decoder
+	fleet *fleet
+	links *links
+	// wrapped decodes the messages inside a Relay.
+	decoder, wrapped wire.Decoder
 	// messages are those of the datagram about to be sent.
 	messages []byte
 
@@ -147,6 +148,8 @@ func (l *listener) take(m message, content wire.Message) {
 	case *wire.Query:
 		job = jobOf(c.Purpose)
 		l.noteQuery(m, c)
+	case *wire.Relay:
+		l.noteRelayed(m, c)
 	case *wire.Receipt, *wire.Spare:
 		job = lookups
 	case *wire.Subscribe, *wire.Update:
@@ -163,6 +166,20 @@ func (l *listener) take(m message, content wire.Message) {
 		}
 	}
 	l.sent[job][m.purpose].add(m.cost, 1)
+}
+
+// noteRelayed notes the queries and reports that set out through a relay. Their cost is the relay's.
+func (l *listener) noteRelayed(m message, relay *wire.Relay) {
+	for unread := relay.Messages; relay.To.IsValid() && len(unread) > 0; {
+		var content wire.Message
+		content, unread, _ = l.wrapped.Next(unread)
+		switch c := content.(type) {
+		case *wire.Query:
+			l.noteQuery(m, c)
+		case *wire.Report:
+			l.noteReport(m, c, traffic{})
+		}
+	}
 }
 
 func (l *listener) noteQuery(m message, q *wire.Query) {

@@ -3,6 +3,7 @@ package roofline
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	idBytes = 8
 	// repairSeconds is how long after a death or a join repair is charged to it.
 	repairSeconds = 15
+	// quietSeconds hold several rounds of probes, which come in waves.
+	quietSeconds = 10
 )
 
 // account is one job's part of a run.
@@ -152,7 +155,7 @@ func (w *work) figures(r *report.Report, sent totals) (all []report.JobRoofline)
 	w.shareOut(r.Timeline, sent)
 	for _, a := range []*account{&w.lookups, &w.ranges, &w.deaths, &w.joins, &w.upkeep, &w.others} {
 		floor.add(a.floor, 1)
-		if figures := a.figures(); figures.FloorBytes+figures.Bytes > 0 {
+		if figures := a.figures(); figures.FloorBytes > 0 || figures.Bytes != 0 {
 			all = append(all, figures)
 		}
 	}
@@ -161,51 +164,53 @@ func (w *work) figures(r *report.Report, sent totals) (all []report.JobRoofline)
 	})
 }
 
-// shareOut charges each second's traffic. As much repair as the quietest second had is upkeep. The
+// shareOut charges each second's traffic. As much repair as the quietest stretch had is upkeep. The
 // rest goes to the deaths and joins of the last seconds, in proportion to their numbers, if there were any.
 func (w *work) shareOut(timeline []report.Second, sent totals) {
-	quiet, quietGateways := quietest(timeline, sent)
+	usual := quietest(timeline, sent)
 	for i, second := range sent {
 		w.lookups.charge(second[lookups], 1)
 		w.ranges.charge(second[ranges], 1)
 		w.others.charge(second[watches], 1)
 
-		upkeep, excess := map[string]traffic{}, map[string]traffic{}
-		running := float64(timeline[min(i, len(timeline)-1)].Running)
-		for name, t := range second[repair] {
-			var usual traffic
-			usual.add(t, min(1, quiet[name].bytes*running/quietGateways/t.bytes))
-			t.add(usual, -1)
-			upkeep[name], excess[name] = usual, t
+		excess := account{}
+		excess.charge(second[repair], 1)
+		if i < len(timeline) {
+			w.upkeep.charge(usual, float64(timeline[i].Running))
+			excess.charge(usual, -float64(timeline[i].Running))
 		}
-		w.upkeep.charge(upkeep, 1)
 
 		var deaths, joins float64
 		for earlier := i - repairSeconds + 1; earlier <= i; earlier++ {
 			deaths, joins = deaths+w.deathsAt[earlier], joins+w.joinsAt[earlier]
 		}
 		if deaths+joins == 0 {
-			w.others.charge(excess, 1)
+			w.others.charge(excess.sent, 1)
 			continue
 		}
-		w.deaths.charge(excess, deaths/(deaths+joins))
-		w.joins.charge(excess, joins/(deaths+joins))
+		w.deaths.charge(excess.sent, deaths/(deaths+joins))
+		w.joins.charge(excess.sent, joins/(deaths+joins))
 	}
 }
 
-// quietest returns the repair of the second in which a running gateway sent least of it, and how many ran.
-func quietest(timeline []report.Second, sent totals) (quiet map[string]traffic, gateways float64) {
-	var least float64
-	for i, second := range sent[:min(len(sent), len(timeline))] {
-		running, bytes := float64(timeline[i].Running), 0.0
-		for _, t := range second[repair] {
-			bytes += t.bytes
+// quietest returns the repair that a running gateway sent in a second, over the stretch in which that was least.
+func quietest(timeline []report.Second, sent totals) map[string]traffic {
+	var quiet account
+	seconds, least := min(len(sent), len(timeline)), math.Inf(1)
+	length := min(quietSeconds, seconds)
+	for from := 0; from+length <= seconds; from++ {
+		var stretch account
+		for i := from; i < from+length; i++ {
+			stretch.count += float64(timeline[i].Running)
+			stretch.charge(sent[i][repair], 1)
 		}
-		if running > 0 && (quiet == nil || bytes/running < least) {
-			quiet, gateways, least = second[repair], running, bytes/running
+		if bytes := stretch.figures().Bytes; stretch.count > 0 && bytes < least {
+			quiet, least = stretch, bytes
 		}
 	}
-	return quiet, max(gateways, 1)
+	var each account
+	each.charge(quiet.sent, 1/max(quiet.count, 1))
+	return each.sent
 }
 
 // figures are for each one of the job.
@@ -213,7 +218,7 @@ func (a *account) figures() report.JobRoofline {
 	count := max(a.count, 1)
 	job := report.JobRoofline{Job: a.name, Count: int(a.count), FloorDatagrams: a.floor.datagrams / count, FloorBytes: a.floor.bytes / count}
 	for _, name := range slices.Sorted(maps.Keys(a.sent)) {
-		if t := a.sent[name]; t.bytes > 0 {
+		if t := a.sent[name]; t.bytes != 0 {
 			job.Datagrams, job.Bytes = job.Datagrams+t.datagrams/count, job.Bytes+t.bytes/count
 			job.Purposes = append(job.Purposes, report.Purpose{Name: name, Datagrams: t.datagrams / count, Bytes: t.bytes / count})
 		}
