@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -10,31 +11,32 @@ import (
 )
 
 func newCostCommand() *cobra.Command {
-	var (
-		gateways int
-		seed     uint64
-		window   time.Duration
-	)
+	var plan cost.Plan
 	command := &cobra.Command{
 		Use:     "cost [PROGRAM]...",
-		Short:   "Measure an agent's CPU time when calm and for each HTTP lookup, for any builds side by side",
+		Short:   "Measure an agent's CPU time when calm, in a storm and for each lookup, for any builds side by side",
 		Example: "  fernlab cost old/fernmoor bin/fernmoor",
 		RunE: func(command *cobra.Command, programs []string) error {
-			if len(programs) == 0 {
+			if plan.Programs = programs; len(programs) == 0 {
 				program, err := instance.FindAgent()
 				if err != nil {
 					return err
 				}
-				programs = []string{program}
+				plan.Programs = []string{program}
 			}
-			figures, err := cost.Measure(command.Context(), programs, gateways, seed, window)
+			plan.Progress = func(program, measurement string, w cost.Window) {
+				fmt.Fprintf(command.ErrOrStderr(), "%s, %s: %.0f µs of CPU, %.1f wake-ups, %.1f datagrams and %.1f answers a second\n", program, measurement,
+					w.MicrosPerSecond(), w.PerSecond(float64(w.Wakeups)), w.PerSecond(float64(w.Datagrams)), w.PerSecond(float64(w.Answered)))
+			}
+			figures, err := cost.Measure(command.Context(), plan)
 			if err != nil {
 				return err
 			}
 			return cost.Print(command.OutOrStdout(), figures)
 		},
 	}
-	registerFleet(command, &gateways, &seed, 100)
-	command.Flags().DurationVar(&window, "window", 30*time.Second, "how long each calm measurement lasts")
+	registerFleet(command, &plan.Gateways, &plan.Seed, 100)
+	command.Flags().DurationVar(&plan.Window, "window", 30*time.Second, "how long each measurement under field load lasts")
+	command.Flags().BoolVar(&plan.Center, "center", false, "also measure one agent that is kept busy with lookups through HTTP, batches and DNS")
 	return command
 }

@@ -27,32 +27,38 @@ const (
 	MaxWindow = 2 * time.Minute
 )
 
+// Plan says which fleets to measure.
+type Plan struct {
+	Programs []string
+	Gateways int
+	Seed     uint64
+	Window   time.Duration
+	// Center adds the lookups through one agent.
+	Center bool
+	// Progress is told of each measurement as it ends.
+	Progress func(program, measurement string, w Window)
+}
+
 // Figures are one program's results.
 type Figures struct {
 	Program string
 	// Start is an agent's cost until its API answers.
 	Start time.Duration
-	// Field and Plain are under field load: on field links, which the agents imitate themselves, and on bare loopback.
-	Field, Plain Window
+	// Plain and Storm are under field load on bare loopback, and so hold nothing of the lab's.
+	// Field is on field links, which the agents imitate themselves.
+	Plain, Storm, Field Window
 	// Lookups is on bare loopback, from uniform origins to uniform targets.
 	Lookups Window
-}
-
-// Window is what a fleet spent and answered in a stretch of time.
-type Window struct {
-	Usage
-	AgentSeconds float64
-	Datagrams    uint64
-	// Answered counts definite answers, and Refused the rest.
-	Answered, Refused int
+	Center  Center
 }
 
 // Measure runs a fleet of each program, all at the same time, so that they suffer the same noise.
-func Measure(ctx context.Context, programs []string, gateways int, seed uint64, window time.Duration) ([]Figures, error) {
-	if window <= 0 || window > MaxWindow {
-		return nil, invalid.Errorf("window %s is not above 0 and up to %s", window, MaxWindow)
+// The centers fill their cores, and so take turns.
+func Measure(ctx context.Context, plan Plan) ([]Figures, error) {
+	if plan.Window <= 0 || plan.Window > MaxWindow {
+		return nil, invalid.Errorf("window %s is not above 0 and up to %s", plan.Window, MaxWindow)
 	}
-	s, err := generate.New("faultless", gateways, seed)
+	s, err := generate.New("faultless", plan.Gateways, plan.Seed)
 	if err != nil {
 		return nil, invalid.Mark(err)
 	}
@@ -61,40 +67,57 @@ func Measure(ctx context.Context, programs []string, gateways int, seed uint64, 
 		if err != nil {
 			return nil, err
 		}
-		if request.At < window {
+		if request.At < plan.Window {
 			field = append(field, request)
 		}
 	}
-	lookups := uniformLookups(s.Members(scenario.GroupAll), seed, window/3)
-
-	all := make([]Figures, len(programs))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, program := range programs {
-		group.Go(func() (err error) {
-			if all[i], err = measure(ctx, program, s, min(settle, 2*window), field, lookups); err != nil {
-				return fmt.Errorf("%s: %w", program, err)
-			}
-			return nil
-		})
+	all := make([]Figures, len(plan.Programs))
+	group, groupCtx := errgroup.WithContext(ctx)
+	for i, program := range plan.Programs {
+		all[i].Program = program
+		group.Go(func() error { return all[i].blame(plan.measureFleet(groupCtx, s, field, &all[i])) })
 	}
-	return all, group.Wait()
+	err = group.Wait()
+	for i := 0; i < len(all) && plan.Center && err == nil; i++ {
+		err = all[i].blame(plan.measureCenter(ctx, s, &all[i]))
+	}
+	return all, err
 }
 
-func measure(ctx context.Context, program string, s *scenario.Scenario, pause time.Duration, field, lookups []scenario.Request) (f Figures, err error) {
+func (f *Figures) blame(err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", f.Program, err)
+	}
+	return nil
+}
+
+func (p Plan) measureFleet(ctx context.Context, s *scenario.Scenario, field []scenario.Request, f *Figures) (err error) {
 	a := &agents{}
 	defer func() { err = a.stop(err) }()
-	if f.Start, err = a.start(ctx, program, s); err != nil {
-		return f, err
+	if f.Start, err = a.start(ctx, f.Program, s); err != nil {
+		return err
 	}
-	f.Program = program
-	if f.Field, err = a.play(ctx, scenario.FieldLink(), pause, field); err != nil {
-		return f, err
+	pause := min(settle, 2*p.Window)
+	if f.Plain, err = a.calm(ctx, pause, field); err != nil {
+		return err
 	}
-	if f.Plain, err = a.play(ctx, scenario.Link{}, time.Second, field); err != nil {
-		return f, err
+	p.Progress(f.Program, "calm", f.Plain)
+	if f.Storm, err = a.storm(ctx, field, p.Window); err != nil {
+		return err
 	}
-	f.Lookups, err = a.play(ctx, scenario.Link{}, 0, lookups)
-	return f, err
+	p.Progress(f.Program, "storm", f.Storm)
+	if f.Lookups, err = a.calm(ctx, pause/3, uniformLookups(s.Members(scenario.GroupAll), p.Seed, p.Window/3)); err != nil {
+		return err
+	}
+	p.Progress(f.Program, "lookups", f.Lookups)
+	if err := a.setLinks(ctx, scenario.FieldLink()); err != nil {
+		return err
+	}
+	if f.Field, err = a.calm(ctx, pause, field); err != nil {
+		return err
+	}
+	p.Progress(f.Program, "calm, with modeled links", f.Field)
+	return nil
 }
 
 func uniformLookups(ids []skipplus.ID, seed uint64, length time.Duration) (requests []scenario.Request) {
@@ -118,12 +141,20 @@ func Print(out io.Writer, all []Figures) error {
 	}
 	row("program", "%s", func(f Figures) any { return f.Program })
 	row("start_cpu_ms", "%.1f", func(f Figures) any { return scenario.Millis(f.Start) })
-	row("most_resident_mib", "%.1f", func(f Figures) any { return float64(f.Lookups.MostResidentBytes) / (1 << 20) })
+	row("most_resident_mib", "%.1f", func(f Figures) any { return float64(f.Field.MostResidentBytes) / (1 << 20) })
 	row("refused", "%d", func(f Figures) any { return f.Field.Refused + f.Plain.Refused + f.Lookups.Refused })
-	row("calm_datagrams_per_s", "%.1f", func(f Figures) any { return float64(f.Field.Datagrams) / f.Field.AgentSeconds })
-	row("calm_wakeups_per_s", "%.1f", func(f Figures) any { return float64(f.Field.Wakeups) / f.Field.AgentSeconds })
-	row("calm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return float64(f.Plain.CPU.Microseconds()) / f.Plain.AgentSeconds })
-	row("calm_cpu_us_per_s", "%.0f", func(f Figures) any { return float64(f.Field.CPU.Microseconds()) / f.Field.AgentSeconds })
+	row("calm_datagrams_per_s", "%.1f", func(f Figures) any { return f.Field.PerSecond(float64(f.Field.Datagrams)) })
+	row("calm_wakeups_per_s", "%.1f", func(f Figures) any { return f.Field.PerSecond(float64(f.Field.Wakeups)) })
+	row("calm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Plain.MicrosPerSecond() })
+	row("calm_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Field.MicrosPerSecond() })
+	row("storm_refused", "%d", func(f Figures) any { return f.Storm.Refused })
+	row("storm_datagrams_per_s", "%.1f", func(f Figures) any { return f.Storm.PerSecond(float64(f.Storm.Datagrams)) })
+	row("storm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Storm.MicrosPerSecond() })
 	row("http_lookups_per_cpu_s", "%.0f", func(f Figures) any { return float64(f.Lookups.Answered) / f.Lookups.CPU.Seconds() })
+	if all[0].Center.HTTP.Answered > 0 {
+		row("center_http_cpu_us", "%.1f", func(f Figures) any { return f.Center.HTTP.MicrosPerAnswer() })
+		row("center_batch_cpu_us", "%.1f", func(f Figures) any { return f.Center.Batch.MicrosPerAnswer() })
+		row("center_dns_cpu_us", "%.1f", func(f Figures) any { return f.Center.DNS.MicrosPerAnswer() })
+	}
 	return table.Flush()
 }

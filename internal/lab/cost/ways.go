@@ -51,7 +51,7 @@ type way struct {
 
 func (a *agents) goWay() way {
 	with := func(origin fernmoor.ID, use func(*client.Client, listing) error) (listing, error) {
-		agent, err := client.New(client.Config{Address: a.places.API(origin).String()})
+		agent, err := a.client(origin)
 		if err != nil {
 			return nil, err
 		}
@@ -249,6 +249,22 @@ func (a *agents) commandWay(program string) way {
 	}
 }
 
+func dnsQuery(name string) *dns.Msg {
+	return new(dns.Msg).SetQuestion(name+".fernmoor.internal.", dns.TypeA).SetEdns0(1232, false)
+}
+
+func definite(reply *dns.Msg) bool {
+	return reply.Rcode == dns.RcodeSuccess || reply.Rcode == dns.RcodeNameError
+}
+
+// addressIn returns no valid address unless the answer is an A record.
+func addressIn(answer dns.RR) (address netip.Addr) {
+	if record, ok := answer.(*dns.A); ok {
+		address, _ = netip.AddrFromSlice(record.A.To4())
+	}
+	return address
+}
+
 // dnsWay asks as a stub resolver does: over UDP, and again over TCP if the answer did not fit.
 func (a *agents) dnsWay() way {
 	idAt := map[netip.Addr]fernmoor.ID{}
@@ -256,7 +272,7 @@ func (a *agents) dnsWay() way {
 		idAt[address.Addr()] = id
 	}
 	resolve := func(ctx context.Context, origin fernmoor.ID, name string) (listing, error) {
-		query := new(dns.Msg).SetQuestion(name+".fernmoor.internal.", dns.TypeA).SetEdns0(1232, false)
+		query := dnsQuery(name)
 		resolver := dns.Client{Timeout: client.DefaultTimeout}
 		reply, _, err := resolver.ExchangeContext(ctx, query, a.dns(origin).String())
 		if err == nil && reply.Truncated {
@@ -266,13 +282,12 @@ func (a *agents) dnsWay() way {
 		if err != nil {
 			return nil, err
 		}
-		if reply.Rcode != dns.RcodeSuccess && reply.Rcode != dns.RcodeNameError {
+		if !definite(reply) {
 			return nil, errors.New(dns.RcodeToString[reply.Rcode])
 		}
 		found := listing{}
 		for _, answer := range reply.Answer {
-			if record, ok := answer.(*dns.A); ok {
-				address, _ := netip.AddrFromSlice(record.A.To4())
+			if address := addressIn(answer); address.IsValid() {
 				found[idAt[address]] = address
 			}
 		}

@@ -24,6 +24,7 @@ const (
 	soloAttempts = 32
 	gatherFor    = 20 * time.Millisecond
 
+	// maxIdleLines are kept, and one more for each attempt under way, so that steady load opens no new ones.
 	maxIdleLines = 4
 	// idleLineLife is well within the time after which the agent closes an idle connection.
 	idleLineLife = time.Minute
@@ -74,7 +75,7 @@ func (a *asker) send(batch []Attempt) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.underWay -= len(batch); err == nil && !l.closing && len(a.idle) < maxIdleLines {
+	if a.underWay -= len(batch); err == nil && !l.closing && len(a.idle) < maxIdleLines+a.underWay {
 		l.usedAt, a.idle = time.Now(), append(a.idle, l)
 	} else if l != nil {
 		_ = l.conn.Close()

@@ -79,7 +79,7 @@ type Spec struct {
 	DNS netip.AddrPort
 	// Conditions hold from the first datagram.
 	Conditions Conditions
-	// Observe is told of each change, in order. It must be quick, and must not call the instance.
+	// Observe is told of each change, in order. It must be quick, and must not call the instance. For a process it may be nil.
 	Observe func(node.Observation)
 }
 

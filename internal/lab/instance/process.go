@@ -106,7 +106,7 @@ type process struct {
 	drained chan struct{}
 }
 
-// attach waits until the agent's API answers, and follows its events from then on.
+// attach waits until the agent's API answers, and follows its events from then on if they are wanted.
 func (p *process) attach(ctx context.Context, observe func(node.Observation)) error {
 	const firstPause, longestPause = 5 * time.Millisecond, 100 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, launchTimeout)
@@ -119,10 +119,21 @@ func (p *process) attach(ctx context.Context, observe func(node.Observation)) er
 			return fmt.Errorf("the agent's API did not come up: %w", ctx.Err())
 		case <-time.After(pause):
 		}
-		if err := p.follow(observe, p.drained); !errors.Is(err, syscall.ECONNREFUSED) {
+		if err := p.greet(ctx, observe); !errors.Is(err, syscall.ECONNREFUSED) {
 			return err
 		}
 	}
+}
+
+func (p *process) greet(ctx context.Context, observe func(node.Observation)) error {
+	if observe != nil {
+		return p.follow(observe, p.drained)
+	}
+	_, err := p.Sent(ctx)
+	if err == nil {
+		close(p.drained)
+	}
+	return err
 }
 
 func (p *process) crashed() error {

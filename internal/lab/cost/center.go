@@ -1,0 +1,153 @@
+package cost
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/miekg/dns"
+	"golang.org/x/sync/errgroup"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/lab/instance"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+const (
+	// centerBudget is given to the whole fleet, so that only the center's core holds it back.
+	centerBudget = 4096
+	// centerClients each have one lookup under way, on a connection of their own. The lab would pipeline more.
+	centerClients = 32
+	batchIDs      = 5000
+)
+
+// Center is one agent's own cost while clients ask it for uniform ids as fast as it answers.
+type Center struct{ HTTP, Batch, DNS Window }
+
+// center is an agent that is kept busy.
+type center struct {
+	*agents
+
+	id  skipplus.ID
+	ids []skipplus.ID
+	// until is when the clients stop.
+	until             time.Time
+	answered, refused atomic.Int64
+}
+
+func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figures) (err error) {
+	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}}
+	defer func() { err = a.stop(err) }()
+	if _, err := a.start(ctx, f.Program, s); err != nil {
+		return err
+	}
+	ids := s.Members(scenario.GroupAll)
+	c := &center{agents: a, id: ids[len(ids)/2], ids: ids}
+	for _, way := range []struct {
+		name    string
+		into    *Window
+		clients int
+		ask     func(context.Context) error
+	}{
+		{"center, HTTP", &f.Center.HTTP, centerClients, c.askByHTTP},
+		{"center, batch", &f.Center.Batch, 1, c.askInBatches},
+		{"center, DNS", &f.Center.DNS, centerClients, c.askByDNS},
+	} {
+		if *way.into, err = c.keepBusy(ctx, p.Window/3, way.clients, way.ask); err != nil {
+			return err
+		}
+		p.Progress(f.Program, way.name, *way.into)
+	}
+	return nil
+}
+
+func (c *center) keepBusy(ctx context.Context, length time.Duration, clients int, ask func(context.Context) error) (Window, error) {
+	alone := agents{running: map[skipplus.ID]instance.Instance{c.id: c.running[c.id]}}
+	return alone.window(ctx, func(w *Window) error {
+		began := time.Now()
+		c.until = began.Add(length)
+		group, ctx := errgroup.WithContext(ctx)
+		for range clients {
+			group.Go(func() error { return ask(ctx) })
+		}
+		err := group.Wait()
+		w.AgentSeconds, w.Answered, w.Refused = time.Since(began).Seconds(), int(c.answered.Swap(0)), int(c.refused.Swap(0))
+		return err
+	})
+}
+
+func (c *center) goesOn(ctx context.Context) bool { return ctx.Err() == nil && time.Now().Before(c.until) }
+
+func (c *center) anyID() skipplus.ID { return c.ids[rand.IntN(len(c.ids))] }
+
+// note counts a lookup, and checks its answer unless it was refused.
+func (c *center) note(id skipplus.ID, found netip.Addr, refused bool) error {
+	switch {
+	case refused:
+		c.refused.Add(1)
+	case found == c.addresses[id].Addr():
+		c.answered.Add(1)
+	default:
+		return fmt.Errorf("%w: %s is not at %s", ErrWrong, id, found)
+	}
+	return nil
+}
+
+func (c *center) askByHTTP(ctx context.Context) (err error) {
+	checked := make(chan error)
+	for err == nil && c.goesOn(ctx) {
+		id := c.anyID()
+		c.running[c.id].Ask(attemptAt(scenario.Request{Range: skipplus.Only(id)}, func(answer gateway.Answer, failure error) {
+			checked <- c.note(id, answer.Gateway.Address.Addr(), failure != nil || answer.Outcome == gateway.Retry)
+		}))
+		err = <-checked
+	}
+	return err
+}
+
+func (c *center) askInBatches(ctx context.Context) error {
+	agent, err := c.client(c.id)
+	if err != nil {
+		return err
+	}
+	defer agent.Close()
+	for ids := make([]skipplus.ID, batchIDs); c.goesOn(ctx); {
+		for i := range ids {
+			ids[i] = c.anyID()
+		}
+		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: ids}) {
+			if err == nil {
+				err = c.note(result.ID, result.Gateway.Address.Addr(), result.Err != nil && !errors.Is(result.Err, fernmoor.ErrNotFound))
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *center) askByDNS(ctx context.Context) error {
+	resolver := dns.Client{Timeout: gateway.DefaultTimeout}
+	conn, err := resolver.DialContext(ctx, c.dns(c.id).String())
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for err == nil && c.goesOn(ctx) {
+		id := c.anyID()
+		reply, _, failure := resolver.ExchangeWithConnContext(ctx, dnsQuery(id.String()), conn)
+		var found netip.Addr
+		if failure == nil && len(reply.Answer) > 0 {
+			found = addressIn(reply.Answer[0])
+		}
+		err = c.note(id, found, failure != nil || !definite(reply))
+	}
+	return err
+}
