@@ -2,8 +2,8 @@ package fernmoor
 
 import (
 	"cmp"
+	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -16,6 +16,8 @@ type Outage struct {
 	// Since is from when the ranges asked for, or else all of Watched, have been watched without a break.
 	// It is zero if they are not vouched for now.
 	Since time.Time `json:"since,omitzero"`
+	// Gaps are earlier times in which they were not watched, oldest first. Beyond eight, the oldest are joined.
+	Gaps []Gap `json:"gaps,omitempty"`
 	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, the fleet's roster has
 	// been searched for gateways that were dark before, and neither Partitioned nor Lost is set.
 	Complete bool `json:"complete"`
@@ -36,21 +38,39 @@ type Span struct {
 }
 
 // Dark is a gateway that was down when it was last watched.
+//
+// After a gap in the watching, it may have returned and gone again unseen. Its date then spans the gap, its reason is "silent", and First has what was seen.
 type Dark struct {
 	Gateway Member `json:"gateway"`
 	Reason  string `json:"reason"`
 	Date
+	// First is when it was first seen dark, if it has not been watched ever since. That may be an earlier outage.
+	First *Sighting `json:"first,omitempty"`
 	// Seconds is the age of Time.
 	Seconds int `json:"seconds"`
 	// Checked is until when its return would have been seen.
 	Checked time.Time `json:"checked,omitzero"`
+	// RetiredAt comes with one that is retired, unless release 0.3.0 retired it.
+	RetiredAt time.Time `json:"retired_at,omitzero"`
+}
+
+// Retirements lists the gateways that are dark on purpose.
+type Retirements struct {
+	// Retired is in id order.
+	Retired []Dark `json:"retired"`
+	// Next is where the following page starts, if this is one and not the last.
+	Next *ID `json:"next,omitempty"`
 }
 
 // The parts of a picture.
 type (
 	// Date says when a gateway went dark: at its field Time if that was Witnessed, and
-	// otherwise between After and Time. After is zero if it was dark before it was watched.
+	// otherwise between After and Time. After is zero if no earlier bound is known.
 	Date = ledger.Date
+	// Sighting is the Reason and the Date of a death, as it was seen.
+	Sighting = ledger.Sighting
+	// Gap is a time in which a range was not watched: From, unless that is unknown and zero, To.
+	Gap = ledger.Gap
 	// Picture is the state of a range: counts, and each feeder's. It is of the present only if its Status is [PictureLive].
 	// The OpenAPI document describes each field.
 	Picture = ledger.Picture
@@ -72,34 +92,37 @@ func (g *Gateway) Outage(ranges ...Range) Outage { return g.OutagePage(0, math.M
 
 // OutagePage is like [Gateway.Outage], with up to limit dark gateways from an id on.
 func (g *Gateway) OutagePage(start ID, limit int, ranges ...Range) (outage Outage) {
-	g.node().ReadLedger(func(known *ledger.Ledger) {
-		now := time.Now()
+	g.node().ReadLedger(func(known *ledger.Ledger, now time.Time) {
 		outage = emptyOutage(known, ranges, now)
-		for d := range known.Deaths(start) {
-			switch {
-			case len(ranges) > 0 && !slices.ContainsFunc(ranges, func(r Range) bool { return r.Contains(d.Gateway.ID) }):
-			case len(outage.Dark) >= limit:
-				outage.Next = new(d.Gateway.ID)
-				return
-			default:
-				seconds := max(0, int(now.Sub(d.Time).Seconds()))
-				outage.Dark = append(outage.Dark, Dark{memberOf(d.Event), d.Reason, d.Date, seconds, d.Checked})
-			}
-		}
+		outage.Dark, outage.Next = pageOfDeaths(known.Deaths(ledger.Dark, start, ranges), limit, known.TimeOfDay(now))
 	})
 	return outage
 }
 
+func pageOfDeaths(deaths iter.Seq[ledger.Death], limit int, now time.Time) (page []Dark, next *ID) {
+	page = []Dark{}
+	for d := range deaths {
+		if len(page) >= limit {
+			return page, new(d.Event.Gateway.ID)
+		}
+		page = append(page, Dark{
+			Gateway: memberOf(d.Event), Reason: d.Reason, Date: d.Date, First: d.First,
+			Seconds: max(0, int(now.Sub(cmp.Or(d.Time, now)).Seconds())), Checked: d.Checked, RetiredAt: d.RetiredAt,
+		})
+	}
+	return page, nil
+}
+
 func emptyOutage(known *ledger.Ledger, ranges []Range, now time.Time) Outage {
-	outage, asked := Outage{Watched: []Span{}, Dark: []Dark{}}, ranges
+	outage, asked := Outage{Watched: []Span{}}, ranges
 	for _, r := range known.Watched() {
 		if outage.Watched = append(outage.Watched, Span(r)); len(ranges) == 0 {
 			asked = append(asked, r)
 		}
 	}
 	trust := known.Trust(asked, now)
-	outage.Since, outage.Partitioned, outage.Lost = trust.Since, trust.Partitioned, trust.Lost
-	outage.Complete = !trust.Since.IsZero() && trust.Searched && !trust.Partitioned && trust.Lost.IsZero()
+	outage.Since, outage.Gaps, outage.Partitioned, outage.Lost = trust.Since, trust.Gaps, trust.Partitioned, trust.Lost
+	outage.Complete = trust.Complete()
 	return outage
 }
 
@@ -114,11 +137,32 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 	return picture, watchError(err)
 }
 
-// Retire takes the dark gateways of a range out of this gateway's outage and pictures, unless
-// they return. It is for those that were removed on purpose, and returns how many they are.
+// Retire takes the dark gateways of a range out of this gateway's outage and pictures, unless they return.
+// It is for those that were removed on purpose, and returns how many they are. The change is logged, and saved before it returns.
 func (g *Gateway) Retire(r Range) (int, error) {
 	if err := checkRange(r); err != nil {
 		return 0, err
 	}
-	return g.node().Retire(r), nil
+	return g.node().Retire(r)
+}
+
+// Unretire undoes [Gateway.Retire], and returns for how many. They are dark again, with the dates that they had.
+func (g *Gateway) Unretire(r Range) (int, error) {
+	if err := checkRange(r); err != nil {
+		return 0, err
+	}
+	return g.node().Unretire(r)
+}
+
+// Retired returns the retired gateways of some ranges, or all, in id order.
+func (g *Gateway) Retired(ranges ...Range) []Dark {
+	return g.RetiredPage(0, math.MaxInt, ranges...).Retired
+}
+
+// RetiredPage is like [Gateway.Retired], with up to limit gateways from an id on.
+func (g *Gateway) RetiredPage(start ID, limit int, ranges ...Range) (page Retirements) {
+	g.node().ReadLedger(func(known *ledger.Ledger, now time.Time) {
+		page.Retired, page.Next = pageOfDeaths(known.Deaths(ledger.Retired, start, ranges), limit, known.TimeOfDay(now))
+	})
+	return page
 }

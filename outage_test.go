@@ -44,7 +44,7 @@ func TestWhatAWatchSawOutlivesItAndItsGateway(t *testing.T) {
 	g = (*fernmoor.Gateway)(nodetest.Start(t, config))
 	watchUntil(t, g, fernmoor.EventSynced, nil)
 	dark := g.Outage(fernmoor.Range{From: 0x40, To: 0x60}).Dark
-	if len(dark) != 2 || dark[0].Date != seen.Dark[0].Date || dark[0].Reason != "left" {
+	if len(dark) != 2 || dark[0].Witnessed || dark[0].First == nil || *dark[0].First != (fernmoor.Sighting{Reason: "left", Date: seen.Dark[0].Date}) {
 		t.Fatalf("after a restart: %+v", dark)
 	}
 	first, second := g.OutagePage(0x40, 1), g.OutagePage(0x41, 1)

@@ -14,6 +14,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 const (
@@ -32,6 +33,8 @@ type agent struct {
 	token *token
 	http  *http.Client
 	pulse pulse
+	// permit, if set, goes with each request.
+	permit string
 }
 
 // call is one HTTP request.
@@ -83,6 +86,9 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 	}
 	if len(c.body) > smallBodyBytes {
 		request.Header.Set("Expect", "100-continue")
+	}
+	if a.permit != "" {
+		request.Header.Set(store.PermitHeader, a.permit)
 	}
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)

@@ -2,34 +2,152 @@ package client
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"time"
 
 	"fernmoor.example/fernmoor"
 )
 
 // Picture is like [fernmoor.Gateway.Picture]. All agents keep the range watched, and the picture is that of one: of the
 // first to answer that is live and not cut off, if there is any. Another agent's cursor gives a whole picture.
+// For who is dark to all of them, use [Client.Outage].
 func (c *Client) Picture(ctx context.Context, request fernmoor.PictureRequest) (fernmoor.Picture, error) {
 	query := rangesQuery(request.Range)
 	query.Set("district", strconv.Itoa(request.Layout.District))
 	query.Set("feeder", strconv.Itoa(request.Layout.Feeder))
 	query.Set("cursor", request.Cursor)
-	return ask(ctx, c, fromSurest(func(ctx context.Context, a *agent) (picture fernmoor.Picture, sure bool, err error) {
-		err = a.getOwn(ctx, "v1/picture", query, &picture, func() bool { return picture.Cursor != "" })
-		return picture, picture.Status == fernmoor.PictureLive && picture.Searched && !picture.Partitioned, err
-	}))
+	return ask(ctx, c, question[fernmoor.Picture]{try: func(ctx context.Context, a *agent) reply[fernmoor.Picture] {
+		var picture fernmoor.Picture
+		err := a.getOwn(ctx, "v1/picture", query, &picture, func() bool { return picture.Cursor != "" })
+		if err == nil && picture.Status == fernmoor.PictureLive && picture.Searched && !picture.Partitioned {
+			return reply[fernmoor.Picture]{picture, nil, final}
+		}
+		return ownReply(picture, err, false)
+	}})
 }
 
-// Outage is like [fernmoor.Gateway.Outage]. It is that of one agent, chosen as by [Client.Picture].
-func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor.Outage, error) {
-	return ask(ctx, c, fromSurest(func(ctx context.Context, a *agent) (fernmoor.Outage, bool, error) {
-		outage, err := a.outage(ctx, ranges)
-		return outage, outage.Complete, err
-	}))
+// ownReply ranks what an agent has seen by itself. Another may always have seen more.
+func ownReply[Value any](value Value, err error, sure bool) reply[Value] {
+	switch {
+	case err != nil:
+		return reply[Value]{value, err, worthOf(err, false)}
+	case sure:
+		return reply[Value]{value, nil, whole}
+	}
+	return reply[Value]{value, nil, cutOff}
 }
+
+// record is an agent's outage.
+type record struct {
+	fernmoor.Outage
+	agent *agent
+}
+
+// rank is highest for one that is of the present and of most of the fleet.
+func (r record) rank() int {
+	switch {
+	case r.Since.IsZero():
+		return 0
+	case r.Partitioned:
+		return 1
+	}
+	return 2
+}
+
+// Outage is like [fernmoor.Gateway.Outage]. Given several agents, a gateway is dark only if none reaches it, and
+// has the date of the last to lose it. Those about which they differ are looked up, and Complete needs that to succeed.
+func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor.Outage, error) {
+	var records []record
+	best, err := ask(ctx, c, question[record]{
+		try: func(ctx context.Context, a *agent) reply[record] {
+			outage, err := a.outage(ctx, ranges)
+			return ownReply(record{outage, a}, err, outage.Complete)
+		},
+		merge: func(replies []reply[record]) record {
+			for _, r := range replies {
+				if r.worth >= cutOff {
+					records = append(records, r.value)
+				}
+			}
+			return replies[0].value
+		},
+	})
+	if err != nil || len(c.agents) == 1 {
+		return best.Outage, err
+	}
+	outage := joinRecords(records)
+	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records))
+	outage.Dark = slices.DeleteFunc(outage.Dark, func(d fernmoor.Dark) bool { return has(reached, d.Gateway.ID) })
+	outage.Complete = outage.Complete && len(unsure) == 0
+	return outage, nil
+}
+
+// joinRecords lists the dark of the records that rank highest. Of equals, the first gives the other fields.
+func joinRecords(records []record) fernmoor.Outage {
+	best := slices.MaxFunc(records, func(a, b record) int { return a.rank() - b.rank() })
+	outage := best.Outage
+	outage.Dark = []fernmoor.Dark{}
+	for _, r := range records {
+		if r.rank() == best.rank() {
+			outage.Dark = append(outage.Dark, r.Dark...)
+		}
+	}
+	outage.Dark = distinct(outage.Dark, idOfDark)
+	for i, dark := range outage.Dark {
+		for _, r := range records {
+			if at, found := search(dark.Gateway.ID, r.Dark, idOfDark); found {
+				outage.Dark[i] = laterDeath(outage.Dark[i], r.Dark[at])
+			}
+		}
+	}
+	return outage
+}
+
+// laterDeath prefers the account in which the gateway ran longer, unless the other has heard that same run say goodbye.
+func laterDeath(a, b fernmoor.Dark) fernmoor.Dark {
+	ranUntil := func(d fernmoor.Dark) time.Time {
+		if d.Witnessed {
+			return d.Time
+		}
+		return d.After
+	}
+	if ranUntil(b).After(ranUntil(a)) {
+		a, b = b, a
+	}
+	if a.Reason == "silent" && b.Reason != "silent" && a.Gateway.Boot == b.Gateway.Boot {
+		return b
+	}
+	return a
+}
+
+// disputed returns those of the dark that some agent may reach: it is at work, and does not vouch that they are dark.
+func (c *Client) disputed(ctx context.Context, dark []fernmoor.Dark, records []record) (ids []fernmoor.ID) {
+	for _, a := range c.agents {
+		var denied []fernmoor.Dark
+		vouches := false
+		for _, r := range records {
+			if r.agent == a && r.rank() > 0 {
+				denied, vouches = r.Dark, true
+			}
+		}
+		var undenied []fernmoor.ID
+		for _, d := range dark {
+			if _, found := search(d.Gateway.ID, denied, idOfDark); !found {
+				undenied = append(undenied, d.Gateway.ID)
+			}
+		}
+		if len(undenied) > 0 && (vouches || a.atWork(ctx)) {
+			ids = append(ids, undenied...)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func idOfDark(d fernmoor.Dark) fernmoor.ID { return d.Gateway.ID }
 
 func (a *agent) outage(ctx context.Context, ranges []fernmoor.Range) (fernmoor.Outage, error) {
 	query, dark, complete := rangesQuery(ranges...), []fernmoor.Dark{}, true
@@ -53,42 +171,6 @@ func (a *agent) getOwn(ctx context.Context, path string, query url.Values, body 
 		err = a.refusal(response)
 	}
 	return err
-}
-
-// fromSurest is the question for what each agent has seen by itself.
-func fromSurest[Value any](get func(context.Context, *agent) (value Value, sure bool, err error)) question[Value] {
-	return question[Value]{try: func(ctx context.Context, a *agent) reply[Value] {
-		value, sure, err := get(ctx, a)
-		if err == nil && !sure {
-			return reply[Value]{value, nil, cutOff}
-		}
-		return reply[Value]{value, err, worthOf(err, false)}
-	}}
-}
-
-// Retire is like [fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
-func (c *Client) Retire(ctx context.Context, r fernmoor.Range) (most int, failures error) {
-	for _, a := range c.agents {
-		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
-		count, err := a.retire(ctx, r)
-		most, failures = max(most, count), errors.Join(failures, err)
-		cancel()
-	}
-	return most, failures
-}
-
-func (a *agent) retire(ctx context.Context, r fernmoor.Range) (int, error) {
-	reply, err := a.send(ctx, call{http.MethodPost, "v1/picture/retire", rangesQuery(r), nil})
-	if err != nil {
-		return 0, err
-	}
-	defer reply.Body.Close()
-	var body struct{ Retired int }
-	response, err := a.read(ctx, reply, &body)
-	if err == nil && response.code != http.StatusOK {
-		err = a.refusal(response)
-	}
-	return body.Retired, err
 }
 
 func rangesQuery(ranges ...fernmoor.Range) url.Values {

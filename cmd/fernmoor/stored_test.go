@@ -59,7 +59,8 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 		p.stopUndamaged(t)
 		before, _ := os.ReadFile(storedBy(commit, "data", "peers"))
 		after, _ := os.ReadFile(p.path("data/peers"))
-		for line := range strings.Lines(string(before)) {
+		_, peers, _ := strings.Cut(string(before), "\n") // The first line has the version.
+		for line := range strings.Lines(peers) {
 			if !strings.Contains(string(after), line) {
 				t.Errorf("%s: the peers were\n%sand are\n%s", commit, before, after)
 			}

@@ -9,8 +9,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// maxPeers is how many other parties are named for one warning.
-const maxPeers = 8
+// MaxPeers is how many other parties are named for one warning.
+const MaxPeers = 8
 
 // Tally is what a survey has found.
 type Tally struct {
@@ -47,7 +47,7 @@ func (t *Tally) add(found *wire.Findings) {
 		t.Keys.add(strings.Join(fingerprints, ","), group.IDs)
 		for _, trouble := range group.Troubles {
 			set := t.Warnings.add(trouble.Code, group.IDs)
-			if trouble.Peer.IsValid() && len(set.Peers) < maxPeers && !slices.Contains(set.Peers, trouble.Peer) {
+			if trouble.Peer.IsValid() && len(set.Peers) < MaxPeers && !slices.Contains(set.Peers, trouble.Peer) {
 				set.Peers = append(set.Peers, trouble.Peer)
 			}
 		}

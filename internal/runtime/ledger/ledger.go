@@ -2,7 +2,8 @@
 // when, and until when each range was watched. That outlives the watches and the process, so
 // a death that no watch witnessed can still be told, and dated between two times.
 //
-// The package reads no clock and touches no disk. Its methods are safe for concurrent use.
+// The package reads no clock and opens no file. Each time that it is given is of a steady clock, which is
+// never set, and each that it returns is a time of day: see [Ledger.SetClock]. Its methods are safe for concurrent use.
 package ledger
 
 import (
@@ -10,7 +11,6 @@ import (
 	"cmp"
 	"iter"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -23,59 +23,13 @@ import (
 // maxMembers leaves room for the dark beside the widest watch.
 const maxMembers = watch.MaxMembers + watch.MaxMembers/4
 
-// State is what was last learned of a gateway.
-type State string
-
-// The states. A retired gateway is dark on purpose, and counts for nothing unless it returns.
-const (
-	Up      State = "up"
-	Suspect State = "suspect"
-	Dark    State = "dark"
-	Retired State = "retired"
-)
-
-// instant is a time of day in Unix milliseconds, a third of the size of a time.Time. Zero is unknown.
-type instant int64
-
-func instantOf(t time.Time) instant { return instant(t.UnixMilli()) }
-
-func (i instant) add(d time.Duration) instant { return i + instant(d.Milliseconds()) }
-
-func (i instant) since(earlier instant) time.Duration {
-	return time.Duration(i-earlier) * time.Millisecond
-}
-
-func (i instant) time() time.Time {
-	if i <= 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(int64(i)).UTC()
-}
-
-type member struct {
-	wire.Pointer
-	profile []byte
-	twin    *netip.AddrPort
-	state   State
-	reason  string
-	// at is when it entered its state, and aliveAt a time at which it surely ran.
-	at, aliveAt instant
-	// changed and listed are the ledger's serial at its last change, and when a watch last called it up.
-	changed, listed uint64
-	run             uint32
-	// witnessed: a watch was vouching for it when it went dark.
-	witnessed bool
-}
-
-func (m *member) living() bool { return m.state == Up || m.state == Suspect }
-
 // Ledger is the memory of one gateway's watches.
 type Ledger struct {
 	mu sync.Mutex
 	// members are in id order.
 	members []*member
 	spans   map[skipplus.Range]*span
-	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped.
+	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped or dates have moved.
 	serial uint64
 	epoch  uint32
 	// lostAt is when something that was known got lost.
@@ -83,6 +37,7 @@ type Ledger struct {
 	// cutAt is since when the gateway has been cut off from most of the fleet, if it is.
 	cutAt instant
 	clock clock
+	sleep sleep
 	file  file
 }
 
@@ -142,67 +97,71 @@ func (l *Ledger) dropOldest(now instant) {
 
 func byID(a, b *member) int { return cmp.Compare(a.ID, b.ID) }
 
-func (l *Ledger) noteLoss(now instant) { l.lostAt, l.file.rewrite, l.file.due = now, true, true }
+func (l *Ledger) noteLoss(now instant) {
+	l.lostAt = now
+	l.file.renew()
+}
 
 func (l *Ledger) touch(m *member) {
 	l.serial++
 	m.changed, l.file.due = l.serial, true
 }
 
-func (l *Ledger) noteUp(event watch.Event, now instant) {
+// witnesses reports whether a change of a gateway is seen as it happens.
+func (l *Ledger) witnesses(id skipplus.ID) bool {
+	return l.vouchedSince(skipplus.Only(id)) != nil && !l.sleep.justWoke()
+}
+
+// noteUp takes the word of the watch that was opened at a serial.
+func (l *Ledger) noteUp(event watch.Event, opened uint64, now instant) {
 	m := l.member(event.Gateway.ID, now)
-	m.listed = l.serial
 	// Any other up may only be told again, to a new watch.
-	returned := !m.living() || m.run != event.Run
-	if !returned && m.state == Up && m.Pointer == event.Gateway && m.twinAddress() == event.Twin && bytes.Equal(m.profile, event.Profile) {
+	returned := m.phase != up || m.run != event.Run
+	changed := returned || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
+	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
+	m.listed, m.profile = max(m.listed, opened), event.Profile
+	if !changed {
 		return
 	}
 	if returned {
-		m.at, m.aliveAt = now, now
+		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, l.witnesses(m.ID)
+		m.cause, m.recheckedAt, m.retiredAt = noCause, 0, 0
 	}
-	m.Pointer, m.run, m.profile, m.state, m.reason, m.twin = event.Gateway, event.Run, event.Profile, Up, "", nil
+	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
 		m.twin = new(event.Twin)
 	}
 	l.touch(m)
 }
 
-func (m *member) twinAddress() netip.AddrPort {
-	if m.twin == nil {
-		return netip.AddrPort{}
-	}
-	return *m.twin
-}
-
 func (l *Ledger) noteSuspect(id skipplus.ID, now instant) {
-	if i, found := l.search(id); found && l.members[i].state == Up {
-		l.members[i].state, l.members[i].at = Suspect, now
-		l.touch(l.members[i])
+	if i, found := l.search(id); found && l.members[i].phase == up {
+		m := l.members[i]
+		m.phase, m.at, m.witnessed = suspect, now, l.witnesses(id)
+		l.touch(m)
 	}
 }
 
 // darken dates a death. It leaves alone one that is already known.
-func (l *Ledger) darken(m *member, reason string, witnessed bool, now instant) {
+func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	if !m.living() {
 		return
 	}
 	until := l.watchedUntil(m.ID)
-	if m.state == Suspect {
+	if m.phase == suspect {
 		until = min(until, m.at)
 	}
-	if m.aliveAt = max(m.aliveAt, until.add(-noticeWithin)); m.aliveAt > now {
-		m.aliveAt = 0 // The clock has been set back.
-	}
-	m.state, m.reason, m.at, m.witnessed, m.twin = Dark, reason, now, witnessed, nil
+	m.aliveAt = max(m.aliveAt, until.add(-noticeWithin))
+	m.phase, m.cause, m.at, m.witnessed, m.twin = dark, why, now, witnessed, nil
 	l.touch(m)
 }
 
-// after returns the time after which a dark gateway went, if it is not known more nearly.
-func (m *member) after() time.Time {
-	if m.state != Dark || m.witnessed {
-		return time.Time{}
+// recheck notes that a gateway is still dark, but may have run since it was last seen to be.
+func (l *Ledger) recheck(m *member, now instant) {
+	if !m.living() && m.darkBy() < now {
+		m.recheckedAt = now
+		l.touch(m)
 	}
-	return m.aliveAt.time()
 }
 
 // expect adds, as dark, those of some ids that no watch has seen.
@@ -216,7 +175,7 @@ func (l *Ledger) expect(ids iter.Seq[skipplus.ID], now instant) {
 			l.noteLoss(now)
 			break
 		}
-		m := &member{Pointer: wire.Pointer{ID: id}, state: Dark, reason: watch.ReasonSilent, at: now}
+		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
 		l.touch(m)
 		unseen = append(unseen, m)
 	}
@@ -227,15 +186,29 @@ func (l *Ledger) expect(ids iter.Seq[skipplus.ID], now instant) {
 }
 
 // Retire stops counting the gateways of a range that are dark, and returns how many they are.
-func (l *Ledger) Retire(r skipplus.Range) (count int) {
+func (l *Ledger) Retire(r skipplus.Range, now time.Time) int {
+	return l.move(r, dark, retired, instantOf(now))
+}
+
+// Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.
+func (l *Ledger) Unretire(r skipplus.Range) int { return l.move(r, retired, dark, 0) }
+
+func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, m := range l.within(r) {
-		if m.state == Dark {
-			m.state = Retired
+		if m.phase == from {
+			m.phase, m.retiredAt = to, retiredAt
 			l.touch(m)
 			count++
 		}
 	}
 	return count
+}
+
+// Empty reports whether the ledger knows of no gateway.
+func (l *Ledger) Empty() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.members) == 0
 }

@@ -29,7 +29,7 @@ type bench struct {
 	t     testing.TB
 	watch *Watch
 	now   time.Time
-	file  []byte
+	file  memoryFile
 }
 
 func newBench(t testing.TB, up ...skipplus.ID) *bench {
@@ -60,13 +60,28 @@ func (b *bench) run(seconds int) {
 	for range seconds {
 		b.now = b.now.Add(time.Second)
 		b.Tick(b.now)
-		content, whole := b.Unsaved(b.now, false)
-		if whole {
-			b.file = nil
+		if err := b.Save(b.now, false, b.file.open); err != nil {
+			b.t.Fatal(err)
 		}
-		b.file = append(b.file, content...)
 	}
 }
+
+// memoryFile is a ledger's file.
+type memoryFile []byte
+
+func (f *memoryFile) open(whole bool, write func(File) error) error {
+	if whole {
+		*f = nil
+	}
+	return write(f)
+}
+
+func (f *memoryFile) WriteAt(text []byte, at int64) (int, error) {
+	*f = append(*f, make([]byte, max(0, int(at)+len(text)-len(*f)))...)
+	return copy((*f)[at:], text), nil
+}
+
+func (f *memoryFile) Sync() error { return nil }
 
 func (b *bench) crash(off time.Duration) error {
 	b.Ledger, b.now = New(), b.now.Add(off)
@@ -85,14 +100,17 @@ func (b *bench) picture(request Request) Picture {
 // dark gives each dark gateway and its date, in seconds from the start.
 func (b *bench) dark() string {
 	var parts []string
-	for d := range b.Deaths(0) {
+	for d := range b.Deaths(Dark, 0, nil) {
 		date := fmt.Sprint("at ", d.Time.Sub(start).Seconds())
 		if !d.After.IsZero() {
 			date = fmt.Sprint(d.After.Sub(start).Seconds(), " to ", d.Time.Sub(start).Seconds())
 		} else if !d.Witnessed {
 			date = fmt.Sprint("before ", d.Time.Sub(start).Seconds())
 		}
-		parts = append(parts, fmt.Sprint(uint64(d.Gateway.ID), " ", date))
+		if d.First != nil {
+			date += fmt.Sprint(" (first ", d.First.Time.Sub(start).Seconds(), ")")
+		}
+		parts = append(parts, fmt.Sprint(uint64(d.Event.Gateway.ID), " ", date))
 	}
 	return strings.Join(parts, ", ")
 }
@@ -110,7 +128,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 70 to 150"},
 		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 70 to 3702"},
 		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(40); b.note(watch.Down, 2) }, "2 at 3740"},
-		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 at 100, 2 62 to 161"},
+		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 70 to 161 (first 100), 2 62 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
 		"before any watch": {func(b *bench) { b.search(2, 3) }, "3 before 100"},
 		"beyond a cut": {func(b *bench) {
@@ -120,7 +138,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 			b.run(50)
 			_ = b.crash(0)
 			b.open(1)
-		}, "2 70 to 150"},
+		}, "2 70 to 150 (first 100)"},
 		"within a gap": {func(b *bench) {
 			b.search(1, 2)
 			b.note(watch.Stale, 0)
@@ -132,7 +150,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		}, "3 before 109"},
 		"retired": {func(b *bench) {
 			b.note(watch.Down, 2)
-			b.Retire(all)
+			b.Retire(all, b.now)
 			b.run(1)
 			_ = b.crash(0)
 			b.open(1)
@@ -199,7 +217,7 @@ func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
 	err := b.crash(0)
 	b.watch = b.Open([]skipplus.Range{all})
 	after := b.picture(Request{Cursor: before.Cursor})
-	if err != nil || !reflect.DeepEqual(after.Gateways, before.Gateways) || after.Feeders[0].Name != "Feeder 1 unit" || largest > spareLines+50 {
+	if err != nil || !reflect.DeepEqual(after.Gateways, before.Gateways) || after.Feeders[0].Name != "Feeder 1 unit" || largest > 2*(spareRecords+50) {
 		t.Errorf("from a file of up to %d lines: %v\n%+v\nnot\n%+v", largest, err, after, before)
 	}
 }
@@ -221,7 +239,7 @@ func TestAFileThatIsCutAnywhereNeverLooksHealthy(t *testing.T) {
 		}
 		b.open(1)
 		p := b.picture(Request{})
-		if (err == nil) != (length == snapshot) || (err == nil) != p.Lost.IsZero() || length >= snapshot && p.Dark != 2 {
+		if err == nil || p.Lost.IsZero() || length >= snapshot && p.Dark != 2 {
 			t.Errorf("cut at %d: %v, %+v", length, err, p)
 		}
 	}
@@ -236,7 +254,9 @@ func TestAFileOfTheFirstFormatOpensAroundItsDamage(t *testing.T) {
 		b := &bench{t: t, now: start, file: fmt.Appendf(nil, stored, damage)}
 		err := b.crash(300 * time.Second)
 		b.open()
-		if (err != nil) != (damage != "") || b.dark() != "1 170 to 300, 2 at 100" || b.picture(Request{}).Gateways[1].Name != "North" || len(b.Kept()) != 1 {
+		// After damage, the range no longer vouches that gateway 1 ran.
+		want := map[bool]string{true: "1 170 to 300", false: "1 0 to 300"}[damage == ""] + ", 2 0 to 300 (first 100)"
+		if (err != nil) != (damage != "") || b.dark() != want || b.picture(Request{}).Gateways[1].Name != "North" || len(b.Kept()) != 1 {
 			t.Errorf("%.20q: %v, %s", damage, err, b.dark())
 		}
 	}
@@ -292,7 +312,7 @@ func BenchmarkAWholeFleet(b *testing.B) {
 	for name, work := range map[string]func(){
 		"picture": func() { fleet.picture(Request{}) },
 		"changes": func() { fleet.picture(Request{Cursor: cursor}) },
-		"save":    func() { fleet.SaveFailed(); fleet.Unsaved(fleet.now, false) },
+		"save":    func() { fleet.Ledger.file.renew(); fleet.run(1) },
 		"load":    func() { _ = New().Load(bytes.NewReader(fleet.file), fleet.now) },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -10,23 +10,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
-// Death is the event by which a gateway is dark.
+// Death is what is known of a gateway that is dark or retired.
 type Death struct {
-	watch.Event
-	Date
-	// Checked is until when a return would have been seen.
+	// Event says who it is.
+	Event watch.Event
+	History
+	// Checked is until when a return would have been seen. The history is as of then.
 	Checked time.Time
 }
-
-// Date says when a gateway went dark: at Time if that was witnessed, and otherwise between After and Time.
-type Date struct {
-	Time time.Time `json:"time,omitzero"`
-	// After is zero if the gateway was dark before it was first watched.
-	After     time.Time `json:"after,omitzero"`
-	Witnessed bool      `json:"witnessed"`
-}
-
-func (m *member) date() Date { return Date{m.at.time(), m.after(), m.witnessed || m.living()} }
 
 // Watched returns the ranges of the open watches in order, less those that lie inside another.
 func (l *Ledger) Watched() (watched []skipplus.Range) {
@@ -52,6 +43,8 @@ type Trust struct {
 	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
 	Since   time.Time `json:"since,omitzero"`
 	Earlier time.Time `json:"earlier,omitzero"`
+	// Gaps are the times before Since, or before Earlier, in which they were not watched. Old ones are joined.
+	Gaps []Gap `json:"gaps,omitempty"`
 	// Searched says that they have been searched for gateways that were dark before they were watched.
 	Searched    bool `json:"searched"`
 	Partitioned bool `json:"partitioned,omitempty"`
@@ -59,57 +52,116 @@ type Trust struct {
 	Lost time.Time `json:"lost,omitzero"`
 }
 
+// Complete reports whether the dark that are known are all there are.
+func (t Trust) Complete() bool {
+	return !t.Since.IsZero() && t.Searched && !t.Partitioned && t.Lost.IsZero()
+}
+
+// Gap is a time in which a range was not watched.
+type Gap struct {
+	// From is zero if it is not known.
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to"`
+}
+
 // lossMatters is for how long a loss is told of.
 const lossMatters = 24 * time.Hour
 
-// Trust returns that of the least trusted of some ranges.
+// Trust returns that of the least trusted of some ranges, with the gaps of all.
 func (l *Ledger) Trust(ranges []skipplus.Range, now time.Time) Trust {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var least Trust
+	var gaps []Gap
 	searched := true
 	for i, r := range ranges {
 		t := l.trust(r, instantOf(now))
 		if searched = searched && t.Searched; i == 0 || t.Since.IsZero() || !least.Since.IsZero() && t.Since.After(least.Since) {
 			least = t
 		}
+		gaps = append(gaps, t.Gaps...)
 	}
-	least.Searched, least.Partitioned, least.Lost = searched, l.cutAt != 0, l.lately(instantOf(now))
+	least.Gaps, least.Searched, least.Partitioned, least.Lost = joinGaps(gaps), searched, l.cutAt != 0, l.lately(instantOf(now))
 	return least
+}
+
+// joinGaps puts gaps in order, and joins those that overlap, and the oldest of too many.
+func joinGaps(gaps []Gap) (joined []Gap) {
+	slices.SortFunc(gaps, func(a, b Gap) int { return a.From.Compare(b.From) })
+	for _, g := range gaps {
+		if last := len(joined) - 1; last < 0 || g.From.After(joined[last].To) {
+			joined = append(joined, g)
+		} else if g.To.After(joined[last].To) {
+			joined[last].To = g.To
+		}
+	}
+	if extra := len(joined) - maxGaps; extra > 0 {
+		joined[extra].From = joined[0].From
+		return joined[extra:]
+	}
+	return joined
 }
 
 func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 	t := Trust{Partitioned: l.cutAt != 0, Lost: l.lately(now)}
-	var until instant
+	latest := &span{}
 	for r, s := range l.spans {
-		if Covers(r, ids) {
-			until, t.Searched = max(until, s.until), t.Searched || s.searched
+		if !Covers(r, ids) {
+			continue
+		}
+		if t.Searched = t.Searched || s.searched; s.until > latest.until {
+			latest = s
 		}
 	}
+	earlier := latest.until
 	if s := l.vouchedSince(ids); s != nil {
-		t.Since, until = s.since.time(), s.earlier
+		latest, earlier, t.Since = s, 0, l.clock.time(s.since)
+		if len(s.gaps) > 0 {
+			earlier = s.gaps[len(s.gaps)-1].from
+		}
 	}
-	t.Earlier = until.time()
+	t.Earlier = l.clock.time(earlier)
+	for _, g := range latest.gaps {
+		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() {
+			t.Gaps = append(t.Gaps, Gap{date.After, date.Time})
+		}
+	}
 	return t
 }
 
-// Deaths yields the dark gateways from an id on, in order. The ledger is locked meanwhile.
-func (l *Ledger) Deaths(start skipplus.ID) iter.Seq[Death] {
+// Deaths yields the gateways from an id on that are [Dark], or those that are [Retired], in order.
+// With no ranges it leaves none out. The ledger is locked meanwhile.
+func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range) iter.Seq[Death] {
 	return func(yield func(Death) bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for _, m := range l.within(skipplus.Range{From: start, To: skipplus.MaxID}) {
-			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile, Reason: m.reason}
-			if m.state == Dark && !yield(Death{event, m.date(), max(m.at, l.watchedUntil(m.ID)).time()}) {
+			if states[m.phase] != state || len(ranges) > 0 && !holds(ranges, m.ID) {
+				continue
+			}
+			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
+			if !yield(Death{event, l.clock.history(m), l.clock.time(max(m.darkBy(), l.watchedUntil(m.ID)))}) {
 				return
 			}
 		}
 	}
 }
 
-func (l *Ledger) lately(now instant) time.Time {
-	if now.since(l.lostAt) > lossMatters {
-		return time.Time{}
+// CountDark counts the dark gateways that lie in any of some ranges.
+func (l *Ledger) CountDark(ranges []skipplus.Range) (count int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, m := range l.members {
+		if m.phase == dark && holds(ranges, m.ID) {
+			count++
+		}
 	}
-	return l.lostAt.time()
+	return count
+}
+
+func (l *Ledger) lately(now instant) time.Time {
+	if lost := l.clock.time(l.lostAt); l.clock.time(now).Sub(lost) <= lossMatters {
+		return lost
+	}
+	return time.Time{}
 }

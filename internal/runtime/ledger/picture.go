@@ -41,9 +41,12 @@ type Picture struct {
 	Reason string    `json:"reason,omitempty"`
 	Time   time.Time `json:"time"`
 	Trust
-	// KeptUntil is when the gateway stops watching, unless it is asked again.
+	// KeptUntil is when the gateway stops watching, unless it is asked again. A Standing picture is watched for good.
 	KeptUntil time.Time `json:"kept_until,omitzero"`
+	Standing  bool      `json:"standing,omitempty"`
 	Counts
+	// Retired counts those that are dark on purpose, and in no other count.
+	Retired int `json:"retired"`
 	// Unconfirmed counts those of the living that are only remembered, while the picture fills.
 	Unconfirmed int    `json:"unconfirmed"`
 	Layout      Layout `json:"layout"`
@@ -64,14 +67,14 @@ type Counts struct {
 }
 
 func (c *Counts) add(m *member) {
-	switch m.state {
-	case Up:
+	switch m.phase {
+	case up:
 		c.Up++
-	case Suspect:
+	case suspect:
 		c.Suspect++
-	case Dark:
+	case dark:
 		c.Dark++
-	case Retired:
+	case retired, unknown:
 	}
 }
 
@@ -93,10 +96,9 @@ type Gateway struct {
 	Address netip.AddrPort `json:"address,omitzero"`
 	Name    string         `json:"name,omitempty"`
 	// Twin is where another gateway uses the same id.
-	Twin   netip.AddrPort `json:"twin,omitzero"`
-	State  State          `json:"state"`
-	Reason string         `json:"reason,omitempty"`
-	Date
+	Twin  netip.AddrPort `json:"twin,omitzero"`
+	State State          `json:"state"`
+	History
 }
 
 // Picture draws a range that lies within the watch.
@@ -107,7 +109,7 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	members := l.within(request.Range)
 	shape := shapeOf(members)
 	at := l.advance(now)
-	p := Picture{Status: w.status(), Reason: w.cause, Time: at.time(), Trust: l.trust(request.Range, at)}
+	p := Picture{Status: w.status(), Reason: w.cause, Time: l.clock.time(at), Trust: l.trust(request.Range, at)}
 	p.Layout, p.Feeders = shape.complete(request.Layout), []Feeder{}
 	if feeders := shape.groups[p.Layout.Feeder]; feeders > MaxFeeders {
 		return Picture{}, invalid.Errorf("prefixes of %d bits make %d feeders, and a picture has up to %d: take fewer bits, or a narrower range", p.Layout.Feeder, feeders, MaxFeeders)
@@ -124,16 +126,18 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	for _, m := range members {
 		if p.add(m); m.living() && m.listed < w.opened {
 			p.Unconfirmed++
+		} else if m.phase == retired {
+			p.Retired++
 		}
 		if p.Gateways != nil && changed(m) {
-			p.Gateways = append(p.Gateways, Gateway{m.ID, m.Address, m.name(), m.twinAddress(), m.state, m.reason, m.date()})
+			p.Gateways = append(p.Gateways, Gateway{m.ID, m.Address, m.name(), m.twinAddress(), states[m.phase], l.clock.history(m)})
 		}
 	}
 	for len(members) > 0 {
 		prefix := skipplus.Prefix(members[0].ID, p.Layout.Feeder)
 		feeder := l.within(skipplus.Range{From: members[0].ID, To: min(prefix.To, request.Range.To)})
 		if slices.ContainsFunc(feeder, changed) {
-			p.Feeders = append(p.Feeders, feederOf(prefix.From, feeder))
+			p.Feeders = append(p.Feeders, l.feederOf(prefix.From, feeder))
 		}
 		members = members[len(feeder):]
 	}
@@ -152,12 +156,22 @@ func (w *Watch) status() Status {
 
 func (m *member) name() string { return profile.Decode(m.profile).Name }
 
-func feederOf(id skipplus.ID, members []*member) Feeder {
+func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 	feeder := Feeder{ID: id}
+	// The last went no sooner than the latest of the earlier bounds, and no later than the latest of the later ones.
+	var after, by instant
 	for _, m := range members {
-		if feeder.add(m); m.state == Dark && m.at.time().After(feeder.Latest.Time) {
-			feeder.Latest = m.date()
+		if feeder.add(m); m.phase != dark {
+			continue
 		}
+		earliest := m.aliveAt
+		if m.witnessed && m.recheckedAt == 0 {
+			earliest = m.at
+		}
+		after, by = max(after, earliest), max(by, m.darkBy())
+	}
+	if feeder.Latest = l.clock.between(after, by); by != 0 && after == by {
+		feeder.Latest = Date{Time: feeder.Latest.Time, Witnessed: true}
 	}
 	feeder.Name = sharedName(members[0].name(), members[len(members)/2].name(), members[len(members)-1].name())
 	return feeder

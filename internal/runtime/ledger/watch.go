@@ -1,116 +1,13 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
-
-const (
-	// noticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
-	noticeWithin = 30 * time.Second
-	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
-	TickEvery, minPause = time.Second, 5 * time.Second
-	// maxSpans is far above what is open in practice. Forgetting a closed one only widens dates.
-	maxSpans = 4 * watch.MaxRanges
-)
-
-// span is a range that is, or was, watched.
-type span struct {
-	// watches counts the open ones, and vouching those of them that are synced.
-	watches, vouching int
-	// It was vouched for without a break from since to until, and before that up to earlier.
-	since, until, earlier instant
-	// searched: in that time it was searched for those that were dark before.
-	searched bool
-	// keptUntil is for how long the gateway watches it with no reader.
-	keptUntil instant
-	// savedAt is when the file last got it, or zero if it is due.
-	savedAt instant
-}
-
-// clock tells a process that has been running from one that was paused. A watch that wakes cannot say for how long it slept.
-type clock struct{ now, wokeAt instant }
-
-func (c *clock) justWoke() bool { return c.wokeAt != 0 && c.now.since(c.wokeAt).Abs() < noticeWithin }
-
-// Tick notes that the gateway is running.
-func (l *Ledger) Tick(now time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.advance(now)
-}
-
-func (l *Ledger) advance(t time.Time) instant {
-	c, now := &l.clock, instantOf(t)
-	if now.since(c.now).Abs() < TickEvery/2 {
-		return now
-	}
-	slept := now.since(c.now) > minPause
-	for _, s := range l.spans {
-		if slept && s.vouching > 0 {
-			c.wokeAt, s.earlier, s.since = now, s.until, now
-		}
-	}
-	c.now = now
-	for _, s := range l.spans {
-		if s.vouching > 0 && !c.justWoke() && l.cutAt == 0 {
-			s.until = now
-		}
-	}
-	return now
-}
-
-func (l *Ledger) watchedUntil(id skipplus.ID) (until instant) {
-	for r, s := range l.spans {
-		if r.Contains(id) {
-			until = max(until, s.until)
-		}
-	}
-	return until
-}
-
-// vouchedSince returns the span that has vouched for all of a range the longest, if any does.
-func (l *Ledger) vouchedSince(ids skipplus.Range) (oldest *span) {
-	for r, s := range l.spans {
-		if s.vouching > 0 && Covers(r, ids) && (oldest == nil || s.since < oldest.since) {
-			oldest = s
-		}
-	}
-	return oldest
-}
-
-// Covers reports whether a range holds all of another.
-func Covers(outer, inner skipplus.Range) bool {
-	return outer.From <= inner.From && inner.To <= outer.To
-}
-
-func (l *Ledger) span(r skipplus.Range) *span {
-	if l.spans[r] == nil {
-		l.forgetSpans()
-		l.spans[r] = &span{}
-	}
-	return l.spans[r]
-}
-
-// forgetSpans drops the older half of the closed ones, if there are too many.
-func (l *Ledger) forgetSpans() {
-	if len(l.spans) < maxSpans || len(l.spans)%(maxSpans/4) != 0 {
-		return
-	}
-	closed := slices.DeleteFunc(slices.Collect(maps.Keys(l.spans)), func(r skipplus.Range) bool {
-		return l.spans[r].watches > 0 || l.spans[r].keptUntil != 0
-	})
-	slices.SortFunc(closed, func(a, b skipplus.Range) int { return cmp.Compare(l.spans[a].until, l.spans[b].until) })
-	for _, r := range closed[:len(closed)/2] {
-		delete(l.spans, r)
-	}
-}
 
 // Watch tells the ledger what one watch sees.
 type Watch struct {
@@ -141,7 +38,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	defer l.mu.Unlock()
 	switch id, now := event.Gateway.ID, l.advance(t); event.Kind {
 	case watch.Up:
-		l.noteUp(event, now)
+		l.noteUp(event, w.opened, now)
 	case watch.Suspect:
 		l.noteSuspect(id, now)
 	case watch.Down:
@@ -149,8 +46,8 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 			l.noteCut(now)
 		}
 		if i, found := l.search(id); found {
-			l.darken(l.members[i], event.Reason, l.vouchedSince(skipplus.Prefix(id, 64)) != nil && !l.clock.justWoke(), now)
-			return l.members[i].after()
+			l.darken(l.members[i], causeOf(event.Reason), l.witnesses(id), now)
+			return l.clock.history(l.members[i]).After
 		}
 	case watch.Stale:
 		w.cause = event.Reason
@@ -161,7 +58,7 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		} else {
 			l.noteHeal(now)
 		}
-		w.darkenUnlisted(now)
+		w.catchUp(now)
 		w.setSynced(true, now)
 	}
 	return time.Time{}
@@ -169,7 +66,8 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 
 func (l *Ledger) noteCut(now instant) {
 	if l.cutAt == 0 {
-		l.cutAt, l.file.rewrite, l.file.due = now, true, true
+		l.cutAt = now
+		l.file.renew()
 	}
 }
 
@@ -179,23 +77,38 @@ func (l *Ledger) noteHeal(now instant) {
 		return
 	}
 	for _, m := range l.members {
-		if m.state == Dark && m.reason == watch.ReasonSilent && m.at >= l.cutAt.add(-noticeWithin) {
-			m.at, m.witnessed = now, false
-			l.touch(m)
+		if m.cause == silent && m.at >= l.cutAt.add(-noticeWithin) {
+			l.recheck(m, now)
 		}
 	}
-	l.cutAt, l.file.rewrite, l.file.due = 0, true, true
+	l.cutAt = 0
+	l.file.renew()
 }
 
-// darkenUnlisted finds those that went while nobody watched: the list is complete without them.
-func (w *Watch) darkenUnlisted(now instant) {
+// catchUp takes in a complete list. Those that it lacks went while nobody watched,
+// and those that were dark before may have come and gone again, unless another watch has vouched for them.
+func (w *Watch) catchUp(now instant) {
+	l := w.ledger
+	var vouched []skipplus.Range
+	for r, s := range l.spans {
+		if s.vouching > 0 {
+			vouched = append(vouched, r)
+		}
+	}
 	for _, r := range w.ranges {
-		for _, m := range w.ledger.within(r) {
-			if m.listed < w.opened {
-				w.ledger.darken(m, watch.ReasonSilent, false, now)
+		for _, m := range l.within(r) {
+			switch {
+			case m.living() && m.listed < w.opened:
+				l.darken(m, silent, false, now)
+			case !m.living() && !holds(vouched, m.ID):
+				l.recheck(m, now)
 			}
 		}
 	}
+}
+
+func holds(ranges []skipplus.Range, id skipplus.ID) bool {
+	return slices.ContainsFunc(ranges, func(r skipplus.Range) bool { return r.Contains(id) })
 }
 
 func (w *Watch) setSynced(synced bool, now instant) {
@@ -209,7 +122,8 @@ func (w *Watch) setSynced(synced bool, now instant) {
 		case !synced:
 			s.vouching--
 		case s.vouching == 0:
-			if s.vouching, s.earlier, s.since = 1, s.until, now; w.ledger.cutAt == 0 {
+			s.vouching = 1
+			if s.resume(now); w.ledger.cutAt == 0 {
 				s.until = now
 			}
 		default:
@@ -249,28 +163,4 @@ func (w *Watch) Synced() bool {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	return w.synced
-}
-
-// Keep notes until when a range is to be watched with no reader, so that a later run can go on. The zero time ends that.
-func (l *Ledger) Keep(r skipplus.Range, until time.Time) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	s := l.span(r)
-	if s.keptUntil == 0 || until.IsZero() {
-		s.savedAt = 0
-	}
-	s.keptUntil = max(instantOf(until), 0)
-}
-
-// Kept returns the ranges and times that Keep was given.
-func (l *Ledger) Kept() map[skipplus.Range]time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	kept := map[skipplus.Range]time.Time{}
-	for r, s := range l.spans {
-		if s.keptUntil != 0 {
-			kept[r] = s.keptUntil.time()
-		}
-	}
-	return kept
 }

@@ -37,3 +37,11 @@ func Clock() gateway.Time {
 	}
 	return awake + time.Duration(suspended.Load())
 }
+
+// timeOfDay is replaced in tests.
+var timeOfDay = time.Now
+
+// steadyNow is the time since the machine's boot, as the ledger takes it. Unlike Clock, it is the same in the next process.
+func steadyNow() time.Time { return steadyAt(Clock()) }
+
+func steadyAt(t gateway.Time) time.Time { return time.UnixMilli(0).Add(originSinceBoot + t) }

@@ -6,3 +6,6 @@ import "time"
 
 // sinceBoot is not known here, so Clock makes no correction.
 func sinceBoot() time.Duration { return 0 }
+
+// bootNumber is not known either.
+func bootNumber() uint32 { return 0 }

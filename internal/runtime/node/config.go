@@ -46,6 +46,7 @@ type Config struct {
 	Logger    *slog.Logger
 
 	ExpectGateways int
+	Picture        []skipplus.Range
 
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
 	Troubles func() []gateway.Warning
@@ -76,7 +77,7 @@ func (c Config) core() (core gateway.Config, err error) {
 	if c.ExpectGateways < 0 || c.ExpectGateways > gateway.MaxFleet {
 		return core, invalid.Errorf("the expected number of gateways, %d, is not from 1 to %d: leave it out to have them counted", c.ExpectGateways, gateway.MaxFleet)
 	}
-	if err = cmp.Or(CheckKeys(core.Keys), checkNetwork(core.Network), CheckBudget(core.Round, core.Budget)); err != nil {
+	if err = cmp.Or(CheckKeys(core.Keys), checkNetwork(core.Network), CheckBudget(core.Round, core.Budget), checkStanding(c.Picture)); err != nil {
 		return core, err
 	}
 	if core.Profile, err = c.Profile.Encode(); err != nil {

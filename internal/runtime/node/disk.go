@@ -1,7 +1,7 @@
 package node
 
 import (
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +19,8 @@ const (
 	firstSavePause  = time.Second
 	savePauseGrowth = 8
 	lastSavePause   = time.Hour
+	// failedSavePause spares a full disk, and the log.
+	failedSavePause = time.Minute
 	// maxPutOffs of 1 to 3 s each let a gateway that is always starved save all the same.
 	maxPutOffs = 10
 	// A roster that has only aged is not worth a save until it is staleRosterAge older, or the node stops.
@@ -28,11 +30,21 @@ const (
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
 var writeSlots = make(chan struct{}, 8)
 
+// The bits of the files.
+const (
+	peersFile uint32 = 1 << iota
+	fleetFile
+	rosterFile
+	runsFile
+	outageFile
+)
+
 // disk is a node's data folder.
 type disk struct {
 	saves, saveErrors atomic.Uint64
-	failing           atomic.Bool
-	loop              crashLoop
+	// failing has a bit for each file whose last write failed.
+	failing atomic.Uint32
+	loop    crashLoop
 	// fleet is the latest word on the fleet's size.
 	fleet atomic.Pointer[gateway.FleetMemory]
 
@@ -75,7 +87,7 @@ func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	}
 	n.disk = &disk{folder: folder, pause: firstSavePause}
 	if err != nil {
-		n.disk.failing.Store(true)
+		n.disk.failing.Or(peersFile)
 		n.log.Warn("cannot write the data folder: going on without", "error", err)
 	}
 	peers, err := folder.Load()
@@ -93,7 +105,9 @@ func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	if n.disk.savedRoster, err = folder.LoadRoster(n.network); err != nil {
 		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
 	}
-	n.disk.countRun()
+	if err = n.disk.countRun(); err != nil {
+		n.log.Warn("cannot count this run", "error", err)
+	}
 	core.Remembered, core.Roster = peers, n.disk.savedRoster
 	return nil
 }
@@ -143,7 +157,10 @@ func (n *Node) saveAsPlanned() {
 		err = n.Save()
 	}
 	if paused || err != nil {
-		n.turn(n.planSave)
+		n.turn(func() {
+			n.disk.pause = min(n.disk.pause, failedSavePause)
+			n.planSave()
+		})
 	}
 }
 
@@ -176,37 +193,48 @@ func (n *Node) save(k keepsake) error {
 	return err
 }
 
-// save never writes an empty list: old peers are a better way back in than none.
+// save tries each file by itself. It never writes an empty list: old peers are a better way back in than none.
 func (d *disk) save(network string, k keepsake) error {
-	if len(k.peers) == 0 {
+	return d.write(func(folder *store.Folder) (failures error) {
+		// try reports whether a file was written. One that has failed is due in any case.
+		try := func(file uint32, due bool, write func() error) bool {
+			if !due && d.failing.Load()&file == 0 {
+				return false
+			}
+			err := d.note(file, write())
+			failures = errors.Join(failures, err)
+			return err == nil
+		}
+		try(runsFile, false, d.saveRuns)
+		if len(k.peers) == 0 {
+			return failures
+		}
+		saved := false
+		if try(peersFile, !slices.Equal(k.peers, d.saved), func() error { return folder.Save(k.peers) }) {
+			d.saved, saved = k.peers, true
+		}
+		if fleet := d.fleetMemory(); try(fleetFile, fleet != d.savedFleet, func() error { return folder.SaveFleet(fleet) }) {
+			d.savedFleet, saved = fleet, true
+		}
+		if try(rosterFile, k.outdates(d.savedRoster), func() error { return folder.SaveRoster(network, k.roster) }) {
+			d.savedRoster, saved = k.roster, true
+		}
+		if saved {
+			d.saves.Add(1)
+		}
+		return failures
+	})
+}
+
+// note takes in how the write of a file went, and returns its error.
+func (d *disk) note(file uint32, err error) error {
+	if err == nil {
+		d.failing.And(^file)
 		return nil
 	}
-	return d.write(func(folder *store.Folder) error {
-		fleet := d.fleetMemory()
-		newPeers, newRoster := !slices.Equal(k.peers, d.saved) || d.failing.Load(), k.outdates(d.savedRoster)
-		if !newPeers && !newRoster && fleet == d.savedFleet {
-			return nil
-		}
-		var err error
-		if newPeers {
-			err = folder.Save(k.peers)
-		}
-		if err == nil && fleet != d.savedFleet {
-			err = folder.SaveFleet(fleet)
-		}
-		if err == nil && newRoster {
-			err = folder.SaveRoster(network, k.roster)
-		}
-		if d.failing.Store(err != nil); err != nil {
-			d.saveErrors.Add(1)
-			return fmt.Errorf("cannot save the peers: %w", err)
-		}
-		d.saves.Add(1)
-		if d.saved, d.savedFleet = k.peers, fleet; newRoster {
-			d.savedRoster = k.roster
-		}
-		return nil
-	})
+	d.failing.Or(file)
+	d.saveErrors.Add(1)
+	return err
 }
 
 // outdates reports whether a saved roster is worth replacing. Within a generation, a roster only grows.

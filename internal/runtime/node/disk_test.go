@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +50,7 @@ func TestANewFleetSizeIsSavedThoughThePeersWouldWaitAnHour(t *testing.T) {
 		n.disk.fleet.Store(new(gateway.FleetMemory))
 	})
 	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if content, _ := os.ReadFile(path); string(content) == saved {
+		if content, _ := os.ReadFile(path); strings.HasPrefix(string(content), "fernmoor fleet 2 50 0 ") {
 			return
 		} else if time.Since(start) > time.Minute {
 			t.Fatalf("the file holds %q", content)

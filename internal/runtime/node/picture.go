@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -20,8 +21,8 @@ const (
 	// lookLasts is the longest pause between two requests of one look. A hidden tab asks once a minute.
 	lookLasts = 2 * time.Minute
 
-	// maxKept leaves most of the core's ranges to other watches.
-	maxKept = 32
+	// These leave some of the core's ranges to other watches.
+	maxKept, maxStanding = 32, 128
 	// inUse is for how long after a request a range does not make way for another.
 	inUse = 5 * time.Second
 )
@@ -30,6 +31,8 @@ const (
 type keptRange struct {
 	ids            skipplus.Range
 	until, askedAt gateway.Time
+	// standing: it is kept for good, whoever asks.
+	standing bool
 	// feed is nil or has ended if the watch is yet to be opened.
 	feed *Feed
 }
@@ -52,7 +55,6 @@ func (k *keptRange) askedWithin(span time.Duration, now gateway.Time) bool {
 func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 	var kept keptRange
 	err := ErrStopping
-	// Running the core first lets it notice a pause, which makes the picture stale.
 	n.call(func() {
 		if n.closing || n.rejoin != nil {
 			return
@@ -67,9 +69,57 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 		return ledger.Picture{}, err
 	}
 	var picture ledger.Picture
-	n.ReadLedger(func(*ledger.Ledger) { picture, err = kept.feed.notes.Picture(request, time.Now()) })
-	picture.KeptUntil = time.Now().Add(kept.until - Clock()).UTC().Truncate(time.Second)
+	n.ReadLedger(func(_ *ledger.Ledger, now time.Time) { picture, err = kept.feed.notes.Picture(request, now) })
+	picture.Standing = slices.ContainsFunc(n.memory.standing, func(r skipplus.Range) bool { return ledger.Covers(r, request.Range) })
+	if !picture.Standing {
+		picture.KeptUntil = n.memory.ledger.TimeOfDay(steadyAt(kept.until)).Truncate(time.Second)
+	}
 	return picture, err
+}
+
+func checkStanding(ranges []skipplus.Range) error {
+	if len(ranges) > maxStanding {
+		return invalid.Errorf("the picture has %d ranges, and the most is %d: one wide range may stand for many", len(ranges), maxStanding)
+	}
+	for _, r := range ranges {
+		if r.From > r.To {
+			return invalid.Errorf("the picture's range from %s to %s ends before it begins", r.From, r.To)
+		}
+	}
+	return nil
+}
+
+// keepStanding has some ranges watched for as long as the node runs. The file does not list them, so they end with the setting.
+func (n *Node) keepStanding(ranges []skipplus.Range) {
+	m := &n.memory
+	m.standing = slices.Clone(ranges)
+	for _, r := range ranges {
+		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 {
+			n.dropKept(m.kept[i])
+		}
+		m.kept = append(m.kept, &keptRange{ids: r, standing: true})
+	}
+}
+
+// StandingPicture is what is known of the ranges that the settings keep watched.
+type StandingPicture struct {
+	// Dark is the whole count only if Complete.
+	Dark     int
+	Complete bool
+}
+
+// StandingPicture reports false if there are no such ranges.
+func (n *Node) StandingPicture() (picture StandingPicture, exists bool) {
+	ranges := n.memory.standing
+	if len(ranges) == 0 {
+		return picture, false
+	}
+	n.ReadLedger(func(known *ledger.Ledger, now time.Time) {
+		before := known.Trust(ranges, now)
+		picture.Dark = known.CountDark(ranges)
+		picture.Complete = before.Complete() && known.Trust(ranges, now).Complete()
+	})
+	return picture, true
 }
 
 // keep returns an open watch for a range. A wider one serves while it is synced: a narrow one may be so sooner.
@@ -93,17 +143,20 @@ func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	if i < 0 {
 		m.kept = append(m.kept, k)
 	}
-	k.extend(n.now)
-	m.ledger.Keep(k.ids, time.Now().Add(k.until-n.now))
+	if !k.standing {
+		k.extend(n.now)
+		m.ledger.Keep(k.ids, steadyAt(k.until))
+	}
 	return k, nil
 }
 
 // makeRoomToKeep gives up the range that would have been next to go.
 func (n *Node) makeRoomToKeep() bool {
-	if len(n.memory.kept) < maxKept {
+	asked := slices.DeleteFunc(slices.Clone(n.memory.kept), func(k *keptRange) bool { return k.standing })
+	if len(asked) < maxKept {
 		return true
 	}
-	idle := slices.DeleteFunc(slices.Clone(n.memory.kept), func(k *keptRange) bool { return k.askedWithin(inUse, n.now) })
+	idle := slices.DeleteFunc(asked, func(k *keptRange) bool { return k.askedWithin(inUse, n.now) })
 	if len(idle) > 0 {
 		n.dropKept(slices.MinFunc(idle, func(a, b *keptRange) int { return cmp.Compare(a.until, b.until) }))
 	}
@@ -129,7 +182,7 @@ func (n *Node) dropKept(k *keptRange) {
 // tendKept ends what has run out, and opens what a restart has closed.
 func (n *Node) tendKept() {
 	for _, k := range slices.Clone(n.memory.kept) {
-		if n.now >= k.until {
+		if !k.standing && n.now >= k.until {
 			n.dropKept(k)
 		} else {
 			_ = n.openKept(k) // It is tried again, and whoever asks is told.

@@ -7,7 +7,7 @@ import (
 
 // The kinds of trouble that the runtime finds, beside the core's.
 const (
-	// WarnCannotSave: the data folder could not be written when that was last tried.
+	// WarnCannotSave: a file of the data folder could not be written when that was last tried.
 	WarnCannotSave gateway.WarningCode = "cannot_save"
 	// WarnCrashLoop: the last few runs were short and had no clean stop, and this one is still young.
 	WarnCrashLoop gateway.WarningCode = "crash_loop"
@@ -26,7 +26,7 @@ func (n *Node) troubles() (warnings []gateway.Warning) {
 	if n.callersTroubles != nil {
 		warnings = n.callersTroubles()
 	}
-	if n.disk != nil && n.disk.failing.Load() {
+	if n.disk != nil && n.disk.failing.Load() != 0 {
 		warnings = append(warnings, gateway.Warning{Code: WarnCannotSave})
 	}
 	if n.disk != nil && n.disk.loop.looping.Load() {

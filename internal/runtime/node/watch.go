@@ -66,6 +66,7 @@ func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
 
 // openFeed returns one that has already ended if the core refuses it.
 func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
+	n.setClock()
 	n.feeds.lastTag++
 	f := &Feed{node: n, tag: n.feeds.lastTag, notes: n.memory.ledger.Open(ranges), Filled: filled}
 	n.feeds.open[f] = true
@@ -81,9 +82,9 @@ func (f *Feed) add(event watch.Event) {
 	if f.err != nil {
 		return
 	}
-	learned := time.Now()
-	dated := Event{Event: event, Time: learned.UnixMilli(), queuedAt: f.node.now}
-	if after := f.notes.Note(event, learned); !after.IsZero() {
+	now := steadyNow()
+	dated := Event{Event: event, Time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
+	if after := f.notes.Note(event, now); !after.IsZero() {
 		dated.After = after.UnixMilli()
 	}
 	if f.Filled == nil {
@@ -104,7 +105,7 @@ func (f *Feed) add(event watch.Event) {
 // searchRoster lets the ledger find those that the watch never saw, since they were dark before it looked.
 func (f *Feed) searchRoster() {
 	if core := f.node.core; core.RosterTrusted() {
-		f.notes.Search(core.Roster().Known.Within, time.Now())
+		f.notes.Search(core.Roster().Known.Within, steadyNow())
 	}
 }
 
@@ -130,7 +131,7 @@ func (f *Feed) end(err error) {
 		f.node.feeds.backlog -= len(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
-		f.notes.Close(time.Now())
+		f.notes.Close(steadyNow())
 		f.signal()
 	}
 }

@@ -20,7 +20,7 @@ func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 			}
 		},
 	} {
-		n := &Node{feeds: feeds{open: map[*Feed]bool{}}}
+		n := &Node{feeds: feeds{open: map[*Feed]bool{}}, memory: memory{ledger: ledger.New()}}
 		feed := func() *Feed { return &Feed{node: n, notes: ledger.New().Open(nil), Filled: make(chan struct{})} }
 		slow, quick := feed(), feed()
 		n.feeds.open[slow], n.feeds.open[quick] = true, true

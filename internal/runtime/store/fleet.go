@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
-// The fleet file is one line, with the fleet's size and the hours since that was last reached.
+// The fleet file is one sealed line, with the fleet's size and the hours since that was last reached.
 // It is apart from the peers, so that a release that does not know it can still read those.
 const (
 	fleetName   = "fleet"
@@ -22,9 +22,10 @@ func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return gateway.FleetMemory{}, nil
 	}
+	content, sound := unseal(content)
 	var size, hours uint32
 	_, _ = fmt.Sscanf(content, fleetFormat, &size, &hours) // The comparison finds more than its error does.
-	if err == nil && (content != fmt.Sprintf(fleetFormat, size, hours) || size > gateway.MaxFleet) {
+	if err == nil && (!sound || content != fmt.Sprintf(fleetFormat, size, hours) || size > gateway.MaxFleet) {
 		err = fmt.Errorf("%s is damaged or in an unknown format", filepath.Join(f.dir, fleetName))
 	}
 	if err != nil {
@@ -36,5 +37,5 @@ func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
 
 // SaveFleet replaces what is known of the fleet's size, atomically and durably.
 func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
-	return f.replace(fleetName, fmt.Appendf(nil, fleetFormat, memory.Size, memory.Hours))
+	return f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
 }

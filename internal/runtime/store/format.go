@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -9,8 +10,8 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// The peers file is this line, then "ID ADDRESS" on each line. It needs no
-// checksum, because a gateway proves every peer before it believes in it.
+// The peers file is this line, sealed, and then "ID ADDRESS" on each line. A wrong checksum
+// costs no peer, because a gateway proves each before it believes in it.
 const header = "fernmoor peers 1"
 
 func formatPeers(peers []wire.Pointer) []byte {
@@ -18,13 +19,14 @@ func formatPeers(peers []wire.Pointer) []byte {
 	for _, peer := range peers {
 		content = fmt.Appendf(content, "%s %s\n", peer.ID, peer.Address)
 	}
-	return content
+	return seal(string(content))
 }
 
 // parsePeers takes each line on its own, so damage to one costs only that one.
 func parsePeers(content string) (peers []wire.Pointer, err error) {
+	plain, sound := unseal(content)
 	number := 0
-	for line := range strings.Lines(content) {
+	for line := range strings.Lines(plain) {
 		number++
 		if number == 1 && strings.TrimSpace(line) == header {
 			continue
@@ -34,6 +36,9 @@ func parsePeers(content string) (peers []wire.Pointer, err error) {
 		} else if err == nil {
 			err = fmt.Errorf("line %d is damaged or in an unknown format", number)
 		}
+	}
+	if err == nil && (!sound || number == 0) {
+		err = errors.New("it is cut short, or its checksum is wrong")
 	}
 	return peers, err
 }

@@ -9,34 +9,45 @@ import (
 )
 
 // The outage file holds what watches have seen. Package ledger knows its format.
-const outageName = "outage"
+const outageName, damagedOutageName = "outage", "outage.damaged"
 
 // LoadOutage hands the outage file to read, if there is one. If it cannot be opened, read gets an empty one.
+// After an error the file is kept under a second name, since the next save would destroy what could not be read.
 func (f *Folder) LoadOutage(read func(io.Reader) error) error {
-	file, err := os.Open(filepath.Join(f.dir, outageName))
-	if errors.Is(err, fs.ErrNotExist) {
+	path, kept := filepath.Join(f.dir, outageName), filepath.Join(f.dir, damagedOutageName)
+	file, err := os.Open(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil
+	case err != nil:
+		err = errors.Join(err, read(io.MultiReader()))
+	default:
+		err = read(file)
+		_ = file.Close() // It was only read.
 	}
 	if err != nil {
-		return errors.Join(err, read(io.MultiReader()))
+		_ = os.Remove(kept)
+		_ = os.Link(path, kept) // Not every file system can, and nothing depends on it.
 	}
-	defer file.Close()
-	return read(file)
+	return err
 }
 
-// SaveOutage durably replaces the outage file, or adds to its end.
-func (f *Folder) SaveOutage(content []byte, whole bool) error {
+// SaveOutage hands write the outage file or, if whole, an empty one that then replaces it durably.
+func (f *Folder) SaveOutage(whole bool, write func(*os.File) error) error {
 	path := filepath.Join(f.dir, outageName)
 	if err := f.claim(); err != nil {
 		return err
 	}
 	if whole {
-		return replaceFile(path, content)
+		return replaceFile(path, write)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	return writeFile(path, 0, write)
+}
+
+func writeFile(path string, flags int, write func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(write(file), file.Close())
 }

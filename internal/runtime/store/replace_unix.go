@@ -10,8 +10,17 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-func replaceFile(path string, content []byte) error {
-	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+// replaceFile hands write an empty file, which then takes the place of the old one.
+func replaceFile(path string, write func(*os.File) error) error {
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pending.Cleanup() }() // What it leaves is cleared at the next start.
+	if err = write(pending.File); err != nil {
+		return err
+	}
+	if err = pending.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	// renameio syncs the content. Syncing the folder makes the new name last too.

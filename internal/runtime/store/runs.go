@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// The runs file is one line. It is written in place, because a torn one only restarts the count.
+// The runs file is one sealed line. It is written in place, because a torn one only restarts the count.
 const (
 	runsName   = "runs"
 	runsFormat = "fernmoor runs 1 %d\n"
@@ -17,7 +17,8 @@ const (
 // LoadRuns returns the saved count of runs, or 0 if the file is missing or damaged.
 func (f *Folder) LoadRuns() (runs uint8) {
 	content, _ := f.read(runsName)
-	if _, err := fmt.Sscanf(content, runsFormat, &runs); err != nil || content != fmt.Sprintf(runsFormat, runs) {
+	content, sound := unseal(content)
+	if _, err := fmt.Sscanf(content, runsFormat, &runs); err != nil || !sound || content != fmt.Sprintf(runsFormat, runs) {
 		return 0
 	}
 	return runs
@@ -28,7 +29,7 @@ func (f *Folder) SaveRuns(runs uint8) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(f.dir, runsName), fmt.Appendf(nil, runsFormat, runs), 0o600)
+	return os.WriteFile(filepath.Join(f.dir, runsName), seal(fmt.Sprintf(runsFormat, runs)), 0o600)
 }
 
 // SyncRuns makes the saved count durable.

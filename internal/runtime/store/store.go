@@ -1,5 +1,6 @@
 // Package store keeps a gateway's data folder: a lock, a file of peers to rejoin
-// through, the fleet's size and roster, and a count of runs. A gateway works without any of it, so damage costs time only.
+// through, the fleet's size and roster, the outage record, and a count of runs. A gateway works without any of it.
+// Each file has checksums, so damage is never taken for the truth.
 package store
 
 import (
@@ -67,11 +68,12 @@ func (f *Folder) claim() error {
 	return nil
 }
 
-// removeUnfinishedSaves clears what power cuts left: files named like ".peers", with some digits.
+// removeUnfinishedSaves clears what power cuts left: permits, and files named like ".peers", with some digits.
 func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
-		if stem := strings.TrimRight(entry.Name(), "0123456789"); slices.Contains([]string{"." + peersName, "." + fleetName, "." + outageName, "." + rosterName}, stem) {
+		stem := strings.TrimRight(entry.Name(), "0123456789")
+		if strings.HasPrefix(stem, permitPrefix) || slices.Contains([]string{"." + peersName, "." + fleetName, "." + outageName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}
@@ -113,7 +115,10 @@ func (f *Folder) replace(name string, content []byte) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(f.dir, name), content)
+	return replaceFile(filepath.Join(f.dir, name), func(file *os.File) error {
+		_, err := file.Write(content)
+		return err
+	})
 }
 
 // Close releases the lock.

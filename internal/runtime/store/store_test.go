@@ -43,7 +43,7 @@ func TestSavedPeersComeBack(t *testing.T) {
 }
 
 func TestFormatIsStable(t *testing.T) {
-	const want = "fernmoor peers 1\n0000000000000001 10.0.0.1:7470\n"
+	const want = "fernmoor peers 2 5ac936de\n0000000000000001 10.0.0.1:7470\n"
 	if got := string(formatPeers(somePeers[:1])); got != want {
 		t.Errorf("got %q", got)
 	}
@@ -60,7 +60,7 @@ func TestFileTornAnywhereGivesItsWholeLines(t *testing.T) {
 }
 
 func TestDamageCostsOnlyItsOwnLines(t *testing.T) {
-	damaged := strings.Replace(string(formatPeers(somePeers)), header, "\x00\x00\xff", 1) + "\x00\x00\x00"
+	damaged := strings.Replace(string(formatPeers(somePeers)), "fernmoor peers", "\x00\x00\xff", 1) + "\x00\x00\x00"
 	peers, err := parsePeers(strings.ReplaceAll(damaged, "\n", "\r\n"))
 	if err == nil || !slices.Equal(peers, somePeers) {
 		t.Errorf("got %v, %v", peers, err)
@@ -101,7 +101,7 @@ func TestTheFleetsSizeComesBackWholeOrNotAtAll(t *testing.T) {
 	if got, err := folder.LoadFleet(); got != (gateway.FleetMemory{}) || err != nil {
 		t.Fatalf("a new folder gave %v, %v", got, err)
 	}
-	const whole = "fernmoor fleet 1 60123 17\n"
+	const whole = "fernmoor fleet 2 60123 17 fcb687c3\n"
 	err := folder.SaveFleet(memory)
 	content, _ := os.ReadFile(path)
 	if got, loadErr := folder.LoadFleet(); got != memory || errors.Join(err, loadErr) != nil || string(content) != whole {
@@ -116,6 +116,54 @@ func TestTheFleetsSizeComesBackWholeOrNotAtAll(t *testing.T) {
 		if got, err := folder.LoadFleet(); got != (gateway.FleetMemory{}) || err == nil {
 			t.Errorf("%q gave %v, %v", content, got, err)
 		}
+	}
+}
+
+func TestAnyFlippedBitIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	folder := openFolder(t, dir)
+	roster := gateway.Roster{Generation: 1}
+	roster.Known, _ = roster.Known.With(1, 2, 3)
+	if err := errors.Join(folder.Save(somePeers), folder.SaveFleet(gateway.FleetMemory{Size: 60000}), folder.SaveRuns(1), folder.SaveRoster("net", roster)); err != nil {
+		t.Fatal(err)
+	}
+	for name, sound := range map[string]func() bool{
+		peersName:  func() bool { _, err := folder.Load(); return err == nil },
+		fleetName:  func() bool { _, err := folder.LoadFleet(); return err == nil },
+		rosterName: func() bool { _, err := folder.LoadRoster("net"); return err == nil },
+		runsName:   func() bool { return folder.LoadRuns() != 0 },
+	} {
+		path := filepath.Join(dir, name)
+		content, _ := os.ReadFile(path)
+		if !sound() {
+			t.Fatalf("%s does not open whole", name)
+		}
+		for bit := range 8 * len(content) {
+			flipped := slices.Clone(content)
+			flipped[bit/8] ^= 1 << (bit % 8)
+			if err := os.WriteFile(path, flipped, 0o600); err != nil || sound() {
+				t.Fatalf("%s as %q: %v", name, flipped, err)
+			}
+		}
+	}
+}
+
+func TestAPermitServesOneRequestOnce(t *testing.T) {
+	dir := t.TempDir()
+	permit, _, err := MakePermit(dir, "this")
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := os.ReadDir(dir)
+	listed := strings.TrimPrefix(entries[0].Name(), permitPrefix)
+	if UsePermit(dir, permit, "that") || UsePermit(dir, listed, "this") || UsePermit(t.TempDir(), permit, "this") {
+		t.Error("a wrong permit was taken")
+	}
+	if !UsePermit(dir, permit, "this") || UsePermit(dir, permit, "this") {
+		t.Error("the permit did not serve just once")
+	}
+	if _, _, err = MakePermit(filepath.Join(dir, "missing"), "this"); err == nil {
+		t.Error("a permit was made with no folder to write")
 	}
 }
 

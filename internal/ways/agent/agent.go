@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -108,8 +109,13 @@ func (a *agent) logStart(settings *config.Settings) {
 func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
 
 func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings) error {
+	dataDir, err := filepath.Abs(settings.DataDir)
+	if err != nil {
+		return fmt.Errorf("data folder: %w", err)
+	}
 	handler := api.Handler(api.Config{
 		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
+		DataDir: dataDir, Log: a.log,
 	})
 	var server *door.Server
 	for _, wanted := range listeners {

@@ -21,3 +21,8 @@ func Picture(typed []string, picture fernmoor.Picture) AdvisedPicture {
 type Retired struct {
 	Count int `json:"retired"`
 }
+
+// Unretired says how many retired gateways were put back.
+type Unretired struct {
+	Count int `json:"unretired"`
+}

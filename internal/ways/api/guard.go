@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/base/loopback"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 // guard lets in only the token's holders or, if there is no token, this
@@ -24,7 +25,7 @@ func (h *handler) guard(next http.Handler) http.Handler {
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
 			refuse(w, http.StatusForbidden, "host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
 		case !h.admits(r):
-			w.Header().Set("WWW-Authenticate", `Bearer realm="fernmoor"`)
+			w.Header().Set("WWW-Authenticate", challenge)
 			refuse(w, http.StatusUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
 		default:
 			next.ServeHTTP(w, r)
@@ -33,6 +34,44 @@ func (h *handler) guard(next http.Handler) http.Handler {
 		h.metrics.denied.Add(1)
 	})
 }
+
+// guardChange comes after guard, for a request that changes what the agent stores. Any user of the machine may read,
+// but this needs the token, or a permit that shows the right to write the data folder.
+func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		request := r.URL.Path + "?" + r.URL.RawQuery
+		var by string
+		switch {
+		case h.Token != nil && hasToken(r, h.Token()):
+			by = "token"
+		case store.UsePermit(h.DataDir, r.Header.Get(store.PermitHeader), request):
+			by = "data folder"
+		default:
+			h.refuseChange(w)
+			return
+		}
+		if h.Log != nil {
+			h.Log.Warn("a client changes the outage record", "request", request, "client", r.RemoteAddr, "allowed_by", by)
+		}
+		next(w, r)
+	}
+}
+
+func (h *handler) refuseChange(w http.ResponseWriter) {
+	const byFolder = "run 'fernmoor outage' on the agent's machine, as a user who may write its data folder"
+	h.metrics.denied.Add(1)
+	if h.DataDir != "" {
+		w.Header().Set(store.FolderHeader, url.PathEscape(h.DataDir))
+	}
+	if h.Token == nil {
+		refuse(w, http.StatusForbidden, "a change needs a token, and this agent has none: %s", byFolder)
+		return
+	}
+	w.Header().Set("WWW-Authenticate", challenge)
+	refuse(w, http.StatusUnauthorized, "a change needs the token, on loopback too: send the header Authorization: Bearer TOKEN, or %s", byFolder)
+}
+
+const challenge = `Bearer realm="fernmoor"`
 
 var errTokenReplaced = errors.New("the token has been replaced")
 

@@ -56,6 +56,9 @@ func (h *handler) printMetrics(w io.Writer, r *http.Request) {
 		page.traffic(status.Counters)
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())
+		if picture, exists := h.Node.StandingPicture(); exists {
+			page.picture(picture)
+		}
 	}
 	page.counter("fernmoor_api_refused_total", "API requests refused at once, for want of budget or memory.", door.Refused(r.Context()))
 	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
@@ -152,13 +155,21 @@ func (p metricsPage) runtime(c node.Counters) {
 	p.gauge("fernmoor_peak_round_bytes", "Most bytes sent in one round since the start.", float64(c.Peaks.BytesPerRound))
 	p.counter("fernmoor_send_errors_total", "Datagrams that the operating system would not send.", c.SendErrors)
 	p.counter("fernmoor_late_datagrams_total", "Datagrams dropped because a stall pushed them into a full round.", c.LateDatagrams)
-	p.counter("fernmoor_peer_saves_total", "Writes of the peers file.", c.Saves)
-	p.counter("fernmoor_peer_save_errors_total", "Failed writes of the peers file.", c.SaveErrors)
+	p.counter("fernmoor_peer_saves_total", "Saves of the peers, the fleet's size or the roster.", c.Saves)
+	p.counter("fernmoor_peer_save_errors_total", "Failed writes of any file of the data folder.", c.SaveErrors)
 }
 
 func (p metricsPage) keys(fingerprints []string) {
 	key := p.family("fernmoor_key_position", "gauge", "fingerprint", "Place of each accepted key in the key file. The key in place 1 seals.")
 	for i, fingerprint := range fingerprints {
 		key(fingerprint, uint64(i+1))
+	}
+}
+
+// picture leaves out a count that may be wrong, since zero would silence an alert.
+func (p metricsPage) picture(picture node.StandingPicture) {
+	p.gauge("fernmoor_picture_complete", "1 while all that are dark in the standing picture are known.", float64(oneIf(picture.Complete)))
+	if picture.Complete {
+		p.gauge("fernmoor_dark_gateways", "Dark gateways in the standing picture, less the retired. Absent while it is not complete.", float64(picture.Dark))
 	}
 }

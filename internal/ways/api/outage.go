@@ -1,106 +1,114 @@
 package api
 
 import (
-	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
 	"net/http"
-	"strconv"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const (
-	// rowBytes is what a dark gateway or a feeder takes in an answer.
-	rowBytes = 256
-	// These are the most dark gateways in a page, and in an answer without pages. Those of a blackout do not fit in memory at once.
-	outagePage, outageUnpaged = 4096, 32768
+	// outagePage is the most gateways in a page.
+	outagePage = 4096
+	// They are fetched and written chunkRows at a time, so a blackout takes no more memory than one dark feeder.
+	chunkRows, chunkBytes = 128, 128 << 10
 )
+
+// darkList is a request for some of the dark or the retired.
+type darkList struct {
+	ranges []fernmoor.Range
+	start  fernmoor.ID
+	limit  int
+}
+
+// admitDarkList answers a request that it cannot admit.
+func admitDarkList(w http.ResponseWriter, r *http.Request) (list darkList, admitted bool) {
+	list.limit = math.MaxInt
+	q, err := parseRepeatable(r, "prefix", "from", "to", "page")
+	if q.Has("prefix") || q.Has("from") || q.Has("to") {
+		list.ranges, _, err = q.watchedRanges()
+	}
+	if err == nil && q.Has("page") {
+		list.limit = outagePage
+		list.start, err = fernmoor.ParseID(q.Get("page"))
+	}
+	if err == nil && !door.Reserve(r.Context(), chunkBytes) {
+		err = errTooMany
+	}
+	if err != nil {
+		fail(w, err)
+	}
+	return list, err == nil
+}
+
+// write begins an object with the list as its first field, and returns where the following page starts.
+// It stops early only if the caller has gone.
+func (l darkList) write(w http.ResponseWriter, field string, fetch func(start fernmoor.ID, limit int) ([]fernmoor.Dark, *fernmoor.ID)) (next *fernmoor.ID) {
+	setHeaders(w, "application/json")
+	fmt.Fprintf(w, "{%q:[", field)
+	comma := ""
+	for next = &l.start; next != nil && l.limit > 0; {
+		var rows []fernmoor.Dark
+		rows, next = fetch(*next, min(chunkRows, l.limit))
+		l.limit -= len(rows)
+		for _, row := range rows {
+			text, _ := json.Marshal(row) // It always encodes.
+			if _, err := fmt.Fprintf(w, "%s%s", comma, text); err != nil {
+				return next
+			}
+			comma = ","
+		}
+	}
+	fmt.Fprint(w, "]")
+	return next
+}
+
+// endObject writes the fields of rest after those of an object that has been begun.
+func endObject(w http.ResponseWriter, rest any) {
+	text, _ := json.Marshal(rest) // It always encodes.
+	if string(text) != "{}" {
+		fmt.Fprint(w, ",")
+	}
+	fmt.Fprintf(w, "%s\n", text[1:])
+}
 
 // outage lists the dark gateways of some ranges, or all.
 func (h *handler) outage(w http.ResponseWriter, r *http.Request) {
-	var ranges []fernmoor.Range
-	var page fernmoor.ID
-	q, err := parseRepeatable(r, "prefix", "from", "to", "page")
-	if q.Has("prefix") || q.Has("from") || q.Has("to") {
-		ranges, _, err = q.watchedRanges()
-	}
-	if err == nil && q.Has("page") {
-		page, err = fernmoor.ParseID(q.Get("page"))
-	}
-	if err != nil {
-		fail(w, err)
+	list, admitted := admitDarkList(w, r)
+	if !admitted {
 		return
 	}
-	limit := outageUnpaged
-	if q.Has("page") {
-		limit = outagePage
+	var rest struct {
+		fernmoor.Outage
+		// Dark hides the list, which has been written.
+		Dark any `json:"dark,omitempty"`
 	}
-	outage := h.Directory.OutagePage(page, limit, ranges...)
-	if outage.Next != nil && !q.Has("page") {
-		fail(w, invalid.Errorf("over %d gateways are dark: ask with page=0, and then with page set to next", limit))
-		return
-	}
-	replyWithRows(w, r, len(outage.Dark), outage)
+	next := list.write(w, "dark", func(start fernmoor.ID, limit int) ([]fernmoor.Dark, *fernmoor.ID) {
+		chunk := h.Directory.OutagePage(start, limit, list.ranges...)
+		if start != list.start {
+			chunk.Complete = chunk.Complete && rest.Complete && chunk.Since.Equal(rest.Since)
+		}
+		rest.Outage = chunk
+		return chunk.Dark, chunk.Next
+	})
+	rest.Next = next
+	endObject(w, rest)
 }
 
-func replyWithRows(w http.ResponseWriter, r *http.Request, rows int, body any) {
-	if !door.Reserve(r.Context(), rows*rowBytes) {
-		fail(w, errTooMany)
+// retired lists the retired gateways of some ranges, or all.
+func (h *handler) retired(w http.ResponseWriter, r *http.Request) {
+	list, admitted := admitDarkList(w, r)
+	if !admitted {
 		return
 	}
-	reply(w, http.StatusOK, body)
-}
-
-func (h *handler) picture(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "prefix", "from", "to", "district", "feeder", "cursor")
-	ids, rangeErr := q.idRange()
-	district, districtErr := q.bits("district")
-	feeder, feederErr := q.bits("feeder")
-	var picture fernmoor.Picture
-	err := cmp.Or(queryErr, rangeErr, districtErr, feederErr)
-	if err == nil {
-		layout := fernmoor.Layout{District: district, Feeder: feeder}
-		picture, err = h.Directory.Picture(fernmoor.PictureRequest{Range: ids, Layout: layout, Cursor: q.Get("cursor")})
-	}
-	if err != nil {
-		fail(w, err)
-		return
-	}
-	replyWithRows(w, r, len(picture.Feeders)+len(picture.Gateways), answer.Picture(q.typedRange(), picture))
-}
-
-func (q query) bits(name string) (int, error) {
-	bits, err := strconv.Atoi(q.Get(name))
-	if q.Has(name) && err != nil {
-		return 0, invalid.Errorf("%s %.40q must be the number of bits in its prefix, such as 16", name, q.Get(name))
-	}
-	return bits, nil
-}
-
-func (h *handler) retire(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "prefix", "from", "to")
-	ids, rangeErr := q.idRange()
-	var retired answer.Retired
-	err := cmp.Or(queryErr, rangeErr)
-	if err == nil {
-		retired.Count, err = h.Directory.Retire(ids)
-	}
-	if err != nil {
-		fail(w, err)
-		return
-	}
-	reply(w, http.StatusOK, retired)
-}
-
-// parse reads what a person has typed, so that pages need no parser of their own.
-func (h *handler) parse(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "text")
-	question, textErr := answer.ParseQuestion(q.Get("text"))
-	if err := cmp.Or(queryErr, textErr); err != nil {
-		fail(w, err)
-		return
-	}
-	reply(w, http.StatusOK, question)
+	next := list.write(w, "retired", func(start fernmoor.ID, limit int) ([]fernmoor.Dark, *fernmoor.ID) {
+		chunk := h.Directory.RetiredPage(start, limit, list.ranges...)
+		return chunk.Retired, chunk.Next
+	})
+	endObject(w, struct {
+		Next *fernmoor.ID `json:"next,omitempty"`
+	}{next})
 }

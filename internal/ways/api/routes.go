@@ -5,6 +5,7 @@ package api
 import (
 	"context"
 	"iter"
+	"log/slog"
 	"net/http"
 	"strings"
 
@@ -25,6 +26,8 @@ type Directory interface {
 	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage
 	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
 	Retire(r fernmoor.Range) (int, error)
+	Unretire(r fernmoor.Range) (int, error)
+	RetiredPage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Retirements
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)
 	Status() fernmoor.Status
@@ -38,6 +41,10 @@ type Config struct {
 	AllowFaults bool
 	// Token returns the bearer token that callers need. If it is nil, they must call the API by a loopback name.
 	Token func() string
+	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
+	DataDir string
+	// Log, unless nil, is told who makes each change.
+	Log *slog.Logger
 }
 
 type handler struct {
@@ -56,7 +63,9 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)
 	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
 	route(guarded, http.MethodGet, "/v1/picture", h.picture)
-	route(guarded, http.MethodPost, "/v1/picture/retire", h.retire)
+	route(guarded, http.MethodPost, "/v1/picture/retire", h.guardChange(h.retire))
+	route(guarded, http.MethodPost, "/v1/picture/unretire", h.guardChange(h.unretire))
+	route(guarded, http.MethodGet, "/v1/picture/retired", h.retired)
 	route(guarded, http.MethodGet, "/v1/parse", h.parse)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/v1/health", h.health)

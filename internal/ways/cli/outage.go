@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -18,7 +19,7 @@ import (
 
 type outageFlags struct {
 	connection
-	retire bool
+	retire, unretire, retired, yes bool
 }
 
 func newOutageCommand() *cobra.Command {
@@ -27,12 +28,17 @@ func newOutageCommand() *cobra.Command {
 		Use:   "outage {ID | PREFIX | FROM TO}",
 		Short: "List the gateways that are dark, and since when",
 		Long: "List the dark gateways of a range, and have the agent go on watching it.\n" +
-			"The list is complete only if the exit code is 0. A whole fleet's takes some minutes at first.",
-		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007",
+			"The list is complete only if the exit code is 0. A whole fleet's takes some minutes at first.\n" +
+			"Retiring and undoing it need the agent's token, or the right to write its data folder.",
+		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007\n  fernmoor outage --retired 0/0",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, f.run)
 	command.Flags().BoolVar(&f.retire, "retire", false, "stop counting those that are dark, as they were removed on purpose")
+	command.Flags().BoolVar(&f.yes, "yes", false, "with --retire, allow a range, and not just one id")
+	command.Flags().BoolVar(&f.unretire, "unretire", false, "count those that were retired as dark again")
+	command.Flags().BoolVar(&f.retired, "retired", false, "list those that are retired")
+	command.MarkFlagsMutuallyExclusive("retire", "unretire", "retired")
 	command.Flags().Lookup("timeout").Usage = "how long to wait for a complete list"
 	return command
 }
@@ -43,8 +49,16 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 		return err
 	}
 	ids := fernmoor.Range(question.Range)
-	if f.retire {
+	switch {
+	case f.yes && !f.retire && !f.unretire:
+		return usageError(errors.New("--yes goes with --retire"))
+	case f.retire:
 		return f.retireDark(cmd, agent, ids)
+	case f.unretire:
+		count, err := agent.Unretire(cmd.Context(), ids)
+		return f.printChange(cmd, "Retired gateways that count as dark again", count, answer.Unretired{Count: count}, err)
+	case f.retired:
+		return f.listRetired(cmd, agent, ids)
 	}
 	picture, err := f.awaitPicture(cmd.Context(), agent, ids)
 	if err != nil {
@@ -64,21 +78,51 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 }
 
 func (f *outageFlags) retireDark(cmd *cobra.Command, agent *client.Client, ids fernmoor.Range) error {
-	count, err := agent.Retire(cmd.Context(), ids)
-	if f.json && err == nil {
-		return printJSON(cmd.OutOrStdout(), answer.Retired{Count: count})
+	if ids.From != ids.To && !f.yes {
+		return usageError(fmt.Errorf("this would retire every gateway from %s to %s that is dark now: add --yes if that is meant", ids.From, ids.To))
 	}
-	if count > 0 || err == nil {
-		fmt.Fprintf(cmd.OutOrStdout(), "Dark gateways retired: %d.\n", count)
+	count, err := agent.Retire(cmd.Context(), ids)
+	if count == 0 && err == nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Only a gateway that 'fernmoor outage' lists as dark can be retired.")
+	}
+	return f.printChange(cmd, "Dark gateways retired", count, answer.Retired{Count: count}, err)
+}
+
+// printChange also tells of one that only some agents have made.
+func (f *outageFlags) printChange(cmd *cobra.Command, title string, count int, body any, err error) error {
+	switch {
+	case count == 0 && err != nil:
+	case f.json:
+		return cmp.Or(err, printJSON(cmd.OutOrStdout(), body))
+	default:
+		fmt.Fprintf(cmd.OutOrStdout(), "%s: %d.\n", title, count)
 	}
 	return err
+}
+
+func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids fernmoor.Range) error {
+	retired, err := agent.Retired(cmd.Context(), ids)
+	if err != nil {
+		return err
+	}
+	if f.json {
+		return printJSON(cmd.OutOrStdout(), fernmoor.Retirements{Retired: retired})
+	}
+	lines := bufio.NewWriter(cmd.OutOrStdout())
+	for _, gateway := range retired {
+		fmt.Fprintln(lines, darkLine(gateway))
+	}
+	fmt.Fprintf(lines, "%d retired.\n", len(retired))
+	return lines.Flush()
 }
 
 // awaitPicture returns the picture once it is complete, or else the last before the timeout.
 func (f *outageFlags) awaitPicture(ctx context.Context, agent *client.Client, ids fernmoor.Range) (picture fernmoor.Picture, err error) {
 	for deadline := time.Now().Add(f.timeout); ; time.Sleep(fernmoor.HeartbeatEvery / 4) {
 		picture, err = agent.Picture(ctx, fernmoor.PictureRequest{Range: ids, Cursor: picture.Cursor})
-		if err != nil || picture.Status == fernmoor.PictureLive && picture.Searched || time.Now().After(deadline) {
+		// Beside an agent that is cut off, another's picture may still be filling.
+		ready := picture.Status == fernmoor.PictureLive && picture.Searched && (!picture.Partitioned || len(f.addresses) == 1)
+		if err != nil || ready || time.Now().After(deadline) {
 			return picture, err
 		}
 	}
@@ -94,6 +138,8 @@ func doubtOf(outage fernmoor.Outage, picture fernmoor.Picture) error {
 		cause = "the agent is cut off"
 	case !outage.Lost.IsZero():
 		cause = "part of the agent's record was lost at " + localTime(outage.Lost)
+	case !outage.Since.IsZero() && picture.Searched:
+		cause = "some of them may be running where only another agent reaches them, or the watch has just had a break"
 	default:
 		cause = cmp.Or(picture.Reason, "it is still filling, and the agent goes on with that")
 	}
@@ -103,14 +149,32 @@ func doubtOf(outage fernmoor.Outage, picture fernmoor.Picture) error {
 func printOutage(w io.Writer, outage fernmoor.Outage) error {
 	lines := bufio.NewWriter(w)
 	for _, dark := range outage.Dark {
-		fmt.Fprintf(lines, "%s  (%s %s)\n", recordLine(dark.Gateway.Record), printable(dark.Reason), dateWords(dark.Date))
+		fmt.Fprintln(lines, darkLine(dark))
 	}
 	if outage.Since.IsZero() {
 		fmt.Fprintf(lines, "%d dark when last known.\n", len(outage.Dark))
 	} else {
 		fmt.Fprintf(lines, "%d dark. Watching since %s.\n", len(outage.Dark), localTime(outage.Since))
 	}
+	for _, gap := range outage.Gaps {
+		if gap.From.IsZero() {
+			fmt.Fprintf(lines, "Not known to have been watched before %s.\n", localTime(gap.To))
+		} else {
+			fmt.Fprintf(lines, "Not watched from %s to %s.\n", localTime(gap.From), localTime(gap.To))
+		}
+	}
 	return lines.Flush()
+}
+
+func darkLine(dark fernmoor.Dark) string {
+	facts := printable(dark.Reason) + " " + dateWords(dark.Date)
+	if first := dark.First; first != nil {
+		facts += fmt.Sprintf("; first seen dark %s, %s", localTime(first.Time), printable(first.Reason))
+	}
+	if !dark.RetiredAt.IsZero() {
+		facts += "; retired " + localTime(dark.RetiredAt)
+	}
+	return fmt.Sprintf("%s  (%s)", recordLine(dark.Gateway.Record), facts)
 }
 
 func dateWords(date fernmoor.Date) string {

@@ -20,11 +20,16 @@ func TestOutageExitsZeroOnlyWithACompleteList(t *testing.T) {
 		{"0/0 --json", `"complete":true`, false, exitOK},
 		{"0/0", "cut off", true, exitRetry},
 		{"--retire 01010000 00000002", "retired: 0", false, exitOK},
+		{"--retire 0/0", "add --yes", false, exitUsage},
+		{"--retire --yes 0/0 --json", `{"retired":0}`, false, exitOK},
+		{"--unretire 0/0 --json", `{"unretired":0}`, false, exitOK},
+		{"--retired 0/0 --json", `{"retired":[]}`, false, exitOK},
+		{"--retire --unretire 1", "none of the others", false, exitUsage},
 		{"0101/16", "did you mean", false, exitUsage},
 	} {
 		fleet := directorytest.NewFake(1, 3)
 		fleet.Silent, fleet.Partitioned = []fernmoor.Peer{{ID: fleet.Members[1].ID}}, test.cutOff
-		server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
+		server := httptest.NewServer(api.Handler(api.Config{Directory: fleet, DataDir: t.TempDir()}))
 		var out strings.Builder
 		code := run(t.Context(), append([]string{"outage", "--api", server.URL}, strings.Fields(test.args)...), &out, &out)
 		if server.Close(); code != test.code || !strings.Contains(out.String(), test.want) {

@@ -39,6 +39,13 @@ func (s *Settings) Node() (config node.Config, err error) {
 	if config.Profile.Ports, err = parsePorts(s.Ports); err != nil {
 		return config, err
 	}
+	for _, text := range s.Picture {
+		ids, err := fernmoor.ParsePrefix(text)
+		if err != nil {
+			return config, invalid.Errorf("picture: %w", err)
+		}
+		config.Picture = append(config.Picture, ids)
+	}
 	if config.Faults, err = s.faults(); err != nil {
 		return config, err
 	}

@@ -32,6 +32,7 @@ type Settings struct {
 	Round             time.Duration
 	Budget            int
 	ExpectGateways    int
+	Picture           []string
 
 	Name        string
 	Ports, Tags []string
@@ -71,6 +72,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringVar(&s.Network, "network", skipplus.DefaultNetwork, "`NAME` of the fleet")
 	path(&s.DataDir, "data", defaultDataDir, "`DIR` that keeps peers and the fleet's size across restarts")
 	flags.IntVar(&s.ExpectGateways, "expect-gateways", 0, "`COUNT` of gateways in the fleet; below half, answers are marked partitioned (default: counted)")
+	flags.StringSliceVar(&s.Picture, "picture", nil, "`ID/BITS` to keep watched from the start, for the outage picture and its metric (repeatable)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
 	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
 

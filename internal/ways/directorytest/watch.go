@@ -15,6 +15,8 @@ import (
 
 var errFull = &fernmoor.RetryError{Reason: "this gateway is at its limit of watches"}
 
+var watchingSince = time.Now().Add(-2 * time.Hour)
+
 // Watch lists the members, says synced or stale, and then passes on Changes. Without that channel it ends there, as a gateway that stops.
 func (f *Fake) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
 	return func(yield func(fernmoor.Event, error) bool) {
@@ -70,7 +72,7 @@ func (f *Fake) Event(kind fernmoor.EventKind, peer fernmoor.Peer) fernmoor.Event
 // OutagePage says that the whole fleet is watched, and that the silent have been dark for an hour.
 func (f *Fake) OutagePage(start fernmoor.ID, limit int, _ ...fernmoor.Range) fernmoor.Outage {
 	outage := fernmoor.Outage{Watched: []fernmoor.Span{fernmoor.Span(fernmoor.Prefix(0, 0))}, Dark: []fernmoor.Dark{}}
-	outage.Since, outage.Complete, outage.Partitioned = time.Now().Add(-2*time.Hour), !f.Partitioned, f.Partitioned
+	outage.Since, outage.Complete, outage.Partitioned = watchingSince, !f.Partitioned, f.Partitioned
 	then := fernmoor.Date{Time: time.Now().Add(-time.Hour), Witnessed: true}
 	for _, peer := range f.Silent {
 		if peer.ID < start {
@@ -110,3 +112,11 @@ func (f *Fake) Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error
 
 // Retire retires nobody.
 func (f *Fake) Retire(fernmoor.Range) (int, error) { return 0, nil }
+
+// Unretire finds nobody retired.
+func (f *Fake) Unretire(fernmoor.Range) (int, error) { return 0, nil }
+
+// RetiredPage lists nobody.
+func (f *Fake) RetiredPage(fernmoor.ID, int, ...fernmoor.Range) fernmoor.Retirements {
+	return fernmoor.Retirements{Retired: []fernmoor.Dark{}}
+}

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// An outage and a report on health are each one agent's, so what they miss may lie in another's part of the network.
+// This file puts such gateways to all agents, which holds those answers to the rule of lookups and ranges.
+
+// atWork reports whether an agent answers and has a part in the fleet. It takes as long as a negative answer would wait to learn that.
+func (a *agent) atWork(ctx context.Context) bool {
+	for start := time.Now(); time.Since(start) < grace+probeEvery; {
+		if health, _ := a.pulse.health(); health != working || !sleep(ctx, reviewEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+// settle looks some ids up, and returns in order those that an agent reaches, and those that are neither found nor denied.
+func (c *Client) settle(ctx context.Context, ids []fernmoor.ID) (reached, unsure []fernmoor.ID) {
+	open := make(map[fernmoor.ID]bool, len(ids))
+	for _, id := range ids {
+		open[id] = true
+	}
+	for batch := range slices.Chunk(ids, fernmoor.MaxBatch) {
+		for result, err := range c.Lookups(ctx, fernmoor.Batch{IDs: batch}) {
+			switch {
+			case err != nil: // The rest stay open.
+			case result.Err == nil || errors.Is(result.Err, fernmoor.ErrConflict):
+				reached = append(reached, result.ID)
+				delete(open, result.ID)
+			case errors.Is(result.Err, fernmoor.ErrNotFound):
+				delete(open, result.ID)
+			}
+		}
+	}
+	slices.Sort(reached)
+	return reached, slices.Sorted(maps.Keys(open))
+}
+
+func has(sorted []fernmoor.ID, id fernmoor.ID) bool {
+	_, found := slices.BinarySearch(sorted, id)
+	return found
+}

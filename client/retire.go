@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/loopback"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// Retire is like [fernmoor.Gateway.Retire], at each agent. It returns the largest count, and the errors of those that failed.
+// An agent wants its token for this, on loopback too. One on this machine also yields to a program that may write its data folder.
+func (c *Client) Retire(ctx context.Context, r fernmoor.Range) (int, error) {
+	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/retire", query: rangesQuery(r)})
+}
+
+// Unretire undoes [Client.Retire], in the same way.
+func (c *Client) Unretire(ctx context.Context, r fernmoor.Range) (int, error) {
+	return c.changeAll(ctx, call{method: http.MethodPost, path: "v1/picture/unretire", query: rangesQuery(r)})
+}
+
+func (c *Client) changeAll(ctx context.Context, change call) (most int, failures error) {
+	for _, a := range c.agents {
+		ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+		count, err := a.change(ctx, change)
+		most, failures = max(most, count), errors.Join(failures, err)
+		cancel()
+	}
+	return most, failures
+}
+
+// change tries again with a permit, if an agent on this machine refuses it and names its data folder.
+func (a *agent) change(ctx context.Context, change call) (int, error) {
+	count, folder, refusal := a.tryChange(ctx, change)
+	if folder == "" || !loopback.IsHost(a.base.Hostname()) {
+		return count, refusal
+	}
+	permit, withdraw, err := store.MakePermit(folder, "/"+change.path+"?"+change.query.Encode())
+	if err != nil {
+		return 0, fmt.Errorf("%w (this user %w)", refusal, err)
+	}
+	defer withdraw()
+	permitted := &agent{base: a.base, token: a.token, http: a.http, permit: permit}
+	count, _, err = permitted.tryChange(ctx, change)
+	return count, err
+}
+
+func (a *agent) tryChange(ctx context.Context, change call) (count int, folder string, err error) {
+	reply, err := a.send(ctx, change)
+	if err != nil {
+		return 0, "", err
+	}
+	defer reply.Body.Close()
+	var body struct{ Retired, Unretired int }
+	response, err := a.read(ctx, reply, &body)
+	if err == nil && response.code != http.StatusOK {
+		folder, _ = url.PathUnescape(reply.Header.Get(store.FolderHeader)) // A malformed one is none.
+		err = a.refusal(response)
+	}
+	return body.Retired + body.Unretired, folder, err
+}
+
+// Retired is like [fernmoor.Gateway.Retired]. It has each gateway that any agent has retired.
+func (c *Client) Retired(ctx context.Context, ranges ...fernmoor.Range) ([]fernmoor.Dark, error) {
+	return ask(ctx, c, question[[]fernmoor.Dark]{
+		try: func(ctx context.Context, a *agent) reply[[]fernmoor.Dark] {
+			retired, err := a.retired(ctx, ranges)
+			return ownReply(retired, err, true)
+		},
+		merge: func(replies []reply[[]fernmoor.Dark]) []fernmoor.Dark {
+			all := []fernmoor.Dark{}
+			for _, r := range replies {
+				all = append(all, r.value...)
+			}
+			return distinct(all, idOfDark)
+		},
+	})
+}
+
+func (a *agent) retired(ctx context.Context, ranges []fernmoor.Range) (retired []fernmoor.Dark, err error) {
+	query := rangesQuery(ranges...)
+	for next := fernmoor.ID(0); ; {
+		var page fernmoor.Retirements
+		query.Set("page", next.String())
+		err := a.getOwn(ctx, "v1/picture/retired", query, &page, func() bool { return page.Retired != nil && (page.Next == nil || *page.Next > next) })
+		if retired = append(retired, page.Retired...); err != nil || page.Next == nil {
+			return retired, err
+		}
+		next = *page.Next
+	}
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// State is what was last learned of a gateway.
+type State string
+
+// The states. A retired gateway is dark on purpose, and counts for nothing unless it returns.
+const (
+	Up      State = "up"
+	Suspect State = "suspect"
+	Dark    State = "dark"
+	Retired State = "retired"
+)
+
+// phase and cause are a state and a reason in a byte each, since a ledger may hold a whole fleet.
+type (
+	phase uint8
+	cause uint8
+)
+
+const (
+	unknown phase = iota
+	up
+	suspect
+	dark
+	retired
+)
+
+const (
+	noCause cause = iota
+	silent
+)
+
+var (
+	states  = [...]State{up: Up, suspect: Suspect, dark: Dark, retired: Retired}
+	reasons = [...]string{noCause: "", silent: watch.ReasonSilent, watch.ReasonLeft, watch.ReasonPower}
+)
+
+func causeOf(reason string) cause {
+	return max(cause(max(slices.Index(reasons[:], reason), 0)), silent)
+}
+
+type member struct {
+	wire.Pointer
+	profile []byte
+	twin    *netip.AddrPort
+	// at is when it was seen to be in its state, and aliveAt a time at which it surely ran.
+	at, aliveAt instant
+	// recheckedAt is when it was found to be dark still, after a time in which its return could have been missed.
+	recheckedAt instant
+	retiredAt   instant
+	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
+	changed, listed uint64
+	run             uint32
+	phase           phase
+	cause           cause
+	// witnessed: a watch was vouching for it when it entered its state.
+	witnessed bool
+}
+
+func (m *member) living() bool { return m.phase == up || m.phase == suspect }
+
+func (m *member) twinAddress() netip.AddrPort {
+	if m.twin == nil {
+		return netip.AddrPort{}
+	}
+	return *m.twin
+}
+
+// darkBy is the time by which its present outage had begun.
+func (m *member) darkBy() instant { return max(m.at, m.recheckedAt) }
+
+// Date says when a gateway entered its state: at Time if that was witnessed, and otherwise between After and Time.
+type Date struct {
+	Time time.Time `json:"time,omitzero"`
+	// After is zero if no earlier bound is known.
+	After     time.Time `json:"after,omitzero"`
+	Witnessed bool      `json:"witnessed"`
+}
+
+// Sighting is what was seen of a death.
+type Sighting struct {
+	Reason string `json:"reason"`
+	Date
+}
+
+// History is what the ledger knows of how a gateway came to be in its state.
+type History struct {
+	// Reason is why it is dark.
+	Reason string `json:"reason,omitempty"`
+	Date
+	// First is when it was first seen dark, if it has not been watched ever since. That may be an earlier outage.
+	First     *Sighting `json:"first,omitempty"`
+	RetiredAt time.Time `json:"retired_at,omitzero"`
+}
+
+// between leaves out a bound that a wrong clock, in this boot or an earlier one, has put after the other.
+func (c clock) between(after, by instant) Date {
+	date := Date{Time: c.time(by), After: c.time(after)}
+	if date.After.After(date.Time) {
+		date.After = time.Time{}
+	}
+	return date
+}
+
+// seen returns the date as it was first noted.
+func (c clock) seen(m *member) Date {
+	if m.witnessed || m.living() {
+		return Date{Time: c.time(m.at), Witnessed: m.witnessed}
+	}
+	return c.between(m.aliveAt, m.at)
+}
+
+func (c clock) history(m *member) History {
+	h := History{Reason: reasons[m.cause], Date: c.seen(m), RetiredAt: c.time(m.retiredAt)}
+	if m.recheckedAt == 0 {
+		return h
+	}
+	first := Sighting{h.Reason, h.Date}
+	h.Reason, h.Date = watch.ReasonSilent, c.between(m.aliveAt, m.recheckedAt)
+	if !first.Time.IsZero() && !first.Time.After(h.Time) {
+		h.First = &first
+	}
+	return h
+}

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+const (
+	// noticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
+	noticeWithin = 30 * time.Second
+	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
+	TickEvery, minPause = time.Second, 5 * time.Second
+	// maxSpans is far above what is open in practice. Forgetting a closed one only widens dates.
+	maxSpans = 4 * watch.MaxRanges
+	// maxGaps are kept for each. Beyond that the oldest two are joined, so that no gap is forgotten.
+	maxGaps = 8
+)
+
+// span is a range that is, or was, watched.
+type span struct {
+	// watches counts the open ones, and vouching those of them that are synced.
+	watches, vouching int
+	// It was vouched for without a break from since to until. Gaps are the breaks before that, oldest first.
+	since, until instant
+	gaps         []gap
+	// searched: in that time it was searched for those that were dark before.
+	searched bool
+	// keptUntil is for how long the gateway watches it with no reader.
+	keptUntil instant
+	// savedAt is when the file last got it, or zero if it is due.
+	savedAt instant
+}
+
+// gap is a time in which a range was not vouched for. Its start is zero if that is not known.
+type gap struct{ from, to instant }
+
+// resume notes the end of a break.
+func (s *span) resume(now instant) {
+	s.since, s.savedAt = now, 0
+	switch last := len(s.gaps) - 1; {
+	case last >= 0 && s.until <= s.gaps[last].to:
+		s.gaps[last].to = now
+	case s.until != 0:
+		s.gaps = append(s.gaps, gap{s.until, now})
+	}
+	if len(s.gaps) > maxGaps {
+		s.gaps[1].from = s.gaps[0].from
+		s.gaps = slices.Delete(s.gaps, 0, 1)
+	}
+}
+
+// sleep tells a process that has been running from one that was paused. A watch that wakes cannot say for how long it slept.
+type sleep struct{ now, wokeAt instant }
+
+func (s *sleep) justWoke() bool { return s.wokeAt != 0 && s.now.since(s.wokeAt) < noticeWithin }
+
+// Tick notes that the gateway is running.
+func (l *Ledger) Tick(now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.advance(now)
+}
+
+func (l *Ledger) advance(t time.Time) instant {
+	c, now := &l.sleep, instantOf(t)
+	if now < c.now.add(TickEvery/2) {
+		return now
+	}
+	slept := now > c.now.add(minPause)
+	for _, s := range l.spans {
+		if slept && s.vouching > 0 {
+			c.wokeAt = now
+			s.resume(now)
+		}
+	}
+	c.now = now
+	for _, s := range l.spans {
+		if s.vouching > 0 && !c.justWoke() && l.cutAt == 0 {
+			s.until = now
+		}
+	}
+	return now
+}
+
+func (l *Ledger) watchedUntil(id skipplus.ID) (until instant) {
+	for r, s := range l.spans {
+		if r.Contains(id) {
+			until = max(until, s.until)
+		}
+	}
+	return until
+}
+
+// vouchedSince returns the span that has vouched for all of a range the longest, if any does.
+func (l *Ledger) vouchedSince(ids skipplus.Range) (oldest *span) {
+	for r, s := range l.spans {
+		if s.vouching > 0 && Covers(r, ids) && (oldest == nil || s.since < oldest.since) {
+			oldest = s
+		}
+	}
+	return oldest
+}
+
+// Covers reports whether a range holds all of another.
+func Covers(outer, inner skipplus.Range) bool {
+	return outer.From <= inner.From && inner.To <= outer.To
+}
+
+func (l *Ledger) span(r skipplus.Range) *span {
+	if l.spans[r] == nil {
+		l.forgetSpans()
+		l.spans[r] = &span{}
+	}
+	return l.spans[r]
+}
+
+// forgetSpans drops the older half of the closed ones, if there are too many.
+func (l *Ledger) forgetSpans() {
+	if len(l.spans) < maxSpans || len(l.spans)%(maxSpans/4) != 0 {
+		return
+	}
+	closed := slices.DeleteFunc(slices.Collect(maps.Keys(l.spans)), func(r skipplus.Range) bool {
+		return l.spans[r].watches > 0 || l.spans[r].keptUntil != 0
+	})
+	slices.SortFunc(closed, func(a, b skipplus.Range) int { return cmp.Compare(l.spans[a].until, l.spans[b].until) })
+	for _, r := range closed[:len(closed)/2] {
+		delete(l.spans, r)
+	}
+}
+
+// Keep notes until when a range is to be watched with no reader, so that a later run can go on. The zero time ends that.
+func (l *Ledger) Keep(r skipplus.Range, until time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.span(r)
+	if s.keptUntil == 0 || until.IsZero() {
+		s.savedAt = 0
+	}
+	if s.keptUntil = 0; !until.IsZero() {
+		s.keptUntil = instantOf(until)
+	}
+}
+
+// Kept returns the ranges that Keep was given, and until what time of day.
+func (l *Ledger) Kept() map[skipplus.Range]time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	kept := map[skipplus.Range]time.Time{}
+	for r, s := range l.spans {
+		if s.keptUntil != 0 {
+			kept[r] = l.clock.time(s.keptUntil)
+		}
+	}
+	return kept
+}

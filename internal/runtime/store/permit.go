@@ -1,0 +1,40 @@
+package store
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// A permit shows that a client may write a data folder. The client makes an empty file there, and sends a random word.
+// The file's name is a hash of that word and the request, so a permit serves once, for that request alone,
+// and not whoever can only list the folder.
+const permitPrefix = ".permit-"
+
+// An agent that refuses a change names its folder, escaped as in a URL, in FolderHeader. The permit comes in PermitHeader.
+const FolderHeader, PermitHeader = "Fernmoor-Data-Folder", "Fernmoor-Permit"
+
+func permitPath(dir, permit, request string) string {
+	return filepath.Join(dir, fmt.Sprintf("%s%x", permitPrefix, sha256.Sum256([]byte(permit+"\n"+request))))
+}
+
+// MakePermit returns a permit for a request. Call withdraw afterwards, in case it was not used.
+func MakePermit(dir, request string) (permit string, withdraw func(), err error) {
+	permit = rand.Text()
+	path := permitPath(dir, permit, request)
+	withdraw = func() { _ = os.Remove(path) }
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return "", nil, fmt.Errorf("cannot write %s: %w", dir, errors.Unwrap(err))
+	}
+	_ = file.Close() // Nothing was written.
+	return permit, withdraw, nil
+}
+
+// UsePermit reports whether a permit was made for a request, and uses it up.
+func UsePermit(dir, permit, request string) bool {
+	return dir != "" && permit != "" && os.Remove(permitPath(dir, permit, request)) == nil
+}

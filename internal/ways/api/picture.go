@@ -1,0 +1,79 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
+)
+
+// rowBytes is what a gateway or a feeder takes in a picture.
+const rowBytes = 256
+
+func (h *handler) picture(w http.ResponseWriter, r *http.Request) {
+	q, queryErr := parseQuery(r, "prefix", "from", "to", "district", "feeder", "cursor")
+	ids, rangeErr := q.idRange()
+	district, districtErr := q.bits("district")
+	feeder, feederErr := q.bits("feeder")
+	var picture fernmoor.Picture
+	err := cmp.Or(queryErr, rangeErr, districtErr, feederErr)
+	if err == nil {
+		layout := fernmoor.Layout{District: district, Feeder: feeder}
+		picture, err = h.Directory.Picture(fernmoor.PictureRequest{Range: ids, Layout: layout, Cursor: q.Get("cursor")})
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	if !door.Reserve(r.Context(), (len(picture.Feeders)+len(picture.Gateways))*rowBytes) {
+		fail(w, errTooMany)
+		return
+	}
+	reply(w, http.StatusOK, answer.Picture(q.typedRange(), picture))
+}
+
+func (q query) bits(name string) (int, error) {
+	bits, err := strconv.Atoi(q.Get(name))
+	if q.Has(name) && err != nil {
+		return 0, invalid.Errorf("%s %.40q must be the number of bits in its prefix, such as 16", name, q.Get(name))
+	}
+	return bits, nil
+}
+
+func (h *handler) retire(w http.ResponseWriter, r *http.Request) {
+	changeRange(w, r, h.Directory.Retire, func(count int) any { return answer.Retired{Count: count} })
+}
+
+func (h *handler) unretire(w http.ResponseWriter, r *http.Request) {
+	changeRange(w, r, h.Directory.Unretire, func(count int) any { return answer.Unretired{Count: count} })
+}
+
+func changeRange(w http.ResponseWriter, r *http.Request, change func(fernmoor.Range) (int, error), body func(count int) any) {
+	q, queryErr := parseQuery(r, "prefix", "from", "to")
+	ids, rangeErr := q.idRange()
+	var count int
+	err := cmp.Or(queryErr, rangeErr)
+	if err == nil {
+		count, err = change(ids)
+	}
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	reply(w, http.StatusOK, body(count))
+}
+
+// parse reads what a person has typed, so that pages need no parser of their own.
+func (h *handler) parse(w http.ResponseWriter, r *http.Request) {
+	q, queryErr := parseQuery(r, "text")
+	question, textErr := answer.ParseQuestion(q.Get("text"))
+	if err := cmp.Or(queryErr, textErr); err != nil {
+		fail(w, err)
+		return
+	}
+	reply(w, http.StatusOK, question)
+}
