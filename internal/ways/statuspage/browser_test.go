@@ -92,7 +92,7 @@ func (p phone) sees(step, id, text string) {
 
 func (p phone) shoot(step string) {
 	p.t.Helper()
-	if *screenshots == "" {
+	if *screenshots == "" || step == "" {
 		return
 	}
 	picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))

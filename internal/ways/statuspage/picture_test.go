@@ -54,7 +54,7 @@ func TestAResultFollowsItsPicture(t *testing.T) {
 	p, a := openPage(t)
 	fleet := a.script(testFleet())
 	p.enter("#query", "0101000000000000/61")
-	p.sees("live", "result-age", "Live")
+	p.sees("live", "result-age", "updates by itself")
 	p.await(green)
 
 	asked, member := fleet.Pages.Load(), fleet.Members[6]
@@ -78,7 +78,7 @@ func TestAResultFollowsItsPicture(t *testing.T) {
 	}).observe(document.getElementById("result"), {attributes: true}), true`)
 	p.await(`window.staleAt - window.frozenAt < 3000`)
 	a.frozen.Store(false)
-	p.await(green + ` && document.getElementById("result-age").innerText === "Live."`)
+	p.await(green + ` && document.getElementById("result-age").innerText === "This updates by itself."`)
 }
 
 func TestAPictureKeepsItsLayoutAndNamesEachMistake(t *testing.T) {
@@ -160,6 +160,45 @@ func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
 	}
 	p.click(".trail a")
 	p.sees("fleet", "result", "12,000 gateways dark")
+}
+
+func TestBackReturnsToThePlaceInALongList(t *testing.T) {
+	p, a := openPage(t)
+	stormyFleet(a)
+	p.click("#to-picture")
+	p.click("[data-expand]")
+	p.sees("", "result", "Show the latest only")
+	p.leaveAndReturn(".feeders li:nth-child(150) a", "Lost power at")
+
+	p.enter("#query", "01a3000000000000/16")
+	p.sees("", "result", "The first 256")
+	p.click("#more")
+	p.sees("", "result", "The first 512")
+	p.leaveAndReturn("#result tr:nth-child(400) a", "Show its status")
+}
+
+// leaveAndReturn follows a link to a view with some text, and expects Back to show the link where it was, with the focus.
+func (p phone) leaveAndReturn(link chromedp.CSS, text string) {
+	p.t.Helper()
+	p.await(fmt.Sprintf(`((link) => link && (link.scrollIntoView({block: "center"}), window.left = {href: link.href, top: link.getBoundingClientRect().top}, scrollY > 0))(document.querySelector(%q))`, link))
+	p.click(link)
+	p.sees("", "result", text)
+	p.goBack()
+	p.await(`document.activeElement.href === left.href && Math.abs(document.activeElement.getBoundingClientRect().top - left.top) < 2`)
+}
+
+func TestARowDoesNotChangeUnderATap(t *testing.T) {
+	p, _ := openPage(t)
+	p.await(`import("./ui/dom.js").then(({html, redrawIfChanged}) => {
+		const list = document.body.appendChild(html("div"));
+		const show = (name) => (redrawIfChanged(list, name, () => [html("span", {}, name)]), list.innerText);
+		show("first");
+		list.firstChild.dispatchEvent(new PointerEvent("pointerdown", {bubbles: true}));
+		const pressed = show("second");
+		list.firstChild.click();
+		window.shown = pressed + " " + show("second");
+	}), true`)
+	p.await(`window.shown === "first second"`)
 }
 
 // BenchmarkAWholeFleetOnAPhone slows the browser's processor to a quarter.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"runtime"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -40,12 +42,14 @@ type grid struct {
 	t        *testing.T
 	feeders  [4][]*node.Node
 	dir, api string
-	process  *exec.Cmd
+	// flags are further ones for the agent.
+	flags   []string
+	process *exec.Cmd
 }
 
-func startGrid(t *testing.T) *grid {
+func startGrid(t *testing.T, flags ...string) *grid {
 	t.Parallel()
-	g := &grid{t: t, dir: t.TempDir()}
+	g := &grid{t: t, dir: t.TempDir(), flags: flags}
 	var all []*node.Node
 	for i := range 12 {
 		config := node.Config{ID: fernmoor.ID((1+i/6)<<48 | (1+i/3%2)<<32 | (1 + i%3)), Seeds: nodetest.Seeds(all[:min(i, 1)]...)}
@@ -78,11 +82,15 @@ func (g *grid) program(args ...string) *exec.Cmd {
 func (g *grid) startAgent() {
 	process := g.program("agent", "--id", "0001000100000009", "--listen", "127.0.0.1:0", "--seed", g.feeders[0][0].Address().String(),
 		"--data", filepath.Join(g.dir, "data"), "--key-file", filepath.Join(g.dir, "key"))
+	process.Args = append(process.Args, g.flags...)
 	g.must(process.Start())
 	g.process = process
 	g.t.Cleanup(func() { _ = process.Wait() })
 	nodetest.Eventually(g.t, "the agent is ready", func() bool {
-		response, err := http.Get("http://" + g.api + "/readyz")
+		request, err := http.NewRequestWithContext(g.t.Context(), http.MethodGet, "http://"+g.api+"/readyz", nil)
+		g.must(err)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
 	})
 }
@@ -152,12 +160,13 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	p.await("!" + green)
 	g.must(g.feeders[3][1].Close())
 	g.startAgent()
-	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", witnessed} {
+	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". Not watched all the time since"
+	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", "The last went between", firstSeen} {
 		p.sees("real-restart", "result", want)
 	}
 	p.await(`window.synced === 9`)
 	listed, err := g.program("outage", "0002000000000000/16").CombinedOutput()
-	if want := `(?s)Coldwater R1  \(silent at .*Dunmore R2  \(silent between .*\n4 dark. Watching since`; err != nil || !regexp.MustCompile(want).Match(listed) {
+	if want := `(?s)Coldwater R1  \(silent between [^\n]*first seen dark .*Dunmore R2  \(silent between .*\n4 dark. Watching since`; err != nil || !regexp.MustCompile(want).Match(listed) {
 		t.Errorf("the command gave %v:\n%s", err, listed)
 	}
 	p.click(".cell.warn")
@@ -186,10 +195,10 @@ func (g *grid) stored(text string) int {
 func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
 	g := startGrid(t)
 	p := g.open("#0002000200000000/32")
-	p.sees("real-list", "result-age", "Live")
+	p.sees("real-list", "result-age", "updates by itself")
 	p.await(`window.pictures = [1, 2, 3, 4, 5, 6].map((n) => open("/#watch 0/" + n, "_blank", "popup")), true`)
 	// On a busy test machine the agent rightly warns that it is short of CPU. No other trouble is allowed.
-	const allLive = `pictures.every(({document: page}) => page.querySelector(".tag")?.innerText === "Live" && (page.querySelector("#health.good") ||
+	const allLive = `pictures.every(({document: page}) => page.querySelector(".tag")?.innerText === "Up to date" && (page.querySelector("#health.good") ||
 		page.querySelector("#health.warn") && page.querySelector("#troubles > :only-child")?.textContent.includes("short_of_cpu")))`
 	p.await(allLive)
 
@@ -200,13 +209,29 @@ func TestAFeedersListOutlivesARestartBesideSixPictures(t *testing.T) {
 	g.killAgent()
 	p.sees("real-unasked", "outage", "does not answer")
 	g.startAgent()
-	p.sees("real-list", "result-age", "Live")
+	p.sees("real-list", "result-age", "updates by itself")
 	p.await(allLive + ` && !document.getElementById("result-problem").innerText && !document.getElementById("outage").innerText`)
 	p.sees("real-power", "result", "Lost power at")
 
 	p.enter("#query", "00020002 00000001")
 	p.sees("real-dark-id", "result", "Lost power at")
-	p.await(`window.confirm = () => true`)
-	p.click("[data-retire]")
+	p.click("[data-change]")
+	p.click("#change-confirm")
+	p.sees("real-no-token", "change-problem", "run 'fernmoor outage'")
+	if output, err := g.program("outage", "--retire", "0002000200000001").CombinedOutput(); err != nil {
+		t.Fatalf("the command gave %v: %s", err, output)
+	}
 	p.await(`pictures[0].document.querySelector(".headline.good")`)
+}
+
+// awaitMetric waits for a line of the agent's metrics.
+func (g *grid) awaitMetric(line string) {
+	g.t.Helper()
+	nodetest.Eventually(g.t, line, func() bool {
+		response, err := http.Get("http://" + g.api + "/metrics")
+		g.must(err)
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return bytes.Contains(text, []byte("\n"+line+"\n"))
+	})
 }

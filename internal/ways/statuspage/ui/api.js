@@ -12,10 +12,10 @@ export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
 // call returns the JSON answer, whatever its outcome. It throws if there is none.
-async function call(method, path, parameters) {
+async function call(method, path, parameters, token = sessionStorage.getItem(tokenKey)) {
   const headers = new Headers();
   try {
-    if (hasToken()) headers.set("Authorization", `Bearer ${sessionStorage.getItem(tokenKey)}`);
+    if (token !== null) headers.set("Authorization", `Bearer ${token}`);
   } catch {
     throw new Unauthorized(); // it holds characters that no header, so no token, can
   }
@@ -34,7 +34,8 @@ async function call(method, path, parameters) {
 }
 
 export const get = (path, parameters) => call("GET", path, parameters);
-export const post = (path, parameters) => call("POST", path, parameters);
+// post sends the tab's token, unless it is given one.
+export const post = (path, parameters, token) => call("POST", path, parameters, token);
 
 // Contact tells whether the answers to a regular request are still coming. A frozen agent refuses
 // nothing, so trust goes by their age. That is by the time of day, which also runs while a phone sleeps.

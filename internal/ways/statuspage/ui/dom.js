@@ -1,5 +1,6 @@
 // Builders for elements. Children are nodes or strings, and strings stay text.
 
+import { focusedIn, focusOn, isPressed } from "./focus.js";
 import { linkTo, readLink } from "./link.js";
 
 export const byId = (id) => document.getElementById(id);
@@ -49,7 +50,7 @@ export function showTitle(parts) {
   if (document.title !== text) document.title = text;
 }
 
-// patch gives a node some children, and keeps the elements that it can, so that focus and a tap under way survive.
+// patch gives a node some children, and keeps the elements that it can, so that a large picture is quick to redraw.
 function patch(node, children) {
   const old = [...node.childNodes];
   children.forEach((child, i) => {
@@ -67,10 +68,12 @@ function patch(node, children) {
 
 const shown = new WeakMap();
 
-// redrawIfChanged spares a node whose data is the same.
+// redrawIfChanged spares a node whose data is the same, and for a moment one that is being tapped. It is called again at each tick.
 export function redrawIfChanged(node, data, draw) {
   const key = JSON.stringify(data);
-  if (shown.get(node) === key) return;
+  if (shown.get(node) === key || isPressed(node)) return;
   shown.set(node, key);
+  const focus = focusedIn(node);
   patch(node, [...html("div", {}, ...draw(data)).childNodes]);
+  focusOn(node, focus);
 }

@@ -12,13 +12,18 @@ const tickMs = 250;
 
 const contact = new Contact(silentMs);
 let polling = false;
+// While it is locked, only a token that has had no verdict is worth sending.
 let locked = false;
+let tokenUntried = false;
+// signIns tells a verdict on the present token from one on the token before.
+let signIns = 0;
 let polledAt = -Infinity;
 let refusal;
 
 async function poll() {
   polling = true;
   polledAt = performance.now();
+  const signIn = signIns;
   try {
     const askedAt = Date.now();
     const status = await get("v1/status");
@@ -28,21 +33,23 @@ async function poll() {
       showContent(status);
     }
   } catch (error) {
-    if (error instanceof Unauthorized) askForToken();
+    refusal = undefined;
+    if (error instanceof Unauthorized && signIn === signIns) askForToken();
   }
+  if (tokenUntried && signIn === signIns) showUnchecked();
   polling = false;
 }
 
 function showContent(status) {
-  locked = false;
+  locked = tokenUntried = false;
   showStatus(status);
   showOutage(false);
   reveal();
 }
 
 function tick() {
+  if ((!locked || tokenUntried) && !document.hidden && !polling && performance.now() - polledAt >= pollMs) poll();
   if (locked) return;
-  if (!document.hidden && !polling && performance.now() - polledAt >= pollMs) poll();
   const silent = !document.hidden && contact.lost;
   if (silent) {
     showHealth("bad", "No answer");
@@ -66,8 +73,15 @@ function reveal() {
   search();
 }
 
+function showUnchecked() {
+  showHealth("bad", "No answer");
+  const cause = refusal ? `Its agent refused: ${refusal}.` : "The gateway that serves this page does not answer.";
+  byId("token-help").textContent = `Your token is not checked yet. ${cause} Trying again.`;
+}
+
 function askForToken() {
   locked = true;
+  tokenUntried = false;
   showHealth("warn", "Locked");
   byId("token-help").textContent = hasToken()
     ? "That token was refused."
@@ -81,6 +95,9 @@ byId("token-form").addEventListener("submit", (event) => {
   event.preventDefault();
   setToken(byId("token").value.trim());
   byId("token").value = "";
+  byId("token-help").textContent = "Checking your token…";
+  tokenUntried = true;
+  signIns++;
   poll();
 });
 watchSearch();

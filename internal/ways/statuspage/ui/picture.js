@@ -1,9 +1,11 @@
 // The outage picture of a range: how far it can be trusted, who is dark since when, and its feeders by district.
 // Nothing in it is green unless the agent vouches for it now.
 
+import { changeButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
 import { count, figure, html, notice, queryLink } from "./dom.js";
 import { inOrder } from "./follow.js";
+import { districtName, feederDigits, feederName, masked, rememberFeeders } from "./names.js";
 import { advice, cutOffNotice, refusal, stateTable, twinNotices } from "./views.js";
 
 // Up to so many feeders have room for their names. Beyond that, a district's own picture has them.
@@ -15,16 +17,6 @@ const sum = (feeders) => feeders.reduce((total, { up, suspect, dark }) =>
   ({ up: total.up + up, suspect: total.suspect + suspect, dark: total.dark + dark }), { up: 0, suspect: 0, dark: 0 });
 const sizeOf = ({ up, suspect, dark }) => up + suspect + dark;
 const allDark = (feeder) => feeder.dark === sizeOf(feeder);
-
-function masked(id, bits) {
-  const whole = Math.floor(bits / 4);
-  const part = bits % 4 ? (parseInt(id[whole], 16) & (0xf0 >> (bits % 4))).toString(16) : "";
-  return (id.slice(0, whole) + part).padEnd(16, "0");
-}
-
-const districtName = (id, { district }) => masked(id, district).slice(0, Math.ceil(district / 4));
-const feederDigits = (id, { district, feeder }) => masked(id, feeder).slice(Math.floor(district / 4), Math.ceil(feeder / 4));
-const feederName = (id, layout) => `${districtName(id, layout)} ${feederDigits(id, layout)}`.trim();
 
 // A narrower picture would guess its layout from fewer ids, so links pass this one on.
 const pictureLink = (id, bits, layout, attributes, ...children) =>
@@ -41,14 +33,14 @@ function trail({ from, to }, layout) {
     ...steps.flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", { layout }, name), " › "]), html("strong", {}, here));
 }
 
-// standing returns a word and a sentence on what time the picture has seen.
+// standing returns a word and a sentence on what time the picture has seen. To a line crew "live" means energized, so that word is never shown.
 function standing({ picture, contact, refusal: refused }) {
   const { status, reason, since, earlier, unconfirmed } = picture;
   if (contact.lost) return ["No contact", `The gateway that serves this page last answered at ${clock(contact.heardAt)}. This is what it said then.`];
-  if (refused) return ["Not live", `Cause: ${refused.reason}. This is the picture of ${clock(picture.time)}.`];
-  if (status === "live") return ["Live", `Watching since ${clock(since)}.${earlier ? ` Not watched from ${clock(earlier)} until then.` : ""}`];
+  if (refused) return ["Out of date", `Cause: ${refused.reason}. This is the picture of ${clock(picture.time)}.`];
+  if (status === "live") return ["Up to date", `Watching since ${clock(since)}.${picture.standing ? " This range is always watched." : ""}`];
   const last = earlier ? ` It was last complete at ${clock(earlier)}.` : "";
-  if (status === "stale") return ["Not live", `Cause: ${reason}.${last}`];
+  if (status === "stale") return ["Out of date", `Cause: ${reason}.${last}`];
   const known = picture.up + picture.suspect;
   return ["Filling", `${figure(known - unconfirmed)}${unconfirmed ? ` of ${figure(known)}` : ""} confirmed so far.${last}`];
 }
@@ -83,7 +75,17 @@ function headline(follower, feeders) {
   return html("div", { class: `headline ${picture.dark ? "bad" : isClear(follower) ? "good" : live ? "warn" : "unsure"}` },
     html("p", { class: "summary", role: "status" }, summaryOf(follower)),
     html("div", { class: "facts" }, ...facts.map(([number, words]) => html("p", {}, html("strong", {}, number), ` ${words}`))),
-    html("p", { class: "standing" }, html("span", { class: live ? "tag" : "tag off" }, word), ` ${sentence}`));
+    html("p", { class: "standing" }, html("span", { class: live ? "tag" : "tag off" }, word), ` ${sentence}`),
+    ...gapsOf(picture));
+}
+
+const gapWords = ({ from, to }) => (from ? `from ${clock(from)} to ${clock(to)}` : `before ${clock(to)}`);
+
+// gapsOf says when the gateway was not looking, the latest time first.
+function gapsOf({ gaps = [] }) {
+  if (!gaps.length) return [];
+  const [latest, ...earlier] = gaps.map(gapWords).reverse();
+  return [html("p", { class: "standing" }, `Not watched ${latest}${earlier.map((words) => `, nor ${words}`).join("")}.`)];
 }
 
 function caveats({ picture, contact, live }) {
@@ -153,6 +155,15 @@ function gatewayLists(follower, oneFeeder) {
     ...oneFeeder ? section(follower.live ? "Reachable" : "Reachable when last known", follower.inState("up")) : []];
 }
 
+// A whole feeder may have been removed. Anything wider is more likely a storm, and is left to the command.
+function retirements({ dark, retired }, { from, to }, oneFeeder) {
+  const offer = (control) => html("p", { class: "suggestion" }, control);
+  return [
+    retired && offer(queryLink(`retired ${from} ${to}`, {}, `${count(retired, "retired gateway")}, not counted here`)),
+    oneFeeder && dark && offer(changeButton("retire", { from, to }, `Retire every dark gateway from ${from} to ${to}?`, "Retire the dark gateways…")),
+  ].filter(Boolean);
+}
+
 // expanded has the headings of the lists that are shown whole.
 export function pictureView(follower, range, expanded) {
   const { picture, contact, refusal: refused } = follower;
@@ -161,11 +172,13 @@ export function pictureView(follower, range, expanded) {
     return [contact.lost && !follower.asking ? notice("bad", "No picture", "The gateway that serves this page does not answer.") : html("p", { class: "muted" }, "Asking…")];
   }
   const feeders = inOrder(follower.feeders).filter(sizeOf);
+  rememberFeeders(feeders, picture.layout);
   const oneFeeder = feeders.length === 1 && follower.gateways;
   const lists = [
     ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter(allDark), picture.layout, expanded),
     ...oneFeeder ? [] : feederList("Partly dark feeders", feeders.filter((feeder) => feeder.dark && !allDark(feeder)), picture.layout, expanded),
     ...gatewayLists(follower, oneFeeder),
+    ...retirements(picture, range, oneFeeder),
   ];
   return [trail(range, picture.layout), headline(follower, feeders), html("div", {}, ...caveats(follower), ...advice(picture, "watch ")),
     html("div", { class: "columns" }, html("div", { class: "lists" }, ...lists), ...oneFeeder || !feeders.length ? [] : [districts(feeders, follower)])];

@@ -1,12 +1,16 @@
 // The search box and its result. A result follows the agent's picture of it.
 // Without one it shows its age, and is asked for again while the page is in view.
 
-import { ageOf, get, post, Unauthorized } from "./api.js";
+import { ageOf, get, Unauthorized } from "./api.js";
+import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
+import { readName } from "./names.js";
 import { pictureView, summaryOf } from "./picture.js";
-import { conditionView, followedView, lookupView, moreProblem, rangeView } from "./views.js";
+import { keepPlaces, returnTo } from "./place.js";
+import { retiredView } from "./retired.js";
+import { conditionView, followedView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
 
 const refreshMs = 5000;
 const retryMs = 1000;
@@ -26,6 +30,7 @@ export function watchSearch() {
   });
   addEventListener("hashchange", () => {
     search();
+    if (history.state) return;
     if (current.verb === "watch") scrollTo(0, 0);
     else byId("search-form").scrollIntoView({ block: "nearest" });
   });
@@ -34,10 +39,15 @@ export function watchSearch() {
     location.replace(linkTo(current.query, { district: byId("district-bits").value, feeder: byId("feeder-bits").value }));
   });
   byId("result").addEventListener("click", ({ target: { dataset } }) => {
-    if (dataset.retire) retire(dataset.retire);
+    if (dataset.change) offerChange(dataset);
     if (dataset.expand && !current.expanded.delete(dataset.expand)) current.expanded.add(dataset.expand);
     draw(current);
   });
+  watchChanges(() => {
+    current.askedAt = -Infinity;
+    if (current.follower) current.follower.askedAt = -Infinity;
+  });
+  keepPlaces(() => current?.hash === location.hash && !current.place && { expanded: [...current.expanded], pages: current.pages });
 }
 
 // offerWatched links to the picture of each range that this gateway is watching.
@@ -50,13 +60,16 @@ async function offerWatched(s) {
 
 export function search() {
   const { query, layout } = readLink();
-  const [, verb, text] = query.match(/^(?:(status|watch)\s+)?([^]*)$/);
-  current = { query, layout, verb, text, seen: new Map(), expanded: new Set(), pages: 1, answers: 0, askedAt: -Infinity };
+  const [, verb, text] = query.match(/^(?:(status|watch|retired)\s+)?([^]*)$/);
+  // place is where the reader was when last here, until the view is back there.
+  const place = history.state;
+  current = { hash: location.hash, query, layout, verb, text, place, seen: new Map(), expanded: new Set(place?.expanded), pages: 1, answers: 0, askedAt: -Infinity };
   byId("query").value = query;
   byId("district-bits").value = layout.district ?? "";
   byId("feeder-bits").value = layout.feeder ?? "";
   byId("to-gateway").href = linkTo("", layout);
   byId("to-picture").href = linkTo("watch 0/0", layout);
+  document.body.classList.toggle("asking", Boolean(query));
   document.body.classList.toggle("picture", verb === "watch");
   offerWatched(current);
   tickSearch(agentSilent);
@@ -98,15 +111,35 @@ async function ask(s, path, parameters) {
 
 const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id ?? from, to: id ?? to });
 
+// followName goes to the picture that the text names. It returns undefined if the text is to be read as ids.
+async function followName(s) {
+  const name = readName(s.text, s.layout);
+  if (!name) return undefined;
+  const { places, guess } = name;
+  if (places.length > 1) return { answer: { places } };
+  let found = places.length === 1;
+  if (guess) {
+    const answer = await ask(s, "v1/gateways", { prefix: places[0].prefix, limit: 1 });
+    found = Boolean(answer?.gateways?.length || answer?.silent?.length || answer?.next);
+    if (!found && answer?.status !== "complete") return { answer };
+  }
+  if (found && s === current) location.replace(places[0].link);
+  s.unknownName = !found;
+  return found ? {} : undefined;
+}
+
 // answerTo has the agent read the text, with the parser that the commands use, and then asks what it means.
 async function answerTo(s) {
   if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
   if (!s.question) {
+    const named = s.verb === "retired" ? undefined : await followName(s);
+    if (named) return named.answer;
     const parsed = await ask(s, "v1/parse", { text: s.text });
     if (!parsed?.range) return parsed;
     s.question = parsed;
   }
   if (s.verb === "watch") return undefined;
+  if (s.verb === "retired") return ask(s, "v1/picture/retired", { ...rangeOf(s.question), page: 0 });
   const { id } = s.question;
   return id ? ask(s, `v1/gateways/${encodeURIComponent(id)}`, { trace: true }) : ask(s, "v1/gateways", rangeOf(s.question));
 }
@@ -117,7 +150,7 @@ async function refresh(s) {
   const answer = await answerTo(s);
   // A range of over a page is watched only on request, as that takes minutes of the gateway's budget.
   const cheap = s.question?.id ? answer : answer?.status === "complete" && !answer.next;
-  if (s === current && s.question && !s.follower && (cheap || s.verb === "watch")) {
+  if (s === current && s.question && !s.follower && s.verb !== "retired" && (cheap || s.verb === "watch")) {
     s.follower = new Follower({ ...rangeOf(s.question), ...s.verb === "watch" ? s.layout : {} });
     await s.follower.tick(); // The answer alone would look green with gateways known to be dark.
   }
@@ -153,12 +186,6 @@ async function showMore(s) {
   draw(s);
 }
 
-async function retire(id) {
-  if (!confirm(`Was ${id} removed on purpose? It then no longer counts as dark at this gateway, unless it returns.`)) return;
-  const answer = await post("v1/picture/retire", { from: id, to: id }).catch(() => ({ reason: "the gateway that serves this page did not answer" }));
-  if (answer.reason) alert(`It was not retired: ${answer.reason}.`);
-}
-
 // vanished returns those that this search has listed before, and that a complete answer now lacks.
 function vanished({ answer, seen }) {
   if (answer.status !== "complete") return [];
@@ -170,10 +197,14 @@ function resultView(s) {
   const { verb, question, answer, follower } = s;
   if (verb === "watch" && follower) return pictureView(follower, question.range, s.expanded);
   if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
+  if (answer.places) return namesView(answer.places);
+  if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer);
   if (verb === "status") return conditionView(answer);
-  if (!question || question.id) return lookupView(answer, follower?.inState("dark")[0], verb ? `${verb} ` : "");
+  if (verb === "retired" && question) return retiredView(answer, question.range);
+  if (!question || question.id) return lookupView(answer, follower?.inState("dark", "retired")[0], verb ? `${verb} ` : "");
   // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
-  return s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower);
+  const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower);
+  return s.unknownName && !answer.gateways?.length ? [unknownName(s.text), html("h3", {}, "Read as two ids"), ...list] : list;
 }
 
 function drawAge(s) {
@@ -181,9 +212,21 @@ function drawAge(s) {
   const age = ageOf(s.followedAt ?? s.answeredAt);
   const live = isFollowed(s) && !s.failure;
   byId("result").classList.toggle("stale", dated && !live && (agentSilent || Boolean(s.followedAt) || age > staleMs));
-  redrawIfChanged(byId("result-age"), !dated ? "" : live ? "Live."
+  redrawIfChanged(byId("result-age"), !dated ? "" : live ? "This updates by itself."
     : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${s.pages > 1 ? " Press Find to ask again." : ""}`,
   (text) => [text]);
+}
+
+// resume brings the view back to the reader's place, once it has as much as it had then.
+function resume(s) {
+  const drawn = !s.query || s.follower?.picture || s.answer;
+  if (!s.place || !drawn || byId("more").disabled) return;
+  if (s.pages < s.place.pages && s.answer?.next && !s.moreFailure) {
+    showMore(s);
+    return;
+  }
+  returnTo(s.place);
+  s.place = undefined;
 }
 
 function draw(s) {
@@ -212,4 +255,5 @@ function draw(s) {
     if (text) requestAnimationFrame(() => byId("more-problem").scrollIntoView({ block: "nearest" }));
     return text ? [moreProblem(text)] : [];
   });
+  resume(s);
 }

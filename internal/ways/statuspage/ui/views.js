@@ -1,6 +1,7 @@
 // Turns the API's answers into elements. Only an answer that leaves nothing to worry about is green.
 
-import { dateOf } from "./dates.js";
+import { changeButton, undoButton } from "./change.js";
+import { clock, dateOf } from "./dates.js";
 import { count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
 
 const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side.";
@@ -11,9 +12,20 @@ const gatewayTable = (gateways) => table(["Id", "Address"], gateways.map(({ id, 
 
 const deaths = { left: "Stopped", power: "Lost power", silent: "Went silent" };
 
-function stateWords(gateway) {
+const deathWords = (death) => `${deaths[death.reason] ?? "Went dark"} ${dateOf(death)}`;
+
+// first is what was seen before a gap in the watching.
+function darkWords({ first, ...death }) {
+  if (!first) return deathWords(death);
+  return `${deathWords(first)}. Not watched all the time since: it may have returned, and gone again before ${clock(death.time)}.`;
+}
+
+const retiredWords = ({ retired_at: at }) => (at ? `Retired at ${clock(at)}` : "Retired");
+
+export function stateWords(gateway) {
   if (gateway.state === "up") return gateway.address;
-  return `${gateway.state === "suspect" ? "Stopped answering" : deaths[gateway.reason] ?? "Went dark"} ${dateOf(gateway)}`;
+  if (gateway.state === "suspect") return `Stopped answering ${dateOf(gateway)}`;
+  return gateway.state === "retired" ? `${retiredWords(gateway)}. ${darkWords(gateway)}` : darkWords(gateway);
 }
 
 // stateTable lists gateways of a picture.
@@ -82,11 +94,12 @@ const gatewayTerms = (gateway) => [
   ...profileTerms(gateway),
 ];
 
-// dark is the gateway as a picture has it, if that is so.
+// dark is the gateway as a picture has it, if it is dark or retired.
 export function lookupView(answer, dark, verb) {
   if (answer.status === "not_found" && dark) {
-    return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([dark]),
-      html("button", { type: "button", class: "plain", "data-retire": dark.id }, "Retire it from the picture")];
+    const change = dark.state === "retired" ? undoButton(dark.id, "Undo its retirement…")
+      : changeButton("retire", { from: dark.id, to: dark.id }, `Retire ${dark.id}?`, "Retire it from the picture…");
+    return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([dark]), change];
   }
   if (answer.status !== "found") return [refusal(answer), ...remarks(answer, [], verb)];
   const { gateway, hops, path = [] } = answer;
@@ -136,3 +149,14 @@ export function followedView(follower, { silent = [], hint, suggestion }) {
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
+
+// namesView lists the places that a name may mean.
+export const namesView = (places) => [notice("warn", `${count(places.length, "feeder")} have that name`),
+  ...places.map(({ label, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, label)))];
+
+export const unknownName = (text) =>
+  notice("warn", `No feeder called ${text} is known here`, "A feeder is found by its digits, or by its name once the outage picture has shown it.");
+
+export const unreadableView = (text, { reason }) => [unknownName(text),
+  html("p", { class: "suggestion" }, queryLink("watch 0/0", {}, "Look in the outage picture")),
+  html("p", { class: "muted" }, `Nor is it an id or a range: ${reason}.`)];

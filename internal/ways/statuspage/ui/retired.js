@@ -1,0 +1,23 @@
+// The list of a range's retired gateways.
+
+import { changeButton, undoButton } from "./change.js";
+import { count, html, idLink, notice, table } from "./dom.js";
+import { advice, refusal, stateWords } from "./views.js";
+
+// A phone is no place for a longer list.
+const retiredShown = 200;
+
+export function retiredView(answer, range) {
+  const { retired, next } = answer;
+  if (!retired) return [refusal(answer), ...advice(answer, "retired ")];
+  const total = `${next ? "Over " : ""}${count(retired.length, "retired gateway")}`;
+  const head = notice("warn", total, "A retired gateway was removed on purpose, and does not count as dark unless it runs again.");
+  if (!retired.length) return [head];
+  const rows = retired.slice(0, retiredShown).map(({ gateway, ...death }) => [
+    html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? ""), undoButton(gateway.id, "Undo…")),
+    html("span", { class: "words" }, stateWords({ ...death, state: "retired" })),
+  ]);
+  return [head, table(["Gateway", "State"], rows),
+    ...rows.length < retired.length ? [html("p", {}, `These are the first ${retiredShown}. Ask for a narrower range to see others.`)] : [],
+    changeButton("unretire", range, `Undo every retirement from ${range.from} to ${range.to}?`, "Undo them all…")];
+}
