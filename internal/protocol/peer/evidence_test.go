@@ -1,0 +1,94 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// once does something at one time of a trial.
+func once(at base.Time, do func(*Watch, *Conditions)) func(*Watch, *Conditions) {
+	return func(w *Watch, c *Conditions) {
+		if c.Now == began+at {
+			do(w, c)
+		}
+	}
+}
+
+func TestAVerdictComesNoSoonerThanItsEvidence(t *testing.T) {
+	const slowTrip = 2 * time.Second
+	for name, test := range map[string]struct {
+		each     func(*Watch, *Conditions)
+		earliest base.Time
+	}{
+		"word through a slow helper": {func(w *Watch, _ *Conditions) {
+			if w.Accused() {
+				w.evidence.helperTakes = slowTrip
+			}
+		}, 2 * slowTrip},
+		"a link that it says is full": {once(0, func(w *Watch, c *Conditions) {
+			w.Synced(c.Now, &wire.Sync{Neighbor: true, Flooded: true})
+		}), safety.FloodExcuse + safety.LongestFade},
+		"another's verdict on one that has said that it lags": {once(0, func(w *Watch, c *Conditions) {
+			w.Synced(c.Now-time.Minute, &wire.Sync{Lag: uint8(NotableLag / wire.SlackUnit)})
+			w.Report(c.Now, true)
+		}), safety.LongestFade},
+		"another's verdict, and then its own Sync": {once(0, func(w *Watch, c *Conditions) {
+			w.Report(c.Now, true)
+			w.Synced(c.Now, &wire.Sync{})
+		}), safety.LongestFade},
+	} {
+		trial := field(always, never)
+		trial.each = test.each
+		if got, at := trial.run(); got != Dead || at < test.earliest {
+			t.Errorf("%s: state %d after %v, want a verdict after %v or more", name, got, at, test.earliest)
+		}
+	}
+}
+
+func TestNoVerdictComesAfterTheObserversOwnLinkHasFailed(t *testing.T) {
+	trial := field(always, between(2500*ms, base.Never))
+	trial.watch.said.slowest = uint8(safety.LongestRoundTrip / wire.SlackUnit) // so that it waits long past the closing tries
+	if got, at := trial.run(); got != Abandoned {
+		t.Errorf("state %d after %v", got, at)
+	}
+}
+
+func TestASuspectThatHasStatedItsLossGetsTheTriesForIt(t *testing.T) {
+	trial := field(always, never)
+	trial.watch.said.loss = 50
+	// A living one fails 20 tries once in a million.
+	if got, _ := trial.run(); got != Dead || trial.watch.challenge.Tries < 20 {
+		t.Errorf("state %d after %d tries", got, trial.watch.challenge.Tries)
+	}
+}
+
+func TestASuspectThatWasHeardGetsManyMoreTries(t *testing.T) {
+	var before uint8
+	trial := field(always, never)
+	trial.each = once(2*time.Second, func(w *Watch, c *Conditions) {
+		before = w.challenge.Tries
+		w.Heard(c.Now, 1)
+	})
+	if got, _ := trial.run(); got != Dead || trial.watch.challenge.Tries-before < heardTries {
+		t.Errorf("state %d after %d more tries", got, trial.watch.challenge.Tries-before)
+	}
+}
+
+// The tries before the first call may have been lost to chance or a block.
+func TestAFadeThatBeginsWithTheFirstCallToOthersEndsInNoVerdict(t *testing.T) {
+	for callAt := 500 * ms; callAt < 3*time.Second; callAt += 20 * ms {
+		trial := field(between(0, callAt+safety.LongestFade), never)
+		trial.each = func(w *Watch, c *Conditions) {
+			if c.Suspects = 30; w.Accused() && c.Now <= began+callAt {
+				w.evidence.calls = 0
+			}
+		}
+		if got, at := trial.run(); got != Alive {
+			t.Errorf("with the call at %v: state %d after %v", callAt, got, at)
+		}
+	}
+}
