@@ -61,6 +61,8 @@ All of these stand, though a batch no longer uses ranges.
 | [outage-picture](outage-picture.md) | The agent remembers who is dark |
 | [fleet-health](fleet-health.md) | Gathering every gateway's status |
 | [upgrade](upgrade.md) | Two fleets side by side |
+| [upgrade-cuts](upgrade-cuts.md) | Steps that check the whole fleet, and can be cut anywhere |
+| [twins](twins.md) | An id that two gateways use is a retry |
 
 ## Testing
 

@@ -14,7 +14,7 @@ Whichever agent does not serve has one loopback address. One file, `/etc/fernmoo
 it is the old one's environment. So a power cut at any moment boots into a whole stage, and the released program needs no change. `agent.toml` is never
 written, since the old program refuses keys that it does not know. The last step returns to port 7470, so nothing is left to explain to the next operator.
 
-**What enforces the order.** A step on one gateway is safe only once all have taken the one before, but 60,000 gateways cannot each list the fleet.
+**What enforced the order at first** ([now](upgrade-cuts.md) each step lists the fleet)**.** A step on one gateway is safe only once all have taken the one before, but 60,000 gateways cannot each list the fleet.
 Each checks its own neighbors, which lie all over the line, and the operator lists both fleets once with `upgrade check`. An agent on standby says so in a warning,
 so both checks need nothing new on the wire. A gateway that was left out is caught by its own neighbors' checks, and so holds up those few dozen, but not the rest.
 

@@ -1,7 +1,7 @@
 // Package rollout rehearses upgrades on agent processes under load, and judges every answer.
 //
-// It takes the manual's steps from a program with another wire version. It rolls a later build
-// over the fleet, one with the same wire version, and rolls that back. Then it goes back to the first.
+// It rolls this build over a previous release, or takes the manual's steps from one with another wire
+// version. It rolls a later build over the fleet, and rolls that back. Then it goes back to the first.
 package rollout
 
 import (
@@ -25,9 +25,11 @@ import (
 
 // Plan is what to rehearse.
 type Plan struct {
-	// Old, Current and Next are fernmoor programs. Without Old or Next, that part is left out.
-	Old, Current, Next string
-	Gateways           int
+	// Current is the fernmoor program of this build. The fleet starts from Previous, which has the same wire version,
+	// or from Old, which has another. Next is a later build. The parts for those that are empty are left out.
+	Old, Previous, Current, Next string
+
+	Gateways int
 	// AtOnce is how many gateways restart at the same time.
 	AtOnce int
 	Seed   uint64
@@ -55,8 +57,11 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	if err != nil {
 		return nil, invalid.Mark(err)
 	}
-	if plan.AtOnce < 1 || plan.Old == "" && plan.Next == "" {
-		return nil, invalid.Errorf("a rehearsal needs --old or --next, and at least 1 for --at-once")
+	switch {
+	case plan.AtOnce < 1 || cmp.Or(plan.Old, plan.Previous, plan.Next) == "":
+		return nil, invalid.Errorf("a rehearsal needs --previous, --old or --next, and at least 1 for --at-once")
+	case plan.Old != "" && plan.Previous != "":
+		return nil, invalid.Errorf("a fleet starts from one release: give --previous or --old")
 	}
 	if plan.Out, err = freshFolder(plan.Out); err != nil {
 		return nil, err
@@ -69,7 +74,7 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	r := &rehearsal{Plan: plan, sites: sites, random: rand.New(rand.NewPCG(plan.Seed, 0)), screen: screen}
 	defer func() { err = errors.Join(err, r.stopAll()) }()
 	fmt.Fprintf(screen, "Starting %d gateways, with their logs in %s\n", len(sites), plan.Out)
-	if err := r.startAll(ctx, cmp.Or(plan.Old, plan.Current)); err != nil {
+	if err := r.startAll(ctx, cmp.Or(plan.Old, plan.Previous, plan.Current)); err != nil {
 		return nil, err
 	}
 	r.load = startLoad(ctx, sites, plan.Seed)

@@ -96,7 +96,7 @@ func (s *site) configure(seeds []string, secure bool) (err error) {
 	if err != nil {
 		return err
 	}
-	s.machine = upgrade.Gateway{Settings: *settings, Systemctl: s.systemctl}
+	s.machine = upgrade.Gateway{Settings: *settings, Systemctl: s.systemctl, SyncFolder: upgrade.SyncFolder}
 	s.client, err = client.New(reach)
 	return err
 }
@@ -122,6 +122,9 @@ func (s *site) systemctl(_ context.Context, verb, unit string) error {
 
 // start runs an agent as its unit in packaging/ does, on the gateway's link.
 func (s *site) start(unit string) error {
+	if s.agents[unit] != nil {
+		return nil
+	}
 	command := exec.Command(s.programs[unit], "agent", "--config", s.path("agent.toml"), "--allow-faults", "--faults", s.path("faults.json"))
 	command.Env = instance.AgentEnvironment()
 	if unit == upgrade.Next {

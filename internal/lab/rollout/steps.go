@@ -25,14 +25,20 @@ func (r *rehearsal) steps() []step {
 	steps := []step{{name: "Before any change", take: func(context.Context, *site) error { return nil }}}
 	whole := func(standby int) func(upgrade.Comparison) bool {
 		return func(c upgrade.Comparison) bool {
-			return c.Old == len(r.sites) && c.New == len(r.sites) && len(c.Standby) == standby
+			return len(c.Old.Running) == len(r.sites) && len(c.New.Running) == len(r.sites) && len(c.Standby) == standby
 		}
+	}
+	finished := func(c upgrade.Comparison) bool {
+		return c.Finished && len(c.New.Running) == len(r.sites) && len(c.Beside)+len(c.Standby) == 0
+	}
+	if r.Previous != "" {
+		steps = append(steps, step{"This build rolls out", r.restartAs(r.Current), nil})
 	}
 	if r.Old != "" {
 		steps = append(steps,
 			step{"fernmoor-next is installed", r.installNext, whole(len(r.sites))},
 			step{"Each gateway switches", switchOver, whole(0)},
-			step{"The new package is installed", r.finish, nil})
+			step{"The new package is installed", r.finish, finished})
 	}
 	if r.Next != "" {
 		steps = append(steps, step{"The next build rolls out", r.restartAs(r.Next), nil}, step{"It is rolled back", r.restartAs(r.Current), nil})
@@ -42,6 +48,9 @@ func (r *rehearsal) steps() []step {
 			step{"The old package is installed again", r.reopen, whole(0)},
 			step{"Each gateway switches back", switchBack, whole(len(r.sites))},
 			step{"fernmoor-next is removed", removeNext, nil})
+	}
+	if r.Previous != "" {
+		steps = append(steps, step{"The previous release is installed again", r.restartAs(r.Previous), nil})
 	}
 	return steps
 }
@@ -123,7 +132,7 @@ func (r *rehearsal) awaitComparison(ctx context.Context, wanted func(upgrade.Com
 			return nil
 		}
 		if fleet.Sleep(ctx, time.Second) != nil {
-			return errors.Join(fmt.Errorf("the fleets have %d and %d gateways, with %d on standby", c.Old, c.New, len(c.Standby)), err)
+			return errors.Join(fmt.Errorf("the fleets have %d and %d gateways, with %d on standby", len(c.Old.Running), len(c.New.Running), len(c.Standby)), err)
 		}
 	}
 }

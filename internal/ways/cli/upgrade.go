@@ -1,15 +1,15 @@
 package cli
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"io"
-	"os/exec"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/ways/config"
 	"fernmoor.example/fernmoor/internal/ways/upgrade"
@@ -18,8 +18,8 @@ import (
 type upgradeAction func(*upgrade.Gateway, context.Context) error
 
 type upgradeFlags struct {
-	configFile string
-	force      bool
+	configFile           string
+	force, skipOff, json bool
 }
 
 func newUpgradeCommand() *cobra.Command {
@@ -35,16 +35,18 @@ func newUpgradeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printComparison(command.OutOrStdout(), comparison)
+		return printComparison(command.OutOrStdout(), comparison, f.json)
 	})
+	check.Flags().BoolVar(&f.json, "json", false, "print JSON, with every id")
 	command.AddCommand(check,
 		f.swap("switch", "Have the new agent serve this gateway's clients", true, (*upgrade.Gateway).MaySwitch, (*upgrade.Gateway).Switch),
 		f.swap("back", "Have the old agent serve them again", false, (*upgrade.Gateway).MayGoBack, (*upgrade.Gateway).Back),
 		// The rest are for the packages' scripts.
 		f.step("may-finish", "", (*upgrade.Gateway).MayFinish),
 		f.step("may-remove", "", (*upgrade.Gateway).MayRemove),
-		f.step("finish", "", (*upgrade.Gateway).Finish),
-		f.step("reopen", "", (*upgrade.Gateway).Reopen),
+		f.step("finish", "", uninterrupted((*upgrade.Gateway).Finish)),
+		f.step("hand-over", "", uninterrupted((*upgrade.Gateway).HandOver)),
+		f.step("reopen", "", uninterrupted((*upgrade.Gateway).Reopen)),
 		&cobra.Command{Use: "wire", Hidden: true, Run: func(cmd *cobra.Command, _ []string) { fmt.Fprintln(cmd.OutOrStdout(), wire.Version) }},
 	)
 	return command
@@ -57,53 +59,36 @@ func (f *upgradeFlags) step(name, short string, action upgradeAction) *cobra.Com
 		if err != nil {
 			return err
 		}
-		return action(&upgrade.Gateway{Settings: *settings, Systemctl: systemctl}, cmd.Context())
+		return action(&upgrade.Gateway{Settings: *settings, Systemctl: upgrade.Systemctl, SyncFolder: upgrade.SyncFolder, SkipOff: f.skipOff}, cmd.Context())
 	}}
 }
 
-// swap returns a step that changes which agent serves, and does nothing where that is done.
+// swap returns a step that changes which agent serves. Repeated, it does only what was left undone.
 func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgradeAction) *cobra.Command {
 	command := f.step(name, short, func(g *upgrade.Gateway, ctx context.Context) error {
-		if g.Switched() == switched {
+		finished, begun := g.Finished(ctx), g.Switched() == switched
+		switch {
+		case finished && !switched:
+			return errors.New("this gateway has finished the upgrade: install the earlier package first")
+		case finished, begun && g.Settled(ctx):
 			return nil
-		}
-		if !f.force {
+		case !begun && !f.force:
 			if err := may(g, ctx); err != nil {
-				return fmt.Errorf("nothing was changed, because %v", err) //nolint:errorlint // A neighbor's not-found must not set the exit code.
+				return fmt.Errorf("nothing was changed, because %v", err) //nolint:errorlint // What a gateway answered must not set the exit code.
 			}
 		}
-		return take(g, ctx)
+		return uninterrupted(take)(g, ctx)
 	})
-	command.Flags().BoolVar(&f.force, "force", false, "go on though some gateways will be denied")
+	command.Flags().BoolVar(&f.force, "force", false, "do not list the fleets, and go on though some gateways may be denied")
+	command.Flags().BoolVar(&f.skipOff, "skip-off", false, "go on without the gateways that are off")
 	return command
 }
 
-func systemctl(ctx context.Context, verb, unit string) error {
-	if said, err := exec.CommandContext(ctx, "systemctl", verb, unit).CombinedOutput(); err != nil {
-		return fmt.Errorf("systemctl %s %s: %w: %s", verb, unit, err, bytes.TrimSpace(said))
+// uninterrupted lets a step that stops agents run until it has started them, even if the terminal closes.
+func uninterrupted(action upgradeAction) upgradeAction {
+	return func(g *upgrade.Gateway, ctx context.Context) error {
+		// Catching them, unlike ignoring them, is not handed down to systemctl.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGPIPE)
+		return action(g, ctx)
 	}
-	return nil
-}
-
-func printComparison(w io.Writer, c upgrade.Comparison) error {
-	fmt.Fprintf(w, "The old fleet has %d gateways. The new one has %d, of which %d have switched.\n", c.Old, c.New, c.New-len(c.Standby))
-	printIDs(w, "Without the new agent", c.OnlyOld)
-	printIDs(w, "Without the old agent", c.OnlyNew)
-	if len(c.Standby) < c.New {
-		printIDs(w, "Not switched", c.Standby)
-	}
-	fmt.Fprintln(w)
-	switch {
-	case len(c.OnlyOld) > 0:
-		fmt.Fprintln(w, "Next: install fernmoor-next where it is missing.")
-		return reported(&fernmoor.RetryError{Reason: "the new fleet is not whole"})
-	case len(c.Standby) > 0:
-		fmt.Fprintln(w, "Next: run 'fernmoor-next upgrade switch' on each gateway that has not switched.")
-	default:
-		fmt.Fprintln(w, "Next: install the new fernmoor package on each gateway that still has the old agent.")
-	}
-	if len(c.OnlyNew) > 0 {
-		fmt.Fprintln(w, "To roll back instead, first install the earlier package where the old agent is missing.")
-	}
-	return nil
 }

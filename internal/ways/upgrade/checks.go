@@ -4,179 +4,139 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
-// A step looks only at the gateway's few dozen neighbors, which lie all over the fleet. If each of 60,000 listed
-// both fleets, the upgrade would never end. Compare does that once.
+// A step is safe only once every gateway has taken the one before, so each lists both fleets.
+// The neighbors alone would say nothing of a far gateway, which the step would get denied.
 
-// checksAtOnce is within what a slow radio carries.
-const checksAtOnce = 6
-
-// patience outlasts the restart of a neighbor that is taking the same step. Tests replace it.
+// patience outlasts the restart of a gateway that is taking the same step. Tests replace it.
 var patience = 20 * time.Second
 
-// MaySwitch fails unless the new fleet has all of the old agent's neighbors.
+// leastTries is for a fleet that is ending, where one listing can use up all patience on gateways that have just left.
+const leastTries = 3
+
+// rule is what a step needs of the fleets.
+type rule struct {
+	// toNew says that the step relies on the new fleet, and else on the old one.
+	toNew bool
+	// ends says that the gateway leaves the other fleet, so nobody's clients may use that.
+	ends bool
+	// remedy names the step before.
+	remedy string
+}
+
+// straggler is a gateway that holds a step up.
+type straggler struct {
+	id  fernmoor.ID
+	why string
+}
+
+// MaySwitch fails unless the new fleet has every gateway of the old one.
 func (g *Gateway) MaySwitch(ctx context.Context) error {
-	return g.require(ctx, "install fernmoor-next on every gateway first", func(a Agents) error { return everyNeighbor(ctx, a.Old, a.New, isIn(ctx, a.New, "new")) })
+	return g.require(ctx, rule{toNew: true, remedy: "install fernmoor-next on every gateway first"})
 }
 
-// MayGoBack fails unless the old fleet has all of the new agent's neighbors.
+// MayGoBack fails unless the old fleet has every gateway of the new one.
 func (g *Gateway) MayGoBack(ctx context.Context) error {
-	return g.require(ctx, "install the earlier package on every gateway first", func(a Agents) error { return everyNeighbor(ctx, a.New, a.Old, isIn(ctx, a.Old, "old")) })
+	return g.require(ctx, rule{remedy: "install the earlier package on every gateway first"})
 }
 
-// MayFinish fails while the old fleet serves clients, here or at one of its neighbors.
+// MayFinish fails while the old fleet serves any gateway's clients.
 func (g *Gateway) MayFinish(ctx context.Context) error {
-	const step = "run 'fernmoor-next upgrade switch' on every gateway first"
+	const remedy = "run 'fernmoor-next upgrade switch' on every gateway first"
 	if !g.Switched() {
-		return fmt.Errorf("this gateway's clients still use the old agent: %s", step)
+		return fmt.Errorf("this gateway's clients still use the old agent: %s", remedy)
 	}
-	return g.require(ctx, step, func(a Agents) error { return everyNeighbor(ctx, a.Old, a.New, stands(ctx, a.New, false)) })
+	return g.require(ctx, rule{toNew: true, ends: true, remedy: remedy})
 }
 
-// MayRemove fails while the new agent beside the old serves clients, here or at one of its neighbors.
+// MayRemove fails while the new fleet serves any gateway's clients.
 func (g *Gateway) MayRemove(ctx context.Context) error {
-	const step = "run 'fernmoor-next upgrade back' on every gateway first, or finish the upgrade"
+	const remedy = "run 'fernmoor-next upgrade back' on every gateway first, or finish the upgrade"
 	if g.Switched() {
-		return fmt.Errorf("this gateway's clients use the new agent: %s", step)
+		return fmt.Errorf("this gateway's clients use the new agent: %s", remedy)
 	}
-	return g.require(ctx, step, func(a Agents) error { return everyNeighbor(ctx, a.New, nil, stands(ctx, a.New, true)) })
+	return g.require(ctx, rule{ends: true, remedy: remedy})
 }
 
-// require tries a check until it holds or patience ends, and then names the step that is missing.
-func (g *Gateway) require(ctx context.Context, step string, check func(Agents) error) error {
+// require lists the fleets once. Then it asks again about each straggler, since many are just restarting while the fleet takes a step.
+func (g *Gateway) require(ctx context.Context, r rule) error {
 	agents, err := g.Agents()
 	if err != nil {
 		return err
 	}
 	defer agents.Close()
-	for end := time.Now().Add(patience); ; time.Sleep(patience / 20) {
-		if err = check(agents); err == nil {
-			return nil
-		}
-		if time.Now().After(end) || ctx.Err() != nil {
-			return fmt.Errorf("%w: %s", err, step)
-		}
-	}
-}
-
-// everyNeighbor checks each neighbor of the agent that is to give way, once any that is to take over has joined.
-// An agent that is not running is in no fleet, so nothing is lost with it.
-func everyNeighbor(ctx context.Context, giving, taking *client.Client, check func(fernmoor.ID) error) error {
-	if taking != nil {
-		if status, err := taking.Status(ctx); err != nil {
-			return err
-		} else if !status.Joined {
-			return errors.New("the agent that is to serve the clients has not joined")
-		}
-	}
-	status, err := giving.Status(ctx)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return nil
-	}
-	var checks errgroup.Group
-	checks.SetLimit(checksAtOnce)
-	for _, neighbor := range status.Neighbors {
-		checks.Go(func() error {
-			if err := check(neighbor.ID); err != nil && stillHas(ctx, giving, neighbor.ID) {
-				return fmt.Errorf("gateway %s at %s %w", neighbor.ID, neighbor.Address.Addr(), err)
-			}
-			return nil
-		})
-	}
-	return errors.Join(err, checks.Wait())
-}
-
-// stillHas tells a neighbor that is behind from one that has just left, which many do while the fleet takes a step.
-func stillHas(ctx context.Context, agent *client.Client, id fernmoor.ID) bool {
-	status, err := agent.Status(ctx)
-	return err != nil || slices.ContainsFunc(status.Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == id })
-}
-
-func isIn(ctx context.Context, agent *client.Client, fleet string) func(fernmoor.ID) error {
-	return func(id fernmoor.ID) error {
-		if _, err := agent.Lookup(ctx, id); err != nil {
-			return fmt.Errorf("is missing from the %s fleet (%w)", fleet, err)
-		}
-		return nil
-	}
-}
-
-// stands checks whether a gateway's new agent is on standby.
-func stands(ctx context.Context, agent *client.Client, standby bool) func(fernmoor.ID) error {
-	return func(id fernmoor.ID) error {
-		far, err := agent.StatusOf(ctx, id)
-		switch is := slices.ContainsFunc(far.Warnings, func(w fernmoor.Warning) bool { return w.Code == string(node.WarnStandby) }); {
-		case err != nil:
-			return fmt.Errorf("is missing from the new fleet (%w)", err)
-		case is && !standby:
-			return errors.New("has not switched")
-		case standby && !is:
-			return errors.New("serves its clients from the new fleet")
-		}
-		return nil
-	}
-}
-
-// Comparison is how far the upgrade has come in the whole fleet. Its lists are in order.
-type Comparison struct {
-	// Old and New count the gateways of each fleet.
-	Old, New int
-	// OnlyOld and OnlyNew lack the other agent. Standby have both, and do not say that their clients use the new one.
-	OnlyOld, OnlyNew, Standby []fernmoor.ID
-}
-
-// Compare lists both fleets.
-func (g *Gateway) Compare(ctx context.Context) (c Comparison, err error) {
-	agents, err := g.Agents()
-	if err != nil {
-		return c, err
-	}
-	defer agents.Close()
-	old, err := members(ctx, agents.Old)
-	if err != nil {
-		return c, fmt.Errorf("the old fleet: %w", err)
-	}
-	current, err := members(ctx, agents.New)
-	var health fernmoor.Health
-	if err == nil {
-		health, err = agents.New.Health(ctx, fernmoor.Prefix(0, 0), nil)
-	}
-	if err != nil && (health.Answered == 0 || len(health.Unlisted) > 0) {
-		return c, fmt.Errorf("the new fleet: %w", err)
-	}
-	c = Comparison{Old: len(old), New: len(current), OnlyOld: without(old, current), OnlyNew: without(current, old)}
-	for _, group := range health.Warnings {
-		if group.Value == string(node.WarnStandby) {
-			c.Standby = group.IDs
-		}
-	}
-	c.Standby = slices.Sorted(slices.Values(append(c.Standby, health.Unanswered...)))
-	return c, nil
-}
-
-func members(ctx context.Context, agent *client.Client) (ids []fernmoor.ID, err error) {
-	for peer, err := range agent.All(ctx, fernmoor.Prefix(0, 0)) {
+	stragglersIn := func(ids fernmoor.Range) ([]straggler, error) {
+		c, err := agents.compare(ctx, ids, r.ends)
 		if err != nil {
 			return nil, err
 		}
-		ids = append(ids, peer.ID)
+		return r.stragglers(c, g.SkipOff)
 	}
-	return ids, nil
+	var stragglers []straggler
+	err = persist(ctx, func() (err error) {
+		stragglers, err = stragglersIn(fernmoor.Prefix(0, 0))
+		return err
+	})
+	for ; err == nil && len(stragglers) > 0; stragglers = stragglers[1:] {
+		err = persist(ctx, func() error {
+			still, err := stragglersIn(fernmoor.Prefix(stragglers[0].id, 64))
+			if len(still) > 0 {
+				return fmt.Errorf("gateway %s %s, and %d more may be behind", still[0].id, still[0].why, len(stragglers)-1)
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s", err, r.remedy)
+	}
+	return nil
 }
 
-func without(ids, sorted []fernmoor.ID) []fernmoor.ID {
-	return slices.DeleteFunc(slices.Clone(ids), func(id fernmoor.ID) bool {
-		_, found := slices.BinarySearch(sorted, id)
-		return found
-	})
+func (r rule) stragglers(c Comparison, skipOff bool) (all []straggler, err error) {
+	taking, giving, name := c.Old, c.New, "old"
+	if r.toNew {
+		taking, giving, name = c.New, c.Old, "new"
+	}
+	add := func(ids []fernmoor.ID, why string) {
+		for _, id := range ids {
+			all = append(all, straggler{id, why})
+		}
+	}
+	switch {
+	case r.ends && !giving.Listed: // It is in no fleet, so nothing is lost with it.
+		return nil, nil
+	case !taking.Listed:
+		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody", name)
+	case !giving.Listed && r.toNew: // A rollback may go on blind, since the clients have no fleet meanwhile.
+		return nil, errors.New("the old agent is stopped, or reaches nobody, so there is nothing to compare with (--force goes on)")
+	case taking.Partitioned:
+		return nil, fmt.Errorf("the %s agent is cut off from most of its fleet", name)
+	}
+	running, off := taking.Lacks(giving)
+	add(running, "is missing from the "+name+" fleet")
+	// A gateway that returns to a fleet that has ended finds itself alone, and denies nobody.
+	switch {
+	case r.ends && r.toNew:
+		add(c.Standby, "has not switched")
+	case r.ends:
+		add(c.Serving, "serves its clients from the new fleet")
+	case !skipOff:
+		add(off, "is off and unknown to the "+name+" fleet (--skip-off goes on without it)")
+	}
+	return all, nil
+}
+
+// persist tries something until it succeeds or patience ends.
+func persist(ctx context.Context, try func() error) error {
+	end := time.Now().Add(patience)
+	for tries := 1; ; tries++ {
+		if err := try(); err == nil || ctx.Err() != nil || tries >= leastTries && time.Now().After(end) {
+			return err
+		}
+		time.Sleep(patience / 20)
+	}
 }

@@ -18,11 +18,13 @@ const PortShift = 10
 func Adapt(s *config.Settings) (standby bool, err error) {
 	switch switched := isSwitched(s); {
 	case !s.Beside && switched:
-		return false, invalid.Errorf("%s says that fernmoor-next serves this gateway: finish the upgrade with 'dpkg --configure fernmoor'", SwitchedFile(s.File))
+		return false, invalid.Errorf("%s says that fernmoor-next serves this gateway: finish the upgrade with 'dpkg --configure fernmoor', or else 'fernmoor upgrade finish'", SwitchedFile(s.File))
 	case !s.Beside:
 		return false, nil
 	case s.File == "":
 		return false, invalid.Errorf("--beside needs --config, with the settings of the older agent")
+	case isFinished(s):
+		return false, invalid.Errorf("%s says that the service fernmoor has this version too: repeat the upgrade's last step", stageFile(s.File, finishedFile))
 	case !switched:
 		standby = true
 		*s, err = onStandby(*s)

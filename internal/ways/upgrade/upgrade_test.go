@@ -2,21 +2,13 @@ package upgrade
 
 import (
 	"context"
-	"net"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/lab/layout"
-	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
-	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
 func must(t *testing.T, err error) {
@@ -33,7 +25,7 @@ func newGateway(t *testing.T, text string) (*Gateway, *[]string) {
 	must(t, os.WriteFile(path, []byte("data = \"data\"\n"+text), 0o600))
 	settings, err := config.Load(path)
 	must(t, err)
-	return &Gateway{*settings, func(_ context.Context, verb, unit string) error {
+	return &Gateway{Settings: *settings, SyncFolder: SyncFolder, Systemctl: func(_ context.Context, verb, unit string) error {
 		*calls = append(*calls, verb+" "+strings.TrimSuffix(unit, ".service"))
 		return nil
 	}}, calls
@@ -87,89 +79,10 @@ func TestWhatTheNewAgentStoredFollowsIt(t *testing.T) {
 			t.Errorf("finished with %s", holds("peers", "fleet", "runs", "next/peers"))
 		}
 	}
-	if got := strings.Join(*calls, ", "); got != "stop fernmoor, stop fernmoor-next, disable fernmoor-next, enable fernmoor, start fernmoor" {
+	if got := strings.Join(*calls, ", "); got != "enable fernmoor, stop fernmoor, stop fernmoor-next, start fernmoor, disable fernmoor-next" {
 		t.Errorf("finished by %s", got)
 	}
 	if must(t, g.Reopen(t.Context())); !g.Switched() || holds("peers", "next/peers", "next/fleet") != "new,new,size," || !slices.Contains(*calls, "enable fernmoor-next") {
 		t.Errorf("reopened with %s, by %v", holds("peers", "next/peers", "next/fleet"), *calls)
-	}
-}
-
-func TestAStepIsRefusedUntilTheNeighborsHaveTakenTheOneBefore(t *testing.T) {
-	patience = 20 * time.Millisecond
-	block, claim, err := layout.ClaimLoopback()
-	must(t, err)
-	defer claim.Close()
-	host := block.Block.Addr().Next().String()
-	const whole, lacking, standby, off = "whole", "lacking a neighbor", "on standby", "off"
-	serve := func(port, state string) (stop func()) {
-		if state == off {
-			return func() {}
-		}
-		fleet := directorytest.NewFake(1, 3)
-		fleet.Self.Neighbors = []fernmoor.Neighbor{{Peer: fleet.Members[1]}, {Peer: fleet.Members[2]}}
-		switch state {
-		case lacking:
-			fleet.Members, fleet.Self.Neighbors = fleet.Members[:2], fleet.Self.Neighbors[:1]
-		case standby:
-			fleet.Self.Warnings = []fernmoor.Warning{{Code: "standby"}}
-		}
-		server := httptest.NewUnstartedServer(api.Handler(api.Config{Directory: fleet}))
-		must(t, server.Listener.Close())
-		server.Listener, err = net.Listen("tcp", net.JoinHostPort(host, port))
-		must(t, err)
-		server.Start()
-		return server.Close
-	}
-	type check = func(*Gateway, context.Context) error
-	for i, c := range []struct {
-		may              check
-		switched         bool
-		serving, standby string
-		refusal          string
-	}{
-		{(*Gateway).MaySwitch, false, whole, standby, ""},
-		{(*Gateway).MaySwitch, false, whole, lacking, "is missing from the new fleet (not found): install fernmoor-next"},
-		{(*Gateway).MaySwitch, false, whole, off, "install fernmoor-next"},
-		{(*Gateway).MayFinish, false, whole, whole, "upgrade switch"},
-		{(*Gateway).MayFinish, true, standby, whole, "has not switched: run 'fernmoor-next upgrade switch'"},
-		{(*Gateway).MayFinish, true, lacking, whole, "is missing from the new fleet"},
-		{(*Gateway).MayFinish, true, whole, lacking, ""},
-		{(*Gateway).MayGoBack, true, whole, lacking, "is missing from the old fleet (not found): install the earlier package"},
-		{(*Gateway).MayGoBack, true, off, whole, ""},
-		{(*Gateway).MayRemove, true, whole, whole, "upgrade back"},
-		{(*Gateway).MayRemove, false, whole, whole, "serves its clients from the new fleet"},
-		{(*Gateway).MayRemove, false, whole, standby, ""},
-	} {
-		g, _ := newGateway(t, `api = "`+host+`:7471"`)
-		if c.switched {
-			must(t, g.markSwitched())
-		}
-		stopServing, stopStandby := serve("7471", c.serving), serve("7481", c.standby)
-		if err := c.may(g, t.Context()); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
-			t.Errorf("case %d: got %v, want %q", i, err, c.refusal)
-		}
-		stopServing()
-		stopStandby()
-	}
-}
-
-func TestANeighborThatLeavesDuringItsCheckHoldsNothingUp(t *testing.T) {
-	fleet := directorytest.NewFake(1, 3)
-	server := httptest.NewServer(api.Handler(api.Config{Directory: fleet}))
-	defer server.Close()
-	agent, err := client.New(client.Config{Address: server.URL})
-	must(t, err)
-	for _, leaves := range []bool{false, true} {
-		fleet.Self.Neighbors = []fernmoor.Neighbor{{Peer: fleet.Members[1]}}
-		err := everyNeighbor(t.Context(), agent, nil, func(fernmoor.ID) error {
-			if leaves {
-				fleet.Self.Neighbors = nil
-			}
-			return context.DeadlineExceeded
-		})
-		if (err == nil) != leaves {
-			t.Errorf("leaves %v: got %v", leaves, err)
-		}
 	}
 }

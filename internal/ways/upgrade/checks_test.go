@@ -1,0 +1,152 @@
+package upgrade
+
+import (
+	"context"
+	"net"
+	"net/http/httptest"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/build"
+	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
+)
+
+// far is no neighbor of the gateway that takes the step.
+var far = directorytest.FeederID(2, 3)
+
+// The states of an agent's fleet. A nil one is an agent that is stopped.
+func whole(*directorytest.Fake)           {}
+func lacksNeighbor(f *directorytest.Fake) { f.Remove(f.Self.Neighbors[0].ID) }
+func lacksFar(f *directorytest.Fake)      { f.Remove(far) }
+func farIsOff(f *directorytest.Fake)      { f.Silence(far) }
+func cutOff(f *directorytest.Fake)        { f.Partitioned = true }
+func alone(f *directorytest.Fake)         { f.Self.Neighbors = nil }
+func standby(f *directorytest.Fake)       { f.Self.Warnings = []fernmoor.Warning{{Code: "standby"}} }
+
+type fleetState = func(*directorytest.Fake)
+
+func fleetIn(state fleetState) api.Directory {
+	if state == nil {
+		return nil
+	}
+	fleet := directorytest.NewFake(2, 3)
+	state(fleet)
+	return fleet
+}
+
+// gatewayWith returns a machine whose agents have these fleets.
+func gatewayWith(t *testing.T, switched bool, serving, other api.Directory) *Gateway {
+	patience = 20 * time.Millisecond
+	block, claim, err := layout.ClaimLoopback()
+	must(t, err)
+	t.Cleanup(func() { _ = claim.Close() })
+	host := block.Block.Addr().Next().String()
+	for port, fleet := range map[string]api.Directory{"7471": serving, "7481": other} {
+		if fleet == nil {
+			continue
+		}
+		server := httptest.NewUnstartedServer(api.Handler(api.Config{Directory: fleet}))
+		must(t, server.Listener.Close())
+		server.Listener, err = net.Listen("tcp", net.JoinHostPort(host, port))
+		must(t, err)
+		server.Start()
+		t.Cleanup(server.Close)
+	}
+	g, _ := newGateway(t, `api = "`+host+`:7471"`)
+	if switched {
+		must(t, g.markSwitched())
+	}
+	return g
+}
+
+func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
+	maySwitch, mayFinish, mayGoBack, mayRemove := (*Gateway).MaySwitch, (*Gateway).MayFinish, (*Gateway).MayGoBack, (*Gateway).MayRemove
+	skippingOff := func(g *Gateway, ctx context.Context) error {
+		g.SkipOff = true
+		return g.MaySwitch(ctx)
+	}
+	for name, c := range map[string]struct {
+		may            func(*Gateway, context.Context) error
+		switched       bool
+		serving, other fleetState
+		refusal        string
+	}{
+		"switch":                          {maySwitch, false, whole, standby, ""},
+		"switch, a neighbor behind":       {maySwitch, false, whole, lacksNeighbor, "0101000000000002 is missing from the new fleet"},
+		"switch, a far gateway behind":    {maySwitch, false, whole, lacksFar, "0102000000000003 is missing from the new fleet"},
+		"switch, its new agent down":      {maySwitch, false, whole, farIsOff, "0102000000000003 is missing from the new fleet"},
+		"switch, one off and behind":      {maySwitch, false, farIsOff, lacksFar, "0102000000000003 is off"},
+		"switch, skipping that one":       {skippingOff, false, farIsOff, lacksFar, ""},
+		"switch, skipping none that runs": {skippingOff, false, whole, lacksFar, "is missing from the new fleet"},
+		"switch, one off and ready":       {maySwitch, false, farIsOff, farIsOff, ""},
+		"switch, cut off":                 {maySwitch, false, cutOff, cutOff, "cut off"},
+		"switch, no new agent":            {maySwitch, false, whole, nil, "install fernmoor-next"},
+		"switch, no old agent":            {maySwitch, false, nil, standby, "the old agent is stopped"},
+		"switch, after the rest ended":    {maySwitch, false, alone, standby, "the old agent is stopped, or reaches nobody"},
+		"finish, not switched here":       {mayFinish, false, whole, whole, "upgrade switch"},
+		"finish, not switched elsewhere":  {mayFinish, true, standby, whole, "has not switched, and 5 more may be behind: run 'fernmoor-next upgrade switch'"},
+		"finish, a far gateway behind":    {mayFinish, true, lacksFar, whole, "is missing from the new fleet"},
+		"finish, some have finished":      {mayFinish, true, whole, lacksFar, ""},
+		"finish, most have finished":      {mayFinish, true, whole, cutOff, ""},
+		"finish, the last":                {mayFinish, true, whole, alone, ""},
+		"finish, no old agent":            {mayFinish, true, standby, nil, ""},
+		"back":                            {mayGoBack, true, whole, whole, ""},
+		"back, a far gateway finished":    {mayGoBack, true, whole, lacksFar, "is missing from the old fleet, and 0 more may be behind: install the earlier package"},
+		"back, no new agent":              {mayGoBack, true, nil, whole, ""},
+		"remove, switched here":           {mayRemove, true, whole, whole, "upgrade back"},
+		"remove, switched elsewhere":      {mayRemove, false, whole, whole, "serves its clients from the new fleet"},
+		"remove":                          {mayRemove, false, whole, standby, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := c.may(gatewayWith(t, c.switched, fleetIn(c.serving), fleetIn(c.other)), t.Context())
+			if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+				t.Errorf("got %v, want %q", err, c.refusal)
+			}
+		})
+	}
+}
+
+// restarting lacks a gateway only while the whole fleet is listed.
+type restarting struct {
+	*directorytest.Fake
+
+	back *directorytest.Fake
+}
+
+func (r restarting) Range(ctx context.Context, ids fernmoor.Range, limit int) (fernmoor.Page, error) {
+	if ids.From == ids.To {
+		return r.back.Range(ctx, ids, limit)
+	}
+	return r.Fake.Range(ctx, ids, limit)
+}
+
+func TestAGatewayThatRestartsOrLeavesDuringTheCheckHoldsNothingUp(t *testing.T) {
+	all, lacking := directorytest.NewFake(2, 3), directorytest.NewFake(2, 3)
+	lacksFar(lacking)
+	must(t, gatewayWith(t, false, all, restarting{lacking, all}).MaySwitch(t.Context()))
+	must(t, gatewayWith(t, false, restarting{all, lacking}, lacking).MaySwitch(t.Context()))
+}
+
+func TestTheComparisonNamesThoseThatAreOff(t *testing.T) {
+	c, err := gatewayWith(t, false, fleetIn(farIsOff), fleetIn(lacksFar)).Compare(t.Context())
+	if err != nil || !slices.Equal(c.Off(), []fernmoor.ID{far}) || len(c.Old.Running) != 5 || c.Finished {
+		t.Errorf("got %+v, %v", c, err)
+	}
+}
+
+func TestAGatewayThatHasFinishedNamesThoseThatHaveNot(t *testing.T) {
+	fleet := directorytest.NewFake(2, 3)
+	fleet.Self.Version = build.Version()
+	last := &fleet.Members[5]
+	last.Address = netip.AddrPortFrom(last.Address.Addr(), 7480)
+	c, err := gatewayWith(t, false, fleet, nil).Compare(t.Context())
+	if err != nil || !c.Finished || len(c.New.Running) != 6 || !slices.Equal(c.Beside, []fernmoor.ID{far}) {
+		t.Errorf("got %+v, %v", c, err)
+	}
+}

@@ -1,0 +1,35 @@
+# Upgrade steps that check the whole fleet, and can be cut anywhere
+
+**Problem.** Trials of 0.3.0 as an operator found that `upgrade switch` passed while a far gateway lacked the new agent, which was then denied.
+A power cut in `finish`, a closed terminal in `switch` and a read-only data folder each left a gateway with no agent, and a second try could exit 0.
+
+## Knowing that the fleet is ready
+
+| Option | Verdict |
+|---|---|
+| Check the neighbors | That was the fault: a few dozen of 60,000. |
+| List the fleet unless a neighbor has taken the step | About one gateway in as many as it has neighbors would list. But one `--force`, or a gateway that returns late, would open the way for all. |
+| A ticket from `upgrade check` | It is one more thing to hand out, and it goes stale. |
+| Each step lists both fleets | Chosen. |
+
+At the utility's pace of one gateway in 1.2 s, each gateway answers about two more questions a second, against a budget of 320 datagrams. That is arithmetic, and was not run at 60,000.
+A gateway that seems to be behind is asked about again by itself, since many are only restarting. A gateway that is off is known only while a fleet still calls it `silent`.
+
+**What failed.** The first rehearsal with 60 gateways was refused at its very last step. The new fleet was ending, and one survey spent all 20 s of patience on collectors that had just left. A check now gets three tries however long they take.
+
+## Cuts
+
+The old `finish` disabled one agent before the other was allowed to start. Swapping the two would boot both under one id. So a second file, `finished`, holds
+`fernmoor-next` back until it is disabled, and each step changes the stage by one file. Folders and systemd's links are synced before the next action. A rollback hands the clients over
+in `prerm`, before dpkg replaces the program.
+
+The test kills each step before each request to systemd or the disk, and repeats it. At each of those points it boots every disk that a power cut could leave, with each unsynced name old, new or gone.
+It also fails each request in turn. That found three faults in the new code: a failed stop left nobody serving, so did a service that did not start after `finish`, and a repeated rollback did not make up for a failed copy.
+
+A step catches every signal that it can. `SIGKILL` between its stop and its start leaves no agent until the step is repeated or the gateway boots. Closing that gap
+needs a start that is meant to fail on a busy port and leaves systemd retrying, which would put a failure in the log of every upgrade.
+
+## The packages
+
+A program that cannot say its version is damaged or foreign, so its package's version decides. Restarts go through `deb-systemd-invoke`, and `finish` waits if `policy-rc.d` forbids them.
+A rollback to 0.2.0 does not ask, because that release's `postinst` restarts the service regardless, and nobody would serve. The test installs with dpkg on an overlay of the machine, with a stand-in for `systemctl`. Real systemd was not run.
