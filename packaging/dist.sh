@@ -13,6 +13,7 @@ umask 022
 command -v dpkg-deb >/dev/null || { echo "dist.sh: dpkg-deb is missing: install the dpkg package" >&2; exit 1; }
 
 export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
+first_of_wire=0.3.0 # The earliest release that this one talks to.
 dist=${DIST:-dist} stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
@@ -60,8 +61,8 @@ stage_fernmoor() {
 stage_next() {
 	local units=$stage/fernmoor-next/lib/systemd/system
 	stage_docs fernmoor-next
-	sed -E 's|^Description=.*|&, beside an older version|; s|doc/fernmoor/deploying|doc/fernmoor-next/upgrading|; s|^(ExecStart=/usr/bin/fernmoor)(.*)|\1-next\2 --beside|' \
-		packaging/fernmoor.service | install -Dm644 /dev/stdin "$units/fernmoor-next.service"
+	sed -E -e 's|^Description=.*|&, beside an older version|; s|doc/fernmoor/deploying|doc/fernmoor-next/upgrading|; s|^(ExecStart=/usr/bin/fernmoor)(.*)|\1-next\2 --beside|' \
+		-e '/^\[Unit\]/r packaging/next-conditions.conf' packaging/fernmoor.service | install -Dm644 /dev/stdin "$units/fernmoor-next.service"
 	install -Dm644 packaging/switched.conf "$units/fernmoor.service.d/switched.conf"
 }
 
@@ -71,7 +72,9 @@ package() {
 	install -Dm755 "$3" "$root/usr/bin/$name"
 	size=$(du -sk --apparent-size --exclude DEBIAN "$root" | cut -f1)
 	for file in "$2"/*; do
-		sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@ARCHITECTURE@/$4/; s/@SIZE@/$size/" "$file" | install -Dm755 /dev/stdin "$root/DEBIAN/${file##*/}"
+		sed -e '/^#COMMON#$/{r packaging/common.sh' -e 'd}' "$file" |
+			sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@FIRST_OF_WIRE@/$first_of_wire/; s/@ARCHITECTURE@/$4/; s/@SIZE@/$size/" |
+			install -Dm755 /dev/stdin "$root/DEBIAN/${file##*/}"
 	done
 	chmod 644 "$root/DEBIAN/control"
 	(cd "$root" && find lib usr -type f | LC_ALL=C sort | xargs md5sum >DEBIAN/md5sums)

@@ -36,6 +36,8 @@ func TestPackages(t *testing.T) {
 	deb := func(name string) string { return filepath.Join(dist, name+"_9.0_"+runtime.GOARCH+".deb") }
 
 	t.Run("refuse an upgrade that would split the fleet", func(t *testing.T) { testRefusals(t, deb("fernmoor"), deb("fernmoor-next")) })
+	t.Run("replace a damaged program", func(t *testing.T) { testReinstalling(t, deb("fernmoor")) })
+	t.Run("keep to the conventions", func(t *testing.T) { testConventions(t, dist) })
 	t.Run("have no dead link", func(t *testing.T) {
 		root := t.TempDir()
 		run(t, "dpkg-deb", "-x", deb("fernmoor"), root)
@@ -44,7 +46,42 @@ func TestPackages(t *testing.T) {
 	})
 }
 
-// testRefusals only unpacks, which runs the checks and leaves the machine's users and services alone.
+// emptyRoot returns a root, and the command that only unpacks into it. That runs the checks, and leaves the machine's users and services alone.
+func emptyRoot(t *testing.T) (root string, unpack []string) {
+	root = t.TempDir()
+	write(t, root+"/var/lib/dpkg/status", "")
+	_ = os.Mkdir(root+"/var/lib/dpkg/updates", 0o755)
+	return root, []string{"dpkg", "--root", root, "--log", root + "/log", "--force-not-root", "--force-script-chrootless", "--unpack"}
+}
+
+func testReinstalling(t *testing.T, deb string) {
+	root, unpack := emptyRoot(t)
+	run(t, append(unpack, deb)...)
+	program := root + "/usr/bin/fernmoor"
+	whole, _ := os.ReadFile(program)
+	for _, damaged := range []string{"", "\x00garbage", string(whole[:len(whole)/2])} {
+		_ = os.Remove(program)
+		write(t, program, damaged)
+		run(t, append(unpack, deb)...)
+		run(t, program, "--version")
+	}
+	_ = os.Remove(program)
+	run(t, append(unpack, deb)...)
+}
+
+// testConventions installs for real, on a machine that is a throwaway layer over this one.
+func testConventions(t *testing.T, dist string) {
+	layer := t.TempDir()
+	if err := exec.CommandContext(t.Context(), "unshare", "--mount", "--net", "testdata/scratch-machine.sh", layer, dist, "true").Run(); err != nil {
+		t.Skipf("it needs root and overlayfs: %v", err)
+	}
+	script, err := os.ReadFile("testdata/conventions.sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	run(t, "unshare", "--mount", "--net", "testdata/scratch-machine.sh", layer, dist, string(script))
+}
+
 func testRefusals(t *testing.T, current, next string) {
 	earlier := t.TempDir()
 	write(t, earlier+"/p/DEBIAN/control", "Package: fernmoor\nVersion: 0.2.0\nArchitecture: all\nMaintainer: none\nDescription: knows no 'upgrade'\n")
@@ -60,10 +97,7 @@ func testRefusals(t *testing.T, current, next string) {
 		{[]string{earlier + "/p.deb"}, "split the fleet.\nNext step: install the package fernmoor-next"},
 		{[]string{earlier + "/p.deb", next}, "run 'fernmoor-next upgrade switch'"},
 	} {
-		root := t.TempDir()
-		write(t, root+"/var/lib/dpkg/status", "")
-		_ = os.Mkdir(root+"/var/lib/dpkg/updates", 0o755)
-		unpack := []string{"dpkg", "--root", root, "--log", root + "/log", "--force-not-root", "--force-script-chrootless", "--unpack"}
+		root, unpack := emptyRoot(t)
 		for _, deb := range c.installed {
 			run(t, append(unpack, deb)...)
 		}

@@ -1,0 +1,56 @@
+# Runs on the machine of scratch-machine.sh. Each line must succeed.
+[ -e /calls ]
+deb=$(echo /dist/fernmoor_*.deb) next=$(echo /dist/fernmoor-next_*.deb)
+lacks() { ! grep -Eq "$1" "$2"; }
+
+# An image is built and purged with no trace on the building machine.
+mkdir -p /image/var/lib/dpkg/updates /image/etc /var/lib/fernmoor/next
+touch /image/var/lib/dpkg/status /var/lib/fernmoor/peers /var/lib/fernmoor/next/peers
+echo root:x:0:0::/root:/bin/sh >/image/etc/passwd
+echo root:x:0: >/image/etc/group
+cat /etc/passwd /etc/group >/users
+image="dpkg --root /image --force-script-chrootless --force-depends"
+$image --install "$deb" "$next"
+[ "$(stat -c %g:%a /image/etc/fernmoor)" = "$(grep ^fernmoor: /image/etc/group | cut -d: -f3):2750" ]
+mkdir -p /image/var/lib/fernmoor/next
+$image --install "$deb" "$next"
+$image --purge fernmoor fernmoor-next
+[ ! -e /image/var/lib/fernmoor ]
+[ -e /var/lib/fernmoor/peers ]
+[ -e /var/lib/fernmoor/next/peers ]
+[ ! -s /calls ]
+cat /etc/passwd /etc/group | cmp - /users
+
+# policy-rc.d holds back each start and stop, and the last step of an upgrade.
+printf '#!/bin/sh\nexit 101\n' >/usr/sbin/policy-rc.d
+chmod +x /usr/sbin/policy-rc.d
+dpkg --install "$deb" "$next"
+touch /etc/fernmoor/switched
+dpkg --install "$deb"
+rm /etc/fernmoor/switched
+dpkg --remove fernmoor fernmoor-next
+lacks 'start|stop|--now' /calls
+
+# Without it the service restarts, and an upgrade is finished.
+rm /usr/sbin/policy-rc.d
+dpkg --install "$deb" "$next"
+grep -q 'restart fernmoor.service' /calls
+touch /etc/fernmoor/switched
+dpkg --install "$deb"
+[ "$(ls /etc/fernmoor)" = agent.toml ]
+grep -q 'disable fernmoor-next.service' /calls
+
+# A removed service stays enabled until it is purged. The key stays even then.
+link=/etc/systemd/system/multi-user.target.wants/fernmoor.service
+mkdir -p "$(dirname $link)"
+ln -s /lib/systemd/system/fernmoor.service $link
+touch /etc/fernmoor/fleet.key
+dpkg --remove fernmoor
+grep -q 'stop fernmoor.service' /calls
+lacks 'disable.* fernmoor.service' /calls
+[ -L $link ]
+[ -e /var/lib/fernmoor/peers ]
+dpkg --purge fernmoor fernmoor-next
+[ ! -L $link ]
+[ ! -e /var/lib/fernmoor ]
+[ "$(ls /etc/fernmoor)" = fleet.key ]
