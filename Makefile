@@ -1,9 +1,11 @@
 GATEWAYS ?= 1000
 SEED ?= 1
+RELEASE_0_2 := out/releases/8ef3dc8
+RELEASE_0_3 := out/releases/56ad384
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance rollout failover verify test test-real test-simulated lint clean
+.PHONY: build demo bench acceptance rollout rollout-beside old-manual failover verify test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -18,12 +20,22 @@ acceptance: build ## Real processes repair from a line, a storm, swapped address
 	bin/fernlab generate acceptance --gateways $(GATEWAYS) --seed $(SEED) --out out/acceptance/scenario
 	bin/fernlab run out/acceptance/scenario --out out/acceptance
 
-rollout: build ## Upgrade 200 processes from release 0.2.0 under load, roll a later build out and back, and return to 0.2.0
-	rm -rf out/rollout && mkdir -p out/rollout/old
-	git archive 8ef3dc8 | tar -x -C out/rollout/old
-	cd out/rollout/old && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
+# The source and program of an earlier release, by its commit.
+out/releases/%/fernmoor:
+	mkdir -p $(@D)
+	git archive $* | tar -x -C $(@D)
+	cd $(@D) && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
+
+rollout: build $(RELEASE_0_3)/fernmoor ## Upgrade 200 processes from 0.3.0 under load, roll a later build out and back, and return to 0.3.0
+	rm -rf out/rollout && mkdir -p out/rollout
 	scripts/build-next.sh out/rollout/next
-	bin/fernlab rollout --old out/rollout/old/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
+	bin/fernlab rollout --previous $(RELEASE_0_3)/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
+
+rollout-beside: build $(RELEASE_0_2)/fernmoor ## The same from 0.2.0, whose fleet must run beside the new one
+	bin/fernlab rollout --old $(RELEASE_0_2)/fernmoor --seed $(SEED) --out out/rollout-beside
+
+old-manual: build $(RELEASE_0_3)/fernmoor ## Run the programs and commands in the manual of 0.3.0 against this build
+	scripts/old-manual.sh $(RELEASE_0_3)
 
 failover: build ## A client with two agents follows 200 processes through a storm, a cut and restarts
 	bin/fernlab failover --seed $(SEED) --out out/failover
