@@ -5,3 +5,6 @@ var LookupHost, IsLocal = &lookupHost, &isLocal
 
 // SteadyRun lets tests shorten the wait for the end of a crash loop.
 var SteadyRun = &steadyRun
+
+// TimeOfDay lets tests set the clock of the nodes that they start.
+var TimeOfDay = &timeOfDay

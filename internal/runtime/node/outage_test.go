@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
+	const wrongBy = -48 * time.Hour
+	fleet := nodetest.Fleet(t, 4, node.Config{})
+	config := node.Config{ID: 1, Seeds: nodetest.Seeds(fleet[0]), DataDir: t.TempDir(), Picture: []fernmoor.Range{fernmoor.Prefix(0, 0)}}
+	var skew atomic.Int64
+	start := func() *fernmoor.Gateway {
+		*node.TimeOfDay = func() time.Time { return time.Now().Add(time.Duration(skew.Load())) }
+		defer func() { *node.TimeOfDay = time.Now }()
+		return (*fernmoor.Gateway)(nodetest.Start(t, config))
+	}
+	skew.Store(int64(wrongBy))
+	g := start()
+	nodetest.Eventually(t, "the picture is complete", func() bool { return g.Outage().Complete })
+	stopping := time.Now()
+	must(t, fleet[2].Close())
+	nodetest.Eventually(t, "one is dark", func() bool { return len(g.Outage().Dark) == 1 })
+	seen := time.Now()
+	check := func(when string, want time.Duration) {
+		dark := g.Outage().Dark[0]
+		if dark.First != nil {
+			dark.Date = dark.First.Date
+		}
+		if at := dark.Time.Add(-want); !dark.Witnessed || at.Before(stopping.Add(-time.Second)) || at.After(seen.Add(time.Second)) {
+			t.Errorf("%s: a death at %s is dated %+v", when, stopping, dark.Date)
+		}
+	}
+	check("by the wrong clock", wrongBy)
+	skew.Store(int64(-time.Hour))
+	check("after a step", -time.Hour)
+
+	must(t, g.Close())
+	skew.Store(0)
+	// Only Linux tells one boot from another.
+	if g = start(); runtime.GOOS == "linux" {
+		check("after a correction while it was stopped", 0)
+	}
+}
+
+// A folder in a file's place stops even root from replacing that.
+func TestAFileThatCannotBeSavedHoldsUpNoOther(t *testing.T) {
+	fleet, dir := nodetest.Fleet(t, 4, node.Config{}), t.TempDir()
+	must(t, os.MkdirAll(filepath.Join(dir, "peers", "obstacle"), 0o700))
+	n := nodetest.Start(t, node.Config{ID: 1, Seeds: nodetest.Seeds(fleet[0]), DataDir: dir})
+	nodetest.Eventually(t, "the roster and the fleet's size are saved", func() bool {
+		failed := n.Save() != nil
+		_, rosterErr := os.Stat(filepath.Join(dir, "roster"))
+		_, fleetErr := os.Stat(filepath.Join(dir, "fleet"))
+		return failed && errors.Join(rosterErr, fleetErr) == nil
+	})
+	if !warns(n, node.WarnCannotSave) {
+		t.Error("it does not warn")
+	}
+	must(t, os.RemoveAll(filepath.Join(dir, "peers")))
+	if err := n.Save(); err != nil || warns(n, node.WarnCannotSave) {
+		t.Errorf("with the cause gone: %v", err)
+	}
+}
