@@ -1,0 +1,56 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// The first agent has 3 and 4 as dark. Each case changes the second, which at first agrees.
+func TestAGatewayIsDarkOnlyIfNoAgentReachesIt(t *testing.T) {
+	const one, both = "[0000000000000004]", "[0000000000000003 0000000000000004]"
+	reachThree := func(s *site) { s.Members, s.Silent = append(s.Members, peer(3)), s.Silent[1:] }
+	for name, test := range map[string]struct {
+		change  func(second *site)
+		dark    string
+		lookups bool
+	}{
+		"agrees":          {func(*site) {}, both, false},
+		"reaches one":     {reachThree, one, true},
+		"cut off with it": {func(s *site) { reachThree(s); s.Partitioned, s.Silent = true, []fernmoor.Peer{peer(1), peer(4)} }, one, true},
+		"never knew one":  {func(s *site) { s.Silent = s.Silent[1:] }, both, true},
+		"off":             {(*site).stop, both, false},
+		"frozen":          {func(s *site) { s.frozen.Store(true) }, both, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second := newSite(t, 1, 2), newSite(t, 1, 2)
+			first.Silent, second.Silent = []fernmoor.Peer{peer(3), peer(4)}, []fernmoor.Peer{peer(3), peer(4)}
+			test.change(second)
+			began := time.Now()
+			outage, err := clientOf(t, first, second).Outage(t.Context())
+			var dark []fernmoor.ID
+			for _, d := range outage.Dark {
+				dark = append(dark, d.Gateway.ID)
+			}
+			lookups := first.Singles.Load()+second.Singles.Load() > 0
+			if err != nil || fmt.Sprint(dark) != test.dark || !outage.Complete || lookups != test.lookups || time.Since(began) > time.Second {
+				t.Errorf("%s: got %v, complete %t, lookups %t, %v after %s", name, dark, outage.Complete, lookups, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAnOutageIsNotCompleteWhileADifferenceIsUnsettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second := newSite(t, 1, 2), newSite(t, 1, 2)
+		first.Silent = []fernmoor.Peer{peer(3)}
+		first.Repairing = []fernmoor.Range{{From: 3, To: 3}}
+		second.Repairing = first.Repairing
+		if outage, err := clientOf(t, first, second).Outage(t.Context()); err != nil || outage.Complete || len(outage.Dark) != 1 {
+			t.Errorf("got %+v, %v", outage, err)
+		}
+	})
+}
