@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/fernmoor"
@@ -40,7 +39,7 @@ func wholeFleetsRecord(t *testing.T, gateways int) string {
 // None of the record's gateways runs, so the agent finds the rest dark too, and saves that.
 func TestAWholeFleetsRecordIsServedBesideABatchInLittleMemory(t *testing.T) {
 	t.Parallel()
-	const gateways, limitBytes = 60000, 64 << 20
+	const gateways = 60000
 	fleet, p := nodetest.Fleet(t, 2, node.Config{}), newProcess(t, nodetest.Key)
 	must(t, os.Mkdir(p.path("data"), 0o700))
 	p.write(t, "data/outage", wholeFleetsRecord(t, gateways))
@@ -63,14 +62,7 @@ func TestAWholeFleetsRecordIsServedBesideABatchInLittleMemory(t *testing.T) {
 	if code, body := send(plainClient, p.request(t, "GET /v1/watch/outage?prefix=0001000000000000/16", "")); code != http.StatusOK || strings.Count(body, "Coldwater") != 7000 {
 		t.Errorf("a district with no pages gave %d %.200s", code, body)
 	}
-
-	agent, err := procfs.NewProc(p.Process.Pid)
-	must(t, err)
-	status, err := agent.NewStatus()
-	must(t, err)
-	if t.Logf("%.1f MiB resident at most", float64(status.VmHWM)/(1<<20)); status.VmHWM > limitBytes {
-		t.Fail()
-	}
+	p.checkPeakMemory(t)
 }
 
 // A limit of zero on the size of the agent's files fails each write, as a full disk does.

@@ -33,7 +33,7 @@ func stall(t *testing.T, address string, connections int, text string) {
 }
 
 func TestClientsCannotSwellTheAgent(t *testing.T) {
-	const limitBytes, host = 64 << 20, " HTTP/1.1\r\nHost: localhost\r\n"
+	const host = " HTTP/1.1\r\nHost: localhost\r\n"
 	// A seed that never answers keeps every question waiting.
 	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
 	must(t, err)
@@ -67,6 +67,11 @@ func TestClientsCannotSwellTheAgent(t *testing.T) {
 	}
 
 	p.await(t, "GET /v1/status", "", `"id":"0000000000000001"`)
+	p.checkPeakMemory(t)
+}
+
+func (p *process) checkPeakMemory(t *testing.T) {
+	const limitBytes = 64 << 20
 	agent, err := procfs.NewProc(p.Process.Pid)
 	must(t, err)
 	status, err := agent.NewStatus()

@@ -154,6 +154,12 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	m.aliveAt = max(m.aliveAt, until.add(-noticeWithin))
 	m.phase, m.cause, m.at, m.witnessed, m.twin = dark, why, now, witnessed, nil
 	l.touch(m)
+	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
+	for r, s := range l.spans {
+		if witnessed && s.vouching > 0 && r.Contains(m.ID) {
+			s.savedAt = 0
+		}
+	}
 }
 
 // recheck notes that a gateway is still dark, but may have run since it was last seen to be.

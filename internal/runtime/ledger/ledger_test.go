@@ -128,7 +128,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"with no watch":    {func(b *bench) { b.watch.Close(b.now); b.run(50); b.open(1) }, "2 70 to 150"},
 		"while paused":     {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(2); b.note(watch.Down, 2) }, "2 70 to 3702"},
 		"after a pause":    {func(b *bench) { b.now = b.now.Add(time.Hour); b.run(40); b.note(watch.Down, 2) }, "2 at 3740"},
-		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 70 to 161 (first 100), 2 62 to 161"},
+		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 70 to 161 (first 100), 2 71 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
 		"before any watch": {func(b *bench) { b.search(2, 3) }, "3 before 100"},
 		"beyond a cut": {func(b *bench) {

@@ -14,8 +14,12 @@ import (
 // and not whoever can only list the folder.
 const permitPrefix = ".permit-"
 
-// An agent that refuses a change names its folder, escaped as in a URL, in FolderHeader. The permit comes in PermitHeader.
-const FolderHeader, PermitHeader = "Fernmoor-Data-Folder", "Fernmoor-Permit"
+// The HTTP headers of a permit.
+const (
+	// FolderHeader comes with an agent's refusal of a change, and has its data folder, escaped as in a URL.
+	FolderHeader = "Fernmoor-Data-Folder"
+	PermitHeader = "Fernmoor-Permit"
+)
 
 func permitPath(dir, permit, request string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%x", permitPrefix, sha256.Sum256([]byte(permit+"\n"+request))))
