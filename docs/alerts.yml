@@ -41,6 +41,21 @@ groups:
         annotations:
           summary: "A gateway with another key or wire version keeps calling, and is refused. 'fernmoor status 0/0' gives its address."
 
+      # These two need an agent with the setting "picture". The count is absent while it may be wrong, hence the second.
+      - alert: FernmoorGatewaysDark
+        expr: last_over_time(fernmoor_dark_gateways[10m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} gateways are dark to {{ $labels.instance }}. 'fernmoor outage 0/0' there lists them."
+
+      - alert: FernmoorPictureIncomplete
+        expr: last_over_time(fernmoor_picture_complete[10m]) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot tell who is dark. 'fernmoor outage 0/0' there says why."
+
   - name: fernmoor-gateway
     rules:
       - alert: FernmoorDuplicateID
@@ -89,4 +104,4 @@ groups:
         expr: last_over_time(fernmoor_warning{code="cannot_save"}[10m]) == 1
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} cannot write its data folder, so a restart may depend on its seeds."
+          summary: "{{ $labels.instance }} cannot write its data folder, so a restart may depend on its seeds, and lose its outage record."

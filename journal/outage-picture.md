@@ -3,6 +3,7 @@
 At 8ef3dc8 the page built its own list from a watch's stream, and the agent remembered the dark only while some watch was open. So a reload, Back or a restart
 gave a green "0 dark" with feeders dead, and the manual told operators to keep a command running. Six tabs took all of a browser's connections.
 The cause was one: the reader owned the knowledge. It now belongs to the gateway, in `internal/runtime/ledger`, and the page only draws it.
+[The outage record](outage-record.md) has later changes to its dates, its file and retiring.
 
 ## Where the list is kept
 

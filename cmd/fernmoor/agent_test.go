@@ -168,12 +168,14 @@ func TestFaultHooks(t *testing.T) {
 }
 
 func TestDocsNameEveryMetricAndFlagAndNoOtherMetric(t *testing.T) {
+	t.Parallel()
 	read := func(name string) string {
 		text, err := os.ReadFile("../../docs/" + name)
 		must(t, err)
 		return string(text)
 	}
-	p := newProcess(t, nodetest.Key).start(t, 1, nil)
+	p := newProcess(t, nodetest.Key).start(t, 1, nil, "--picture", "0/0", "--seed", nodetest.Fleet(t, 2, node.Config{})[0].Address().String())
+	p.awaitDark(t, "0")
 	_, served := send(plainClient, p.request(t, "GET /metrics", ""))
 	help, err := program(t, nil, "agent", "--help").Output()
 	must(t, err)

@@ -44,3 +44,18 @@ tests:
       - {series: 'fernmoor_warning{instance="c",code="wrong_key"}', values: 1x20}
     promql_expr_test:
       - {eval_time: 30m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorOutsider"}', value: 1}]}
+  - name: a standing picture has a count only while it is complete
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_dark_gateways{instance="calm"}', values: 0x20}
+      - {series: 'fernmoor_picture_complete{instance="calm"}', values: 1x20}
+      - {series: 'fernmoor_dark_gateways{instance="storm"}', values: 0 40x5 stale 40x12}
+      - {series: 'fernmoor_picture_complete{instance="storm"}', values: 1x6 0 1x12}
+      - {series: 'fernmoor_dark_gateways{instance="cut off"}', values: 0 stale}
+      - {series: 'fernmoor_picture_complete{instance="cut off"}', values: 1 0x19}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="FernmoorGatewaysDark",instance="storm"}', value: 1}
+          - {labels: '{alertname="FernmoorPictureIncomplete",instance="cut off"}', value: 1}
