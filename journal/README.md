@@ -59,6 +59,7 @@ All of these stand, though a batch no longer uses ranges.
 | [audit](audit.md) | Auditing 60,000 rows within one budget |
 | [dns](dns.md) | Feeders that do not fit a datagram |
 | [outage-picture](outage-picture.md) | The agent remembers who is dark |
+| [outage-record](outage-record.md) | Its dates, its file, and who may change it |
 | [fleet-health](fleet-health.md) | Gathering every gateway's status |
 | [upgrade](upgrade.md) | Two fleets side by side |
 | [upgrade-cuts](upgrade-cuts.md) | Steps that check the whole fleet, and can be cut anywhere |
