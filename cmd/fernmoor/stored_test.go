@@ -77,10 +77,10 @@ type pictured struct {
 
 // lasting leaves out what an agent that is alone cannot know of the living: whether they still are.
 func (g pictured) lasting() pictured {
-	switch {
-	case g.State == "up" || g.State == "suspect":
+	switch g.State {
+	case "up", "suspect":
 		return pictured{ID: g.ID, Name: g.Name, State: "living"}
-	case g.State == "retired": // A retirement has a date of its own.
+	case "retired": // A retirement has a date of its own.
 		return pictured{ID: g.ID, Name: g.Name, Address: g.Address, State: g.State}
 	}
 	return g

@@ -101,7 +101,7 @@ func freshFolder(under string) (string, error) {
 // startAll starts each gateway's service, and waits until all are acknowledged.
 func (r *rehearsal) startAll(ctx context.Context, program string) error {
 	for _, s := range r.sites {
-		s.programs[upgrade.Service] = program
+		s.programs[upgrade.Service], s.earlier = program, cmp.Or(r.Old, r.Previous)
 		if err := s.start(upgrade.Service); err != nil {
 			return err
 		}

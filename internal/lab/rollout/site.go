@@ -46,11 +46,21 @@ type site struct {
 	client *client.Client
 	// programs and agents are by unit.
 	programs map[string]string
-	agents   map[string]*child.Process
+	agents   map[string]*agent
+	// earlier is the program of an earlier release. It may warn of files that are newer than itself, and no other program may.
+	earlier string
 	// turns is odd from a restart's stop until its agents are acknowledged.
 	turns atomic.Uint32
 	// beside says that an agent may be at the shifted port.
 	beside atomic.Bool
+}
+
+// agent is one run of a unit. Its log begins at logFrom.
+type agent struct {
+	*child.Process
+
+	program string
+	logFrom int64
 }
 
 // install gives each gateway an address and a folder. The addresses are held until the claim is closed.
@@ -64,7 +74,7 @@ func install(s *scenario.Scenario, dir string) (sites []*site, claim io.Closer, 
 	var seeds []string
 	for i, g := range s.Fleet {
 		ip = ip.Next()
-		sites = append(sites, &site{Gateway: g, ip: ip, dir: filepath.Join(dir, g.ID.String()), programs: map[string]string{}, agents: map[string]*child.Process{}})
+		sites = append(sites, &site{Gateway: g, ip: ip, dir: filepath.Join(dir, g.ID.String()), programs: map[string]string{}, agents: map[string]*agent{}})
 		if i < seedCount {
 			seeds = append(seeds, strconv.Quote(sites[i].at(listenPort).String()))
 		}
@@ -144,10 +154,14 @@ func (s *site) start(unit string) error {
 	}
 	defer log.Close()
 	command.Stderr = log
-	agent, err := child.Start(command)
+	logFrom, err := log.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	process, err := child.Start(command)
 	if err == nil {
-		s.agents[unit] = agent
-		agent.Yield()
+		s.agents[unit] = &agent{process, s.programs[unit], logFrom}
+		process.Yield()
 	}
 	return err
 }
@@ -166,7 +180,11 @@ func (s *site) stop(unit string) error {
 	if err != nil {
 		return fmt.Errorf("%w: see %s: %w", instance.ErrCrashed, s.path(unit+".log"), err)
 	}
-	if log, _ := os.ReadFile(s.path(unit + ".log")); strings.Contains(string(log), "damaged") {
+	log, err := os.ReadFile(s.path(unit + ".log"))
+	if err != nil {
+		return err
+	}
+	if agent.program != s.earlier && strings.Contains(string(log[agent.logFrom:]), "damaged") {
 		return fmt.Errorf("an agent could not read what another had stored: see %s", s.path(unit+".log"))
 	}
 	return nil

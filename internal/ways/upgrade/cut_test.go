@@ -81,33 +81,38 @@ func (tr trial) requests(t *testing.T) (requests []string) {
 	return requests
 }
 
-// A step is killed ahead of each request, and repeated. The power fails ahead of each request of either try.
+// killEverywhere kills a step ahead of each request, and repeats it. It returns what a power cut could leave ahead of any request of either try.
+func (tr trial) killEverywhere(t *testing.T) map[string]image {
+	images := map[string]image{}
+	for killedAt, request := range tr.requests(t) {
+		m, count, killed := boot(t, tr.from), 0, false
+		m.before = func(string) error {
+			for _, image := range m.powerCuts() {
+				images[fmt.Sprint(image)] = image
+			}
+			if count++; count == killedAt+1 {
+				killed = true
+				panic("killed")
+			}
+			return nil
+		}
+		func() {
+			defer func() { _ = recover() }()
+			_ = tr.take(m, t.Context())
+		}()
+		if !killed {
+			t.Fatalf("it ended before %s", request)
+		}
+		tr.expectGoal(t, m, "a kill before "+request)
+	}
+	return images
+}
+
 func TestEachStepCanBeCutAnywhereAndRepeated(t *testing.T) {
 	for name, tr := range trials() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			images := map[string]image{}
-			for killedAt, request := range tr.requests(t) {
-				m, count, killed := boot(t, tr.from), 0, false
-				m.before = func(string) error {
-					for _, image := range m.powerCuts() {
-						images[fmt.Sprint(image)] = image
-					}
-					if count++; count == killedAt+1 {
-						killed = true
-						panic("killed")
-					}
-					return nil
-				}
-				func() {
-					defer func() { _ = recover() }()
-					_ = tr.take(m, t.Context())
-				}()
-				if !killed {
-					t.Fatalf("it ended before %s", request)
-				}
-				tr.expectGoal(t, m, "a kill before "+request)
-			}
+			images := tr.killEverywhere(t)
 			seen := map[string]bool{}
 			for text, image := range images {
 				m := boot(t, image)
