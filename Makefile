@@ -5,7 +5,7 @@ RELEASE_0_3 := out/releases/56ad384
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance rollout rollout-beside old-manual failover verify test test-real test-simulated lint clean
+.PHONY: build demo bench acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -43,6 +43,9 @@ failover: build ## A client with two agents follows 200 processes through a stor
 verify: build ## Check the promises from outside, with code that shares nothing with the rest
 	go build -o bin/verify ./verify
 	bin/verify --gateways $(GATEWAYS) --seed $(SEED)
+
+mutations: ## Take each safeguard against a false denial out in turn, and demand that its test fails
+	go run ./scripts/mutate
 
 # Tests on real sockets mostly wait, and simulated ones only compute. Side by side, with the latter
 # giving way, they keep a small machine full. Vetting is left to lint.

@@ -75,6 +75,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [aimed-search](aimed-search.md) | Aiming faults at joins and deaths |
 | [scarce-cpu](scarce-cpu.md) | Simulated machines |
 | [checker](checker.md) | One checker, the measure and its excuses |
+| [safeguards](safeguards.md) | A test that fails without each safeguard |
 | [independent-check](independent-check.md) | A second check, from outside |
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |

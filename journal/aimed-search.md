@@ -54,3 +54,25 @@ three saved cases are still 340 to 820 lines. Replacing their requests by a stea
 
 Any change to the gateways moves the luck too, so the test plays each case with 16 seeds. On 8ef3dc8 three cases fail with only one of those, and the rest with 3 to 16. A pass of those three says little.
 The search, which finds the same kinds afresh, is the real check.
+
+## Walls
+
+The wide search denies the living in about one run of 12,000, which is too seldom to judge a change by. `--vary walls` draws only the shapes that did so: three to six gateways with a block and a slow link, or a survivor that is hard to reach.
+
+## Merges, heals and cold starts
+
+Three faults of 56ad384 were found on real processes, in shapes that the search never drew. Each is now one run in ten, and `--shapes` picks among them.
+The shape takes no draw from the run, so `--shapes faults` gives every seed the run that it had in 0.3.0, and a test holds it to that.
+
+| Shape | What happens | Runs that deny the living on 56ad384's core, with `--vary links,pairs,watchers` from seed 1 |
+|---|---|---|
+| `heals` | A side, mostly of up to a quarter, is cut off for 2 to 20 s and scans the rest throughout. One of it may restart, or newcomers join the rest | 256 of 500. Those that we read all lack the mark, just after the heal |
+| `merges` | A second fleet is founded, with up to 8,000 more ids in its rosters. Each then asks about those of the other that have the fewest neighbors in it | 8 of 1,000. Seven are ranges that rest on short rosters once the fleet is exact |
+| `cold-starts` | All start with empty disks, through a few hubs, a tree or a chain. In two runs of three, most of every core is stolen meanwhile | 5 of 1,000 |
+
+**What a small fleet cannot show.** On 1,000 real processes, a cold start denied the acknowledged because sorting took 15 s on full cores, and gateways founded their fleet after 5.
+With field links and scarce CPU alone (`--vary none`), none of 1,000 simulated cold starts denies anyone. We take it that 60 gateways are sorted within a few exchanges, which the wait for founding allows for, lag included.
+It takes a slow link or a block to hold the sorting up. So this shape finds the same kind of fault, and only `make verify` has the case itself.
+
+**Wrong guesses.** The first cold starts had machines that were slow for good, and a fifth never settled, which no promise forbids. The shortage now ends.
+And a merged fleet with a long roster did not fall idle in the usual 30 s, since it has ids to pass round. It gets 15 ms more for each.

@@ -80,7 +80,7 @@ The manual gives the rules in brief. These are the cases at their edges.
 | P5 | A gateway passes its datagrams or bytes in any stretch as long as its round, or sends over 1,200 bytes at once. A table grows past 2,048 pointers by anything but planting. Only the simulator meters across a restart |
 | P6 | By P2's bound, a join is unacknowledged, or an overloaded fleet is not repaired. A lookup loops: it takes as many hops as there are gateways, or over 16 (unless it was walking along a line that was still being rebuilt) |
 | P7 | By P2's bound, the sides of a healed partition are still apart |
-| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before (also before a crash), or a block stood and the outage did outlast a fade. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since the last datagram that could still be on its way, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two |
+| P8 | Any other denial with no excuse. That includes a target that was paused or partitioned off under 1.5 s before, which may yet be a fade, unless a fade had silenced it before (also before a crash), or a block stood and the outage did outlast a fade. Or not-found from a gateway that has not joined or has no neighbor. Or, with no possible witness on one side of the id: not-found from a gateway that has been alone since the last datagram that could still be on its way, or within 1.5 s of the target's going silent, unless it said goodbye or an excuse already covered it. Planted garbage and heals excuse the last two. Or an unmarked denial that [the clause on heals](#the-clause-on-heals-and-p9s-exception) forbids |
 | P9 | Any other refusal with no excuse |
 | `target` | A phase's `converged_by_ms` is missed, and P2's bound is not |
 | `crash` | An agent process ended by itself |
@@ -134,12 +134,28 @@ The search found two denials that the promise allows and the checker did not. Re
 | Looser | The faults of a gateway's only link excused nothing, unless it died | Where blocks leave just one gateway that reaches the target, its outage or bad link excuses as the target's would. Its fade does not |
 | Stricter | Any pause of the target excused 30 s | Only one of over 1.5 s, or within 1.5 s of other trouble on its link. A shorter one is a machine short of CPU |
 | Stricter | A pause, bad link or isolation excused a gateway that had since restarted and been acknowledged | Only what befell this run of it |
-| Stricter | The origin's bad link excused any denial | Not of a gateway that started while that link was bad. Without this, a neighbor that was deaf for 15 s could deny a returner unnoticed |
+| Stricter | The origin's bad link excused any denial | It excuses none, as P8 has it. For 0.3.0 it was only narrowed, to targets that had not started meanwhile |
 | Stricter | A black start excused all denials until the overlay was exact | Only refusals, and denials of those not yet acknowledged |
 
 It is stricter than the words in two places. A steal excuses no denial even if it stalls a gateway for over 1.5 s, since the record has no stalls.
 And a fade of a gateway's only link is not added to a fade of its own. Islands that return apart after a black start, and know of each other only by a
 lost address, would also be blamed for what is really a heal. That has not happened in 500 searched black starts.
+
+## The clause on heals, and P9's exception
+
+56ad384 reported a false outage, unmarked, in every heal of a control center's cut, and the checker passed it: a heal excused every denial until the overlay was exact, and the record had no marks.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where is the mark stored? | A new format, or a bit in the stored outcome | The bit. Earlier records open as they are, and have no marks, so the clause never applies to them |
+| Requests come in no order, so how is "has marked" known? | Judge the denials afterwards, or read the requests twice | Twice, and only if a partition has a small side. Judged afterwards, a denial would not count as 10 s in the measure |
+| What is three quarters? | Of the scenario's rows, or of those that run | The far side counts only those that were findable as the cut began, and the near side all that may have run during it |
+| What still excuses? | | Garbage in the origin's overlay, and a restart of the origin, until it marks again. After the heal, also the target's own trouble, a block or another cut |
+
+A watch's `down` and `synced` can both give the mark and owe it. A cut that is made of blocks is not held to the clause.
+
+P9 lets a gateway that has just said that it is short of CPU be waited for longer. The record does not show what it said, so a pause or a steal in the last 10 s stands for that.
+The excuse covers only ranges that hold it, that are sent while it is silent, and within 20 s of its falling so. A gateway that stalls and runs on earns nothing.
 
 ## Scenarios
 
