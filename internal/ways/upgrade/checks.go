@@ -84,10 +84,13 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 	for ; err == nil && len(stragglers) > 0; stragglers = stragglers[1:] {
 		err = persist(ctx, func() error {
 			still, err := stragglersIn(fernmoor.Prefix(stragglers[0].id, 64))
-			if len(still) > 0 {
-				return fmt.Errorf("gateway %s %s, and %d more may be behind", still[0].id, still[0].why, len(stragglers)-1)
+			switch {
+			case len(still) == 0:
+				return err
+			case len(stragglers) == 1:
+				return fmt.Errorf("gateway %s %s", still[0].id, still[0].why)
 			}
-			return err
+			return fmt.Errorf("gateway %s %s, and %d more may be behind", still[0].id, still[0].why, len(stragglers)-1)
 		})
 	}
 	if err != nil {

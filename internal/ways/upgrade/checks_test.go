@@ -97,7 +97,7 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 		"finish, the last":                {mayFinish, true, whole, alone, ""},
 		"finish, no old agent":            {mayFinish, true, standby, nil, ""},
 		"back":                            {mayGoBack, true, whole, whole, ""},
-		"back, a far gateway finished":    {mayGoBack, true, whole, lacksFar, "is missing from the old fleet, and 0 more may be behind: install the earlier package"},
+		"back, a far gateway finished":    {mayGoBack, true, whole, lacksFar, "is missing from the old fleet: install the earlier package"},
 		"back, no new agent":              {mayGoBack, true, nil, whole, ""},
 		"remove, switched here":           {mayRemove, true, whole, whole, "upgrade back"},
 		"remove, switched elsewhere":      {mayRemove, false, whole, whole, "serves its clients from the new fleet"},
