@@ -33,3 +33,6 @@ needs a start that is meant to fail on a busy port and leaves systemd retrying, 
 
 A program that cannot say its version is damaged or foreign, so its package's version decides. Restarts go through `deb-systemd-invoke`, and `finish` waits if `policy-rc.d` forbids them.
 A rollback to 0.2.0 does not ask, because that release's `postinst` restarts the service regardless, and nobody would serve. The test installs with dpkg on an overlay of the machine, with a stand-in for `systemctl`. Real systemd was not run.
+
+Three such machines also went from the real 0.2.0 package to this one and back, with real agents, through each refusal and through read-only mounts of the settings and the data.
+Upgrading the real 0.3.0 package showed that a new comment in `agent.toml` makes dpkg stop and ask on every gateway, so a test now pins that file.
