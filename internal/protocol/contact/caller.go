@@ -27,6 +27,9 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Nonce == 0 {
 		return
 	}
+	if m.Knock && !m.Joined {
+		c.Knocks.rise(host)
+	}
 	if m.Knock && m.Joined && !c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
 		// A seed is knocked on for ever, and keeps nothing of it. If the two are apart, the echo lets the caller join them.
 		// A busy one stays silent, and is knocked on again.
@@ -58,8 +61,11 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 // SpareHub stops trying an address that is known to have heard this gateway and passed it on.
 // Thousands may hold it as their only pointer, and all their tries would fill its link for ever.
 func (c *Contacts) SpareHub(address netip.AddrPort) {
-	c.Knocks.ease()
-	c.Knocks.hear(address)
+	// Callers are passed on unconfirmed, and a host may be too busy to take the call that follows. It needs the seed's own answer.
+	if c.Knocks.rise(inCrowd); !c.Knocks.insists() {
+		c.Knocks.ease()
+		c.Knocks.hear(address)
+	}
 	if i := slices.IndexFunc(c.candidates.active, func(k *candidate) bool { return k.Address == address && k.duty == held && k.overdue() }); i >= 0 {
 		c.candidates.giveUp(c.candidates.active[i])
 	}

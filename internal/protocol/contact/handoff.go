@@ -2,6 +2,7 @@ package contact
 
 import (
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -19,6 +20,11 @@ type Courier struct {
 
 // handoffReserve is the size of a Handoff without its pointers.
 const handoffReserve = 33 + wire.MaxFrameBytes
+
+// HoldsLinks reports whether some candidate has yet to be proved or handed on.
+func (co *Courier) HoldsLinks() bool {
+	return slices.ContainsFunc(co.candidates.active, func(k *candidate) bool { return k.duty == held || k.duty == passing })
+}
 
 // PassOnCallers sends strangers on in batches when there are too many to answer,
 // and with them those that others passed on. Nothing is kept: a stranger calls again.

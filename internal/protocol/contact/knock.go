@@ -74,7 +74,11 @@ func (ks *Knocks) Knock(share pacer.Share) {
 			// Thousands may have started together, and a seed that they all keep trying can answer none.
 			k.wait = max(k.wait, fleetEvery/16)
 		}
-		ks.knock(k, seedEvery, share)
+		if !k.alive && ks.insists() {
+			ks.knock(k, isolatedKnock, share)
+		} else {
+			ks.knock(k, seedEvery, share)
+		}
 	}
 	for _, k := range lost {
 		switch {
@@ -119,8 +123,15 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 
 // leavesToOthers draws whether to skip a knock on a seed. When a whole fleet starts from its disks, a few knocks
 // from each part are enough to join the parts, and those of all would keep the seed itself from its neighbors.
+// A novice calls only those that it awaits, since each answer is handed on, which keeps a new fleet from coming to rest.
 func (ks *Knocks) leavesToOthers(k *candidate) bool {
-	return k.lostAt == 0 && !ks.table.Anchored() && ks.self.Random.Float64()*ks.table.FleetSize() > knockersInPart
+	switch {
+	case k.lostAt != 0 || ks.table.Anchored():
+		return false
+	case ks.Novice() && len(ks.table.Neighbors) > 0:
+		return k.alive || !ks.insists()
+	}
+	return ks.self.Random.Float64()*ks.table.FleetSize() > knockersInPart
 }
 
 // answer finds the knock with this nonce. A lost peer leaves the table, so

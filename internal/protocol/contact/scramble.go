@@ -19,6 +19,7 @@ func (c *Contacts) Scramble(s base.Scrambler) {
 		})
 	}
 	t.changed, c.rescanAt, c.blocked, c.gapBlocked = s.Flag(), s.Time(), s.Flag(), s.Flag()
+	t.standing = standing(s.Either(s.Uint64N(uint64(veteran) + 1)))
 	c.retried, c.outage, c.Courier.passedAt = s.Pointer(), s.Range(), s.Time()
 	if s.IntN(8) == 0 {
 		c.Twin.yielding = yielding{yielded: s.IntN(8) > 0, address: s.Pointer().Address, challenge: s.Challenge(), dueAt: s.Time()}

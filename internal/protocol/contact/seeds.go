@@ -8,6 +8,39 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
+// standing is what a gateway knows of its part in a start. It only rises.
+type standing uint8
+
+const (
+	// novice has never counted a fleet, so its seeds may be the only link between two parts of a new one.
+	novice standing = iota
+	// inCrowd is a novice that a hub has passed on. Many others call the same seeds.
+	inCrowd
+	// host is a novice that others have for their seed. Its own seeds may be the only link of them all.
+	host
+	// veteran remembers a fleet.
+	veteran
+)
+
+// RecallFleet notes that an earlier run has counted the fleet.
+func (ks *Knocks) RecallFleet() { ks.rise(veteran) }
+
+func (ks *Knocks) rise(to standing) { ks.candidates.standing = max(ks.candidates.standing, to) }
+
+// Novice reports whether the gateway started with no memory of a fleet.
+func (ks *Knocks) Novice() bool { return ks.candidates.standing < veteran }
+
+// insists reports whether each seed must answer this very gateway, or be given up, before a fleet is founded.
+func (ks *Knocks) insists() bool {
+	return ks.Novice() && ks.candidates.standing != inCrowd && !ks.table.Anchored()
+}
+
+// AwaitsSeed reports whether a seed that the gateway insists on has yet to answer.
+func (ks *Knocks) AwaitsSeed() bool {
+	silent, _ := ks.countSeeds()
+	return silent > 0 && ks.insists()
+}
+
 // MostSeedsSilent reports whether over half of the seeds have not answered since the start.
 // A name that has no address yet is silent, and the gateway's own address is no seed.
 func (ks *Knocks) MostSeedsSilent() bool {

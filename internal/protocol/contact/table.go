@@ -22,6 +22,8 @@ type table struct {
 	lost, seeds []*candidate
 	// unresolved counts the seeds that have no address yet.
 	unresolved uint8
+	// standing says how much rests on the seeds' answers.
+	standing standing
 	// changed asks for a new selection among the active.
 	changed bool
 }

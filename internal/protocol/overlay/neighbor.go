@@ -31,6 +31,9 @@ type Neighbor struct {
 	edge edge
 	// Joining: it has said that it is not acknowledged yet. Blocked: it has said that it needs a relay for one of its neighbors.
 	Joining, Blocked bool
+	// Rested: it has said that it and all who report to it are ready to found a fleet.
+	// Fellow: it has been Joining at some time since it became a neighbor.
+	Rested, Fellow bool
 	// viewDigest is that of its view as held here.
 	viewDigest uint32
 

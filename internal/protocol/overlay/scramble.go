@@ -16,7 +16,7 @@ func (t *Table) Scramble(s base.Scrambler) {
 		*n = Neighbor{
 			Pointer: n.Pointer, Slot: [...]uint16{n.Slot, n.Slot, uint16(s.Uint64N(slots)), uint16(s.Uint32())}[s.IntN(4)],
 			Bits: skipplus.Bits(s.Uint64()), Boot: s.Either(n.Boot), Counter: uint32(s.Either(1<<32 - 1)), Echo: s.Uint32(),
-			edge: edge(s.Either(s.Uint64N(uint64(edgeStates)))), Joining: s.Flag(), Blocked: s.Flag(),
+			edge: edge(s.Either(s.Uint64N(uint64(edgeStates)))), Joining: s.Flag(), Blocked: s.Flag(), Rested: s.Flag(), Fellow: s.Flag(),
 			viewDigest: uint32(s.Either(uint64(n.viewDigest))), told: junkView(s), TellAt: s.Time(),
 		}
 		n.Scramble(s)

@@ -138,6 +138,7 @@ func TestAFewFoundAFleetLaterWhileAnyHasASilentSeed(t *testing.T) {
 		"a neighbor's": func(r *rig) { r.says[near] = wire.Standing{Unanswered: wire.SpanOf(safety.Patience)} },
 	} {
 		r := newRig(t, false, near)
+		r.Contacts.Knocks.RecallFleet()
 		r.Neighbor(near).Joining, r.says[near] = true, wire.Standing{}
 		spoil(r)
 		r.pass(moment)
@@ -151,7 +152,7 @@ func TestAFewFoundAFleetLaterWhileAnyHasASilentSeed(t *testing.T) {
 
 func TestNoFleetIsFoundedUntilTheAdjacentNeighborsHaveStoppedChanging(t *testing.T) {
 	r := newRig(t, false, edge)
-	r.Neighbor(edge).Joining, r.says[edge], r.says[near] = true, wire.Standing{}, wire.Standing{}
+	r.Neighbor(edge).Joining, r.says[edge], r.says[near] = true, wire.Standing{Rested: true}, wire.Standing{Rested: true}
 	r.pass(spread - time.Second)
 	r.meet(near)
 	r.Neighbor(near).Joining = true

@@ -71,6 +71,7 @@ type Tenure struct {
 	// shatteredAt is when many neighbors were last silent at once.
 	shatteredAt base.Time
 	join        join
+	founding    founding
 }
 
 // former is a gateway that was lately in range and is no neighbor. It goes on ending ranges until the tenure beyond it is old enough.
@@ -86,7 +87,7 @@ type former struct {
 
 // New returns the tenure of a gateway that has just started, which is none.
 func New(parts Parts) Tenure {
-	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now, shatteredAt: base.LongAgo}
+	return Tenure{Parts: parts, since: base.Never, heardAt: parts.Self.Now, shatteredAt: base.LongAgo, founding: founding{restedAt: base.Never, stirredAt: base.LongAgo}}
 }
 
 // needs returns how long an id must have lain in range.
@@ -241,5 +242,6 @@ func (t *Tenure) Audit() {
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt, t.shatteredAt, t.blocked = s.Time(), s.Time(), s.Time(), s.Flag()
 	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
+	t.founding = founding{s.Time(), s.Flag(), s.Time(), s.Time(), s.Flag()}
 	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }

@@ -12,6 +12,8 @@ type Standing struct {
 	Unsure, Unlisted, Unanswered Span
 	// Blocked: the sender reaches one of its neighbors only through a relay.
 	Blocked bool
+	// Rested: the receiver is the sender's lowest neighbor, and the sender and all who report so to it are ready to found a fleet.
+	Rested bool
 }
 
 func (m *Standing) fields(c *codec) {
@@ -19,7 +21,7 @@ func (m *Standing) fields(c *codec) {
 	integer(c, &m.Unsure, 1)
 	integer(c, &m.Unlisted, 1)
 	integer(c, &m.Unanswered, 1)
-	c.flags(&m.Blocked)
+	c.flags(&m.Blocked, &m.Rested)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.

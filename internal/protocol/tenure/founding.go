@@ -1,0 +1,130 @@
+package tenure
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+// founding finds out that gateways which have never been in a fleet have all sorted themselves into one.
+//
+// No gateway can see that from its own table: a part of the fleet may be exact while one far member still calls the rest.
+// So each reports to its parent, which is its lowest neighbor, whether it and all below it in that tree are at rest.
+// Only the lowest gateway has no parent. It founds the fleet, and the word goes back down the tree.
+type founding struct {
+	// restedAt is since when this gateway and all below it have been at rest, or never.
+	restedAt base.Time
+	// told is what the parent was last sent, at toldAt.
+	told   bool
+	toldAt base.Time
+	// stirredAt is when a neighbor was last gained among gateways that are short of CPU.
+	stirredAt base.Time
+	// metFleet: it has had a neighbor that was acknowledged before they met.
+	metFleet bool
+}
+
+// stir follows a new neighbor of a gateway that knows of no fleet. Where work waits for the processor,
+// a still line beside this gateway says little of the rest, so every change counts.
+func (t *Tenure) stir(n *overlay.Neighbor) {
+	if n == t.Table.Adjacent(base.SideOf(t.Self.ID, n.ID)) {
+		t.since = base.Never // no fleet is founded where the line is still sorting itself
+	}
+	if t.Self.Lag > 0 || slices.ContainsFunc(t.Table.Neighbors, (*overlay.Neighbor).Lagging) {
+		t.founding.stirredAt = t.Self.Now
+	}
+}
+
+// hearFounder takes in a neighbor's word. If that is of another fleet, the place found so far was among the wrong gateways.
+func (t *Tenure) hearFounder(n *overlay.Neighbor, rested bool) {
+	n.Rested, n.Fellow = rested, n.Fellow || n.Joining
+	if !t.Self.Joined && !n.Fellow && !t.founding.metFleet {
+		t.since, t.founding.metFleet = base.Never, true
+	}
+}
+
+// parent returns nil for the lowest gateway. There must be a neighbor.
+func (t *Tenure) parent() *overlay.Neighbor {
+	if lowest := t.Table.Neighbors[0]; lowest.ID < t.Self.ID {
+		return lowest
+	}
+	return nil
+}
+
+// reportRest returns what a neighbor is told.
+func (t *Tenure) reportRest(n *overlay.Neighbor) bool {
+	if t.Self.Joined || n != t.parent() {
+		return false
+	}
+	f := &t.founding
+	f.told, f.toldAt = f.restedAt != base.Never, t.Self.Now
+	return f.told
+}
+
+// reviewRest keeps the parent up to date. It repeats itself, since a report may be lost and a parent may be new.
+func (t *Tenure) reviewRest() {
+	f, now := &t.founding, t.Self.Now
+	f.stirredAt = min(f.stirredAt, now)
+	rested := !t.Table.Anchored() && t.atRest() && t.childrenRested()
+	if rested {
+		f.restedAt = min(f.restedAt, now)
+	} else {
+		f.restedAt = base.Never
+	}
+	repeat := rested && (now-f.toldAt).Abs() >= base.AdjacentEvery
+	if parent := t.parent(); parent != nil && (rested != f.told || repeat) {
+		t.Detector.Probe(parent)
+	}
+}
+
+// atRest reports whether nothing that this gateway holds or awaits could still change the line.
+func (t *Tenure) atRest() bool {
+	if t.since == base.Never || len(t.join.obstacles) > 0 || t.Contacts.Courier.HoldsLinks() || !t.hasTriedOthers() {
+		return false
+	}
+	return !slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() })
+}
+
+// childrenRested reports whether all neighbors whose views have nobody lower than this gateway have reported rest.
+func (t *Tenure) childrenRested() bool {
+	hints := &t.Table.Hints
+	lower := hints.Entries[:hints.Search(t.Self.ID)]
+	for n := range t.Table.Neighbors.Outward(t.Self.ID, base.Right) {
+		if !n.Rested && !slices.ContainsFunc(lower, func(h overlay.Hint) bool { return h.Holder == n.Slot }) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasTriedOthers reports whether this gateway, and the few that it may be alone with, have nobody left to try.
+func (t *Tenure) hasTriedOthers() bool {
+	now := t.Self.Now
+	awaitsSeed := t.Contacts.Knocks.AwaitsSeed() && now < t.since+safety.Patience
+	return !awaitsSeed && now >= t.join.foundAt && t.triesOthersFor() == 0 && !t.Contacts.Unsettled()
+}
+
+// mayFound reports whether a gateway that has found its place, and no acknowledged neighbor, may acknowledge itself.
+// One that remembers its fleet need not wait for the rest, which may be dark for hours: the census marks what it denies meanwhile.
+func (t *Tenure) mayFound() bool {
+	now := t.Self.Now
+	switch {
+	case !t.hasTriedOthers():
+		return false
+	case !t.Contacts.Knocks.Novice():
+		return true
+	case t.parent() == nil && now >= t.founding.restedAt+t.needs(Recent):
+		return true // a report of unrest that was on its way has had time to come
+	}
+	return now >= max(t.since, t.founding.stirredAt)+safety.Unfounded(t.needs(Recent))
+}
+
+// tellChildren passes an acknowledgement down the tree.
+func (t *Tenure) tellChildren() {
+	for _, n := range t.Table.Neighbors {
+		if n.Rested {
+			t.Detector.Probe(n)
+		}
+	}
+}

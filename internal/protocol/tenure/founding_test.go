@@ -1,0 +1,103 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const lower = own - 10
+
+// novices returns a gateway whose neighbors are all unacknowledged, and at rest.
+func novices(t *testing.T, neighbors ...skipplus.ID) *rig {
+	r := newRig(t, false)
+	for _, id := range neighbors {
+		r.meetNovice(id)
+	}
+	return r
+}
+
+func (r *rig) meetNovice(id skipplus.ID) {
+	r.meet(id)
+	r.Neighbor(id).Joining, r.says[id] = true, wire.Standing{Rested: true}
+}
+
+func (r *rig) reportsRest(to skipplus.ID) bool {
+	var m wire.Standing
+	r.tenure.Describe(r.Neighbor(to), &m)
+	return m.Rested
+}
+
+func TestOnlyTheLowestGatewayFoundsAFleetAndOnlyOnceAllAreAtRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		arrange func(*rig)
+		founds  bool
+	}{
+		"all are at rest":                 {func(*rig) {}, true},
+		"one is not":                      {func(r *rig) { r.says[edge] = wire.Standing{} }, false},
+		"there is a lower one":            {func(r *rig) { r.meetNovice(lower) }, false},
+		"it has a link to hand on":        {func(r *rig) { r.Contacts.Introduce([]wire.Pointer{coretest.Peer(beyond)}) }, false},
+		"one is not, but it has a memory": {func(r *rig) { r.says[edge] = wire.Standing{}; r.Contacts.Knocks.RecallFleet() }, true},
+	} {
+		r := novices(t, near, edge)
+		c.arrange(r)
+		r.pass(spread + time.Second)
+		r.mustBeJoined(name, c.founds)
+		r.pass(long)
+		r.mustBeJoined(name+", in the end", true)
+	}
+}
+
+func TestRestIsReportedToTheParentAndWaitsOnlyForChildren(t *testing.T) {
+	r := novices(t, lower, near)
+	r.says[near] = wire.Standing{}
+	if r.pass(moment); r.reportsRest(lower) {
+		t.Error("it does not wait for its child")
+	}
+	r.Show(near, lower)
+	r.Neighbor(near).Joining = true
+	if r.pass(moment); !r.reportsRest(lower) || r.reportsRest(near) {
+		t.Errorf("with no child, it reports to its parent: %v, and to the other: %v", r.reportsRest(lower), r.reportsRest(near))
+	}
+}
+
+func TestAFounderWaitsForUnrestThatMayBeOnItsWay(t *testing.T) {
+	r := novices(t, near)
+	r.says[near] = wire.Standing{}
+	r.pass(spread)
+	r.says[near] = wire.Standing{Rested: true}
+	r.pass(safety.LongestFade)
+	r.mustBeJoined("at once", false)
+	r.pass(spread / 2)
+	r.mustBeJoined("later", true)
+}
+
+func TestWhileGatewaysLagEveryNewNeighborPutsOffAFoundingWithoutWord(t *testing.T) {
+	for _, lag := range []time.Duration{0, 200 * time.Millisecond} {
+		r := novices(t, lower, near)
+		r.pass(safety.Patience)
+		r.Self.Lag = lag
+		r.meetNovice(edge)
+		r.pass(safety.Patience)
+		r.mustBeJoined("with a lag of "+lag.String(), lag == 0)
+	}
+}
+
+func TestAPlaceAmongFoundersDoesNotCountInAFleetThatTurnsUp(t *testing.T) {
+	for _, stranger := range []bool{false, true} {
+		r := novices(t, lower, near)
+		r.pass(spread + time.Second)
+		if stranger {
+			r.meet(edge)
+			r.says[edge] = wire.Standing{}
+		} else {
+			r.Show(lower)
+		}
+		r.pass(moment)
+		r.mustBeJoined("beside an acknowledged gateway", !stranger)
+	}
+}
