@@ -29,7 +29,11 @@ type linkFault struct {
 func newFaultState(w *World) faultState {
 	state := faultState{undo: map[linkFault][]func(){}}
 	for _, n := range w.nodes {
-		state.firstDisks = append(state.firstDisks, n.disk)
+		first := n.disk
+		if n.core != nil {
+			first.fleet = n.core.Fleet()
+		}
+		state.firstDisks = append(state.firstDisks, first)
 	}
 	return state
 }
@@ -107,8 +111,9 @@ func (p *Player) start(n *Node, fault scenario.Fault) {
 	case scenario.DiskEmpty:
 		n.SetDisk(nil)
 	case scenario.DiskStale:
-		n.SetDisk(p.faults.firstDisks[n.index].peers)
-		n.disk.roster = p.faults.firstDisks[n.index].roster
+		first := p.faults.firstDisks[n.index]
+		n.SetDisk(first.peers)
+		n.disk.fleet, n.disk.roster = first.fleet, first.roster
 	case scenario.DiskTorn:
 		n.TearDisk()
 	case scenario.DiskKept:
