@@ -25,10 +25,12 @@ const (
 // wherever their ids lie. So the neighbors' views are a head count of a few dozen
 // cells from all over the fleet, and cost no message.
 func count(table *overlay.Table) int {
-	if len(table.Neighbors) == 0 {
+	// One that is presumed dead has no view any more, and others may have given their verdicts on it.
+	living := slices.DeleteFunc(slices.Clone(table.Neighbors), (*overlay.Neighbor).PresumedDead)
+	if len(living) == 0 {
 		return 1
 	}
-	s := sampleOf(table)
+	s := sampleOf(living, table.Hints.Entries)
 	depth := 0
 	for depth < maxDepth && s.matesAt(depth+1) >= mates {
 		depth++
@@ -39,15 +41,15 @@ func count(table *overlay.Table) int {
 		deeper := (above - mates) / (above - s.matesAt(depth+1))
 		estimate += deeper * (s.fleetAt(depth+1) - estimate)
 	}
-	return max(int(math.Round(estimate)), 1+len(table.Neighbors))
+	return max(int(math.Round(estimate)), 1+len(living))
 }
 
 // sample holds, for each depth, the cells that have a neighbor and the gateways known in them.
 type sample struct{ cells, known [maxDepth + 1]int }
 
-func sampleOf(table *overlay.Table) (s sample) {
-	tops := make([]uint16, len(table.Neighbors))
-	for i, n := range table.Neighbors {
+func sampleOf(neighbors overlay.Neighbors, hints []overlay.Hint) (s sample) {
+	tops := make([]uint16, len(neighbors))
+	for i, n := range neighbors {
 		tops[i] = overlay.TopBits(n.Bits)
 	}
 	slices.Sort(tops)
@@ -58,7 +60,6 @@ func sampleOf(table *overlay.Table) (s sample) {
 		}
 	}
 	s.known[maxDepth] = len(tops)
-	neighbors, hints := table.Neighbors, table.Hints.Entries
 	for i, hint := range hints {
 		for len(neighbors) > 0 && neighbors[0].ID < hint.ID {
 			neighbors = neighbors[1:]
