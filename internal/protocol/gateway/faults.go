@@ -26,6 +26,7 @@ func (g *Gateway) Scramble(now Time, random *rand.Rand, junk []wire.Pointer) {
 	g.pacer.Scramble(s)
 	g.table.Scramble(s)
 	g.census.Scramble(s)
+	g.mark.Scramble(s)
 	g.inquiries.Scramble(s)
 	g.detector.Scramble(s)
 	g.contacts.Scramble(s)

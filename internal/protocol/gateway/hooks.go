@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -42,6 +43,10 @@ func (h *hooks) Unsighted(id skipplus.ID) {
 }
 
 func (h *hooks) Yielded() { h.tenure.Restart() }
+
+func (h *hooks) Stable() bool { return (*Gateway)(h).stable() }
+
+func (h *hooks) Link() safety.Link { return h.tenure.Link() }
 
 func (h *hooks) Accompany(n *overlay.Neighbor) {
 	var m wire.Standing

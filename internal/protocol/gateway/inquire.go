@@ -54,10 +54,10 @@ func (h *hooks) Commissioned(c Commission) {
 	}
 }
 
-func (h *hooks) Inquired(tag uint64, condition *wire.Condition) {
+func (h *hooks) Inquired(tag uint64, began Time, condition *wire.Condition) {
 	switch {
 	case condition != nil:
-		h.driver.Answer(Answer{Tag: tag, Outcome: Found, Condition: condition, Partitioned: condition.Findings.Listed && h.census.Reach().Partitioned()})
+		h.driver.Answer(Answer{Tag: tag, Outcome: Found, Condition: condition, Partitioned: condition.Findings.Listed && h.mark.Since(began)})
 	case h.farewell.begun:
 		h.driver.Answer(Answer{Tag: tag, Reason: ReasonStopping})
 	default:

@@ -34,7 +34,7 @@ type Hooks interface {
 	// Commissioned passes on a request for a page. It may be a repeat.
 	Commissioned(Commission)
 	// Inquired ends an inquiry. The condition is nil if none came in time.
-	Inquired(tag uint64, condition *wire.Condition)
+	Inquired(tag uint64, began base.Time, condition *wire.Condition)
 }
 
 // Commission is a gateway's request for the findings on the first page of a range.
@@ -60,10 +60,10 @@ type inquiry struct {
 
 // request is what the client asked, which is not protocol state.
 type request struct {
-	tag      uint64
-	to       wire.Pointer
-	collect  *skipplus.Range
-	deadline base.Time
+	tag             uint64
+	to              wire.Pointer
+	collect         *skipplus.Range
+	began, deadline base.Time
 }
 
 // New returns a gateway's inquiries, with none under way.
@@ -76,11 +76,11 @@ func (q *Inquiries) Start(tag uint64, to wire.Pointer, collect *skipplus.Range, 
 	switch {
 	case to.ID == q.self.ID && collect == nil:
 		own := q.hooks.Describe()
-		q.hooks.Inquired(tag, &own)
+		q.hooks.Inquired(tag, q.self.Now, &own)
 	case len(q.open) >= MaxOpen:
 		return false
 	default:
-		q.open = append(q.open, inquiry{request: request{tag, to, collect, q.self.Now + timeout}, nonce: q.self.Nonce()})
+		q.open = append(q.open, inquiry{request: request{tag, to, collect, q.self.Now, q.self.Now + timeout}, nonce: q.self.Nonce()})
 		q.try(&q.open[len(q.open)-1], false)
 	}
 	return true
@@ -129,7 +129,7 @@ func (q *Inquiries) end(chosen func(inquiry) bool, condition *wire.Condition) {
 		if !chosen(i) {
 			return false
 		}
-		q.hooks.Inquired(i.tag, condition)
+		q.hooks.Inquired(i.tag, i.began, condition)
 		return true
 	})
 }

@@ -29,10 +29,12 @@ func newAsker() *asker {
 	return a
 }
 
-func (a *asker) Describe() wire.Condition                       { return wire.Condition{Stable: true} }
-func (a *asker) Commissioned(Commission)                        {}
-func (a *asker) Detour(netip.AddrPort, wire.Message)            {}
-func (a *asker) Inquired(tag uint64, condition *wire.Condition) { a.ended[tag] = condition }
+func (a *asker) Describe() wire.Condition            { return wire.Condition{Stable: true} }
+func (a *asker) Commissioned(Commission)             {}
+func (a *asker) Detour(netip.AddrPort, wire.Message) {}
+func (a *asker) Inquired(tag uint64, _ base.Time, condition *wire.Condition) {
+	a.ended[tag] = condition
+}
 
 // sent advances to a time, and returns how many datagrams that queued.
 func (a *asker) sent(at base.Time) int {

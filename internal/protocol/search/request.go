@@ -87,8 +87,10 @@ type Answer struct {
 	Silent []wire.Pointer
 	// Conflict has two entries for each gateway of the answer whose id another uses too: itself, then the other.
 	Conflict []wire.Pointer
-	// Partitioned, with NotFound or Complete, says that this gateway reaches less than half of the fleet it knew.
+	// Partitioned, with NotFound or Complete, says that this gateway reached less than half of the fleet it knew,
+	// or had yet to recover from that, at some time since the request Began.
 	Partitioned bool
+	Began       time.Duration
 
 	// Condition is what an inquiry has found.
 	Condition *wire.Condition

@@ -78,7 +78,7 @@ func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skippl
 }
 
 func (ss *Searches) answerOf(s *search, living []wire.Pointer, part skipplus.Range) Answer {
-	answer := Answer{Tag: s.waiters[0].tag, Outcome: Complete, Conflict: s.conflicts(living), Path: s.word.Path}
+	answer := Answer{Tag: s.waiters[0].tag, Outcome: Complete, Began: s.began, Conflict: s.conflicts(living), Path: s.word.Path}
 	switch {
 	case s.purpose == wire.List:
 		answer.Members, answer.Silent = living, ss.silentIn(s, part)

@@ -71,7 +71,7 @@ func (w *Watcher) askAll() {
 	for _, m := range slices.Backward(w.members) {
 		next = min(next, m.askAt)
 		if m.silent() && !w.covered.contains(m.ID) {
-			w.remove(m, ReasonSilent) // a flank needs no search, as no client hears of it
+			w.remove(m, ReasonSilent, w.Partitioned()) // a flank needs no search, as no client hears of it
 		}
 	}
 	w.dueAt = min(w.dueAt, max(next, w.limiter.opensAt))
@@ -151,8 +151,8 @@ func (w *Watcher) OnGoodbye(goodbye *wire.Goodbye) {
 	switch m := w.members.find(goodbye.ID); {
 	case m == nil || m.run == 0 || m.boot != goodbye.Boot:
 	case goodbye.Power:
-		w.remove(m, ReasonPower)
+		w.remove(m, ReasonPower, w.Partitioned())
 	default:
-		w.remove(m, ReasonLeft)
+		w.remove(m, ReasonLeft, w.Partitioned())
 	}
 }

@@ -43,7 +43,9 @@ type rig struct {
 	deaf    bool
 	refusal search.Reason
 	full    bool
-	spread  wire.Span
+	// marked: searches come back marked as partitioned.
+	marked bool
+	spread wire.Span
 
 	asked    []search.RangeRequest
 	searches int
@@ -114,7 +116,7 @@ func (r *rig) Lookup(request search.LookupRequest) {
 func (r *rig) Range(request search.RangeRequest) { r.asked = append(r.asked, request) }
 
 func (r *rig) answerSearch(request search.RangeRequest) {
-	answer := search.Answer{Tag: request.Tag, Outcome: search.Complete}
+	answer := search.Answer{Tag: request.Tag, Outcome: search.Complete, Partitioned: r.marked}
 	for _, id := range r.listed {
 		if request.Range.Contains(id) && (request.Limit == 0 || len(answer.Members) < request.Limit) {
 			answer.Members = append(answer.Members, coretest.Peer(id))
@@ -206,6 +208,9 @@ func (r *rig) watch(tag uint64, ranges ...skipplus.Range) error {
 		text := [...]string{"up", "suspect", "down", "synced", "stale"}[e.Kind]
 		if e.Run != 0 {
 			text = fmt.Sprintf("%s %d.%d", text, e.Gateway.ID, e.Run)
+		}
+		if e.Partitioned {
+			text += " marked"
 		}
 		r.events = append(r.events, strings.TrimSpace(text+" "+e.Reason))
 	}})

@@ -143,9 +143,9 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 }
 
 // remove tells the clients that a member is down, and forgets it.
-func (w *Watcher) remove(m *member, reason string) {
+func (w *Watcher) remove(m *member, reason string, partitioned bool) {
 	event := m.event(Down)
-	event.Partitioned, event.Reason = w.Partitioned(), reason
+	event.Partitioned, event.Reason = partitioned, reason
 	w.tell(m, event)
 	from, to := w.members.bounds(skipplus.Only(m.ID))
 	w.members = slices.Delete(w.members, from, to)

@@ -180,7 +180,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			s.ids.To = answer.Next - 1
 		}
 		w.searches.failures = 0
-		w.onAbsent(s, found)
+		w.onAbsent(s, found, answer.Partitioned)
 	case !s.lookup:
 		w.listLater(s.ids, string(answer.Reason))
 	case m != nil && m.doubted():
@@ -205,7 +205,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 
 // onAbsent removes the members that a search has left out. One that was in no doubt
 // may only be waiting to be acknowledged, so it is asked, and searched for once more.
-func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer) {
+func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer, partitioned bool) {
 	for _, m := range slices.Clone(w.members.within(s.ids)) {
 		_, listed := slices.BinarySearchFunc(found, m.ID, func(p wire.Pointer, id skipplus.ID) int { return cmp.Compare(p.ID, id) })
 		switch {
@@ -214,7 +214,7 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer) {
 			w.require(m)
 			w.doubt(m)
 		default:
-			w.remove(m, ReasonSilent)
+			w.remove(m, ReasonSilent, partitioned)
 			defer w.doubtBeside(m.ID, m.doubtedAt) // once the rest are gone too
 		}
 	}

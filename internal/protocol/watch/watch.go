@@ -106,7 +106,7 @@ type Parts struct {
 	Detector *detector.Detector
 	Tenure   *tenure.Tenure
 	Searcher Searcher
-	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew.
+	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew, or has yet to recover from that.
 	Partitioned func() bool
 }
 

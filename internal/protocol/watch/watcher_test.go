@@ -34,6 +34,14 @@ func TestNewsLeadsToJoinsRestartsAndDeaths(t *testing.T) {
 	r.expect(moment, "down 20.1 left")
 }
 
+func TestADownKeepsTheMarkOfItsSearchThoughTheCutHasHealed(t *testing.T) {
+	r := synced(t)
+	r.marked = true
+	r.stop(30)
+	r.news(40)
+	r.expect(moment, "down 30.1 marked silent")
+}
+
 func TestFalseNewsChangesNothing(t *testing.T) {
 	r := synced(t)
 	for _, next := range []wire.Adjacent{

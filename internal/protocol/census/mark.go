@@ -1,0 +1,96 @@
+package census
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+// Mark says which denials may rest on evidence from the small side of a split.
+//
+// The count is back as soon as one view from the large side has come. But this gateway and the others that were cut off with it
+// still have their tenures then, and requests under way have their words. So the mark lasts until repair has come to rest here,
+// and returns if it stirs again soon after: a slow gateway may be late to the heal, or the cut may be back.
+type Mark struct {
+	self   *base.Self
+	reach  func() Reach
+	repair Repair
+
+	stage stage
+	// healedAt is when the count came back, and stirredAt when repair was last seen at work since.
+	healedAt, stirredAt base.Time
+	// markedAt is the last review at which the mark held.
+	markedAt base.Time
+	// reviewedAt is when the count was last taken, and changes how many changes of neighbors there had been by then.
+	reviewedAt base.Time
+	changes    uint64
+}
+
+// Repair is the overlay's repair as a mark needs it.
+type Repair interface {
+	// Stable reports whether nothing that this gateway knows would change its neighbors.
+	Stable() bool
+	// Link returns what the gateway has measured of itself.
+	Link() safety.Link
+}
+
+type stage uint8
+
+const (
+	whole stage = iota
+	cut
+	healing
+)
+
+// NewMark returns the mark of a gateway that has not been cut off in this run.
+func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
+	return Mark{self: self, reach: reach, repair: repair, markedAt: base.LongAgo, reviewedAt: base.LongAgo}
+}
+
+// Since reports whether the gateway has been marked at any moment since a time.
+func (m *Mark) Since(began base.Time) bool {
+	m.review()
+	return began <= m.markedAt
+}
+
+// Advance follows a cut that has been noticed to its end, and returns when it is next needed.
+func (m *Mark) Advance() base.Time {
+	if m.stage == whole {
+		return base.Never
+	}
+	if (m.self.Now - m.reviewedAt).Abs() >= m.self.Round {
+		m.review()
+	}
+	if m.stage != healing {
+		return base.Never // only a datagram can bring the count back
+	}
+	return m.reviewedAt + m.self.Round
+}
+
+func (m *Mark) review() {
+	now, reach, link := m.self.Now, m.reach(), m.repair.Link()
+	changed := m.changes != m.self.Counters.NeighborChanges
+	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
+	switch {
+	case reach.Partitioned() && m.self.Joined: // every start begins alone
+		m.stage = cut
+	case m.stage == whole:
+	case m.stage != healing || max(m.healedAt, m.stirredAt) > now:
+		m.stage, m.healedAt, m.stirredAt = healing, now, now
+	case now >= m.healedAt+link.LongestHeal():
+		m.stage = whole
+	case changed || !m.repair.Stable() || reach.fallen():
+		m.stirredAt = now
+	}
+	if m.markedAt > now {
+		m.markedAt = base.LongAgo // junk
+	}
+	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {
+		m.markedAt = now
+	}
+}
+
+// Scramble sets all state to junk.
+func (m *Mark) Scramble(s base.Scrambler) {
+	m.stage, m.changes = stage(s.Either(s.Uint64N(uint64(healing)+1))), s.Uint64()
+	m.healedAt, m.stirredAt, m.markedAt, m.reviewedAt = s.Time(), s.Time(), s.Time(), s.Time()
+}

@@ -1,0 +1,74 @@
+package census
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+type marked struct {
+	Mark
+	unstable bool
+	reached  int
+}
+
+func (m *marked) Stable() bool      { return !m.unstable }
+func (m *marked) Link() safety.Link { return safety.Link{} }
+
+// healed returns a gateway whose count has just come back.
+func healed(joined bool) *marked {
+	self, m := &base.Self{Joined: joined, Round: base.DefaultRound}, &marked{}
+	m.Mark = NewMark(self, func() Reach { return Reach{Now: m.reached, Before: 100} }, m)
+	m.Since(0)
+	m.reached = 100
+	return m
+}
+
+func (m *marked) after(period time.Duration) bool {
+	for end := m.self.Now + period; m.self.Now < end; m.Advance() {
+		m.self.Now += m.self.Round
+	}
+	return m.Since(m.self.Now)
+}
+
+func TestAMarkEndsOnlyOnceRepairHasRested(t *testing.T) {
+	rest, longest := safety.Link{}.Repair(), safety.Link{}.LongestHeal()
+	check := func(when string, got, want bool) {
+		t.Helper()
+		if got != want {
+			t.Errorf("%s, marked is %v", when, got)
+		}
+	}
+	check("at a start", healed(false).after(0), false)
+
+	m := healed(true)
+	check("as the count comes back", m.after(rest-time.Second), true)
+	began := m.self.Now
+	check("after a rest", m.after(2*time.Second), false)
+	check("for a request from before that", m.Since(began), true)
+	m.self.Counters.NeighborChanges++
+	check("when a neighbor changes", m.after(rest-time.Second), true)
+	check("after another rest", m.after(2*time.Second), false)
+
+	m = healed(true)
+	m.reached = 60
+	check("while many are still missing", m.after(longest-time.Second), true)
+
+	m = healed(true)
+	m.unstable = true
+	check("while repair goes on", m.after(longest-time.Second), true)
+	check("if it never ends", m.after(2*time.Second), false)
+}
+
+func TestAScrambledMarkClears(t *testing.T) {
+	m := healed(true)
+	coretest.MustScrambleAll(t, &m.Mark, func(s base.Scrambler) {
+		m.Scramble(s)
+		if later := *m; later.after(safety.Link{}.LongestHeal() + time.Second) {
+			t.Errorf("it stays: %+v", later.Mark)
+		}
+	}, nil)
+}
