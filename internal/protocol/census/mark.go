@@ -52,18 +52,23 @@ func (m *Mark) Since(began base.Time) bool {
 	return began <= m.markedAt
 }
 
-// Advance follows a cut that has been noticed to its end, and returns when it is next needed.
+// Healing reports whether the last review found the count back, and the mark still on.
+func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.reviewedAt }
+
+// Advance notices a cut, though nobody asks, and follows it to its end. It returns when it is next needed.
 func (m *Mark) Advance() base.Time {
-	if m.stage == whole {
-		return base.Never
-	}
-	if (m.self.Now - m.reviewedAt).Abs() >= m.self.Round {
+	if m.due() && (m.self.Now-m.reviewedAt).Abs() >= m.self.Round {
 		m.review()
 	}
-	if m.stage != healing {
-		return base.Never // only a datagram can bring the count back
+	if !m.due() {
+		return base.Never
 	}
 	return m.reviewedAt + m.self.Round
+}
+
+// due reports whether there is anything to review. Counting is too dear to do at every turn.
+func (m *Mark) due() bool {
+	return m.stage >= healing || m.self.Joined && m.changes != m.self.Counters.NeighborChanges
 }
 
 func (m *Mark) review() {

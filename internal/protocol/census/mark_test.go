@@ -22,7 +22,9 @@ func (m *marked) Link() safety.Link { return safety.Link{} }
 func healed(joined bool) *marked {
 	self, m := &base.Self{Joined: joined, Round: base.DefaultRound}, &marked{}
 	m.Mark = NewMark(self, func() Reach { return Reach{Now: m.reached, Before: 100} }, m)
-	m.Since(0)
+	self.Counters.NeighborChanges++
+	m.Advance()
+	self.Counters.NeighborChanges++
 	m.reached = 100
 	return m
 }

@@ -126,7 +126,8 @@ func (w *Watcher) vouch(c *client, unsettled memberList) {
 	}
 	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return len(unsettled.within(r)) > 0 || w.searches.lists(r) }) {
 		c.doubtedAt = base.Never
-		if !c.synced && !has(func(m *member) bool { return m.provedAt < c.since }) {
+		// A list made while a cut heals is about to be made again.
+		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) {
 			c.synced, c.stale = true, false
 			c.emit(Event{Kind: Synced, Partitioned: w.partitioned})
 		}

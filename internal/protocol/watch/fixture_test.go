@@ -90,6 +90,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	probes := detector.New(&self, port, &lanes, &table)
 	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
 	r.Partitioned = func() bool { return false }
+	r.Healing = r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.start(members...)
 	return r

@@ -107,7 +107,8 @@ type Parts struct {
 	Tenure   *tenure.Tenure
 	Searcher Searcher
 	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew, or has yet to recover from that.
-	Partitioned func() bool
+	// Healing reports whether it was only the latter.
+	Partitioned, Healing func() bool
 }
 
 // limiter holds a stream of datagrams to half of the budget and of the link. Up to a round may be saved.
