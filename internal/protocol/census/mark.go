@@ -48,7 +48,7 @@ func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
 
 // Since reports whether the gateway has been marked at any moment since a time.
 func (m *Mark) Since(began base.Time) bool {
-	m.review()
+	m.review(true)
 	return began <= m.markedAt
 }
 
@@ -58,7 +58,7 @@ func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.rev
 // Advance notices a cut, though nobody asks, and follows it to its end. It returns when it is next needed.
 func (m *Mark) Advance() base.Time {
 	if m.due() && (m.self.Now-m.reviewedAt).Abs() >= m.self.Round {
-		m.review()
+		m.review(false)
 	}
 	if !m.due() {
 		return base.Never
@@ -71,12 +71,14 @@ func (m *Mark) due() bool {
 	return m.stage >= healing || m.self.Joined && m.changes != m.self.Counters.NeighborChanges
 }
 
-func (m *Mark) review() {
+// review takes a count. In a storm some counts dip below half, so one that nobody has asked for must be lower to begin a mark.
+func (m *Mark) review(asked bool) {
 	now, reach, link := m.self.Now, m.reach(), m.repair.Link()
 	changed := m.changes != m.self.Counters.NeighborChanges
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
+	believed := asked || m.stage != whole || 3*reach.Now < reach.Before
 	switch {
-	case reach.Partitioned() && m.self.Joined: // every start begins alone
+	case reach.Partitioned() && believed && m.self.Joined: // every start begins alone
 		m.stage = cut
 	case m.stage == whole:
 	case m.stage != healing || max(m.healedAt, m.stirredAt) > now:
