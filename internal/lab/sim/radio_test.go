@@ -12,7 +12,7 @@ import (
 
 var poorRadio = link.Profile{DelayMs: 110, JitterMs: 150, Loss: 0.025, KbitS: 90}
 
-// Each call is one try of 3 s.
+// Each call is one try of 3 s. About one in twenty is refused, so it takes some hundreds to tell that from one in ten.
 func TestAFeederOnPoorRadiosIsListedToAnotherSuch(t *testing.T) {
 	f, nodes := convergedFleet(t, 300)
 	feeder, origins := nodes[100:164], nodes[220:260]
@@ -20,7 +20,7 @@ func TestAFeederOnPoorRadiosIsListedToAnotherSuch(t *testing.T) {
 		setLink(n, poorRadio)
 	}
 	f.RunFor(2 * time.Minute)
-	calls := f.finish(f.schedule(30*time.Second, 2, origins, *RangeCall(skipplus.Range{From: feeder[0].ID() - 1, To: feeder[len(feeder)-1].ID() + 1})))
+	calls := f.finish(f.schedule(2*time.Minute, 2, origins, *RangeCall(skipplus.Range{From: feeder[0].ID() - 1, To: feeder[len(feeder)-1].ID() + 1})))
 	refused := 0
 	for _, call := range calls {
 		if call.Answer.Outcome != gateway.Complete {
