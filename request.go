@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -167,7 +168,7 @@ func await(ctx context.Context, start func(time.Duration, func(gateway.Answer)))
 		start(timeoutOf(ctx), func(a gateway.Answer) { answers <- a })
 		select {
 		case answer = <-answers:
-		case <-ctx.Done():
+		case <-deadline.Canceled(ctx): // The core answers in time.
 		}
 	}
 	if answer.Outcome == gateway.Retry && errors.Is(ctx.Err(), context.Canceled) {
@@ -196,10 +197,10 @@ func errorOf(answer gateway.Answer) error {
 }
 
 func timeoutOf(ctx context.Context) time.Duration {
-	deadline, ok := ctx.Deadline()
+	end, ok := ctx.Deadline()
 	if !ok {
 		return DefaultTimeout
 	}
-	left := max(time.Until(deadline), time.Microsecond)
+	left := max(time.Until(end), time.Microsecond)
 	return min(left-min(answerMargin, left/10), MaxTimeout)
 }

@@ -161,6 +161,9 @@ func (a *agent) close() error {
 
 // logWarnings logs each kind of trouble when it begins and when it ends.
 func (a *agent) logWarnings() {
+	if len(a.warned) == 0 && len(a.node.Status().Warnings) == 0 {
+		return
+	}
 	current := a.gateway().Status().Warnings
 	has := func(warnings []fernmoor.Warning, code string) bool {
 		return slices.ContainsFunc(warnings, func(w fernmoor.Warning) bool { return w.Code == code })

@@ -45,6 +45,7 @@ type secretFile struct {
 	// applied is the texts in use, and complaint the last failure that was logged.
 	applied   []string
 	complaint string
+	stamps    stamps
 }
 
 func loadSecrets(settings *config.Settings) (*secrets, error) {
@@ -105,6 +106,17 @@ func (s *secrets) followKeys(path string, n *node.Node) {
 	}, path)
 	// The node has just read this file. If it has gone bad since, the next reload says so.
 	_, _ = s.files[len(s.files)-1].load()
+}
+
+// untouched reports whether a reload would find nothing new. Trouble may end without a file being touched.
+func (s *secrets) untouched() bool {
+	untouched := true
+	for _, file := range s.files {
+		if !file.stamps.untouched(file.paths) || file.loose || file.complaint != "" {
+			untouched = false
+		}
+	}
+	return untouched
 }
 
 // reload applies the files that have changed. Unless it was asked for, it logs a failure only once.

@@ -24,8 +24,8 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 	if watchdog > 0 {
 		pause = min(pause, watchdog/3)
 	}
-	checks := time.NewTicker(pause)
-	defer checks.Stop()
+	// A stuck gateway has no pulse, and so starves the watchdog.
+	checks := a.node.Pulse(pause)
 
 	a.notify(daemon.SdNotifyReady)
 	defer a.notify(daemon.SdNotifyStopping)
@@ -35,9 +35,10 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 			return
 		case <-hangups:
 			a.secrets.reload(a.log, true)
-		case <-checks.C:
-			a.secrets.reload(a.log, false)
-			// This takes the node's mutex, so a stuck gateway starves the watchdog.
+		case <-checks:
+			if !a.secrets.untouched() {
+				a.secrets.reload(a.log, false)
+			}
 			a.logWarnings()
 			if watchdog > 0 {
 				a.notify(daemon.SdNotifyWatchdog)

@@ -10,6 +10,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -95,8 +96,8 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 // ask runs one request of the directory, within its time.
 func (h *handler) ask(ctx context.Context, timeout time.Duration, waits *metrics.PrometheusHistogram, request func(context.Context) error) error {
 	defer waits.UpdateDuration(time.Now())
-	ctx, cancel := context.WithTimeout(ctx, timeout-door.Waited(ctx))
-	defer cancel()
+	ctx, release := deadline.In(ctx, timeout-door.Waited(ctx))
+	defer release()
 	if err := request(ctx); !errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -98,8 +99,8 @@ func (h *handler) start(q *query) error {
 
 // resolve spreads a burst over TCP out in time. Over UDP, the client asks again by itself.
 func (h *handler) resolve(q *query) (records, error) {
-	ctx, cancel := context.WithTimeout(h.ctx, Timeout)
-	defer cancel()
+	ctx, release := deadline.In(h.ctx, Timeout)
+	defer release()
 	for {
 		found, err := h.resolver.resolve(ctx, q.question(), q.local)
 		if retry, ok := errors.AsType[*fernmoor.RetryError](err); !ok || !q.overTCP || retry.Reason != string(gateway.ReasonBusy) {

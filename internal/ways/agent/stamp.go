@@ -1,0 +1,28 @@
+package agent
+
+import (
+	"os"
+	"reflect"
+)
+
+// stamps tell that files have not changed, for a tenth of what reading them costs.
+type stamps struct {
+	// last is all that the system says of each file. That includes its inode and change time, which no copy can keep.
+	last []any
+	// repeated: the look before saw the same. One alone could miss a write within the same tick of a coarse clock.
+	repeated bool
+}
+
+// untouched looks at the files, and reports whether they are as at the last two looks.
+func (s *stamps) untouched(paths []string) bool {
+	seen := make([]any, len(paths))
+	for i, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			seen[i] = info.Sys()
+		}
+	}
+	same := reflect.DeepEqual(seen, s.last)
+	untouched := same && s.repeated
+	s.last, s.repeated = seen, same
+	return untouched
+}
