@@ -22,9 +22,10 @@ import (
 const (
 	// centerBudget is given to the whole fleet, so that only the center's core holds it back.
 	centerBudget = 4096
-	// centerClients each have one lookup under way, on a connection of their own. The lab would pipeline more.
-	centerClients = 32
-	batchIDs      = 5000
+	// centerClients each have one lookup under way, on a connection of their own.
+	centerClients = 128
+	// centerBatches are under way at once, each of the whole fleet, since a batch asks for an id only once.
+	centerBatches = 16
 )
 
 // Center is one agent's own cost while clients ask it for uniform ids as fast as it answers.
@@ -56,7 +57,7 @@ func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figure
 		ask     func(context.Context) error
 	}{
 		{"center, HTTP", &f.Center.HTTP, centerClients, c.askByHTTP},
-		{"center, batch", &f.Center.Batch, 1, c.askInBatches},
+		{"center, batch", &f.Center.Batch, centerBatches, c.askInBatches},
 		{"center, DNS", &f.Center.DNS, centerClients, c.askByDNS},
 	} {
 		if *way.into, err = c.keepBusy(ctx, p.Window/3, way.clients, way.ask); err != nil {
@@ -99,14 +100,21 @@ func (c *center) note(id skipplus.ID, found netip.Addr, refused bool) error {
 	return nil
 }
 
-func (c *center) askByHTTP(ctx context.Context) (err error) {
-	checked := make(chan error)
+// noteResult is note for what the Go client returns.
+func (c *center) noteResult(id skipplus.ID, found fernmoor.Record, err error) error {
+	return c.note(id, found.Address.Addr(), err != nil && !errors.Is(err, fernmoor.ErrNotFound))
+}
+
+func (c *center) askByHTTP(ctx context.Context) error {
+	agent, err := c.client(c.id)
+	if err != nil {
+		return err
+	}
+	defer agent.Close()
 	for err == nil && c.goesOn(ctx) {
 		id := c.anyID()
-		c.running[c.id].Ask(attemptAt(scenario.Request{Range: skipplus.Only(id)}, func(answer gateway.Answer, failure error) {
-			checked <- c.note(id, answer.Gateway.Address.Addr(), failure != nil || answer.Outcome == gateway.Retry)
-		}))
-		err = <-checked
+		found, failure := agent.Lookup(ctx, id)
+		err = c.noteResult(id, found.Gateway, failure)
 	}
 	return err
 }
@@ -117,13 +125,10 @@ func (c *center) askInBatches(ctx context.Context) error {
 		return err
 	}
 	defer agent.Close()
-	for ids := make([]skipplus.ID, batchIDs); c.goesOn(ctx); {
-		for i := range ids {
-			ids[i] = c.anyID()
-		}
-		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: ids}) {
+	for c.goesOn(ctx) {
+		for result, err := range agent.Lookups(ctx, fernmoor.Batch{IDs: c.ids}) {
 			if err == nil {
-				err = c.note(result.ID, result.Gateway.Address.Addr(), result.Err != nil && !errors.Is(result.Err, fernmoor.ErrNotFound))
+				err = c.noteResult(result.ID, result.Gateway, result.Err)
 			}
 			if err != nil {
 				return err
