@@ -16,13 +16,15 @@ func gasped(rec *record, _ *request) {
 // cutOff parts one gateway from the others, from 40 s to 60 s.
 func cutOff(i id) doctor {
 	return func(rec *record, _ *request) {
-		rec.Phases[0].Merges, rec.Split = true, split{seconds(40, 60), map[id]int{i: farSide}, map[id]int{i: 1}}
+		rec.Phases[0].Merges, rec.Splits = true, []split{{Stands: seconds(40, 60), Sides: map[id]int{i: farSide}, Parts: map[id]int{i: 1}}}
 	}
 }
 
 func TestDoctoredPartitions(t *testing.T) {
 	founding := func(rec *record, _ *request) { rec.Phases[0].Founds = true }
-	restarted := func(rec *record, _ *request) { rec.Lives[origin].CutOff = true }
+	restarted := func(rec *record, _ *request) {
+		rec.Lives[origin].CutOff, rec.Lives[origin].Exists.From = true, 42*time.Second
+	}
 	mustJudge(t, []doctored{
 		{"denied across it", "", []doctor{denied, cutOff(20)}},
 		{"found across it", "P1", []doctor{cutOff(20)}},

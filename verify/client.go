@@ -106,6 +106,11 @@ func listFeeder(_ *agent, member id) (request, string) {
 	return request{From: feeder.From, To: feeder.To, Limit: defaultLimit}, fmt.Sprintf("/v1/gateways?prefix=%v/%d", feeder.From, feederBits)
 }
 
+func listAround(_ *agent, member id) (request, string) {
+	const reach, limit = 256, 256
+	return request{From: member - reach, To: member + reach, Limit: limit}, fmt.Sprintf("/v1/gateways?from=%v&to=%v", member-reach, member+reach)
+}
+
 // insist repeats a request for as long as the promises let it be refused.
 func (f *fleet) insist(origin *agent, r request, path string) {
 	const patience, pause = 10 * time.Second, 200 * time.Millisecond

@@ -32,9 +32,9 @@ func (c *court) quiet(s span) bool {
 	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return s.overlaps(span{p.Faults.From, p.Faults.To + quietTime}) })
 }
 
-// due tells whether one attempt had to succeed: all was quiet, and its timeout suited its round trip.
+// due tells whether one attempt had to succeed: all was quiet on field links, and its timeout suited its round trip.
 func (c *court) due(r *request) bool {
-	return c.quiet(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
+	return c.quiet(r.During) && !c.Mixed.overlaps(r.During) && cmp.Or(r.Timeout, requestTimeout) >= c.stretch(requestTimeout, c.Lives[r.Origin].ID, r.asked(), r.During)
 }
 
 // exact tells whether s lies between a repair and the next fault.
@@ -47,19 +47,28 @@ func (p *phase) unsettled() span { return span{p.Faults.From, min(p.Repaired, p.
 
 // apart tells whether a partition lay between two gateways all through s.
 func (c *court) apart(a, b id, s span) bool {
-	return s.within(c.Split.Stands) && c.Split.Sides[a] != c.Split.Sides[b]
+	return slices.ContainsFunc(c.Splits, func(cut split) bool { return s.within(cut.Stands) && cut.Sides[a] != cut.Sides[b] })
 }
 
 // merging tells whether a partition, its heal or garbage came between two gateways during s.
 // Until the heal, each part of a split fleet is a fleet like any other.
 func (c *court) merging(a, b id, s span) bool {
-	together := s.To < c.Split.Stands.To && c.Split.Parts[a] == c.Split.Parts[b]
-	return !together && slices.ContainsFunc(c.Phases, func(p phase) bool { return p.Merges && s.overlaps(p.unsettled()) })
+	return slices.ContainsFunc(c.Phases, func(p phase) bool {
+		together := func(cut split) bool {
+			return cut.Stands.overlaps(p.Faults) && s.To < cut.Stands.To && cut.Parts[a] == cut.Parts[b]
+		}
+		return p.Merges && s.overlaps(p.unsettled()) && !slices.ContainsFunc(c.Splits, together)
+	})
 }
 
 // owed tells whether the request had no right to deny a reachable target.
 func (c *court) owed(r *request, target *life) bool {
-	return c.undeniable(c.Lives[r.Origin], target, r.During, r.Answer.Partitioned)
+	return c.forbidden(c.Lives[r.Origin], target, r.During, r.Answer.Partitioned)
+}
+
+// forbidden tells whether one agent had no right to deny a reachable target, with the mark or without.
+func (c *court) forbidden(origin, target *life, s span, marked bool) bool {
+	return c.undeniable(origin, target, s, marked) || !marked && c.owesMark(origin, target, s)
 }
 
 // undeniable tells whether nothing excuses the denial of a reachable target. What happened to others is no excuse, and

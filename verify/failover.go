@@ -65,6 +65,10 @@ func (c *court) judgeCommand(cmd *command) {
 		}
 	}
 	c.judgeOmissions(r, r.To, func(target *life) bool {
+		// A client's answer is marked only if both agents' were.
+		if !r.Answer.Partitioned && c.owesMark(c.Lives[cmd.Origin], target, r.During) && c.owesMark(c.Lives[cmd.Second], target, r.During) {
+			return true
+		}
 		var bound, boundAndAtWork int
 		for _, n := range agents {
 			if origin := c.Lives[n]; c.undeniable(origin, target, r.During, r.Answer.Partitioned) {
@@ -83,7 +87,7 @@ func (c *court) judgeCommand(cmd *command) {
 func (c *court) mustAnswer(r request, origin int) bool {
 	r.Origin = origin
 	inTime := c.stretch(commandTimeout, c.Lives[origin].ID, r.asked(), r.During) == commandTimeout
-	return inTime && (c.quiet(r.During) || c.shielded(&vigil{request: r}))
+	return inTime && (c.quiet(r.During) || c.shielded(&vigil{r, commandTimeout}))
 }
 
 func exitCode(a *answer) int {

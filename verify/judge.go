@@ -24,6 +24,7 @@ type court struct {
 	*record
 	line       []id
 	lives      map[id][]*life
+	firstMarks map[exile]time.Duration
 	violations []violation
 }
 
@@ -33,6 +34,7 @@ func newCourt(rec *record) *court {
 		c.lives[l.ID] = append(c.lives[l.ID], l)
 	}
 	c.line = slices.Sorted(maps.Keys(c.lives))
+	c.noteMarks()
 	return c
 }
 
@@ -112,6 +114,9 @@ func (c *court) shielded(v *vigil) bool {
 	if v.isLookup() && slices.ContainsFunc(c.lives[v.From], inTrouble) {
 		return false
 	}
+	if wait := c.starvedWait(&v.request); wait > 0 && v.During.To-v.During.From-wait <= v.Patience {
+		return false
+	}
 	return !slices.ContainsFunc(c.Phases, func(p phase) bool { return !p.Local && v.During.overlaps(span{p.Faults.From, p.Repaired}) })
 }
 
@@ -176,7 +181,9 @@ func (c *court) judgeSilent(r *request) {
 // judgeMark demands the mark from a gateway that restarted while cut off, and forbids it in a calm fleet.
 func (c *court) judgeMark(r *request) {
 	denies := r.Answer.Status == notFound || r.Answer.Status == complete
-	if denies && !r.Answer.Partitioned && c.Lives[r.Origin].CutOff && r.During.within(c.Split.Stands) {
+	origin := c.Lives[r.Origin]
+	startedIn := func(cut split) bool { return span{origin.Exists.From, r.During.To}.within(cut.Stands) }
+	if denies && !r.Answer.Partitioned && origin.CutOff && slices.ContainsFunc(c.Splits, startedIn) {
 		c.blame("cut off", r, "%s without the mark, from a gateway that restarted while cut off", r.Answer.Status)
 	}
 	if r.Answer.Partitioned && c.quiet(r.During) {
@@ -216,7 +223,7 @@ func (c *court) judgeLookup(r *request) {
 		c.blame("P4", r, "%s %s after %v without faults", r.Answer.Status, r.Answer.Reason, quietTime)
 	case r.Answer.Status == notFound:
 		if c.owed(r, target) {
-			c.blame("P8", r, "not found, but acknowledged since %.3f s", target.Serves.From.Seconds())
+			c.blame("P8", r, "not found, but %s", c.standing(r, target))
 		}
 		if origin := c.Lives[r.Origin]; r.During.To < origin.UnjoinedAt || origin.silenced(r.During) {
 			c.blame("P8", r, "not found, said by a gateway that had not joined or had no word from anyone")
@@ -285,7 +292,16 @@ func (c *court) judgeOmissions(r *request, last id, owed func(*life) bool) {
 			if c.quiet(r.During) {
 				promise = "P4"
 			}
-			c.blame(promise, r, "%s without %v, acknowledged since %.3f s", r.Answer.Status, member, l.Serves.From.Seconds())
+			c.blame(promise, r, "%s without %v, %s", r.Answer.Status, member, c.standing(r, l))
 		}
 	}
+}
+
+// standing words why a target may not be denied.
+func (c *court) standing(r *request, target *life) string {
+	text := fmt.Sprintf("acknowledged since %.3f s", target.Serves.From.Seconds())
+	if !r.Answer.Partitioned && c.owesMark(c.Lives[r.Origin], target, r.During) {
+		text += ", with no mark though the origin had marked an answer in a cut"
+	}
+	return text
 }

@@ -29,12 +29,10 @@ func (s *schedule) partition() {
 	for _, i := range restarting {
 		sides[i] = district
 	}
-	parts := s.parts(sides)
-	endWatch := s.watchThroughBoth(s.agent(block[len(block)/2]), s.agent(d.scattered(1)[0]), parts)
+	connected := parts(s.line, sides, s.founders)
+	endWatch := s.watchThroughBoth(s.agent(block[len(block)/2]), s.agent(d.scattered(1)[0]), connected)
 
-	for i, side := range sides {
-		s.router.radios[s.agent(i).slot].side.Store(int64(side))
-	}
+	heal := s.cut(sides, connected)
 	began := s.now()
 	s.count("partition and heal", block[0])
 	for _, i := range s.founders {
@@ -48,16 +46,29 @@ func (s *schedule) partition() {
 	s.sleepUntil(began + partitionTime)
 
 	endWatch()
-	s.locked(func() { s.rec.Split = split{span{began, s.now()}, sides, parts} })
-	for i := range sides {
-		s.router.radios[s.agent(i).slot].side.Store(mainSide)
+	heal()
+}
+
+// cut puts gateways on other sides than the main one, until heal is called.
+func (s *schedule) cut(sides, parts map[id]int) (heal func()) {
+	for i, side := range sides {
+		s.router.radios[s.agent(i).slot].side.Store(int64(side))
+	}
+	began := s.now()
+	return func() {
+		s.locked(func() {
+			s.rec.Splits = append(s.rec.Splits, split{Stands: span{began, s.now()}, Sides: sides, Parts: parts})
+		})
+		for i := range sides {
+			s.router.radios[s.agent(i).slot].side.Store(mainSide)
+		}
 	}
 }
 
-// parts numbers the sets that stay connected by neighbors once the sides are apart and the seeds are dead.
-func (s *schedule) parts(sides map[id]int) map[id]int {
-	neighbors, parts := skipPlus(s.line, bitsOf), map[id]int{}
-	for _, i := range s.founders {
+// parts numbers the sets that stay connected by neighbors once the sides are apart and some gateways have died.
+func parts(line []id, sides map[id]int, dead []id) map[id]int {
+	neighbors, parts := skipPlus(line, bitsOf), map[id]int{}
+	for _, i := range dead {
 		delete(neighbors, i)
 	}
 	var spread func(i id, part int)

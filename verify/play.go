@@ -17,9 +17,6 @@ import (
 	"time"
 )
 
-// calmTime is how long requests go on once the fleet has had its 30 s without faults.
-const calmTime = 12 * time.Second
-
 // play runs the whole schedule under load, and returns what happened.
 func play(o options, dir string) (*record, error) {
 	chosen, err := chooseActs(o.only)
@@ -30,7 +27,7 @@ func play(o options, dir string) (*record, error) {
 	defer fail(nil)
 	f := &fleet{
 		clock: clock{time.Now()}, program: o.program, other: o.other, dir: dir, fail: fail, running: map[id]*agent{},
-		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}},
+		rec: &record{Gateways: o.gateways, Seed: o.seed, Faults: map[string]int{}, Far: span{never, never}, Mixed: span{never, never}},
 	}
 	f.rec.Zero = f.zero
 	key, err := exec.Command(o.program, "keygen").Output()
@@ -64,7 +61,7 @@ func (f *fleet) play(ctx context.Context, chosen []act) {
 		f.must(err)
 	})
 	load.Go(func() { f.load(loading, s.plan, rand.New(rand.NewPCG(f.rec.Seed, 2))) })
-	s.playPhases(chosen)
+	s.playActs(chosen)
 	endLoad()
 	load.Wait()
 	endWatch()
@@ -91,35 +88,4 @@ func (f *fleet) countMissed() {
 	if f.rec.Missed += missed; missed > 0 || late > 0 {
 		fmt.Printf("the check lacked CPU before %.0f s: it lost %d datagrams, and delivered %d over %v late\n", f.now().Seconds(), missed, late, round)
 	}
-}
-
-// playPhases ends at the first phase that is not repaired, as the later ones assume a whole fleet.
-func (s *schedule) playPhases(chosen []act) {
-	var p phase
-	for _, next := range chosen {
-		p = next.phase
-		if len(s.rec.Phases) > 0 {
-			p.Faults.From = s.now()
-		}
-		next.deal(s)
-		s.pending.Wait()
-		p.Faults.To = s.now()
-		s.awaitRepair(&p)
-		s.countMissed()
-		s.rec.Phases = append(s.rec.Phases, p)
-		if p.Repaired == never {
-			return
-		}
-		fmt.Printf("%-10s  faults %v, exact SKIP+ %.1f s later\n", p.Name, p.Faults, (p.Repaired - p.Faults.To).Seconds())
-		s.watchCalm(s.now() + 2*time.Second)
-	}
-	if len(chosen) < len(acts) {
-		return
-	}
-	s.calm.Store(true)
-	quiet := max(p.Repaired, p.Faults.To+quietTime)
-	s.later((quiet - s.now()).Seconds(), s.probeFrozenAgent)
-	s.watchCalm(max(quiet+calmTime, p.Repaired+quietTime)) // A warning that the repair raised takes 30 s to end.
-	s.probeInterfaces()
-	s.pending.Wait()
 }

@@ -188,8 +188,9 @@ type command struct {
 	Second int // Like Origin.
 }
 
-// split is a partition.
+// split is a partition, or the time before two fleets merge.
 type split struct {
+	Unmet  bool // Its sides were founded apart.
 	Stands span
 	Sides  map[id]int
 	Parts  map[id]int // The same number for those that neighbors on their own side still connect.
@@ -260,7 +261,8 @@ type record struct {
 	Requests         []request
 	Vigils           []vigil
 	Commands         []command
-	Split            split
+	Splits           []split
+	Mixed            span                 // When whole feeders had slow links, which are no fault.
 	Distant          map[id]time.Duration // The round trips of some gateways,
 	Far              span                 // and when they had them.
 	Faults           map[string]int

@@ -51,7 +51,7 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "insistent", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "insistent", "center", "merge", "total"} {
 		n := outcomes[tag]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}
@@ -94,6 +94,7 @@ func printCaveats(w io.Writer, c *court) {
 		}
 	}
 	fmt.Fprintf(w, "named as silent: %d; marked answers from those that restarted while cut off: %d\n", silent, cutOff)
+	fmt.Fprintf(w, "processes that marked an answer while cut off from three quarters of the fleet: %d\n", len(c.firstMarks))
 	fmt.Fprintf(w, "commands with two agents: %d of %d were answered\n", commanded, len(c.Commands))
 }
 

@@ -15,9 +15,13 @@ import (
 type schedule struct {
 	*fleet
 	*plan
-	random  *rand.Rand
-	pending sync.WaitGroup
+	random *rand.Rand
+	// pending are the faults of this phase, and scans the requests that go with any.
+	pending, scans sync.WaitGroup
 }
+
+// silentSlots lie above the gateways' own, and never answer.
+const silentSlots = 10_000
 
 // later runs a fault some seconds from now.
 func (s *schedule) later(seconds float64, do func()) {
@@ -173,7 +177,7 @@ func (s *schedule) garbage() {
 	agents := shuffled(s.live(), s.random)
 	tables := make([][]planted, len(agents))
 	anyone := func() *agent { return agents[s.random.IntN(len(agents))] }
-	silent := func() string { return slotAddress(1 + 2*len(s.line) + s.random.IntN(10_000)) }
+	silent := func() string { return slotAddress(1 + 2*len(s.line) + s.random.IntN(silentSlots)) }
 	for n, a := range agents {
 		tables[n] = append(tables[n], planted{pointer{a.ID, silent()}, ""})
 		for range 10 {

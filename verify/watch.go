@@ -137,7 +137,7 @@ func (r *roster) judgeDown(e event) {
 		return l.Heard && s.overlaps(span{l.Serves.To, l.Serves.To}) && !r.watcher.touched(s)
 	}
 	switch lives := r.lives[who.ID]; {
-	case r.undeniable(r.watcher, r.reachable(who.ID, s), s, e.Partitioned):
+	case r.forbidden(r.watcher, r.reachable(who.ID, s), s, e.Partitioned):
 		r.blame(e.At, who, "is down ("+e.Reason+"), but runs and is acknowledged")
 	case e.Reason == silence && slices.ContainsFunc(lives, wasHeard):
 		r.blame(e.At, who, "is down as silent, but said goodbye")
@@ -153,7 +153,7 @@ func (r *roster) judgeList(at, age time.Duration) {
 		s := r.before(at, age, i)
 		e, isListed := r.listed[i]
 		switch l := r.reachable(i, s); {
-		case r.undeniable(r.watcher, l, s, r.marked) && !isListed:
+		case r.forbidden(r.watcher, l, s, r.marked) && !isListed:
 			r.blame(at, i, "is missing, though acknowledged"+when)
 		case r.undeniable(r.watcher, l, s, r.marked) && e.At < l.Exists.From:
 			r.blame(at, i, "has had no event, though restarted"+when)

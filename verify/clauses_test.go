@@ -1,0 +1,68 @@
+//go:build linux
+
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestDoctoredHeals(t *testing.T) {
+	fourth := func(rec *record, _ *request) {
+		rec.Lives = append(rec.Lives, &life{pointer: at(40), Exists: seconds(0, 200), Serves: seconds(5, 200)})
+	}
+	hasMarked := func(who int, second float64) doctor {
+		return func(rec *record, _ *request) {
+			rec.Requests = append(rec.Requests, request{
+				Origin: who, From: 99, To: 99, During: seconds(second-1, second), Code: 404, Answer: answer{Status: notFound, Partitioned: true},
+			})
+		}
+	}
+	inHeal := sentAt(61, 62)
+	mustJudge(t, []doctored{
+		{"unmarked in the cut", "P8", []doctor{fourth, cutOff(10), denied, hasMarked(origin, 45)}},
+		{"unmarked in the heal", "P8", []doctor{fourth, cutOff(10), denied, inHeal, hasMarked(origin, 45)}},
+		{"a range, unmarked in the heal", "P8", []doctor{fourth, cutOff(10), lists(10, 30, 40), inHeal, hasMarked(origin, 45)}},
+		{"marked in the heal", "", []doctor{fourth, cutOff(10), denied, marked, inHeal, hasMarked(origin, 45)}},
+		{"before the first mark", "", []doctor{fourth, cutOff(10), denied, hasMarked(origin, 55)}},
+		{"after a mark from before the cut", "", []doctor{fourth, cutOff(10), denied, hasMarked(origin, 30)}},
+		{"after another's mark", "", []doctor{fourth, cutOff(10), denied, inHeal, hasMarked(bystander, 45)}},
+		{"by a side of a third", "", []doctor{cutOff(10), denied, inHeal, hasMarked(origin, 45)}},
+		{"after the target's own outage", "", []doctor{fourth, cutOff(10), denied, inHeal, suffers(target, paused, 50, 55), hasMarked(origin, 45)}},
+	})
+}
+
+func TestDoctoredStarvation(t *testing.T) {
+	crashed, feeder := lived(target, 0, 20), lists(10, 30)
+	hiccuped := suffers(target, paused, 17, 18.4)
+	mustJudge(t, []doctored{
+		{"its feeder, within the stated wait", "", []doctor{local, crashed, hiccuped, feeder, insisted(21, 49)}},
+		{"its feeder, for longer", "P9", []doctor{local, crashed, hiccuped, feeder, insisted(21, 51)}},
+		{"its feeder, after the stated wait", "P9", []doctor{local, crashed, hiccuped, feeder, insisted(40, 50.1)}},
+		{"its feeder, when it had long recovered", "P9", []doctor{local, crashed, suffers(target, paused, 7, 8.4), feeder, insisted(21, 31.1)}},
+		{"its feeder, while it still runs", "P9", []doctor{local, hiccuped, lists(10, 20, 30), insisted(19, 29.1)}},
+		{"another gateway", "P9", []doctor{local, lived(bystander, 0, 20), suffers(bystander, paused, 17, 18.4), insisted(21, 31.1)}},
+	})
+}
+
+func TestDoctoredMixedLinks(t *testing.T) {
+	mixed := func(rec *record, _ *request) { rec.Mixed = seconds(10, 200) }
+	mustJudge(t, []doctored{
+		{"one retry in the quiet", "", []doctor{mixed, refused, sentAt(91, 94)}},
+		{"refused for 10 s in the quiet", "P4", []doctor{mixed, insisted(91, 101.1)}},
+		{"denied", "P8", []doctor{mixed, denied, sentAt(91, 92)}},
+	})
+}
+
+func TestStrangersHaveNoNeighborInTheFirstFleet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	s := &schedule{plan: newPlan(minGateways, random), random: random}
+	others, strangers := s.drawOtherFleet(s.line)
+	neighbors := skipPlus(slices.Concat(s.line, others), bitsOf)
+	for _, i := range strangers {
+		if slices.Min(neighbors[i]) < othersFrom {
+			t.Errorf("%v has the neighbors %v", i, neighbors[i])
+		}
+	}
+}

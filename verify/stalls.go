@@ -1,0 +1,87 @@
+//go:build linux
+
+package main
+
+import (
+	"syscall"
+	"time"
+)
+
+// stallsTime outlasts all that P9 lets a starved gateway's crash hold its feeder up.
+const stallsTime = 38 * time.Second
+
+// stalls has one gateway crash just after it was short of CPU, and another stay so while those beside it crash.
+func (s *schedule) stalls() {
+	d, seed := s.draft(s.random), s.agent(s.hot).slot
+	hiccupping, stalling := d.scattered(1)[0], d.scattered(1)[0]
+	s.starve([]id{stalling}, stallsTime)
+	crash := func(i id, before func()) {
+		slot := s.agent(i).slot
+		s.later(0, func() { before(); s.takeDown(i, syscall.SIGKILL) })
+		s.later(stallsTime.Seconds(), func() { s.bringBack(i, slot, keptDisk, seed) })
+		s.scan(time.Second, stallsTime, func() func() { return s.insisting([]question{lookup, listFeeder}[s.random.IntN(2)], i) })
+	}
+	crash(hiccupping, func() {
+		for range 3 {
+			s.hurt(hiccupping, paused, coveredFade)
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+	for range 2 {
+		crash(d.beside(stalling), func() { time.Sleep(8 * time.Second) })
+	}
+}
+
+// insisting draws a request that any gateway repeats until it is answered.
+func (s *schedule) insisting(q question, about id) (send func()) {
+	origin := s.oneOf(s.line)
+	return func() {
+		if a := s.listener(origin); a != nil {
+			r, path := q(a, about)
+			r.Tag = "insistent"
+			s.insist(a, r, path)
+		}
+	}
+}
+
+// P9's exception, as the manual states it.
+const (
+	// saysShortFor is how long after a pause a gateway may still say that it is short of CPU.
+	saysShortFor = 10 * time.Second
+	// longestStarvedWait is how much longer it may be waited for, if it then falls silent.
+	longestStarvedWait = 20 * time.Second
+)
+
+// starvedWait returns how much of a request's time P9 lets one member of its range take, by falling silent just after it was short of CPU.
+func (c *court) starvedWait(r *request) (longest time.Duration) {
+	for _, l := range c.Lives {
+		if !r.asked().holds(l.ID) {
+			continue
+		}
+		for _, silence := range c.silencesOf(l) {
+			if l.frozen(span{silence.From - saysShortFor, silence.From}) > 0 {
+				longest = max(longest, min(silence.To, silence.From+longestStarvedWait, r.During.To)-max(silence.From, r.During.From))
+			}
+		}
+	}
+	return longest
+}
+
+// silencesOf returns those that outlast a fade: a life's outages, and the time from its crash until its gateway starts again.
+func (c *court) silencesOf(l *life) (silences []span) {
+	for _, o := range l.Outages {
+		if o.silences() && !o.tolerated() {
+			silences = append(silences, o.Maybe)
+		}
+	}
+	if l.Goodbye != "" {
+		return silences
+	}
+	off := span{l.Serves.To, never}
+	for _, next := range c.lives[l.ID] {
+		if next.Exists.From > l.Exists.From {
+			off.To = min(off.To, next.Exists.From)
+		}
+	}
+	return append(silences, off)
+}
