@@ -13,8 +13,8 @@ import (
 const (
 	// questionBytes is a query or an answer with all its headers, and callBytes one that names no route.
 	questionBytes, callBytes = 100, 85
-	// Above lossyPath, a second copy of each call is quicker than retries.
-	lossyPath = 0.05
+	// A way that loses more than lossyWay gets enough copies for all of them to be lost only at unluckyOdds.
+	lossyWay, unluckyOdds = 0.05, 0.0025
 	// mostLoss keeps a floor finite on a link that fades.
 	mostLoss = 0.3
 	// callers is how many gateways share the calls of a range that goes through SKIP+, one for each copy of its query.
@@ -53,8 +53,19 @@ func airTime(l scenario.Link, bytes int) time.Duration {
 	return time.Duration(float64(8*bytes) / l.KbitPerSecond * float64(time.Millisecond))
 }
 
+func lossOn(way []scenario.Link) float64 {
+	passes := 1.0
+	for hop := 1; hop < len(way); hop++ {
+		passes *= (1 - min(way[hop-1].Loss, mostLoss)) * (1 - min(way[hop].Loss, mostLoss))
+	}
+	return 1 - passes
+}
+
 // cross sends a datagram from the first link to the last by way of the others, and sends it again once it is overdue.
 func (i *ideal) cross(copies int, way ...scenario.Link) (takes time.Duration) {
+	if loss := lossOn(way); loss > lossyWay {
+		copies = int(math.Ceil(math.Log(unluckyOdds) / math.Log(loss)))
+	}
 	for {
 		var overdue time.Duration
 		first := never
@@ -146,14 +157,10 @@ func (i *ideal) callAll(members []scenario.Link) (least floor) {
 		reached = i.route(i.typical)
 	}
 	for turn, member := range members {
-		copies := 1
-		if i.own.Loss+member.Loss > lossyPath {
-			copies = 2
-		}
 		sent := max(time.Duration(turn/own.Datagrams)*own.Round, airTime(i.own, turn*callBytes))
 		passed := max(time.Duration(turn/callers/others.Datagrams)*others.Round, airTime(i.typical, turn/callers*callBytes))
-		heard := reached + passed + i.cross(copies, i.typical, member, i.own)
-		least = least.later(floor{sent + i.cross(copies, i.own, member, i.own), heard})
+		heard := reached + passed + i.cross(1, i.typical, member, i.own)
+		least = least.later(floor{sent + i.cross(1, i.own, member, i.own), heard})
 	}
 	return least
 }
