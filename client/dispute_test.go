@@ -54,3 +54,26 @@ func TestAnOutageIsNotCompleteWhileADifferenceIsUnsettled(t *testing.T) {
 		}
 	})
 }
+
+func TestADeathHasTheDateOfTheLastAgentToLoseIt(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	seen := func(reason string, second int64) fernmoor.Dark {
+		return fernmoor.Dark{Reason: reason, Date: fernmoor.Date{Time: at(second), Witnessed: true}}
+	}
+	before := fernmoor.Dark{Reason: "silent", Date: fernmoor.Date{Time: at(90)}}
+	for name, test := range map[string]struct {
+		other     fernmoor.Dark
+		beyondCut bool
+		want      fernmoor.Date
+	}{
+		"lost later":           {seen("silent", 60), false, seen("", 60).Date},
+		"lost sooner":          {seen("silent", 40), true, seen("", 50).Date},
+		"heard its goodbye":    {seen("power", 47), false, seen("", 47).Date},
+		"began watching later": {before, false, seen("", 50).Date},
+		"beyond a cut":         {before, true, fernmoor.Date{After: at(50), Time: at(90)}},
+	} {
+		if got := joinDeaths(seen("silent", 50), test.other, test.beyondCut); got.Date != test.want {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}

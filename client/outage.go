@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -99,26 +100,35 @@ func joinRecords(records []record) fernmoor.Outage {
 	for i, dark := range outage.Dark {
 		for _, r := range records {
 			if at, found := search(dark.Gateway.ID, r.Dark, idOfDark); found {
-				outage.Dark[i] = laterDeath(outage.Dark[i], r.Dark[at])
+				outage.Dark[i] = joinDeaths(outage.Dark[i], r.Dark[at], r.Partitioned && !best.Partitioned)
 			}
 		}
 	}
 	return outage
 }
 
-// laterDeath prefers the account in which the gateway ran longer, unless the other has heard that same run say goodbye.
-func laterDeath(a, b fernmoor.Dark) fernmoor.Dark {
+// joinDeaths takes the account in which the gateway ran longer, unless the other has heard that same run say goodbye.
+// If b comes from beyond a cut, silence on this side shows nothing of what the gateway did over there.
+func joinDeaths(a, b fernmoor.Dark, beyondCut bool) fernmoor.Dark {
 	ranUntil := func(d fernmoor.Dark) time.Time {
 		if d.Witnessed {
 			return d.Time
 		}
 		return d.After
 	}
-	if ranUntil(b).After(ranUntil(a)) {
-		a, b = b, a
+	saidGoodbye := func(d fernmoor.Dark) bool {
+		return d.Reason != "silent" || d.First != nil && d.First.Reason != "silent"
 	}
-	if a.Reason == "silent" && b.Reason != "silent" && a.Gateway.Boot == b.Gateway.Boot {
+	switch {
+	case a.Gateway.Boot == b.Gateway.Boot && saidGoodbye(a) != saidGoodbye(b):
+		if saidGoodbye(b) {
+			return b
+		}
+	case ranUntil(b).After(ranUntil(a)):
 		return b
+	case beyondCut && a.Reason == "silent" && b.Time.After(a.Time):
+		a.First = cmp.Or(a.First, &fernmoor.Sighting{Reason: a.Reason, Date: a.Date})
+		a.Date, a.Seconds = fernmoor.Date{After: ranUntil(a), Time: b.Time}, b.Seconds
 	}
 	return a
 }

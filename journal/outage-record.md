@@ -11,12 +11,14 @@ The core's watch is played, not run. The same play on the ledger of 56ad384, wit
 
 | Switched on | Seeds that fail | With |
 |---|---|---|
-| Only that a date fits some outage of the gateway | 1 | A dead gateway that is not listed |
-| That it fits the present one | 300 | A false date or reason |
-| Clock steps | 179 | The same |
-| Damage | 52 | 47 losses without notice, 4 gateways that never existed, 1 false date |
+| Only that a date fits some outage of the gateway | 0 | |
+| That it fits the present one | 298 | A false date or reason |
+| Clock steps | 176 | The same |
+| Damage | 51 | 44 losses without notice, 5 gateways that never existed, 2 false dates |
 
-The first was a bug that nobody had reported: a gateway that only an older watch had listed counted as listed by a newer one too, and stayed up. The present ledger passes 30,000 seeds.
+The first new ledger passed those 300 and failed 81 of 30,000. Some came from the play, whose two watches disagreed as the core's cannot, since they share one list. That was mended.
+The rest were the ledger's. A correction of the clock was not saved if it held no gateway, or if nothing changed after a restart. A gateway that had died kept its place on a watch's list.
+The gaps did not say when the first watching began. It now passes 60,000 seeds.
 
 ## Dates after a gap
 
@@ -62,4 +64,5 @@ A whole save takes 74 ms where it took 22, but locks the ledger only for 64 KiB 
 
 An agent's list of the dark cannot show that a gateway is up: it may never have known it. So what one has as dark and another does not is looked up at all of them, which is the rule of `range` and `watch` itself.
 Agents that agree cost no lookup. A district behind a cut costs one each, and `status PREFIX` looks up all that are silent, at the [pace of a batch](../docs/benchmarks.md#ways-in).
+A first version dated a death beyond a cut by the cut, whenever the far agent had only "between" to offer. Such a date now runs to the later of the two.
 `Picture` is still one agent's, since it has counts and not ids.

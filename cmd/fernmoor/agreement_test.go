@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -69,6 +70,7 @@ func TestAllCommandsAgreeOnWhoIsDarkAcrossACut(t *testing.T) {
 	district.cutOffFrom(t, mainland)
 	mainland.awaitDark(t, "5")
 	must(t, fleet[2].Kill())
+	leaving := time.Now().Truncate(time.Millisecond)
 	must(t, fleet[9].Close())
 	dark := []fernmoor.ID{0x30, 0xa0}
 	mainland.awaitDark(t, "6")
@@ -103,8 +105,8 @@ func TestAllCommandsAgreeOnWhoIsDarkAcrossACut(t *testing.T) {
 		if got := fmt.Sprint(len(page.Gateways), health.Answered, health.Versions[0].Count); got != "12 12 12" {
 			t.Errorf("listed, answered and with the version: %s, want 12 of each", got)
 		}
-		// Only the district's agent heard the goodbye.
-		if len(outage.Dark) == len(dark) && outage.Dark[1].Reason != "left" && (outage.Dark[1].First == nil || outage.Dark[1].First.Reason != "left") {
+		// The mainland's agent lost it at the cut.
+		if len(outage.Dark) == len(dark) && outage.Dark[1].Time.Before(leaving) {
 			t.Errorf("a death beyond the cut is dated by the cut: %+v", outage.Dark[1])
 		}
 	}

@@ -125,7 +125,7 @@ func TestTheRecordSaysOnlyWhatItWitnessed(t *testing.T) {
 	must(t, s.fleet[3].Close())
 	s.startAgain(t)
 	s.awaitDark(t, "1")
-	s.outageSays(t, "0/56", 0, `\(silent between .* and .*; first seen dark .*, power\)\n1 dark.*\nNot watched from`)
+	s.outageSays(t, "0/56", 0, `\(silent between .* and .*; first seen dark .*, power\)\n1 dark.*\nNo record of watching before .*\nNot watched from`)
 
 	// One bit makes another id of it.
 	s.stop(t)

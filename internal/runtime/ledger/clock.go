@@ -33,6 +33,10 @@ type clock struct {
 	offsetMs int64
 }
 
+func (c clock) agrees(offsetMs int64) bool {
+	return max(offsetMs-c.offsetMs, c.offsetMs-offsetMs) < minStep.Milliseconds()
+}
+
 func (c clock) unixMilli(i instant) int64 {
 	if i.ofThisBoot() {
 		return int64(i-thisBoot) + c.offsetMs
@@ -54,12 +58,12 @@ func (l *Ledger) SetClock(boot uint32, now, timeOfDay time.Time) {
 	defer l.mu.Unlock()
 	l.clock.boot = boot
 	offsetMs := timeOfDay.UnixMilli() - now.UnixMilli()
-	if step := offsetMs - l.clock.offsetMs; max(step, -step) < minStep.Milliseconds() {
+	if l.clock.agrees(offsetMs) {
 		return
 	}
 	l.clock.offsetMs = offsetMs
 	l.epoch++
-	if len(l.members) > 0 {
+	if !l.empty() {
 		l.file.renew()
 	}
 }

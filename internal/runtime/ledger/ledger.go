@@ -152,7 +152,8 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 		until = min(until, m.at)
 	}
 	m.aliveAt = max(m.aliveAt, until.add(-noticeWithin))
-	m.phase, m.cause, m.at, m.witnessed, m.twin = dark, why, now, witnessed, nil
+	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
+	m.twin, m.listed = nil, 0
 	l.touch(m)
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
 	for r, s := range l.spans {
@@ -212,9 +213,11 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 	return count
 }
 
-// Empty reports whether the ledger knows of no gateway.
+// Empty reports whether the ledger has nothing that bears a date.
 func (l *Ledger) Empty() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.members) == 0
+	return l.empty()
 }
+
+func (l *Ledger) empty() bool { return len(l.members) == 0 && len(l.spans) == 0 && l.lostAt == 0 }

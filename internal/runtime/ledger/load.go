@@ -97,7 +97,12 @@ func (r *loader) readLine(line string) bool {
 	}
 	d := decoder{fields: append(fieldsOf(sealed), seal.fields...)}
 	if written.boot != 0 && written.boot == r.ledger.clock.boot {
-		d.written = &written
+		// Noise in reading the clocks must not move dates at a restart.
+		if d.written = &written; r.ledger.clock.agrees(written.offsetMs) {
+			r.ledger.clock = written
+		} else {
+			r.ledger.file.renew() // The next boot could not work the correction out.
+		}
 	}
 	follows := number == r.records+1
 	r.records = number

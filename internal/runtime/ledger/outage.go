@@ -122,7 +122,8 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 	}
 	t.Earlier = l.clock.time(earlier)
 	for _, g := range latest.gaps {
-		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() {
+		// Since says all that one gap with no start would.
+		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() && (g.from != 0 || len(latest.gaps) > 1 || t.Since.IsZero()) {
 			t.Gaps = append(t.Gaps, Gap{date.After, date.Time})
 		}
 	}

@@ -36,16 +36,15 @@ type span struct {
 	savedAt instant
 }
 
-// gap is a time in which a range was not vouched for. Its start is zero if that is not known.
+// gap is a time in which a range was not vouched for. Its start is zero if no earlier watching is known of.
 type gap struct{ from, to instant }
 
 // resume notes the end of a break.
 func (s *span) resume(now instant) {
 	s.since, s.savedAt = now, 0
-	switch last := len(s.gaps) - 1; {
-	case last >= 0 && s.until <= s.gaps[last].to:
+	if last := len(s.gaps) - 1; last >= 0 && s.until <= s.gaps[last].to {
 		s.gaps[last].to = now
-	case s.until != 0:
+	} else {
 		s.gaps = append(s.gaps, gap{s.until, now})
 	}
 	if len(s.gaps) > maxGaps {

@@ -14,7 +14,12 @@ import (
 func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 	t.Parallel()
 	seen := map[string]int{}
+	// The first seeds once found what the rest do not.
+	seeds := []uint64{2148, 4011, 32127}
 	for seed := range uint64(300) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		w := newWorld(seed)
 		for range 300 {
 			if err := cmp.Or(w.step(), w.check(seen)); err != nil {
@@ -135,13 +140,12 @@ func (w *world) checkDeath(d Death, live bool) error {
 	return nil
 }
 
-// checkGaps looks at a few seconds since the first that was watched. One that was not must be in a gap, unless a loss is told of.
+// checkGaps looks at a few seconds of the past. One that was not watched must be in a gap, or before Since if there is none.
 func (w *world) checkGaps(trust Trust) error {
 	for range 5 {
 		then := w.now.Add(-time.Duration(w.random.IntN(600)) * time.Second)
-		watchedBefore := w.seen[then.Add(-10*lateBy)]
 		inGap := slices.ContainsFunc(trust.Gaps, func(g Gap) bool { return !then.Before(g.From.Add(-lateBy)) && !then.After(g.To) })
-		if !w.seen[then] && !inGap && (then.After(trust.Since) || watchedBefore && trust.Lost.IsZero()) {
+		if !w.seen[then] && !inGap && (then.After(trust.Since) || len(trust.Gaps) > 0) {
 			return fmt.Errorf("%s was not watched, and is in no gap: %+v", then, trust)
 		}
 	}

@@ -36,7 +36,7 @@ type life []outage
 
 func (l life) running() bool { return len(l) == 0 || !l[len(l)-1].to.IsZero() }
 
-// playedWatch does what the core's watch does.
+// playedWatch does what the core's watch does. As there, all watches share what is learned of a gateway, once it has answered since they opened.
 type playedWatch struct {
 	*Watch
 	ids skipplus.Range
@@ -126,19 +126,19 @@ func (w *world) listen(p *playedWatch) {
 	whole := p.synced || w.oneIn(4)
 	for _, id := range fleetIDs {
 		l := w.lives[id]
-		run, listed := p.told[id]
+		run, told := p.told[id]
+		listed := slices.ContainsFunc(w.open(), func(other *playedWatch) bool { return other.has(id) })
 		switch {
 		case !p.ids.Contains(id) || !whole && w.oneIn(2):
-		case l.running() && (!listed || run != len(l)):
-			p.told[id] = len(l)
-			w.tell(p, watch.Up, id, "")
+		case l.running() && (!told || run != len(l)):
+			w.find(p, id)
 		case l.running() || !listed:
 		case p.synced && l[len(l)-1].reason == watch.ReasonSilent && w.now.Sub(l[len(l)-1].from) < lateBy:
 			w.tell(p, watch.Suspect, id, "")
 		case p.synced:
-			w.lose(p, id, l[len(l)-1].reason)
+			w.lose(id, l[len(l)-1].reason)
 		default:
-			w.lose(p, id, watch.ReasonSilent)
+			w.lose(id, watch.ReasonSilent)
 		}
 	}
 	if whole && !p.synced {
@@ -150,9 +150,28 @@ func (w *world) listen(p *playedWatch) {
 	}, w.steady())
 }
 
-func (w *world) lose(p *playedWatch, id skipplus.ID, reason string) {
-	w.tell(p, watch.Down, id, reason)
-	delete(p.told, id)
+func (p *playedWatch) has(id skipplus.ID) bool {
+	_, told := p.told[id]
+	return told
+}
+
+// find takes an answer that counts for one watch, and so for all older ones.
+func (w *world) find(asker *playedWatch, id skipplus.ID) {
+	for _, p := range w.open() {
+		if p.ids.Contains(id) && (p.opened <= asker.opened || p.synced || p.has(id)) {
+			p.told[id] = len(w.lives[id])
+			w.tell(p, watch.Up, id, "")
+		}
+	}
+}
+
+func (w *world) lose(id skipplus.ID, reason string) {
+	for _, p := range w.open() {
+		if p.has(id) {
+			w.tell(p, watch.Down, id, reason)
+			delete(p.told, id)
+		}
+	}
 }
 
 func (w *world) goStale() {
@@ -207,7 +226,7 @@ func (w *world) pause() {
 	for _, p := range w.open() {
 		for _, id := range slices.Sorted(maps.Keys(p.told)) {
 			if l, run := w.lives[id], p.told[id]; run < len(l) && l[run].reason != watch.ReasonSilent {
-				w.lose(p, id, l[run].reason)
+				w.lose(id, l[run].reason)
 			}
 		}
 	}

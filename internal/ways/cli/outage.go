@@ -158,7 +158,7 @@ func printOutage(w io.Writer, outage fernmoor.Outage) error {
 	}
 	for _, gap := range outage.Gaps {
 		if gap.From.IsZero() {
-			fmt.Fprintf(lines, "Not known to have been watched before %s.\n", localTime(gap.To))
+			fmt.Fprintf(lines, "No record of watching before %s.\n", localTime(gap.To))
 		} else {
 			fmt.Fprintf(lines, "Not watched from %s to %s.\n", localTime(gap.From), localTime(gap.To))
 		}
