@@ -11,7 +11,10 @@ import (
 )
 
 func newCostCommand() *cobra.Command {
-	var plan cost.Plan
+	var (
+		plan       cost.Plan
+		floorsPath string
+	)
 	command := &cobra.Command{
 		Use:     "cost [PROGRAM]...",
 		Short:   "Measure an agent's CPU time when calm, in a storm and for each lookup, for any builds side by side",
@@ -28,15 +31,29 @@ func newCostCommand() *cobra.Command {
 				fmt.Fprintf(command.ErrOrStderr(), "%s, %s: %.0f µs of CPU, %.1f wake-ups, %.1f datagrams and %.1f answers a second\n", program, measurement,
 					w.MicrosPerSecond(), w.PerSecond(float64(w.Wakeups)), w.PerSecond(float64(w.Datagrams)), w.PerSecond(float64(w.Answered)))
 			}
-			figures, err := cost.Measure(command.Context(), plan)
-			if err != nil {
-				return err
-			}
-			return cost.Print(command.OutOrStdout(), figures)
+			return measureCost(command, plan, floorsPath)
 		},
 	}
 	registerFleet(command, &plan.Gateways, &plan.Seed, 100)
 	command.Flags().DurationVar(&plan.Window, "window", 30*time.Second, "how long each measurement under field load lasts")
-	command.Flags().BoolVar(&plan.Center, "center", false, "also measure one agent that is kept busy with lookups through HTTP, batches and DNS")
+	command.Flags().StringVar(&floorsPath, "floors", "", "set the figures beside the floors in this `file`, as 'make floors' does")
+	command.Flags().BoolVar(&plan.Fleet, "fleet", true, "measure the mean agent under field load")
+	command.Flags().BoolVar(&plan.Center, "center", false, "measure one agent that is kept busy with lookups through HTTP, batches and DNS")
 	return command
+}
+
+func measureCost(command *cobra.Command, plan cost.Plan, floorsPath string) error {
+	report := cost.Print
+	if floorsPath != "" {
+		floors, err := cost.ReadFloors(floorsPath)
+		if err != nil {
+			return badInput(err)
+		}
+		report = floors.Print
+	}
+	figures, err := cost.Measure(command.Context(), plan)
+	if err != nil {
+		return err
+	}
+	return report(command.OutOrStdout(), figures)
 }

@@ -83,7 +83,9 @@ func (c *center) keepBusy(ctx context.Context, length time.Duration, clients int
 	})
 }
 
-func (c *center) goesOn(ctx context.Context) bool { return ctx.Err() == nil && time.Now().Before(c.until) }
+func (c *center) goesOn(ctx context.Context) bool {
+	return ctx.Err() == nil && time.Now().Before(c.until)
+}
 
 func (c *center) anyID() skipplus.ID { return c.ids[rand.IntN(len(c.ids))] }
 

@@ -5,9 +5,7 @@ package cost
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"text/tabwriter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,8 +31,8 @@ type Plan struct {
 	Gateways int
 	Seed     uint64
 	Window   time.Duration
-	// Center adds the lookups through one agent.
-	Center bool
+	// Fleet asks for the mean agent under field load, and Center for one that is kept busy.
+	Fleet, Center bool
 	// Progress is told of each measurement as it ends.
 	Progress func(program, measurement string, w Window)
 }
@@ -75,7 +73,9 @@ func Measure(ctx context.Context, plan Plan) ([]Figures, error) {
 	group, groupCtx := errgroup.WithContext(ctx)
 	for i, program := range plan.Programs {
 		all[i].Program = program
-		group.Go(func() error { return all[i].blame(plan.measureFleet(groupCtx, s, field, &all[i])) })
+		if plan.Fleet {
+			group.Go(func() error { return all[i].blame(plan.measureFleet(groupCtx, s, field, &all[i])) })
+		}
 	}
 	err = group.Wait()
 	for i := 0; i < len(all) && plan.Center && err == nil; i++ {
@@ -127,34 +127,4 @@ func uniformLookups(ids []skipplus.ID, seed uint64, length time.Duration) (reque
 		requests = append(requests, scenario.Request{At: at, Origin: origin, Range: skipplus.Range{From: target, To: target}})
 	}
 	return requests
-}
-
-// Print writes a table with a column for each program.
-func Print(out io.Writer, all []Figures) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	row := func(name, format string, value func(Figures) any) {
-		fmt.Fprint(table, name)
-		for _, f := range all {
-			fmt.Fprintf(table, "\t"+format, value(f))
-		}
-		fmt.Fprintln(table)
-	}
-	row("program", "%s", func(f Figures) any { return f.Program })
-	row("start_cpu_ms", "%.1f", func(f Figures) any { return scenario.Millis(f.Start) })
-	row("most_resident_mib", "%.1f", func(f Figures) any { return float64(f.Field.MostResidentBytes) / (1 << 20) })
-	row("refused", "%d", func(f Figures) any { return f.Field.Refused + f.Plain.Refused + f.Lookups.Refused })
-	row("calm_datagrams_per_s", "%.1f", func(f Figures) any { return f.Field.PerSecond(float64(f.Field.Datagrams)) })
-	row("calm_wakeups_per_s", "%.1f", func(f Figures) any { return f.Field.PerSecond(float64(f.Field.Wakeups)) })
-	row("calm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Plain.MicrosPerSecond() })
-	row("calm_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Field.MicrosPerSecond() })
-	row("storm_refused", "%d", func(f Figures) any { return f.Storm.Refused })
-	row("storm_datagrams_per_s", "%.1f", func(f Figures) any { return f.Storm.PerSecond(float64(f.Storm.Datagrams)) })
-	row("storm_plain_cpu_us_per_s", "%.0f", func(f Figures) any { return f.Storm.MicrosPerSecond() })
-	row("http_lookups_per_cpu_s", "%.0f", func(f Figures) any { return float64(f.Lookups.Answered) / f.Lookups.CPU.Seconds() })
-	if all[0].Center.HTTP.Answered > 0 {
-		row("center_http_cpu_us", "%.1f", func(f Figures) any { return f.Center.HTTP.MicrosPerAnswer() })
-		row("center_batch_cpu_us", "%.1f", func(f Figures) any { return f.Center.Batch.MicrosPerAnswer() })
-		row("center_dns_cpu_us", "%.1f", func(f Figures) any { return f.Center.DNS.MicrosPerAnswer() })
-	}
-	return table.Flush()
 }
