@@ -5,7 +5,7 @@ RELEASE_0_3 := out/releases/56ad384
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -15,6 +15,11 @@ demo: build ## Show 100 gateways finding one another, a watch following a storm,
 
 bench: build ## Time a storm on real processes; commits are compared by the last five lines
 	@bin/fernlab bench --gateways $(GATEWAYS) --seed $(SEED) --out out/bench
+
+floors: build ## Measure this machine's floors of CPU, and print the agent's own figures beside them
+	@mkdir -p out
+	go test ./internal/lab/cost -run '^$$' -bench . > out/floors.txt
+	@bin/fernlab cost --center --floors out/floors.txt --seed $(SEED)
 
 acceptance: build ## Real processes repair from a line, a storm, swapped addresses and garbage
 	bin/fernlab generate acceptance --gateways $(GATEWAYS) --seed $(SEED) --out out/acceptance/scenario
