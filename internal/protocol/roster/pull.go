@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -55,11 +56,16 @@ func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 	r.pull.quietSince = r.self.Now
 }
 
+// seeks reports whether this roster pulls from neighbors at random, since none may have a digest to show.
+func (r *Roster) seeks() bool {
+	return (!r.trusted || r.short()) && r.self.Joined && len(r.table.Neighbors) > 0
+}
+
 func (r *Roster) advancePull() base.Time {
 	p, now := &r.pull, r.self.Now
 	switch {
-	case p.source.IsValid() && (!p.doubtful || !r.differs.source.IsValid()):
-	case !r.differs.source.IsValid() && (r.trusted || !r.self.Joined || len(r.table.Neighbors) == 0):
+	case p.source.IsValid() && (r.trusted || !p.doubtful || !r.differs.source.IsValid()):
+	case !r.differs.source.IsValid() && !r.seeks():
 		return base.Never
 	case p.dueAt > now && r.trusted:
 	case r.differs.source.IsValid():
@@ -126,12 +132,7 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 	if from.Address != p.source || m.RosterPlace != p.place || m.To < m.From {
 		return
 	}
-	added := r.add(m.Renewed, m.IDs...)
-	if p.learned += len(added); p.learned <= fewIDs {
-		r.announce(added)
-	} else if len(added) > 0 {
-		r.grewAt = now
-	}
+	r.learn(m)
 	p.doubtful, p.tries, p.dueAt, p.place.From = p.doubtful || !m.Trusted, 0, now, m.To+1
 	if m.Trusted {
 		p.quietSince = now
@@ -147,5 +148,21 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 		r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
 	default:
 		p.source, p.dueAt = netip.AddrPort{}, now+rest
+	}
+}
+
+// learn adds a page's ids. A few are passed on as news. Of many, one is passed on now and then as a sign of the rest.
+func (r *Roster) learn(m *wire.Page) {
+	unknown, _ := r.add(m.Renewed, m.IDs...)
+	r.pull.learned += len(unknown)
+	switch {
+	case len(unknown) == 0:
+	case r.pull.learned <= fewIDs:
+		r.announce(unknown, false)
+	default:
+		r.grewAt = r.self.Now
+		if r.trusted && r.self.Now-r.shortAt >= safety.SignEvery(r.SpreadTakes()) {
+			r.fallShort(unknown[len(unknown)-1])
+		}
 	}
 }

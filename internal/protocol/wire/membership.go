@@ -41,9 +41,16 @@ func (m *Goodbye) fields(c *codec) {
 }
 
 // Enlist spreads ids that are new to the roster. They are in order.
-type Enlist struct{ IDs []skipplus.ID }
+type Enlist struct {
+	IDs []skipplus.ID
+	// Sign: they stand for many, so a roster that lacks one is short of more.
+	Sign bool
+}
 
-func (m *Enlist) fields(c *codec) { c.ascending(&m.IDs, 0) }
+func (m *Enlist) fields(c *codec) {
+	c.ascending(&m.IDs, 0)
+	c.flags(&m.Sign)
+}
 
 // RosterPlace is how far the comparison of two rosters has come.
 type RosterPlace struct {

@@ -25,6 +25,7 @@ func samples() []Message {
 		&Sync{Nonce: 1, At: four.Address, Wanted: true},
 		&Standing{Roster: 1, Unsure: 2, Unlisted: 3, Unanswered: 4, Blocked: true},
 		&Enlist{IDs: []skipplus.ID{0, 1, skipplus.MaxID}},
+		&Enlist{IDs: []skipplus.ID{1}, Sign: true},
 		&Compare{RosterPlace{Generation: 1, Renewed: true, From: 2}, []skipplus.ID{2, skipplus.MaxID}, []uint32{3, 4}},
 		&Page{RosterPlace: RosterPlace{From: 2}, To: 9, IDs: []skipplus.ID{2, 7}, Trusted: true},
 		&Refer{Pointers: []Pointer{six, four}},

@@ -1,0 +1,55 @@
+package roster_test
+
+import (
+	"slices"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// The last of the row brings another fleet's ids, which take far longer to pull than news takes to spread.
+func TestNoRosterSpeaksWhileAnotherFleetsIDsAreOnTheirWay(t *testing.T) {
+	const size = 5
+	own := repairtest.Span(1, size, 1)
+	all := slices.Concat(own, repairtest.Span(1000, 40000, 1))
+	f := settledFleet(t, size, saved(0, own...))
+	f.members[size-1].restart(saved(0, all...))
+	for bridge := f.members[size-2]; bridge.Saved().Known.Len() == size; {
+		f.run(base.DefaultRound)
+	}
+	f.run(f.members[0].SpreadTakes())
+	for range 3 * soon / base.DefaultRound {
+		f.run(base.DefaultRound)
+		for _, m := range f.members {
+			if has := m.Saved().Known.Len(); m.Trusted() && has < len(all) {
+				t.Fatalf("%d trusts %d ids of %d", m.Self.ID, has, len(all))
+			}
+		}
+	}
+	f.mustAllTrust(all)
+}
+
+func TestAnAcknowledgedStrangerSilencesEveryRosterThatLacksIt(t *testing.T) {
+	f := settledFleet(t, 4, saved(0, 1, 2, 3, 4))
+	f.members[0].Befriend(99)
+	f.members[0].standingFor(99)
+	f.run(f.members[0].SpreadTakes())
+	for _, m := range f.members {
+		if m.Trusted() {
+			t.Errorf("%d takes the stranger for the only one", m.Self.ID)
+		}
+	}
+	f.run(soon)
+	f.mustAllTrust([]skipplus.ID{1, 2, 3, 4, 99})
+}
+
+func TestASignSilencesNoRosterThatHasItsID(t *testing.T) {
+	m := settledFleet(t, 2, saved(0, 1, 2, 70)).members[0]
+	m.OnEnlist(&wire.Enlist{IDs: []skipplus.ID{70}, Sign: true})
+	if m.Advance(); !m.Trusted() || len(m.Take()) > 0 {
+		t.Error("it fell silent, or passed the sign on")
+	}
+}

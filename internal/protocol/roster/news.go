@@ -1,0 +1,95 @@
+package roster
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// News is told to a few neighbors at a time, so many times.
+	newsFanOut, newsRounds = 3, 3
+	maxNews                = 128
+)
+
+// newcomer is an id that was added lately.
+type newcomer struct {
+	id   skipplus.ID
+	at   base.Time
+	told uint8
+	// sign: it stands for many, so a roster that lacks it is short of more.
+	sign bool
+}
+
+// announce has new ids spread.
+func (r *Roster) announce(ids []skipplus.ID, sign bool) {
+	for _, id := range ids {
+		if len(r.news) >= maxNews {
+			// A neighbor's is kept, as it says how long that neighbor must wait.
+			i := max(slices.IndexFunc(r.news, func(c newcomer) bool { return r.table.Neighbors.Find(c.id) == nil }), 0)
+			r.news = slices.Delete(r.news, i, i+1)
+		}
+		r.news = append(r.news, newcomer{id: id, at: r.self.Now, sign: sign})
+	}
+}
+
+// fallShort silences this roster, and has an id that it lacked do the same to every other that lacks it.
+// A sign dies out among those that have its id, so one roster that is merely behind silences no other.
+func (r *Roster) fallShort(lacked ...skipplus.ID) {
+	r.shortAt = r.self.Now
+	r.announce(lacked, true)
+}
+
+// OnEnlist takes in news.
+func (r *Roster) OnEnlist(m *wire.Enlist) {
+	unknown, renewed := r.add(true, m.IDs...)
+	if m.Sign && len(unknown) > 0 {
+		r.fallShort(unknown...)
+	} else {
+		r.announce(renewed, false)
+	}
+}
+
+func (r *Roster) tell() base.Time {
+	if len(r.news) == 0 || len(r.table.Neighbors) == 0 {
+		return base.Never
+	}
+	every := max(safety.GossipRound, r.pacer.Takes(8*newsFanOut))
+	if (r.tellAt - every - r.self.Now).Abs() < every {
+		return r.tellAt
+	}
+	spread := r.SpreadTakes()
+	r.news = slices.DeleteFunc(r.news, func(c newcomer) bool { return (r.self.Now - c.at).Abs() > spread })
+	if messages := slices.Concat(r.untold(true), r.untold(false)); len(messages) > 0 {
+		for range newsFanOut {
+			to := r.table.Draw().Address
+			for i := range messages {
+				r.pacer.Post(pacer.Notices, to, &messages[i])
+			}
+		}
+	}
+	r.tellAt = r.self.Now + every
+	return r.tellAt
+}
+
+// untold returns a message, if one is due, with the signs or with the other news. It counts them as told once more.
+func (r *Roster) untold(sign bool) []wire.Enlist {
+	var ids []skipplus.ID
+	for i := range r.news {
+		if c := &r.news[i]; c.told < newsRounds && c.sign == sign {
+			ids = append(ids, c.id)
+			c.told++
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	slices.Sort(ids)
+	ids, _ = wire.FittingIDs(slices.Values(slices.Compact(ids)), skipplus.WholeLine, session.MaxMessageBytes-8)
+	return []wire.Enlist{{IDs: ids, Sign: sign}}
+}

@@ -1,0 +1,25 @@
+package safety
+
+import (
+	"math/bits"
+	"time"
+)
+
+// GossipRound is the least time between two tellings of a roster's news. A hop takes half of it on average.
+const GossipRound = 200 * time.Millisecond
+
+// LastSync is how long a roster that has missed news takes to see that in the digest of an adjacent neighbor, which is probed at this period.
+// It has half a period over, for a lost try.
+func LastSync(probeEvery time.Duration) time.Duration { return 3 * probeEvery / 2 }
+
+// Gossip is how long news takes to reach a fleet of some size.
+func (l Link) Gossip(fleet int) time.Duration {
+	return time.Duration(bits.Len(uint(fleet))) * max(GossipRound, l.RoundTrip) / 2
+}
+
+// SignLasts is how long a roster keeps silent after a sign that it is short, given the time that news takes to spread.
+// The next sign begins to spread after SignEvery, so one may be late or lost without a gap.
+func SignLasts(spread time.Duration) time.Duration { return 2 * spread }
+
+// SignEvery is how often a roster gives such a sign while it learns ids in bulk.
+func SignEvery(spread time.Duration) time.Duration { return spread / 2 }
