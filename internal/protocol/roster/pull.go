@@ -49,7 +49,7 @@ func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 	case m.Roster == 0:
 		return
 	case m.Roster == r.digest() && !r.trusted:
-		r.trusted, r.pull.source = true, netip.AddrPort{}
+		r.trusted, r.disk, r.pull.source = true, nil, netip.AddrPort{}
 	case m.Roster != r.digest() && (m.Roster != r.pull.digest || !r.trusted):
 		r.differs = offer{n.Address, m.Roster}
 	}
@@ -64,6 +64,8 @@ func (r *Roster) seeks() bool {
 func (r *Roster) advancePull() base.Time {
 	p, now := &r.pull, r.self.Now
 	switch {
+	case r.disk != nil:
+		return base.Never
 	case p.source.IsValid() && (r.trusted || !p.doubtful || !r.differs.source.IsValid()):
 	case !r.differs.source.IsValid() && !r.seeks():
 		return base.Never
@@ -107,12 +109,15 @@ func (r *Roster) setAt(place wire.RosterPlace) Set {
 
 // OnCompare answers with this roster's ids from the first piece that differs.
 func (r *Roster) OnCompare(from *session.Sender, m *wire.Compare) {
+	if r.disk != nil {
+		return
+	}
 	r.enter(m.Generation)
 	if r.pacer.State() != pacer.Clear {
 		return
 	}
 	set, page, start := r.setAt(m.RosterPlace), wire.Page{RosterPlace: m.RosterPlace, Trusted: r.caughtUp()}, m.From
-	page.Generation = r.saved.Generation
+	page.Generation, page.AgeSeconds = r.saved.Generation, uint32(r.saved.Age/time.Second)
 	for i, end := range m.Ends {
 		if set.digest(skipplus.Range{From: start, To: end}) != m.Sums[i] {
 			part := skipplus.Range{From: start, To: skipplus.MaxID}
@@ -136,6 +141,7 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 	p.doubtful, p.tries, p.dueAt, p.place.From = p.doubtful || !m.Trusted, 0, now, m.To+1
 	if m.Trusted {
 		p.quietSince = now
+		r.saved.Age = max(r.saved.Age, time.Duration(m.AgeSeconds)*time.Second)
 	}
 	switch {
 	case m.To < skipplus.MaxID:

@@ -37,11 +37,16 @@ func saved(generation uint64, ids ...skipplus.ID) roster.Saved {
 	return roster.Saved{Generation: generation, Known: set, Renewed: set}
 }
 
+// newFleet adds its neighbors to each disk that is not empty, which makes that one of this fleet.
 func newFleet(t *testing.T, disks ...roster.Saved) *fleet {
 	f := &fleet{t: t}
 	for i, disk := range disks {
 		id := skipplus.ID(i + 1)
 		m := &member{Rig: repairtest.NewRig(id, slices.DeleteFunc([]skipplus.ID{id - 1, id + 1}, func(n skipplus.ID) bool { return n < 1 || int(n) > len(disks) })...)}
+		if disk.Known.Len() > 0 {
+			disk.Known, _ = disk.Known.With(repairtest.Span(max(id-1, 1), min(id+1, skipplus.ID(len(disks))), 1)...)
+			disk.Renewed = disk.Known
+		}
 		m.restart(disk)
 		f.members = append(f.members, m)
 	}
@@ -246,7 +251,7 @@ func TestScrambleLeavesNothingOut(t *testing.T) {
 func TestADiskThatKnowsMoreThanTheFleetVouchesOnlyOnceTheFleetHasCaughtUp(t *testing.T) {
 	f := settledFleet(t, 4, roster.Saved{})
 	host := f.members[0]
-	host.restart(saved(0, 99))
+	host.restart(saved(0, 1, 2, 99))
 	host.Befriend(99)
 	host.Neighbor(99).Joining = true
 	for range soon / base.DefaultRound {

@@ -92,6 +92,8 @@ type Page struct {
 	IDs []skipplus.ID
 	// Trusted: the sender relies on its roster.
 	Trusted bool
+	// AgeSeconds is how long its generation has lasted.
+	AgeSeconds uint32
 }
 
 func (m *Page) fields(c *codec) {
@@ -99,4 +101,5 @@ func (m *Page) fields(c *codec) {
 	c.flags(&m.Trusted)
 	c.idNear(&m.To, m.From)
 	c.ascending(&m.IDs, m.From)
+	integer(c, &m.AgeSeconds, 3)
 }

@@ -27,7 +27,7 @@ func samples() []Message {
 		&Enlist{IDs: []skipplus.ID{0, 1, skipplus.MaxID}},
 		&Enlist{IDs: []skipplus.ID{1}, Sign: true},
 		&Compare{RosterPlace{Generation: 1, Renewed: true, From: 2}, []skipplus.ID{2, skipplus.MaxID}, []uint32{3, 4}},
-		&Page{RosterPlace: RosterPlace{From: 2}, To: 9, IDs: []skipplus.ID{2, 7}, Trusted: true},
+		&Page{RosterPlace: RosterPlace{From: 2}, To: 9, IDs: []skipplus.ID{2, 7}, Trusted: true, AgeSeconds: 3},
 		&Refer{Pointers: []Pointer{six, four}},
 		&Suspect{IDs: []skipplus.ID{1, 2}},
 		&Handoff{To: 1, Nonce: 2, Pointers: []Pointer{four}},

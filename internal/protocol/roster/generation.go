@@ -1,0 +1,107 @@
+package roster
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// In each generation a sweep goes along the line and renews those who run. The rest expire when the generation ends.
+const (
+	// GenerationLasts is in running time.
+	GenerationLasts = 7 * 24 * time.Hour
+	// The sweep begins once all have heard of the generation, and passes an id in sweepPace, but takes no more than longestSweep.
+	sweepBegins, sweepPace, longestSweep = 30 * time.Second, 2 * time.Second, 2 * 24 * time.Hour
+)
+
+// sweptAt is the age of the generation at which the sweep has passed so many ids.
+func (r *Roster) sweptAt(count int) time.Duration {
+	pace := min(sweepPace, longestSweep/time.Duration(max(r.saved.Known.Len(), 1)))
+	return sweepBegins + time.Duration(count)*pace
+}
+
+func (r *Roster) swept() bool { return r.saved.Age >= r.sweptAt(r.saved.Known.Len()) }
+
+// lists reports whether an id is in the roster to stay: it is renewed, or the sweep has yet to end.
+func (r *Roster) lists(id skipplus.ID) bool {
+	return r.saved.Renewed.Has(id) || !r.swept() && r.saved.Known.Has(id)
+}
+
+// age lets the generation go on. A gateway that is out of touch with its fleet has no say in that.
+func (r *Roster) age(by base.Time) {
+	if !r.trusted {
+		return
+	}
+	r.saved.Age += by
+	switch own := r.self.ID; {
+	case !r.Trusted():
+	case r.saved.Age >= GenerationLasts:
+		r.enter(r.saved.Generation + 1)
+	case !r.saved.Renewed.Has(own) && r.saved.Age >= r.sweptAt(r.saved.Known.rank(own)):
+		r.renew()
+	}
+}
+
+// renew is this gateway's turn in the sweep. It speaks for those ahead that its neighbors hold, so that most never need a turn.
+func (r *Roster) renew() {
+	ids, hints := []skipplus.ID{r.self.ID}, &r.table.Hints
+	for _, h := range hints.Entries[hints.Search(r.self.ID):] {
+		if len(ids) < maxNews/2 && h.ID > ids[len(ids)-1] && !r.saved.Renewed.Has(h.ID) && r.saved.Known.Has(h.ID) {
+			ids = append(ids, h.ID)
+		}
+	}
+	_, renewed := r.add(true, ids...)
+	r.announce(renewed, false)
+}
+
+// enter moves on to a later generation. All who run have been renewed, so a roster that was trusted stays so.
+func (r *Roster) enter(generation uint64) {
+	if generation <= r.saved.Generation {
+		return
+	}
+	kept := r.saved.Renewed
+	switch {
+	case r.trusted && !r.swept():
+		kept = r.saved.Known // another fleet, or junk, has cut this generation short
+	case !r.trusted && generation > r.saved.Generation+1:
+		kept = Set{} // it has been off for so long that all its ids have expired
+	}
+	r.replace(Saved{Generation: generation, Known: kept})
+}
+
+// replace is the one place where ids leave a roster.
+func (r *Roster) replace(saved Saved) {
+	if r.pull.source.IsValid() {
+		r.differs = offer{source: r.pull.source} // that pull begins again
+	}
+	r.saved = saved
+	r.pull = pull{dueAt: r.self.Now, quietSince: r.self.Now}
+	r.self.Notice(base.Event{Kind: base.EventRosterChanged})
+	r.keepOwnID()
+}
+
+func (r *Roster) keepOwnID() {
+	if !r.saved.Known.Has(r.self.ID) {
+		r.add(true, r.self.ID)
+	}
+}
+
+// judgeDisk drops a roster from disk that lacks most of this gateway's neighbors, as one from a test bench does.
+// It waits for the join, by which they have all been found.
+func (r *Roster) judgeDisk() {
+	if r.disk == nil || !r.self.Joined || len(r.table.Neighbors) == 0 {
+		return
+	}
+	known := 0
+	for _, n := range r.table.Neighbors {
+		if r.disk.Known.Has(n.ID) {
+			known++
+		}
+	}
+	if 2*known < len(r.table.Neighbors) {
+		r.trusted = false
+		r.replace(Saved{})
+	}
+	r.disk = nil
+}
