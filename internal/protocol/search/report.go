@@ -1,6 +1,7 @@
 package search
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -104,7 +105,7 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		}
 	}
 	s.keepAddresses(m.Silent)
-	s.addCover(cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	ss.hearTenure(s, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
 	if s.blind && m.Collectors == 0 && !s.dark && (m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration() || ss.Pacer.Lossy() || s.role == helper) {
 		s.handedOver, s.blind, s.collectors = false, false, 0 // the first word was only late
 	}
@@ -113,6 +114,30 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper || late) {
 		s.handedOver, s.collectors, s.handOver = true, m.Collectors, ask{}
 	}
+}
+
+// hearTenure takes in the stretch that a gateway shows empty. A recent tenure may not have found every survivor there,
+// so it counts only as far as all ids of a trusted roster are entered, each to be denied by its own kin.
+func (ss *Searches) hearTenure(s *search, c cover) {
+	if !c.firm {
+		c.From, c.To = max(c.From, s.want.From), min(c.To, s.want.To)
+		if c.From > c.To || !ss.Roster.Trusted() || !s.enterAll(ss.Roster.Within(c.Range), &c) {
+			return
+		}
+	}
+	s.addCover(c)
+}
+
+// enterAll enters a roster's ids within a cover, and ends that before the first for which there is no room. It reports whether any of it is left.
+func (s *search) enterAll(ids iter.Seq[skipplus.ID], c *cover) bool {
+	for id := range ids {
+		if _, known := s.search(id); !known && s.full() {
+			c.To = min(c.To, id-1)
+			return id > c.From
+		}
+		s.enter(id)
+	}
+	return true
 }
 
 // name enters a gateway that another takes for running, and reports whether there is room.
@@ -191,21 +216,13 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 
 // hearRoster enters the ids that a roster expects. Where two have named all theirs, nobody else runs.
 func (ss *Searches) hearRoster(s *search, c cover, ids []skipplus.ID) {
-	for _, id := range ids {
-		if _, known := s.search(id); !known && s.full() {
-			c.To = id - 1
-			break
-		}
-		s.enter(id)
+	if !s.enterAll(slices.Values(ids), &c) {
+		return
 	}
 	last := s.expected
-	if s.expected, s.rosterAt = c, min(s.rosterAt, ss.Self.Now); len(ss.Table.Neighbors) > 2 {
-		c.From, c.To, c.at = max(c.From, last.From), min(c.To, last.To), min(c.at, last.at)
-		if last.by == c.by || last.at < s.began {
-			return
-		}
-	}
-	if c.From <= c.To && c.To <= s.want.To {
+	s.expected, s.rosterAt = c, min(s.rosterAt, ss.Self.Now)
+	c.From, c.To, c.at = max(c.From, last.From), min(c.To, last.To), min(c.at, last.at)
+	if last.by != c.by && last.at >= s.began && c.From <= c.To && c.To <= s.want.To {
 		s.addCover(c)
 	}
 }

@@ -35,13 +35,16 @@ type gateway struct {
 // fleet carries the messages of the answering layers. There is no repair: the test says who learns of a death.
 type fleet struct {
 	t        *testing.T
+	ids      []skipplus.ID
 	gateways map[skipplus.ID]*gateway
 	// lost, if set, sees each message, and picks those that do not arrive.
 	lost func(from, to skipplus.ID, m wire.Message) bool
 }
 
-func newFleet(t *testing.T) *fleet {
-	f := &fleet{t: t, gateways: map[skipplus.ID]*gateway{}}
+func newFleet(t *testing.T) *fleet { return fleetOf(t, ids) }
+
+func fleetOf(t *testing.T, ids []skipplus.ID) *fleet {
+	f := &fleet{t: t, ids: ids, gateways: map[skipplus.ID]*gateway{}}
 	for _, id := range ids {
 		g := &gateway{Rig: routetest.InFleet(id, ids)}
 		g.searches = search.New(&g.Router, func(a search.Answer) { g.answers = append(g.answers, a) })
@@ -60,7 +63,7 @@ func (f *fleet) run(period time.Duration) {
 			g.Replier.Advance()
 			sent[id] = g.Take()
 		}
-		for _, from := range ids {
+		for _, from := range f.ids {
 			for _, s := range sent[from] {
 				if to := f.gateways[s.To]; to != nil && (f.lost == nil || !f.lost(from, s.To, s.Message)) {
 					to.receive(from, s.Message)
