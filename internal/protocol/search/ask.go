@@ -118,6 +118,10 @@ func (ss *Searches) pursue(s *search) base.Time {
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
 	}
+	if count < s.limit && ss.planMore(s) > 0 {
+		ss.awaitOpeners(s)
+		return now
+	}
 	if s.purpose == wire.List && !waiting {
 		next = min(next, ss.askAboutHoles(s, end, since))
 	}

@@ -87,7 +87,7 @@ func TestAPageThatBeginsWithADeadDistrictIsQuick(t *testing.T) {
 		began := origin.Self.Now
 		f.list(100300, skipplus.WholeLine, 256)
 		answer := f.mustList(100300, f.ids...)
-		if took := origin.Self.Now - began; took > time.Second || len(answer.Silent) != min(int(dead), search.MaxLimit) {
+		if took := origin.Self.Now - began; took > time.Second/2 || len(answer.Silent) != min(int(dead), search.MaxLimit) {
 			t.Errorf("with %d dead, it took %v and names %d as silent", dead, took, len(answer.Silent))
 		}
 	}

@@ -20,6 +20,9 @@ type proof struct {
 	covers  []cover
 	// expected is the last word of a roster, until another has said the same.
 	expected cover
+	// The roster's ids from unplanned on have yet to be entered, if hasUnplanned.
+	unplanned    skipplus.ID
+	hasUnplanned bool
 }
 
 // entry is a gateway that may run. Its address is where it was last said to be, and is not valid if only a roster names it.
@@ -78,6 +81,26 @@ func (p *proof) addCover(c cover) {
 	})
 	i, _ := slices.BinarySearchFunc(p.covers, c.From, func(c cover, id skipplus.ID) int { return cmp.Compare(c.From, id) })
 	p.covers = slices.Insert(p.covers, i, c)
+}
+
+// ruledOut returns a test of whether a firm cover spans an id. It must be given the ids in order.
+func (p *proof) ruledOut() func(skipplus.ID) bool {
+	covers := p.covers
+	return func(id skipplus.ID) bool {
+		for len(covers) > 0 && (!covers[0].firm || covers[0].To < id) {
+			covers = covers[1:]
+		}
+		return len(covers) > 0 && covers[0].From <= id
+	}
+}
+
+// dropRuledOut forgets the entries under firm covers that only a roster has named. The other covers rest on such entries, and go too.
+func (p *proof) dropRuledOut() {
+	before, ruledOut := len(p.entries), p.ruledOut()
+	p.entries = slices.DeleteFunc(p.entries, func(e entry) bool { return !e.Address.IsValid() && ruledOut(e.ID) })
+	if len(p.entries) < before {
+		p.covers, p.expected = slices.DeleteFunc(p.covers, func(c cover) bool { return !c.firm }), cover{}
+	}
 }
 
 // gaps yields the parts of a range that no cover has spanned since a time. A settled entry spans its own id.

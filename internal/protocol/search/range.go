@@ -14,6 +14,8 @@ const (
 	spareEntries = 384
 	// One member in openEvery is asked for the addresses of those around it.
 	openEvery = 32
+	// More than longStretch ids are dearer to deny one by one than their flanks are to ask.
+	longStretch = 4 * openEvery
 	// Up to fewMembers are as cheap to look up as a collector is to find.
 	fewMembers = 4
 	// maxHolesAsked bounds the holes that one try asks about.
@@ -26,28 +28,22 @@ const (
 	nameStride = 0x9e3779b97f4a7c15
 )
 
-func (s *search) full() bool { return len(s.entries) >= 2*s.limit+spareEntries }
+// room is how many more entries a proof can take.
+func (s *search) room() int { return 2*s.limit + spareEntries - len(s.entries) }
 
-// planRange enters the ids that the roster expects, and picks a few at random to open the range.
-// Their lookups go by kin, so the crowd for a dead district is spread over the fleet and spares its flanks.
+func (s *search) full() bool { return s.room() <= 0 }
+
+// planRange enters the first ids that the roster expects, and decides who searches for them.
 func (ss *Searches) planRange(s *search) {
-	for id := range ss.Roster.Within(s.want) {
-		if len(s.entries) >= s.limit+spareEntries/2 {
-			break
-		}
-		s.enter(id)
-	}
-	page := s.entries[:min(len(s.entries), s.limit)]
-	count := len(page)
-	for stride := min((len(page)+1)/2, openEvery); len(page) > 0; page = page[min(stride, len(page)):] {
-		page[ss.Self.Random.IntN(min(stride, len(page)))].opens = true
+	s.unplanned, s.hasUnplanned = s.want.From, true
+	count := min(ss.planMore(s), s.limit)
+	if s.role == origin && count > longStretch {
+		ss.askAlongLine(s, s.entries[0].ID) // if the page begins in a dead district, its flank rules all of that out
 	}
 	if s.want.Contains(ss.Self.ID) {
 		s.enter(ss.Self.ID).opens = true
 	}
-	if s.rosterAt = ss.Self.Now + ss.routeTakes(s); ss.Pacer.Lossy() {
-		s.rosterAt += 2 * ss.routeTakes(s) // silence says little
-	}
+	ss.awaitOpeners(s)
 	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
@@ -55,6 +51,54 @@ func (ss *Searches) planRange(s *search) {
 	if s.role == origin && s.lavish && count > 3*leastShare/2 {
 		ss.shareOut(s, count)
 	}
+}
+
+// planMore enters the next ids that the roster expects, and picks a few at random to open the range. It returns how many there were.
+// Their lookups go by kin, so the crowd for a dead district is spread over the fleet and spares its flanks.
+func (ss *Searches) planMore(s *search) int {
+	if !s.hasUnplanned {
+		return 0
+	}
+	s.dropRuledOut()
+	ids := ss.nextExpected(s, min(s.limit+spareEntries/2, s.room()))
+	for _, id := range ids {
+		s.enter(id)
+	}
+	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
+		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
+	}
+	return len(ids)
+}
+
+// nextExpected takes up to so many ids from the part of the range that is not planned yet, but none that a tenure has ruled out.
+func (ss *Searches) nextExpected(s *search, most int) (ids []skipplus.ID) {
+	ruledOut := s.ruledOut()
+	for id := range ss.Roster.Within(skipplus.Range{From: s.unplanned, To: s.want.To}) {
+		if len(ids) >= most {
+			s.unplanned = id
+			return ids
+		}
+		if !ruledOut(id) {
+			ids = append(ids, id)
+		}
+	}
+	s.hasUnplanned = false
+	return ids
+}
+
+// awaitOpeners puts off the lookups of those whom only the roster names, since the openers' words may name them.
+func (ss *Searches) awaitOpeners(s *search) {
+	s.rosterAt = ss.Self.Now + ss.routeTakes(s)
+	if ss.Pacer.Lossy() {
+		s.rosterAt += 2 * ss.routeTakes(s) // silence says little
+	}
+}
+
+// askAlongLine asks for the word of a gateway, or if that is dead, of the nearest that runs.
+func (ss *Searches) askAlongLine(s *search, id skipplus.ID) {
+	q := ss.query(s, wire.Open, wire.ByID)
+	q.Subject, q.Range = id, skipplus.Only(id)
+	ss.Launch(q)
 }
 
 // shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
@@ -140,7 +184,7 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
 		}
 	}
 	expected := len(s.within(hole))
-	if !asked && expected == 0 || expected > openEvery*4 || s.holes.tries >= base.BriefTries {
+	if !asked && expected == 0 || expected > longStretch || s.holes.tries >= base.BriefTries {
 		q.Way, q.Subject = wire.ByID, [...]skipplus.ID{hole.From, hole.To}[s.holes.tries%2]
 		ss.Launch(q)
 	}

@@ -153,12 +153,15 @@ func (s *search) name(gateway wire.Pointer, at base.Time) bool {
 	return true
 }
 
-// makeRoom drops the last entries of a proof that is full, with the covers that reach them.
+// makeRoom drops entries of a proof that is full: those that are ruled out, and then the last, with the covers that reach them.
 func (s *search) makeRoom(count int) {
-	keep := 2*s.limit + spareEntries - count
-	if keep >= len(s.entries) {
+	if s.room() < count {
+		s.dropRuledOut()
+	}
+	if s.room() >= count {
 		return
 	}
+	keep := len(s.entries) + s.room() - count
 	from := s.entries[keep].ID
 	s.entries, s.expected = s.entries[:keep], cover{}
 	s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.To >= from })
