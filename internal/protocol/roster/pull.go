@@ -29,6 +29,7 @@ type offer struct {
 }
 
 // pull is a pass over a neighbor's roster, a page at a time, for the ids that this one lacks.
+// The renewed come first: they are known too, so few are left for the second pass.
 type pull struct {
 	// offer is the one being pulled. Between pulls only its digest is left, since a roster with the same would bring nothing.
 	offer
@@ -71,7 +72,7 @@ func (r *Roster) advancePull() base.Time {
 		return base.Never
 	case p.dueAt > now && r.trusted:
 	case r.differs.source.IsValid():
-		*p = pull{offer: r.differs, place: wire.RosterPlace{Generation: r.saved.Generation}, dueAt: now, quietSince: p.quietSince}
+		*p = pull{offer: r.differs, place: wire.RosterPlace{Generation: r.saved.Generation, Renewed: true}, dueAt: now, quietSince: p.quietSince}
 		r.differs = offer{}
 	case p.dueAt <= now:
 		r.differs.source = r.table.Draw().Address
@@ -144,17 +145,25 @@ func (r *Roster) OnPage(from *session.Sender, m *wire.Page) {
 		r.saved.Age = max(r.saved.Age, time.Duration(m.AgeSeconds)*time.Second)
 	}
 	switch {
+	case r.trusted && r.digest() == p.digest:
+		r.endPull()
 	case m.To < skipplus.MaxID:
-	case !m.Renewed:
-		p.place.Renewed = true
-		if !r.trusted && !p.doubtful {
-			r.grewAt = now // it may also have ids from its disk that others have yet to pull
-		}
-		// Where no roster is trusted, as after a black start, those that have stopped growing are.
-		r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
+	case m.Renewed:
+		p.place.Renewed = false
 	default:
-		p.source, p.dueAt = netip.AddrPort{}, now+rest
+		r.endPull()
 	}
+}
+
+// endPull follows a pull that has brought all that its source had.
+func (r *Roster) endPull() {
+	p, now := &r.pull, r.self.Now
+	if !r.trusted && !p.doubtful {
+		r.grewAt = now // it may also have ids from its disk that others have yet to pull
+	}
+	// Where no roster is trusted, as after a black start, those that have stopped growing are.
+	r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
+	p.source, p.dueAt = netip.AddrPort{}, now+rest
 }
 
 // learn adds a page's ids. A few are passed on as news. Of many, one is passed on now and then as a sign of the rest.

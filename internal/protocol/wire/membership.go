@@ -55,7 +55,7 @@ func (m *Enlist) fields(c *codec) {
 // RosterPlace is how far the comparison of two rosters has come.
 type RosterPlace struct {
 	Generation uint64
-	// Renewed: it is at the ids that have been enlisted again in this generation, having been through all.
+	// Renewed: it is at the ids that have been enlisted again in this generation, and not at all of them.
 	Renewed bool
 	From    skipplus.ID
 }

@@ -69,7 +69,7 @@ func (r *Rig) agreeOnRoster() {
 	n := r.Table.Neighbors[0]
 	r.Roster.OnStanding(n, &wire.Standing{Roster: 2})
 	r.Roster.Advance()
-	for _, renewed := range [...]bool{false, true} {
+	for _, renewed := range [...]bool{true, false} {
 		r.Roster.OnPage(repairtest.From(n.ID), &wire.Page{RosterPlace: wire.RosterPlace{Renewed: renewed}, To: skipplus.MaxID, Trusted: true})
 	}
 	r.Take()
