@@ -168,16 +168,15 @@ func (r *Roster) endPull() {
 
 // learn adds a page's ids. A few are passed on as news. Of many, one is passed on now and then as a sign of the rest.
 func (r *Roster) learn(m *wire.Page) {
-	unknown, _ := r.add(m.Renewed, m.IDs...)
-	r.pull.learned += len(unknown)
-	switch {
-	case len(unknown) == 0:
-	case r.pull.learned <= fewIDs:
+	unknown, renewed := r.add(m.Renewed, m.IDs...)
+	count := max(len(unknown), len(renewed))
+	r.pull.learned += count
+	if count == 0 || r.pull.learned <= fewIDs {
 		r.announce(unknown, false)
-	default:
-		r.grewAt = r.self.Now
-		if r.trusted && r.self.Now-r.shortAt >= safety.SignEvery(r.SpreadTakes()) {
-			r.fallShort(unknown[len(unknown)-1])
-		}
+		return
+	}
+	r.grewAt = r.self.Now
+	if len(unknown) > 0 && r.trusted && r.self.Now-r.shortAt >= safety.SignEvery(r.SpreadTakes()) {
+		r.fallShort(unknown[len(unknown)-1])
 	}
 }

@@ -37,9 +37,6 @@ func (s *search) full() bool { return s.room() <= 0 }
 func (ss *Searches) planRange(s *search) {
 	s.unplanned, s.hasUnplanned = s.want.From, true
 	count := min(ss.planMore(s), s.limit)
-	if s.role == origin && count > longStretch {
-		ss.askAlongLine(s, s.entries[0].ID) // if the page begins in a dead district, its flank rules all of that out
-	}
 	if s.want.Contains(ss.Self.ID) {
 		s.enter(ss.Self.ID).opens = true
 	}
@@ -66,6 +63,9 @@ func (ss *Searches) planMore(s *search) int {
 	}
 	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
 		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
+	}
+	if len(ids) > longStretch && len(s.waiters) > 0 {
+		ss.askAlongLine(s, ids[0]) // if they begin in a dead district, its flank rules all of that out
 	}
 	return len(ids)
 }
