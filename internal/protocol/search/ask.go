@@ -118,8 +118,8 @@ func (ss *Searches) pursue(s *search) base.Time {
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
 	}
-	if count < s.limit && ss.planMore(s) > 0 {
-		ss.awaitOpeners(s)
+	if count < s.limit && s.planMore(ss) > 0 {
+		s.awaitOpeners(ss)
 		return now
 	}
 	if s.purpose == wire.List && !waiting {

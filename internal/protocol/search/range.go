@@ -36,11 +36,11 @@ func (s *search) full() bool { return s.room() <= 0 }
 // planRange enters the first ids that the roster expects, and decides who searches for them.
 func (ss *Searches) planRange(s *search) {
 	s.unplanned, s.hasUnplanned = s.want.From, true
-	count := min(ss.planMore(s), s.limit)
+	count := min(s.planMore(ss), s.limit)
 	if s.want.Contains(ss.Self.ID) {
 		s.enter(ss.Self.ID).opens = true
 	}
-	ss.awaitOpeners(s)
+	s.awaitOpeners(ss)
 	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
@@ -48,57 +48,6 @@ func (ss *Searches) planRange(s *search) {
 	if s.role == origin && s.lavish && count > 3*leastShare/2 {
 		ss.shareOut(s, count)
 	}
-}
-
-// planMore enters the next ids that the roster expects, and picks a few at random to open the range. It returns how many there were.
-// Their lookups go by kin, so the crowd for a dead district is spread over the fleet and spares its flanks.
-func (ss *Searches) planMore(s *search) int {
-	if !s.hasUnplanned {
-		return 0
-	}
-	s.dropRuledOut()
-	ids := ss.nextExpected(s, min(s.limit+spareEntries/2, s.room()))
-	for _, id := range ids {
-		s.enter(id)
-	}
-	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
-		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
-	}
-	if len(ids) > longStretch && len(s.waiters) > 0 {
-		ss.askAlongLine(s, ids[0]) // if they begin in a dead district, its flank rules all of that out
-	}
-	return len(ids)
-}
-
-// nextExpected takes up to so many ids from the part of the range that is not planned yet, but none that a tenure has ruled out.
-func (ss *Searches) nextExpected(s *search, most int) (ids []skipplus.ID) {
-	ruledOut := s.ruledOut()
-	for id := range ss.Roster.Within(skipplus.Range{From: s.unplanned, To: s.want.To}) {
-		if len(ids) >= most {
-			s.unplanned = id
-			return ids
-		}
-		if !ruledOut(id) {
-			ids = append(ids, id)
-		}
-	}
-	s.hasUnplanned = false
-	return ids
-}
-
-// awaitOpeners puts off the lookups of those whom only the roster names, since the openers' words may name them.
-func (ss *Searches) awaitOpeners(s *search) {
-	s.rosterAt = ss.Self.Now + ss.routeTakes(s)
-	if ss.Pacer.Lossy() {
-		s.rosterAt += 2 * ss.routeTakes(s) // silence says little
-	}
-}
-
-// askAlongLine asks for the word of a gateway, or if that is dead, of the nearest that runs.
-func (ss *Searches) askAlongLine(s *search, id skipplus.ID) {
-	q := ss.query(s, wire.Open, wire.ByID)
-	q.Subject, q.Range = id, skipplus.Only(id)
-	ss.Launch(q)
 }
 
 // shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -105,7 +106,7 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		}
 	}
 	s.keepAddresses(m.Silent)
-	ss.hearTenure(s, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	s.hearTenure(ss.Roster, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
 	if s.blind && m.Collectors == 0 && !s.dark && (m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration() || ss.Pacer.Lossy() || s.role == helper) {
 		s.handedOver, s.blind, s.collectors = false, false, 0 // the first word was only late
 	}
@@ -118,10 +119,10 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 
 // hearTenure takes in the stretch that a gateway shows empty. A recent tenure may not have found every survivor there,
 // so it counts only as far as all ids of a trusted roster are entered, each to be denied by its own kin.
-func (ss *Searches) hearTenure(s *search, c cover) {
+func (s *search) hearTenure(known *roster.Roster, c cover) {
 	if !c.firm {
 		c.From, c.To = max(c.From, s.want.From), min(c.To, s.want.To)
-		if c.From > c.To || !ss.Roster.Trusted() || !s.enterAll(ss.Roster.Within(c.Range), &c) {
+		if c.From > c.To || !known.Trusted() || !s.enterAll(known.Within(c.Range), &c) {
 			return
 		}
 	}
