@@ -16,6 +16,8 @@ import (
 type founding struct {
 	// restedAt is since when this gateway and all below it have been at rest, or never.
 	restedAt base.Time
+	// orderedAfter is how many changes of neighbors there had been when all edges were last in order.
+	orderedAfter uint64
 	// told is what the parent was last sent, at toldAt.
 	told   bool
 	toldAt base.Time
@@ -79,11 +81,14 @@ func (t *Tenure) reviewRest() {
 }
 
 // atRest reports whether nothing that this gateway holds or awaits could still change the line.
+// Its edges need be in order only once after each change of neighbors, since a large fleet always has a late echo somewhere.
 func (t *Tenure) atRest() bool {
-	if t.since == base.Never || len(t.join.obstacles) > 0 || t.Contacts.Courier.HoldsLinks() || !t.hasTriedOthers() {
-		return false
+	f, changes := &t.founding, t.Self.Counters.NeighborChanges
+	if !slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() }) {
+		f.orderedAfter = changes
 	}
-	return !slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() })
+	placed := t.since != base.Never && len(t.join.obstacles) == 0 && f.orderedAfter == changes
+	return placed && !t.Contacts.Courier.HoldsLinks() && t.hasTriedOthers()
 }
 
 // childrenRested reports whether all neighbors whose views have nobody lower than this gateway have reported rest.
