@@ -64,23 +64,27 @@ func (c *court) judgeCommand(cmd *command) {
 			blame("P1", "returned %v, which was not asked for or did not run there then", got)
 		}
 	}
-	c.judgeOmissions(r, r.To, func(target *life) bool {
-		// A client's answer is marked only if both agents' were.
-		if !r.Answer.Partitioned && c.owesMark(c.Lives[cmd.Origin], target, r.During) && c.owesMark(c.Lives[cmd.Second], target, r.During) {
-			return true
+	c.judgeOmissions(r, r.To, func(target *life) bool { return c.owedByClient(cmd, target) })
+}
+
+// owedByClient tells whether a command had no right to deny a reachable target.
+func (c *court) owedByClient(cmd *command, target *life) bool {
+	agents := []*life{c.Lives[cmd.Origin], c.Lives[cmd.Second]}
+	var bound, boundAndAtWork, owingMark int
+	for _, origin := range agents {
+		if c.owesMark(origin, target, cmd.During) {
+			owingMark++
 		}
-		var bound, boundAndAtWork int
-		for _, n := range agents {
-			if origin := c.Lives[n]; c.undeniable(origin, target, r.During, r.Answer.Partitioned) {
-				bound++
-				if r.During.within(origin.Serves) && !origin.touched(span{r.During.From - quietTime, r.During.To}) {
-					boundAndAtWork++
-				}
+		if c.undeniable(origin, target, cmd.During, cmd.Answer.Partitioned) {
+			bound++
+			if cmd.During.within(origin.Serves) && !origin.touched(span{cmd.During.From - quietTime, cmd.During.To}) {
+				boundAndAtWork++
 			}
 		}
-		// At its timeout a client may give what it has.
-		return bound == len(agents) || boundAndAtWork > 0 && took < commandTimeout-startAllowance
-	})
+	}
+	// Its answer is marked only if both agents' were. At its timeout it may give what it has.
+	lostMark := owingMark == len(agents) && !cmd.Answer.Partitioned
+	return lostMark || bound == len(agents) || boundAndAtWork > 0 && cmd.During.To-cmd.During.From < commandTimeout-startAllowance
 }
 
 // mustAnswer tells whether P4 or P9 promised a command an answer from one of its agents.
