@@ -31,6 +31,7 @@ type wired struct {
 	now      Time
 	running  []*Gateway
 	inFlight []flight
+	answers  []Answer
 	// own is the gateway that the test is about.
 	own *Gateway
 }
@@ -50,8 +51,8 @@ func (p plug) Send(to netip.AddrPort, datagram []byte) {
 	p.inFlight = append(p.inFlight, flight{p.address, to, slices.Clone(datagram)})
 }
 
-func (plug) Answer(Answer) {}
-func (plug) Notice(Event)  {}
+func (p plug) Answer(a Answer) { p.answers = append(p.answers, a) }
+func (plug) Notice(Event)      {}
 
 // newWired returns a fleet that has long been calm.
 func newWired(t *testing.T) *wired {
@@ -188,4 +189,20 @@ func TestANeighborThatSendsAndNeverEchoesIsKeptLongAndGetsNoVerdict(t *testing.T
 		t.Errorf("it was kept for %v", kept)
 	}
 	w.mustJudge("as it is let go", mute.self.ID, tenure.Vetoed)
+}
+
+func TestADenialIsMarkedIfItsRequestBeganInACut(t *testing.T) {
+	w := newWired(t)
+	all := w.running
+	w.running = []*Gateway{w.own}
+	w.run(15 * time.Second)
+	inCut := w.now
+	w.running = all
+	w.run(time.Minute)
+	for began, want := range map[Time]bool{inCut: true, w.now: false} {
+		w.answers = nil
+		if w.own.deliver(Answer{Outcome: NotFound, Began: began}); w.answers[0].Partitioned != want {
+			t.Errorf("a request that began %v ago has the mark: %v", w.now-began, !want)
+		}
+	}
 }
