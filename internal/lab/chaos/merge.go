@@ -60,18 +60,20 @@ func (p *plan) planMerge() {
 	t.found(t.anyOf(young, len(young)), scenario.DiskKept)
 	t.wait(foundingTakes/2, foundingTakes)
 	if t.oneIn(2) {
-		t.bridge(pick(p.random, young), pick(p.random, old))
+		t.bridge(young, old)
 	} else {
-		t.bridge(pick(p.random, old), pick(p.random, young))
+		t.bridge(old, young)
 	}
 	t.scanStrangers(old, young)
 	t.scanStrangers(young, old)
 	p.quietAt = t.busyUntil
 }
 
-// bridge introduces a gateway to one of the other fleet, or restarts it with that one as its seed.
-func (t *troublemaker) bridge(m, other *machine) {
-	if t.oneIn(2) {
+// bridge introduces a gateway of one fleet to one of another, or restarts it with that one as its seed.
+// One of a pair is not restarted: that would leave a lone gateway, whose return the checker does not take for a merge.
+func (t *troublemaker) bridge(fleet, others []*machine) {
+	m, other := pick(t.random, fleet), pick(t.random, others)
+	if t.oneIn(2) || len(fleet) == minGateways {
 		t.add(scenario.Fault{Op: scenario.OpIntroduce, ID: m.id, Pointers: []scenario.Planted{{Pointer: scenario.Pointer{ID: other.id, Slot: other.slot}}}})
 		return
 	}
