@@ -3,6 +3,7 @@ package door
 import (
 	"io"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,5 +40,24 @@ func TestAWriteLastsWhileItsReaderKeepsUp(t *testing.T) {
 			must(t, near.Close())
 			time.Sleep(2 * c.pause) // The reader ends.
 		})
+	}
+}
+
+func TestOnlyAPipelineThatHoldsMuchHoards(t *testing.T) {
+	h := openHouse(t)
+	defer close(h.release)
+	callerOf := func(requests int) *caller {
+		h.visit(t, strings.Repeat(get("/ask/wait"), requests))
+		for range requests - 1 {
+			<-h.waiting
+		}
+		return (<-h.waiting).Value(exchangeKey{}).(*exchange).caller
+	}
+	single, few := callerOf(1), callerOf(3)
+	if few.hoards() {
+		t.Error("a short pipeline hoards while memory is plentiful")
+	}
+	if many := callerOf(300); !many.hoards() || single.hoards() {
+		t.Errorf("with memory short, a long pipeline hoards: %t, and a single request: %t", many.hoards(), single.hoards())
 	}
 }
