@@ -28,8 +28,8 @@ type patient struct {
 
 	// readBy is when the slowest client will have read all that was written.
 	readBy time.Time
-	// kernelLimit is how long the kernel has been told to wait for the client.
-	kernelLimit time.Duration
+	// excused: the kernel has been told not to close the connection for stalling.
+	excused bool
 }
 
 func (p *patient) Write(data []byte) (written int, err error) {
@@ -63,10 +63,9 @@ func (p *patient) earn(bytes int) {
 	reading := min(behind+time.Duration(bytes)*time.Second/LeastBytesPerSecond, longestReading)
 	p.readBy = now.Add(reading)
 
-	// Whole steps spare most writes a system call. The kernel counts from the start of a stall, so its limit may not fall during one.
-	limit := stallTimeout + reading.Truncate(stallTimeout)
-	if limit > p.kernelLimit || limit < p.kernelLimit && behind == 0 {
-		p.kernelLimit = limit
-		limitStalls(p.Conn.Conn, limit)
+	// The kernel would take a slow reader for one that has vanished, so it does not judge until the reader has caught up.
+	if excused := reading >= stallTimeout || p.excused && behind > 0; excused != p.excused {
+		p.excused = excused
+		excuseStalls(p.Conn.Conn, excused)
 	}
 }

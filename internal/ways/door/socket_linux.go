@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -27,8 +26,12 @@ func limitBacklog(_, _ string, listener syscall.RawConn) error {
 	return errors.Join(err, refusal)
 }
 
-// limitStalls changes how long the kernel waits for one connection's client. It counts the time for which a client takes in nothing, too.
-func limitStalls(conn net.Conn, limit time.Duration) {
+// excuseStalls lifts that limit for one connection, or sets it again.
+func excuseStalls(conn net.Conn, excused bool) {
+	limit := stallTimeout
+	if excused {
+		limit = 0
+	}
 	stream, ok := conn.(*net.TCPConn)
 	if !ok {
 		return

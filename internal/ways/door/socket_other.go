@@ -5,9 +5,8 @@ package door
 import (
 	"net"
 	"syscall"
-	"time"
 )
 
 func limitBacklog(_, _ string, _ syscall.RawConn) error { return nil }
 
-func limitStalls(net.Conn, time.Duration) {}
+func excuseStalls(net.Conn, bool) {}
