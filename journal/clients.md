@@ -65,7 +65,8 @@ A reader of 5,000 bytes a second was reset, for two reasons. A write had 10 s wh
 which `TCP_USER_TIMEOUT` treats as it does a client that has vanished. Progress cannot be seen from this side, so a deadline for each piece would not have been enough.
 
 Each byte that is written now earns the time to read it at 4,000 bytes a second, up to 2 minutes, and the kernel's limit is lifted while the reader may be behind.
-At first that limit only grew with the time earned (8f388c0), and a reader of 4,100 bytes a second was still reset after 95 s, at a retransmission. A watcher that vanishes has earned next to nothing, and still goes in 10 s.
+Longer trials then showed a third cause, after we had wrongly blamed the kernel again: the 10 s for a pipelined request's head ran while the door itself waited to write.
+A watcher that vanishes has earned next to nothing, and still goes in 10 s.
 The price is that a frozen client holds its one answer for up to 130 s. One that holds many, by pipelining, gets only the 10 s while memory for questions is short.
 A watch's own limit stays: an event that has waited 30 s for its reader would mislead it.
 

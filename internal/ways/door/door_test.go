@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -217,6 +218,7 @@ type pipeListener struct {
 
 	conns         chan net.Conn
 	errors, tries atomic.Int64
+	closing       sync.Once
 }
 
 func (l *pipeListener) Accept() (net.Conn, error) {
@@ -227,7 +229,7 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 }
 
 func (l *pipeListener) Close() error {
-	close(l.conns)
+	l.closing.Do(func() { close(l.conns) })
 	return nil
 }
 

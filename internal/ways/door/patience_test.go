@@ -1,8 +1,10 @@
 package door
 
 import (
+	"bufio"
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -60,4 +62,29 @@ func TestOnlyAPipelineThatHoldsMuchHoards(t *testing.T) {
 	if many := callerOf(300); !many.hoards() || single.hoards() {
 		t.Errorf("with memory short, a long pipeline hoards: %t, and a single request: %t", many.hoards(), single.hoards())
 	}
+}
+
+func TestTimeSpentWritingIsNotCountedAgainstTheNextHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{conns: make(chan net.Conn)}
+		h := &house{}
+		h.busy.Store(true)
+		server := Serve(listener, Config{
+			Handler: h, Gateway: h, Log: quiet, Classify: func([]byte) Class { return Question },
+			// Reading one refusal may take a minute.
+			Explain: func(int, string) []byte { return make([]byte, 60*LeastBytesPerSecond) },
+		})
+		conn, second := listener.dial(), get("/ask")
+		v := visitor{conn, t, bufio.NewReader(conn)}
+		v.say(get("/ask") + second[:5])
+		response, err := http.ReadResponse(v.reader, nil)
+		must(t, err)
+		for ; err == nil; time.Sleep(time.Second) {
+			_, err = io.CopyN(io.Discard, response.Body, 2*LeastBytesPerSecond)
+		}
+		must(t, response.Body.Close())
+		v.say(second[5:])
+		v.expect("503")
+		must(t, server.Close())
+	})
 }
