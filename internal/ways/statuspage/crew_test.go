@@ -75,7 +75,7 @@ func TestACrewSignsInAndFindsItsFeeder(t *testing.T) {
 	p.do(chromedp.KeyEvent("\r"))
 	p.sees("crew-focused", "result", "Coldwater R3")
 	p.goBack()
-	p.leaveAndReturn(".feeders li:nth-child(2) a", "Coldwater R3")
+	p.leaveAndReturn(".feeders li:nth-child(2) a", "Coldwater R3", func() {})
 
 	p.enter("#query", "0002000100000001")
 	p.sees("", "result-age", "updates by itself")

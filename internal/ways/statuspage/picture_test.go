@@ -164,25 +164,26 @@ func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
 
 func TestBackReturnsToThePlaceInALongList(t *testing.T) {
 	p, a := openPage(t)
-	stormyFleet(a)
+	fleet := stormyFleet(a)
 	p.click("#to-picture")
 	p.click("[data-expand]")
 	p.sees("", "result", "Show the latest only")
-	p.leaveAndReturn(".feeders li:nth-child(150) a", "Lost power at")
+	p.leaveAndReturn(".feeders li:nth-child(150) a", "Lost power at", func() { fleet.tell(watch.Down, fleet.Members[50000:51000]...) })
 
 	p.enter("#query", "01a3000000000000/16")
 	p.sees("", "result", "The first 256")
 	p.click("#more")
 	p.sees("", "result", "The first 512")
-	p.leaveAndReturn("#result tr:nth-child(400) a", "Show its status")
+	p.leaveAndReturn("#result tr:nth-child(400) a", "Show its status", func() {})
 }
 
 // leaveAndReturn follows a link to a view with some text, and expects Back to show the link where it was, with the focus.
-func (p phone) leaveAndReturn(link chromedp.CSS, text string) {
+func (p phone) leaveAndReturn(link chromedp.CSS, text string, meanwhile func()) {
 	p.t.Helper()
 	p.await(fmt.Sprintf(`((link) => link && (link.scrollIntoView({block: "center"}), window.left = {href: link.href, top: link.getBoundingClientRect().top}, scrollY > 0))(document.querySelector(%q))`, link))
 	p.click(link)
 	p.sees("", "result", text)
+	meanwhile()
 	p.goBack()
 	p.await(`document.activeElement.href === left.href && Math.abs(document.activeElement.getBoundingClientRect().top - left.top) < 2`)
 }

@@ -7,12 +7,14 @@ import { focusedIn, focusOn } from "./focus.js";
 // Safari refuses frequent writes to the history.
 const scrollRestMs = 400;
 
+const topOfFocus = () => document.activeElement.getBoundingClientRect().top;
+
 // keepPlaces takes a function that returns what else is to be kept of the view, or undefined if it is not drawn yet.
 export function keepPlaces(viewState) {
   history.scrollRestoration = "manual";
   const save = () => {
     const view = viewState();
-    if (view) history.replaceState({ ...view, top: scrollY, focus: focusedIn(byId("result")) }, "");
+    if (view) history.replaceState({ ...view, top: scrollY, focus: focusedIn(byId("result")), focusTop: topOfFocus() }, "");
   };
   let timer;
   addEventListener("scroll", () => {
@@ -24,7 +26,9 @@ export function keepPlaces(viewState) {
   addEventListener("submit", save, true);
 }
 
-export function returnTo({ top, focus }) {
+// returnTo goes by the link that was followed, if it is still there, since rows and notices above it come and go.
+export function returnTo({ top, focus, focusTop }) {
   scrollTo(0, top);
   focusOn(byId("result"), focus);
+  if (focus && focusedIn(byId("result")) === focus) scrollBy(0, topOfFocus() - focusTop);
 }
