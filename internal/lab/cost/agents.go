@@ -32,9 +32,13 @@ type agents struct {
 	addresses map[skipplus.ID]netip.AddrPort
 	places    *layout.Layout
 	spawner   instance.Spawner
-	// servesDNS is set before the start, and so is budget if it is not the scenario's.
-	servesDNS bool
-	budget    scenario.Budget
+	embedder  instance.Embedder
+	// These may be set before the start. The budget is otherwise the scenario's.
+	// With onlyProcess, all the others run inside the lab.
+	servesDNS   bool
+	budget      scenario.Budget
+	onlyProcess *skipplus.ID
+
 	dir       string
 	resources []io.Closer
 }
@@ -49,6 +53,9 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 		a.addresses[g.ID] = a.places.Endpoint(g.Slot)
 		if err := a.launch(ctx, g.ID, s.Fleet[i/2].ID); err != nil {
 			return 0, err
+		}
+		if !a.isProcess(g.ID) {
+			continue
 		}
 		if err := starting.add(a.running[g.ID].PID()); err != nil {
 			return 0, err
@@ -66,7 +73,11 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 
 // launch follows no events, since a stream of them would add to the agent's cost.
 func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
-	started, err := a.spawner.Launch(ctx, instance.Spec{
+	var launcher instance.Launcher = a.spawner
+	if !a.isProcess(id) {
+		launcher = a.embedder
+	}
+	started, err := launcher.Launch(ctx, instance.Spec{
 		ID: id, Address: a.addresses[id], API: a.places.API(id), Seeds: []netip.AddrPort{a.addresses[seed]},
 		DataDir: filepath.Join(a.dir, id.String()), Budget: a.budget, DNS: a.dns(id),
 	})
@@ -76,7 +87,13 @@ func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
 	return err
 }
 
+func (a *agents) isProcess(id skipplus.ID) bool { return a.onlyProcess == nil || *a.onlyProcess == id }
+
+// awaitJoin can ask only a process.
 func (a *agents) awaitJoin(ctx context.Context, id skipplus.ID) error {
+	if !a.isProcess(id) {
+		return nil
+	}
 	agent, err := a.client(id)
 	if err != nil {
 		return err
@@ -127,7 +144,8 @@ func (a *agents) prepare(program string, s *scenario.Scenario) error {
 	}
 	a.resources = append(a.resources, a.spawner.Log)
 	a.places, err = layout.New(s, site)
-	return errors.Join(err, os.WriteFile(a.spawner.KeyFile, []byte(fernmoor.FormatKey(fernmoor.NewKey())), 0o600))
+	a.embedder.Key = fernmoor.NewKey()
+	return errors.Join(err, os.WriteFile(a.spawner.KeyFile, []byte(fernmoor.FormatKey(a.embedder.Key)), 0o600))
 }
 
 // stop keeps the agents' folder if one has crashed, since the error names their log.

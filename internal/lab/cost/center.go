@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -43,13 +44,19 @@ type center struct {
 }
 
 func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figures) (err error) {
-	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}}
+	// A send on loopback also pays for waking its receiver. Gateways that share the lab's loops are mostly awake.
+	ids := s.Members(scenario.GroupAll)
+	id := ids[len(ids)/2]
+	a := &agents{servesDNS: true, budget: scenario.Budget{Round: gateway.DefaultRound, Datagrams: centerBudget}, onlyProcess: &id}
 	defer func() { err = a.stop(err) }()
 	if _, err := a.start(ctx, f.Program, s); err != nil {
 		return err
 	}
-	ids := s.Members(scenario.GroupAll)
-	c := &center{agents: a, id: ids[len(ids)/2], ids: ids}
+	// The others must have joined too, or they might rightly be denied.
+	if err := fleet.Sleep(ctx, settle); err != nil {
+		return err
+	}
+	c := &center{agents: a, id: id, ids: ids}
 	for _, way := range []struct {
 		name    string
 		into    *Window

@@ -45,6 +45,7 @@ type handler struct {
 	allow     []netip.Prefix
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
+	crew      crew
 	resolver  resolver
 	oversized oversized
 }
@@ -88,12 +89,12 @@ func (h *handler) start(q *query) error {
 	case !h.slots.TryAcquire(slots):
 		return errTooMany
 	}
-	go func() {
+	h.crew.start(func() {
 		defer h.slots.Release(slots)
 		found, err := h.resolve(q)
 		h.fill(q, found, err)
 		q.finish()
-	}()
+	})
 	return nil
 }
 

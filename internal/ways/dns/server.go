@@ -108,6 +108,7 @@ func Listen(config Config) (*Server, error) {
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
+			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},
 	}
 	// On a wildcard address, a reply must leave from the address that was asked. Windows cannot say which that was.
