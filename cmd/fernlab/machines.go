@@ -27,6 +27,7 @@ type playFlags struct {
 	hostsFile, host           string
 	start, keyFile, out, data string
 	site                      layout.Site
+	realLinks                 bool
 	warmUp                    time.Duration
 	workers                   workerFlags
 	attempt                   attemptFlag
@@ -68,6 +69,7 @@ func newPlayCommand() *cobra.Command {
 	flags.Uint16Var(&f.site.BasePort, "base-port", layout.DefaultBasePort, "the first UDP `port`; a machine uses one for each of its address slots")
 	flags.BoolVar(&f.site.Scatter, "scatter", false, "deal gateways to the machines in turn (default: each takes a stretch of ids)")
 	flags.IntVar(&f.site.Zones, "zones", 0, "give each of `N` groups of hosts a stretch of ids, which its machines take in turn")
+	flags.BoolVar(&f.realLinks, "real-links", false, "the network has the scenario's delay and loss, so do not imitate them, which doubles an agent's CPU")
 	flags.StringVar(&f.data, "data", "", "a `folder` in which to keep the gateways' disks during the run (default OUT)")
 	registerOut(command, &f.out, "for this machine's record")
 	f.workers.register(command)
@@ -108,7 +110,7 @@ func (f *playFlags) settings(command *cobra.Command, s *scenario.Scenario) (sett
 		f.data = f.out
 	}
 	return fleet.Settings{
-		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, Key: keys[0], RecordDir: f.out, Attempt: f.attempt.longest,
+		Site: f.site, Machine: machine, Start: start, WarmUp: f.warmUp, Key: keys[0], RecordDir: f.out, Attempt: f.attempt.longest, RealLinks: f.realLinks,
 		DataDir: filepath.Join(f.data, fmt.Sprintf("data-%d-machine%d", start.UnixMilli(), machine)),
 	}, plan.Save(f.out, machine)
 }

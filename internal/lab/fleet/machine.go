@@ -35,6 +35,8 @@ type Settings struct {
 	WarmUp time.Duration
 	// Key is the fleet key. Zero means a fresh one.
 	Key wire.Key
+	// RealLinks says that the network has the scenario's links already, so the gateways imitate only what its faults add.
+	RealLinks bool
 
 	// PerProcess, if not zero, embeds that many gateways in each worker process.
 	// Workers load the scenario from ScenarioDir, and are started as WorkerCommand.

@@ -57,7 +57,7 @@ func newPlayer(name string, s *scenario.Scenario, l *layout.Layout, share layout
 ) *Player {
 	p := &Player{
 		name: name, settings: settings, scenario: s, layout: l, launcher: launcher,
-		members: map[skipplus.ID]*member{}, world: newWorld(s, l),
+		members: map[skipplus.ID]*member{}, world: newWorld(s, l, settings.RealLinks),
 	}
 	p.trace = s.Requests()
 	for _, row := range share.Gateways() {

@@ -17,6 +17,8 @@ import (
 type world struct {
 	scenario *scenario.Scenario
 	layout   *layout.Layout
+	// realLinks is Settings.RealLinks.
+	realLinks bool
 
 	// slots has the address of each running gateway.
 	slots map[skipplus.ID]scenario.Slot
@@ -33,9 +35,9 @@ type world struct {
 // cut is a partition if to is empty, and otherwise a block.
 type cut struct{ group, to string }
 
-func newWorld(s *scenario.Scenario, l *layout.Layout) *world {
+func newWorld(s *scenario.Scenario, l *layout.Layout, realLinks bool) *world {
 	w := &world{
-		scenario: s, layout: l,
+		scenario: s, layout: l, realLinks: realLinks,
 		slots:   map[skipplus.ID]scenario.Slot{},
 		holders: map[scenario.Slot]skipplus.ID{},
 		groups:  map[string]map[skipplus.ID]bool{},
@@ -121,7 +123,9 @@ func (w *world) drops(from, to skipplus.ID) bool {
 // conditions has both ends enforce each cut. It then holds even against a
 // process that was stopped when it began, and has yet to be told.
 func (w *world) conditions(gateway scenario.Gateway) (c instance.Conditions, err error) {
-	c.Link = w.scenario.Links[gateway.Link].Profile()
+	if !w.realLinks {
+		c.Link = w.scenario.Links[gateway.Link].Profile()
+	}
 	for _, degrade := range w.degrades {
 		if w.in(degrade.Group, gateway.ID) {
 			c.Link = c.Link.Degraded(degrade.Extra.Profile())

@@ -26,7 +26,7 @@ func newTestWorld(t *testing.T) *world {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newWorld(s, l)
+	return newWorld(s, l, false)
 }
 
 func expectBlockedFrom(t *testing.T, w *world, sender skipplus.ID, want ...scenario.Slot) {
@@ -84,6 +84,17 @@ func TestDegradesAddUp(t *testing.T) {
 		w.apply(step.fault)
 		if got, err := w.conditions(w.scenario.Fleet[0]); err != nil || got.Link.DelayMs != step.delayMs {
 			t.Errorf("after %+v: %+v, %v; want a delay of %v ms", step.fault, got, err, step.delayMs)
+		}
+	}
+}
+
+func TestOnRealLinksOnlyTheFaultsAreImitated(t *testing.T) {
+	w := newTestWorld(t)
+	w.realLinks = true
+	w.apply(scenario.Fault{Op: scenario.OpDegrade, Group: "far", Extra: scenario.Link{Delay: 300 * time.Millisecond}})
+	for place, wantMs := range [...]float64{0, 0, 0, 300} {
+		if c, err := w.conditions(w.scenario.Fleet[place]); err != nil || c.Link.DelayMs != wantMs {
+			t.Errorf("gateway %d imitates %+v, error %v", place, c.Link, err)
 		}
 	}
 }
