@@ -66,7 +66,7 @@ func scaling(command *cobra.Command, trials []study.Trial, memoryBytes int64, pl
 	}
 	defer func() { verdict = errors.Join(verdict, plot.Close()) }()
 	repairs, err := study.Scaling(command.Context(), trials, memoryBytes, func(r study.Repair) {
-		fmt.Fprintf(command.ErrOrStderr(), "%v: %.1f s\n", r.Trial, r.Seconds)
+		fmt.Fprintf(command.ErrOrStderr(), "%v: repaired in %.1f s\n", r.Trial, r.Seconds)
 		if math.IsInf(r.Seconds, 0) {
 			verdict = errBroken
 		}

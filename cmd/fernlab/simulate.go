@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,11 +13,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
-const (
-	maxSimWorkers = 1024
-	// simProgressPause is the wall time between progress lines.
-	simProgressPause = 5 * time.Second
-)
+const maxSimWorkers = 1024
 
 // simFlags are the options of run that apply to the simulator.
 type simFlags struct {
@@ -58,14 +53,8 @@ func (f *simFlags) play(command *cobra.Command, s *scenario.Scenario, options si
 	if err != nil {
 		return err
 	}
-	lastProgress := time.Now()
 	options.Workers, options.IPv6 = f.workers, f.ipv6
-	options.Progress = func(at time.Duration, _ *sim.World) {
-		if time.Since(lastProgress) >= simProgressPause {
-			lastProgress = time.Now()
-			fmt.Fprintf(command.ErrOrStderr(), "simulated %.0f of %.0f s\n", at.Seconds(), s.Length.Seconds())
-		}
-	}
+	options.Progress = func(text string) { fmt.Fprintln(command.ErrOrStderr(), text) }
 	summary, err := sim.Run(command.Context(), s, options, out)
 	if err == nil {
 		fmt.Fprintln(command.OutOrStdout(), summary)

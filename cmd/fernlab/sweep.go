@@ -61,7 +61,11 @@ func (f *trialFlags) trials(command *cobra.Command, scenarios []string) ([]study
 	}
 	sim.PrepareHeap(f.memoryBytes())
 	fmt.Fprintf(command.OutOrStdout(), "seeds %d to %d\n", f.seed, f.seed+uint64(f.seeds)-1)
-	return study.Trials(scenarios, f.sizes, f.seed, f.seeds), nil
+	trials := study.Trials(scenarios, f.sizes, f.seed, f.seeds)
+	for i := range trials {
+		trials[i].Progress = command.ErrOrStderr()
+	}
+	return trials, nil
 }
 
 // sweepFlags are the options of sweep.

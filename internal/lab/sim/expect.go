@@ -80,11 +80,16 @@ func (e *Expectation) atRest(status *gateway.Status) bool {
 }
 
 func (e *Expectation) all(holds func(int, *gateway.Status) bool) bool {
-	for range e.Nodes {
-		if status := e.Nodes[e.suspect].Status(); !holds(e.suspect, &status) {
+	// Most checks fail at the first gateway. The longer one passes, the more it takes at once, on all workers.
+	for left, count := len(e.Nodes), 1; left > 0; left, count = left-count, 2*count {
+		count = min(count, left, len(e.Nodes)-e.suspect)
+		nodes, held := e.Nodes[e.suspect:][:count], make([]bool, count)
+		nodes[0].world.eachOf(nodes, func(i int) { held[i] = holds(e.suspect+i, new(nodes[i].Status())) })
+		if failed := slices.Index(held, false); failed >= 0 {
+			e.suspect += failed
 			return false
 		}
-		e.suspect = (e.suspect + 1) % len(e.Nodes)
+		e.suspect = (e.suspect + count) % len(e.Nodes)
 	}
 	return true
 }

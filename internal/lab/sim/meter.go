@@ -81,8 +81,14 @@ func (n *Node) Counters() gateway.Counters { return combine(n.earlierCounters, n
 
 // Counters returns the sum of all nodes' counters.
 func (w *World) Counters() (total gateway.Counters) {
-	for _, n := range w.nodes {
-		total = combine(total, n.Counters(), 1)
+	sums := make([]gateway.Counters, len(w.shards))
+	w.eachShard(len(w.nodes), func(s *shard) {
+		for _, n := range s.nodes {
+			sums[s.index] = combine(sums[s.index], n.Counters(), 1)
+		}
+	})
+	for _, sum := range sums {
+		total = combine(total, sum, 1)
 	}
 	return total
 }

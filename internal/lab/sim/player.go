@@ -36,6 +36,7 @@ type Player struct {
 // NewPlayer brings a scenario's fleet to its state at t=0. Unless it fails, the caller must Close the player.
 func NewPlayer(s *scenario.Scenario, options Options, out *record.Writer) (*Player, error) {
 	p := &Player{scenario: s, options: options, out: out, world: NewWorld(options.Settings), nodes: map[skipplus.ID]*Node{}}
+	p.showProgress()
 	if err := p.prepare(); err != nil {
 		return nil, err
 	}
@@ -206,9 +207,6 @@ func (p *Player) PlayTo(at time.Duration) error {
 		}
 		if p.options.Tap != nil {
 			p.options.Tap.Collect(end)
-		}
-		if p.options.Progress != nil && end%time.Second == 0 {
-			p.options.Progress(end, p.world)
 		}
 		if end == at {
 			return nil

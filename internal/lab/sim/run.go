@@ -39,8 +39,8 @@ type Options struct {
 	Attempt time.Duration
 	// Mischief begins at t=0, like any fault.
 	Mischief Mischief
-	// Progress, if set, is called after each simulated second.
-	Progress func(at time.Duration, world *World)
+	// Progress, if set, is told how far a long run has got, every few seconds of wall time.
+	Progress func(text string)
 	// Log, if set, is shown each event as it is recorded.
 	Log func(record.Event)
 	// Tap, if set, watches the run from inside.

@@ -79,8 +79,9 @@ type World struct {
 	recentEvents int
 	reports      []report
 	// onMetered is told of traffic and table sizes, with times that count from epoch.
-	onMetered func(record.Event)
-	epoch     time.Duration
+	onMetered   func(record.Event)
+	epoch       time.Duration
+	afterWindow func()
 
 	// routes has, by slot, the index of the node that last listened there.
 	routes []int32
@@ -186,6 +187,9 @@ func (w *World) RunTo(end time.Duration) {
 	for start := w.nextDue(); start < end; start = w.nextDue() {
 		w.runWindow(min(start+max(minTransit, 2*w.leastDelay), end))
 		w.report()
+		if w.afterWindow != nil {
+			w.afterWindow()
+		}
 	}
 	w.now = max(w.now, end)
 }

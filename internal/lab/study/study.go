@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"sync"
@@ -29,6 +30,8 @@ type Trial struct {
 	Variant  generate.Variant
 	// Attempt is for sim.Options.
 	Attempt time.Duration
+	// Progress, if set, gets a line now and then while a long trial runs.
+	Progress io.Writer
 	// Roofline adds one to a sweep's report.
 	Roofline bool
 }
@@ -84,7 +87,15 @@ func runAll[R any](ctx context.Context, trials []Trial, memoryBytes int64,
 				return err
 			}
 			defer freeMemory.Release(needed)
-			if results[i], err = run(groupCtx, t, s, sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: workers}, Attempt: t.Attempt}); err != nil {
+			options := sim.Options{Settings: sim.Settings{Seed: t.Seed, Workers: workers}, Attempt: t.Attempt}
+			if t.Progress != nil {
+				options.Progress = func(text string) {
+					reporting.Lock()
+					defer reporting.Unlock()
+					fmt.Fprintf(t.Progress, "%v: %s\n", t, text)
+				}
+			}
+			if results[i], err = run(groupCtx, t, s, options); err != nil {
 				return fmt.Errorf("%v: %w", t, err)
 			}
 			reporting.Lock()
