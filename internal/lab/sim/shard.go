@@ -4,12 +4,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/lab/prefetch"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
-
-// cachedNodes is about how many gateways stay in a processor's cache.
-const cachedNodes = 200
 
 // shard is a set of gateways that one worker runs at a time.
 type shard struct {
@@ -18,8 +14,6 @@ type shard struct {
 	// due[i] is when nodes[i] next has work. Scanning it costs less than keeping a heap.
 	due         []time.Duration
 	earliestDue time.Duration
-	// ready are the nodes with work in this window.
-	ready []*Node
 	// outboxes hold datagrams by phase and receiving shard.
 	outboxes     [2][][]event
 	earliestSent time.Duration
@@ -74,40 +68,17 @@ func (s *shard) run(w *World, end time.Duration) {
 		return
 	}
 	earliest := never
-	s.ready = s.ready[:0]
 	for i, due := range s.due {
 		if due < end {
-			s.ready = append(s.ready, s.nodes[i])
-		} else {
-			earliest = min(earliest, due)
+			if n := s.nodes[i]; n.team != nil {
+				earliest = min(earliest, n.team.runTo(end))
+			} else {
+				s.due[i] = n.runTo(end)
+			}
 		}
-	}
-	for i, n := range s.ready {
-		if len(w.nodes) > cachedNodes {
-			warm(s.ready[i+1:])
-		}
-		if n.team != nil {
-			earliest = min(earliest, n.team.runTo(end))
-		} else {
-			s.due[n.place] = n.runTo(end)
-			earliest = min(earliest, s.due[n.place])
-		}
+		earliest = min(earliest, s.due[i])
 	}
 	s.earliestDue = earliest
-}
-
-// warm fetches the memory of the next few nodes. Each step follows the pointers that the one before has brought in.
-func warm(next []*Node) {
-	if len(next) > 2 {
-		prefetch.Value(next[2])
-	}
-	if len(next) > 1 && next[1].core != nil {
-		prefetch.Referents(next[1])
-		prefetch.Value(next[1].core)
-	}
-	if len(next) > 0 && next[0].core != nil {
-		prefetch.Referents(next[0].core)
-	}
 }
 
 type eventKind uint8
