@@ -65,6 +65,7 @@ func Disorder[Table ~[]Entry, Entry any](s Scrambler, table Table, double func(E
 func (s *Self) Scramble(junk Scrambler) {
 	s.Bits, s.RepairAt, s.AuditAt = skipplus.Bits(junk.Either(uint64(s.Bits))), junk.Time(), junk.Time()
 	s.Lag, s.lateAt, s.lateAgain, s.behind = junk.Time(), junk.Time(), junk.Flag(), junk.Flag()
+	s.Listed = int(junk.Either(0))
 	for _, code := range [...]WarningCode{WarnDuplicateID, WarnOverBudget} {
 		s.warnings[code] = raised{junk.Time(), junk.Pointer().Address}
 	}

@@ -19,6 +19,8 @@ type Self struct {
 	Budget int
 	// Joined: the join has been acknowledged.
 	Joined bool
+	// Listed is how many ids its roster had at the last repair.
+	Listed int
 
 	// Now is the time of the call under way.
 	Now Time

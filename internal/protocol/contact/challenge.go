@@ -74,6 +74,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 			c.self.Try(&k.challenge)
 			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
 			if k.challenge.Tries == 2 {
+				c.Knocks.lookFor(k)
 				c.reconsider()
 			}
 		}
@@ -113,6 +114,9 @@ func (c *Contacts) giveUpSilent() {
 		}
 	}
 	for _, k := range silent {
+		if !k.overdue() {
+			c.Knocks.lookFor(k) // it had only the one
+		}
 		c.candidates.giveUp(k)
 		if k.duty >= hearsay {
 			c.Distrust(k.Pointer)

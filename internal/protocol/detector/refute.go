@@ -26,6 +26,9 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
 		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
 	}
+	if h.Ways().indirect(n) {
+		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Indirect: []skipplus.ID{n.ID}}) // its next echo may be long in coming
+	}
 	if h.self.Now-n.EchoedAt() < peer.CallGap {
 		h.answerAccusers(n)
 	} else if !n.Probing() {

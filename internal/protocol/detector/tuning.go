@@ -21,6 +21,8 @@ const (
 	maxFalseAlarms                          = 5
 	maxSuspects, maxSwamped, maxAccusations = 24, 4, 32
 
+	maxIndirect, maxStrangers = 4, 24
+
 	// fewWitnesses are told of a suspect that others tell of too, and of its verdict.
 	fewWitnesses = 4
 	// A call goes to fewHelpers, or to manyHelpers if nobody else is calling.
@@ -30,6 +32,8 @@ const (
 
 	// A link's own round trip is stated to peers from notableDelay, and warned of from slowLink.
 	notableDelay, slowLink = 400 * time.Millisecond, time.Second
+	// A round trip that passes this gateway's quickest by half, and by slowerBy more, is the other end's.
+	slowerBy = 50 * time.Millisecond
 	// jamsLast is how long the word of jammed neighbors makes all verdicts more careful.
 	jamsLast = 10 * time.Second
 	// lossyLink is the share of unanswered tries that is warned of.

@@ -77,6 +77,7 @@ func (g *Gateway) repair(share pacer.Share) {
 		g.contacts.Twin.Await(share)
 		return
 	}
+	g.self.Listed = g.roster.Saved().Known.Len()
 	g.detector.Judge()
 	g.contacts.Review()
 	g.tenure.Review(g.roster.SpreadTakes())

@@ -28,6 +28,8 @@ type Conditions struct {
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
 	Narrow bool
 	Jams   int
+	// Detour is the round trip of the slowest gateway that may be the only way to a suspect, or zero while there are many ways.
+	Detour base.Time
 }
 
 // Trial applies the rules to one neighbor. It is dead once it has been silent for longer than a fade,
@@ -55,6 +57,7 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
+	ways
 	// witnesses are its other neighbors.
 	witnesses []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.
@@ -238,7 +241,8 @@ func (t Trial) suspectGap() base.Time {
 // Doubt makes it a suspect, given the counter of its newest Sync and its other neighbors.
 func (t Trial) Doubt(counter uint32, witnesses []wire.Pointer) {
 	t.w.Apply(Missed)
-	t.w.counter, t.w.gathered().witnesses = counter, witnesses
+	q := t.w.gathered()
+	t.w.counter, q.witnesses, q.detour = counter, witnesses, max(q.detour, t.c.Detour)
 }
 
 // Witnesses returns a suspect's other neighbors.
@@ -261,6 +265,8 @@ func (t Trial) CallAt() base.Time {
 		return t.c.Now
 	case q.calls == 1 && !t.w.reported:
 		return q.calledAt // one lost datagram must not decide
+	case q.detour > 0 && !q.indirect:
+		return q.calledAt + RecallGap(q.detour)
 	case q.calledAt < q.firstCallAt+safety.Fade && t.c.Suspects == 1:
 		return q.firstCallAt + safety.Fade // the others may have met a fade
 	}
@@ -277,7 +283,7 @@ func (t Trial) Called(helperTakes base.Time) {
 }
 
 // HasSlowWitness reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
-func (t Trial) HasSlowWitness() bool { return t.slowestWitness() > slowPeer }
+func (t Trial) HasSlowWitness() bool { return t.slowestWitness() > safety.UsualRoundTrip }
 
 func (t Trial) slowestWitness() base.Time { return t.w.Slowest() }
 
@@ -288,6 +294,6 @@ func (t Trial) Retry() bool {
 		return false
 	}
 	w.excusedUntil, w.condemned = max(w.excusedUntil, now), false
-	w.evidence = &evidence{owed: heardTries, witnesses: t.Witnesses()}
+	w.evidence = &evidence{owed: heardTries, witnesses: t.Witnesses(), ways: t.seen().ways}
 	return true
 }

@@ -17,8 +17,6 @@ const (
 	longestTrial = 40 * time.Second
 	// CallGap is the least time between two calls to other gateways.
 	CallGap = 3 * TryGap
-	// A gateway whose round trip is over slowPeer is waited for apart.
-	slowPeer = 950 * time.Millisecond
 	// NotableLag is one that all neighbors are told of.
 	NotableLag = 250 * time.Millisecond
 	// A round trip over longestRoundTrip is junk.

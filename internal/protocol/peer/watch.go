@@ -132,8 +132,13 @@ func (w *Watch) Unrest(inOrder bool) uint8 {
 func (w *Watch) Apply(event Event) {
 	w.state = w.state.After(event)
 	if event == Answered {
-		w.challenge, w.reported, w.condemned, w.evidence = base.Challenge{}, false, false, nil
+		w.StartOver()
 	}
+}
+
+// StartOver forgets its trial, and leaves what is believed of it.
+func (w *Watch) StartOver() {
+	w.challenge, w.reported, w.condemned, w.evidence = base.Challenge{}, false, false, nil
 }
 
 // Echoed notes proof of life, after a round trip that is zero if unknown.
@@ -155,7 +160,10 @@ func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 // A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
 func (w *Watch) Report(now base.Time, verdict bool) {
 	w.reported = w.reported || !w.Accused()
-	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-safety.Fade
+	silent := max(w.heardAt, w.excusedUntil) < now-safety.Fade
+	if verdict && silent && !w.Lagging() && !w.indirect() {
+		w.condemned = true
+	}
 }
 
 // Reported reports whether another gateway was the first to tell of its silence.
@@ -198,7 +206,8 @@ func (w *Watch) HeardBy(now base.Time, helper netip.AddrPort) {
 		w.probeAt = now
 	}
 	w.excuse(now)
-	w.gathered().helper = helper
+	w.HeardIndirectly()
+	w.evidence.helper = helper
 }
 
 // Helper returns the gateway through which it was last heard of as a suspect. That is not valid if there is none.
@@ -254,6 +263,8 @@ func (w *Watch) Audit(now, sweep base.Time) {
 	w.condemned = w.condemned && w.Probing()
 	if q := w.evidence; q != nil && (!w.Doubted() && !w.Probing() || max(q.firstCallAt, q.calledAt, q.closingFrom, q.closedAt) > now) {
 		w.evidence = nil
+	} else if q != nil {
+		q.detour = min(max(q.detour, 0), safety.LongestRoundTrip)
 	}
 }
 
@@ -268,6 +279,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		evidence: &evidence{
 			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),
 			calls: small(), firstCallAt: s.Time(), calledAt: s.Time(), helperTakes: s.Time(), witnesses: []wire.Pointer{s.Pointer()}, helper: s.Pointer().Address,
+			ways: ways{s.Time(), s.Flag(), s.Flag()},
 		},
 	}
 }

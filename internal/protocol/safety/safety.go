@@ -20,6 +20,8 @@ type Link struct {
 	RoundTrip, Echo time.Duration
 	// Slack is how long its own budget or link may keep an echo, and Lag how long its work waits for the processor.
 	Slack, Lag time.Duration
+	// Detour is the round trip of the slowest gateway that may be the only way to another, or zero while there are many ways.
+	Detour time.Duration
 }
 
 // exchange is how long a question and its answer take this gateway.

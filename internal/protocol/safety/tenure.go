@@ -22,7 +22,10 @@ const (
 )
 
 // Repair is how long an id must have lain in range before its best kin may deny it.
-func (l Link) Repair() time.Duration { return repair + repairExchanges*l.exchange() }
+// Where a slow gateway may be the only way to it, word of it crosses that one's link too.
+func (l Link) Repair() time.Duration {
+	return repair + repairExchanges*l.exchange() + callTrips*max(l.Detour-l.Echo, 0)
+}
 
 // DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.
 func (l Link) DeafAfter(probeEvery time.Duration) time.Duration {

@@ -24,3 +24,28 @@ const (
 	// Deaf is how long a gateway must go unanswered before it says that it hears nobody: a fade, and the first try after it.
 	Deaf = LongestFade + 200*time.Millisecond
 )
+
+const (
+	// A call through another gateway takes callTrips of that one's round trips: one to reach it, and one from there to the suspect.
+	callTrips = 2
+	// UsualRoundTrip is the longest that the promises cover together with a fade: a second, as it is measured without its jitter.
+	UsualRoundTrip = 950 * time.Millisecond
+	// CrowdedRelay is the least round trip that is assumed of a gateway through which all of a suspect's neighbors must go.
+	CrowdedRelay = UsualRoundTrip
+)
+
+// Detour is how long word of a gateway may take if the only way to it is another with this round trip.
+// A fade may swallow a call that had all but returned, and the next must then go the whole way.
+func Detour(roundTrip time.Duration) time.Duration {
+	return callTrips*min(roundTrip, UsualRoundTrip) + Fade + callTrips*roundTrip
+}
+
+// Witness is how long word may take through a suspect's slowest neighbor, when many others are trying it too.
+// That is one call, with a half over for queues, and it may follow a fade.
+func Witness(roundTrip time.Duration) time.Duration {
+	call := func(roundTrip time.Duration) time.Duration { return callTrips*roundTrip + roundTrip/2 }
+	return max(call(roundTrip), Fade+call(min(roundTrip, UsualRoundTrip)))
+}
+
+// Stranger is how long one is looked for whose round trip nobody knows. It may be the slowest of all, and the only way to others.
+func Stranger(detour time.Duration) time.Duration { return max(Detour(detour), LongestRoundTrip+Fade/2) }

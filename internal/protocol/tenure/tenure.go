@@ -98,7 +98,7 @@ func (t *Tenure) needs(age Age) base.Time {
 // Link returns the measurements that the waits of a denial are derived from.
 func (t *Tenure) Link() safety.Link {
 	slack := base.Time(t.Detector.Slack()) * wire.SlackUnit
-	return safety.Link{RoundTrip: t.Pacer.RoundTrip(), Echo: t.Pacer.Timeout(0), Slack: slack, Lag: t.Self.Lag}
+	return safety.Link{RoundTrip: t.Pacer.RoundTrip(), Echo: t.Pacer.Timeout(0), Slack: slack, Lag: t.Self.Lag, Detour: t.Detector.Ways().Detour()}
 }
 
 // deafAt is when the silence of all neighbors is longer than an idle fleet explains.
@@ -143,6 +143,11 @@ func (t *Tenure) Judge(id skipplus.ID, age Age) Standing {
 	if f := t.find(id); f != nil && t.Self.Now < f.vetoUntil || t.Table.Neighbors.Find(id) != nil || len(t.Table.Hints.WithID(id)) > 0 {
 		return Vetoed
 	}
+	for sought := range t.Detector.Strangers.Sought() {
+		if sought == id {
+			return Vetoed
+		}
+	}
 	return Absent
 }
 
@@ -166,6 +171,9 @@ func (t *Tenure) Gap(side base.Side, age Age) (end skipplus.ID, next wire.Pointe
 	}
 	if !t.Holds(age) {
 		return own, next
+	}
+	for sought := range t.Detector.Strangers.Sought() {
+		endBefore(sought)
 	}
 	// The range at level 0 ends where both values of the first bit have been seen.
 	var seenAt [2]uint64
@@ -209,12 +217,17 @@ func (t *Tenure) forget(id skipplus.ID) {
 	t.former = slices.DeleteFunc(t.former, func(f former) bool { return f.id == id })
 }
 
-// remember notes that an id has just been in range, and keeps it from being denied for a while.
-func (t *Tenure) remember(id skipplus.ID, veto base.Time) *former {
-	if t.forget(id); len(t.former) >= maxFormer {
+// remember notes that an id has been in range until a time, and keeps it from being denied for a while.
+// If that was already put later, the later time stands.
+func (t *Tenure) remember(id skipplus.ID, at, veto base.Time) *former {
+	if old := t.find(id); old != nil {
+		at = max(at, old.at)
+	}
+	t.forget(id)
+	if len(t.former) >= maxFormer {
 		t.since, t.former = max(t.since, min(t.former[0].at, t.Self.Now)), t.former[1:]
 	}
-	t.former = append(t.former, former{id: id, bits: t.Self.BitsOf(id), at: t.Self.Now, vetoUntil: t.Self.Now + veto})
+	t.former = append(t.former, former{id: id, bits: t.Self.BitsOf(id), at: at, vetoUntil: t.Self.Now + veto})
 	return &t.former[len(t.former)-1]
 }
 

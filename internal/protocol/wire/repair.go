@@ -132,6 +132,8 @@ type Suspect struct {
 	IDs, Unsure []skipplus.ID
 	// Swamped do answer, but on links far slower than the sender's, which are busy.
 	Swamped []skipplus.ID
+	// Indirect run, but have reached the sender only through another gateway.
+	Indirect []skipplus.ID
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -139,6 +141,7 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.IDs)
 	c.ids(&m.Unsure)
 	c.ids(&m.Swamped)
+	c.ids(&m.Indirect)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the

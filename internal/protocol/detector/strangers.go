@@ -1,0 +1,90 @@
+package detector
+
+import (
+	"iter"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Strangers gives a trial to gateways that belong among the neighbors, and have gone unanswered without a verdict.
+// Where there are few ways, such a one may be behind a block, with nobody left who holds it.
+type Strangers struct {
+	parts
+	sought   []stranger
+	calledAt base.Time
+}
+
+type stranger struct {
+	wire.Pointer
+	since base.Time
+}
+
+// Seek has others try a gateway for as long as word of it may take. Where there are many ways, some view will name it if it runs.
+func (s *Strangers) Seek(pointer wire.Pointer) {
+	known := slices.ContainsFunc(s.sought, func(other stranger) bool { return other.Pointer == pointer })
+	if !s.Ways().few() || known || len(s.sought) >= maxStrangers {
+		return
+	}
+	s.sought = append(s.sought, stranger{pointer, s.self.Now})
+	s.self.RepairSoon()
+}
+
+func (s *Strangers) over(stranger stranger) bool {
+	return s.self.Now >= stranger.since+safety.Stranger(s.Ways().Detour())
+}
+
+// Sought yields those whose trial is not over.
+func (s *Strangers) Sought() iter.Seq[skipplus.ID] {
+	return func(yield func(skipplus.ID) bool) {
+		for _, stranger := range s.sought {
+			if !s.over(stranger) && !yield(stranger.ID) {
+				return
+			}
+		}
+	}
+}
+
+// call asks the helpers about all of them at once, if that is due.
+func (s *Strangers) call(helpers *Helpers) {
+	now := s.self.Now
+	if len(s.sought) > 0 && !s.table.Anchored() {
+		s.postpone()
+		return
+	}
+	s.sought = slices.DeleteFunc(s.sought, func(stranger stranger) bool {
+		return s.over(stranger) || s.table.Neighbors.Find(stranger.ID) != nil
+	})
+	if len(s.sought) == 0 {
+		return
+	}
+	gap := peer.RecallGap(s.Ways().Detour())
+	if now >= s.calledAt+gap {
+		s.calledAt = now
+		var pointers []wire.Pointer
+		for _, stranger := range s.sought {
+			pointers = append(pointers, stranger.Pointer)
+		}
+		helpers.ask(manyHelpers, s.Ways().Detour(), pointers)
+	}
+	s.self.RepairBy(s.calledAt + gap)
+}
+
+// postpone keeps the trials for when there is a fleet to call on. One that turns out to be large needs none.
+func (s *Strangers) postpone() {
+	if !s.Ways().few() {
+		s.sought = nil
+	}
+	for i := range s.sought {
+		s.sought[i].since = s.self.Now
+	}
+}
+
+func (s *Strangers) audit() {
+	s.calledAt = min(s.calledAt, s.self.Now)
+	s.sought = append([]stranger(nil), slices.DeleteFunc(s.sought, func(stranger stranger) bool { return stranger.since > s.self.Now })...)
+}

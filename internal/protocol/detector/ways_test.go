@@ -1,0 +1,99 @@
+package detector_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// newSmallObserver has so few neighbors that any one of them may be the only way to another.
+func newSmallObserver(t *testing.T) *observer {
+	o := newObserver(t)
+	for len(o.Table.Neighbors) > 5 {
+		o.Table.Remove(o.Table.Neighbors[0], overlay.Displaced)
+	}
+	return o
+}
+
+func TestASlowNeighborDelaysVerdictsOnlyWhereWaysAreFew(t *testing.T) {
+	for listed, want := range map[int]peer.State{6: peer.Presumed, 1000: peer.Dead} {
+		o := newSmallObserver(t)
+		o.Self.Listed = listed
+		slow := o.Table.Neighbors[0]
+		o.slack[slow.ID] = uint8(900 * ms / wire.SlackUnit)
+		o.Detector.Probe(slow)
+		o.run(200 * ms)
+		dead := o.silence(o.Table.Neighbors[3])[0]
+		if o.run(3 * time.Second); dead.State() != want {
+			t.Errorf("among %d: state %d, want %d", listed, dead.State(), want)
+		}
+		if o.run(3 * time.Second); dead.State() != peer.Dead {
+			t.Errorf("among %d, there is no verdict in the end", listed)
+		}
+	}
+}
+
+func TestAStrangerIsSoughtAcrossAFadeWhereWaysAreFew(t *testing.T) {
+	const stranger = 900
+	o, large := newSmallObserver(t), newObserver(t)
+	sought := func(o *observer) bool {
+		return slices.Contains(slices.Collect(o.Detector.Strangers.Sought()), stranger)
+	}
+	for _, o := range []*observer{o, large} {
+		o.Detector.Strangers.Seek(coretest.Peer(stranger))
+		o.run(time.Second)
+		o.sent = nil
+		o.run(600 * ms)
+	}
+	if called := o.receivers(with("Seek")); !sought(o) || len(called) < len(o.Table.Neighbors) {
+		t.Errorf("sought: %v, and its late calls went to %v", sought(o), called)
+	}
+	if sought(large) || len(large.receivers(with("Seek"))) > 0 {
+		t.Error("it was sought although there are many ways")
+	}
+	if o.run(3 * time.Second); sought(o) {
+		t.Error("its trial never ends")
+	}
+}
+
+func TestWordThatASuspectIsBehindABlockIsPassedOnAndPutsItsVerdictOff(t *testing.T) {
+	o := newObserver(t)
+	blocked, other := o.silence(o.Table.Neighbors[3])[0], o.Table.Neighbors[5]
+	o.run(time.Second)
+	o.Detector.OnSuspect(o.sender(other.Pointer), &wire.Suspect{Indirect: []skipplus.ID{blocked.ID}})
+	o.Detector.OnVerdict(&wire.Verdict{ID: blocked.ID, Boot: blocked.Boot})
+	if o.run(3 * time.Second); blocked.State() != peer.Presumed || len(o.receivers(with("Suspect", "Indirect"))) > 0 {
+		t.Fatalf("state %d, and word at second hand went on to %v", blocked.State(), o.receivers(with("Suspect", "Indirect")))
+	}
+	o.Detector.Helpers.OnSought(o.sender(other.Pointer), &wire.Sought{By: blocked.Pointer, Answering: true})
+	accuser := coretest.Peer(7)
+	o.Detector.OnSuspect(o.sender(accuser), &wire.Suspect{IDs: []skipplus.ID{blocked.ID}})
+	if o.run(100 * ms); !slices.Contains(o.receivers(with("Suspect", "Indirect")), accuser.Address) {
+		t.Error("an accuser was not told of word at first hand")
+	}
+}
+
+func TestAGatewayThatKeepsStallingTakesItsDeadOutOfItsView(t *testing.T) {
+	o := newObserver(t)
+	dead := o.Table.Neighbors[3]
+	o.silent[dead.ID] = true
+	for stall := range 4 {
+		o.Detector.UnconfirmAll()
+		for _, n := range o.Table.Neighbors {
+			if want := n == dead && stall > 0; n.PresumedDead() != want {
+				t.Fatalf("at stall %d, %v is presumed dead: %v", stall, n.ID, !want)
+			}
+		}
+		o.run(300 * ms)
+	}
+	o.silent[dead.ID] = false
+	if o.run(time.Second); dead.Doubted() {
+		t.Error("its echo does not bring it back")
+	}
+}

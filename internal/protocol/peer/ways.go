@@ -1,0 +1,49 @@
+package peer
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+// ways is what a trial has seen of how few gateways may still reach its suspect. With many, the quickest will do.
+// With few, each must be given the time that it needs.
+type ways struct {
+	// detour is the longest round trip of one that may be the only way. It is zero while there are many.
+	detour base.Time
+	// troubled: another neighbor was a suspect meanwhile, and may have missed the calls.
+	troubled bool
+	// indirect: it is known to run behind a block.
+	indirect bool
+}
+
+// observe follows the conditions. Ways that were many as the trial began are not made few by the verdicts of the same storm.
+func (y *ways) observe(c *Conditions) {
+	if y.detour > 0 {
+		y.detour = max(y.detour, c.Detour)
+	}
+	y.troubled = y.troubled || c.Suspects > 1
+}
+
+// takes is how long word may take by the worst of them, from the first call.
+func (y *ways) takes() base.Time {
+	switch {
+	case y.detour == 0:
+		return 0
+	case y.troubled:
+		return safety.Fade + safety.Detour(y.detour)
+	}
+	return safety.Detour(y.detour)
+}
+
+// RecallGap is the time between calls through a gateway with this round trip, which closer ones would only swamp.
+func RecallGap(detour base.Time) base.Time { return max(2*CallGap, detour) }
+
+// HeardIndirectly notes that a neighbor which is being tried has reached some gateway only through another.
+// That one may be swamped by all who miss it, so this trial is a long one, and nobody else's verdict ends it.
+func (w *Watch) HeardIndirectly() {
+	q := w.gathered()
+	q.indirect, w.condemned = true, false
+	q.detour = max(q.detour, w.Slowest(), safety.CrowdedRelay)
+}
+
+func (w *Watch) indirect() bool { return w.evidence != nil && w.evidence.indirect }

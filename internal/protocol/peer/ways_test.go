@@ -1,0 +1,41 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
+	const slow = 800 * ms
+	few := func(suspects int) func(*Watch, *Conditions) {
+		return func(w *Watch, c *Conditions) {
+			c.Suspects, w.gathered().detour = suspects, slow
+		}
+	}
+	indirect := func(w *Watch, c *Conditions) {
+		if c.Now == began+time.Second {
+			w.HeardIndirectly()
+		}
+		if c.Now > began+time.Second {
+			w.Report(c.Now, true)
+		}
+	}
+	for name, test := range map[string]struct {
+		each     func(*Watch, *Conditions)
+		from, to base.Time
+	}{
+		"a call, a fade and a call":            {few(1), 1500*ms + 4*slow, 5500 * ms},
+		"and the fade of another suspect":      {few(2), 3*time.Second + 4*slow, 7 * time.Second},
+		"a slow witness after a fade":          {func(w *Watch, _ *Conditions) { w.said.slowest = 16 }, 1500*ms + 5*slow/2, 4500 * ms},
+		"one behind a block, despite others":   {indirect, 5 * time.Second, 6500 * ms},
+		"ways that only the storm has thinned": {func(_ *Watch, c *Conditions) { c.Detour = slow }, 2200 * ms, 2300 * ms},
+	} {
+		trial := field(always, never)
+		trial.each = test.each
+		if got, at := trial.run(); got != Dead || at < test.from || at > test.to {
+			t.Errorf("%s: state %d after %v, want a verdict after %v to %v", name, got, at, test.from, test.to)
+		}
+	}
+}

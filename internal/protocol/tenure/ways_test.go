@@ -1,0 +1,63 @@
+package tenure_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// deniedAfter lets time pass until an id is denied, and returns how long that took.
+func (r *rig) deniedAfter(id skipplus.ID) time.Duration {
+	began := r.Self.Now
+	for r.tenure.Judge(id, tenure.Recent) != tenure.Absent && r.Self.Now-began < long {
+		r.pass(r.Self.Round)
+	}
+	return r.Self.Now - began
+}
+
+func TestGivingUpANeighborNearABlockHoldsTenureBackAsLongAsItsVerdictWould(t *testing.T) {
+	took := map[overlay.Removal]time.Duration{}
+	for _, why := range []overlay.Removal{overlay.Silent, overlay.Abandoned} {
+		r := tenured(t, near, edge)
+		r.says[near] = wire.Standing{Roster: 1, Blocked: true}
+		r.pass(moment)
+		r.Table.PresumeDead(r.Neighbor(edge))
+		r.lose(edge, why)
+		took[why] = r.deniedAfter(beyond)
+	}
+	if took[overlay.Silent] < 7*time.Second || took[overlay.Abandoned] < took[overlay.Silent] {
+		t.Errorf("ids beyond it are denied %v after a verdict, and %v after giving it up", took[overlay.Silent], took[overlay.Abandoned])
+	}
+}
+
+func TestAStrangerOnTrialIsVetoedAndEndsAGap(t *testing.T) {
+	const stranger = own + 2
+	r := tenured(t, near, edge)
+	r.Detector.Strangers.Seek(coretest.Peer(stranger))
+	if end, _ := r.tenure.Gap(base.Right, tenure.Recent); end >= stranger {
+		t.Errorf("the gap reaches %d", end)
+	}
+	if took := r.deniedAfter(stranger); took <= 1500*time.Millisecond || took >= long {
+		t.Errorf("it is denied after %v", took)
+	}
+}
+
+func TestANewTenureWaitsForASlowGatewayThatMayBeTheOnlyWay(t *testing.T) {
+	const slow = 2 * time.Second
+	took := map[int]time.Duration{}
+	for _, listed := range []int{3, 1000} {
+		r := newRig(t, true, near, edge)
+		r.Self.Listed = listed
+		r.Neighbor(near).Echoed(r.Self.Now, slow)
+		took[listed] = r.deniedAfter(inside)
+	}
+	if took[3] < took[1000]+3*slow/2 {
+		t.Errorf("tenure took %v among 3, and %v among 1,000", took[3], took[1000])
+	}
+}
