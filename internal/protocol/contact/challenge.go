@@ -114,6 +114,9 @@ func (c *Contacts) giveUpSilent() {
 	}
 	for _, k := range silent {
 		c.candidates.giveUp(k)
+		if c.table.Rule().Wants(k.ID, k.bits) {
+			c.hooks.Unanswered(k.Pointer)
+		}
 		if k.duty >= hearsay {
 			c.Distrust(k.Pointer)
 		}

@@ -20,6 +20,8 @@ import (
 type Hooks interface {
 	// Yielded is called when this gateway has given its id up to a twin.
 	Yielded()
+	// Unanswered is called for a gateway that belongs among the neighbors, and has been given up untried by others.
+	Unanswered(pointer wire.Pointer)
 }
 
 // parts are what the types of this package work with.

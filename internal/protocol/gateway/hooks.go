@@ -1,6 +1,7 @@
 package gateway
 
 import (
+"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -18,6 +19,9 @@ func (h *hooks) Added(n *overlay.Neighbor) {
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	h.contacts.KeepLink(n, why)
 	h.tenure.Removed(n, why)
+	if why == overlay.Abandoned && base.X("abandon") {
+		h.Unanswered(n.Pointer)
+	}
 }
 
 func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
@@ -53,4 +57,13 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.tenure.Describe(n, &m)
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
+}
+
+func (h *hooks) Unanswered(pointer wire.Pointer) {
+	if h.tenure.Tried(pointer.ID) {
+		return
+	}
+	if takes := h.detector.Helpers.SeekStranger(pointer); takes > 0 {
+		h.tenure.OnTrial(pointer.ID, takes)
+	}
 }

@@ -28,6 +28,8 @@ type Conditions struct {
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
 	Narrow bool
 	Jams   int
+	// Detour is the round trip of the slowest gateway that may be the only way to a suspect. It is zero while there are many ways.
+	Detour base.Time
 }
 
 // Trial applies the rules to one neighbor. It is dead once it has been silent for longer than a fade,
@@ -55,6 +57,9 @@ type evidence struct {
 	firstCallAt, calledAt base.Time
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
+	// detour is the longest that there has been during the trial. troubled: another neighbor was a suspect meanwhile.
+	detour   base.Time
+	troubled bool
 	// witnesses are its other neighbors.
 	witnesses []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.
@@ -261,6 +266,8 @@ func (t Trial) CallAt() base.Time {
 		return t.c.Now
 	case q.calls == 1 && !t.w.reported:
 		return q.calledAt // one lost datagram must not decide
+	case q.detour > 0 && base.X("recall"):
+		return q.calledAt + max(2*CallGap, q.detour)
 	case q.calledAt < q.firstCallAt+safety.Fade && t.c.Suspects == 1:
 		return q.firstCallAt + safety.Fade // the others may have met a fade
 	}

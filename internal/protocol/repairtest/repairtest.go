@@ -56,3 +56,4 @@ func (h hooks) PresumedDead(_ *overlay.Neighbor, last []wire.Pointer) { h.Inheri
 func (hooks) Forgot([]wire.Pointer)                                   {}
 func (hooks) Yielded()                                                {}
 func (hooks) Accompany(*overlay.Neighbor)                             {}
+func (hooks) Unanswered(wire.Pointer)                                 {}

@@ -24,3 +24,11 @@ const (
 	// Deaf is how long a gateway must go unanswered before it says that it hears nobody: a fade, and the first try after it.
 	Deaf = LongestFade + 200*time.Millisecond
 )
+
+// Detour is how long word of a gateway may take through another with this round trip, if that is the only way.
+// A call goes there, on to the gateway and back, and a fade may swallow one that had all but returned.
+// The promises do not cover a fade on top of a round trip of seconds.
+func Detour(roundTrip time.Duration) time.Duration {
+	const call = 2
+	return Fade + call*roundTrip + call*min(roundTrip, time.Second)
+}

@@ -82,7 +82,7 @@ type former struct {
 	// vetoUntil is in the past if it had a verdict or said goodbye.
 	vetoUntil base.Time
 	// left: it said goodbye. lives: its veto rests on word that it runs.
-	left, lives bool
+	left, lives, dead bool
 }
 
 // New returns the tenure of a gateway that has just started, which is none.
@@ -92,7 +92,11 @@ func New(parts Parts) Tenure {
 
 // needs returns how long an id must have lain in range.
 func (t *Tenure) needs(age Age) base.Time {
-	return t.Link().Repair() + base.Time(age)*safety.Settling
+	extra := base.Time(0)
+	if base.X("needs") {
+		extra = 2*max(t.Detector.Helpers.Detour()-t.Pacer.RoundTrip()*3/2, 0)
+	}
+	return extra + t.Link().Repair() + base.Time(age)*safety.Settling
 }
 
 // Link returns the measurements that the waits of a denial are derived from.
@@ -211,10 +215,17 @@ func (t *Tenure) forget(id skipplus.ID) {
 
 // remember notes that an id has just been in range, and keeps it from being denied for a while.
 func (t *Tenure) remember(id skipplus.ID, veto base.Time) *former {
+	fresh := former{id: id, bits: t.Self.BitsOf(id), at: t.Self.Now, vetoUntil: t.Self.Now + veto}
+	if old := t.find(id); old != nil && base.X("later") {
+		fresh.at = max(fresh.at, old.at)
+		if veto > 0 {
+			fresh.vetoUntil = max(fresh.vetoUntil, old.vetoUntil)
+		}
+	}
 	if t.forget(id); len(t.former) >= maxFormer {
 		t.since, t.former = max(t.since, min(t.former[0].at, t.Self.Now)), t.former[1:]
 	}
-	t.former = append(t.former, former{id: id, bits: t.Self.BitsOf(id), at: t.Self.Now, vetoUntil: t.Self.Now + veto})
+	t.former = append(t.former, fresh)
 	return &t.former[len(t.former)-1]
 }
 
@@ -241,7 +252,7 @@ func (t *Tenure) Audit() {
 // Scramble sets all state to junk.
 func (t *Tenure) Scramble(s base.Scrambler) {
 	t.since, t.heardAt, t.shatteredAt, t.blocked = s.Time(), s.Time(), s.Time(), s.Flag()
-	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
+	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag(), s.Flag()}}
 	t.founding = founding{s.Time(), s.Flag(), s.Time(), s.Time(), s.Flag()}
 	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
 }

@@ -132,6 +132,9 @@ type Suspect struct {
 	IDs, Unsure []skipplus.ID
 	// Swamped do answer, but on links far slower than the sender's, which are busy.
 	Swamped []skipplus.ID
+	// Lingering have left the sender's view, but their verdicts are at least Lasts away.
+	Lingering []skipplus.ID
+	Lasts     Span
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -139,6 +142,8 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.IDs)
 	c.ids(&m.Unsure)
 	c.ids(&m.Swamped)
+	c.ids(&m.Lingering)
+	integer(c, &m.Lasts, 1)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the
