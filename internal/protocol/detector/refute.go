@@ -24,7 +24,10 @@ type accusation struct {
 // The suspect's own answer is not enough, since it may never learn of this accuser.
 func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
-		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
+		h.accusations = append(h.accusations[max(len(h.accusations)+1-map[bool]int{true: 128, false: 32}[base.X("accus")], 0):], a)
+	}
+	if h.distant(n) {
+		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Distant: []skipplus.ID{n.ID}})
 	}
 	if h.self.Now-n.EchoedAt() < peer.CallGap {
 		h.answerAccusers(n)
@@ -46,7 +49,19 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() {
+		first := !n.Helper().IsValid()
 		n.HeardBy(h.self.Now, from.Address)
+		if base.X("owndistant") {
+			n.Distant()
+		}
+		if first && n.Accused() && base.X("telldistant") {
+			h.tell(h.self.Now, func(o *overlay.Neighbor) bool { return !o.Doubted() && h.hasRoom(o) })
+			for _, w := range (&peer.Conditions{}).Trial(&n.Watch).Witnesses() {
+				if w.ID != h.self.ID && w.Address != from.Address && h.self.Random.IntN(3) == 0 && base.X("tellwit") {
+					h.pacer.Post(pacer.Chores, w.Address, &wire.Suspect{Distant: []skipplus.ID{n.ID}})
+				}
+			}
+		}
 	}
 	if m.Answering {
 		return

@@ -58,8 +58,8 @@ type evidence struct {
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
 	// detour is the longest that there has been during the trial. troubled: another neighbor was a suspect meanwhile.
-	detour   base.Time
-	troubled bool
+	detour            base.Time
+	troubled, distant bool
 	// witnesses are its other neighbors.
 	witnesses []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.
@@ -266,7 +266,7 @@ func (t Trial) CallAt() base.Time {
 		return t.c.Now
 	case q.calls == 1 && !t.w.reported:
 		return q.calledAt // one lost datagram must not decide
-	case q.detour > 0 && base.X("recall"):
+	case q.detour > 0 && !q.distant && base.X("recall"):
 		return q.calledAt + max(2*CallGap, q.detour)
 	case q.calledAt < q.firstCallAt+safety.Fade && t.c.Suspects == 1:
 		return q.firstCallAt + safety.Fade // the others may have met a fade
@@ -295,6 +295,6 @@ func (t Trial) Retry() bool {
 		return false
 	}
 	w.excusedUntil, w.condemned = max(w.excusedUntil, now), false
-	w.evidence = &evidence{owed: heardTries, witnesses: t.Witnesses()}
+	w.evidence = &evidence{owed: heardTries, witnesses: t.Witnesses(), detour: t.seen().detour, distant: t.seen().distant}
 	return true
 }

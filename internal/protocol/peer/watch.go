@@ -2,6 +2,7 @@ package peer
 
 import (
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -155,7 +156,7 @@ func (w *Watch) Unconfirm(now base.Time) { w.confirmed, w.probeAt = false, now }
 // A verdict is ignored if the neighbor was heard here during the silence that it rests on, or has said that it lags, which the other may have missed.
 func (w *Watch) Report(now base.Time, verdict bool) {
 	w.reported = w.reported || !w.Accused()
-	w.condemned = w.condemned || verdict && !w.Lagging() && max(w.heardAt, w.excusedUntil) < now-safety.Fade
+	w.condemned = w.condemned || verdict && !w.Lagging() && (w.evidence == nil || !w.evidence.distant) && max(w.heardAt, w.excusedUntil) < now-safety.Fade
 }
 
 // Reported reports whether another gateway was the first to tell of its silence.
@@ -270,4 +271,10 @@ func (w *Watch) Scramble(s base.Scrambler) {
 			calls: small(), firstCallAt: s.Time(), calledAt: s.Time(), helperTakes: s.Time(), witnesses: []wire.Pointer{s.Pointer()}, helper: s.Pointer().Address,
 		},
 	}
+}
+
+// Distant notes that it is only reached through others.
+func (w *Watch) Distant() {
+	q := w.gathered()
+	q.detour, q.distant, w.condemned = max(q.detour, w.Slowest(), time.Second), true, false
 }

@@ -94,7 +94,7 @@ func New(parts Parts) Tenure {
 func (t *Tenure) needs(age Age) base.Time {
 	extra := base.Time(0)
 	if base.X("needs") {
-		extra = 2*max(t.Detector.Helpers.Detour()-t.Pacer.RoundTrip()*3/2, 0)
+		extra = 2 * max(t.Detector.Helpers.Detour()-t.Pacer.RoundTrip()*3/2, 0)
 	}
 	return extra + t.Link().Repair() + base.Time(age)*safety.Settling
 }

@@ -135,6 +135,7 @@ type Suspect struct {
 	// Lingering have left the sender's view, but their verdicts are at least Lasts away.
 	Lingering []skipplus.ID
 	Lasts     Span
+	Distant   []skipplus.ID
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -144,6 +145,7 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.Swamped)
 	c.ids(&m.Lingering)
 	integer(c, &m.Lasts, 1)
+	c.ids(&m.Distant)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the
