@@ -247,3 +247,15 @@ func TestALostPeerGetsALastCall(t *testing.T) {
 		k.mustHaveTold(origin, wire.Result, !returns)
 	}
 }
+
+func TestAYoungTenureLeavesOpenAnIDThatTheRosterHasGainedSinceTheRangeBegan(t *testing.T) {
+	const newcomer = 405
+	a := listing(t, emptyRange, 100)
+	a.Roster.OnEnlist(&wire.Enlist{IDs: []skipplus.ID{newcomer}})
+	word := wordOf(400, skipplus.Range{From: 400, To: 409})
+	word.Recent = true
+	a.hear(400, word)
+	a.mustWait()
+	a.hearDenied(newcomer)
+	a.f.mustList(askerID)
+}
