@@ -36,3 +36,14 @@ A rollback to 0.2.0 does not ask, because that release's `postinst` restarts the
 
 Three such machines also went from the real 0.2.0 package to this one and back, with real agents, through each refusal and through read-only mounts of the settings and the data.
 Upgrading the real 0.3.0 package showed that a new comment in `agent.toml` makes dpkg stop and ask on every gateway, so a test now pins that file.
+
+## Rehearsals
+
+Each had 200 processes on field links and under field load, on a busy machine. None had a wrong answer, a denial or an unanswered request.
+
+| From, and back to | Requests | Worst step's p99 |
+|---|---|---|
+| 0.3.0, rolling, with a later build in between | 20,506 | 624 ms |
+| 0.2.0, side by side, 16 gateways at a time | 41,971 | 725 ms |
+
+The steps that end a fleet are the slow ones, at 13 to 18 s a gateway, since each lists a fleet that is losing members.
