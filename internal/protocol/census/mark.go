@@ -57,7 +57,8 @@ func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.rev
 
 // Advance notices a cut, though nobody asks, and follows it to its end. It returns when it is next needed.
 func (m *Mark) Advance() base.Time {
-	if m.due() && (m.self.Now-m.reviewedAt).Abs() >= m.self.Round {
+	// A view can bring the count back with no change of neighbors.
+	if (m.due() || m.stage == cut) && (m.self.Now-m.reviewedAt).Abs() >= m.self.Round {
 		m.review(false)
 	}
 	if !m.due() {

@@ -24,7 +24,6 @@ func healed(joined bool) *marked {
 	m.Mark = NewMark(self, func() Reach { return Reach{Now: m.reached, Before: 100} }, m)
 	self.Counters.NeighborChanges++
 	m.Advance()
-	self.Counters.NeighborChanges++
 	m.reached = 100
 	return m
 }
@@ -45,6 +44,8 @@ func TestAMarkEndsOnlyOnceRepairHasRested(t *testing.T) {
 		}
 	}
 	check("at a start", healed(false).after(0), false)
+
+	check("though nobody has asked", healed(true).after(rest+time.Second), false)
 
 	m := healed(true)
 	check("as the count comes back", m.after(rest-time.Second), true)
