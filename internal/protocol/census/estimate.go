@@ -45,12 +45,17 @@ func count(table *overlay.Table) int {
 }
 
 // sample holds, for each depth, the cells that have a neighbor and the gateways known in them.
-type sample struct{ cells, known [maxDepth + 1]int }
+type sample struct {
+	cells, known [maxDepth + 1]int
+	// quarters says which cells at depth 2 have any gateway. The views name one in each that has.
+	quarters [4]bool
+}
 
 func sampleOf(neighbors overlay.Neighbors, hints []overlay.Hint) (s sample) {
 	tops := make([]uint16, len(neighbors))
 	for i, n := range neighbors {
 		tops[i] = overlay.TopBits(n.Bits)
+		s.quarters[tops[i]>>(maxDepth-2)] = true
 	}
 	slices.Sort(tops)
 	s.cells[0] = 1
@@ -67,6 +72,7 @@ func sampleOf(neighbors overlay.Neighbors, hints []overlay.Hint) (s sample) {
 		if i > 0 && hints[i-1].ID == hint.ID || len(neighbors) > 0 && neighbors[0].ID == hint.ID {
 			continue
 		}
+		s.quarters[hint.TopBits>>(maxDepth-2)] = true
 		s.known[mostShared(tops, hint.TopBits)]++
 	}
 	for depth := range maxDepth {
@@ -95,5 +101,19 @@ func (s *sample) matesAt(depth int) float64 {
 }
 
 func (s *sample) fleetAt(depth int) float64 {
-	return float64(s.known[depth]) + overlooked*s.matesAt(depth)*float64(1<<depth-s.cells[depth])
+	return float64(s.known[depth]) + overlooked*s.matesAt(depth)*float64(s.cellsAt(depth)-s.cells[depth])
+}
+
+// cellsAt leaves out those that are known to be empty. A handful whose bits begin alike would otherwise count as dozens.
+func (s *sample) cellsAt(depth int) int {
+	if depth < 2 {
+		return s.cells[depth] // there is a neighbor in each half that has anyone else
+	}
+	cells := 0
+	for _, occupied := range s.quarters {
+		if occupied {
+			cells += 1 << (depth - 2)
+		}
+	}
+	return cells
 }

@@ -214,3 +214,20 @@ func TestAFleetThatIsCutSoonAfterItFormedSaysSo(t *testing.T) {
 		t.Errorf("warned %d of %d and %d of %d", warned(district), len(district), warned(rest), len(rest))
 	}
 }
+
+func TestAHandfulWhoseBitsBeginAlikeCountAsAHandful(t *testing.T) {
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	for id := skipplus.ID(1); len(world.Nodes()) < 5; id++ {
+		if skipplus.BitsOf(skipplus.DefaultNetwork, id)>>61 == skipplus.Bits(id%2) {
+			world.Add(id, sim.FieldLink)
+		}
+	}
+	if err := world.Converge(world.Nodes()); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range world.Nodes() {
+		if reach := n.Status().Reach; reach.Now != 5 {
+			t.Errorf("%v has %+v", n.ID(), reach)
+		}
+	}
+}
