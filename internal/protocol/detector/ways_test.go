@@ -97,3 +97,13 @@ func TestAGatewayThatKeepsStallingTakesItsDeadOutOfItsView(t *testing.T) {
 		t.Error("its echo does not bring it back")
 	}
 }
+
+func TestAVouchForOneThatHadJustDiedIsNoSignOfABlock(t *testing.T) {
+	o := newObserver(t)
+	dead, other := o.silence(o.Table.Neighbors[3])[0], o.Table.Neighbors[5]
+	o.run(400 * ms)
+	o.Detector.Helpers.OnSought(o.sender(other.Pointer), &wire.Sought{By: dead.Pointer, Answering: true})
+	if o.run(5 * time.Second); dead.State() != peer.Dead || len(o.receivers(with("Suspect", "Indirect"))) > 0 {
+		t.Errorf("state %d, and word of a block went to %v", dead.State(), o.receivers(with("Suspect", "Indirect")))
+	}
+}

@@ -206,8 +206,12 @@ func (w *Watch) HeardBy(now base.Time, helper netip.AddrPort) {
 		w.probeAt = now
 	}
 	w.excuse(now)
-	w.HeardIndirectly()
-	w.evidence.helper = helper
+	w.gathered().helper = helper
+	// Early word may date from before the first missed try, and so be of one that has died since.
+	if now-w.challenge.FirstAt > 2*CallGap+2*w.EchoTakes() {
+		w.HeardIndirectly()
+		w.evidence.firstHand = true
+	}
 }
 
 // Helper returns the gateway through which it was last heard of as a suspect. That is not valid if there is none.
@@ -279,7 +283,7 @@ func (w *Watch) Scramble(s base.Scrambler) {
 		evidence: &evidence{
 			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),
 			calls: small(), firstCallAt: s.Time(), calledAt: s.Time(), helperTakes: s.Time(), witnesses: []wire.Pointer{s.Pointer()}, helper: s.Pointer().Address,
-			ways: ways{s.Time(), s.Flag(), s.Flag()},
+			ways: ways{s.Time(), s.Flag(), s.Flag(), s.Flag()},
 		},
 	}
 }

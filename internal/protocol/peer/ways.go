@@ -12,8 +12,8 @@ type ways struct {
 	detour base.Time
 	// troubled: another neighbor was a suspect meanwhile, and may have missed the calls.
 	troubled bool
-	// indirect: it is known to run behind a block.
-	indirect bool
+	// indirect: it is known to run behind a block. firstHand: a helper has told this gateway so, which may pass that on.
+	indirect, firstHand bool
 }
 
 // observe follows the conditions. Ways that were many as the trial began are not made few by the verdicts of the same storm.
@@ -44,6 +44,11 @@ func (w *Watch) HeardIndirectly() {
 	q := w.gathered()
 	q.indirect, w.condemned = true, false
 	q.detour = max(q.detour, w.Slowest(), safety.CrowdedRelay)
+}
+
+// FoundBehindBlock reports whether a helper has heard a suspect that this gateway could not.
+func (w *Watch) FoundBehindBlock() bool {
+	return w.Doubted() && w.evidence != nil && w.evidence.firstHand
 }
 
 func (w *Watch) indirect() bool { return w.evidence != nil && w.evidence.indirect }

@@ -48,4 +48,6 @@ func Witness(roundTrip time.Duration) time.Duration {
 }
 
 // Stranger is how long one is looked for whose round trip nobody knows. It may be the slowest of all, and the only way to others.
-func Stranger(detour time.Duration) time.Duration { return max(Detour(detour), LongestRoundTrip+Fade/2) }
+func Stranger(detour time.Duration) time.Duration {
+	return max(Detour(detour), LongestRoundTrip+Fade/2)
+}
