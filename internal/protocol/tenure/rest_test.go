@@ -12,8 +12,11 @@ import (
 func TestTheParentIsToldAtOnceOfWhateverEndsRest(t *testing.T) {
 	for name, stir := range map[string]func(*rig){
 		"a gateway in range that only a view lists": func(r *rig) { r.Show(near, inside) },
-		"a neighbor that does not hold it":          func(r *rig) { r.Table.ApplyView(r.Neighbor(near), &wire.Sync{Wanted: true}) },
-		"a seed that has not answered":              func(r *rig) { r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(beyond).Address}) },
+		"a new neighbor that does not hold it": func(r *rig) {
+			r.meetNovice(edge)
+			r.Table.ApplyView(r.Neighbor(edge), &wire.Sync{Wanted: true})
+		},
+		"a seed that has not answered": func(r *rig) { r.Contacts.Knocks.SetSeeds([]netip.AddrPort{coretest.Peer(beyond).Address}) },
 	} {
 		r := novices(t, near)
 		// A gateway with few neighbors has another reason to wait for a seed.
