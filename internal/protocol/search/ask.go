@@ -56,6 +56,9 @@ func (s *search) stamp(at base.Time) uint32 {
 	return uint32((at - s.began + time.Microsecond - 1) / time.Microsecond)
 }
 
+// surely shortens a time that another gateway will rely on, since clocks may differ in speed.
+func surely(elapsed base.Time) base.Time { return elapsed * 15 / 16 }
+
 // query returns a query of a search, dated now.
 func (ss *Searches) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
 	now := ss.Self.Now
@@ -72,14 +75,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return now + ss.Self.Round
 	}
 	next := ss.handOver(s)
-	if s.handedOver && s.collectors == 0 && !ss.Pacer.Slowed() {
-		// The neighbor may be busy for others, and a link that is only long can do the work too.
-		aloneAt := s.began + slowRetry + 3*ss.Pacer.RoundTrip()
-		if s.handedOver = now < aloneAt; s.handedOver {
-			next, s.rosterAt = min(next, aloneAt), aloneAt+2*ss.routeTakes(s)
-		}
-	}
-	if s.handedOver {
+	if s.delegate.handedOver() {
 		return next
 	}
 	if !s.behind {

@@ -1,10 +1,7 @@
 package search
 
 import (
-	"slices"
-
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -16,16 +13,8 @@ const (
 	openEvery = 32
 	// More than longStretch ids are dearer to deny one by one than their flanks are to ask.
 	longStretch = 4 * openEvery
-	// Up to fewMembers are as cheap to look up as a collector is to find.
-	fewMembers = 4
 	// maxHolesAsked bounds the holes that one try asks about.
 	maxHolesAsked = 8
-	// maxCollected is the longest page that a collector finds.
-	maxCollected = 256
-	// leastShare is the fewest members of a long page that one neighbor is given.
-	leastShare = 64
-	// nameStride sets a range's names apart. Each has its own collector.
-	nameStride = 0x9e3779b97f4a7c15
 )
 
 // room is how many more entries a proof can take.
@@ -44,40 +33,11 @@ func (ss *Searches) planRange(s *search) {
 	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
-	s.handedOver = s.role == origin && s.limit <= maxCollected && ss.BetterPlaced() != nil
-	if s.role == origin && s.lavish && count > 3*leastShare/2 {
-		ss.shareOut(s, count)
-	}
-}
-
-// shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
-// Whatever they have not accounted for in good time is searched for as usual.
-func (ss *Searches) shareOut(s *search, count int) {
-	now := ss.Self.Now
-	helpers := slices.DeleteFunc(slices.Clone(ss.Table.Neighbors), func(n *overlay.Neighbor) bool {
-		return n.Suspect(now) || n.Joining || n.Cost() > base.UsualCost
-	})
-	share := max(leastShare, (count-1)/max(len(helpers), 1)+1)
-	if share > maxCollected || len(helpers) < 2 {
+	if s.role != origin || s.lavish && count > 3*leastShare/2 && ss.shareOut(s, count) {
 		return
 	}
-	ss.Self.Random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
-	q := ss.query(s, wire.List, wire.Help)
-	q.Limit, q.Twice = maxCollected, true
-	for i := 0; i*share < count; i++ {
-		q.Subject, q.Range.To = q.Range.From, s.want.To
-		if end := min((i+1)*share, count); end < len(s.entries) {
-			q.Range.To = s.entries[end].ID - 1
-		}
-		ss.Forward(q, helpers[i].Pointer)
-		q.Range.From = q.Range.To + 1
-	}
-	s.promised = 3*ss.routeTakes(s) + base.Time(share)*base.UsualCost/32
-	s.handedOver, s.rosterAt, s.holes = false, now+s.promised+ss.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
-	for i := range s.entries[:count] {
-		if e := &s.entries[i]; e.opens {
-			e.ask = s.holes
-		}
+	if s.collectable() && ss.BetterPlaced() != nil {
+		s.delegate.on(neighborIsQuicker)
 	}
 }
 
@@ -137,43 +97,4 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
 		q.Way, q.Subject = wire.ByID, [...]skipplus.ID{hole.From, hole.To}[s.holes.tries%2]
 		ss.Launch(q)
 	}
-}
-
-// handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
-// any range of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
-func (ss *Searches) handOver(s *search) base.Time {
-	now, a := ss.Self.Now, &s.handOver
-	if s.role != collector && s.purpose == wire.List && s.limit <= maxCollected && !s.handedOver && a.tries == 0 && len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt {
-		// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
-		s.handedOver, s.collectors, s.blind = true, 1, true
-	}
-	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s) + s.promised; {
-	case len(ss.Table.Neighbors) == 0 || s.role != origin && !s.handedOver:
-		return base.Never
-	case !s.handedOver && now < helpAt:
-		return helpAt
-	case !a.due(now):
-		return a.dueAt
-	}
-	q := ss.query(s, s.purpose, wire.Help)
-	q.Limit, q.Copy, q.Doubt = uint16(s.limit), a.tries, s.blind
-	// Any word since the last waiter came will do, so a collector may already have it.
-	since := max(s.waiters[len(s.waiters)-1].since, s.began)
-	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf((now-since)*15/16), 1)-1
-	// Whoever has the search may be cut off from the range, so a long wait turns to another.
-	turn := (now - s.waiters[0].since) / (5*slowRetry + 4*ss.Pacer.RoundTrip())
-	switch better := ss.BetterPlaced(); {
-	case s.collectors > 0 && (a.tries%4 != 3 || s.role == helper):
-		turn += base.Time(s.number % uint32(s.collectors))
-		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+skipplus.ID(turn))*nameStride, s.collectors == 1
-		ss.Launch(q)
-	case better != nil && a.tries < base.BriefTries && turn == 0:
-		ss.Forward(q, better.Pointer)
-	default:
-		ss.Forward(q, ss.Table.Draw().Pointer)
-		s.handedOver = s.collectors > 0
-		ss.Self.Counters.Unheard++
-	}
-	ss.tried(a, slowRetry/2+ss.routeTakes(s))
-	return a.dueAt
 }

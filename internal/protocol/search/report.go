@@ -49,7 +49,7 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))
 		}
 	default:
-		s.handOver.tries, s.handOver.dueAt = 1, now+slowRetry+ss.routeTakes(s)
+		s.delegate.acknowledged(now + ss.handOverRest(s))
 	}
 	ss.wake(s, now+base.Time(len(s.entries)/maxCollected*maxCollected)*restPerEntry)
 	return true
@@ -107,14 +107,7 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	}
 	s.keepAddresses(m.Silent)
 	s.hearTenure(ss.Roster, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
-	if s.blind && m.Collectors == 0 && !s.dark && (m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration() || ss.Pacer.Lossy() || s.role == helper) {
-		s.handedOver, s.blind, s.collectors = false, false, 0 // the first word was only late
-	}
-	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
-	late := now-s.began > ss.routeTakes(s)
-	if m.Collectors > 0 && s.role != collector && s.limit <= maxCollected && s.collectors == 0 && (len(s.covers) <= 2 || s.role == helper || late) {
-		s.handedOver, s.collectors, s.handOver = true, m.Collectors, ask{}
-	}
+	ss.reviewCharge(s, m)
 }
 
 // hearTenure takes in the stretch that a gateway shows empty. A recent tenure may not have found every survivor there,
@@ -199,7 +192,10 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 			ss.Detector.Probe(n)
 		}
 		if e.aliveAt >= at || e.ID == ss.Self.ID || n != nil && !n.Doubted() {
-			e.namedAt, s.handedOver = max(e.namedAt, at), s.handedOver && e.aliveAt >= at
+			e.namedAt = max(e.namedAt, at)
+			if e.aliveAt < at {
+				s.delegate.on(denialIsInDoubt)
+			}
 			continue
 		}
 		if e.tries >= base.BriefTries && !e.heard(s.roundAt) {
@@ -210,11 +206,13 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 		}
 		s.covers = slices.DeleteFunc(s.covers, func(c cover) bool { return c.own && c.by == e.ID })
 	}
-	if s.keepAddresses(m.Silent); s.handedOver && s.handOver.tries > 0 && m.Range.From < m.Range.To {
-		s.handOver.tries, s.handOver.dueAt = 1, ss.Self.Now+ss.callTakes(s) // for the rest, or for later waiters
+	s.keepAddresses(m.Silent)
+	if m.Range.From >= m.Range.To {
+		return
 	}
-	if m.Range.From < m.Range.To {
-		s.addCover(cover{Range: m.Range, at: at, firm: true})
+	s.addCover(cover{Range: m.Range, at: at, firm: true})
+	if d := &s.delegate; d.handedOver() && d.tries > 0 {
+		d.acknowledged(ss.Self.Now + ss.callTakes(s)) // for the rest, or for later waiters
 	}
 }
 

@@ -57,7 +57,7 @@ func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skippl
 		return
 	}
 	if s.role == keeper {
-		to.Ticket.Stamp += uint32(waited * 15 / 16 / time.Microsecond) // the clocks may differ in speed
+		to.Ticket.Stamp += uint32(surely(waited) / time.Microsecond)
 	}
 	for m := (wire.Report{Finding: wire.Result}); ; part.From = m.Range.To + 1 {
 		m.Living, m.Range, m.Twin = wire.Fitting(living, route.ListBytes*7/8), part, netip.AddrPort{}
@@ -179,7 +179,7 @@ func (ss *Searches) overloaded(s *search) bool {
 	if s.dark {
 		return s.behindAt > s.began+(ss.Self.Now-s.began)/2
 	}
-	return s.behindAt >= s.began || ss.Pacer.Backlog() > ss.Self.Round || s.handedOver && ss.Pacer.Crowded()
+	return s.behindAt >= s.began || ss.Pacer.Backlog() > ss.Self.Round || s.delegate.handedOver() && ss.Pacer.Crowded()
 }
 
 func (ss *Searches) giveUp(s *search, reason Reason) {

@@ -27,13 +27,13 @@ func (s *search) traceHold(ss *Searches) {
 	if ss.Self.Trace == nil {
 		return
 	}
-	going := base.Trace{Kind: base.TraceSearching, Search: s.number, HandedOver: s.handedOver}
+	going := base.Trace{Kind: base.TraceSearching, Search: s.number, HandedOver: s.delegate.handedOver()}
 	switch {
 	case s.role == keeper:
 		going.Hold = ss.Tenure.Hold(s.want.From, s.age)
 	case !ss.Self.Joined || len(ss.Table.Neighbors) == 0:
 		going.Hold = "not joined"
-	case s.behind && !s.handedOver:
+	case s.behind && !s.delegate.handedOver():
 		going.Hold = "no room in the budget"
 	}
 	ss.Self.Trace(going)

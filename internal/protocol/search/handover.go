@@ -1,0 +1,144 @@
+package search
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Up to fewMembers are as cheap to look up as a collector is to find.
+	fewMembers = 4
+	// maxCollected is the longest page that a collector finds.
+	maxCollected = 256
+	// leastShare is the fewest members of a long page that one neighbor is given.
+	leastShare = 64
+	// nameStride sets a range's names apart. Each has its own collector.
+	nameStride = 0x9e3779b97f4a7c15
+	// One hand-over in neighborEvery goes to a neighbor, in case only those reach this gateway.
+	neighborEvery = 4
+	// An origin with no more than earlyCovers has hardly begun.
+	earlyCovers = 2
+)
+
+// helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.
+func (ss *Searches) helperTakes() base.Time { return slowRetry + 3*ss.Pacer.RoundTrip() }
+
+// collectorTurn is how long one delegate is asked. It may be cut off from the range, so a longer wait turns to another.
+func (ss *Searches) collectorTurn() base.Time { return 5*slowRetry + 4*ss.Pacer.RoundTrip() }
+
+// handOverTakes is how long a delegate gets before it is first asked again, and handOverRest once it has said that it is at work.
+func (ss *Searches) handOverTakes(s *search) base.Time { return slowRetry/2 + ss.routeTakes(s) }
+func (ss *Searches) handOverRest(s *search) base.Time  { return slowRetry + ss.routeTakes(s) }
+
+// collectable reports whether a collector could do this search.
+func (s *search) collectable() bool {
+	return s.role != collector && s.purpose == wire.List && s.limit <= maxCollected
+}
+
+// handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
+// any range of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
+func (ss *Searches) handOver(s *search) base.Time {
+	now, d := ss.Self.Now, &s.delegate
+	// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
+	unanswered := len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt
+	if unanswered && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
+		d.collectors = 1
+	}
+	next := ss.askDelegate(s)
+	if d.charge != helped || ss.Pacer.Slowed() {
+		return next
+	}
+	aloneAt := s.began + ss.helperTakes()
+	if now >= aloneAt {
+		d.on(helperIsLate)
+		return next
+	}
+	s.rosterAt = aloneAt + 2*ss.routeTakes(s)
+	return min(next, aloneAt)
+}
+
+// askDelegate sends the hand-over if that is due, and returns when it next is.
+func (ss *Searches) askDelegate(s *search) base.Time {
+	now, d := ss.Self.Now, &s.delegate
+	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s) + s.promised; {
+	case len(ss.Table.Neighbors) == 0 || s.role != origin && !d.handedOver():
+		return base.Never
+	case !d.handedOver() && now < helpAt:
+		return helpAt
+	case !d.due(now):
+		return d.dueAt
+	}
+	q := ss.query(s, s.purpose, wire.Help)
+	q.Limit, q.Copy, q.Doubt = uint16(s.limit), d.tries, d.unanswered()
+	// Any word since the last waiter came will do, so a collector may already have it.
+	since := max(s.waiters[len(s.waiters)-1].since, s.began)
+	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
+	turn := (now - s.waiters[0].since) / ss.collectorTurn()
+	switch better := ss.BetterPlaced(); {
+	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
+		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
+		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*nameStride, d.collectors == 1
+		ss.Launch(q)
+	case better != nil && d.tries < base.BriefTries && turn == 0:
+		ss.Forward(q, better.Pointer)
+	default:
+		ss.Forward(q, ss.Table.Draw().Pointer)
+		d.on(nothingIsHeard)
+		ss.Self.Counters.Unheard++
+	}
+	ss.tried(&d.ask, ss.handOverTakes(s))
+	return d.dueAt
+}
+
+// reviewCharge follows a member's word, which says whether it is crowded.
+func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
+	d := &s.delegate
+	if m.Collectors == 0 {
+		asQuick := m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration()
+		if !s.dark && (asQuick || ss.Pacer.Lossy() || s.role == helper) {
+			d.on(firstWordWasLate)
+		}
+		return
+	}
+	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
+	late := ss.Self.Now-s.began > ss.routeTakes(s)
+	if s.collectable() && (len(s.covers) <= earlyCovers || s.role == helper || late) && d.on(memberIsCrowded) {
+		d.collectors, d.ask = m.Collectors, ask{}
+	}
+}
+
+// shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
+// Whatever they have not accounted for in good time is searched for as usual. It reports whether there are neighbors enough.
+func (ss *Searches) shareOut(s *search, count int) bool {
+	now := ss.Self.Now
+	helpers := slices.DeleteFunc(slices.Clone(ss.Table.Neighbors), func(n *overlay.Neighbor) bool {
+		return n.Suspect(now) || n.Joining || n.Cost() > base.UsualCost
+	})
+	share := max(leastShare, (count-1)/max(len(helpers), 1)+1)
+	if share > maxCollected || len(helpers) < 2 {
+		return false
+	}
+	ss.Self.Random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
+	q := ss.query(s, wire.List, wire.Help)
+	q.Limit, q.Twice = maxCollected, true
+	for i := 0; i*share < count; i++ {
+		q.Subject, q.Range.To = q.Range.From, s.want.To
+		if end := min((i+1)*share, count); end < len(s.entries) {
+			q.Range.To = s.entries[end].ID - 1
+		}
+		ss.Forward(q, helpers[i].Pointer)
+		q.Range.From = q.Range.To + 1
+	}
+	s.promised = 3*ss.routeTakes(s) + base.Time(share)*base.UsualCost/32
+	s.rosterAt, s.holes = now+s.promised+ss.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
+	for i := range s.entries[:count] {
+		if e := &s.entries[i]; e.opens {
+			e.ask = s.holes
+		}
+	}
+	return true
+}
