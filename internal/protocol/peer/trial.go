@@ -21,8 +21,8 @@ type Conditions struct {
 	Lag base.Time
 	// Several neighbors began to lag shortly before StarvingUntil.
 	StarvingUntil base.Time
-	// Suspects is how many it has.
-	Suspects int
+	// Suspects is how many it has, and Laggards how many of its neighbors say that they are short of CPU.
+	Suspects, Laggards int
 	// Flooded: its link is full. Storm: many have failed together.
 	Flooded, Storm bool
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
@@ -139,11 +139,14 @@ func (t Trial) silentSince() base.Time {
 // stall is how long it may fail to answer for want of a processor at either end. That grows faster than the lag:
 // a process that gets less time than its work needs falls further behind with each turn, until it cannot even say so.
 func (t Trial) stall() base.Time {
-	lag := max(t.c.Lag, period(t.w.said.lag))
-	if t.w.challenge.FirstAt < t.c.StarvingUntil {
+	lag, longest := max(t.c.Lag, period(t.w.said.lag)), safety.LongestStall
+	switch {
+	case t.w.challenge.FirstAt < t.c.StarvingUntil:
 		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
+	case t.c.Laggards <= 1 && t.c.Lag < NotableLag:
+		longest = safety.LoneStall
 	}
-	return min(base.Time(8*lag.Seconds()*float64(lag)), safety.LongestStall)
+	return min(base.Time(8*lag.Seconds()*float64(lag)), longest)
 }
 
 // ClosesAt is the earliest time for the closing tries. The last comes a whole fade after the first call, since
