@@ -1,7 +1,6 @@
 package search
 
 import (
-	"math"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -9,46 +8,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// slowRetry is the time between tries once a few have failed, on any but a slow path.
-const slowRetry = time.Second
-
-// ask is the one schedule on which anything is asked for again. Its zero value is due at once.
-type ask struct {
-	tries uint8
-	// askedAt is when the first of these tries was sent.
-	askedAt, dueAt base.Time
-}
-
-func (a *ask) due(now base.Time) bool { return a.tries == 0 || a.dueAt <= now }
-
-// tried notes a try whose answer should take a given time. The first few follow each other
-// closely, unless the link is so full that they may be what holds the answer up.
-func (ss *Searches) tried(a *ask, takes base.Time) {
-	if takes = min(takes.Abs(), pacer.MaxRoundTrip); a.tries == 0 {
-		a.askedAt = ss.Self.Now
-	}
-	if a.tries >= base.BriefTries || ss.Pacer.State() >= pacer.Full || ss.Self.Lagging() {
-		takes = max(takes, ss.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)), 2*base.Time(a.tries)*ss.Self.SteadyLag())
-	}
-	a.tries, a.dueAt = a.tries%math.MaxInt8+1, ss.Self.Now+takes+ss.Pacer.Backlog()
-}
-
 // hurry follows a verdict that was waited for. Those who died together have theirs together,
 // so the rest are likely held up by the gateway that was asked, and another is tried soon.
 func (ss *Searches) hurry(s *search) {
 	s.verdictAt = ss.Self.Now
 	for i := range s.entries {
-		s.entries[i].dueAt = min(s.entries[i].dueAt, ss.Self.Now+ss.routeTakes(s))
+		s.entries[i].dueAt = min(s.entries[i].dueAt, ss.Self.Now+ss.waits.routeTakes(s))
 	}
-}
-
-// callTakes is how long nearly all calls take to be answered, and routeTakes a query that goes through the overlay.
-func (ss *Searches) callTakes(s *search) base.Time {
-	return max(ss.ReplyTakes(), s.roundTrip*5/4)
-}
-
-func (ss *Searches) routeTakes(s *search) base.Time {
-	return ss.callTakes(s) + min(5*ss.Pacer.RoundTrip()/4, slowRetry)
 }
 
 // stamp dates a ticket. It rounds up, or word that was asked for as a round began would be too old for it.
@@ -79,7 +45,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return next
 	}
 	if !s.behind {
-		next = min(next, ss.nextRound(s, max(ss.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+		next = min(next, ss.nextRound(s, max(ss.waits.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
 	} else {
 		next = min(next, now+ss.Self.Round)
 	}
@@ -90,9 +56,9 @@ func (ss *Searches) pursue(s *search) base.Time {
 	if room < 1 && now >= s.pushAt {
 		room, s.pushAt = 1, now+ss.Pacer.Takes(base.MinBudget)
 	}
-	count, hopeful := 0, now < since+ss.routeTakes(s)
+	count, hopeful := 0, now < since+ss.waits.routeTakes(s)
 	if hopeful && s.role != origin {
-		next = min(next, since+ss.routeTakes(s))
+		next = min(next, since+ss.waits.routeTakes(s))
 	}
 	for e, settled := range s.page(s.want, s.limit, since, hopeful) {
 		if count++; count == s.limit {
@@ -141,7 +107,7 @@ func (ss *Searches) nextRound(s *search, rest base.Time) base.Time {
 // askAbout makes one try for a gateway's word or denial, and returns how many datagrams that takes.
 // One whose address is known is called. Its kin are asked if it is not, or if a call has gone unanswered.
 func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
-	purpose, takes := min(s.purpose, wire.Call), ss.routeTakes(s)
+	purpose, takes := min(s.purpose, wire.Call), ss.waits.routeTakes(s)
 	if e.opens {
 		purpose = wire.Open
 	}
@@ -156,7 +122,7 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries <= patience && !s.dark {
-			ss.tried(&e.ask, ss.callTakes(s))
+			ss.waits.tried(&e.ask, ss.waits.callTakes(s))
 			return datagrams
 		}
 	}
@@ -178,7 +144,7 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 		}
 	}
 	datagrams++
-	if ss.tried(&e.ask, takes); ss.Self.Now-s.verdictAt < slowRetry {
+	if ss.waits.tried(&e.ask, takes); ss.Self.Now-s.verdictAt < slowRetry {
 		e.dueAt = ss.Self.Now + takes
 	}
 	return datagrams

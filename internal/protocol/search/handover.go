@@ -24,16 +24,6 @@ const (
 	earlyCovers = 2
 )
 
-// helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.
-func (ss *Searches) helperTakes() base.Time { return slowRetry + 3*ss.Pacer.RoundTrip() }
-
-// collectorTurn is how long one delegate is asked. It may be cut off from the range, so a longer wait turns to another.
-func (ss *Searches) collectorTurn() base.Time { return 5*slowRetry + 4*ss.Pacer.RoundTrip() }
-
-// handOverTakes is how long a delegate gets before it is first asked again, and handOverRest once it has said that it is at work.
-func (ss *Searches) handOverTakes(s *search) base.Time { return slowRetry/2 + ss.routeTakes(s) }
-func (ss *Searches) handOverRest(s *search) base.Time  { return slowRetry + ss.routeTakes(s) }
-
 // collectable reports whether a collector could do this search.
 func (s *search) collectable() bool {
 	return s.role != collector && s.purpose == wire.List && s.limit <= maxCollected
@@ -52,19 +42,19 @@ func (ss *Searches) handOver(s *search) base.Time {
 	if d.charge != helped || ss.Pacer.Slowed() {
 		return next
 	}
-	aloneAt := s.began + ss.helperTakes()
+	aloneAt := s.began + ss.waits.helperTakes()
 	if now >= aloneAt {
 		d.on(helperIsLate)
 		return next
 	}
-	s.rosterAt = aloneAt + 2*ss.routeTakes(s)
+	s.rosterAt = aloneAt + 2*ss.waits.routeTakes(s)
 	return min(next, aloneAt)
 }
 
 // askDelegate sends the hand-over if that is due, and returns when it next is.
 func (ss *Searches) askDelegate(s *search) base.Time {
 	now, d := ss.Self.Now, &s.delegate
-	switch helpAt := s.heardAt + base.BriefTries*ss.routeTakes(s) + s.promised; {
+	switch helpAt := s.heardAt + base.BriefTries*ss.waits.routeTakes(s) + s.promised; {
 	case len(ss.Table.Neighbors) == 0 || s.role != origin && !d.handedOver():
 		return base.Never
 	case !d.handedOver() && now < helpAt:
@@ -77,7 +67,7 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 	// Any word since the last waiter came will do, so a collector may already have it.
 	since := max(s.waiters[len(s.waiters)-1].since, s.began)
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
-	turn := (now - s.waiters[0].since) / ss.collectorTurn()
+	turn := (now - s.waiters[0].since) / ss.waits.collectorTurn()
 	switch better := ss.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
 		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
@@ -90,7 +80,7 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 		d.on(nothingIsHeard)
 		ss.Self.Counters.Unheard++
 	}
-	ss.tried(&d.ask, ss.handOverTakes(s))
+	ss.waits.tried(&d.ask, ss.waits.handOverTakes(s))
 	return d.dueAt
 }
 
@@ -105,7 +95,7 @@ func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
 		return
 	}
 	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
-	late := ss.Self.Now-s.began > ss.routeTakes(s)
+	late := ss.Self.Now-s.began > ss.waits.routeTakes(s)
 	if s.collectable() && (len(s.covers) <= earlyCovers || s.role == helper || late) && d.on(memberIsCrowded) {
 		d.collectors, d.ask = m.Collectors, ask{}
 	}
@@ -133,8 +123,8 @@ func (ss *Searches) shareOut(s *search, count int) bool {
 		ss.Forward(q, helpers[i].Pointer)
 		q.Range.From = q.Range.To + 1
 	}
-	s.promised = 3*ss.routeTakes(s) + base.Time(share)*base.UsualCost/32
-	s.rosterAt, s.holes = now+s.promised+ss.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
+	s.promised = 3*ss.waits.routeTakes(s) + base.Time(share)*base.UsualCost/32
+	s.rosterAt, s.holes = now+s.promised+ss.waits.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
 	for i := range s.entries[:count] {
 		if e := &s.entries[i]; e.opens {
 			e.ask = s.holes

@@ -46,9 +46,9 @@ func (s *search) nextExpected(known *roster.Roster, most int) (ids []skipplus.ID
 
 // awaitOpeners puts off the lookups of those whom only the roster names, since the openers' words may name them.
 func (s *search) awaitOpeners(ss *Searches) {
-	s.rosterAt = ss.Self.Now + ss.routeTakes(s)
+	s.rosterAt = ss.Self.Now + ss.waits.routeTakes(s)
 	if ss.Pacer.Lossy() {
-		s.rosterAt += 2 * ss.routeTakes(s) // silence says little
+		s.rosterAt += 2 * ss.waits.routeTakes(s) // silence says little
 	}
 }
 

@@ -63,7 +63,7 @@ func (ss *Searches) askAboutHoles(s *search, end skipplus.ID, since base.Time) b
 	if asked == 0 {
 		return base.Never
 	}
-	ss.tried(&s.holes, ss.routeTakes(s))
+	ss.waits.tried(&s.holes, ss.waits.routeTakes(s))
 	return s.holes.dueAt
 }
 

@@ -46,10 +46,10 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from.ID}, m.Roster)
 	case wire.Pending:
 		for i, silent := 0, s.within(m.Range); i < len(silent) && now-s.verdictAt >= slowRetry; i++ {
-			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.callTakes(s))
+			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.waits.callTakes(s))
 		}
 	default:
-		s.delegate.acknowledged(now + ss.handOverRest(s))
+		s.delegate.acknowledged(now + ss.waits.handOverRest(s))
 	}
 	ss.wake(s, now+base.Time(len(s.entries)/maxCollected*maxCollected)*restPerEntry)
 	return true
@@ -97,7 +97,7 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		return
 	}
 	if e.opens && s.rosterAt > now {
-		s.rosterAt = now + 2*ss.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
+		s.rosterAt = now + 2*ss.waits.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
 	}
 	e.twin, e.opens = m.Twin, false
 	for _, other := range m.Near {
@@ -212,7 +212,7 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 	}
 	s.addCover(cover{Range: m.Range, at: at, firm: true})
 	if d := &s.delegate; d.handedOver() && d.tries > 0 {
-		d.acknowledged(ss.Self.Now + ss.callTakes(s)) // for the rest, or for later waiters
+		d.acknowledged(ss.Self.Now + ss.waits.callTakes(s)) // for the rest, or for later waiters
 	}
 }
 

@@ -1,0 +1,56 @@
+package search
+
+import (
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/route"
+)
+
+// slowRetry is the time between tries once a few have failed, on any but a slow path.
+const slowRetry = time.Second
+
+// ask is the one schedule on which anything is asked for again. Its zero value is due at once.
+type ask struct {
+	tries uint8
+	// askedAt is when the first of these tries was sent.
+	askedAt, dueAt base.Time
+}
+
+func (a *ask) due(now base.Time) bool { return a.tries == 0 || a.dueAt <= now }
+
+// waits are the times that a search gives others to answer. They tune speed and traffic, and no answer rests on them.
+type waits struct{ *route.Router }
+
+// tried notes a try whose answer should take a given time. The first few follow each other
+// closely, unless the link is so full that they may be what holds the answer up.
+func (w waits) tried(a *ask, takes base.Time) {
+	if takes = min(takes.Abs(), pacer.MaxRoundTrip); a.tries == 0 {
+		a.askedAt = w.Self.Now
+	}
+	if a.tries >= base.BriefTries || w.Pacer.State() >= pacer.Full || w.Self.Lagging() {
+		takes = max(takes, w.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)), 2*base.Time(a.tries)*w.Self.SteadyLag())
+	}
+	a.tries, a.dueAt = a.tries%math.MaxInt8+1, w.Self.Now+takes+w.Pacer.Backlog()
+}
+
+// callTakes is how long nearly all calls take to be answered, and routeTakes a query that goes through the overlay.
+func (w waits) callTakes(s *search) base.Time {
+	return max(w.ReplyTakes(), s.roundTrip*5/4)
+}
+
+func (w waits) routeTakes(s *search) base.Time {
+	return w.callTakes(s) + min(5*w.Pacer.RoundTrip()/4, slowRetry)
+}
+
+// helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.
+func (w waits) helperTakes() base.Time { return slowRetry + 3*w.Pacer.RoundTrip() }
+
+// collectorTurn is how long one delegate is asked. It may be cut off from the range, so a longer wait turns to another.
+func (w waits) collectorTurn() base.Time { return 5*slowRetry + 4*w.Pacer.RoundTrip() }
+
+// handOverTakes is how long a delegate gets before it is first asked again, and handOverRest once it has said that it is at work.
+func (w waits) handOverTakes(s *search) base.Time { return slowRetry/2 + w.routeTakes(s) }
+func (w waits) handOverRest(s *search) base.Time  { return slowRetry + w.routeTakes(s) }
