@@ -3,9 +3,11 @@ package roster_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -51,5 +53,28 @@ func TestASignSilencesNoRosterThatHasItsID(t *testing.T) {
 	m.OnEnlist(&wire.Enlist{IDs: []skipplus.ID{70}, Sign: true})
 	if m.Advance(); !m.Trusted() || len(m.Take()) > 0 {
 		t.Error("it fell silent, or passed the sign on")
+	}
+}
+
+func TestJoinersThatFoundOneAnotherFirstAreNamedToTheFleet(t *testing.T) {
+	for _, joiners := range [][]skipplus.ID{{97}, {97, 98, 99}} {
+		f := settledFleet(t, 3, roster.Saved{})
+		late := f.members[2]
+		late.restart(roster.Saved{})
+		late.Befriend(joiners...)
+		for _, id := range joiners {
+			late.Neighbor(id).Joining = true
+			late.standingFor(id)
+		}
+		for range base.AdjacentEvery / base.DefaultRound {
+			late.Self.Now += base.DefaultRound
+			late.Advance()
+			late.Take()
+		}
+		late.OnStanding(late.Neighbor(2), f.members[1].standingFor(3))
+		f.run(time.Second)
+		if far := f.members[0]; !far.Saved().Known.Has(97) || far.Trusted() != (len(joiners) == 1) {
+			t.Errorf("of %d, it has %d, and trusts them: %v", joiners, far.ids(), far.Trusted())
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -15,6 +16,8 @@ const (
 	// News is told to a few neighbors at a time, so many times.
 	newsFanOut, newsRounds = 3, 3
 	maxNews                = 128
+	// So many joiners that have found only one another may be part of a far larger crowd.
+	crowd = 3
 )
 
 // newcomer is an id that was added lately.
@@ -43,6 +46,21 @@ func (r *Roster) announce(ids []skipplus.ID, sign bool) {
 func (r *Roster) fallShort(lacked ...skipplus.ID) {
 	r.shortAt = r.self.Now
 	r.announce(lacked, true)
+}
+
+// nameJoiners tells the first trusted roster that this one meets of the neighbors that are joining.
+// Their news may have run its course among gateways that had yet to find the fleet.
+func (r *Roster) nameJoiners(to *overlay.Neighbor) {
+	var ids []skipplus.ID
+	for _, n := range r.table.Neighbors {
+		if n.Joining && n.Confirmed() {
+			ids = append(ids, n.ID)
+		}
+	}
+	if len(ids) > 0 && !r.trusted {
+		ids, _ = wire.FittingIDs(slices.Values(ids), skipplus.WholeLine, session.MaxMessageBytes-8)
+		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: len(ids) >= crowd})
+	}
 }
 
 // OnEnlist takes in news.

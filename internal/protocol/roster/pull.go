@@ -46,6 +46,10 @@ type pull struct {
 
 // OnStanding compares a neighbor's digest with this roster's.
 func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
+	if m.Roster != 0 && !r.metTrusted {
+		r.metTrusted = true
+		r.nameJoiners(n)
+	}
 	switch {
 	case m.Roster == 0:
 		return
