@@ -44,8 +44,19 @@ func (r *Roster) announce(ids []skipplus.ID, sign bool) {
 // fallShort silences this roster, and has an id that it lacked do the same to every other that lacks it.
 // A sign dies out among those that have its id, so one roster that is merely behind silences no other.
 func (r *Roster) fallShort(lacked ...skipplus.ID) {
+	if !r.short() {
+		// The first sign must outrun the repair of the overlay, so it waits for no round.
+		r.postToSome(newsFanOut*newsRounds, &wire.Enlist{IDs: lacked, Sign: true})
+	}
 	r.shortAt = r.self.Now
 	r.announce(lacked, true)
+}
+
+// postToSome sends a message to so many neighbors, drawn at random.
+func (r *Roster) postToSome(count int, m wire.Message) {
+	for i := 0; i < count && len(r.table.Neighbors) > 0; i++ {
+		r.pacer.Post(pacer.Notices, r.table.Draw().Address, m)
+	}
 }
 
 // nameJoiners tells the first trusted roster that this one meets of the neighbors that are joining.
