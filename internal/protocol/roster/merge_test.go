@@ -78,3 +78,20 @@ func TestJoinersThatFoundOneAnotherFirstAreNamedToTheFleet(t *testing.T) {
 		}
 	}
 }
+
+func TestAPullWaitsForASlowNeighbor(t *testing.T) {
+	const roundTrip = 3 * time.Second
+	m := settledFleet(t, 2, roster.Saved{}).members[0]
+	slow := m.Neighbor(2)
+	slow.Echoed(m.Self.Now, roundTrip)
+	m.OnStanding(slow, &wire.Standing{Roster: m.standingFor(2).Roster + 1})
+	asked := 0
+	for range roundTrip / base.DefaultRound {
+		m.Self.Now += base.DefaultRound
+		m.Advance()
+		asked += len(repairtest.Only[*wire.Compare](m.Take()))
+	}
+	if asked != 1 {
+		t.Errorf("it asked %d times within a round trip", asked)
+	}
+}

@@ -92,7 +92,7 @@ func (r *Roster) advancePull() base.Time {
 		}
 		return r.advancePull()
 	}
-	if p.dueAt = now + 2*r.pacer.Timeout(0); r.pacer.State() != pacer.Clear {
+	if p.dueAt = now + 2*r.pacer.Timeout(r.echoTakes(p.source)); r.pacer.State() != pacer.Clear {
 		return p.dueAt // nothing waits for a roster
 	}
 	set, m := r.setAt(p.place), wire.Compare{RosterPlace: p.place}
@@ -103,6 +103,16 @@ func (r *Roster) advancePull() base.Time {
 	p.tries++
 	r.pacer.Post(pacer.Queries, p.source, &m)
 	return p.dueAt
+}
+
+// echoTakes is how long the neighbor at an address takes to answer, or zero if there is none.
+func (r *Roster) echoTakes(address netip.AddrPort) base.Time {
+	for _, n := range r.table.Neighbors {
+		if n.Address == address {
+			return n.EchoTakes()
+		}
+	}
+	return 0
 }
 
 func (r *Roster) setAt(place wire.RosterPlace) Set {
