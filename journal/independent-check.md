@@ -280,3 +280,39 @@ The two seeds that failed at `bd5a72b` were not run again, so nothing here shows
 | 70010251 and 70024308: a fade, and then a pause 9 ms later or a block toward all | Confirmed. Others see one silence of 2.7 or 2.2 s, which P8 calls the gateway's own outage |
 | 70004138 and 70003268: two or three found a fleet of their own | Confirmed as a kind, since founders with no working pointer see a cold start. Refuted for both runs: in the first, a knock had 6 s in which to pass. We took the second for unavoidable, as the reply to a knock was blocked, but `832f3a7` ended it: hearing the knock is enough |
 | 81022234: a fade that runs into a partition | One silence by P8's words. We did not replay it |
+
+## For 0.4.0
+
+**Problem.** P8 gained its clause on heals, and P9 its exception. The check excused every denial in a heal, never merged two fleets, and had all links fast again before any calm.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where do new phases go? | Among the old ones, or after their calm | After it, each with random choices of its own. Every seed keeps its earlier phases, and garbage is still followed by 30 s of quiet. A run takes 8 minutes, where it took 5 |
+| How does a small merge show a short roster? | Two large fleets, in which a few gateways happen to have no neighbor in the other; or ids that are picked for it | Picked. Each of three gateways gets an escort for every level, so a second fleet of 55 is enough |
+| What does P4 demand on mixed links? | One attempt of 3 s, as on field links, or the promise's 10 s | The 10 s. The stricter rule still holds for the first calm |
+| How much does P9's exception excuse? | Any refusal of the feeder for 20 s, or only the time itself | Only the time: a request has its 10 s, plus as much of those 20 s as it overlaps |
+
+The new phases alone, with 150 gateways:
+
+| Build | Seed | Unmarked denials in the heal | Omissions after the merge | P9 | Other |
+|---|---|---|---|---|---|
+| 56ad384 | 3 | 86 | 278 | 5 | None |
+| `ac1f0da`, after the whole of the old phases, which had no violation | 27001 | 0 | 166 | 1 | 4 late answers on full cores. A watch on a narrow radio was stale until 31 s after the storm |
+| `bd2e837`, with the roster mended | 27001 | 0 | 0 | 1 | None |
+
+Both refusals were of a feeder whose member had paused three times and crashed. In the second run that feeder was refused for 22 s, which the exception covers, and one later request took 10.04 s on full cores.
+
+### Reviews
+
+| Change | Judgment |
+|---|---|
+| A gateway with few neighbors calls twelve, where the test wanted seven | Stricter: it demands each of the seven by name, and that views make up the rest |
+| The roster's tests add a gateway's neighbors to its disk | Needed, since a disk that lacks most neighbors is now dropped as foreign. The assertions are the same. They no longer show that such a disk's ids reach the fleet, which is the point of the change |
+| The outage record's played watches share one list | Sound: the core's do |
+| Its random test no longer wants a gap before `Since` if there is no gap at all | **Looser** in that case, and stricter where there is a gap. The old rule fails 3 seeds of 303: an earlier stretch of watching is forgotten, and nothing says that anything was lost. Accepted, since the record then claims nothing before `Since` |
+| Across a cut, a death must be dated after it, where it had to have the reason `left` | Another assertion, and not a stricter one. A test of the merge alone has the goodbye's date, so nothing now checks the reason on real agents |
+| The search's merges no longer restart one of a fleet of two | Accepted by a second reader: [the case](aimed-search.md#merges-heals-and-cold-starts) is an excused merge with three |
+
+| Denial called unavoidable | Judgment |
+|---|---|
+| 92105901: a fade of 1.5 s, 45 ms in the open, and a pause of 9 s. It was left out of a range 1.1 s into the pause | Confirmed as outside P8, which covers one trouble at a time and no longer silence. The gateway was not running then, and others had heard nothing for 2.7 s. A protocol could catch 45 ms by sending more often, but none can catch every gap. The lab's checker is stricter than the words here, and stays so |

@@ -8,6 +8,9 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -51,5 +54,52 @@ func TestAHelperThatHoldsASuspectVouchesForItItself(t *testing.T) {
 	o.run(time.Second)
 	if told := o.receivers(with("Sought", "Answering")); !slices.Equal(told, []netip.AddrPort{accuser.Address}) {
 		t.Errorf("it vouched to %v", told)
+	}
+}
+
+func TestNeighborsAreToldWhoIsReachedOnlyThroughARelay(t *testing.T) {
+	o := newObserver(t)
+	blocked, relay := o.Table.Neighbors[3], o.Table.Neighbors[5]
+	before := o.Detector.Suspicions().Indirect
+	for range 10 {
+		o.Port.Unwrap(o.sender(relay.Pointer), &wire.Relay{From: blocked.Pointer}, func(session.Sender) {})
+		o.run(300 * ms)
+	}
+	if after := o.Detector.Suspicions().Indirect; len(before) > 0 || !slices.Equal(after, []skipplus.ID{blocked.ID}) {
+		t.Errorf("it names %d before, and %d after", before, after)
+	}
+}
+
+func TestWhereWaysAreFewAMeasuredRoundTripIsToldAsTheSlowest(t *testing.T) {
+	const roundTrip = 500 * ms
+	o := newSmallObserver(t)
+	o.Table.Neighbors[0].Echoed(o.Self.Now, roundTrip)
+	if told := base.Time(o.Detector.Own.Slowest(o.Table.Neighbors[1])) * wire.SlackUnit; told != roundTrip {
+		t.Errorf("it tells %v", told)
+	}
+}
+
+// A fade of the only way may swallow any one call.
+func TestWhereWaysAreFewTheyAreCalledWithinEveryFade(t *testing.T) {
+	o := newSmallObserver(t)
+	o.slack[o.Table.Neighbors[0].ID] = uint8(600 * ms / wire.SlackUnit)
+	o.Detector.Probe(o.Table.Neighbors[0])
+	o.run(200 * ms)
+	dead := o.silence(o.Table.Neighbors[3])[0]
+	for o.run(500 * ms); dead.State() != peer.Dead; {
+		o.sent = nil
+		if o.run(time.Second); dead.State() != peer.Dead && len(o.receivers(with("Seek"))) == 0 {
+			t.Fatal("a second of the trial has passed with no call")
+		}
+	}
+}
+
+func TestWhereWaysAreFewANeighborThatIsGivenUpWithNoVerdictIsLookedFor(t *testing.T) {
+	o := newSmallObserver(t)
+	for o.silence(o.Table.Neighbors...); len(o.Table.Neighbors) == 5; {
+		o.step()
+	}
+	if len(slices.Collect(o.Detector.Strangers.Sought())) == 0 {
+		t.Error("nobody is sought")
 	}
 }

@@ -134,6 +134,12 @@ func TestTenureFollowsTheTable(t *testing.T) {
 			w.own.table.Remove(n, overlay.Displaced)
 		}, tenure.Vetoed},
 		"a neighbor is erased": {func(w *wired, n *overlay.Neighbor) { w.own.table.Remove(n, overlay.Erased) }, tenure.Outside},
+		"word that it is behind a block": {func(w *wired, n *overlay.Neighbor) {
+			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Suspect{Indirect: []skipplus.ID{absentID}})
+		}, tenure.Vetoed},
+		"another's word that it hears it": {func(w *wired, n *overlay.Neighbor) {
+			w.own.dispatchRepair(repairtest.From(n.ID), nil, &wire.Sought{By: coretest.Peer(absentID), Answering: true})
+		}, tenure.Vetoed},
 		"an acknowledged gateway calls": {func(w *wired, _ *overlay.Neighbor) {
 			w.own.dispatchRepair(repairtest.From(absentID), nil, &wire.Sync{Wanted: true, Joined: true, Nonce: 1 << 8})
 		}, tenure.Vetoed},
@@ -175,6 +181,7 @@ func TestAGoodbyeOfAnotherRunDropsNobody(t *testing.T) {
 
 func TestANeighborThatSendsAndNeverEchoesIsKeptLongAndGetsNoVerdict(t *testing.T) {
 	w := newWired(t)
+	w.own.roster.OnEnlist(&wire.Enlist{IDs: repairtest.Span(1000, 1100, 1)}) // in a small fleet, it would be vetoed as one that is looked for
 	mute := w.running[wiredID/10]
 	w.running = slices.DeleteFunc(w.running, func(g *Gateway) bool { return g == mute })
 	began := w.now
@@ -205,4 +212,13 @@ func TestADenialIsMarkedIfItsRequestBeganInACut(t *testing.T) {
 			t.Errorf("a request that began %v ago has the mark: %v", w.now-began, !want)
 		}
 	}
+}
+
+func TestInASmallFleetACandidateThatDoesNotAnswerIsVetoedWhileOthersLookForIt(t *testing.T) {
+	w := newWired(t)
+	w.own.contacts.Introduce(repairtest.Peers(absentID))
+	w.run(safety.LongestFade)
+	w.mustJudge("a fade later", absentID, tenure.Vetoed)
+	w.run(time.Minute)
+	w.mustJudge("in the end", absentID, tenure.Absent)
 }

@@ -92,3 +92,17 @@ func TestAFadeThatBeginsWithTheFirstCallToOthersEndsInNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestAWayThatTurnsOutSlowerDuringATrialIsWaitedFor(t *testing.T) {
+	const slow = 2 * time.Second
+	trial := field(always, never)
+	trial.each = func(w *Watch, c *Conditions) {
+		w.gathered().detour = max(w.gathered().detour, fieldTrip)
+		if c.Now >= began+time.Second {
+			c.Detour = slow
+		}
+	}
+	if got, at := trial.run(); got != Dead || at < safety.LongestFade+2*slow {
+		t.Errorf("state %d after %v", got, at)
+	}
+}
