@@ -75,6 +75,7 @@ With field links and scarce CPU alone (`--vary none`), none of 1,000 simulated c
 It takes a slow link or a block to hold the sorting up. So this shape finds the same kind of fault, and only `make verify` has the case itself.
 
 **Wrong guesses.** The first cold starts had machines that were slow for good, and a fifth never settled, which no promise forbids. The shortage now ends.
+A crowd of requests can still keep a starved process waiting for over 1.5 s, as in one run that we saw, though in none of 210 that we measured. Such a run gets twice its longest stall on each deadline, as P1 has it, and no denial is excused.
 The eighth denial among the merges was the shape's own. A fleet of two was merged by restarting one, which the other acknowledged before the two fleets had met. With three it is an excused merge, and no protocol can tell the cases apart.
 Calling it a merge in the checker would also have excused every return of a lone gateway, so such a pair is now introduced instead.
 And a merged fleet with a long roster did not fall idle in the usual 30 s, since it has ids to pass round. It gets 15 ms more for each.

@@ -155,7 +155,7 @@ lost address, would also be blamed for what is really a heal. That has not happe
 A watch's `down` and `synced` can both give the mark and owe it. A cut that is made of blocks is not held to the clause.
 
 P9 lets a gateway that has just said that it is short of CPU be waited for longer. The record does not show what it said, so a pause or a steal in the last 10 s stands for that.
-The excuse covers only ranges that hold it, that are sent while it is silent, and within 20 s of its falling so. A gateway that stalls and runs on earns nothing.
+The excuse covers only ranges that hold it, that are sent while it is silent, and within 3 s of its falling so, or 20 s if any other gateway was short of CPU too. A gateway that stalls and runs on earns nothing.
 
 ## Scenarios
 

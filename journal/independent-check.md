@@ -290,7 +290,7 @@ The two seeds that failed at `bd5a72b` were not run again, so nothing here shows
 | Where do new phases go? | Among the old ones, or after their calm | After it, each with random choices of its own. Every seed keeps its earlier phases, and garbage is still followed by 30 s of quiet. A run takes 8 minutes, where it took 5 |
 | How does a small merge show a short roster? | Two large fleets, in which a few gateways happen to have no neighbor in the other; or ids that are picked for it | Picked. Each of three gateways gets an escort for every level, so a second fleet of 55 is enough |
 | What does P4 demand on mixed links? | One attempt of 3 s, as on field links, or the promise's 10 s | The 10 s. The stricter rule still holds for the first calm |
-| How much does P9's exception excuse? | Any refusal of the feeder for 20 s, or only the time itself | Only the time: a request has its 10 s, plus as much of those 20 s as it overlaps |
+| How much does P9's exception excuse? | Any refusal of the feeder that begins in the longer wait, or only the time itself | Only the time: a request has its 10 s, plus as much of that wait as it overlaps |
 
 The new phases alone, with 150 gateways:
 
@@ -300,7 +300,7 @@ The new phases alone, with 150 gateways:
 | `ac1f0da`, after the whole of the old phases, which had no violation | 27001 | 0 | 166 | 1 | 4 late answers on full cores. A watch on a narrow radio was stale until 31 s after the storm |
 | `bd2e837`, with the roster mended | 27001 | 0 | 0 | 1 | None |
 
-Both refusals were of a feeder whose member had paused three times and crashed. In the second run that feeder was refused for 22 s, which the exception covers, and one later request took 10.04 s on full cores.
+Both refusals were of a feeder whose member had paused three times and crashed. In the second run that feeder was refused for 22 s, and one later request took 10.04 s on full cores. The wait was then 20 s for any gateway, and is now 3 s for one that alone lags.
 
 ### Reviews
 

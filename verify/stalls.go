@@ -3,6 +3,7 @@
 package main
 
 import (
+	"slices"
 	"syscall"
 	"time"
 )
@@ -10,11 +11,11 @@ import (
 // stallsTime outlasts all that P9 lets a starved gateway's crash hold its feeder up.
 const stallsTime = 38 * time.Second
 
-// stalls has one gateway crash just after it was short of CPU, and another stay so while those beside it crash.
+// stalls has one gateway crash just after it alone was short of CPU. Then another stays so while those beside it crash.
 func (s *schedule) stalls() {
+	const stallsFrom, crashesAt = 6 * time.Second, 14 * time.Second
 	d, seed := s.draft(s.random), s.agent(s.hot).slot
 	hiccupping, stalling := d.scattered(1)[0], d.scattered(1)[0]
-	s.starve([]id{stalling}, stallsTime)
 	crash := func(i id, before func()) {
 		slot := s.agent(i).slot
 		s.later(0, func() { before(); s.takeDown(i, syscall.SIGKILL) })
@@ -28,8 +29,10 @@ func (s *schedule) stalls() {
 		}
 	})
 	for range 2 {
-		crash(d.beside(stalling), func() { time.Sleep(8 * time.Second) })
+		crash(d.beside(stalling), func() { time.Sleep(crashesAt) })
 	}
+	time.Sleep(stallsFrom)
+	s.starve([]id{stalling}, stallsTime-stallsFrom)
 }
 
 // insisting draws a request that any gateway repeats until it is answered.
@@ -48,8 +51,8 @@ func (s *schedule) insisting(q question, about id) (send func()) {
 const (
 	// saysShortFor is how long after a pause a gateway may still say that it is short of CPU.
 	saysShortFor = 10 * time.Second
-	// longestStarvedWait is how much longer it may be waited for, if it then falls silent.
-	longestStarvedWait = 20 * time.Second
+	// If it then falls silent, it may be waited for loneStarvedWait longer, or sharedStarvedWait if another was short of CPU too.
+	loneStarvedWait, sharedStarvedWait = 3 * time.Second, 20 * time.Second
 )
 
 // starvedWait returns how much of a request's time P9 lets one member of its range take, by falling silent just after it was short of CPU.
@@ -59,9 +62,14 @@ func (c *court) starvedWait(r *request) (longest time.Duration) {
 			continue
 		}
 		for _, silence := range c.silencesOf(l) {
-			if l.frozen(span{silence.From - saysShortFor, silence.From}) > 0 {
-				longest = max(longest, min(silence.To, silence.From+longestStarvedWait, r.During.To)-max(silence.From, r.During.From))
+			before, wait := span{silence.From - saysShortFor, silence.From}, loneStarvedWait
+			if l.frozen(before) == 0 {
+				continue
 			}
+			if slices.ContainsFunc(c.Lives, func(other *life) bool { return other != l && other.frozen(before) > 0 }) {
+				wait = sharedStarvedWait
+			}
+			longest = max(longest, min(silence.To, silence.From+wait, r.During.To)-max(silence.From, r.During.From))
 		}
 	}
 	return longest

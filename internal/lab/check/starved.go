@@ -11,8 +11,8 @@ import (
 const (
 	// saysShortFor is how long after it last waited for the processor a gateway may still say that it is short of CPU.
 	saysShortFor = 10 * time.Second
-	// longestStarvedWait is how much longer it may then be waited for.
-	longestStarvedWait = 20 * time.Second
+	// It may then be waited for loneStarvedWait longer, or sharedStarvedWait if another was short of CPU too.
+	loneStarvedWait, sharedStarvedWait = 3 * time.Second, 20 * time.Second
 )
 
 // findSteals has each steal name the gateways on its machines for as long as it stands. That excuses their refusals, and no denial.
@@ -38,15 +38,26 @@ func (c *checker) findSteals() {
 
 // findStarvedSilences finds the waits of P9's exception: those for a gateway that fell silent just after it was short of CPU.
 // The record does not show what it said, so a pause or a steal stands for that.
-func (l *life) findStarvedSilences() {
+func (c *checker) findStarvedSilences(l *life) {
 	for i, run := range l.awake {
 		silence := span{run.to, forever}
 		if i+1 < len(l.awake) {
 			silence.to = l.awake[i+1].from
 		}
 		justBefore := l.sinceBoot(span{run.to - saysShortFor, run.to - 1}, run.to-1)
-		if silence.to-silence.from > longestFade && (l.pauses.touch(justBefore) || slices.ContainsFunc(l.steals, justBefore.touches)) {
-			l.starvedSilences.add(span{silence.from, min(silence.to, silence.from+longestStarvedWait)})
+		if silence.to-silence.from <= longestFade || !l.starved(justBefore) {
+			continue
 		}
+		wait, lately := loneStarvedWait, span{run.to - saysShortFor, run.to}
+		for other := 0; other < len(c.lives) && wait == loneStarvedWait; other++ {
+			if &c.lives[other] != l && c.lives[other].starved(lately) {
+				wait = sharedStarvedWait
+			}
+		}
+		l.starvedSilences.add(span{silence.from, min(silence.to, silence.from+wait)})
 	}
+}
+
+func (l *life) starved(during span) bool {
+	return l.pauses.touch(during) || slices.ContainsFunc(l.steals, during.touches)
 }

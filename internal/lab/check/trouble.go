@@ -155,7 +155,7 @@ func (c *checker) finishLives() {
 		l := &c.lives[place]
 		l.troubled = merged(l.faults)
 		l.findOnsets()
-		l.findStarvedSilences()
+		c.findStarvedSilences(l)
 		c.findCounted(int32(place))
 		if c.homes = append(c.homes, scenario.NoSlot); len(l.stays) == 1 && l.awake.cover(span{0, c.end}) && l.stays[0].to == forever {
 			c.homes[place] = l.stays[0].slot
