@@ -89,10 +89,11 @@ func (ks *Knocks) hear(address netip.AddrPort) {
 	}
 }
 
-// detour picks a relay for every other knock on a seed that has never answered, while no gateway in reach is acknowledged.
-// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
+// detour picks a relay for every other knock on a seed that has never answered, or on any lost peer where there are few ways.
+// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own, and a gateway known to one other alone would stay out.
 func (ks *Knocks) detour(k *candidate) netip.AddrPort {
-	k.relayed = !k.relayed && k.lostAt == 0 && !k.alive && !ks.table.Anchored()
+	unheardSeed := k.lostAt == 0 && !k.alive
+	k.relayed = !k.relayed && (unheardSeed && !ks.table.Anchored() || ks.detector.Ways().Few())
 	if k.relayed && k.wait > firstKnock && len(ks.table.Neighbors) > 0 {
 		return ks.table.Draw().Address
 	}

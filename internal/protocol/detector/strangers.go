@@ -27,7 +27,7 @@ type stranger struct {
 // Seek has others try a gateway for as long as word of it may take. Where there are many ways, some view will name it if it runs.
 func (s *Strangers) Seek(pointer wire.Pointer) {
 	known := slices.ContainsFunc(s.sought, func(other stranger) bool { return other.Pointer == pointer })
-	if !s.Ways().few() || known || len(s.sought) >= maxStrangers {
+	if !s.Ways().Few() || known || len(s.sought) >= maxStrangers {
 		return
 	}
 	s.sought = append(s.sought, stranger{pointer, s.self.Now})
@@ -76,7 +76,7 @@ func (s *Strangers) call(helpers *Helpers) {
 
 // postpone keeps the trials for when there is a fleet to call on. One that turns out to be large needs none.
 func (s *Strangers) postpone() {
-	if !s.Ways().few() {
+	if !s.Ways().Few() {
 		s.sought = nil
 	}
 	for i := range s.sought {
