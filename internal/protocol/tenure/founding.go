@@ -6,6 +6,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // founding finds out that gateways which have never been in a fleet have all sorted themselves into one.
@@ -23,8 +24,8 @@ type founding struct {
 	toldAt base.Time
 	// stirredAt is when a neighbor was last gained among gateways that are short of CPU.
 	stirredAt base.Time
-	// metFleet: it has had a neighbor that was acknowledged before they met.
-	metFleet bool
+	// metFleet: it has learned of a fleet that it did not help to found. merged: it had by then been among founders for a while.
+	metFleet, merged bool
 }
 
 // stir follows a new neighbor of a gateway that knows of no fleet. Where work waits for the processor,
@@ -39,10 +40,13 @@ func (t *Tenure) stir(n *overlay.Neighbor) {
 }
 
 // hearFounder takes in a neighbor's word. If that is of another fleet, the place found so far was among the wrong gateways.
-func (t *Tenure) hearFounder(n *overlay.Neighbor, rested bool) {
-	n.Rested, n.Fellow = rested, n.Fellow || n.Joining
-	if !t.Self.Joined && !n.Fellow && !t.founding.metFleet {
-		t.since, t.founding.metFleet = base.Never, true
+// The time spent there has brought no id to that fleet's rosters, so those who waited with this one must start again too.
+func (t *Tenure) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
+	f := &t.founding
+	n.Rested, n.Fellow = m.Rested, n.Fellow || n.Joining
+	if !t.Self.Joined && !f.metFleet && (!n.Fellow || m.Merged) {
+		f.merged = m.Merged && n.Fellow || t.Self.Now >= t.since+t.needs(Recent)/2
+		t.since, f.metFleet = base.Never, true
 	}
 }
 

@@ -101,3 +101,30 @@ func TestAPlaceAmongFoundersDoesNotCountInAFleetThatTurnsUp(t *testing.T) {
 		r.mustBeJoined("beside an acknowledged gateway", !stranger)
 	}
 }
+
+func TestThoseWhoWaitedTogetherAllStartAgainWhenOneMeetsAFleet(t *testing.T) {
+	passesOn := func(r *rig) bool {
+		var m wire.Standing
+		r.tenure.Describe(r.Neighbor(near), &m)
+		return m.Merged
+	}
+	for name, meet := range map[string]func(*rig){
+		"it meets the fleet":     func(r *rig) { r.meet(edge); r.says[edge] = wire.Standing{} },
+		"a neighbor has met one": func(r *rig) { r.Show(lower); r.says[lower] = wire.Standing{Merged: true} },
+	} {
+		r := novices(t, lower, near)
+		r.pass(spread + time.Second)
+		meet(r)
+		r.pass(spread - time.Second)
+		r.mustBeJoined(name, false)
+		r.pass(2 * time.Second)
+		if r.mustBeJoined(name+", later", true); !passesOn(r) {
+			t.Errorf("%s, and tells nobody", name)
+		}
+	}
+	r := newRig(t, false, near, edge)
+	r.pass(moment)
+	if r.Neighbor(near).Joining = true; passesOn(r) {
+		t.Error("an ordinary join holds others up")
+	}
+}

@@ -14,6 +14,8 @@ type Standing struct {
 	Blocked bool
 	// Rested: the receiver is the sender's lowest neighbor, and the sender and all who report so to it are ready to found a fleet.
 	Rested bool
+	// Merged: the sender was waiting to found a fleet when another turned up, and has been acknowledged by that.
+	Merged bool
 }
 
 func (m *Standing) fields(c *codec) {
@@ -21,7 +23,7 @@ func (m *Standing) fields(c *codec) {
 	integer(c, &m.Unsure, 1)
 	integer(c, &m.Unlisted, 1)
 	integer(c, &m.Unanswered, 1)
-	c.flags(&m.Blocked, &m.Rested)
+	c.flags(&m.Blocked, &m.Rested, &m.Merged)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
