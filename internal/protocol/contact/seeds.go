@@ -89,11 +89,16 @@ func (ks *Knocks) hear(address netip.AddrPort) {
 	}
 }
 
-// detour picks a relay for every other knock on a seed that has never answered, or on any lost peer where there are few ways.
-// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own, and a gateway known to one other alone would stay out.
+// detour picks a relay for every other knock on a seed that has never answered, while no gateway in reach is acknowledged.
+// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
+// Where there are few ways, one blocked pair may be the only link to a gateway. So there it goes on, and some lost peers get a relay too.
 func (ks *Knocks) detour(k *candidate) netip.AddrPort {
-	unheardSeed := k.lostAt == 0 && !k.alive
-	k.relayed = !k.relayed && (unheardSeed && !ks.table.Anchored() || ks.detector.Ways().Few())
+	few := ks.detector.Ways().Few()
+	if k.lostAt == 0 {
+		k.relayed = !k.relayed && !k.alive && (few || !ks.table.Anchored())
+	} else {
+		k.relayed = few && ks.self.Random.IntN(lostDetourOneIn) == 0
+	}
 	if k.relayed && k.wait > firstKnock && len(ks.table.Neighbors) > 0 {
 		return ks.table.Draw().Address
 	}

@@ -18,6 +18,8 @@ const (
 	seedKnock = 200 * time.Millisecond
 	// knockersInPart is about how many knock on the seeds, of gateways that have found only one another.
 	knockersInPart = 64
+	// lostDetourOneIn is the share of knocks on a long lost peer that a small fleet relays. Half would add 50% to its idle traffic.
+	lostDetourOneIn = 8
 	// With maxHeld pointers, stable and temporary, a table takes no more hand-offs, and with
 	// maxHeld+maxUnheld no more hearsay. The rest of MaxPointers is for knocks that are answered.
 	maxHeld   = 1664
