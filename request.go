@@ -53,7 +53,7 @@ type Caveats struct {
 	// The first is the one in the answer, which may be the copy.
 	Conflict []Peer `json:"conflict,omitempty"`
 	// Partitioned says that the gateway that was asked reaches less than half of
-	// the fleet it knew. What it calls absent may well be running in the rest.
+	// the fleet it knew, or has yet to recover from that. What it calls absent may well be running in the rest.
 	Partitioned bool `json:"partitioned,omitempty"`
 }
 

@@ -9,6 +9,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | Page | Decision | Status |
 |---|---|---|
 | [tenure](tenure.md) | One rule for not-found, and joins | Stands |
+| [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
 | [roster](roster.md) | Every gateway keeps the fleet's ids | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
@@ -37,7 +38,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |
 | [budget](budget.md) | One gate over a sliding round | Stands |
 | [link-rate](link-rate.md) | Finding a link's rate, and shared channels | Stands |
-| [being-cut-off](being-cut-off.md) | Knowing that most of the fleet is out of reach | Stands |
+| [being-cut-off](being-cut-off.md) | Knowing that most of the fleet is out of reach, and marking answers through the heal | Stands |
 | [wire-security](wire-security.md) | Sealing datagrams | Stands |
 | [wire-4](wire-4.md) | A new wire version, not a grown one | Stands |
 | [core-layers](core-layers.md) | Layers that each own their state | Stands, though the answering layers that it names are gone |

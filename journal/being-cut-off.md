@@ -65,3 +65,37 @@ The first guesses, the early counts and the length of the window, were wrong. Ca
 and the audit forgets one that fails it. Then no mark was left in 120 seeds. One watch in 120 took 46 s, behind a single verdict of 40 s that has not been traced.
 
 Estimates of fleets of 6 to 50 run from 0.6 to 1.8 times the truth. When a tenth of such a fleet died, none of 7,800 gateways was marked.
+
+## Through the heal
+
+**Problem.** Two agents of a control center were cut off from 98 others for 15 s while they scanned feeders. In 6 heals of 6 they gave `complete` lists that lacked running gateways, with no mark.
+The mark was read from the count as each answer left. The count is back with the first view from the large side, while tenures, covers and words from the time of the cut still stand.
+
+| Step | Runs of `fernlab chaos --vary links,pairs,watchers --shapes heals` with a forbidden denial |
+|---|---|
+| 56ad384 | 109 of 200 |
+| The mark lasts until repair has rested for as long as a new tenure needs, and holds for every request that began under it | 15 of 2,000 |
+| It also returns if repair stirs again within 18 s, and neighbors that are presumed dead no longer count | 0 of 2,000, and 2 of 4,000 fresh ones |
+
+One of the 15 was traced: a second cut began just before the mark ended, and in a fleet of 13 the unevicted neighbors kept the count above half.
+Of the last two, one was five gateways whose bits began alike, and who counted themselves as 19. The count now leaves out the quarters of the bit space that the views show to be empty.
+The other was a marked denial within the small side, whose three members had lost one another for some seconds. It is left.
+
+**Not built.**
+
+- A fixed 15 s after the count is back. It would cover the same runs only by making DNS fail for that long after every heal.
+- A flag in each report that its sender is cut off. It would cover a far member of the small side that learns of the heal after the origin has come to rest.
+  No run showed that, even with 10 of 100 on a round trip of 2.7 s, and one gateway with a wrong `expect_gateways` could then mark the answers of others.
+- Giving up tenure when the count comes back. Counts also dip in storms, and that would have slowed the answers there.
+
+**How soon it clears.** With 400 of 2,000 cut off for 30 s, the last false denial came 1.0 s after the heal, and the last marked request began at 4.5 s. After a cut of ten minutes the figures were 0.8 and 3.6 s.
+With ten of those cut off on a round trip of 2.7 s, the last mark came at 25 s, since the waits grow with the round trip.
+
+**Wrong guesses.**
+
+- "Any dip below half may begin a mark." When a scattered fifth of 1,500 died, 18 of 12,000 answers were then marked, against none before. A count that no answer has asked for must now be under a third, and none is.
+  When a scattered third died, 121 were marked, against 144 before.
+- "The count changes only when the neighbors do." A view alone can bring it back. That went unnoticed until the next denial, which was marked 45 s after the heal.
+
+**Left open.** A gateway that has regained over half of its fleet is on the large side. After 18 s it denies the rest without a mark, as every gateway there does.
+The first denials of a cut can also come before the count has fallen.
