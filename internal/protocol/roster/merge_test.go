@@ -61,6 +61,7 @@ func TestJoinersThatFoundOneAnotherFirstAreNamedToTheFleet(t *testing.T) {
 		f := settledFleet(t, 3, roster.Saved{})
 		late := f.members[2]
 		late.restart(roster.Saved{})
+		late.Self.Joined = false
 		late.Befriend(joiners...)
 		for _, id := range joiners {
 			late.Neighbor(id).Joining = true

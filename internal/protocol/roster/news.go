@@ -70,7 +70,8 @@ func (r *Roster) nameJoiners(to *overlay.Neighbor) {
 	}
 	if len(ids) > 0 && !r.trusted {
 		ids, _ = wire.FittingIDs(slices.Values(ids), skipplus.WholeLine, session.MaxMessageBytes-8)
-		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: len(ids) >= crowd})
+		apart := !r.self.Joined && len(ids) >= crowd && 2*len(ids) > len(r.table.Neighbors)
+		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: apart})
 	}
 }
 
