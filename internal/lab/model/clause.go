@@ -36,12 +36,23 @@ const (
 	// DistrustDisk: a roster from disk is not trusted until it has caught up.
 	DistrustDisk
 
+	// StrangerIsASign: an acknowledged neighbor that a trusted roster lacks silences all that lack it.
+	StrangerIsASign
+	// NameJoiners: so do the joiners that a crowd names to the first trusted roster that it meets.
+	NameJoiners
+	// SignsWhilePulling: and so does an id of each page that is pulled in bulk.
+	SignsWhilePulling
+	// SeekWhileShort: a roster that has had a sign pulls from neighbors that show no digest.
+	SeekWhileShort
+
 	// RepairInTime assumes that repair is done at some moment of each wait, and before each verdict on a gateway that runs.
 	RepairInTime
 	// FadesEndInTime assumes that a fade ends before any verdict on it, and before a wait that began in it.
 	FadesEndInTime
 	// OneTroubleAtATime assumes that no view drops a blocked gateway in the seconds after the judge's own verdict on it.
 	OneTroubleAtATime
+	// PullsGoOn assumes that a roster that has a neighbor to pull from gets a page in each wait.
+	PullsGoOn
 	// SpreadInTime assumes that by the end of a wait, what one running roster had, all have.
 	SpreadInTime
 )

@@ -27,6 +27,10 @@ func ofRosters(f Rosters) check {
 	return check{fmt.Sprintf("%+v", f), func(without Clause) Result { return CheckRoster(f, without) }}
 }
 
+func ofMerge(f Merge) check {
+	return check{fmt.Sprintf("%+v", f), func(without Clause) Result { return CheckMerge(f, without) }}
+}
+
 var (
 	fade       = ofTenure(Fleet{Roles: "aAJ", Fades: 1})
 	deafness   = ofTenure(Fleet{Roles: "aAJ", Deafness: 1})
@@ -37,11 +41,13 @@ var (
 	joiners    = ofTenure(Fleet{Roles: "aAJJ"})
 	restart    = ofRosters(Rosters{Gateways: 4, Neighbors: 2, Crashes: 2})
 	blackout   = ofRosters(Rosters{Gateways: 4, Neighbors: 1, Blackout: true})
+	merge      = ofMerge(Merge{Gateways: 3, IDs: 6})
+	crowd      = ofMerge(Merge{Gateways: 3, IDs: 6, Unfounded: true})
 )
 
 func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 	checks := []check{
-		fade, deafness, block, blockJoin, blockCrash, crash, joiners, restart, blackout,
+		fade, deafness, block, blockJoin, blockCrash, crash, joiners, restart, blackout, merge, crowd,
 		ofTenure(Fleet{Roles: "aAJ", Crashes: 1, Returns: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "jAJ", Crashes: 1, Returns: 1}),
 		ofTenure(Fleet{Roles: "jAAJ"}),
@@ -60,6 +66,8 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 			ofTenure(Fleet{Roles: "aAAAA", Crashes: 1, Returns: 1}),
 			ofTenure(Fleet{Roles: "aAAAA", Crashes: 1, Block: true}),
 			ofRosters(Rosters{Gateways: 4, Neighbors: 2, Crashes: 1, Blackout: true}),
+			ofMerge(Merge{Gateways: 4, IDs: 8}),
+			ofMerge(Merge{Gateways: 4, IDs: 8, Unfounded: true}),
 		)
 	}
 	for _, c := range checks {
@@ -82,6 +90,7 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, FormerNeighbors: crash, RestartAfterDeafness: deafness,
 		WaitForPlace: fade, WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crash,
 		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, WaitAgainAfterLoss: restart, DistrustDisk: blackout,
+		StrangerIsASign: merge, NameJoiners: crowd, SignsWhilePulling: merge, SeekWhileShort: merge, PullsGoOn: merge,
 		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, SpreadInTime: restart,
 	}
 	for clause := Clause(1); clause <= SpreadInTime; clause <<= 1 {

@@ -9,7 +9,7 @@ type Rosters struct {
 	Blackout bool
 }
 
-// CheckRoster searches for two trusted rosters that lack a running, acknowledged newcomer. A range could then leave it out.
+// CheckRoster searches for a trusted roster that lacks a running, acknowledged newcomer. A range could then leave it out.
 func CheckRoster(fleet Rosters, without Clause) Result {
 	m := &rosterModel{Rosters: fleet, design: design{without}, everyone: only(fleet.Gateways) - 1}
 	return explore(m, rosters{running: m.everyone, trusted: m.everyone, seasoned: m.everyone})
@@ -38,14 +38,12 @@ type rosters struct {
 
 func (m *rosterModel) judge(s *rosters, result *Result) step {
 	result.Joins, result.Answers = result.Joins || s.joined, result.Answers || s.joined && s.trusted.len() >= 2
-	var lacking []int
 	for g := range (s.trusted &^ s.has).all() {
-		lacking = append(lacking, g)
+		if s.joined {
+			return step{text: "X leaves the newcomer out", x: g}
+		}
 	}
-	if !s.joined || len(lacking) < 2 {
-		return step{}
-	}
-	return step{"X and Y leave the newcomer out", lacking[0], lacking[1]}
+	return step{}
 }
 
 func (m *rosterModel) steps(from *rosters, next func(*rosters, step)) {
