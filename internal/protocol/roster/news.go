@@ -32,13 +32,18 @@ type newcomer struct {
 // announce has new ids spread.
 func (r *Roster) announce(ids []skipplus.ID, sign bool) {
 	for _, id := range ids {
-		if len(r.news) >= maxNews {
-			// A neighbor's is kept, as it says how long that neighbor must wait.
-			i := max(slices.IndexFunc(r.news, func(c newcomer) bool { return r.table.Neighbors.Find(c.id) == nil }), 0)
-			r.news = slices.Delete(r.news, i, i+1)
-		}
 		r.news = append(r.news, newcomer{id: id, at: r.self.Now, sign: sign})
 	}
+	// The oldest make room, but a neighbor's is kept, as it says how long that neighbor must wait.
+	excess := len(r.news) - maxNews
+	r.news = slices.DeleteFunc(r.news, func(c newcomer) bool {
+		spare := excess > 0 && r.table.Neighbors.Find(c.id) == nil
+		if spare {
+			excess--
+		}
+		return spare
+	})
+	r.news = r.news[max(excess, 0):]
 }
 
 // fallShort silences this roster, and has an id that it lacked do the same to every other that lacks it.
