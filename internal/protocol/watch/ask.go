@@ -94,10 +94,15 @@ func (w *Watcher) try(m *member) {
 	question := &wire.Subscribe{Nonce: w.Self.Try(&m.question), At: to, Seconds: uint16(life), Run: m.run}
 	helper := w.Table.Draw()
 	// A relay costs the member a test of the direct way, which a crowd must not multiply.
-	if direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.spread > 0; direct || helper.ID == m.ID || helper.Doubted() {
+	direct := turn < 2 || turn%4 == 1 || turn%4 < 3 && m.spread > 0 || helper.ID == m.ID || helper.Doubted()
+	if direct {
 		w.limiter.post(w.Parts, to, question)
 	} else {
 		w.limiter.post(w.Parts, helper.Address, w.Port.Wrap(to, question))
+	}
+	// On a slow path few tries fit before the list is overdue, so loss alone could take them all.
+	if turn >= 2 && m.spread == 0 && quickTries*gap > sampleEvery && w.Pacer.Afford(1) {
+		w.limiter.repeat(w.Parts, to, question)
 	}
 	if turn > 0 && now-w.heardAt > gap {
 		w.Detector.Probe(helper)
@@ -136,6 +141,7 @@ func (w *Watcher) onAnswer(m *member, answer *wire.Update) {
 	changed := answer.Run != m.run || answer.At != m.Address || answer.Twin != m.twin || m.suspect
 	if answer.Run != m.run {
 		m.profile = slices.Clone(answer.Profile)
+		w.searches.endRest(now)
 	}
 	m.Address, m.run, m.twin, m.suspect = answer.At, answer.Run, answer.Twin, false
 	m.lead, m.boot, m.doubtedAt, m.owed = answer.At, answer.Boot, base.Never, answer.Full

@@ -43,6 +43,8 @@ type rig struct {
 	deaf    bool
 	refusal search.Reason
 	full    bool
+	// lose is the share of questions that go unanswered by chance.
+	lose float64
 	// marked: searches come back marked as partitioned.
 	marked bool
 	spread wire.Span
@@ -195,7 +197,7 @@ func (r *rig) run(period base.Time) []letter {
 func (r *rig) answerQuestion(l letter) {
 	ip := l.to.Addr().As4()
 	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
-	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf {
+	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf && (r.lose == 0 || r.Self.Random.Float64() >= r.lose) {
 		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread}
 		if slices.Contains(r.listed, id) {
 			word.Surroundings = r.surroundings(id)

@@ -85,10 +85,13 @@ func (w *Watcher) listLater(r skipplus.Range, reason string) {
 	}
 }
 
+// endRest forgets the failures, since whatever caused them may be over.
+func (s *searches) endRest(now base.Time) { s.restUntil, s.failures = min(s.restUntil, now), 0 }
+
 // relist has a range searched, and each of its members asked, before it is vouched for.
 func (w *Watcher) relist(r skipplus.Range) {
 	w.list(r)
-	w.searches.restUntil, w.searches.failures = w.Self.Now, 0
+	w.searches.endRest(w.Self.Now)
 	members := w.members.around(r, 1)
 	for _, m := range members {
 		m.question, m.askAt, m.doubtedAt, m.owed = base.Challenge{}, base.Never, base.Never, true

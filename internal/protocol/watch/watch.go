@@ -124,3 +124,9 @@ func (l *limiter) post(p *Parts, to netip.AddrPort, message wire.Message) {
 	l.opensAt = max(l.opensAt, p.Self.Now-p.Self.Round) + cost
 	p.Pacer.Post(lane, to, message)
 }
+
+// repeat sends a copy in a datagram of its own. The caller has seen that it can be afforded.
+func (l *limiter) repeat(p *Parts, to netip.AddrPort, message wire.Message) {
+	l.opensAt += p.Pacer.Takes(2)
+	p.Pacer.PostApart(pacer.Queries, to, message)
+}

@@ -92,6 +92,29 @@ func TestSilenceIsDownOnlyOnASearchsWord(t *testing.T) {
 	r.expectInAnyOrder(3*time.Minute, "down 20.1 silent", "down 30.1 silent", "down 40.1 silent", "synced")
 }
 
+func TestAReturnEndsTheRestThatRefusalsHaveEarned(t *testing.T) {
+	r := synced(t)
+	r.refusal = search.ReasonRepairing
+	r.watcher.list(feeder)
+	r.expect(3*time.Minute, "stale "+string(search.ReasonRepairing))
+	for searches := r.searches; r.searches == searches; {
+		r.run(tick)
+	}
+	r.refusal = ""
+	r.start(30)
+	r.news(20)
+	r.expect(3*time.Second, "up 30.2", "synced")
+}
+
+func TestLossOnASlowPathSeldomMakesASuspect(t *testing.T) {
+	r := synced(t)
+	for range 20 {
+		r.Pacer.Observe(2 * time.Second)
+	}
+	r.lose = 0.1
+	r.expect(time.Hour)
+}
+
 func TestADeathHasThoseSoughtThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
 	r := newRig(t, 5, 20, 70, 80, 200)
 	_ = r.watch(1, feeder)
