@@ -121,6 +121,10 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, safety.Patience, 16 * time.Second},
+		"an only peer at 3 s that misses a few tries": {func(t *trial) {
+			t.silent, t.roundTrip, t.watch.said.slack = between(0, 10*time.Second), safety.LongestRoundTrip, uint8(safety.LongestRoundTrip/wire.SlackUnit)
+			t.each = func(_ *Watch, c *Conditions) { *c.Link = NewOwnLink(began) }
+		}, Alive, 10 * time.Second, 15 * time.Second},
 		"a peer that states 3 s": {func(t *trial) {
 			t.silent, t.roundTrip, t.watch.said.slack = never, safety.LongestRoundTrip, uint8(safety.LongestRoundTrip/wire.SlackUnit)
 		}, Alive, safety.LongestRoundTrip, safety.LongestRoundTrip},
