@@ -109,6 +109,9 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	if ks.candidates.atNeighbor(k) || ks.leavesToOthers(k) {
 		return
 	}
+	if alone {
+		ks.port.DropSilentPath(k.Address, minKnock) // its relay is out of reach like everyone else, and each use would cost a test too
+	}
 	m := ks.NewSync(0)
 	m.Nonce, m.At, m.Knock = k.challenge.Nonce, k.Address, true
 	ks.port.Begin()

@@ -55,3 +55,37 @@ func TestANoviceKeepsCallingASilentSeedUnlessItIsOneOfACrowd(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneGatewayStopsKnockingThroughARelayThatIsSilent(t *testing.T) {
+	r, seed := repairtest.NewRig(own), coretest.Peer(900)
+	r.Contacts.Knocks.SetSeeds([]netip.AddrPort{seed.Address})
+	r.Port.Unwrap(repairtest.From(20), &wire.Relay{From: seed}, func(session.Sender) {})
+	knockFor := func(period base.Time) (relayed, direct int) {
+		for end := r.Self.Now + period; r.Self.Now < end; r.Self.Now += base.DefaultRound {
+			r.Contacts.Knocks.Knock(pacer.SpareRepair)
+		}
+		sent := r.Take()
+		return len(repairtest.Only[*wire.Relay](sent)), len(repairtest.Only[*wire.Sync](sent))
+	}
+	if relayed, direct := knockFor(10 * time.Second); relayed == 0 || direct > 0 {
+		t.Errorf("at first %d knocks are relayed, and %d direct", relayed, direct)
+	}
+	if relayed, direct := knockFor(time.Minute); relayed > 0 || direct == 0 {
+		t.Errorf("later %d knocks are relayed, and %d direct", relayed, direct)
+	}
+}
+
+func TestALoneGatewayForgetsALossThatNobodyCanCorrect(t *testing.T) {
+	for _, neighbors := range [...][]skipplus.ID{nil, {20}} {
+		r := repairtest.NewRig(own, neighbors...)
+		for range 100 {
+			r.Pacer.ObserveLoss(4)
+		}
+		for range 4 {
+			r.Detector.Audit()
+		}
+		if lossy := r.Pacer.Lossy(); lossy != (len(neighbors) > 0) {
+			t.Errorf("with neighbors %v, it takes its link for lossy: %v", neighbors, lossy)
+		}
+	}
+}
