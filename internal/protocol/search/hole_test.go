@@ -1,6 +1,7 @@
 package search_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -74,6 +75,52 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 		if origin.hear(30, ticket, wire.Report{Finding: wire.Expected, Range: empty}); len(origin.answers) != 1 {
 			t.Errorf("with %d neighbors, two rosters are not enough", neighbors)
 		}
+	}
+}
+
+func TestAHoleIsClosedInTimeOnASlowPathWhereRostersSayNothing(t *testing.T) {
+	f := newFleet(t)
+	f.crash(330)
+	f.bury()
+	f.run(30 * time.Second)
+	f.lost = func(_, _ skipplus.ID, m wire.Message) bool {
+		q, query := m.(*wire.Query)
+		return query && q.Purpose == wire.Expect
+	}
+	for _, g := range f.gateways {
+		for range 50 {
+			g.Pacer.Observe(time.Second)
+		}
+	}
+	began := f.gateways[20].Self.Now
+	f.list(20, skipplus.Range{From: 325, To: 335}, 10)
+	f.mustList(20)
+	if took := f.gateways[20].Self.Now - began; took > timeout/2 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestAFleetOfTwoClosesAHoleAtOnce(t *testing.T) {
+	f := fleetOf(t, []skipplus.ID{100, 200})
+	origin := f.gateways[200]
+	origin.Roster.OnEnlist(&wire.Enlist{IDs: []skipplus.ID{50}})
+	began := origin.Self.Now
+	f.list(200, skipplus.Range{From: 1, To: 50}, 10)
+	f.mustList(200)
+	if took := origin.Self.Now - began; took > time.Second/4 {
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestTheLivingBeyondAPageFullOfTheDeadAreCalledUpToItsLength(t *testing.T) {
+	f := newFleet(t)
+	origin, beyond := f.gateways[20], repairtest.Span(5000, 5019, 1)
+	origin.Roster.OnEnlist(&wire.Enlist{IDs: repairtest.Span(1001, 1999, 1)})
+	ticket := f.listAlone(skipplus.Range{From: 1000, To: 6000}, 10)
+	origin.hear(1000, ticket, wire.Report{Finding: wire.OwnWord, Living: repairtest.Peers(1000), Range: skipplus.Only(1000), Near: repairtest.Peers(beyond...)})
+	called := slices.DeleteFunc(repairtest.Receivers(origin.Take()), func(id skipplus.ID) bool { return id < beyond[0] })
+	if !slices.Equal(called, beyond[:9]) {
+		t.Errorf("it called %v", called)
 	}
 }
 

@@ -93,7 +93,9 @@ func (ss *Searches) askBeside(s *search, hole skipplus.Range) {
 		}
 	}
 	expected := len(s.within(hole))
-	if !asked && expected == 0 || expected > longStretch || s.holes.tries >= base.BriefTries {
+	// On a slow path a few tries take all of a request's time, and one neighbor has too few rosters.
+	rostersFail := s.holes.tries >= base.BriefTries || s.holes.tries > 0 && ss.Self.Now-s.holes.askedAt > 2*slowRetry || len(ss.Table.Neighbors) < 2
+	if !asked && expected == 0 || expected > longStretch || rostersFail {
 		q.Way, q.Subject = wire.ByID, [...]skipplus.ID{hole.From, hole.To}[s.holes.tries%2]
 		ss.Launch(q)
 	}
