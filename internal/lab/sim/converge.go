@@ -37,7 +37,7 @@ func (w *World) warmUp(nodes []*Node) error {
 		if !w.RunUntil(convergeLimit, expected.Settled) && slices.ContainsFunc(nodes, unjoined) {
 			return fmt.Errorf("not all joined after %v:\n%s", convergeLimit, expected.Differences())
 		}
-		if s := w.confirm(expected, w.now+refusalLimit); s != nil && s.call.Answer.Outcome != gateway.Retry {
+		if s := w.confirm(expected, patience(expected.Nodes), w.now+refusalLimit); s != nil && s.call.Answer.Outcome != gateway.Retry {
 			return s.mismatch()
 		}
 		return nil
@@ -81,21 +81,24 @@ func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	return nil
 }
 
+// tripsPerRange is what an attempt at a range gets on slow links: it opens, calls, and asks again for what was lost.
+const tripsPerRange = 6
+
 // Settle runs the world until an overlay has settled, and each stretch of the line has given a complete and true range.
 func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 	deadline := w.now + limit
 	if !w.RunUntil(limit, expected.Settled) {
 		return fmt.Errorf("not settled after %v:\n%s", limit, expected.Differences())
 	}
-	if s := w.confirm(expected, deadline); s != nil {
+	timeout := max(gateway.DefaultTimeout, tripsPerRange*longestRoundTrip(expected.Nodes))
+	if s := w.confirm(expected, timeout, deadline); s != nil {
 		return fmt.Errorf("settled, but after %v: %w", limit, s.mismatch())
 	}
 	return nil
 }
 
 // confirm asks for each stretch of the line until it is complete and true. It returns one that was not by the deadline, or nil.
-func (w *World) confirm(expected *Expectation, deadline time.Duration) *stretch {
-	timeout := patience(expected.Nodes)
+func (w *World) confirm(expected *Expectation, timeout, deadline time.Duration) *stretch {
 	for open := tile(expected.Nodes); len(open) > 0; w.RunFor(time.Second) {
 		for _, s := range open {
 			s.call = RangeCall(s.ids)
@@ -114,12 +117,16 @@ func (w *World) confirm(expected *Expectation, deadline time.Duration) *stretch 
 
 // patience is the usual timeout, grown in proportion to a round trip of over a second.
 func patience(nodes []*Node) time.Duration {
+	return scenario.StretchFor(longestRoundTrip(nodes)).Of(gateway.DefaultTimeout)
+}
+
+func longestRoundTrip(nodes []*Node) time.Duration {
 	var longest, second float64
 	for _, n := range nodes {
 		oneWayMs := n.link.Profile.DelayMs + n.link.Profile.JitterMs
 		longest, second = max(longest, oneWayMs), max(second, min(longest, oneWayMs))
 	}
-	return scenario.StretchFor(2 * time.Duration(longest+second) * time.Millisecond).Of(gateway.DefaultTimeout)
+	return 2 * time.Duration(longest+second) * time.Millisecond
 }
 
 // stretch is a part of the line, with the last request for it.
