@@ -89,15 +89,13 @@ func (ks *Knocks) hear(address netip.AddrPort) {
 	}
 }
 
-// detour picks a relay for every other knock on a seed that has never answered, while no gateway in reach is acknowledged.
-// Without it, a few newcomers whose way to the seeds is blocked would found a fleet of their own.
-// Where there are few ways, one blocked pair may be the only link to a gateway. So there it goes on, and some lost peers get a relay too.
+// detour picks a relay for every other knock on a seed that has never answered, since that one blocked pair may be
+// the only tie to a fleet. Where there are few ways, the same can be true of a lost peer, so some knocks on those get a relay too.
 func (ks *Knocks) detour(k *candidate) netip.AddrPort {
-	few := ks.detector.Ways().Few()
 	if k.lostAt == 0 {
-		k.relayed = !k.relayed && !k.alive && (few || !ks.table.Anchored())
+		k.relayed = !k.relayed && !k.alive
 	} else {
-		k.relayed = few && ks.self.Random.IntN(lostDetourOneIn) == 0
+		k.relayed = ks.detector.Ways().Few() && ks.self.Random.IntN(lostDetourOneIn) == 0
 	}
 	if k.relayed && k.wait > firstKnock && len(ks.table.Neighbors) > 0 {
 		return ks.table.Draw().Address
