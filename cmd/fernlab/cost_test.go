@@ -6,10 +6,10 @@ import (
 )
 
 func testCost(t *testing.T, p programs) {
-	run := p.start(t, "cost", "--gateways", "12", "--window", "2s")
+	run := p.start(t, "cost", "--gateways", "12", "--window", "2s", "--center")
 	run.succeed(t)
-	for _, figure := range []string{"calm_cpu_us_per_s", "http_lookups_per_cpu_s"} {
-		if !regexp.MustCompile(`(?m)^` + figure + ` +[1-9]\d*$`).MatchString(run.output.String()) {
+	for _, figure := range []string{"calm_cpu_us_per_s", "storm_plain_cpu_us_per_s", "http_lookups_per_cpu_s", "center_http_cpu_us", "center_batch_cpu_us", "center_dns_cpu_us"} {
+		if !regexp.MustCompile(`(?m)^` + figure + ` +[1-9][\d.]*$`).MatchString(run.output.String()) {
 			t.Errorf("there is no %s in\n%s", figure, run.output.String())
 		}
 	}

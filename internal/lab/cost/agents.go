@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -18,6 +19,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 const (
@@ -39,8 +41,9 @@ type agents struct {
 	budget      scenario.Budget
 	onlyProcess *skipplus.ID
 
-	dir       string
-	resources []io.Closer
+	joinedInside sync.Map
+	dir          string
+	resources    []io.Closer
 }
 
 // start returns once all have joined, with the mean CPU time that one took to begin serving.
@@ -71,16 +74,22 @@ func (a *agents) start(ctx context.Context, program string, s *scenario.Scenario
 	return starting.CPU / time.Duration(len(s.Fleet)), nil
 }
 
-// launch follows no events, since a stream of them would add to the agent's cost.
+// launch follows no process's events, since a stream of them would add to its cost.
 func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
+	spec := instance.Spec{
+		ID: id, Address: a.addresses[id], API: a.places.API(id), Seeds: []netip.AddrPort{a.addresses[seed]},
+		DataDir: filepath.Join(a.dir, id.String()), Budget: a.budget, DNS: a.dns(id),
+	}
 	var launcher instance.Launcher = a.spawner
 	if !a.isProcess(id) {
 		launcher = a.embedder
+		spec.Observe = func(o node.Observation) {
+			if o.Kind == node.Joined {
+				a.joinedInside.Store(id, true)
+			}
+		}
 	}
-	started, err := launcher.Launch(ctx, instance.Spec{
-		ID: id, Address: a.addresses[id], API: a.places.API(id), Seeds: []netip.AddrPort{a.addresses[seed]},
-		DataDir: filepath.Join(a.dir, id.String()), Budget: a.budget, DNS: a.dns(id),
-	})
+	started, err := launcher.Launch(ctx, spec)
 	if err == nil {
 		a.running[id] = started
 	}
@@ -89,24 +98,29 @@ func (a *agents) launch(ctx context.Context, id, seed skipplus.ID) error {
 
 func (a *agents) isProcess(id skipplus.ID) bool { return a.onlyProcess == nil || *a.onlyProcess == id }
 
-// awaitJoin can ask only a process.
 func (a *agents) awaitJoin(ctx context.Context, id skipplus.ID) error {
-	if !a.isProcess(id) {
-		return nil
-	}
-	agent, err := a.client(id)
-	if err != nil {
-		return err
-	}
-	defer agent.Close()
 	for {
-		if status, err := agent.Status(ctx); err != nil || status.Joined {
+		if joined, err := a.hasJoined(ctx, id); err != nil || joined {
 			return err
 		}
 		if err := fleet.Sleep(ctx, joinPoll); err != nil {
 			return err
 		}
 	}
+}
+
+func (a *agents) hasJoined(ctx context.Context, id skipplus.ID) (bool, error) {
+	if !a.isProcess(id) {
+		_, joined := a.joinedInside.Load(id)
+		return joined, nil
+	}
+	agent, err := a.client(id)
+	if err != nil {
+		return false, err
+	}
+	defer agent.Close()
+	status, err := agent.Status(ctx)
+	return status.Joined, err
 }
 
 func (a *agents) client(id skipplus.ID) (*client.Client, error) {

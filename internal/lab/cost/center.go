@@ -52,8 +52,7 @@ func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figure
 	if _, err := a.start(ctx, f.Program, s); err != nil {
 		return err
 	}
-	// The others must have joined too, or they might rightly be denied.
-	if err := fleet.Sleep(ctx, settle); err != nil {
+	if err := fleet.Sleep(ctx, min(settle, p.Window)/3); err != nil {
 		return err
 	}
 	c := &center{agents: a, id: id, ids: ids}
@@ -76,7 +75,7 @@ func (p Plan) measureCenter(ctx context.Context, s *scenario.Scenario, f *Figure
 }
 
 func (c *center) keepBusy(ctx context.Context, length time.Duration, clients int, ask func(context.Context) error) (Window, error) {
-	alone := agents{running: map[skipplus.ID]instance.Instance{c.id: c.running[c.id]}}
+	alone := &agents{running: map[skipplus.ID]instance.Instance{c.id: c.running[c.id]}}
 	return alone.window(ctx, func(w *Window) error {
 		began := time.Now()
 		c.until = began.Add(length)

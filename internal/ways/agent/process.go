@@ -18,7 +18,7 @@ const (
 )
 
 // ballast spares a busy agent's small heap from being collected fifty times a second. It is never touched, so it takes no memory itself.
-var ballast []byte
+var ballast []byte //nolint:unused // The collector reads it.
 
 // scaleOf returns how many ordinary gateways' worth of requests the budget is meant for.
 func scaleOf(settings *config.Settings) int {
