@@ -96,3 +96,17 @@ func TestAPullWaitsForASlowNeighbor(t *testing.T) {
 		t.Errorf("it asked %d times within a round trip", asked)
 	}
 }
+
+func TestAPullThatOvertakesMuchNewsSilencesNobody(t *testing.T) {
+	f := settledFleet(t, 3, roster.Saved{})
+	f.lost = func(m wire.Message) bool { news, ok := m.(*wire.Enlist); return ok && !news.Sign }
+	for _, m := range f.members {
+		m.OnEnlist(&wire.Enlist{IDs: repairtest.Span(100, 199, 1)})
+	}
+	f.members[0].OnEnlist(&wire.Enlist{IDs: repairtest.Span(200, 229, 1)})
+	f.sync(f.members[0])
+	f.run(time.Second)
+	if next := f.members[1]; !next.Saved().Known.Has(229) || next.standingFor(3).Roster == 0 {
+		t.Errorf("it has %d ids, and shows %+v", len(next.ids()), next.standingFor(3))
+	}
+}

@@ -18,6 +18,8 @@ const (
 	maxNews                = 128
 	// So many joiners that have found only one another may be part of a far larger crowd.
 	crowd = 3
+	// News that is younger than stillSpreading would be new to many, and so is no sign.
+	stillSpreading = 2 * newsRounds * safety.GossipRound
 )
 
 // newcomer is an id that was added lately.
@@ -69,7 +71,8 @@ func (r *Roster) postToSome(count int, m wire.Message) {
 func (r *Roster) nameJoiners(to *overlay.Neighbor) {
 	var ids []skipplus.ID
 	for _, n := range r.table.Neighbors {
-		if n.Joining && n.Confirmed() {
+		spreading := func(c newcomer) bool { return c.id == n.ID && r.self.Now-c.at < stillSpreading }
+		if n.Joining && n.Confirmed() && !slices.ContainsFunc(r.news, spreading) {
 			ids = append(ids, n.ID)
 		}
 	}

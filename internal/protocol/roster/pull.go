@@ -16,7 +16,7 @@ import (
 const (
 	// piecesCompared fit a datagram, whatever their ids.
 	piecesCompared = 30
-	// A pull that brings up to fewIDs has only overtaken the news.
+	// A pull that brings up to fewIDs, and more while there is much news, has only overtaken that.
 	fewIDs = 16
 	// rest lies between two pulls.
 	rest = time.Second / 2
@@ -185,7 +185,7 @@ func (r *Roster) learn(m *wire.Page) {
 	unknown, renewed := r.add(m.Renewed, m.IDs...)
 	count := max(len(unknown), len(renewed))
 	r.pull.learned += count
-	if count == 0 || r.pull.learned <= fewIDs {
+	if count == 0 || r.pull.learned <= fewIDs+len(r.news)/2 {
 		r.announce(unknown, false)
 		return
 	}
