@@ -131,7 +131,7 @@ func (r *Roster) OnCompare(from *session.Sender, m *wire.Compare) {
 	if r.pacer.State() != pacer.Clear {
 		return
 	}
-	set, page, start := r.setAt(m.RosterPlace), wire.Page{RosterPlace: m.RosterPlace, Trusted: r.caughtUp()}, m.From
+	set, page, start := r.setAt(m.RosterPlace), wire.Page{RosterPlace: m.RosterPlace, Trusted: r.CaughtUp()}, m.From
 	page.Generation, page.AgeSeconds = r.saved.Generation, uint32(r.saved.Age/time.Second)
 	for i, end := range m.Ends {
 		if set.digest(skipplus.Range{From: start, To: end}) != m.Sums[i] {

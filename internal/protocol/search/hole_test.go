@@ -139,3 +139,18 @@ func TestAPageThatBeginsWithADeadDistrictIsQuick(t *testing.T) {
 		}
 	}
 }
+
+func TestARosterThatIsBeingComparedBacksARecentTenureOnlyIfItsGatewayHasBeenListening(t *testing.T) {
+	for _, listening := range [...]bool{true, false} {
+		f := newFleet(t)
+		origin := f.gateways[20]
+		origin.Roster.OnStanding(origin.Neighbor(10), &wire.Standing{Roster: 7})
+		if !listening {
+			origin.Tenure.Restart()
+		}
+		origin.hear(330, f.listAlone(skipplus.Range{From: 331, To: 339}, 10), youngFlank(330, 339))
+		if answered := len(origin.answers) > 0; answered != listening {
+			t.Errorf("listening: %v, answered: %v", listening, answered)
+		}
+	}
+}

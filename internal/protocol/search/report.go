@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -106,16 +106,18 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		}
 	}
 	s.keepAddresses(m.Silent)
-	s.hearTenure(ss.Roster, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	s.hearTenure(ss, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
 	ss.reviewCharge(s, m)
 }
 
 // hearTenure takes in the stretch that a gateway shows empty. A recent tenure may not have found every survivor there,
 // so it counts only as far as all ids of a trusted roster are entered, each to be denied by its own kin.
-func (s *search) hearTenure(known *roster.Roster, c cover) {
+func (s *search) hearTenure(ss *Searches, c cover) {
 	if !c.firm {
 		c.From, c.To = max(c.From, s.want.From), min(c.To, s.want.To)
-		if c.From > c.To || !known.Trusted() || !s.enterAll(known.Within(c.Range), &c) {
+		// One that has been hearing its neighbors has had the news, so a digest that differs is only newer.
+		whole := ss.Roster.Trusted() || ss.Roster.CaughtUp() && ss.Tenure.Holds(tenure.Recent)
+		if c.From > c.To || !whole || !s.enterAll(ss.Roster.Within(c.Range), &c) {
 			return
 		}
 	}
