@@ -117,8 +117,10 @@ func (ss *Searches) shareOut(s *search, count int) bool {
 	q.Limit, q.Twice = maxCollected, true
 	for i := 0; i*share < count; i++ {
 		q.Subject, q.Range.To = q.Range.From, s.want.To
-		if end := min((i+1)*share, count); end < len(s.entries) {
+		if end := (i + 1) * share; end < count {
 			q.Range.To = s.entries[end].ID - 1
+		} else if count < len(s.entries) {
+			q.Limit = uint16(share) // the last goes on past any dead
 		}
 		ss.Forward(q, helpers[i].Pointer)
 		q.Range.From = q.Range.To + 1
