@@ -57,7 +57,8 @@ Three things were not obvious:
 flooded seeds are silent too. Of 100 restarts in a fleet of 2,000, none was marked when acknowledged.
 
 **Founders.** The search found two newcomers that founded a fleet, while the only seed of one was blocked from it. The other had no seeds, so no rule about seeds
-could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Until somebody acknowledged is in reach, every other knock on a silent seed now goes through a neighbor.
+could mark it. A mark was the wrong remedy anyway, since that one could reach the seed. Every other knock on a seed that has never answered now goes through a neighbor.
+At first that ended once somebody acknowledged was in reach, which left out a gateway known only as a blocked seed in 14 replays of 20. In a small fleet an eighth of the knocks on lost peers are relayed too: half took idle traffic from 73 to 111 bytes a second.
 
 **Junk that lasted.** After scrambling, one gateway of 12 stayed falsely marked in 18 of 30 seeds. The census takes a gain that has lasted four audits, and junk neighbors
 lasted a minute: their scrambled statements claimed up to 12.75 s of slack, and the dead never send another. Watches waited for the same verdicts, in 15 of 30 seeds.

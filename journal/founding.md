@@ -23,7 +23,7 @@ The lowest gateway founds the fleet once all have been at rest for as long as a 
 - A gateway with no memory of a fleet is not at rest until each seed has answered, or 15 s have passed. One that a hub has passed on is excused, unless it is a seed itself.
 - Gateways that remember a fleet found it as before. In a black start they return over minutes, so the fleet is never at rest, and the census marks what a minority denies.
   When the simulator's old disks lacked the fleet's size, `black-start` at 500 had a join p99 of 23 s. With it that is 8.9 s, against 8.4 s on 56ad384.
-- No word comes past a stuck gateway, or while newcomers keep arriving. So one whose place has been still for about 24 s founds the fleet anyway. While any gateway in sight lags, each new neighbor starts that wait again.
+- No word comes past a stuck gateway, or while newcomers keep arriving. So one whose place has been still for about 21 s founds the fleet anyway. At 24 s, which grows with the round trip, one slow gateway among eight kept them refusing for 40 s. While any gateway in sight lags, each new neighbor starts that wait again.
 - Those who wait may meet a fleet that exists. They then find their places again, and tell their fellows to. Without the telling, 5 of 1,000 merges gave a `complete` range that lacked one of them. With it, one did, on slow links throughout.
 
 **Cost.** These are seconds from the start in the simulator, on field links, over four seeds.
@@ -32,8 +32,8 @@ The lowest gateway founds the fleet once all have been at rest for as long as a 
 |---|---|---|---|---|
 | 5 gateways | 3.5 to 3.6 | 3.5 to 4.2 | 3.8 | 3.9 to 4.4 |
 | 1,000 through three seeds | 5.0 to 5.4 | 7.8 to 8.9 | 7.9 to 10.4 | 8.7 to 10.0 |
-| 600, with 30 to a core of a tenth the speed | 5.0 to 5.5 | 24 to 30 | 21 to 26 | 25 to 31 |
-| 600 that start one by one over 20 s | 6 to 14 | 25 | 25 | 25 to 26 |
+| 600, with 30 to a core of a tenth the speed | 5.0 to 5.5 | 24 to 27 | 21 to 26 | 25 to 30 |
+| 600 that start one by one over 20 s | 6 to 14 | 23 to 24 | 25 | 25 |
 
 When 260 join 40 at once, the last takes 9.0 s on average, against 8.7 s. Telling the adjacent joiners of each acknowledgement did not win that back (9.2 s).
 
