@@ -26,26 +26,32 @@ func TestHalvesOfANewFleetDenyNobodyWhileOneSeedStillCallsTheOther(t *testing.T)
 					n.Start(seeds[i].Address())
 				}
 			}
-			var acknowledged []*Node
-			f.OnEvent = func(_ time.Duration, n *Node, event gateway.Event) {
-				if event.Kind == gateway.EventJoined {
-					acknowledged = append(acknowledged, n)
-				}
-			}
-			var calls []*Call
-			for turn := 0; len(acknowledged) < len(nodes) || len(calls) < 100; turn++ {
-				if f.RunFor(50 * time.Millisecond); f.Now() >= apart {
-					heal()
-				}
-				if f.Now() > apart+15*time.Second {
-					t.Fatalf("%d are acknowledged", len(acknowledged))
-				}
-				if count := len(acknowledged); count > 0 {
-					calls = append(calls, LookupCall(acknowledged[count-1-turn%min(count, 8)].ID()))
-					acknowledged[turn*7%count].Ask(0, calls[len(calls)-1])
-				}
-			}
-			f.mustNeverGet(gateway.NotFound, f.finish(calls))
+			f.mustNeverGet(gateway.NotFound, f.askAmongTheAcknowledged(apart, heal))
 		})
 	}
+}
+
+// askAmongTheAcknowledged has them look up the latest of them until all are, and heals at a time.
+func (f fleet) askAmongTheAcknowledged(apart time.Duration, heal func()) []*Call {
+	f.t.Helper()
+	var acknowledged []*Node
+	f.OnEvent = func(_ time.Duration, n *Node, event gateway.Event) {
+		if event.Kind == gateway.EventJoined {
+			acknowledged = append(acknowledged, n)
+		}
+	}
+	var calls []*Call
+	for turn := 0; len(acknowledged) < len(f.Nodes()) || len(calls) < 100; turn++ {
+		if f.RunFor(50 * time.Millisecond); f.Now() >= apart {
+			heal()
+		}
+		if f.Now() > apart+15*time.Second {
+			f.t.Fatalf("%d are acknowledged", len(acknowledged))
+		}
+		if count := len(acknowledged); count > 0 {
+			calls = append(calls, LookupCall(acknowledged[count-1-turn%min(count, 8)].ID()))
+			acknowledged[turn*7%count].Ask(0, calls[len(calls)-1])
+		}
+	}
+	return f.finish(calls)
 }

@@ -80,22 +80,27 @@ func TestTheMarkOutlastsAllEvidenceFromACutAndThenClears(t *testing.T) {
 			clearBy := e.Now() + 4*time.Second
 			e.ask(6 * time.Second)
 			e.Await(e.calls...)
-
-			markedAt := map[*sim.Node]time.Duration{}
-			for _, call := range e.calls {
-				if at, marked := markedAt[call.Origin]; call.Answer.Partitioned && (!marked || call.Ended < at) {
-					markedAt[call.Origin] = call.Ended
-				}
-			}
-			for _, call := range e.calls {
-				at, marked := markedAt[call.Origin]
-				if marked && call.Ended > at && denies(call) && !call.Answer.Partitioned || call.Began > clearBy && call.Answer.Partitioned {
-					t.Fatalf("%v, marked since %v, asked for %v from %v to %v: %+v", call.Origin.ID(), at, call.Range, call.Began, call.Ended, call.Answer)
-				}
-			}
-			if len(markedAt) != c.size {
-				t.Errorf("only %d have marked an answer", len(markedAt))
-			}
+			e.checkMarks(t, clearBy)
 		})
+	}
+}
+
+// checkMarks wants every origin to mark all its denials from its first mark on, and no request that began after clearBy.
+func (e *exile) checkMarks(t *testing.T, clearBy time.Duration) {
+	t.Helper()
+	markedAt := map[*sim.Node]time.Duration{}
+	for _, call := range e.calls {
+		if at, marked := markedAt[call.Origin]; call.Answer.Partitioned && (!marked || call.Ended < at) {
+			markedAt[call.Origin] = call.Ended
+		}
+	}
+	for _, call := range e.calls {
+		at, marked := markedAt[call.Origin]
+		if marked && call.Ended > at && denies(call) && !call.Answer.Partitioned || call.Began > clearBy && call.Answer.Partitioned {
+			t.Fatalf("%v, marked since %v, asked for %v from %v to %v: %+v", call.Origin.ID(), at, call.Range, call.Began, call.Ended, call.Answer)
+		}
+	}
+	if len(markedAt) != len(e.inside) {
+		t.Errorf("only %d have marked an answer", len(markedAt))
 	}
 }

@@ -32,7 +32,7 @@ func (ks *Knocks) Novice() bool { return ks.candidates.standing < veteran }
 
 // insists reports whether each seed must answer this very gateway, or be given up, before a fleet is founded.
 func (ks *Knocks) insists() bool {
-	return ks.Novice() && ks.candidates.standing != inCrowd && !ks.table.Anchored()
+	return (ks.candidates.standing == novice || ks.candidates.standing == host) && !ks.table.Anchored()
 }
 
 // AwaitsSeed reports whether a seed that the gateway insists on has yet to answer.
