@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/scramble"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -232,9 +233,12 @@ func (n *Node) Plant(pointers []gateway.Planted, replace bool) {
 	n.control(func() { n.core.Plant(n.clock(), pointers, replace) })
 }
 
-// Scramble sets all protocol state to junk; see gateway.Gateway.Scramble.
+// Scramble sets all protocol state to junk, with ids and addresses from junk and its own.
 func (n *Node) Scramble(junk []wire.Pointer) {
-	n.control(func() { n.core.Scramble(n.clock(), n.random, junk) })
+	n.control(func() {
+		n.core.Lagged(n.clock(), 0) // only so that its clock is the present
+		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: append(slices.Clone(junk), n.Pointer())}.Scramble(n.core)
+	})
 }
 
 // Fulfill answers what came through Config.Commissioned.

@@ -36,7 +36,8 @@ func TestAnyTrysEchoAnswersAChallengeAndSaysWhichItWas(t *testing.T) {
 func TestAnAuditedChallengeCanBeAnsweredAndBeganInThePast(t *testing.T) {
 	self := newSelf()
 	for seed := range uint64(200) {
-		c := coretest.Scrambler(seed, self.Now).Challenge()
+		var c base.Challenge
+		coretest.Scrambler(seed, self.Now).Scramble(&c)
 		c.Audit(self.Now)
 		if c.FirstAt > self.Now || c.LastAt > self.Now || !c.Matches(self.Try(&c)) {
 			t.Fatalf("seed %d leaves %+v", seed, c)
@@ -71,7 +72,7 @@ func TestAWarningOutlivesItsCauseForHalfAMinute(t *testing.T) {
 func TestAnAuditRestoresTheBitsAndLeavesNoWarningToComeTrueLater(t *testing.T) {
 	for seed := range uint64(100) {
 		self := newSelf()
-		self.Scramble(coretest.Scrambler(seed, self.Now))
+		coretest.Scrambler(seed, self.Now).Scramble(self)
 		self.Audit()
 		self.Now += 30 * time.Second
 		if got := self.RaisedWarnings(self.Now); got != nil || self.Bits != newSelf().Bits {
@@ -120,33 +121,4 @@ func TestEachPartOfAPointerChangesItsFingerprintAndItsOrder(t *testing.T) {
 			t.Errorf("%v passes for %v, or comes before it", later, p)
 		}
 	}
-}
-
-func TestDisorderSwapsAndDoublesButLosesNothing(t *testing.T) {
-	swapped, doubled := false, false
-	for seed := range uint64(50) {
-		got := base.Disorder(coretest.Scrambler(seed, 0), []int{1, 2, 3}, func(i int) int { return i })
-		swapped, doubled = swapped || len(got) == 3 && !slices.IsSorted(got), doubled || len(got) > 3
-		if slices.Sort(got); !slices.Equal(slices.Compact(got), []int{1, 2, 3}) {
-			t.Fatalf("seed %d leaves %v", seed, got)
-		}
-	}
-	if !swapped || !doubled {
-		t.Errorf("swapped %v, doubled %v", swapped, doubled)
-	}
-}
-
-func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
-	const setting = "a setting"
-	self := newSelf()
-	coretest.MustScrambleAll(t, self, func(s base.Scrambler) { self.Joined = true; self.Scramble(s) }, map[string]string{
-		"Self.ID": setting, "Self.Network": setting, "Self.Round": setting, "Self.Budget": setting,
-		"Self.Now": "set by every call", "Self.Random": "any state is as good as another", "Self.Counters": "only reported",
-	})
-	var drawn struct {
-		Challenge base.Challenge
-		Rate      base.Rate
-	}
-	coretest.MustScrambleAll(t, &drawn.Challenge, func(s base.Scrambler) { drawn.Challenge = s.Challenge() }, nil)
-	coretest.MustScrambleAll(t, &drawn.Rate, func(s base.Scrambler) { drawn.Rate = s.Rate() }, nil)
 }

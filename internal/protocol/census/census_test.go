@@ -54,11 +54,11 @@ func TestScrambledMemoryIsNeverBelieved(t *testing.T) {
 	if !c.Reach().Partitioned() {
 		t.Errorf("alone, with 40 saved peers: %+v", c.Reach())
 	}
-	coretest.MustScrambleAll(t, &c, func(s base.Scrambler) {
-		c.Scramble(s)
+	for seed := range uint64(200) {
+		coretest.Scrambler(seed, time.Hour).Scramble(&c)
 		audited := c
 		if audited.Audit(); c.Reach().Partitioned() || c.Memory() != (Memory{}) || audited.Reach() != (Reach{Now: 1, Before: 1}) {
 			t.Errorf("%+v gives %+v, and then %+v", c, c.Reach(), audited.Reach())
 		}
-	}, map[string]string{"Census.expected": "it is a setting"})
+	}
 }

@@ -96,9 +96,3 @@ func (m *Mark) review(asked bool) {
 		m.markedAt = now
 	}
 }
-
-// Scramble sets all state to junk.
-func (m *Mark) Scramble(s base.Scrambler) {
-	m.stage, m.changes = stage(s.Either(s.Uint64N(uint64(healing)+1))), s.Uint64()
-	m.healedAt, m.stirredAt, m.markedAt, m.reviewedAt = s.Time(), s.Time(), s.Time(), s.Time()
-}

@@ -68,10 +68,10 @@ func TestAMarkEndsOnlyOnceRepairHasRested(t *testing.T) {
 
 func TestAScrambledMarkClears(t *testing.T) {
 	m := healed(true)
-	coretest.MustScrambleAll(t, &m.Mark, func(s base.Scrambler) {
-		m.Scramble(s)
+	for seed := range uint64(200) {
+		coretest.Scrambler(seed, time.Hour).Scramble(&m.Mark)
 		if later := *m; later.after(safety.Link{}.LongestHeal() + time.Second) {
 			t.Errorf("it stays: %+v", later.Mark)
 		}
-	}, nil)
+	}
 }

@@ -31,14 +31,6 @@ func busy() *fixture {
 	return f
 }
 
-func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
-	f := busy()
-	coretest.MustScrambleAll(t, f.Contacts, f.Scramble, map[string]string{
-		"candidate.Pointer": "planting sets these, as a scrambled fleet must stay connected",
-		"table.unresolved":  "it is a setting",
-	})
-}
-
 // runAmongTheLiving answers every challenge and hand-off, audits now and then, and returns the pointers that were handed off.
 func (f *fixture) runAmongTheLiving(period base.Time) map[wire.Pointer]bool {
 	var inbox []func()
@@ -75,7 +67,7 @@ func (f *fixture) runAmongTheLiving(period base.Time) map[wire.Pointer]bool {
 func TestAfterAnyJunkEachPointerIsProvedOrHandedOff(t *testing.T) {
 	for seed := range uint64(300) {
 		f := busy()
-		f.Scramble(coretest.Scrambler(seed, f.Self.Now))
+		coretest.Scrambler(seed, f.Self.Now).Scramble(f.Contacts)
 		handed := f.runAmongTheLiving(time.Minute)
 		for _, id := range []skipplus.ID{5, 6, 7, 40, 50, 80, 90} {
 			if pointer := coretest.Peer(id); f.Table.Neighbors.At(pointer) == nil && !handed[pointer] || f.Describe() != "[]" {

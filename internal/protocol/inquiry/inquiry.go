@@ -169,10 +169,3 @@ func (q *Inquiries) Audit() {
 		q.open[n].dueAt = min(q.open[n].dueAt, q.nextTry(&q.open[n]))
 	}
 }
-
-// Scramble sets all but the clients' requests to junk.
-func (q *Inquiries) Scramble(s base.Scrambler) {
-	for n := range q.open {
-		q.open[n].nonce, q.open[n].dueAt = s.Uint32(), s.Time()
-	}
-}

@@ -80,7 +80,7 @@ func TestCappedAndEndedByTheDeadlineFromAnyState(t *testing.T) {
 			t.Errorf("inquiry %d: started %v", tag, started)
 		}
 	}
-	coretest.MustScrambleAll(t, &a.Inquiries, a.Scramble, map[string]string{"inquiry.request": "it is the client's"})
+	coretest.Scrambler(1, time.Hour).Scramble(&a.Inquiries)
 	if a.Audit(); a.sent(tryGap) == 0 {
 		t.Error("did not ask again")
 	}

@@ -180,14 +180,6 @@ func exchange(tables []*fixture, rounds int) {
 	}
 }
 
-func TestNoFieldIsLeftOutOfScramble(t *testing.T) {
-	f := fleet()[11]
-	coretest.MustScrambleAll(t, &f.Table, f.Scramble, map[string]string{
-		"Table.lists":      "scratch memory",
-		"Neighbor.Pointer": "planting sets these, as a scrambled fleet must stay connected",
-	})
-}
-
 func TestAnAuditAndAFewSyncsMendAnyJunk(t *testing.T) {
 	tables := fleet()
 	f := tables[11]
@@ -203,7 +195,7 @@ func TestAnAuditAndAFewSyncsMendAnyJunk(t *testing.T) {
 	}
 	want := describe()
 	for seed := range uint64(300) {
-		f.Scramble(coretest.Scrambler(seed, f.self.Now))
+		coretest.Scrambler(seed, f.self.Now).Scramble(&f.Table)
 		for _, n := range f.Neighbors {
 			n.Watch = peer.Watch{} // the detector's to mend
 			n.Echoed(0, 0)

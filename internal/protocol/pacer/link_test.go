@@ -124,9 +124,9 @@ func TestAStarvedProcessIsNoSlowLink(t *testing.T) {
 func junked(seed uint64, link channel) *rig {
 	r := newRig(seed, link)
 	s := coretest.Scrambler(seed, r.self.Now)
-	r.Scramble(s)
+	s.Scramble(r.Pacer)
 	for _, n := range r.peers {
-		n.near.Scramble(s)
+		s.Scramble(&n.near)
 	}
 	r.ForgetJunk()
 	return r

@@ -73,21 +73,6 @@ func TestAFullLaneShedsAndKeepsItsOrder(t *testing.T) {
 	}
 }
 
-func TestScrambleCoversThePacer(t *testing.T) {
-	p := newPacer(1, nil)
-	p.Post(Queries, coretest.Peer(2).Address, &wire.Taken{})
-	const sent = "what has been sent is a fact: forgetting it would break the budget"
-	coretest.MustScrambleAll(t, p, func(s base.Scrambler) {
-		p.lanes[Queries].parcels = nil
-		p.Scramble(s)
-	}, map[string]string{
-		"timing.floor": "a setting", "capacity.rates": "settings", "gate.round": "a setting", "gate.limit": "a setting",
-		"gate.recent": sent, "gate.head": sent, "gate.total": sent, "gate.lookup": sent, "gate.peak": "a statistic",
-	})
-	var edge Edge
-	coretest.MustScrambleAll(t, &edge, edge.Scramble, nil)
-}
-
 func TestTheQueriesOfASlowLinkWaitNoLongerThanAnOriginDoes(t *testing.T) {
 	p := newPacer(1, nil)
 	p.jam.ceiling = 48 * kbit

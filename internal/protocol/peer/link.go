@@ -69,8 +69,3 @@ func (l *OwnLink) ForgetJunk(now base.Time) {
 		*l = NewOwnLink(now)
 	}
 }
-
-// Scramble sets the state to junk.
-func (l *OwnLink) Scramble(s base.Scrambler) {
-	*l = OwnLink{since: s.Time(), until: s.Time(), droppedAt: s.Time(), least: [2]base.Time{s.Time(), s.Time()}, windowAt: s.Time()}
-}

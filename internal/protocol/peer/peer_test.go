@@ -196,16 +196,10 @@ func TestALinksDelayIgnoresSlowPeersAndFollowsAChange(t *testing.T) {
 	}
 }
 
-func TestEveryFieldIsScrambled(t *testing.T) {
-	w, link := Watch{evidence: new(evidence)}, NewOwnLink(0)
-	coretest.MustScrambleAll(t, &w, w.Scramble, nil)
-	coretest.MustScrambleAll(t, &link, link.Scramble, nil)
-}
-
 func TestNoJunkKeepsADeadNeighbor(t *testing.T) {
 	for seed := range uint64(500) {
 		dead := field(always, never)
-		dead.watch.Scramble(coretest.Scrambler(seed, began))
+		coretest.Scrambler(seed, began).Scramble(&dead.watch)
 		dead.watch.Audit(began, base.SweepEvery)
 		dead.watch.ProbeBy(began + base.AdjacentEvery) // as the detector's audit does
 		if got, at := dead.run(); got < Dead || at > 20*time.Second {

@@ -271,19 +271,3 @@ func (w *Watch) Audit(now, sweep base.Time) {
 		q.detour = min(max(q.detour, 0), safety.LongestRoundTrip)
 	}
 }
-
-// Scramble sets the state to junk. The last two states are left out, as a neighbor leaves the table on entering them.
-func (w *Watch) Scramble(s base.Scrambler) {
-	small := func() uint8 { return uint8(s.Either(0)) }
-	stated := func() uint8 { return small() % uint8(safety.LongestRoundTrip/wire.SlackUnit) }
-	*w = Watch{
-		state: State(s.IntN(int(Dead))), confirmed: s.Flag(), reported: s.Flag(), condemned: s.Flag(), unrest: small(), counter: s.Uint32(),
-		said:      statement{uint8(s.Uint32()), stated(), stated(), small(), small(), s.Flag(), s.Flag(), s.Flag()},
-		saidCheck: uint16(s.Uint32()), challenge: s.Challenge(), probeAt: s.Time(), heardAt: s.Time(), echoedAt: s.Time(), shunnedUntil: s.Time(), excusedUntil: s.Time(), roundTrip: s.Time(),
-		evidence: &evidence{
-			closingFrom: s.Time(), closedAt: s.Time(), closed: small(), owed: small(), covered: s.Flag(), outlived: s.Flag(),
-			calls: small(), firstCallAt: s.Time(), calledAt: s.Time(), helperTakes: s.Time(), witnesses: []wire.Pointer{s.Pointer()}, helper: s.Pointer().Address,
-			ways: ways{s.Time(), s.Flag(), s.Flag(), s.Flag()},
-		},
-	}
-}

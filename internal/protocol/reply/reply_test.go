@@ -103,15 +103,10 @@ func TestTheCopiesOfAQueryDoNotShareABundle(t *testing.T) {
 	}
 }
 
-func TestScrambleLeavesNothingOut(t *testing.T) {
-	r := newRig()
-	coretest.MustScrambleAll(t, &r.Replier, r.Scramble, map[string]string{"bundle.room": "it follows from the report, and ends with the bundle"})
-}
-
 func TestJunkHoldsNoReportUp(t *testing.T) {
 	for seed := range uint64(50) {
 		r := newRig()
-		r.Scramble(coretest.Scrambler(seed, r.Self.Now))
+		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.Replier)
 		began := r.Self.Now
 		r.Reply(denial(9), reply.AskerOf(query(50)))
 		if sent := r.flush(); !slices.Contains(repairtest.Receivers(sent), 50) || r.Self.Now-began > r.Self.Round {

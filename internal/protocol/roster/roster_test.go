@@ -232,7 +232,7 @@ func TestScrambledRostersAllHaveEveryRunningGatewaySoon(t *testing.T) {
 	for seed := range uint64(50) {
 		f := settledFleet(t, 4, roster.Saved{})
 		for i, m := range f.members {
-			m.Scramble(coretest.Scrambler(seed<<8|uint64(i), m.Self.Now))
+			coretest.Scrambler(seed<<8|uint64(i), m.Self.Now).Scramble(&m.Roster)
 		}
 		f.run(soon)
 		for _, m := range f.members {
@@ -241,11 +241,6 @@ func TestScrambledRostersAllHaveEveryRunningGatewaySoon(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestScrambleLeavesNothingOut(t *testing.T) {
-	m := newFleet(t, saved(0, 70)).members[0]
-	coretest.MustScrambleAll(t, &m.Roster, m.Scramble, nil)
 }
 
 func TestADiskThatKnowsMoreThanTheFleetVouchesOnlyOnceTheFleetHasCaughtUp(t *testing.T) {

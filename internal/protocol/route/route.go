@@ -311,14 +311,3 @@ func (r *Router) DueAt() base.Time {
 	}
 	return at
 }
-
-// Scramble sets all state to junk.
-func (r *Router) Scramble(s base.Scrambler) {
-	r.repeats = []queryKey{{wire.Ticket{Search: s.Uint32()}, s.Pointer().ID, uint8(s.Uint32()), uint8(s.Uint32())}}
-	r.receipts = receipts{last: uint16(s.Uint32()), missed: uint16(s.Uint32()), missedSentAt: s.Time(), slowest: s.Time()}
-	r.introducedAt, r.passedOn, r.passedOnAt = s.Time(), s.Pointer().ID, s.Time()
-	r.demand = demand{subject: s.Pointer().ID, queries: s.Rate(), ranges: s.Rate(), sparedAt: s.Time()}
-	q := wire.Query{To: s.Pointer(), Origin: s.Pointer().Address, Ticket: wire.Ticket{Search: s.Uint32()}, Way: wire.Way(s.IntN(4)), Subject: s.Pointer().ID, Careful: s.Flag()}
-	r.receipts.awaited = append(r.receipts.awaited, awaited{query: q, to: s.Pointer(), number: uint16(s.Uint32()), failures: uint8(s.Uint32()), sentAt: s.Time()})
-	r.keep(&q)
-}

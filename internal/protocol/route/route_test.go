@@ -259,15 +259,10 @@ func TestWordOfAMissingGatewayIsPassedOnOnceAndHoldsItsQueries(t *testing.T) {
 	}
 }
 
-func TestScrambleLeavesNothingOut(t *testing.T) {
-	r := routetest.InFleet(1000, fleet)
-	coretest.MustScrambleAll(t, &r.Router, r.Router.Scramble, map[string]string{"Parts.Profile": "it is a setting", "Router.known": "it holds no state"})
-}
-
 func TestJunkInTheRouterDrains(t *testing.T) {
 	for seed := range uint64(30) {
 		r := routetest.InFleet(1000, fleet)
-		r.Router.Scramble(coretest.Scrambler(seed, r.Self.Now))
+		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.Router)
 		for range 30 {
 			r.Pass(time.Second)
 			r.Router.Advance()

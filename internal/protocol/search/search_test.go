@@ -347,11 +347,3 @@ func TestAFloodOfRequestsIsRefusedAtOnceAndTheRestEnd(t *testing.T) {
 		t.Errorf("%d have ended", len(g.answers))
 	}
 }
-
-func TestScrambleLeavesNothingOut(t *testing.T) {
-	g := newFleet(t).gateways[20]
-	coretest.MustScrambleAll(t, &g.searches, g.searches.Scramble, map[string]string{
-		"Searches.table":   "searches are their waiters', and end with them",
-		"Searches.stopped": "it is the driver's order",
-	})
-}

@@ -181,18 +181,13 @@ func TestAnAddressOfTheOtherIPVersionIsStatedOnlyWhileThatIsInUse(t *testing.T) 
 	}
 }
 
-func TestJunkIsScrambledEverywhereAndAuditedAway(t *testing.T) {
+func TestJunkIsAuditedAway(t *testing.T) {
 	advertised := coretest.Peer(9).Address
 	a := newEnd(1, advertised)
 	a.learnPath(coretest.Peer(2).Address, coretest.Peer(3).Address)
-	const setting, scratch = "a setting", "valid only during a call"
-	coretest.MustScrambleAll(t, &a.Port, func(s base.Scrambler) {
-		a.header.Counter = 0
-		a.Scramble(s)
-	}, map[string]string{
-		"Port.listen": setting, "Port.advertise": setting,
-		"Port.work": scratch, "Port.payload": scratch, "Port.via": scratch, "Port.brief": scratch, "Port.unread": scratch,
-	})
+	for seed := range uint64(200) {
+		coretest.Scrambler(seed, time.Hour).Scramble(&a.Port)
+	}
 	a.Audit()
 	a.self.Now += pathLife
 	if a.Address() != advertised || a.mayProtestAt > a.self.Now || slices.ContainsFunc(a.paths, func(w path) bool { return w.until > a.self.Now }) {

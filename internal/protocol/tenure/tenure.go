@@ -250,11 +250,3 @@ func (t *Tenure) Audit() {
 	}
 	t.join.listedAt, t.join.foundAt = min(t.join.listedAt, now+safety.Patience), min(t.join.foundAt, now+safety.Patience)
 }
-
-// Scramble sets all state to junk.
-func (t *Tenure) Scramble(s base.Scrambler) {
-	t.since, t.heardAt, t.shatteredAt, t.blocked = s.Time(), s.Time(), s.Time(), s.Flag()
-	t.former = []former{{s.Pointer().ID, skipplus.Bits(s.Uint64()), s.Time(), s.Time(), s.Flag(), s.Flag()}}
-	t.founding = founding{s.Time(), s.Uint64(), s.Flag(), s.Time(), s.Time(), s.Flag(), s.Flag()}
-	t.join = join{obstacles: []obstacle{{s.Pointer().ID, s.Time()}}, reviewAt: s.Time(), sureAt: s.Time(), vouched: s.Flag(), listedAt: s.Time(), foundAt: s.Time()}
-}

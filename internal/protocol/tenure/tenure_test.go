@@ -294,15 +294,10 @@ func TestACalmGatewayVouchesUpToItsNeighborOrTheEndOfTheLine(t *testing.T) {
 	}
 }
 
-func TestScrambleLeavesNothingOut(t *testing.T) {
-	r := tenured(t, near)
-	coretest.MustScrambleAll(t, &r.tenure, r.tenure.Scramble, nil)
-}
-
 func TestJunkCostsOnlyTime(t *testing.T) {
 	for seed := range uint64(50) {
 		r := newRig(t, seed%2 == 0, near, edge)
-		r.tenure.Scramble(coretest.Scrambler(seed, r.Self.Now))
+		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.tenure)
 		r.pass(long)
 		if got := []tenure.Standing{r.tenure.Judge(inside, tenure.Recent), r.tenure.Judge(near, tenure.Recent)}; !slices.Equal(got, []tenure.Standing{tenure.Absent, tenure.Vetoed}) {
 			t.Errorf("seed %d: it judges %v, and joined is %v", seed, got, r.Self.Joined)

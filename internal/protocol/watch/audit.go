@@ -58,24 +58,6 @@ func (m *member) sound(now base.Time) bool {
 		(!m.question.Open() || max(m.question.FirstAt, m.question.LastAt) <= now && m.askAt <= now+2*slowestTry+longestSpread)
 }
 
-// Scramble sets all state to junk, but for the clients and what they have been told.
-func (w *Watcher) Scramble(s base.Scrambler) {
-	if s.Flag() {
-		w.add(s.Pointer(), 0)
-	}
-	junk := func() sight { return sight{s.Pointer().ID, uint16(s.Uint32()), s.Flag(), s.Flag()} }
-	for _, m := range w.members {
-		*m = member{
-			listing: m.listing, lead: s.Pointer().Address, boot: s.Uint64(), heardAt: s.Time(), roundTrip: s.Time(), spread: wire.Span(s.Either(0)).Duration(),
-			sides: [2]sight{junk(), junk()}, question: s.Challenge(), askAt: s.Time(), doubtedAt: s.Time(), owed: s.Flag(), inBulk: s.Flag(),
-		}
-	}
-	w.searches = searches{idSet{s.Range()}, []openSearch{{s.Uint64(), s.Range(), s.Time(), s.IntN(pageSize), s.Flag()}}, s.Time(), s.Time(), uint8(s.Uint32()), uint8(s.Uint32())}
-	w.address, w.crowd = s.Pointer().Address, wire.Span(s.Either(0)).Duration()
-	w.limiter, w.cutOff, w.partitioned = limiter{s.Time()}, s.Flag(), s.Flag()
-	w.heardAt, w.dueAt, w.passedAt, w.sampleAt = s.Time(), s.Time(), s.Time(), s.Time()
-}
-
 // Audit drops the subscriptions that have run out, and restores their order.
 func (p *Publisher) Audit() {
 	now := p.Self.Now
@@ -87,19 +69,4 @@ func (p *Publisher) Audit() {
 		p.repeatAt = min(p.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
 	}
 	p.limiter.opensAt = min(p.limiter.opensAt, now+base.Soon)
-}
-
-// Scramble sets all state to junk, but for the run and the profile, which are settings.
-func (p *Publisher) Scramble(s base.Scrambler) {
-	junk := func() wire.Adjacent {
-		return wire.Adjacent{Pointer: s.Pointer(), Mark: uint16(s.Uint32()), Doubted: s.Flag(), Vouched: s.Flag(), Departed: wire.Departure{ID: s.Pointer().ID, Boot: s.Uint64(), Power: s.Flag()}}
-	}
-	p.subscribers = append(p.subscribers[:min(len(p.subscribers), MaxWatchers-2)], subscriber{to: s.Pointer().Address})
-	for i, old := range p.subscribers {
-		p.subscribers[i] = subscriber{old.to, s.Time(), wire.Subscribe{Nonce: uint32(s.Either(0)), At: s.Pointer().Address, Run: s.Uint32()}, s.Flag()}
-	}
-	p.subscribers = base.Disorder(s, p.subscribers, func(s subscriber) subscriber { return s })
-	p.told = wire.Surroundings{Sides: [2]wire.Adjacent{junk(), junk()}, Twin: s.Pointer().Address}
-	p.departed = [2]wire.Departure{junk().Departed, junk().Departed}
-	p.pending, p.repeats, p.repeatAt, p.limiter = s.Flag(), uint8(s.Either(0)), s.Time(), limiter{s.Time()}
 }

@@ -85,17 +85,11 @@ func TestThePublisherRecoversFromAnyState(t *testing.T) {
 	for seed := range uint64(100) {
 		r := newRig(t)
 		r.subscribe(7, 0)
-		r.publisher.Scramble(coretest.Scrambler(seed, r.Self.Now))
+		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.publisher)
 		r.run(45 * time.Second)
 		r.subscribe(7, 0)
 		if sent := r.run(10 * time.Second); len(sent) != 1 || sent[0].to != coretest.Peer(7).Address {
 			t.Errorf("seed %d: sent %v", seed, sent)
 		}
 	}
-	r := newRig(t)
-	r.subscribe(7, 0)
-	r.run(time.Second)
-	coretest.MustScrambleAll(t, &r.publisher, r.publisher.Scramble, map[string]string{
-		"Publisher.Parts": "wiring", "Publisher.run": "it is fixed at the start", "Publisher.profile": "a setting",
-	})
 }
