@@ -13,7 +13,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [roster](roster.md) | Every gateway keeps the fleet's ids | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
-| [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands, with four kinds of denial left |
+| [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands. Its last denials led to [few-ways](few-ways.md) |
 | [watches](watches.md) | Members tell their watchers | Stands |
 | [routing](routing.md) | Routing on views, with copies and receipts | Stands, but queries go by kin, and its ranges and deputies gave way to [range-search](range-search.md) |
 | [hot-ids](hot-ids.md) | Serving a popular id | Bundles stand. Shields and deputies became sparing and keepers, in [range-search](range-search.md) |
@@ -34,6 +34,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [convergence](convergence.md) | Why repair converges | Stands |
 | [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
 | [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
+| [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands, with one kind of denial left |
 | [relays](relays.md) | Neighbors that cannot reach each other | Stands |
 | [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |
 | [budget](budget.md) | One gate over a sliding round | Stands |
