@@ -13,12 +13,7 @@ const (
 	// softLimitBytes has Go collect garbage early enough for the process, with its program text, to stay under 64 MiB.
 	softLimitBytes = 46 << 20
 	maxScale       = 8
-	// ballastBytes more of garbage may gather for each step of scale.
-	ballastBytes = 2 << 20
 )
-
-// ballast spares a busy agent's small heap from being collected fifty times a second. It is never touched, so it takes no memory itself.
-var ballast []byte //nolint:unused // The collector reads it.
 
 // scaleOf returns how many ordinary gateways' worth of requests the budget is meant for.
 func scaleOf(settings *config.Settings) int {
@@ -30,9 +25,6 @@ func FitProcess(settings *config.Settings) {
 	// The core runs under one mutex anyway, and each idle thread that Go wakes costs CPU time.
 	if os.Getenv("GOMAXPROCS") == "" && settings.Budget <= gateway.DefaultBudget {
 		runtime.GOMAXPROCS(1)
-	}
-	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, ballastBytes*(scaleOf(settings)-1))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softLimitBytes * int64(scaleOf(settings)))
