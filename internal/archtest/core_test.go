@@ -25,7 +25,7 @@ const (
 	// maxMethods is about as many as a reader can keep in mind.
 	maxMethods = 50
 	// maxCoreLines keeps the core readable in a day. Names and plain statements come before a low count.
-	maxCoreLines = 18200
+	maxCoreLines = 18000
 )
 
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
