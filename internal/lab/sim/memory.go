@@ -12,8 +12,9 @@ import (
 const (
 	// garbagePercent is how far the heap may outgrow what is live.
 	garbagePercent = 40
-	// These include that garbage, and the checker. Cold starts take the most.
+	// These include that garbage, and the checker. In a cold start each gateway also has a roster that differs from all others.
 	bytesPerGateway     = 192 << 10
+	bytesPerColdRoster  = 96 << 10
 	bytesPerOpenRequest = 2 << 10
 )
 
@@ -46,5 +47,9 @@ func MemoryBytes(s *scenario.Scenario) int64 {
 		open++
 		mostOpen = max(mostOpen, open)
 	}
-	return int64(len(s.Fleet))*bytesPerGateway + mostOpen*bytesPerOpenRequest
+	each := int64(bytesPerGateway)
+	if s.Cold {
+		each += bytesPerColdRoster
+	}
+	return int64(len(s.Fleet))*each + mostOpen*bytesPerOpenRequest
 }
