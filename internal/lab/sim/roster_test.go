@@ -93,3 +93,17 @@ func TestASplitThatOutlastsAGenerationHealsWithNoShortRosterTrusted(t *testing.T
 		t.Errorf("only %d rosters are trusted in the end", count)
 	}
 }
+
+func TestMostRostersAreTrustedAsAFleetIsFounded(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 400)
+	for i, n := range nodes {
+		n.Start(nodes[i/2].Address())
+	}
+	for _, n := range nodes {
+		f.mustJoin(n)
+	}
+	if f.RunFor(time.Second); len(trusting(nodes)) < len(nodes)*3/4 {
+		t.Errorf("only %d are, so ranges wait", len(trusting(nodes)))
+	}
+}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -62,8 +63,12 @@ func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 }
 
 // seeks reports whether this roster pulls from neighbors at random, since none may have a digest to show.
+// It begins once the gateway has its place, so that a fleet's rosters are whole by the time that it is founded.
 func (r *Roster) seeks() bool {
-	return (!r.trusted || r.short()) && r.self.Joined && len(r.table.Neighbors) > 0
+	if r.trusted && !r.short() || len(r.table.Neighbors) == 0 {
+		return false
+	}
+	return r.self.Joined || !slices.ContainsFunc(r.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() })
 }
 
 func (r *Roster) advancePull() base.Time {
@@ -176,7 +181,7 @@ func (r *Roster) endPull() {
 		r.grewAt = now // it may also have ids from its disk that others have yet to pull
 	}
 	// Where no roster is trusted, as after a black start, those that have stopped growing are.
-	r.trusted = r.trusted || !p.doubtful || now-p.quietSince > r.SpreadTakes()
+	r.trusted = r.trusted || !p.doubtful || r.self.Joined && now-p.quietSince > r.SpreadTakes()
 	p.source, p.dueAt = netip.AddrPort{}, now+rest
 }
 
