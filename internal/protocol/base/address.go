@@ -22,7 +22,7 @@ func Unmapped(address netip.AddrPort) netip.AddrPort {
 // Fingerprint is a pointer's part of a digest. Digests are sums, so a change costs one addition.
 func Fingerprint(pointer wire.Pointer) uint32 {
 	ip := pointer.Address.Addr().As16()
-	sum := uint64(pointer.Address.Port())
+	sum := cmp.Or(uint64(pointer.Address.Port()), 1<<16) // or id 0 with no address would add nothing, and that junk never show
 	for _, word := range [...]uint64{uint64(pointer.ID), binary.BigEndian.Uint64(ip[:]), binary.BigEndian.Uint64(ip[8:])} {
 		sum = (sum ^ word) * 0x9e3779b97f4a7c15
 		sum ^= sum >> 29

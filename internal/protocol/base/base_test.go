@@ -122,3 +122,11 @@ func TestEachPartOfAPointerChangesItsFingerprintAndItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestABlankPointerChangesADigest(t *testing.T) {
+	for _, blank := range [...]netip.AddrPort{{}, netip.MustParseAddrPort("0.0.0.0:0"), netip.MustParseAddrPort("[::]:0")} {
+		if base.Fingerprint(wire.Pointer{Address: blank}) == 0 {
+			t.Errorf("id 0 at %v adds nothing", blank)
+		}
+	}
+}
