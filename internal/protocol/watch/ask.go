@@ -100,8 +100,8 @@ func (w *Watcher) try(m *member) {
 	} else {
 		w.limiter.post(w.Parts, helper.Address, w.Port.Wrap(to, question))
 	}
-	// On a slow path few tries fit before the list is overdue, so loss alone could take them all.
-	if turn >= 2 && m.spread == 0 && quickTries*gap > sampleEvery && w.Pacer.Afford(1) {
+	// Loss is likelier than a block, and could take the few tries that make a suspect.
+	if turn >= 2 && m.spread == 0 && w.Pacer.Afford(1) {
 		w.limiter.repeat(w.Parts, to, question)
 	}
 	if turn > 0 && now-w.heardAt > gap {

@@ -20,7 +20,7 @@ func (w *Watcher) checkGaps() {
 		for place := from; place <= to; place++ {
 			gap := w.members.between(place, place)
 			gap.From, gap.To = max(gap.From, r.From), min(gap.To, r.To)
-			if gap.From > gap.To || !poll && w.members.looksAcross(place, gap) || len(w.members.within(gap)) > 0 || w.searches.lists(gap) {
+			if gap.From > gap.To || w.looksAcross(place, gap, poll) || len(w.members.within(gap)) > 0 || w.searches.lists(gap) {
 				continue
 			}
 			w.list(gap)
@@ -32,8 +32,12 @@ func (w *Watcher) checkGaps() {
 }
 
 // looksAcross reports whether a member at either end of the gap before a place would tell of a joiner there, or is being looked into.
-func (l memberList) looksAcross(place int, gap skipplus.Range) bool {
-	for _, m := range l[max(place-1, 0):min(place+1, len(l))] {
+// At a poll, only one counts that this gateway's own table shows to be of its overlay.
+func (w *Watcher) looksAcross(place int, gap skipplus.Range, poll bool) bool {
+	for _, m := range w.members[max(place-1, 0):min(place+1, len(w.members))] {
+		if poll && m.ID != w.Self.ID && w.Table.Neighbors.Find(m.ID) == nil {
+			continue
+		}
 		if m.run == 0 && !m.question.Open() || m.suspect || m.run != 0 && m.sides[base.Left].end <= gap.From && gap.To <= m.sides[base.Right].end {
 			return true
 		}

@@ -106,13 +106,29 @@ func TestAReturnEndsTheRestThatRefusalsHaveEarned(t *testing.T) {
 	r.expect(3*time.Second, "up 30.2", "synced")
 }
 
-func TestLossOnASlowPathSeldomMakesASuspect(t *testing.T) {
-	r := synced(t)
-	for range 20 {
-		r.Pacer.Observe(2 * time.Second)
+func TestLossSeldomMakesASuspect(t *testing.T) {
+	for _, roundTrip := range [...]time.Duration{50 * time.Millisecond, 2 * time.Second} {
+		r := synced(t)
+		r.Pacer.Observe(roundTrip)
+		r.lose = 0.1
+		r.expect(time.Hour)
 	}
-	r.lose = 0.1
-	r.expect(time.Hour)
+}
+
+func TestAnEmptyRangeIsPolledUnlessANeighborLooksAcrossIt(t *testing.T) {
+	for flank, polled := range map[skipplus.ID]bool{200: true, ownID + 1: false} {
+		r := newRig(t, flank)
+		if err := r.watch(1, feeder); err != nil {
+			t.Fatal(err)
+		}
+		r.expect(time.Second, "synced")
+		r.watcher.add(coretest.Peer(flank), 0)
+		r.expect(time.Minute)
+		r.searches = 0
+		if r.expect(5 * time.Minute); (r.searches > 0) != polled {
+			t.Errorf("%d searches beside %d", r.searches, flank)
+		}
+	}
 }
 
 func TestADeathHasThoseSoughtThatOnlyTheDeadWouldHaveToldOf(t *testing.T) {
