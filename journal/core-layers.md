@@ -22,6 +22,16 @@ With four gateways only the two ends can be unwanted, so hand-offs never chain t
 walks the active candidates about eight times, a calm gateway has none, and after a storm it keeps 48 lost peers for good. Over 11 scenarios at 1,000, three seeds each, the worst repair
 time moved by 0.2 s at most, and the bytes sent by under 1%.
 
+## One scrambler, outside the core
+
+Each layer had a hand-written method that set its state to junk, and a test by reflection that it had left no field out. That was 400 lines of test code in the product, and a line more for each new field.
+Now [one walker](../internal/protocol/coretest/scramble) draws junk by type. Its table names what is spared, each with a reason, and the few ranges that a type cannot tell. The methods were last in the parent of 75ef21f.
+
+It is harsher in most places: every number may be about to wrap, every fraction may be NaN, and every queue gains up to 32 entries. It is milder in one. Junk hints get a place in the address book at random, where the old ones were entered properly.
+Three first attempts were no state that memory can fall into, or were lies: a doubled entry that shared its array with the original, a message altered under a true ticket, and a watch's member that its clients seemed to have been told of. Only the second was foreseen.
+
+GARBAGE
+
 ## What scrambling everything found
 
 | Junk | What followed | Change |
