@@ -29,7 +29,7 @@ func (w *Watcher) renewalPeriod() base.Time {
 func (w *Watcher) schedule(m *member, spread base.Time) {
 	m.inBulk = false
 	if !m.question.Open() && m.askAt > w.Self.Now+spread {
-		m.askAt = w.Self.Now + base.Time(w.Self.Random.Int64N(int64(spread)+1))
+		m.askAt = w.Self.Now + base.Time(w.Self.Random.Int64N(int64(max(spread, 0))+1))
 		w.dueAt = min(w.dueAt, m.askAt)
 	}
 }

@@ -54,7 +54,8 @@ func (w *Watcher) Audit() {
 }
 
 func (m *member) sound(now base.Time) bool {
-	return m.heardAt <= now && (m.doubtedAt <= now || !m.doubted()) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip && m.spread <= longestSpread &&
+	return m.heardAt <= now && (m.doubtedAt <= now || !m.doubted()) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
+		m.spread >= 0 && m.spread <= longestSpread &&
 		(!m.question.Open() || max(m.question.FirstAt, m.question.LastAt) <= now && m.askAt <= now+2*slowestTry+longestSpread)
 }
 

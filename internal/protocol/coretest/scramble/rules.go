@@ -117,8 +117,6 @@ func init() {
 		"inquiry.Inquiries.open":      Scrambler.eachEntry,
 		"reply.Asker.lane":            below(2),
 		"watch.Publisher.subscribers": altered,
-		"watch.Watcher.crowd":         span,
-		"watch.member.spread":         span,
 		"watch.Watcher.members":       members,
 	}
 }
@@ -130,9 +128,6 @@ func drawn[T any](draw func(Scrambler) T) rule {
 func below(limit uint64) rule {
 	return func(s Scrambler, v reflect.Value) { v.SetUint(s.Uint64N(limit)) }
 }
-
-// span is a period that only ever comes from a message.
-func span(s Scrambler, v reflect.Value) { v.SetInt(int64(wire.Span(s.number(0)).Duration())) }
 
 func seldom(s Scrambler, v reflect.Value) {
 	if s.oneIn(4) {
