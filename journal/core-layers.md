@@ -28,9 +28,10 @@ Each layer had a hand-written method that set its state to junk, and a test by r
 Now [one walker](../internal/protocol/coretest/scramble) draws junk by type. Its table names what is spared, each with a reason, and the few ranges that a type cannot tell. The methods were last in the parent of 75ef21f.
 
 It is harsher in most places: every number may be about to wrap, every fraction may be NaN, and every queue gains up to 32 entries. It is milder in one. Junk hints get a place in the address book at random, where the old ones were entered properly.
-Three first attempts were no state that memory can fall into, or were lies: a doubled entry that shared its array with the original, a message altered under a true ticket, and a watch's member that its clients seemed to have been told of. Only the second was foreseen.
+Two first attempts were the scrambler's own faults: a doubled entry shared its array with the original, and a junk member of a watch seemed to have been told to its clients. No message is altered under its true ticket, which would be a lie.
 
-GARBAGE
+It found two faults that the old draws had missed. A negative spread made a watcher panic, which is mended. And junk in a neighbor's usual round trip can hide a slow link for over 30 s: the test of that had passed by the luck of its 20 seeds, and fails on other seeds in 56ad384 too.
+Beyond those, 5,500 runs of `fernlab chaos --mode garbage --shapes faults` had no failure.
 
 ## What scrambling everything found
 

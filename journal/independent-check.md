@@ -300,7 +300,12 @@ The new phases alone, with 150 gateways:
 | `ac1f0da`, after the whole of the old phases, which had no violation | 27001 | 0 | 166 | 1 | 4 late answers on full cores. A watch on a narrow radio was stale until 31 s after the storm |
 | `bd2e837`, with the roster mended | 27001 | 0 | 0 | 1 | None |
 
-Both refusals were of a feeder whose member had paused three times and crashed. In the second run that feeder was refused for 22 s, and one later request took 10.04 s on full cores. The wait was then 20 s for any gateway, and is now 3 s for one that alone lags.
+A whole run at `7cfd1d8`, with 150 gateways and seed 27003, had one violation, on full cores: a feeder with two blocked members and three crashes within 4 s took 10.4 s.
+
+A whole run at `14fecc8` with half of 120 agents on 56ad384 (`--other`, seed 27002) had none before the new phases. In the heal, 96 denials lacked the mark, all from old agents.
+After the merge there were 41 omissions, half of them from new agents, and the stalls had 4 refusals. So a mixed fleet keeps those faults of 56ad384 until the last old agent has gone.
+
+In the table, both refusals of the later builds were of a feeder whose member had paused three times and crashed. In the second run that feeder was refused for 22 s, and one later request took 10.04 s on full cores. The wait was then 20 s for any gateway, and is now 3 s for one that alone lags.
 
 ### Reviews
 
@@ -316,3 +321,4 @@ Both refusals were of a feeder whose member had paused three times and crashed. 
 | Denial called unavoidable | Judgment |
 |---|---|
 | 92105901: a fade of 1.5 s, 45 ms in the open, and a pause of 9 s. It was left out of a range 1.1 s into the pause | Confirmed as outside P8, which covers one trouble at a time and no longer silence. The gateway was not running then, and others had heard nothing for 2.7 s. A protocol could catch 45 ms by sending more often, but none can catch every gap. The lab's checker is stricter than the words here, and stays so |
+| 91618538: two gateways found a fleet, and leave out a third | Confirmed. One has an empty disk and the other as its seed, and neither has ever been given the third's address. The third knows only the first, and a block drops all that it sends there. So the two hear exactly what a new fleet of two hears. The checker blames it since a pointer connects them, though one way only and through the block |
