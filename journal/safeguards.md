@@ -27,7 +27,7 @@ The first table had 128 edits. Each was run against its own package's tests, and
 The layers were well tested and their wiring not at all: `gateway` could stop telling tenure of a removed neighbor, and its tests passed.
 Fifty of the 52 got a test. Most of those say what is not enough for an answer, and then give what is, so that the wait can have no other cause.
 
-The safeguards of founding, the mark, few ways and the roster were then listed by someone who had not written them. Of the first 65 of those edits, 22 passed their packages' tests, and each of those got one.
+The safeguards of founding, the mark, few ways and the roster were then listed by someone who had not written them. Of those edits, 22 passed their packages' tests, and each of them got one.
 
 Two of the first edits change nothing, and are not in the table. A verdict's demand for a call to others is implied by the closing tries, which wait for that call.
 And a word's neighbors always fit in a proof, since room is made for them first.
