@@ -65,6 +65,15 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 		f := newFleet(t)
 		origin, empty := f.gateways[20], skipplus.Range{From: 331, To: 339}
 		origin.Table.Neighbors = origin.Table.Neighbors[:neighbors]
+		if neighbors <= 2 {
+			origin.hear(10, f.listAlone(empty, 10), wire.Report{Finding: wire.Expected, Range: empty})
+			if len(origin.answers) != 1 {
+				t.Fatalf("with %d neighbors, its own trusted roster is not the second", neighbors)
+			}
+			origin.answers = nil
+			origin.Roster = roster.New(&origin.Self, &origin.Pacer, &origin.Table, roster.Saved{})
+			origin.Take()
+		}
 		ticket := f.listAlone(empty, 10)
 		for range 2 {
 			origin.hear(10, ticket, wire.Report{Finding: wire.Expected, Range: empty})

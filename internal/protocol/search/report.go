@@ -106,13 +106,13 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 		}
 	}
 	s.keepAddresses(m.Silent)
-	s.hearTenure(ss, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	s.takeCover(ss, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
 	ss.reviewCharge(s, m)
 }
 
-// hearTenure takes in the stretch that a gateway shows empty. A recent tenure may not have found every survivor there,
-// so it counts only as far as all ids of a trusted roster are entered, each to be denied by its own kin.
-func (s *search) hearTenure(ss *Searches, c cover) {
+// takeCover takes in one gateway's word on a stretch. Unless that is firm it may overlook a survivor, as a recent tenure can.
+// It then counts only as far as all ids of this gateway's trusted roster are entered, each to be denied by its own kin.
+func (s *search) takeCover(ss *Searches, c cover) {
 	if !c.firm {
 		c.From, c.To = max(c.From, s.want.From), min(c.To, s.want.To)
 		// One that has been hearing its neighbors has had the news, so a digest that differs is only newer.
@@ -222,6 +222,9 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 func (ss *Searches) hearRoster(s *search, c cover, ids []skipplus.ID) {
 	if !s.enterAll(slices.Values(ids), &c) {
 		return
+	}
+	if len(ss.Table.Neighbors) <= 2 {
+		s.takeCover(ss, c) // there may be no second to ask, so this gateway's own roster stands in
 	}
 	last := s.expected
 	s.expected, s.rosterAt = c, min(s.rosterAt, ss.Self.Now)
