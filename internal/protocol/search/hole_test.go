@@ -21,8 +21,8 @@ func (g *gateway) hear(from skipplus.ID, ticket wire.Ticket, m wire.Report) {
 }
 
 // listAlone has gateway 20 start a range that nobody hears of, and returns its ticket.
-func (f *fleet) listAlone(r skipplus.Range, limit int) (ticket wire.Ticket) {
-	f.list(20, r, limit)
+func (f *fleet) listAlone(r skipplus.Range) (ticket wire.Ticket) {
+	f.list(20, r, 10)
 	return repairtest.Only[*wire.Query](f.gateways[20].Take())[0].Message.Ticket
 }
 
@@ -34,12 +34,12 @@ func youngFlank(id, upTo skipplus.ID) wire.Report {
 func TestARecentTenureClosesNoHoleWithoutATrustedRoster(t *testing.T) {
 	f := newFleet(t)
 	origin, empty := f.gateways[20], skipplus.Range{From: 331, To: 339}
-	origin.hear(330, f.listAlone(empty, 10), youngFlank(330, 339))
+	origin.hear(330, f.listAlone(empty), youngFlank(330, 339))
 	f.mustList(20)
 
 	origin.Roster = roster.New(&origin.Self, &origin.Pacer, &origin.Table, roster.Saved{})
 	origin.Take()
-	origin.hear(290, f.listAlone(feeder, 10), youngFlank(290, 400))
+	origin.hear(290, f.listAlone(feeder), youngFlank(290, 400))
 	if len(origin.answers) > 0 {
 		t.Fatalf("it got %+v", origin.answers)
 	}
@@ -50,7 +50,7 @@ func TestARecentTenureClosesNoHoleBeyondTheIDsThatAreEntered(t *testing.T) {
 	f := newFleet(t)
 	origin, dead := f.gateways[20], repairtest.Span(1000, 1999, 1)
 	origin.Roster.OnEnlist(&wire.Enlist{IDs: append(dead, 2000)})
-	ticket := f.listAlone(skipplus.Range{From: 1000, To: 3000}, 10)
+	ticket := f.listAlone(skipplus.Range{From: 1000, To: 3000})
 	origin.hear(600, ticket, youngFlank(600, skipplus.MaxID))
 	for _, id := range dead[:300] {
 		origin.hear(600, ticket, wire.Report{Finding: wire.Result, Range: skipplus.Only(id)})
@@ -66,7 +66,7 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 		origin, empty := f.gateways[20], skipplus.Range{From: 331, To: 339}
 		origin.Table.Neighbors = origin.Table.Neighbors[:neighbors]
 		if neighbors <= 2 {
-			origin.hear(10, f.listAlone(empty, 10), wire.Report{Finding: wire.Expected, Range: empty})
+			origin.hear(10, f.listAlone(empty), wire.Report{Finding: wire.Expected, Range: empty})
 			if len(origin.answers) != 1 {
 				t.Fatalf("with %d neighbors, its own trusted roster is not the second", neighbors)
 			}
@@ -74,7 +74,7 @@ func TestOneRosterClosesNoHoleHoweverFewTheNeighbors(t *testing.T) {
 			origin.Roster = roster.New(&origin.Self, &origin.Pacer, &origin.Table, roster.Saved{})
 			origin.Take()
 		}
-		ticket := f.listAlone(empty, 10)
+		ticket := f.listAlone(empty)
 		for range 2 {
 			origin.hear(10, ticket, wire.Report{Finding: wire.Expected, Range: empty})
 		}
@@ -125,7 +125,7 @@ func TestTheLivingBeyondAPageFullOfTheDeadAreCalledUpToItsLength(t *testing.T) {
 	f := newFleet(t)
 	origin, beyond := f.gateways[20], repairtest.Span(5000, 5019, 1)
 	origin.Roster.OnEnlist(&wire.Enlist{IDs: repairtest.Span(1001, 1999, 1)})
-	ticket := f.listAlone(skipplus.Range{From: 1000, To: 6000}, 10)
+	ticket := f.listAlone(skipplus.Range{From: 1000, To: 6000})
 	origin.hear(1000, ticket, wire.Report{Finding: wire.OwnWord, Living: repairtest.Peers(1000), Range: skipplus.Only(1000), Near: repairtest.Peers(beyond...)})
 	called := slices.DeleteFunc(repairtest.Receivers(origin.Take()), func(id skipplus.ID) bool { return id < beyond[0] })
 	if !slices.Equal(called, beyond[:9]) {
@@ -157,7 +157,7 @@ func TestARosterThatIsBeingComparedBacksARecentTenureOnlyIfItsGatewayHasBeenList
 		if !listening {
 			origin.Tenure.Restart()
 		}
-		origin.hear(330, f.listAlone(skipplus.Range{From: 331, To: 339}, 10), youngFlank(330, 339))
+		origin.hear(330, f.listAlone(skipplus.Range{From: 331, To: 339}), youngFlank(330, 339))
 		if answered := len(origin.answers) > 0; answered != listening {
 			t.Errorf("listening: %v, answered: %v", listening, answered)
 		}

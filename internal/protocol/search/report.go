@@ -172,19 +172,27 @@ func (s *search) keepAddresses(silent []wire.Pointer) {
 	}
 }
 
+// allLive notes the words that a collector has passed on, and reports whether there is room for all.
+func (s *search) allLive(m *wire.Report, at base.Time) bool {
+	for i, gateway := range m.Living {
+		e := s.lives(gateway, at)
+		if e == nil {
+			return false
+		}
+		if i == len(m.Living)-1 {
+			e.twin = m.Twin
+		}
+	}
+	return true
+}
+
 // hearResult takes in a denial, or a part of a collector's list.
 func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 	if s.makeRoom(len(m.Living) + 1); m.Range.From == m.Range.To && s.want.Contains(m.Range.From) {
 		s.enter(m.Range.From)
 	}
-	for i, gateway := range m.Living {
-		e := s.lives(gateway, at)
-		if e == nil {
-			return
-		}
-		if i == len(m.Living)-1 {
-			e.twin = m.Twin
-		}
+	if !s.allLive(m, at) {
+		return
 	}
 	for i, denied := 0, s.within(m.Range); i < len(denied); i++ {
 		e := &denied[i]
