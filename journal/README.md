@@ -10,7 +10,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 |---|---|---|
 | [tenure](tenure.md) | One rule for not-found, and joins | Stands |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
-| [roster](roster.md) | Every gateway keeps the fleet's ids | Stands |
+| [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
 | [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands. Its last denials led to [few-ways](few-ways.md) |

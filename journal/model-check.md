@@ -17,8 +17,9 @@ compared as states, so it can drift from the code. Ranges come from the real `sk
 - There is no clock. One step ends all waits at once, whenever the assumptions allow.
 - A gateway that no reachable one holds is in an outage of its own, and may be denied.
 
-A second model has four rosters and a newcomer, with saves, pulls, crashes and a blackout. It fails when two trusted rosters lack the acknowledged newcomer.
-Junk, partitions, relays, goodbyes, generations and queries' routes are in neither.
+A second model has four rosters and a newcomer, with saves, pulls, crashes and a blackout. It fails when even one trusted roster lacks the acknowledged newcomer.
+A third has a row of rosters pull another fleet's ids, a page at a time and for any number of waits. It fails when one speaks that lacks any, a wait after the fleets met.
+Junk, relays, goodbyes, generations and queries' routes are in none.
 
 | Assumption | What stands behind it |
 |---|---|
@@ -26,6 +27,7 @@ Junk, partitions, relays, goodbyes, generations and queries' routes are in neith
 | A fade ends before a verdict, and before a wait that began in it | A fade is at most 1.5 s. A verdict and the shortest veto take 2 s |
 | No view drops a blocked gateway in the seconds after the judge's verdict on it | Nothing. It is the price of denying the dead at their verdict. Such a verdict needs every relay to fail |
 | After the wait for the spread, what one running roster had, all have | News is pushed, and each Sync carries a digest |
+| A roster that has a neighbor to pull from gets a page in each wait | A sign lasts two waits. Links or processors that stay full for longer, at every gateway that has more ids, would break it |
 
 ## What it found
 
@@ -41,6 +43,8 @@ With every clause of the first design on. All are runs of the model. Only the la
 | An old verdict on a blocked gateway keeps that veto from starting | Only a verdict of the last few seconds does |
 | The neighbors that had the news die, and the wait for the spread runs out all the same | Each neighbor states how long its own news still needs, and after a loss the joiner asks again |
 | After a blackout, old disks come to trust one another. A neighbor with a newer disk catches up from them, and lets the newcomer straight back in | A roster that has just caught up has joiners wait. The first try hid its digest meanwhile, so nobody pulled from it: a unit test showed that, and the model could not |
+
+The model of merges was written after the [signs](roster.md#merges). Without those of a pull it finds the omission that real processes showed, and without the naming of joiners the one that the search found.
 
 The first design waited only for neighbors that had not found their own place. Patching that failed three times in the model: a gateway counted as placed only with an acknowledged
 neighbor, then looked again, then waited until those it displaced were held by others. Each left a longer run. One rule ended them: a join is quick only among calm, acknowledged neighbors.
@@ -58,18 +62,21 @@ A is acknowledged at the start, J joins, and the judge is in lower case. All of 
 | aAAA | two crashes and a return; a block, a fade and a crash | 144,859; 270,061 |
 | aAAAJ | none | 20,464 |
 | Rosters | two crashes; a blackout | 62,991; 101,367 |
+| Merge of 3 rosters with 6 ids | the other fleet founded; not yet | 3,634; 2,400 |
 | aAAJ (`-deep`) | a fade; deafness; a crash and a return | 102,833; 100,905; 683,381 |
 | aAJJ, aJJJ (`-deep`) | a crash; none | 396,333; 215,360 |
 | aAAAA (`-deep`) | a crash and a return; a crash and a block | 1,231,936; 745,993 |
 | aAAAJ, aAAJJ (`-deep`) | a crash; none | 9,152,810; 9,571,028 |
 | Rosters (`-deep`) | a blackout and a crash | 775,830 |
+| Merge of 4 rosters with 8 ids (`-deep`) | founded; not yet | 3,451,791; 2,601,605 |
 
-`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each of 14 clauses and
-4 assumptions in turn, and wants a denial each time. `-v` prints those runs.
+`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each of 18 clauses and
+5 assumptions in turn, and wants a denial each time. `-v` prints those runs.
 
 ## What is left
 
 - **A block and a join together.** b is blocked from the judge, with no relay, and has dropped it. A joiner between them displaces the judge from the only other view, and so never hears of it.
   A test keeps this run. Waiting until the displaced are held by others mends it in the model. It was not built, since a real gateway is in dozens of views.
 - **A block and, within seconds of its verdict, a fade, a crash or a join** that takes the blocked gateway out of the last view. That is the third assumption.
+- A merge has one bridge and one direction. With several, a sign from a roster that lags may be no news to one that is further on.
 - With five gateways, nearly all are neighbors. A chain of joiners that hide one another needs six or more, which the search cannot finish.
