@@ -109,9 +109,7 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	if ks.candidates.atNeighbor(k) || ks.leavesToOthers(k) {
 		return
 	}
-	if alone {
-		ks.port.DropSilentPath(k.Address, minKnock) // its relay is out of reach like everyone else, and each use would cost a test too
-	}
+	ks.port.DropSilentPath(k.Address, silentRelay) // each use of it costs the relay a datagram, and this gateway a test
 	m := ks.NewSync(0)
 	m.Nonce, m.At, m.Knock = k.challenge.Nonce, k.Address, true
 	ks.port.Begin()

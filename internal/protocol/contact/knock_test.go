@@ -56,7 +56,7 @@ func TestANoviceKeepsCallingASilentSeedUnlessItIsOneOfACrowd(t *testing.T) {
 	}
 }
 
-func TestALoneGatewayStopsKnockingThroughARelayThatIsSilent(t *testing.T) {
+func TestKnocksStopGoingThroughARelayThatIsSilent(t *testing.T) {
 	r, seed := repairtest.NewRig(own), coretest.Peer(900)
 	r.Contacts.Knocks.SetSeeds([]netip.AddrPort{seed.Address})
 	r.Port.Unwrap(repairtest.From(20), &wire.Relay{From: seed}, func(session.Sender) {})
@@ -67,7 +67,7 @@ func TestALoneGatewayStopsKnockingThroughARelayThatIsSilent(t *testing.T) {
 		sent := r.Take()
 		return len(repairtest.Only[*wire.Relay](sent)), len(repairtest.Only[*wire.Sync](sent))
 	}
-	if relayed, direct := knockFor(10 * time.Second); relayed == 0 || direct > 0 {
+	if relayed, direct := knockFor(30 * time.Second); relayed == 0 || direct > 0 {
 		t.Errorf("at first %d knocks are relayed, and %d direct", relayed, direct)
 	}
 	if relayed, direct := knockFor(time.Minute); relayed > 0 || direct == 0 {

@@ -12,6 +12,8 @@ const (
 	lostKnock = 2500 * time.Millisecond
 	minKnock  = 10 * time.Second
 	maxKnock  = 80 * time.Second
+	// A knock no longer goes through a relay that has brought nothing from its address for silentRelay.
+	silentRelay = 30 * time.Second
 	// Peers that were lost within lostTogether count as one outage.
 	lostTogether = 2 * time.Second
 	// seedKnock is the time between knocks that one seed gets from the whole fleet.
