@@ -91,10 +91,11 @@ A tree loses about a tenth of its deliveries, so each bulletin says when the nex
 | `rejoin`, one seed; `calm` sends 680 bytes a second | 56ad384 | Gossip now | Bulletins |
 |---|---|---|---|
 | At 4,000: bytes a second; first join p99 | 3,560; 4.8 s | 3,410; 4.8 s | 1,090; 5.1 s |
-| At 8,000 | | 5,010; 4.9 s | 1,180; 5.4 s |
+| At 8,000 | 5,090; 4.9 s | 5,010; 4.9 s | 1,180; 5.4 s |
 | At 4,000, eight times as fast | 4,270; 4.9 s | 4,280; 4.9 s | 2,250; 8.2 s |
 
-It takes 530 lines, for which the core has no room, and first joins are slower. It was not run at 60,000.
+Damaged p99 at 8,000 was 3.9, 5.5 and 0.9 s. The rise under gossip was not traced.
+The bulletins take 530 lines, for which the core has no room, and first joins are slower. It was not run at 60,000.
 
 ## A wrong guess
 
