@@ -126,7 +126,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || n.Slack() == 0 && !k.table.Slow(n.ID) && (!n.Lagging() || k.self.Lagging())) {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || n.Slack() == 0 && (!n.Lagging() || k.self.Lagging())) {
 			best.add(kinship, n.Pointer)
 		}
 	}
@@ -150,7 +150,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 			if !best.wants(kinship) && kinship.shared == s.enough {
 				break
 			}
-			if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) && (s.slowToo || !k.table.Slow(h.ID)) {
+			if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) {
 				best.add(kinship, k.table.Hints.Pointer(*h))
 				most = worst()
 			}

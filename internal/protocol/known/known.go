@@ -109,7 +109,7 @@ func (k Gateways) Holders(id skipplus.ID) iter.Seq[*overlay.Neighbor] {
 	return func(yield func(*overlay.Neighbor) bool) {
 		for _, h := range k.table.Hints.WithID(id) {
 			for _, n := range k.table.Neighbors {
-				if n.Slot == h.Holder && !n.Suspect(k.self.Now) && !k.table.Spares(n.ID) && !k.table.Slow(n.ID) && !yield(n) {
+				if n.Slot == h.Holder && !n.Suspect(k.self.Now) && !k.table.Spares(n.ID) && !yield(n) {
 					return
 				}
 			}

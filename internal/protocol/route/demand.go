@@ -21,29 +21,6 @@ const (
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
 )
 
-// NameStride sets a range's names apart. Each has its own collector.
-const NameStride = 0x9e3779b97f4a7c15
-
-// spreadOver names share the crowd for a silent feeder, none of whose members can say that it is crowded.
-const spreadOver = 8
-
-// isUnanswered reports whether a query hands over a silent feeder, under the name that its origin chose.
-func isUnanswered(q *wire.Query) bool { return q.Purpose == wire.List && q.Doubt && q.Weight == 0 }
-
-// weigh returns how many queries one counts for. The name of a silent feeder is spared from about 45 new ranges a second. Their retries
-// count for nothing: they are many where the members' links are narrow, and more collectors would only fill those.
-func (r *Router) weigh(q *wire.Query) float64 {
-	switch {
-	case !base.On("spread") || !isUnanswered(q) || r.Pacer.Slowed():
-		return float64(max(q.Weight, 1))
-	case q.Copy > 0:
-		return 0
-	case r.Detector.Doubting():
-		return spreadOver / 2 // the limit is halved too
-	}
-	return spreadOver
-}
-
 // demand measures the queries that end at this gateway.
 type demand struct {
 	// subject draws more of them than all others together, if any does. queries is its lead.
@@ -60,7 +37,7 @@ func (r *Router) count(q *wire.Query) {
 	case q.Way == wire.ByID:
 		return
 	case q.Subject == d.subject:
-		d.queries.Add(now, r.weigh(q))
+		d.queries.Add(now, float64(max(q.Weight, 1)))
 	case d.queries.LevelAt(now) < 1:
 		d.subject, d.queries = q.Subject, base.Rate{Level: 1, At: now}
 	default:
@@ -71,10 +48,10 @@ func (r *Router) count(q *wire.Query) {
 		most /= 2 // so that it stays spared, or since repair is about to take half
 	}
 	// A neighbor that gathers for a popular gateway is meant to get many.
-	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt && !(base.On("mute") && r.Table.IsNarrow(d.subject)) {
+	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
 		return
 	}
-	if r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 || base.On("mute") && r.Pacer.Slowed() {
+	if r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
 		return // the telling would hold up its answers for seconds, and its neighbors know that it is slow
 	}
 	d.sparedAt = now
@@ -84,14 +61,14 @@ func (r *Router) count(q *wire.Query) {
 
 // OnSpare takes in word of a popular id, and passes it to all who know of that id through this gateway.
 func (r *Router) OnSpare(m *wire.Spare) {
-	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward && !(base.On("nospare") && r.Pacer.Slowed()) {
+	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward {
 		r.tellNeighbors(&wire.Spare{Subject: m.Subject, Rest: m.Rest})
 	}
 }
 
 func (r *Router) tellNeighbors(m *wire.Spare) {
 	for _, n := range r.Table.Neighbors {
-		if n.ID != m.Subject && !n.Doubted() && !(base.On("nospare") && !m.Onward && slow(n)) {
+		if n.ID != m.Subject && !n.Doubted() {
 			r.Pacer.Post(pacer.Chores, n.Address, m)
 		}
 	}
@@ -109,7 +86,7 @@ func (r *Router) collectors(q *wire.Query, named int) uint8 {
 	// A single Open would pass for a crowd on a slow link.
 	rate := base.Rate{Level: r.demand.ranges.Level - maxNear/2, At: now}
 	most := crowdLoad
-	if r.Pacer.State() >= pacer.Full || base.On("crowd") && r.Pacer.Slowed() {
+	if r.Pacer.State() >= pacer.Full {
 		most = busyLoad
 	}
 	if rate.Share(now, r.Pacer.Takes(1))/rangeMemories < most {

@@ -3,7 +3,6 @@ package route
 import (
 	"math"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -14,7 +13,7 @@ func (r *Router) Launch(q *wire.Query) { r.launch(q, 0) }
 
 func (r *Router) launch(q *wire.Query, failures uint8) {
 	if q.Way == wire.ByKin && q.Purpose != wire.List && q.Copy%2 == 0 {
-		if subject, trusted := r.known.Find(q.Subject); trusted && r.goesStraight(q) {
+		if subject, trusted := r.known.Find(q.Subject); trusted && !q.Doubt && !r.Table.Spares(q.Subject) {
 			r.Forward(q, subject)
 			return
 		}
@@ -38,8 +37,6 @@ func (r *Router) firstHop(q *wire.Query) (wire.Pointer, bool) {
 	switch {
 	case q.Purpose == wire.List:
 		return r.known.Kin(subject, int(q.Copy)/2%known.MaxKin)
-	case base.On("hints") && r.Self.Budget > 2*base.DefaultBudget:
-		return r.known.Kin(subject, int(q.Copy)%known.MaxKin) // the cousins of most ids are the few at the edge of its views
 	case q.Copy%known.MaxKin == 0:
 		return r.known.Cousin(subject)
 	}

@@ -51,7 +51,6 @@ type Router struct {
 	receipts receipts
 	repeats  []queryKey
 	demand   demand
-	passing  passing
 	// kept are the queries that have ended here unanswered, until Kept hands them over.
 	kept []wire.Query
 	// introducedAt is when slow neighbors were last introduced to their kin.
@@ -124,16 +123,13 @@ func (r *Router) step(q *wire.Query, failures uint8) {
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	subject, trusted := r.known.Find(q.Subject)
 	held := r.Table.Neighbors.Find(q.Subject) != nil
-	if trusted && r.goesStraight(q) && (q.Way != wire.Last || !held) {
+	if trusted && !q.Doubt && !r.Table.Spares(q.Subject) && (q.Way != wire.Last || !held) {
 		r.Forward(q, subject) // nothing is gained by going around it, and a popular one would pay for the receipts
 		return
 	}
 	switch {
 	case held || q.Way == wire.Last || r.Tenure.Expects(q.Subject) || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
 		r.end(q)
-	case q.Purpose == wire.Locate && failures == 0 && r.gathers(q):
-		q.Way = wire.Help
-		r.keep(q)
 	case r.refer(q, failures), r.climb(q, failures):
 	default:
 		// This gateway is the best kin that runs. If closer kin have just died, it is not yet those who can deny.
@@ -147,11 +143,6 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		}
 		r.end(q)
 	}
-}
-
-// goesStraight reports whether a query may be sent to its subject by any gateway that knows the address.
-func (r *Router) goesStraight(q *wire.Query) bool {
-	return !q.Doubt && !r.Table.Spares(q.Subject) && (q.Purpose != wire.Locate || base.On("straight") || !r.Table.IsNarrow(q.Subject))
 }
 
 // end denies a query's subject, or keeps the query until that can be done or the subject has spoken.
@@ -175,15 +166,9 @@ func AgeFor(q *wire.Query) tenure.Age {
 // refer sends a query to a neighbor that holds its subject, and reports whether there is one.
 func (r *Router) refer(q *wire.Query, failures uint8) bool {
 	var best *overlay.Neighbor
-	holders, far := 0, q.Doubt && !r.Table.Spares(q.Subject) && !(base.On("anyholder") && q.Copy > 2)
+	holders, far := 0, q.Doubt && !r.Table.Spares(q.Subject)
 	for n := range r.known.Holders(q.Subject) {
 		if q.Passed&q.Mark(n.ID) != 0 {
-			continue
-		}
-		if base.On("quick") && best != nil && slow(best) != slow(n) {
-			if slow(best) {
-				best, holders = n, 1
-			}
 			continue
 		}
 		// The farthest from a silent gateway is likeliest to have outlived it. A popular one needs all its neighbors.
@@ -191,16 +176,11 @@ func (r *Router) refer(q *wire.Query, failures uint8) bool {
 			best = n
 		}
 	}
-	if base.On("shunslow") && best != nil && slow(best) && q.Copy < base.BriefTries && q.Hops <= 1 && (!q.Origin.IsValid() || r.climb(q, failures)) {
-		return q.Origin.IsValid()
-	}
 	if best != nil {
 		r.relay(q, wire.Last, best.Pointer, failures)
 	}
 	return best != nil
 }
-
-func slow(n *overlay.Neighbor) bool { return n.Slack() > 0 || n.Cost() > 3*base.UsualCost }
 
 // climb sends a query to closer kin of its subject, and reports whether any is known.
 func (r *Router) climb(q *wire.Query, failures uint8) bool {
@@ -218,9 +198,6 @@ func (r *Router) climb(q *wire.Query, failures uint8) bool {
 
 // toCollector takes a query to the best kin of its range's name, which leaves the work to a neighbor if that is far better placed.
 func (r *Router) toCollector(q *wire.Query, failures uint8) {
-	if base.On("spread") && isUnanswered(q) && r.Table.Spares(q.Subject) {
-		q.Subject, q.Weight = q.Subject+skipplus.ID(1+q.Ticket.Search%spreadOver)*NameStride, 1 // only once, so there is no loop
-	}
 	if r.climb(q, failures) {
 		return
 	}
@@ -232,7 +209,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	if n == nil && q.Range.Contains(r.Self.ID) {
 		n = r.farthestFrom(q.Range) // a member needs its budget for the calls
 	}
-	if n == nil || failures > 0 && (r.Self.Joined || !base.On("joined")) {
+	if n == nil || failures > 0 {
 		r.keep(q)
 		return
 	}
@@ -242,7 +219,7 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 // farthestFrom returns the neighbor in good standing that lies farthest outside a range, or nil.
 func (r *Router) farthestFrom(ids skipplus.Range) (farthest *overlay.Neighbor) {
 	for _, n := range r.Table.Neighbors {
-		if !ids.Contains(n.ID) && !n.Suspect(r.Self.Now) && !(base.On("joined") && n.Joining) && !r.Table.Slow(n.ID) && n.Slack() == 0 && (farthest == nil || skipplus.Distance(n.ID, ids.From) > skipplus.Distance(farthest.ID, ids.From)) {
+		if !ids.Contains(n.ID) && !n.Suspect(r.Self.Now) && n.Slack() == 0 && (farthest == nil || skipplus.Distance(n.ID, ids.From) > skipplus.Distance(farthest.ID, ids.From)) {
 			farthest = n
 		}
 	}

@@ -44,11 +44,8 @@ func (ss *Searches) pursue(s *search) base.Time {
 	if s.delegate.handedOver() {
 		return next
 	}
-	if rest := 3 * len(s.entries); !s.behind {
-		if base.On("rounds") && !s.dark && s.roundTrip < base.SlowRoundTrip && !ss.Pacer.Slowed() && ss.Pacer.State() == pacer.Clear {
-			rest = 7 * len(s.entries) / 4
-		}
-		next = min(next, ss.nextRound(s, max(ss.waits.callTakes(s)/2, ss.Pacer.Takes(rest))))
+	if !s.behind {
+		next = min(next, ss.nextRound(s, max(ss.waits.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
 	} else {
 		next = min(next, now+ss.Self.Round)
 	}
@@ -79,8 +76,6 @@ func (ss *Searches) pursue(s *search) base.Time {
 			continue
 		case !e.likely() && !e.opens && now < s.rosterAt:
 			next = min(next, s.rosterAt)
-		case e.tries == 0 && now < s.callsAt:
-			next = min(next, s.callsAt)
 		case !e.due(now):
 			next = min(next, e.dueAt)
 		case room <= 0:
@@ -125,29 +120,13 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
-	if base.On("fanout") && e.opens && e.tries == 0 && (s.role == origin || base.On("fanall") && s.role == helper) && s.lavish && !ss.Pacer.Slowed() && !e.likely() && e.share.From < e.share.To {
-		q.Spread, q.Share = true, e.share
-	}
 	called, patience := e.likely(), uint8(1)
-	if base.On("indirect") && purpose == wire.Locate && (s.indirect || ss.Table.Spares(e.ID) && e.ID != ss.Self.ID) && e.namedAt < s.roundAt {
-		called = false
-	}
-	if (base.On("gather") || base.On("gather2")) && s.role == helper && purpose == wire.Locate {
-		q.Weight = 1
-	}
-	if base.On("patient") && purpose == wire.Locate && (ss.Table.Spares(e.ID) || ss.Table.Slow(e.ID)) {
-		takes += ss.waits.callTakes(s) + ss.Table.Rest(e.ID)
-	}
 	if s.roundTrip > base.SlowRoundTrip {
 		patience++ // slow paths tend to lose more
 	}
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
-		q.Twice = (e.tries > 0 || s.callsAt > 0 && ss.Pacer.Afford(ss.Self.Budget*3/4)) && !s.dark && !(base.On("once") && s.roundTrip > 2*base.SlowRoundTrip && !ss.Pacer.Lossy())
+		q.Twice = e.tries > 0 && !s.dark
 		ss.Forward(q, e.Pointer)
-		if e.tries == 0 && s.lavish && purpose == wire.Locate && e.namedAt < s.began && base.On("hints") {
-			q.Copy = 1
-			ss.Launch(q) // the address may be stale
-		}
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries <= patience && !s.dark {
 			ss.waits.tried(&e.ask, ss.waits.callTakes(s))
@@ -156,9 +135,6 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A member that is looked up only because the roster names it is likely dead.
 	q.Doubt, q.Twice = e.tries > 0 || purpose == wire.Call, false
-	if base.On("noreceipt") && purpose == wire.Locate && !q.Doubt && !ss.Detector.InStorm() {
-		q.Careful = false
-	}
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last
@@ -170,11 +146,7 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 		ss.Self.Counters.Hedged += uint64(min(e.tries, 1))
 	default:
 		ss.Launch(q)
-		if base.On("onereceipt") && purpose == wire.Locate {
-			q.Careful = false
-		}
-		if q.Copy++; s.lavish && (purpose == wire.Locate && !base.On("single") || base.On("opentwice") && purpose == wire.Open) {
-			q.Spread = false
+		if q.Copy++; s.lavish && purpose == wire.Locate {
 			ss.Launch(q)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/route"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -18,7 +17,7 @@ const (
 	// leastShare is the fewest members of a long page that one neighbor is given.
 	leastShare = 64
 	// nameStride sets a range's names apart. Each has its own collector.
-	nameStride = route.NameStride
+	nameStride = 0x9e3779b97f4a7c15
 	// One hand-over in neighborEvery goes to a neighbor, in case only those reach this gateway.
 	neighborEvery = 4
 	// An origin with no more than earlyCovers has hardly begun.
@@ -36,7 +35,7 @@ func (ss *Searches) handOver(s *search) base.Time {
 	now, d := ss.Self.Now, &s.delegate
 	// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
 	unanswered := len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt
-	if unanswered && !(base.On("alone") && s.role == origin && s.lavish && s.dark && ss.Pacer.Cost() < 2*base.UsualCost) && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
+	if unanswered && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
 		d.collectors = 1
 	}
 	next := ss.askDelegate(s)
@@ -72,8 +71,7 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 	switch better := ss.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
 		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
-		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*nameStride, d.collectors == 1 || base.On("handcare") && s.lavish
-		q.Twice = base.On("handtwice") && s.lavish && d.tries == 0
+		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*nameStride, d.collectors == 1
 		ss.Launch(q)
 	case better != nil && d.tries < base.BriefTries && turn == 0:
 		ss.Forward(q, better.Pointer)
@@ -81,10 +79,6 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 		ss.Forward(q, ss.Table.Draw().Pointer)
 		d.on(nothingIsHeard)
 		ss.Self.Counters.Unheard++
-	}
-	if base.On("handsoon") && s.lavish && d.charge == crowded && d.tries == 0 {
-		ss.waits.tried(&d.ask, ss.waits.callTakes(s)+ss.waits.routeTakes(s))
-		return d.dueAt
 	}
 	ss.waits.tried(&d.ask, ss.waits.handOverTakes(s))
 	return d.dueAt

@@ -3,7 +3,6 @@ package search
 import (
 	"slices"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -20,37 +19,8 @@ func (s *search) planMore(ss *Searches) int {
 	for _, id := range ids {
 		s.enter(id)
 	}
-	every := openEvery
-	if base.On("fanout") && len(ids) <= 3*leastShare/2 {
-		every = 22
-		if base.On("three") {
-			every = 14
-		}
-	}
-	count := min(len(ids), s.limit)
-	stretches := max((count+every-1)/every, 2)
-	size := max((count+stretches-1)/stretches, 1)
-	if !base.On("fanout") {
-		size = min(max((count+1)/2, 1), openEvery)
-	}
-	for stretch := range slices.Chunk(ids, size) {
-		at := ss.Self.Random.IntN(len(stretch))
-		if base.On("ends") && len(ids) <= maxCollected && stretch[0] == ids[0] {
-			at /= 4
-		} else if base.On("ends") && len(ids) <= maxCollected && stretch[len(stretch)-1] == ids[len(ids)-1] {
-			at = len(stretch) - 1 - at/4
-		}
-		for i := 0; base.On("near") && i < len(stretch); i++ {
-			if id := stretch[(at+i)%len(stretch)]; len(ss.Table.Hints.WithID(id)) > 0 && id != ss.Self.ID {
-				at = (at + i) % len(stretch)
-				break
-			}
-		}
-		e := s.enter(stretch[at])
-		e.opens = true
-		if len(ids) <= min(3*leastShare/2, s.limit) {
-			e.share = skipplus.Range{From: stretch[0], To: stretch[len(stretch)-1]}
-		}
+	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
+		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
 	}
 	if len(ids) > longStretch && len(s.waiters) > 0 {
 		s.askAlongLine(ss, ids[0]) // if they begin in a dead district, its flank rules all of that out

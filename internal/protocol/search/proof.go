@@ -36,8 +36,6 @@ type entry struct {
 	denier wire.Pointer
 	// opens: it is asked at once, and for the addresses of the others.
 	opens bool
-	// share is what it is asked to call for this search.
-	share skipplus.Range
 	ask
 }
 

@@ -34,15 +34,11 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 		ss.Self.Trace(base.TraceOfReport(m))
 	}
 	s.heardAt, s.promised = now, m.Due.Duration()
-	if m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending && !m.Recent || m.Finding == wire.Result && len(m.Living) == 0) {
+	if m.Range.From == m.Range.To && s.purpose == wire.List && (m.Finding == wire.Pending || m.Finding == wire.Result && len(m.Living) == 0) {
 		s.meetDead(m, from, now)
 	}
 	switch m.Finding {
 	case wire.OwnWord:
-		s.indirect = from.ID != m.Living[0].ID
-		if base.On("hints") && s.role == origin && !s.indirect && m.Collectors == 0 && ss.asks(busyRate) {
-			ss.addresses.remember(m.Living[0], perDatagram*ss.Self.Budget)
-		}
 		ss.hearWord(s, m, at)
 	case wire.Result:
 		ss.hearResult(s, m, at)
@@ -62,10 +58,10 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 // meetDead notes that a member of a range is dead or in doubt, and who has denied it. An origin that has heard
 // no member yet leaves the rest to the collector, and any other looks them up at once.
 func (s *search) meetDead(m *wire.Report, from wire.Pointer, now base.Time) {
-	if i, known := s.search(m.Range.From); known && m.Finding == wire.Result && !base.On("nodenier") {
+	if i, known := s.search(m.Range.From); known && m.Finding == wire.Result {
 		s.entries[i].denier = from
 	}
-	if s.dark = true; (s.role == collector || base.On("dark")) && len(s.covers) == 0 {
+	if s.dark = true; s.role == collector && len(s.covers) == 0 {
 		s.rosterAt = min(s.rosterAt, now)
 	}
 }
@@ -103,9 +99,6 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	if e.opens && s.rosterAt > now {
 		s.rosterAt = now + 2*ss.waits.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
 	}
-	if e.opens && m.Due > 0 && s.callsAt == 0 {
-		s.callsAt = now + ss.Pacer.RoundTrip()*7/8
-	}
 	e.twin, e.opens = m.Twin, false
 	for _, other := range m.Near {
 		if !s.name(other, at) {
@@ -114,9 +107,6 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	}
 	s.keepAddresses(m.Silent)
 	s.takeCover(ss, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
-	if base.On("hole") && m.Recent && slices.ContainsFunc(s.within(m.Range), func(e entry) bool { return !e.likely() && s.want.Contains(e.ID) }) {
-		s.rosterAt = min(s.rosterAt, now) // no later word can settle those
-	}
 	ss.reviewCharge(s, m)
 }
 
@@ -218,7 +208,7 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 			}
 			continue
 		}
-		if !base.On("nohurry") && e.tries >= base.BriefTries && !e.heard(s.roundAt) {
+		if e.tries >= base.BriefTries && !e.heard(s.roundAt) {
 			ss.hurry(s)
 		}
 		if e.absentAt = max(e.absentAt, at); at >= e.askedAt {

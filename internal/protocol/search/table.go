@@ -21,7 +21,7 @@ func (t *table) Push(item any) {
 		t.byNumber, t.byTopic = map[uint32]*search{}, map[topic]*search{}
 	}
 	s.index, t.byTime, t.byNumber[s.number] = len(t.byTime), append(t.byTime, s), s
-	if s.role != origin || s.shared {
+	if s.role != origin {
 		t.byTopic[s.topic] = s
 	}
 }

@@ -33,17 +33,11 @@ func (w waits) tried(a *ask, takes base.Time) {
 	if a.tries >= base.BriefTries || w.Pacer.State() >= pacer.Full || w.Self.Lagging() {
 		takes = max(takes, w.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)), 2*base.Time(a.tries)*w.Self.SteadyLag())
 	}
-	if base.On("backoff") && a.tries >= 2 {
-		takes = max(takes, w.Self.Jitter(min((w.Self.Now-a.askedAt).Abs()/2, 2*slowRetry)))
-	}
 	a.tries, a.dueAt = a.tries%math.MaxInt8+1, w.Self.Now+takes+w.Pacer.Backlog()
 }
 
 // callTakes is how long nearly all calls take to be answered, and routeTakes a query that goes through the overlay.
 func (w waits) callTakes(s *search) base.Time {
-	if base.On("longcall") && s.roundTrip > base.SlowRoundTrip {
-		return max(w.ReplyTakes(), s.roundTrip*7/4)
-	}
 	return max(w.ReplyTakes(), s.roundTrip*5/4)
 }
 

@@ -16,12 +16,7 @@ type Standing struct {
 	Rested bool
 	// Merged: the sender was waiting to found a fleet when another turned up, and has been acknowledged by that.
 	Merged bool
-	// Slow has a bit for each gateway of the sender's view that queries should go around, and Narrow for each of those that could not take a crowd.
-	Slow, Narrow uint64
 }
-
-// FirstMark is the bit of a view's first gateway. Those past the 64th have none.
-const FirstMark uint64 = 1 << 63
 
 func (m *Standing) fields(c *codec) {
 	integer(c, &m.Roster, 4)
@@ -29,8 +24,6 @@ func (m *Standing) fields(c *codec) {
 	integer(c, &m.Unlisted, 1)
 	integer(c, &m.Unanswered, 1)
 	c.flags(&m.Blocked, &m.Rested, &m.Merged)
-	integer(c, &m.Slow, 8)
-	integer(c, &m.Narrow, 8)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
