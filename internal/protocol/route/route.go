@@ -130,6 +130,9 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 	switch {
 	case held || q.Way == wire.Last || r.Tenure.Expects(q.Subject) || r.Tenure.Judge(q.Subject, tenure.Settled) != tenure.Outside:
 		r.end(q)
+	case r.gathers(q) && failures == 0:
+		q.Way = wire.Help
+		r.keep(q)
 	case r.refer(q, failures), r.climb(q, failures):
 	default:
 		// This gateway is the best kin that runs. If closer kin have just died, it is not yet those who can deny.
@@ -143,6 +146,13 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		}
 		r.end(q)
 	}
+}
+
+// gathers reports whether this hop holds a retry for a popular id, and asks once for all that come, so that they do not all reach
+// its few keepers. A gatherer's own query has a weight and is never held, so no two wait for each other.
+func (r *Router) gathers(q *wire.Query) bool {
+	retry := q.Purpose == wire.Locate && q.Doubt && q.Origin.IsValid() && !q.Trace
+	return retry && q.Weight == 0 && r.Self.Joined && r.Table.Spares(q.Subject)
 }
 
 // end denies a query's subject, or keeps the query until that can be done or the subject has spoken.

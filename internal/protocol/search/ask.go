@@ -121,6 +121,12 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
 	called, patience := e.likely(), uint8(1)
+	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Spares(e.ID)) {
+		called = false // all who have once had its word would call it, and those are as many as its crowd
+	}
+	if purpose == wire.Locate && s.role == helper {
+		q.Weight = 1
+	}
 	if s.roundTrip > base.SlowRoundTrip {
 		patience++ // slow paths tend to lose more
 	}

@@ -39,6 +39,7 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	}
 	switch m.Finding {
 	case wire.OwnWord:
+		s.indirect = from.ID != m.Living[0].ID
 		ss.hearWord(s, m, at)
 	case wire.Result:
 		ss.hearResult(s, m, at)

@@ -7,10 +7,17 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/route"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// slowRetry is the time between tries once a few have failed, on any but a slow path.
-const slowRetry = time.Second
+const (
+	// slowRetry is the time between tries once a few have failed, on any but a slow path.
+	slowRetry = time.Second
+	// A keeper promises word within viewTakes if only a view vetoes, laggedVerdictTakes if its suspect is short of CPU, and else at most longestPromise.
+	viewTakes, laggedVerdictTakes, longestPromise = slowRetry / 4, 4 * slowRetry, 2 * slowRetry
+	// longestRest leaves a waiter several calls.
+	longestRest = 3 * slowRetry / 2
+)
 
 // ask is the one schedule on which anything is asked for again. Its zero value is due at once.
 type ask struct {
@@ -43,6 +50,15 @@ func (w waits) callTakes(s *search) base.Time {
 
 func (w waits) routeTakes(s *search) base.Time {
 	return w.callTakes(s) + min(5*w.Pacer.RoundTrip()/4, slowRetry)
+}
+
+// rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
+// so the load on its link grows neither with the crowd nor with retries.
+func (w waits) rest(id skipplus.ID) base.Time {
+	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Spares(id) {
+		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
+	}
+	return w.Table.Rest(id)
 }
 
 // helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.
