@@ -17,11 +17,12 @@ const (
 	lastSavePause   = time.Hour
 )
 
-// disk holds a gateway's remembered peers, its fleet's size and its roster.
+// disk holds a gateway's remembered peers, its fleet's size, its roster and its link's rate.
 type disk struct {
 	peers         []wire.Pointer
 	fleet         gateway.FleetMemory
 	roster        gateway.Roster
+	rate          int
 	saveAt, pause time.Duration
 }
 
@@ -38,7 +39,7 @@ func (d *disk) planSave(now time.Duration, random *rand.Rand) {
 func (n *Node) Save() {
 	n.disk.saveAt = never
 	if n.core != nil {
-		n.disk.roster = n.core.Roster()
+		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.MeasuredRate()
 	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers
@@ -48,9 +49,9 @@ func (n *Node) Save() {
 // Disk returns the peers last saved.
 func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 
-// SetDisk replaces the saved peers, and loses the fleet's size and the roster. Nil wipes the disk.
+// SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
-	n.disk.peers, n.disk.fleet, n.disk.roster = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}
+	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
 }
 
 // SetRoster replaces the saved roster by these ids, which are in order.

@@ -154,3 +154,21 @@ func TestAPathOfSecondsCostsABusyGatewayNoRate(t *testing.T) {
 		t.Errorf("%+v", estimate)
 	}
 }
+
+func TestARadioKnowsItsRateWhileIdleAndFromItsFirstDatagramAfterARestart(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 60)
+	radios := nodes[20:40]
+	for _, n := range radios {
+		setLink(n, slowRadio)
+	}
+	f.must(f.Converge(nodes))
+	for _, n := range radios[:10] {
+		n.Start()
+	}
+	for _, n := range nodes {
+		if share := n.Status().Link.Rate / (n.baseProfile.KbitS * 1000 / 8); share < 0.75 || share > 1.2 {
+			t.Errorf("on %.0f kbit/s, %v plans with %.2f of that", n.baseProfile.KbitS, n.ID(), share)
+		}
+	}
+}

@@ -19,6 +19,8 @@ const (
 	EventPeerLost
 	// EventRosterChanged: the roster is worth saving again.
 	EventRosterChanged
+	// EventRateChanged: so is the link's measured rate.
+	EventRateChanged
 )
 
 // Event is a change in a gateway's state.

@@ -153,7 +153,7 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 // routine reports whether a Sync is a first try, or the echo of one, on an edge that is in order.
 func routine(n *overlay.Neighbor, m *wire.Sync) bool {
 	asked := m.Nonce | m.Echo
-	return n.InOrder() && asked != 0 && asked&base.TryMask == 0
+	return n.InOrder() && !n.Lag.Restarted && asked != 0 && asked&base.TryMask == 0
 }
 
 // OnSync takes in a Sync. It returns the neighbor that sent it, if it is that neighbor's newest word.
@@ -176,6 +176,8 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	}
 	if m.Nonce != 0 {
 		n.Echo = m.Nonce
+		n.Lag.Asked(e.self.Now)
+		n.Lag.Restarted = from.Boot != n.Boot
 	}
 	if m.Knock && from.Boot == n.Boot {
 		return nil
@@ -189,7 +191,10 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	}
 	if from.Boot != n.Boot || from.Counter > n.Counter || from.Counter+reorderReach < n.Counter {
 		n.Boot, n.Counter = from.Boot, from.Counter
-		e.pacer.ReadSync(&n.Lag, m, from.Via.IsValid())
+		e.pacer.ReadSync(m)
+		if echoed {
+			n.Lag.Timed(n.RoundTrip())
+		}
 		if e.onNeighborSync(n, m, echoed); m.Suspected {
 			e.detector.Helpers.OnAccused(n, from, m)
 		}

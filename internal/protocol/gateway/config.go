@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -17,6 +18,7 @@ const (
 	MinBudget         = base.MinBudget
 	DefaultRoundBytes = base.DefaultRoundBytes
 	MaxBudget         = 65536
+	MaxRate           = pacer.MaxRate
 
 	DefaultTimeout = 3 * time.Second
 	MaxTimeout     = search.MaxTimeout
@@ -49,6 +51,8 @@ type Config struct {
 	ExpectGateways int
 	// Roster is what Gateway.Roster returned then.
 	Roster Roster
+	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.
+	MeasuredRate, StatedRate int
 	// Profile is returned, unread, with each found answer about this gateway.
 	Profile []byte
 	// Version names the build to those who inquire.

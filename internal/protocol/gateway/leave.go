@@ -76,7 +76,7 @@ func (g *Gateway) Left() bool { return g.farewell.begun && len(g.farewell.remain
 func (g *Gateway) sendGoodbyes() Time {
 	f, share := &g.farewell, pacer.Lookups
 	if f.power {
-		share = pacer.LastGasp
+		share = pacer.Burst
 	}
 	for ; len(f.remaining) > 0; f.remaining = f.remaining[1:] {
 		if !g.pacer.Admits(share) {

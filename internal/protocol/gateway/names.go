@@ -35,6 +35,7 @@ const (
 	EventNeighborRemoved = base.EventNeighborRemoved
 	EventPeerLost        = base.EventPeerLost
 	EventRosterChanged   = base.EventRosterChanged
+	EventRateChanged     = base.EventRateChanged
 
 	WarnIsolated           = base.WarnIsolated
 	WarnPartitioned        = base.WarnPartitioned

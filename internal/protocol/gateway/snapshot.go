@@ -13,6 +13,9 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 	return len(g.table.Neighbors), g.contacts.Len()
 }
 
+// MeasuredRate returns the link's rate for a later run's Config, or zero if it is not known.
+func (g *Gateway) MeasuredRate() int { return g.pacer.Gauge().Measured() }
+
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now Time) Status {
 	status := Status{

@@ -74,6 +74,7 @@ type rig struct {
 	// others is what those who share its uplink send, in bytes a second.
 	others   float64
 	quickest base.Time
+	trains   int
 	peers    []*peer
 	random   *rand.Rand
 	events   agenda.Queue[func()]
@@ -84,14 +85,16 @@ type rig struct {
 const (
 	rigPeers  = 30
 	rigPacket = 120
+	// By rigJoins each neighbor has been timed.
+	rigJoins = 5 * time.Second
 )
 
 // newRig returns a gateway that has been idle on its link for two minutes.
 func newRig(seed uint64, link channel) *rig {
 	r := &rig{quickest: MaxRoundTrip, up: link, down: link, random: rand.New(rand.NewPCG(seed, 1))}
 	r.Pacer = newPacer(1, func(_ netip.AddrPort, datagram []byte) { r.carry(&r.up, len(datagram), r.arrive) })
-	for range rigPeers {
-		r.peers = append(r.peers, &peer{Pacer: newPacer(2, nil), probeAt: base.Never})
+	for i := range base.Time(rigPeers) {
+		r.peers = append(r.peers, &peer{Pacer: newPacer(2, nil), probeAt: i * 100 * ms})
 	}
 	r.run(2 * time.Minute)
 	return r
@@ -110,7 +113,7 @@ func (r *rig) run(period base.Time) {
 		for r.events.Earliest() <= r.self.Now {
 			r.events.Pop().What()
 		}
-		if due(r.flood / rigPacket) {
+		for range r.arrivals(r.flood / rigPacket * step.Seconds()) {
 			r.carry(&r.down, rigPacket-packetOverhead, func() { r.MeterInbound(rigPacket - packetOverhead) })
 		}
 		if due(r.others / rigPacket) {
@@ -118,6 +121,9 @@ func (r *rig) run(period base.Time) {
 		}
 		if due(r.demand / rigPacket) {
 			r.Post(Queries, coretest.Peer(skipplus.ID(r.random.Uint32()|1)).Address, &wire.Suspect{IDs: slices.Repeat([]skipplus.ID{1}, 6)})
+		}
+		if r.self.Now > rigJoins && r.Gauge().BeginTrain() {
+			r.sendTrain()
 		}
 		if r.WantsSample() || due(1) {
 			if n := r.peers[r.random.IntN(rigPeers)]; !n.challenge.Open() {
@@ -151,20 +157,33 @@ func (r *rig) probe(n *peer) {
 	r.arrive = nil
 }
 
+func (r *rig) sendTrain() {
+	r.trains++
+	for _, n := range r.peers {
+		nonce := r.capacity.train.nextNonce()
+		r.arrive = func() { r.echo(n, wire.Sync{Nonce: nonce}, 0) }
+		if !r.Gauge().SendCar(&n.near, coretest.Peer(2).Address, wire.Sync{}) {
+			break
+		}
+	}
+	r.arrive = nil
+}
+
 func (r *rig) echo(n *peer, m wire.Sync, sentAt base.Time) {
 	const echoBytes, otherClock = 56, 12345 * ms
 	n.self.Now = r.self.Now + otherClock
-	n.ReadSync(&n.far, &m, false)
+	n.far.Asked(n.self.Now)
 	reply := wire.Sync{Neighbor: true, Echo: m.Nonce}
 	n.Stamp(&n.far, &reply)
 	r.carry(&r.down, echoBytes, func() {
 		r.MeterInbound(echoBytes)
-		r.ReadSync(&n.near, &reply, false)
+		r.ReadSync(&reply)
 		if n.challenge.Matches(m.Nonce) {
 			try, took := m.Nonce&base.TryMask, r.self.Now-sentAt
 			r.ObserveLoss(try)
 			r.Observe(took)
 			r.quickest = min(r.quickest, took)
+			n.near.Timed(took)
 			r.ObserveEcho(&n.challenge, uint8(try), took, r.quickest)
 			n.challenge, n.probeAt = base.Challenge{}, base.Never
 		}
@@ -177,3 +196,6 @@ func (r *rig) measure(period base.Time) (used, dropped float64) {
 	r.run(period)
 	return float64((r.up.sent-r.up.dropped)*rigPacket) / period.Seconds() / r.up.rate, float64(r.up.dropped) / float64(r.up.sent)
 }
+
+// arrivals draws a whole number with this mean.
+func (r *rig) arrivals(mean float64) int { return int(mean + 1 - r.random.Float64()) }

@@ -17,15 +17,15 @@ const (
 	SpareRepair
 	// Echoes are repair that is not paced.
 	Echoes
-	// LastGasp may take all that is left, unpaced: the power will not last for a turn.
-	LastGasp
+	// Burst may take all that is left, unpaced. It is for a last gasp, and for a train.
+	Burst
 	// Lookups are all that is not repair.
 	Lookups
 )
 
 // eighths of the budget that each share may fill. The two lanes stop short of
 // the whole, so that each finds room at once however busy the other is.
-var eighths = [...]int{ReservedRepair: 4, SpareRepair: 6, Echoes: 6, LastGasp: 8, Lookups: 7}
+var eighths = [...]int{ReservedRepair: 4, SpareRepair: 6, Echoes: 6, Burst: 8, Lookups: 7}
 
 const (
 	// packetOverhead is the size of the IP and UDP headers, for pacing.
@@ -143,7 +143,7 @@ func (g *gate) record(now base.Time, s Share, bytes int) {
 // pace charges a packet to the link. On a slow one that is the limit, and repair leaves a quarter of it to lookups.
 // On a shared one they may also use what was left over just before.
 func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow, shared bool) {
-	if slow {
+	if slow && s != Echoes { // those are not paced, and would shut the lookups out
 		from := now
 		if shared {
 			from -= sharedBurst
@@ -154,11 +154,6 @@ func (g *gate) pace(now base.Time, s Share, airTime base.Time, slow, shared bool
 	if s < Echoes {
 		g.idleAt = max(g.idleAt, now) + airTime
 	}
-}
-
-// pause holds all that is paced until a time, and repair goes first after it.
-func (g *gate) pause(until base.Time) {
-	g.idleAt, g.drainedAt = max(g.idleAt, until), max(g.drainedAt, until)+promptLag
 }
 
 func (g *gate) crowded(now base.Time) bool { return (now - g.crowdedAt).Abs() < 2*g.round }

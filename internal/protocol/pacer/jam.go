@@ -20,6 +20,7 @@ const (
 	jamRise, jamMemory = 0.12, 2 * time.Minute
 	// longestMemory is more than that takes from the lowest.
 	longestMemory = 6 * jamMemory
+	riseGap       = 400 * time.Millisecond
 	// Ceilings lie between these, in bytes a second. A link that needs a higher one needs none.
 	leastCeiling, freeCeiling = 1000, 32000
 )
@@ -29,8 +30,8 @@ const (
 // The ceiling outlasts the jam, since the channel is free only until all who share it have the same news again.
 type jam struct {
 	points float64
-	// slowPeers is the share of the last Syncs whose senders were slowed.
-	slowPeers float64
+	// fragilePeers is the share of the last Syncs whose senders were fragile.
+	fragilePeers float64
 	// ceiling is in bytes a second, or zero.
 	ceiling           float64
 	at, cutAt, roseAt base.Time
@@ -59,8 +60,8 @@ func (j *jam) age(now base.Time) {
 func (j *jam) echoed(now base.Time, points float64, prompt bool, out, in float64) {
 	j.age(now)
 	j.points += points - 1
-	// Late echoes with little loss, among neighbors that are not slowed, are weather.
-	clears := prompt && out > testedShare*j.ceiling || !prompt && !j.amongSlow()
+	// Late echoes with little loss, among neighbors that are not fragile, are weather.
+	clears := prompt && out > testedShare*j.ceiling || !prompt && !j.amongFragile()
 	switch {
 	case j.points >= jamPoints && out > j.limit(quietLoad)/2 && out > in/2:
 		// Most datagrams ask or answer, so what still arrives is about this gateway's part of the channel.
@@ -72,19 +73,19 @@ func (j *jam) echoed(now base.Time, points float64, prompt bool, out, in float64
 	j.age(now)
 }
 
-// hear notes whether a neighbor says that it is slowed.
-func (j *jam) hear(slowed bool) {
-	if !(j.slowPeers >= 0 && j.slowPeers <= 1) {
-		j.slowPeers = 0
+// hear notes whether a neighbor says that it is fragile.
+func (j *jam) hear(fragile bool) {
+	if !(j.fragilePeers >= 0 && j.fragilePeers <= 1) {
+		j.fragilePeers = 0
 	}
-	j.slowPeers -= j.slowPeers / 16
-	if slowed {
-		j.slowPeers += 1.0 / 16
+	j.fragilePeers -= j.fragilePeers / 16
+	if fragile {
+		j.fragilePeers += 1.0 / 16
 	}
 }
 
-// amongSlow tells a jam, which slows a gateway's nearest neighbors too, from weather, which seldom slows any.
-func (j *jam) amongSlow() bool { return j.slowPeers > 0.25 }
+// amongFragile tells a jam, which a gateway's nearest neighbors are in too, from weather, which seldom jams any.
+func (j *jam) amongFragile() bool { return j.fragilePeers > 0.25 }
 
 // limit returns a rate, or the ceiling if that is lower.
 func (j *jam) limit(rate float64) float64 {
@@ -102,7 +103,7 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 	took := cmp.Or(roundTrip, p.RoundTrip())
 	prompt := took < quickest+queueDepth/2
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }
-	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.fellAt) || prompt && since(p.fadedAt)) {
+	if since(p.jam.cutAt) || try > 0 && (since(p.capacity.train.leftAt+queueDepth) || prompt && since(p.fadedAt)) {
 		return // its tries are accounted for
 	}
 	in := load(&p.received, now)
@@ -115,12 +116,10 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 // lossPoints is what a lost try adds to a jam. The points mount once a try in lossPoints+1 is lost.
 func (p *Pacer) lossPoints() float64 {
 	switch {
-	case p.Slowed() && p.jam.amongSlow():
+	case p.Narrow() && p.jam.amongFragile():
 		return 3 // so weather is unlikely, and it is paced already
 	case !p.self.Joined:
 		return 2 // those who share a channel tend to start together
-	case p.capacity.slow():
-		return 1.4 // it is paced, but may have mistaken weather for a queue
 	}
 	return 0.8 // more than weather takes
 }

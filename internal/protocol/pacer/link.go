@@ -17,8 +17,8 @@ const (
 	testedShare = 0.6
 	// usedShare of a slow link is planned with, which leaves room for what is not paced.
 	usedShare = 0.9
-	// A slow link that has been busy for pauseEvery is left to drain. A queue that never empties could not be told from weather.
-	pauseEvery = 1200 * time.Millisecond
+	// A downlink is full when it delivers fullShare of its rate, and an uplink when it is given overrunShare.
+	fullShare, overrunShare = 0.9, 1.25
 	// A full link still delivers. One that brings nothing for fadeGap, while fadeSyncs go out, has faded.
 	fadeGap, fadeSyncs = 700 * time.Millisecond, 32
 )
@@ -43,6 +43,14 @@ func load(traffic *base.Rate, now base.Time) float64 {
 	return traffic.LevelAt(now) / base.RateMemory.Seconds()
 }
 
+// traffic is the load in the busier direction.
+func (p *Pacer) traffic() float64 {
+	return max(load(&p.sent, p.self.Now), load(&p.received, p.self.Now))
+}
+
+// inboundShare is how much of the link's rate is arriving.
+func (p *Pacer) inboundShare() float64 { return load(&p.received, p.self.Now) / p.capacity.rate() }
+
 // rate is what may be sent, in bytes a second.
 func (p *Pacer) rate() float64 {
 	if p.capacity.slow() {
@@ -51,15 +59,12 @@ func (p *Pacer) rate() float64 {
 	return p.jam.limit(p.capacity.rate())
 }
 
-// atLimit reports whether the gateway is sending enough to test the link's rate. Repair alone must be able to.
-func (p *Pacer) atLimit() bool { return load(&p.sent, p.self.Now) > p.capacity.rate()/2 }
-
-// pressure takes a downlink for full when it delivers nearly its rate, and an uplink when it is given well over that. A jammed link is full at any load.
+// pressure is 1 where the link is full, and a jammed one is at any load.
 func (p *Pacer) pressure() float64 {
 	if p.Jammed() {
 		return 1
 	}
-	return max(load(&p.received, p.self.Now)/0.9, load(&p.sent, p.self.Now)/1.25) / p.capacity.rate()
+	return max(p.inboundShare()/fullShare, load(&p.sent, p.self.Now)/p.capacity.rate()/overrunShare)
 }
 
 // Slowed reports whether the uplink carries less than the budget, and so sets the pace.

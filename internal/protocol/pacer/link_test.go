@@ -95,7 +95,7 @@ func TestADeepBufferSlowsTheSenderBeforeItDrops(t *testing.T) {
 
 func TestAFloodedDownlinkIsPressure(t *testing.T) {
 	onRigs(t, radio(128), func(t *testing.T, r *rig) {
-		if link := r.Link(); link.Pressure > 0.1 || r.State() != Clear || r.Budget() != base.DefaultBudget {
+		if link := r.Link(); link.Pressure > 0.1 || r.State() != Clear {
 			t.Errorf("idle: %+v", link)
 		}
 		r.flood = heavy
@@ -206,18 +206,61 @@ func TestWeatherIsNoJam(t *testing.T) {
 }
 
 // One try in three is what bad weather loses, and what a channel loses that is only a little too full.
-func TestTheSameLossIsAJamOnlyAmongSlowedNeighbors(t *testing.T) {
-	for _, slowed := range []bool{false, true} {
+func TestTheSameLossIsAJamOnlyAmongFragileNeighbors(t *testing.T) {
+	for _, fragile := range []bool{false, true} {
 		p := newPacer(1, nil)
-		p.self.Joined, p.jam.points, p.capacity.rung = true, 0, 3
+		p.self.Joined, p.jam.points, p.jam.ceiling, p.jam.cutAt, p.self.Now = true, 0, 8500, 0, jamLasts
 		for echo := range 60 {
 			p.self.Now += 100 * ms
 			p.sent.Add(p.self.Now, 800)
-			p.ReadSync(new(Edge), &wire.Sync{Neighbor: true, Slowed: slowed}, false)
+			p.ReadSync(&wire.Sync{Neighbor: true, Fragile: fragile})
 			p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, uint8(echo%2), 500*ms, 90*ms)
 		}
-		if p.Narrow() != slowed {
-			t.Errorf("neighbors slowed: %v; %+v", slowed, p.jam)
+		if p.Jammed() != fragile {
+			t.Errorf("neighbors fragile: %v; %+v", fragile, p.jam)
 		}
 	}
+}
+
+// A seed that thousands call has a full downlink. It owes them answers, and its uplink is free.
+func TestAFullDownlinkDoesNotSlowTheUplink(t *testing.T) {
+	for name, flood := range map[string]float64{"just full": 1100 * kbit, "overrun": 1500 * kbit, "far overrun": 4000 * kbit} {
+		t.Run(name, func(t *testing.T) {
+			onRigs(t, radio(1000), func(t *testing.T, r *rig) {
+				r.flood, r.demand = flood, heavy/2
+				for second := range 20 {
+					if r.run(time.Second); r.Slowed() {
+						t.Fatalf("after %d s: %+v", second, r.Link())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAnIdleLinkIsMeasuredWithAFewTrains(t *testing.T) {
+	for _, rate := range []float64{40, 64, 128, 256, 1000} {
+		for seed := range uint64(5) {
+			r := newRig(seed, jittery(radio(rate), 100*ms, 0.02))
+			r.run(time.Minute)
+			most := 8
+			if !r.Slowed() {
+				most = 1
+			}
+			if share := r.capacity.rate() / r.up.rate; share < sameShare || share > 1.2 || r.trains > most {
+				t.Errorf("%d trains show %.2f of %.0f kbit/s", r.trains, share, rate)
+			}
+		}
+	}
+}
+
+func TestAStatedRateIsKeptToAndNeverMeasured(t *testing.T) {
+	onRigs(t, radio(1000), func(t *testing.T, r *rig) {
+		r.up.rate, r.trains = 500*kbit, 0
+		r.Gauge().SetRate(500*kbit, 0)
+		r.demand = 2 * r.up.rate
+		if used, dropped := r.measure(10 * time.Second); used < 0.4 || dropped > 0 || r.trains > 0 || r.Link().Rate != usedShare*r.up.rate {
+			t.Errorf("it uses %.2f of the link, which drops %.2f, after %d trains: %+v", used, dropped, r.trains, r.Link())
+		}
+	})
 }

@@ -23,8 +23,8 @@ type Pacer struct {
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
 	unanswered uint8
 	fadedAt    base.Time
-	// sampledAt is when a probe was last asked for, and restedAt when the uplink last had time to drain.
-	sampledAt, restedAt base.Time
+	// sampledAt is when a probe was last asked for.
+	sampledAt base.Time
 
 	gate  gate
 	lanes [laneCount]outbox
@@ -37,9 +37,10 @@ func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
 		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
-		capacity:     newCapacity(float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()),
+		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
 		floodedUntil: self.Now,
 	}
+	p.capacity.start(self.Now, 0)
 	p.gate.spend(self.Now)
 	return p
 }
@@ -62,7 +63,7 @@ func (p *Pacer) Peak() int { return p.gate.peak }
 // Audit recounts the gate, and lets each estimate drift toward what it would be afresh.
 func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)
-	p.capacity.audit()
+	p.capacity.audit(p.self.Now)
 	p.fadedAt = min(p.fadedAt, p.self.Now)
 	p.jam.age(p.self.Now)
 	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.Soon)
@@ -83,12 +84,5 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	bytes := p.port.Emit(to, share != Lookups)
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
-	p.capacity.send(p.self.Now, bytes+packetOverhead)
-	if !p.capacity.slow() || !p.atLimit() {
-		p.restedAt = p.self.Now
-	} else if (p.self.Now - p.restedAt).Abs() > pauseEvery {
-		p.restedAt = p.self.Now
-		p.gate.pause(p.self.Now + queueDepth*5/4)
-	}
 	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed(), p.Narrow())
 }

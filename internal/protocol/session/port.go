@@ -189,6 +189,11 @@ func (p *Port) Put(message wire.Message) {
 	}
 }
 
+// PutPadded makes a message the only one of a datagram that is about so long.
+func (p *Port) PutPadded(message wire.Message, bytes int) {
+	p.payload = p.work.encoder.AppendPadded(p.payload, message, min(bytes-wire.SealBytes, MaxMessageBytes))
+}
+
 // Room returns how many bytes the datagram can still take.
 func (p *Port) Room() int { return MaxMessageBytes - len(p.payload) }
 

@@ -22,11 +22,19 @@ type Encoder struct {
 
 // Append adds a message to payload. Lists hold at most 255 items.
 func (e *Encoder) Append(payload []byte, message Message) []byte {
+	return e.AppendPadded(payload, message, 0)
+}
+
+// AppendPadded is Append for a message that is to take at least so many bytes, or one fewer. It is filled with zeros, which mean nothing.
+func (e *Encoder) AppendPadded(payload []byte, message Message, size int) []byte {
 	e.codec = codec{bytes: payload}
 	e.codec.message(message)
 	out, fieldsAt := e.codec.bytes, len(payload)+shortFrame
 	for len(out) > fieldsAt && out[len(out)-1] == 0 {
 		out = out[:len(out)-1]
+	}
+	if short := fieldsAt + size - MaxFrameBytes - len(out); short > 0 {
+		out = append(out, make([]byte, short)...)
 	}
 	length := len(out) - fieldsAt
 	if length >= longLength {

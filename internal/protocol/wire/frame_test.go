@@ -82,3 +82,14 @@ func TestAListIsCutToItsRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestPaddingChangesNoMessage(t *testing.T) {
+	const size = 400
+	for _, message := range samples() {
+		payload := new(Encoder).AppendPadded(nil, message, size)
+		got, rest, err := new(Decoder).Next(payload)
+		if err != nil || len(rest) > 0 || len(payload) < size || fmt.Sprintf("%+v", got) != fmt.Sprintf("%+v", message) {
+			t.Errorf("%+v in %d bytes reads as %+v, with %d left: %v", message, len(payload), got, len(rest), err)
+		}
+	}
+}

@@ -45,15 +45,16 @@ var spared = map[string]string{
 	"session.Port.brief":     scratch,
 	"session.Port.unread":    scratch,
 
-	"pacer.timing.floor":   setting,
-	"pacer.capacity.rates": setting,
-	"pacer.gate.round":     setting,
-	"pacer.gate.limit":     setting,
-	"pacer.gate.recent":    sent,
-	"pacer.gate.head":      sent,
-	"pacer.gate.total":     sent,
-	"pacer.gate.lookup":    sent,
-	"pacer.gate.peak":      reported,
+	"pacer.timing.floor":    setting,
+	"pacer.capacity.most":   setting,
+	"pacer.capacity.stated": setting,
+	"pacer.gate.round":      setting,
+	"pacer.gate.limit":      setting,
+	"pacer.gate.recent":     sent,
+	"pacer.gate.head":       sent,
+	"pacer.gate.total":      sent,
+	"pacer.gate.lookup":     sent,
+	"pacer.gate.peak":       reported,
 
 	"overlay.Table.lists":       scratch,
 	"overlay.Neighbor.Pointer":  link,
@@ -105,7 +106,6 @@ func init() {
 		"base.Self.warnings":          warnings,
 		"session.Port.header":         header,
 		"pacer.parcel.payload":        payload,
-		"pacer.capacity.chances":      oneGuess,
 		"overlay.Table.Neighbors":     links,
 		"overlay.Hints.Entries":       altered,
 		"overlay.addressBook.packed":  damaged,
@@ -175,12 +175,6 @@ func header(s Scrambler, v reflect.Value) {
 func payload(s Scrambler, v reflect.Value) {
 	message := anyOf[wire.Message](s, new(s.query()), &wire.Taken{Nonce: s.Uint32()})
 	v.SetBytes(new(wire.Encoder).Append(nil, message))
-}
-
-// oneGuess gives all the weight to one cell of a table, which is harder to recover from than noise.
-func oneGuess(s Scrambler, table reflect.Value) {
-	table.SetZero()
-	s.set(anyOf(s, entriesOf(anyOf(s, entriesOf(table)...))...))
 }
 
 // damaged now and then has a wrong byte, and is cut short.

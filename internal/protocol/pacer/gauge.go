@@ -1,0 +1,132 @@
+package pacer
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Gauge decides when the link is measured, and sends the trains. It has no state of its own.
+type Gauge struct {
+	pacer    *Pacer
+	self     *base.Self
+	port     *session.Port
+	capacity *capacity
+	gate     *gate
+}
+
+// Gauge returns the part of the pacer that measures the link.
+func (p *Pacer) Gauge() Gauge { return Gauge{p, p.self, p.port, &p.capacity, &p.gate} }
+
+// SetRate gives the link's rate by the operator's word and as an earlier run measured it. Either may be zero.
+func (g Gauge) SetRate(stated, remembered int) {
+	g.capacity.stated = float64(stated)
+	g.capacity.start(g.self.Now, float64(remembered))
+	if remembered > 0 {
+		g.capacity.gap = g.self.Jitter(recheckAfter)
+	}
+}
+
+// Measured returns the rate that is worth remembering, or zero.
+func (g Gauge) Measured() int { return int(g.capacity.measured) }
+
+// wantsTrain reports whether the rate is unknown, or may have changed.
+func (g Gauge) wantsTrain() bool {
+	c, now := g.capacity, g.self.Now
+	since, out := now-c.train.leftAt, load(&g.pacer.sent, now)
+	held := c.slow() && out > testedShare*c.rate()
+	if !held && !(out > quietLoad && g.troubled() && g.pacer.inboundShare() < fullShare) {
+		c.easyAt = now
+	}
+	switch strained := (now - c.easyAt).Abs() >= strainFor; {
+	case c.stated > 0 || g.self.Lag > 0:
+		return false
+	case strained && g.troubled():
+		return since >= min(c.gap, troubleGap)
+	case strained:
+		return since >= min(c.gap, heldGap)
+	}
+	return since >= c.gap && (c.measured == 0 || c.slow() && g.idle())
+}
+
+// troubled reports loss or delay that a full link could be the cause of.
+func (g Gauge) troubled() bool {
+	return g.pacer.Lossy() || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
+}
+
+// idle reports whether the link is so little used that a train would find it empty, and hold nothing up.
+func (g Gauge) idle() bool { return g.pacer.traffic() < quietLoad/4 }
+
+// BeginTrain reads the last train once it is due, and reports whether another is to leave now.
+func (g Gauge) BeginTrain() bool {
+	c, now := g.capacity, g.self.Now
+	if len(c.train.cars) > 0 {
+		if now >= c.train.dueAt {
+			g.readTrain()
+		}
+		return false
+	}
+	if c.leavesAt == base.Never && g.wantsTrain() {
+		g.board()
+	}
+	if now < c.leavesAt {
+		return false
+	}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now}
+	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
+	return true
+}
+
+// board holds the lookups until the link has drained. One that is paced has little in its queue. Repair waits only while nothing is known.
+func (g Gauge) board() {
+	c, now := g.capacity, g.self.Now
+	c.leavesAt = now + drainFor
+	switch {
+	case g.idle():
+		c.leavesAt = now
+	case c.slow() && !g.troubled():
+		c.leavesAt = max(now, g.gate.drainedAt)
+	case c.measured == 0:
+		g.gate.idleAt = c.leavesAt + g.self.Round/10
+	}
+	g.gate.drainedAt = max(g.gate.drainedAt, c.leavesAt+promptLag)
+}
+
+// TrainDueAt is when BeginTrain is next needed.
+func (g Gauge) TrainDueAt() base.Time {
+	if len(g.capacity.train.cars) > 0 {
+		return g.capacity.train.dueAt
+	}
+	return g.capacity.leavesAt
+}
+
+// SendCar sends a Sync to a neighbor as the train's next car. It reports false if the train is complete.
+// A knock asks for an echo and changes nothing at its receiver.
+func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
+	c, now := g.capacity, g.self.Now
+	if len(c.train.cars) == maxCars || c.train.bytes > overfill*c.rate()*queueDepth.Seconds() || !g.pacer.Admits(Burst) {
+		return false
+	}
+	knock.Nonce, knock.At, knock.Knock = c.train.nextNonce(), to, true
+	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor)
+	g.port.Begin()
+	g.port.Via(to)
+	g.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
+	g.pacer.Send(to, Burst)
+	if c.slow() { // what the link has dropped takes none of its time
+		g.gate.drainedAt = min(g.gate.drainedAt, now+queueDepth)
+		g.gate.idleAt = max(g.gate.idleAt, g.gate.drainedAt)
+	}
+	return true
+}
+
+func (g Gauge) readTrain() {
+	c := g.capacity
+	c.audit(g.self.Now)
+	if reading, ok := c.train.read(); ok && g.self.Lag == 0 && c.adopt(reading) {
+		g.self.Notice(base.Event{Kind: base.EventRateChanged})
+	}
+	c.train.cars, c.roundTrip = nil, g.pacer.RoundTrip()
+}
