@@ -28,6 +28,9 @@ const (
 	MaxRound = time.Second
 
 	maxNetworkBytes = 63
+
+	minLinkKbit, maxLinkKbit = 16, 10_000_000
+	bytesPerKbit             = 1000 / 8
 )
 
 // Config is a node's settings. The public package documents those that it shares.
@@ -46,6 +49,7 @@ type Config struct {
 	Logger    *slog.Logger
 
 	ExpectGateways int
+	LinkKbit       int
 	Picture        []skipplus.Range
 
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
@@ -73,6 +77,10 @@ func (c Config) core() (core gateway.Config, err error) {
 		Budget:  cmp.Or(c.Budget, gateway.DefaultBudget),
 
 		ExpectGateways: c.ExpectGateways,
+		StatedRate:     c.LinkKbit * bytesPerKbit,
+	}
+	if c.LinkKbit != 0 && (c.LinkKbit < minLinkKbit || c.LinkKbit > maxLinkKbit) {
+		return core, invalid.Errorf("the link's rate, %d kbit/s, is not from %d to %d: leave it out to have it measured", c.LinkKbit, minLinkKbit, maxLinkKbit)
 	}
 	if c.ExpectGateways < 0 || c.ExpectGateways > gateway.MaxFleet {
 		return core, invalid.Errorf("the expected number of gateways, %d, is not from 1 to %d: leave it out to have them counted", c.ExpectGateways, gateway.MaxFleet)

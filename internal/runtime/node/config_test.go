@@ -20,6 +20,7 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 		"all zeros":                       func(c *node.Config) { c.Keys = []wire.Key{{}} },
 		"no space at either end":          func(c *node.Config) { c.Network = "grid " },
 		"round 1ns":                       func(c *node.Config) { c.Round = time.Nanosecond },
+		"1 kbit/s, is not":                func(c *node.Config) { c.LinkKbit = 1 },
 		"budget 1 is":                     func(c *node.Config) { c.Budget = 1 },
 		`"7470" is not HOST:PORT`:         func(c *node.Config) { c.Listen = "7470" },
 		"not a number up to 65535":        func(c *node.Config) { c.Listen = "127.0.0.1:70000" },

@@ -37,6 +37,7 @@ const (
 	rosterFile
 	runsFile
 	outageFile
+	linkFile
 )
 
 // disk is a node's data folder.
@@ -49,10 +50,11 @@ type disk struct {
 	fleet atomic.Pointer[gateway.FleetMemory]
 
 	// These are under the node's mutex.
-	timer   *time.Timer
-	planned bool
-	pause   time.Duration
-	putOff  int
+	timer       *time.Timer
+	planned     bool
+	pause       time.Duration
+	putOff      int
+	rateNoticed bool
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu          sync.Mutex
@@ -60,19 +62,21 @@ type disk struct {
 	saved       []wire.Pointer
 	savedFleet  gateway.FleetMemory
 	savedRoster gateway.Roster
+	savedRate   int
 }
 
 // keepsake is what a core leaves for the next run.
 type keepsake struct {
 	peers  []wire.Pointer
 	roster gateway.Roster
+	rate   int
 	// last: the core has said goodbye.
 	last bool
 }
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
-	return keepsake{n.core.Remembered(), n.core.Roster(), n.closing || n.rejoin != nil}
+	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.MeasuredRate(), n.closing || n.rejoin != nil}
 }
 
 // openDisk puts what an earlier run has left into the core's settings.
@@ -108,7 +112,8 @@ func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	if err = n.disk.countRun(); err != nil {
 		n.log.Warn("cannot count this run", "error", err)
 	}
-	core.Remembered, core.Roster = peers, n.disk.savedRoster
+	n.disk.savedRate = folder.LoadRate()
+	core.Remembered, core.Roster, core.MeasuredRate = peers, n.disk.savedRoster, n.disk.savedRate
 	return nil
 }
 
@@ -138,8 +143,21 @@ func (n *Node) noticeFleet() {
 		return
 	}
 	d.fleet.Store(new(fleet))
-	if n.planSave(); d.planned {
-		d.timer.Reset(rand.N(firstSavePause))
+	n.saveSoon()
+}
+
+// noticeRate saves a run's first news of the link's rate soon. The rest waits with the peers, as it may never end.
+func (n *Node) noticeRate() {
+	if d := n.disk; d != nil && !d.rateNoticed {
+		d.rateNoticed = true
+		n.saveSoon()
+	}
+	n.planSave()
+}
+
+func (n *Node) saveSoon() {
+	if n.planSave(); n.disk.planned {
+		n.disk.timer.Reset(rand.N(firstSavePause))
 	}
 }
 
@@ -218,6 +236,9 @@ func (d *disk) save(network string, k keepsake) error {
 		}
 		if try(rosterFile, k.outdates(d.savedRoster), func() error { return folder.SaveRoster(network, k.roster) }) {
 			d.savedRoster, saved = k.roster, true
+		}
+		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {
+			d.savedRate, saved = k.rate, true
 		}
 		if saved {
 			d.saves.Add(1)

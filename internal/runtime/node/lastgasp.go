@@ -56,6 +56,7 @@ func (n *Node) startAgain() {
 	}
 	config := n.coreConfig
 	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
+	config.MeasuredRate = n.core.MeasuredRate()
 	n.startCore(config)
 }
 

@@ -126,6 +126,9 @@ func (n *Node) notice(event gateway.Event) {
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
 	case gateway.EventPeerLost:
 		n.logPeer(slog.LevelInfo, "neighbor stopped answering", event.Peer)
+	case gateway.EventRateChanged:
+		n.noticeRate()
+		return
 	case gateway.EventRosterChanged:
 		n.planSave()
 		return // It is no observation.

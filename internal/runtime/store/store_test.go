@@ -124,13 +124,14 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 	folder := openFolder(t, dir)
 	roster := gateway.Roster{Generation: 1}
 	roster.Known, _ = roster.Known.With(1, 2, 3)
-	if err := errors.Join(folder.Save(somePeers), folder.SaveFleet(gateway.FleetMemory{Size: 60000}), folder.SaveRuns(1), folder.SaveRoster("net", roster)); err != nil {
+	if err := errors.Join(folder.Save(somePeers), folder.SaveFleet(gateway.FleetMemory{Size: 60000}), folder.SaveRuns(1), folder.SaveRate(8000), folder.SaveRoster("net", roster)); err != nil {
 		t.Fatal(err)
 	}
 	for name, sound := range map[string]func() bool{
 		peersName:  func() bool { _, err := folder.Load(); return err == nil },
 		fleetName:  func() bool { _, err := folder.LoadFleet(); return err == nil },
 		rosterName: func() bool { _, err := folder.LoadRoster("net"); return err == nil },
+		linkName:   func() bool { return folder.LoadRate() != 0 },
 		runsName:   func() bool { return folder.LoadRuns() != 0 },
 	} {
 		path := filepath.Join(dir, name)

@@ -20,7 +20,7 @@ import (
 func (s *Settings) Node() (config node.Config, err error) {
 	config = node.Config{
 		Network: s.Network, Listen: s.Listen, Advertise: s.Advertise, Seeds: s.Seeds,
-		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget, ExpectGateways: s.ExpectGateways,
+		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget, LinkKbit: s.LinkKbit, ExpectGateways: s.ExpectGateways,
 		Profile: profile.Profile{Name: s.Name, Tags: s.Tags},
 	}
 	for _, name := range []string{"id", "key-file", "data", "network", "listen"} {

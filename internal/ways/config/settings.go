@@ -31,6 +31,7 @@ type Settings struct {
 	DataDir, KeyFile  string
 	Round             time.Duration
 	Budget            int
+	LinkKbit          int
 	ExpectGateways    int
 	Picture           []string
 
@@ -75,6 +76,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	flags.StringSliceVar(&s.Picture, "picture", nil, "`ID/BITS` to keep watched from the start, for the outage picture and its metric (repeatable)")
 	flags.DurationVar(&s.Round, "round", gateway.DefaultRound, "length of a round")
 	flags.IntVar(&s.Budget, "budget", gateway.DefaultBudget, "most datagrams sent in a round")
+	flags.IntVar(&s.LinkKbit, "link-kbit", 0, "`RATE` of the link each way, in kbit/s (default: measured)")
 
 	flags.StringVar(&s.Name, "name", "", "`NAME` to publish")
 	flags.StringSliceVar(&s.Ports, "port", nil, "`SERVICE=PORT` to publish, such as dnp3=20000 (repeatable)")
