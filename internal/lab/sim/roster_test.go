@@ -94,16 +94,23 @@ func TestASplitThatOutlastsAGenerationHealsWithNoShortRosterTrusted(t *testing.T
 	}
 }
 
+// The share varies from 70 to 96% with the seed, so it is taken over several.
 func TestMostRostersAreTrustedAsAFleetIsFounded(t *testing.T) {
 	t.Parallel()
-	f, nodes := newFleet(t, Settings{Seed: 1}, 400)
-	for i, n := range nodes {
-		n.Start(nodes[i/2].Address())
+	const seeds, size = 4, 400
+	trusted := 0
+	for seed := range uint64(seeds) {
+		f, nodes := newFleet(t, Settings{Seed: seed + 1}, size)
+		for i, n := range nodes {
+			n.Start(nodes[i/2].Address())
+		}
+		for _, n := range nodes {
+			f.mustJoin(n)
+		}
+		f.RunFor(time.Second)
+		trusted += len(trusting(nodes))
 	}
-	for _, n := range nodes {
-		f.mustJoin(n)
-	}
-	if f.RunFor(time.Second); len(trusting(nodes)) < len(nodes)*3/4 {
-		t.Errorf("only %d are, so ranges wait", len(trusting(nodes)))
+	if trusted < seeds*size*3/4 {
+		t.Errorf("only %d of %d are, so ranges wait", trusted, seeds*size)
 	}
 }
