@@ -109,6 +109,9 @@ func (ks *Knocks) knock(k *candidate, longest base.Time, share pacer.Share) {
 	if ks.candidates.atNeighbor(k) || ks.leavesToOthers(k) {
 		return
 	}
+	if k.lostAt == 0 && !k.alive && k.wait > firstKnock && k.wait < minKnock/2 {
+		ks.detector.Strangers.Seek(wire.Pointer{ID: ks.self.ID, Address: k.Address}) // a seed's id is not known, and this one vetoes nobody
+	}
 	ks.port.DropSilentPath(k.Address, silentRelay) // each use of it costs the relay a datagram, and this gateway a test
 	m := ks.NewSync(0)
 	m.Nonce, m.At, m.Knock = k.challenge.Nonce, k.Address, true

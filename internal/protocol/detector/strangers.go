@@ -2,6 +2,7 @@ package detector
 
 import (
 	"iter"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -11,7 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Strangers gives a trial to gateways that belong among the neighbors, and have gone unanswered without a verdict.
+// Strangers gives a trial to gateways that have gone unanswered without a verdict, and that belong among the neighbors or may be the only tie to a fleet.
 // Where there are few ways, such a one may be behind a block, with nobody left who holds it.
 type Strangers struct {
 	parts
@@ -38,6 +39,15 @@ func (s *Strangers) over(stranger stranger) bool {
 	return s.self.Now >= stranger.since+safety.Stranger(s.Ways().Detour())
 }
 
+// Found takes in word of a gateway through a helper, and reports whether it was sought. Its challenge then goes that way.
+func (s *Strangers) Found(address, helper netip.AddrPort) bool {
+	sought := slices.ContainsFunc(s.sought, func(stranger stranger) bool { return stranger.Address == address })
+	if sought {
+		s.port.LearnPath(address, helper)
+	}
+	return sought
+}
+
 // Sought yields those whose trial is not over.
 func (s *Strangers) Sought() iter.Seq[skipplus.ID] {
 	return func(yield func(skipplus.ID) bool) {
@@ -52,14 +62,14 @@ func (s *Strangers) Sought() iter.Seq[skipplus.ID] {
 // call asks the helpers about all of them at once, if that is due.
 func (s *Strangers) call(helpers *Helpers) {
 	now := s.self.Now
-	if len(s.sought) > 0 && !s.table.Anchored() {
-		s.postpone()
-		return
-	}
 	s.sought = slices.DeleteFunc(s.sought, func(stranger stranger) bool {
-		return s.over(stranger) || s.table.Neighbors.Find(stranger.ID) != nil
+		needless := stranger.since > s.calledAt && !s.Ways().Few() // a joiner has found its fleet to be large
+		return needless || s.table.Neighbors.Find(stranger.ID) != nil || s.table.Anchored() && s.over(stranger)
 	})
-	if len(s.sought) == 0 {
+	if len(s.sought) == 0 || !s.table.Anchored() {
+		for i := range s.sought {
+			s.sought[i].since = now // its trial waits until there is a fleet to call on
+		}
 		return
 	}
 	gap := peer.RecallGap(s.Ways().Detour())
@@ -72,16 +82,6 @@ func (s *Strangers) call(helpers *Helpers) {
 		helpers.ask(manyHelpers, s.Ways().Detour(), pointers)
 	}
 	s.self.RepairBy(s.calledAt + gap)
-}
-
-// postpone keeps the trials for when there is a fleet to call on. One that turns out to be large needs none.
-func (s *Strangers) postpone() {
-	if !s.Ways().Few() {
-		s.sought = nil
-	}
-	for i := range s.sought {
-		s.sought[i].since = s.self.Now
-	}
 }
 
 func (s *Strangers) audit() {

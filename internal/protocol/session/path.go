@@ -63,8 +63,8 @@ func (p *Port) addPath(to netip.AddrPort) *path {
 	return oldest
 }
 
-// learnPath has a peer answered by the way that its datagram came.
-func (p *Port) learnPath(to, via netip.AddrPort) {
+// LearnPath has a peer answered by the way that its datagram came.
+func (p *Port) LearnPath(to, via netip.AddrPort) {
 	w := p.pathTo(to)
 	if w == nil {
 		w = p.addPath(to)
@@ -131,7 +131,7 @@ func (p *Port) Unwrap(from *Sender, m *wire.Relay, read func(origin Sender)) {
 		return
 	}
 	if m.From.ID != p.self.ID {
-		p.learnPath(m.From.Address, from.Address)
+		p.LearnPath(m.From.Address, from.Address)
 	}
 	rest := p.unread
 	p.unread = m.Messages
