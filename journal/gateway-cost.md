@@ -46,11 +46,92 @@ A datagram costs its receiver about 100 µs, whatever it says. So only fewer dat
 | The same, with the link's times rounded to 2 ms | 0.419%, and it blurs the link. Not committed |
 | No timer for a request's context, one poll less a wake-up and fewer yields, together | 2,054 and 2,031 lookups, against 2,015 and 1,970. Not committed |
 | The receiver holds a datagram for both ends' links | Not built. It would save one wake-up in three, but the lab's datagrams would no longer be the product's |
-| Read the key file only if its time has changed | Not built. The check every 5 s is about 5% of a calm agent, and a copy that keeps the time would be missed |
 | A quicker start, or a cheaper stream of events for the lab | Not built. A start takes 8 ms, and the stream about 2% of a storm |
 
 The modeled link still doubles an agent's cost. With 200 agents on one core through `storm-front`, both builds kept every promise:
 8ef3dc8 at 0.46% of a core each with a median wait of 180 ms, and 94b615e at 0.38% with 101 ms. A full core batches its wake-ups, so the gain is least there.
+
+## The agent: how far from the floor
+
+We aimed at two thirds of 56ad384's CPU, calm and in a storm, and hoped for half. **The runtime alone misses that by far.**
+
+`fernlab cost` now has a storm, and measures with nothing of the lab's inside the agent: no modeled link, and no stream of events (caf80a2).
+A fifth of the line loses power, and returns half way through the window. `--center` keeps one agent's core full. `make floors` runs benchmarks of bare system calls first.
+A fleet's floor is one wake-up for each datagram and request that it had. So it judges the runtime, and says nothing of whether those datagrams were needed.
+
+On a quiet 32-core AMD EPYC virtual machine, with `--gateways 200 --window 15s`, as the median and range of three alternating runs:
+
+| µs of CPU | 56ad384 | 4e09756 | Ratio |
+|---|---|---|---|
+| Calm, a second | 594 (579-628) | 517 (492-540) | 0.87 |
+| In a storm | 2,231 (2,178-2,460) | 2,119 (2,042-2,144) | 0.95 |
+| Calm, with modeled links | 1,077 (1,025-1,080) | 1,027 (1,005-1,063) | 0.95 |
+| A center's lookup: HTTP | 87 (78-88) | 70 (64-72) | 0.81 |
+| In a batch | 27 (27-30) | 27 (26-28) | 1.00 |
+| DNS | 48 (46-53) | 39 (37-40) | 0.83 |
+
+The gain in HTTP includes the door's [keeping more clerks](clients.md). A second sitting, at 8c2bf49, had other work on its host for the first three of its six runs:
+
+| µs of CPU | Floor | 56ad384 | 8c2bf49 | Ratio of the builds |
+|---|---|---|---|---|
+| Calm, a second | 259 | 570 (512-632) | 467 (455-510) | 0.82 |
+| In a storm | 966 | 2,088 (2,082-2,327) | 1,997 (1,924-2,094) | 0.96, within the noise |
+| A center's lookup: HTTP | 11.9 | 89 (85-117) | 67 (64-85) | 0.76 |
+| In a batch | 5.5 | 27 (27-36) | 31 (27-34) | 1.13, within the noise |
+| DNS | 10.3 | 47 (45-54) | 39 (37-53) | 0.83, within the noise |
+
+The floor of a wake-up was 55 to 71 µs there at a calm agent's pace, and 39 to 50 at a storm's. On a busy machine it was 33 and 25, presumably since no processor had to be woken.
+So with these datagrams, two thirds of the storm's CPU would be only 1.4 times a thread that does nothing with them.
+
+### Where it goes
+
+On the busy machine a visit to the core costs about 110 µs, and a process in C that only passes a datagram on 33 to 47. No function of ours has 1% of the profile.
+After a sleep every line of code and data misses the cache, so the cost follows how many different lines a wake-up touches.
+
+| Share of the CPU, % | Calm | Storm |
+|---|---|---|
+| `sendto`, a third of which wakes the receiver's processor, as only loopback does | 19 | 24 |
+| The core and the cipher | 22 | 25 |
+| `epoll_pwait` and the switch to the process | 12 | 15 |
+| Go's scheduler | 8 | 9 |
+| The node and its transport | 9 | 10 |
+| HTTP and JSON | 10 | 3 |
+| Allocation and page faults | 6 | 5 |
+
+### What was kept
+
+- **A request has no Go timer** (aae7a00). A trace of system calls showed a stopped 3 s timeout waking the monitor thread all the same.
+  That then polled 25 times, since the network poller rounds to milliseconds and woke 3 ms later. The core keeps the deadline anyway.
+- **The check of the secrets rides on the node's turns,** and reads a file only if its inode, size or change time differ (aae7a00). A copy can keep the modification time, but not those.
+  Leaving the check out altogether saved 10 to 12% when calm and 6 to 8% in a storm, in two runs. The two changes together saved 6 to 8% on that busy machine, and took wake-ups from 6.6 to 5.2 a second. The first was not timed alone.
+- **DNS queries run on goroutines that last** (942ec6c). Growing a new stack for each was 12% of a center's profile.
+- **`fernlab play --real-links` leaves the modeled link out.** It takes three wake-ups for each datagram, and no cheaper way to hold one has been found. This has not been run on machines with real delay.
+
+### What did not pay
+
+Each ran side by side with the unchanged agent, on 60 gateways and a busy machine, once. Runs of one build differ by about 4%. Only the ballast was committed.
+
+| Idea | Calm; storm, against unchanged | Why not |
+|---|---|---|
+| Sleep in a raw `epoll_pwait`, past Go's scheduler, with a second processor for the rest | 1.37; 1.31 | The monitor thread never sleeps while a processor is held. With one processor, a last gasp would wait for the next datagram |
+| Skip the poll after a wake-up, and always read | 1.02; 0.98 | Nothing |
+| During repair, ignore the socket for 2 or 5 ms after two close wake-ups | 1.01; 1.01 | Half of a storm's wake-ups come within 5 ms of the last, but in twos and threes, and those are the cheap ones |
+| Fault the heap in at the start | 1.01; 1.02 | One profile, on two pinned cores, had blamed page faults for a fifth. Elsewhere they are 3% |
+| Huge pages for the heap; for the program; for both | 0.97; 1.05, and 0.95; 0.99, and 0.92; 0.99 | They take 2 MiB more, and few gateways have them |
+| A build guided by the core's profile | 1.05; 1.08 | |
+| A ballast, so that a center collects less often (942ec6c, removed in 34e74d1) | 68 µs a lookup with and without, in four alternating runs on a quiet machine | |
+| Gathering a center's requests for one turn of the core | Not built | The turn is 2% of a lookup, and queries in a large fleet seldom share a first hop |
+| Parsing, routing and JSON by hand for lookups | Not built | About a fifth of a center's lookup, for a second copy of the API's guards |
+
+### What is left is the protocol's
+
+CPU follows datagrams and timers. These counts are simulated, at 200 gateways, for each gateway and second.
+
+| Calm: 4.55 datagrams and 0.80 timers | In `storm`: 10.7 datagrams and 3.6 timers |
+|---|---|
+| A lookup is 6.8 datagrams, against a floor of 2.4. The second copy and what follows it are about 2.5, and receipts 1.4 | A death is 774 datagrams, against 83 |
+| 0.63 timers send a probe, which could go early when the gateway is awake anyway | 0.85 timers send nothing for a search, such as a keeper that looks again every 25 ms |
+| 0.12 are the audit, which could too | 0.24 are receipts that have come, and 0.20 a joiner that looks again every 50 ms |
 
 ## The simulator: problem
 

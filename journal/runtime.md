@@ -45,7 +45,7 @@ copying stacks: each firing starts a goroutine whose stack must grow deep inside
 The clocks won. Their cost is that a slow callback in one node delays others of the same process. What remains is
 flat: a third is system calls, and nothing else passes 5%.
 
-A lone agent has since left Go's timers altogether: see [what a gateway costs](gateway-cost.md).
+A lone agent has since left Go's timers altogether, for its requests too: see [what a gateway costs](gateway-cost.md).
 
 ## Lag
 

@@ -68,6 +68,41 @@ A feeder's gateways meet in one queue, which breaks their independence within a 
 of the rate would hide what matters, that a burst of one delays the others. Making the channel a hop of its own would
 halve every window. So its members live in one shard, and run in time order. Real gateways would need a queue across processes, so real runs refuse such a link.
 
+## Mass joins and cold starts
+
+`rejoin`, `black-start` and `fernlab scaling` did not finish at 60,000. Their cost grew with the square of the fleet, and nearly all of that was the [roster](roster.md).
+The test of a pure speed-up is that a run's record, or a chaos run's log, keeps its hash. All figures are from a 32-core AMD EPYC virtual machine that others kept full, where runs differ by 10%. Pairs ran side by side.
+
+| Change | Gain by itself |
+|---|---|
+| The rule skips a hint with one comparison, the census bisects without branches, and the pacer divides nothing for an empty lane (bf13f40) | 11% of 100 chaos runs, 8% of `storm` and 10% of `start-line` at 600. The parts were not timed apart |
+| A roster looks for a piece's like only if it may have one, and drops old news in one pass (3a939eb) | 20% of a cold start at 8,000, and 5% at 2,500 |
+| The fleet's size by `Exp`, which is in assembly, and not `Exp2` (5eec7de) | 2% of 60 chaos runs. The last bit may differ, though no log of 20 did |
+| Exactness and counters are checked on all workers (7899ff6) | Not timed. Each pass takes a status from every gateway, and ran on one core |
+| Prefetching the next three gateways' memory, in assembly (09eff4c, removed in 4e09756) | 2 to 8% at 3,000 and 8,000. Reaching into the core for its neighbors gave 10 to 17%. Not worth either |
+| A build guided by a profile of chaos runs | None, although those fit the cache |
+| Integers coded a word at a time | None, and it wrote past the end of a message. Not committed |
+
+**They still grow faster than n log n,** because the protocol's traffic does. CPU-seconds, one run each, on five cores:
+
+| | 2,000 | 2,500 | 8,000 | 16,000 | At 60,000, by extrapolation |
+|---|---|---|---|---|---|
+| `rejoin` (4e09756; 34e74d1 at 16,000) | 64 | | 536 | 1,499 | 11,000 |
+| `black-start` (likewise) | 81 | | 544 | 1,482 | 10,000 |
+| `scaling start-line` (3a939eb) | | 48 | 391 | 848 | 4,000 |
+| `scaling start-in-star` (3a939eb; 8c2bf49 at 16,000) | | 48 | 362 | 1,788 | 25,000 |
+
+About 2% of the first two runs on one core: the checker, the record and three passes over the trace. That suggests 8 to 14 minutes each on 32 cores.
+All of `fernlab scaling` would take about 125,000 CPU-seconds, which is over an hour. The star at 16,000 took 11 GiB, which is more than twice the estimate by which trials are admitted.
+
+| What is left | Size |
+|---|---|
+| News of a joiner goes to each gateway many times, and rosters that are only a moment apart pull from each other | 11,600 of a join's 14,500 datagrams in `rejoin` at 2,000 |
+| Gateways that have no fleet yet gossip ids, so each holds a roster unlike any other | With no gossip until a gateway or a neighbor is acknowledged, `start-line` at 8,000 took 220 CPU-seconds for 391, and 1.4 GiB for 2.1, and was exact in 5.0 s for 5.8. Its safety was not looked into, and it is not committed |
+| Timers that only look again | `black-start` at 16,000 has 56 million timers for 60 million datagrams. Searches are a sixth of its profile at 8,000. A joiner's review of all its hints every 50 ms is 11% of `calm`, through the warm-up |
+
+A chaos run takes 0.15 to 0.3 s, and one of `--vary walls` 0.06 s. Its profile is flat: searches are a seventh, the cipher a tenth, the warm-up a twelfth and the checker 2%.
+
 ## Warm-up
 
 - **Introduce the true neighbors** (the last commit with it is ad98675), or **plant them**. Hearsay
