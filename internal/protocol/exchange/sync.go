@@ -93,7 +93,7 @@ func (e *Exchange) EchoUnpaced() {
 	}
 	for _, n := range e.table.Neighbors {
 		// In a jam they all try that often, and an echo for each try would keep it up.
-		rested := !e.pacer.Jammed() || !n.Lag.Recent(e.self.Now, jammedEchoGap)
+		rested := e.pacer.State() < pacer.Jammed || !n.Lag.Recent(e.self.Now, jammedEchoGap)
 		if n.Echo&base.TryMask >= base.BriefTries && rested && e.pacer.Admits(pacer.Echoes) {
 			e.sendSync(n, pacer.Echoes)
 		}

@@ -123,14 +123,3 @@ func (p *Pacer) lossPoints() float64 {
 	}
 	return 0.8 // more than weather takes
 }
-
-// Jammed reports whether the link is losing so much behind a queue that all who use it must hold back.
-func (p *Pacer) Jammed() bool { return p.jam.full(p.self.Now) }
-
-// Narrow reports whether a jam has left a ceiling on what is sent.
-func (p *Pacer) Narrow() bool { return p.jam.ceiling > 0 }
-
-// Fragile reports whether the link is narrow, or may be about to prove so.
-func (p *Pacer) Fragile() bool {
-	return p.Narrow() || p.jam.points > jamPoints/2 && p.RoundTrip() > base.SlowRoundTrip
-}

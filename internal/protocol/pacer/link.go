@@ -34,7 +34,7 @@ type Link struct {
 	Pressure float64
 }
 
-// Link returns the estimates of the link. The other methods of this file are readings of them.
+// Link returns the estimates of the link.
 func (p *Pacer) Link() Link {
 	return Link{Rate: p.rate(), RoundTrip: p.RoundTrip(), Loss: p.loss, Pressure: p.pressure()}
 }
@@ -61,14 +61,11 @@ func (p *Pacer) rate() float64 {
 
 // pressure is 1 where the link is full, and a jammed one is at any load.
 func (p *Pacer) pressure() float64 {
-	if p.Jammed() {
+	if p.jam.full(p.self.Now) {
 		return 1
 	}
 	return max(p.inboundShare()/fullShare, load(&p.sent, p.self.Now)/p.capacity.rate()/overrunShare)
 }
-
-// Slowed reports whether the uplink carries less than the budget, and so sets the pace.
-func (p *Pacer) Slowed() bool { return p.capacity.slow() || p.Narrow() }
 
 // AirTime is how long the uplink takes over so many bytes.
 func (p *Pacer) AirTime(bytes int) base.Time {
@@ -95,9 +92,6 @@ func (p *Pacer) MeterInbound(bytes int) (full bool) {
 
 // NoteFlood notes that the link is full, in either direction.
 func (p *Pacer) NoteFlood() { p.floodedUntil = p.self.Now + time.Second }
-
-// Flooded reports whether the link was full within the last second.
-func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
 
 // WokeLate discounts what was measured while this gateway was not listening.
 func (p *Pacer) WokeLate(late base.Time) {

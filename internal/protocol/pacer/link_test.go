@@ -181,8 +181,8 @@ func TestAJammedChannelIsLeftToClear(t *testing.T) {
 			t.Errorf("jammed, it plans with %.0f kbit/s", rate/kbit)
 		}
 		r.demand, r.others = 0, 0
-		if r.run(time.Minute); r.Jammed() || !r.Fragile() {
-			t.Errorf("a quiet minute later: jammed %v, fragile %v", r.Jammed(), r.Fragile())
+		if r.run(time.Minute); r.State() == Jammed || !r.Fragile() {
+			t.Errorf("a quiet minute later: state %v, fragile %v", r.State(), r.Fragile())
 		}
 		r.demand, r.up.rate = heavy, 1000*kbit
 		r.run(30 * time.Second)
@@ -216,7 +216,7 @@ func TestTheSameLossIsAJamOnlyAmongFragileNeighbors(t *testing.T) {
 			p.ReadSync(&wire.Sync{Neighbor: true, Fragile: fragile})
 			p.ObserveEcho(&base.Challenge{FirstAt: p.self.Now}, uint8(echo%2), 500*ms, 90*ms)
 		}
-		if p.Jammed() != fragile {
+		if (p.State() == Jammed) != fragile {
 			t.Errorf("neighbors fragile: %v; %+v", fragile, p.jam)
 		}
 	}

@@ -17,13 +17,17 @@ const (
 	Jammed
 )
 
-// feederSize is about how many gateways a feeder has.
-const feederSize = 32
+const (
+	// feederSize is about how many gateways a feeder has.
+	feederSize = 32
+	// Field links lose less than weatherLoss even for a while, and no link loses overflowLoss unless its queue overflows.
+	weatherLoss, overflowLoss = 0.12, 0.25
+)
 
 // State returns the reading of link and processor.
 func (p *Pacer) State() State {
 	switch {
-	case p.Jammed():
+	case p.jam.full(p.self.Now):
 		return Jammed
 	case p.Flooded() || p.Waiting(Queries) > 0 && p.Waiting(Queries) >= p.depth(Queries) || p.self.SteadyLag() > base.SlowRoundTrip:
 		return Full
@@ -32,6 +36,26 @@ func (p *Pacer) State() State {
 	}
 	return Clear
 }
+
+// Flooded reports whether the link itself was full within the last second. Only that excuses silence.
+func (p *Pacer) Flooded() bool { return p.self.Now < p.floodedUntil }
+
+// Slowed reports whether the uplink carries less than the budget, and so sets the pace.
+func (p *Pacer) Slowed() bool { return p.capacity.slow() || p.Narrow() }
+
+// Narrow reports whether a jam has left a ceiling on what is sent.
+func (p *Pacer) Narrow() bool { return p.jam.ceiling > 0 }
+
+// Fragile reports whether the link is narrow, or may be about to prove so.
+func (p *Pacer) Fragile() bool {
+	return p.Narrow() || p.jam.points > jamPoints/2 && p.RoundTrip() > base.SlowRoundTrip
+}
+
+// Lossy reports so much loss that a second copy does better than any retry.
+func (p *Pacer) Lossy() bool { return p.loss >= weatherLoss }
+
+// Overflowing reports more loss than weather explains.
+func (p *Pacer) Overflowing() bool { return p.loss > overflowLoss }
 
 // Afford reports whether so many small datagrams that are not needed, such as second copies, would hold up nothing that is.
 func (p *Pacer) Afford(datagrams int) bool {

@@ -278,7 +278,7 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
 	if q.Purpose == wire.Introduce {
 		lane = pacer.Notices // the queries for its subject must not crowd it out
 	}
-	sent.To, sent.Twice = to, q.Twice || r.Replier.Lossy()
+	sent.To, sent.Twice = to, q.Twice || r.Pacer.Lossy()
 	if q.Origin.IsValid() {
 		r.Self.Counters.Forwarded++
 		if to.ID != q.Subject && q.Hops > 0 {
