@@ -41,11 +41,12 @@ func (s *Strangers) over(stranger stranger) bool {
 
 // Found takes in word of a gateway through a helper, and reports whether it was sought. Its challenge then goes that way.
 func (s *Strangers) Found(address, helper netip.AddrPort) bool {
-	sought := slices.ContainsFunc(s.sought, func(stranger stranger) bool { return stranger.Address == address })
-	if sought {
+	i := slices.IndexFunc(s.sought, func(stranger stranger) bool { return stranger.Address == address })
+	if i >= 0 {
+		s.sought = slices.Delete(s.sought, i, i+1)
 		s.port.LearnPath(address, helper)
 	}
-	return sought
+	return i >= 0
 }
 
 // Sought yields those whose trial is not over.
