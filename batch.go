@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
 
@@ -82,13 +82,13 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 
 type reply struct {
 	request batch.Request
-	answer  *gateway.Answer
+	answer  *search.Answer
 }
 
 func (g *Gateway) startAll(requests []batch.Request, timeout time.Duration, replies chan<- reply) {
 	for _, request := range requests {
-		done := func(answer gateway.Answer) { replies <- reply{request, &answer} }
-		g.node().Lookup(gateway.LookupRequest{ID: request.ID, Timeout: timeout}, done)
+		done := func(answer search.Answer) { replies <- reply{request, &answer} }
+		g.node().Lookup(search.LookupRequest{ID: request.ID, Timeout: timeout}, done)
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -31,7 +33,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	if err != nil && !errors.Is(err, ErrConflict) {
 		return Condition{Caveats: found.Caveats}, err
 	}
-	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
+	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
 		g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
 	})
 	if err != nil {
@@ -44,7 +46,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
 	}
 	for i, trouble := range far.Troubles {
-		condition.Warnings[i] = explain(gateway.Warning{Code: gateway.WarningCode(trouble.Code), Peer: trouble.Peer})
+		condition.Warnings[i] = explain(base.Warning{Code: base.WarningCode(trouble.Code), Peer: trouble.Peer})
 	}
 	for i, fingerprint := range far.Keys {
 		condition.Keys[i] = wire.FormatFingerprint(fingerprint)

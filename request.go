@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
@@ -104,23 +105,23 @@ func (g *Gateway) Lookup(ctx context.Context, id ID) (Found, error) { return g.l
 func (g *Gateway) Trace(ctx context.Context, id ID) (Found, error) { return g.lookup(ctx, id, true) }
 
 func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) {
-	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
-		g.node().Lookup(gateway.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
+	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
+		g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
 	})
 	found := foundOf(answer)
 	return found, cmp.Or(err, found.Contested())
 }
 
-func foundOf(answer gateway.Answer) Found {
+func foundOf(answer search.Answer) Found {
 	found := Found{Path: answer.Path, Caveats: caveatsOf(answer)}
-	if answer.Outcome == gateway.Found {
+	if answer.Outcome == search.Found {
 		found.Gateway = Record{Peer: Peer(answer.Gateway), Profile: Profile(profile.Decode(answer.Profile))}
 		found.Hops = answer.Hops
 	}
 	return found
 }
 
-func caveatsOf(answer gateway.Answer) Caveats {
+func caveatsOf(answer search.Answer) Caveats {
 	return Caveats{Silent: appendPeers(nil, answer.Silent), Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned}
 }
 
@@ -143,8 +144,8 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 	case limit == 0:
 		limit = DefaultLimit
 	}
-	answer, err := await(ctx, func(timeout time.Duration, done func(gateway.Answer)) {
-		g.node().Range(gateway.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
+	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
+		g.node().Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
@@ -161,17 +162,17 @@ func checkRange(r Range) error {
 }
 
 // await starts a request, waits for its answer, and turns the outcome into an error.
-func await(ctx context.Context, start func(time.Duration, func(gateway.Answer))) (gateway.Answer, error) {
-	answer := gateway.Answer{Outcome: gateway.Retry, Reason: gateway.ReasonTimeout}
+func await(ctx context.Context, start func(time.Duration, func(search.Answer))) (search.Answer, error) {
+	answer := search.Answer{Outcome: search.Retry, Reason: search.ReasonTimeout}
 	if ctx.Err() == nil {
-		answers := make(chan gateway.Answer, 1)
-		start(timeoutOf(ctx), func(a gateway.Answer) { answers <- a })
+		answers := make(chan search.Answer, 1)
+		start(timeoutOf(ctx), func(a search.Answer) { answers <- a })
 		select {
 		case answer = <-answers:
 		case <-deadline.Canceled(ctx): // The core answers in time.
 		}
 	}
-	if answer.Outcome == gateway.Retry && errors.Is(ctx.Err(), context.Canceled) {
+	if answer.Outcome == search.Retry && errors.Is(ctx.Err(), context.Canceled) {
 		return answer, ctx.Err()
 	}
 	return answer, errorOf(answer)
@@ -180,16 +181,16 @@ func await(ctx context.Context, start func(time.Duration, func(gateway.Answer)))
 // ended returns nil while a context lasts. A deadline that has passed is a retry, as in the core.
 func ended(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return errorOf(gateway.Answer{Reason: gateway.ReasonTimeout})
+		return errorOf(search.Answer{Reason: search.ReasonTimeout})
 	}
 	return ctx.Err()
 }
 
-func errorOf(answer gateway.Answer) error {
+func errorOf(answer search.Answer) error {
 	switch answer.Outcome {
-	case gateway.NotFound:
+	case search.NotFound:
 		return ErrNotFound
-	case gateway.Retry:
+	case search.Retry:
 		return &RetryError{Reason: string(answer.Reason), After: retryAfter}
 	default:
 		return nil

@@ -3,7 +3,7 @@ package fernmoor
 import (
 	"net/netip"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
@@ -19,45 +19,45 @@ type Warning struct {
 	NextStep    string `json:"next_step"`
 }
 
-func explain(w gateway.Warning) Warning {
+func explain(w base.Warning) Warning {
 	peer := "another gateway"
 	if w.Peer.IsValid() {
 		peer = "the gateway at " + w.Peer.String()
 	}
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
-	case gateway.WarnIsolated:
+	case base.WarnIsolated:
 		warning.Explanation = "No other gateway answers this one, so it can neither find nor be found."
 		warning.NextStep = "Check the link, that UDP can come in as well as go out, " +
 			"and that the seeds, network name and key match the fleet's. It keeps trying by itself."
-	case gateway.WarnPartitioned:
+	case base.WarnPartitioned:
 		warning.Explanation = "This gateway reaches less than half of its fleet, or is new and has not heard from most of its seeds. It is cut off, or most of the fleet is down. " +
 			"Its not-found and its lists hold only for its own side."
 		warning.NextStep = "Check the links that lead from this site to the rest, and ask a gateway elsewhere before taking any for dark. It rejoins by itself. " +
 			"If the fleet has really shrunk or its seeds were retired, correct expect_gateways or seed."
-	case gateway.WarnWrongKey:
+	case base.WarnWrongKey:
 		warning.Explanation = "This gateway cannot read " + peer + ", which uses a key that is not in this one's key file."
 		warning.NextStep = "Check both key files against the fleet's current one, and replace whichever is out of date. No restart is needed. " +
 			"Never take a key from the other gateway: it may be a retired one."
-	case gateway.WarnRetiredKey:
+	case base.WarnRetiredKey:
 		warning.Explanation = "This gateway refuses " + peer + ", which still uses a key that has been retired."
 		warning.NextStep = "If that gateway is yours, give it the current key file. If it was lost or stolen, it is locked out, and nothing more needs doing here. Keep the old key retired."
-	case gateway.WarnOtherVersion:
+	case base.WarnOtherVersion:
 		warning.Explanation = "This gateway cannot talk to " + peer + ", which speaks another wire version. Each version sees only its own part of the fleet."
 		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
-	case gateway.WarnDuplicateID:
+	case base.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
 		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key."
-	case gateway.WarnUnreachableAddress:
+	case base.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach the address that it advertises, so its join is not acknowledged."
 		warning.NextStep = "Correct the advertise setting or leave it out, and let UDP in to that port."
-	case gateway.WarnShortOfCPU:
+	case base.WarnShortOfCPU:
 		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
 		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."
-	case gateway.WarnOverBudget:
+	case base.WarnOverBudget:
 		warning.Explanation = "This gateway is overloaded: it was asked to send more than its budget allows, and has refused some requests."
 		warning.NextStep = "This passes after a storm. If it lasts, spread clients over more gateways, or raise its --budget if the link can carry it."
-	case gateway.WarnHighDegree:
+	case base.WarnHighDegree:
 		warning.Explanation = "By chance, this gateway has unusually many neighbors for a fleet of this size."
 		warning.NextStep = "Nothing: answers stay right, and its upkeep is a little higher."
 	default:
@@ -67,22 +67,22 @@ func explain(w gateway.Warning) Warning {
 }
 
 // explainLink explains trouble with the link or a path.
-func explainLink(w gateway.Warning, peer string) Warning {
+func explainLink(w base.Warning, peer string) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
-	case gateway.WarnRelayed:
+	case base.WarnRelayed:
 		warning.Explanation = "This gateway and " + peer + " reach each other only through a third, so answers may be slower."
 		warning.NextStep = "Let UDP pass both ways between the two."
-	case gateway.WarnRepliesOnly:
+	case base.WarnRepliesOnly:
 		warning.Explanation = "Only gateways that this one has written to can reach it, so the answers to many of its requests are lost."
 		warning.NextStep = "Let UDP in to its port from the whole fleet. A firewall that passes only replies is the usual cause."
-	case gateway.WarnLinkOutage:
+	case base.WarnLinkOutage:
 		warning.Explanation = "All neighbors fell silent together and have just come back, so this gateway's own link was out."
 		warning.NextStep = "If it recurs, check the radio, its antenna and its power."
-	case gateway.WarnSlowLink:
+	case base.WarnSlowLink:
 		warning.Explanation = "Even the quickest round trip from this gateway takes a second, so its answers are slow and its death is noticed late."
 		warning.NextStep = "Nothing on a satellite link. Otherwise look for a full queue on the backhaul. The promises hold up to 3 s."
-	case gateway.WarnLossyLink:
+	case base.WarnLossyLink:
 		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
 		warning.NextStep = "Check the signal, and what else uses the link."
 	default:
@@ -92,7 +92,7 @@ func explainLink(w gateway.Warning, peer string) Warning {
 }
 
 // explainMachine explains trouble that lies on the gateway's own machine, and says that it knows no other.
-func explainMachine(w gateway.Warning) Warning {
+func explainMachine(w base.Warning) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
 	case node.WarnCrashLoop:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 const (
@@ -64,10 +65,10 @@ func (l *lookupLoad) ask() {
 	origin, target := l.nodes[l.random.IntN(len(l.nodes))], l.pointers[l.random.IntN(len(l.nodes))]
 	l.done.Add(1)
 	l.outstanding.Add(1)
-	origin.Lookup(gateway.LookupRequest{ID: target.ID, Timeout: gateway.DefaultTimeout}, func(answer gateway.Answer) {
-		if answer.Outcome == gateway.Found && answer.Gateway == target {
+	origin.Lookup(search.LookupRequest{ID: target.ID, Timeout: gateway.DefaultTimeout}, func(answer search.Answer) {
+		if answer.Outcome == search.Found && answer.Gateway == target {
 			l.right.Add(1)
-		} else if answer.Outcome != gateway.Retry {
+		} else if answer.Outcome != search.Retry {
 			l.wrong.Add(1)
 		}
 		l.outstanding.Add(-1)

@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
-func search(t *testing.T, count int, trial func(int) Findings) {
+func searchSeeds(t *testing.T, count int, trial func(int) Findings) {
 	t.Helper()
 	Search(t.Context(), count, trial, func(index int, found Findings) {
 		if len(found) > 0 {
@@ -33,7 +33,7 @@ func TestGeneratedRunsKeepThePromises(t *testing.T) {
 		"budgets": {Clean, []Variety{Links, Budgets}, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
-			search(t, c.seeds, func(seed int) Findings {
+			searchSeeds(t, c.seeds, func(seed int) Findings {
 				script := Generate(c.mode, uint64(seed), c.varieties...)
 				return slices.DeleteFunc(script.Run(Log{}), func(f Finding) bool {
 					// No refusal is promised against with a budget or round that is not the default.
@@ -68,7 +68,7 @@ func TestEveryTinyStartGraphIsRepaired(t *testing.T) {
 	const bitAssignments = 3
 	for size := 2; size <= 4; size++ {
 		graphs := Graphs(size)
-		search(t, bitAssignments*len(graphs), func(i int) Findings { return graphs[i%len(graphs)].Repair(uint64(i / len(graphs))) })
+		searchSeeds(t, bitAssignments*len(graphs), func(i int) Findings { return graphs[i%len(graphs)].Repair(uint64(i / len(graphs))) })
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 )
 
 // MaxGraphSize is the largest fleet whose start graphs can all be tried: five
@@ -71,10 +71,10 @@ func (g Graph) Repair(seed uint64) (found Findings) {
 		world.Add(id, sim.FieldLink).Start()
 	}
 	for from, holder := range world.Nodes() {
-		var planted []gateway.Planted
+		var planted []contact.Planted
 		for to, held := range world.Nodes() {
 			if g.holds(from, to) {
-				planted = append(planted, gateway.Planted{Pointer: held.Pointer()})
+				planted = append(planted, contact.Planted{Pointer: held.Pointer()})
 			}
 		}
 		holder.Plant(planted, false)

@@ -10,7 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -162,12 +162,12 @@ func demandLookups(world *sim.World, members []*sim.Node, timeout time.Duration)
 	}
 	world.RunUntil(timeout+time.Second, func() bool { return !slices.ContainsFunc(calls, func(c *sim.Call) bool { return !c.Finished }) })
 	for _, call := range calls {
-		want := gateway.Answer{Outcome: gateway.NotFound}
+		want := search.Answer{Outcome: search.NotFound}
 		if target := byID[call.Range.From]; target != nil {
-			want = gateway.Answer{Outcome: gateway.Found, Gateway: target.Pointer()}
+			want = search.Answer{Outcome: search.Found, Gateway: target.Pointer()}
 		}
 		if got := call.Answer; got.Outcome != want.Outcome || got.Gateway != want.Gateway {
-			kind := map[gateway.Outcome]Kind{gateway.Found: WrongAnswer, gateway.NotFound: ForbiddenDenial, gateway.Retry: Refusal}[got.Outcome]
+			kind := map[search.Outcome]Kind{search.Found: WrongAnswer, search.NotFound: ForbiddenDenial, search.Retry: Refusal}[got.Outcome]
 			return failf(kind, "in a settled fleet, %v looked up %v: %v %v (%s), want %v",
 				call.Origin.ID(), call.Range.From, got.Outcome, got.Gateway, got.Reason, want.Outcome)
 		}
@@ -181,7 +181,7 @@ func insist(origin *sim.Node, id skipplus.ID, now, deadline time.Duration) *sim.
 	call := sim.LookupCall(id)
 	call.Timeout = deadline - now
 	call.Done = func(*sim.Call) {
-		if next := call.Ended + pause; call.Answer.Outcome == gateway.Retry && next < deadline {
+		if next := call.Ended + pause; call.Answer.Outcome == search.Retry && next < deadline {
 			*call = sim.Call{Range: call.Range, Timeout: deadline - next, Done: call.Done}
 			origin.Ask(next, call)
 		}

@@ -56,7 +56,7 @@ func TestMergesHealsAndColdStartsKeepThePromises(t *testing.T) {
 	const seeds = 8
 	for _, shape := range []Shape{Merges, Heals, ColdStarts} {
 		t.Run(string(shape), func(t *testing.T) {
-			search(t, seeds, func(seed int) Findings { return shape.Generate(Clean, uint64(seed), Watchers).Run(Log{}) })
+			searchSeeds(t, seeds, func(seed int) Findings { return shape.Generate(Clean, uint64(seed), Watchers).Run(Log{}) })
 		})
 	}
 }

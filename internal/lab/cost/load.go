@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -67,12 +68,12 @@ func (a *agents) play(ctx context.Context, w *Window, requests []scenario.Reques
 			continue
 		}
 		pending.Add(1)
-		a.running[r.Origin].Ask(attemptAt(r, func(answer gateway.Answer, failure error) {
+		a.running[r.Origin].Ask(attemptAt(r, func(answer search.Answer, failure error) {
 			defer pending.Done()
 			counting.Lock()
 			defer counting.Unlock()
 			switch {
-			case failure != nil || answer.Outcome == gateway.Retry:
+			case failure != nil || answer.Outcome == search.Retry:
 				w.Refused++
 			case a.truthful(r.Range, answer, unsteady):
 				w.Answered++
@@ -86,16 +87,16 @@ func (a *agents) play(ctx context.Context, w *Window, requests []scenario.Reques
 	return wrong
 }
 
-func attemptAt(r scenario.Request, done func(gateway.Answer, error)) instance.Attempt {
+func attemptAt(r scenario.Request, done func(search.Answer, error)) instance.Attempt {
 	return instance.Attempt{
 		Ask: record.Ask{Range: r.Range, Timeout: gateway.DefaultTimeout}, IsRange: r.IsRange, Due: time.Now().Add(gateway.DefaultTimeout), Done: done,
 	}
 }
 
 // truthful reports whether a definite answer lists only those who run, and all of them but the unsteady.
-func (a *agents) truthful(asked skipplus.Range, answer gateway.Answer, unsteady []skipplus.ID) bool {
+func (a *agents) truthful(asked skipplus.Range, answer search.Answer, unsteady []skipplus.ID) bool {
 	listed := answer.Members
-	if answer.Outcome == gateway.Found {
+	if answer.Outcome == search.Found {
 		listed = []wire.Pointer{answer.Gateway}
 	}
 	if answer.More {

@@ -8,7 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -141,9 +141,9 @@ func (p *Player) apply(ctx context.Context, m *member, fault scenario.Fault) err
 	case scenario.OpReaddress:
 		return l.whenAwake(func() error { return l.Readdress(ctx, p.layout.Endpoint(fault.Slot)) })
 	case scenario.OpCorrupt:
-		planted := make([]gateway.Planted, len(fault.Pointers))
+		planted := make([]contact.Planted, len(fault.Pointers))
 		for i, pointer := range fault.Pointers {
-			planted[i] = gateway.Planted{Pointer: p.pointer(pointer.Pointer), WrongBits: pointer.WrongBits}
+			planted[i] = contact.Planted{Pointer: p.pointer(pointer.Pointer), WrongBits: pointer.WrongBits}
 		}
 		return l.whenAwake(func() error { return l.Plant(ctx, planted, fault.Replace) })
 	case scenario.OpIntroduce:

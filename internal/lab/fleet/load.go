@@ -9,7 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -90,13 +90,13 @@ func (c *client) attempt() {
 	if l := c.origin.life.Load(); l != nil {
 		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Due: time.Now().Add(ask.Timeout), Done: c.answered})
 	} else {
-		c.answered(gateway.Answer{}, errDown)
+		c.answered(search.Answer{}, errDown)
 	}
 }
 
 var errDown = errors.New("the gateway is down")
 
-func (c *client) answered(answer gateway.Answer, err error) {
+func (c *client) answered(answer search.Answer, err error) {
 	reply := record.Reply{Outcome: record.NoAnswer}
 	if err == nil {
 		reply = c.reply(answer)
@@ -152,9 +152,9 @@ func (r *retries) run(clock *recorder) {
 	}
 }
 
-func (p *Player) reply(answer gateway.Answer) record.Reply {
+func (p *Player) reply(answer search.Answer) record.Reply {
 	listed := answer.Members
-	if answer.Outcome == gateway.Found {
+	if answer.Outcome == search.Found {
 		listed = []wire.Pointer{answer.Gateway}
 	}
 	reply := record.Reply{Outcome: outcomes[answer.Outcome], Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned}
@@ -164,6 +164,6 @@ func (p *Player) reply(answer gateway.Answer) record.Reply {
 	return reply
 }
 
-var outcomes = map[gateway.Outcome]record.Outcome{
-	gateway.Retry: record.Retry, gateway.Found: record.Found, gateway.NotFound: record.NotFound, gateway.Complete: record.Complete,
+var outcomes = map[search.Outcome]record.Outcome{
+	search.Retry: record.Retry, search.Found: record.Found, search.NotFound: record.NotFound, search.Complete: record.Complete,
 }

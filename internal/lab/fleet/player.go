@@ -23,7 +23,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -91,9 +91,9 @@ func (p *Player) launch(ctx context.Context, seeds []scenario.Slot) error {
 func (p *Player) Introduce(ctx context.Context) error {
 	expected := p.expectation()
 	return p.eachRunning(ctx, func(ctx context.Context, m *member, l *life) error {
-		var pointers []gateway.Planted
+		var pointers []contact.Planted
 		for _, neighbor := range expected[m.ID] {
-			pointers = append(pointers, gateway.Planted{Pointer: p.pointer(neighbor)})
+			pointers = append(pointers, contact.Planted{Pointer: p.pointer(neighbor)})
 		}
 		return l.Plant(ctx, pointers, false)
 	})

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -49,7 +49,7 @@ func (a *api) Readdress(ctx context.Context, address netip.AddrPort) error {
 	return a.hook(ctx, http.MethodPut, "address", map[string]any{"address": address})
 }
 
-func (a *api) Plant(ctx context.Context, pointers []gateway.Planted, replace bool) error {
+func (a *api) Plant(ctx context.Context, pointers []contact.Planted, replace bool) error {
 	if replace {
 		return a.putPointers(ctx, "replace", pointers)
 	}
@@ -57,14 +57,14 @@ func (a *api) Plant(ctx context.Context, pointers []gateway.Planted, replace boo
 }
 
 func (a *api) Introduce(ctx context.Context, pointers []wire.Pointer) error {
-	planted := make([]gateway.Planted, len(pointers))
+	planted := make([]contact.Planted, len(pointers))
 	for i, pointer := range pointers {
 		planted[i].Pointer = pointer
 	}
 	return a.putPointers(ctx, "introduce", planted)
 }
 
-func (a *api) putPointers(ctx context.Context, mode string, pointers []gateway.Planted) error {
+func (a *api) putPointers(ctx context.Context, mode string, pointers []contact.Planted) error {
 	type entry struct {
 		fernmoor.Peer
 

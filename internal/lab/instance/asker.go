@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -67,7 +67,7 @@ func (a *asker) send(batch []Attempt) {
 		err = l.write(a.address, batch)
 	}
 	for _, attempt := range batch {
-		var answer gateway.Answer
+		var answer search.Answer
 		if err == nil {
 			answer, err = l.read(attempt.deadline())
 		}
@@ -124,7 +124,7 @@ type line struct {
 
 	// refusal is the last response that said retry, byte for byte. A repeat of it needs no parsing.
 	refusal       []byte
-	refusalAnswer gateway.Answer
+	refusalAnswer search.Answer
 }
 
 func (l *line) Read(into []byte) (int, error) {
@@ -152,11 +152,11 @@ func (l *line) write(host netip.AddrPort, batch []Attempt) error {
 	return err
 }
 
-func (l *line) read(deadline time.Time) (gateway.Answer, error) {
+func (l *line) read(deadline time.Time) (search.Answer, error) {
 	const longestRefusal = 512
 	l.deadline = deadline
 	if _, err := l.reader.Peek(1); err != nil {
-		return gateway.Answer{}, err
+		return search.Answer{}, err
 	}
 	ahead, _ := l.reader.Peek(min(l.reader.Buffered(), longestRefusal))
 	if len(l.refusal) > 0 && bytes.HasPrefix(ahead, l.refusal) {
@@ -165,26 +165,26 @@ func (l *line) read(deadline time.Time) (gateway.Answer, error) {
 	}
 	ahead, start := bytes.Clone(ahead), l.readBytes-l.reader.Buffered()
 	answer, err := l.parse()
-	if length := l.readBytes - l.reader.Buffered() - start; err == nil && answer.Outcome == gateway.Retry && length <= len(ahead) {
+	if length := l.readBytes - l.reader.Buffered() - start; err == nil && answer.Outcome == search.Retry && length <= len(ahead) {
 		l.refusal, l.refusalAnswer = ahead[:length], answer
 	}
 	return answer, err
 }
 
-func (l *line) parse() (gateway.Answer, error) {
+func (l *line) parse() (search.Answer, error) {
 	response, err := http.ReadResponse(l.reader, nil)
 	if err != nil {
-		return gateway.Answer{}, err
+		return search.Answer{}, err
 	}
 	defer response.Body.Close()
 	l.closing = response.Close
 	text, err := io.ReadAll(response.Body)
 	if err != nil {
-		return gateway.Answer{}, err
+		return search.Answer{}, err
 	}
 	var body answerBody
 	if err := json.Unmarshal(text, &body); err != nil {
-		return gateway.Answer{}, err
+		return search.Answer{}, err
 	}
 	return body.answer()
 }
@@ -199,8 +199,8 @@ type answerBody struct {
 	Reason string `json:"reason"`
 }
 
-func (b *answerBody) answer() (gateway.Answer, error) {
-	answer := gateway.Answer{Reason: gateway.Reason(b.Reason), Gateway: wire.Pointer{ID: b.Gateway.ID, Address: b.Gateway.Address}, Hops: b.Hops}
+func (b *answerBody) answer() (search.Answer, error) {
+	answer := search.Answer{Reason: search.Reason(b.Reason), Gateway: wire.Pointer{ID: b.Gateway.ID, Address: b.Gateway.Address}, Hops: b.Hops}
 	answer.Partitioned = b.Partitioned
 	for _, member := range b.Gateways {
 		answer.Members = append(answer.Members, wire.Pointer{ID: member.ID, Address: member.Address})
@@ -208,10 +208,10 @@ func (b *answerBody) answer() (gateway.Answer, error) {
 	if b.Next != nil {
 		answer.More, answer.Next = true, *b.Next
 	}
-	for _, answer.Outcome = range [...]gateway.Outcome{gateway.Found, gateway.NotFound, gateway.Complete, gateway.Retry} {
+	for _, answer.Outcome = range [...]search.Outcome{search.Found, search.NotFound, search.Complete, search.Retry} {
 		if answer.Outcome.String() == b.Status {
 			return answer, nil
 		}
 	}
-	return gateway.Answer{}, fmt.Errorf("status %q: %s", b.Status, b.Reason)
+	return search.Answer{}, fmt.Errorf("status %q: %s", b.Status, b.Reason)
 }

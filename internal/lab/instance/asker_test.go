@@ -11,7 +11,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	agentapi "fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -49,9 +49,9 @@ func TestEachPipelinedAttemptReachesTheAgentAndGetsItsOwnAnswer(t *testing.T) {
 	answers.Add(attempts)
 	for id := range skipplus.ID(attempts) {
 		ask := record.Ask{Range: skipplus.Range{From: id, To: id}, Timeout: time.Minute - time.Duration(id%7)*time.Second}
-		a.Ask(Attempt{Ask: ask, Due: time.Now().Add(ask.Timeout), Done: func(answer gateway.Answer, err error) {
+		a.Ask(Attempt{Ask: ask, Due: time.Now().Add(ask.Timeout), Done: func(answer search.Answer, err error) {
 			defer answers.Done()
-			if found := answer.Outcome == gateway.Found && answer.Gateway.ID == id; err != nil || found != (id%10 == 0) {
+			if found := answer.Outcome == search.Found && answer.Gateway.ID == id; err != nil || found != (id%10 == 0) {
 				t.Errorf("%s: got %+v, %v", id, answer, err)
 			}
 		}})

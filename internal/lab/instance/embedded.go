@@ -8,7 +8,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/loops"
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -55,29 +56,29 @@ func (e *embedded) Ask(attempt Attempt) {
 }
 
 // await shows a client what a process would: silence during a pause, and after a power cut.
-func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (gateway.Answer, error) {
+func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (search.Answer, error) {
 	if thawed := e.thawed.Load(); thawed != nil {
 		select {
 		case <-*thawed:
 		case <-ctx.Done():
-			return gateway.Answer{}, ctx.Err()
+			return search.Answer{}, ctx.Err()
 		}
 	}
-	answers := make(chan gateway.Answer, 1)
-	done := func(answer gateway.Answer) { answers <- answer }
+	answers := make(chan search.Answer, 1)
+	done := func(answer search.Answer) { answers <- answer }
 	if isRange {
-		e.node.Range(gateway.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: ask.Timeout}, done)
+		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: ask.Timeout}, done)
 	} else {
-		e.node.Lookup(gateway.LookupRequest{ID: ask.Range.From, Timeout: ask.Timeout}, done)
+		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: ask.Timeout}, done)
 	}
 	select {
 	case answer := <-answers:
 		if e.killed.Load() {
-			return gateway.Answer{}, errPowerCut
+			return search.Answer{}, errPowerCut
 		}
 		return answer, nil
 	case <-ctx.Done():
-		return gateway.Answer{}, ctx.Err()
+		return search.Answer{}, ctx.Err()
 	}
 }
 
@@ -93,7 +94,7 @@ func (e *embedded) SetConditions(_ context.Context, conditions Conditions) error
 	return nil
 }
 
-func (e *embedded) Plant(_ context.Context, pointers []gateway.Planted, replace bool) error {
+func (e *embedded) Plant(_ context.Context, pointers []contact.Planted, replace bool) error {
 	e.node.Plant(pointers, replace)
 	return nil
 }

@@ -10,7 +10,8 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -30,7 +31,7 @@ type Instance interface {
 	Save(ctx context.Context) error
 
 	SetConditions(ctx context.Context, conditions Conditions) error
-	Plant(ctx context.Context, pointers []gateway.Planted, replace bool) error
+	Plant(ctx context.Context, pointers []contact.Planted, replace bool) error
 	Introduce(ctx context.Context, pointers []wire.Pointer) error
 	Readdress(ctx context.Context, address netip.AddrPort) error
 	Pause() error
@@ -57,7 +58,7 @@ type Attempt struct {
 	// Due is when its timeout ends.
 	Due time.Time
 	// Done is called once, and must be quick. An error means that no answer came.
-	Done func(gateway.Answer, error)
+	Done func(search.Answer, error)
 }
 
 func (a Attempt) deadline() time.Time { return a.Due.Add(DeadlineSlack) }

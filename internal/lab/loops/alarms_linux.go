@@ -2,20 +2,20 @@ package loops
 
 import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // alarmList holds one kind of alarm for each seat of a loop. They are set far
 // more often than a loop looks for those due, so a plain list costs less than a heap.
 type alarmList struct {
-	times []gateway.Time
+	times []base.Time
 	// first is not after any of the times, and is the earliest of them if exact.
-	first gateway.Time
+	first base.Time
 	exact bool
 	due   []int
 }
 
-func (a *alarmList) set(seat int, at gateway.Time) {
+func (a *alarmList) set(seat int, at base.Time) {
 	for len(a.times) <= seat {
 		a.times = append(a.times, agenda.Never)
 	}
@@ -27,7 +27,7 @@ func (a *alarmList) set(seat int, at gateway.Time) {
 	a.times[seat] = at
 }
 
-func (a *alarmList) earliest() gateway.Time {
+func (a *alarmList) earliest() base.Time {
 	if !a.exact {
 		a.collect(-agenda.Never)
 	}
@@ -35,14 +35,14 @@ func (a *alarmList) earliest() gateway.Time {
 }
 
 // takeDue unsets the alarms that are due. It returns their seats, which are valid until the next call.
-func (a *alarmList) takeDue(now gateway.Time) []int {
+func (a *alarmList) takeDue(now base.Time) []int {
 	if a.first > now {
 		return nil
 	}
 	return a.collect(now)
 }
 
-func (a *alarmList) collect(now gateway.Time) []int {
+func (a *alarmList) collect(now base.Time) []int {
 	first, due := agenda.Never, a.due[:0]
 	for seat, at := range a.times {
 		if at <= now {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
@@ -38,13 +38,13 @@ type loop struct {
 	seated int
 	// These belong to the goroutine.
 	urgent    []node.Occupant
-	yieldedAt gateway.Time
+	yieldedAt base.Time
 
 	mu        sync.Mutex
 	occupants []node.Occupant
 	alarms    [node.AlarmKinds]alarmList
 	// sleepsUntil is the poller's deadline. While the loop is awake, it looks at the alarms again by itself.
-	sleepsUntil gateway.Time
+	sleepsUntil base.Time
 	awake, over bool
 }
 
@@ -114,7 +114,7 @@ func (s seat) Watch(socket *transport.Socket) error { return s.loop.poller.Watch
 func (s seat) Forget(socket *transport.Socket) { s.loop.poller.Forget(socket) }
 
 // Set replaces the time at which an alarm rings.
-func (s seat) Set(a node.Alarm, at gateway.Time) {
+func (s seat) Set(a node.Alarm, at base.Time) {
 	l := s.loop
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -123,7 +123,7 @@ func (s seat) Set(a node.Alarm, at gateway.Time) {
 	}
 }
 
-func (l *loop) sleepUntil(at gateway.Time) {
+func (l *loop) sleepUntil(at base.Time) {
 	l.sleepsUntil = at
 	l.poller.SetDeadline(time.Now().Add(at.Truncate(alarmGrain) + alarmGrain - node.Clock()))
 }
@@ -156,7 +156,7 @@ func (l *loop) run() {
 }
 
 // ringUrgent rings the alarms that do not wait in line, and returns the time.
-func (l *loop) ringUrgent() gateway.Time {
+func (l *loop) ringUrgent() base.Time {
 	now := node.Clock()
 	for _, a := range [...]node.Alarm{node.LinkAlarm, node.DeadlineAlarm} {
 		l.mu.Lock()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -17,7 +17,7 @@ func TestAnAddressThatAnswersIsKeptWhenItsGatewayNamesADeadOne(t *testing.T) {
 	confused.Config.Advertise = dead
 	holder.Start()
 	confused.Start()
-	holder.Plant([]gateway.Planted{{Pointer: wire.Pointer{ID: confused.ID(), Address: dead}}, {Pointer: confused.Pointer()}}, true)
+	holder.Plant([]contact.Planted{{Pointer: wire.Pointer{ID: confused.ID(), Address: dead}}, {Pointer: confused.Pointer()}}, true)
 	f.RunFor(10 * time.Second)
 	if !slices.Contains(holder.Remembered(), confused.Pointer()) {
 		t.Errorf("the only address that answers is forgotten: %v", holder.Remembered())

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -23,7 +24,7 @@ func TestAGatewayThatOneNeighborReachesOutlastsAFadeAtAnyMoment(t *testing.T) {
 			mend := f.Degrade([]*Node{target}, link.Profile{Loss: 1})
 			f.RunFor(1450 * time.Millisecond)
 			mend()
-			f.mustNeverGet(gateway.NotFound, f.finish(calls))
+			f.mustNeverGet(search.NotFound, f.finish(calls))
 		})
 	}
 }
@@ -43,9 +44,9 @@ func TestGatewaysThatRunOnlyEveryFadeAreKeptAndKeepOthers(t *testing.T) {
 		}
 		f.RunFor(10 * time.Millisecond)
 	}
-	if !warns(starved[10], gateway.WarnShortOfCPU) || warns(starved[10], gateway.WarnLossyLink) || warns(nodes[29], gateway.WarnLossyLink) {
+	if !warns(starved[10], base.WarnShortOfCPU) || warns(starved[10], base.WarnLossyLink) || warns(nodes[29], base.WarnLossyLink) {
 		t.Errorf("it warns of %v, and a gateway beside the machine of %v", starved[10].Status().Warnings, nodes[29].Status().Warnings)
 	}
-	f.mustNeverGet(gateway.NotFound, f.finish(calls))
+	f.mustNeverGet(search.NotFound, f.finish(calls))
 	f.mustSettle(nodes)
 }

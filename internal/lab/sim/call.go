@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -30,7 +31,7 @@ type Call struct {
 	// The world fills in the rest.
 	Origin       *Node
 	Began, Ended time.Duration
-	Answer       gateway.Answer
+	Answer       search.Answer
 	// Aborted says that the origin was off, lost power, or was paused and missed the deadline.
 	Aborted bool
 	// Finished is set along with the call of Done.
@@ -62,12 +63,12 @@ func (n *Node) Ask(at time.Duration, call *Call) {
 }
 
 // Lookup runs the world until the gateway has answered one lookup.
-func (n *Node) Lookup(id skipplus.ID) gateway.Answer { return n.await(LookupCall(id)) }
+func (n *Node) Lookup(id skipplus.ID) search.Answer { return n.await(LookupCall(id)) }
 
 // Range runs the world until the gateway has answered one range request.
-func (n *Node) Range(r skipplus.Range) gateway.Answer { return n.await(RangeCall(r)) }
+func (n *Node) Range(r skipplus.Range) search.Answer { return n.await(RangeCall(r)) }
 
-func (n *Node) await(call *Call) gateway.Answer {
+func (n *Node) await(call *Call) search.Answer {
 	n.Ask(0, call)
 	n.world.Await(call)
 	return call.Answer
@@ -108,9 +109,9 @@ func (n *Node) begin(call *Call) {
 			call.Inquiry.Tag = tag
 			n.core.Inquire(n.clock(), *call.Inquiry)
 		case call.IsRange:
-			n.core.Range(n.clock(), gateway.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout})
+			n.core.Range(n.clock(), search.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout})
 		default:
-			n.core.Lookup(n.clock(), gateway.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace})
+			n.core.Lookup(n.clock(), search.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace})
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 func TestAControlCenterWithARaisedBudgetGetsThousandsOfAnswersASecond(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAControlCenterWithARaisedBudgetGetsThousandsOfAnswersASecond(t *testing
 		calls = append(calls, LookupCall(nodes[popularity.Uint64()*77%crowdFleet].ID()))
 		center.Ask(f.Now()+time.Duration(i)*time.Second/perSecond, calls[i])
 	}
-	f.mustMostlyGet(gateway.Found, 0, f.finish(calls))
+	f.mustMostlyGet(search.Found, 0, f.finish(calls))
 	if slices.ContainsFunc(nodes, func(n *Node) bool { return n.Meter().PeakDatagrams > gateway.DefaultBudget }) {
 		t.Error("a field gateway passed its budget")
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -52,8 +52,8 @@ func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
 		n.PowerCut()
 	}
 	living := f.Up()
-	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool {
-		return e.Kind == gateway.EventPeerLost && slices.ContainsFunc(living, func(n *Node) bool { return n.ID() == e.Peer.ID })
+	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool {
+		return e.Kind == base.EventPeerLost && slices.ContainsFunc(living, func(n *Node) bool { return n.ID() == e.Peer.ID })
 	})
 	f.mustSettle(living)
 }

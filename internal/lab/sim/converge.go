@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -37,7 +39,7 @@ func (w *World) warmUp(nodes []*Node) error {
 		if !w.RunUntil(convergeLimit, expected.Settled) && slices.ContainsFunc(nodes, unjoined) {
 			return fmt.Errorf("not all joined after %v:\n%s", convergeLimit, expected.Differences())
 		}
-		if s := w.confirm(expected, patience(expected.Nodes), w.now+refusalLimit); s != nil && s.call.Answer.Outcome != gateway.Retry {
+		if s := w.confirm(expected, patience(expected.Nodes), w.now+refusalLimit); s != nil && s.call.Answer.Outcome != search.Retry {
 			return s.mismatch()
 		}
 		return nil
@@ -64,9 +66,9 @@ func rosterOf(sorted []skipplus.ID) gateway.Roster {
 func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	expected := Expect(nodes)
 	giveRosters(expected.Nodes)
-	w.startPlanted(expected.Nodes, func(i int) (planted []gateway.Planted) {
+	w.startPlanted(expected.Nodes, func(i int) (planted []contact.Planted) {
 		for _, pointer := range expected.Neighbors(i) {
-			planted = append(planted, gateway.Planted{Pointer: pointer})
+			planted = append(planted, contact.Planted{Pointer: pointer})
 		}
 		return planted
 	})
@@ -152,7 +154,7 @@ func tile(sorted []*Node) (stretches []*stretch) {
 }
 
 func (s *stretch) confirmed() bool {
-	return s.call.Answer.Outcome == gateway.Complete &&
+	return s.call.Answer.Outcome == search.Complete &&
 		slices.EqualFunc(s.call.Answer.Members, s.members, func(p wire.Pointer, n *Node) bool { return p == n.Pointer() })
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -15,7 +15,7 @@ func TestAHotRangeThatStartsBesideItsLeftFlankIsComplete(t *testing.T) {
 		t.Run(fmt.Sprint(perSecond), func(t *testing.T) {
 			f, nodes := convergedFleet(t, crowdFleet)
 			ids := skipplus.Range{From: nodes[59].ID() + 1, To: nodes[89].ID() + 1}
-			f.mustMostlyGet(gateway.Complete, 0, f.finish(f.schedule(10*time.Second, perSecond, nodes, *RangeCall(ids))))
+			f.mustMostlyGet(search.Complete, 0, f.finish(f.schedule(10*time.Second, perSecond, nodes, *RangeCall(ids))))
 		})
 	}
 }
@@ -27,14 +27,14 @@ func TestAHotRangeIsCompleteAgainAfterItsFirstGatewayDies(t *testing.T) {
 	f.RunFor(2 * time.Second)
 	first.PowerCut()
 	quietAt := f.Now() + 30*time.Second
-	f.mustMostlyGet(gateway.Complete, quietAt, f.finish(calls))
+	f.mustMostlyGet(search.Complete, quietAt, f.finish(calls))
 }
 
 func TestAHotRangeLongerThanAWaveIsComplete(t *testing.T) {
 	f, nodes := convergedFleet(t, crowdFleet)
 	for _, members := range []int{64, 90} {
 		ids := skipplus.Range{From: nodes[60].ID(), To: nodes[60+members-1].ID()}
-		f.mustMostlyGet(gateway.Complete, 0, f.finish(f.schedule(5*time.Second, 300, nodes, *RangeCall(ids))))
+		f.mustMostlyGet(search.Complete, 0, f.finish(f.schedule(5*time.Second, 300, nodes, *RangeCall(ids))))
 	}
 }
 
@@ -47,7 +47,7 @@ func TestAHotRangeIsCompleteOnceJunkIsRepaired(t *testing.T) {
 	f.RunFor(time.Minute)
 	f.mustSettle(nodes)
 	ids := skipplus.Range{From: nodes[60].ID() - 1, To: nodes[89].ID() + 1}
-	f.mustMostlyGet(gateway.Complete, 0, f.finish(f.schedule(5*time.Second, 200, nodes, *RangeCall(ids))))
+	f.mustMostlyGet(search.Complete, 0, f.finish(f.schedule(5*time.Second, 200, nodes, *RangeCall(ids))))
 }
 
 func TestALongPageIsSharedAmongNeighborsAndOutlastsThem(t *testing.T) {
@@ -59,7 +59,7 @@ func TestALongPageIsSharedAmongNeighborsAndOutlastsThem(t *testing.T) {
 		return f.finish(f.schedule(time.Second, 1, []*Node{origin}, *call))[0]
 	}
 	before := origin.Status().Counters.SentDatagrams
-	if got := list().Answer; got.Outcome != gateway.Complete || !slices.Equal(got.Members, pointersTo(members)) {
+	if got := list().Answer; got.Outcome != search.Complete || !slices.Equal(got.Members, pointersTo(members)) {
 		t.Fatalf("%v, with %d members", got.Outcome, len(got.Members))
 	}
 	if sent := origin.Status().Counters.SentDatagrams - before; sent > uint64(len(members)/4) {
@@ -69,7 +69,7 @@ func TestALongPageIsSharedAmongNeighborsAndOutlastsThem(t *testing.T) {
 	for _, n := range slices.Concat(nodes[:20], nodes[21:60], members[200:210]) {
 		n.PowerCut()
 	}
-	if got := list().Answer; got.Outcome != gateway.Complete || !slices.Equal(got.Members, pointersTo(slices.Concat(members[:200], members[210:]))) {
+	if got := list().Answer; got.Outcome != search.Complete || !slices.Equal(got.Members, pointersTo(slices.Concat(members[:200], members[210:]))) {
 		t.Errorf("after its neighbors died: %v, with %d members", got.Outcome, len(got.Members))
 	}
 }

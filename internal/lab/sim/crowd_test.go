@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ const (
 )
 
 // mustMostlyGet demands an outcome of 99 in 100 of the calls that began after a time.
-func (f fleet) mustMostlyGet(outcome gateway.Outcome, since time.Duration, calls []*Call) {
+func (f fleet) mustMostlyGet(outcome search.Outcome, since time.Duration, calls []*Call) {
 	f.t.Helper()
 	var made, got int
 	for _, call := range calls {
@@ -51,7 +52,7 @@ func TestAHotIDIsFoundWithinBudgetAndNeverAfterItsDeath(t *testing.T) {
 	f.finish(calls)
 
 	f.mustKeepBudget()
-	f.mustMostlyGet(gateway.Found, 0, calls[:2*crowdRate])
+	f.mustMostlyGet(search.Found, 0, calls[:2*crowdRate])
 	f.mustStayDead(hot, diedAt, calls)
 }
 
@@ -63,8 +64,8 @@ func TestAHotDeadIDIsNotFound(t *testing.T) {
 	calls := f.finish(f.schedule(3*time.Second, crowdRate, f.Up(), *LookupCall(dead.ID())))
 
 	f.mustKeepBudget()
-	f.mustMostlyGet(gateway.NotFound, 0, calls)
-	f.mustNeverGet(gateway.Found, calls)
+	f.mustMostlyGet(search.NotFound, 0, calls)
+	f.mustNeverGet(search.Found, calls)
 }
 
 // Many gateways deny the id to the crowd, and all must have stopped by the time that the join is acknowledged.
@@ -82,8 +83,8 @@ func TestAHotAbsentIDIsNeverDeniedOnceItHasJoined(t *testing.T) {
 		f.finish(calls)
 
 		f.mustKeepBudget()
-		f.mustMostlyGet(gateway.NotFound, 0, calls[:crowdRate])
-		f.mustNeverGet(gateway.NotFound, slices.DeleteFunc(calls, func(call *Call) bool { return call.Began < joinedAt }))
+		f.mustMostlyGet(search.NotFound, 0, calls[:crowdRate])
+		f.mustNeverGet(search.NotFound, slices.DeleteFunc(calls, func(call *Call) bool { return call.Began < joinedAt }))
 	}
 }
 
@@ -99,13 +100,13 @@ func TestAHotFeederIsCompleteAndNeverListsTheDead(t *testing.T) {
 	f.finish(calls)
 
 	f.mustKeepBudget()
-	f.mustMostlyGet(gateway.Complete, 0, calls)
+	f.mustMostlyGet(search.Complete, 0, calls)
 	for _, call := range calls {
 		listed := call.Answer.Members
 		if call.Began < goneAt {
 			listed = without(listed, leaver.Pointer())
 		}
-		if call.Answer.Outcome == gateway.Complete && !slices.Equal(listed, pointersTo(except(feeder, leaver))) {
+		if call.Answer.Outcome == search.Complete && !slices.Equal(listed, pointersTo(except(feeder, leaver))) {
 			t.Fatalf("asked at %v, with %v gone at %v: got %v", call.Began, leaver.ID(), goneAt, listed)
 		}
 	}
@@ -123,9 +124,9 @@ func TestAGatheredRangeTakesNoAddressFromAnotherQuery(t *testing.T) {
 		feeder[0].Inject(elsewhere, sealer.Seal(nil, wire.Header{Sender: 1, Counter: i}, new(wire.Encoder).Append(nil, stray)))
 		f.RunFor(10 * time.Millisecond)
 	}
-	f.mustMostlyGet(gateway.Complete, 0, f.finish(calls))
+	f.mustMostlyGet(search.Complete, 0, f.finish(calls))
 	for _, call := range calls {
-		if call.Answer.Outcome == gateway.Complete && !slices.Equal(call.Answer.Members, pointersTo(feeder)) {
+		if call.Answer.Outcome == search.Complete && !slices.Equal(call.Answer.Members, pointersTo(feeder)) {
 			t.Fatalf("%v got %v", call.Origin.ID(), call.Answer.Members)
 		}
 	}
@@ -152,7 +153,7 @@ func TestATracedPathVisitsNoGatewayTwice(t *testing.T) {
 		t.Fatal("no path is long enough to tell")
 	}
 	for _, call := range calls {
-		if answer := call.Answer; answer.Outcome == gateway.Found {
+		if answer := call.Answer; answer.Outcome == search.Found {
 			visited := slices.Sorted(slices.Values(append([]skipplus.ID{call.Origin.ID()}, answer.Path...)))
 			if len(slices.Compact(visited)) != answer.Hops+1 || answer.Path[answer.Hops-1] != hot.ID() || len(answer.Profile) != wire.MaxProfileBytes {
 				t.Fatalf("from %v: %d hops along %v, and %d bytes of profile", call.Origin.ID(), answer.Hops, answer.Path, len(answer.Profile))

@@ -10,7 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -68,7 +69,7 @@ func (p *plot) play(period time.Duration, done func() bool) {
 }
 
 func (p *plot) judge(c *Call, ward *Node) {
-	if c.Aborted || c.Answer.Outcome == gateway.Retry {
+	if c.Aborted || c.Answer.Outcome == search.Retry {
 		return
 	}
 	p.answered++
@@ -306,8 +307,8 @@ func playPlot(t *testing.T, seed uint64, act func(*plot)) {
 		p.nodes = append(p.nodes, p.Add(skipplus.ID((int(seed)**plotFleet+i+1)*idSpacing), FieldLink)) // other ids have other bits
 	}
 	p.must(p.Converge(p.nodes))
-	p.OnEvent = func(at time.Duration, n *Node, event gateway.Event) {
-		if event.Kind == gateway.EventJoined {
+	p.OnEvent = func(at time.Duration, n *Node, event base.Event) {
+		if event.Kind == base.EventJoined {
 			p.joinedAt[n] = at
 		}
 	}

@@ -4,7 +4,8 @@ import (
 	"net/netip"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -39,7 +40,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (d driver) Answer(answer gateway.Answer) {
+func (d driver) Answer(answer search.Answer) {
 	call := d.calls[answer.Tag]
 	if call == nil {
 		panic("the gateway answered a request twice, or one that was never made")
@@ -51,7 +52,7 @@ func (d driver) Answer(answer gateway.Answer) {
 	}
 }
 
-func (d driver) Notice(event gateway.Event) {
+func (d driver) Notice(event base.Event) {
 	d.disk.planSave(d.now, d.random)
 	if d.world.OnEvent != nil {
 		d.observe(observation{event: event})
@@ -59,7 +60,7 @@ func (d driver) Notice(event gateway.Event) {
 }
 
 // clock is what the gateway's own monotonic clock reads.
-func (n *Node) clock() gateway.Time { return n.now + n.clockOffset }
+func (n *Node) clock() base.Time { return n.now + n.clockOffset }
 
 func (n *Node) newEvent(at time.Duration, what happening) event {
 	n.serial++

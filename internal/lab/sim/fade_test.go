@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -35,11 +35,11 @@ func TestGatewaysThatKeepFadingAmidCrashesAreFound(t *testing.T) {
 				f.RunFor(fade)
 				undegrade()
 			}
-			outcomes := map[gateway.Outcome]int{}
+			outcomes := map[search.Outcome]int{}
 			for _, call := range f.finish(calls) {
 				outcomes[call.Answer.Outcome]++
 			}
-			if outcomes[gateway.NotFound] > 0 || outcomes[gateway.Retry] > len(calls)/50 {
+			if outcomes[search.NotFound] > 0 || outcomes[search.Retry] > len(calls)/50 {
 				t.Errorf("lookups ended %v", outcomes)
 			}
 		})

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/oracle"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -26,10 +28,10 @@ func TestFieldAnotherGatewayTakesADeadOnesAddress(t *testing.T) {
 	heir.Readdress(dead.Address())
 	heir.Start(nodes[0].Address())
 
-	f.mustNeverGet(gateway.Found, f.keepAsking(30*time.Second, f.Up(), dead.ID()))
+	f.mustNeverGet(search.Found, f.keepAsking(30*time.Second, f.Up(), dead.ID()))
 	f.mustSettle(f.Up())
 	f.mustFind(nodes[20], heir)
-	if answer := nodes[20].Lookup(dead.ID()); answer.Outcome != gateway.NotFound {
+	if answer := nodes[20].Lookup(dead.ID()); answer.Outcome != search.NotFound {
 		t.Errorf("the dead id gives %+v, want not-found", answer)
 	}
 }
@@ -42,12 +44,12 @@ func TestFieldAnIDComesBackAtANewAddress(t *testing.T) {
 	mover.Start(nodes[0].Address())
 
 	f.mustJoin(mover)
-	f.forbid("conflict with its old self", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventUnjoined })
+	f.forbid("conflict with its old self", func(_ *Node, e base.Event) bool { return e.Kind == base.EventUnjoined })
 	for _, origin := range nodes {
 		f.mustFind(origin, mover)
 	}
 	f.mustSettle(nodes)
-	if warns(mover, gateway.WarnDuplicateID) {
+	if warns(mover, base.WarnDuplicateID) {
 		t.Error("it takes its old self for a twin")
 	}
 }
@@ -61,7 +63,7 @@ func TestFieldPeersKeepReintroducingRemovedGateways(t *testing.T) {
 	}
 	f.mustSettle(rest)
 
-	f.forbid("a ghost became a neighbor", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventNeighborAdded })
+	f.forbid("a ghost became a neighbor", func(_ *Node, e base.Event) bool { return e.Kind == base.EventNeighborAdded })
 	for i := range 60 {
 		rest[i%len(rest)].Introduce(removed[i%len(removed)].Pointer())
 		f.RunFor(time.Second)
@@ -100,7 +102,7 @@ func TestFieldTheFirstSeedRestartsEmptyAndAlone(t *testing.T) {
 			seed.SetDisk(nil)
 			seed.Start(seed.Address())
 
-			f.mustNeverGet(gateway.NotFound, f.keepAsking(time.Minute, []*Node{seed}, nodes[15].ID()))
+			f.mustNeverGet(search.NotFound, f.keepAsking(time.Minute, []*Node{seed}, nodes[15].ID()))
 			f.mustSettle(nodes)
 			f.mustFind(nodes[15], seed)
 		})
@@ -155,12 +157,12 @@ func TestFieldAGatewayIsPausedFor30Seconds(t *testing.T) {
 	f.mustJoin(newcomer)
 	f.RunTo(wakeAt)
 
-	f.forbid("eviction on waking", func(n *Node, e gateway.Event) bool { return n == sleeper && e.Kind == gateway.EventPeerLost })
+	f.forbid("eviction on waking", func(n *Node, e base.Event) bool { return n == sleeper && e.Kind == base.EventPeerLost })
 	sleeper.Resume()
 	around := RangeCall(skipplus.Range{From: sleeper.ID(), To: nodes[8].ID()})
 	sleeper.Ask(0, around)
-	f.mustNeverGet(gateway.NotFound, f.keepAsking(10*time.Second, []*Node{sleeper}, newcomer.ID()))
-	if around.Answer.Outcome == gateway.Complete && !slices.Contains(around.Answer.Members, newcomer.Pointer()) {
+	f.mustNeverGet(search.NotFound, f.keepAsking(10*time.Second, []*Node{sleeper}, newcomer.ID()))
+	if around.Answer.Outcome == search.Complete && !slices.Contains(around.Answer.Members, newcomer.Pointer()) {
 		t.Errorf("a range came from its old view: %+v", around.Answer)
 	}
 	f.mustSettle(f.Up())
@@ -172,9 +174,9 @@ func TestFieldAGatewayCanSendButNotReceive(t *testing.T) {
 	unblock := f.Block(nodes, []*Node{deaf})
 	f.mustSettle(except(nodes, deaf))
 
-	f.forbid("flapping", func(n *Node, _ gateway.Event) bool { return n != deaf })
+	f.forbid("flapping", func(n *Node, _ base.Event) bool { return n != deaf })
 	f.RunFor(5 * time.Minute)
-	f.mustWarn(deaf, gateway.WarnIsolated)
+	f.mustWarn(deaf, base.WarnIsolated)
 
 	f.OnEvent = nil
 	unblock()
@@ -183,7 +185,7 @@ func TestFieldAGatewayCanSendButNotReceive(t *testing.T) {
 
 func TestFieldAClockJumps(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
-	f.forbid("a change", func(*Node, gateway.Event) bool { return true })
+	f.forbid("a change", func(*Node, base.Event) bool { return true })
 	nodes[7].JumpClock(365 * 24 * time.Hour)
 	f.RunFor(2 * time.Minute)
 	f.mustFind(nodes[7], nodes[20])
@@ -235,14 +237,14 @@ func TestFieldChurnGrowsNoTableAndLosesNoLastLink(t *testing.T) {
 func TestFieldARestoredImageRunsBesideItsOriginal(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	original, clone := nodes[7], f.Add(nodes[7].ID(), FieldLink)
-	f.forbid("the clone displaced the original", func(_ *Node, e gateway.Event) bool {
-		return e.Kind == gateway.EventJoined || e.Kind == gateway.EventUnjoined
+	f.forbid("the clone displaced the original", func(_ *Node, e base.Event) bool {
+		return e.Kind == base.EventJoined || e.Kind == base.EventUnjoined
 	})
 	clone.SetDisk(original.Disk())
 	clone.Start(nodes[0].Address())
 
-	f.mustWarn(clone, gateway.WarnDuplicateID)
-	f.mustWarn(original, gateway.WarnDuplicateID)
+	f.mustWarn(clone, base.WarnDuplicateID)
+	f.mustWarn(original, base.WarnDuplicateID)
 	f.RunFor(2 * time.Minute)
 	for _, origin := range nodes {
 		f.mustFind(origin, original)
@@ -287,7 +289,7 @@ func TestFieldACloneThatTakesOverIsNeverAPlainAnswer(t *testing.T) {
 			nodes[8+i/2%(len(nodes)-8)].Ask(f.Now()+time.Duration(i)*4*time.Millisecond, calls[i])
 		}
 		f.Await(calls...)
-		sure := slices.DeleteFunc(calls, func(call *Call) bool { return call.Answer.Outcome == gateway.Retry })
+		sure := slices.DeleteFunc(calls, func(call *Call) bool { return call.Answer.Outcome == search.Retry })
 		wrong := slices.IndexFunc(sure, func(call *Call) bool { return !slices.Equal(call.Answer.Conflict, want) })
 		if wrong >= 0 {
 			t.Fatalf("got %+v, want the conflict %v", sure[wrong].Answer, want)
@@ -309,11 +311,11 @@ func TestFieldTheAdvertisedAddressIsUnusable(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	hidden := f.Add(nodes[7].ID()+1, FieldLink)
 	hidden.Config.Advertise = f.Address(spareSlot)
-	f.forbid("an acknowledgement", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventJoined })
+	f.forbid("an acknowledgement", func(_ *Node, e base.Event) bool { return e.Kind == base.EventJoined })
 	hidden.Start(nodes[0].Address())
 
-	f.mustWarn(hidden, gateway.WarnUnreachableAddress)
-	f.mustNeverGet(gateway.Found, f.keepAsking(30*time.Second, nodes, hidden.ID()))
+	f.mustWarn(hidden, base.WarnUnreachableAddress)
+	f.mustNeverGet(search.Found, f.keepAsking(30*time.Second, nodes, hidden.ID()))
 }
 
 func TestFieldPowerFailsWhilePeersAreSaved(t *testing.T) {
@@ -331,8 +333,8 @@ func TestFieldAKeyIsRotatedWhileSomeGatewaysAreOff(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	early, late, newKey := nodes[7], nodes[15], wire.Key{2}
 	// One that is off may be evicted, if its goodbye is lost.
-	f.forbid("the rotation caused an eviction", func(_ *Node, e gateway.Event) bool {
-		return e.Kind == gateway.EventPeerLost && f.At(e.Peer.Address) != nil
+	f.forbid("the rotation caused an eviction", func(_ *Node, e base.Event) bool {
+		return e.Kind == base.EventPeerLost && f.At(e.Peer.Address) != nil
 	})
 	early.Stop()
 	late.Stop()
@@ -351,8 +353,8 @@ func TestFieldAKeyIsRotatedWhileSomeGatewaysAreOff(t *testing.T) {
 	f.OnEvent = nil
 
 	late.Start(nodes[0].Address())
-	f.mustWarn(nodes[0], gateway.WarnRetiredKey)
-	f.mustWarn(late, gateway.WarnWrongKey)
+	f.mustWarn(nodes[0], base.WarnRetiredKey)
+	f.mustWarn(late, base.WarnWrongKey)
 	late.SetKeys(newKey)
 	f.mustSettle(nodes)
 }

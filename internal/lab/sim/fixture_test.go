@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -60,25 +61,25 @@ func (f fleet) mustJoin(n *Node) {
 
 func (f fleet) mustFind(origin, target *Node) {
 	f.t.Helper()
-	if answer := origin.Lookup(target.ID()); answer.Outcome != gateway.Found || answer.Gateway != target.Pointer() {
+	if answer := origin.Lookup(target.ID()); answer.Outcome != search.Found || answer.Gateway != target.Pointer() {
 		f.t.Fatalf("%v looked up %v: %+v", origin.ID(), target.Pointer(), answer)
 	}
 }
 
-func (f fleet) mustWarn(n *Node, code gateway.WarningCode) {
+func (f fleet) mustWarn(n *Node, code base.WarningCode) {
 	f.t.Helper()
 	if !f.RunUntil(repairLimit, func() bool { return warns(n, code) }) {
 		f.t.Fatalf("%v does not warn of %s: %+v", n.Pointer(), code, n.Status())
 	}
 }
 
-func warns(n *Node, code gateway.WarningCode) bool {
-	return slices.ContainsFunc(n.Status().Warnings, func(w gateway.Warning) bool { return w.Code == code })
+func warns(n *Node, code base.WarningCode) bool {
+	return slices.ContainsFunc(n.Status().Warnings, func(w base.Warning) bool { return w.Code == code })
 }
 
 // forbid fails the test on any later event that matches.
-func (f fleet) forbid(what string, matches func(*Node, gateway.Event) bool) {
-	f.OnEvent = func(at time.Duration, n *Node, event gateway.Event) {
+func (f fleet) forbid(what string, matches func(*Node, base.Event) bool) {
+	f.OnEvent = func(at time.Duration, n *Node, event base.Event) {
 		if matches(n, event) {
 			f.t.Fatalf("%s: at %v, %v reports %+v", what, at, n.Pointer(), event)
 		}
@@ -112,9 +113,9 @@ func (f fleet) finish(calls []*Call) []*Call {
 
 // mustNeverGet wants no call to get an outcome, and some call to get a definite answer:
 // a gateway that only ever says retry is never wrong.
-func (f fleet) mustNeverGet(outcome gateway.Outcome, calls []*Call) {
+func (f fleet) mustNeverGet(outcome search.Outcome, calls []*Call) {
 	f.t.Helper()
-	if !slices.ContainsFunc(calls, func(call *Call) bool { return !call.Aborted && call.Answer.Outcome != gateway.Retry }) {
+	if !slices.ContainsFunc(calls, func(call *Call) bool { return !call.Aborted && call.Answer.Outcome != search.Retry }) {
 		f.t.Fatalf("none of %d calls got a definite answer", len(calls))
 	}
 	for _, call := range calls {
@@ -128,7 +129,7 @@ func (f fleet) mustNeverGet(outcome gateway.Outcome, calls []*Call) {
 func (f fleet) mustStayDead(dead *Node, diedAt time.Duration, calls []*Call) {
 	f.t.Helper()
 	calls = slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Began < diedAt })
-	f.mustNeverGet(gateway.Found, append(calls, f.keepAsking(10*time.Second, f.Up(), dead.ID())...))
+	f.mustNeverGet(search.Found, append(calls, f.keepAsking(10*time.Second, f.Up(), dead.ID())...))
 }
 
 // bytesPerSecond runs for a while and returns the mean rate of the gateways that are up.

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // Half of a new fleet has one seed and half another. The only link between the halves is that the first seed calls the second,
@@ -26,7 +27,7 @@ func TestHalvesOfANewFleetDenyNobodyWhileOneSeedStillCallsTheOther(t *testing.T)
 					n.Start(seeds[i].Address())
 				}
 			}
-			f.mustNeverGet(gateway.NotFound, f.askAmongTheAcknowledged(apart, heal))
+			f.mustNeverGet(search.NotFound, f.askAmongTheAcknowledged(apart, heal))
 		})
 	}
 }
@@ -35,8 +36,8 @@ func TestHalvesOfANewFleetDenyNobodyWhileOneSeedStillCallsTheOther(t *testing.T)
 func (f fleet) askAmongTheAcknowledged(apart time.Duration, heal func()) []*Call {
 	f.t.Helper()
 	var acknowledged []*Node
-	f.OnEvent = func(_ time.Duration, n *Node, event gateway.Event) {
-		if event.Kind == gateway.EventJoined {
+	f.OnEvent = func(_ time.Duration, n *Node, event base.Event) {
+		if event.Kind == base.EventJoined {
 			acknowledged = append(acknowledged, n)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 func TestEveryLookupIsFoundThirtySecondsAfterJunkInEveryVariable(t *testing.T) {
@@ -27,7 +27,7 @@ func TestEveryLookupIsFoundThirtySecondsAfterJunkInEveryVariable(t *testing.T) {
 				joined[i%len(joined)].Ask(began+time.Duration(i)*spacing, calls[i])
 			}
 			for _, call := range f.finish(calls) {
-				if at := call.Began - began; at >= quiet && call.Answer.Outcome != gateway.Found {
+				if at := call.Began - began; at >= quiet && call.Answer.Outcome != search.Found {
 					t.Errorf("after %v, %v looked up %v: %v", at, call.Origin.ID(), call.Range.From, call.Answer.Outcome)
 				}
 			}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -51,14 +51,14 @@ func TestKeepersThatDieAreReplaced(t *testing.T) {
 	if len(keepers) == 0 {
 		t.Error("no keepers took over")
 	}
-	f.mustMostlyGet(gateway.Found, replacedAt, calls)
+	f.mustMostlyGet(search.Found, replacedAt, calls)
 }
 
 // Such answers are limited by the bytes of a keeper's budget, not by its datagrams.
 func TestKeepersAreEnoughForTheLongestAnswers(t *testing.T) {
 	t.Parallel()
 	f, _, calls := longAnswerCrowd(t)
-	f.mustMostlyGet(gateway.Found, 0, calls)
+	f.mustMostlyGet(search.Found, 0, calls)
 }
 
 // eachMessage opens a datagram of the default fleet.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -43,7 +43,7 @@ func TestAWarmIDAnswersInBundlesAndNeverAfterItsDeath(t *testing.T) {
 	if *bundles == 0 || warm.Counters().Shed > 0 {
 		t.Errorf("%d bundles were sent and %d replies shed, want some and none", *bundles, warm.Counters().Shed)
 	}
-	f.mustMostlyGet(gateway.Found, 0, calls[:2*perSecond])
+	f.mustMostlyGet(search.Found, 0, calls[:2*perSecond])
 	f.mustStayDead(warm, diedAt, calls)
 }
 
@@ -64,8 +64,8 @@ func TestACrowdForADeadIDDoesNotHideAGatewayThatReturnsBesideIt(t *testing.T) {
 	returning.Start(nodes[0].Address())
 	f.mustJoin(returning)
 
-	f.mustMostlyGet(gateway.Found, 0, f.finish(f.schedule(time.Second, len(living), living, *LookupCall(returning.ID()))))
-	f.mustMostlyGet(gateway.NotFound, mendedAt, f.finish(crowd))
+	f.mustMostlyGet(search.Found, 0, f.finish(f.schedule(time.Second, len(living), living, *LookupCall(returning.ID()))))
+	f.mustMostlyGet(search.NotFound, mendedAt, f.finish(crowd))
 	f.mustKeepBudget()
 }
 
@@ -77,7 +77,7 @@ func TestRangesCompleteOverLinksThatLoseOneInTen(t *testing.T) {
 	calls := f.finish(f.schedule(30*time.Second, 2, nodes, *RangeCall(feeder)))
 
 	// A second pass would take longer than a request may, so the first must be whole.
-	complete := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome != gateway.Complete })
+	complete := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome != search.Complete })
 	if len(complete)*10 < len(calls)*9 {
 		t.Errorf("%d of %d ranges were complete, want nine in ten", len(complete), len(calls))
 	}
@@ -89,7 +89,7 @@ func TestALoneGatewayFindsItselfAtEveryRetry(t *testing.T) {
 	f.RunFor(time.Minute)
 	for range 8 {
 		undegrade := f.Degrade(nodes[:1], link.Profile{Loss: 1})
-		if answer := nodes[0].Lookup(nodes[0].ID()); answer.Outcome != gateway.Retry {
+		if answer := nodes[0].Lookup(nodes[0].ID()); answer.Outcome != search.Retry {
 			t.Fatalf("with a dead link: %+v", answer)
 		}
 		undegrade()
@@ -108,7 +108,7 @@ func TestALongerPathIsNotTakenForASlowLink(t *testing.T) {
 	f.RunFor(20 * time.Second)
 	spares := countSent[*wire.Spare](warm)
 
-	f.mustMostlyGet(gateway.Found, 0, f.finish(calls))
+	f.mustMostlyGet(search.Found, 0, f.finish(calls))
 	if *spares > 0 {
 		t.Errorf("it asked %d times to be spared a load that its link carries", *spares)
 	}
@@ -122,7 +122,7 @@ func TestATraceThatGetsNoAnswerShowsHowFarItCame(t *testing.T) {
 	call.Trace, call.Timeout = true, time.Second
 	origin.Ask(f.Now(), call)
 	f.Await(call)
-	if path := call.Answer.Path; call.Answer.Outcome != gateway.Retry || len(path) == 0 || slices.Contains(path, target.ID()) {
+	if path := call.Answer.Path; call.Answer.Outcome != search.Retry || len(path) == 0 || slices.Contains(path, target.ID()) {
 		t.Errorf("got %+v", call.Answer)
 	}
 }

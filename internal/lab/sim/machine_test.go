@@ -12,7 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/record"
 	judged "fernmoor.example/fernmoor/internal/lab/report"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -118,7 +118,7 @@ func TestAGatewayThatRunsForAMomentTellsAllItsNeighborsAndIsNotDenied(t *testing
 			n.PowerCut()
 		}
 	}
-	f.mustNeverGet(gateway.NotFound, f.finish(calls))
+	f.mustNeverGet(search.NotFound, f.finish(calls))
 }
 
 func TestARunOnMachinesDoesNotDependOnTheWorkers(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -54,7 +55,7 @@ func TestGatewaysThatAHubPassedOnLeaveItAlone(t *testing.T) {
 		n.Start()
 	}
 	for _, n := range except(nodes, hub) {
-		n.Plant([]gateway.Planted{{Pointer: hub.Pointer()}}, false)
+		n.Plant([]contact.Planted{{Pointer: hub.Pointer()}}, false)
 	}
 	f.RunFor(20 * time.Second)
 	strangers, knocks := slices.DeleteFunc(except(nodes, hub), func(n *Node) bool { return holds(n, hub) }), 0

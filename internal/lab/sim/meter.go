@@ -4,7 +4,7 @@ import (
 	"reflect"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // Meter is what the simulator measured of a machine, over all its runs.
@@ -77,11 +77,11 @@ func (w *World) flushMeters() {
 }
 
 // Counters returns the core's own counters, summed over the node's runs.
-func (n *Node) Counters() gateway.Counters { return combine(n.earlierCounters, n.Status().Counters, 1) }
+func (n *Node) Counters() base.Counters { return combine(n.earlierCounters, n.Status().Counters, 1) }
 
 // Counters returns the sum of all nodes' counters.
-func (w *World) Counters() (total gateway.Counters) {
-	sums := make([]gateway.Counters, len(w.shards))
+func (w *World) Counters() (total base.Counters) {
+	sums := make([]base.Counters, len(w.shards))
 	w.eachShard(len(w.nodes), func(s *shard) {
 		for _, n := range s.nodes {
 			sums[s.index] = combine(sums[s.index], n.Counters(), 1)
@@ -94,7 +94,7 @@ func (w *World) Counters() (total gateway.Counters) {
 }
 
 // combine returns a + sign·b, field by field, so that new counters need no change here.
-func combine(a, b gateway.Counters, sign int64) gateway.Counters {
+func combine(a, b base.Counters, sign int64) base.Counters {
 	sum, other := reflect.ValueOf(&a).Elem(), reflect.ValueOf(b)
 	for i := range sum.NumField() {
 		sum.Field(i).SetUint(sum.Field(i).Uint() + uint64(sign)*other.Field(i).Uint())

@@ -11,6 +11,8 @@ import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/coretest/scramble"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -65,7 +67,7 @@ type Node struct {
 	calls    map[uint64]*Call
 	watches  []Watch
 	// earlierCounters sums the counters of the runs that have ended.
-	earlierCounters gateway.Counters
+	earlierCounters base.Counters
 }
 
 // ID returns the gateway's id.
@@ -230,7 +232,7 @@ func (n *Node) Introduce(pointers ...wire.Pointer) {
 }
 
 // Plant stores pointers unchecked; see gateway.Gateway.Plant.
-func (n *Node) Plant(pointers []gateway.Planted, replace bool) {
+func (n *Node) Plant(pointers []contact.Planted, replace bool) {
 	n.control(func() { n.core.Plant(n.clock(), pointers, replace) })
 }
 

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // observation is held until its window is over. It has one of the fields after node.
 type observation struct {
 	at      time.Duration
 	node    *Node
-	event   gateway.Event
+	event   base.Event
 	call    *Call
 	metered record.Event
 	later   func(at time.Duration)

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -31,10 +33,10 @@ func TestASurvivorIsTimedByItsOwnRoundTrip(t *testing.T) {
 			if !f.RunUntil(repairLimit, f.Exact) {
 				t.Fatal(f.Differences())
 			}
-			f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+			f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool { return e.Kind == base.EventPeerLost })
 			lookup := *LookupCall(survivor.ID())
 			lookup.Timeout = gateway.DefaultTimeout * (roundTrip / time.Second)
-			f.mustNeverGet(gateway.NotFound, f.finish(f.schedule(time.Minute, 10, except(f.Up(), survivor), lookup)))
+			f.mustNeverGet(search.NotFound, f.finish(f.schedule(time.Minute, 10, except(f.Up(), survivor), lookup)))
 		})
 	}
 }
@@ -54,7 +56,7 @@ func TestEveryAllowedBudgetConvergesAmongDefaultOnes(t *testing.T) {
 		for _, budget := range []int{gateway.MinBudget, gateway.DefaultBudget, gateway.MaxBudget} {
 			t.Run(fmt.Sprint(budget, " in ", round), func(t *testing.T) {
 				f, nodes := convergedFleet(t, 300)
-				f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+				f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool { return e.Kind == base.EventPeerLost })
 				odd := f.Add(nodes[150].ID()+1, FieldLink)
 				odd.Config.Round, odd.Config.Budget = round, budget
 				odd.Start(nodes[0].Address())

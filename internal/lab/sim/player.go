@@ -9,7 +9,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -145,11 +146,11 @@ func (c channels) add(w *World, g scenario.Gateway, link scenario.Link) *Node {
 }
 
 func (p *Player) startCold(up []*Node) {
-	held := map[skipplus.ID][]gateway.Planted{}
+	held := map[skipplus.ID][]contact.Planted{}
 	for _, h := range p.scenario.Pointers {
-		held[h.Holder] = append(held[h.Holder], gateway.Planted{Pointer: p.pointer(h.Pointer)})
+		held[h.Holder] = append(held[h.Holder], contact.Planted{Pointer: p.pointer(h.Pointer)})
 	}
-	p.world.startPlanted(up, func(i int) []gateway.Planted { return held[up[i].ID()] })
+	p.world.startPlanted(up, func(i int) []contact.Planted { return held[up[i].ID()] })
 }
 
 // observe makes the present t=0, records the tables as they are, and records all that follows.
@@ -169,18 +170,18 @@ func (p *Player) observe() {
 	}
 }
 
-func (p *Player) recordEvent(at time.Duration, n *Node, event gateway.Event) {
+func (p *Player) recordEvent(at time.Duration, n *Node, event base.Event) {
 	at -= p.world.epoch
 	change := record.Neighbor{At: at, Gateway: n.ID(), Peer: p.recorded(event.Peer)}
 	switch event.Kind {
-	case gateway.EventJoined, gateway.EventUnjoined:
-		p.write(record.Join{At: at, Gateway: n.ID(), Withdrawn: event.Kind == gateway.EventUnjoined})
+	case base.EventJoined, base.EventUnjoined:
+		p.write(record.Join{At: at, Gateway: n.ID(), Withdrawn: event.Kind == base.EventUnjoined})
 		return
-	case gateway.EventNeighborAdded:
+	case base.EventNeighborAdded:
 		change.Change = record.Added
-	case gateway.EventNeighborRemoved:
+	case base.EventNeighborRemoved:
 		change.Change = record.Removed
-	case gateway.EventPeerLost:
+	case base.EventPeerLost:
 		change.Change = record.Evicted
 	default:
 		return

@@ -6,7 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -87,9 +87,9 @@ func (p *Player) applyToGateway(n *Node, fault scenario.Fault) {
 	case scenario.OpReaddress:
 		n.Readdress(p.address(fault.Slot))
 	case scenario.OpCorrupt:
-		planted := make([]gateway.Planted, len(fault.Pointers))
+		planted := make([]contact.Planted, len(fault.Pointers))
 		for i, pointer := range fault.Pointers {
-			planted[i] = gateway.Planted{Pointer: p.pointer(pointer.Pointer), WrongBits: pointer.WrongBits}
+			planted[i] = contact.Planted{Pointer: p.pointer(pointer.Pointer), WrongBits: pointer.WrongBits}
 		}
 		n.Plant(planted, fault.Replace)
 	case scenario.OpIntroduce:

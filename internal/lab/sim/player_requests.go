@@ -6,7 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // trafficState is how far a Player has got with its trace.
@@ -87,13 +87,13 @@ func (p *Player) reply(call *Call) record.Reply {
 		reply.Gateways = append(reply.Gateways, p.recorded(member))
 	}
 	switch answer.Outcome {
-	case gateway.Retry:
+	case search.Retry:
 		reply.Outcome = record.Retry
-	case gateway.Found:
+	case search.Found:
 		reply.Outcome, reply.Gateways = record.Found, []scenario.Pointer{p.recorded(answer.Gateway)}
-	case gateway.NotFound:
+	case search.NotFound:
 		reply.Outcome = record.NotFound
-	case gateway.Complete:
+	case search.Complete:
 		reply.Outcome = record.Complete
 	}
 	return reply

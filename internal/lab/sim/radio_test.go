@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -23,7 +23,7 @@ func TestAFeederOnPoorRadiosIsListedToAnotherSuch(t *testing.T) {
 	calls := f.finish(f.schedule(2*time.Minute, 2, origins, *RangeCall(skipplus.Range{From: feeder[0].ID() - 1, To: feeder[len(feeder)-1].ID() + 1})))
 	refused := 0
 	for _, call := range calls {
-		if call.Answer.Outcome != gateway.Complete {
+		if call.Answer.Outcome != search.Complete {
 			refused++
 		} else if !slices.Equal(call.Answer.Members, pointersTo(feeder)) {
 			t.Errorf("it lists %v", call.Answer.Members)

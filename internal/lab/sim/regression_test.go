@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -66,7 +67,7 @@ func TestAGatewayThatMovesBackAndThenOnIsFound(t *testing.T) {
 
 func TestALookupOfOneselfTakesNoHops(t *testing.T) {
 	_, a, _ := pairOn(t, FieldLink)
-	if answer := a.Lookup(a.ID()); answer.Outcome != gateway.Found || answer.Hops != 0 {
+	if answer := a.Lookup(a.ID()); answer.Outcome != search.Found || answer.Hops != 0 {
 		t.Errorf("got %+v", answer)
 	}
 }
@@ -87,9 +88,9 @@ func TestAnIsolatedGatewayFindsItsOneLiveAddressWithinSeconds(t *testing.T) {
 	stray := f.Add(nodes[7].ID()+1, FieldLink)
 	heal := f.Partition([]*Node{stray})
 	stray.Start()
-	planted := []gateway.Planted{{Pointer: nodes[20].Pointer()}}
+	planted := []contact.Planted{{Pointer: nodes[20].Pointer()}}
 	for i := range 40 {
-		planted = append(planted, gateway.Planted{Pointer: wire.Pointer{ID: stray.ID() + skipplus.ID(1+i), Address: f.Address(spareSlot + i)}})
+		planted = append(planted, contact.Planted{Pointer: wire.Pointer{ID: stray.ID() + skipplus.ID(1+i), Address: f.Address(spareSlot + i)}})
 	}
 	stray.Plant(planted, true)
 	if !f.RunUntil(repairLimit, func() bool { return stray.Status().Lost == len(planted) }) {
@@ -116,7 +117,7 @@ func TestRetriesOfANotFoundSucceedAmongThree(t *testing.T) {
 			hasty.Timeout = time.Millisecond
 			origin.Ask(0, hasty)
 			f.Await(hasty)
-			if answer := origin.Lookup(absent); answer.Outcome != gateway.NotFound {
+			if answer := origin.Lookup(absent); answer.Outcome != search.NotFound {
 				t.Errorf("%v looked up %v again, with no loss: %+v", origin.ID(), absent, answer)
 			}
 		}

@@ -8,7 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // tape is what one gateway sent.
@@ -47,10 +48,10 @@ func TestAReplayRevivesNobody(t *testing.T) {
 	dead.PowerCut()
 	f.mustSettle(f.Up())
 
-	f.forbid("revived", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventNeighborAdded })
+	f.forbid("revived", func(_ *Node, e base.Event) bool { return e.Kind == base.EventNeighborAdded })
 	calls := f.schedule(10*time.Second, 10, f.Up(), *LookupCall(dead.ID()))
 	f.playBack(*recorded, f.Up())
-	f.mustNeverGet(gateway.Found, f.finish(calls))
+	f.mustNeverGet(search.Found, f.finish(calls))
 	f.mustSettle(f.Up())
 }
 
@@ -77,7 +78,7 @@ func TestAReplayedGoodbyeDropsNobody(t *testing.T) {
 	returner.Start()
 	f.mustSettle(nodes)
 
-	f.forbid("dropped", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventNeighborRemoved })
+	f.forbid("dropped", func(_ *Node, e base.Event) bool { return e.Kind == base.EventNeighborRemoved })
 	f.playBack(*recorded, except(nodes, returner))
 	f.mustFind(nodes[20], returner)
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // Deep in a dead district only former neighbors can answer so soon, and a stranger's echo must not cost them their verdict.
@@ -22,5 +22,5 @@ func TestTheDeadAreAnsweredForThoughTheirAddressesAreReused(t *testing.T) {
 	for _, dead := range district[18:21] {
 		calls = append(calls, f.schedule(time.Second, 10, nodes[:100], *LookupCall(dead.ID()))...)
 	}
-	f.mustMostlyGet(gateway.NotFound, 0, f.finish(calls))
+	f.mustMostlyGet(search.NotFound, 0, f.finish(calls))
 }

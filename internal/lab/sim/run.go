@@ -10,7 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // gatewaysPerWorker is about where a worker's share of a window outweighs the barrier.
@@ -54,7 +54,7 @@ type Summary struct {
 	WarmUp, Played         time.Duration
 	WarmUpWall, PlayedWall time.Duration
 	Meter                  Meter
-	Counters               gateway.Counters
+	Counters               base.Counters
 	// Load has the highest figures of any machine.
 	Load Load
 }

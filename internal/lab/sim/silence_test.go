@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
@@ -14,7 +14,7 @@ func neighborsOf(n *Node, nodes []*Node) []*Node {
 }
 
 func (f fleet) forbidEvictions() {
-	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool { return e.Kind == base.EventPeerLost })
 }
 
 // cut blocks both directions between two groups.
@@ -28,8 +28,8 @@ func TestAllWitnessesOfACrashGiveTheirVerdictsTogether(t *testing.T) {
 	for i := 50; i < len(nodes); i += 100 {
 		dead, witnesses := nodes[i], neighborsOf(nodes[i], nodes)
 		var verdicts []time.Duration
-		f.OnEvent = func(at time.Duration, _ *Node, e gateway.Event) {
-			if e.Kind == gateway.EventPeerLost {
+		f.OnEvent = func(at time.Duration, _ *Node, e base.Event) {
+			if e.Kind == base.EventPeerLost {
 				verdicts = append(verdicts, at)
 			}
 		}
@@ -71,7 +71,7 @@ func TestAGatewayThatSomebodyStillReachesIsNeverEvicted(t *testing.T) {
 					}[way]())
 				}
 				relayed := func() []*Node {
-					return slices.DeleteFunc(slices.Clone(cutOff), func(n *Node) bool { return !warns(n, gateway.WarnRelayed) })
+					return slices.DeleteFunc(slices.Clone(cutOff), func(n *Node) bool { return !warns(n, base.WarnRelayed) })
 				}
 				f.RunFor(100 * time.Second)
 				if !f.RunUntil(5*time.Second, f.Exact) || len(relayed()) < len(cutOff) {
@@ -132,7 +132,7 @@ func TestTroubleOnAGatewaysOwnLinkEvictsNobodyAndIsNamed(t *testing.T) {
 			}
 			f.finish(calls)
 			for _, n := range lossy {
-				f.mustWarn(n, gateway.WarnLossyLink)
+				f.mustWarn(n, base.WarnLossyLink)
 			}
 			mend()
 		}
@@ -149,7 +149,7 @@ func TestTroubleOnAGatewaysOwnLinkEvictsNobodyAndIsNamed(t *testing.T) {
 			f.forbidEvictions()
 			f.RunFor(90 * time.Second)
 			for _, n := range far {
-				f.mustWarn(n, gateway.WarnSlowLink)
+				f.mustWarn(n, base.WarnSlowLink)
 			}
 		}
 	})
@@ -158,6 +158,6 @@ func TestTroubleOnAGatewaysOwnLinkEvictsNobodyAndIsNamed(t *testing.T) {
 		heal := f.Partition(nodes[:1])
 		f.RunFor(10 * time.Second)
 		heal()
-		f.mustWarn(nodes[0], gateway.WarnLinkOutage)
+		f.mustWarn(nodes[0], base.WarnLinkOutage)
 	})
 }

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -34,7 +35,7 @@ func (f fleet) sendRate(origin *Node, targets []*Node) float64 {
 
 func TestAGatewayFollowsItsLinksRateDownAndUp(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
-	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool { return e.Kind == base.EventPeerLost })
 	origin, targets := nodes[7], nodes[10:20]
 	unhindered := f.sendRate(origin, targets)
 
@@ -95,7 +96,7 @@ func TestAdjacentNeighborsShareOneBriefExchange(t *testing.T) {
 func TestASlowSurvivorIsSparedTheCrowdForItsDistrict(t *testing.T) {
 	t.Parallel()
 	calls := slices.Concat(askForASlowSurvivor(t, 1), askForASlowSurvivor(t, 2), askForASlowSurvivor(t, 3))
-	missed := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome == gateway.Found })
+	missed := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome == search.Found })
 	if 4*len(missed) > len(calls) {
 		t.Errorf("%d of %d lookups did not find it", len(missed), len(calls))
 	}

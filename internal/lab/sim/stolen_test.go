@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -19,8 +19,8 @@ func TestNobodyIsToldToOpenTheWayToAGatewayThatItLocksOut(t *testing.T) {
 	early.SetKeys(fresh)
 	refused := false
 	for range 150 {
-		if f.RunFor(time.Second); warns(early, gateway.WarnRetiredKey) {
-			if refused = true; warns(early, gateway.WarnRelayed) {
+		if f.RunFor(time.Second); warns(early, base.WarnRetiredKey) {
+			if refused = true; warns(early, base.WarnRelayed) {
 				t.Fatalf("%+v", early.Status().Warnings)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 )
 
@@ -32,8 +33,8 @@ func holds(n, peer *Node) bool {
 func TestAGatewayThatStallsOftenEvictsTheDeadSoonAndNobodyElse(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
 	dead, stalled := nodes[7], nodes[8:16]
-	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool {
-		return e.Kind == gateway.EventPeerLost && e.Peer.ID != dead.ID()
+	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool {
+		return e.Kind == base.EventPeerLost && e.Peer.ID != dead.ID()
 	})
 	f.stutter(stalled, time.Minute, func() bool { return false })
 	dead.PowerCut()
@@ -60,7 +61,7 @@ func TestASuspectsPlaceIsFilledBeforeItsVerdict(t *testing.T) {
 
 func TestASuspectThatAnswersAfterAllGetsItsPlaceBack(t *testing.T) {
 	f, nodes := convergedFleet(t, fieldFleet)
-	f.forbid("a living gateway was evicted", func(_ *Node, e gateway.Event) bool { return e.Kind == gateway.EventPeerLost })
+	f.forbid("a living gateway was evicted", func(_ *Node, e base.Event) bool { return e.Kind == base.EventPeerLost })
 	before := f.Counters().NeighborChanges
 	for pair := range slices.Chunk(nodes[6:18], 2) {
 		heal := f.Partition(pair)

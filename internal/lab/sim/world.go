@@ -18,6 +18,8 @@ import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -60,7 +62,7 @@ type Settings struct {
 type World struct {
 	// OnEvent, if set, is told of every gateway's events, in time order. It
 	// runs between windows, so Now may be a little past at.
-	OnEvent func(at time.Duration, node *Node, event gateway.Event)
+	OnEvent func(at time.Duration, node *Node, event base.Event)
 	// Mischief may be changed at any time.
 	Mischief Mischief
 
@@ -255,7 +257,7 @@ func (w *World) eachOf(nodes []*Node, do func(i int)) {
 }
 
 // startPlanted starts gateways that have no seeds, and plants in each what planted returns for its place in the list.
-func (w *World) startPlanted(nodes []*Node, planted func(i int) []gateway.Planted) {
+func (w *World) startPlanted(nodes []*Node, planted func(i int) []contact.Planted) {
 	for _, n := range nodes {
 		n.PowerCut()
 		n.listen()

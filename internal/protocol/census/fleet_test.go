@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -45,7 +47,7 @@ func settle(t *testing.T, world *sim.World, parts ...[]*sim.Node) {
 
 func warned(nodes []*sim.Node) (count int) {
 	for _, n := range nodes {
-		if slices.Contains(n.Status().Warnings, gateway.Warning{Code: gateway.WarnPartitioned}) {
+		if slices.Contains(n.Status().Warnings, base.Warning{Code: base.WarnPartitioned}) {
 			count++
 		}
 	}
@@ -93,11 +95,11 @@ func TestCutOffControlCenterSaysSoEvenAfterARestart(t *testing.T) {
 		settle(t, world, center, grid)
 		world.RunFor(10 * time.Second)
 		lookup, page := center[0].Lookup(feeder.From), center[0].Range(feeder)
-		if lookup.Outcome != gateway.NotFound || !lookup.Partitioned || page.Outcome != gateway.Complete || !page.Partitioned || warned(center) != 2 {
+		if lookup.Outcome != search.NotFound || !lookup.Partitioned || page.Outcome != search.Complete || !page.Partitioned || warned(center) != 2 {
 			t.Errorf("restarted %v: got %+v and %+v", restart, lookup, page)
 		}
 	}
-	if denial := grid[5].Lookup(center[0].ID()); denial.Outcome != gateway.NotFound || denial.Partitioned || warned(grid) > 0 {
+	if denial := grid[5].Lookup(center[0].ID()); denial.Outcome != search.NotFound || denial.Partitioned || warned(grid) > 0 {
 		t.Errorf("the grid: got %+v, and %d warned", denial, warned(grid))
 	}
 	center[0].JumpClock(25 * time.Hour)
@@ -112,10 +114,10 @@ func TestJunkLeavesNoWarning(t *testing.T) {
 	for round := range 20 {
 		for _, n := range nodes {
 			var junk []wire.Pointer
-			var planted []gateway.Planted
+			var planted []contact.Planted
 			for range 32 {
 				junk = append(junk, wire.Pointer{ID: skipplus.ID(random.Uint64()), Address: world.Address(100 + random.IntN(1000))})
-				planted = append(planted, gateway.Planted{Pointer: junk[len(junk)-1]})
+				planted = append(planted, contact.Planted{Pointer: junk[len(junk)-1]})
 			}
 			if n.Plant(planted, false); round%2 == 1 {
 				n.Scramble(junk)
@@ -146,7 +148,7 @@ func TestADistrictThatRestartsWhileCutOffStillSaysSo(t *testing.T) {
 		}
 		settle(t, world, district, rest)
 		world.RunFor(counted)
-		if denial := district[5].Lookup(rest[50].ID()); denial.Outcome != gateway.NotFound || !denial.Partitioned || warned(district) != len(district) {
+		if denial := district[5].Lookup(rest[50].ID()); denial.Outcome != search.NotFound || !denial.Partitioned || warned(district) != len(district) {
 			t.Fatalf("got %+v, and %d warned", denial, warned(district))
 		}
 	}
@@ -166,7 +168,7 @@ func TestNewGatewaysAreMarkedWhileMostSeedsAreSilent(t *testing.T) {
 		}
 		settle(t, world, center)
 		world.RunFor(10 * time.Minute)
-		if denial := center[0].Lookup(grid[7].ID()); denial.Outcome != gateway.NotFound || !denial.Partitioned || warned(center) != 2 {
+		if denial := center[0].Lookup(grid[7].ID()); denial.Outcome != search.NotFound || !denial.Partitioned || warned(center) != 2 {
 			t.Fatalf("got %+v, and %d warned", denial, warned(center))
 		}
 	}
@@ -198,7 +200,7 @@ func TestNewcomersBlockedFromTheSeedsFoundNoFleetOfTheirOwn(t *testing.T) {
 	if !world.RunUntil(time.Minute, func() bool { return seedless.Status().Joined }) {
 		t.Fatal("never joined")
 	}
-	if answer := seedless.Lookup(grid[3].ID()); answer.Outcome != gateway.Found {
+	if answer := seedless.Lookup(grid[3].ID()); answer.Outcome != search.Found {
 		t.Errorf("got %+v", answer)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -40,7 +40,7 @@ func (e *exile) cutFor(period time.Duration) {
 
 func denies(call *sim.Call) bool {
 	answer := call.Answer
-	return answer.Outcome == gateway.NotFound || answer.Outcome == gateway.Complete && len(answer.Members) < askedTogether
+	return answer.Outcome == search.NotFound || answer.Outcome == search.Complete && len(answer.Members) < askedTogether
 }
 
 func TestTheMarkOutlastsAllEvidenceFromACutAndThenClears(t *testing.T) {

@@ -58,7 +58,7 @@ type Config struct {
 	// Version names the build to those who inquire.
 	Version string
 	// Troubles, if set, returns the warnings that only the driver can know. It must not call the gateway.
-	Troubles func() []Warning
+	Troubles func() []base.Warning
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
 	// Trace, if set, is shown the steps of searches and joins. Nor may it call the gateway.
@@ -79,7 +79,7 @@ type Driver interface {
 	// Send transmits one datagram, whose bytes are valid only during the call.
 	Send(to netip.AddrPort, datagram []byte)
 	// Answer ends a request. Each request gets exactly one, by its deadline.
-	Answer(Answer)
+	Answer(search.Answer)
 	// Notice reports a change that is worth logging or observing.
-	Notice(Event)
+	Notice(base.Event)
 }

@@ -5,8 +5,10 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/inquiry"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -32,18 +34,18 @@ const (
 type Commission = inquiry.Commission
 
 // Inquire starts an inquiry, which ends Found with a Condition, or Retry. The answer may be given before it returns.
-func (g *Gateway) Inquire(now Time, request InquiryRequest) {
+func (g *Gateway) Inquire(now base.Time, request InquiryRequest) {
 	g.setClock(now)
 	switch {
 	case g.farewell.begun:
-		g.driver.Answer(Answer{Tag: request.Tag, Reason: ReasonStopping})
+		g.driver.Answer(search.Answer{Tag: request.Tag, Reason: search.ReasonStopping})
 	case !g.inquiries.Start(request.Tag, request.Gateway, request.Collect, min(request.Timeout, MaxTimeout)):
-		g.driver.Answer(Answer{Tag: request.Tag, Reason: ReasonBusy})
+		g.driver.Answer(search.Answer{Tag: request.Tag, Reason: search.ReasonBusy})
 	}
 }
 
 // Fulfill answers what came through Config.Commissioned.
-func (g *Gateway) Fulfill(now Time, c Commission, findings wire.Findings) {
+func (g *Gateway) Fulfill(now base.Time, c Commission, findings wire.Findings) {
 	g.setClock(now)
 	g.inquiries.Fulfill(c, findings)
 }
@@ -54,14 +56,14 @@ func (h *hooks) Commissioned(c Commission) {
 	}
 }
 
-func (h *hooks) Inquired(tag uint64, began Time, condition *wire.Condition) {
+func (h *hooks) Inquired(tag uint64, began base.Time, condition *wire.Condition) {
 	switch {
 	case condition != nil:
-		h.driver.Answer(Answer{Tag: tag, Outcome: Found, Condition: condition, Partitioned: condition.Findings.Listed && h.mark.Since(began)})
+		h.driver.Answer(search.Answer{Tag: tag, Outcome: search.Found, Condition: condition, Partitioned: condition.Findings.Listed && h.mark.Since(began)})
 	case h.farewell.begun:
-		h.driver.Answer(Answer{Tag: tag, Reason: ReasonStopping})
+		h.driver.Answer(search.Answer{Tag: tag, Reason: search.ReasonStopping})
 	default:
-		h.driver.Answer(Answer{Tag: tag, Reason: ReasonTimeout})
+		h.driver.Answer(search.Answer{Tag: tag, Reason: search.ReasonTimeout})
 	}
 }
 

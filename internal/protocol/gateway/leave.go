@@ -23,7 +23,7 @@ type farewell struct {
 }
 
 // Leave ends all requests and starts saying goodbye. Keep driving the gateway until Left.
-func (g *Gateway) Leave(now Time) {
+func (g *Gateway) Leave(now base.Time) {
 	g.setClock(now)
 	if g.farewell.begun {
 		return
@@ -35,7 +35,7 @@ func (g *Gateway) Leave(now Time) {
 
 // LastGasp is Leave for a gateway whose power is failing. The next Advance sends all the goodbyes that
 // the budget allows, and they give that reason. If the power holds, the driver starts a new gateway.
-func (g *Gateway) LastGasp(now Time) {
+func (g *Gateway) LastGasp(now base.Time) {
 	g.Leave(now)
 	g.farewell.power = true
 }
@@ -73,7 +73,7 @@ func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
 // Left reports whether the goodbyes are out, which takes a few rounds at most.
 func (g *Gateway) Left() bool { return g.farewell.begun && len(g.farewell.remaining) == 0 }
 
-func (g *Gateway) sendGoodbyes() Time {
+func (g *Gateway) sendGoodbyes() base.Time {
 	f, share := &g.farewell, pacer.Lookups
 	if f.power {
 		share = pacer.Burst

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -29,8 +32,8 @@ func (l *goodbyeLog) Send(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (*goodbyeLog) Answer(gateway.Answer) {}
-func (*goodbyeLog) Notice(gateway.Event)  {}
+func (*goodbyeLog) Answer(search.Answer) {}
+func (*goodbyeLog) Notice(base.Event)    {}
 
 func TestALastGaspSpendsTheWholeBudgetOnThoseWhoMatterMost(t *testing.T) {
 	const self, now = skipplus.ID(30_000), time.Second
@@ -40,10 +43,10 @@ func TestALastGaspSpendsTheWholeBudgetOnThoseWhoMatterMost(t *testing.T) {
 		ID: self, Network: skipplus.DefaultNetwork, Address: coretest.Peer(self).Address, Keys: keys,
 		Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 	}, log)
-	var planted []gateway.Planted
+	var planted []contact.Planted
 	for id := range 2 * self {
 		if id != self {
-			planted = append(planted, gateway.Planted{Pointer: coretest.Peer(id)})
+			planted = append(planted, contact.Planted{Pointer: coretest.Peer(id)})
 		}
 	}
 	g.Plant(now, planted, false)

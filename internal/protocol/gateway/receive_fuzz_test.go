@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -52,7 +54,7 @@ const trioTimeout = time.Second
 // trio is three joined gateways on a network without loss.
 type trio struct {
 	testing.TB
-	now     gateway.Time
+	now     base.Time
 	sealer  *wire.Sealer
 	members []*member
 	flying  []func()
@@ -65,7 +67,7 @@ type member struct {
 	*gateway.Gateway
 	wire.Pointer
 	trio   *trio
-	wakeAt gateway.Time
+	wakeAt base.Time
 	// header is that of its last datagram.
 	header wire.Header
 	open   int
@@ -92,13 +94,13 @@ func newTrio(t testing.TB) *trio {
 func (tr *trio) ask() {
 	for _, m := range tr.members {
 		m.open, m.wakeAt = m.open+3, tr.now
-		m.Lookup(tr.now, gateway.LookupRequest{ID: 3000, Timeout: trioTimeout, Trace: true})
-		m.Lookup(tr.now, gateway.LookupRequest{ID: 2500, Timeout: trioTimeout})
-		m.Range(tr.now, gateway.RangeRequest{Range: skipplus.Range{To: skipplus.MaxID}, Limit: 10, Timeout: trioTimeout})
+		m.Lookup(tr.now, search.LookupRequest{ID: 3000, Timeout: trioTimeout, Trace: true})
+		m.Lookup(tr.now, search.LookupRequest{ID: 2500, Timeout: trioTimeout})
+		m.Range(tr.now, search.RangeRequest{Range: skipplus.Range{To: skipplus.MaxID}, Limit: 10, Timeout: trioTimeout})
 	}
 }
 
-func (tr *trio) run(period gateway.Time) {
+func (tr *trio) run(period base.Time) {
 	for end := tr.now + period; tr.now < end; tr.now += 10 * time.Millisecond {
 		arriving := tr.flying
 		tr.flying = nil
@@ -140,6 +142,6 @@ func (m *member) Send(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (m *member) Answer(gateway.Answer) { m.open-- }
+func (m *member) Answer(search.Answer) { m.open-- }
 
-func (*member) Notice(gateway.Event) {}
+func (*member) Notice(base.Event) {}

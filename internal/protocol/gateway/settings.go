@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/netip"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
@@ -30,13 +31,13 @@ func (g *Gateway) SetKeys(keys []wire.Key) {
 }
 
 // SetSeeds replaces Config.Seeds.
-func (g *Gateway) SetSeeds(now Time, addresses []netip.AddrPort) {
+func (g *Gateway) SetSeeds(now base.Time, addresses []netip.AddrPort) {
 	g.setClock(now)
 	g.contacts.Knocks.SetSeeds(addresses)
 }
 
 // Introduce adds pointers to be proved before use, and kept until then.
-func (g *Gateway) Introduce(now Time, pointers []wire.Pointer) {
+func (g *Gateway) Introduce(now base.Time, pointers []wire.Pointer) {
 	g.setClock(now)
 	g.contacts.Introduce(pointers)
 }

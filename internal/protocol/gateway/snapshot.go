@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -17,7 +18,7 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 func (g *Gateway) MeasuredRate() int { return g.pacer.Gauge().Measured() }
 
 // Status returns a snapshot, and changes nothing.
-func (g *Gateway) Status(now Time) Status {
+func (g *Gateway) Status(now base.Time) Status {
 	status := Status{
 		ID: g.self.ID, Network: g.self.Network, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
 		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
@@ -26,7 +27,7 @@ func (g *Gateway) Status(now Time) Status {
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
 	}
 	if status.Reach.Partitioned() {
-		status.Warnings = slices.Insert(status.Warnings, 0, Warning{Code: WarnPartitioned})
+		status.Warnings = slices.Insert(status.Warnings, 0, base.Warning{Code: base.WarnPartitioned})
 	}
 	status.Neighbors = slices.Grow(status.Neighbors, len(g.table.Neighbors))
 	for _, n := range g.table.Neighbors {
@@ -41,24 +42,24 @@ func (g *Gateway) stable() bool {
 	return len(g.table.Neighbors) > 0 && !disturbed && !g.contacts.Unsettled() && !g.contacts.Blocked()
 }
 
-func (g *Gateway) currentWarnings(now Time) (warnings []Warning) {
+func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
 	if isolated && !g.contacts.Twin.Yielded() {
-		warnings = append(warnings, Warning{Code: WarnIsolated})
+		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
 	}
 	for _, warning := range g.self.RaisedWarnings(now) {
 		// Every advertising gateway is told that it was heard. That is trouble only if nothing else arrives.
-		if warning.Code != WarnUnreachableAddress || isolated {
+		if warning.Code != base.WarnUnreachableAddress || isolated {
 			warnings = append(warnings, warning)
 		}
 	}
 	// A peer whose key is refused here gets through those that still take it. Its way is not to be opened.
 	peer, ok := g.port.Relayed(now)
-	if ok && !slices.Contains(warnings, Warning{Code: WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, Warning{Code: WarnWrongKey, Peer: peer}) {
-		warnings = append(warnings, Warning{Code: WarnRelayed, Peer: peer})
+	if ok && !slices.Contains(warnings, base.Warning{Code: base.WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, base.Warning{Code: base.WarnWrongKey, Peer: peer}) {
+		warnings = append(warnings, base.Warning{Code: base.WarnRelayed, Peer: peer})
 	}
 	if degree := float64(len(g.table.Neighbors)); g.stable() && degree > 6*math.Log2(max(g.table.FleetSize(), degree+1)) {
-		warnings = append(warnings, Warning{Code: WarnHighDegree})
+		warnings = append(warnings, base.Warning{Code: base.WarnHighDegree})
 	}
 	if g.config.Troubles != nil {
 		warnings = append(warnings, g.config.Troubles()...)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -12,8 +14,8 @@ import (
 type recorder struct{ sent string }
 
 func (r *recorder) Send(_ netip.AddrPort, datagram []byte) { r.sent += string(datagram) }
-func (*recorder) Answer(Answer)                            {}
-func (*recorder) Notice(Event)                             {}
+func (*recorder) Answer(search.Answer)                     {}
+func (*recorder) Notice(base.Event)                        {}
 
 func TestReadingStatusInAStallChangesNothing(t *testing.T) {
 	run := func(read bool) string {

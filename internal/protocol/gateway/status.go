@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/census"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -39,8 +40,8 @@ type Status struct {
 	Lag time.Duration
 	// Peak is the most datagrams sent in any one round since the start.
 	Peak     int
-	Counters Counters
-	Warnings []Warning
+	Counters base.Counters
+	Warnings []base.Warning
 }
 
 // Neighbor is a member of the stable set.

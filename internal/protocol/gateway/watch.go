@@ -1,15 +1,18 @@
 package gateway
 
-import "fernmoor.example/fernmoor/internal/protocol/watch"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
 
 // Watch opens a watch, unless the gateway is at a limit. Events may come before it returns.
-func (g *Gateway) Watch(now Time, request watch.Request) error {
+func (g *Gateway) Watch(now base.Time, request watch.Request) error {
 	g.setClock(now)
 	return g.watcher.Open(request)
 }
 
 // Unwatch closes the watch with this tag.
-func (g *Gateway) Unwatch(now Time, tag uint64) {
+func (g *Gateway) Unwatch(now base.Time, tag uint64) {
 	g.setClock(now)
 	g.watcher.Close(tag)
 }

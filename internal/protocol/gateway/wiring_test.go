@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -28,10 +29,10 @@ const (
 // wired is whole gateways in step, on wires that lose nothing.
 type wired struct {
 	t        *testing.T
-	now      Time
+	now      base.Time
 	running  []*Gateway
 	inFlight []flight
-	answers  []Answer
+	answers  []search.Answer
 	// own is the gateway that the test is about.
 	own *Gateway
 }
@@ -51,8 +52,8 @@ func (p plug) Send(to netip.AddrPort, datagram []byte) {
 	p.inFlight = append(p.inFlight, flight{p.address, to, slices.Clone(datagram)})
 }
 
-func (p plug) Answer(a Answer) { p.answers = append(p.answers, a) }
-func (plug) Notice(Event)      {}
+func (p plug) Answer(a search.Answer) { p.answers = append(p.answers, a) }
+func (plug) Notice(base.Event)        {}
 
 // newWired returns a fleet that has long been calm.
 func newWired(t *testing.T) *wired {
@@ -108,7 +109,7 @@ func (w *wired) show(n *overlay.Neighbor, others ...skipplus.ID) {
 }
 
 func TestAStallEndsTenureAndEveryProofOfLife(t *testing.T) {
-	for late, stalled := range map[Time]bool{safety.LongestFade: false, safety.Stall: true} {
+	for late, stalled := range map[base.Time]bool{safety.LongestFade: false, safety.Stall: true} {
 		w := newWired(t)
 		w.own.wakeAt = w.now - late // its neighbors were heard a moment ago, so that only the stall can matter
 		w.own.Advance(w.now)
@@ -206,9 +207,9 @@ func TestADenialIsMarkedIfItsRequestBeganInACut(t *testing.T) {
 	inCut := w.now
 	w.running = all
 	w.run(time.Minute)
-	for began, want := range map[Time]bool{inCut: true, w.now: false} {
+	for began, want := range map[base.Time]bool{inCut: true, w.now: false} {
 		w.answers = nil
-		if w.own.deliver(Answer{Outcome: NotFound, Began: began}); w.answers[0].Partitioned != want {
+		if w.own.deliver(search.Answer{Outcome: search.NotFound, Began: began}); w.answers[0].Partitioned != want {
 			t.Errorf("a request that began %v ago has the mark: %v", w.now-began, !want)
 		}
 	}

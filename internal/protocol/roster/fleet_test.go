@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -72,7 +72,7 @@ func (g grid) mustSurviveAStorm() {
 	}
 	g.RunFor(11 * time.Second)
 	for call, members := range want {
-		if call.Answer.Outcome != gateway.Complete || !slices.Equal(call.Answer.Members, members) {
+		if call.Answer.Outcome != search.Complete || !slices.Equal(call.Answer.Members, members) {
 			g.t.Errorf("%v: got %+v, want %v", call.Range, call.Answer, members)
 		}
 	}
@@ -143,7 +143,7 @@ func (g grid) mustListAsTheyReturn(r skipplus.Range, late []*sim.Node) {
 	g.RunFor(11 * time.Second)
 	complete := 0
 	for call, members := range want {
-		if call.Answer.Outcome != gateway.Complete {
+		if call.Answer.Outcome != search.Complete {
 			continue
 		}
 		if complete++; !slices.Equal(call.Answer.Members, members) {

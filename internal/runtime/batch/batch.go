@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -30,7 +32,7 @@ type Request struct {
 // Result is the last word on one id.
 type Result struct {
 	ID skipplus.ID
-	gateway.Answer
+	search.Answer
 }
 
 // Batch is the state of one batch. The driver calls Round once a round, asks what
@@ -42,7 +44,7 @@ type Batch struct {
 }
 
 // New returns a batch of the distinct ids.
-func New(ids []skipplus.ID, now gateway.Time, status gateway.Status) *Batch {
+func New(ids []skipplus.ID, now base.Time, status gateway.Status) *Batch {
 	waiting := make([]Request, len(ids))
 	for i, id := range ids {
 		waiting[i] = Request{ID: id, firstBit: uint8(skipplus.BitsOf(status.Network, id) >> 63)}
@@ -57,7 +59,7 @@ func New(ids []skipplus.ID, now gateway.Time, status gateway.Status) *Batch {
 func (b *Batch) Done() bool { return len(b.waiting) == 0 && b.flying == 0 }
 
 // Round returns the lookups to start now.
-func (b *Batch) Round(now gateway.Time, status gateway.Status) (requests []Request) {
+func (b *Batch) Round(now base.Time, status gateway.Status) (requests []Request) {
 	b.pace.review(now, status)
 	for len(b.waiting) > 0 && b.flying < MaxInFlight && b.pace.allows(len(requests), b.flying) {
 		requests, b.waiting = append(requests, b.waiting[0]), b.waiting[1:]
@@ -67,16 +69,16 @@ func (b *Batch) Round(now gateway.Time, status gateway.Status) (requests []Reque
 }
 
 // Answer takes the answer to a request, and returns the results that it settles.
-func (b *Batch) Answer(request Request, answer gateway.Answer) []Result {
+func (b *Batch) Answer(request Request, answer search.Answer) []Result {
 	b.flying--
 	b.pace.ended(answer)
-	if answer.Reason != gateway.ReasonBusy {
+	if answer.Reason != search.ReasonBusy {
 		request.tries++
 	}
 	switch {
-	case answer.Outcome == gateway.Retry && b.hopeless(answer.Reason):
+	case answer.Outcome == search.Retry && b.hopeless(answer.Reason):
 		return b.abandon(request, answer.Reason)
-	case answer.Outcome != gateway.Retry || request.tries >= maxTries:
+	case answer.Outcome != search.Retry || request.tries >= maxTries:
 		return []Result{{request.ID, answer}}
 	}
 	b.waiting = append(b.waiting, request)
@@ -84,14 +86,14 @@ func (b *Batch) Answer(request Request, answer gateway.Answer) []Result {
 }
 
 // hopeless reports whether a refusal is about the asking gateway, so that every other id would fare the same.
-func (b *Batch) hopeless(reason gateway.Reason) bool {
-	return reason == gateway.ReasonNotJoined || reason == gateway.ReasonIsolated || reason == gateway.ReasonStopping ||
-		reason == gateway.ReasonBusy && b.pace.busyRounds >= maxBusyRounds
+func (b *Batch) hopeless(reason search.Reason) bool {
+	return reason == search.ReasonNotJoined || reason == search.ReasonIsolated || reason == search.ReasonStopping ||
+		reason == search.ReasonBusy && b.pace.busyRounds >= maxBusyRounds
 }
 
-func (b *Batch) abandon(last Request, reason gateway.Reason) (results []Result) {
+func (b *Batch) abandon(last Request, reason search.Reason) (results []Result) {
 	for _, request := range append(b.waiting, last) {
-		results = append(results, Result{request.ID, gateway.Answer{Reason: reason}})
+		results = append(results, Result{request.ID, search.Answer{Reason: reason}})
 	}
 	b.waiting = nil
 	return results

@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/generate"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
@@ -88,7 +89,7 @@ func (f fleet) ask(origin *sim.Node, ids []skipplus.ID) (o outcome) {
 		for _, request := range b.Round(f.Now(), origin.Status()) {
 			o.requests++
 			origin.Ask(f.Now(), &sim.Call{Range: skipplus.Only(request.ID), Done: func(call *sim.Call) {
-				if call.Answer.Reason == gateway.ReasonBusy {
+				if call.Answer.Reason == search.ReasonBusy {
 					o.refused++
 				}
 				for _, result := range b.Answer(request, call.Answer) {
@@ -98,7 +99,7 @@ func (f fleet) ask(origin *sim.Node, ids []skipplus.ID) (o outcome) {
 		}
 		other := sim.LookupCall(origin.Status().Neighbors[0].ID)
 		other.Done = func(call *sim.Call) {
-			if call.Answer.Reason == gateway.ReasonBusy {
+			if call.Answer.Reason == search.ReasonBusy {
 				o.othersFailed++
 			}
 		}
@@ -119,9 +120,9 @@ func (f fleet) judge(result batch.Result, open map[skipplus.ID]bool, o *outcome)
 	switch up := target != nil && target.Up(); {
 	case !open[result.ID]:
 		f.tb.Errorf("%s got a second result", result.ID)
-	case result.Outcome == gateway.Retry:
+	case result.Outcome == search.Retry:
 		o.retries++
-	case up != (result.Outcome == gateway.Found), up && result.Gateway != target.Pointer():
+	case up != (result.Outcome == search.Found), up && result.Gateway != target.Pointer():
 		f.tb.Errorf("%s is up: %v, but got %+v", result.ID, up, result.Answer)
 	}
 	delete(open, result.ID)
@@ -165,15 +166,15 @@ func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
 	for i := range ids {
 		ids[i] = skipplus.ID(i)
 	}
-	for _, reason := range []gateway.Reason{gateway.ReasonNotJoined, gateway.ReasonIsolated, gateway.ReasonStopping, gateway.ReasonBusy} {
+	for _, reason := range []search.Reason{search.ReasonNotJoined, search.ReasonIsolated, search.ReasonStopping, search.ReasonBusy} {
 		var results []batch.Result
 		b := batch.New(ids, 0, status)
 		for range 200 {
 			for _, request := range b.Round(0, status) {
-				results = append(results, b.Answer(request, gateway.Answer{Reason: reason})...)
+				results = append(results, b.Answer(request, search.Answer{Reason: reason})...)
 			}
 		}
-		other := func(r batch.Result) bool { return r.Outcome != gateway.Retry || r.Reason != reason }
+		other := func(r batch.Result) bool { return r.Outcome != search.Retry || r.Reason != reason }
 		if !b.Done() || len(results) != len(ids) || slices.ContainsFunc(results, other) {
 			t.Errorf("%s: %d results", reason, len(results))
 		}

@@ -3,7 +3,9 @@ package batch
 import (
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 const (
@@ -33,8 +35,8 @@ type pace struct {
 	// busyRounds counts those in a row in which the gateway refused, and answered nothing.
 	busyRounds int
 
-	reviewedAt gateway.Time
-	counters   gateway.Counters
+	reviewedAt base.Time
+	counters   base.Counters
 	lastRound  roundLog
 }
 
@@ -45,7 +47,7 @@ type roundLog struct {
 	answered                  int
 }
 
-func newPace(now gateway.Time, status gateway.Status) pace {
+func newPace(now base.Time, status gateway.Status) pace {
 	return pace{
 		budget: status.Budget, burst: float64(status.Budget) / 2, window: float64(max(minWindow, status.Budget)),
 		reviewedAt: now, counters: status.Counters,
@@ -58,18 +60,18 @@ func (p *pace) allows(startedInRound, flying int) bool {
 	return !p.lastRound.heldByBurst && !p.lastRound.heldByWindow
 }
 
-func (p *pace) ended(answer gateway.Answer) {
+func (p *pace) ended(answer search.Answer) {
 	switch {
-	case answer.Outcome != gateway.Retry:
+	case answer.Outcome != search.Retry:
 		p.lastRound.answered++
-	case answer.Reason == gateway.ReasonBusy:
+	case answer.Reason == search.ReasonBusy:
 		p.lastRound.refused = true
-	case answer.Reason == gateway.ReasonTimeout, answer.Reason == gateway.ReasonOverloaded:
+	case answer.Reason == search.ReasonTimeout, answer.Reason == search.ReasonOverloaded:
 		p.lastRound.timedOut = true
 	}
 }
 
-func (p *pace) review(now gateway.Time, status gateway.Status) {
+func (p *pace) review(now base.Time, status gateway.Status) {
 	rounds := max(1, float64(now-p.reviewedAt)/float64(status.Round))
 	before, after, last := p.counters, status.Counters, p.lastRound
 	sentDatagrams := after.SentDatagrams - before.SentDatagrams

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -23,7 +24,7 @@ type collection struct {
 	core    Core
 	ids     skipplus.Range
 	done    func(wire.Findings)
-	page    gateway.Answer
+	page    search.Answer
 	entries []entry
 	// asked counts the entries that have been passed, and open the inquiries under way.
 	asked, open, window int
@@ -40,11 +41,11 @@ type entry struct {
 // Collect lists the first page of a range, asks each member how it is doing, and calls done with what fits one datagram.
 func Collect(core Core, ids skipplus.Range, done func(wire.Findings)) {
 	c := &collection{core: core, ids: ids, done: done, window: min(maxInquiries, affordable(core.Status(), conditionBytes))}
-	core.Range(gateway.RangeRequest{Range: ids, Limit: pageSize, Timeout: listTimeout}, c.listed)
+	core.Range(search.RangeRequest{Range: ids, Limit: pageSize, Timeout: listTimeout}, c.listed)
 }
 
-func (c *collection) listed(page gateway.Answer) {
-	if c.page = page; page.Outcome != gateway.Complete {
+func (c *collection) listed(page search.Answer) {
+	if c.page = page; page.Outcome != search.Complete {
 		c.fail()
 		return
 	}
@@ -68,7 +69,7 @@ func (c *collection) inquire() {
 	for ; c.asked < min(len(c.entries), pageSize) && c.open < c.window && !c.refused; c.asked++ {
 		if e := &c.entries[c.asked]; !e.silent {
 			c.open++
-			c.core.Inquire(gateway.InquiryRequest{Gateway: e.Pointer, Timeout: inquiryTimeout}, func(answer gateway.Answer) { c.answered(e, answer) })
+			c.core.Inquire(gateway.InquiryRequest{Gateway: e.Pointer, Timeout: inquiryTimeout}, func(answer search.Answer) { c.answered(e, answer) })
 		}
 	}
 	switch {
@@ -80,10 +81,10 @@ func (c *collection) inquire() {
 	}
 }
 
-func (c *collection) answered(e *entry, answer gateway.Answer) {
-	if c.open--; answer.Outcome == gateway.Found {
+func (c *collection) answered(e *entry, answer search.Answer) {
+	if c.open--; answer.Outcome == search.Found {
 		e.traits = &answer.Condition.Traits
-	} else if answer.Reason != gateway.ReasonTimeout {
+	} else if answer.Reason != search.ReasonTimeout {
 		c.refused = true // The trouble is here, and is not to be blamed on that gateway.
 	}
 	c.inquire()

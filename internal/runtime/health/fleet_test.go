@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/health"
@@ -24,15 +25,15 @@ var (
 // core is a simulated gateway as this package needs it. One that has lost power answers nothing more.
 type core struct{ *sim.Node }
 
-func (c core) Range(r gateway.RangeRequest, done func(gateway.Answer)) {
+func (c core) Range(r search.RangeRequest, done func(search.Answer)) {
 	c.ask(&sim.Call{IsRange: true, Range: r.Range, Limit: r.Limit, Timeout: r.Timeout}, done)
 }
 
-func (c core) Inquire(r gateway.InquiryRequest, done func(gateway.Answer)) {
+func (c core) Inquire(r gateway.InquiryRequest, done func(search.Answer)) {
 	c.ask(&sim.Call{Inquiry: &r, Timeout: r.Timeout}, done)
 }
 
-func (c core) ask(call *sim.Call, done func(gateway.Answer)) {
+func (c core) ask(call *sim.Call, done func(search.Answer)) {
 	call.Done = func(call *sim.Call) {
 		if c.Up() {
 			done(call.Answer)

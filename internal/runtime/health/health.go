@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // Core is the gateway that does the asking. It calls each done once, later, and never two at a time.
 type Core interface {
-	Range(request gateway.RangeRequest, done func(gateway.Answer))
-	Inquire(request gateway.InquiryRequest, done func(gateway.Answer))
+	Range(request search.RangeRequest, done func(search.Answer))
+	Inquire(request gateway.InquiryRequest, done func(search.Answer))
 	Status() gateway.Status
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -65,19 +66,19 @@ func (s *Survey) Round() {
 		if p.failures >= quickTries {
 			request.Timeout = pieceTimeout
 		}
-		s.core.Inquire(request, func(answer gateway.Answer) { s.answered(p, answer) })
+		s.core.Inquire(request, func(answer search.Answer) { s.answered(p, answer) })
 	}
 }
 
-func (s *Survey) answered(p piece, answer gateway.Answer) {
+func (s *Survey) answered(p piece, answer search.Answer) {
 	delete(s.open, p.ids)
 	s.Partitioned = s.Partitioned || answer.Partitioned
 	var found wire.Findings
-	if answer.Outcome == gateway.Found {
+	if answer.Outcome == search.Found {
 		found = answer.Condition.Findings
 	}
 	switch {
-	case answer.Reason == gateway.ReasonBusy: // Another survey has the room.
+	case answer.Reason == search.ReasonBusy: // Another survey has the room.
 		s.waiting = append(s.waiting, p)
 	case !found.Listed || found.More && (found.Next <= p.ids.From || found.Next > p.ids.To):
 		if p.collector, p.failures = (wire.Pointer{}), p.failures+1; p.failures == maxFailures {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
@@ -51,7 +52,7 @@ func BenchmarkLookups(b *testing.B) {
 		sent++
 		totals.pending.Add(1)
 		target := skipplus.ID(0x10 * (1 + random.IntN(gateways)))
-		fleet[random.IntN(gateways)].Lookup(gateway.LookupRequest{ID: target, Timeout: gateway.DefaultTimeout}, totals.note)
+		fleet[random.IntN(gateways)].Lookup(search.LookupRequest{ID: target, Timeout: gateway.DefaultTimeout}, totals.note)
 	}
 	totals.pending.Wait()
 	found := float64(totals.found.Load())
@@ -64,13 +65,13 @@ func BenchmarkLookups(b *testing.B) {
 type lookupTotals struct {
 	pending     sync.WaitGroup
 	found, hops atomic.Int64
-	note        func(gateway.Answer)
+	note        func(search.Answer)
 }
 
 func newLookupTotals() *lookupTotals {
 	t := &lookupTotals{}
-	t.note = func(answer gateway.Answer) {
-		if answer.Outcome == gateway.Found {
+	t.note = func(answer search.Answer) {
+		if answer.Outcome == search.Found {
 			t.found.Add(1)
 			t.hops.Add(int64(answer.Hops))
 		}

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 const (
@@ -24,7 +24,7 @@ var (
 // Go's monotonic clock runs while the process is paused, but on Linux not while
 // the machine is suspended, after which a gateway would trust its old view. The
 // boot clock runs on. Reading it is a system call, so it only corrects the other.
-func Clock() gateway.Time {
+func Clock() base.Time {
 	awake := time.Since(origin)
 	if awake-time.Duration(suspendCheckedAt.Load()) > suspendCheckPause {
 		// In this order, a stall between the two readings cannot pass for a suspension.
@@ -44,4 +44,4 @@ var timeOfDay = time.Now
 // steadyNow is the time since the machine's boot, as the ledger takes it. Unlike Clock, it is the same in the next process.
 func steadyNow() time.Time { return steadyAt(Clock()) }
 
-func steadyAt(t gateway.Time) time.Time { return time.UnixMilli(0).Add(originSinceBoot + t) }
+func steadyAt(t base.Time) time.Time { return time.UnixMilli(0).Add(originSinceBoot + t) }

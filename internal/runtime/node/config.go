@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -53,7 +54,7 @@ type Config struct {
 	Picture        []skipplus.Range
 
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
-	Troubles func() []gateway.Warning
+	Troubles func() []base.Warning
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.
 	SkipLock bool
 	// TakeSeat defaults to SitAlone.

@@ -6,13 +6,14 @@ import (
 	"net"
 	"net/netip"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
-const reasonPaused gateway.Reason = "this gateway is paused"
+const reasonPaused search.Reason = "this gateway is paused"
 
 // Faults are the conditions of a node's network. The zero value is none.
 type Faults struct {
@@ -40,7 +41,7 @@ func (n *Node) SetFaults(f Faults) {
 }
 
 // Plant stores pointers unchecked, as proved neighbors. See gateway.Gateway.Plant.
-func (n *Node) Plant(pointers []gateway.Planted, replace bool) {
+func (n *Node) Plant(pointers []contact.Planted, replace bool) {
 	if replace {
 		// Otherwise the next resolution would bring an erased seed back.
 		n.stopResolving()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/health"
@@ -21,16 +22,16 @@ type inTurn struct {
 
 func (n *Node) inTurn() inTurn { return inTurn{n, make(chan func(), gateway.MaxInquiries)} }
 
-func (t inTurn) Range(request gateway.RangeRequest, done func(gateway.Answer)) {
+func (t inTurn) Range(request search.RangeRequest, done func(search.Answer)) {
 	t.Node.Range(request, t.later(done))
 }
 
-func (t inTurn) Inquire(request gateway.InquiryRequest, done func(gateway.Answer)) {
+func (t inTurn) Inquire(request gateway.InquiryRequest, done func(search.Answer)) {
 	t.Node.Inquire(request, t.later(done))
 }
 
-func (t inTurn) later(done func(gateway.Answer)) func(gateway.Answer) {
-	return func(answer gateway.Answer) { t.answers <- func() { done(answer) } }
+func (t inTurn) later(done func(search.Answer)) func(search.Answer) {
+	return func(answer search.Answer) { t.answers <- func() { done(answer) } }
 }
 
 // Survey gathers the health of a range, and calls progress each round. If the context ends first, the rest is unlisted.

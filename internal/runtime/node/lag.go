@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // Work that has waited starvedAfter shows a starved processor, and from shedFrom one that is far behind. Either is taken to last starvedFor.
@@ -14,7 +14,7 @@ const (
 )
 
 // lag holds until when the processor counts as starved, and as far behind. The core keeps its own, longer memory to judge silence by.
-type lag struct{ until, shedUntil gateway.Time }
+type lag struct{ until, shedUntil base.Time }
 
 func (n *Node) starved() bool { return n.now < n.lag.until }
 

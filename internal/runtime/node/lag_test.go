@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
@@ -15,11 +16,11 @@ func TestALateNodeTellsItsCoreAndServesOnlyAFewClients(t *testing.T) {
 	const stall, requests = 1200 * time.Millisecond, 24
 	n := nodetest.Start(t, node.Config{ID: 2, Seeds: []string{silentAddress(t)}, Budget: 1024, TakeSeat: takeAbsentSeat})
 	time.Sleep(stall)
-	request, refused := gateway.LookupRequest{Timeout: gateway.MaxTimeout}, 0
+	request, refused := search.LookupRequest{Timeout: gateway.MaxTimeout}, 0
 	for request.ID = range requests {
 		select {
 		case answer := <-lookup(n, request):
-			if answer.Reason == gateway.ReasonBusy {
+			if answer.Reason == search.ReasonBusy {
 				refused++
 			}
 		default:

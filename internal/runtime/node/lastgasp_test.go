@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -14,7 +14,7 @@ func TestALastGaspEndsRequestsAndMayBeFollowedByAClose(t *testing.T) {
 	fleet := nodetest.Fleet(t, 3, node.Config{})
 	fleet[1].LastGasp()
 	fleet[1].LastGasp()
-	if answer := <-lookup(fleet[1], gateway.LookupRequest{ID: 0x10, Timeout: time.Second}); answer.Reason != gateway.ReasonStopping {
+	if answer := <-lookup(fleet[1], search.LookupRequest{ID: 0x10, Timeout: time.Second}); answer.Reason != search.ReasonStopping {
 		t.Errorf("got %+v", answer)
 	}
 	must(t, fleet[1].Close())

@@ -13,7 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -29,14 +31,14 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func lookup(n *node.Node, request gateway.LookupRequest) <-chan gateway.Answer {
-	answers := make(chan gateway.Answer, 1)
-	n.Lookup(request, func(a gateway.Answer) { answers <- a })
+func lookup(n *node.Node, request search.LookupRequest) <-chan search.Answer {
+	answers := make(chan search.Answer, 1)
+	n.Lookup(request, func(a search.Answer) { answers <- a })
 	return answers
 }
 
-func warns(n *node.Node, code gateway.WarningCode) bool {
-	return slices.ContainsFunc(n.Status().Warnings, func(w gateway.Warning) bool { return w.Code == code })
+func warns(n *node.Node, code base.WarningCode) bool {
+	return slices.ContainsFunc(n.Status().Warnings, func(w base.Warning) bool { return w.Code == code })
 }
 
 func everyone(netip.AddrPort) bool { return true }
@@ -130,7 +132,7 @@ func testForeignDatagrams(t *testing.T) {
 	}
 	nodetest.Eventually(t, "each kind is counted", func() bool {
 		c := fleet[0].Status().Counters
-		return min(c.Foreign, c.WrongKey, c.Truncated, c.Oversized) > 0 && warns(fleet[0], gateway.WarnWrongKey)
+		return min(c.Foreign, c.WrongKey, c.Truncated, c.Oversized) > 0 && warns(fleet[0], base.WarnWrongKey)
 	})
 	if s := fleet[0].Status(); len(s.Neighbors) != 1 || strangers[0].Status().Joined || strangers[1].Status().Joined {
 		t.Errorf("a stranger got in: %+v", s)
@@ -142,7 +144,7 @@ func testForeignDatagrams(t *testing.T) {
 func testUnreachableAdvertisedAddress(t *testing.T) {
 	fleet := nodetest.Fleet(t, 3, node.Config{})
 	n := nodetest.Start(t, node.Config{ID: 0x15, Seeds: nodetest.Seeds(fleet[0]), Advertise: silentAddress(t)})
-	nodetest.Eventually(t, "it names the cause", func() bool { return warns(n, gateway.WarnUnreachableAddress) })
+	nodetest.Eventually(t, "it names the cause", func() bool { return warns(n, base.WarnUnreachableAddress) })
 	select {
 	case <-n.Ready():
 		t.Error("its join was acknowledged")
@@ -211,7 +213,7 @@ type absentSeat struct{}
 
 func (absentSeat) Watch(*transport.Socket) error { return nil }
 func (absentSeat) Forget(*transport.Socket)      {}
-func (absentSeat) Set(node.Alarm, gateway.Time)  {}
+func (absentSeat) Set(node.Alarm, base.Time)     {}
 func (absentSeat) Leave()                        {}
 
 func takeAbsentSeat(node.Occupant) (node.Seat, error) { return absentSeat{}, nil }
@@ -229,7 +231,7 @@ func TestClientsThatStarveTheSeatDoItsWork(t *testing.T) {
 
 func TestAStarvedNodeIsBusyOnlyWithACrowd(t *testing.T) {
 	n := nodetest.Start(t, node.Config{ID: 2, Seeds: []string{silentAddress(t)}, Budget: 1024, TakeSeat: takeAbsentSeat})
-	request := gateway.LookupRequest{ID: 1, Timeout: 300 * time.Millisecond}
+	request := search.LookupRequest{ID: 1, Timeout: 300 * time.Millisecond}
 	lookup(n, request)
 	if time.Sleep(2 * request.Timeout); n.Busy() {
 		t.Error("one request made it busy")
@@ -288,8 +290,8 @@ func testPause(t *testing.T) {
 	fleet := nodetest.Fleet(t, 2, node.Config{})
 	fleet[1].Pause()
 	before := fleet[1].Status().Counters
-	request := gateway.LookupRequest{ID: 0x20, Timeout: gateway.DefaultRound}
-	if theirs, own := <-lookup(fleet[0], request), <-lookup(fleet[1], request); theirs.Outcome != gateway.Retry || own.Outcome != gateway.Retry {
+	request := search.LookupRequest{ID: 0x20, Timeout: gateway.DefaultRound}
+	if theirs, own := <-lookup(fleet[0], request), <-lookup(fleet[1], request); theirs.Outcome != search.Retry || own.Outcome != search.Retry {
 		t.Errorf("got %+v and %+v", theirs, own)
 	}
 	if after := fleet[1].Status().Counters; after != before {
@@ -302,11 +304,11 @@ func testPause(t *testing.T) {
 func testKillEndsRequests(t *testing.T) {
 	fleet := nodetest.Fleet(t, 2, node.Config{})
 	fleet[1].Pause()
-	request := gateway.LookupRequest{ID: 0x20, Timeout: gateway.MaxTimeout}
+	request := search.LookupRequest{ID: 0x20, Timeout: gateway.MaxTimeout}
 	pending := lookup(fleet[0], request)
 	must(t, errors.Join(fleet[0].Kill(), fleet[1].Kill(), fleet[0].Close()))
-	for _, answer := range []gateway.Answer{<-pending, <-lookup(fleet[0], request)} {
-		if answer.Reason != gateway.ReasonStopping {
+	for _, answer := range []search.Answer{<-pending, <-lookup(fleet[0], request)} {
+		if answer.Reason != search.ReasonStopping {
 			t.Errorf("got %+v", answer)
 		}
 	}

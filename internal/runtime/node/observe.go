@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
@@ -29,12 +29,12 @@ const (
 	Peak Kind = "peak"
 )
 
-var eventKinds = map[gateway.EventKind]Kind{
-	gateway.EventJoined:          Joined,
-	gateway.EventUnjoined:        Unjoined,
-	gateway.EventNeighborAdded:   NeighborAdded,
-	gateway.EventNeighborRemoved: NeighborRemoved,
-	gateway.EventPeerLost:        PeerLost,
+var eventKinds = map[base.EventKind]Kind{
+	base.EventJoined:          Joined,
+	base.EventUnjoined:        Unjoined,
+	base.EventNeighborAdded:   NeighborAdded,
+	base.EventNeighborRemoved: NeighborRemoved,
+	base.EventPeerLost:        PeerLost,
 }
 
 // Observation is one change in a node. Only the fields of its kind are set.
@@ -109,27 +109,27 @@ func (n *Node) noticeSizes() {
 	}
 }
 
-func (n *Node) notice(event gateway.Event) {
+func (n *Node) notice(event base.Event) {
 	switch event.Kind {
-	case gateway.EventJoined:
+	case base.EventJoined:
 		if n.seen.joinedAt.IsZero() {
 			close(n.ready)
 		}
 		n.seen.joined, n.seen.joinedAt = true, time.Now()
 		n.log.Info("joined")
-	case gateway.EventUnjoined:
+	case base.EventUnjoined:
 		n.seen.joined = false
 		n.log.Error("withdrew from the directory, because another gateway has this id")
-	case gateway.EventNeighborAdded:
+	case base.EventNeighborAdded:
 		n.logPeer(slog.LevelDebug, "neighbor added", event.Peer)
-	case gateway.EventNeighborRemoved:
+	case base.EventNeighborRemoved:
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
-	case gateway.EventPeerLost:
+	case base.EventPeerLost:
 		n.logPeer(slog.LevelInfo, "neighbor stopped answering", event.Peer)
-	case gateway.EventRateChanged:
+	case base.EventRateChanged:
 		n.noticeRate()
 		return
-	case gateway.EventRosterChanged:
+	case base.EventRosterChanged:
 		n.planSave()
 		return // It is no observation.
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -30,7 +30,7 @@ const (
 // keptRange is one that the node watches with no reader.
 type keptRange struct {
 	ids            skipplus.Range
-	until, askedAt gateway.Time
+	until, askedAt base.Time
 	// standing: it is kept for good, whoever asks.
 	standing bool
 	// feed is nil or has ended if the watch is yet to be opened.
@@ -40,14 +40,14 @@ type keptRange struct {
 func (k *keptRange) open() bool { return k.feed != nil && k.feed.err == nil }
 
 // extend notes a request.
-func (k *keptRange) extend(now gateway.Time) {
+func (k *keptRange) extend(now base.Time) {
 	if k.askedWithin(lookLasts, now) {
 		k.until += (1 + keepPerLook) * (now - k.askedAt)
 	}
 	k.askedAt, k.until = now, min(max(k.until, now+shortestKeep), now+longestKeep)
 }
 
-func (k *keptRange) askedWithin(span time.Duration, now gateway.Time) bool {
+func (k *keptRange) askedWithin(span time.Duration, now base.Time) bool {
 	return k.askedAt != 0 && now-k.askedAt < span
 }
 

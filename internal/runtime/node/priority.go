@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 const (
@@ -47,8 +48,8 @@ func (n *Node) stayBusy(pause time.Duration) {
 	n.priority.busyUntil.Store(max(n.priority.busyUntil.Load(), int64(n.now+pause)))
 }
 
-func (n *Node) noticeRefusal(answer gateway.Answer) {
-	if answer.Reason == gateway.ReasonBusy {
+func (n *Node) noticeRefusal(answer search.Answer) {
+	if answer.Reason == search.ReasonBusy {
 		n.stayBusy(n.meter.Round / busyRoundShare)
 	}
 }
@@ -70,7 +71,7 @@ func (n *Node) timeToWork(timeout time.Duration) time.Duration {
 }
 
 // expectTurn ends a turn.
-func (n *Node) expectTurn(at gateway.Time) {
+func (n *Node) expectTurn(at base.Time) {
 	if n.shedding() {
 		n.stayBusy(n.meter.Round / busyRoundShare)
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 )
 
 // pulse is a ticker that rides on the node's turns. Its zero value never beats.
@@ -12,7 +12,7 @@ type pulse struct {
 	beats chan struct{}
 	pause time.Duration
 	// by is the latest time for the next beat.
-	by gateway.Time
+	by base.Time
 }
 
 // Pulse returns a channel that beats at least once in each pause, while the node is neither paused nor stuck.
@@ -24,7 +24,7 @@ func (n *Node) Pulse(pause time.Duration) <-chan struct{} {
 }
 
 // next beats if that is nearly due, and returns by when it must be called again.
-func (p *pulse) next(now gateway.Time) gateway.Time {
+func (p *pulse) next(now base.Time) base.Time {
 	if p.beats == nil {
 		return agenda.Never
 	}

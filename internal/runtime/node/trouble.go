@@ -1,39 +1,39 @@
 package node
 
 import (
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
 )
 
 // The kinds of trouble that the runtime finds, beside the core's.
 const (
 	// WarnCannotSave: a file of the data folder could not be written when that was last tried.
-	WarnCannotSave gateway.WarningCode = "cannot_save"
+	WarnCannotSave base.WarningCode = "cannot_save"
 	// WarnCrashLoop: the last few runs were short and had no clean stop, and this one is still young.
-	WarnCrashLoop gateway.WarningCode = "crash_loop"
+	WarnCrashLoop base.WarningCode = "crash_loop"
 	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
-	WarnExposedSecret gateway.WarningCode = "exposed_secret"
+	WarnExposedSecret base.WarningCode = "exposed_secret"
 	// WarnStandby: an agent of another wire version serves this gateway's clients. It is raised likewise.
-	WarnStandby gateway.WarningCode = "standby"
+	WarnStandby base.WarningCode = "standby"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
-	WarnAddressGone gateway.WarningCode = "address_gone"
+	WarnAddressGone base.WarningCode = "address_gone"
 )
 
 // isLocal is replaced in tests.
 var isLocal = transport.IsLocal
 
-func (n *Node) troubles() (warnings []gateway.Warning) {
+func (n *Node) troubles() (warnings []base.Warning) {
 	if n.callersTroubles != nil {
 		warnings = n.callersTroubles()
 	}
 	if n.disk != nil && n.disk.failing.Load() != 0 {
-		warnings = append(warnings, gateway.Warning{Code: WarnCannotSave})
+		warnings = append(warnings, base.Warning{Code: WarnCannotSave})
 	}
 	if n.disk != nil && n.disk.loop.looping.Load() {
-		warnings = append(warnings, gateway.Warning{Code: WarnCrashLoop})
+		warnings = append(warnings, base.Warning{Code: WarnCrashLoop})
 	}
 	if address := n.socket.Address(); n.sendFailing && !isLocal(address.Addr()) {
-		warnings = append(warnings, gateway.Warning{Code: WarnAddressGone, Peer: address})
+		warnings = append(warnings, base.Warning{Code: WarnAddressGone, Peer: address})
 	}
 	return warnings
 }

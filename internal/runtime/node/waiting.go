@@ -2,7 +2,8 @@ package node
 
 import (
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // waitingRoom holds the clients whose requests are under way.
@@ -10,12 +11,12 @@ type waitingRoom struct {
 	clients map[uint64]client
 	lastTag uint64
 	// deadline is not after any client's that is yet to come.
-	deadline gateway.Time
+	deadline base.Time
 }
 
 type client struct {
-	done     func(gateway.Answer)
-	deadline gateway.Time
+	done     func(search.Answer)
+	deadline base.Time
 }
 
 func newWaitingRoom() waitingRoom {
@@ -28,7 +29,7 @@ func (w *waitingRoom) admit(c client) (tag uint64) {
 	return w.lastTag
 }
 
-func (w *waitingRoom) answer(answer gateway.Answer) {
+func (w *waitingRoom) answer(answer search.Answer) {
 	c, ok := w.clients[answer.Tag]
 	if !ok {
 		return
@@ -40,7 +41,7 @@ func (w *waitingRoom) answer(answer gateway.Answer) {
 }
 
 // passDeadline moves on to the first deadline after now.
-func (w *waitingRoom) passDeadline(now gateway.Time) {
+func (w *waitingRoom) passDeadline(now base.Time) {
 	w.deadline = agenda.Never
 	for _, c := range w.clients {
 		if c.deadline > now {
@@ -49,8 +50,8 @@ func (w *waitingRoom) passDeadline(now gateway.Time) {
 	}
 }
 
-func (w *waitingRoom) dismissAll(reason gateway.Reason) {
+func (w *waitingRoom) dismissAll(reason search.Reason) {
 	for tag := range w.clients {
-		w.answer(gateway.Answer{Tag: tag, Outcome: gateway.Retry, Reason: reason})
+		w.answer(search.Answer{Tag: tag, Outcome: search.Retry, Reason: reason})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/base/agenda"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 func TestOnlyAStarvedAndCrowdedNodeEndsRequestsEarly(t *testing.T) {
@@ -23,7 +23,7 @@ func TestOnlyAStarvedAndCrowdedNodeEndsRequestsEarly(t *testing.T) {
 func TestAWaitingRoomFollowsTheFirstDeadline(t *testing.T) {
 	room := newWaitingRoom()
 	var answered []uint64
-	done := func(answer gateway.Answer) { answered = append(answered, answer.Tag) }
+	done := func(answer search.Answer) { answered = append(answered, answer.Tag) }
 	late, early := room.admit(client{done, 30}), room.admit(client{done, 10})
 	if room.deadline != 10 {
 		t.Errorf("the first deadline is %d", room.deadline)
@@ -31,9 +31,9 @@ func TestAWaitingRoomFollowsTheFirstDeadline(t *testing.T) {
 	if room.passDeadline(10); room.deadline != 30 {
 		t.Errorf("the next deadline is %d", room.deadline)
 	}
-	room.answer(gateway.Answer{Tag: early})
-	room.answer(gateway.Answer{Tag: early})
-	room.dismissAll(gateway.ReasonStopping)
+	room.answer(search.Answer{Tag: early})
+	room.answer(search.Answer{Tag: early})
+	room.dismissAll(search.ReasonStopping)
 	if !slices.Equal(answered, []uint64{early, late}) || room.deadline != agenda.Never {
 		t.Errorf("answered %v, and the deadline left is %d", answered, room.deadline)
 	}

@@ -4,7 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -20,7 +21,7 @@ const (
 // The ends of a Feed.
 var (
 	ErrSlowReader = errors.New("the watch was cut off, as its events were not read in time")
-	ErrStopping   = errors.New(string(gateway.ReasonStopping))
+	ErrStopping   = errors.New(string(search.ReasonStopping))
 )
 
 // Event is one of the core's, with the time of day.
@@ -28,7 +29,7 @@ type Event struct {
 	watch.Event
 	// These are Unix milliseconds, to keep a backlog small. After is set for a down that was not witnessed: the gateway still ran then.
 	Time, After int64
-	queuedAt    gateway.Time
+	queuedAt    base.Time
 }
 
 // Overdue reports whether the event has waited too long for its reader.

@@ -18,7 +18,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/logqueue"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
@@ -79,7 +79,7 @@ func (a *agent) start(settings *config.Settings) error {
 	}
 	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
 	if standby {
-		nodeConfig.Troubles = func() []gateway.Warning { return append(a.secrets.troubles(), gateway.Warning{Code: node.WarnStandby}) }
+		nodeConfig.Troubles = func() []base.Warning { return append(a.secrets.troubles(), base.Warning{Code: node.WarnStandby}) }
 	}
 	if a.node, err = node.Start(nodeConfig); err != nil {
 		return err

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
@@ -27,9 +27,9 @@ func (s *secrets) checkModes(log *slog.Logger) {
 	s.exposed.Store(exposed)
 }
 
-func (s *secrets) troubles() []gateway.Warning {
+func (s *secrets) troubles() []base.Warning {
 	if s.exposed.Load() {
-		return []gateway.Warning{{Code: node.WarnExposedSecret}}
+		return []base.Warning{{Code: node.WarnExposedSecret}}
 	}
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/transport"
@@ -39,16 +39,16 @@ type pointerBody struct {
 	Bits    string `json:"bits"`
 }
 
-func (p pointerBody) parse() (gateway.Planted, error) {
+func (p pointerBody) parse() (contact.Planted, error) {
 	id, err := fernmoor.ParseID(p.ID)
 	if err != nil {
-		return gateway.Planted{}, err
+		return contact.Planted{}, err
 	}
 	if p.Bits != "" && p.Bits != "true" && p.Bits != "random" {
-		return gateway.Planted{}, invalid.Errorf(`bits %.40q must be "true" or "random"`, p.Bits)
+		return contact.Planted{}, invalid.Errorf(`bits %.40q must be "true" or "random"`, p.Bits)
 	}
 	address, err := parseAddress(p.Address)
-	return gateway.Planted{Pointer: wire.Pointer{ID: id, Address: address}, WrongBits: p.Bits == "random"}, err
+	return contact.Planted{Pointer: wire.Pointer{ID: id, Address: address}, WrongBits: p.Bits == "random"}, err
 }
 
 func parseAddress(text string) (netip.AddrPort, error) {
@@ -60,7 +60,7 @@ func parseAddress(text string) (netip.AddrPort, error) {
 }
 
 func (h *handler) plant(body pointersBody) (err error) {
-	planted := make([]gateway.Planted, len(body.Pointers))
+	planted := make([]contact.Planted, len(body.Pointers))
 	pointers := make([]wire.Pointer, len(body.Pointers))
 	for i, pointer := range body.Pointers {
 		if planted[i], err = pointer.parse(); err != nil {

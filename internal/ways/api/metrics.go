@@ -10,7 +10,9 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 
 	"fernmoor.example/fernmoor/internal/base/build"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -19,10 +21,10 @@ const waitsName = "fernmoor_api_request_duration_seconds"
 
 var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
-	warningCodes = []gateway.WarningCode{
-		gateway.WarnIsolated, gateway.WarnPartitioned, gateway.WarnWrongKey, gateway.WarnRetiredKey, gateway.WarnOtherVersion, gateway.WarnDuplicateID,
-		gateway.WarnUnreachableAddress, gateway.WarnOverBudget, gateway.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnStandby, node.WarnAddressGone,
-		gateway.WarnRelayed, gateway.WarnRepliesOnly, gateway.WarnLinkOutage, gateway.WarnSlowLink, gateway.WarnLossyLink, gateway.WarnShortOfCPU, node.WarnCrashLoop,
+	warningCodes = []base.WarningCode{
+		base.WarnIsolated, base.WarnPartitioned, base.WarnWrongKey, base.WarnRetiredKey, base.WarnOtherVersion, base.WarnDuplicateID,
+		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnStandby, node.WarnAddressGone,
+		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 	}
 )
 
@@ -117,11 +119,11 @@ func (p metricsPage) health(s gateway.Status) {
 	p.gauge("fernmoor_budget_datagrams", "Most datagrams that may be sent in a round.", float64(s.Budget))
 	warning := p.family("fernmoor_warning", "gauge", "code", "1 while this trouble holds.")
 	for _, code := range warningCodes {
-		warning(string(code), oneIf(slices.ContainsFunc(s.Warnings, func(w gateway.Warning) bool { return w.Code == code })))
+		warning(string(code), oneIf(slices.ContainsFunc(s.Warnings, func(w base.Warning) bool { return w.Code == code })))
 	}
 }
 
-func (p metricsPage) traffic(c gateway.Counters) {
+func (p metricsPage) traffic(c base.Counters) {
 	p.counter("fernmoor_sent_datagrams_total", "Datagrams sent.", c.SentDatagrams)
 	p.counter("fernmoor_sent_bytes_total", "Bytes sent, without IP and UDP headers.", c.SentBytes)
 	p.counter("fernmoor_received_datagrams_total", "Datagrams received.", c.ReceivedDatagrams)
@@ -138,10 +140,10 @@ func (p metricsPage) traffic(c gateway.Counters) {
 	dropped("malformed", c.Malformed)
 	p.counter("fernmoor_unknown_messages_total", "Messages skipped because only a later build knows their kind.", c.Unknown)
 	requests := p.family("fernmoor_requests_total", "counter", "outcome", "Lookups and ranges of this gateway's own clients.")
-	requests(gateway.Found.String(), c.Found)
-	requests(gateway.NotFound.String(), c.NotFound)
-	requests(gateway.Complete.String(), c.Complete)
-	requests(gateway.Retry.String(), c.Retry)
+	requests(search.Found.String(), c.Found)
+	requests(search.NotFound.String(), c.NotFound)
+	requests(search.Complete.String(), c.Complete)
+	requests(search.Retry.String(), c.Retry)
 	p.counter("fernmoor_forwarded_total", "Requests passed on for other gateways.", c.Forwarded)
 	p.counter("fernmoor_hedged_total", "Requests repeated along another path.", c.Hedged)
 	p.counter("fernmoor_shed_total", "Messages dropped for want of budget.", c.Shed)

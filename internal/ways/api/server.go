@@ -8,12 +8,12 @@ import (
 	"net/url"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/ways/answer"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-const reasonTooMany = "this gateway is overloaded, with more requests than its message budget, processor or memory allows: " + gateway.OverloadAdvice
+const reasonTooMany = "this gateway is overloaded, with more requests than its message budget, processor or memory allows: " + search.OverloadAdvice
 
 // Serve starts serving. It fills in the config's Classify and Explain.
 func Serve(listener net.Listener, config door.Config) *door.Server {

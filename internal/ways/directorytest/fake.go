@@ -13,7 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // Fake answers as a gateway would. Set its fields before the first request.
@@ -77,7 +77,7 @@ func (f *Fake) search(id fernmoor.ID) (index int, found bool) {
 
 func (f *Fake) unsure(r fernmoor.Range) error {
 	if slices.ContainsFunc(f.Repairing, func(bad fernmoor.Range) bool { return r.From <= bad.To && bad.From <= r.To }) {
-		return &fernmoor.RetryError{Reason: string(gateway.ReasonRepairing), After: time.Second}
+		return &fernmoor.RetryError{Reason: string(search.ReasonRepairing), After: time.Second}
 	}
 	return nil
 }

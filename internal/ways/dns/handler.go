@@ -14,7 +14,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/deadline"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
@@ -35,7 +35,7 @@ const (
 
 var (
 	errTooMany = errors.New("this gateway is overloaded, and too many queries are already waiting: ask less")
-	errBusy    = errors.New(string(gateway.ReasonBusy))
+	errBusy    = errors.New(string(search.ReasonBusy))
 )
 
 // handler turns queries into questions for the resolver, and its results into replies that fit.
@@ -104,7 +104,7 @@ func (h *handler) resolve(q *query) (records, error) {
 	defer release()
 	for {
 		found, err := h.resolver.resolve(ctx, q.question(), q.local)
-		if retry, ok := errors.AsType[*fernmoor.RetryError](err); !ok || !q.overTCP || retry.Reason != string(gateway.ReasonBusy) {
+		if retry, ok := errors.AsType[*fernmoor.RetryError](err); !ok || !q.overTCP || retry.Reason != string(search.ReasonBusy) {
 			return found, err
 		}
 		select {

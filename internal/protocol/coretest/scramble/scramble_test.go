@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -19,8 +22,8 @@ import (
 type idle struct{}
 
 func (idle) Send(netip.AddrPort, []byte) {}
-func (idle) Answer(gateway.Answer)       {}
-func (idle) Notice(gateway.Event)        {}
+func (idle) Answer(search.Answer)        {}
+func (idle) Notice(base.Event)           {}
 
 func peer(id skipplus.ID) wire.Pointer {
 	return wire.Pointer{ID: id, Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(id)}), 7470)}
@@ -32,7 +35,7 @@ func busyGateway(t *testing.T) *gateway.Gateway {
 		ID: 1, Address: peer(1).Address, Keys: []wire.Key{{1}}, Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 		Seeds: []netip.AddrPort{peer(3).Address},
 	}, idle{})
-	g.Plant(0, []gateway.Planted{{Pointer: peer(2)}}, false)
+	g.Plant(0, []contact.Planted{{Pointer: peer(2)}}, false)
 	g.Introduce(0, []wire.Pointer{peer(5)})
 	g.Inquire(0, gateway.InquiryRequest{Gateway: peer(2), Timeout: gateway.MaxTimeout})
 	if err := g.Watch(0, watch.Request{Ranges: []skipplus.Range{skipplus.WholeLine}, Emit: func(watch.Event) {}}); err != nil {
