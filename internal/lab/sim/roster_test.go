@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -105,5 +106,40 @@ func TestMostRostersAreTrustedAsAFleetIsFounded(t *testing.T) {
 	}
 	if f.RunFor(time.Second); len(trusting(nodes)) < len(nodes)*3/4 {
 		t.Errorf("only %d are, so ranges wait", len(trusting(nodes)))
+	}
+}
+
+func TestBulletinsSpareBytesAndHideNoNewcomerThoughTheirEditorDies(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 560)
+	var newcomers []*Node
+	for i := 1; i < len(nodes); i += 7 {
+		newcomers = append(newcomers, nodes[i])
+	}
+	old := except(nodes, newcomers...)
+	f.must(f.Converge(old))
+	f.RunFor(10 * time.Second)
+	bits := func(n *Node) skipplus.Bits { return skipplus.BitsOf(skipplus.DefaultNetwork, n.ID()) }
+	editor := slices.MinFunc(old, func(a, b *Node) int { return cmp.Compare(bits(a), bits(b)) })
+	var rates []float64
+	for i, n := range newcomers {
+		if i == len(newcomers)/2 {
+			editor.PowerCut()
+		}
+		n.Start(except(old, editor)[i].Address())
+		rates = append(rates, f.bytesPerSecond(250*time.Millisecond))
+		joined := slices.DeleteFunc(slices.Clone(newcomers[:i]), func(n *Node) bool { return !n.Status().Joined })
+		for _, holder := range trusting(f.Up()) {
+			if known := holder.core.Roster().Known; slices.ContainsFunc(joined, func(n *Node) bool { return !known.Has(n.ID()) }) {
+				t.Fatalf("%v trusts a roster that lacks an acknowledged newcomer", holder.ID())
+			}
+		}
+	}
+	// The median while the editor runs. Gossip alone takes about 2,500.
+	if rate := slices.Sorted(slices.Values(rates[:len(rates)/2]))[len(rates)/4]; rate > 1800 {
+		t.Errorf("each sends %.0f bytes a second", rate)
+	}
+	for _, n := range newcomers {
+		f.mustJoin(n)
 	}
 }

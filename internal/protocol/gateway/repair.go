@@ -80,7 +80,7 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.self.Listed = g.roster.Saved().Known.Len()
 	g.detector.Judge()
 	g.contacts.Review()
-	g.tenure.Review(g.roster.SpreadTakes())
+	g.tenure.Review(g.roster.ListingTakes())
 
 	g.detector.Helpers.Refute(share)
 	first := g.firstStep()

@@ -52,7 +52,7 @@ func (r *Roster) renew() {
 		}
 	}
 	_, renewed := r.add(true, ids...)
-	r.announce(renewed, false)
+	r.announce(renewed, plain)
 }
 
 // enter moves on to a later generation. All who run have been renewed, so a roster that was trusted stays so.
@@ -75,7 +75,7 @@ func (r *Roster) replace(saved Saved) {
 	if r.pull.source.IsValid() {
 		r.differs = offer{source: r.pull.source} // that pull begins again
 	}
-	r.saved = saved
+	r.saved, r.earlier = saved, [len(r.earlier)]uint32{}
 	r.pull = pull{dueAt: r.self.Now, quietSince: r.self.Now}
 	r.self.Notice(base.Event{Kind: base.EventRosterChanged})
 	r.keepOwnID()

@@ -27,14 +27,25 @@ type newcomer struct {
 	id   skipplus.ID
 	at   base.Time
 	told uint8
-	// sign: it stands for many, so a roster that lacks it is short of more.
-	sign bool
+	kind kind
 }
 
+// kind says what those who hear of an id are to do with it.
+type kind uint8
+
+const (
+	// plain news is passed on.
+	plain kind = iota
+	// early news has not begun to spread, so it may wait for a bulletin.
+	early
+	// A sign stands for many ids, so a roster that lacks it is short of more.
+	sign
+)
+
 // announce has new ids spread.
-func (r *Roster) announce(ids []skipplus.ID, sign bool) {
+func (r *Roster) announce(ids []skipplus.ID, kind kind) {
 	for _, id := range ids {
-		r.news = append(r.news, newcomer{id: id, at: r.self.Now, sign: sign})
+		r.news = append(r.news, newcomer{id: id, at: r.self.Now, kind: kind})
 	}
 	// The oldest make room, but a neighbor's is kept, as it says how long that neighbor must wait.
 	excess := len(r.news) - maxNews
@@ -56,14 +67,7 @@ func (r *Roster) fallShort(lacked ...skipplus.ID) {
 		r.postToSome(newsFanOut*newsRounds, &wire.Enlist{IDs: lacked, Sign: true})
 	}
 	r.shortAt = r.self.Now
-	r.announce(lacked, true)
-}
-
-// postToSome sends a message to so many neighbors, drawn at random.
-func (r *Roster) postToSome(count int, m wire.Message) {
-	for i := 0; i < count && len(r.table.Neighbors) > 0; i++ {
-		r.pacer.Post(pacer.Notices, r.table.Draw().Address, m)
-	}
+	r.announce(lacked, sign)
 }
 
 // nameJoiners tells the first trusted roster that this one meets of the neighbors that are joining.
@@ -79,19 +83,43 @@ func (r *Roster) nameJoiners(to *overlay.Neighbor) {
 	if len(ids) > 0 && !r.trusted {
 		ids, _ = wire.FittingIDs(slices.Values(ids), skipplus.WholeLine, session.MaxMessageBytes-8)
 		apart := !r.self.Joined && len(ids) >= crowd && 2*len(ids) > len(r.table.Neighbors)
-		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: apart})
+		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: apart, Gather: !apart})
 	}
 }
 
 // OnEnlist takes in news.
 func (r *Roster) OnEnlist(m *wire.Enlist) {
+	if m.Gather && r.gathers() {
+		for _, id := range m.IDs {
+			if !r.lists(id) {
+				r.desk.gather(id, true)
+			}
+		}
+		return
+	}
 	unknown, renewed := r.add(true, m.IDs...)
-	if m.Sign && len(unknown) > 0 {
+	switch {
+	case m.Sign && len(unknown) > 0:
 		r.fallShort(unknown...)
-	} else {
-		r.announce(renewed, false)
+	case m.Gather && !r.trusted:
+		r.announce(renewed, early) // it may be too new to have heard of a series
+	default:
+		r.announce(renewed, plain)
+	}
+	if len(unknown) > 0 {
+		r.noteNewcomer()
 	}
 }
+
+// NoteRevision follows a neighbor's Standing.
+func (r *Roster) NoteRevision(revision uint8) {
+	if revision == 0 {
+		r.mixedAt = r.self.Now
+	}
+}
+
+// mixed reports whether a neighbor may run a release that knows no bulletins, and so needs all news as gossip.
+func (r *Roster) mixed() bool { return r.self.Now-r.mixedAt < 2*base.LongestSweep }
 
 func (r *Roster) tell() base.Time {
 	if len(r.news) == 0 || len(r.table.Neighbors) == 0 {
@@ -103,7 +131,7 @@ func (r *Roster) tell() base.Time {
 	}
 	spread := r.SpreadTakes()
 	r.news = slices.DeleteFunc(r.news, func(c newcomer) bool { return (r.self.Now - c.at).Abs() > spread })
-	if messages := slices.Concat(r.untold(true), r.untold(false)); len(messages) > 0 {
+	if messages := slices.Concat(r.untold(sign), r.untold(plain), r.untold(early)); len(messages) > 0 {
 		for range newsFanOut {
 			to := r.table.Draw().Address
 			for i := range messages {
@@ -115,11 +143,11 @@ func (r *Roster) tell() base.Time {
 	return r.tellAt
 }
 
-// untold returns a message, if one is due, with the signs or with the other news. It counts them as told once more.
-func (r *Roster) untold(sign bool) []wire.Enlist {
+// untold returns a message, if one is due, with the news of one kind. It counts them as told once more.
+func (r *Roster) untold(kind kind) []wire.Enlist {
 	var ids []skipplus.ID
 	for i := range r.news {
-		if c := &r.news[i]; c.told < newsRounds && c.sign == sign {
+		if c := &r.news[i]; c.told < newsRounds && c.kind == kind {
 			ids = append(ids, c.id)
 			c.told++
 		}
@@ -129,5 +157,5 @@ func (r *Roster) untold(sign bool) []wire.Enlist {
 	}
 	slices.Sort(ids)
 	ids, _ = wire.FittingIDs(slices.Values(slices.Compact(ids)), skipplus.WholeLine, session.MaxMessageBytes-8)
-	return []wire.Enlist{{IDs: ids, Sign: sign}}
+	return []wire.Enlist{{IDs: ids, Sign: kind == sign, Gather: kind == early}}
 }

@@ -56,10 +56,27 @@ func (r *Roster) OnStanding(n *overlay.Neighbor, m *wire.Standing) {
 		return
 	case m.Roster == r.digest() && !r.trusted:
 		r.trusted, r.disk, r.pull.source = true, nil, netip.AddrPort{}
-	case m.Roster != r.digest() && (m.Roster != r.pull.digest || !r.trusted):
+	case !r.trusted:
+		r.differs = offer{n.Address, m.Roster}
+	case m.Roster == r.digest() || m.Roster == r.pull.digest || slices.Contains(r.earlier[:], m.Roster):
+		if r.differs.source == n.Address {
+			r.differs = offer{}
+		}
+	default:
+		if !r.differs.source.IsValid() && !r.pull.source.IsValid() {
+			r.pull.dueAt = max(r.pull.dueAt, r.self.Now+r.newsTakes())
+		}
 		r.differs = offer{n.Address, m.Roster}
 	}
 	r.pull.quietSince = r.self.Now
+}
+
+// newsTakes is how long a pull is put off, since the news that a neighbor has had is likely on its way here too.
+func (r *Roster) newsTakes() base.Time {
+	if r.series.open {
+		return bulletinEvery + rest
+	}
+	return rest
 }
 
 // seeks reports whether this roster pulls from neighbors at random, since none may have a digest to show.
@@ -97,7 +114,7 @@ func (r *Roster) advancePull() base.Time {
 		}
 		return r.advancePull()
 	}
-	if p.dueAt = now + 2*r.pacer.Timeout(r.echoTakes(p.source)); r.pacer.State() != pacer.Clear {
+	if p.dueAt = now + 2*r.pacer.Timeout(echoTakes(r.table.Neighbors, p.source)); r.pacer.State() != pacer.Clear {
 		return p.dueAt // nothing waits for a roster
 	}
 	set, m := r.setAt(p.place), wire.Compare{RosterPlace: p.place}
@@ -111,8 +128,8 @@ func (r *Roster) advancePull() base.Time {
 }
 
 // echoTakes is how long the neighbor at an address takes to answer, or zero if there is none.
-func (r *Roster) echoTakes(address netip.AddrPort) base.Time {
-	for _, n := range r.table.Neighbors {
+func echoTakes(neighbors overlay.Neighbors, address netip.AddrPort) base.Time {
+	for _, n := range neighbors {
 		if n.Address == address {
 			return n.EchoTakes()
 		}
@@ -191,7 +208,7 @@ func (r *Roster) learn(m *wire.Page) {
 	count := max(len(unknown), len(renewed))
 	r.pull.learned += count
 	if count == 0 || r.pull.learned <= fewIDs+len(r.news)/2 {
-		r.announce(unknown, false)
+		r.announce(unknown, early)
 		return
 	}
 	r.grewAt = r.self.Now

@@ -106,6 +106,10 @@ func (f *fleet) deliver(from *member, s repairtest.Sent[wire.Message]) {
 	switch to := f.members[s.To-1]; m := s.Message.(type) {
 	case *wire.Enlist:
 		to.OnEnlist(m)
+	case *wire.Bulletin:
+		to.OnBulletin(m)
+	case *wire.Missed:
+		to.OnMissed(repairtest.From(from.Self.ID), m)
 	case *wire.Compare:
 		to.OnCompare(repairtest.From(from.Self.ID), m)
 	case *wire.Page:

@@ -23,3 +23,9 @@ func SignLasts(spread time.Duration) time.Duration { return 2 * spread }
 
 // SignEvery is how often a roster gives such a sign while it learns ids in bulk.
 func SignEvery(spread time.Duration) time.Duration { return spread / 2 }
+
+// GatherTakes is how long a newcomer's id may wait for a bulletin, after which it is gossiped.
+// It allows for the way up, the time between two bulletins, and the way down.
+func (l Link) GatherTakes(bulletinEvery time.Duration, fleet int) time.Duration {
+	return bulletinEvery + l.Gossip(fleet)
+}

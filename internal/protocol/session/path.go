@@ -135,7 +135,7 @@ func (p *Port) Unwrap(from *Sender, m *wire.Relay, read func(origin Sender)) {
 	}
 	rest := p.unread
 	p.unread = m.Messages
-	read(Sender{Pointer: m.From, Boot: m.Boot, Counter: m.Counter, Source: m.From.Address, Via: from.Address})
+	read(Sender{Pointer: m.From, Boot: m.Boot, Counter: m.Counter, Revision: from.Revision, Source: m.From.Address, Via: from.Address})
 	p.unread = rest
 }
 

@@ -68,6 +68,10 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(33))
 	case *Page:
 		m.fields(c.begin(34))
+	case *Bulletin:
+		m.fields(c.begin(35))
+	case *Missed:
+		m.fields(c.begin(36))
 	default:
 		panic("wire: a message type has no kind")
 	}
@@ -102,6 +106,8 @@ var blanks = byKind(
 	blank[Enlist],
 	blank[Compare],
 	blank[Page],
+	blank[Bulletin],
+	blank[Missed],
 )
 
 // kinds is the number of kinds that this build has room for. It skips higher ones like any that it does not know.

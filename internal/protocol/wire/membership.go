@@ -47,12 +47,39 @@ type Enlist struct {
 	IDs []skipplus.ID
 	// Sign: they stand for many, so a roster that lacks one is short of more.
 	Sign bool
+	// Gather: they have not begun to spread, and may wait for a Bulletin.
+	Gather bool
 }
 
 func (m *Enlist) fields(c *codec) {
 	c.ascending(&m.IDs, 0)
-	c.flags(&m.Sign)
+	c.flags(&m.Sign, &m.Gather)
 }
+
+// Bulletin is one of a series that brings newcomers' ids to every roster.
+type Bulletin struct {
+	Number uint32
+	// First opens the series, and is gossiped. Last ends it, and any other is followed by one within Next.
+	First, Last bool
+	Next        Span
+	IDs         []skipplus.ID
+	// Onward asks the receiver to pass it on to all in Range.
+	Onward bool
+	Range  skipplus.Range
+}
+
+func (m *Bulletin) fields(c *codec) {
+	integer(c, &m.Number, 4)
+	c.flags(&m.First, &m.Last, &m.Onward)
+	integer(c, &m.Next, 1)
+	c.ascending(&m.IDs, 0)
+	c.rangeNear(&m.Range, 0)
+}
+
+// Missed asks for a Bulletin that is overdue.
+type Missed struct{ Number uint32 }
+
+func (m *Missed) fields(c *codec) { integer(c, &m.Number, 4) }
 
 // RosterPlace is how far the comparison of two rosters has come.
 type RosterPlace struct {

@@ -17,8 +17,12 @@ func TestDatagramBytesArePinned(t *testing.T) {
 		t.Errorf("payload = %s, want %s", got, want)
 	}
 	datagram := NewSealer("fernmoor", []Key{{1}}).Seal(nil, Header{Sender: 2, Boot: 3, Counter: 4}, payload)
-	if got, want := hex.EncodeToString(datagram), "04e191ae000000000000000200000000000300000004246947a6d6291f3c2f21324df900c49c6d1ec000fb"; got != want {
+	if got, want := hex.EncodeToString(datagram), "0ce1e2dd000000000000000200000000000300000004246947a6d6461b5770162f8dc3c60fc2b08225c1ab"; got != want {
 		t.Errorf("datagram = %s, want %s", got, want)
+	}
+	revision0, _ := hex.DecodeString("04e191ae000000000000000200000000000300000004246947a6d6291f3c2f21324df900c49c6d1ec000fb")
+	if _, got, err := NewSealer("fernmoor", []Key{{1}}).Open(nil, revision0); err != nil || !slices.Equal(got, payload) {
+		t.Errorf("a datagram of revision 0 opens as %x, error %v", got, err)
 	}
 }
 
@@ -96,9 +100,9 @@ func TestAWrappingCounterChangesTheBoot(t *testing.T) {
 }
 
 func TestABriefDatagramOpensOnlyForThoseWhoKnowItsRun(t *testing.T) {
-	sealer, header := NewSealer("fernmoor", []Key{{1}}), Header{Sender: 2, Boot: 3, Counter: 0x05000004}
+	sealer, header := NewSealer("fernmoor", []Key{{1}}), Header{Sender: 2, Boot: 3, Counter: 0x05000004, Revision: Revision}
 	datagram := sealer.SealBrief(nil, header, []byte{0xab})
-	if got, want := hex.EncodeToString(datagram), "070000046e63597563f99fca23473aa39d95994016"; got != want || !IsBrief(datagram) || IsBrief(sealer.Seal(nil, header, nil)) {
+	if got, want := hex.EncodeToString(datagram), "0f0000046ed427516570ed555885ce6447ed183ce5"; got != want || !IsBrief(datagram) || IsBrief(sealer.Seal(nil, header, nil)) {
 		t.Errorf("datagram = %s, want %s", got, want)
 	}
 	for _, c := range []struct {
