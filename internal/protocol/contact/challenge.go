@@ -94,9 +94,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 		onlyHolders := c.unlikely(k) || tries < base.BriefTries && !k.member
 		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, onlyHolders))
 	}
-	// One that joins a fleet knows nobody whom the members do not, and its own link is the narrowest place.
-	joining := !c.self.Joined && c.table.Anchored() && base.X("refer")
-	if k.owed || k.challenge.Tries == 1 && !joining {
+	if k.owed || k.challenge.Tries == 1 {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {
 			c.port.Put(&wire.Refer{Pointers: wire.Fitting(referrals, c.port.Room()-wire.MaxFrameBytes-1)})
 		}

@@ -79,9 +79,7 @@ func (h *Helpers) OnAccused(n *overlay.Neighbor, from *session.Sender, m *wire.S
 		}
 		return
 	}
-	if h.self.Now-n.EchoedAt() > safety.Fade/2 || m.Nonce&base.TryMask > 0 || !base.X("counter") {
-		h.ProbeNow(n)
-	}
+	h.ProbeNow(n)
 	if !from.Via.IsValid() {
 		h.port.DropPath(n.Address) // the echoes may be going to a relay that is gone
 	}
@@ -112,9 +110,6 @@ func (h *Helpers) Refute(share pacer.Share) {
 	}
 	var told []wire.Pointer
 	for _, n := range h.table.Neighbors {
-		if h.self.Now-n.EchoedAt() < safety.Fade/2 && !h.Ways().indirect(n) && base.X("refute") {
-			continue
-		}
 		if n.Address != h.messenger && (h.self.Now-n.HeardAt() > peer.CallGap || n.Probing() || n.Echo != 0) {
 			told = append(told, n.Pointer)
 		}

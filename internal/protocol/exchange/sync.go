@@ -119,16 +119,13 @@ func (e *Exchange) sendSync(n *overlay.Neighbor, share pacer.Share) {
 	m.Neighbor, m.Wanted, m.Slowest = true, true, e.detector.Own.Slowest(n)
 	suspicions := e.detector.Alarm()
 	if !n.Doubted() && share != pacer.Echoes {
-		suspicions = e.detector.Suspicions(n)
+		suspicions = e.detector.Suspicions()
 	}
 	e.port.Begin()
 
 	// News goes only with a fresh nonce, whose echo then acknowledges it.
 	fresh := !n.Probing() && share != pacer.Echoes
 	ask := n.ProbeAt() <= e.self.Now && share != pacer.Echoes
-	if (base.X("pong") && !e.detector.Doubting() || base.X("pong2")) && !ask && n.TellAt > e.self.Now && n.TellAt != base.Never && n.InOrder() {
-		fresh = false
-	}
 	if fresh && n.Welcome() && !e.table.ToldView(n) {
 		e.table.DescribeView(n, &m, e.port.Room()-syncReserve-8*(len(suspicions.IDs)+len(suspicions.Unsure)))
 		ask = true

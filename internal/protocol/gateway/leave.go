@@ -104,7 +104,6 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 			}
 		}
 	}
-	g.detector.Gone.Note(m.ID, &wire.Goodbye{ID: m.ID, Boot: m.Boot, Power: m.Power})
 	g.publisher.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }

@@ -24,7 +24,7 @@ type Conditions struct {
 	// Suspects is how many it has, and Laggards how many of its neighbors say that they are short of CPU.
 	Suspects, Laggards int
 	// Flooded: its link is full. Storm: many have failed together.
-	Flooded, Storm, Alarmed bool
+	Flooded, Storm bool
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
 	Narrow bool
 	Jams   int
@@ -81,7 +81,7 @@ func (t Trial) DoubtTries() uint8 {
 	switch {
 	case t.w.condemned:
 		return base.BriefTries
-	case tries == base.BriefTries && (t.shunned() || t.c.Storm || t.c.Alarmed) && (t.seenLoss() <= leastLoss || !base.X("calm")):
+	case tries == base.BriefTries && (t.shunned() || t.c.Storm):
 		return tries - 1 // that sign counts for one
 	}
 	return tries

@@ -211,8 +211,6 @@ func (w *Watch) HeardBy(now base.Time, helper netip.AddrPort) {
 	if now-w.challenge.FirstAt > 2*CallGap+2*w.EchoTakes() {
 		w.HeardIndirectly()
 		w.evidence.firstHand = true
-	} else if base.X("early") {
-		w.evidence.calls = 0 // a whole trial must follow it, and may as well begin now
 	}
 }
 

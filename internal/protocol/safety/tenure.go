@@ -15,9 +15,6 @@ const (
 	ShatteredRepair = repair
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
 	UnlistedVeto = Verdict
-	// StaleViews is how long after a goodbye the views that still list its sender are no veto. A joiner that one in its range
-	// does not hold waits longer than that for its acknowledgement.
-	StaleViews = repair
 	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
 	Stall = Verdict
 	// deafEchoes of silence from all neighbors, past their probes, are more than chance explains.

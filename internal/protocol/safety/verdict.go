@@ -11,8 +11,6 @@ const (
 	// LinkProof is how old the last echo from anybody may be, if a silence is to be blamed on the peer.
 	// Adjacent neighbors are probed that often.
 	LinkProof = Verdict
-	// VerdictStands is how long a verdict is repeated to witnesses that have missed it. Each still tries the suspect itself.
-	VerdictStands = 2 * Verdict
 	// FloodExcuse is how long silence does not count after a peer has said that its link is full. It repeats that sooner.
 	FloodExcuse = Verdict
 	// Patience is how long a peer that is heard, but does not echo, is kept. It holds five of the longest round trips.

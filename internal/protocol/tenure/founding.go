@@ -132,7 +132,7 @@ func (t *Tenure) mayFound() bool {
 // tellChildren passes an acknowledgement down the tree.
 func (t *Tenure) tellChildren() {
 	for _, n := range t.Table.Neighbors {
-		if n.Rested || n.Joining && base.X("sure") {
+		if n.Rested {
 			t.Detector.Probe(n)
 		}
 	}

@@ -140,7 +140,7 @@ func (t *Tenure) Judge(id skipplus.ID, age Age) Standing {
 	if !t.Holds(age) || !t.inRange(id, t.Self.Now-t.needs(age)) {
 		return Outside
 	}
-	if f := t.find(id); f != nil && t.Self.Now < f.vetoUntil || t.Table.Neighbors.Find(id) != nil || t.listed(id) {
+	if f := t.find(id); f != nil && t.Self.Now < f.vetoUntil || t.Table.Neighbors.Find(id) != nil || len(t.Table.Hints.WithID(id)) > 0 {
 		return Vetoed
 	}
 	for sought := range t.Detector.Strangers.Sought() {
@@ -149,14 +149,6 @@ func (t *Tenure) Judge(id skipplus.ID, age Age) Standing {
 		}
 	}
 	return Absent
-}
-
-// listed reports whether a view names an id. Views lag behind a goodbye, and a new run of that gateway
-// is not acknowledged so soon unless this one holds it: the view that lists it would name this one too.
-func (t *Tenure) listed(id skipplus.ID) bool {
-	f := t.find(id)
-	justLeft := f != nil && f.left && t.Self.Now < f.vetoUntil+safety.StaleViews && base.X("left")
-	return !justLeft && len(t.Table.Hints.WithID(id)) > 0
 }
 
 // Gap applies the rule to all ids on one side at once. It returns how far they are absent, which is this gateway's

@@ -134,8 +134,6 @@ type Suspect struct {
 	Swamped []skipplus.ID
 	// Indirect run, but have reached the sender only through another gateway.
 	Indirect []skipplus.ID
-	// Dark is the stretch that the alarm is about. Zero stands for the whole line.
-	Dark skipplus.Range
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -144,8 +142,6 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.Unsure)
 	c.ids(&m.Swamped)
 	c.ids(&m.Indirect)
-	c.id(&m.Dark.From)
-	c.id(&m.Dark.To)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the
