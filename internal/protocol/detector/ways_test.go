@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -105,5 +106,15 @@ func TestAVouchForOneThatHadJustDiedIsNoSignOfABlock(t *testing.T) {
 	o.Detector.Helpers.OnSought(o.sender(other.Pointer), &wire.Sought{By: dead.Pointer, Answering: true})
 	if o.run(5 * time.Second); dead.State() != peer.Dead || len(o.receivers(with("Suspect", "Indirect"))) > 0 {
 		t.Errorf("state %d, and word of a block went to %v", dead.State(), o.receivers(with("Suspect", "Indirect")))
+	}
+}
+
+func TestARelayFromJustBeforeADeathShowsNoBlock(t *testing.T) {
+	o := newObserver(t)
+	dead, relay := o.Table.Neighbors[3], o.Table.Neighbors[5]
+	o.Port.Unwrap(o.sender(relay.Pointer), &wire.Relay{From: dead.Pointer}, func(session.Sender) {})
+	o.silence(dead)
+	if o.run(1500 * ms); o.Detector.Ways().Relayed(dead) || len(o.receivers(with("Suspect", "Indirect"))) > 0 {
+		t.Error("its failed tests were taken for a block")
 	}
 }

@@ -30,9 +30,9 @@ type path struct {
 	to netip.AddrPort
 	// via is not valid once the direct way works again.
 	via netip.AddrPort
-	// until is when the path is forgotten, and testedAt when the direct way was last tested.
-	until, testedAt base.Time
-	tests           uint8
+	// The path is known from since to until. testedAt is when the direct way was last tested.
+	since, until, testedAt base.Time
+	tests                  uint8
 	// owed is the step of a test that is to be sent at once, or zero.
 	owed uint8
 }
@@ -48,7 +48,7 @@ func (p *Port) pathTo(address netip.AddrPort) *path {
 
 // addPath takes the place of the path that is nearest its end, if there is no room.
 func (p *Port) addPath(to netip.AddrPort) *path {
-	fresh := path{to: to, until: p.self.Now + straggleFor, testedAt: p.self.Now}
+	fresh := path{to: to, since: p.self.Now, until: p.self.Now + straggleFor, testedAt: p.self.Now}
 	if len(p.paths) < maxPaths {
 		p.paths = append(p.paths, fresh)
 		return &p.paths[len(p.paths)-1]
@@ -218,9 +218,10 @@ func (p *Port) DropSilentPath(address netip.AddrPort, period base.Time) bool {
 func (p *Port) silence(w *path) base.Time { return (p.self.Now + pathLife - w.until).Abs() }
 
 // NeedsRelay reports whether an address is reached through a relay, and the direct way has failed a test since.
-func (p *Port) NeedsRelay(address netip.AddrPort) bool {
+// The test must have been overdue by a time, since the direct way to one that has died fails too.
+func (p *Port) NeedsRelay(address netip.AddrPort, by base.Time) bool {
 	w := p.pathTo(address)
-	return w != nil && w.via.IsValid() && w.tests > 1
+	return w != nil && w.via.IsValid() && w.tests > 1 && w.since+2*firstTest <= by
 }
 
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.
@@ -241,7 +242,7 @@ func (p *Port) auditPaths() {
 		} else if !w.via.IsValid() {
 			life = straggleFor
 		}
-		w.until, w.testedAt = min(w.until, p.self.Now+life), min(w.testedAt, p.self.Now)
+		w.since, w.until, w.testedAt = min(w.since, p.self.Now), min(w.until, p.self.Now+life), min(w.testedAt, p.self.Now)
 	}
 	if len(p.paths) == 0 {
 		p.paths = nil
