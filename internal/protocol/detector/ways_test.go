@@ -118,3 +118,17 @@ func TestARelayFromJustBeforeADeathShowsNoBlock(t *testing.T) {
 		t.Error("its failed tests were taken for a block")
 	}
 }
+
+func TestEarlyWordOfASuspectBeginsItsTrialAgainAtOnce(t *testing.T) {
+	o := newObserver(t)
+	dead, other := o.silence(o.Table.Neighbors[3])[0], o.Table.Neighbors[5]
+	o.run(700 * ms)
+	o.sent = nil
+	o.Detector.Helpers.OnSought(o.sender(other.Pointer), &wire.Sought{By: dead.Pointer, Answering: true})
+	if o.run(1700 * ms); dead.State() == peer.Dead || len(o.receivers(with("Suspect", "IDs"))) < 6 {
+		t.Fatalf("state %d, and the new calls went to %v", dead.State(), o.receivers(with("Suspect", "IDs")))
+	}
+	if o.run(500 * ms); dead.State() != peer.Dead {
+		t.Errorf("state %d, a whole trial after that word", dead.State())
+	}
+}

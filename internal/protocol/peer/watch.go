@@ -208,10 +208,12 @@ func (w *Watch) HeardBy(now base.Time, helper netip.AddrPort) {
 	w.excuse(now)
 	w.gathered().helper = helper
 	// Early word may date from before the first missed try, and so be of one that has died since.
-	if now-w.challenge.FirstAt > 2*CallGap+2*w.EchoTakes() {
-		w.HeardIndirectly()
-		w.evidence.firstHand = true
+	if now-w.challenge.FirstAt <= 2*CallGap+2*w.EchoTakes() {
+		w.evidence.calls = 0 // a whole trial must follow it all the same, and need not wait for this one's end
+		return
 	}
+	w.HeardIndirectly()
+	w.evidence.firstHand = true
 }
 
 // Helper returns the gateway through which it was last heard of as a suspect. That is not valid if there is none.
