@@ -39,3 +39,17 @@ func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
 		}
 	}
 }
+
+func TestAnothersVerdictDoesNotWaitForTheNextOfManySlowTries(t *testing.T) {
+	const toldAt = 1960 * ms
+	trial := field(always, never)
+	trial.each = func(w *Watch, c *Conditions) {
+		c.Narrow = true
+		if c.Now == began+toldAt {
+			w.Report(c.Now, true)
+		}
+	}
+	if got, at := trial.run(); got != Dead || at > toldAt+20*ms {
+		t.Errorf("state %d after %v", got, at)
+	}
+}
