@@ -60,12 +60,12 @@ func TestAHelperThatHoldsASuspectVouchesForItItself(t *testing.T) {
 func TestNeighborsAreToldWhoIsReachedOnlyThroughARelay(t *testing.T) {
 	o := newObserver(t)
 	blocked, relay := o.Table.Neighbors[3], o.Table.Neighbors[5]
-	before := o.Detector.Suspicions().Indirect
+	before := o.Detector.Suspicions(o.Table.Neighbors[0]).Indirect
 	for range 10 {
 		o.Port.Unwrap(o.sender(relay.Pointer), &wire.Relay{From: blocked.Pointer}, func(session.Sender) {})
 		o.run(300 * ms)
 	}
-	if after := o.Detector.Suspicions().Indirect; len(before) > 0 || !slices.Equal(after, []skipplus.ID{blocked.ID}) {
+	if after := o.Detector.Suspicions(o.Table.Neighbors[0]).Indirect; len(before) > 0 || !slices.Equal(after, []skipplus.ID{blocked.ID}) {
 		t.Errorf("it names %d before, and %d after", before, after)
 	}
 }
