@@ -58,3 +58,14 @@ func TestALoneSuspectThatAnotherReportedIsNotToldToAll(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictGoesToEachNeighborWhoseViewStillListsTheDead(t *testing.T) {
+	o := newObserver(t)
+	dead, witness := o.silence(o.Table.Neighbors[3])[0], o.Table.Neighbors[4]
+	o.run(1700 * ms)
+	o.sync(witness, wire.Sync{Added: []wire.Pointer{dead.Pointer}})
+	o.Detector.OnVerdict(&wire.Verdict{ID: dead.ID, Boot: dead.Boot})
+	if o.run(10 * ms); !slices.Contains(o.receivers(with("Verdict")), witness.Address) {
+		t.Errorf("state %d, and it went to %v", dead.State(), o.receivers(with("Verdict")))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
@@ -130,5 +131,20 @@ func TestEarlyWordOfASuspectBeginsItsTrialAgainAtOnce(t *testing.T) {
 	}
 	if o.run(500 * ms); dead.State() != peer.Dead {
 		t.Errorf("state %d, a whole trial after that word", dead.State())
+	}
+}
+
+func TestAnothersVerdictIsTakenOverUnlessARelayWasNeeded(t *testing.T) {
+	for relayedFor, want := range map[base.Time]peer.State{100 * ms: peer.Dead, 3 * time.Second: peer.Presumed} {
+		o := newObserver(t)
+		dead, relay := o.Table.Neighbors[3], o.Table.Neighbors[5]
+		o.Port.Unwrap(o.sender(relay.Pointer), &wire.Relay{From: dead.Pointer}, func(session.Sender) {})
+		o.run(relayedFor)
+		o.silence(dead)
+		o.run(1700 * ms)
+		o.Detector.OnVerdict(&wire.Verdict{ID: dead.ID, Boot: dead.Boot})
+		if o.run(100 * ms); dead.State() != want {
+			t.Errorf("relayed for %v: state %d, want %d", relayedFor, dead.State(), want)
+		}
 	}
 }
