@@ -104,7 +104,6 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 			}
 		}
 	}
-	g.detector.Helpers.NoteGoodbye(*m)
 	g.publisher.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }
