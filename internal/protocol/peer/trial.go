@@ -286,9 +286,7 @@ func (t Trial) Called(helperTakes base.Time) {
 }
 
 // HasSlowWitness reports whether one of its other neighbors is so slow that word through it cannot be left to chance.
-func (t Trial) HasSlowWitness() bool { return t.slowestWitness() > safety.UsualRoundTrip }
-
-func (t Trial) slowestWitness() base.Time { return t.w.Slowest() }
+func (t Trial) HasSlowWitness() bool { return t.w.Slowest() > safety.UsualRoundTrip }
 
 // Retry begins a suspect's trial anew, with new calls to others. It reports false if patience has run out.
 func (t Trial) Retry() bool {
