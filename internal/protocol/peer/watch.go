@@ -202,14 +202,19 @@ func (w *Watch) Heard(now base.Time, counter uint32) {
 
 // HeardBy notes that another gateway hears it, and so may be a way to it.
 func (w *Watch) HeardBy(now base.Time, helper netip.AddrPort) {
-	if w.Doubted() && !w.Helper().IsValid() {
+	first := !w.Helper().IsValid()
+	if w.Doubted() && first {
 		w.probeAt = now
 	}
 	w.excuse(now)
 	w.gathered().helper = helper
 	// Early word may date from before the first missed try, and so be of one that has died since.
 	if now-w.challenge.FirstAt <= 2*CallGap+2*w.EchoTakes() {
-		w.evidence.calls = 0 // a whole trial must follow it all the same, and need not wait for this one's end
+		// A whole trial must follow it all the same, and need not wait for this one's end. One new call serves all such word.
+		w.evidence.firstCallAt = now
+		if first {
+			w.evidence.calls = 0
+		}
 		return
 	}
 	w.HeardIndirectly()
