@@ -14,12 +14,18 @@ import (
 )
 
 // systemctl stands in for systemd, and hangs up on its caller's process group at each request, as a closed terminal does.
+// It kills the caller after the request that KILL_AFTER names.
 // Each agent holds its unit's lock while it runs. The old one is this program too, in another network, with settings that lie apart from the upgrade's files.
 const systemctl = `#!/bin/sh
 cd "$(dirname "$0")"
 [ -z "$HANG_UP" ] || kill -HUP -$PPID
-case $1 in
-start)
+[ "$*" != "$KILL_AFTER" ] || trap 'kill -KILL $PPID' EXIT
+case $* in
+enable*) rm -f "$2.disabled" ;;
+disable*) : >"$2.disabled" ;;
+is-enabled*) [ ! -e "$2.disabled" ] ;;
+"stop fernmoor-upgrade-*") kill "$(cat guard.pid)" ;;
+start*)
 	exec 9>"$2.lock"
 	flock -n 9 || exit 0
 	if [ "$2" = fernmoor-next.service ]; then
@@ -38,10 +44,18 @@ start)
 		flock -n "$2.lock" true && exit 1
 		sleep 0.01
 	done ;;
-stop)
+stop*)
 	flock -n "$2.lock" true || kill "$(cat "$2.pid")"
 	flock "$2.lock" true ;;
 esac
+`
+
+// systemdRun stands in for a transient unit, which outlives its caller.
+const systemdRun = `#!/bin/sh
+cd "$(dirname "$0")"
+while [ "${1#--}" != "$1" ]; do shift; done
+HANG_UP= KILL_AFTER= "$@" >guard.log 2>&1 &
+echo $! >guard.pid
 `
 
 // upgradable is a gateway's machine. Its process only has the folder and the address of the API.
@@ -55,6 +69,7 @@ func newUpgradable(t *testing.T, key fernmoor.Key, id int, host, seed string) *u
 	u.write(t, "agent.toml", settings)
 	u.write(t, "old/agent.toml", settings+`network = "old"`)
 	must(t, os.Chmod(u.write(t, "systemctl", systemctl), 0o700))
+	must(t, os.Chmod(u.write(t, "systemd-run", systemdRun), 0o700))
 	t.Cleanup(func() {
 		u.unit(t, "stop", "fernmoor")
 		u.unit(t, "stop", "fernmoor-next")
@@ -88,6 +103,47 @@ func (u *upgradable) expect(t *testing.T, step string, code int, words string) {
 	})
 }
 
+// killAfter runs a step that is killed after a request to systemd, and waits for what it has left behind.
+func (u *upgradable) killAfter(t *testing.T, step, request string) {
+	t.Helper()
+	command := program(t, append(u.environment(), "KILL_AFTER="+request), append([]string{"upgrade", "--config", u.path("agent.toml")}, strings.Fields(step)...)...)
+	if said, _ := command.CombinedOutput(); command.ProcessState.Exited() {
+		t.Fatalf("%s was not killed after %s: %s", step, request, said)
+	}
+	guard, err := os.ReadFile(u.path("guard.pid"))
+	must(t, err)
+	nodetest.Eventually(t, "the guard has ended", func() bool {
+		running, _ := os.ReadFile("/proc/" + strings.TrimSpace(string(guard)) + "/cmdline") // A zombie's is empty.
+		return len(running) == 0
+	})
+}
+
+func TestAnAgentServesAfterAStepIsKilled(t *testing.T) {
+	t.Parallel()
+	block, claim, err := layout.ClaimLoopback()
+	must(t, err)
+	t.Cleanup(func() { _ = claim.Close() })
+	host := block.Block.Addr().Next().String()
+	u := newUpgradable(t, fernmoor.NewKey(), 1, host, host)
+	u.unit(t, "start", "fernmoor-next")
+	for _, cut := range []struct{ step, after, port string }{
+		{"switch --force", "stop fernmoor.service", "7480"},
+		{"back --force", "stop fernmoor-next.service", "7470"},
+		{"switch --force", "stop fernmoor-next.service", "7480"},
+		{"finish", "stop fernmoor-next.service", "7480"},
+		{"finish", "disable fernmoor-next.service", "7470"},
+		{"hand-over", "stop fernmoor.service", "7470"},
+	} {
+		if cut.step == "finish" {
+			u.write(t, "upgraded", "")
+		}
+		u.killAfter(t, cut.step, cut.after)
+		if _, status := send(plainClient, u.request(t, "GET /v1/status", "")); !strings.Contains(status, `"address":"`+host+":"+cut.port+`"`) {
+			t.Errorf("%+v: %s", cut, status)
+		}
+	}
+}
+
 func TestAnUpgradeWaitsForTheFleetAndOutlastsItsTerminal(t *testing.T) {
 	t.Parallel()
 	block, claim, err := layout.ClaimLoopback()
@@ -117,7 +173,7 @@ func TestAnUpgradeWaitsForTheFleetAndOutlastsItsTerminal(t *testing.T) {
 	first.expect(t, "back", 0, "")
 	servesFrom("7470")
 
-	// This is what a switch leaves that is killed once it has stopped the agents.
+	// This is what a switch leaves that is killed with its guard once it has stopped the agents.
 	first.expect(t, "switch", 0, "")
 	first.unit(t, "stop", "fernmoor")
 	first.unit(t, "stop", "fernmoor-next")

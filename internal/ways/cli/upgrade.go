@@ -85,10 +85,17 @@ func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgrade
 }
 
 // uninterrupted lets a step that stops agents run until it has started them, even if the terminal closes.
+// If it is killed all the same, systemd starts them.
 func uninterrupted(action upgradeAction) upgradeAction {
 	return func(g *upgrade.Gateway, ctx context.Context) error {
 		// Catching them, unlike ignoring them, is not handed down to systemctl.
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM, syscall.SIGPIPE)
+		release, err := g.Guard(ctx)
+		defer release()
+		if err != nil {
+			// A rollback cannot be refused.
+			fmt.Fprintf(os.Stderr, "Going on, but if this step is killed, repeat it at once: %v\n", err)
+		}
 		return action(g, ctx)
 	}
 }

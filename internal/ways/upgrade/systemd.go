@@ -5,17 +5,23 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"strings"
 )
 
 // Systemctl is [Gateway.Systemctl] on a real machine.
 func Systemctl(ctx context.Context, verb, unit string) error {
-	command := exec.CommandContext(ctx, "systemctl", verb, unit)
+	err := run(ctx, "systemctl", verb, unit)
+	if err == nil && (verb == "enable" || verb == "disable") {
+		syncDisks() // systemd does not sync its links.
+	}
+	return err
+}
+
+func run(ctx context.Context, program string, args ...string) error {
+	command := exec.CommandContext(ctx, program, args...)
 	detach(command)
 	if said, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("systemctl %s %s: %w: %s", verb, unit, err, bytes.TrimSpace(said))
-	}
-	if verb == "enable" || verb == "disable" {
-		syncDisks() // systemd does not sync its links.
+		return fmt.Errorf("%s %s: %w: %s", program, strings.Join(args, " "), err, bytes.TrimSpace(said))
 	}
 	return nil
 }

@@ -13,6 +13,7 @@
 // A step changes the stage by one file's coming or going. All that the next stage needs is on the disk
 // before, and what only the last one needed goes after. So a power cut boots into a whole stage.
 // A step that fails starts the agents of the stage that it is in, and a step that is repeated does what is left.
+// For one that is killed, see [Gateway.Guard].
 package upgrade
 
 import (
