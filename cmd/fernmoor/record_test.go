@@ -144,3 +144,24 @@ func TestTheRecordSaysOnlyWhatItWitnessed(t *testing.T) {
 		t.Errorf("the damaged file was kept as %q", kept)
 	}
 }
+
+func TestADeletedRecordIsSavedAgainOrElseKnownToBeLost(t *testing.T) {
+	t.Parallel()
+	s := startStation(t)
+	must(t, s.fleet[3].Close())
+	s.awaitDark(t, "1")
+	s.outageSays(t, "--retire 40", 0, `retired: 1`)
+
+	must(t, os.Remove(s.path("data/outage")))
+	s.stop(t)
+	s.startAgain(t)
+	s.awaitDark(t, "0")
+	s.outageSays(t, "--retired 0/0", 0, `\n1 retired`)
+
+	s.stop(t)
+	must(t, os.Remove(s.path("data/outage")))
+	s.startAgain(t)
+	s.awaitLog(t, "the outage file is damaged or gone")
+	s.await(t, "GET /v1/picture?prefix=0/56", "", `"lost":`)
+	s.outageSays(t, "0/56", 3, ` dark`)
+}

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -61,7 +63,16 @@ type save struct {
 
 // Save writes what has changed, if anything. With last, it leaves nothing for later. Only one may run at a time.
 func (l *Ledger) Save(now time.Time, last bool, disk Disk) error {
-	s := l.beginSave(instantOf(now), last)
+	err := l.save(instantOf(now), last, disk)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The file has been deleted, and there may be no later save to replace it.
+		return l.save(instantOf(now), last, disk)
+	}
+	return err
+}
+
+func (l *Ledger) save(now instant, last bool, disk Disk) error {
+	s := l.beginSave(now, last)
 	if s == nil {
 		return nil
 	}

@@ -73,7 +73,7 @@ func (n *Node) noteChange(what string, r skipplus.Range, count int) (int, error)
 func (n *Node) recall() {
 	m, now := &n.memory, n.setClock()
 	if err := n.disk.folder.LoadOutage(func(file io.Reader) error { return m.ledger.Load(file, now) }); err != nil {
-		n.log.Warn("the outage file is damaged: going on with what is left", "error", err)
+		n.log.Warn("the outage file is damaged or gone: going on with what is left", "error", err)
 	}
 	for r, until := range m.ledger.Kept() {
 		// The time of day may be wrong after a boot.

@@ -9,16 +9,21 @@ import (
 )
 
 // The outage file holds what watches have seen. Package ledger knows its format.
-const outageName, damagedOutageName = "outage", "outage.damaged"
+// An empty file says that there has been one, so that its loss is not taken for a first start.
+const outageName, damagedOutageName, begunOutageName = "outage", "outage.damaged", "outage.begun"
 
-// LoadOutage hands the outage file to read, if there is one. If it cannot be opened, read gets an empty one.
+// LoadOutage hands the outage file to read, if there has ever been one. If it is gone or cannot be opened, read gets an empty one.
 // After an error the file is kept under a second name, since the next save would destroy what could not be read.
 func (f *Folder) LoadOutage(read func(io.Reader) error) error {
 	path, kept := filepath.Join(f.dir, outageName), filepath.Join(f.dir, damagedOutageName)
 	file, err := os.Open(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil
+		if _, begunErr := os.Stat(filepath.Join(f.dir, begunOutageName)); begunErr != nil {
+			return nil
+		}
+		_ = read(io.MultiReader()) // Its error would only say that the file is empty.
+		return err
 	case err != nil:
 		err = errors.Join(err, read(io.MultiReader()))
 	default:
@@ -38,10 +43,13 @@ func (f *Folder) SaveOutage(whole bool, write func(*os.File) error) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	if whole {
-		return replaceFile(path, write)
+	if !whole {
+		return writeFile(path, 0, write)
 	}
-	return writeFile(path, 0, write)
+	if err := replaceFile(path, write); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(f.dir, begunOutageName), os.O_CREATE, func(*os.File) error { return nil })
 }
 
 func writeFile(path string, flags int, write func(*os.File) error) error {
