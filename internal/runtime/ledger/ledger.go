@@ -148,6 +148,9 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 		return
 	}
 	until := l.watchedUntil(m.ID)
+	if witnessed {
+		until = now // A gateway that is cut off still watches its own side.
+	}
 	if m.phase == suspect {
 		until = min(until, m.at)
 	}
@@ -159,6 +162,9 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	for r, s := range l.spans {
 		if witnessed && s.vouching > 0 && r.Contains(m.ID) {
 			s.savedAt = 0
+			if l.cutAt == 0 {
+				s.until = max(s.until, now)
+			}
 		}
 	}
 }

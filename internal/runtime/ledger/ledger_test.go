@@ -131,6 +131,13 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		"while off":        {func(b *bench) { b.note(watch.Down, 1); b.run(1); _ = b.crash(time.Minute); b.open() }, "1 70 to 161 (first 100), 2 71 to 161"},
 		"clock set back":   {func(b *bench) { _ = b.crash(-time.Hour); b.open(1) }, "2 before -3500"},
 		"before any watch": {func(b *bench) { b.search(2, 3) }, "3 before 100"},
+		"on its own side of a cut": {func(b *bench) {
+			b.watch.Note(watch.Event{Kind: watch.Synced, Partitioned: true}, b.now)
+			b.run(900)
+			b.note(watch.Down, 2)
+			b.run(50)
+			b.note(watch.Synced, 0)
+		}, "2 970 to 1050 (first 1000)"},
 		"beyond a cut": {func(b *bench) {
 			b.note(watch.Down, 2)
 			b.note(watch.Stale, 0)
@@ -162,6 +169,19 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		if test.play(b); b.dark() != test.want {
 			t.Errorf("%s: got %q, want %q", name, b.dark(), test.want)
 		}
+	}
+}
+
+func TestAWatchThatSawADeathCountsHoweverShortItWas(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.now = b.now.Add(TickEvery / 10)
+	seen := b.now
+	b.note(watch.Down, 2)
+	b.watch.Close(b.now)
+	b.run(3)
+	b.open(1)
+	if gaps := b.picture(Request{}).Gaps; len(gaps) != 2 || !gaps[1].From.Equal(seen) {
+		t.Errorf("got %+v", gaps)
 	}
 }
 

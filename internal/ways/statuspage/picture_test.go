@@ -162,6 +162,24 @@ func TestThePictureOfAWholeFleetLeadsToEachGateway(t *testing.T) {
 	p.sees("fleet", "result", "12,000 gateways dark")
 }
 
+func TestTheLatestFeederStaysFirstAfterAGap(t *testing.T) {
+	p, a := openPage(t)
+	fleet := directorytest.NewFake(3, 1)
+	s := scripted{fleet, ledger.New().Open([]fernmoor.Range{fernmoor.Prefix(0, 0)})}
+	note := func(kind watch.Kind, member int, ago time.Duration) {
+		s.notes.Note(watch.Event{Kind: kind, Gateway: wire.Pointer(fleet.Members[member]), Run: 1}, time.Now().Add(-ago))
+	}
+	for member, ago := range []time.Duration{3 * time.Hour, 2 * time.Hour, time.Hour} {
+		note(watch.Up, member, ago)
+		note(watch.Down, member, ago)
+	}
+	note(watch.Synced, 0, 0)
+	a.handler.Store(new(api.Handler(api.Config{Directory: s})))
+	p.await(`location.hash = "watch 0/0&district=8&feeder=16", true`)
+	p.sees("", "result", "It went between")
+	p.await(`[...document.querySelectorAll(".feeders .mono")].map((name) => name.innerText.slice(-1)).join() === "3,2,1"`)
+}
+
 func TestBackReturnsToThePlaceInALongList(t *testing.T) {
 	p, a := openPage(t)
 	fleet := stormyFleet(a)

@@ -137,9 +137,12 @@ function districts(feeders, follower) {
     html("p", { class: "key muted" }, "Feeders: ", ...key.map(([tone, words]) => html("span", {}, html("i", { class: tone }), ` ${words} `))));
 }
 
+// After a gap in the watching all dates end together, and only their beginnings tell which is later.
+const latestFirst = (a, b) => Date.parse(b.time) - Date.parse(a.time) || new Date(b.after ?? 0) - new Date(a.after ?? 0);
+
 function feederList(heading, feeders, layout, expanded) {
   if (!feeders.length) return [];
-  const latest = feeders.sort((a, b) => Date.parse(b.latest.time) - Date.parse(a.latest.time));
+  const latest = feeders.sort((a, b) => latestFirst(a.latest, b.latest));
   const rows = (expanded.has(heading) ? latest : latest.slice(0, latestShown)).map((feeder) =>
     html("li", {}, pictureLink(feeder.id, layout.feeder, layout, {},
       html("span", {}, html("span", { class: "mono" }, feederName(feeder.id, layout)), ` ${feeder.name ?? ""}`),
