@@ -27,6 +27,7 @@ func lacksFar(f *directorytest.Fake)      { f.Remove(far) }
 func farIsOff(f *directorytest.Fake)      { f.Silence(far) }
 func cutOff(f *directorytest.Fake)        { f.Partitioned = true }
 func alone(f *directorytest.Fake)         { f.Self.Neighbors = nil }
+func undecided(f *directorytest.Fake)     { f.Repairing = []fernmoor.Range{{From: far, To: far}} }
 func standby(f *directorytest.Fake)       { f.Self.Warnings = []fernmoor.Warning{{Code: "standby"}} }
 
 type fleetState = func(*directorytest.Fake)
@@ -109,6 +110,15 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.refusal)
 			}
 		})
+	}
+}
+
+// A client asks again for as long as its context lasts.
+func TestAStepIsRefusedWhileAGatewayIsUndecided(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := gatewayWith(t, false, fleetIn(whole), fleetIn(undecided)).MaySwitch(ctx); err == nil {
+		t.Error("it went on")
 	}
 }
 
