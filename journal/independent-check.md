@@ -322,3 +322,27 @@ In the table, both refusals of the later builds were of a feeder whose member ha
 |---|---|
 | 92105901: a fade of 1.5 s, 45 ms in the open, and a pause of 9 s. It was left out of a range 1.1 s into the pause | Confirmed as outside P8, which covers one trouble at a time and no longer silence. The gateway was not running then, and others had heard nothing for 2.7 s. A protocol could catch 45 ms by sending more often, but none can catch every gap. The lab's checker is stricter than the words here, and stays so |
 | 91618538: two gateways found a fleet, and leave out a third | Confirmed. One has an empty disk and the other as its seed, and neither has ever been given the third's address. The third knows only the first, and a block drops all that it sends there. So the two hear exactly what a new fleet of two hears. The checker blames it since a pointer connects them, though one way only and through the block |
+
+### The outage record and the upgrade
+
+A second reader tried these by the manual, on 30 agents, in a browser at a phone's size, and [under systemd](upgrade-cuts.md#cuts).
+
+| Found | Outcome |
+|---|---|
+| A step that is killed leaves no agent | Mended |
+| With `outage` deleted, a retired gateway was dark again, all dates were gone, and the command exited 0 | Mended |
+| After a heal, a death that the cut-off agent had witnessed was dated from the cut, so the other agent's date won | Mended, to within 30 s. An agent on the larger side, asked alone, still says when it lost the gateway |
+| A watch that saw a death in its first half second left no trace in the gaps, which failed a test by chance | Mended |
+| After a restart, the page's "latest" dark feeders were those with the lowest ids | Mended |
+| Each gap turns "power at" into "silent between" | Left. It is true, the command gives the sighting on the same line, and the page leads with it |
+| A rollback to 0.3.0 costs a day of exit 3, also after upgrading again | Left. Its notice of a loss cannot be told from a real one, and it does drop the gaps and the dates of retirements. Avoiding that needs a writer of version 1 |
+
+| Changed test | Judgment |
+|---|---|
+| Twins are never a plain answer | Stricter: every command must exit 3, `status` too, and a found id beside the twin must not hide it |
+| The upgrade's checks, for the whole fleet in place of the neighbors | All twelve cases remain, among 25. One half of another test was lost, that a gateway which gives no answer holds a step up. It is back |
+| What the new agent stored follows it | As strict: it still pins the exact order of calls, which has changed on purpose |
+| The rollout lets the earlier release log "damaged" | **Looser.** It follows from the new checksums, and the new build is still held to a clean log. No test shows that 0.3.0 keeps its peers and entries. By hand it did |
+| The page's tests on real agents, and of its picture | As strict. Words changed, and a restart must now give both the wide date and the sighting. Retiring from the page moved to a test with a token |
+| A few found a fleet later, and the more have started the less each knocks | The same limits, but now only for gateways that remember a fleet. Without that memory the first still passes its lower limit and founds later, and a new test covers the knocks |
+| No fleet is founded until the neighbors have stopped changing | As strict: the neighbors now report rest, so that only the change can hold the founding up |

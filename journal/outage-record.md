@@ -38,16 +38,20 @@ A checksum on each line would have made 0.3.0 drop every gateway after a rollbac
 On real agents, 0.3.0 then showed every gateway, date and retirement. It takes the other lines for damage, and says for a day that something was lost. It has no place for gaps or the dates of retirements.
 
 Checksums alone miss a file that is cut between two records, which had passed for merely old. Records are now numbered, and the first line counts them. After any damage no range vouches for anything, since a gateway's last record may be the one that is gone.
+A deleted file had passed for a first start, so the empty file `outage.begun` now says that there was one.
 `peers`, `fleet` and `runs` have one checksum each. 0.3.0 reads `fleet` exactly, so after a rollback it counts the fleet again.
 
 A save used to build the whole file in memory, a loaded profile was held beside the watch's copy, and a list of the dark was built before it was sent. Now both are streamed.
-This is the peak of a real agent that loads 60,000 gateways, finds them all dark and lists them, in one run each. The core's state for a live watch of 60,000 comes on top, and was not measured.
+This is the peak of a real agent that loads 60,000 gateways, finds them all dark and lists them, in one run each. The core's state for a live watch of 60,000 comes on top.
 
 | Bytes in each name | 56ad384 | Now | File before; now |
 |---|---|---|---|
 | 0 | 45 MiB | 37 MiB | 5.1; 8.1 MB |
 | 40 | 51 MiB | 42 MiB | 10.3; 13.2 MB |
 | 230 | 106 MiB | 53 MiB | 33.1; 36.0 MB |
+
+That state is 14.5 MiB, by a heap profile of the watcher with 60,000 played members. With as much ballast, a roster's, and a full batch, the agent peaked at 52.8 and 53.1 MiB with names of 40 bytes,
+and at 63.7 and 64.3 MiB with names of 220. So the longest profiles are at the limit. No real fleet of 60,000 was watched.
 
 A whole save takes 74 ms where it took 22, but locks the ledger only for 64 KiB at a time.
 

@@ -26,13 +26,22 @@ in `prerm`, before dpkg replaces the program.
 The test kills each step before each request to systemd or the disk, and repeats it. At each of those points it boots every disk that a power cut could leave, with each unsynced name old, new or gone.
 It also fails each request in turn. That found three faults in the new code: a failed stop left nobody serving, so did a service that did not start after `finish`, and a repeated rollback did not make up for a failed copy.
 
-A step catches every signal that it can. `SIGKILL` between its stop and its start leaves no agent until the step is repeated or the gateway boots. Closing that gap
-needs a start that is meant to fail on a busy port and leaves systemd retrying, which would put a failure in the log of every upgrade.
+A step catches every signal that it can. `SIGKILL` between its stop and its start still left no agent. Only the last of these was built:
+
+| Option | Verdict |
+|---|---|
+| A start that is meant to fail on a busy port, and leaves systemd retrying | It would put a failure in the log of every upgrade. |
+| One transaction, by `Conflicts=` | The two units must run side by side, and `finish` moves data between its stop and its start. |
+| The step as a unit that restarts | `systemd-run --wait` needs D-Bus, and without it the operator sees no error. |
+| A transient unit that waits for the step's lock, and then does to the agents what a boot would | Chosen. The test above already shows that every boot is sound. |
+
+The real packages went from 0.2.0 to this release and back under systemd 252, in a container, with steps killed at nine points. An agent served within 3 s of each, and the condition kept
+`fernmoor-next` from starting while `finished` existed. That was by hand: the tests have stand-ins for systemd.
 
 ## The packages
 
 A program that cannot say its version is damaged or foreign, so its package's version decides. Restarts go through `deb-systemd-invoke`, and `finish` waits if `policy-rc.d` forbids them.
-A rollback to 0.2.0 does not ask, because that release's `postinst` restarts the service regardless, and nobody would serve. The test installs with dpkg on an overlay of the machine, with a stand-in for `systemctl`. Real systemd was not run.
+A rollback to 0.2.0 does not ask, because that release's `postinst` restarts the service regardless, and nobody would serve. The test installs with dpkg on an overlay of the machine, with a stand-in for `systemctl`.
 
 Three such machines also went from the real 0.2.0 package to this one and back, with real agents, through each refusal and through read-only mounts of the settings and the data.
 Upgrading the real 0.3.0 package showed that a new comment in `agent.toml` makes dpkg stop and ask on every gateway, so a test now pins that file.
