@@ -19,7 +19,7 @@ func (f *Folder) LoadOutage(read func(io.Reader) error) error {
 	file, err := os.Open(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if _, begunErr := os.Stat(filepath.Join(f.dir, begunOutageName)); begunErr != nil {
+		if _, begunErr := os.Stat(filepath.Join(f.dir, begunOutageName)); errors.Is(begunErr, fs.ErrNotExist) {
 			return nil
 		}
 		_ = read(io.MultiReader()) // Its error would only say that the file is empty.
