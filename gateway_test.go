@@ -17,7 +17,7 @@ import (
 )
 
 func start(t *testing.T, config fernmoor.Config) *fernmoor.Gateway {
-	config.Listen, config.Keys = "127.0.0.1:0", []fernmoor.Key{nodetest.Key}
+	config.Listen, config.Keys = "127.0.0.1:0", []fernmoor.Key{nodetest.Key(t)}
 	g, err := fernmoor.Start(config)
 	if err != nil {
 		t.Fatal(err)

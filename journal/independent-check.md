@@ -333,6 +333,7 @@ A second reader tried these by the manual, on 30 agents, in a browser at a phone
 | With `outage` deleted, a retired gateway was dark again, all dates were gone, and the command exited 0 | Mended |
 | After a heal, a death that the cut-off agent had witnessed was dated from the cut, so the other agent's date won | Mended, to within 30 s. An agent on the larger side, asked alone, still says when it lost the gateway |
 | A watch that saw a death in its first half second left no trace in the gaps, which failed a test by chance | Mended |
+| Tests on real agents failed now and then under load. All had one key and the same ids, so two fleets could merge through a port that was used again | Mended: each test has its own key. With only 400 ports, one key failed 2 of the 20 runs that ended, and separate keys passed all 24 |
 | After a restart, the page's "latest" dark feeders were those with the lowest ids | Mended |
 | Each gap turns "power at" into "silent between" | Left. It is true, the command gives the sighting on the same line, and the page leads with it |
 | A rollback to 0.3.0 costs a day of exit 3, also after upgrading again | Left. Its notice of a loss cannot be told from a real one, and it does drop the gaps and the dates of retirements. Avoiding that needs a writer of version 1 |

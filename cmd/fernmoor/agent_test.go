@@ -47,8 +47,8 @@ func TestTwoAgentsFindEachOtherAndStopCleanly(t *testing.T) {
 }
 
 func TestRefusalsHaveExitCodesAndCauses(t *testing.T) {
-	running := newProcess(t, nodetest.Key).start(t, 1, nil)
-	other := newProcess(t, nodetest.Key)
+	running := newProcess(t, nodetest.Key(t)).start(t, 1, nil)
+	other := newProcess(t, nodetest.Key(t))
 	for _, c := range []struct {
 		args  []string
 		code  int
@@ -91,7 +91,7 @@ func TestTokenAndTLSBesidePlainLoopback(t *testing.T) {
 	defer lender.Close()
 	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
 	must(t, err)
-	p := newProcess(t, nodetest.Key)
+	p := newProcess(t, nodetest.Key(t))
 	p.start(t, 1, nil, "--api", "https://127.0.0.1:0", "--token-file", p.write(t, "token", "the-first-long-token\r\n"),
 		"--tls-cert", p.write(t, "cert", string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}))),
 		"--tls-key", p.write(t, "tlskey", string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))))
@@ -117,7 +117,7 @@ func TestTokenAndTLSBesidePlainLoopback(t *testing.T) {
 }
 
 func TestSystemdHearsReadyWatchdogAndStopping(t *testing.T) {
-	p := newProcess(t, nodetest.Key)
+	p := newProcess(t, nodetest.Key(t))
 	manager, err := net.ListenPacket("unixgram", p.path("n"))
 	must(t, err)
 	defer manager.Close()
@@ -142,7 +142,7 @@ func TestSystemdHearsReadyWatchdogAndStopping(t *testing.T) {
 
 func TestFaultHooks(t *testing.T) {
 	t.Parallel()
-	a, b := newProcess(t, nodetest.Key).start(t, 0xa, nil), newProcess(t, nodetest.Key)
+	a, b := newProcess(t, nodetest.Key(t)).start(t, 0xa, nil), newProcess(t, nodetest.Key(t))
 	b.start(t, 0xb, nil, "--allow-faults", "--faults", b.write(t, "faults", `{"block_to":["127.0.0.0/8"]}`))
 	response, err := plainClient.Do(b.request(t, "GET /v1/debug/events", ""))
 	must(t, err)
@@ -174,7 +174,7 @@ func TestDocsNameEveryMetricAndFlagAndNoOtherMetric(t *testing.T) {
 		must(t, err)
 		return string(text)
 	}
-	p := newProcess(t, nodetest.Key).start(t, 1, nil, "--picture", "0/0", "--seed", nodetest.Fleet(t, 2, node.Config{})[0].Address().String())
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--picture", "0/0", "--seed", nodetest.Fleet(t, 2, node.Config{})[0].Address().String())
 	p.awaitDark(t, "0")
 	_, served := send(plainClient, p.request(t, "GET /metrics", ""))
 	help, err := program(t, nil, "agent", "--help").Output()

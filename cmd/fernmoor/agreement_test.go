@@ -53,7 +53,7 @@ func TestAllCommandsAgreeOnWhoIsDarkAcrossACut(t *testing.T) {
 	t.Parallel()
 	fleet := nodetest.Fleet(t, 12, node.Config{})
 	agent := func(id fernmoor.ID, more ...string) *process {
-		p := newProcess(t, nodetest.Key)
+		p := newProcess(t, nodetest.Key(t))
 		return p.start(t, id, nil, append(more, "--seed", fleet[0].Address().String(), "--allow-faults", "--expect-gateways", "14")...)
 	}
 	// The district's agent has no picture until the command asks for one.

@@ -40,7 +40,7 @@ func wholeFleetsRecord(t *testing.T, gateways int) string {
 func TestAWholeFleetsRecordIsServedBesideABatchInLittleMemory(t *testing.T) {
 	t.Parallel()
 	const gateways = 60000
-	fleet, p := nodetest.Fleet(t, 2, node.Config{}), newProcess(t, nodetest.Key)
+	fleet, p := nodetest.Fleet(t, 2, node.Config{}), newProcess(t, nodetest.Key(t))
 	must(t, os.Mkdir(p.path("data"), 0o700))
 	p.write(t, "data/outage", wholeFleetsRecord(t, gateways))
 	p.start(t, 1, nil, "--seed", fleet[0].Address().String(), "--picture", "0/0")

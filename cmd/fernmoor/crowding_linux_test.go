@@ -36,7 +36,7 @@ func TestWatchesOfAnySpellingGetNothingElseRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := newProcess(t, nodetest.Key).start(t, 1, nil)
+			p := newProcess(t, nodetest.Key(t)).start(t, 1, nil)
 			p.findCompany(t)
 			watches := 0
 			for code := http.StatusOK; code == http.StatusOK; watches++ {
@@ -79,7 +79,7 @@ func (r throttled) Read(into []byte) (int, error) {
 func TestASlowButSteadyReaderIsServed(t *testing.T) {
 	t.Parallel()
 	const answers = 40
-	p := newProcess(t, nodetest.Key).start(t, 1, nil)
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil)
 	_, want := send(plainClient, p.request(t, "GET /openapi.json", ""))
 	sent := p.sendRaw(t, strings.Repeat("GET /openapi.json HTTP/1.1\r\nHost: localhost\r\n\r\n", answers))
 	slow := bufio.NewReader(throttled{sent, 5000, time.Now().Add(13 * time.Second)})

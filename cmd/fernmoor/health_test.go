@@ -19,17 +19,17 @@ func TestStatusOfAPrefixNamesThoseThatDiffer(t *testing.T) {
 	fleet, fresh := nodetest.Fleet(t, 48, node.Config{}), fernmoor.NewKey()
 	for i, n := range fleet {
 		if i != 3 && i != 45 {
-			must(t, n.SetKeys([]fernmoor.Key{nodetest.Key, fresh}))
+			must(t, n.SetKeys([]fernmoor.Key{nodetest.Key(t), fresh}))
 		}
 	}
-	p := newProcess(t, nodetest.Key, fresh).start(t, 1, nil, "--seed", fleet[0].Address().String())
+	p := newProcess(t, nodetest.Key(t), fresh).start(t, 1, nil, "--seed", fleet[0].Address().String())
 	p.await(t, "GET /readyz", "", "ready")
 	ask := func(args ...string) string {
 		output, err := program(t, nil, append([]string{"status", "--api", p.API}, args...)...).Output()
 		must(t, err)
 		return strings.Join(strings.Fields(string(output)), " ")
 	}
-	old, both := node.Fingerprint(nodetest.Key), node.Fingerprint(nodetest.Key)+","+node.Fingerprint(fresh)
+	old, both := node.Fingerprint(nodetest.Key(t)), node.Fingerprint(nodetest.Key(t))+","+node.Fingerprint(fresh)
 	whole := ask("0/0")
 	for _, c := range []struct{ got, want string }{
 		{whole, fmt.Sprintf("49 answered 0 did not answer 49 version %s 47 keys %s 2 keys %s", build.Version(), both, old)},

@@ -14,9 +14,9 @@ import (
 
 func TestALastGaspIsHeardAndTakenBackIfThePowerHolds(t *testing.T) {
 	t.Parallel()
-	fleet := []*process{newProcess(t, nodetest.Key).start(t, 0, nil)}
+	fleet := []*process{newProcess(t, nodetest.Key(t)).start(t, 0, nil)}
 	for id := range fernmoor.ID(4) {
-		fleet = append(fleet, newProcess(t, nodetest.Key).start(t, id+1, nil, "--seed", fleet[0].Listen))
+		fleet = append(fleet, newProcess(t, nodetest.Key(t)).start(t, id+1, nil, "--seed", fleet[0].Listen))
 	}
 	for _, p := range fleet {
 		p.await(t, "GET /v1/status", "", `"joined":true,"stable":true`)

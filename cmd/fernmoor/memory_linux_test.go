@@ -38,7 +38,7 @@ func TestClientsCannotSwellTheAgent(t *testing.T) {
 	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
 	must(t, err)
 	defer silent.Close()
-	p := newProcess(t, nodetest.Key).start(t, 1, nil, "--dns", "127.0.0.1:0", "--seed", silent.LocalAddr().String())
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--dns", "127.0.0.1:0", "--seed", silent.LocalAddr().String())
 	var served struct{ Address string }
 	must(t, json.Unmarshal([]byte(p.awaitLog(t, "serving DNS")), &served))
 

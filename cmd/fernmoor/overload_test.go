@@ -22,7 +22,7 @@ func TestAHealthyAgentThatIsAskedTooMuchSaysSoEveryWay(t *testing.T) {
 	t.Parallel()
 	const listAll = "GET /v1/gateways?prefix=0/0&timeout="
 	fleet := nodetest.Fleet(t, 24, node.Config{})
-	p := newProcess(t, nodetest.Key).start(t, 1, nil, "--budget", "8", "--dns", "127.0.0.1:0", "--seed", fleet[0].Address().String())
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--budget", "8", "--dns", "127.0.0.1:0", "--seed", fleet[0].Address().String())
 	var served struct{ Address string }
 	must(t, json.Unmarshal([]byte(p.awaitLog(t, "serving DNS")), &served))
 	nodetest.AwaitStable(t, fleet)

@@ -50,7 +50,7 @@ type station struct {
 }
 
 func startStation(t *testing.T) *station {
-	s := &station{newProcess(t, nodetest.Key), nodetest.Fleet(t, 6, node.Config{})}
+	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{})}
 	s.write(t, "agent.toml", `picture = ["0/56", "40/60"]`)
 	s.startAgain(t)
 	s.awaitDark(t, "0")

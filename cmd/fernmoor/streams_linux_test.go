@@ -44,13 +44,13 @@ func (p *process) issueCertificate(t *testing.T) string {
 
 // findCompany gives a lone agent a fleet to join.
 func (p *process) findCompany(t *testing.T) {
-	newProcess(t, nodetest.Key).start(t, 2, nil, "--seed", p.Listen)
+	newProcess(t, nodetest.Key(t)).start(t, 2, nil, "--seed", p.Listen)
 	p.await(t, "GET /readyz", "", "ready")
 }
 
 // startSecure starts an agent with TLS and a token, and returns that address and its certificate.
 func startSecure(t *testing.T) (p *process, address, certificate string) {
-	p = newProcess(t, nodetest.Key)
+	p = newProcess(t, nodetest.Key(t))
 	certificate = p.issueCertificate(t)
 	p.start(t, 1, nil, "--api", "https://127.0.0.1:0", "--token-file", p.write(t, "token", firstToken),
 		"--tls-cert", p.path("cert"), "--tls-key", p.path("tlskey"))
@@ -148,7 +148,7 @@ func TestAWatchEndsWithItsTokenAndTheCommandFollowsItsFiles(t *testing.T) {
 	p.awaitLog(t, `TLS certificate","changed":true`)
 	must(t, p.Process.Kill())
 	_ = p.Wait()
-	newProcess(t, nodetest.Key).start(t, 1, nil, "--data", p.path("data"), "--listen", p.Listen, "--api", "https://"+address, "--token-file", p.path("token"), "--tls-cert", p.path("cert"), "--tls-key", p.path("tlskey"))
+	newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--data", p.path("data"), "--listen", p.Listen, "--api", "https://"+address, "--token-file", p.path("token"), "--tls-cert", p.path("cert"), "--tls-key", p.path("tlskey"))
 	expectLine(t, lines, "unknown authority")
 	p.write(t, "own-ca", certificate)
 	expectLine(t, lines, "synced")
@@ -159,7 +159,7 @@ func TestAWatchComesThroughNginxAtOnce(t *testing.T) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		t.Skip("nginx is not on PATH")
 	}
-	p := newProcess(t, nodetest.Key).start(t, 1, nil)
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil)
 	settings := "daemon off; master_process off; pid pid; error_log stderr; events {} http { access_log off; "
 	for _, use := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		settings += use + "_temp_path .; "
@@ -179,7 +179,7 @@ func TestAWatchComesThroughNginxAtOnce(t *testing.T) {
 
 func TestASmallChunkedBatchFitsBesideManyWatches(t *testing.T) {
 	t.Parallel()
-	p := newProcess(t, nodetest.Key).start(t, 1, nil)
+	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil)
 	p.findCompany(t)
 	for range 100 {
 		conn, err := net.Dial("tcp", p.API)

@@ -34,7 +34,7 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 		"there are 65 seeds":              func(c *node.Config) { c.Seeds = slices.Repeat([]string{"127.0.0.1:1"}, 65) },
 		"the most is 256":                 func(c *node.Config) { c.Profile.Name = strings.Repeat("x", 300) },
 	} {
-		config := node.Config{Listen: "127.0.0.1:0", Keys: []wire.Key{nodetest.Key}}
+		config := node.Config{Listen: "127.0.0.1:0", Keys: []wire.Key{nodetest.Key(t)}}
 		spoil(&config)
 		if _, err := node.Start(config); !errors.Is(err, invalid.Err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("want %q, got %v", want, err)
@@ -43,7 +43,7 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 }
 
 func TestSecondNodeOnAFolderIsRefusedAndFailedStartsHoldNothing(t *testing.T) {
-	config := node.Config{Listen: "127.0.0.1:0", Keys: []wire.Key{nodetest.Key}, DataDir: t.TempDir()}
+	config := node.Config{Listen: "127.0.0.1:0", Keys: []wire.Key{nodetest.Key(t)}, DataDir: t.TempDir()}
 	first := nodetest.Start(t, config)
 	if _, err := node.Start(config); !errors.Is(err, store.ErrLocked) {
 		t.Errorf("on the same folder: %v", err)

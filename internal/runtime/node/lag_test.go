@@ -47,7 +47,7 @@ func TestALateTurnReadsTheSocketWhateverItIsFor(t *testing.T) {
 	caller := nodetest.Start(t, node.Config{ID: 2, Seeds: nodetest.Seeds(late)})
 	nodetest.Eventually(t, "a call waits", func() bool { return caller.Status().Counters.SentDatagrams > 0 })
 	time.Sleep(3 * gateway.DefaultRound)
-	must(t, late.SetKeys([]wire.Key{nodetest.Key}))
+	must(t, late.SetKeys([]wire.Key{nodetest.Key(t)}))
 	if late.Status().Counters.ReceivedDatagrams == 0 {
 		t.Error("the core ran with the call unread")
 	}

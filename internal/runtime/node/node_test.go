@@ -137,7 +137,7 @@ func testForeignDatagrams(t *testing.T) {
 	if s := fleet[0].Status(); len(s.Neighbors) != 1 || strangers[0].Status().Joined || strangers[1].Status().Joined {
 		t.Errorf("a stranger got in: %+v", s)
 	}
-	must(t, strangers[1].SetKeys([]wire.Key{nodetest.Key}))
+	must(t, strangers[1].SetKeys([]wire.Key{nodetest.Key(t)}))
 	nodetest.AwaitFound(t, fleet[1], strangers[1])
 }
 

@@ -3,6 +3,10 @@ package nodetest
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,8 +18,12 @@ import (
 // patience only keeps a broken test from hanging. It is no claim about speed.
 const patience = 60 * time.Second
 
-// Key is the fleet key of these tests.
-var Key = wire.Key{1}
+// Key returns the fleet key of a test and its subtests. No other test has it: one that is given a port
+// that another has just freed gets that fleet's calls, and the two would merge.
+func Key(t testing.TB) wire.Key {
+	test, _, _ := strings.Cut(t.Name(), "/")
+	return sha256.Sum256(fmt.Append(nil, os.Getpid(), test))
+}
 
 // Start starts a node with Key on a free loopback port, unless config says otherwise.
 // It is killed at the end of the test.
@@ -23,7 +31,7 @@ func Start(t testing.TB, config node.Config) *node.Node {
 	t.Helper()
 	config.Listen = cmp.Or(config.Listen, "127.0.0.1:0")
 	if config.Keys == nil {
-		config.Keys = []wire.Key{Key}
+		config.Keys = []wire.Key{Key(t)}
 	}
 	n, err := node.Start(config)
 	if err != nil {

@@ -61,7 +61,7 @@ func startGrid(t *testing.T, flags ...string) *grid {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	g.must(err)
 	g.api = listener.Addr().String()
-	g.must(cmp.Or(listener.Close(), os.WriteFile(filepath.Join(g.dir, "key"), []byte(fernmoor.FormatKey(nodetest.Key)), 0o600)))
+	g.must(cmp.Or(listener.Close(), os.WriteFile(filepath.Join(g.dir, "key"), []byte(fernmoor.FormatKey(nodetest.Key(t))), 0o600)))
 	g.startAgent()
 	return g
 }
