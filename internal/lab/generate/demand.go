@@ -71,6 +71,24 @@ func hotFeeder(b *builder) {
 	b.steady("hot", hotLength, b.hot(rangeOf(b.feederOf(largest[0]), "hot"), 500))
 }
 
+// oneCenter has one agent ask what the whole of a large fleet would. One in twenty of its lookups is for an absent id.
+func oneCenter(b *builder) {
+	const perSecond, absentOneIn = 20_000, 20
+	others := b.others(b.hubs)
+	b.spared = b.group("center", []int{pickOne(b.random, others[0], others[len(others)-1], pickOne(b.random, others...))})
+	b.makeCenters(b.spared)
+	asks := b.hot(scenario.Request{}, perSecond)
+	asks.origins = b.spared
+	asks.pick = func(c *clients) scenario.Request {
+		if c.random.IntN(absentOneIn) == 0 {
+			return lookup(c.ghostNear(c.random.IntN(len(c.fleet)), c.random), "absent")
+		}
+		return lookup(c.fleet[c.popularIDs.draw(c.random)].ID, "center")
+	}
+	b.calm()
+	b.steady("center", time.Minute, asks)
+}
+
 // climb goes through multiples of field load, and then falls back to it.
 func climb(multiples ...float64) func(*builder) {
 	return func(b *builder) {

@@ -103,15 +103,20 @@ func (s *randomStorm) popularInWeather(from time.Duration) {
 	s.lose(popular[0], outage{arrives + s.millis(20_000, 40_000), forGood})
 }
 
+// makeCenters gives gateways wide links and large budgets.
+func (b *builder) makeCenters(centers []int) {
+	const centerDatagrams = 4096
+	b.putOn(centers, "center", scenario.Link{Delay: b.millis(1, 4), Jitter: time.Millisecond, KbitPerSecond: 1_000_000})
+	for _, center := range centers {
+		b.fleet[center].RoundDatagrams = centerDatagrams
+	}
+}
+
 // controlCenters has three or four agents with wide links and large budgets ask most of field load, while a fifth of the fleet dies and returns.
 func (s *randomStorm) controlCenters(from time.Duration) {
-	const centerDatagrams = 4096
 	dark := s.stretch(s.between(0.2, 0.25))
 	centers := s.group("centers", s.sample(s.others(dark), 3+s.random.IntN(2)))
-	s.putOn(centers, "center", scenario.Link{Delay: s.millis(1, 4), Jitter: time.Millisecond, KbitPerSecond: 1_000_000})
-	for _, center := range centers {
-		s.fleet[center].RoundDatagrams = centerDatagrams
-	}
+	s.makeCenters(centers)
 	usual, share := s.usualRequest, s.between(0.75, 0.85)
 	s.usualRequest = func(c *clients) scenario.Request {
 		request := usual(c)

@@ -3,6 +3,7 @@ package route
 import (
 	"math"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -28,6 +29,9 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 	}
 }
 
+// Center reports whether this gateway may ask far more than its neighbors can carry, as a control center does.
+func (r *Router) Center() bool { return r.Self.Budget > 2*base.DefaultBudget }
+
 // firstHop sends the first copy to a cousin of its subject, and the second to the best kin. They lie far apart.
 func (r *Router) firstHop(q *wire.Query) (wire.Pointer, bool) {
 	if q.Way == wire.ByID {
@@ -37,6 +41,8 @@ func (r *Router) firstHop(q *wire.Query) (wire.Pointer, bool) {
 	switch {
 	case q.Purpose == wire.List:
 		return r.known.Kin(subject, int(q.Copy)/2%known.MaxKin)
+	case r.Center():
+		return r.known.Kin(subject, int(q.Copy)%known.MaxKin) // most cousins are the same few at the edge of its views, whose budgets are smaller
 	case q.Copy%known.MaxKin == 0:
 		return r.known.Cousin(subject)
 	}

@@ -16,7 +16,7 @@ const maxSilent = MaxLimit
 
 // serve ends the waits that the proof has caught up with, and those that have run out.
 func (ss *Searches) serve(s *search) {
-	now, served := ss.Self.Now, 0
+	now, served, waiting := ss.Self.Now, 0, len(s.waiters)
 	for _, w := range s.waiters {
 		living, part, whole := s.result(s.want, s.limit, w.since)
 		if !whole && w.since < s.roundAt {
@@ -30,16 +30,21 @@ func (ss *Searches) serve(s *search) {
 			break
 		}
 		if served++; s.role == origin {
-			ss.deliver(ss.answerOf(s, living, part))
+			ss.deliver(ss.answerOf(s, w, living, part))
 		} else {
 			ss.tell(s, w, living, part)
 		}
 	}
 	s.waiters = s.waiters[served:]
-	if s.role == origin && len(s.waiters) > 0 && s.waiters[0].deadline <= now {
-		ss.giveUp(s, ss.whyUnanswered(s))
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		if w.deadline <= now && s.role == origin {
+			ss.giveUp(s, w, ss.whyUnanswered(s))
+		}
+		return w.deadline <= now
+	})
+	if s.shared {
+		ss.table.riders -= waiting - max(len(s.waiters), 1)
 	}
-	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return w.deadline <= now })
 }
 
 // tell sends another gateway what it has waited for, in as few reports as that takes.
@@ -77,8 +82,8 @@ func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skippl
 	}
 }
 
-func (ss *Searches) answerOf(s *search, living []wire.Pointer, part skipplus.Range) Answer {
-	answer := Answer{Tag: s.waiters[0].tag, Outcome: Complete, Began: s.began, Conflict: s.conflicts(living), Path: s.word.Path}
+func (ss *Searches) answerOf(s *search, w waiter, living []wire.Pointer, part skipplus.Range) Answer {
+	answer := Answer{Tag: w.tag, Outcome: Complete, Began: w.since, Conflict: s.conflicts(living), Path: s.word.Path}
 	switch {
 	case s.purpose == wire.List:
 		answer.Members, answer.Silent = living, ss.silentIn(s, part)
@@ -182,8 +187,8 @@ func (ss *Searches) overloaded(s *search) bool {
 	return s.behindAt >= s.began || ss.Pacer.Backlog() > ss.Self.Round || s.delegate.handedOver() && ss.Pacer.Crowded()
 }
 
-func (ss *Searches) giveUp(s *search, reason Reason) {
-	answer := Answer{Tag: s.waiters[0].tag, Reason: reason, Path: s.word.Path}
+func (ss *Searches) giveUp(s *search, w waiter, reason Reason) {
+	answer := Answer{Tag: w.tag, Reason: reason, Path: s.word.Path}
 	if s.purpose == wire.List {
 		answer.Members = s.living(s.want, s.limit, s.began)
 		answer.Conflict = s.conflicts(answer.Members)

@@ -1,10 +1,12 @@
 package search
 
-// table finds a search by its number or, if it runs for others, by its topic. It is a heap by the time that each is due.
+// table finds a search by its number or, if it runs for many, by its topic. It is a heap by the time that each is due.
 type table struct {
 	byTime   []*search
 	byNumber map[uint32]*search
 	byTopic  map[topic]*search
+	// riders counts the waiters of shared searches, but for the first of each.
+	riders int
 }
 
 func (t *table) Len() int           { return len(t.byTime) }
@@ -21,7 +23,7 @@ func (t *table) Push(item any) {
 		t.byNumber, t.byTopic = map[uint32]*search{}, map[topic]*search{}
 	}
 	s.index, t.byTime, t.byNumber[s.number] = len(t.byTime), append(t.byTime, s), s
-	if s.role != origin {
+	if s.role != origin || s.shared {
 		t.byTopic[s.topic] = s
 	}
 }

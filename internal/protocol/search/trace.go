@@ -12,7 +12,7 @@ func (s *search) traceBegan(self *base.Self) {
 	}
 	began := base.Trace{Kind: base.TraceBegan, Search: s.number, Purpose: s.purpose, Range: s.want}
 	if s.role == origin {
-		began.Tag = s.waiters[0].tag
+		began.Tag = s.waiters[len(s.waiters)-1].tag
 	}
 	self.Trace(began)
 }

@@ -1,0 +1,99 @@
+package search_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// burst is more lookups at once than get copies, and centerBudget makes a control center.
+const burst, centerBudget = 200, 128
+
+func (g *gateway) lookUpMany(id skipplus.ID, count int, tag uint64) {
+	for range count {
+		g.searches.Lookup(search.LookupRequest{Tag: tag, ID: id, Timeout: timeout})
+	}
+}
+
+// count returns how many answers with a tag have an outcome.
+func (g *gateway) count(tag uint64, outcome search.Outcome) (count int) {
+	for _, a := range g.answers {
+		if a.Tag == tag && a.Outcome == outcome {
+			count++
+		}
+	}
+	return count
+}
+
+// farPair returns a control center and a gateway that none of its views list.
+func (f *fleet) farPair() (*gateway, skipplus.ID) {
+	for _, origin := range f.ids {
+		for _, id := range f.ids {
+			if g := f.gateways[origin]; id != origin && len(g.Table.Hints.WithID(id)) == 0 && g.Neighbor(id) == nil {
+				g.Self.Budget = centerBudget
+				return g, id
+			}
+		}
+	}
+	panic("all know all")
+}
+
+func TestACenterSharesOneWordAndRemembersTheAddress(t *testing.T) {
+	f := newFleet(t)
+	g, id := f.farPair()
+	sent, calls := f.countQueries(g.Self.ID, id)
+	g.lookUpMany(id, burst, 1)
+	f.run(time.Second)
+	if g.count(1, search.Found) != burst || *sent > burst/10 || *calls > 0 {
+		t.Fatalf("%d were found, with %d queries and %d calls", g.count(1, search.Found), *sent, *calls)
+	}
+	g.lookUpMany(id, 1, 2)
+	f.run(3 * hop)
+	if g.count(2, search.Found) != 1 || *calls != 1 {
+		t.Errorf("a round trip later, %d was found with %d calls", g.count(2, search.Found), *calls)
+	}
+}
+
+func TestASharedWordServesNoLookupThatCameAfterItWasAskedFor(t *testing.T) {
+	f := newFleet(t)
+	g, id := f.farPair()
+	var withheld []*wire.Report
+	f.lost = func(from, _ skipplus.ID, m wire.Message) bool {
+		r, report := m.(*wire.Report)
+		if report && from == id {
+			withheld = append(withheld, r)
+		}
+		return report && from == id
+	}
+	g.lookUpMany(id, burst, 1)
+	f.run(5 * hop)
+	f.crash(id)
+	g.lookUpMany(id, burst, 2)
+	for _, word := range withheld {
+		g.receive(id, word)
+	}
+	f.run(time.Second)
+	f.bury()
+	f.run(timeout)
+	if g.count(1, search.Found) != burst || g.count(2, search.NotFound) != burst || len(g.answers) != 2*burst {
+		t.Errorf("of %d answers, %d early ones were found, and %d late ones were not", len(g.answers), g.count(1, search.Found), g.count(2, search.NotFound))
+	}
+}
+
+func TestLookupsThatShareASearchCountAgainstTheCapAndAllEnd(t *testing.T) {
+	const most = 32 * centerBudget
+	f := newFleet(t)
+	g, id := f.farPair()
+	f.lost = func(_, _ skipplus.ID, _ wire.Message) bool { return true }
+	for tag := range uint64(2) {
+		g.lookUpMany(id, most+burst, tag)
+		refused := g.count(tag, search.Retry)
+		f.run(timeout + hop)
+		if refused != burst || g.count(tag, search.Retry) != most+burst {
+			t.Errorf("%d were refused at once, and %d ended", refused, g.count(tag, search.Retry))
+		}
+	}
+}
