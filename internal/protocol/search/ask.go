@@ -133,10 +133,6 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
 		q.Twice = e.tries > 0 && !s.dark
 		ss.Forward(q, e.Pointer)
-		if e.tries == 0 && s.lavish && purpose == wire.Locate && e.aliveAt < s.began && e.namedAt < s.began {
-			q.Copy++
-			ss.Launch(q) // the address is only remembered
-		}
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries <= patience && !s.dark {
 			ss.waits.tried(&e.ask, ss.waits.callTakes(s))

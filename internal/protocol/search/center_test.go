@@ -41,19 +41,14 @@ func (f *fleet) farPair() (*gateway, skipplus.ID) {
 	panic("all know all")
 }
 
-func TestACenterSharesOneWordAndRemembersTheAddress(t *testing.T) {
+func TestACentersLookupsOfOneIDShareOneWord(t *testing.T) {
 	f := newFleet(t)
 	g, id := f.farPair()
 	sent, calls := f.countQueries(g.Self.ID, id)
 	g.lookUpMany(id, burst, 1)
 	f.run(time.Second)
 	if g.count(1, search.Found) != burst || *sent > burst/10 || *calls > 0 {
-		t.Fatalf("%d were found, with %d queries and %d calls", g.count(1, search.Found), *sent, *calls)
-	}
-	g.lookUpMany(id, 1, 2)
-	f.run(3 * hop)
-	if g.count(2, search.Found) != 1 || *calls != 1 {
-		t.Errorf("a round trip later, %d was found with %d calls", g.count(2, search.Found), *calls)
+		t.Errorf("%d were found, with %d queries and %d calls", g.count(1, search.Found), *sent, *calls)
 	}
 }
 

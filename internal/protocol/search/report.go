@@ -40,9 +40,6 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	switch m.Finding {
 	case wire.OwnWord:
 		s.indirect = from.ID != m.Living[0].ID
-		if s.role == origin && !s.indirect && m.Collectors == 0 && ss.Center() {
-			ss.addresses.remember(m.Living[0], perDatagram*ss.Self.Budget)
-		}
 		ss.hearWord(s, m, at)
 	case wire.Result:
 		ss.hearResult(s, m, at)

@@ -2,7 +2,6 @@ package scramble
 
 import (
 	"math"
-	"net/netip"
 	"reflect"
 	"slices"
 
@@ -117,8 +116,6 @@ func init() {
 		"contact.Twin.yielding":       seldom, // a gateway that has yielded drops all else
 		"inquiry.Inquiries.open":      Scrambler.eachEntry,
 		"reply.Asker.lane":            below(2),
-		"search.addresses.recent":     addresses,
-		"search.addresses.older":      addresses,
 		"watch.Publisher.subscribers": altered,
 		"watch.Watcher.members":       members,
 	}
@@ -167,11 +164,6 @@ func warnings(s Scrambler, raised reflect.Value) {
 	for _, code := range []base.WarningCode{base.WarnDuplicateID, base.WarnOverBudget} {
 		raised.SetMapIndex(reflect.ValueOf(code), s.fresh(raised.Type().Elem()))
 	}
-}
-
-// addresses has one gateway at another's address.
-func addresses(s Scrambler, v reflect.Value) {
-	v.Set(reflect.ValueOf(map[skipplus.ID]netip.AddrPort{s.pointer().ID: s.pointer().Address}))
 }
 
 // header never takes the counter back, as that would reuse a cipher nonce. The rest names the run.
