@@ -3,7 +3,6 @@ package route
 import (
 	"math"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/known"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -28,9 +27,6 @@ func (r *Router) launch(q *wire.Query, failures uint8) {
 		r.Forward(q, n.Pointer) // a suspect, or the subject, for want of any other
 	}
 }
-
-// Center reports whether this gateway may ask far more than its neighbors can carry, as a control center does.
-func (r *Router) Center() bool { return r.Self.Budget > 2*base.DefaultBudget }
 
 // firstHop sends the first copy to a cousin of its subject, and the second to the best kin. They lie far apart.
 func (r *Router) firstHop(q *wire.Query) (wire.Pointer, bool) {

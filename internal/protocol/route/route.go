@@ -63,6 +63,9 @@ type Router struct {
 // New returns a router with no query in hand.
 func New(parts Parts) Router { return Router{Parts: parts, known: known.In(parts.Self, parts.Table)} }
 
+// Center reports whether this gateway may ask far more than its neighbors can carry, as a control center does.
+func (r *Router) Center() bool { return r.Self.Budget > 2*base.DefaultBudget }
+
 // queryKey tells a query from all others but its repeat.
 type queryKey struct {
 	ticket     wire.Ticket

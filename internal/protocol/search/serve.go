@@ -35,8 +35,7 @@ func (ss *Searches) serve(s *search) {
 			ss.tell(s, w, living, part)
 		}
 	}
-	s.waiters = s.waiters[served:]
-	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+	s.waiters = slices.DeleteFunc(s.waiters[served:], func(w waiter) bool {
 		if w.deadline <= now && s.role == origin {
 			ss.giveUp(s, w, ss.whyUnanswered(s))
 		}

@@ -33,13 +33,8 @@ func (t *table) Pop() any {
 	s := t.byTime[last]
 	t.byTime[last], t.byTime = nil, t.byTime[:last]
 	delete(t.byNumber, s.number)
-	t.retire(s)
-	return s
-}
-
-// retire leaves a search to the waiters that it has, and its topic to a new one.
-func (t *table) retire(s *search) {
 	if t.byTopic[s.topic] == s {
 		delete(t.byTopic, s.topic)
 	}
+	return s
 }
