@@ -75,6 +75,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 |---|---|
 | [simulator](simulator.md) | The real core on simulated time, and the chaos search |
 | [aimed-search](aimed-search.md) | Aiming faults at joins and deaths |
+| [settling](settling.md) | Fleets and watches that did not settle after their faults |
 | [rooflines](rooflines.md) | The floors of waits and bytes, and where the excess goes |
 | [scarce-cpu](scarce-cpu.md) | Simulated machines |
 | [checker](checker.md) | One checker, the measure and its excuses |
