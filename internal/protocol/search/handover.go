@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Up to fewMembers are as cheap to look up as a collector is to find.
+	// Up to fewMembers are as cheap to look up as a collector or a helper is to ask.
 	fewMembers = 4
 	// maxCollected is the longest page that a collector finds.
 	maxCollected = 256
@@ -30,7 +30,7 @@ func (s *search) collectable() bool {
 }
 
 // handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
-// any range of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
+// a feeder of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
 func (ss *Searches) handOver(s *search) base.Time {
 	now, d := ss.Self.Now, &s.delegate
 	// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.

@@ -36,7 +36,7 @@ func (ss *Searches) planRange(s *search) {
 	if s.role != origin || s.lavish && count > 3*leastShare/2 && ss.shareOut(s, count) {
 		return
 	}
-	if s.collectable() && ss.BetterPlaced() != nil {
+	if count > fewMembers && s.collectable() && ss.BetterPlaced() != nil {
 		s.delegate.on(neighborIsQuicker)
 	}
 }
