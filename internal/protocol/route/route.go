@@ -219,24 +219,11 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	if n == nil && !r.Self.Joined {
 		n = r.Table.Quickest()
 	}
-	if n == nil && q.Range.Contains(r.Self.ID) {
-		n = r.farthestFrom(q.Range) // a member needs its budget for the calls
-	}
 	if n == nil || failures > 0 {
 		r.keep(q)
 		return
 	}
 	r.relay(q, wire.Last, n.Pointer, failures)
-}
-
-// farthestFrom returns the neighbor in good standing that lies farthest outside a range, or nil.
-func (r *Router) farthestFrom(ids skipplus.Range) (farthest *overlay.Neighbor) {
-	for _, n := range r.Table.Neighbors {
-		if !ids.Contains(n.ID) && !n.Suspect(r.Self.Now) && n.Slack() == 0 && (farthest == nil || skipplus.Distance(n.ID, ids.From) > skipplus.Distance(farthest.ID, ids.From)) {
-			farthest = n
-		}
-	}
-	return farthest
 }
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.

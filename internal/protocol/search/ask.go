@@ -8,15 +8,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// hurry follows a verdict that was waited for. Those who died together have theirs together,
-// so the rest are likely held up by the gateway that was asked, and another is tried soon.
-func (ss *Searches) hurry(s *search) {
-	s.verdictAt = ss.Self.Now
-	for i := range s.entries {
-		s.entries[i].dueAt = min(s.entries[i].dueAt, ss.Self.Now+ss.waits.routeTakes(s))
-	}
-}
-
 // stamp dates a ticket. It rounds up, or word that was asked for as a round began would be too old for it.
 func (s *search) stamp(at base.Time) uint32 {
 	return uint32((at - s.began + time.Microsecond - 1) / time.Microsecond)
@@ -120,21 +111,18 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
-	called, patience := e.likely(), uint8(1)
+	called := e.likely()
 	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Spares(e.ID)) {
 		called = false // all who have once had its word would call it, and those are as many as its crowd
 	}
 	if purpose == wire.Locate && s.role == helper {
 		q.Weight = 1
 	}
-	if s.roundTrip > base.SlowRoundTrip {
-		patience++ // slow paths tend to lose more
-	}
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
 		q.Twice = e.tries > 0 && !s.dark
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
-		if datagrams++; e.tries == 0 || e.tries <= patience && !s.dark {
+		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
 			ss.waits.tried(&e.ask, ss.waits.callTakes(s))
 			return datagrams
 		}
@@ -156,9 +144,6 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 			ss.Launch(q)
 		}
 	}
-	datagrams++
-	if ss.waits.tried(&e.ask, takes); ss.Self.Now-s.verdictAt < slowRetry {
-		e.dueAt = ss.Self.Now + takes
-	}
-	return datagrams
+	ss.waits.tried(&e.ask, takes)
+	return datagrams + 1
 }

@@ -46,7 +46,7 @@ func (ss *Searches) OnReport(from wire.Pointer, m *wire.Report) bool {
 	case wire.Expected:
 		ss.hearRoster(s, cover{Range: m.Range, at: at, by: from.ID}, m.Roster)
 	case wire.Pending:
-		for i, silent := 0, s.within(m.Range); i < len(silent) && now-s.verdictAt >= slowRetry; i++ {
+		for i, silent := 0, s.within(m.Range); i < len(silent); i++ {
 			silent[i].tries, silent[i].dueAt = max(silent[i].tries, base.BriefTries), max(silent[i].dueAt, now+m.Due.Duration()+ss.waits.callTakes(s))
 		}
 	default:
@@ -208,9 +208,6 @@ func (ss *Searches) hearResult(s *search, m *wire.Report, at base.Time) {
 				s.delegate.on(denialIsInDoubt)
 			}
 			continue
-		}
-		if e.tries >= base.BriefTries && !e.heard(s.roundAt) {
-			ss.hurry(s)
 		}
 		if e.absentAt = max(e.absentAt, at); at >= e.askedAt {
 			e.ask, e.opens = ask{}, false
