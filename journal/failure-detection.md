@@ -23,13 +23,14 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 - Nine tries in all, or as many as its measured loss calls for, or 13 since the suspect was last heard.
 - Other gateways have had time to try it: its other neighbors, and three of this gateway's own, or twelve once the fade is over. That is a fade and two round trips. Nobody reports a failure.
   A living suspect that any of them reaches answers to all its neighbors, through that one. A neighbor that it echoes also tells each accuser so.
-- A second trial, with new calls, if the suspect was reached through a relay or this gateway has moved meanwhile.
+- A second trial, with new calls, if the suspect was reached through a relay or this gateway has moved meanwhile. Word of it that may date from before its first miss only begins the trial again.
 
 A gateway whose link or budget is slow says how long its echoes may take, and is given that long. It also states the most that any of its neighbors has said,
 up to 3 s. Its verdict waits two and a half times that after the first call, since that neighbor may be the only one to reach it.
 A suspect that is [fragile](link-rate.md#a-shared-channel), or whose observer is, gets 15 tries 300 ms apart, or 31 while a jam is known to be on. So does any suspect beside two jammed links.
 A gateway that [lags](short-of-cpu.md) is given longer. The first witness of a lone crash tells all the others of its suspicion, and later of its verdict. With several suspects it shares a round's budget among them,
-and anyone else tells up to four. A witness that has missed three tries, and heard nothing for a fade, takes a verdict over. A presumption is told at once to the neighbors whose views list the suspect, since it lifts a veto.
+and anyone else tells up to four. A verdict also goes to each neighbor whose view still lists the dead. A witness that has missed three tries, and heard nothing for a fade, takes a verdict over. A presumption is told at once to the neighbors whose views list the suspect, since it lifts a veto.
+[Quicker verdicts](quicker-verdicts.md) has what was tried on mixed links, and for bytes.
 
 ## When the clock starts
 
