@@ -148,3 +148,16 @@ func TestAnothersVerdictIsTakenOverUnlessARelayWasNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestWordFromBehindABlockCostsOneMoreTrialAndNoThird(t *testing.T) {
+	o := newObserver(t)
+	dead, other := o.silence(o.Table.Neighbors[3])[0], o.Table.Neighbors[5]
+	o.run(time.Second)
+	o.Detector.Helpers.OnSought(o.sender(other.Pointer), &wire.Sought{By: dead.Pointer, Answering: true})
+	if o.run(5 * time.Second); dead.State() == peer.Dead {
+		t.Fatal("its verdict did not wait")
+	}
+	if o.run(7 * time.Second); dead.State() != peer.Dead {
+		t.Errorf("state %d", dead.State())
+	}
+}
