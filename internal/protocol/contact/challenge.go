@@ -15,7 +15,6 @@ const (
 // Contact challenges the candidates that are wanted and answers the strangers that are not.
 // Which goes first is drawn anew each time, so that neither can starve the other.
 func (c *Contacts) Contact(share pacer.Share) {
-	c.findOutage()
 	answersFirst := c.self.Random.IntN(2) == 0
 	if answersFirst {
 		c.AnswerCallers(share)

@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -47,8 +46,6 @@ type Contacts struct {
 	blocked, gapBlocked bool
 	// retried is the last candidate to get a second try, or a later one.
 	retried wire.Pointer
-	// outage is derived anew while there may be suspects.
-	outage skipplus.Range
 
 	Knocks  Knocks
 	Courier Courier
