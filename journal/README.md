@@ -34,6 +34,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [convergence](convergence.md) | Why repair converges | Stands |
 | [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
 | [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
+| [quicker-verdicts](quicker-verdicts.md) | Verdicts on mixed links, and what they send | Stands |
 | [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands, with one kind of denial left |
 | [relays](relays.md) | Neighbors that cannot reach each other | Stands |
 | [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |

@@ -73,7 +73,3 @@ These are for the code at 1e95316, on fresh seeds. The build before it was count
 
 Builds on the way to it denied in 6.9 of 1,000 `lifelines` runs, over 11,000, against 6.1 before. That is within chance, but a rise of a fifth would be too.
 They also missed the limit on idle traffic, by up to a tenth, in three of about 130,000 runs. Two of those were replayed, and did not do so again.
-
-## Result
-
-RESULT
