@@ -12,6 +12,9 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
+| [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
+| [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
+| [shared-calls](shared-calls.md) | Openers call a feeder's other members | Won, and is not merged |
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
 | [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands. Its last denials led to [few-ways](few-ways.md) |
 | [watches](watches.md) | Members tell their watchers | Stands |
