@@ -101,4 +101,4 @@ Missed receipts are how a storm is noticed. In the one `storm` that we ran, fewe
 
 The rules that stand passed `--vary walls` with 1 denial in 16,000 runs, and the known hard cases with 1 in 1,280. `links,pairs,watchers` had 23 refusals in 4,000, against 33 before on the same seeds, and nothing worse.
 `lifelines` had 4 denials in 1,000, against 6. With marks and shared calls too, the figures were 0, 24, and 19 in 4,000 against 21.
-After the deletions they were 0, 27 refusals, and 2 in 1,000, with none in the hard cases.
+After the deletions they were 0, 27 refusals (22 just before them), and 2 in 1,000, with none in the hard cases.
