@@ -55,7 +55,7 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 		return
 	}
 	if h.pacer.Waiting(pacer.Chores) < base.DefaultBudget {
-		h.seek(from.Address, []wire.Pointer{m.By}, true)
+		h.Seek(from.Address, []wire.Pointer{m.By}, true)
 	}
 	// Its other neighbors may be missing it too. This way may not lead back, so it is tried often, and takes no turn from one that does.
 	if !h.messenger.IsValid() && (h.self.Now-h.answeredAt).Abs() >= peer.TryGap+h.self.Lag && (h.self.Now-h.refutedAt).Abs() >= peer.CallGap {
@@ -118,7 +118,7 @@ func (h *Helpers) Refute(share pacer.Share) {
 		h.port.Begin()
 		h.port.Put(&wire.Seek{Answering: true, Pointers: first})
 		h.pacer.Send(h.messenger, share)
-		h.seek(h.messenger, told[len(first):], true)
+		h.Seek(h.messenger, told[len(first):], true)
 	}
 	h.messenger = netip.AddrPort{}
 }

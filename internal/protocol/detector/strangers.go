@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -39,14 +40,24 @@ func (s *Strangers) over(stranger stranger) bool {
 	return s.self.Now >= stranger.since+safety.Stranger(s.Ways().Detour())
 }
 
-// Found takes in word of a gateway through a helper, and reports whether it was sought. Its challenge then goes that way.
-func (s *Strangers) Found(address, helper netip.AddrPort) bool {
-	i := slices.IndexFunc(s.sought, func(stranger stranger) bool { return stranger.Address == address })
-	if i >= 0 {
-		s.sought = slices.Delete(s.sought, i, i+1)
-		s.port.LearnPath(address, helper)
+// Found ends the trial of the gateway at an address, and reports whether there was one.
+func (s *Strangers) Found(address netip.AddrPort) bool {
+	count := len(s.sought)
+	s.sought = slices.DeleteFunc(s.sought, func(stranger stranger) bool { return stranger.Address == address })
+	return len(s.sought) < count
+}
+
+// announce tells the gateways that views name that this one runs, while all its neighbors are silent.
+// It cannot tell their deaths from its own outage, and so is slow to replace them, while others gain tenure for its id.
+func (s *Strangers) announce(helpers *Helpers) {
+	if !s.Ways().Few() || s.self.Now < s.calledAt+peer.RecallGap(s.Ways().Detour()) {
+		return
 	}
-	return i >= 0
+	s.calledAt = s.self.Now
+	word := &wire.Sought{By: wire.Pointer{ID: s.self.ID, Address: s.port.Address()}, Answering: true}
+	for _, address := range helpers.farHints(manyHelpers) {
+		s.pacer.Post(pacer.Chores, address, word)
+	}
 }
 
 // Sought yields those whose trial is not over.

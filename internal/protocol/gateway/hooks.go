@@ -13,6 +13,7 @@ type hooks Gateway
 func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
 	h.tenure.Added(n)
+	(*Gateway)(h).seekLost(n)
 }
 
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // A step sends one kind of datagram that the tables call for, while the share lasts.
@@ -62,6 +64,16 @@ func (g *Gateway) showLife() {
 	}
 }
 
+// seekLost has neighbors that are new ways try the lost peers.
+func (g *Gateway) seekLost(helpers ...*overlay.Neighbor) {
+	if !g.self.Joined || !g.detector.Ways().Few() {
+		return
+	}
+	for _, n := range helpers {
+		g.detector.Helpers.Seek(n.Address, g.contacts.Knocks.LostWithin(skipplus.WholeLine), false)
+	}
+}
+
 // repair reviews the tables, and sends what they call for.
 func (g *Gateway) repair(share pacer.Share) {
 	if g.self.Now < g.self.RepairAt {
@@ -80,7 +92,11 @@ func (g *Gateway) repair(share pacer.Share) {
 	g.self.Listed = g.roster.Saved().Known.Len()
 	g.detector.Judge()
 	g.contacts.Review()
+	joined := g.self.Joined
 	g.tenure.Review(g.roster.SpreadTakes())
+	if g.self.Joined && !joined {
+		g.seekLost(g.table.Neighbors...)
+	}
 
 	g.detector.Helpers.Refute(share)
 	first := g.firstStep()

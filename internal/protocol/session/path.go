@@ -66,9 +66,12 @@ func (p *Port) addPath(to netip.AddrPort) *path {
 // LearnPath has a peer answered by the way that its datagram came.
 func (p *Port) LearnPath(to, via netip.AddrPort) {
 	w := p.pathTo(to)
-	if w == nil {
+	switch {
+	case via == to:
+		return
+	case w == nil:
 		w = p.addPath(to)
-	} else if !w.via.IsValid() && w.tests > 0 {
+	case !w.via.IsValid() && w.tests > 0:
 		return // a straggler
 	}
 	w.via, w.until = via, p.self.Now+pathLife
