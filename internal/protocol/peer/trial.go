@@ -23,8 +23,8 @@ type Conditions struct {
 	StarvingUntil base.Time
 	// Suspects is how many it has, and Laggards how many of its neighbors say that they are short of CPU.
 	Suspects, Laggards int
-	// Flooded: its link is full. Storm: many have failed together.
-	Flooded, Storm bool
+	// Flooded: its link is full. Storm: many have failed together. Hemmed: only one or two still answer, so it may be behind a block itself.
+	Flooded, Storm, Hemmed bool
 	// Narrow: its own link has been jammed. Jams counts those that are so now, of its own and its neighbors'.
 	Narrow bool
 	Jams   int

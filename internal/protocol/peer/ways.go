@@ -18,8 +18,8 @@ type ways struct {
 
 // observe follows the conditions. Ways that were many as the trial began are not made few by the verdicts of the same storm.
 func (y *ways) observe(c *Conditions) {
-	if y.detour > 0 {
-		y.detour = max(y.detour, c.Detour)
+	if y.detour > 0 || c.Hemmed {
+		y.detour = max(y.detour, c.Detour, c.Typical)
 	}
 	y.troubled = y.troubled || c.Suspects > 1
 }

@@ -53,3 +53,11 @@ func TestAnothersVerdictDoesNotWaitForTheNextOfManySlowTries(t *testing.T) {
 		t.Errorf("state %d after %v", got, at)
 	}
 }
+
+func TestAGatewayThatOnlyOneStillAnswersWaitsASecondFade(t *testing.T) {
+	trial := field(always, never)
+	trial.each = func(_ *Watch, c *Conditions) { c.Suspects, c.Hemmed = 20, true }
+	if got, at := trial.run(); got != Dead || at < 3500*ms || at > 4500*ms {
+		t.Errorf("state %d after %v", got, at)
+	}
+}
