@@ -47,23 +47,16 @@ func (ss *Searches) pursue(s *search) base.Time {
 	if room < 1 && now >= s.pushAt {
 		room, s.pushAt = 1, now+ss.Pacer.Takes(base.MinBudget)
 	}
-	count, living, hopeful := 0, 0, now < since+ss.waits.routeTakes(s)
+	count, hopeful := 0, now < since+ss.waits.routeTakes(s)
 	if hopeful && s.role != origin {
 		next = min(next, since+ss.waits.routeTakes(s))
 	}
-	// Where a roster's ids fill the page, the living beyond it are called too, since their words rule out all the dead between them.
-	for e, settled := range s.page(s.want, len(s.entries), since, hopeful) {
-		if e.likely() {
-			living++
-		}
-		if living > s.limit {
-			break
-		}
+	for e, settled := range s.pageAndBeyond(ss.Self.ID, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
 		}
 		switch {
-		case settled || count > s.limit && (!e.likely() || e.ID == ss.Self.ID):
+		case settled:
 			continue
 		case !e.likely() && !e.opens && now < s.rosterAt:
 			next = min(next, s.rosterAt)

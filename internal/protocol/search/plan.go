@@ -1,6 +1,7 @@
 package search
 
 import (
+	"iter"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/roster"
@@ -57,4 +58,22 @@ func (s *search) askAlongLine(ss *Searches, id skipplus.ID) {
 	q := ss.query(s, wire.Open, wire.ByID)
 	q.Subject, q.Range = id, skipplus.Only(id)
 	ss.Launch(q)
+}
+
+// pageAndBeyond yields a round's page. Where a roster's ids fill that, the other living beyond it follow,
+// as far as it could reach, since their words rule out all the dead between them.
+func (s *search) pageAndBeyond(own skipplus.ID, hopeful bool) iter.Seq2[*entry, bool] {
+	return func(yield func(*entry, bool) bool) {
+		count, living := 0, 0
+		for e, settled := range s.page(s.want, len(s.entries), s.roundAt, hopeful) {
+			count++
+			if e.likely() {
+				living++
+			}
+			wanted := count <= s.limit || e.likely() && e.ID != own
+			if living > s.limit || wanted && !yield(e, settled) {
+				return
+			}
+		}
+	}
 }
