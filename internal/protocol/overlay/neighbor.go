@@ -34,6 +34,9 @@ type Neighbor struct {
 	// Rested: it has said that it and all who report to it are ready to found a fleet.
 	// Fellow: it has been Joining at some time since it became a neighbor.
 	Rested, Fellow bool
+	// pace is its own, and paces are those that it gives the gateways of its view.
+	pace  Pace
+	paces []paced
 	// viewDigest is that of its view as held here.
 	viewDigest uint32
 

@@ -16,7 +16,12 @@ type Standing struct {
 	Rested bool
 	// Merged: the sender was waiting to found a fleet when another turned up, and has been acknowledged by that.
 	Merged bool
+	// Slow marks the gateways of the sender's view that queries should go around, and Narrow those of them that could not take a crowd.
+	Slow, Narrow uint64
 }
+
+// MarkAt returns the bit for a place in a view, the first highest. A place before the first or past the 64th has none.
+func MarkAt(place int) uint64 { return 1 << 63 >> uint(place) }
 
 func (m *Standing) fields(c *codec) {
 	integer(c, &m.Roster, 4)
@@ -24,6 +29,8 @@ func (m *Standing) fields(c *codec) {
 	integer(c, &m.Unlisted, 1)
 	integer(c, &m.Unanswered, 1)
 	c.flags(&m.Blocked, &m.Rested, &m.Merged)
+	integer(c, &m.Slow, 8)
+	integer(c, &m.Narrow, 8)
 }
 
 // Goodbye says that one run of a gateway has ended by its own word. Neighbors pass it on.
