@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -29,5 +29,5 @@ func TestACrowdForAGatewayOnANarrowLinkIsAnsweredInSeconds(t *testing.T) {
 	calls := f.finish(f.schedule(10*time.Second, crowdRate, except(nodes, nodes[first:last]...), *model))
 
 	f.mustKeepBudget()
-	f.mustMostlyGet(gateway.Found, 0, calls)
+	f.mustMostlyGet(search.Found, 0, calls)
 }

@@ -121,8 +121,8 @@ func (k Gateways) LikelyNeighbors(s Subject) (kin []wire.Pointer) {
 	return kin
 }
 
-// prompt reports whether a neighbor would pass a query on without delay.
-func (k Gateways) prompt(n *overlay.Neighbor) bool {
+// Prompt reports whether a neighbor would pass a query on without delay.
+func (k Gateways) Prompt(n *overlay.Neighbor) bool {
 	return n.Slack() == 0 && k.table.PaceOf(n.ID) == overlay.Usual && (!n.Lagging() || k.self.Lagging())
 }
 
@@ -136,7 +136,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || k.prompt(n)) {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || k.Prompt(n)) {
 			best.add(kinship, n.Pointer)
 		}
 	}

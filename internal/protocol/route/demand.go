@@ -20,6 +20,10 @@ const (
 	crowdLoad, busyLoad, rangeMemories = 0.3, 0.15, 8
 	// One collector can send a list every collectEvery, besides its calls.
 	collectEvery, maxCollectors = 40 * time.Millisecond, 16
+	// NameStride sets a range's names apart. Each has its own collector.
+	NameStride = 0x9e3779b97f4a7c15
+	// silentNames share the crowd for a silent feeder, none of whose members can say that it is crowded.
+	silentNames = 8
 )
 
 // demand measures the queries that end at this gateway.
@@ -31,6 +35,23 @@ type demand struct {
 	ranges   base.Rate
 }
 
+// handsOverSilent reports whether a query hands over a silent feeder, under the name that its origin chose.
+func handsOverSilent(q *wire.Query) bool { return q.Purpose == wire.List && q.Doubt && q.Weight == 0 }
+
+// weigh returns how many queries one counts for. The name of a silent feeder is spared from about 45 new ranges a second.
+// Their retries count for nothing: they are many where the members' links are narrow, and more collectors would only fill those.
+func (r *Router) weigh(q *wire.Query) float64 {
+	switch {
+	case !handsOverSilent(q) || r.Pacer.Slowed():
+		return float64(max(q.Weight, 1))
+	case q.Copy > 0:
+		return 0
+	case r.Detector.Doubting():
+		return silentNames / 2 // the limit is halved too
+	}
+	return silentNames
+}
+
 // count notes a query that ends here. If its subject draws too many, the neighbors are told to share them out.
 func (r *Router) count(q *wire.Query) {
 	d, now := &r.demand, r.Self.Now
@@ -38,7 +59,7 @@ func (r *Router) count(q *wire.Query) {
 	case q.Way == wire.ByID:
 		return
 	case q.Subject == d.subject:
-		d.queries.Add(now, float64(max(q.Weight, 1)))
+		d.queries.Add(now, r.weigh(q))
 	case d.queries.LevelAt(now) < 1:
 		d.subject, d.queries = q.Subject, base.Rate{Level: 1, At: now}
 	default:

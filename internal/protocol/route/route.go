@@ -219,6 +219,10 @@ func (r *Router) climb(q *wire.Query, failures uint8) bool {
 
 // toCollector takes a query to the best kin of its range's name, which leaves the work to a neighbor if that is far better placed.
 func (r *Router) toCollector(q *wire.Query, failures uint8) {
+	if handsOverSilent(q) && r.Table.Spares(q.Subject) {
+		q.Subject += skipplus.ID(1+q.Ticket.Search%silentNames) * NameStride
+		q.Weight = 1 // it is renamed only once, so there is no loop
+	}
 	if r.climb(q, failures) {
 		return
 	}
@@ -227,11 +231,24 @@ func (r *Router) toCollector(q *wire.Query, failures uint8) {
 	if n == nil && !r.Self.Joined {
 		n = r.Table.Quickest()
 	}
-	if n == nil || failures > 0 {
+	if n == nil && q.Range.Contains(r.Self.ID) {
+		n = r.farthestFrom(q.Range) // a member needs its budget for the calls
+	}
+	if n == nil || failures > 0 && r.Self.Joined {
 		r.keep(q)
 		return
 	}
 	r.relay(q, wire.Last, n.Pointer, failures)
+}
+
+// farthestFrom returns the neighbor in good standing that lies farthest outside a range, or nil.
+func (r *Router) farthestFrom(ids skipplus.Range) (farthest *overlay.Neighbor) {
+	for _, n := range r.Table.Neighbors {
+		if !ids.Contains(n.ID) && !n.Suspect(r.Self.Now) && !n.Joining && r.known.Prompt(n) && (farthest == nil || skipplus.Distance(n.ID, ids.From) > skipplus.Distance(farthest.ID, ids.From)) {
+			farthest = n
+		}
+	}
+	return farthest
 }
 
 // BetterPlaced returns a neighbor that seems to need far less time than this gateway to call a feeder, or nil.

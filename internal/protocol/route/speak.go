@@ -41,7 +41,29 @@ func (r *Router) speak(q *wire.Query) {
 	}
 	m.Silent = wire.Fitting(r.Contacts.Knocks.LostWithin(m.Range), ListBytes/8)
 	m.Collectors = r.collectors(q, len(m.Near))
+	called := r.share(q, &m)
+	if len(called) > 0 {
+		m.Due = 1
+	}
 	r.Replier.Reply(&m, reply.AskerOf(q))
+	for _, member := range called {
+		r.Forward(&wire.Query{Origin: q.Origin, Ticket: q.Ticket, Purpose: wire.Call, Subject: member.ID, Left: q.Left, Hops: q.Hops}, member)
+	}
+}
+
+// share returns the members that this gateway calls for an origin, of those that its word names.
+// It calls only on a good link with nobody in doubt, and only what leaves at once.
+func (r *Router) share(q *wire.Query, word *wire.Report) (members []wire.Pointer) {
+	troubled := r.Pacer.Cost() > 3*base.UsualCost/2 || r.Pacer.Lossy() || r.Detector.Doubting()
+	if !q.Shared || q.Twice || word.Collectors > 0 || troubled {
+		return nil
+	}
+	for _, member := range word.Near {
+		if q.Share.Contains(member.ID) && r.Pacer.Afford(len(members)+2) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // membersNear returns the known members of a range that lie nearest to this gateway, in order.

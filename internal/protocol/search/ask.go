@@ -36,7 +36,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return next
 	}
 	if !s.behind {
-		next = min(next, ss.nextRound(s, max(ss.waits.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+		next = min(next, ss.nextRound(s, ss.waits.roundRest(s)))
 	} else {
 		next = min(next, now+ss.Self.Round)
 	}
@@ -67,6 +67,8 @@ func (ss *Searches) pursue(s *search) base.Time {
 			continue
 		case !e.likely() && !e.opens && now < s.rosterAt:
 			next = min(next, s.rosterAt)
+		case e.tries == 0 && now < s.callsAt:
+			next = min(next, s.callsAt)
 		case !e.due(now):
 			next = min(next, e.dueAt)
 		case room <= 0:
@@ -111,6 +113,9 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
+	if e.opens && e.tries == 0 && !e.likely() && s.role == origin && s.lavish && !ss.Pacer.Slowed() {
+		q.Shared, q.Share = e.share.From < e.share.To, e.share
+	}
 	called := e.likely()
 	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Shielded(e.ID)) {
 		called = false // all who have once had its word would call it, and those are as many as its crowd
@@ -119,7 +124,9 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 		q.Weight = 1
 	}
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
-		q.Twice = e.tries > 0 && !s.dark
+		// The few that the openers' calls have missed are as good as retried.
+		missed := e.tries > 0 || s.callsAt != base.LongAgo && ss.Pacer.Afford(ss.Self.Budget*3/4)
+		q.Twice = missed && !s.dark
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {

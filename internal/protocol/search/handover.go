@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/route"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -16,8 +17,6 @@ const (
 	maxCollected = 256
 	// leastShare is the fewest members of a long page that one neighbor is given.
 	leastShare = 64
-	// nameStride sets a range's names apart. Each has its own collector.
-	nameStride = 0x9e3779b97f4a7c15
 	// One hand-over in neighborEvery goes to a neighbor, in case only those reach this gateway.
 	neighborEvery = 4
 	// An origin with no more than earlyCovers has hardly begun.
@@ -71,7 +70,7 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 	switch better := ss.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
 		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
-		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*nameStride, d.collectors == 1
+		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*route.NameStride, d.collectors == 1
 		ss.Launch(q)
 	case better != nil && d.tries < base.BriefTries && turn == 0:
 		ss.Forward(q, better.Pointer)

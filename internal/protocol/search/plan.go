@@ -19,13 +19,34 @@ func (s *search) planMore(ss *Searches) int {
 	for _, id := range ids {
 		s.enter(id)
 	}
-	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
-		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
+	count, most := min(len(ids), s.limit), openEvery
+	shared := len(ids) == count && count <= maxShared
+	if shared {
+		most = longestShare
+	}
+	stretches := max((count+most-1)/most, leastOpeners)
+	for stretch := range slices.Chunk(ids, max((count+stretches-1)/stretches, 1)) {
+		e := s.enter(opener(ss, stretch))
+		e.opens = true
+		if shared {
+			e.share = skipplus.Range{From: stretch[0], To: stretch[len(stretch)-1]}
+		}
 	}
 	if len(ids) > longStretch && len(s.waiters) > 0 {
 		s.askAlongLine(ss, ids[0]) // if they begin in a dead district, its flank rules all of that out
 	}
 	return len(ids)
+}
+
+// opener draws one of a stretch: if it can, one that a view lists, which saves a hop and is likely to run.
+func opener(ss *Searches, stretch []skipplus.ID) skipplus.ID {
+	drawn := ss.Self.Random.IntN(len(stretch))
+	for i := range stretch {
+		if id := stretch[(drawn+i)%len(stretch)]; id != ss.Self.ID && len(ss.Table.Hints.WithID(id)) > 0 {
+			return id
+		}
+	}
+	return stretch[drawn]
 }
 
 // nextExpected takes up to so many ids from the part of the range that is not planned yet, but none that a tenure has ruled out.

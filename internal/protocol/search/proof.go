@@ -34,8 +34,9 @@ type entry struct {
 	spokeFrom, twin netip.AddrPort
 	// denier last denied it, and is asked again without a search for its kin.
 	denier wire.Pointer
-	// opens: it is asked at once, and for the addresses of the others.
+	// opens: it is asked at once, and for the addresses of the others. It may call those in share.
 	opens bool
+	share skipplus.Range
 	ask
 }
 

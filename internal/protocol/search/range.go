@@ -9,8 +9,10 @@ import (
 const (
 	// spareEntries is the room in a proof for the dead and for those past the limit. A wider hole waits for its flanks' tenure.
 	spareEntries = 384
-	// One member in openEvery is asked for the addresses of those around it.
-	openEvery = 32
+	// One member in openEvery, and at least leastOpeners, are asked for the addresses of those around them.
+	openEvery, leastOpeners = 32, 2
+	// In a page of up to maxShared, each opener calls up to longestShare others, which its budget sends at once. A longer page goes to neighbors.
+	maxShared, longestShare = 3 * leastShare / 2, 22
 	// More than longStretch ids are dearer to deny one by one than their flanks are to ask.
 	longStretch = 4 * openEvery
 	// maxHolesAsked bounds the holes that one try asks about.
@@ -33,7 +35,7 @@ func (ss *Searches) planRange(s *search) {
 	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
-	if s.role != origin || s.lavish && count > 3*leastShare/2 && ss.shareOut(s, count) {
+	if s.role != origin || s.lavish && count > maxShared && ss.shareOut(s, count) {
 		return
 	}
 	if count > fewMembers && s.collectable() && ss.BetterPlaced() != nil {

@@ -100,6 +100,9 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	if e.opens && s.rosterAt > now {
 		s.rosterAt = now + 2*ss.waits.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
 	}
+	if e.opens && m.Due > 0 && s.callsAt == base.LongAgo {
+		s.callsAt = now + ss.waits.shareTakes()
+	}
 	e.twin, e.opens = m.Twin, false
 	for _, other := range m.Near {
 		if !s.name(other, at) {
@@ -108,6 +111,9 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	}
 	s.keepAddresses(m.Silent)
 	s.takeCover(ss, cover{Range: m.Range, at: at, by: speaker.ID, firm: !m.Recent, own: true})
+	if m.Recent && slices.ContainsFunc(s.within(m.Range), func(e entry) bool { return !e.likely() && s.want.Contains(e.ID) }) {
+		s.rosterAt = min(s.rosterAt, now) // no later word will settle those
+	}
 	ss.reviewCharge(s, m)
 }
 

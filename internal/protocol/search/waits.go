@@ -52,6 +52,18 @@ func (w waits) routeTakes(s *search) base.Time {
 	return w.callTakes(s) + min(5*w.Pacer.RoundTrip()/4, slowRetry)
 }
 
+// shareTakes is how long after an opener's word those of the members that it called should have come: a leg, and the time to send them.
+func (w waits) shareTakes() base.Time { return w.Pacer.RoundTrip() * 7 / 8 }
+
+// roundRest is the least time between two rounds. Their calls take a third of the budget, or over half where all is well.
+func (w waits) roundRest(s *search) base.Time {
+	datagrams := 3 * len(s.entries)
+	if !s.dark && s.roundTrip < base.SlowRoundTrip && !w.Pacer.Slowed() && w.Pacer.State() == pacer.Clear {
+		datagrams = 7 * len(s.entries) / 4
+	}
+	return max(w.callTakes(s)/2, w.Pacer.Takes(datagrams))
+}
+
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
@@ -67,6 +79,13 @@ func (w waits) helperTakes() base.Time { return slowRetry + 3*w.Pacer.RoundTrip(
 // collectorTurn is how long one delegate is asked. It may be cut off from the range, so a longer wait turns to another.
 func (w waits) collectorTurn() base.Time { return 5*slowRetry + 4*w.Pacer.RoundTrip() }
 
-// handOverTakes is how long a delegate gets before it is first asked again, and handOverRest once it has said that it is at work.
-func (w waits) handOverTakes(s *search) base.Time { return slowRetry/2 + w.routeTakes(s) }
-func (w waits) handOverRest(s *search) base.Time  { return slowRetry + w.routeTakes(s) }
+// handOverTakes is how long a delegate gets before it is asked again. The collector of a crowded range has no dead to wait for.
+func (w waits) handOverTakes(s *search) base.Time {
+	if s.lavish && s.delegate.charge == crowded && s.delegate.tries == 0 {
+		return w.callTakes(s) + w.routeTakes(s)
+	}
+	return slowRetry/2 + w.routeTakes(s)
+}
+
+// handOverRest is the same once it has said that it is at work.
+func (w waits) handOverRest(s *search) base.Time { return slowRetry + w.routeTakes(s) }

@@ -99,11 +99,14 @@ type Query struct {
 	// Trace asks for the Path.
 	Trace bool
 	Path  []skipplus.ID
+	// Shared asks the Subject of an Open to call the others in Share, who then answer the origin a leg sooner.
+	Shared bool
+	Share  skipplus.Range
 }
 
 func (m *Query) fields(c *codec) {
 	receipt := m.Receipt != 0
-	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt)
+	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Shared)
 	packed := uint8(m.Purpose)<<4 | uint8(m.Way)
 	integer(c, &packed, 1)
 	m.Purpose, m.Way = Purpose(packed>>4), Way(packed&15)
@@ -127,6 +130,11 @@ func (m *Query) fields(c *codec) {
 	integer(c, &m.Weight, 1)
 	integer(c, &m.Passed, 4)
 	c.ids(&m.Path)
+	if m.Shared {
+		c.rangeNear(&m.Share, m.Subject)
+	} else {
+		m.Share = skipplus.Range{}
+	}
 }
 
 // Mark returns a hop's bit in Passed. Which others share it differs from copy to copy, so no way stays barred.

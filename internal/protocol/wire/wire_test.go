@@ -62,6 +62,8 @@ func samples() []Message {
 			Hops: 2, RoundTrip: 3, Recent: true, Collectors: 4, Profile: []byte("name"), Path: []skipplus.ID{3}, Twin: six.Address,
 		},
 		&Report{Finding: Expected, Range: skipplus.WholeLine, Roster: []skipplus.ID{1, 1 << 63}, Due: 2},
+		&Query{To: four, Purpose: Open, Subject: 7, Range: skipplus.WholeLine, Shared: true, Share: skipplus.Range{From: 5, To: 9}},
+		&Standing{Slow: MarkAt(0) | MarkAt(63), Narrow: MarkAt(0)},
 		&Receipt{Number: 1},
 		&Spare{Subject: 1, Rest: 2, Onward: true},
 		&Bundle{
