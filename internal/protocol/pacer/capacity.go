@@ -17,12 +17,10 @@ const (
 	sameShare = 0.75
 	// On a slow link a train would fill overfill queues, which is how far one reading can raise the rate.
 	overfill = 2
-	// Trains are firstGap apart, and gapGrowth times as far after each that confirms the rate, up to longestGap.
+	// Trains are firstGap apart, and then gapGrowth times as far. Once two have confirmed the rate, or if it was remembered, longestGap.
 	firstGap, gapGrowth, longestGap = time.Second, 4, 6 * time.Hour
 	// A link that has held this gateway back for strainFor is measured every heldGap, and one that is in trouble every troubleGap.
 	strainFor, heldGap, troubleGap = 2 * time.Second, 5 * time.Second, 15 * time.Second
-	// A remembered rate is measured again after about recheckAfter, since many may be starting.
-	recheckAfter = time.Minute
 	// drainFor is how long a link that may be full is left to drain before a train.
 	drainFor = queueDepth * 5 / 4
 )
@@ -56,12 +54,13 @@ func (c *capacity) rate() float64 {
 func (c *capacity) slow() bool { return c.rate() < c.most }
 
 // adopt takes in a reading, and reports whether it is news. Other traffic and loss can only lower one, so one that is a little low is none.
+// Nor is a routine one that is low, or gateways that disturb each other's trains would never rest.
 func (c *capacity) adopt(reading float64) bool {
 	before := c.rate()
 	if c.slow() {
 		reading = min(reading, overfill*before)
 	}
-	if c.measured > 0 && reading >= sameShare*before && (reading <= before || !c.slow()) {
+	if c.measured > 0 && (reading >= sameShare*before || c.train.routine) && (reading <= before || !c.slow()) {
 		return false
 	}
 	c.keep(min(max(reading, slowestLink), MaxRate))

@@ -25,7 +25,7 @@ func (g Gauge) SetRate(stated, remembered int) {
 	g.capacity.stated = float64(stated)
 	g.capacity.start(g.self.Now, float64(remembered))
 	if remembered > 0 {
-		g.capacity.gap = g.self.Jitter(recheckAfter)
+		g.capacity.gap = longestGap
 	}
 }
 
@@ -74,8 +74,11 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle()}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
+	if c.measured > 0 && c.gap > troubleGap {
+		c.gap = longestGap
+	}
 	return true
 }
 
@@ -123,7 +126,7 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 func (g Gauge) readTrain() {
 	c := g.capacity
 	c.audit(g.self.Now)
-	if reading, ok := c.train.read(); ok && g.self.Lag == 0 && c.adopt(reading) {
+	if reading, ok := c.train.read(c.rate()); ok && g.self.Lag == 0 && c.adopt(reading) {
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
 	}
 	c.train.cars, c.roundTrip = nil, g.pacer.RoundTrip()

@@ -243,7 +243,7 @@ func TestAnIdleLinkIsMeasuredWithAFewTrains(t *testing.T) {
 		for seed := range uint64(5) {
 			r := newRig(seed, jittery(radio(rate), 100*ms, 0.02))
 			r.run(time.Minute)
-			most := 8
+			most := 5
 			if !r.Slowed() {
 				most = 1
 			}
@@ -261,6 +261,15 @@ func TestAStatedRateIsKeptToAndNeverMeasured(t *testing.T) {
 		r.demand = 2 * r.up.rate
 		if used, dropped := r.measure(10 * time.Second); used < 0.4 || dropped > 0 || r.trains > 0 || r.Link().Rate != usedShare*r.up.rate {
 			t.Errorf("it uses %.2f of the link, which drops %.2f, after %d trains: %+v", used, dropped, r.trains, r.Link())
+		}
+	})
+}
+
+func TestAnIdleLinkKeepsItsRateAndSendsNoMoreTrains(t *testing.T) {
+	onRigs(t, jittery(radio(64), 100*ms, 0.05), func(t *testing.T, r *rig) {
+		rate, trains := r.capacity.rate(), r.trains
+		if r.run(3 * time.Minute); r.capacity.rate() != rate || r.trains > trains {
+			t.Errorf("%d more trains, and the rate went from %.0f to %.0f", r.trains-trains, rate, r.capacity.rate())
 		}
 	})
 }

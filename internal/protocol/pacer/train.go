@@ -41,6 +41,8 @@ type train struct {
 	// nonce is the first car's. The train left at leftAt, and is read at dueAt.
 	nonce         uint32
 	leftAt, dueAt base.Time
+	// routine: it was sent on an idle link whose rate is known.
+	routine bool
 }
 
 func (t *train) nextNonce() uint32 { return t.nonce + uint32(len(t.cars))*(base.TryMask+1) }
@@ -67,7 +69,8 @@ func (t *train) echoed(now, held base.Time, echo uint32) {
 }
 
 // read returns the rate that the train shows, in bytes a second. That is infinite if it met no limit.
-func (t *train) read() (rate float64, ok bool) {
+// A lost tail that may be chance lowers no belief, and raises none beyond what did pass.
+func (t *train) read(believed float64) (rate float64, ok bool) {
 	var back []car
 	last := 0
 	for i, c := range t.cars {
@@ -80,9 +83,12 @@ func (t *train) read() (rate float64, ok bool) {
 	}
 	rate = 1 / max(leastSlope(back), 0)
 	loss := (float64(last+1-len(back)) + 0.5) / float64(last+2)
-	if tail := len(t.cars) - 1 - last; math.Pow(loss, float64(tail)) < tailChance {
-		queued := (t.cars[last].ahead + t.cars[last+1].ahead) / 2
-		rate = min(rate, queued/queueDepth.Seconds())
+	if tail := len(t.cars) - 1 - last; tail > 0 {
+		passed := (t.cars[last].ahead + t.cars[last+1].ahead) / 2 / queueDepth.Seconds()
+		if math.Pow(loss, float64(tail)) >= tailChance {
+			passed = max(passed, believed)
+		}
+		rate = min(rate, passed)
 	}
 	return rate, true
 }
