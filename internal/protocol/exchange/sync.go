@@ -176,8 +176,7 @@ func (e *Exchange) OnSync(from *session.Sender, m *wire.Sync) *overlay.Neighbor 
 	}
 	if m.Nonce != 0 {
 		n.Echo = m.Nonce
-		n.Lag.Asked(e.self.Now)
-		n.Lag.Restarted = from.Boot != n.Boot
+		n.Lag.AskedAt, n.Lag.Restarted = e.self.Now, from.Boot != n.Boot
 	}
 	if m.Knock && from.Boot == n.Boot {
 		return nil

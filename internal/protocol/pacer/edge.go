@@ -16,16 +16,13 @@ const (
 
 // Edge is what the pacer keeps for one neighbor. Its zero value is ready.
 type Edge struct {
-	// sentAt is when the neighbor was last sent a Sync, and askedAt when it last asked for one.
-	sentAt, askedAt base.Time
+	// sentAt is when the neighbor was last sent a Sync, and AskedAt when it last asked for one.
+	sentAt, AskedAt base.Time
 	// Restarted: it last did so in another run than the one known here, which could not open a brief datagram.
 	Restarted bool
 	// usual is its round trip with no queue on the way, or zero.
 	usual base.Time
 }
-
-// Asked notes that the neighbor has asked for an echo.
-func (e *Edge) Asked(now base.Time) { e.askedAt = now }
 
 // Timed takes in the neighbor's latest round trip. A longer one counts for little, since it may have met a queue.
 func (e *Edge) Timed(roundTrip base.Time) {
@@ -64,7 +61,7 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 	e.sentAt, m.Slowed, m.Busy = now, p.Slowed(), p.traffic() > quietLoad
 	p.unanswered = min(p.unanswered, fadeSyncs) + 1
 	if m.Echo != 0 {
-		m.Held = uint8(min((now-e.askedAt).Abs()/wire.HeldUnit, wire.MaxHeld))
+		m.Held = uint8(min((now-e.AskedAt).Abs()/wire.HeldUnit, wire.MaxHeld))
 	}
 }
 

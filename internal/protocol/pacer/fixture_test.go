@@ -172,7 +172,7 @@ func (r *rig) sendTrain() {
 func (r *rig) echo(n *peer, m wire.Sync, sentAt base.Time) {
 	const echoBytes, otherClock = 56, 12345 * ms
 	n.self.Now = r.self.Now + otherClock
-	n.far.Asked(n.self.Now)
+	n.far.AskedAt = n.self.Now
 	reply := wire.Sync{Neighbor: true, Echo: m.Nonce}
 	n.Stamp(&n.far, &reply)
 	r.carry(&r.down, echoBytes, func() {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -12,13 +11,11 @@ import (
 type Gauge struct {
 	pacer    *Pacer
 	self     *base.Self
-	port     *session.Port
 	capacity *capacity
-	gate     *gate
 }
 
 // Gauge returns the part of the pacer that measures the link.
-func (p *Pacer) Gauge() Gauge { return Gauge{p, p.self, p.port, &p.capacity, &p.gate} }
+func (p *Pacer) Gauge() Gauge { return Gauge{p, p.self, &p.capacity} }
 
 // SetRate gives the link's rate by the operator's word and as an earlier run measured it. Either may be zero.
 func (g Gauge) SetRate(stated, remembered int) {
@@ -90,9 +87,9 @@ func (g Gauge) board() {
 	case g.idle():
 		c.leavesAt = now
 	case c.slow() && !g.troubled():
-		c.leavesAt = max(now, g.gate.drainedAt)
+		c.leavesAt = max(now, g.pacer.gate.drainedAt)
 	}
-	g.gate.drainedAt = max(g.gate.drainedAt, c.leavesAt+promptLag)
+	g.pacer.gate.drainedAt = max(g.pacer.gate.drainedAt, c.leavesAt+promptLag)
 }
 
 // TrainDueAt is when BeginTrain is next needed.
@@ -112,13 +109,13 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 	}
 	knock.Nonce, knock.At, knock.Knock = c.train.nextNonce(), to, true
 	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor)
-	g.port.Begin()
-	g.port.Via(to)
-	g.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
+	g.pacer.port.Begin()
+	g.pacer.port.Via(to)
+	g.pacer.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
 	g.pacer.Send(to, Burst)
 	if c.slow() { // what the link has dropped takes none of its time
-		g.gate.drainedAt = min(g.gate.drainedAt, now+queueDepth)
-		g.gate.idleAt = max(g.gate.idleAt, g.gate.drainedAt)
+		g.pacer.gate.drainedAt = min(g.pacer.gate.drainedAt, now+queueDepth)
+		g.pacer.gate.idleAt = max(g.pacer.gate.idleAt, g.pacer.gate.drainedAt)
 	}
 	return true
 }
