@@ -9,8 +9,9 @@ import (
 
 const (
 	// slowestLink is the least that a train can show, in bytes a second: 30 kbit/s. A jam finds those below.
+	slowestLink = 3750
 	// MaxRate stands for a link that no train has filled.
-	slowestLink, MaxRate = 3750, math.MaxInt32
+	MaxRate = math.MaxInt32
 	// A link that carries fastShare of what the budget is sized for is hardly ever filled.
 	fastShare = 1.0 / 3
 	// A reading within sameShare of the rate confirms it.

@@ -122,9 +122,7 @@ func (r *rig) run(period base.Time) {
 		if due(r.demand / rigPacket) {
 			r.Post(Queries, coretest.Peer(skipplus.ID(r.random.Uint32()|1)).Address, &wire.Suspect{IDs: slices.Repeat([]skipplus.ID{1}, 6)})
 		}
-		if r.self.Now > rigJoins && r.Gauge().BeginTrain() {
-			r.sendTrain()
-		}
+		r.sendTrain()
 		if r.WantsSample() || due(1) {
 			if n := r.peers[r.random.IntN(rigPeers)]; !n.challenge.Open() {
 				n.probeAt = r.self.Now
@@ -157,7 +155,11 @@ func (r *rig) probe(n *peer) {
 	r.arrive = nil
 }
 
+// sendTrain sends one if it is due.
 func (r *rig) sendTrain() {
+	if r.self.Now <= rigJoins || !r.Gauge().BeginTrain() {
+		return
+	}
 	r.trains++
 	for _, n := range r.peers {
 		nonce := r.capacity.train.nextNonce()
