@@ -40,7 +40,7 @@ func (g Gauge) wantsTrain() bool {
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
 	case c.stated > 0 || g.self.Lag > 0:
 		return false
-	case strained && g.troubled():
+	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
 	case strained:
 		return since >= min(c.gap, heldGap)
