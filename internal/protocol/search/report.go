@@ -97,7 +97,7 @@ func (ss *Searches) hearWord(s *search, m *wire.Report, at base.Time) {
 	if e == nil {
 		return
 	}
-	if e.opens && s.rosterAt > now {
+	if e.opens && s.rosterAt > now && s.limit <= maxCollected { // a longer page waits for those that share it
 		s.rosterAt = now + 2*ss.waits.callTakes(s) + ss.Pacer.Takes(len(m.Near)) // its members' words may settle the rest
 	}
 	e.twin, e.opens = m.Twin, false
