@@ -1,7 +1,7 @@
 # The journal
 
 Each page records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commit that a page names.
-[How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures.
+[How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures. [code-map](code-map.md) names today's packages and terms.
 The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise.
 
 ## Answering
@@ -94,7 +94,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
-| [results-0.3](results-0.3.md) | This release | Every late run, and the causes of the misses |
-| [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | The present core is compared with it |
+| [results-0.3](results-0.3.md) | 56ad384 (release 0.3.0) | Every late run, and the causes of the misses |
+| [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | Release 0.3.0 is compared with it |
 | [baseline](baseline.md) | 68a61b5 | Superseded |
 | [first-version](first-version.md) | f33c28b | Superseded, but for `make bench` |

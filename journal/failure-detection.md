@@ -27,6 +27,8 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 
 A gateway whose link or budget is slow says how long its echoes may take, and is given that long. It also states the most that any of its neighbors has said,
 up to 3 s. Its verdict waits two and a half times that after the first call, since that neighbor may be the only one to reach it.
+With twelve neighbors or fewer in a small fleet, any one may be [the only way](few-ways.md), so verdicts and tenure wait for the slowest, and others look for a silent candidate too.
+A suspect that is heard only through a relay gets over 5 s from all its neighbors, since the relay may be swamped.
 A suspect that is [fragile](link-rate.md#a-shared-channel), or whose observer is, gets 15 tries 300 ms apart, or 31 while a jam is known to be on. So does any suspect beside two jammed links.
 A gateway that [lags](short-of-cpu.md) is given longer. The first witness of a lone crash tells all the others of its suspicion, and later of its verdict. With several suspects it shares a round's budget among them,
 and anyone else tells up to four. A verdict also goes to each neighbor whose view still lists the dead. A witness that has missed three tries, and heard nothing for a fade, takes a verdict over. A presumption is told at once to the neighbors whose views list the suspect, since it lifts a veto.

@@ -60,7 +60,7 @@ It only lengthens a trial once, and is not passed on at second hand, so it canno
 
 With twelve neighbors or fewer, a verdict on field links takes about 0.2 s longer, and 1.5 s more when several die together. Beside a satellite link it takes up to 11 s. Larger fleets pay only where a suspect has a witness of 0.4 to 1 s, or was heard through another.
 
-## Other faults of the same review
+## Other faults that were mended
 
 | Fault | Cause | Change | Result |
 |---|---|---|---|

@@ -209,7 +209,7 @@ Up to 11011, other work kept the 32 cores full for about half of a run or more. 
 
 ### After the collapse was fixed
 
-These runs and reviews are by a second checker, who wrote neither the product nor `verify/`. At `d88e0ef`, other work kept the cores full for three quarters of each whole run, and every violation fell in such a spell.
+These runs and reviews are by a model that wrote neither the product nor `verify/`. At `d88e0ef`, other work kept the cores full for three quarters of each whole run, and every violation fell in such a spell.
 
 | Seed | Gateways | Violations |
 |---|---|---|
@@ -259,7 +259,7 @@ These five fresh seeds ran side by side, beside a rollout and the test suite, so
 The latest was 0.94 s past its deadline. The machine was loaded for 27 of the 37. The other ten, in 62005, were sent within 2.2 s of the start of the garbage, with cores to spare, and were not traced.
 The two seeds that failed at `bd5a72b` were not run again, so nothing here shows that their faults are gone. The eight quick fault scripts passed. So did `make rollout SEED=86745`.
 
-### The second checker's reviews
+### Further reviews
 
 | Change | Judgment |
 |---|---|

@@ -39,7 +39,7 @@ Most of the time went into faults that looked like tuning:
   `black-start` at 8,000 ran so slowly that we looked. On the first 80 s at 6,000, 1,778 requests gave up. Rationing the queries along the line, our first guess, left 1,527.
   With copies also asking no receipts downstream it was 12. Only that change is kept (902a628), and it was not measured alone at that size.
 - **A wrong answer.** When hand-overs first carried their age, a helper's stamp could be negative, wrap round, and be clamped to "now". `storm-weather` then listed a dead gateway in 3 of 4 runs.
-  A report that is dated in the future is now dropped. That build was never on main.
+  A report that is dated in the future is now dropped. That build was never released.
 - **The link estimator kept 30 of 450 wet gateways throttled,** and one such member stalls its feeder. Its guess of "slow uplink, fast downlink" fitted any weather and could not be refuted.
   That guess now fades while more arrives than it allows for. `weather-scan` went from 416 give-ups in three seeds to none.
 

@@ -21,9 +21,9 @@ A *leg* is one datagram across two links: both delays, a drawn jitter and the ti
 A route has 1.7 hops among 1,000 gateways and 2.45 among 60,000, and its relays have the fleet's median link. A query goes in two copies and a feeder's call in one, with a retry as soon as it is overdue.
 A way that loses over 5% gets enough copies for all to fail once in 400 times. A joiner also waits for any neighbor whose verdict is pending.
 
-These floors were checked against earlier estimates by hand, for field links at 60,000. The dead are asked for at the moment of death. Times are in seconds, with the floor for known addresses in brackets.
+These floors were checked against earlier estimates, for field links at 60,000. The dead are asked for at the moment of death. Times are in seconds, with the floor for known addresses in brackets.
 
-| | By hand | Now | Why they differ |
+| | Estimate | Now | Why they differ |
 |---|---|---|---|
 | Lookup p50 | 0.14 (0.09) | 0.14 (0.09) | |
 | Lookup p99 | 0.33 (0.23) | 0.19 (0.10) | The estimate allowed for the extra legs of a popular id. This floor does not, so it is too low for those |
@@ -45,7 +45,7 @@ Two first guesses were wrong, and showed it by lying above the measured wait. On
 A query or an answer is 100 bytes with its headers, any other datagram 85, and an entry of a view 7. d is a gateway's number of neighbors.
 The mean degree hardly changes with one gateway, so a death adds d/2 edges, and a join adds d and ends d/2. An edge takes three datagrams and both views.
 
-| For | Datagrams | At 1,000: datagrams; bytes | By hand |
+| For | Datagrams | At 1,000: datagrams; bytes | Estimate |
 |---|---|---|---|
 | A lookup | Its hops, and the answer | 2.7; 270 | The same |
 | A feeder | That, and two for each further member that runs | 60; 5,100 | 59; 5,100 |

@@ -11,9 +11,9 @@ Only the last was built. The others fell to arithmetic, for a feeder of 32 and d
 |---|---|
 | Poll a digest of the range | A return in 1 s needs a poll a second: 190 bytes/s before anybody has worked the digest out |
 | The watcher probes every member | 32 probes and replies in 2 s: 3,000 bytes/s |
-| A home for each range, with a tree of followers | One lease a watcher, and the best for crowds. But the home is a second detector, and needs an election, a handover and a merge after a heal. Ranges are arbitrary, so homes overlap. Its word is hearsay, so P1 and P8 would need new proofs |
-| Leases at a few members, whose neighbors cover the rest | Saves renewals, but a restart is proved only by the member, so each must be asked anyway |
-| A lease at every member and flank | Adjacent gateways probe each other every 2 s already, so two of them know of each change first. Renewing in turn, one hail in 4 s, is about 55 bytes/s. No gateway serves more than itself, so none needs replacing |
+| A home for each range, with a tree of followers | One subscription a watcher, and the best for crowds. But the home is a second detector, and needs an election, a handover and a merge after a heal. Ranges are arbitrary, so homes overlap. Its word is hearsay, so P1 and P8 would need new proofs |
+| Subscriptions at a few members, whose neighbors cover the rest | Saves renewals, but a restart is proved only by the member, so each must be asked anyway |
+| A subscription at every member and flank | Adjacent gateways probe each other every 2 s already, so two of them know of each change first. Renewing in turn, one question in 4 s, is about 55 bytes/s. No gateway serves more than itself, so none needs replacing |
 
 ## The rules
 
@@ -24,47 +24,49 @@ News only says where to look: `up` needs an answer, and `down` a goodbye or a se
 Every 2 s the watcher asks one member in turn, or every 4 s in its own feeder. That renews the subscriptions, and finds a range that has died whole.
 A popular gateway has its watchers pass updates on to one another. All watches of one gateway share their subscriptions.
 
-The sections up to "Rebuilt on tenure" use the first version's names: a *hail* is now a `Subscribe`, a *word* and *news* are an `Update`, and an *outlook* is its `Surroundings`.
+A *question* is the message `Subscribe`. *Answers* and *news* are both an `Update`, which carries its sender's `Surroundings`.
 
 ## News is a hint
 
 Trusting a neighbor's "it is dead" would save a lookup, about 0.2 s. It would also need sequence numbers against replay, and its own rules for a move, a return and
-an unproved link, all of which searches have. So the watcher keeps nothing of the news, and only hails or searches where that and its roster disagree.
+an unproved link, all of which searches have. So the watcher keeps nothing of the news, and only asks or searches where that and its list disagree.
 News then needs no acknowledgement, and anybody may pass it on.
 
-A member that a search leaves out stays up while it answers hails. Otherwise a joiner would flap, since it answers a second before it is acknowledged.
+A member that a search leaves out stays up while it answers questions. Otherwise a joiner would flap, since it answers a second before it is acknowledged.
 
 A watcher on the small side of a partition reports the others as down, marked `partitioned`. Staying stale instead would blind an islanded feeder
 for a day, and any small fleet that loses half its gateways.
 
 ## What went wrong on the way
 
-- **Dropping hails when the queue was full.** Silence set off retries, relays and lookups, which kept the queue full: 336 watchers of one feeder
-  had not all synced after 30 s. A lease now holds its hail until its turn.
-- **One word for each hail.** At 160 a second, 2,000 watchers should have taken 13 s. They took 46 s, and the feeder's ranges were refused meanwhile.
-  With words passed on in groups of 16, each under its own nonce, it is 4 s.
-- **A search's `crowded` flag as the sign of a popular range.** One wide range alone set it, and 336 askers did not. A word now says how many watch.
+- **Dropping questions when the queue was full.** Silence set off retries, relays and lookups, which kept the queue full: 336 watchers of one feeder
+  had not all synced after 30 s. A subscription now holds its question until its turn.
+- **One answer for each question.** At 160 a second, 2,000 watchers should have taken 13 s. They took 46 s, and the feeder's ranges were refused meanwhile.
+  With answers passed on in groups of 16, each under its own nonce, it is 4 s.
+- **A search's own crowding as the sign of a popular range.** One wide range alone set it, and 336 askers did not. An answer now says how long the watchers are to spread their questions.
 - **Retrying a failed search every second.** With gateways on 8 datagrams a second, 12 of the 13 breakages in 2,000 chaos runs had watchers, which kept
   those from ever catching up. The rest now doubles to 128 s, for the failed span alone.
-- **Taking a member's address from its datagram.** A scrambled gateway stated a wrong one, and the chaos search found it in 400 runs. A word repeats where its hail arrived.
+- **Taking a member's address from its datagram.** A scrambled gateway stated a wrong one, and the chaos search found it in 400 runs. An answer repeats where its question arrived.
 
 ## When silence means no change
 
-The chaos search found lists that stayed `synced` without a joiner, or past a restart: 4 in 3,000 runs with watchers. The three that were traced had two causes. A hail stayed open
-for 30 s or more, since its gateway was slow or blocked, and nothing made the list stale. Or no gateway at either end of a gap held a lease and knew the other, so nobody sent news.
+The chaos search found lists that stayed `synced` without a joiner, or past a restart: 4 in 3,000 runs with watchers. The three that were traced had two causes. A question stayed open
+for 30 s or more, since its gateway was slow or blocked, and nothing made the list stale. Or no gateway at either end of a gap held a subscription and knew the other, so nobody sent news.
 
-Searching each range again and again would bring back the cost of polling, and still miss restarts. So the watcher keeps one fact from each outlook, how far its sender sees,
-searches only a gap that neither end sees across, and goes stale on a hail that is 10 s old. That costs nothing when calm.
+Searching each range again and again would bring back the cost of polling, and still miss restarts. So the watcher keeps one fact from each update, how far its sender sees,
+searches only a gap that neither end sees across, and goes stale on a question that is 10 s old. That costs nothing when calm.
 
-Real processes then showed a third cause: the dead send no news of the dead beyond them. So the members beside a silent one are hailed, unless they have just sent news.
+Real processes then showed a third cause: the dead send no news of the dead beyond them. So the members beside a silent one are asked, unless they have just sent news.
 
-Hailing itself without the link was a mistake at first: a scrambled gateway then vouched for a wrong address of its own. Only renewals skip the link.
+Asking itself without the link was a mistake at first: a scrambled gateway then vouched for a wrong address of its own. Only renewals skip the link.
 
 ## Storm load
 
+These runs are of the first version. Its holding back has [since gone](#rebuilt-on-tenure).
+
 When a random third is cut off, every watcher has a dozen members to confirm, and storm p99 rose by 28%, at 1,000 and at 2,000. The first guess was the searches,
-and four ways to ease them gave nothing clear. Counting datagrams showed that news was the largest part, 16 a second from each gateway, and that it sets off the hails and searches.
-An outlook changes several times in a storm, and each change went to every watcher.
+and four ways to ease them gave nothing clear. Counting datagrams showed that news was the largest part, 16 a second from each gateway, and that it sets off the questions and searches.
+A gateway's surroundings change several times in a storm, and each change went to every watcher.
 
 | Change | Storm p99 at 2,000, against 3.0 s with no watchers | Cost |
 |---|---|---|
@@ -72,12 +74,12 @@ An outlook changes several times in a storm, and each change went to every watch
 | That, and fewer or joined searches | 3.5-3.7 s | |
 | Hold news after any alarm | 3.2 s | A lone crash showed 1 s later |
 | Hold news for 2.5 s once three neighbors are silent (4852a50) | 3.3-3.5 s | |
-| Hold news, hails and searches while three are silent, for up to 2.5 s (kept) | 3.4 s | A lone crash shows 0.2 s later, and one in a scattered storm 0.4 s |
+| Hold news, questions and searches while three are silent, for up to 2.5 s (chosen then) | 3.4 s | A lone crash shows 0.2 s later, and one in a scattered storm 0.4 s |
 
-Each is one or two runs, and runs differ by about 0.15 s. The last was kept for being one rule for both ends, with the shortest tail for crashes in `storm-scattered`: 5.4 s against 7.5 s.
+Each is one or two runs, and runs differ by about 0.15 s. The last was chosen for being one rule for both ends, with the shortest tail for crashes in `storm-scattered`: 5.4 s against 7.5 s.
 
 Watchers seemed to add refusals in `storm-front`. Over 16 seeds at 1,000, storm p99 was the same with them, and 35 requests were given up against 22. The one that was traced was for an absent id in the moving gap,
-which had a claim from one side only. Searching apart after a range has failed did help there: for a survivor amid the dead, crash p99 fell from 31-47 s to 13-18 s.
+which the core of that time could deny from one side only. Searching apart after a range has failed did help there: for a survivor amid the dead, crash p99 fell from 31-47 s to 13-18 s.
 
 ## Measured beside storms
 

@@ -1,0 +1,102 @@
+# A map of the code
+
+Unlike the other pages, this one describes the present code. [How it works](../docs/design.md) explains the design, and [core-layers](core-layers.md) why the core is divided so.
+
+## Packages
+
+A test holds imports to pointing downward in these lists.
+
+| Package | Job |
+|---|---|
+| `cmd/fernmoor`, `cmd/fernlab` | Flags and wiring |
+| `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
+| `internal/ways/...` | The agent, commands, audit, HTTP, DNS and status page |
+| root package, `client` | What other Go programs import |
+| `internal/runtime/...` | Socket, clock and disk around one core |
+| `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |
+| `internal/base/...` | Small utilities |
+
+Each package of the core owns its state and recovers from junk in it. It calls those above it only through an interface.
+
+| Package | Owns |
+|---|---|
+| `gateway` | The wiring, and the API that a driver calls |
+| `watch` | Watches, at both ends |
+| `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
+| `search` | The searches of origins, keepers, collectors, and neighbors that search for another |
+| `route` | Each query's next step |
+| `tenure` | The rule for not-found, and joins |
+| `roster` | The fleet's ids |
+| `reply` | Reports on their way to origins |
+| `known` | Neighbors and hints as one list |
+| `exchange` | The Sync message, which carries probes, echoes and views |
+| `contact` | Candidates and twins |
+| `detector` | Probes, suspicion and verdicts |
+| `overlay` | Neighbors, hints, and the rule as a pure function |
+| `peer` | One neighbor's health and timeout |
+| `pacer` | The budget, and estimates of the link |
+| `session` | Keys, datagrams, relays and the gateway's own address |
+| `base` | Time, sides, challenges, counters and warnings |
+| `safety` | Every wait that a denial rests on |
+| `wire`, `skipplus` | The format of datagrams; ids, bits and the SKIP+ walk |
+
+## A lookup
+
+[This text scenario](../internal/protocol/search/testdata/dead-lookup) looks up a gateway that has just died. Paths are under `internal/protocol`.
+
+| Step | Code |
+|---|---|
+| The origin starts a search, and sends a query | `search/search.go` `Lookup`, `search/ask.go` `askAbout`, `route/launch.go` `Launch` |
+| It climbs through kin. One that knows the address sends it there, and nothing comes back | `route/route.go` `seek`, `climb` |
+| The origin asks again, *in doubt*, so the query ends at a neighbor of the subject | `askAbout`, `route/route.go` `refer`, `end` |
+| That holds the subject, which is a veto. It keeps the query, and tries the subject | `tenure/tenure.go` `Judge`, `search/search.go` `adopt`, `search/keeper.go` `tellPending` |
+| Others try too. Views drop the subject, and the verdict comes | `detector/helpers.go` `call`, `tenure/events.go` `Removed` |
+| No veto is left, so the keeper denies it | `search/keeper.go` `keep`, `search/serve.go` `tell` |
+| The origin answers not-found | `search/report.go` `hearResult`, `search/serve.go` `answerOf` |
+
+## A range
+
+This feeder has [just lost four of its seven members](../internal/protocol/search/testdata/damaged-range).
+
+| Step | Code |
+|---|---|
+| The origin picks a few ids from its roster, and asks their kin for them | `search/range.go` `planRange` |
+| A survivor gives its word, the stretch around it that its tenure shows empty, and the others' addresses. Those are called | `route/speak.go` `speak`, `search/report.go` `hearWord`, `search/ask.go` `pursue` |
+| Nobody has tenure for all of the *hole* that is left, so other rosters are asked who could be in it | `search/range.go` `askAboutHoles`, `route/speak.go` `tellRoster`, `search/report.go` `hearRoster` |
+| Each of those is looked up, and denied as above | `askAbout` |
+| No gap is left, so the origin answers | `search/proof.go` `result` |
+
+Later, the survivors beside the hole have tenure for it, and their words are enough.
+
+## Terms
+
+Besides the terms that [How it works](../docs/design.md) sets in italics, the code and [the wire format](../docs/wire-format.md) use these.
+
+| Word | Meaning |
+|---|---|
+| Audit | The pass, about every 8 s, that derives again all state that can be derived |
+| Boot number | A random number for one run of a gateway, drawn again after a stall |
+| Bundle | One report for many origins, which one of them passes on |
+| Caller, passing | A stranger that sent a Sync; one that a hub has passed on unanswered |
+| Candidate | A pointer that is not a neighbor. Status calls it *temporary*, unless it is a seed or lost peer |
+| Challenge, cookie | The random number that is echoed; one that can be checked without being stored |
+| Courier | The part of `contact` that hands candidates off |
+| Cover | A stretch of a range in which only known ids can run |
+| Delegate | The collector or neighbor to which an origin has handed its search. `search` calls the neighbor's role `helper` |
+| Duty | What is owed to a candidate, from least to most: rumor, caller, passing, hearsay, held |
+| Edge | How far a neighbor has got in holding this gateway in turn |
+| Flank | The living gateway on one side of a hole |
+| Fragile | Jammed lately |
+| Hand-off, heir | Giving a held candidate to a neighbor; that neighbor |
+| Held | A candidate that may be the only link to its gateway |
+| Hint | One pointer in a neighbor's view. It is *shunned* for 4 s after failing to answer |
+| Hopeful | Said of a search that takes members to vouch again for the stretches that they last did |
+| Hub | A gateway with more callers or candidates than it can answer |
+| Knock | A slow try of a seed or lost peer |
+| Lavish | Said of a search that may send copies and ask for receipts |
+| Referral | A pointer that a stranger is told to try next |
+| Rumor, hearsay | A candidate from the view of a neighbor that is gone; one from a living view or a referral |
+| Shattered | Said of a gateway with a quarter of its neighbors silent |
+| Stable set | All of a gateway's neighbors |
+| Standing | The message that follows each Sync to a neighbor. It is not `tenure.Standing`, the result of judging an id |
+| Twin | Another running gateway with the same id |
