@@ -1,7 +1,7 @@
 # The journal
 
 Each page records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commit that a page names.
-[How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures. [code-map](code-map.md) names today's packages and terms.
+[How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures.
 The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise.
 
 ## Answering
@@ -47,6 +47,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [wire-security](wire-security.md) | Sealing datagrams | Stands |
 | [wire-4](wire-4.md) | A new wire version, not a grown one | Stands |
 | [core-layers](core-layers.md) | Layers that each own their state | Stands, though the answering layers that it names are gone |
+| [code-map](code-map.md) | No decision: today's packages and terms, with a lookup and a range traced through them | Kept up to date |
 
 ## The agent and its clients
 
