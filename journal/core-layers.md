@@ -54,7 +54,7 @@ All figures are simulated, with the heuristic and then without it. Unless marked
 | Easing all knocks on a hub's word | `rejoin-at-once`, 60,000, with the new lookups | 15.4; join p99 13.9 | 18.1; 16.0 | Kept. We first deleted it: it showed nothing in the first row, nor alone at 8,000 and 16,000 |
 | Sparing the hub | `start-in-star`, 8,000 | 13.7 | 24.4 | Kept |
 | Holding news back under a crowd | `storm`, 8,000, two seeds | 5.3, 4.8 | 5.7, 5.7 | Kept |
-| Trying an outage's candidates last | `slow-radio`, 8,000, four seeds | 22.6, 23.3, 18.6, 17.3 | 23.2, 22.7, 21.5, 21.8 | Kept, on weak evidence |
+| Trying an outage's candidates last | `slow-radio`, 8,000, four seeds | 22.6, 23.3, 18.6, 17.3 | 23.2, 22.7, 21.5, 21.8 | Kept on weak evidence, and removed once link rates were known (0d41024) |
 | Unpaced echoes | The same | The same | 19.2, 22.4, 18.7, 16.4 | Kept. It is for [starved machines](link-rate.md), which the simulator does not model |
 | Screening held candidates | `garbage`, 8,000 | 2.7 | 10.3, and P4 broken | Kept |
 

@@ -162,5 +162,5 @@ In an earlier run of that `weather-scan`, 330 gave up, and 94 with filter and ja
 An overload that begins with no change in the load, and never pauses, can pass for weather. Only a jam then ends it, once half the tries are lost.
 In the first 15 s of heavy weather, gateways under load still believe in under half their rate for 3 to 6% of the time.
 
-Trying the leads from inside an outage last is a trade-off. At 8,000 it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
-from 4.3 s to 5.2 s, so only a slow link does it. At 2,000 it still saves 1 to 2.5 s of 20 (seeds 1 and 2, no clients).
+Trying the leads from inside an outage last was a trade-off. At 8,000 it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
+from 4.3 s to 5.2 s, so only a slow link did it. With rates known it was removed (0d41024): three seeds at 8,000 took 17.4, 18.0 and 14.9 s without it, and 17.1, 14.9 and 15.7 s with it.

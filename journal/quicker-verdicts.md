@@ -31,6 +31,10 @@ Every rival below is in 7f60942, behind the switch that is named. Figures are si
 
 Each was found by one seed of the wide search, and the aimed ones saw neither. That search denies now and then on any build, so a count could not have told. Replaying each failure on both builds did.
 
+One mistake reached the main line. The second trial was made to depend on the sign of a block, which outlasts a trial, so a third followed. A gateway that died just after a fade then held its feeder for 22 s.
+One seed of `storm-random` gave up on 73 requests for that, and on none with 1068622. The two trials that are left still take 14 s.
+Beginning the long one again at each word would make them one. That took the seed's damaged p99 from 9.1 to 8.7 s, and hard cases were denied 79 times against 86, of 968. It had no time for the searches, and is not committed.
+
 ## No gain, or too little
 
 | Switch | Change | Result |
@@ -71,5 +75,22 @@ These are for the code at 1e95316, on fresh seeds. The build before it was count
 | Hard cases in small fleets, 1,280 replays | 0 | About 5 |
 | Hard cases in larger fleets, 438 | 25 | 63 in 876 |
 
-Builds on the way to it denied in 6.9 of 1,000 `lifelines` runs, over 11,000, against 6.1 before. That is within chance, but a rise of a fifth would be too.
-They also missed the limit on idle traffic, by up to a tenth, in three of about 130,000 runs. Two of those were replayed, and did not do so again.
+Builds on the way to it denied in 7.1 of 1,000 `lifelines` runs, over 11,000, against 6.1 before. That is within chance, but a rise of a fifth would be too.
+They also missed the limit on idle traffic, by up to a tenth, in three of about 140,000 runs. Two of those were replayed, and did not do so again. A fourth broken repair was not looked at.
+With 1068622 the same five searches denied 0, 2, 0, 0 and 14 times.
+
+## Result
+
+These include the changes of the same days to [link rates](link-rate.md) and searches. Both builds had the same seeds, from 31 on, which no change was tuned to. Times are in seconds.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| `mixed-storm` at 2,000, ten seeds: gave up | 619 | 427 (1e95316), 491 (1618cbd) |
+| Its runs with a damaged p99 of 10 s | 10 | 8, 9 |
+| Its join p99 | 14.7 to 23.7 | 13.9 to 26.2 (1618cbd) |
+| `storm-random` at 1,000, twelve seeds: gave up | 2,673 | 1,810 (1e95316), but more on four seeds |
+| `storm` at 2,000, four seeds: storm p99; damaged p99 | 2.48 to 2.63; 3.53 to 3.99 | 2.37 to 2.55; 3.38 to 3.57 (1068622) |
+| `storm` at 60,000, one seed: storm, damaged and join p99 | Not run | 2.63, 5.86 and 7.91. One living gateway was evicted, which was not traced (1618cbd) |
+| `partition` at 60,000, one seed: storm and damaged p99 | Not run | 3.35 and 5.28 (1618cbd) |
+
+So the guards' cost in give-ups is won back, and little more. The aim was a fifth of 0.3.0's, and half the bytes of a death and of a join. A death in `storm` costs a tenth less, and a join no less.
