@@ -5,16 +5,13 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 )
 
-// fewestCarriers share a train, so that none of their own links is what it measures. A joiner will soon have more, and waits for twice as many.
-const fewestCarriers = 4
+// fewestCarriers share a train, so that their own links are not what it measures. Half as many will do if some do not answer.
+const fewestCarriers = 7
 
 // MeasureLink sends a train of probes if the pacer wants one, and returns when it is next needed.
 func (e *Exchange) MeasureLink() base.Time {
-	gauge, count := e.pacer.Gauge(), len(e.table.Neighbors)
-	if !e.self.Joined {
-		count /= 2
-	}
-	if count < fewestCarriers && gauge.TrainDueAt() == base.Never || !gauge.BeginTrain() {
+	gauge := e.pacer.Gauge()
+	if len(e.table.Neighbors) < fewestCarriers && gauge.TrainDueAt() == base.Never || !gauge.BeginTrain() {
 		return gauge.TrainDueAt()
 	}
 	var ready []*overlay.Neighbor
@@ -24,7 +21,7 @@ func (e *Exchange) MeasureLink() base.Time {
 			ready = append(ready, n)
 		}
 	}
-	for i := 0; len(ready) >= fewestCarriers; i++ {
+	for i := 0; 2*len(ready) > fewestCarriers; i++ {
 		if n := ready[i%len(ready)]; !gauge.SendCar(&n.Lag, n.Address, e.contacts.NewSync(0)) {
 			break
 		}
