@@ -27,6 +27,8 @@ the last 32 sends holds for any. The window is 2% longer than a round, because a
 
 **Neither lane may fill the budget.** Repair stops at three quarters and lookups at seven eighths, so the other always finds room at once.
 
+**Unpaced echoes are not charged to the lookups.** On a slow link they were, and shut them out for up to 10 s.
+
 **Repair is paced.** A burst of 10,000 bytes sits 80 ms in a 1 Mbit/s link's queue, ahead of every lookup.
 
 ## What failed

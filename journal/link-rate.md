@@ -8,55 +8,73 @@ at all, an early `slow-radio` at 1,000 was never repaired: 34 living gateways ev
 The opposite mistake costs as much. Release 0.2.0 (8ef3dc8) took any one-way delay above an edge's baseline for a queue. In `weather-scan`, where no queue drops anything,
 its gateways spent a tenth of their time believing in under half their rate, and that is a quarter of those in the weather. One such member holds up every range of its feeder.
 
-## Options
+The filter of 0.3.0 mended that, but learned a rate only under load, and forgot it when idle. A minute into `slow-radio` at 1,000, 28% of the radios took themselves for fast, and the median believed 238 kbit/s of 128.
+Each restart began at 1 Mbit/s. It also took a full downlink for a slow uplink: a seed of 12,000 returners cut what it sent to a tenth, and was evicted.
 
-| Option | Why not, or why |
+Giving each gateway its true rate, as a bound, took `slow-radio` from 208 MB to 131, and from 175 links over 100% to none. So the estimate was worth replacing.
+
+## Trains
+
+A gateway sends up to 23 padded knocks at once, 8 kB in all, each to another neighbor (86bb861). The only queue that they share is its own uplink's.
+Each is 15% of the bytes ahead of it, which is the precision of a reading. The padding is trailing zeros, so 0.3.0 echoes them too, and the wire is unchanged.
+
+- **A shallow queue drops the tail.** What passed, over 200 ms, is the rate. Jitter cannot hide that. The tail counts only if the loss among the others would take it less than once in 100 times.
+- **A deep queue delays each by the bytes ahead.** A line is fitted to that, and three standard errors come off its slope. Weather moves all alike, and so has no slope.
+
+A fast link is measured once. A slow one is measured again until two trains confirm the rate, and then every 6 hours. On an idle link those can only raise it, since other traffic can only lower a reading. Any link is measured when it has held the gateway back, or has been in trouble under load, for 2 s.
+The rate is saved, and `link_kbit` replaces it.
+
+Packet pairs and CapProbe time two packets to one peer, which measures the narrower of two links, and 250 ms of jitter drowns it. BBR's delivery rate and LEDBAT's delay both need a flow that fills the link, and a gateway has none until the storm.
+
+| Option | Why not |
 |---|---|
-| A setting | A fleet mixes links, and a wrong setting is unsafe |
-| Timed trains of padding, or the spacing of arrivals | Not built. Padding is metered, and a policer or a radio that bundles frames shows no spacing |
+| Only a setting | A fleet mixes links, and a wrong setting is unsafe |
 | Loss alone (8451fd6) | A link is full for seconds before it drops. `slow-radio` took up to 57 s to repair, against 12.5 |
-| A filter over 14 rates and a table of seven weathers, fed by one-way tallies (8ef3dc8) | Finds a steady overload in about a second. But weather that is not in the table is a slow link, and pacing never refutes that |
-| Each guess learns its own weather | Immune to weather only if it learns fast, and then it takes a standing queue for weather too. Tried on the test link and never committed |
-| **Guesses predict each probe's delay; what none predicts is one shared weather** (2fc466c) | Needs only round trips, so the tallies went, and a Sync is two bytes shorter |
+| A filter over 14 rates and a table of seven weathers (8ef3dc8) | Weather that is not in the table is a slow link, and pacing never refutes that |
+| Guesses that predict each probe's delay, with one shared weather (2fc466c, in 0.3.0) | As above. It also paused a busy link for a sixth of the time, for contrast |
 
-`pacer/capacity.go` runs a queue for each of 12 rates over the bytes actually sent. A probe that leaves behind a burst should be late on a slow link, and one that leaves
-in a gap should not. Weather delays both. So the evidence is the contrast, and bursty traffic brings it for free. Steady traffic has none, so a busy slow link is left to drain after 1.2 s at its limit.
-Without that pause 71 checks on the test link failed, against 21: the standing queue crept into the weather, and the rate climbed away.
+At 500 gateways, every radio of `slow-radio` knew its rate before the storm: 123 kbit/s at the median and 162 at p99, for 128. On 64 kbit/s with 355 ms of delay it was 61 and 70. No fast link was slowed.
+A real node, shaped to 96 kbit/s, measured 103.
 
-| At 400 gateways, on the new answering layers | Old filter | New |
+These are requests given up, each change by itself, on early builds. One seed's figure can double between builds.
+
+| Change | Where | Before | After |
+|---|---|---|---|
+| Trains, and the saved rate | `narrow-scan` at 2,000, seeds 1 and 3 | 292 | 103 |
+| | `mixed-storm` at 2,000, seeds 1 and 3 | 494 | 195 |
+| | `slow-radio` at 2,000, seed 1 | 63 | 21 |
+| | `slow-survivors` at 2,000, two seeds | 129 | 115 |
+| | `links-random` at 1,000, four seeds | 6 | 7 |
+| Unpaced echoes no longer use up the lookups' part of the link | `mixed-storm` at 1,000, four seeds | 454 | 114 |
+| | `narrow-scan` at 1,000, eight seeds | 706 | 558 |
+| Only fragile neighbors speak for a jam, not all slow ones | `mixed-storm`, likewise | 241 | 114 |
+| | `narrow-scan`, likewise | 547 | 558 |
+| Trains under load as well as when idle | `narrow-scan`, likewise | 653 | 558 |
+| | `slow-radio` at 1,000, two seeds: repair, s | 11.1 | 13.1 |
+
+The last is a cost, and is paid so that a link that changes is followed. With no jam rule at all, `narrow-scan` evicted the living in two runs of four, so that stays.
+
+| What failed | Cause | Change |
 |---|---|---|
-| `weather-scan`: time spent believing in under half the rate | 10.6% | 1.1% |
-| The same run: requests given up; live p99 | 39; 3.3 s | 5; 1.4 s |
-| `slow-radio`: links found, over the run; storm p99; repair | 25%; 4.6 s; 6.7 s | 61%; 5.8 s; 8.2 s |
-| Checks that fail on the test link with 15 seeds in place of the five that the tests use | 1 | 4 to 7, over the last few changes |
+| A deep buffer passed for a fast link | Each neighbor's last round trip had met another queue, and the scatter hid the slope | A round trip that rises only slowly |
+| The tail of a train on a longer path counted as dropped | It came after the deadline | Each echo extends the wait |
+| A fleet of six slow gateways refused requests in 25 replays of 60, against 2 | With so few neighbors, a train measures their links too | Seven neighbors at least: 6 of 60 |
+| Junk in the rate lasted for hours on an idle link | Nothing measured it again | A check value |
+| `storm` at 2,000 repaired in 5.3 s, not 3.8 | The first train held echoes for 260 ms, and all neighbors took that for loss | Only lookups wait for a train |
+| Three settled fleets in 16,000 sent over 400 bytes a second | A train a minute is 100 of those. Slow gateways also disturbed each other's readings, and so began anew | Two confirmations, and no fall when idle. Their replays went from 54 failures in 72 to none |
 
-Those are single runs, and the constants were fitted on the test link and on `weather-scan` at 300. The new filter is slower to find a steady overload (2 to 6 s against 1 to 4),
-and slow radios pay for the pause and for rates that are named too low. With the filter switched off, `slow-radio` at 300 did as well as with it: at that size the queues seldom overflow.
-It is no smaller than the old one, which we had hoped for.
+A fault case then denied a gateway on one of its seeds, as it had on 86 of 19,500 before. A gateway that had restarted knocked on its old neighbor, and got echoes with a brief header, which it could not open.
+Those now have a full one, and 2,500 seeds denied nobody.
 
-## What failed
-
-| Symptom | Cause | Change |
-|---|---|---|
-| Most fast links in `mixed-links` were slowed after a cold start | The first echoes of a burst come from the nearest peers, so the later ones looked like a queue | An edge's first round trip only sets what is usual for it |
-| A fifth of the fast links in `narrow-scan` were slowed | Their slow peers' queues | A Sync says whether its sender is slowed, and a fast link ignores those: under 1% |
-| Gateways at the rim of the weather were slowed | Late echoes of a burst always arrive under more load than early ones | Predict from the load when the probe left |
-| A busy gateway whose paths grew by 0.6 to 3 s sank to 4 kB/s | Part of the step was left for a queue to explain | No guess explains more than 400 ms, and a step far beyond is all weather |
-| The weather's delay flew about under jitter | It jumped on any outlier | The jump grows with the fourth power of the surprise |
-| A shared uplink was never found | The free downlink kept refuting it | A kind of guess in which only the uplink queues |
-| Living gateways behind a block, or after a fade, were evicted | They took the lost tries for a slow link | Relayed echoes, those after six tries and those across a fade give no reading |
-| Repair alone never raised a rate | It is paced below the load that counted as a test | A lower threshold |
-
-These did nothing, or harm: swinging the pace by 40% for contrast; pausing a link that is merely lossy (a tenth of its throughput); ignoring the first readings after a change of weather;
-and forgetting a rate under light load, which took `narrow-scan` from 151 requests given up to 259.
+The searches on this change: `walls` 0 denials in 16,000. `lifelines` 8 in 1,000, against 11 in the first 919 of the same seeds without it. `links,pairs,watchers` no denial and 25 refusals in 4,000, against 1 and 32. Known hard cases 5 in 1,280.
 
 ## A shared channel
 
-There the others cause a gateway's loss, so loss hardly follows its own load and the filter finds no rate. A count of bytes by message showed the collapse.
+There the others cause a gateway's loss, so loss hardly follows its own load, and a train finds the whole channel's rate. A count of bytes by message showed the collapse.
 A calm gateway sends 0.35 kB/s, and its part of a channel is 2 to 5. After a storm it sent 6 to 8 for as long as we watched, and over half of that was
 retries, echoes, calls to helpers, relays, probes for readings and notices that its link was full. Each of those grows with loss.
 
-So a second, blunt rule stands beside the filter (`pacer/jam.go`). Every echo says which try got through. When too many are lost
+So a second, blunt rule stands beside the trains (`pacer/jam.go`). Every echo says which try got through. When too many are lost
 and the round trip is over 250 ms, the gateway cuts its *ceiling* to what it still receives, or by half, down to 1 kB/s.
 The ceiling rises by 12% at a time under load, but only doubles in two minutes without. A gateway that has one says that it is *fragile*, and
 [is judged with more care](failure-detection.md#the-rules).
@@ -83,8 +101,8 @@ with nothing else on it. Meanwhile those outside keep calling and asking: one su
 ### Weather against jams
 
 Weather at both ends loses a try in three, which is too near a jam's two in five. Seven of 400 gateways that took a ceiling in weather never left it, and cost `weather-scan` 340 requests.
-A higher threshold for all brought evictions back on shared channels. What tells the two apart is the company: a jam slows most of a gateway's neighbors too, and weather hardly any.
-So a cut needs one try lost in four among slowed neighbors, one in three while joining, and over half on a link that seems fast. Among fast neighbors the ceiling also rises without prompt echoes. That took the 340 to 12.
+A higher threshold for all brought evictions back on shared channels. What tells the two apart is the company: a jam takes in most of a gateway's neighbors too, and weather hardly any.
+So a further cut needs one try lost in four among fragile neighbors, one in three while joining, and over half on a link that seems fast. Among fast neighbors the ceiling also rises without prompt echoes. That took the 340 to 12.
 
 ### What fills a channel
 
@@ -103,6 +121,24 @@ A third of that was relayed. Loss makes a peer try a relay, the best relay is th
 Not handing ranges to a "better placed" neighbor, where either end is fragile, later took seeds 2, 3 and 5 from 498, 167 and 120 given up to 308, 63 and 86.
 Asking for collectors sooner, and fewer notices to spare, changed little.
 What is left is calls from outside to members that do not answer yet, at 100 kB/s, and the verdicts, which take over 10 s where links are fragile.
+
+### Sparing the downlink
+
+A count of each channel every 4 s showed that the ceilings work on the wrong direction. At the height of a storm the uplink was offered 65% of its rate, and the downlink 130 to 180%.
+Nearly half of that was repeated tries of members that were still being heard. Only the senders can relieve it.
+
+| At 500, seed 8 | Given up |
+|---|---|
+| Before | 4,501 |
+| A fragile neighbor that is still heard is tried every 1 s; 2 s; 4 s | 2,020; 1,404; 835 |
+| With 2 s, a narrow gateway also sends no word of popular ids | 542 |
+| Both, with 4 s, and only if the neighbor also states loss (8ed95d8) | 1,564 |
+
+The last condition keeps the gap from joiners on long paths, which also call themselves fragile. At 1,000 that change gave up fewer in each of ten seeds, 35,257 against 56,555, and repaired within the phase in 5 against 2.
+It is not merged: it came too late to be checked on all storms, and it delays the verdict on such a neighbor by up to 7.5 s. It is the first thing to try next.
+
+These gained nothing: the same gap for silent neighbors too (4,809), or only while they say that they are jammed (4,494); a ceiling of at least 2 kB/s; and charging lookups three times over in a jam.
+Deeper cuts made it worse. Ceilings for outsiders with fragile neighbors, and no trains or extra probes in a jam, each saved a quarter on three seeds at 1,000, which is within the noise. None of these was committed.
 
 ## A small budget
 
@@ -127,40 +163,31 @@ Rationing the queries that do need its word, to one in 3 s from each sender, cut
 Slower calls and later news to it gained nothing. At 8,000 (seed 2201) the fleet is exact after 59 s, where it never was.
 What is left is its own repair. It loses nearly all its neighbors, and tries hundreds of the dead to find the new ones, which fills its uplink for half a minute.
 
-## A link that slows under load
-
-The first late probes raised the weather's variance until no reading counted, and the standing queue then became the weather's mean.
-The first figure is for a drop to 128 kbit/s under 190 of load. The others are at 600 gateways, on two or three seeds.
-
-| Cap on the variance | Seeds of 40 that send over 1.2 times the link | `weather-scan` given up | `storm-weather` given up |
-|---|---|---|---|
-| None | 6 | 0 | 4 |
-| 0.3 on each reading's share | 0 | 4 | 17 |
-| 0.6 on each reading's share | 2 | 0 | 10 |
-| 0.3, while probes come late behind over 144 kbit/s | 1 | 0 | 6 |
-| 0.45, likewise (fbd38dd) | 1 | 0 | 6 |
-
-None is kept, so this fault stands. At 1,000 gateways the last one broke a promise in 7 of 24 runs of `weather-scan`, against 0 of 12 without it. Left out of lossy weather (c0ba554) it broke none of 26.
-We then removed it (902a628) as the suspect for repairs of 15 to 20 s in large storms. That was a wrong guess: they still occur without it, and one had occurred before it. The form in c0ba554 is worth restoring.
-
 ## Where it stands
 
-At 1,000 gateways, seed 101 unless stated, against 0.2.0 with its own client. The new figures include the new answering layers, which earn most of the gain.
+These builds also have the quicker verdicts and the merged crowds. The figures of 0.3.0 are from other runs, most of them on other seeds.
 
-| Scenario | Given up, then and now | Exact after, then and now |
-|---|---|---|
-| `weather-scan` | 7,099; 200 | |
-| `narrow-scan` | 2,027; 83 to 207 over three builds | 28 s; 17 to 19 s |
-| `slow-survivors` | 247; 53 | 36 s; 23 s |
-| `slow-radio` | 13; 12 to 26 | 13 s; 13 to 16 s |
-| `shared-channel`, seeds 101 and 102 | 18,011 and 4,175; 1,439 and 890 | Never, with 3 and 9 of the living evicted; 28 and 30 s, with none |
+| Scenario | Seeds | Given up | Living evicted | Repair | 0.3.0 |
+|---|---|---|---|---|---|
+| `slow-radio` at 60,000, on an earlier build | 77001 | 33,766 | 1, and nobody denied | 44 s | 258,015 given up, 185 evicted, never repaired |
+| `slow-radio` at 2,000 | 8801, 8802 | 21 | 0 | 12 and 13 s | |
+| `links-random` at 1,000 | 8801 to 8810 | 47 | 0 | | 495 given up |
+| `shared-channel` at 1,000 | 8801 to 8810 | 56,555 | 151 | Within the phase in 2 | 147,254 given up, 1,102 evicted |
 
-In an earlier run of that `weather-scan`, 330 gave up, and 94 with filter and jam both switched off. So the estimates still cost something there.
+`links-random` was not run at 60,000. Seed 9101 of `storm` at 60,000, which had evicted its seed, evicted nobody.
+
+**`shared-channel` is a miss, and has gone back.** On seeds 8801 to 8808, 35dcf1d, just before the trains and the quicker verdicts, repaired within the phase in 5, evicted 6 and gave up 35,921.
+Now it is 2, 116 and 37,708. We did not find which change did that. The old filter took most members of a channel for slow, which may have helped them. With 8ed95d8 it is 5, 42 and 24,947.
+
+Seed 110 of `storm-random` at 1,000 is in collapse on every build. With trains it gives up fewer (15,000 to 28,000, against 32,000 to 38,000), but evicts 4 to 35 of the living, against 1 or 2.
 
 ## Limits
 
-An overload that begins with no change in the load, and never pauses, can pass for weather. Only a jam then ends it, once half the tries are lost.
-In the first 15 s of heavy weather, gateways under load still believe in under half their rate for 3 to 6% of the time.
+- A train cannot fill a link over about 330 kbit/s, nor a policer that lets 8 kB pass. The jam rule or `link_kbit` has to cover those.
+- A queue is taken to hold 200 ms. A fast link with a far shorter one is underrated.
+- The downlink is taken to be as fast as the uplink.
+- A gateway with no saved rate sends at the full budget until it has seven neighbors. One that never has so many, as in a fleet of ten, is left to the jam rule.
+- 0.3.0 does not time how long it holds the echo of a knock, and may state up to half a second. Among such neighbors only a dropped tail is seen, not a deep queue. That was read in its code, and not run.
 
 Trying the leads from inside an outage last was a trade-off. At 8,000 it took `slow-radio`'s worst repair from 33.2 s to 16.8 s, and `storm`'s
 from 4.3 s to 5.2 s, so only a slow link did it. With rates known it was removed (0d41024): three seeds at 8,000 took 17.4, 18.0 and 14.9 s without it, and 17.1, 14.9 and 15.7 s with it.

@@ -39,3 +39,8 @@ speed than a calm core shows. It compares protocols. It does not tell how many a
 
 `starved` first had up to 30 gateways a machine and lost up to 97%. One seed then waited 1.67 s for a turn, which is beyond P8, so it now has up to 24 and 96.5%.
 Three seeds waited 1.07 s at most. At 300 gateways its first form denied nobody on two seeds: play it at 1,000.
+
+## Where it stands
+
+With [retries that allow for lag](crowds.md) and the quicker verdicts, `storm-crowded` at 1,000 repaired in each of seeds 8801 to 8810, in 16 s on average, and denied and evicted nobody. 1,495 requests gave up.
+Before those two changes it never repaired in four seeds of four, and up to 50,000 gave up in each. So no further rule for shedding clients was built.
