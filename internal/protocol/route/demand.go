@@ -67,6 +67,9 @@ func (r *Router) OnSpare(m *wire.Spare) {
 }
 
 func (r *Router) tellNeighbors(m *wire.Spare) {
+	if r.Pacer.Narrow() {
+		return // on a shared channel every id seems popular, and the notices would fill it
+	}
 	for _, n := range r.Table.Neighbors {
 		if n.ID != m.Subject && !n.Doubted() {
 			r.Pacer.Post(pacer.Chores, n.Address, m)
