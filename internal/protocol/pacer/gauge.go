@@ -79,7 +79,7 @@ func (g Gauge) BeginTrain() bool {
 	return true
 }
 
-// board holds the lookups until the link has drained. One that is paced has little in its queue. Repair waits only while nothing is known.
+// board holds the lookups until the link has drained. One that is paced has little in its queue. Repair goes on, since late echoes would pass for loss.
 func (g Gauge) board() {
 	c, now := g.capacity, g.self.Now
 	c.leavesAt = now + drainFor
@@ -88,8 +88,6 @@ func (g Gauge) board() {
 		c.leavesAt = now
 	case c.slow() && !g.troubled():
 		c.leavesAt = max(now, g.gate.drainedAt)
-	case c.measured == 0:
-		g.gate.idleAt = c.leavesAt + g.self.Round/10
 	}
 	g.gate.drainedAt = max(g.gate.drainedAt, c.leavesAt+promptLag)
 }
