@@ -65,7 +65,7 @@ The saved case `absent-id-past-the-end-of-the-line` went from 3 refusals in 500 
 ## Marks for slow gateways: better, but not merged
 
 A view does not say that a gateway is slow, so a radio is as likely a hop as any, and a crowd reaches a narrow gateway before anyone has spared it.
-With `marks`, each Sync carries two bits for each gateway of the view. Queries go around the slow, and only its neighbors call a narrow one.
+With `marks` (5ea13c6), each Sync carries two bits for each gateway of the view. Queries go around the slow, and only its neighbors call a narrow one.
 
 That leaves no link over 100% in `popular-on-narrow`. It takes 145 lines, for which the core has no room under its cap. Sending lookups of all slow gateways through keepers, not just of the narrow, cost 0.3 to 0.7 s of live p99 in `mixed-storm`.
 

@@ -1,6 +1,6 @@
 # Openers call a feeder's other members
 
-This won, but is not merged: it takes 113 lines, for which the core has no room under its cap. 69d228a has each part behind a switch.
+This won, but is not merged: it takes 113 lines, for which the core has no room under its cap. It is 0d5be9b, and 69d228a has each part behind a switch.
 
 ## The problem
 
