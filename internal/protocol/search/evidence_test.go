@@ -248,6 +248,24 @@ func TestALostPeerGetsALastCall(t *testing.T) {
 	}
 }
 
+func TestALastCallGoesThroughANeighborTooWhereWaysAreFew(t *testing.T) {
+	const origin, subject = 10, 50
+	for last, want := range map[skipplus.ID]bool{80: true, 6000: false} {
+		f, sought := fleetOf(t, repairtest.Span(10, last, 10)), false
+		f.lost = func(_, _ skipplus.ID, m wire.Message) bool {
+			seek, ok := m.(*wire.Seek)
+			sought = sought || ok && slices.Equal(seek.Pointers, repairtest.Peers(subject))
+			return false
+		}
+		f.crash(subject)
+		f.bury()
+		f.lookup(origin, subject)
+		if f.answer(origin, search.NotFound); sought != want {
+			t.Errorf("with ids up to %d, a neighbor was asked: %v", last, sought)
+		}
+	}
+}
+
 func TestAYoungTenureLeavesOpenAnIDThatTheRosterHasGainedSinceTheRangeBegan(t *testing.T) {
 	const newcomer = 405
 	a := listing(t, emptyRange, 100)
