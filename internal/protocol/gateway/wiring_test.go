@@ -182,7 +182,6 @@ func TestAGoodbyeOfAnotherRunDropsNobody(t *testing.T) {
 
 func TestANeighborThatSendsAndNeverEchoesIsKeptLongAndGetsNoVerdict(t *testing.T) {
 	w := newWired(t)
-	w.own.roster.OnEnlist(&wire.Enlist{IDs: repairtest.Span(1000, 1100, 1)}) // in a small fleet, it would be vetoed as one that is looked for
 	mute := w.running[wiredID/10]
 	w.running = slices.DeleteFunc(w.running, func(g *Gateway) bool { return g == mute })
 	began := w.now
@@ -196,6 +195,7 @@ func TestANeighborThatSendsAndNeverEchoesIsKeptLongAndGetsNoVerdict(t *testing.T
 	if kept := w.now - began; kept < safety.Patience || kept > time.Minute {
 		t.Errorf("it was kept for %v", kept)
 	}
+	w.own.detector.Strangers.Found(mute.config.Address) // being looked for is a veto too, and would hide this one
 	w.mustJudge("as it is let go", mute.self.ID, tenure.Vetoed)
 }
 
