@@ -104,9 +104,10 @@ func (t *Tenure) Link() safety.Link {
 // deafAt is when the silence of all neighbors is longer than an idle fleet explains.
 func (t *Tenure) deafAt() base.Time { return t.heardAt + t.Link().DeafAfter(base.AdjacentEvery) }
 
-// Holds reports whether there is any tenure of an age.
+// Holds reports whether there is any tenure of an age. A link that lets only the odd datagram through is not deaf, but puts every neighbor in doubt.
 func (t *Tenure) Holds(age Age) bool {
-	return t.Self.Joined && t.since+t.needs(age) <= t.Self.Now && t.Self.Now < t.deafAt() && len(t.Table.Neighbors) > 0
+	answers := func(n *overlay.Neighbor) bool { return !n.Doubted() }
+	return t.Self.Joined && t.since+t.needs(age) <= t.Self.Now && t.Self.Now < t.deafAt() && slices.ContainsFunc(t.Table.Neighbors, answers)
 }
 
 // inRange reports whether an id has been in range since a time. All who may have run in between count as ending the range.

@@ -61,3 +61,15 @@ func TestANewTenureWaitsForASlowGatewayThatMayBeTheOnlyWay(t *testing.T) {
 		t.Errorf("tenure took %v among 3, and %v among 1,000", took[3], took[1000])
 	}
 }
+
+func TestAGatewayThatHearsItsNeighborsButDoubtsThemAllDeniesNobody(t *testing.T) {
+	r := tenured(t, near, edge)
+	r.Table.PresumeDead(r.Neighbor(edge))
+	if r.pass(moment); r.tenure.Judge(inside, tenure.Recent) != tenure.Absent {
+		t.Error("one neighbor in doubt ended its tenure")
+	}
+	r.Table.PresumeDead(r.Neighbor(near))
+	if r.pass(moment); r.tenure.Judge(inside, tenure.Recent) != tenure.Outside {
+		t.Error("it has tenure, though no neighbor answers")
+	}
+}
