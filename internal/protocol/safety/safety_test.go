@@ -41,3 +41,11 @@ func TestWordThroughOneGatewayHasTimeForAFadeAndAWholeCall(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLateEchoDoesNotPutOffDeafness(t *testing.T) {
+	const probeEvery = 2 * time.Second
+	swollen := Link{RoundTrip: 90 * time.Millisecond, Echo: 1200 * time.Millisecond}
+	if after := swollen.DeafAfter(probeEvery); after > 4*time.Second {
+		t.Errorf("a quick link is deaf only after %v", after)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	Stall = Verdict
 	// deafEchoes of silence from all neighbors, past their probes, are more than chance explains.
 	deafEchoes = 4
+	// deafEcho caps each on a quick link, where one late echo swells the timeout until a joiner's whole wait fits in the silence.
+	deafEcho = 500 * time.Millisecond
 )
 
 // Repair is how long an id must have lain in range before its best kin may deny it.
@@ -29,7 +31,7 @@ func (l Link) Repair() time.Duration {
 
 // DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.
 func (l Link) DeafAfter(probeEvery time.Duration) time.Duration {
-	return probeEvery + deafEchoes*l.Echo
+	return probeEvery + deafEchoes*min(l.Echo, max(deafEcho, 2*l.RoundTrip))
 }
 
 // LastCall is how long a lost peer gets to answer from its last address, as after a heal.
