@@ -217,7 +217,9 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer, partitioned bool)
 			w.require(m)
 			w.doubt(m)
 		default:
-			w.remove(m, ReasonSilent, partitioned)
+			if w.remove(m, ReasonSilent, partitioned); s.lookup {
+				w.list(w.members.gap(m.ID)) // while it was a suspect, nobody looked for joiners beside it
+			}
 			defer w.doubtBeside(m.ID, m.doubtedAt) // once the rest are gone too
 		}
 	}
