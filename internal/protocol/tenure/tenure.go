@@ -60,8 +60,8 @@ type Parts struct {
 // Tenure is a gateway's right to deny.
 type Tenure struct {
 	Parts
-	// since is when this gateway found its place, or never while it looks for it. heardAt is when a neighbor last spoke.
-	since, heardAt base.Time
+	// since is when this gateway found its place, or never while it looks for it. heardAt is when a neighbor last spoke, and echo the wait for an echo then.
+	since, heardAt, echo base.Time
 	// former is in order of loss.
 	former []former
 	// stranger has just become a neighbor, though it lay within the tenure.
@@ -101,8 +101,10 @@ func (t *Tenure) Link() safety.Link {
 	return safety.Link{RoundTrip: t.Pacer.RoundTrip(), Echo: t.Pacer.Timeout(0), Slack: slack, Lag: t.Self.Lag, Detour: t.Detector.Ways().Detour()}
 }
 
-// deafAt is when the silence of all neighbors is longer than an idle fleet explains.
-func (t *Tenure) deafAt() base.Time { return t.heardAt + t.Link().DeafAfter(base.AdjacentEvery) }
+// deafAt is when the silence of all neighbors is longer than an idle fleet explains. The silence itself lengthens timeouts, which must not count.
+func (t *Tenure) deafAt() base.Time {
+	return t.heardAt + safety.Link{Echo: min(t.echo, t.Pacer.Timeout(0))}.DeafAfter(base.AdjacentEvery)
+}
 
 // Holds reports whether there is any tenure of an age. A link that lets only the odd datagram through is not deaf, but puts every neighbor in doubt.
 func (t *Tenure) Holds(age Age) bool {
