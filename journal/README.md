@@ -38,7 +38,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [repair-backlog](repair-backlog.md) | Taking turns when repair falls behind | Stands |
 | [failure-detection](failure-detection.md) | How silence becomes a verdict | Stands |
 | [quicker-verdicts](quicker-verdicts.md) | Verdicts on mixed links, and what they send | Stands |
-| [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands, with one kind of denial left |
+| [few-ways](few-ways.md) | Verdicts and tenure when one slow gateway is the only way | Stands. It lists the kinds of denial that are left |
 | [relays](relays.md) | Neighbors that cannot reach each other | Stands |
 | [short-of-cpu](short-of-cpu.md) | Measuring lag, and allowing for it | Stands |
 | [budget](budget.md) | One gate over a sliding round | Stands |
@@ -95,6 +95,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
+| [results-0.4](results-0.4.md) | 40ca2bb (release 0.4.0) | The last runs, and the causes of the misses |
 | [results-0.3](results-0.3.md) | 56ad384 (release 0.3.0) | Every late run, and the causes of the misses |
 | [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | Release 0.3.0 is compared with it |
 | [baseline](baseline.md) | 68a61b5 | Superseded |

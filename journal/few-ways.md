@@ -74,3 +74,53 @@ The other option for the first was to ignore a sick neighbor's view. We reasoned
 
 All waits that a denial rests on are in `internal/protocol/safety`, each with its derivation and a test of it. Before, one constant of 2 s was the least silence of a verdict, a veto's length and two dozen retry gaps.
 The move changed no value, and two chaos runs gave the same story before and after.
+
+## What the wide search added
+
+Once `walls` was clean, the wide search with merges, heals and cold starts still denied. Each row was traced from a failing run, and measured on its replays with other luck.
+
+| Cause | Change | Result |
+|---|---|---|
+| A joiner's seed, or a pointer that it held, was behind a block, and one helper was asked once | All helpers try it | The traced runs no longer deny |
+| All of a gateway's neighbors fell silent. It could not tell that from its own outage, while others gained tenure for its id | It tells the gateways that views name that it runs | The same |
+| After a merge, lost peers were within reach of the new neighbors, who were never asked | New neighbors try the lost peers | The same |
+| A relayed datagram did not count as word of its sender's life | It does | The same |
+| A gateway behind a block evicted the many that it no longer heard | If only one or two still answer, it waits a second fade | Evictions of the living in 2 of 16 runs, then 0 of 32 |
+| That one call to a lost peer was lost, and the block stayed | A keeper's last call goes through a neighbor too | 27 of 800 replays denied, then 13 |
+| A gateway that had once said that it lags was denied very late when it died | If it alone has said so, the verdict waits for one more turn only | 15.3 and 15.6 s, then 8.3 and 9.3 s |
+
+The last row has a price. With all cores starved, five runs each denied nobody with it or without it, but evicted 3, 1, 0, 0 and 0 of the living with it, and none without.
+
+The first five were not measured each by itself on fresh seeds. [The results](results-0.4.md) have their sum.
+
+## A link that goes dark, and a watch beside a suspect
+
+A model that had not written the code judged eight denials of the last wide searches. Three were beyond any protocol: the only gateway that knew two fleets was blocked from every address that it knew, and without it the others' logs were the same.
+Three were plain bugs, and are mended. Each figure is how many of 120 replays denied.
+
+In seeds 29009413 and 28034338 a gateway's link was dark for 5 to 6 s, while another joined in its range. It came back with its old tenure, and denied the joiner.
+One late echo had swollen its timeout from 0.13 to 1.1 s, and deafness is four timeouts. The first of them needs only field links.
+
+| Change | 29009413 | 28034338 | Kept |
+|---|---|---|---|
+| None | 36 | 10 | |
+| No tenure while every neighbor is in doubt | 4 | 8 | Yes |
+| and use the timeout that stood when a neighbor last spoke (2d4cbab) | 0 | 8 | No: it had swollen before |
+| and instead cap the timeout at 0.5 s, or at two round trips if that is more | 0 | 0 | Yes |
+
+The model tried a plain cap alone, which gave 0 of 60 on both. We kept the first change too, since it covers a link that lets the odd datagram through.
+
+In seed 29092789 a watch had a suspect for 87 s, and took it to cover the gap beside it, where another joined. It then said `synced` without the joiner.
+It now searches the gap when a lookup removes a member: 14, then 0. Doing so only after a doubt of 10 s gained nothing, since a doubt begins anew with each search.
+
+The new field of 2d4cbab changed which junk `TestWatchesRecoverFromJunkEverywhere` plants, and with that junk a watch took 48 s to be true again, where the test allows 45. It said meanwhile that it was not synced. That is not traced.
+
+## What is left
+
+| Kind | Seeds | What might mend it |
+|---|---|---|
+| A blocked gateway with one slow way, in a fleet too large for the long waits | 12 of 2,000 in `lifelines` | The attempts above. Long waits for all would put seconds on every storm |
+| The only tie of two fleets hears nobody, but is heard | 28053165 | Its knocks could name its seeds. Handing that address over by hand took 20 of 20 to 0 |
+| In a fleet of three, lookups fill the only relay's 64 kbit/s, and the handshake starves | 29094455 | Any fresh datagram could veto its sender's denial. Not tried |
+| A roster that lags after junk and a merge | 28085080 | Not tried |
+| Two fleets whose only tie is blocked from all it knows | 29080009, 29026065, 29097895 | Nothing. The checker still counts them |

@@ -135,7 +135,7 @@ Nearly half of that was repeated tries of members that were still being heard. O
 | Both, with 4 s, and only if the neighbor also states loss (8ed95d8) | 1,564 |
 
 The last condition keeps the gap from joiners on long paths, which also call themselves fragile. At 1,000 that change gave up fewer in each of ten seeds, 35,257 against 56,555, and repaired within the phase in 5 against 2.
-It is not merged: it came too late to be checked on all storms, and it delays the verdict on such a neighbor by up to 7.5 s. It is the first thing to try next.
+It is merged as 9127296. Its price is that the verdict on such a neighbor comes up to 7.5 s later. `storm` at 60,000 is the same with it, to the last digit.
 
 These gained nothing: the same gap for silent neighbors too (4,809), or only while they say that they are jammed (4,494); a ceiling of at least 2 kB/s; and charging lookups three times over in a jam.
 Deeper cuts made it worse. Ceilings for outsiders with fragile neighbors, and no trains or extra probes in a jam, each saved a quarter on three seeds at 1,000, which is within the noise. None of these was committed.
@@ -178,6 +178,7 @@ These builds also have the quicker verdicts and the merged crowds. The figures o
 
 **`shared-channel` is a miss, and has gone back.** On seeds 8801 to 8808, 35dcf1d, just before the trains and the quicker verdicts, repaired within the phase in 5, evicted 6 and gave up 35,921.
 Now it is 2, 116 and 37,708. We did not find which change did that. The old filter took most members of a channel for slow, which may have helped them. With 8ed95d8 it is 5, 42 and 24,947.
+Most of the rise came with the quicker verdicts or after them: 22279e9 evicted 47, and 1e95316 evicted 103. The final build evicts 40 and gives up 26,532, against 43 and 48,371 for 0.3.0 in its own lab, far fewer than the table has for it. We did not find out why the two differ, and quote the smaller.
 
 Seed 110 of `storm-random` at 1,000 is in collapse on every build. With trains it gives up fewer (15,000 to 28,000, against 32,000 to 38,000), but evicts 4 to 35 of the living, against 1 or 2.
 
