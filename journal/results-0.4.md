@@ -65,7 +65,7 @@ Models that had written none of the code ran `verify` at 1,000. Neither whole ru
 | 40ca2bb | 27701 | 339, all on mixed links: 164 late answers, 140 refusals (136 of one feeder), 22 of watches, and 13 answers still marked `partitioned` |
 
 We ran other tests on the same machine during that phase of the second run, which was a mistake: the check could not judge the timing of 133. That does not explain the rest, which is not traced.
-`verify --seed 27701 --only 'mixed links'` repeats it on a quiet machine: no late answer, but 448 refusals, beginning with the same feeder, and 7 faults of watches.
+`verify --seed 27701 --only 'mixed links'` repeats it on a quiet machine: no late answer, but 448 refusals, beginning with the same feeder, and 7 faults of watches. 22f9c32 has 492 there, so the last three fixes are not the cause.
 Simulated `mixed-storm` at 1,000 gives the same figures on both builds, in six seeds. Mixed links took 45 and 55 s to become exact, and are the first thing to look into.
 
 Seven cold starts on each build, two of them on 16 cores, denied nobody. Some had late answers.
