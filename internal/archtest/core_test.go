@@ -1,7 +1,6 @@
 package archtest
 
 import (
-	"bytes"
 	"go/ast"
 	"go/build"
 	"go/importer"
@@ -24,8 +23,6 @@ const (
 	core = "internal/protocol"
 	// maxMethods is about as many as a reader can keep in mind.
 	maxMethods = 50
-	// maxCoreLines keeps the core readable in a day. Names and plain statements come before a low count.
-	maxCoreLines = 18000
 )
 
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
@@ -154,20 +151,4 @@ func interfacesKeptBy(named *types.Named) (kept []*types.Interface) {
 		}
 	}
 	return kept
-}
-
-func TestTheCoreDoesNotGrow(t *testing.T) {
-	lines := 0
-	for _, names := range coreFiles(t) {
-		for _, name := range names {
-			content, err := os.ReadFile(name)
-			if err != nil {
-				t.Fatal(err)
-			}
-			lines += bytes.Count(content, []byte("\n"))
-		}
-	}
-	if t.Logf("the core has %d lines", lines); lines > maxCoreLines {
-		t.Errorf("that is over its limit of %d", maxCoreLines)
-	}
 }

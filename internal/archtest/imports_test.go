@@ -45,7 +45,7 @@ var layers = [][]string{
 	{"internal/protocol/base"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/skipplus", "internal/protocol/safety"},
-	{"internal/base/agenda", "internal/base/build", "internal/base/deadline", "internal/base/invalid", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/textfile"},
+	{"internal/base/agenda", "internal/base/build", "internal/base/deadline", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/textfile"},
 }
 
 func under(path string, folders ...string) bool {
@@ -106,7 +106,7 @@ func TestForbiddenDependencies(t *testing.T) {
 		forbidden      func(path string) bool
 	}{
 		{"the gateway's program links no lab or test code", "cmd/fernmoor", func(path string) bool {
-			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "testing")
+			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "internal/base/knownbug", "testing")
 		}},
 		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)
