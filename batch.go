@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -58,16 +60,18 @@ func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error]
 		began, status := time.Now(), g.node().Status()
 		plan := batch.New(b.IDs, 0, status)
 		// The node answers under its mutex, so there is room for all that can be under way.
-		replies := make(chan reply, min(len(b.IDs), batch.MaxInFlight))
+		flying := flight{g, make(chan reply, min(len(b.IDs), batch.MaxInFlight)), map[ID]uint64{}}
+		defer flying.cancel()
 		rounds := time.NewTicker(status.Round)
 		defer rounds.Stop()
-		g.startAll(plan.Round(0, status), cmp.Or(b.Timeout, timeoutOf(ctx)), replies)
+		flying.start(plan.Round(0, status), cmp.Or(b.Timeout, timeoutOf(ctx)))
 		for !plan.Done() {
 			select {
 			case <-rounds.C:
-				g.startAll(plan.Round(time.Since(began), g.node().Status()), cmp.Or(b.Timeout, timeoutOf(ctx)), replies)
-			case r := <-replies:
-				for _, result := range plan.Answer(r.request, *r.answer) {
+				flying.start(plan.Round(time.Since(began), g.node().Status()), cmp.Or(b.Timeout, timeoutOf(ctx)))
+			case r := <-flying.replies:
+				delete(flying.tags, r.request.ID)
+				for result := range plan.Answer(r.request, *r.answer) {
 					if !yield(resultOf(result, b.Profiles), nil) {
 						return
 					}
@@ -85,10 +89,23 @@ type reply struct {
 	answer  *search.Answer
 }
 
-func (g *Gateway) startAll(requests []batch.Request, timeout time.Duration, replies chan<- reply) {
+// flight is the lookups that a batch has under way.
+type flight struct {
+	gateway *Gateway
+	replies chan reply
+	tags    map[ID]uint64
+}
+
+func (f flight) start(requests []batch.Request, timeout time.Duration) {
 	for _, request := range requests {
-		done := func(answer search.Answer) { replies <- reply{request, &answer} }
-		g.node().Lookup(search.LookupRequest{ID: request.ID, Timeout: timeout}, done)
+		done := func(answer search.Answer) { f.replies <- reply{request, &answer} }
+		f.tags[request.ID] = f.gateway.node().Lookup(search.LookupRequest{ID: request.ID, Timeout: timeout}, done)
+	}
+}
+
+func (f flight) cancel() {
+	if len(f.tags) > 0 {
+		f.gateway.node().Cancel(slices.Collect(maps.Values(f.tags))...)
 	}
 }
 

@@ -33,8 +33,8 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	if err != nil && !errors.Is(err, ErrConflict) {
 		return Condition{Caveats: found.Caveats}, err
 	}
-	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
-		g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
+	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+		return g.node().Inquire(gateway.InquiryRequest{Gateway: wire.Pointer(found.Gateway.Peer), Timeout: timeout}, done)
 	})
 	if err != nil {
 		return Condition{}, err

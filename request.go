@@ -105,8 +105,8 @@ func (g *Gateway) Lookup(ctx context.Context, id ID) (Found, error) { return g.l
 func (g *Gateway) Trace(ctx context.Context, id ID) (Found, error) { return g.lookup(ctx, id, true) }
 
 func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) {
-	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
-		g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
+	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+		return g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
 	})
 	found := foundOf(answer)
 	return found, cmp.Or(err, found.Contested())
@@ -144,8 +144,8 @@ func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
 	case limit == 0:
 		limit = DefaultLimit
 	}
-	answer, err := await(ctx, func(timeout time.Duration, done func(search.Answer)) {
-		g.node().Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
+	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
+		return g.node().Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
@@ -162,14 +162,15 @@ func checkRange(r Range) error {
 }
 
 // await starts a request, waits for its answer, and turns the outcome into an error.
-func await(ctx context.Context, start func(time.Duration, func(search.Answer))) (search.Answer, error) {
+func (g *Gateway) await(ctx context.Context, start func(time.Duration, func(search.Answer)) (tag uint64)) (search.Answer, error) {
 	answer := search.Answer{Outcome: search.Retry, Reason: search.ReasonTimeout}
 	if ctx.Err() == nil {
 		answers := make(chan search.Answer, 1)
-		start(timeoutOf(ctx), func(a search.Answer) { answers <- a })
+		tag := start(timeoutOf(ctx), func(a search.Answer) { answers <- a })
 		select {
 		case answer = <-answers:
 		case <-deadline.Canceled(ctx): // The core answers in time.
+			g.node().Cancel(tag)
 		}
 	}
 	if answer.Outcome == search.Retry && errors.Is(ctx.Err(), context.Canceled) {

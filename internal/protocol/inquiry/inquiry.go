@@ -124,6 +124,11 @@ func (q *Inquiries) Advance() base.Time {
 // EndAll ends every inquiry unanswered.
 func (q *Inquiries) EndAll() { q.end(func(inquiry) bool { return true }, nil) }
 
+// Cancel forgets the inquiries with the chosen tags.
+func (q *Inquiries) Cancel(chosen func(tag uint64) bool) {
+	q.open = slices.DeleteFunc(q.open, func(i inquiry) bool { return chosen(i.tag) })
+}
+
 func (q *Inquiries) end(chosen func(inquiry) bool, condition *wire.Condition) {
 	q.open = slices.DeleteFunc(q.open, func(i inquiry) bool {
 		if !chosen(i) {

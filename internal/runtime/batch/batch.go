@@ -5,6 +5,7 @@ package batch
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -69,7 +70,7 @@ func (b *Batch) Round(now base.Time, status gateway.Status) (requests []Request)
 }
 
 // Answer takes the answer to a request, and returns the results that it settles.
-func (b *Batch) Answer(request Request, answer search.Answer) []Result {
+func (b *Batch) Answer(request Request, answer search.Answer) iter.Seq[Result] {
 	b.flying--
 	b.pace.ended(answer)
 	if answer.Reason != search.ReasonBusy {
@@ -79,10 +80,10 @@ func (b *Batch) Answer(request Request, answer search.Answer) []Result {
 	case answer.Outcome == search.Retry && b.hopeless(answer.Reason):
 		return b.abandon(request, answer.Reason)
 	case answer.Outcome != search.Retry || request.tries >= maxTries:
-		return []Result{{request.ID, answer}}
+		return slices.Values([]Result{{request.ID, answer}})
 	}
 	b.waiting = append(b.waiting, request)
-	return nil
+	return slices.Values([]Result{})
 }
 
 // hopeless reports whether a refusal is about the asking gateway, so that every other id would fare the same.
@@ -91,10 +92,15 @@ func (b *Batch) hopeless(reason search.Reason) bool {
 		reason == search.ReasonBusy && b.pace.busyRounds >= maxBusyRounds
 }
 
-func (b *Batch) abandon(last Request, reason search.Reason) (results []Result) {
-	for _, request := range append(b.waiting, last) {
-		results = append(results, Result{request.ID, search.Answer{Reason: reason}})
-	}
+// abandon makes each result only when it is read: those of a full batch would take 16 MiB.
+func (b *Batch) abandon(last Request, reason search.Reason) iter.Seq[Result] {
+	requests := append(b.waiting, last)
 	b.waiting = nil
-	return results
+	return func(yield func(Result) bool) {
+		for _, request := range requests {
+			if !yield(Result{request.ID, search.Answer{Reason: reason}}) {
+				return
+			}
+		}
+	}
 }

@@ -92,7 +92,7 @@ func (f fleet) ask(origin *sim.Node, ids []skipplus.ID) (o outcome) {
 				if call.Answer.Reason == search.ReasonBusy {
 					o.refused++
 				}
-				for _, result := range b.Answer(request, call.Answer) {
+				for result := range b.Answer(request, call.Answer) {
 					f.judge(result, open, &o)
 				}
 			}})
@@ -171,7 +171,7 @@ func TestBatchEndsWhenItsGatewayCannotAsk(t *testing.T) {
 		b := batch.New(ids, 0, status)
 		for range 200 {
 			for _, request := range b.Round(0, status) {
-				results = append(results, b.Answer(request, search.Answer{Reason: reason})...)
+				results = slices.AppendSeq(results, b.Answer(request, search.Answer{Reason: reason}))
 			}
 		}
 		other := func(r batch.Result) bool { return r.Outcome != search.Retry || r.Reason != reason }

@@ -18,19 +18,23 @@ const maxCommissions = 4
 type inTurn struct {
 	*Node
 	answers chan func()
+	// tags are those of all its requests.
+	tags []uint64
 }
 
-func (n *Node) inTurn() inTurn { return inTurn{n, make(chan func(), gateway.MaxInquiries)} }
-
-func (t inTurn) Range(request search.RangeRequest, done func(search.Answer)) {
-	t.Node.Range(request, t.later(done))
+func (n *Node) inTurn() *inTurn {
+	return &inTurn{Node: n, answers: make(chan func(), gateway.MaxInquiries)}
 }
 
-func (t inTurn) Inquire(request gateway.InquiryRequest, done func(search.Answer)) {
-	t.Node.Inquire(request, t.later(done))
+func (t *inTurn) Range(request search.RangeRequest, done func(search.Answer)) {
+	t.tags = append(t.tags, t.Node.Range(request, t.later(done)))
 }
 
-func (t inTurn) later(done func(search.Answer)) func(search.Answer) {
+func (t *inTurn) Inquire(request gateway.InquiryRequest, done func(search.Answer)) {
+	t.tags = append(t.tags, t.Node.Inquire(request, t.later(done)))
+}
+
+func (t *inTurn) later(done func(search.Answer)) func(search.Answer) {
 	return func(answer search.Answer) { t.answers <- func() { done(answer) } }
 }
 
@@ -49,6 +53,7 @@ func (n *Node) Survey(ctx context.Context, ids skipplus.Range, progress func(ans
 		case <-ctx.Done():
 		}
 	}
+	n.Cancel(core.tags...)
 	survey.End()
 	return survey.Tally
 }

@@ -30,14 +30,33 @@ func (w *waitingRoom) admit(c client) (tag uint64) {
 }
 
 func (w *waitingRoom) answer(answer search.Answer) {
-	c, ok := w.clients[answer.Tag]
-	if !ok {
-		return
+	if c, ok := w.take(answer.Tag); ok {
+		c.done(answer)
 	}
-	if delete(w.clients, answer.Tag); len(w.clients) == 0 {
+}
+
+func (w *waitingRoom) take(tag uint64) (c client, ok bool) {
+	c, ok = w.clients[tag]
+	if delete(w.clients, tag); len(w.clients) == 0 {
 		w.deadline = agenda.Never
 	}
-	c.done(answer)
+	return c, ok
+}
+
+// Cancel ends requests that nobody waits for any more, and frees what the core holds for them.
+// Their callbacks are not called after it returns. A request that has ended is passed over.
+func (n *Node) Cancel(tags ...uint64) {
+	n.call(func() {
+		canceled := map[uint64]bool{}
+		for _, tag := range tags {
+			if _, ok := n.waiting.take(tag); ok {
+				canceled[tag] = true
+			}
+		}
+		if len(canceled) > 0 {
+			n.core.Cancel(n.now, func(tag uint64) bool { return canceled[tag] })
+		}
+	})
 }
 
 // passDeadline moves on to the first deadline after now.

@@ -1,0 +1,10 @@
+package gateway
+
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
+// Cancel ends the lookups, ranges and inquiries with the chosen tags, with no answer, and frees what they hold.
+func (g *Gateway) Cancel(now base.Time, chosen func(tag uint64) bool) {
+	g.setClock(now)
+	g.searches.Cancel(chosen)
+	g.inquiries.Cancel(chosen)
+}

@@ -1,0 +1,26 @@
+package search
+
+import (
+	"container/heap"
+	"slices"
+)
+
+// Cancel ends the requests with the chosen tags, with no answer, and the searches that nobody else waits for.
+func (ss *Searches) Cancel(chosen func(tag uint64) bool) {
+	var unwanted []*search
+	for _, s := range ss.table.byTime {
+		if s.role != origin {
+			continue
+		}
+		waiting := len(s.waiters)
+		if s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return chosen(w.tag) }); len(s.waiters) == 0 {
+			unwanted = append(unwanted, s)
+		}
+		if s.shared {
+			ss.table.riders -= max(waiting, 1) - max(len(s.waiters), 1)
+		}
+	}
+	for _, s := range unwanted {
+		heap.Remove(&ss.table, s.index)
+	}
+}
