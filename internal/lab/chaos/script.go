@@ -110,7 +110,7 @@ func (s *Script) runFields() []field {
 }
 
 func linkFields(name field, l *scenario.Link) []field {
-	return []field{name, {"delay", &l.Delay}, {"jitter", &l.Jitter}, {"loss", &l.Loss}, {"kbit", &l.KbitPerSecond}, {"mtu", &l.MTU}}
+	return []field{name, {"delay", &l.Delay}, {"jitter", &l.Jitter}, {"loss", &l.Loss}, {"kbit", &l.KbitPerSecond}, {"queue", &l.Queue}, {"mtu", &l.MTU}}
 }
 
 func gatewayFields(name *string, g *scenario.Gateway) []field {
@@ -160,6 +160,13 @@ func faultFields(f *scenario.Fault) []field {
 	default:
 		return nil
 	}
+}
+
+// WithAttempt returns the script with a limit on each of the client's attempts, or with none if that is zero.
+func (s *Script) WithAttempt(longest time.Duration) *Script {
+	limited := *s
+	limited.attempt = longest
+	return &limited
 }
 
 // String returns the text that [Parse] reads.

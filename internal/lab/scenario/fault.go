@@ -82,7 +82,7 @@ type Fault struct {
 	Clock Clock
 	// A block drops what Group sends to the group To.
 	Group, To string
-	// Extra is what a degrade adds to the links of Group. Its rate is unused.
+	// Extra is what a degrade adds to the links of Group. Its rate and MTU count if they are lower, and its queue if it is deeper.
 	Extra Link
 	// Share is what a steal takes of the time of the machines of Group.
 	Share float64 `json:",omitzero"`

@@ -31,6 +31,7 @@ type linkJSON struct {
 	JitterMS float64 `json:"jitter_ms,omitempty"`
 	Loss     float64 `json:"loss,omitempty"`
 	KbitS    float64 `json:"kbit_s,omitempty"`
+	QueueMS  float64 `json:"queue_ms,omitempty"`
 	Shared   bool    `json:"shared,omitempty"`
 	MTU      float64 `json:"mtu,omitempty"`
 }
@@ -84,6 +85,7 @@ func (f *fields) link(prefix string, link linkJSON) Link {
 		Jitter:        f.millis(prefix+"jitter_ms", link.JitterMS),
 		Loss:          f.upTo(prefix+"loss", link.Loss, 1),
 		KbitPerSecond: f.upTo(prefix+"kbit_s", link.KbitS, math.MaxInt32),
+		Queue:         f.millis(prefix+"queue_ms", link.QueueMS),
 		Shared:        link.Shared,
 		MTU:           f.whole(prefix+"mtu", link.MTU, math.MaxUint16),
 	}
@@ -159,5 +161,5 @@ func (s *Scenario) writeManifest(path string) error {
 }
 
 func (l Link) toJSON() linkJSON {
-	return linkJSON{DelayMS: Millis(l.Delay), JitterMS: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, Shared: l.Shared, MTU: float64(l.MTU)}
+	return linkJSON{DelayMS: Millis(l.Delay), JitterMS: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, QueueMS: Millis(l.Queue), Shared: l.Shared, MTU: float64(l.MTU)}
 }

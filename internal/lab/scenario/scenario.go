@@ -59,8 +59,10 @@ type Link struct {
 	// Delay is one way, and up to Jitter is added at random.
 	Delay, Jitter time.Duration
 	Loss          float64
-	// KbitPerSecond caps each direction, behind a drop-tail queue of link.MaxQueueDelay. Zero is no cap.
+	// KbitPerSecond caps each direction, behind a drop-tail queue. Zero is no cap.
 	KbitPerSecond float64
+	// Queue is how long a datagram may wait in that. Zero is link.MaxQueueDelay.
+	Queue time.Duration `json:",omitzero"`
 	// Shared says that a feeder's gateways on this link divide that rate, and wait in one queue.
 	Shared bool
 	// MTU is the largest packet that passes, in bytes with headers. Zero is any.
@@ -69,7 +71,7 @@ type Link struct {
 
 // Profile returns the link as the link model takes it.
 func (l Link) Profile() link.Profile {
-	return link.Profile{DelayMs: Millis(l.Delay), JitterMs: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, MTU: l.MTU}
+	return link.Profile{DelayMs: Millis(l.Delay), JitterMs: Millis(l.Jitter), Loss: l.Loss, KbitS: l.KbitPerSecond, QueueMs: Millis(l.Queue), MTU: l.MTU}
 }
 
 // Phase is a named stretch of a run, whose repair is timed from LastFault.

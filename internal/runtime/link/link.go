@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// MaxQueueDelay is the longest that a datagram waits for its turn. One that would wait longer is dropped.
+// MaxQueueDelay is the longest that a datagram waits for its turn, unless the profile says otherwise. One that would wait longer is dropped.
 const MaxQueueDelay = 200 * time.Millisecond
 
 const maxDelayMs = 60_000
@@ -27,6 +27,8 @@ type Profile struct {
 	Loss float64 `json:"loss"`
 	// KbitS caps each direction, headers included. Zero means no cap.
 	KbitS float64 `json:"kbit_s"`
+	// QueueMs is how long a datagram may wait for that rate. Zero means MaxQueueDelay.
+	QueueMs float64 `json:"queue_ms,omitempty"`
 	// MTU is the largest packet that passes, headers included. Larger ones vanish, as where ICMP is filtered. Zero means any.
 	MTU int `json:"mtu,omitempty"`
 }
@@ -42,6 +44,8 @@ func (p Profile) Validate() error {
 		return errors.New("loss must be from 0 to 1")
 	case p.KbitS != 0 && !(p.KbitS >= 1):
 		return errors.New("kbit_s must be at least 1, or 0 for no cap")
+	case !within(p.QueueMs, maxDelayMs):
+		return errors.New("queue_ms must be from 0 to 60000")
 	case p.MTU < 0:
 		return errors.New("mtu must be a size in bytes, or 0 for no limit")
 	}
@@ -50,11 +54,15 @@ func (p Profile) Validate() error {
 
 func within(value, most float64) bool { return value >= 0 && value <= most }
 
-// Degraded returns the profile with extra's delay, jitter and loss added, and the lower MTU.
+// Degraded returns the profile with extra's delay, jitter and loss added, the lower rate and MTU, and the deeper queue.
 func (p Profile) Degraded(extra Profile) Profile {
 	p.DelayMs += extra.DelayMs
 	p.JitterMs += extra.JitterMs
 	p.Loss = min(1, p.Loss+extra.Loss)
+	p.QueueMs = max(p.QueueMs, extra.QueueMs)
+	if extra.KbitS > 0 {
+		p.KbitS = min(cmp.Or(p.KbitS, extra.KbitS), extra.KbitS)
+	}
 	if extra.MTU > 0 {
 		p.MTU = min(cmp.Or(p.MTU, extra.MTU), extra.MTU)
 	}
@@ -102,7 +110,7 @@ func (l *Link) pass(freeAt *time.Duration, now time.Duration, packetBytes int, r
 	}
 	sentAt := now
 	if p.KbitS > 0 {
-		if *freeAt-now > MaxQueueDelay {
+		if *freeAt-now > cmp.Or(milliseconds(p.QueueMs), MaxQueueDelay) {
 			return 0, false
 		}
 		// One kbit/s is one bit a millisecond.

@@ -53,8 +53,8 @@ func TestLossAndJitterFollowTheProfile(t *testing.T) {
 }
 
 func TestDegradedAddsAndKeepsTheRate(t *testing.T) {
-	got := Profile{20, 5, 0.5, 1000, 0}.Degraded(Profile{300, 1, 0.7, 0, 576}).Degraded(Profile{MTU: 900}).Degraded(Profile{})
-	if want := (Profile{320, 6, 1, 1000, 576}); got != want {
+	got := Profile{20, 5, 0.5, 1000, 0, 0}.Degraded(Profile{300, 1, 0.7, 0, 0, 576}).Degraded(Profile{MTU: 900}).Degraded(Profile{})
+	if want := (Profile{320, 6, 1, 1000, 0, 576}); got != want {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -65,7 +65,7 @@ func TestValidate(t *testing.T) {
 			t.Errorf("%+v passed", bad)
 		}
 	}
-	if err := (Profile{20, 5, 0.005, 1000, 576}).Validate(); err != nil {
+	if err := (Profile{20, 5, 0.005, 1000, 0, 576}).Validate(); err != nil {
 		t.Error(err)
 	}
 }
@@ -93,5 +93,15 @@ func TestSharingLinksWaitForOneAnother(t *testing.T) {
 	first.Out(0, 1250, nil)
 	if at, ok := second.Out(0, 1250, nil); !ok || at != 20*time.Millisecond {
 		t.Errorf("got %v, %v", at, ok)
+	}
+}
+
+func TestAFaultCanNarrowALinkAndDeepenItsQueue(t *testing.T) {
+	l := Link{Profile: Profile{KbitS: 1000}.Degraded(Profile{KbitS: 64, QueueMs: 5000}).Degraded(Profile{KbitS: 128})}
+	// 800 bytes take 100 ms, so the 51st packet waits exactly 5 s.
+	for i := 1; i <= 60; i++ {
+		if at, ok := l.Out(0, 800, nil); ok != (i <= 51) || ok && at != time.Duration(i)*100*time.Millisecond {
+			t.Fatalf("packet %d: got %v, %v", i, at, ok)
+		}
 	}
 }
