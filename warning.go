@@ -9,7 +9,7 @@ import (
 
 // Warning is trouble that holds now.
 type Warning struct {
-	// Code is stable: isolated, partitioned, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
+	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
 	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, standby or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
@@ -35,6 +35,14 @@ func explain(w base.Warning) Warning {
 			"Its not-found and its lists hold only for its own side."
 		warning.NextStep = "Check the links that lead from this site to the rest, and ask a gateway elsewhere before taking any for dark. It rejoins by itself. " +
 			"If the fleet has really shrunk or its seeds were retired, correct expect_gateways or seed."
+	case base.WarnSilentSeed:
+		warning.Explanation = "This gateway has met only other newcomers, and it or one of them has reached none of its seeds. " +
+			"They start no fleet of their own, since the real one may run behind those seeds."
+		seed := "the seeds of the newcomer whose warning names one"
+		if w.Peer.IsValid() {
+			seed = "the seed at " + w.Peer.String()
+		}
+		warning.NextStep = "Check " + seed + ", and the way there. To start a new fleet here, give one gateway no seeds, or add its own address to them."
 	case base.WarnWrongKey:
 		warning.Explanation = "This gateway cannot read " + peer + ", which uses a key that is not in this one's key file."
 		warning.NextStep = "Check both key files against the fleet's current one, and replace whichever is out of date. No restart is needed. " +

@@ -51,6 +51,8 @@ const (
 	WarnIsolated WarningCode = "isolated"
 	// WarnPartitioned: this gateway reaches less than half of the fleet it knew.
 	WarnPartitioned WarningCode = "partitioned"
+	// WarnSilentSeed: no fleet is founded, since a newcomer has reached none of its seeds. If that is this gateway, Peer is one of them.
+	WarnSilentSeed WarningCode = "silent_seed"
 	// WarnWrongKey: datagrams of this network arrive from Peer under a key not held here.
 	WarnWrongKey WarningCode = "wrong_key"
 	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.

@@ -1,6 +1,10 @@
 package contact
 
-import "fernmoor.example/fernmoor/internal/protocol/base"
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
 
 // odds order the challenges.
 type odds uint8
@@ -29,6 +33,11 @@ func (c *Contacts) unlikely(k *candidate) bool {
 // promising candidates may yet change the stable set.
 func (c *Contacts) promising(k *candidate) bool {
 	return !k.leaving() && (k.duty == held || k.duty == hearsay && k.challenge.Tries <= base.BriefTries && !c.forsaken(k))
+}
+
+// Wanting reports whether a candidate may yet become a neighbor here, and is not just being screened for another.
+func (c *Contacts) Wanting() bool {
+	return slices.ContainsFunc(c.candidates.active, func(k *candidate) bool { return c.promising(k) && c.table.Rule().Wants(k.ID, k.bits) })
 }
 
 // forsaken candidates are unlikely, and in no neighbor's view.

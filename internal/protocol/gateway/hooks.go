@@ -45,13 +45,15 @@ func (h *hooks) Unsighted(id skipplus.ID) {
 
 func (h *hooks) Yielded() { h.tenure.Restart() }
 
-func (h *hooks) Stable() bool { return (*Gateway)(h).stable() }
+// Stable is for the mark. Pointers that only pass through, as they do for a while after a heal, do not count.
+func (h *hooks) Stable() bool { return (*Gateway)(h).edgesInOrder() && !h.contacts.Wanting() }
 
 func (h *hooks) Link() safety.Link { return h.tenure.Link() }
 
 func (h *hooks) Accompany(n *overlay.Neighbor) {
 	var m wire.Standing
 	h.tenure.Describe(n, &m)
+	h.tenure.DescribeFounding(n, &m)
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
 }

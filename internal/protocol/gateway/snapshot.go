@@ -37,15 +37,21 @@ func (g *Gateway) Status(now base.Time) Status {
 }
 
 // stable reports whether nothing that this gateway knows would change its neighbors.
-func (g *Gateway) stable() bool {
+func (g *Gateway) stable() bool { return g.edgesInOrder() && !g.contacts.Unsettled() }
+
+// edgesInOrder reports whether all neighbors answer, and no view names a wanted gateway that does not.
+func (g *Gateway) edgesInOrder() bool {
 	disturbed := slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() })
-	return len(g.table.Neighbors) > 0 && !disturbed && !g.contacts.Unsettled() && !g.contacts.Blocked()
+	return len(g.table.Neighbors) > 0 && !disturbed && !g.contacts.Blocked()
 }
 
 func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
 	if isolated && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
+	}
+	if !isolated && g.tenure.HeldBySeed() {
+		warnings = append(warnings, base.Warning{Code: base.WarnSilentSeed, Peer: g.contacts.Knocks.UnreachedSeed()})
 	}
 	for _, warning := range g.self.RaisedWarnings(now) {
 		// Every advertising gateway is told that it was heard. That is trouble only if nothing else arrives.

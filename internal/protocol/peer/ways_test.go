@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
@@ -58,6 +60,33 @@ func TestAGatewayThatOnlyOneStillAnswersWaitsASecondFade(t *testing.T) {
 	trial := field(always, never)
 	trial.each = func(_ *Watch, c *Conditions) { c.Suspects, c.Hemmed = 20, true }
 	if got, at := trial.run(); got != Dead || at < 3500*ms || at > 4500*ms {
+		t.Errorf("state %d after %v", got, at)
+	}
+}
+
+func TestWordAtSecondHandBeginsTheTrialAnewWhilePatienceLasts(t *testing.T) {
+	for lastWord, from := range map[base.Time]base.Time{4 * time.Second: 9 * time.Second, time.Minute: safety.Patience} {
+		trial := field(always, never)
+		trial.each = func(w *Watch, c *Conditions) {
+			if at := c.Now - began; at > 0 && at <= lastWord && at%time.Second == 0 {
+				c.Trial(w).SaidToRun()
+			}
+		}
+		if got, at := trial.run(); got < Dead || at < from || at > from+6*time.Second {
+			t.Errorf("with word until %v: state %d after %v", lastWord, got, at)
+		}
+	}
+}
+
+func TestAPeerThatIsHeardAndLosesTriesIsKeptAsLongAsAFloodedOne(t *testing.T) {
+	trial := field(always, never)
+	trial.each = func(w *Watch, c *Conditions) {
+		if c.Now%(500*ms) == 0 {
+			w.Synced(c.Now, &wire.Sync{Loss: 30})
+			w.Heard(c.Now, uint32((c.Now-began)/ms))
+		}
+	}
+	if got, at := trial.run(); got != Abandoned || at < 2*safety.Patience {
 		t.Errorf("state %d after %v", got, at)
 	}
 }

@@ -1,0 +1,48 @@
+package chaos
+
+import (
+	"errors"
+	"path/filepath"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+)
+
+// denialIn plays a case with so many seeds, and returns the first wrong answer or denial of the living.
+func denialIn(script *Script, seeds uint64) error {
+	for turn := range seeds {
+		if found := script.WithSeed(script.Seed() + turn).Run(Log{}); found.Has(WrongAnswer) || found.Has(ForbiddenDenial) {
+			return errors.New(found[0].String())
+		}
+	}
+	return nil
+}
+
+func eachCase(t *testing.T, folder string, test func(*testing.T, *Script)) {
+	paths, _ := filepath.Glob(filepath.Join("testdata", folder, "*.txt"))
+	if len(paths) == 0 {
+		t.Fatalf("no case in %s", folder)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			test(t, readScript(t, path))
+		})
+	}
+}
+
+// These ask more than some link carries, so requests are refused.
+func TestNobodyIsDeniedOnAFullLink(t *testing.T) {
+	eachCase(t, "overloaded", func(t *testing.T, script *Script) {
+		if err := denialIn(script, casesSeeds); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// In these the deniers receive just what they would if the others were off.
+func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
+	eachCase(t, "unseen", func(t *testing.T, script *Script) {
+		knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(script, 1))
+	})
+}

@@ -1,0 +1,23 @@
+# A blocked gateway with one slow way left was denied
+
+Status: open. Five causes are fixed, and three cases still deny in about 1 replay of 100.
+
+**Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
+
+**How it showed.** A gateway was blocked from all but one slow neighbor. Its other neighbors reached a verdict before word of it came, and denied it.
+
+| Cause | Fix |
+|---|---|
+| A large fleet waited for one call through a slow witness, which a fade or a loss could take | The long waits of small fleets apply wherever a slow link, a block or a relay is within two hops |
+| One accuser's word of the slowest witness was a sweep old, and the others adopted its verdict | A gateway tells its neighbors at once of a slower witness |
+| A witness on 64 kbit/s with a short round trip counted as quick | It counts as slow |
+| Other accusers' word that the suspect runs lengthened a trial only once | It begins the trial anew, while patience lasts |
+| A neighbor that was heard throughout, on a full link, was given up after 15 s | One that states loss gets the patience of a flooded one |
+
+**Cost.** None on field links. On mixed links a storm's p99 grows by about 3 s: see [the measured costs](../denial-costs.md).
+The longer trials kept pointers passing through a gateway after a heal, which held its `partitioned` mark. Only candidates that could become its neighbors do so now.
+
+**Tried in vain.** Long waits for all doubled the p99 on field links. Long waits only for a suspect that had named a slow witness left 27 denials in 208 replays, against 18.
+Letting an origin veto whom it had heard changed nothing.
+
+**Test.** `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

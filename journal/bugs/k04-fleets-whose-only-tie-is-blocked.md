@@ -1,0 +1,23 @@
+# Two fleets whose only tie is blocked deny each other
+
+Status: open. The cases that leave evidence are fixed. The rest look impossible.
+
+**Found by** the fault search, and on real agents by a model checking the recorded history.
+
+**How it showed.** One gateway's seed was the only pointer between two fleets, and no datagram passed between those two. Each fleet denied the other with no mark.
+
+**Cause and fix.** In wide seed 28053165 the gateway heard nobody, but others heard it and could have reached its seed. Its knocks now lend them that address.
+
+**What is left.** Five seeds were played again with the victims' fleet stopped. The deniers received the same messages at the same times, up to the denial, and there the denial is right.
+
+| Seed | Deniers | Stopped in the second run | Messages, all the same |
+|---|---|---|---|
+| 29097895 | g3 to g5 | g0 to g2, at 0 s | 3,332 |
+| 29026065 | g4 to g7 | g0 to g3, at 0 s | 2,091 |
+| 29080009 | g3, g4 | g0 to g2, at 0 s | 2,253 |
+| 91618538 | g1, g2 | g0, at 19.2 s | 2,493 |
+| 80058150 | g0, g8 | g2 and g17, at 14 s | 6,869 |
+
+The checker counts these, since it takes a blocked pointer for a link.
+
+**Test.** The case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.
