@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
 
 // Records is like [Gateway.Range], with each gateway's profile. If tag is not
@@ -13,45 +15,55 @@ import (
 func (g *Gateway) Records(ctx context.Context, r Range, limit int, tag string) (PageOf[Record], error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
-	members, listErr := g.Range(ctx, r, limit)
-	page := PageOf[Record]{Gateways: []Record{}, Next: members.Next, Caveats: members.Caveats}
-	if listErr != nil {
-		return page, listErr
+	members, err := g.Range(ctx, r, limit)
+	if err != nil {
+		return PageOf[Record]{Gateways: []Record{}, Caveats: members.Caveats}, err
 	}
-	results, err := g.lookUpMembers(ctx, members.Gateways)
+	ids, results := make([]ID, len(members.Gateways)), make(map[ID]Result, len(members.Gateways))
+	for i, member := range members.Gateways {
+		ids[i] = member.ID
+	}
+	// Only an unbroken run from the first member makes a page.
+	for result, failure := range g.lookups(ctx, Batch{IDs: ids, Profiles: true}, batch.InOrder) {
+		if err = failure; err == nil {
+			results[result.ID] = result
+		}
+	}
+	return recordsOf(members, results, tag, err)
+}
+
+// recordsOf makes a page of the members' lookups, with the marks of them all. Ending is why some have no result.
+func recordsOf(members Page, results map[ID]Result, tag string, ending error) (PageOf[Record], error) {
+	page := PageOf[Record]{Gateways: []Record{}, Caveats: members.Caveats}
+	if errors.Is(ending, context.Canceled) {
+		return page, ending
+	}
+	next := members.Next
 	for i, member := range members.Gateways {
 		result, answered := results[member.ID]
-		switch {
-		case errors.Is(err, context.Canceled):
-			return page, err
-		case errors.Is(result.Err, ErrNotFound): // It has just gone.
-		case (!answered || result.Err != nil) && i == 0:
-			return page, cmp.Or(result.Err, err)
-		case !answered || result.Err != nil:
-			page.Next = &member.ID
+		gone := errors.Is(result.Err, ErrNotFound)
+		if !answered || result.Err != nil && !gone && !errors.Is(result.Err, ErrConflict) {
+			if i == 0 {
+				return page, cmp.Or(result.Err, ending)
+			}
+			next = &member.ID
 			later := func(p Peer) bool { return p.ID >= member.ID }
 			page.Silent, page.Conflict = slices.DeleteFunc(page.Silent, later), slices.DeleteFunc(page.Conflict, later)
-			return page, nil
-		case tag == "" || slices.Contains(result.Gateway.Tags, tag):
+			break
+		}
+		page.Partitioned = page.Partitioned || result.Partitioned
+		if len(result.Conflict) > 0 {
+			page.Conflict = append(slices.DeleteFunc(page.Conflict, func(p Peer) bool { return p.ID == member.ID }), result.Conflict...)
+		}
+		if gone {
+			page.Silent = append(page.Silent, member)
+		} else if tag == "" || slices.Contains(result.Gateway.Tags, tag) {
 			page.Gateways = append(page.Gateways, result.Gateway)
 		}
 	}
+	byID := func(a, b Peer) int { return cmp.Compare(a.ID, b.ID) }
+	slices.SortStableFunc(page.Silent, byID)
+	slices.SortStableFunc(page.Conflict, byID)
+	page.Next = next
 	return page, nil
-}
-
-func (g *Gateway) lookUpMembers(ctx context.Context, members []Peer) (map[ID]Result, error) {
-	ids, results := make([]ID, len(members)), make(map[ID]Result, len(members))
-	for i, member := range members {
-		ids[i] = member.ID
-	}
-	for result, err := range g.Lookups(ctx, Batch{IDs: ids, Profiles: true}) {
-		if err != nil {
-			return results, err
-		}
-		if errors.Is(result.Err, ErrConflict) {
-			result.Err = nil // The page has the conflict.
-		}
-		results[result.ID] = result
-	}
-	return results, nil
 }

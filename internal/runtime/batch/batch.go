@@ -42,6 +42,7 @@ type Batch struct {
 	waiting []Request
 	flying  int
 	pace    pace
+	inOrder bool
 }
 
 // New returns a batch of the distinct ids.
@@ -52,9 +53,19 @@ func New(ids []skipplus.ID, now base.Time, status gateway.Status) *Batch {
 	}
 	// A lookup's first hop lies near its id and shares its first bits. In this order, those that start together share datagrams.
 	// More bits made it no faster, and had more requests refused.
-	slices.SortFunc(waiting, func(a, b Request) int { return cmp.Or(cmp.Compare(a.firstBit, b.firstBit), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(waiting, func(a, b Request) int { return cmp.Or(cmp.Compare(a.firstBit, b.firstBit), byID(a, b)) })
 	return &Batch{waiting: slices.Compact(waiting), pace: newPace(now, status)}
 }
+
+// InOrder is like [New], but always asks for the lowest id that waits. That is slower, and serves a caller who may stop early.
+func InOrder(ids []skipplus.ID, now base.Time, status gateway.Status) *Batch {
+	b := New(ids, now, status)
+	b.inOrder = true
+	slices.SortFunc(b.waiting, byID)
+	return b
+}
+
+func byID(a, b Request) int { return cmp.Compare(a.ID, b.ID) }
 
 // Done reports whether every id has had its result.
 func (b *Batch) Done() bool { return len(b.waiting) == 0 && b.flying == 0 }
@@ -82,7 +93,11 @@ func (b *Batch) Answer(request Request, answer search.Answer) iter.Seq[Result] {
 	case answer.Outcome != search.Retry || request.tries >= maxTries:
 		return slices.Values([]Result{{request.ID, answer}})
 	}
-	b.waiting = append(b.waiting, request)
+	place := len(b.waiting)
+	if b.inOrder {
+		place, _ = slices.BinarySearchFunc(b.waiting, request, byID)
+	}
+	b.waiting = slices.Insert(b.waiting, place, request)
 	return slices.Values([]Result{})
 }
 
@@ -94,7 +109,7 @@ func (b *Batch) hopeless(reason search.Reason) bool {
 
 // abandon makes each result only when it is read: those of a full batch would take 16 MiB.
 func (b *Batch) abandon(last Request, reason search.Reason) iter.Seq[Result] {
-	requests := append(b.waiting, last)
+	requests := slices.Concat(b.waiting, []Request{last})
 	b.waiting = nil
 	return func(yield func(Result) bool) {
 		for _, request := range requests {
