@@ -3,6 +3,7 @@ package fernmoor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 )
 
@@ -14,15 +15,21 @@ type Pager interface {
 	Range(ctx context.Context, r Range, limit int) (Page, error)
 }
 
-// Members yields every gateway of a range in id order, asking for pages as
-// they are needed. If a page fails it yields that error and ends. What came
-// before is complete, so the caller can resume after the last id it saw.
-// A peer carries no marks, so a list that is in [Caveats.Doubt] yields that error after its last gateway.
+// Members yields every gateway of a range in id order, asking for pages as they are needed. If a page fails, or
+// comes from a gateway that is cut off, it yields an error in its place and ends. What came before is complete, so the
+// caller can resume after the last id it saw. For what a cut-off gateway does reach, use [Pages].
+// If it has yielded an id that two gateways use, it ends with [ErrConflict], joined to any other error.
 func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 	return func(yield func(Peer, error) bool) {
-		var doubt error
+		var conflict error
 		for page, err := range Pages(ctx, pager, r) {
+			if err == nil && page.Partitioned {
+				err = page.Doubt()
+			}
 			if err != nil {
+				if conflict != nil {
+					err = errors.Join(err, conflict)
+				}
 				yield(Peer{}, err)
 				return
 			}
@@ -31,10 +38,10 @@ func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 					return
 				}
 			}
-			doubt = cmp.Or(doubt, page.Doubt())
+			conflict = cmp.Or(conflict, page.Contested())
 		}
-		if doubt != nil {
-			yield(Peer{}, doubt)
+		if conflict != nil {
+			yield(Peer{}, conflict)
 		}
 	}
 }

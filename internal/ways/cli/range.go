@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"maps"
@@ -46,6 +47,9 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 	if err != nil {
 		return err
 	}
+	if f.tag == "" && cmd.Flags().Changed("tag") {
+		return usageError(errors.New("--tag is empty: leave it out to list every gateway"))
+	}
 	pages := fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) {
 		if f.profiles || f.tag != "" {
 			return agent.Records(cmd.Context(), rest, 0, f.tag)
@@ -57,7 +61,7 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		}
 		return records, err
 	})
-	if !f.json {
+	if pages = resumable(r.From, pages); !f.json {
 		return f.print(cmd, pages, typed, r)
 	}
 	var all recordPage
@@ -66,6 +70,23 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		addCaveats(&all.Caveats, page.Caveats)
 	}
 	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err, gapsOf(all.Caveats))
+}
+
+// resumable has the Next of a page that fails go back to the first page that was cut off, since that may lack gateways too.
+func resumable(from fernmoor.ID, pages iter.Seq2[recordPage, error]) iter.Seq2[recordPage, error] {
+	return func(yield func(recordPage, error) bool) {
+		whole := true
+		for page, err := range pages {
+			if whole = whole && !page.Partitioned; err != nil {
+				page.Next = &from
+			} else if whole && page.Next != nil {
+				from = *page.Next
+			}
+			if !yield(page, err) {
+				return
+			}
+		}
+	}
 }
 
 func addCaveats(all *fernmoor.Caveats, more fernmoor.Caveats) {
