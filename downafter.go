@@ -1,6 +1,7 @@
 package fernmoor
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -13,7 +14,8 @@ const MaxDownAfter = 24 * time.Hour
 
 // DownAfter holds back each down event of a watch, a gateway's or a client's, so that a fade or a restart raises no alarm.
 // The gateway is a suspect meanwhile. If it has not answered after the delay, and the watch is not stale, the event
-// follows within a second, with its own Time. A delay outside 0 to [MaxDownAfter] ends the watch with [ErrInvalid].
+// follows within a second, with its own Time, and marked partitioned as any synced event since then is.
+// The delay goes by the events' Steady, or else their Time, so a slow reader gets no other events than a quick one. A delay outside 0 to [MaxDownAfter] ends the watch with [ErrInvalid].
 func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Event, error] {
 	if delay == 0 {
 		return events
@@ -29,7 +31,7 @@ func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Ev
 				yield(event, err)
 				return
 			}
-			for _, passed := range h.take(event, time.Now()) {
+			for _, passed := range h.take(event, cmp.Or(event.Steady, event.Time, time.Now())) {
 				if !yield(passed, nil) {
 					return
 				}
@@ -70,10 +72,16 @@ func (h *holder) take(event Event, now time.Time) []Event {
 		event.Kind = EventSuspect
 		if suspected {
 			// A stream that says nothing for long is taken to have hung.
-			event = Event{Kind: EventHeartbeat, Time: event.Time}
+			event = Event{Kind: EventHeartbeat, Time: event.Time, Steady: event.Steady}
 		}
-	case EventStale, EventSynced:
-		h.stale = event.Kind == EventStale
+	case EventStale:
+		h.stale = true
+	case EventSynced:
+		// The list denies them afresh, from the side that the watcher is on now.
+		h.stale = false
+		for _, held := range h.queue {
+			held.Partitioned = event.Partitioned
+		}
 	default:
 	}
 	return append(h.release(now), event)

@@ -2,6 +2,7 @@ package fernmoor_test
 
 import (
 	"fmt"
+	"iter"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -50,5 +51,63 @@ func TestDownIsHeldBackUntilItHasLasted(t *testing.T) {
 				t.Errorf("%s: got %s, want %s", script, got, want)
 			}
 		})
+	}
+}
+
+func TestTheDelayGoesByTheEventsOwnTimes(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	event := func(kind fernmoor.EventKind, ofDay, steady time.Time) fernmoor.Event {
+		return fernmoor.Event{Kind: kind, Time: ofDay, Steady: steady}
+	}
+	var none time.Time
+	for name, test := range map[string]struct {
+		events []fernmoor.Event
+		downs  int
+	}{
+		"back in time":        {[]fernmoor.Event{event("down", at(1), none), event("heartbeat", at(2), none), event("up", at(3), none)}, 0},
+		"back too late":       {[]fernmoor.Event{event("down", at(1), none), event("heartbeat", at(16), none), event("up", at(17), none)}, 1},
+		"the clock set ahead": {[]fernmoor.Event{event("down", at(1), at(1)), event("heartbeat", at(9999), at(2))}, 0},
+		"the clock set back":  {[]fernmoor.Event{event("down", at(9999), at(1)), event("heartbeat", at(1), at(16))}, 1},
+	} {
+		for _, pace := range []time.Duration{0, 20 * time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				downs := 0
+				for event, err := range fernmoor.DownAfter(15*time.Second, replay(test.events...)) {
+					if time.Sleep(pace); err == nil && event.Kind == fernmoor.EventDown {
+						downs++
+					}
+				}
+				if downs != test.downs {
+					t.Errorf("%s, read at one in %s: got %d downs", name, pace, downs)
+				}
+			})
+		}
+	}
+}
+
+func replay(events ...fernmoor.Event) iter.Seq2[fernmoor.Event, error] {
+	return func(yield func(fernmoor.Event, error) bool) {
+		for _, event := range events {
+			if !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestAHeldDownTakesTheMarkOfALaterList(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		var marks []bool
+		for event, err := range fernmoor.DownAfter(time.Second, replay(
+			fernmoor.Event{Kind: fernmoor.EventDown, Time: time.Unix(1, 0), Partitioned: !cutOff},
+			fernmoor.Event{Kind: fernmoor.EventSynced, Time: time.Unix(3, 0), Partitioned: cutOff},
+		)) {
+			if err == nil && event.Kind == fernmoor.EventDown {
+				marks = append(marks, event.Partitioned)
+			}
+		}
+		if len(marks) != 1 || marks[0] != cutOff {
+			t.Errorf("after a list with the mark %t: got %v", cutOff, marks)
+		}
 	}
 }

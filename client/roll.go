@@ -97,7 +97,7 @@ func (r *roll) drain(yield func(fernmoor.Event) bool) bool {
 }
 
 func (r *roll) tell(event fernmoor.Event) {
-	event.Time = cmp.Or(event.Time, stamp())
+	event.Time, event.Steady = cmp.Or(event.Time, stamp()), time.Now()
 	r.events, r.toldAt = append(r.events, event), time.Now()
 }
 

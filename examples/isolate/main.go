@@ -54,7 +54,7 @@ type feeder struct {
 	out io.Writer
 	// reclosers has the DNP3 address of each that is up.
 	reclosers map[fernmoor.ID]netip.AddrPort
-	// unreported are the gateways that have gone, and have yet to be acted on.
+	// unreported are the gateways that have gone, and have yet to be acted on. One that may only lie beyond a cut is false.
 	unreported map[fernmoor.ID]bool
 	// trusted holds while the list is complete, and not just that of one side of a split network.
 	trusted bool
@@ -77,12 +77,14 @@ func (f *feeder) note(event fernmoor.Event) {
 		delete(f.reclosers, gateway.ID)
 	case fernmoor.EventDown:
 		delete(f.reclosers, gateway.ID)
-		f.trusted = f.trusted && !event.Partitioned
 		if event.Reason != "left" { // A clean stop is no fault.
-			f.unreported[gateway.ID] = true
+			f.unreported[gateway.ID] = !event.Partitioned
 		}
 	case fernmoor.EventSynced, fernmoor.EventStale:
 		if f.trusted = event.Kind == fernmoor.EventSynced && !event.Partitioned; f.trusted {
+			for gone := range f.unreported {
+				f.unreported[gone] = true
+			}
 			fmt.Fprintf(f.out, "synced, with %d reclosers\n", len(f.reclosers))
 		} else {
 			fmt.Fprintln(f.out, "the feeder cannot be seen just now")
@@ -97,6 +99,10 @@ func (f *feeder) note(event fernmoor.Event) {
 func (f *feeder) report() {
 	ids := slices.Sorted(maps.Keys(f.reclosers))
 	for _, gone := range slices.Sorted(maps.Keys(f.unreported)) {
+		if !f.unreported[gone] {
+			continue
+		}
+		delete(f.unreported, gone)
 		next, _ := slices.BinarySearch(ids, gone)
 		for _, id := range ids[max(next-1, 0):min(next+1, len(ids))] {
 			fmt.Fprintf(f.out, "%s is gone: read the fault indicator of recloser %s, DNP3 at %s\n", gone, id, f.reclosers[id])
@@ -105,5 +111,4 @@ func (f *feeder) report() {
 			fmt.Fprintf(f.out, "%s is gone, and no recloser answers: check the feeder's backhaul too\n", gone)
 		}
 	}
-	clear(f.unreported)
 }

@@ -61,6 +61,8 @@ func TestOnlyALastingLossOnAWholeListIsReported(t *testing.T) {
 		"down5! 1m stale synced! 1m":               "",
 		"down5! stale synced! 1m stale up5 synced": "",
 		"down5! stale synced! 1m stale synced":     "5:3 5:7",
+		"stale synced! down5! stale synced 16s":    "5:3 5:7",
+		"down5! 16s down3 16s":                     "3:1 3:7",
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			if got := play(script); got != want {

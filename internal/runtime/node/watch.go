@@ -35,6 +35,9 @@ type Event struct {
 // Overdue reports whether the event has waited too long for its reader.
 func (e *Event) Overdue() bool { return Clock()-e.queuedAt > MaxUnread }
 
+// Steady returns when the event was queued, by a clock that nobody sets.
+func (e *Event) Steady() time.Time { return steadyAt(e.queuedAt) }
+
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
 	node  *Node
@@ -150,6 +153,14 @@ func (f *Feed) Take() (events []Event, err error) {
 	events, f.waiting = f.waiting, nil
 	f.node.feeds.backlog -= len(events)
 	return events, f.err
+}
+
+// CatchUp returns a time, as [Event.Steady] does, up to which the next Take has every event.
+func (f *Feed) CatchUp() time.Time {
+	now := steadyNow()
+	// Running the core lets it notice a pause, which makes its watches stale.
+	f.node.call(func() {})
+	return now
 }
 
 // Close ends the watch.
