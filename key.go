@@ -30,7 +30,7 @@ func FormatKey(key Key) string { return base64.StdEncoding.EncodeToString(key[:]
 
 // ReadKeyFile reads a key file. See [ParseKeys].
 func ReadKeyFile(path string) ([]Key, error) {
-	text, err := textfile.Read(path)
+	text, err := textfile.ReadSecret(path)
 	if err != nil {
 		return nil, invalid.Errorf("key file: %w", err)
 	}

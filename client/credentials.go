@@ -31,7 +31,7 @@ func (t *token) reload() error {
 	if t.file == "" {
 		return nil
 	}
-	text, err := textfile.Read(t.file)
+	text, err := textfile.ReadSecret(t.file)
 	if err != nil {
 		return fmt.Errorf("token file: %w", err)
 	}

@@ -168,7 +168,7 @@ func (f *secretFile) load() (changed bool, err error) {
 func (f *secretFile) read() (texts []string, err error) {
 	texts = make([]string, len(f.paths))
 	for i, path := range f.paths {
-		if texts[i], err = textfile.Read(path); err != nil {
+		if texts[i], err = textfile.ReadSecret(path); err != nil {
 			return nil, invalid.Errorf("%s: %w", f.what, err)
 		}
 	}
