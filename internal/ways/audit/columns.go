@@ -46,8 +46,11 @@ func contentOf(cell string) content {
 }
 
 func (t *table) contents() []content {
-	counts, seen := make([][contents]int, len(t.names)), 0
+	counts, seen := make([][contents]int, max(len(t.names), 1)), 0
 	for row := range t.rows() {
+		if row.number == t.headerRow || (row.number < t.headerRow || row.mayBeTotal()) && !row.holdsFullID() {
+			continue
+		}
 		for i, cell := range row.cells[:min(len(row.cells), len(counts))] {
 			if cell != "" {
 				counts[i][contentOf(cell)]++
@@ -83,7 +86,7 @@ func (t *table) named(keys []string) (columns []int) {
 
 // chooseColumns sets the columns of ids and feeders, and notes what the reader might have expected instead.
 func (v *Inventory) chooseColumns(options ReadOptions) (err error) {
-	v.feederColumn = -1
+	v.feederColumn, v.holds = -1, v.contents()
 	for _, name := range []string{options.IDColumn, options.FeederColumn} {
 		if name != "" && indexOf(v.names, columnKey(name)) < 0 {
 			return fmt.Errorf("no column is named %q in the first %d rows", name, maxTitleRows)
@@ -120,7 +123,7 @@ func isAboutFeeders(name string) bool { return strings.Contains(columnKey(name),
 
 // likeliest goes by content as well as name, since a column named ID often only numbers the rows.
 func (v *Inventory) likeliest(candidates []int) (int, error) {
-	holds := v.contents()
+	holds := v.holds
 	plausible := slices.DeleteFunc(slices.Clone(candidates), func(i int) bool { return holds[i] < shortIDs })
 	switch {
 	case len(plausible) > 1:

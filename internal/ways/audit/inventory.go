@@ -3,11 +3,10 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
-	"slices"
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -25,12 +24,6 @@ const DefaultFeederBits = 16
 
 const maxProblemsShown = 10
 
-// What staff and spreadsheets call a row of sums: the word alone in any cell, or among others in the first.
-var (
-	totalWord   = regexp.MustCompile(`(?i)^(((grand|sub)[ -]?)?totals?|sum|count):?$`)
-	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s(sub)?total:?$`)
-)
-
 // Inventory is a file that has been read.
 type Inventory struct {
 	Entries []Entry
@@ -41,6 +34,8 @@ type Inventory struct {
 	*table
 	idColumn, feederColumn int
 	feederBits             int
+	// holds is what most cells of each column are.
+	holds []content
 }
 
 // Entry is one gateway of an inventory.
@@ -103,6 +98,9 @@ func (v *Inventory) note(format string, args ...any) {
 func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 	count := 0
 	for row := range v.rows() {
+		if v.isTitle(row) {
+			continue
+		}
 		switch count++; {
 		case count > MaxRows:
 			return evidence, fmt.Errorf("the file has more than %d rows: split it", MaxRows)
@@ -115,28 +113,25 @@ func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 	return evidence, v.failure
 }
 
-// isSummary reports whether a row is a total, or the header again. A total may have its count where an id would be.
-func (v *Inventory) isSummary(r row) bool {
-	id := cellAt(r.cells, v.idColumn)
-	if contentOf(id) >= shortIDs {
-		return false
-	}
-	label := r.cells[slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })]
-	return totalPhrase.MatchString(label) || slices.ContainsFunc(r.cells, totalWord.MatchString) || v.headerRow > 0 && id == v.names[v.idColumn]
-}
-
 func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 	feeders := feederNamer{prefixBits: v.feederBits, spellings: map[string]string{}}
 	var summaries []int
 	for row := range v.rows() {
-		if v.isSummary(row) {
+		ambiguity := v.ambiguity(row)
+		if ambiguity == nil && v.isTitle(row) {
+			if cell := cellAt(row.cells, v.idColumn); contentOf(cell) == smallNumbers {
+				v.note("Row %d was taken for a title. If %s is an id, write it with 0x.", row.number, cell)
+			}
+			continue
+		}
+		if ambiguity == nil && v.isSummary(row) {
 			summaries = append(summaries, row.number)
 			feeders.endBlock()
 			continue
 		}
 		cell, feeder := cellAt(row.cells, v.idColumn), feeders.resolve(cellAt(row.cells, v.feederColumn))
 		id, err := evidence.parse(cell, trustIDs)
-		if err == nil {
+		if err = cmp.Or(ambiguity, err); err == nil {
 			feeder, err = feeders.name(feeder, id)
 		}
 		if err != nil {

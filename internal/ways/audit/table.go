@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -15,7 +16,10 @@ import (
 // maxTitleRows is how far down the column names may stand.
 const maxTitleRows = 50
 
-var separators = []rune{',', ';', '\t', '|'}
+var (
+	separators = []rune{',', ';', '\t', '|'}
+	comment    = regexp.MustCompile(`(?m)^[ \t]*#.*`)
+)
 
 // table is a file as rows of cells. It keeps only the text, and reads that again for each use.
 type table struct {
@@ -34,7 +38,7 @@ type row struct {
 	cells  []string
 }
 
-// rows yields those below the header that hold anything.
+// rows yields those that hold anything, the header and its titles too.
 func (t *table) rows() iter.Seq[row] {
 	return func(yield func(row) bool) {
 		records := newRecordReader(t.text, t.separator)
@@ -46,8 +50,8 @@ func (t *table) rows() iter.Seq[row] {
 			case err != nil:
 				t.failure = err
 				return
-			case number <= t.headerRow || filled(cells) == 0:
-			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#"):
+			case filled(cells) == 0:
+			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && !strings.Contains(strings.Join(cells, ""), "\n"):
 			case !yield(row{number, cells}):
 				return
 			}
@@ -79,31 +83,35 @@ func readText(file io.Reader) (string, error) {
 
 // findTable looks under each separator for a header row with one of these keys, the first that it can. Without one the file is a list.
 func findTable(text string, keys []string) *table {
-	for _, key := range keys {
-		for _, separator := range separators {
-			if number, names := findHeader(text[:min(len(text), MaxLineBytes)], separator, key); number > 0 {
-				return &table{text: text, separator: separator, headerRow: number, names: names}
+	// A row that also holds an id is more likely a gateway's, with a remark such as "id".
+	for _, mayHoldID := range []bool{false, true} {
+		for _, key := range keys {
+			for _, separator := range separators {
+				if number, names := findHeader(text[:min(len(text), MaxLineBytes)], separator, key, mayHoldID); number > 0 {
+					return &table{text: text, separator: separator, headerRow: number, names: names}
+				}
 			}
 		}
 	}
+	// A quote in a comment opens no cell.
+	text = comment.ReplaceAllLiteralString(text, "")
 	// A spreadsheet may follow each id of a list with empty cells.
-	for line := range strings.Lines(text) {
-		if i := strings.IndexAny(line, ";\t"); i >= 0 && !strings.HasPrefix(line, "#") {
-			return &table{text: text, separator: rune(line[i])}
-		}
+	if i := strings.IndexAny(text, ";\t"); i >= 0 {
+		return &table{text: text, separator: rune(text[i])}
 	}
 	return &table{text: text, separator: ','}
 }
 
 // findHeader returns the first row that has a column with this key, or zero.
-func findHeader(text string, separator rune, key string) (number int, names []string) {
+func findHeader(text string, separator rune, key string, mayHoldID bool) (number int, names []string) {
 	records := newRecordReader(text, separator)
 	for {
 		number, cells, err := records.next()
 		if err != nil || number > maxTitleRows {
 			return 0, nil
 		}
-		if indexOf(cells, key) >= 0 && !strings.HasPrefix(cells[indexOf(cells, key)], "# ") {
+		isComment := filled(cells) == 1 && comment.MatchString(cells[0])
+		if i := indexOf(cells, key); i >= 0 && !strings.HasPrefix(cells[i], "# ") && !isComment && (mayHoldID || !row{cells: cells}.holdsFullID()) {
 			return number, cells
 		}
 	}

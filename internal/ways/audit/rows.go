@@ -1,0 +1,88 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A row is left out only if it holds no id. This file tells which those are, and which rows may hide a second id.
+
+var (
+	// What staff and spreadsheets call a row of sums: the word alone in any cell, or among others in the first.
+	totalWord   = regexp.MustCompile(`(?i)^(((grand|sub)[ -]?)?(totals?|sum|count)|result):?$`)
+	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
+	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
+	fullID = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
+)
+
+func (r row) holdsFullID() bool { return slices.ContainsFunc(r.cells, fullID.MatchString) }
+
+// looksLikeID reports whether a cell could be one of the file's ids. Beside full ones, a small number is a count or a year.
+func (v *Inventory) looksLikeID(cell string) bool {
+	return contentOf(cell) >= shortIDs || contentOf(cell) == smallNumbers && v.holds[v.idColumn] != fullIDs
+}
+
+// isTitle reports whether a row is the header, or stands above it and holds no id. Sorting a file, or joining two, puts ids there.
+func (v *Inventory) isTitle(r row) bool {
+	return r.number == v.headerRow || r.number < v.headerRow && !r.holdsFullID() && !v.looksLikeID(cellAt(r.cells, v.idColumn))
+}
+
+// isSummary reports whether a row is a total, or a header again. A total may have its count where an id would be.
+func (v *Inventory) isSummary(r row) bool {
+	id := cellAt(r.cells, v.idColumn)
+	if contentOf(id) >= shortIDs {
+		return false
+	}
+	header := v.headerRow > 0 && (id == v.names[v.idColumn] || slices.Contains(idKeys, columnKey(id)))
+	total := totalWord.MatchString(r.label()) || r.mayBeTotal() && !v.looksLikeID(id)
+	return (header || total) && !r.holdsFullID()
+}
+
+func (r row) mayBeTotal() bool {
+	return totalPhrase.MatchString(r.label()) || slices.ContainsFunc(r.cells, totalWord.MatchString)
+}
+
+func (r row) label() string {
+	return r.cells[slices.IndexFunc(r.cells, func(cell string) bool { return cell != "" })]
+}
+
+// ambiguity says why a row cannot be taken for one gateway, or for none.
+func (v *Inventory) ambiguity(r row) error {
+	for column, cell := range r.cells {
+		if id := v.swallowed(column, cell); id != "" {
+			return fmt.Errorf("a quoted cell holds %.40q on one of its lines, which may be rows of their own: close the quote, or join the lines", id)
+		}
+	}
+	if id := cellAt(r.cells, v.idColumn); contentOf(id) == smallNumbers && r.mayBeTotal() && !v.isSummary(r) && !v.isTitle(r) {
+		return fmt.Errorf("this could be a total, or the gateway %s: delete the row, or write the id with 0x", id)
+	}
+	if v.headerRow > 0 && len(r.cells) > len(v.names) && filled(r.cells[len(v.names):]) > 0 {
+		for column, cell := range r.cells {
+			if column != v.idColumn && (column >= len(v.holds) || v.holds[column] != fullIDs) && fullID.MatchString(cell) {
+				return errors.New("the row has more cells than the header, and a second id: put each gateway on its own line")
+			}
+		}
+	}
+	return nil
+}
+
+// swallowed returns an id that a cell of several lines would give if its quotes were stray ones.
+func (v *Inventory) swallowed(column int, cell string) string {
+	if !strings.Contains(cell, "\n") {
+		return ""
+	}
+	for line := range strings.Lines(cell) {
+		for field := range strings.FieldsFuncSeq(line, func(r rune) bool { return slices.Contains(separators, r) }) {
+			field = strings.Trim(field, "\"'= \n")
+			if contentOf(field) == fullIDs || column == v.idColumn && v.looksLikeID(field) {
+				return field
+			}
+			column++
+		}
+		column = 0
+	}
+	return ""
+}

@@ -1,0 +1,113 @@
+package audit
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// export writes ids as one of the utility's tools might, with some stray quotes.
+func export(random *rand.Rand, ids []skipplus.ID, separator string) (lines []string) {
+	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
+	order, spelling := random.Perm(3), pick("%s", "0x%s", `="%s"`, `"%s"`)
+	line := func(cells ...string) {
+		lines = append(lines, cells[order[0]]+separator+cells[order[1]]+separator+cells[order[2]])
+	}
+	if separator == "" {
+		line = func(cells ...string) { lines = append(lines, cells[0]) }
+	}
+	line(pick("id", "Gateway ID", "EUI", "## Gateway ##"), "Feeder", "Remark")
+	for _, id := range ids {
+		remark := "ok"
+		if random.IntN(5) == 0 {
+			remark = pick(`"behind the barn`, `pole 6"`, `6" pole`, "\"two\nlines\"", "Total", "id")
+		}
+		line(fmt.Sprintf(spelling, id), pick("Mill Lane", "Total Energy Park", "Ash Count"), remark)
+		if random.IntN(12) == 0 {
+			lines = append(lines, pick("", "Grand Count"+separator+"6", `# spurs "North", "South" and the quarry`, `# "open`))
+		}
+	}
+	return lines
+}
+
+func TestNoIDIsLostWithoutAWord(t *testing.T) {
+	const seeds = 5000
+	whole := 0
+	for seed := range uint64(seeds) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var ids []skipplus.ID
+		var lines []string
+		separators := []string{",", ",", ";", "\t", ""}
+		separator := separators[random.IntN(len(separators))]
+		for range 1 + random.IntN(2) {
+			first := len(ids)
+			for range 1 + random.IntN(5) {
+				ids = append(ids, skipplus.ID(0x01010000000000a0+len(ids)))
+			}
+			if random.IntN(4) == 0 {
+				separator = separators[random.IntN(len(separators))]
+			}
+			lines = append(lines, export(random, ids[first:], separator)...)
+		}
+		switch random.IntN(3) {
+		case 0:
+			slices.Sort(lines)
+		case 1:
+			random.Shuffle(len(lines), func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+		}
+		text := strings.Join(lines, "\n")
+		entries, err := read(text)
+		if err != nil {
+			continue
+		}
+		whole++
+		for _, id := range ids {
+			if !slices.ContainsFunc(entries, func(e Entry) bool { return e.ID == id }) {
+				t.Fatalf("seed %d: %s is lost, with no error or bad row, from\n%s", seed, id, text)
+			}
+		}
+	}
+	if whole < seeds/4 {
+		t.Errorf("only %d of %d files were read with no complaint", whole, seeds)
+	}
+}
+
+func TestRearrangedFilesReadWhole(t *testing.T) {
+	for name, text := range map[string]string{
+		"sorted":               "Ash,0101000000000001\nFeeder,Gateway ID\nMill,01020000000000a2\n",
+		"at the end":           "Ash,0101000000000001\nMill,01020000000000a2\nfeeder,id\n",
+		"joined":               "Feeder,EUI\nAsh,0101000000000001\nFeeder,Gateway ID\nMill,01020000000000a2\n",
+		"joined the other way": "Feeder,Gateway ID\nAsh,0101000000000001\nFeeder,EUI\nMill,01020000000000a2\n",
+		"counts":               "Feeder,id\nAsh,0101000000000001\nAsh Count,1\nMill,01020000000000a2\nMill Count,1\nGrand Count,2\n",
+		"titles":               "Under 0100000000000000/8\nMay,2027\nFeeder,id\nAsh,0101000000000001\nMill,01020000000000a2\n",
+		"a remark":             "Feeder,id,note\nAsh,0101000000000001,\"new,\nwas 0101000000000009 till May\"\nMill,01020000000000a2\n",
+	} {
+		if entries, err := read(text); err != nil || summary(entries) != "0101000000000001 Ash, 01020000000000a2 Mill" {
+			t.Errorf("%s: got %s, %v", name, summary(entries), err)
+		}
+	}
+	for _, list := range []string{"1\n## Gateway ##\n2\n# end\n", "1\n# spurs \"North\", \"South\" and more\n2\n", "1\nid\n2\n"} {
+		if entries, err := read(list); err != nil || len(entries) != 2 {
+			t.Errorf("%q: got %s, %v", list, summary(entries), err)
+		}
+	}
+}
+
+func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                   `row 2: a quoted cell holds "a2"`,
+		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                      `row 2: a quoted cell holds "2"`,
+		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                 "row 3: this could be a total",
+		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
+		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":    "row 2: the row has more cells",
+		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n": `row 3: id "Total"`,
+	} {
+		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
+		}
+	}
+}
