@@ -5,6 +5,27 @@ systemd_runs() {
 	[ -z "$DPKG_ROOT" ] && [ -d /run/systemd/system ]
 }
 
+# ask_fleet CHECK passes on the operator's waivers, which apt and dpkg can carry only in the environment.
+ask_fleet() {
+	fernmoor-next upgrade "$1" ${FERNMOOR_SKIP_OFF:+--skip-off} ${FERNMOOR_FORCE:+--force} 2>&1
+}
+
+# remove_folder FOLDER leaves an empty one if it is a mount point.
+remove_folder() {
+	[ -d "$1" ] || return 0
+	find "$1" -mindepth 1 -delete
+	[ ! -L "$1" ] || rm "$1"
+	rmdir "$1" 2>/dev/null || true
+}
+
+# retire_next stops the second agent for good. Being enabled says that an upgrade is under way.
+retire_next() {
+	if systemd_runs; then
+		deb-systemd-invoke stop fernmoor-next.service || true
+	fi
+	rm -f "$DPKG_ROOT"/etc/systemd/system/*.wants/fernmoor-next.service
+}
+
 # release_has_our_wire VERSION
 release_has_our_wire() {
 	[ "$1" = "@VERSION@" ] || dpkg --compare-versions "$1" ge "@FIRST_OF_WIRE@"

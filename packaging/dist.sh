@@ -70,13 +70,14 @@ stage_next() {
 package() {
 	local name=$1 root=$stage/$1 size file
 	install -Dm755 "$3" "$root/usr/bin/$name"
-	size=$(du -sk --apparent-size --exclude DEBIAN "$root" | cut -f1)
+	# As Debian's policy counts it. A folder's own size would depend on the file system.
+	size=$(find "$root" -name DEBIAN -prune -o -printf '%y %s\n' | awk '{ kib += $1 == "d" ? 1 : int(($2 + 1023) / 1024) } END { print kib }')
 	for file in "$2"/*; do
 		sed -e '/^#COMMON#$/{r packaging/common.sh' -e 'd}' "$file" |
 			sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@FIRST_OF_WIRE@/$first_of_wire/; s/@ARCHITECTURE@/$4/; s/@SIZE@/$size/" |
 			install -Dm755 /dev/stdin "$root/DEBIAN/${file##*/}"
 	done
-	chmod 644 "$root/DEBIAN/control"
+	find "$root/DEBIAN" \( -name control -o -name triggers \) -exec chmod 644 {} +
 	(cd "$root" && find lib usr -type f | LC_ALL=C sort | xargs md5sum >DEBIAN/md5sums)
 	dpkg-deb --root-owner-group -Z"${DPKG_DEB_COMPRESSOR_TYPE:-xz}" --build "$root" "$dist/${name}_${version}_$4.deb" >/dev/null
 }

@@ -40,6 +40,10 @@ func TestPackages(t *testing.T) {
 	t.Run("refuse an upgrade that would split the fleet", func(t *testing.T) { testRefusals(t, deb("fernmoor"), deb("fernmoor-next")) })
 	t.Run("replace a damaged program", func(t *testing.T) { testReinstalling(t, deb("fernmoor")) })
 	t.Run("keep to the conventions", func(t *testing.T) { testConventions(t, dist) })
+	t.Run("state a size that does not depend on the file system", func(t *testing.T) {
+		const sum = `dpkg-deb -c "$0" | awk '{ kib += /^d/ ? 1 : int(($3 + 1023) / 1024) } END { print kib }'`
+		run(t, "sh", "-c", `[ "$(`+sum+`)" = "$(dpkg-deb -f "$0" Installed-Size)" ]`, deb("fernmoor"))
+	})
 	t.Run("have no dead link", func(t *testing.T) {
 		root := t.TempDir()
 		run(t, "dpkg-deb", "-x", deb("fernmoor"), root)

@@ -21,6 +21,19 @@ $image --purge fernmoor fernmoor-next
 [ ! -s /calls ]
 cat /etc/passwd /etc/group | cmp - /users
 
+# Either the user or the group may be there already, and the data folder may be a partition of its own.
+for file in passwd group; do
+	sed -i /^fernmoor:/d /image/etc/$file
+	$image --install "$deb"
+	grep -q ^fernmoor: /image/etc/$file
+	mkdir -p /image/var/lib/fernmoor
+	mount -t tmpfs none /image/var/lib/fernmoor
+	touch /image/var/lib/fernmoor/peers
+	$image --purge fernmoor
+	[ ! -e /image/var/lib/fernmoor/peers ]
+	umount /image/var/lib/fernmoor
+done
+
 # policy-rc.d holds back each start and stop, and the last step of an upgrade.
 printf '#!/bin/sh\nexit 101\n' >/usr/sbin/policy-rc.d
 chmod +x /usr/sbin/policy-rc.d
@@ -54,3 +67,11 @@ dpkg --purge fernmoor fernmoor-next
 [ ! -L $link ]
 [ ! -e /var/lib/fernmoor ]
 [ "$(ls /etc/fernmoor)" = fleet.key ]
+
+# A gateway that is retired in the middle of an upgrade runs no agent, and can be purged whole.
+dpkg --install "$deb" "$next"
+touch /etc/fernmoor/switched
+: >/calls
+dpkg --purge fernmoor
+grep -q 'stop fernmoor-next.service' /calls
+dpkg --purge fernmoor-next

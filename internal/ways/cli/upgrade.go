@@ -42,8 +42,9 @@ func newUpgradeCommand() *cobra.Command {
 		f.swap("switch", "Have the new agent serve this gateway's clients", true, (*upgrade.Gateway).MaySwitch, (*upgrade.Gateway).Switch),
 		f.swap("back", "Have the old agent serve them again", false, (*upgrade.Gateway).MayGoBack, (*upgrade.Gateway).Back),
 		// The rest are for the packages' scripts.
-		f.step("may-finish", "", (*upgrade.Gateway).MayFinish),
-		f.step("may-remove", "", (*upgrade.Gateway).MayRemove),
+		f.step("note", "", (*upgrade.Gateway).NoteOldFleet),
+		f.guard("may-finish", (*upgrade.Gateway).MayFinish),
+		f.guard("may-remove", (*upgrade.Gateway).MayRemove),
 		f.step("finish", "", uninterrupted((*upgrade.Gateway).Finish)),
 		f.step("hand-over", "", uninterrupted((*upgrade.Gateway).HandOver)),
 		f.step("reopen", "", uninterrupted((*upgrade.Gateway).Reopen)),
@@ -63,9 +64,27 @@ func (f *upgradeFlags) step(name, short string, action upgradeAction) *cobra.Com
 	}}
 }
 
+// guard returns a check that a package makes before its step.
+func (f *upgradeFlags) guard(name string, may upgradeAction) *cobra.Command {
+	return f.withWaivers(f.step(name, "", func(g *upgrade.Gateway, ctx context.Context) error {
+		if f.force {
+			return nil
+		}
+		return may(g, ctx)
+	}))
+}
+
+func (f *upgradeFlags) withWaivers(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolVar(&f.force, "force", false, "do not list the fleets, and go on though some gateways may be denied")
+	command.Flags().BoolVar(&f.skipOff, "skip-off", false, "go on without the gateways that are off")
+	return command
+}
+
 // swap returns a step that changes which agent serves. Repeated, it does only what was left undone.
 func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgradeAction) *cobra.Command {
-	command := f.step(name, short, func(g *upgrade.Gateway, ctx context.Context) error {
+	return f.withWaivers(f.step(name, short, func(g *upgrade.Gateway, ctx context.Context) error {
+		// The check takes most of the time. It can be interrupted, but outlasts its terminal too.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 		finished, begun := g.Finished(ctx), g.Switched() == switched
 		switch {
 		case finished && !switched:
@@ -78,10 +97,7 @@ func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgrade
 			}
 		}
 		return uninterrupted(take)(g, ctx)
-	})
-	command.Flags().BoolVar(&f.force, "force", false, "do not list the fleets, and go on though some gateways may be denied")
-	command.Flags().BoolVar(&f.skipOff, "skip-off", false, "go on without the gateways that are off")
-	return command
+	}))
 }
 
 // uninterrupted lets a step that stops agents run until it has started them, even if the terminal closes.

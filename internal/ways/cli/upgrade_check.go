@@ -55,10 +55,10 @@ func printComparison(w io.Writer, c upgrade.Comparison, asJSON bool) error {
 func nextStep(c upgrade.Comparison) (step string, whole bool) {
 	running, off := c.New.Lacks(c.Old)
 	switch {
-	case !c.New.Listed || c.New.Partitioned:
+	case !c.New.Whole():
 		return "check on another gateway, since this one's new agent is stopped or cut off", false
-	case !c.Old.Listed && !c.Finished && len(c.Standby) > 0:
-		return "check on another gateway, since this one's old agent is stopped or alone", false
+	case !c.Old.Whole() && !c.Finished && (len(c.Standby) > 0 || !c.AnyFinished && !c.Old.Deserted):
+		return "check on another gateway, since this one's old agent is stopped or cut off", false
 	case len(running) > 0:
 		return "install fernmoor-next where it is missing", false
 	case len(off) > 0 && len(c.Standby) > 0:
@@ -67,6 +67,8 @@ func nextStep(c upgrade.Comparison) (step string, whole bool) {
 		return "run 'fernmoor-next upgrade switch' on each gateway that has not switched", true
 	case c.Finished && len(c.Beside) == 0:
 		return "all have finished, so purge fernmoor-next once you are sure", true
+	case len(c.Off()) > 0:
+		return "start the gateways that are off, which may not have switched, or install the new fernmoor package with FERNMOOR_SKIP_OFF=1", false
 	}
 	return "install the new fernmoor package on each gateway that still has the old agent", true
 }

@@ -8,18 +8,26 @@ import (
 	"fmt"
 	"net"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
 	"fernmoor.example/fernmoor/internal/base/textfile"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
 
 // Agents are clients of a gateway's two agents.
-type Agents struct{ Old, New *client.Client }
+type Agents struct {
+	Old, New *client.Client
+	// noted were in the old fleet when the upgrade began.
+	noted []fernmoor.ID
+}
 
 // Agents finds the two as they are now, with the token and the certificate that their settings name. Close them after use.
 func (g *Gateway) Agents() (agents Agents, err error) {
 	standby, err := onStandby(g.Settings)
 	if err != nil {
+		return agents, err
+	}
+	if agents.noted, err = g.noted(); err != nil {
 		return agents, err
 	}
 	if agents.Old, err = connect(&g.Settings); err != nil {

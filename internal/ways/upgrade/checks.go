@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -69,11 +68,14 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 		return err
 	}
 	defer agents.Close()
+	anyFinished := false
 	stragglersIn := func(ids fernmoor.Range) ([]straggler, error) {
 		c, err := agents.compare(ctx, ids, r.ends)
 		if err != nil {
 			return nil, err
 		}
+		anyFinished = anyFinished || c.AnyFinished
+		c.AnyFinished = anyFinished
 		return r.stragglers(c, g.SkipOff)
 	}
 	var stragglers []straggler
@@ -100,35 +102,43 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 }
 
 func (r rule) stragglers(c Comparison, skipOff bool) (all []straggler, err error) {
-	taking, giving, name := c.Old, c.New, "old"
+	taking, giving, name, other := c.Old, c.New, "old", "new"
 	if r.toNew {
-		taking, giving, name = c.New, c.Old, "new"
+		taking, giving, name, other = c.New, c.Old, "new", "old"
+	}
+	force, skip := "--force", "--skip-off"
+	if r.ends { // The packages take those steps.
+		force, skip = "FERNMOOR_FORCE=1", "FERNMOOR_SKIP_OFF=1"
 	}
 	add := func(ids []fernmoor.ID, why string) {
 		for _, id := range ids {
 			all = append(all, straggler{id, why})
 		}
 	}
+	// A fleet that is ending dwindles, so its last gateways see few or none of it.
+	dwindled := r.ends && (giving.Deserted || r.toNew && c.AnyFinished)
 	switch {
-	case r.ends && !giving.Listed: // It is in no fleet, so nothing is lost with it.
-		return nil, nil
 	case !taking.Listed:
 		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody", name)
-	case !giving.Listed && r.toNew: // A rollback may go on blind, since the clients have no fleet meanwhile.
-		return nil, errors.New("the old agent is stopped, or reaches nobody, so there is nothing to compare with (--force goes on)")
 	case taking.Partitioned:
 		return nil, fmt.Errorf("the %s agent is cut off from most of its fleet", name)
+	case !giving.Whole() && !dwindled:
+		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody or under half of its fleet, so there is nothing to compare with (%s goes on)", other, force)
 	}
 	running, off := taking.Lacks(giving)
 	add(running, "is missing from the "+name+" fleet")
-	// A gateway that returns to a fleet that has ended finds itself alone, and denies nobody.
+	why := "is off and unknown to the " + name + " fleet"
+	// A gateway that returns while a fleet is ending, and serves its clients from it, denies all that have left it.
 	switch {
 	case r.ends && r.toNew:
 		add(c.Standby, "has not switched")
+		off, why = c.Off(), "is off, and may not have switched"
 	case r.ends:
 		add(c.Serving, "serves its clients from the new fleet")
-	case !skipOff:
-		add(off, "is off and unknown to the "+name+" fleet (--skip-off goes on without it)")
+		off, why = without(c.New.Off, c.Old.Running), "is off, and may not have gone back"
+	}
+	if !skipOff {
+		add(off, why+" ("+skip+" goes on without it)")
 	}
 	return all, nil
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,17 @@ func cutOff(f *directorytest.Fake)        { f.Partitioned = true }
 func alone(f *directorytest.Fake)         { f.Self.Neighbors = nil }
 func undecided(f *directorytest.Fake)     { f.Repairing = []fernmoor.Range{{From: far, To: far}} }
 func standby(f *directorytest.Fake)       { f.Self.Warnings = []fernmoor.Warning{{Code: "standby"}} }
+
+func lostAll(f *directorytest.Fake) { f.Self.Neighbors, f.Self.Lost = nil, 5 }
+
+func standbyButFarIsOff(f *directorytest.Fake) {
+	standby(f)
+	farIsOff(f)
+}
+
+func farHasFinished(f *directorytest.Fake) {
+	f.Members[5].Address = netip.AddrPortFrom(f.Members[5].Address.Addr(), f.Self.Address.Port()-PortShift)
+}
 
 type fleetState = func(*directorytest.Fake)
 
@@ -68,10 +80,13 @@ func gatewayWith(t *testing.T, switched bool, serving, other api.Directory) *Gat
 
 func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 	maySwitch, mayFinish, mayGoBack, mayRemove := (*Gateway).MaySwitch, (*Gateway).MayFinish, (*Gateway).MayGoBack, (*Gateway).MayRemove
-	skippingOff := func(g *Gateway, ctx context.Context) error {
-		g.SkipOff = true
-		return g.MaySwitch(ctx)
+	skipping := func(may func(*Gateway, context.Context) error) func(*Gateway, context.Context) error {
+		return func(g *Gateway, ctx context.Context) error {
+			g.SkipOff = true
+			return may(g, ctx)
+		}
 	}
+	skippingOff := skipping(maySwitch)
 	for name, c := range map[string]struct {
 		may            func(*Gateway, context.Context) error
 		switched       bool
@@ -96,10 +111,23 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 		"finish, some have finished":      {mayFinish, true, whole, lacksFar, ""},
 		"finish, most have finished":      {mayFinish, true, whole, cutOff, ""},
 		"finish, the last":                {mayFinish, true, whole, alone, ""},
-		"finish, no old agent":            {mayFinish, true, standby, nil, ""},
+		"finish, no old agent":            {mayFinish, true, whole, nil, "the old agent is stopped"},
+		"finish, old agent just started":  {mayFinish, true, standby, alone, "has not switched"},
+		"finish, old agent's link out":    {mayFinish, true, whole, lostAll, "reaches nobody"},
+		"finish, lost after others ended": {mayFinish, true, farHasFinished, lostAll, ""},
+		"finish, whole link out":          {mayFinish, true, lostAll, lostAll, "reaches nobody"},
+		"finish, one off":                 {mayFinish, true, farIsOff, lacksFar, "0102000000000003 is off, and may not have switched"},
+		"finish, skipping that one":       {skipping(mayFinish), true, farIsOff, lacksFar, ""},
 		"back":                            {mayGoBack, true, whole, whole, ""},
 		"back, a far gateway finished":    {mayGoBack, true, whole, lacksFar, "is missing from the old fleet: install the earlier package"},
-		"back, no new agent":              {mayGoBack, true, nil, whole, ""},
+		"back, no new agent":              {mayGoBack, true, nil, whole, "the new agent is stopped"},
+		"back, new agent cut off":         {mayGoBack, true, cutOff, whole, "under half of its fleet"},
+		"switch, old agent cut off":       {maySwitch, false, cutOff, standby, "under half of its fleet"},
+		"remove, the last":                {mayRemove, false, whole, alone, ""},
+		"remove, new agent's link out":    {mayRemove, false, whole, lostAll, "reaches nobody"},
+		"remove, whole link out":          {mayRemove, false, lostAll, lostAll, "reaches nobody"},
+		"remove, one off":                 {mayRemove, false, lacksFar, standbyButFarIsOff, "0102000000000003 is off, and may not have gone back"},
+		"remove, one has removed":         {mayRemove, false, whole, standbyButFarIsOff, ""},
 		"remove, switched here":           {mayRemove, true, whole, whole, "upgrade back"},
 		"remove, switched elsewhere":      {mayRemove, false, whole, whole, "serves its clients from the new fleet"},
 		"remove":                          {mayRemove, false, whole, standby, ""},
@@ -111,6 +139,19 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The old fleet forgets a gateway that stops cleanly.
+func TestAGatewayThatIsRebootingIsStillExpected(t *testing.T) {
+	before := gatewayWith(t, false, fleetIn(whole), nil)
+	must(t, before.NoteOldFleet(t.Context()))
+	g := gatewayWith(t, false, fleetIn(lacksFar), fleetIn(lacksFar))
+	must(t, os.Rename(stageFile(before.Settings.File, notedFile), stageFile(g.Settings.File, notedFile)))
+	if err := g.MaySwitch(t.Context()); err == nil || !strings.Contains(err.Error(), "0102000000000003 is off") {
+		t.Errorf("got %v", err)
+	}
+	g.SkipOff = true
+	must(t, g.MaySwitch(t.Context()))
 }
 
 // A client asks again for as long as its context lasts.

@@ -20,9 +20,17 @@ type Fleet struct {
 	Listed bool
 	// Partitioned says that the agent reaches under half of the fleet.
 	Partitioned bool
+	// Deserted says that the agent runs, and has more neighbors left than have fallen silent, or none of either.
+	// If it reaches few or none, the rest have then said goodbye, and are not merely out of reach.
+	Deserted bool
 	// Off are expected, and do not answer.
 	Running, Off []fernmoor.ID
+	// port is the agent's own.
+	port uint16
 }
+
+// Whole reports whether the agent can be taken to see all of its fleet.
+func (f Fleet) Whole() bool { return f.Listed && !f.Partitioned }
 
 // Lacks returns the gateways that run in another fleet and not in this one, and those that are off and that only the other knows.
 func (f Fleet) Lacks(other Fleet) (running, off []fernmoor.ID) {
@@ -36,6 +44,8 @@ type Comparison struct {
 	Finished bool
 	// Standby have a new agent that does not say that it serves their clients, and Serving one that does not deny it.
 	Standby, Serving []fernmoor.ID
+	// AnyFinished says that some gateway has the new agent at the old one's port.
+	AnyFinished bool
 	// Beside still have the new agent at its port for the upgrade. It is filled in only if Finished.
 	Beside []fernmoor.ID
 }
@@ -96,7 +106,13 @@ func (a Agents) compare(ctx context.Context, ids fernmoor.Range, withRoles bool)
 	if c.Old, err = list(ctx, a.Old, ids, func(fernmoor.Peer) {}); err != nil {
 		return c, fmt.Errorf("the old fleet: %w", err)
 	}
-	c.New, err = list(ctx, a.New, ids, func(fernmoor.Peer) {})
+	noted := slices.DeleteFunc(slices.Clone(a.noted), func(id fernmoor.ID) bool { return !ids.Contains(id) })
+	if c.Old.Listed {
+		c.Old.Off = union(c.Old.Off, without(noted, c.Old.Running))
+	}
+	ports := map[uint16]bool{}
+	c.New, err = list(ctx, a.New, ids, func(peer fernmoor.Peer) { ports[peer.Address.Port()] = true })
+	c.AnyFinished = ports[c.New.port-PortShift]
 	if err == nil && withRoles {
 		err = c.askWhoServes(ctx, a.New, ids)
 	}
@@ -126,15 +142,17 @@ func (c *Comparison) askWhoServes(ctx context.Context, agent *client.Client, ids
 
 func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit func(fernmoor.Peer)) (Fleet, error) {
 	status, err := agent.Status(ctx)
+	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), port: status.Address.Port()}
 	switch {
-	case errors.Is(err, syscall.ECONNREFUSED), err == nil && len(status.Neighbors) == 0:
+	case errors.Is(err, syscall.ECONNREFUSED):
 		return Fleet{}, nil
 	case err != nil:
 		return Fleet{}, err
+	case !fleet.Listed:
+		return fleet, nil
 	case !status.Joined:
 		return Fleet{}, &fernmoor.RetryError{Reason: "this gateway's agent has not joined"}
 	}
-	fleet := Fleet{Listed: true}
 	for page, err := range fernmoor.Pages(ctx, agent, ids) {
 		if err != nil {
 			return Fleet{}, err

@@ -109,7 +109,7 @@ func (g *Gateway) Finish(ctx context.Context) error {
 	if err = errors.Join(err, startErr); err != nil {
 		return err
 	}
-	return inTurn(g.doing(ctx, "disable", Next), g.removeNextFolder, g.unmarking(finishedFile))
+	return inTurn(g.doing(ctx, "disable", Next), g.removeNextFolder, g.unmarking(notedFile), g.unmarking(finishedFile))
 }
 
 // HandOver is the rollback of Finish but for the start of the old agent, so it can come before the program is replaced.
