@@ -32,6 +32,8 @@ type agent struct {
 	log     *slog.Logger
 	node    *node.Node
 	secrets *secrets
+	// turnstile is the node as all its doors see it.
+	turnstile *door.Turnstile
 	// servers are closed after the node, which ends their requests.
 	servers []io.Closer
 	// apiAddress is the first of the API's.
@@ -84,6 +86,7 @@ func (a *agent) start(settings *config.Settings) error {
 	if a.node, err = node.Start(nodeConfig); err != nil {
 		return err
 	}
+	a.turnstile = &door.Turnstile{Gateway: a.node}
 	a.secrets.followKeys(settings.KeyFile, a.node)
 	a.secrets.checkModes(a.log)
 	if err = a.serveAPI(listeners, settings); err == nil {
@@ -123,7 +126,7 @@ func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings)
 		if err != nil {
 			return fmt.Errorf("cannot open the API's port: %w", err)
 		}
-		served := door.Config{Handler: handler, Gateway: a.node, Scale: scaleOf(settings), Beside: server, Log: a.log}
+		served := door.Config{Handler: handler, Gateway: a.turnstile, Scale: scaleOf(settings), Beside: server, Log: a.log}
 		if wanted.TLS {
 			served.Certificate = a.secrets.certificate
 		}
@@ -141,7 +144,7 @@ func (a *agent) serveDNS(settings dns.Config) error {
 	if settings.Address == "" {
 		return nil
 	}
-	settings.Directory, settings.Gateway, settings.Logger = a.gateway(), a.node, a.log
+	settings.Directory, settings.Gateway, settings.Logger = a.gateway(), a.turnstile, a.log
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err

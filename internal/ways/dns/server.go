@@ -41,7 +41,7 @@ const (
 	// MaxQueries is the most queries that wait for the directory at once. A feeder counts as several.
 	MaxQueries = 256
 	// MaxConnections is the most TCP connections served at once.
-	MaxConnections = 128
+	MaxConnections = door.MaxDNSConnections
 	// MaxUDPBytes avoids fragmentation at the smallest IPv6 MTU.
 	MaxUDPBytes = 1232
 	// Timeout ends a query just before the usual resolver gives up, at five seconds.
@@ -115,7 +115,7 @@ func Listen(config Config) (*Server, error) {
 	_ = ipv4.NewPacketConn(packets).SetControlMessage(ipv4.FlagDst, true)
 	_ = ipv6.NewPacketConn(packets).SetControlMessage(ipv6.FlagDst, true)
 	s.reading.Go(s.serveUDP)
-	s.streams = door.OpenLobby(stream, MaxConnections, s.log, s.serveTCP)
+	s.streams = door.OpenLobby(stream, door.NewPlaces(MaxConnections), s.log, s.serveTCP)
 	return s, nil
 }
 

@@ -76,8 +76,11 @@ func (c *stream) send(reply []byte) {
 	defer c.mu.Unlock()
 	_ = c.guest.SetWriteDeadline(time.Now().Add(stallTimeout)) // If it fails, so does the write.
 	framed := net.Buffers{binary.BigEndian.AppendUint16(nil, uint16(len(reply))), reply}
-	if _, err := framed.WriteTo(c.guest.Conn); err != nil {
-		_ = c.guest.Close()
+	// The kernel takes megabytes for a client that does not read, before a write would wait.
+	if c.guest.Unread() > stallTimeout {
+		c.guest.Reset()
+	} else if _, err := framed.WriteTo(c.guest.Conn.Conn); err != nil {
+		c.guest.Reset()
 	}
 	c.owed--
 	c.guest.SetIdle(c.owed == 0)

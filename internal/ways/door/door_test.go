@@ -189,15 +189,15 @@ func TestPipelinedRequestsRunTogetherAndAreAnsweredInOrder(t *testing.T) {
 
 func TestQuestionsPastTheirMemoryAreRefusedWhileOthersWait(t *testing.T) {
 	h := openHouse(t)
-	fitting := int(classBytes[Question]) / scanHead([]byte(get("/ask/wait"))).costBytes()
-	holder := h.visit(t, strings.Repeat(get("/ask/wait"), fitting))
-	for range fitting {
+	holders := make([]visitor, int(classBytes[Question])/scanHead([]byte(get("/ask/wait"))).costBytes())
+	for i := range holders {
+		holders[i] = h.visit(t, get("/ask/wait"))
 		<-h.waiting
 	}
 	other := h.visit(t, get("/ask/wait")+get("/status"))
 	other.expect("503 door", "200 /status")
 	close(h.release)
-	for range fitting {
+	for _, holder := range holders {
 		holder.expect("200")
 	}
 	other.say(get("/ask"))
@@ -243,7 +243,7 @@ func TestALobbyBacksOffWhileAcceptFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, served := &pipeListener{conns: make(chan net.Conn)}, make(chan struct{})
 		listener.errors.Store(100)
-		lobby := OpenLobby(listener, 1, quiet, func(*Guest) { close(served) })
+		lobby := OpenLobby(listener, NewPlaces(1), quiet, func(*Guest) { close(served) })
 		time.Sleep(10 * time.Second)
 		if tries := listener.tries.Load(); tries > 20 {
 			t.Errorf("%d tries in 10 s", tries)
@@ -259,7 +259,7 @@ func TestAFullLobbyClosesTheLongestIdleAndNeverTheBusy(t *testing.T) {
 		listener, left := &pipeListener{conns: make(chan net.Conn)}, make(chan byte, 4)
 		// The clock of the test begins before opening.
 		time.Sleep(time.Until(opening) + time.Second)
-		lobby := OpenLobby(listener, 3, quiet, func(g *Guest) {
+		lobby := OpenLobby(listener, NewPlaces(3), quiet, func(g *Guest) {
 			name := make([]byte, 1)
 			_, _ = g.Read(name)
 			g.SetIdle(name[0] != 'b')

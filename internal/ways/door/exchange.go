@@ -17,8 +17,10 @@ type exchange struct {
 	arrivedAt time.Time
 	// unread is the request's head or, if it is the last, all that the door has read.
 	unread []byte
-	// last: the request may have a body, and the connection ends with it.
-	last bool
+	// last: the connection ends with this request. Only then may it have a body, or ask for the answer's head only.
+	last, mayHaveBody, headOnly bool
+	// pipelined: it came while another of its connection was under way.
+	pipelined bool
 	// answered: net/http has written the whole answer, and would keep the connection.
 	answered atomic.Bool
 
@@ -49,15 +51,30 @@ func (e *exchange) Read(into []byte) (int, error) {
 		return count, nil
 	case e.answered.Load():
 		return 0, io.EOF
-	case e.last:
+	case e.mayHaveBody:
 		e.caller.server.config.Gateway.Attend()
 		return e.Conn.Read(into)
+	case e.last:
+		return 0, e.awaitClose()
 	}
 	// net/http is looking whether the client has gone, which the request's context tells it.
 	return 0, nil
 }
 
+// awaitClose drops all that follows the last request. Given one byte, net/http would stop looking whether the client has gone.
+func (e *exchange) awaitClose() (err error) {
+	for dropped := make([]byte, smallBuffer); err == nil; {
+		_, err = e.Conn.Read(dropped)
+		e.caller.server.config.Gateway.Attend()
+	}
+	return err
+}
+
 func (e *exchange) Write(data []byte) (int, error) {
+	if e.headOnly {
+		// The head is the whole answer. A stream would go on unseen, since net/http drops what it writes.
+		defer e.caller.hangUp()
+	}
 	e.awaitTurn()
 	e.caller.server.config.Gateway.Attend()
 	return e.caller.write(data)

@@ -17,6 +17,8 @@ type head struct {
 	// simple is a GET of HTTP/1.1 that ends with its head and keeps the connection
 	// open. Only behind such a request does the door know where the next begins.
 	simple bool
+	// mayHaveBody: something that follows the head may belong to the request.
+	mayHaveBody bool
 }
 
 // scanHead looks at the request that text begins with. In any doubt it is not simple.
@@ -34,7 +36,7 @@ func scanHead(text []byte) (h head) {
 		case h.lines == 0:
 			h.simple = bytes.HasPrefix(line, []byte("GET ")) && bytes.HasSuffix(line, []byte(" HTTP/1.1"))
 		case hasPrefixFold(line, "content-length"), hasPrefixFold(line, "transfer-encoding"):
-			h.simple = false
+			h.simple, h.mayHaveBody = false, true
 		case hasPrefixFold(line, "connection"):
 			h.simple = h.simple && bytes.EqualFold(line, []byte("connection: keep-alive"))
 		}

@@ -17,14 +17,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/rawio"
 )
 
-const (
-	// evictAfter gives a new connection time to send its request.
-	evictAfter = time.Second
-	// roomPause is how often a full lobby looks for room.
-	roomPause = 20 * time.Millisecond
-
-	firstErrorPause, lastErrorPause = 5 * time.Millisecond, time.Second
-)
+const firstErrorPause, lastErrorPause = 5 * time.Millisecond, time.Second
 
 // Gateway is what a door protects: a *node.Node.
 type Gateway interface {
@@ -90,23 +83,26 @@ func (g *Guest) SetIdle(idle bool) {
 	}
 }
 
-// Lobby serves a bounded number of connections. When it is full, a newcomer takes
-// the place of the guest that has been idle longest, or else waits in the kernel's queue.
+// Reset closes the connection, and has the kernel drop what it has yet to send.
+func (g *Guest) Reset() {
+	if stream, ok := g.Conn.Conn.(*net.TCPConn); ok {
+		_ = stream.SetLinger(0) // It fails only once the connection is closed.
+	}
+	_ = g.Close()
+}
+
+// Lobby serves the connections of one listener, as many as there are places for.
 type Lobby struct {
 	listener net.Listener
+	places   *Places
 	running  sync.WaitGroup
 	cancel   context.CancelFunc
-	// places has an entry for each guest whose serve has not returned.
-	places chan struct{}
-
-	mu     sync.Mutex
-	guests map[*Guest]struct{}
 }
 
 // OpenLobby calls serve for each connection, and closes that when serve returns.
-func OpenLobby(listener net.Listener, places int, log *slog.Logger, serve func(*Guest)) *Lobby {
+func OpenLobby(listener net.Listener, places *Places, log *slog.Logger, serve func(*Guest)) *Lobby {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Lobby{listener: listener, cancel: cancel, places: make(chan struct{}, places), guests: map[*Guest]struct{}{}}
+	l := &Lobby{listener: listener, cancel: cancel, places: places}
 	l.running.Go(func() {
 		for {
 			var conn net.Conn
@@ -114,12 +110,12 @@ func OpenLobby(listener net.Listener, places int, log *slog.Logger, serve func(*
 				return
 			}
 			guest := &Guest{Conn: rawio.Wrap(conn)}
-			if !l.admit(ctx, guest) {
+			if !places.take(ctx, guest, l) {
 				_ = guest.Close()
 				return
 			}
 			l.running.Go(func() {
-				defer l.dismiss(guest)
+				defer places.free(guest)
 				serve(guest)
 			})
 		}
@@ -127,78 +123,13 @@ func OpenLobby(listener net.Listener, places int, log *slog.Logger, serve func(*
 	return l
 }
 
-func (l *Lobby) admit(ctx context.Context, guest *Guest) bool {
-	select {
-	case l.places <- struct{}{}:
-	default:
-		if !l.makeRoom(ctx) {
-			return false
-		}
-	}
-	guest.SetIdle(true)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.guests[guest] = struct{}{}
-	return ctx.Err() == nil
-}
-
-func (l *Lobby) makeRoom(ctx context.Context) bool {
-	for {
-		l.evictOne()
-		select {
-		case l.places <- struct{}{}:
-			return true
-		case <-time.After(roomPause):
-		case <-ctx.Done():
-			return false
-		}
-	}
-}
-
-func (l *Lobby) evictOne() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	var oldest *Guest
-	before := int64(time.Since(opening) - evictAfter)
-	for guest := range l.guests {
-		if since := guest.idleSince.Load(); since != notIdle && since < before {
-			oldest, before = guest, since
-		}
-	}
-	if oldest != nil {
-		delete(l.guests, oldest)
-		_ = oldest.Close()
-	}
-}
-
-func (l *Lobby) dismiss(guest *Guest) {
-	_ = guest.Close()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.guests, guest)
-	<-l.places
-}
-
 // Close admits nobody more, gives requests under way the grace to be answered, and closes every connection.
 func (l *Lobby) Close(grace time.Duration) error {
 	l.cancel()
 	err := l.listener.Close()
-	for deadline := time.Now().Add(grace); l.closeGuests(time.Now().After(deadline)) > 0; {
+	for deadline := time.Now().Add(grace); l.places.closeGuests(l, time.Now().After(deadline)) > 0; {
 		time.Sleep(firstErrorPause)
 	}
 	l.running.Wait()
 	return err
-}
-
-func (l *Lobby) closeGuests(evenBusy bool) (left int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for guest := range l.guests {
-		if evenBusy || guest.idleSince.Load() != notIdle {
-			_ = guest.Close()
-		} else {
-			left++
-		}
-	}
-	return left
 }

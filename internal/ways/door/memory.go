@@ -28,6 +28,10 @@ const (
 // classBytes is what all requests of a class may hold together.
 var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 << 20, Watch: 12 << 20, Bulk: 12 << 20, arriving: 2 << 20}
 
+// keptFromPipelines of the memory for questions is for connections that have none under way.
+// Otherwise one client that asks and does not read would hold it all.
+const keptFromPipelines = 768 << 10
+
 // account is what is left of something, such as a class's memory.
 type account struct{ free atomic.Int64 }
 
@@ -54,6 +58,11 @@ func (s *Server) placesOf(class Class) []*account {
 	default:
 		return nil
 	}
+}
+
+// fitsPipeline reports whether a request that waits behind another of its connection may take so much.
+func (s *Server) fitsPipeline(class Class, bytes int) bool {
+	return class != Question || s.accounts[class].free.Load()-int64(bytes) >= keptFromPipelines
 }
 
 // reserve charges for a new request.
@@ -83,8 +92,8 @@ func Reserve(ctx context.Context, bytes int) bool {
 	if !ok {
 		return true
 	}
-	if !e.caller.server.accounts[e.class].reserve(bytes) {
-		e.caller.server.refused.Add(1)
+	if s := e.caller.server; e.pipelined && !s.fitsPipeline(e.class, bytes) || !s.accounts[e.class].reserve(bytes) {
+		s.refused.Add(1)
 		return false
 	}
 	e.heldBytes.Add(int64(bytes))

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// Limits on connections. One with TLS can hold ten times the memory of one without.
+// Limits on connections, at all addresses together. One with TLS can hold ten times the memory of one without.
 const (
 	MaxConnections    = 2048
 	MaxTLSConnections = 256
@@ -38,7 +38,7 @@ type Config struct {
 	Explain func(code int, reason string) []byte
 	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
 	Scale int
-	// Beside, if set, is a Server whose memory for requests this one shares.
+	// Beside, if set, is a Server whose memory and connections this one shares.
 	Beside *Server
 	// Certificate, if set, turns on TLS and is called for each handshake.
 	Certificate func() *tls.Certificate
@@ -52,9 +52,7 @@ type Server struct {
 	refusals []byte
 	tls      *tls.Config
 
-	// watchPlaces are the connections that watches may yet take, and lastingPlaces those left for watches and bulk requests together.
-	watchPlaces, lastingPlaces account
-
+	*hall
 	lobby *Lobby
 	lent  lender
 	// questions go to the idle clerks.
@@ -68,12 +66,31 @@ type Server struct {
 
 // ledger is what Servers beside one another have in common.
 type ledger struct {
-	accounts [classes]account
-	refused  atomic.Uint64
+	accounts      [classes]account
+	refused       atomic.Uint64
+	plain, sealed *hall
+	// handshaking has an entry while a TLS handshake computes.
+	handshaking chan struct{}
+}
+
+// hall is the connections of one kind: with TLS, or without.
+type hall struct {
+	places *Places
+	// watchPlaces are the connections that watches may yet take, and lastingPlaces those left for watches and bulk requests together.
+	watchPlaces, lastingPlaces account
+}
+
+func newHall(connections int) *hall {
+	h := &hall{places: NewPlaces(connections)}
+	count := cap(h.places.taken)
+	kept := min(keptFromWatches, count/2)
+	h.watchPlaces.free.Store(int64(count - kept))
+	h.lastingPlaces.free.Store(int64(count - kept/2))
+	return h
 }
 
 func newLedger(scale int) *ledger {
-	l := &ledger{}
+	l := &ledger{plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
 	for class, bytes := range classBytes {
 		l.accounts[class].free.Store(bytes)
 	}
@@ -99,17 +116,14 @@ func Serve(listener net.Listener, config Config) *Server {
 		s.ledger = config.Beside.ledger
 	}
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
-	places := MaxConnections
-	if config.Certificate != nil {
-		places, s.tls = MaxTLSConnections, &tls.Config{
+	if s.hall = s.plain; config.Certificate != nil {
+		s.hall, s.tls = s.sealed, &tls.Config{
 			MinVersion:     tls.VersionTLS12,
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return config.Certificate(), nil },
 		}
 	}
-	s.watchPlaces.free.Store(int64(places - keptFromWatches))
-	s.lastingPlaces.free.Store(int64(places - keptFromWatches/2))
 	go func() { _ = s.inner().Serve(s.lent) }() // It ends only when Close ends the lending.
-	s.lobby = OpenLobby(listener, places, config.Log, s.serveGuest)
+	s.lobby = OpenLobby(listener, s.places, config.Log, s.serveGuest)
 	return s
 }
 
@@ -143,6 +157,7 @@ func (s *Server) inner() *http.Server {
 			if r.Context().Value(exchangeKey{}).(*exchange).last {
 				w.Header().Set("Connection", "close")
 			}
+			s.config.Gateway.Attend()
 			s.config.Handler.ServeHTTP(w, r)
 		}),
 	}

@@ -2,8 +2,10 @@ package door
 
 import (
 	"errors"
+	"math"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,20 +28,41 @@ func limitBacklog(_, _ string, listener syscall.RawConn) error {
 	return errors.Join(err, refusal)
 }
 
+// Unread returns for how long the client has had no room for what waits to be sent to it. A slow link does not count.
+func (g *Guest) Unread() (full time.Duration) {
+	control(g.Conn.Conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Notsent_bytes > 0 && info.Unacked == 0 {
+			full = time.Duration(info.Last_data_sent) * time.Millisecond
+		}
+	})
+	return full
+}
+
+// control calls use with the descriptor of a TCP connection, unless the client has gone.
+func control(conn net.Conn, use func(fd int)) {
+	if stream, ok := conn.(*net.TCPConn); ok {
+		if raw, err := stream.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
+// fileLimit returns how many files the process may have open.
+func fileLimit() int {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return math.MaxInt32
+	}
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
 // excuseStalls lifts that limit for one connection, or sets it again.
 func excuseStalls(conn net.Conn, excused bool) {
 	limit := stallTimeout
 	if excused {
 		limit = 0
 	}
-	stream, ok := conn.(*net.TCPConn)
-	if !ok {
-		return
-	}
-	// These fail only once the client has gone, or on a kernel that has no such limit.
-	if raw, err := stream.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
-		})
-	}
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // A kernel may have no such limit.
+	})
 }

@@ -3,10 +3,17 @@
 package door
 
 import (
+	"math"
 	"net"
 	"syscall"
+	"time"
 )
 
 func limitBacklog(_, _ string, _ syscall.RawConn) error { return nil }
 
 func excuseStalls(net.Conn, bool) {}
+
+// Unread returns 0, since only Linux tells.
+func (*Guest) Unread() time.Duration { return 0 }
+
+func fileLimit() int { return math.MaxInt32 }

@@ -1,0 +1,112 @@
+package door
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// evictAfter gives a new connection time to send its request.
+	evictAfter = time.Second
+	// roomPause is how often a newcomer looks for room.
+	roomPause = 20 * time.Millisecond
+
+	// MaxDNSConnections is the most connections to the DNS server.
+	MaxDNSConnections = 128
+	// keptFiles are for all but clients: the data folder, the secrets, the listeners and the gateway's own socket.
+	keptFiles = 64
+)
+
+// Places bounds the connections of one or more lobbies. When all are taken, a newcomer takes
+// that of the guest that has been idle longest, or else waits in the kernel's queue.
+type Places struct {
+	// taken has an entry for each guest that is still being served.
+	taken chan struct{}
+
+	mu     sync.Mutex
+	guests map[*Guest]*Lobby
+}
+
+// NewPlaces returns so many places. If the process may open too few files for all kinds of connection, each kind gets its part.
+func NewPlaces(wanted int) *Places {
+	return &Places{taken: make(chan struct{}, affordable(wanted, fileLimit())), guests: map[*Guest]*Lobby{}}
+}
+
+func affordable(wanted, files int) int {
+	const all = MaxConnections + MaxTLSConnections + MaxDNSConnections
+	return max(wanted*min(files-keptFiles, all)/all, 1)
+}
+
+// take returns false if ctx ends first. Otherwise the place must be freed.
+func (p *Places) take(ctx context.Context, guest *Guest, lobby *Lobby) bool {
+	select {
+	case p.taken <- struct{}{}:
+	default:
+		if !p.makeRoom(ctx) {
+			return false
+		}
+	}
+	guest.SetIdle(true)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if ctx.Err() != nil {
+		<-p.taken
+		return false
+	}
+	p.guests[guest] = lobby
+	return true
+}
+
+func (p *Places) makeRoom(ctx context.Context) bool {
+	for {
+		p.evictOne()
+		select {
+		case p.taken <- struct{}{}:
+			return true
+		case <-time.After(roomPause):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (p *Places) evictOne() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var oldest *Guest
+	before := int64(time.Since(opening) - evictAfter)
+	for guest := range p.guests {
+		if since := guest.idleSince.Load(); since != notIdle && since < before {
+			oldest, before = guest, since
+		}
+	}
+	if oldest != nil {
+		delete(p.guests, oldest)
+		_ = oldest.Close()
+	}
+}
+
+func (p *Places) free(guest *Guest) {
+	_ = guest.Close()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.guests, guest)
+	<-p.taken
+}
+
+// closeGuests closes those of one lobby, and returns how many it has spared for being busy.
+func (p *Places) closeGuests(lobby *Lobby, evenBusy bool) (left int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for guest, host := range p.guests {
+		switch {
+		case host != lobby:
+		case evenBusy || guest.idleSince.Load() != notIdle:
+			_ = guest.Close()
+		default:
+			left++
+		}
+	}
+	return left
+}
