@@ -105,6 +105,7 @@ func (m *Surroundings) fields(c *codec) {
 	for side := range m.Sides {
 		a := &m.Sides[side]
 		present, departed := a.Address.IsValid(), a.Departed.Boot != 0
+		a.Departed.Power = a.Departed.Power && departed
 		c.flags(&present, &a.Doubted, &a.Vouched, &departed, &a.Departed.Power)
 		if present {
 			c.pointerAfter(&a.Pointer, &previous)

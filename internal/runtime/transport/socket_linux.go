@@ -72,19 +72,25 @@ func (b *batch) receive(fd int, deliver Receiver) int {
 	if errno != 0 {
 		return 0
 	}
-	var now int64
+	var now time.Time
 	if b.headers[0].Controllen > 0 {
-		now = time.Now().UnixNano()
+		now = time.Now()
 	}
 	for i := range int(count) {
 		var waited time.Duration
 		if b.headers[i].Controllen > 0 {
-			waited = time.Duration(max(now-b.stamps[i].at.Nano(), 0))
+			waited = sinceStamp(now, b.stamps[i].at)
 		}
 		b.clear(i)
 		deliver(b.senders[i].get(), b.buffers[i][:b.headers[i].receivedBytes], waited)
 	}
 	return int(count)
+}
+
+// sinceStamp goes by the low 32 bits of the seconds, which are all that a stamp has on a 32-bit machine.
+func sinceStamp(now time.Time, stamp unix.Timespec) time.Duration {
+	seconds, nanoseconds := stamp.Unix()
+	return max(time.Duration(int32(now.Unix()-seconds))*time.Second+time.Duration(int64(now.Nanosecond())-nanoseconds), 0)
 }
 
 // clear restores the lengths that the kernel overwrites.

@@ -27,21 +27,39 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 	// A stuck gateway has no pulse, and so starves the watchdog.
 	checks := a.node.Pulse(pause)
 
+	looks := make(chan struct{}, 1)
+	go a.followSecrets(ctx, hangups, looks)
+
 	a.notify(daemon.SdNotifyReady)
 	defer a.notify(daemon.SdNotifyStopping)
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-hangups:
-			a.secrets.reload(a.log, true)
 		case <-checks:
-			if !a.secrets.untouched() {
-				a.secrets.reload(a.log, false)
+			select {
+			case looks <- struct{}{}:
+			default:
 			}
 			a.logWarnings()
 			if watchdog > 0 {
 				a.notify(daemon.SdNotifyWatchdog)
+			}
+		}
+	}
+}
+
+// followSecrets runs apart from supervise, so that a file on a hung mount keeps nobody from stopping the agent.
+func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, looks <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+			a.secrets.reload(a.log, true)
+		case <-looks:
+			if !a.secrets.untouched() {
+				a.secrets.reload(a.log, false)
 			}
 		}
 	}
@@ -54,7 +72,7 @@ func (a *agent) notify(state string) {
 	}
 }
 
-// awaitPowerFailures runs apart from supervise, which may be waiting for a disk just when every millisecond counts.
+// awaitPowerFailures runs apart from supervise, which may be waiting for the service manager just when every millisecond counts.
 func (a *agent) awaitPowerFailures(ctx context.Context, failures <-chan os.Signal) {
 	for {
 		select {
