@@ -1,0 +1,131 @@
+package dns
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+
+	"fernmoor.example/fernmoor/internal/lab/layout"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+)
+
+// unboundOnLoopback keeps unbound from reaching anything but this machine.
+const unboundOnLoopback = `server:
+  interface: 127.0.0.1@%d
+  outgoing-interface: 127.0.0.1
+  do-ip6: no
+  username: ""
+  chroot: ""
+  pidfile: ""
+  use-syslog: no
+`
+
+// dnsmasqOnLoopback does the same for dnsmasq.
+const dnsmasqOnLoopback = `port=%d
+listen-address=127.0.0.1
+bind-interfaces
+no-resolv
+no-hosts
+`
+
+func TestTheRecipeForUnbound(t *testing.T) {
+	testRecipe(t, unboundOnLoopback, "unbound", "-d", "-c")
+}
+
+func TestTheRecipeForDnsmasq(t *testing.T) {
+	testRecipe(t, dnsmasqOnLoopback, "dnsmasq", "--no-daemon", "-C")
+}
+
+// startResolver runs a program with the manual's recipe, in front of the agent.
+func startResolver(t *testing.T, agent netip.AddrPort, preamble, program string, args ...string) netip.AddrPort {
+	manual, err := os.ReadFile("../../../docs/dns.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	recipe := string(regexp.MustCompile("(?s)```" + program + "\n(.*?)```").FindSubmatch(manual)[1])
+	recipe = strings.NewReplacer("127.0.0.1", agent.Addr().String(), "7453", fmt.Sprint(agent.Port())).Replace(recipe)
+	address := netip.AddrPortFrom(agent.Addr(), agent.Port()+1)
+	preamble = strings.ReplaceAll(fmt.Sprintf(preamble, address.Port()), "127.0.0.1", address.Addr().String())
+	config := filepath.Join(t.TempDir(), "resolver.conf")
+	resolver := exec.CommandContext(t.Context(), program, append(args, config)...)
+	resolver.Stderr = t.Output()
+	if err = os.WriteFile(config, []byte(preamble+recipe), 0o600); err == nil {
+		err = resolver.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = resolver.Wait() })
+	return address
+}
+
+func testRecipe(t *testing.T, preamble, program string, args ...string) {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skipf("%s is not on PATH", program)
+	}
+	t.Parallel()
+	// Nobody else takes a port of this address while the agent is away.
+	block, claim, err := layout.ClaimLoopback()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer claim.Close()
+	config := Config{Address: net.JoinHostPort(block.Block.Addr().Next().String(), "7453"), Directory: testFleet()}
+	agent, err := Listen(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := startResolver(t, agent.Address(), preamble, program, args...)
+	resolves := func() bool {
+		reply, _, err := (&dns.Client{Timeout: time.Second / 2}).Exchange(question("0101000000000001", dns.TypeA), address.String())
+		return err == nil && len(reply.Answer) == 1
+	}
+	nodetest.Eventually(t, program+" answers", resolves)
+	checkAnswers(t, address)
+
+	// Each query that fails may lengthen the resolver's back-off.
+	const away, askEvery, mostFailuresAfter = 15 * time.Second, time.Second / 4, 20
+	_ = agent.Close()
+	for back := time.Now().Add(away); time.Now().Before(back); time.Sleep(askEvery) {
+		if resolves() {
+			t.Error("an answer was cached")
+		}
+	}
+	if agent, err = Listen(config); err != nil {
+		t.Fatal(err)
+	}
+	defer agent.Close()
+	for failures := 0; !resolves(); time.Sleep(askEvery) {
+		if failures++; failures > mostFailuresAfter {
+			t.Fatal("the zone stays dead though the agent is back")
+		}
+	}
+}
+
+func checkAnswers(t *testing.T, address netip.AddrPort) {
+	for _, c := range []struct {
+		name          string
+		recordType    uint16
+		code, answers int
+	}{
+		{"", dns.TypeNS, dns.RcodeSuccess, 1},
+		{"0101000000000001", dns.TypeA, dns.RcodeSuccess, 1},
+		{"010100000000ffff", dns.TypeA, dns.RcodeNameError, 0},
+		{"010300000000ffff", dns.TypeA, dns.RcodeServerFailure, 0},
+		{"_dnp3._tcp.0101000000000001", dns.TypeSRV, dns.RcodeSuccess, 1},
+		{"0102000000000000-16.feeder", dns.TypeA, dns.RcodeSuccess, MaxMembers},
+	} {
+		if reply := ask(t, address, "tcp", question(c.name, c.recordType)); reply.Rcode != c.code || len(reply.Answer) != c.answers {
+			t.Errorf("got\n%s", reply)
+		}
+	}
+}
