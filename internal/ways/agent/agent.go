@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"fernmoor.example/fernmoor"
@@ -34,6 +35,8 @@ type agent struct {
 	secrets *secrets
 	// turnstile is the node as all its doors see it.
 	turnstile *door.Turnstile
+	// dnsRefused counts for the metrics, which the API serves.
+	dnsRefused atomic.Uint64
 	// servers are closed after the node, which ends their requests.
 	servers []io.Closer
 	// apiAddress is the first of the API's.
@@ -118,7 +121,7 @@ func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings)
 	}
 	handler := api.Handler(api.Config{
 		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
-		DataDir: dataDir, Log: a.log,
+		DataDir: dataDir, Log: a.log, RefusedElsewhere: a.dnsRefused.Load,
 	})
 	var server *door.Server
 	for _, wanted := range listeners {
@@ -144,7 +147,7 @@ func (a *agent) serveDNS(settings dns.Config) error {
 	if settings.Address == "" {
 		return nil
 	}
-	settings.Directory, settings.Gateway, settings.Logger = a.gateway(), a.turnstile, a.log
+	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = a.gateway(), a.turnstile, &a.dnsRefused, a.log
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err

@@ -62,7 +62,11 @@ func (h *handler) printMetrics(w io.Writer, r *http.Request) {
 			page.picture(picture)
 		}
 	}
-	page.counter("fernmoor_api_refused_total", "API requests refused at once, for want of budget or memory.", door.Refused(r.Context()))
+	refused := door.Refused(r.Context())
+	if h.RefusedElsewhere != nil {
+		refused += h.RefusedElsewhere()
+	}
+	page.counter("fernmoor_api_refused_total", "HTTP and DNS requests refused at once, for want of budget or memory.", refused)
 	page.counter("fernmoor_api_denied_total", "API requests denied for their token, host or origin.", h.metrics.denied.Load())
 	page.describe(waitsName, "histogram", "Time taken by lookups and ranges through the API.")
 	h.metrics.waits.WritePrometheus(w)

@@ -43,6 +43,8 @@ type Config struct {
 	Token func() string
 	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
 	DataDir string
+	// RefusedElsewhere, unless nil, returns how many requests the other ways in have refused at once.
+	RefusedElsewhere func() uint64
 	// Log, unless nil, is told who makes each change.
 	Log *slog.Logger
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -45,6 +46,7 @@ type handler struct {
 	allow     []netip.Prefix
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
+	refused   *atomic.Uint64
 	crew      crew
 	resolver  resolver
 	oversized oversized
@@ -67,6 +69,9 @@ func (h *handler) serve(text []byte, from asker) bool {
 		err := h.start(q)
 		if err == nil {
 			return true
+		}
+		if h.refused != nil {
+			h.refused.Add(1)
 		}
 		h.fill(q, records{}, err)
 	}

@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/miekg/dns"
@@ -68,6 +69,8 @@ type Config struct {
 	Directory Directory
 	// Gateway, if set, is given its turn ahead of queries.
 	Gateway door.Gateway
+	// Refused, if set, counts the queries that are refused at once for want of budget or room.
+	Refused *atomic.Uint64
 	// Logger defaults to slog's.
 	Logger *slog.Logger
 }
@@ -106,7 +109,7 @@ func Listen(config Config) (*Server, error) {
 	s := &Server{
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: cmp.Or(config.Logger, slog.Default()), packets: packets, cancel: cancel,
 		handler: &handler{
-			ctx: ctx, allow: config.Allow, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
+			ctx: ctx, allow: config.Allow, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
 			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},
