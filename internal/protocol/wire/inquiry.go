@@ -77,8 +77,10 @@ func (c *codec) traits(m *Traits) {
 type Findings struct {
 	// Listed says that the page is complete. More says that the range goes on at Next, where Successor could collect.
 	Listed, More bool
-	Next         skipplus.ID
-	Successor    Pointer
+	// Partitioned says that the collector was cut off, so the page is only that of its side.
+	Partitioned bool
+	Next        skipplus.ID
+	Successor   Pointer
 	// Splits are gateways further on in the range, in id order. One that is not running has no address.
 	Splits []Pointer
 	Groups []Group
@@ -93,7 +95,7 @@ type Group struct {
 }
 
 func (c *codec) findings(m *Findings) {
-	c.flags(&m.Listed, &m.More)
+	c.flags(&m.Listed, &m.More, &m.Partitioned)
 	c.id(&m.Next)
 	c.pointer(&m.Successor)
 	for i := range count(c, &m.Splits) {

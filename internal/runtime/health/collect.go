@@ -102,7 +102,7 @@ func (c *collection) findings() wire.Findings {
 }
 
 func (c *collection) findingsOf(told, left []entry) wire.Findings {
-	f := wire.Findings{Listed: true, More: c.page.More, Next: c.page.Next}
+	f := wire.Findings{Listed: true, More: c.page.More, Partitioned: c.page.Partitioned, Next: c.page.Next}
 	if len(left) > 0 {
 		f.More, f.Next = true, left[0].ID
 	}

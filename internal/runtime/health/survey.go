@@ -77,6 +77,10 @@ func (s *Survey) answered(p piece, answer search.Answer) {
 	if answer.Outcome == search.Found {
 		found = answer.Condition.Findings
 	}
+	// A collector that is cut off may miss what this gateway reaches, so another is asked.
+	if found.Partitioned && !s.Partitioned {
+		found.Listed = false
+	}
 	switch {
 	case answer.Reason == search.ReasonBusy: // Another survey has the room.
 		s.waiting = append(s.waiting, p)
