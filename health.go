@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/health"
 )
 
@@ -45,13 +46,15 @@ type Stretch struct {
 	To   ID `json:"to"`
 }
 
-// Err is nil if the report covers every running gateway of its range, and else a [*RetryError].
+// Err is nil if the report covers every running gateway of its range, and else a [*RetryError] such as [ErrConflict].
 func (h Health) Err() error {
 	switch {
 	case len(h.Unlisted) > 0:
 		return &RetryError{Reason: "a part of the range could not be listed", After: retryAfter}
 	case len(h.Unanswered) > 0:
 		return &RetryError{Reason: "some gateways did not answer", After: retryAfter}
+	case slices.ContainsFunc(h.Warnings, func(g Group) bool { return g.Value == string(base.WarnDuplicateID) }):
+		return ErrConflict // The twin is in no count.
 	}
 	return nil
 }

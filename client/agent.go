@@ -58,16 +58,14 @@ type response struct {
 	retryAfter time.Duration
 }
 
-// silenceError says that an agent did not answer before the deadline.
-type silenceError struct{ host string }
-
-func (e silenceError) Error() string { return "the agent at " + e.host + " did not answer in time" }
+// replaces reports whether the token's file has another by now than one that was used.
+func (t *token) replaces(used string) bool { return t.reload() == nil && t.String() != used }
 
 // send tries again if the token is refused and its file has another by now.
 func (a *agent) send(ctx context.Context, c call) (*http.Response, error) {
 	used := a.token.String()
 	reply, err := a.sendWith(ctx, c, used)
-	if err != nil || reply.StatusCode != http.StatusUnauthorized || a.token.reload() != nil || a.token.String() == used {
+	if err != nil || reply.StatusCode != http.StatusUnauthorized || !a.token.replaces(used) {
 		return reply, err
 	}
 	_ = reply.Body.Close() // It only says that the token is wrong.
@@ -77,7 +75,7 @@ func (a *agent) send(ctx context.Context, c call) (*http.Response, error) {
 func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Response, error) {
 	target := a.base.JoinPath(c.path)
 	target.RawQuery = c.query.Encode()
-	request, err := http.NewRequestWithContext(ctx, c.method, target.String(), bytes.NewReader(c.body))
+	request, err := http.NewRequestWithContext(a.pulse.tracing(ctx), c.method, target.String(), bytes.NewReader(c.body))
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +96,7 @@ func (a *agent) sendWith(ctx context.Context, c call, token string) (*http.Respo
 		return nil, a.failure(ctx, "cannot reach", errors.Unwrap(err))
 	}
 	a.pulse.heard()
+	reply.Body = pulsingBody{reply.Body, &a.pulse}
 	return reply, nil
 }
 
@@ -132,9 +131,9 @@ func (a *agent) read(ctx context.Context, reply *http.Response, body any) (respo
 	case json.Unmarshal(text, &r.verdict) == nil && json.Unmarshal(text, body) == nil:
 		return r, nil
 	case bytes.Contains(text, []byte("HTTP request to an HTTPS server")):
-		return r, fmt.Errorf("the agent speaks TLS: give its address as https://%s", a.base.Host)
+		return r, barredError{fmt.Errorf("the agent speaks TLS: give its address as https://%s", a.base.Host)}
 	}
-	return r, fmt.Errorf("%s did not answer as an agent does: HTTP %d, %.80q", a.base.Host, reply.StatusCode, text)
+	return r, a.stranger(reply.StatusCode, fmt.Sprintf(", %.80q", text))
 }
 
 // parseRetryAfter reads either form of the header: seconds, or a date.
@@ -161,7 +160,7 @@ func (a *agent) refusal(r response) error {
 	case r.code == http.StatusBadRequest && r.Outcome == "error":
 		return invalid.Errorf("%s", r.Reason)
 	case r.Outcome == "error":
-		return fmt.Errorf("the agent at %s refused with HTTP %d: %s", a.base.Host, r.code, r.Reason)
+		return barredError{fmt.Errorf("the agent at %s refused with HTTP %d: %s", a.base.Host, r.code, r.Reason)}
 	}
-	return fmt.Errorf("%s did not answer as an agent does: HTTP %d", a.base.Host, r.code)
+	return a.stranger(r.code, "")
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"iter"
 	"maps"
 	"net/http"
@@ -23,6 +24,34 @@ const triesPerID = 3
 // are unsure, until [Config.Timeout] has passed with no sure result. That is also the default of
 // [fernmoor.Batch.Timeout]. If ids are left that no agent answered, it ends with an error.
 func (c *Client) Lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
+	if len(c.agents) == 1 {
+		return c.lookups(ctx, b)
+	}
+	return func(yield func(fernmoor.Result, error) bool) {
+		// A gateway that has moved between two agents' replies looks like twins, but only once.
+		again, ending := b, error(nil)
+		again.IDs = nil
+		for result, err := range c.lookups(ctx, b) {
+			if ending = err; errors.Is(result.Err, fernmoor.ErrConflict) {
+				again.IDs = append(again.IDs, result.ID)
+			} else if err == nil && !yield(result, nil) {
+				return
+			}
+		}
+		if len(again.IDs) > 0 {
+			for result, err := range c.lookups(ctx, again) {
+				if !yield(result, err) || err != nil {
+					return
+				}
+			}
+		}
+		if ending != nil {
+			yield(fernmoor.Result{}, ending)
+		}
+	}
+}
+
+func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {
 	return func(yield func(fernmoor.Result, error) bool) {
 		if err := b.Check(); err != nil {
 			yield(fernmoor.Result{}, err)
@@ -38,6 +67,7 @@ func (c *Client) Lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmo
 			yield(fernmoor.Result{}, err)
 			return
 		}
+		run.questionDenials()
 		for _, id := range run.ids {
 			if e := run.entries[id]; e.worth > failed && !run.deliver(e, yield) {
 				return
@@ -63,17 +93,21 @@ type batchRun struct {
 	open int
 	// held are the entries that an agent has not found, while others are awaited.
 	held map[fernmoor.ID]*entry
-	// awaited has what the panel last said of each agent, for each worth of a negative result.
+	// awaited has whether each agent was unexcused at the last review, for each worth of a negative result.
 	awaited map[worth][]bool
+	// finds wait for twins, the oldest first. They do so while an agent keeps sending, as lineAt shows.
+	finds  []*entry
+	lineAt []time.Time
 }
 
 // entry is what is known of one id.
 type entry struct {
 	best  *fernmoor.Result
 	worth worth
-	// deniers are the agents that have not found it.
-	deniers   []int
-	delivered atomic.Bool
+	// speakers are the agents that have sent a line on it, and deniers those that have not found it.
+	speakers, deniers []int
+	foundAt           time.Time
+	delivered         atomic.Bool
 }
 
 func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
@@ -81,6 +115,7 @@ func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
 	r := &batchRun{
 		batch: b, patience: c.patience(), ids: slices.Compact(slices.Sorted(slices.Values(b.IDs))),
 		entries: map[fernmoor.ID]*entry{}, held: map[fernmoor.ID]*entry{}, awaited: map[worth][]bool{},
+		lineAt: make([]time.Time, len(c.agents)),
 	}
 	for _, id := range r.ids {
 		r.entries[id] = new(entry)
@@ -124,7 +159,7 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entr
 			if !known || left[result.ID] == nil {
 				return errGarbled
 			}
-			wanted := tell(&result)
+			wanted := tell(new(result))
 			if isRetry(result.Err) {
 				retry = result.Err
 			} else {
@@ -137,6 +172,10 @@ func (r *batchRun) try(ctx context.Context, a *agent, left map[fernmoor.ID]*entr
 			return nil
 		},
 	})
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		// An agent breaks a stream off when its token is replaced, among other causes. The next attempt shows if it has gone.
+		err = &fernmoor.RetryError{Reason: err.Error()}
+	}
 	return cmp.Or(err, retry)
 }
 
@@ -148,19 +187,22 @@ func (r *batchRun) gather(ctx context.Context, yield func(fernmoor.Result, error
 		var due []*entry
 		select {
 		case report := <-r.panel.reports:
-			if r.panel.take(report) {
+			switch {
+			case r.panel.take(report):
 				due = r.note(report.from, report.news)
-			} else if r.panel.exhausted() {
+			case r.over():
 				return true
+			default:
+				due = r.dueFinds()
 			}
 		case <-reviews.C:
 			if len(r.panel.reports) > 0 {
 				continue // What has already come is heard first.
 			}
-			if r.panel.exhausted() {
+			if r.over() {
 				return true
 			}
-			due = r.review()
+			due = append(r.dueFinds(), r.review()...)
 		case <-ctx.Done():
 			return true
 		}
@@ -173,19 +215,52 @@ func (r *batchRun) gather(ctx context.Context, yield func(fernmoor.Result, error
 	return true
 }
 
+// over reports whether no more results will come, and no agent is about to be excused from those that are held.
+func (r *batchRun) over() bool {
+	return r.panel.exhausted() && (len(r.held) == 0 || !r.panel.awaitsAny(false))
+}
+
 // note takes in an agent's result, and returns its entry if that is still open.
 func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
 	e, value := r.entries[result.ID], worthOf(result.Err, result.Partitioned)
-	if e.delivered.Load() {
+	if r.lineAt[from] = time.Now(); e.delivered.Load() {
 		return nil
 	}
-	if value >= e.worth {
+	e.speakers = append(e.speakers, from)
+	switch {
+	case value == final && e.worth == final:
+		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []fernmoor.Peer{result.Gateway.Peer}, result.Conflict))
+	case value == final:
+		e.foundAt, r.finds = time.Now(), append(r.finds, e)
+		fallthrough
+	case value >= e.worth:
 		e.best, e.worth = result, value
 	}
-	if value >= cutOff {
+	if value == cutOff || value == whole {
 		e.deniers, r.held[result.ID] = append(e.deniers, from), e
 	}
 	return []*entry{e}
+}
+
+// dueFinds returns those that have waited long enough for twins.
+func (r *batchRun) dueFinds() []*entry {
+	count := 0
+	for count < len(r.finds) && (r.finds[count].delivered.Load() || r.settled(r.finds[count])) {
+		count++
+	}
+	due := r.finds[:count:count]
+	r.finds = r.finds[count:]
+	return due
+}
+
+// questionDenials turns those that are still held into retries, where there is dissent.
+func (r *batchRun) questionDenials() {
+	for _, e := range r.held {
+		if e.worth != final {
+			denied := func(i int) bool { return slices.Contains(e.deniers, i) }
+			e.best.Err = cmp.Or(r.panel.dissent(denied, e.worth == cutOff), e.best.Err)
+		}
+	}
 }
 
 // review returns the held entries, if there is a change in who is awaited.
@@ -198,7 +273,8 @@ func (r *batchRun) review() (due []*entry) {
 	for _, negative := range []worth{cutOff, whole} {
 		awaited := make([]bool, len(r.panel.agents))
 		for i := range awaited {
-			awaited[i] = r.panel.awaits(i, negative == cutOff)
+			s := r.panel.seats[i]
+			awaited[i] = s.stage == finished && s.err == nil || !r.panel.excused(i, negative == cutOff)
 		}
 		changed = changed || !slices.Equal(awaited, r.awaited[negative])
 		r.awaited[negative] = awaited
@@ -213,16 +289,17 @@ func (r *batchRun) review() (due []*entry) {
 }
 
 func (r *batchRun) settled(e *entry) bool {
-	if e.worth == final || e.worth < cutOff {
-		return e.worth == final
-	}
 	awaited := r.awaited[e.worth]
 	for i := range r.panel.agents {
-		if !slices.Contains(e.deniers, i) && (awaited == nil || awaited[i]) {
+		if e.worth == final {
+			if !slices.Contains(e.speakers, i) && r.panel.awaitsTwin(i, later(e.foundAt, r.lineAt[i])) {
+				return false
+			}
+		} else if !slices.Contains(e.deniers, i) && (awaited == nil || awaited[i]) {
 			return false
 		}
 	}
-	return true
+	return e.worth >= cutOff
 }
 
 func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bool {
@@ -247,6 +324,9 @@ func parseLine(text []byte) (result fernmoor.Result, known bool) {
 		return result, false
 	}
 	result = fernmoor.Result{ID: *line.ID, Gateway: line.Gateway, Caveats: line.Caveats}
+	if isTwinned(line.Gateway.Peer, line.Caveats) {
+		return result, true
+	}
 	result.Err, known = map[string]error{
 		"found": nil, "not_found": fernmoor.ErrNotFound, "retry": &fernmoor.RetryError{Reason: line.Reason, After: time.Second},
 	}[line.Status]

@@ -5,7 +5,9 @@
 // for at least as long as the agent's Retry-After, until its time is up.
 //
 // Given several agents, it asks all at once, and finds or lists a gateway that any of them reaches.
-// A negative answer waits for each agent that is still at work, and at most a second for a silent one.
+// A negative answer stands only once each agent has given it too, or is shown to be gone, frozen or isolated.
+// That takes up to a second on plain loopback, and 4 s elsewhere. An agent that refuses, rejects the token or
+// the handshake, or is still at work when time is up makes it a [*fernmoor.RetryError] that names that agent.
 package client
 
 import (
@@ -91,10 +93,17 @@ func New(config Config) (*Client, error) {
 	}}
 	for _, base := range bases {
 		a := &agent{base: base, token: token, http: c.http}
-		a.pulse.probe = a.status
+		a.pulse.probe, a.pulse.distant = a.status, base.Scheme == "https" || !loopback.IsHost(base.Hostname())
 		c.agents = append(c.agents, a)
 	}
 	return c, nil
+}
+
+// only returns a client of one of the agents.
+func (c *Client) only(a *agent) *Client {
+	alone := *c
+	alone.agents = []*agent{a}
+	return &alone
 }
 
 // patience bounds each wait of a batch or a watch, which last as long as they get somewhere.
@@ -146,7 +155,8 @@ func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, err
 }
 
 func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
-	found, err := askDirectory(ctx, c, aboutGateway[fernmoor.Found]("v1/gateways/"+id.String(), query))
+	found, err := askDirectory(ctx, c, aboutGateway("v1/gateways/"+id.String(), query,
+		func(f *fernmoor.Found) (fernmoor.Peer, *fernmoor.Caveats) { return f.Gateway.Peer, &f.Caveats }))
 	return found, cmp.Or(err, found.Contested())
 }
 
@@ -154,12 +164,12 @@ func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (
 // [fernmoor.DefaultLimit] if limit is zero. With a [*fernmoor.RetryError], the
 // page holds the gateways confirmed so far, and others may be missing.
 func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error) {
-	return askDirectory(ctx, c, pageRequest[fernmoor.Peer]{Range: r, limit: limit, idOf: idOfPeer}.question())
+	return askDirectory(ctx, c, peersOf(r, limit))
 }
 
 // Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
 func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
-	return askDirectory(ctx, c, pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, idOf: idOfRecord}.question())
+	return askDirectory(ctx, c, recordsOf(r, limit, tag))
 }
 
 // All yields every gateway of a range in id order. See [fernmoor.Members].
@@ -169,11 +179,12 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 
 // StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
 func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
-	condition, err := askDirectory(ctx, c, aboutGateway[fernmoor.Condition]("v1/gateways/"+id.String()+"/status", url.Values{}))
+	condition, err := askDirectory(ctx, c, aboutGateway("v1/gateways/"+id.String()+"/status", url.Values{},
+		func(c *fernmoor.Condition) (fernmoor.Peer, *fernmoor.Caveats) { return c.Gateway.Peer, &c.Caveats }))
 	return condition, cmp.Or(err, condition.Contested())
 }
 
-// Status returns a snapshot of an agent's own gateway: of the first in the list that answers.
+// Status returns a snapshot of an agent's own gateway: of the first in the list that answers. It is not merged with any other's.
 func (c *Client) Status(ctx context.Context) (fernmoor.Status, error) {
 	return ask(ctx, c, fromFirst(c, func(ctx context.Context, a *agent) (fernmoor.Status, error) { return a.status(ctx) }))
 }

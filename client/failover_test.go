@@ -44,7 +44,8 @@ func TestNoTroubleHoldsUpAFind(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			found, err := pair(t, first, respond(200, "", foundBody)).Lookup(t.Context(), 7)
-			if err != nil || found.Gateway.ID != 7 || time.Since(began) > 0 {
+			// A frozen agent cannot be told at once from one that is about to name a twin.
+			if limit := map[string]time.Duration{"frozen": glance}[name]; err != nil || found.Gateway.ID != 7 || time.Since(began) > limit {
 				t.Errorf("%s: got %+v, %v after %s", name, found, err, time.Since(began))
 			}
 		})

@@ -37,6 +37,9 @@ type site struct {
 	// busyUntil has all but the status refused, and delay makes the same late.
 	busyUntil time.Time
 	delay     time.Duration
+	// barred has the token rejected, and roundTrip makes the status late too.
+	barred    bool
+	roundTrip time.Duration
 
 	conns   chan net.Conn
 	closing sync.Once
@@ -58,6 +61,13 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 	handler := api.Handler(api.Config{Directory: s.Fake})
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		waits.Load()
+		if s.roundTrip > 0 && !sleep(t.Context(), s.roundTrip) {
+			return
+		}
+		if s.barred {
+			respond(401, "", `{"status":"error"}`)(w, r)
+			return
+		}
 		if r.URL.Path != "/v1/status" && time.Now().Before(s.busyUntil) {
 			respond(503, "1", `{"status":"retry","reason":"busy"}`)(w, r)
 		} else if r.URL.Path == "/v1/status" || sleep(t.Context(), s.delay) {

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	survey "fernmoor.example/fernmoor/internal/runtime/health"
 )
 
@@ -24,9 +27,61 @@ const maxAsking = 16
 
 // Health gathers the versions, keys and warnings of a range, as [fernmoor.Gateway.Health] does. That is much work
 // for the fleet, so agents are asked in turn, until one lists the whole range and is not cut off. Otherwise
-// the fullest report is taken. Those that it has as silent and that another agent reaches are then asked one by one.
-// [Config.Timeout] bounds each wait, not the whole.
+// the fullest report is taken. The gateways that only other agents reach are then asked one by one, for which
+// all list the range before and after. [Config.Timeout] bounds each wait, not the whole.
 func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error) {
+	if len(c.agents) == 1 {
+		report, _, err := c.survey(ctx, r, progress)
+		return report, cmp.Or(err, report.Err())
+	}
+	before := c.takeCensus(ctx, r)
+	report, author, err := c.survey(ctx, r, progress)
+	if err != nil {
+		return report, err
+	}
+	after := before
+	if before.err == nil {
+		after = c.takeCensus(ctx, r)
+	}
+	stayed := slices.DeleteFunc(slices.Clone(after.ids), func(id fernmoor.ID) bool { return !has(before.ids, id) })
+	var missed, unsure []fernmoor.ID
+	for _, id := range stayed {
+		switch early, late := before.lists(author, id), after.lists(author, id); {
+		case early && late, has(report.Silent, id), has(report.Unanswered, id):
+		case early || late: // A cut has begun or ended, so it may or may not be in the counts.
+			unsure = append(unsure, id)
+		default:
+			missed = append(missed, id)
+		}
+	}
+	c.amend(ctx, &report, missed, unsure)
+	for twins := range slices.Chunk(after.conflict, 2) {
+		addWarning(&report, twins[0].ID, fernmoor.Warning{Code: string(base.WarnDuplicateID), Peer: twins[1].Address})
+	}
+	if err = after.err; err != nil {
+		report.Unlisted = append(report.Unlisted, fernmoor.Stretch{From: after.unlistedFrom, To: r.To})
+	} else if lacksSome(report, stayed) {
+		err, report.Unlisted = errShort, append(report.Unlisted, fernmoor.Stretch(r))
+	}
+	report.Partitioned = report.Partitioned || before.partitioned || after.partitioned
+	return report, cmp.Or(err, report.Err())
+}
+
+var errShort error = &fernmoor.RetryError{Reason: "the agents reach more gateways than were counted", After: maxBackoff}
+
+// lacksSome reports whether a report has too few gateways to account for these.
+func lacksSome(report fernmoor.Health, ids []fernmoor.ID) bool {
+	owed := 0
+	for _, id := range ids {
+		if !has(report.Silent, id) && !has(report.Unanswered, id) {
+			owed++
+		}
+	}
+	return report.Answered < owed
+}
+
+// survey returns one agent's report.
+func (c *Client) survey(ctx context.Context, r fernmoor.Range, progress func(int)) (fernmoor.Health, *agent, error) {
 	var fullest *fernmoor.Health
 	var author *agent
 	var failures []error
@@ -40,24 +95,22 @@ func (c *Client) Health(ctx context.Context, r fernmoor.Range, progress func(ans
 		case err != nil:
 			failures = append(failures, err)
 		case len(report.Unlisted) == 0 && !report.Partitioned:
-			return c.amend(ctx, report, a)
+			return report, a, nil
 		case fullest == nil || report.Answered > fullest.Answered:
 			fullest, author = &report, a
 		}
 	}
 	if fullest == nil {
-		return fernmoor.Health{}, errors.Join(failures...)
+		return fernmoor.Health{}, nil, errors.Join(failures...)
 	}
-	return c.amend(ctx, *fullest, author)
+	return *fullest, author, nil
 }
 
-// amend enters into one agent's report the gateways that only the others reach.
-func (c *Client) amend(ctx context.Context, report fernmoor.Health, author *agent) (fernmoor.Health, error) {
-	if len(report.Silent) == 0 || !slices.ContainsFunc(c.agents, func(a *agent) bool { return a != author && a.atWork(ctx) }) {
-		return report, report.Err()
-	}
+// amend enters into one agent's report the gateways that only the others reach: some of its silent, and those that it has missed.
+func (c *Client) amend(ctx context.Context, report *fernmoor.Health, missed, unsure []fernmoor.ID) {
 	reached, unanswered := c.settle(ctx, report.Silent)
 	report.Silent = slices.DeleteFunc(report.Silent, func(id fernmoor.ID) bool { return has(reached, id) || has(unanswered, id) })
+	reached, unanswered = append(reached, missed...), append(unanswered, unsure...)
 	conditions := make([]*fernmoor.Condition, len(reached))
 	var asking errgroup.Group
 	asking.SetLimit(maxAsking)
@@ -74,12 +127,11 @@ func (c *Client) amend(ctx context.Context, report fernmoor.Health, author *agen
 		if condition == nil {
 			unanswered = append(unanswered, reached[i])
 		} else {
-			addCondition(&report, reached[i], condition)
+			addCondition(report, reached[i], condition)
 		}
 	}
 	report.Unanswered = append(report.Unanswered, unanswered...)
 	slices.Sort(report.Unanswered)
-	return report, report.Err()
 }
 
 func addCondition(report *fernmoor.Health, id fernmoor.ID, condition *fernmoor.Condition) {
@@ -87,10 +139,17 @@ func addCondition(report *fernmoor.Health, id fernmoor.ID, condition *fernmoor.C
 	join(&report.Versions, condition.Version, id)
 	join(&report.Keys, strings.Join(condition.Keys, ","), id)
 	for _, warning := range condition.Warnings {
-		group := join(&report.Warnings, warning.Code, id)
-		if warning.Peer.IsValid() && len(group.Peers) < survey.MaxPeers && !slices.Contains(group.Peers, warning.Peer) {
-			group.Peers = append(group.Peers, warning.Peer)
-		}
+		addWarning(report, id, warning)
+	}
+}
+
+func addWarning(report *fernmoor.Health, id fernmoor.ID, warning fernmoor.Warning) {
+	if slices.ContainsFunc(report.Warnings, func(g fernmoor.Group) bool { return g.Value == warning.Code && has(g.IDs, id) }) {
+		return
+	}
+	group := join(&report.Warnings, warning.Code, id)
+	if warning.Peer.IsValid() && len(group.Peers) < survey.MaxPeers && !slices.Contains(group.Peers, warning.Peer) {
+		group.Peers = append(group.Peers, warning.Peer)
 	}
 }
 
@@ -121,7 +180,15 @@ func (a *agent) health(ctx context.Context, r fernmoor.Range, pause time.Duratio
 	defer cancel()
 	deadline := time.Now().Add(pause)
 	p := convene(ctx, []*agent{a}, errand[healthLine]{
-		try:      func(a *agent, tell func(healthLine) bool) error { return a.followHealth(ctx, r, pause, tell) },
+		try: func(a *agent, tell func(healthLine) bool) error {
+			for {
+				// An agent breaks the stream off when its token is replaced.
+				used, err := a.token.String(), a.followHealth(ctx, r, pause, tell)
+				if !errors.Is(err, io.ErrUnexpectedEOF) || !a.token.replaces(used) {
+					return err
+				}
+			}
+		},
 		deadline: func() time.Time { return deadline },
 	})
 	for !p.exhausted() {

@@ -16,15 +16,23 @@ func (r *roll) judge(id fernmoor.ID) {
 	m := r.members[id]
 	life, denial, awaited := r.weigh(m)
 	switch {
+	case life.Event != nil && r.hasRival(m, life):
+		if d := r.doubts[id]; d == nil || !d.twins {
+			r.doubts[id], m.twins = &doubt{twins: true}, nil
+		}
+		event := *life.Event
+		event.Conflict = joinConflicts(event.Gateway.Peer, slices.Concat(event.Conflict, m.twins))
+		r.tellAlive(m, &event)
 	case life.Event != nil:
 		delete(r.doubts, id)
+		m.twins = nil
 		r.tellAlive(m, life.Event)
 	case m.told == nil:
 	case denial.Event == nil:
 		delete(r.doubts, id)
 	case !awaited && time.Since(denial.at) < denialLasts:
 		r.tellDown(m, *denial.Event)
-	case r.doubts[id] == nil || !r.doubts[id].foundAt.IsZero() && denial.at.After(r.doubts[id].foundAt):
+	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && denial.at.After(r.doubts[id].foundAt):
 		r.doubts[id] = &doubt{}
 	}
 	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != fernmoor.EventDown }) {
@@ -49,6 +57,16 @@ func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
 	return life, denial, awaited
 }
 
+// hasRival reports whether another agent has the gateway up elsewhere. That is a twin, or else a move that it has yet to learn of.
+func (r *roll) hasRival(m *member, life word) bool {
+	for i, w := range m.words {
+		if w.Event != nil && w.Kind == fernmoor.EventUp && !w.at.Before(r.views[i].trustFrom) && w.Gateway.Peer != life.Gateway.Peer {
+			return true
+		}
+	}
+	return false
+}
+
 // compareLife prefers up to suspect, then news of a conflict, and then the later word.
 func compareLife(a, b word) int {
 	rank := func(w word) int {
@@ -60,7 +78,7 @@ func compareLife(a, b word) int {
 	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), a.at.Compare(b.at))
 }
 
-// joinDenials returns the later, with a goodbye if either has heard one. It is marked only if both are.
+// joinDenials returns the later. It is marked only if both are.
 func joinDenials(a, b word) word {
 	if a.Event == nil {
 		return b
@@ -69,9 +87,7 @@ func joinDenials(a, b word) word {
 		a, b = b, a
 	}
 	event := *b.Event
-	if event.Partitioned = a.Partitioned && b.Partitioned; event.Reason == "silent" && a.Gateway.Boot == b.Gateway.Boot {
-		event.Reason = a.Reason
-	}
+	event.Partitioned = a.Partitioned && b.Partitioned
 	return word{&event, b.at}
 }
 
@@ -80,6 +96,9 @@ func (r *roll) tellAlive(m *member, event *fernmoor.Event) {
 	if was == nil && event.Kind == fernmoor.EventSuspect {
 		return // It is down already, on better evidence.
 	}
+	for _, v := range r.views {
+		delete(v.extra, event.Gateway.Peer)
+	}
 	if m.told = event; was == nil || was.Kind != event.Kind || was.Gateway.Peer != event.Gateway.Peer ||
 		was.Gateway.Boot != event.Gateway.Boot || !slices.Equal(was.Conflict, event.Conflict) {
 		r.tell(*event)
@@ -87,7 +106,11 @@ func (r *roll) tellAlive(m *member, event *fernmoor.Event) {
 }
 
 func (r *roll) tellDown(m *member, event fernmoor.Event) {
-	event.Kind, event.Gateway, m.told = fernmoor.EventDown, m.told.Gateway, nil
+	// A goodbye tells nothing of another run.
+	if event.Reason = "silent"; m.goodbye != nil && (m.goodbye.Gateway.Boot == m.told.Gateway.Boot || m.told.Gateway.Boot == 0) {
+		event.Reason, event.Time, event.After = m.goodbye.Reason, m.goodbye.Time, m.goodbye.After
+	}
+	event.Kind, event.Gateway, m.told, m.goodbye = fernmoor.EventDown, m.told.Gateway, nil, nil
 	delete(r.doubts, event.Gateway.ID)
 	r.tell(event)
 }
@@ -116,11 +139,18 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 			}
 		}
 	case d == nil || !d.asked: // An agent has spoken since.
+	case d.twins && !isRetry(result.Err):
+		*d, m.twins = doubt{twins: true, foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}, result.Conflict
+		r.judge(result.ID)
 	case result.Err == nil:
-		*d = doubt{foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}
-		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: m.told.Gateway, Conflict: m.told.Conflict})
+		*d, m.goodbye = doubt{foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}, nil
+		found := fernmoor.Member{Record: result.Gateway}
+		if found.Peer == m.told.Gateway.Peer {
+			found.Boot = m.told.Gateway.Boot
+		}
+		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: found, Conflict: result.Conflict})
 	case errors.Is(result.Err, fernmoor.ErrNotFound):
-		r.tellDown(m, fernmoor.Event{Reason: "silent", Partitioned: result.Partitioned})
+		r.tellDown(m, fernmoor.Event{Partitioned: result.Partitioned})
 		r.judge(result.ID)
 	}
 	r.conclude()

@@ -41,6 +41,8 @@ var tempers = []temper{
 	{"deaf", 9, func(s *site) { s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}} }, never},
 }
 
+var twinLimits = map[string]time.Duration{"slow": twinWait, "deaf": grace + probeEvery, "frozen": glance, "retrying": reviewEvery}
+
 // listing is what a request says of the ids from 0 to absent.
 type listing struct {
 	ids         []fernmoor.ID
@@ -174,7 +176,14 @@ func judgeMix(t *testing.T, mix []temper, got listing, took time.Duration) {
 	if got.err != nil || slices.Contains(got.ids, absent) || got.partitioned != (allCutOff && !slices.Contains(got.ids, 6)) {
 		t.Errorf("got %+v", got)
 	}
-	if got.firstAfter > first {
+	// A find waits a little for each agent that may be about to name a twin.
+	limit := time.Duration(0)
+	for _, agent := range mix {
+		if agent.answersBy > first || agent.name == "retrying" {
+			limit = max(limit, twinLimits[agent.name])
+		}
+	}
+	if got.firstAfter > first+limit {
 		t.Errorf("a gateway that was found after %s was held up until %s", first, got.firstAfter)
 	}
 	// Only a cut-off agent's answer waits for one that responds but hears nobody.

@@ -15,8 +15,10 @@ type pageRequest[Member fernmoor.Peer | fernmoor.Record] struct {
 	limit    int
 	profiles bool
 	tag      string
-	idOf     func(Member) fernmoor.ID
+	peerOf   func(Member) fernmoor.Peer
 }
+
+func (r pageRequest[Member]) idOf(member Member) fernmoor.ID { return r.peerOf(member).ID }
 
 func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
 	query := rangesQuery(r.Range)
@@ -35,7 +37,7 @@ func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
 		page.err, page.worth = err, worthOf(cmp.Or(err, fernmoor.ErrNotFound), partitioned)
 		return page
 	}
-	return question[fernmoor.PageOf[Member]]{try, r.merge}
+	return question[fernmoor.PageOf[Member]]{try, r.merge, func(page fernmoor.PageOf[Member]) bool { return len(page.Conflict) > 0 }}
 }
 
 // merge lists each gateway that any agent has reached, up to where the shortest complete page ends.
@@ -50,14 +52,10 @@ func (r pageRequest[Member]) merge(replies []reply[fernmoor.PageOf[Member]]) fer
 		}
 		page.Gateways = append(page.Gateways, reply.value.Gateways...)
 		page.Silent = append(page.Silent, reply.value.Silent...)
-		for twins := range slices.Chunk(reply.value.Conflict, 2) {
-			if !slices.ContainsFunc(page.Conflict, func(p fernmoor.Peer) bool { return p.ID == twins[0].ID }) {
-				page.Conflict = append(page.Conflict, twins...)
-			}
-		}
+		page.Conflict = append(page.Conflict, reply.value.Conflict...)
 	}
+	page.Conflict = r.conflicts(page.Gateways, page.Conflict)
 	page.Gateways, page.Silent = distinct(page.Gateways, r.idOf), distinct(page.Silent, idOfPeer)
-	slices.SortStableFunc(page.Conflict, func(a, b fernmoor.Peer) int { return cmp.Compare(a.ID, b.ID) })
 	page.Silent = slices.DeleteFunc(page.Silent, func(p fernmoor.Peer) bool { return r.reached(p.ID, replies) })
 
 	if limit := cmp.Or(r.limit, fernmoor.DefaultLimit); len(page.Gateways) > limit {
@@ -73,6 +71,23 @@ func (r pageRequest[Member]) merge(replies []reply[fernmoor.PageOf[Member]]) fer
 	return page
 }
 
+// conflicts returns the ids that have several addresses among those listed and named, each with its first listed.
+func (r pageRequest[Member]) conflicts(listed []Member, named []fernmoor.Peer) (conflict []fernmoor.Peer) {
+	peers := make([]fernmoor.Peer, 0, len(listed)+len(named))
+	for _, member := range listed {
+		peers = append(peers, r.peerOf(member))
+	}
+	peers = append(peers, named...)
+	slices.SortStableFunc(peers, func(a, b fernmoor.Peer) int { return cmp.Compare(a.ID, b.ID) })
+	for first, end := 0, 0; first < len(peers); first = end {
+		for end < len(peers) && peers[end].ID == peers[first].ID {
+			end++
+		}
+		conflict = append(conflict, joinConflicts(peers[first], peers[first:end])...)
+	}
+	return conflict
+}
+
 // reached reports whether any agent may have heard from a gateway. A tag hides some from a page, so there only silence counts.
 func (r pageRequest[Member]) reached(id fernmoor.ID, replies []reply[fernmoor.PageOf[Member]]) bool {
 	return slices.ContainsFunc(replies, func(reply reply[fernmoor.PageOf[Member]]) bool {
@@ -82,8 +97,16 @@ func (r pageRequest[Member]) reached(id fernmoor.ID, replies []reply[fernmoor.Pa
 	})
 }
 
-func idOfPeer(p fernmoor.Peer) fernmoor.ID     { return p.ID }
-func idOfRecord(r fernmoor.Record) fernmoor.ID { return r.ID }
+func idOfPeer(p fernmoor.Peer) fernmoor.ID { return p.ID }
+
+func peersOf(r fernmoor.Range, limit int) question[fernmoor.Page] {
+	return pageRequest[fernmoor.Peer]{Range: r, limit: limit, peerOf: func(p fernmoor.Peer) fernmoor.Peer { return p }}.question()
+}
+
+func recordsOf(r fernmoor.Range, limit int, tag string) question[fernmoor.PageOf[fernmoor.Record]] {
+	peerOf := func(record fernmoor.Record) fernmoor.Peer { return record.Peer }
+	return pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, peerOf: peerOf}.question()
+}
 
 // distinct sorts by id, and keeps the first of each.
 func distinct[Item any](items []Item, idOf func(Item) fernmoor.ID) []Item {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ const (
 // panel puts one request to all agents at once, and knows which of them are still worth waiting for.
 //
 // Lookups, ranges, batches and watches all go by its one rule: that a gateway is there stands on any
-// agent's word, and that it is not stands once each agent has said so too or is no longer awaited.
+// agent's word, and that it is not stands once each agent has said so too or is excused.
 type panel[News any] struct {
 	agents  []*agent
 	reports chan report[News]
@@ -121,23 +122,61 @@ func (p *panel[News]) take(r report[News]) bool {
 	return r.seat == nil
 }
 
-func isRetry(err error) bool { return errors.As(err, new(*fernmoor.RetryError)) }
-
 // out reports whether the agent has had its last attempt, or has just failed for a cause other than being unsure.
 func (s seat) out() bool { return s.stage == finished || s.stage == resting && !isRetry(s.err) }
 
-// awaits reports whether an agent may yet overturn a negative answer. A cut-off agent's answer is
-// worth so little that it waits for any agent which responds at all.
-func (p *panel[News]) awaits(i int, cutOff bool) bool {
+// excused reports whether an agent is shown to be gone or isolated, so that a negative answer stands without it.
+// A cut-off agent's answer is worth so little that it waits for any agent which responds at all.
+func (p *panel[News]) excused(i int, cutOff bool) bool {
 	s := p.seats[i]
-	if s.stage == finished || len(p.agents) == 1 {
-		return !s.out()
+	if s.barred() {
+		return false
 	}
 	health, answeredAt := p.agents[i].pulse.health()
-	if s.out() && !answeredAt.After(s.since) {
-		return false // It has failed, and has given no sign of being back.
+	if s.stage != trying && isGone(s.err) && !answeredAt.After(s.since) {
+		return true // It has given no sign of being back.
 	}
-	return health == working || cutOff && health == adrift
+	return health == silent || health == adrift && !cutOff
+}
+
+func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }
+
+// awaits reports whether an agent may yet overturn a negative answer, or be excused.
+func (p *panel[News]) awaits(i int, cutOff bool) bool {
+	switch s := p.seats[i]; {
+	case len(p.agents) == 1:
+		return !s.out()
+	case s.barred(), s.stage == finished && (s.err == nil || time.Since(s.since) > grace+probeEvery):
+		return false
+	}
+	return !p.excused(i, cutOff)
+}
+
+// awaitsTwin reports whether an agent that has not spoken of a gateway, found at some time, may be about to find another with its id.
+func (p *panel[News]) awaitsTwin(i int, since time.Time) bool {
+	return p.seats[i].stage == trying && p.agents[i].pulse.worthATwinWait(since)
+}
+
+// dissent returns the retry that takes the place of a negative answer, if an agent has neither agreed nor is excused.
+// A cut-off answer says by itself that it is unsure, and gives way only to trouble that would otherwise stay hidden.
+func (p *panel[News]) dissent(agreed func(agent int) bool, cutOff bool) error {
+	for i, s := range p.seats {
+		if agreed(i) || cutOff && !s.barred() || p.excused(i, false) {
+			continue
+		}
+		cause := "it is still at work"
+		if retry, refused := errors.AsType[*fernmoor.RetryError](s.err); refused {
+			cause = retry.Reason
+		} else if s.err != nil {
+			cause = s.err.Error()
+		}
+		return &fernmoor.RetryError{Reason: unheard(p.agents[i].base.Host, cause), After: maxBackoff}
+	}
+	return nil
+}
+
+func unheard(host, cause string) string {
+	return fmt.Sprintf("the agent at %s may reach more than the others, and has not said: %s", host, cause)
 }
 
 func (p *panel[News]) awaitsAny(cutOff bool) (awaited bool) {
@@ -151,7 +190,11 @@ func (p *panel[News]) awaitsAny(cutOff bool) (awaited bool) {
 // exhausted reports whether to give up: all agents have failed, or one has used up its time and the rest are silent.
 func (p *panel[News]) exhausted() bool {
 	if slices.ContainsFunc(p.seats, func(s seat) bool { return s.stage == finished }) {
-		return !p.awaitsAny(true)
+		awaited := false
+		for i, s := range p.seats {
+			awaited = s.stage != finished && p.awaits(i, true) || awaited
+		}
+		return !awaited
 	}
 	return !slices.ContainsFunc(p.seats, func(s seat) bool { return !s.out() })
 }

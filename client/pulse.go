@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
+	"net/http/httptrace"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +15,8 @@ import (
 const (
 	// grace is how long an agent may seem unwell before answers stop waiting for it.
 	grace = 700 * time.Millisecond
+	// longestRoundTrip is that of the slowest supported link. Until it has passed, a distant agent looks like a frozen one.
+	longestRoundTrip = 3 * time.Second
 	// joinGrace outlasts the join after a restart.
 	joinGrace = 5 * time.Second
 	// probeEvery and grace together stay under a second.
@@ -19,6 +24,9 @@ const (
 	probeTimeout = 4 * time.Second
 	// pulseLingers carries what is known from one page or lookup to the next.
 	pulseLingers = 2 * time.Second
+	// A gateway that is found waits up to twinWait for each other agent, which may reach its twin.
+	// One on this machine has only glance to show that it runs.
+	twinWait, glance = time.Second, 100 * time.Millisecond
 )
 
 // health is how much can be hoped of an agent.
@@ -35,15 +43,21 @@ const (
 // request unanswered alike. It asks for the agent's status, and only while an answer is waiting for that agent.
 type pulse struct {
 	probe func(context.Context) (fernmoor.Status, error)
+	// distant holds for all but an agent on plain loopback.
+	distant bool
 
 	mu       sync.Mutex
 	running  bool
 	wantedAt time.Time
 	// Each of these is when that trouble began, or zero.
 	unansweredSince, isolatedSince, unjoinedSince time.Time
-	// answeredAt and roundTrip are those of the latest probe that was answered.
-	answeredAt time.Time
-	roundTrip  time.Duration
+	// answeredAt and took are those of the latest probe that was answered.
+	// RoundTrip is the quicker of the last two, since one may have waited out a freeze.
+	answeredAt      time.Time
+	took, roundTrip time.Duration
+	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
+	heardAt    time.Time
+	connecting time.Duration
 }
 
 // health also returns when a probe was last answered.
@@ -58,7 +72,7 @@ func (p *pulse) health() (health, time.Time) {
 		return !since.IsZero() && time.Since(since) > longest
 	}
 	switch {
-	case lasted(p.unansweredSince, max(grace, 2*p.roundTrip)):
+	case lasted(p.unansweredSince, p.allowance()):
 		return silent, p.answeredAt
 	case lasted(p.isolatedSince, grace), lasted(p.unjoinedSince, joinGrace):
 		return adrift, p.answeredAt
@@ -66,24 +80,83 @@ func (p *pulse) health() (health, time.Time) {
 	return working, p.answeredAt
 }
 
-// heard takes any response as a sign of life, which starts the grace of an unanswered probe afresh.
+// allowance is how long the agent may give no sign of life. A frozen one's kernel still takes connections, so that is none.
+func (p *pulse) allowance() time.Duration {
+	if p.distant {
+		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip)
+	}
+	return max(grace, 2*p.roundTrip)
+}
+
+// worthATwinWait reports whether a gateway that was found at some time should still wait for this agent.
+func (p *pulse) worthATwinWait(since time.Time) bool {
+	health, _ := p.health()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.distant && since.Sub(p.heardAt) > 2*probeEvery {
+		return health == working && time.Since(since) < glance
+	}
+	return health == working && time.Since(since) < twinWait+2*max(p.roundTrip, p.connecting)
+}
+
+// heard takes a sign of life, which starts the allowance of an unanswered probe afresh.
 func (p *pulse) heard() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.unansweredSince.IsZero() {
-		p.unansweredSince = time.Now()
+	if p.heardAt = time.Now(); !p.unansweredSince.IsZero() {
+		p.unansweredSince = p.heardAt
 	}
 }
 
+// tracing has the handshakes of a request noted, since a distant agent's first response takes three round trips.
+func (p *pulse) tracing(ctx context.Context) context.Context {
+	if !p.distant {
+		return ctx
+	}
+	began := time.Now()
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ConnectDone: func(_, _ string, err error) {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if err == nil {
+				p.connecting = min(time.Since(began), longestRoundTrip)
+			}
+		},
+		TLSHandshakeDone: func(_ tls.ConnectionState, err error) {
+			if err == nil {
+				p.heard()
+			}
+		},
+	})
+}
+
+// pulsingBody takes each piece of a response for a sign of life. On a narrow link, probes wait behind them.
+type pulsingBody struct {
+	io.ReadCloser
+
+	pulse *pulse
+}
+
+func (b pulsingBody) Read(into []byte) (int, error) {
+	count, err := b.ReadCloser.Read(into)
+	if count > 0 {
+		b.pulse.heard()
+	}
+	return count, err
+}
+
 func (p *pulse) run() {
-	// The first pause spares a probe for the usual wait, in which the other answer is just behind.
-	for pause := probeEvery / 2; ; {
+	timeout := probeTimeout
+	if p.distant {
+		timeout += 2 * longestRoundTrip // for the handshakes
+	}
+	for pause := reviewEvery; ; {
 		time.Sleep(pause)
 		if !p.begin() {
 			return
 		}
 		began := time.Now()
-		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		status, err := p.probe(ctx)
 		cancel()
 		pause = p.note(began, status, err)
@@ -103,12 +176,16 @@ func (p *pulse) begin() bool {
 func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil && !isRetry(err) { // An agent that is too busy for its status is still at work.
+	if err != nil && !isRetry(err) && !isBarred(err) { // An agent that refuses its status still runs.
 		return probeEvery
 	}
-	p.unansweredSince, p.answeredAt, p.roundTrip = time.Time{}, time.Now(), time.Since(began)
+	took := time.Since(began)
+	p.unansweredSince, p.answeredAt, p.took, p.roundTrip = time.Time{}, time.Now(), took, min(took, p.took)
 	mark(&p.isolatedSince, slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == "isolated" }))
-	mark(&p.unjoinedSince, err == nil && !status.Joined)
+	mark(&p.unjoinedSince, err == nil && !status.Joined && len(status.Neighbors) == 0)
+	if !p.isolatedSince.IsZero() || !p.unjoinedSince.IsZero() {
+		return probeEvery // An excuse must be fresh.
+	}
 	return max(probeEvery, p.roundTrip) // A narrow link is left half free.
 }
 

@@ -60,6 +60,9 @@ type question[Value any] struct {
 	try func(context.Context, *agent) reply[Value]
 	// merge makes one value of the replies, which come best first. Without it the best stands alone.
 	merge func([]reply[Value]) Value
+	// contested is set for a question to the fleet, and reports whether a value has a conflict.
+	// There a negative answer needs every agent's word, and a final one waits a little for twins.
+	contested func(Value) bool
 }
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
@@ -78,7 +81,10 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 			return r.err
 		},
 	})
-	replies, err := gather(ctx, p)
+	replies, err := gather(ctx, p, q.contested != nil)
+	if q.contested != nil && err == nil {
+		questionDenials(p, replies)
+	}
 	if err == nil && len(c.agents) > 1 {
 		time.AfterFunc(loserLingers, hangUp)
 	} else {
@@ -95,9 +101,24 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 	return best.value, cmp.Or(err, best.err)
 }
 
+// questionDenials turns the negative replies, which are in the order of their agents, into retries if there is dissent.
+func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value]) {
+	best := slices.MaxFunc(replies, func(a, b reply[Value]) int { return cmp.Compare(a.worth, b.worth) }).worth
+	if best != cutOff && best != whole {
+		return
+	}
+	denied := func(i int) bool { return replies[i].worth >= cutOff }
+	if retry := p.dissent(denied, best == cutOff); retry != nil {
+		for i := range replies {
+			replies[i].err = retry
+		}
+	}
+}
+
 // gather returns each agent's best reply. Its error is the caller's own doing.
-func gather[Value any](ctx context.Context, p *panel[reply[Value]]) ([]reply[Value], error) {
+func gather[Value any](ctx context.Context, p *panel[reply[Value]], seekTwins bool) ([]reply[Value], error) {
 	replies, best := make([]reply[Value], len(p.agents)), failed
+	var foundAt time.Time
 	reviews := time.NewTicker(reviewEvery)
 	defer reviews.Stop()
 	for {
@@ -106,28 +127,46 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]]) ([]reply[Val
 			if p.take(r) && r.news.worth >= replies[r.from].worth {
 				replies[r.from], best = r.news, max(best, r.news.worth)
 			}
-			if r.seat == nil && best < final {
+			if mark(&foundAt, best == final); r.seat == nil && best < final {
 				continue // Its seat changes next.
 			}
 		case <-reviews.C:
 		case <-ctx.Done():
-			if errors.Is(ctx.Err(), context.Canceled) {
+			if best < final && errors.Is(ctx.Err(), context.Canceled) {
 				return replies, ctx.Err()
 			}
 			return replies, nil
 		}
-		if best == final || best >= cutOff && !p.awaitsAny(best == cutOff) || p.exhausted() {
+		switch {
+		case best == final && seekTwins && awaitsTwins(p, replies, foundAt):
+		case best == final, best >= cutOff && !p.awaitsAny(best == cutOff), best < cutOff && p.exhausted():
 			return replies, nil
-		}
-		if err := p.rejected(); err != nil {
-			return replies, err
+		case p.rejected() != nil:
+			return replies, p.rejected()
 		}
 	}
 }
 
+func awaitsTwins[Value any](p *panel[reply[Value]], replies []reply[Value], foundAt time.Time) bool {
+	for i, r := range replies {
+		if r.worth == failed && p.awaitsTwin(i, foundAt) {
+			return true
+		}
+	}
+	return false
+}
+
 // askDirectory is ask for what an agent must put to the fleet.
 func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
+	defer cancel()
 	value, err := ask(ctx, c, q)
+	// A gateway that has moved between two agents' replies looks like twins, but only once.
+	if err == nil && len(c.agents) > 1 && q.contested(value) {
+		if again, err := ask(ctx, c, q); err == nil || errors.Is(err, fernmoor.ErrNotFound) {
+			return again, err
+		}
+	}
 	return value, silenceAsRetry(err)
 }
 
@@ -139,13 +178,47 @@ func silenceAsRetry(err error) error {
 	return err
 }
 
-// aboutGateway is the question for a path whose positive answer is found.
-func aboutGateway[Value any](path string, query url.Values) question[Value] {
-	return question[Value]{try: func(ctx context.Context, a *agent) (r reply[Value]) {
-		partitioned, err := a.ask(ctx, path, query, "found", &r.value)
-		r.err, r.worth = err, worthOf(err, partitioned)
-		return r
-	}}
+// aboutGateway is the question for a path whose positive answer is found. Parts returns the gateway and the caveats of such an answer.
+func aboutGateway[Value any](path string, query url.Values, parts func(*Value) (fernmoor.Peer, *fernmoor.Caveats)) question[Value] {
+	return question[Value]{
+		try: func(ctx context.Context, a *agent) (r reply[Value]) {
+			partitioned, err := a.ask(ctx, path, query, "found", &r.value)
+			if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway, *caveats) {
+				err = nil
+			}
+			r.err, r.worth = err, worthOf(err, partitioned)
+			return r
+		},
+		merge: func(replies []reply[Value]) Value {
+			value := replies[0].value
+			gateway, caveats := parts(&value)
+			for _, r := range replies[1:] {
+				if other, its := parts(&r.value); r.worth == final {
+					caveats.Conflict = joinConflicts(gateway, slices.Concat(caveats.Conflict, []fernmoor.Peer{other}, its.Conflict))
+				}
+			}
+			return value
+		},
+		contested: func(value Value) bool {
+			_, caveats := parts(&value)
+			return len(caveats.Conflict) > 0
+		},
+	}
+}
+
+// isTwinned tells the retry for an id that two gateways use, which is a whole answer, from any other.
+func isTwinned(gateway fernmoor.Peer, caveats fernmoor.Caveats) bool {
+	return gateway.Address.IsValid() && len(caveats.Conflict) > 0
+}
+
+// joinConflicts pairs the gateway of an answer with each other address that was given for its id.
+func joinConflicts(shown fernmoor.Peer, given []fernmoor.Peer) (conflict []fernmoor.Peer) {
+	for _, other := range given {
+		if other != shown && !slices.Contains(conflict, other) {
+			conflict = append(conflict, shown, other)
+		}
+	}
+	return conflict
 }
 
 // ask gives the agent all the time that is left, since a second attempt would start its search afresh.

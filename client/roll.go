@@ -23,7 +23,8 @@ const (
 // A gateway is up while any agent vouches for it. It is down once one agent has just denied it, and each other that is
 // awaited denies it too. Anything between is a doubt, which a lookup settles.
 type roll struct {
-	awaits   func(agent int, cutOff bool) bool
+	agents   []*agent
+	excused  func(agent int, cutOff bool) bool
 	patience time.Duration
 	views    []view
 	members  map[fernmoor.ID]*member
@@ -37,6 +38,8 @@ type roll struct {
 	// vouchedSince is when the present run of time began in which some agent has been synced.
 	vouchedSince time.Time
 	events       []fernmoor.Event
+	// steady is the time up to which every stream has been heard.
+	steady time.Time
 }
 
 // view is the state of one agent's stream.
@@ -54,6 +57,16 @@ type view struct {
 	lostAt time.Time
 	// heardAt is the time of its latest event while it was synced.
 	heardAt time.Time
+	// steady is that of its latest event.
+	steady time.Time
+
+	// While its stream vouches for nothing, the agent is asked for lists. The last came at listedAt, and extra are
+	// those on it that the caller does not have as up. The next is due at listAt.
+	listing          bool
+	listAt, listedAt time.Time
+	extra            map[fernmoor.Peer]bool
+	// accountedAt is when it last was not missing.
+	accountedAt time.Time
 }
 
 func (v *view) vouches() bool { return v.synced && v.trustFrom.IsZero() }
@@ -62,6 +75,10 @@ func (v *view) vouches() bool { return v.synced && v.trustFrom.IsZero() }
 type member struct {
 	words []word
 	told  *fernmoor.Event
+	// goodbye is a down with its reason, which outlasts the stream that brought it.
+	goodbye *fernmoor.Event
+	// twins are what a lookup has found, while agents have it up at different addresses.
+	twins []fernmoor.Peer
 }
 
 type word struct {
@@ -69,17 +86,18 @@ type word struct {
 	at time.Time
 }
 
-// doubt is about a gateway that the caller has as up, and that no agent vouches for.
+// doubt is about a gateway that the caller has as up, and that no agent vouches for, or that two do at different addresses.
 type doubt struct {
+	twins   bool
 	checkAt time.Time
 	asked   bool
 	// foundAt is when a lookup has reached it, or zero.
 	foundAt time.Time
 }
 
-func newRoll(agents int, patience time.Duration, awaits func(int, bool) bool) *roll {
+func newRoll(agents []*agent, patience time.Duration, excused func(int, bool) bool) *roll {
 	return &roll{
-		awaits: awaits, patience: patience, views: make([]view, agents),
+		agents: agents, excused: excused, patience: patience, views: make([]view, len(agents)), steady: time.Now(),
 		members: map[fernmoor.ID]*member{}, doubts: map[fernmoor.ID]*doubt{},
 	}
 }
@@ -97,8 +115,34 @@ func (r *roll) drain(yield func(fernmoor.Event) bool) bool {
 }
 
 func (r *roll) tell(event fernmoor.Event) {
-	event.Time, event.Steady = cmp.Or(event.Time, stamp()), time.Now()
+	event.Time, event.Steady = cmp.Or(event.Time, stamp()), r.steady
+	if event.Kind == fernmoor.EventDown {
+		// A stream that lags must not make a down seem older than it is.
+		for _, v := range r.views {
+			event.Steady = later(event.Steady, v.steady)
+		}
+	}
 	r.events, r.toldAt = append(r.events, event), time.Now()
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// advance moves the steady time on. If no event waits, a stream that has lately spoken is up to date.
+func (r *roll) advance(idle bool) {
+	upTo, known := time.Now(), idle
+	for _, v := range r.views {
+		if v.open && !v.lapsed && (!idle || time.Since(v.steady) > 2*fernmoor.HeartbeatEvery) && !v.steady.After(upTo) {
+			upTo, known = v.steady, true
+		}
+	}
+	if known {
+		r.steady = later(r.steady, upTo)
+	}
 }
 
 func stamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
@@ -106,14 +150,15 @@ func stamp() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 // hear takes in an event from an agent.
 func (r *roll) hear(from int, event *fernmoor.Event) {
 	v := &r.views[from]
-	v.open, r.toldAt = true, cmp.Or(r.toldAt, time.Now())
+	v.open, v.steady, r.toldAt = true, event.Steady, cmp.Or(r.toldAt, time.Now())
+	r.advance(false)
 	switch event.Kind {
 	case fernmoor.EventUp, fernmoor.EventSuspect, fernmoor.EventDown:
 		id := event.Gateway.ID
 		if r.members[id] == nil {
 			r.members[id] = &member{words: make([]word, len(r.views))}
 		}
-		r.members[id].words[from] = word{event, time.Now()}
+		r.members[id].hear(from, event)
 		if r.judge(id); event.Kind != fernmoor.EventUp && r.members[id] != nil && r.members[id].told != nil {
 			r.disputedAt = time.Now()
 		}
@@ -121,7 +166,7 @@ func (r *roll) hear(from int, event *fernmoor.Event) {
 		v.synced, v.trouble, v.trustFrom = false, event.Reason, time.Now()
 		r.judgeAll()
 	case fernmoor.EventSynced:
-		*v = view{synced: true, partitioned: event.Partitioned, open: true}
+		*v = view{synced: true, partitioned: event.Partitioned, open: true, steady: v.steady, listing: v.listing, accountedAt: time.Now()}
 		r.denyUnlisted(from, event)
 		r.judgeAll()
 	case fernmoor.EventHeartbeat:
@@ -132,6 +177,15 @@ func (r *roll) hear(from int, event *fernmoor.Event) {
 		v.heardAt = event.Time
 	}
 	r.conclude()
+}
+
+func (m *member) hear(from int, event *fernmoor.Event) {
+	if event.Kind == fernmoor.EventDown && event.Reason != "silent" {
+		m.goodbye = event
+	} else if m.words[from].Event == m.goodbye {
+		m.goodbye = nil // It has outlived that.
+	}
+	m.words[from] = word{event, time.Now()}
 }
 
 // denyUnlisted takes a complete list for a fresh denial of all that it lacks.
@@ -182,14 +236,15 @@ func (v *view) setLapsed(lapsed bool) bool {
 	return true
 }
 
-// review keeps the time going. It must be called several times a second.
-func (r *roll) review() {
+// review keeps the time going. It must be called several times a second. Idle says that no event waits.
+func (r *roll) review(idle bool) {
+	r.advance(idle)
 	changed := false
 	for i := range r.views {
 		v := &r.views[i]
 		// A synced agent says stale by itself when it hears nobody, so only its silence counts, and only when it matters.
 		matters := !v.vouches() || time.Since(r.disputedAt) < denialLasts
-		changed = v.setLapsed(len(r.views) > 1 && matters && !r.awaits(i, v.synced) && !v.restarting()) || changed
+		changed = v.setLapsed(len(r.views) > 1 && matters && r.excused(i, v.synced) && !v.restarting()) || changed
 	}
 	if changed {
 		r.judgeAll()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,65 @@ import (
 )
 
 // This file decides when a roll is synced, and when it is stale.
+
+const (
+	// missedFor is how long a synced list stands while an agent is missing, which lets its restart go unnoticed.
+	missedFor = 10 * time.Second
+	// nameAfter is how long a list that is not synced waits before it names an agent in trouble.
+	nameAfter = 2 * time.Second
+	// An agent's list stands in for its stream for listLasts, and is renewed after listEvery.
+	listLasts, listEvery = 6 * time.Second, 3 * time.Second
+	// mayLag is how far a synced list may be out of date.
+	mayLag = 30 * time.Second
+)
+
+// missing reports whether an agent may reach gateways that the caller does not know of.
+func (v *view) missing() bool {
+	return !v.vouches() && !v.lapsed && (time.Since(v.listedAt) > listLasts || len(v.extra) > 0)
+}
+
+// toList returns the agents to ask for a list now. Their results go to listed.
+func (r *roll) toList() (agents []int) {
+	for i := range r.views {
+		v := &r.views[i]
+		if !r.vouchedSince.IsZero() && v.trouble != "" && !v.lapsed && !v.listing && !v.restarting() && time.Now().After(v.listAt) {
+			agents, v.listing = append(agents, i), true
+		}
+	}
+	return agents
+}
+
+func (r *roll) listed(l list) {
+	v := &r.views[l.from]
+	if v.listing, v.listAt = false, time.Now().Add(listEvery); !l.whole {
+		return
+	}
+	v.listedAt, v.extra = time.Now(), map[fernmoor.Peer]bool{}
+	for _, peer := range l.peers {
+		if m := r.members[peer.ID]; m == nil || m.told == nil || m.told.Gateway.Peer != peer {
+			v.extra[peer] = true
+		}
+	}
+	r.conclude()
+}
+
+// absentees names the agents that have been missing for too long.
+func (r *roll) absentees() (causes []string) {
+	for i := range r.views {
+		v := &r.views[i]
+		overdue := time.Since(v.accountedAt) > missedFor
+		if r.told.Kind != fernmoor.EventSynced {
+			waited := time.Since(r.vouchedSince)
+			overdue = waited > r.patience || waited > nameAfter && v.trouble != ""
+		}
+		if !v.missing() {
+			v.accountedAt = time.Now()
+		} else if overdue {
+			causes = append(causes, unheard(r.agents[i].base.Host, cmp.Or(v.trouble, "its list is on the way")))
+		}
+	}
+	return causes
+}
 
 // standing reports whether any agent vouches for its list, and whether all that do are cut off.
 func (r *roll) standing() (vouched, partitioned bool) {
@@ -27,10 +87,25 @@ func (r *roll) withdraw() {
 	vouched, partitioned := r.standing()
 	mark(&r.vouchedSince, vouched)
 	synced := r.told.Kind == fernmoor.EventSynced
-	if r.toldAt.IsZero() || vouched && (!synced || partitioned == r.told.Partitioned) {
+	causes := r.absentees()
+	if !vouched || synced && partitioned != r.told.Partitioned {
+		causes = r.upsets(partitioned)
+	}
+	reason := strings.Join(slices.Compact(causes), "; ")
+	if r.toldAt.IsZero() || len(causes) == 0 || r.told.Kind == fernmoor.EventStale && wording(reason) == wording(r.told.Reason) {
 		return
 	}
-	var causes []string
+	r.tell(fernmoor.Event{Kind: fernmoor.EventStale, Reason: reason})
+	if r.told.Kind, r.told.Reason = fernmoor.EventStale, reason; synced {
+		r.told.After = slices.MaxFunc(r.views, func(a, b view) int { return a.heardAt.Compare(b.heardAt) }).heardAt
+		if !r.told.After.IsZero() {
+			r.told.After = r.told.After.Add(-mayLag)
+		}
+	}
+}
+
+// upsets says why no agent vouches for the list as the caller has it. There is nothing to say while a first list is on the way.
+func (r *roll) upsets(partitioned bool) (causes []string) {
 	for _, v := range r.views {
 		switch {
 		case v.vouches() && !partitioned:
@@ -41,18 +116,11 @@ func (r *roll) withdraw() {
 			causes = append(causes, "an agent has stopped answering")
 		case v.trouble != "":
 			causes = append(causes, v.trouble)
-		case !synced:
-			return // Its first list is on the way.
+		case r.told.Kind != fernmoor.EventSynced:
+			return nil
 		}
 	}
-	reason := strings.Join(slices.Compact(causes), "; ")
-	if r.told.Kind == fernmoor.EventStale && wording(reason) == wording(r.told.Reason) {
-		return
-	}
-	r.tell(fernmoor.Event{Kind: fernmoor.EventStale, Reason: reason})
-	if r.told.Kind, r.told.Reason = fernmoor.EventStale, reason; synced {
-		r.told.After = slices.MaxFunc(r.views, func(a, b view) int { return a.heardAt.Compare(b.heardAt) }).heardAt
-	}
+	return causes
 }
 
 // wording leaves out the ports and times that make one cause read differently at each attempt.
@@ -60,15 +128,14 @@ func wording(reason string) string {
 	return strings.Join(strings.FieldsFunc(reason, unicode.IsDigit), "")
 }
 
-// conclude says synced once an agent vouches, no doubt is open, and the others' lists have had their time to come.
+// conclude says synced once an agent vouches, no doubt is open, and no other is missing.
 func (r *roll) conclude() {
 	r.withdraw()
 	vouched, partitioned := r.standing()
 	if !vouched || r.told.Kind == fernmoor.EventSynced {
 		return
 	}
-	filling := func(v view) bool { return !v.vouches() && !v.lapsed }
-	if slices.ContainsFunc(r.views, filling) && time.Since(r.vouchedSince) < r.patience {
+	if slices.ContainsFunc(r.views, func(v view) bool { return v.missing() }) {
 		return
 	}
 	for _, d := range r.doubts {

@@ -25,7 +25,8 @@ const (
 
 // Watch yields the events of [fernmoor.Gateway.Watch]. It follows all agents at once, and a gateway is up while any
 // of them reaches it. When none can vouch for the list, or the caller has fallen 30 s behind, it yields a stale
-// event, and later the differences and a synced event. It ends with an error if no agent takes the watch at first,
+// event, and later the differences and a synced event. So it does while an agent that is neither gone nor isolated
+// gives no list, and may reach more. It ends with an error if no agent takes the watch at first,
 // if all refuse a token that is not from a file, or when the context ends.
 func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error] {
 	return func(yield func(fernmoor.Event, error) bool) {
@@ -52,6 +53,7 @@ func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[
 // watchRun is one watch, over as many streams as it takes. It does the asking, and its roll the judging.
 type watchRun struct {
 	client *Client
+	ranges []fernmoor.Range
 	query  url.Values
 	panel  *panel[*arrival]
 	roll   *roll
@@ -60,6 +62,15 @@ type watchRun struct {
 	reviews <-chan time.Time
 	// checks brings the results of the batch that is under way, if there is one.
 	checks <-chan fernmoor.Result
+	// lists brings what the agents reach whose streams vouch for nothing.
+	lists chan list
+}
+
+// list is all that one agent reaches of the ranges, if it is whole.
+type list struct {
+	from  int
+	peers []fernmoor.Peer
+	whole bool
 }
 
 // arrival is an event as it came in.
@@ -73,10 +84,25 @@ type arrival struct {
 type source struct {
 	hangUp  context.CancelFunc
 	dropped atomic.Bool
+	// ofDay and steady are the times of its latest event.
+	ofDay, steady time.Time
+}
+
+// place gives an event its steady time. That follows the agent's own times, since events may have waited in the network or for
+// a paused process. It never passes their arrival, and runs a little fast, so it gets over a step or a drift of the agent's clock.
+func (s *source) place(event *arrival) {
+	const haste = 100
+	event.Steady = event.at
+	if !s.ofDay.IsZero() && !event.Time.IsZero() {
+		waited := event.at.Sub(s.steady)
+		step := min(max(event.Time.Sub(s.ofDay), 0), waited)
+		event.Steady = s.steady.Add(min(step+step/haste, waited))
+	}
+	s.ofDay, s.steady = event.Time, event.Steady
 }
 
 func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
-	r := &watchRun{client: c, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery)}
+	r := &watchRun{client: c, ranges: ranges, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery), lists: make(chan list, len(c.agents))}
 	beginBy := time.Now().Add(c.patience())
 	r.panel = convene(ctx, c.agents, errand[*arrival]{
 		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },
@@ -88,7 +114,7 @@ func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watch
 		},
 		queue: maxUnread,
 	})
-	r.roll = newRoll(len(c.agents), c.patience(), r.panel.awaits)
+	r.roll = newRoll(c.agents, c.patience(), r.panel.excused)
 	return r
 }
 
@@ -108,7 +134,7 @@ func (r *watchRun) try(ctx context.Context, a *agent, tell func(*arrival) bool) 
 			if r.begun.Store(true); event.Kind == "error" {
 				return fmt.Errorf("the agent at %s ended the watch: %s", a.base.Host, event.Reason)
 			}
-			if !tell(event) {
+			if from.place(event); !tell(event) {
 				return errEnough
 			}
 			return nil
@@ -133,9 +159,14 @@ func (r *watchRun) step(ctx context.Context) error {
 		if r.roll.checked(result, more); !more {
 			r.checks = nil
 		}
+	case l := <-r.lists:
+		r.roll.listed(l)
 	case <-r.reviews:
-		if r.roll.review(); r.checks == nil {
+		if r.roll.review(len(r.panel.reports) == 0); r.checks == nil {
 			r.check(ctx, r.roll.toCheck())
+		}
+		for _, i := range r.roll.toList() {
+			go func() { r.lists <- r.list(ctx, i) }()
 		}
 	case <-ctx.Done():
 		return ctx.Err()
@@ -164,7 +195,7 @@ func (r *watchRun) check(ctx context.Context, ids []fernmoor.ID) {
 	r.checks = results
 	go func() {
 		defer close(results)
-		for result, err := range r.client.Lookups(ctx, fernmoor.Batch{IDs: ids}) {
+		for result, err := range r.client.Lookups(ctx, fernmoor.Batch{IDs: ids, Profiles: true}) {
 			if err != nil {
 				return // They are asked for again.
 			}
@@ -177,6 +208,22 @@ func (r *watchRun) check(ctx context.Context, ids []fernmoor.ID) {
 			}
 		}
 	}()
+}
+
+// list asks one agent for a page of each range. Any more would be too much to ask every few seconds.
+func (r *watchRun) list(ctx context.Context, from int) list {
+	ctx, cancel := context.WithTimeout(ctx, listLasts)
+	defer cancel()
+	l, alone := list{from: from}, r.client.only(r.client.agents[from])
+	for _, ids := range r.ranges {
+		page, err := alone.Range(ctx, ids, 0)
+		if err != nil || page.Next != nil {
+			return l
+		}
+		l.peers = append(l.peers, page.Gateways...)
+	}
+	l.whole = true
+	return l
 }
 
 func (r *watchRun) hopeless() error {

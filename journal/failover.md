@@ -56,7 +56,7 @@ Go 1.26's race detector can crash on these tests' fake timers. With `GOMAXPROCS=
 ## Limits
 
 An agent that is off for over a second reaches nobody, so what only it reached is reported down. Holding that back is what `--down-after` is for.
-An agent that is working but refuses for the whole timeout makes each negative answer take that long. We chose the time over the wrong answer.
+An agent that is working but refuses for the whole timeout makes each negative answer take that long. It then ends as [a retry](bugs/k10-second-agent-passed-over.md).
 
 `silent` stays a list of objects, as 8ef3dc8 released it. Plain ids would have broken every client that reads it. An id with no known address has an empty one.
 

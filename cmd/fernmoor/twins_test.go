@@ -26,9 +26,14 @@ func TestNoWayOfAskingGivesAStolenGatewayAsAPlainAnswer(t *testing.T) {
 	newProcess(t, key).start(t, 2, nil, "--seed", asked.Listen)
 	stolen.await(t, "GET /readyz", "", "")
 	replacement := newProcess(t, key).start(t, 0x0101000000000007, nil, "--seed", asked.Listen)
-	// HTTP carries the mark, so there the gateway is found.
-	asked.await(t, "GET /v1/gateways/"+id, "", `"conflict"`)
 	asked.await(t, "GET /v1/gateways?prefix=0/0", "", `"conflict"`)
+	for _, path := range []string{id, id + "/status"} {
+		code, body := send(plainClient, asked.request(t, "GET /v1/gateways/"+path, ""))
+		if code != http.StatusServiceUnavailable || !strings.Contains(body, `"status":"retry"`) ||
+			!strings.Contains(body, stolen.Listen) || !strings.Contains(body, replacement.Listen) {
+			t.Errorf("%s: got %d, %s", path, code, body)
+		}
+	}
 
 	var names struct{ Address string }
 	must(t, json.Unmarshal([]byte(asked.awaitLog(t, `"msg":"serving DNS"`)), &names))

@@ -34,7 +34,7 @@ func OutcomeOf(err error, success string) Outcome {
 	return Outcome{Status: "error", Reason: err.Error()}
 }
 
-// Failure returns the error of a lookup, unless the gateway did answer. A conflict is a mark on that answer.
+// Failure returns the error of a lookup, unless the gateway did answer. A conflict is a retry that comes with that answer.
 func Failure(err error) error {
 	if errors.Is(err, fernmoor.ErrConflict) {
 		return nil
@@ -43,7 +43,7 @@ func Failure(err error) error {
 }
 
 func lookupOutcome(typed string, err error) Outcome {
-	outcome := OutcomeOf(Failure(err), "found")
+	outcome := OutcomeOf(err, "found")
 	if errors.Is(err, fernmoor.ErrNotFound) {
 		outcome.Advice = ForAbsent(typed)
 	}
@@ -58,7 +58,7 @@ func Lookup(typed string, found fernmoor.Found, err error) any {
 	return struct {
 		Outcome
 		fernmoor.Found
-	}{Outcome{Status: "found"}, found}
+	}{OutcomeOf(err, "found"), found}
 }
 
 // Condition returns the answer to a request for the status of the id that was typed.
@@ -69,7 +69,7 @@ func Condition(typed string, condition fernmoor.Condition, err error) any {
 	return struct {
 		Outcome
 		fernmoor.Condition
-	}{Outcome{Status: "found"}, condition}
+	}{OutcomeOf(err, "found"), condition}
 }
 
 func miss(typed string, path []fernmoor.ID, caveats fernmoor.Caveats, err error) any {

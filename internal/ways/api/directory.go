@@ -39,7 +39,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	var found fernmoor.Found
 	err := h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
 		found, err = find(ctx, id)
-		return answer.Failure(err)
+		return err
 	})
 	conclude(w, err, answer.Lookup(r.PathValue("id"), found, err))
 }
@@ -53,7 +53,7 @@ func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		err = h.ask(r.Context(), timeout, h.metrics.lookups, func(ctx context.Context) (err error) {
 			condition, err = h.Directory.StatusOf(ctx, id)
-			return answer.Failure(err)
+			return err
 		})
 	}
 	conclude(w, err, answer.Condition(r.PathValue("id"), condition, err))

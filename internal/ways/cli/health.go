@@ -32,9 +32,6 @@ func (f *statusFlags) showHealth(cmd *cobra.Command, agent *client.Client, typed
 	if err != nil && report.Err() == nil {
 		return err
 	}
-	if err != nil {
-		err = reported(err)
-	}
 	ending := cmp.Or(err, gapsOf(fernmoor.Caveats{Partitioned: report.Partitioned}))
 	if f.json {
 		return errors.Join(printJSON(cmd.OutOrStdout(), answer.Health(report, err)), ending)

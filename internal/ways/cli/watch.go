@@ -46,7 +46,7 @@ func newWatchCommand() *cobra.Command {
 		}
 		return nil
 	})
-	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent to take the watch, or for a second agent's list"
+	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent to take the watch, or for a second agent's list before saying stale"
 	command.Flags().DurationVar(&downAfter, "down-after", 0, "hold each down back for so long, and drop it if the gateway returns")
 	return command
 }
@@ -75,7 +75,7 @@ func printEvent(cmd *cobra.Command, event answer.Event, asJSON bool) error {
 		return nil
 	}
 	parts := []string{cmp.Or(event.Time, time.Now()).Local().Format(time.DateTime + ".000"), fmt.Sprintf("%-7s", printable(string(event.Kind)))}
-	if event.Gateway.Boot != 0 {
+	if event.Gateway.Boot != 0 || event.Gateway.Address.IsValid() {
 		parts = append(parts, recordLine(event.Gateway.Record))
 	}
 	if event.Reason != "" {

@@ -148,7 +148,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	c := newContract(t, fleet)
 
 	for target, code := range map[string]int{
-		"/v1/gateways/0101000000000001?trace=true&timeout=500ms":               200,
+		"/v1/gateways/0101000000000002?trace=true&timeout=500ms":               200,
+		"/v1/gateways/0101000000000001?trace=true&timeout=500ms":               503,
 		"/v1/gateways/0x0101000000000002":                                      200,
 		"/v1/gateways/ff":                                                      404,
 		"/v1/gateways/01020000000000ff":                                        503,
@@ -158,7 +159,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 		"/v1/gateways?from=0&to=ff":                                            200,
 		"/v1/gateways?prefix=0102000000000000/16":                              503,
 		"/v1/gateways?prefix=0101/16":                                          400,
-		"/v1/gateways/0101000000000001/status":                                 200,
+		"/v1/gateways/0101000000000002/status":                                 200,
+		"/v1/gateways/0101000000000001/status":                                 503,
 		"/v1/gateways/0101000000000004/status":                                 404,
 		"/v1/gateways/0102000000000004/status":                                 503,
 		"/v1/gateways/north/status":                                            400,

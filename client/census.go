@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"fernmoor.example/fernmoor"
+)
+
+// census is a range as all agents list it, with the part of each. A report on health names only its outliers,
+// so this is what shows whom it lacks.
+type census struct {
+	ids         []fernmoor.ID
+	conflict    []fernmoor.Peer
+	partitioned bool
+	// With an error, the list ends before unlistedFrom.
+	err          error
+	unlistedFrom fernmoor.ID
+
+	// An attempt may outlast its page.
+	mu     sync.Mutex
+	listed map[sighting]bool
+}
+
+type sighting struct {
+	by *agent
+	id fernmoor.ID
+}
+
+func (c *Client) takeCensus(ctx context.Context, r fernmoor.Range) *census {
+	all := &census{listed: map[sighting]bool{}}
+	for page, err := range fernmoor.Follow(r, func(rest fernmoor.Range) (fernmoor.Page, error) {
+		return askDirectory(ctx, c, all.noting(peersOf(rest, 0)))
+	}) {
+		if err != nil {
+			all.err, all.unlistedFrom = err, *page.Next
+			break
+		}
+		for _, peer := range page.Gateways {
+			all.ids = append(all.ids, peer.ID)
+		}
+		all.conflict, all.partitioned = append(all.conflict, page.Conflict...), all.partitioned || page.Partitioned
+	}
+	return all
+}
+
+func (c *census) noting(q question[fernmoor.Page]) question[fernmoor.Page] {
+	try := q.try
+	q.try = func(ctx context.Context, a *agent) reply[fernmoor.Page] {
+		r := try(ctx, a)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, peer := range r.value.Gateways {
+			c.listed[sighting{a, peer.ID}] = true
+		}
+		return r
+	}
+	return q
+}
+
+func (c *census) lists(a *agent, id fernmoor.ID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.listed[sighting{a, id}]
+}

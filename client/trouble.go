@@ -1,0 +1,50 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"fernmoor.example/fernmoor"
+)
+
+// This file sorts failed attempts by what they show of an agent. Any that it does not name, such as a broken
+// connection, shows nothing.
+
+type (
+	// silenceError says that an agent did not answer before the deadline.
+	silenceError struct{ host string }
+	// goneError shows that no agent can be reached at an address.
+	goneError struct{ error }
+	// barredError shows that something runs there, and will not serve this client until a setting changes.
+	barredError struct{ error }
+)
+
+func (e silenceError) Error() string { return "the agent at " + e.host + " did not answer in time" }
+func (e goneError) Unwrap() error    { return e.error }
+func (e barredError) Unwrap() error  { return e.error }
+
+func isRetry(err error) bool { return errors.As(err, new(*fernmoor.RetryError)) }
+
+func isGone(err error) bool {
+	network, failed := errors.AsType[*net.OpError](err)
+	return failed && network.Op == "dial" || errors.As(err, new(goneError))
+}
+
+func isBarred(err error) bool {
+	network, failed := errors.AsType[*net.OpError](err)
+	return failed && network.Op == "remote error" || // That is a TLS alert.
+		errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError)) ||
+		errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, ErrUnauthorized) || errors.Is(err, errGarbled) || errors.As(err, new(barredError))
+}
+
+// stranger is the error for a response that is no agent's. A proxy's may say that the agent behind it is gone.
+func (a *agent) stranger(code int, detail string) error {
+	err := fmt.Errorf("%s did not answer as an agent does: HTTP %d%s", a.base.Host, code, detail)
+	if code >= http.StatusBadGateway && code <= http.StatusGatewayTimeout {
+		return goneError{err}
+	}
+	return barredError{err}
+}
