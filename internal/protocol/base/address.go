@@ -14,6 +14,12 @@ func Usable(address netip.AddrPort) bool {
 	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && address.Port() != 0
 }
 
+// Loopback reports whether an address means another machine to each that uses it.
+func Loopback(address netip.AddrPort) bool { return address.Addr().IsLoopback() }
+
+// Routable reports whether an address could be one gateway's, as other machines see it.
+func Routable(address netip.AddrPort) bool { return Usable(address) && !Loopback(address) }
+
 // Unmapped gives an IPv4 address its one spelling.
 func Unmapped(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())

@@ -26,6 +26,7 @@ func (t *table) audit() {
 	now := t.self.Now
 	for c := range t.all {
 		c.duty, c.dueAt = min(c.duty, held), min(c.dueAt, now+pacer.MaxTryGap)
+		c.echoedAt = min(c.echoedAt, now)
 		c.challenge.Audit(now)
 		c.auditPace(now)
 	}

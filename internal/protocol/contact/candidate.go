@@ -25,8 +25,11 @@ type candidate struct {
 	echo uint32
 	// handoff is the nonce of the last offer.
 	handoff uint32
-	// via is the hub that passed it on or, for a lost peer, the other address that it last answered from.
+	// via is the hub that passed it on. For a lost peer it is the other address that it last answered from, and for a twin, who told of it.
 	via netip.AddrPort
+	// boot is that of the run which echoed as a rival, at echoedAt.
+	boot     uint64
+	echoedAt base.Time
 
 	challenge base.Challenge
 	// dueAt is when to try again to prove it, or to hand it off.
@@ -88,7 +91,7 @@ const (
 	// It has echoed, and is not wanted, or its id is taken.
 	echoedUnwanted
 	echoedAsRival
-	// contested: the neighbor with its id has gone quiet, or has had its time to answer.
+	// contested: the neighbor with its id has gone, or has had its time to answer.
 	contested
 	// heardByHub: a third gateway says that this address passed this gateway on.
 	heardByHub

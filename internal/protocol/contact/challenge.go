@@ -85,6 +85,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	}
 	c.port.Begin()
 	c.port.Put(&m)
+	c.Twin.contest(k)
 	c.detector.Put(c.detector.Alarm())
 	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
 	early := k.member || c.self.Joined
@@ -92,6 +93,9 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 		// The direct way may be blocked. Until that is likely, only a neighbor that holds it is asked.
 		onlyHolders := c.unlikely(k) || tries < base.BriefTries && !k.member
 		c.port.Via(c.detector.Helpers.RelayFor(k.Pointer, onlyHolders))
+	}
+	if k.ID == c.self.ID && k.via.IsValid() && k.challenge.Tries%2 == 0 {
+		c.port.Via(k.via) // twins may be unable to talk, but their witness hears both
 	}
 	if k.owed || k.challenge.Tries == 1 {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {
@@ -140,9 +144,9 @@ func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 	return c.detector.VerdictTries() * 2 / 3
 }
 
-// reviewRival has a rival challenged again once the neighbor with its id has gone quiet.
+// reviewRival has a rival challenged again once the neighbor with its id has gone. A suspect may only be in a fade, and keeps its id.
 func (c *Contacts) reviewRival(k *candidate) {
-	if n := c.table.Neighbors.Find(k.ID); n == nil || n.Doubted() || k.dueAt <= c.self.Now {
+	if n := c.table.Neighbors.Find(k.ID); n == nil || k.dueAt <= c.self.Now {
 		k.on(contested)
 		k.dueAt, c.candidates.changed = c.self.Now, true
 	}

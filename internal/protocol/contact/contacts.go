@@ -56,7 +56,7 @@ type Contacts struct {
 func (c *Contacts) Init(self *base.Self, port *session.Port, link *pacer.Pacer, stable *overlay.Table, watch *detector.Detector, hooks Hooks) {
 	shared := parts{self, port, link, stable, watch, &c.own, cookies{self, port}, hooks}
 	*c = Contacts{
-		parts: shared, own: table{self: self, stable: stable},
+		parts: shared, own: table{self: self, port: port, stable: stable},
 		Knocks: Knocks{shared}, Courier: Courier{parts: shared}, Twin: Twin{parts: shared, contacts: c},
 	}
 }

@@ -120,7 +120,7 @@ func (f *fixture) receive(t *testing.T, d *datadriven.TestData, from wire.Pointe
 	case "taken":
 		f.Courier.OnTaken(&wire.Taken{Nonce: f.offered[from.Address]})
 	case "twin":
-		f.Twin.OnTwin(&wire.Twin{Address: rest[0].Address})
+		f.Twin.OnTwin(f.sender(from), &wire.Twin{Address: rest[0].Address})
 	default:
 		d.Fatalf(t, "no such command")
 	}

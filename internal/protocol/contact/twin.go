@@ -8,7 +8,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -19,6 +21,8 @@ const twinEvery = time.Second
 type Twin struct {
 	parts
 	contacts *Contacts
+	// contestedUntil is when the last word of this id at another address lapses.
+	contestedUntil base.Time
 	yielding
 }
 
@@ -31,17 +35,60 @@ type yielding struct {
 	dueAt     base.Time
 }
 
-// introduce tells two gateways that both just echoed for one id about each other.
-func (tw *Twin) introduce(n *overlay.Neighbor, other *candidate) {
-	tw.pacer.Post(pacer.Chores, n.Address, &wire.Twin{Address: other.Address})
-	tw.pacer.Post(pacer.Chores, other.Address, &wire.Twin{Address: n.Address})
-	tw.candidates.giveUp(other)
+// witness follows a neighbor's echo, from this run, of a probe that began at askedAt. If a rival had echoed
+// by then, the two ran at once, and each is told so: they may be unable to hear, or to read, each other.
+func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
+	for _, other := range slices.Clone(tw.candidates.active) {
+		switch {
+		case other.ID != n.ID || other.state != rival:
+		case other.boot == boot:
+			tw.candidates.giveUp(other) // one gateway with two addresses
+		case askedAt < other.echoedAt:
+			tw.detector.Probe(n) // this echo may have been its last
+		default:
+			tw.pacer.Post(pacer.Chores, n.Address, &wire.Twin{Address: other.Address, Boot: other.boot, Witnessed: true})
+			tw.pacer.Post(pacer.Chores, other.Address, &wire.Twin{Address: n.Address, Boot: boot, Witnessed: true})
+			tw.candidates.giveUp(other)
+		}
+	}
 }
 
-// OnTwin takes in word of another gateway with this id.
-func (tw *Twin) OnTwin(m *wire.Twin) {
-	tw.candidates.add(wire.Pointer{ID: tw.self.ID, Address: m.Address}, hearsay)
+// contest adds to the datagram for a candidate that its id is held at another address, if it is.
+func (tw *Twin) contest(k *candidate) {
+	if n := tw.table.Neighbors.Find(k.ID); n != nil {
+		tw.port.Put(&wire.Twin{Address: n.Address, Boot: n.Boot})
+	}
 }
+
+// Rivaled reports whether a neighbor's id has lately been named at another address. Its own end then says nothing of the id.
+func (tw *Twin) Rivaled(n *overlay.Neighbor) bool {
+	other := func(k *candidate) bool { return k.ID == n.ID && k.Address != n.Address }
+	return n.RivaledUntil > tw.self.Now && n.RivaledUntil <= tw.self.Now+safety.Patience || slices.ContainsFunc(tw.candidates.active, other)
+}
+
+// MayMeanRival reports whether a gateway's word of an id may be of another address than the one held here.
+// Word that a gateway runs where it has moved to must not put off the verdict on where it was.
+func (tw *Twin) MayMeanRival(from *session.Sender, id skipplus.ID) bool {
+	n, teller := tw.table.Neighbors.Find(id), tw.table.Neighbors.At(from.Pointer)
+	return n != nil && tw.Rivaled(n) && (teller == nil || !slices.Contains(tw.table.ViewOf(teller), n.Pointer))
+}
+
+// OnTwin takes in word of this id at another address.
+func (tw *Twin) OnTwin(from *session.Sender, m *wire.Twin) {
+	if m.Boot == tw.port.Boot() {
+		return
+	}
+	tw.contestedUntil = tw.self.Now + safety.Patience
+	if m.Witnessed {
+		tw.self.Warn(base.WarnDuplicateID, m.Address)
+	}
+	if k := tw.candidates.add(wire.Pointer{ID: tw.self.ID, Address: m.Address}, hearsay); k != nil {
+		k.via = from.Address
+	}
+}
+
+// Contested reports whether this gateway is not acknowledged, and some other has lately held its id at another address.
+func (tw *Twin) Contested() bool { return !tw.self.Joined && tw.self.Now < tw.contestedUntil }
 
 // OnOwnID takes in a Sync that bears this gateway's id: its own come back, or a twin's.
 func (tw *Twin) OnOwnID(from *session.Sender, m *wire.Sync) {
@@ -63,7 +110,8 @@ func (tw *Twin) OnOwnID(from *session.Sender, m *wire.Sync) {
 			tw.self.Warn(base.WarnDuplicateID, from.Address)
 		}
 	case m.Echo != 0:
-		if _, _, ok := tw.contacts.withdrawChallenge(from, m.Echo); ok {
+		// On a slow link, the echo comes after the challenge was given up.
+		if _, _, ok := tw.contacts.withdrawChallenge(from, m.Echo); ok || tw.cookies.age(from.Address, m.Echo) > 0 {
 			tw.meetTwin(from, m)
 		}
 	case !tw.self.Warned(base.WarnDuplicateID, twinEvery*5):
@@ -96,10 +144,12 @@ func (tw *Twin) meetTwin(from *session.Sender, m *wire.Sync) {
 // probe it passes some of its pointers on, as they may be the twin's only way to their part.
 func (tw *Twin) Await(share pacer.Share) {
 	tw.pacer.Drain(pacer.Chores, share)
+	tw.detector.Helpers.TestPaths(share, false)
 	if !tw.pacer.MaySend(tw.dueAt, share) {
 		return
 	}
 	if tw.challenge.Tries >= hearsayTries {
+		tw.port.DropPath(tw.address) // it may be the relay that has gone
 		tw.yielding = yielding{}
 		tw.self.RepairSoon()
 		return
@@ -116,7 +166,21 @@ func (tw *Twin) Await(share pacer.Share) {
 	tw.self.RepairBy(tw.dueAt)
 }
 
+// Heeds reports whether a message is to be taken in. A gateway that has yielded hears only its twin, which may need a relay.
+func (tw *Twin) Heeds(from *session.Sender, message wire.Message) bool {
+	if !tw.yielded || from.ID == tw.self.ID {
+		return true
+	}
+	m, relayed := message.(*wire.Relay)
+	return relayed && !m.To.IsValid() && m.From.ID == tw.self.ID
+}
+
 // Yielded reports whether this gateway has given its id up.
 func (tw *Twin) Yielded() bool { return tw.yielded }
 
-func (tw *Twin) audit() { tw.dueAt = min(tw.dueAt, tw.self.Now+base.Soon) }
+func (tw *Twin) audit() {
+	tw.dueAt = min(tw.dueAt, tw.self.Now+base.Soon)
+	if tw.contestedUntil > tw.self.Now+safety.Patience {
+		tw.contestedUntil = tw.self.Now
+	}
+}

@@ -19,8 +19,11 @@ const (
 	ListBytes = session.MaxMessageBytes * 4 / 5
 )
 
-// speak gives this gateway's own word.
+// speak gives this gateway's own word, unless its id may be another's.
 func (r *Router) speak(q *wire.Query) {
+	if r.Tenure.Contested() {
+		return
+	}
 	r.count(q)
 	m := wire.Report{Finding: wire.OwnWord, Range: skipplus.Only(r.Self.ID), Living: []wire.Pointer{q.To}, Twin: r.Self.TwinAt()}
 	if q.Purpose == wire.Locate {

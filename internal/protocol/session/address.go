@@ -27,6 +27,12 @@ type ownAddress struct {
 // mustBeStated reports whether a datagram to this peer would seem to come from another address.
 // An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
 func (own *ownAddress) mustBeStated(now base.Time, to netip.AddrPort) bool {
+	if base.Loopback(to) && base.Routable(own.current) {
+		return true
+	}
+	if base.Loopback(own.current) && !base.Loopback(to) {
+		return false // the answer would never leave the peer's machine
+	}
 	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (now-own.reachedAt).Abs() < reachedWithin
 }
 
@@ -46,17 +52,22 @@ func (p *Port) Address() netip.AddrPort { return p.address.current }
 // LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
 func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own := &p.address
-	if address == own.current || own.pinned || !base.Usable(address) {
+	// Every machine has loopback as a second address, and any other is better.
+	better := base.Loopback(own.current) && base.Routable(address) && !p.advertise.IsValid()
+	worse := base.Loopback(address) && base.Routable(own.current)
+	if address == own.current || own.pinned && !better || worse || !base.Usable(address) {
 		return false
 	}
 	// Reached at two addresses in turn, it has both, and its peers must agree on one.
-	own.pinned = address == own.previous && (p.self.Now-own.changedAt).Abs() < pinWithin
+	own.pinned = !better && address == own.previous && (p.self.Now-own.changedAt).Abs() < pinWithin
 	own.previous, own.current, own.changedAt = own.current, address, p.self.Now
 	return true
 }
 
 // StatesAddress reports whether a datagram to this peer says where it is from, which may be wrong.
-func (p *Port) StatesAddress(to netip.AddrPort) bool { return p.address.mustBeStated(p.self.Now, to) }
+func (p *Port) StatesAddress(to netip.AddrPort) bool {
+	return p.advertise.IsValid() || p.address.mustBeStated(p.self.Now, to)
+}
 
 // UnpinAddress gives up an address pinned by LearnAddress, when nobody answers to it.
 func (p *Port) UnpinAddress() {

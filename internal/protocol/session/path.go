@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -28,6 +29,8 @@ const (
 // path is the way to an address that has lately needed a relay. All others are sent to directly.
 type path struct {
 	to netip.AddrPort
+	// id is the gateway that was last heard from there.
+	id skipplus.ID
 	// via is not valid once the direct way works again.
 	via netip.AddrPort
 	// The path is known from since to until. testedAt is when the direct way was last tested.
@@ -64,7 +67,8 @@ func (p *Port) addPath(to netip.AddrPort) *path {
 }
 
 // LearnPath has a peer answered by the way that its datagram came.
-func (p *Port) LearnPath(to, via netip.AddrPort) {
+func (p *Port) LearnPath(peer wire.Pointer, via netip.AddrPort) {
+	to := peer.Address
 	w := p.pathTo(to)
 	switch {
 	case via == to:
@@ -74,7 +78,7 @@ func (p *Port) LearnPath(to, via netip.AddrPort) {
 	case !w.via.IsValid() && w.tests > 0:
 		return // a straggler
 	}
-	w.via, w.until = via, p.self.Now+pathLife
+	w.id, w.via, w.until = peer.ID, via, p.self.Now+pathLife
 	p.self.RepairBy(w.testAt())
 }
 
@@ -133,8 +137,8 @@ func (p *Port) Unwrap(from *Sender, m *wire.Relay, read func(origin Sender)) {
 	if !base.Usable(m.From.Address) {
 		return
 	}
-	if m.From.ID != p.self.ID {
-		p.LearnPath(m.From.Address, from.Address)
+	if m.From.ID != p.self.ID || m.Boot != p.Boot() {
+		p.LearnPath(m.From, from.Address)
 	}
 	rest := p.unread
 	p.unread = m.Messages
@@ -189,6 +193,12 @@ func (p *Port) OnDirect(from *Sender, m *wire.Direct) {
 	}
 	if m.Step > 1 {
 		w.via, w.tests, w.until = netip.AddrPort{}, 1, p.self.Now+straggleFor
+	}
+	// A gateway with several addresses answers the test of each from the one that it has settled on.
+	for _, other := range p.paths {
+		if other.id == from.ID && m.Step == 2 {
+			p.DropPath(other.to)
+		}
 	}
 }
 

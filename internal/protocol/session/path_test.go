@@ -93,7 +93,7 @@ func TestPathsAreCapped(t *testing.T) {
 	a, _ := twoEnds()
 	for id := range skipplus.ID(2 * maxPaths) {
 		a.self.Now++
-		a.LearnPath(coretest.Peer(id+10).Address, coretest.Peer(3).Address)
+		a.LearnPath(coretest.Peer(id+10), coretest.Peer(3).Address)
 	}
 	if len(a.paths) != maxPaths || a.pathTo(coretest.Peer(10).Address) != nil || a.pathTo(coretest.Peer(2*maxPaths+9).Address) == nil {
 		t.Errorf("%d paths", len(a.paths))

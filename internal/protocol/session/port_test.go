@@ -184,7 +184,7 @@ func TestAnAddressOfTheOtherIPVersionIsStatedOnlyWhileThatIsInUse(t *testing.T) 
 func TestJunkIsAuditedAway(t *testing.T) {
 	advertised := coretest.Peer(9).Address
 	a := newEnd(1, advertised)
-	a.LearnPath(coretest.Peer(2).Address, coretest.Peer(3).Address)
+	a.LearnPath(coretest.Peer(2), coretest.Peer(3).Address)
 	for seed := range uint64(200) {
 		coretest.Scrambler(seed, time.Hour).Scramble(&a.Port)
 	}

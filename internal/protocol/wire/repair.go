@@ -169,10 +169,20 @@ type Taken struct{ Nonce uint32 }
 
 func (m *Taken) fields(c *codec) { integer(c, &m.Nonce, 4) }
 
-// Twin says that the receiver's id answers at Address too.
-type Twin struct{ Address netip.AddrPort }
+// Twin says that the sender knows the receiver's id at Address too.
+type Twin struct {
+	Address netip.AddrPort
+	// Boot is that of the run that it last heard there.
+	Boot uint64
+	// Witnessed: it has just heard both runs at once, so they are twins, and not one gateway that has moved.
+	Witnessed bool
+}
 
-func (m *Twin) fields(c *codec) { c.address(&m.Address) }
+func (m *Twin) fields(c *codec) {
+	c.address(&m.Address)
+	integer(c, &m.Boot, BootBytes)
+	c.flags(&m.Witnessed)
+}
 
 // Heard goes to the source address of a stranger that advertises another, so
 // that it can tell an unusable advertised address from a dead network.

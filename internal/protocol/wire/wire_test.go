@@ -33,7 +33,7 @@ func samples() []Message {
 		&Handoff{To: 1, Nonce: 2, Pointers: []Pointer{four}},
 		&Taken{Nonce: 2},
 		&Goodbye{ID: 1, Boot: 2, Power: true, Onward: true},
-		&Twin{Address: four.Address},
+		&Twin{Address: four.Address, Boot: 5, Witnessed: true},
 		&Heard{},
 		&Subscribe{Nonce: 1, At: six.Address, Seconds: 2, Run: 3},
 		&Update{Nonce: 1, At: four.Address, Run: 2, Full: true, Surroundings: Surroundings{Sides: [2]Adjacent{{Vouched: true}, {Pointer: six, Mark: 3, Departed: Departure{4, 5, true}}}}, Profile: []byte("profile")},

@@ -1,0 +1,50 @@
+package contact
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// confined reports whether an address is loopback, in a fleet that reaches beyond this machine.
+// No gateway is held at such an address, since views and answers would give it to other machines.
+func (t *table) confined(address netip.AddrPort) bool {
+	own := t.port.Address()
+	elsewhere := func(n *overlay.Neighbor) bool {
+		return n.Confirmed() && base.Routable(n.Address) && n.Address.Addr() != own.Addr()
+	}
+	return base.Loopback(address) && !base.Loopback(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
+}
+
+// usable reports whether a gateway may be held at an address.
+func (t *table) usable(address netip.AddrPort) bool {
+	return base.Usable(address) && !t.confined(address)
+}
+
+// dropConfined lets go of the neighbors that were taken in while the fleet seemed to end at this machine.
+// They are knocked on, and so hear where to call.
+func (c *Contacts) dropConfined() {
+	for {
+		i := slices.IndexFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return c.candidates.confined(n.Address) })
+		if i < 0 {
+			return
+		}
+		c.table.Remove(c.table.Neighbors[i], overlay.Moved)
+	}
+}
+
+// answerConfined answers a call from a confined address. The echo states this gateway's own address, and a caller that
+// tries that one sends from its machine's address too. One that does not is bound to loopback, and is told that it cannot be reached.
+func (c *Contacts) answerConfined(from *session.Sender, m *wire.Sync) {
+	if base.Routable(m.At) {
+		c.pacer.Post(pacer.Chores, from.Address, &wire.Heard{})
+		return
+	}
+	reply := c.NewSync(m.Nonce)
+	c.pacer.Post(pacer.Chores, from.Address, &reply)
+}
