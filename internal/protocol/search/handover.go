@@ -38,6 +38,9 @@ func (ss *Searches) handOver(s *search) base.Time {
 	if unanswered && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
 		d.collectors = 1
 	}
+	if d.handedOver() && ss.Pacer.Crowded() && ss.Self.Warns(base.WarnOverBudget) {
+		s.behindAt = now // its queries wait for the budget too, though there may be a lull just when it ends
+	}
 	next := ss.askDelegate(s)
 	if d.charge != helped || ss.Pacer.Slowed() {
 		return next
