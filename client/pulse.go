@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http/httptrace"
 	"slices"
 	"sync"
@@ -58,6 +59,9 @@ type pulse struct {
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
 	connecting time.Duration
+	// probing is the connection of a probe to plain loopback, until it has been looked at. Tunneled is what that showed.
+	probing  net.Conn
+	tunneled bool
 }
 
 // health also returns when a probe was last answered.
@@ -72,7 +76,7 @@ func (p *pulse) health() (health, time.Time) {
 		return !since.IsZero() && time.Since(since) > longest
 	}
 	switch {
-	case lasted(p.unansweredSince, p.allowance()):
+	case lasted(p.unansweredSince, grace) && lasted(p.unansweredSince, p.allowance()):
 		return silent, p.answeredAt
 	case lasted(p.isolatedSince, grace), lasted(p.unjoinedSince, joinGrace):
 		return adrift, p.answeredAt
@@ -82,7 +86,10 @@ func (p *pulse) health() (health, time.Time) {
 
 // allowance is how long the agent may give no sign of life. A frozen one's kernel still takes connections, so that is none.
 func (p *pulse) allowance() time.Duration {
-	if p.distant {
+	if p.probing != nil {
+		p.probing, p.tunneled = nil, handedOn(p.probing)
+	}
+	if p.distant || p.tunneled {
 		return max(grace+longestRoundTrip+p.connecting, 2*p.roundTrip)
 	}
 	return max(grace, 2*p.roundTrip)
@@ -157,9 +164,17 @@ func (p *pulse) run() {
 		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		status, err := p.probe(ctx)
+		status, err := p.probe(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: p.gotConn}))
 		cancel()
 		pause = p.note(began, status, err)
+	}
+}
+
+func (p *pulse) gotConn(info httptrace.GotConnInfo) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.distant {
+		p.probing = info.Conn
 	}
 }
 
@@ -176,6 +191,7 @@ func (p *pulse) begin() bool {
 func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.probing, p.tunneled = nil, false
 	if err != nil && !isRetry(err) && !isBarred(err) { // An agent that refuses its status still runs.
 		return probeEvery
 	}
