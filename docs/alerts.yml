@@ -86,8 +86,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run 'fernmoor status' there for the next step."
 
+      # Such a gateway may be down for most scrapes.
       - alert: FernmoorCrashLoop
-        expr: max_over_time(fernmoor_warning{code="crash_loop"}[5m]) == 1
+        expr: last_over_time(fernmoor_warning{code="crash_loop"}[1h]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

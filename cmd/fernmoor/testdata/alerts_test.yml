@@ -59,3 +59,12 @@ tests:
         exp_samples:
           - {labels: '{alertname="FernmoorGatewaysDark",instance="storm"}', value: 1}
           - {labels: '{alertname="FernmoorPictureIncomplete",instance="cut off"}', value: 1}
+  - name: a gateway in a crash loop misses most scrapes
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_warning{instance="looping",code="crash_loop"}', values: 1 stale _ 1 stale _ _ _ _ _ _ 1 stale}
+      - {series: 'fernmoor_warning{instance="mended",code="crash_loop"}', values: 1 stale _ 1 0x10}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        exp_samples: [{labels: '{alertname="FernmoorCrashLoop",instance="looping"}', value: 1}]
