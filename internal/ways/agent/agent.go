@@ -125,7 +125,7 @@ func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings)
 	})
 	var server *door.Server
 	for _, wanted := range listeners {
-		listener, err := door.Listen(wanted.Address.String())
+		listener, err := door.Listen(wanted.Address, a.log)
 		if err != nil {
 			return fmt.Errorf("cannot open the API's port: %w", err)
 		}

@@ -100,14 +100,15 @@ func Listen(config Config) (*Server, error) {
 		return nil, invalid.Errorf("DNS address %s is not loopback, and DNS has no token: "+
 			"name the networks that may ask with --dns-allow", config.Address)
 	}
-	stream, packets, err := listenOnBoth(address)
+	log := cmp.Or(config.Logger, slog.Default())
+	stream, packets, err := listenOnBoth(address, door.Binding(address.IP, log))
 	if err != nil {
 		return nil, fmt.Errorf("DNS: %w", err)
 	}
 
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{
-		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: cmp.Or(config.Logger, slog.Default()), packets: packets, cancel: cancel,
+		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
@@ -124,15 +125,16 @@ func Listen(config Config) (*Server, error) {
 
 // listenOnBoth opens the same port for TCP and UDP. A port that the kernel
 // chose for one may be taken for the other, so port 0 gets several tries.
-func listenOnBoth(address *net.TCPAddr) (*net.TCPListener, *net.UDPConn, error) {
+func listenOnBoth(address *net.TCPAddr, binding net.ListenConfig) (net.Listener, *net.UDPConn, error) {
 	for tries := 1; ; tries++ {
-		stream, err := net.ListenTCP("tcp", address)
+		stream, err := binding.Listen(context.Background(), "tcp", address.String())
 		if err != nil {
 			return nil, nil, err
 		}
-		packets, err := net.ListenUDP("udp", &net.UDPAddr{IP: address.IP, Zone: address.Zone, Port: stream.Addr().(*net.TCPAddr).Port})
+		samePort := net.UDPAddr{IP: address.IP, Zone: address.Zone, Port: stream.Addr().(*net.TCPAddr).Port}
+		packets, err := binding.ListenPacket(context.Background(), "udp", samePort.String())
 		if err == nil {
-			return stream, packets, nil
+			return stream, packets.(*net.UDPConn), nil
 		}
 		_ = stream.Close()
 		if address.Port != 0 || tries == 10 {

@@ -39,7 +39,7 @@ func answerAfterWait(w http.ResponseWriter, r *http.Request) {
 
 func serveUntilInputEnds(way string) {
 	runtime.GOMAXPROCS(1)
-	listener, err := Listen("127.0.0.1:0")
+	listener, err := Listen(&net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}, quiet)
 	if err != nil {
 		panic(err)
 	}

@@ -98,14 +98,6 @@ func newLedger(scale int) *ledger {
 	return l
 }
 
-// Listen opens a port for a Server.
-func Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: limitBacklog}
-	// Go listens with Multipath TCP by default, which takes no timeout.
-	config.SetMultipathTCP(false)
-	return config.Listen(context.Background(), "tcp", address)
-}
-
 // Serve starts serving.
 func Serve(listener net.Listener, config Config) *Server {
 	s := &Server{config: config, lent: lender{listener, make(chan net.Conn)}, questions: make(chan *exchange)}

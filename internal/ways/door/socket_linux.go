@@ -28,6 +28,11 @@ func limitBacklog(_, _ string, listener syscall.RawConn) error {
 	return errors.Join(err, refusal)
 }
 
+func bindFreely(_, _ string, socket syscall.RawConn) error {
+	// If this is refused, so is the bind.
+	return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_FREEBIND, 1) })
+}
+
 // Unread returns for how long the client has had no room for what waits to be sent to it. A slow link does not count.
 func (g *Guest) Unread() (full time.Duration) {
 	control(g.Conn.Conn, func(fd int) {

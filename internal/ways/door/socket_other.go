@@ -11,6 +11,8 @@ import (
 
 func limitBacklog(_, _ string, _ syscall.RawConn) error { return nil }
 
+func bindFreely(_, _ string, _ syscall.RawConn) error { return nil }
+
 func excuseStalls(net.Conn, bool) {}
 
 // Unread returns 0, since only Linux tells.
