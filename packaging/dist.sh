@@ -63,6 +63,8 @@ stage_next() {
 	stage_docs fernmoor-next
 	sed -E -e 's|^Description=.*|&, beside an older version|; s|doc/fernmoor/deploying|doc/fernmoor-next/upgrading|; s|^(ExecStart=/usr/bin/fernmoor)(.*)|\1-next\2 --beside|' \
 		-e '/^\[Unit\]/r packaging/next-conditions.conf' packaging/fernmoor.service | install -Dm644 /dev/stdin "$units/fernmoor-next.service"
+	{ cat packaging/own-program.conf && grep ^ExecStart= "$units/fernmoor-next.service"; } |
+		install -Dm644 /dev/stdin "$units/fernmoor-next.service.d/zz-own-program.conf"
 	install -Dm644 packaging/switched.conf "$units/fernmoor.service.d/switched.conf"
 }
 

@@ -91,6 +91,9 @@ func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgrade
 			return errors.New("this gateway has finished the upgrade: install the earlier package first")
 		case finished, begun && g.Settled(ctx):
 			return nil
+		case !g.UnderWay(ctx):
+			return errors.New("no upgrade is under way here, as the service fernmoor-next is not enabled: to begin one, install fernmoor-next " +
+				"beside a running agent, and to undo one, install the earlier package first")
 		case !begun && !f.force:
 			if err := may(g, ctx); err != nil {
 				return fmt.Errorf("nothing was changed, because %v", err) //nolint:errorlint // What a gateway answered must not set the exit code.

@@ -39,6 +39,7 @@ type Gateway struct {
 	// Settings are those of agent.toml.
 	Settings config.Settings
 	// Systemctl does "start", "stop", "enable" or "disable" to a unit, and waits until that is done and would outlast a power cut.
+	// With "is-enabled", it fails unless the unit is.
 	Systemctl func(ctx context.Context, verb, unit string) error
 	// SyncFolder makes the names in a folder outlast a power cut. It is [SyncFolder] except in tests.
 	SyncFolder func(path string) error
@@ -68,6 +69,12 @@ func (g *Gateway) trade(ctx context.Context, change, undo func() error) error {
 		err = errors.Join(err, tradeErr, undo(), g.stopBoth(ctx))
 	}
 	return errors.Join(err, g.startBoth(ctx))
+}
+
+// UnderWay reports whether the gateway is between the first step and the last. This goes by what is stored, since
+// agents may be stopped. At any other time, Switch or Back would start a twin, whose data the next Finish would keep.
+func (g *Gateway) UnderWay(ctx context.Context) bool {
+	return g.Switched() || g.Systemctl(ctx, "is-enabled", Next) == nil
 }
 
 // Settled reports whether both agents run, each at the ports that the stage gives it.
