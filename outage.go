@@ -16,7 +16,7 @@ type Outage struct {
 	// Since is from when the ranges asked for, or else all of Watched, have been watched without a break.
 	// It is zero if they are not vouched for now.
 	Since time.Time `json:"since,omitzero"`
-	// Gaps are earlier times in which they were not watched, oldest first. Beyond eight, the oldest are joined.
+	// Gaps are earlier times in which they were not watched, oldest first. The first ends where the record begins. Beyond eight, the oldest are joined.
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Complete says that Dark is all there is to tell of those ranges: they are vouched for, the fleet's roster has
 	// been searched for gateways that were dark before, and neither Partitioned nor Lost is set.
@@ -139,11 +139,13 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 
 // Retire takes the dark gateways of a range out of this gateway's outage and pictures, unless they return.
 // It is for those that were removed on purpose, and returns how many they are. The change is logged, and saved before it returns.
+// A gateway that is stopping changes nothing, and gives a [*RetryError].
 func (g *Gateway) Retire(r Range) (int, error) {
 	if err := checkRange(r); err != nil {
 		return 0, err
 	}
-	return g.node().Retire(r)
+	count, err := g.node().Retire(r)
+	return count, watchError(err)
 }
 
 // Unretire undoes [Gateway.Retire], and returns for how many. They are dark again, with the dates that they had.
@@ -151,7 +153,8 @@ func (g *Gateway) Unretire(r Range) (int, error) {
 	if err := checkRange(r); err != nil {
 		return 0, err
 	}
-	return g.node().Unretire(r)
+	count, err := g.node().Unretire(r)
+	return count, watchError(err)
 }
 
 // Retired returns the retired gateways of some ranges, or all, in id order.

@@ -70,10 +70,15 @@ func TestADeathHasTheDateOfTheLastAgentToLoseIt(t *testing.T) {
 		"lost sooner":          {seen("silent", 40), true, seen("", 50).Date},
 		"heard its goodbye":    {seen("power", 47), false, seen("", 47).Date},
 		"began watching later": {before, false, seen("", 50).Date},
-		"beyond a cut":         {before, true, fernmoor.Date{After: at(50), Time: at(90)}},
+		"beyond a cut":         {before, true, fernmoor.Date{After: at(20), Time: at(90)}},
 	} {
-		if got := joinDeaths(seen("silent", 50), test.other, test.beyondCut); got.Date != test.want {
-			t.Errorf("%s: got %+v", name, got)
+		// It does not matter which agent is given first, or which side it is on.
+		for _, accounts := range [][2]fernmoor.Dark{{seen("silent", 50), test.other}, {test.other, seen("silent", 50)}} {
+			got := []fernmoor.Dark{accounts[0]}
+			dateDeaths(got, []record{{Outage: fernmoor.Outage{Dark: accounts[:1]}}, {Outage: fernmoor.Outage{Dark: accounts[1:]}}}, test.beyondCut)
+			if got[0].Date != test.want {
+				t.Errorf("%s: got %+v", name, got[0])
+			}
 		}
 	}
 }

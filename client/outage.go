@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // Picture is like [fernmoor.Gateway.Picture]. All agents keep the range watched, and the picture is that of one: of the
@@ -82,6 +83,8 @@ func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor
 	outage := joinRecords(records)
 	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records))
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d fernmoor.Dark) bool { return has(reached, d.Gateway.ID) })
+	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
+	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
 	outage.Complete = outage.Complete && len(unsure) == 0
 	return outage, nil
 }
@@ -97,19 +100,29 @@ func joinRecords(records []record) fernmoor.Outage {
 		}
 	}
 	outage.Dark = distinct(outage.Dark, idOfDark)
-	for i, dark := range outage.Dark {
-		for _, r := range records {
-			if at, found := search(dark.Gateway.ID, r.Dark, idOfDark); found {
-				outage.Dark[i] = joinDeaths(outage.Dark[i], r.Dark[at], r.Partitioned && !best.Partitioned)
-			}
-		}
-	}
 	return outage
 }
 
-// joinDeaths takes the account in which the gateway ran longer, unless the other has heard that same run say goodbye.
-// If b comes from beyond a cut, silence on this side shows nothing of what the gateway did over there.
-func joinDeaths(a, b fernmoor.Dark, beyondCut bool) fernmoor.Dark {
+// dateDeaths gives each of the dark the date that all records together allow.
+func dateDeaths(dark []fernmoor.Dark, records []record, cut bool) {
+	for i := range dark {
+		var accounts []fernmoor.Dark
+		for _, r := range records {
+			if at, found := search(dark[i].Gateway.ID, r.Dark, idOfDark); found {
+				accounts = append(accounts, r.Dark[at])
+			}
+		}
+		for _, account := range accounts {
+			dark[i] = betterAccount(dark[i], account)
+		}
+		if latest := slices.MaxFunc(accounts, func(a, b fernmoor.Dark) int { return a.Time.Compare(b.Time) }); cut {
+			dark[i] = widenAcrossCut(dark[i], latest)
+		}
+	}
+}
+
+// betterAccount takes the one in which the gateway ran longer, unless the other has heard that same run say goodbye.
+func betterAccount(a, b fernmoor.Dark) fernmoor.Dark {
 	ranUntil := func(d fernmoor.Dark) time.Time {
 		if d.Witnessed {
 			return d.Time
@@ -126,11 +139,21 @@ func joinDeaths(a, b fernmoor.Dark, beyondCut bool) fernmoor.Dark {
 		}
 	case ranUntil(b).After(ranUntil(a)):
 		return b
-	case beyondCut && a.Reason == "silent" && b.Time.After(a.Time):
-		a.First = cmp.Or(a.First, &fernmoor.Sighting{Reason: a.Reason, Date: a.Date})
-		a.Date, a.Seconds = fernmoor.Date{After: ranUntil(a), Time: b.Time}, b.Seconds
 	}
 	return a
+}
+
+// widenAcrossCut dates a silence by the last to notice it. On one side of a cut, it shows nothing of what the gateway did on the other.
+func widenAcrossCut(d, latest fernmoor.Dark) fernmoor.Dark {
+	if d.Reason != "silent" || !latest.Time.After(d.Time) {
+		return d
+	}
+	d.First = cmp.Or(d.First, &fernmoor.Sighting{Reason: d.Reason, Date: d.Date})
+	if d.Witnessed {
+		d.After = d.Time.Add(-ledger.NoticeWithin)
+	}
+	d.Time, d.Witnessed, d.Seconds = latest.Time, false, latest.Seconds
+	return d
 }
 
 // disputed returns those of the dark that some agent may reach: it is at work, and does not vouch that they are dark.

@@ -109,5 +109,9 @@ func TestAllCommandsAgreeOnWhoIsDarkAcrossACut(t *testing.T) {
 		if len(outage.Dark) == len(dark) && outage.Dark[1].Time.Before(leaving) {
 			t.Errorf("a death beyond the cut is dated by the cut: %+v", outage.Dark[1])
 		}
+		// Only the district's agent heard the goodbye.
+		if len(outage.Dark) == len(dark) && outage.Dark[1].Reason != "left" && (outage.Dark[1].First == nil || outage.Dark[1].First.Reason != "left") {
+			t.Errorf("a goodbye beyond the cut is lost: %+v", outage.Dark[1])
+		}
 	}
 }

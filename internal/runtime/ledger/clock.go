@@ -11,8 +11,14 @@ type instant int64
 
 const thisBoot instant = 1 << 60
 
-// minStep is far above the noise between readings of two clocks.
-const minStep = 100 * time.Millisecond
+const (
+	// minStep is far above the noise between readings of two clocks.
+	minStep = 100 * time.Millisecond
+	// A step beyond maxStandstill can only be from a clock that had never been set.
+	maxStandstill = 5 * 365 * 24 * time.Hour
+	// setWithin is how soon after a standstill a time service sets the clock: NTP asks at least every 17 minutes, and then waits 15.
+	setWithin = time.Hour
+)
 
 func instantOf(steady time.Time) instant { return thisBoot + instant(steady.UnixMilli()) }
 
@@ -37,6 +43,11 @@ func (c clock) agrees(offsetMs int64) bool {
 	return max(offsetMs-c.offsetMs, c.offsetMs-offsetMs) < minStep.Milliseconds()
 }
 
+func (c clock) mayHaveStoodStill(offsetMs int64) bool {
+	ahead := offsetMs - c.offsetMs
+	return ahead >= minPause.Milliseconds() && ahead < maxStandstill.Milliseconds()
+}
+
 func (c clock) unixMilli(i instant) int64 {
 	if i.ofThisBoot() {
 		return int64(i-thisBoot) + c.offsetMs
@@ -51,26 +62,105 @@ func (c clock) time(i instant) time.Time {
 	return time.UnixMilli(c.unixMilli(i)).UTC()
 }
 
+// fixed returns an instant as a time of day, which follows no later correction.
+func (c clock) fixed(i instant) instant { return instant(max(c.unixMilli(i), 0)) }
+
 // SetClock gives the time of day at a time of the steady clock. Until it is called, they are taken to agree.
-// If it has been stepped, all dates of this boot move with it. Boot is zero if one boot cannot be told from another.
+// If it has been stepped, the dates of this boot move with it. Boot is zero if one boot cannot be told from another.
 func (l *Ledger) SetClock(boot uint32, now, timeOfDay time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.clock.boot = boot
-	offsetMs := timeOfDay.UnixMilli() - now.UnixMilli()
-	if l.clock.agrees(offsetMs) {
-		return
-	}
-	l.clock.offsetMs = offsetMs
-	l.epoch++
-	if !l.empty() {
+	if l.step(timeOfDay.UnixMilli()-now.UnixMilli(), instantOf(now)) && !l.empty() {
 		l.file.renew()
 	}
 }
 
-// TimeOfDay returns the date that the ledger gives to a time of the steady clock.
+func (l *Ledger) setOffset(offsetMs int64) {
+	l.clock.offsetMs = offsetMs
+	l.shownOffsetMs.Store(offsetMs)
+}
+
+// step reports whether the offset is a new one.
+func (l *Ledger) step(offsetMs int64, now instant) bool {
+	if l.clock.agrees(offsetMs) {
+		return false
+	}
+	before := l.clock
+	l.setOffset(offsetMs)
+	if before.mayHaveStoodStill(offsetMs) {
+		l.allowForStandstill(before, now)
+	}
+	l.epoch++
+	return true
+}
+
+// allowForStandstill follows a step ahead. Either the time of day was wrong, or the steady clock stood still, as it does in a paused
+// virtual machine, and between two boots with one id. Nothing tells which. So a date's earlier bound stays, and only its later one moves.
+func (l *Ledger) allowForStandstill(before clock, now instant) {
+	for _, m := range l.members {
+		if m.at.ofThisBoot() {
+			m.witnessed = false
+		}
+		m.aliveAt = before.fixed(m.aliveAt)
+	}
+	// As beyond a cut, any of the dark may have run meanwhile.
+	l.noteHeal(0, now, now)
+	l.widenAcrossHeals(now)
+	for _, s := range l.spans {
+		for i := range s.gaps {
+			s.gaps[i].from = before.fixed(s.gaps[i].from)
+		}
+		if s.vouching == 0 {
+			s.until = before.fixed(s.until)
+			continue
+		}
+		// The watch may have stood still too, at any time since the clock was last checked.
+		s.until = before.fixed(min(s.until, now.add(-setWithin)))
+		for len(s.gaps) > 1 && l.clock.unixMilli(s.gaps[len(s.gaps)-2].to) > int64(s.until) {
+			s.gaps = s.gaps[:len(s.gaps)-1]
+		}
+		s.resume(l.clock, now)
+		l.sleep.wokeAt = now
+	}
+}
+
+// eachInstant visits all that the file holds.
+func (l *Ledger) eachInstant(visit func(*instant)) {
+	l.eachPastInstant(visit)
+	for _, m := range l.members {
+		visit(&m.recheckedAt)
+	}
+	for _, s := range l.spans {
+		visit(&s.keptUntil)
+	}
+}
+
+// eachPastInstant leaves out those that the file may have in advance.
+func (l *Ledger) eachPastInstant(visit func(*instant)) {
+	visit(&l.lostAt)
+	visit(&l.cutAt)
+	for _, m := range l.members {
+		for _, i := range [...]*instant{&m.at, &m.aliveAt, &m.retiredAt} {
+			visit(i)
+		}
+	}
+	for _, s := range l.spans {
+		visit(&s.until)
+		for i := range s.gaps {
+			visit(&s.gaps[i].from)
+			visit(&s.gaps[i].to)
+		}
+	}
+}
+
+// latest returns when the ledger last noted anything.
+func (l *Ledger) latest() (latest instant) {
+	l.eachPastInstant(func(i *instant) { latest = max(latest, *i) })
+	return latest
+}
+
+// TimeOfDay returns the date that the ledger gives to a time of the steady clock. It never waits.
 func (l *Ledger) TimeOfDay(steady time.Time) time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.clock.time(instantOf(steady))
+	return clock{offsetMs: l.shownOffsetMs.Load()}.time(instantOf(steady))
 }

@@ -28,7 +28,9 @@ import (
 //
 // A record is a line and its seal, which ends with the CRC-32 of all of the record before that. One space parts
 // the fields, which may be empty. Times are Unix milliseconds, or 0 if unknown. One with a sign is of
-// the seal's boot, and less the offset gives the steady clock.
+// the seal's boot, and less the offset gives the steady clock. The low 32 bits of BOOT tell boots apart.
+// The others are the network's tag, or 0 if it is not known. Release 0.4.0 ignores them.
+// What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.
 const (
@@ -36,6 +38,7 @@ const (
 	sealPrefix                      = "+ "
 	// sumBytes is the length of a CRC and the newline after it.
 	sumBytes = 2*crc32.Size + 1
+	bootBits = 32
 )
 
 func header(records int) []byte { return appendSum(fmt.Appendf(nil, headerFormat, records), 0) }
@@ -49,8 +52,9 @@ func appendSum(text []byte, start int) []byte {
 
 // encoder avoids fmt for gateways, which would keep the ledger locked several times as long.
 type encoder struct {
-	clock clock
-	text  []byte
+	clock   clock
+	network uint32
+	text    []byte
 	// records counts those of the whole file, and start is where the one under way begins.
 	records, start int
 }
@@ -80,7 +84,7 @@ func (e *encoder) begin(kind string) { e.start, e.text = len(e.text), append(e.t
 func (e *encoder) seal(instants ...instant) {
 	e.records++
 	e.text = strconv.AppendInt(append(e.text, "\n"+sealPrefix...), int64(e.records), 10)
-	e.number(int64(e.clock.boot))
+	e.number(int64(e.network)<<bootBits | int64(e.clock.boot))
 	e.number(e.clock.offsetMs)
 	e.instants(instants...)
 	e.text = appendSum(append(e.text, ' '), e.start)
@@ -102,7 +106,7 @@ func (e *encoder) member(m *member) {
 	e.text, _ = m.Address.AppendText(append(e.text, ' ')) // It never fails.
 	e.number(int64(m.run))
 	e.text = hex.AppendEncode(append(e.text, ' '), m.profile)
-	e.seal(m.recheckedAt, m.retiredAt)
+	e.seal(max(m.recheckedAt, m.unsettledUntil), m.retiredAt)
 }
 
 func (e *encoder) span(r skipplus.Range, s span) {
@@ -184,6 +188,9 @@ func (d *decoder) span() (r skipplus.Range, s span) {
 	s.until, s.keptUntil = d.instant(), d.instant()
 	for len(d.fields) > 0 {
 		s.gaps = append(s.gaps, gap{d.instant(), d.instant()})
+	}
+	if len(s.gaps) == 0 && s.until != 0 {
+		s.gaps = []gap{{to: s.until}} // Version 1 does not say since when.
 	}
 	d.bad = cmp.Or(d.bad, r.From > r.To)
 	return r, s

@@ -9,10 +9,10 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -29,6 +29,10 @@ type Ledger struct {
 	// members are in id order.
 	members []*member
 	spans   map[skipplus.Range]*span
+	// openSpans counts those that a watch holds.
+	openSpans int
+	// newcomers are in id order.
+	newcomers []newcomer
 	// serial orders the changes and the openings of watches. Epoch differs once members have been dropped or dates have moved.
 	serial uint64
 	epoch  uint32
@@ -36,9 +40,14 @@ type Ledger struct {
 	lostAt instant
 	// cutAt is since when the gateway has been cut off from most of the fleet, if it is.
 	cutAt instant
+	heals []heal
 	clock clock
-	sleep sleep
-	file  file
+	// shownOffsetMs is the clock's offset, for those who must not wait for the mutex.
+	shownOffsetMs atomic.Int64
+	sleep         sleep
+	// network is the tag of the network that the record is of, or zero.
+	network uint32
+	file    file
 }
 
 // New returns a ledger that knows nothing.
@@ -76,14 +85,9 @@ func (l *Ledger) member(id skipplus.ID, now instant) *member {
 // dropOldest makes room for many, so that a full ledger is not sorted for each newcomer.
 // Those that an open watch lists go last.
 func (l *Ledger) dropOldest(now instant) {
-	watched := map[*member]bool{}
-	for r, s := range l.spans {
-		for _, m := range l.within(r) {
-			watched[m] = watched[m] || s.watches > 0 && m.living()
-		}
-	}
+	watched := l.rangesWhere(func(s *span) bool { return s.watches > 0 })
 	rank := func(m *member) instant {
-		if watched[m] {
+		if m.living() && watched.has(m.ID) {
 			return now
 		}
 		return min(m.at, now-1)
@@ -104,28 +108,31 @@ func (l *Ledger) noteLoss(now instant) {
 
 func (l *Ledger) touch(m *member) {
 	l.serial++
-	m.changed, l.file.due = l.serial, true
+	m.changed, m.due, l.file.due = l.serial, l.serial, true
 }
 
 // witnesses reports whether a change of a gateway is seen as it happens.
-func (l *Ledger) witnesses(id skipplus.ID) bool {
-	return l.vouchedSince(skipplus.Only(id)) != nil && !l.sleep.justWoke()
+func (w *Watch) witnesses(id skipplus.ID) bool {
+	return (w.synced || w.ledger.vouchedSince(skipplus.Only(id)) != nil) && !w.ledger.sleep.justWoke()
 }
 
-// noteUp takes the word of the watch that was opened at a serial.
-func (l *Ledger) noteUp(event watch.Event, opened uint64, now instant) {
+func (w *Watch) noteUp(event watch.Event, now instant) {
+	l := w.ledger
 	m := l.member(event.Gateway.ID, now)
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
 	changed := returned || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
-	m.listed, m.profile = max(m.listed, opened), event.Profile
+	m.listed, m.profile = max(m.listed, w.opened), event.Profile
 	if !changed {
 		return
 	}
+	if m.cause == silent && m.run == event.Run {
+		l.noteSurvivor(m, now)
+	}
 	if returned {
-		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, l.witnesses(m.ID)
-		m.cause, m.recheckedAt, m.retiredAt = noCause, 0, 0
+		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
+		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.decided = noCause, 0, 0, 0, false
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
@@ -134,19 +141,17 @@ func (l *Ledger) noteUp(event watch.Event, opened uint64, now instant) {
 	l.touch(m)
 }
 
-func (l *Ledger) noteSuspect(id skipplus.ID, now instant) {
+func (w *Watch) noteSuspect(id skipplus.ID, now instant) {
+	l := w.ledger
 	if i, found := l.search(id); found && l.members[i].phase == up {
 		m := l.members[i]
-		m.phase, m.at, m.witnessed = suspect, now, l.witnesses(id)
+		m.phase, m.at, m.witnessed = suspect, now, w.witnesses(id)
 		l.touch(m)
 	}
 }
 
-// darken dates a death. It leaves alone one that is already known.
+// darken dates the death of a gateway that was living.
 func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
-	if !m.living() {
-		return
-	}
 	until := l.watchedUntil(m.ID)
 	if witnessed {
 		until = now // A gateway that is cut off still watches its own side.
@@ -154,7 +159,7 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	if m.phase == suspect {
 		until = min(until, m.at)
 	}
-	m.aliveAt = max(m.aliveAt, until.add(-noticeWithin))
+	m.aliveAt = max(m.aliveAt, until.add(-NoticeWithin))
 	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
 	m.twin, m.listed = nil, 0
 	l.touch(m)
@@ -177,27 +182,6 @@ func (l *Ledger) recheck(m *member, now instant) {
 	}
 }
 
-// expect adds, as dark, those of some ids that no watch has seen.
-func (l *Ledger) expect(ids iter.Seq[skipplus.ID], now instant) {
-	var unseen []*member
-	for id := range ids {
-		if _, found := l.search(id); found {
-			continue
-		}
-		if len(l.members)+len(unseen) >= maxMembers {
-			l.noteLoss(now)
-			break
-		}
-		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
-		l.touch(m)
-		unseen = append(unseen, m)
-	}
-	if len(unseen) > 0 {
-		l.members = append(l.members, unseen...)
-		slices.SortFunc(l.members, byID)
-	}
-}
-
 // Retire stops counting the gateways of a range that are dark, and returns how many they are.
 func (l *Ledger) Retire(r skipplus.Range, now time.Time) int {
 	return l.move(r, dark, retired, instantOf(now))
@@ -211,7 +195,7 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 	defer l.mu.Unlock()
 	for _, m := range l.within(r) {
 		if m.phase == from {
-			m.phase, m.retiredAt = to, retiredAt
+			m.phase, m.retiredAt, m.decided = to, retiredAt, true
 			l.touch(m)
 			count++
 		}

@@ -30,10 +30,12 @@ type bench struct {
 	watch *Watch
 	now   time.Time
 	file  memoryFile
+	// runs counts each gateway's restarts.
+	runs map[skipplus.ID]uint32
 }
 
 func newBench(t testing.TB, up ...skipplus.ID) *bench {
-	b := &bench{Ledger: New(), t: t, now: start}
+	b := &bench{Ledger: New(), t: t, now: start, runs: map[skipplus.ID]uint32{}}
 	b.open(up...)
 	return b
 }
@@ -48,7 +50,7 @@ func (b *bench) note(kind watch.Kind, ids ...skipplus.ID) {
 	for _, id := range ids {
 		published, _ := profile.Profile{Name: fmt.Sprintf("Feeder %x unit %d", uint64(id>>32), uint32(id))}.Encode()
 		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
-		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1, Profile: published, Reason: "silent"}, b.now)
+		b.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 1 + b.runs[id], Profile: published, Reason: "silent"}, b.now)
 	}
 }
 
@@ -83,9 +85,14 @@ func (f *memoryFile) WriteAt(text []byte, at int64) (int, error) {
 
 func (f *memoryFile) Sync() error { return nil }
 
+func (f *memoryFile) Truncate(size int64) error {
+	*f = (*f)[:size]
+	return nil
+}
+
 func (b *bench) crash(off time.Duration) error {
 	b.Ledger, b.now = New(), b.now.Add(off)
-	return b.Load(bytes.NewReader(b.file), b.now)
+	return b.Load(Source{Content: bytes.NewReader(b.file)}, b.now)
 }
 
 func (b *bench) picture(request Request) Picture {
@@ -209,7 +216,10 @@ func TestAPictureSaysWhatTimeItDidNotSee(t *testing.T) {
 func (b *bench) churn(random *rand.Rand) {
 	for range random.IntN(4) {
 		id := skipplus.ID(1+random.IntN(5))<<32 | skipplus.ID(random.IntN(4))
-		b.note([]watch.Kind{watch.Up, watch.Suspect, watch.Down}[random.IntN(3)], id)
+		kind := []watch.Kind{watch.Up, watch.Suspect, watch.Down}[random.IntN(3)]
+		if b.note(kind, id); kind == watch.Down {
+			b.runs[id]++
+		}
 	}
 	b.run(1)
 }
@@ -333,7 +343,7 @@ func BenchmarkAWholeFleet(b *testing.B) {
 		"picture": func() { fleet.picture(Request{}) },
 		"changes": func() { fleet.picture(Request{Cursor: cursor}) },
 		"save":    func() { fleet.Ledger.file.renew(); fleet.run(1) },
-		"load":    func() { _ = New().Load(bytes.NewReader(fleet.file), fleet.now) },
+		"load":    func() { _ = New().Load(Source{Content: bytes.NewReader(fleet.file)}, fleet.now) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

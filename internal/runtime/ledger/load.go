@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"strings"
 	"time"
@@ -21,37 +22,142 @@ type loader struct {
 	// records is the number of the last that was sound, and pending the line that awaits its seal.
 	records int
 	pending string
+	// whole: all the promised records have been read. A fault beyond them is a save that never ended.
+	whole bool
+	// boot is the present one, and written the clock of the records that claim to be of it.
+	boot    uint32
+	written *clock
+	// widened: it is not known when by the present clock they were written.
+	widened bool
 }
 
-// Load fills a new ledger from its file. After damage, pictures say that something was lost.
-func (l *Ledger) Load(content io.Reader, now time.Time) error {
+// ForeignError says that a file is the record of another network.
+type ForeignError struct{ Network uint32 }
+
+func (*ForeignError) Error() string { return "it is the record of another network" }
+
+// NetworkTag returns what a file says of its network's name. It is never zero, and fits an int32.
+func NetworkTag(name string) uint32 { return crc32.ChecksumIEEE([]byte(name))>>1 | 1 }
+
+// SetNetwork gives the tag of the network whose record this is.
+func (l *Ledger) SetNetwork(tag uint32) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r := loader{ledger: l, now: instantOf(now)}
-	err := r.read(bufio.NewReader(content))
-	if err == nil {
-		return nil
+	l.network = tag
+}
+
+// Source is a stored record, and what lay beside it.
+type Source struct {
+	Content io.Reader
+	// Network, unless it is zero, stands in for a tag that the content lacks.
+	Network uint32
+	// Sealed, unless it is nil, is the last file of version 2. It has what is missing from one of version 1 that has replaced it.
+	Sealed io.Reader
+}
+
+// Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
+func (l *Ledger) Load(source Source, t time.Time) error {
+	l.mu.Lock()
+	present, network, now := l.clock, l.network, instantOf(t)
+	l.mu.Unlock()
+
+	r := loader{ledger: New(), now: now, boot: present.boot}
+	err := r.read(bufio.NewReader(source.Content))
+	if tag := cmp.Or(r.ledger.network, source.Network); tag != 0 && network != 0 && tag != network {
+		return &ForeignError{tag}
 	}
-	l.noteLoss(r.now)
-	// A gateway's last record may be missing, so no range vouches for an earlier one.
-	for _, s := range l.spans {
-		s.until, s.gaps = 0, []gap{{to: r.now}}
+	corrected := r.setClock(present)
+	if err != nil {
+		r.ledger.noteDamage(now)
+	}
+	if !r.sealed && source.Sealed != nil {
+		r.restore(source.Sealed, network, err == nil)
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.empty() {
+		if r.widened {
+			r.ledger.yieldTo(l)
+		}
+		l.merge(r.ledger, now)
+		return err
+	}
+	l.members, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
+	// Noise in reading the clocks must not move dates at a restart.
+	l.setOffset(r.ledger.clock.offsetMs)
+	// The next boot could not work a correction out, nor the network.
+	if corrected || r.ledger.file.due || r.ledger.network != network {
+		l.file.renew()
 	}
 	return err
+}
+
+func (l *Ledger) noteDamage(now instant) {
+	l.noteLoss(now)
+	// A gateway's last record may be missing, so no range vouches for an earlier one.
+	for _, s := range l.spans {
+		s.until, s.gaps = 0, []gap{{to: now}}
+	}
+}
+
+// setClock brings what was loaded to the present clock, and reports whether that is another than it was written by.
+func (r *loader) setClock(present clock) (corrected bool) {
+	l := r.ledger
+	if r.written == nil {
+		l.clock = present
+		return false
+	}
+	l.clock = *r.written
+	// Some boards give the same id at every boot, but no steady clock runs backward.
+	if l.latest() > r.now.add(time.Second) {
+		l.eachInstant(func(i *instant) { *i = l.clock.fixed(*i) })
+		l.clock = present
+		return true
+	}
+	r.widened = l.clock.mayHaveStoodStill(present.offsetMs)
+	for _, m := range l.members {
+		m.recheckedAt = min(m.recheckedAt, r.now)
+	}
+	return l.step(present.offsetMs, r.now)
+}
+
+// restore undoes a stay with release 0.3.0. That drops gaps and the dates of retirements, and takes the seals for damage.
+func (r *loader) restore(content io.Reader, network uint32, sound bool) {
+	before := loader{ledger: New(), now: r.now}
+	if before.read(bufio.NewReader(content)) != nil || !before.sealed || cmp.Or(before.ledger.network, network) != network {
+		return
+	}
+	l, left := r.ledger, before.ledger.latest()
+	// If it had noted anything before the loss, that was not at its first start.
+	noted := false
+	for _, m := range l.members {
+		m.decided, noted = true, noted || m.at > left && m.at < l.lostAt
+	}
+	if sound && !noted {
+		l.lostAt = 0
+	}
+	cutAt := l.cutAt
+	l.merge(before.ledger, r.now)
+	l.cutAt = cutAt
 }
 
 func (r *loader) read(content *bufio.Reader) error {
 	damage := r.readHeader(content)
 	for number := 2; ; number++ {
 		line, err := content.ReadSlice('\n')
+		r.whole = damage == nil && r.sealed && r.records >= r.promised
 		switch {
-		case errors.Is(err, io.EOF) && len(line) == 0 && r.pending == "" && r.records >= r.promised:
+		case errors.Is(err, io.EOF) && (r.whole || len(line) == 0 && r.pending == "" && r.records >= r.promised):
 			return damage
 		case errors.Is(err, io.EOF):
 			return cmp.Or(damage, fmt.Errorf("it is cut short at line %d", number))
 		case err != nil && !errors.Is(err, bufio.ErrBufferFull):
 			return err
-		case err != nil || !r.readLine(string(line)):
+		case err == nil && r.readLine(string(line)):
+		case r.whole:
+			return nil
+		default:
 			damage = cmp.Or(damage, fmt.Errorf("line %d is damaged", number))
 		}
 	}
@@ -91,21 +197,17 @@ func (r *loader) readLine(line string) bool {
 	}
 	seal := decoder{fields: strings.Fields(body)[1:]}
 	number := int(seal.number())
-	written := clock{uint32(seal.number()), seal.number()}
-	if seal.bad || number <= r.records {
+	origin := seal.number()
+	written := clock{uint32(origin), seal.number()}
+	follows := number == r.records+1
+	if seal.bad || number <= r.records || r.whole && !follows {
 		return false
 	}
 	d := decoder{fields: append(fieldsOf(sealed), seal.fields...)}
-	if written.boot != 0 && written.boot == r.ledger.clock.boot {
-		// Noise in reading the clocks must not move dates at a restart.
-		if d.written = &written; r.ledger.clock.agrees(written.offsetMs) {
-			r.ledger.clock = written
-		} else {
-			r.ledger.file.renew() // The next boot could not work the correction out.
-		}
+	if written.boot != 0 && written.boot == r.boot {
+		d.written, r.written = &written, &written
 	}
-	follows := number == r.records+1
-	r.records = number
+	r.records, r.ledger.network = number, uint32(origin>>bootBits)
 	return r.apply(&d) && follows
 }
 
@@ -121,7 +223,7 @@ func (r *loader) apply(d *decoder) bool {
 		}
 	case "range":
 		if ids, s := d.span(); d.sound() {
-			s.savedAt = r.now
+			s.savedAt, s.savedKeptUntil = r.now, s.keptUntil
 			*l.span(ids) = s
 		}
 	case "times":

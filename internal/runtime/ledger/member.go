@@ -56,14 +56,20 @@ type member struct {
 	at, aliveAt instant
 	// recheckedAt is when it was found to be dark still, after a time in which its return could have been missed.
 	recheckedAt instant
-	retiredAt   instant
+	// unsettledUntil is how far that goes on moving after a heal. The file has it in that place.
+	unsettledUntil instant
+	retiredAt      instant
 	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
 	changed, listed uint64
-	run             uint32
-	phase           phase
-	cause           cause
+	// due is the serial at its last change that the file must get.
+	due   uint64
+	run   uint32
+	phase phase
+	cause cause
 	// witnessed: a watch was vouching for it when it entered its state.
 	witnessed bool
+	// decided: this process has retired it, or undone that, which no file overrules.
+	decided bool
 }
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }

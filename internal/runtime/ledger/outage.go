@@ -43,7 +43,7 @@ type Trust struct {
 	// Since is when the present, unbroken watching began, and Earlier when the last before it ended.
 	Since   time.Time `json:"since,omitzero"`
 	Earlier time.Time `json:"earlier,omitzero"`
-	// Gaps are the times before Since, or before Earlier, in which they were not watched. Old ones are joined.
+	// Gaps are the times before Since, or before Earlier, in which they were not watched. The first ends where the record begins. Old ones are joined.
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Searched says that they have been searched for gateways that were dark before they were watched.
 	Searched    bool `json:"searched"`
@@ -89,7 +89,7 @@ func (l *Ledger) Trust(ranges []skipplus.Range, now time.Time) Trust {
 func joinGaps(gaps []Gap) (joined []Gap) {
 	slices.SortFunc(gaps, func(a, b Gap) int { return a.From.Compare(b.From) })
 	for _, g := range gaps {
-		if last := len(joined) - 1; last < 0 || g.From.After(joined[last].To) {
+		if last := len(joined) - 1; last < 0 || !g.From.Before(joined[last].To) && g.To.After(joined[last].To) {
 			joined = append(joined, g)
 		} else if g.To.After(joined[last].To) {
 			joined[last].To = g.To
@@ -113,6 +113,7 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 			latest = s
 		}
 	}
+	t.Searched = t.Searched && !l.awaits(ids)
 	earlier := latest.until
 	if s := l.vouchedSince(ids); s != nil {
 		latest, earlier, t.Since = s, 0, l.clock.time(s.since)
@@ -122,8 +123,7 @@ func (l *Ledger) trust(ids skipplus.Range, now instant) Trust {
 	}
 	t.Earlier = l.clock.time(earlier)
 	for _, g := range latest.gaps {
-		// Since says all that one gap with no start would.
-		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() && (g.from != 0 || len(latest.gaps) > 1 || t.Since.IsZero()) {
+		if date := l.clock.between(g.from, g.to); !date.Time.IsZero() {
 			t.Gaps = append(t.Gaps, Gap{date.After, date.Time})
 		}
 	}
@@ -136,8 +136,9 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 	return func(yield func(Death) bool) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		asked := unionOf(ranges)
 		for _, m := range l.within(skipplus.Range{From: start, To: skipplus.MaxID}) {
-			if states[m.phase] != state || len(ranges) > 0 && !holds(ranges, m.ID) {
+			if states[m.phase] != state || len(ranges) > 0 && !asked.has(m.ID) {
 				continue
 			}
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
@@ -152,8 +153,9 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 func (l *Ledger) CountDark(ranges []skipplus.Range) (count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	asked := unionOf(ranges)
 	for _, m := range l.members {
-		if m.phase == dark && holds(ranges, m.ID) {
+		if m.phase == dark && asked.has(m.ID) {
 			count++
 		}
 	}

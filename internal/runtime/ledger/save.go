@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -17,12 +16,15 @@ const (
 	spareRecords = 1000
 	// The file is told that a range is still watched after a tenth of the time that it has been, within these bounds.
 	minRangePause, maxRangePause = 5 * time.Second, 10 * time.Minute
+	// keptAhead is added to how long a range is kept, so that a crash takes nothing back, and not each look at a picture costs a write.
+	keptAhead = 5 * time.Minute
 )
 
 // File is the stored form of a ledger, open for writing.
 type File interface {
 	io.WriterAt
 	Sync() error
+	Truncate(size int64) error
 }
 
 // Disk hands write the ledger's file or, if whole, an empty one that then replaces it.
@@ -42,7 +44,7 @@ type file struct {
 func (f *file) renew() { f.rewrite, f.due = true, true }
 
 func (s *span) saveDue(now instant, last bool) bool {
-	if s.savedAt == 0 || s.watches > 0 && last {
+	if s.savedAt == 0 || last && (s.watches > 0 || s.keptUntil != s.savedKeptUntil) {
 		return true
 	}
 	return s.vouching > 0 && now.since(s.savedAt) >= min(max(now.since(s.since)/10, minRangePause), maxRangePause)
@@ -62,27 +64,31 @@ type save struct {
 }
 
 // Save writes what has changed, if anything. With last, it leaves nothing for later. Only one may run at a time.
+// Once it has returned nil, all earlier changes are stored.
 func (l *Ledger) Save(now time.Time, last bool, disk Disk) error {
-	err := l.save(instantOf(now), last, disk)
-	if errors.Is(err, fs.ErrNotExist) {
-		// The file has been deleted, and there may be no later save to replace it.
-		return l.save(instantOf(now), last, disk)
+	for {
+		s := l.beginSave(instantOf(now), last)
+		if s == nil {
+			return nil
+		}
+		err := disk(s.whole, s.write)
+		l.mu.Lock()
+		if l.file.records, l.file.bytes = s.records, s.bytes; err != nil {
+			l.file.renew()
+		}
+		l.mu.Unlock()
+		// A file that cannot be added to may still be replaced, and there may be no later save.
+		if err == nil || s.whole {
+			return err
+		}
 	}
-	return err
 }
 
-func (l *Ledger) save(now instant, last bool, disk Disk) error {
-	s := l.beginSave(now, last)
-	if s == nil {
-		return nil
-	}
-	err := disk(s.whole, s.write)
+// Rewrite has the next save replace the file, which is no longer the one that was written.
+func (l *Ledger) Rewrite() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.file.records, l.file.bytes = s.records, s.bytes; err != nil {
-		l.file.renew() // Its end may be torn.
-	}
-	return err
+	l.file.renew()
 }
 
 func (l *Ledger) beginSave(now instant, last bool) *save {
@@ -97,7 +103,7 @@ func (l *Ledger) beginSave(now instant, last bool) *save {
 		return nil
 	}
 	s := &save{ledger: l, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.whole = l.clock, f.rewrite || f.records > 2*len(l.members)+len(l.spans)+spareRecords
+	s.clock, s.network, s.whole = l.clock, l.network, f.rewrite || f.records > 2*len(l.members)+len(l.spans)+spareRecords
 	if s.whole {
 		s.text = header(0)
 		s.times(l.lostAt, l.cutAt)
@@ -106,16 +112,28 @@ func (l *Ledger) beginSave(now instant, last bool) *save {
 	}
 	for r, watched := range l.spans {
 		if s.whole || watched.saveDue(now, last) {
-			watched.savedAt = now
-			s.spans[r] = span{until: watched.until, keptUntil: watched.keptUntil, gaps: slices.Clone(watched.gaps)}
+			if watched.savedAt, watched.savedKeptUntil = now, watched.keptUntil; watched.keptUntil != 0 && !last {
+				watched.savedKeptUntil = watched.keptUntil.add(keptAhead)
+			}
+			s.spans[r] = span{until: watched.until, keptUntil: watched.savedKeptUntil, gaps: slices.Clone(watched.gaps)}
 		}
 	}
 	f.serial, f.due, f.rewrite = l.serial, false, false
 	return s
 }
 
-// write puts the dark first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
+// write leaves the file as it was, if it cannot add all.
 func (s *save) write(file File) error {
+	before := s.bytes
+	if err := s.writeRecords(file); err != nil {
+		return errors.Join(err, file.Truncate(before))
+	}
+	_, err := file.WriteAt(header(s.records), 0)
+	return err
+}
+
+// writeRecords puts the dark first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
+func (s *save) writeRecords(file File) error {
 	for _, living := range []bool{false, true} {
 		for next, more := skipplus.ID(0), true; more; {
 			next, more = s.members(next, living)
@@ -131,11 +149,7 @@ func (s *save) write(file File) error {
 		return err
 	}
 	// The first line must not count records that a power cut could still take.
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	_, err := file.WriteAt(header(s.records), 0)
-	return err
+	return file.Sync()
 }
 
 // members encodes a chunk of the living or of the others, from an id on, and returns where to go on.
@@ -147,7 +161,7 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 			return m.ID, true
 		}
 		// One that has died since the dark were written must not fall between the two passes.
-		if m.living() == living && (s.whole || m.changed > s.from) || living && m.changed > s.upTo {
+		if m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo {
 			s.member(m)
 		}
 	}

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// noticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
-	noticeWithin = 30 * time.Second
+	// NoticeWithin is how long a watch may go on vouching for the dead, after its own link has failed, or before it knows that it is cut off.
+	NoticeWithin = 30 * time.Second
 	// TickEvery is how often Tick is to be called while a watch is open. A pause of minPause is taken for sleep.
 	TickEvery, minPause = time.Second, 5 * time.Second
-	// maxSpans is far above what is open in practice. Forgetting a closed one only widens dates.
+	// maxSpans is far above what is open in practice. A range that gets none, or whose closed one is forgotten, only has wider dates, and is not vouched for.
 	maxSpans = 4 * watch.MaxRanges
 	// maxGaps are kept for each. Beyond that the oldest two are joined, so that no gap is forgotten.
 	maxGaps = 8
@@ -30,8 +30,8 @@ type span struct {
 	gaps         []gap
 	// searched: in that time it was searched for those that were dark before.
 	searched bool
-	// keptUntil is for how long the gateway watches it with no reader.
-	keptUntil instant
+	// keptUntil is for how long the gateway watches it with no reader, and savedKeptUntil what the file says of that.
+	keptUntil, savedKeptUntil instant
 	// savedAt is when the file last got it, or zero if it is due.
 	savedAt instant
 }
@@ -40,14 +40,17 @@ type span struct {
 type gap struct{ from, to instant }
 
 // resume notes the end of a break.
-func (s *span) resume(now instant) {
+func (s *span) resume(c clock, now instant) {
 	s.since, s.savedAt = now, 0
-	if last := len(s.gaps) - 1; last >= 0 && s.until <= s.gaps[last].to {
+	if last := len(s.gaps) - 1; last >= 0 && c.unixMilli(s.until) < c.unixMilli(s.gaps[last].to) {
 		s.gaps[last].to = now
 	} else {
-		s.gaps = append(s.gaps, gap{s.until, now})
+		s.addGap(gap{s.until, now})
 	}
-	if len(s.gaps) > maxGaps {
+}
+
+func (s *span) addGap(g gap) {
+	if s.gaps = append(s.gaps, g); len(s.gaps) > maxGaps {
 		s.gaps[1].from = s.gaps[0].from
 		s.gaps = slices.Delete(s.gaps, 0, 1)
 	}
@@ -56,13 +59,13 @@ func (s *span) resume(now instant) {
 // sleep tells a process that has been running from one that was paused. A watch that wakes cannot say for how long it slept.
 type sleep struct{ now, wokeAt instant }
 
-func (s *sleep) justWoke() bool { return s.wokeAt != 0 && s.now.since(s.wokeAt) < noticeWithin }
+func (s *sleep) justWoke() bool { return s.wokeAt != 0 && s.now.since(s.wokeAt) < NoticeWithin }
 
 // Tick notes that the gateway is running.
 func (l *Ledger) Tick(now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.advance(now)
+	l.widenAcrossHeals(l.advance(now))
 }
 
 func (l *Ledger) advance(t time.Time) instant {
@@ -74,7 +77,7 @@ func (l *Ledger) advance(t time.Time) instant {
 	for _, s := range l.spans {
 		if slept && s.vouching > 0 {
 			c.wokeAt = now
-			s.resume(now)
+			s.resume(l.clock, now)
 		}
 	}
 	c.now = now
@@ -137,11 +140,11 @@ func (l *Ledger) Keep(r skipplus.Range, until time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := l.span(r)
-	if s.keptUntil == 0 || until.IsZero() {
-		s.savedAt = 0
-	}
 	if s.keptUntil = 0; !until.IsZero() {
 		s.keptUntil = instantOf(until)
+	}
+	if s.keptUntil == 0 || s.keptUntil > s.savedKeptUntil {
+		s.savedAt = 0
 	}
 }
 

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
+	"flag"
 	"fmt"
 	"slices"
 	"testing"
@@ -11,18 +13,35 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random plays")
+	seedCount = flag.Uint64("seeds", 300, "how many seeds each random play takes")
+)
+
 func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 	t.Parallel()
+	// These seeds once found what the rest do not.
+	play(t, false, 2148, 4011, 32127)
+}
+
+func TestNorAmidCutsStandstillsAndFilesThatFailOrAreSwapped(t *testing.T) {
+	t.Parallel()
+	play(t, true)
+}
+
+func play(t *testing.T, rough bool, seeds ...uint64) {
 	seen := map[string]int{}
-	// The first seeds once found what the rest do not.
-	seeds := []uint64{2148, 4011, 32127}
-	for seed := range uint64(300) {
-		seeds = append(seeds, seed)
+	for i := range *seedCount {
+		seeds = append(seeds, *firstSeed+i)
 	}
 	for _, seed := range seeds {
 		w := newWorld(seed)
+		step := w.step
+		if w.rough = rough; rough {
+			step = w.roughStep
+		}
 		for range 300 {
-			if err := cmp.Or(w.step(), w.check(seen)); err != nil {
+			if err := cmp.Or(step(), w.check(seen)); err != nil {
 				t.Errorf("seed %d, at %s: %v", seed, w.now.Format(time.TimeOnly), err)
 				break
 			}
@@ -39,8 +58,7 @@ func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 func (w *world) step() error {
 	switch w.random.IntN(100) {
 	case 0, 1:
-		w.restart()
-		return w.checkRecall()
+		return w.restartAndRecall()
 	case 2:
 		w.pause()
 	case 3:
@@ -64,6 +82,11 @@ func (w *world) step() error {
 	return nil
 }
 
+func (w *world) restartAndRecall() error {
+	w.restart()
+	return w.checkRecall()
+}
+
 // checkRecall holds a ledger that has just been loaded to what was last saved.
 func (w *world) checkRecall() error {
 	if !w.ledger.Trust(nil, w.steady()).Lost.IsZero() && w.ledger.lostAt == instantOf(w.steady()) {
@@ -71,9 +94,21 @@ func (w *world) checkRecall() error {
 		return nil
 	}
 	now := w.deaths()
+	// After a step ahead, a date is an interval.
+	widened := w.ledger.clock.offsetMs > w.savedOffsetMs
 	for _, was := range w.saved {
-		i := slices.IndexFunc(now, func(d Death) bool { return d.Event.Gateway == was.Event.Gateway })
-		if i < 0 || now[i].Reason != was.Reason || now[i].Witnessed != was.Witnessed || now[i].RetiredAt.IsZero() != was.RetiredAt.IsZero() && w.skew == 0 && w.savedRight {
+		of := func(d Death) bool { return d.Event.Gateway.ID == was.Event.Gateway.ID }
+		i := slices.IndexFunc(now, of)
+		recalls := func(stored []Death) bool {
+			j := slices.IndexFunc(stored, of)
+			if i < 0 || j < 0 {
+				return i == j
+			}
+			is, was := now[i], stored[j]
+			return is.Event.Gateway == was.Event.Gateway && is.Reason == was.Reason && (is.Witnessed == was.Witnessed || widened && !is.Witnessed) &&
+				(is.RetiredAt.IsZero() == was.RetiredAt.IsZero() || w.skew != 0 || !w.savedRight)
+		}
+		if !recalls(w.saved) && !slices.ContainsFunc(w.unconfirmed, recalls) {
 			return fmt.Errorf("lost without notice: %+v", was)
 		}
 	}
@@ -112,6 +147,9 @@ func (w *world) check(seen map[string]int) error {
 			return fmt.Errorf("%s is dark and not listed", id)
 		}
 	}
+	if w.lateInRoster && trust.Complete() && !slices.ContainsFunc(deaths, func(d Death) bool { return d.Event.Gateway.ID == lateID }) {
+		return errors.New("a complete list lacks an id that the roster has learned")
+	}
 	return w.checkGaps(trust)
 }
 
@@ -129,23 +167,33 @@ func (w *world) checkDeath(d Death, live bool) error {
 	lasts := func(o outage) bool {
 		return o.to.IsZero() || !live && (d.Checked.Equal(d.Time) || !o.to.Before(d.Checked.Add(-lateBy)))
 	}
+	// A first sighting says when the gateway was lost from sight, and a cut does that too.
+	cuts := w.hidden[d.Event.Gateway.ID]
+	sightings := slices.Concat(l, cuts)
+	// So does a record that was last kept before a cut had shown itself.
+	unshown := func(cut outage) bool {
+		return cut.fits(d.Reason, d.Date) && (d.Checked.Equal(d.Time) || !d.Checked.After(cut.to.Add(NoticeWithin)))
+	}
+	if !live && slices.ContainsFunc(cuts, unshown) {
+		return nil
+	}
 	switch {
-	case !slices.Contains(fleetIDs, d.Event.Gateway.ID):
+	case !slices.Contains(fleetIDs, d.Event.Gateway.ID) && (!w.lateInRoster || d.Event.Gateway.ID != lateID):
 		return fmt.Errorf("never existed: %+v", d)
 	case !slices.ContainsFunc(l, func(o outage) bool { return o.fits(d.Reason, d.Date) && lasts(o) }):
-		return fmt.Errorf("false date or reason: %+v of %+v", d, l)
-	case d.First != nil && !slices.ContainsFunc(l, func(o outage) bool { return o.fits(d.First.Reason, d.First.Date) }):
-		return fmt.Errorf("false first sighting: %+v of %+v", *d.First, l)
+		return fmt.Errorf("false date or reason: %s %+v, checked at %s, of %v", d.Event.Gateway.ID, d.History, d.Checked, l[max(len(l)-3, 0):])
+	case d.First != nil && !slices.ContainsFunc(sightings, func(o outage) bool { return o.fits(d.First.Reason, d.First.Date) }):
+		return fmt.Errorf("false first sighting: %s %+v of %v", d.Event.Gateway.ID, *d.First, l[max(len(l)-5, 0):])
 	}
 	return nil
 }
 
-// checkGaps looks at a few seconds of the past. One that was not watched must be in a gap, or before Since if there is none.
+// checkGaps looks at a few seconds of the past. One that was not watched must be in a gap, or before all that was watched.
 func (w *world) checkGaps(trust Trust) error {
 	for range 5 {
 		then := w.now.Add(-time.Duration(w.random.IntN(600)) * time.Second)
 		inGap := slices.ContainsFunc(trust.Gaps, func(g Gap) bool { return !then.Before(g.From.Add(-lateBy)) && !then.After(g.To) })
-		if !w.seen[then] && !inGap && (then.After(trust.Since) || len(trust.Gaps) > 0) {
+		if !w.seen[then] && !inGap && (then.After(trust.Since) || len(trust.Gaps) > 0 || w.seen[then.Add(-10*lateBy)] && trust.Lost.IsZero()) {
 			return fmt.Errorf("%s was not watched, and is in no gap: %+v", then, trust)
 		}
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"iter"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -12,7 +10,9 @@ import (
 // Watch tells the ledger what one watch sees.
 type Watch struct {
 	ledger *Ledger
-	ranges []skipplus.Range
+	ids    rangeSet
+	// spanned are those of its ranges that have a span.
+	spanned []skipplus.Range
 	// opened is the ledger's serial at the time.
 	opened uint64
 	synced bool
@@ -25,10 +25,19 @@ func (l *Ledger) Open(ranges []skipplus.Range) *Watch {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.serial++
+	w := &Watch{ledger: l, ids: unionOf(ranges), opened: l.serial}
 	for _, r := range ranges {
+		// A picture has one range, and always needs its span.
+		if s := l.spans[r]; s == nil || s.watches == 0 {
+			if l.openSpans >= maxSpans && len(ranges) > 1 {
+				continue
+			}
+			l.openSpans++
+		}
 		l.span(r).watches++
+		w.spanned = append(w.spanned, r)
 	}
-	return &Watch{ledger: l, ranges: slices.Clone(ranges), opened: l.serial}
+	return w
 }
 
 // Note takes in an event. For a down that was not witnessed, it returns a time at which the gateway still ran.
@@ -38,15 +47,17 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 	defer l.mu.Unlock()
 	switch id, now := event.Gateway.ID, l.advance(t); event.Kind {
 	case watch.Up:
-		l.noteUp(event, w.opened, now)
+		w.noteUp(event, now)
 	case watch.Suspect:
-		l.noteSuspect(id, now)
+		w.noteSuspect(id, now)
 	case watch.Down:
 		if event.Partitioned {
 			l.noteCut(now)
 		}
 		if i, found := l.search(id); found {
-			l.darken(l.members[i], causeOf(event.Reason), l.witnesses(id), now)
+			if m := l.members[i]; m.living() {
+				l.darken(m, causeOf(event.Reason), w.witnesses(id), now)
+			}
 			return l.clock.history(l.members[i]).After
 		}
 	case watch.Stale:
@@ -56,59 +67,30 @@ func (w *Watch) Note(event watch.Event, t time.Time) (after time.Time) {
 		if w.cause = ""; event.Partitioned {
 			l.noteCut(now)
 		} else {
-			l.noteHeal(now)
+			l.noteReach(now)
 		}
 		w.catchUp(now)
 		w.setSynced(true, now)
+		l.widenAcrossHeals(now)
 	}
 	return time.Time{}
-}
-
-func (l *Ledger) noteCut(now instant) {
-	if l.cutAt == 0 {
-		l.cutAt = now
-		l.file.renew()
-	}
-}
-
-// noteHeal widens the dates of those that fell silent with the cut and are still dark: they may have run on beyond it.
-func (l *Ledger) noteHeal(now instant) {
-	if l.cutAt == 0 {
-		return
-	}
-	for _, m := range l.members {
-		if m.cause == silent && m.at >= l.cutAt.add(-noticeWithin) {
-			l.recheck(m, now)
-		}
-	}
-	l.cutAt = 0
-	l.file.renew()
 }
 
 // catchUp takes in a complete list. Those that it lacks went while nobody watched,
 // and those that were dark before may have come and gone again, unless another watch has vouched for them.
 func (w *Watch) catchUp(now instant) {
 	l := w.ledger
-	var vouched []skipplus.Range
-	for r, s := range l.spans {
-		if s.vouching > 0 {
-			vouched = append(vouched, r)
-		}
-	}
-	for _, r := range w.ranges {
+	vouched := l.vouched()
+	for _, r := range w.ids {
 		for _, m := range l.within(r) {
 			switch {
 			case m.living() && m.listed < w.opened:
 				l.darken(m, silent, false, now)
-			case !m.living() && !holds(vouched, m.ID):
+			case !m.living() && !vouched.has(m.ID):
 				l.recheck(m, now)
 			}
 		}
 	}
-}
-
-func holds(ranges []skipplus.Range, id skipplus.ID) bool {
-	return slices.ContainsFunc(ranges, func(r skipplus.Range) bool { return r.Contains(id) })
 }
 
 func (w *Watch) setSynced(synced bool, now instant) {
@@ -116,14 +98,14 @@ func (w *Watch) setSynced(synced bool, now instant) {
 		return
 	}
 	w.synced = synced
-	for _, r := range w.ranges {
+	for _, r := range w.spanned {
 		s := w.ledger.spans[r]
 		switch {
 		case !synced:
 			s.vouching--
 		case s.vouching == 0:
 			s.vouching = 1
-			if s.resume(now); w.ledger.cutAt == 0 {
+			if s.resume(w.ledger.clock, now); w.ledger.cutAt == 0 {
 				s.until = now
 			}
 		default:
@@ -140,27 +122,10 @@ func (w *Watch) Close(now time.Time) {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	w.setSynced(false, w.ledger.advance(now))
-	for _, r := range w.ranges {
-		w.ledger.spans[r].watches--
-	}
-}
-
-// Search compares a complete list with the ids that the fleet expects, once after each break in it.
-// Those that no watch has seen were dark before.
-func (w *Watch) Search(expected func(skipplus.Range) iter.Seq[skipplus.ID], now time.Time) {
-	w.ledger.mu.Lock()
-	defer w.ledger.mu.Unlock()
-	for _, r := range w.ranges {
-		if s := w.ledger.spans[r]; w.synced && !s.searched {
-			s.searched = true
-			w.ledger.expect(expected(r), instantOf(now))
+	for _, r := range w.spanned {
+		s := w.ledger.spans[r]
+		if s.watches--; s.watches == 0 {
+			w.ledger.openSpans--
 		}
 	}
-}
-
-// Synced reports whether the watch vouches for its list.
-func (w *Watch) Synced() bool {
-	w.ledger.mu.Lock()
-	defer w.ledger.mu.Unlock()
-	return w.synced
 }

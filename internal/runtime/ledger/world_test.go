@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -29,6 +30,10 @@ var (
 type outage struct {
 	from, to time.Time
 	reason   string
+}
+
+func (o outage) String() string {
+	return fmt.Sprintf("%s to %s (%s)", o.from.Format(time.TimeOnly), o.to.Format(time.TimeOnly), o.reason)
 }
 
 // life is a gateway's true history. Each outage ends a run.
@@ -58,16 +63,19 @@ type world struct {
 	skew     time.Duration
 	file     memoryFile
 	// saved is what the ledger held at its last save, and savedRight whether its clock has been right since.
-	saved      []Death
-	savedRight bool
+	saved         []Death
+	savedRight    bool
+	savedOffsetMs int64
 
 	ledger  *Ledger
 	watches map[skipplus.Range]*playedWatch
+	roughness
 }
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), now: start, lives: map[skipplus.ID]life{}, seen: map[time.Time]bool{}}
 	w.lives[fleetIDs[0]] = life{{from: start.Add(-time.Hour), reason: watch.ReasonPower}}
+	w.lives[lateID], w.hidden = slices.Clone(w.lives[fleetIDs[0]]), map[skipplus.ID]life{}
 	w.reboot()
 	w.ledger, w.watches = New(), map[skipplus.Range]*playedWatch{}
 	return w
@@ -80,6 +88,10 @@ func (w *world) anySkew() time.Duration {
 }
 
 func (w *world) reboot() {
+	if w.rough && w.skew == 0 && w.oneIn(3) {
+		w.bootedAt = w.now // Some boards give the same id at every boot.
+		return
+	}
 	if w.boot, w.bootedAt = w.boot+1, w.now; w.oneIn(2) {
 		w.skew, w.savedRight = w.anySkew(), false
 	}
@@ -98,7 +110,7 @@ func (w *world) pass(seconds int) {
 		w.now = w.now.Add(time.Second)
 		id := fleetIDs[w.random.IntN(len(fleetIDs))]
 		switch l := w.lives[id]; {
-		case !w.oneIn(5):
+		case !w.oneIn(5) || id == w.steadfast || id == w.mortal && !l.running():
 		case l.running():
 			w.lives[id] = append(l, outage{from: w.now, reason: reasons[1+w.random.IntN(len(reasons)-1)]})
 		default:
@@ -109,7 +121,7 @@ func (w *world) pass(seconds int) {
 
 func (w *world) tell(p *playedWatch, kind watch.Kind, id skipplus.ID, reason string) {
 	gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("10.0.0.1:7470")}
-	p.Note(watch.Event{Kind: kind, Gateway: gateway, Run: uint32(p.told[id] + 1), Reason: reason}, w.steady())
+	p.Note(watch.Event{Kind: kind, Gateway: gateway, Run: uint32(p.told[id] + 1), Reason: reason, Partitioned: w.marked}, w.steady())
 }
 
 // open returns the watches in a seeded order.
@@ -129,7 +141,7 @@ func (w *world) listen(p *playedWatch) {
 		run, told := p.told[id]
 		listed := slices.ContainsFunc(w.open(), func(other *playedWatch) bool { return other.has(id) })
 		switch {
-		case !p.ids.Contains(id) || !whole && w.oneIn(2):
+		case !p.ids.Contains(id) || !whole && w.oneIn(2) || !w.reaches(id):
 		case l.running() && (!told || run != len(l)):
 			w.find(p, id)
 		case l.running() || !listed:
@@ -145,9 +157,16 @@ func (w *world) listen(p *playedWatch) {
 		p.synced = true
 		w.tell(p, watch.Synced, 0, "")
 	}
-	p.Search(func(r skipplus.Range) iter.Seq[skipplus.ID] {
-		return slices.Values(slices.DeleteFunc(slices.Clone(fleetIDs), func(id skipplus.ID) bool { return !r.Contains(id) }))
-	}, w.steady())
+	p.Search(w.roster, w.steady())
+	w.ledger.Await(w.roster, true, w.steady())
+}
+
+func (w *world) roster(r skipplus.Range) iter.Seq[skipplus.ID] {
+	ids := slices.Clone(fleetIDs)
+	if w.lateInRoster {
+		ids = append(ids, lateID)
+	}
+	return slices.Values(slices.DeleteFunc(ids, func(id skipplus.ID) bool { return !r.Contains(id) }))
 }
 
 func (p *playedWatch) has(id skipplus.ID) bool {
@@ -190,13 +209,16 @@ func (w *world) run(hearing bool) {
 			w.listen(p)
 		}
 	}
-	w.seen[w.now] = hearing && w.watches[all] != nil && w.watches[all].synced
+	w.seen[w.now] = hearing && !w.marked && w.watches[all] != nil && w.watches[all].synced
 	w.save(false)
 }
 
 // save sometimes finds the disk full, which leaves a replacement unused, and an addition torn.
 func (w *world) save(last bool) {
 	err := w.ledger.Save(w.steady(), last, func(whole bool, write func(File) error) error {
+		if w.rough && w.oneIn(5) {
+			return w.failingDisk(whole, write)
+		}
 		if !w.oneIn(30) {
 			return w.file.open(whole, write)
 		}
@@ -208,8 +230,13 @@ func (w *world) save(last bool) {
 		return errors.New("the disk is full")
 	})
 	if err == nil {
-		w.saved, w.savedRight = w.deaths(), w.skew == 0
+		w.confirm()
 	}
+}
+
+func (w *world) confirm() {
+	w.saved, w.savedRight, w.unconfirmed = w.deaths(), w.skew == 0, nil
+	w.savedOffsetMs = w.ledger.clock.offsetMs
 }
 
 func (w *world) deaths() []Death {
@@ -271,7 +298,7 @@ func (w *world) restart() {
 		if w.oneIn(3) {
 			w.damage()
 		}
-		_ = w.ledger.Load(bytes.NewReader(w.file), w.steady()) // The picture must tell of it.
+		_ = w.ledger.Load(Source{Content: bytes.NewReader(w.file)}, w.steady()) // The picture must tell of it.
 	}
 }
 

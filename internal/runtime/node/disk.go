@@ -19,13 +19,18 @@ const (
 	firstSavePause  = time.Second
 	savePauseGrowth = 8
 	lastSavePause   = time.Hour
-	// failedSavePause spares a full disk, and the log.
+	// After a failure the pause starts again, and grows up to failedSavePause, which spares a full disk and the log.
 	failedSavePause = time.Minute
 	// maxPutOffs of 1 to 3 s each let a gateway that is always starved save all the same.
 	maxPutOffs = 10
 	// A roster that has only aged is not worth a save until it is staleRosterAge older, or the node stops.
 	staleRosterAge = 24 * time.Hour
 )
+
+// hungAfter is how long a write may take before the disk counts as failing. A stop waits twice as long. Tests replace it.
+var hungAfter = 10 * time.Second
+
+var errHung = errors.New("the data folder's disk does not answer")
 
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
 var writeSlots = make(chan struct{}, 8)
@@ -45,20 +50,25 @@ type disk struct {
 	saves, saveErrors atomic.Uint64
 	// failing has a bit for each file whose last write failed.
 	failing atomic.Uint32
-	loop    crashLoop
+	// busySince is when the write that is under way began, or zero.
+	busySince atomic.Int64
+	loop      crashLoop
 	// fleet is the latest word on the fleet's size.
 	fleet atomic.Pointer[gateway.FleetMemory]
 
 	// These are under the node's mutex.
-	timer       *time.Timer
-	planned     bool
-	pause       time.Duration
-	putOff      int
+	timer   *time.Timer
+	planned bool
+	pause   time.Duration
+	putOff  int
+	// retryPause is zero unless the last planned save failed.
+	retryPause  time.Duration
 	rateNoticed bool
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu          sync.Mutex
 	folder      *store.Folder // Nil once closed.
+	outage      *store.Outage
 	saved       []wire.Pointer
 	savedFleet  gateway.FleetMemory
 	savedRoster gateway.Roster
@@ -174,12 +184,16 @@ func (n *Node) saveAsPlanned() {
 	if !paused {
 		err = n.Save()
 	}
-	if paused || err != nil {
-		n.turn(func() {
-			n.disk.pause = min(n.disk.pause, failedSavePause)
-			n.planSave()
-		})
-	}
+	n.turn(func() {
+		d := n.disk
+		if !paused && err == nil {
+			d.retryPause = 0
+			return
+		}
+		d.retryPause = min(max(2*d.retryPause, firstSavePause), failedSavePause)
+		n.planSave()
+		d.timer.Reset(d.retryPause)
+	})
 }
 
 // putOffSave leaves a starved processor, or the last of the power, to the protocol for a while, and reports whether it did.
@@ -196,7 +210,9 @@ func (n *Node) putOffSave() bool {
 // Save writes the peers and the roster to the data folder now, if they have changed.
 func (n *Node) Save() error {
 	var k keepsake
-	n.turn(func() { k = n.keepsake() })
+	if !n.turn(func() { k = n.keepsake() }) {
+		return nil // The stop has saved them.
+	}
 	return n.save(k)
 }
 
@@ -205,7 +221,7 @@ func (n *Node) save(k keepsake) error {
 		return nil
 	}
 	err := n.disk.save(n.network, k)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrStopping) {
 		n.log.Warn("going on without a save", "error", err)
 	}
 	return err
@@ -222,6 +238,9 @@ func (d *disk) save(network string, k keepsake) error {
 			err := d.note(file, write())
 			failures = errors.Join(failures, err)
 			return err == nil
+		}
+		if folder.Moved() {
+			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
 		}
 		try(runsFile, false, d.saveRuns)
 		if len(k.peers) == 0 {
@@ -265,16 +284,35 @@ func (k keepsake) outdates(saved gateway.Roster) bool {
 	return grown || aged >= staleRosterAge || k.last && aged > 0
 }
 
-// write gives work its turn at the folder, unless that has been closed.
+// write gives work its turn at the folder. It fails with [ErrStopping] once that has been closed.
 func (d *disk) write(work func(*store.Folder) error) error {
-	writeSlots <- struct{}{}
-	defer func() { <-writeSlots }()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.folder == nil {
-		return nil
+		return ErrStopping
 	}
+	d.busySince.Store(int64(Clock()))
+	defer d.busySince.Store(0)
+	writeSlots <- struct{}{}
+	defer func() { <-writeSlots }()
 	return work(d.folder)
+}
+
+func (d *disk) hung() bool {
+	since := time.Duration(d.busySince.Load())
+	return since != 0 && Clock()-since > hungAfter
+}
+
+// awaitDisk stops waiting for work that takes too long. Nothing can interrupt it, so it goes on.
+func awaitDisk(limit time.Duration, work func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- work() }()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(limit):
+		return errHung
+	}
 }
 
 // close releases the folder. The node must have stopped.

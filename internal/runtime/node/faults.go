@@ -87,6 +87,6 @@ func (n *Node) Resume() {
 
 // Kill stops the node as a power cut does: with no goodbye, and without saving.
 func (n *Node) Kill() error {
-	n.stopOnce.Do(func() { n.stopErr = n.release(keepsake{}) })
+	n.stopOnce.Do(func() { n.stopErr = n.release(func() {}) })
 	return n.stopErr
 }

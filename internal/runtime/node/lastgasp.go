@@ -42,8 +42,8 @@ func (n *Node) LastGasp() {
 func (n *Node) saveAfterLastGasp() {
 	n.log.Warn("the power is failing: said goodbye")
 	n.disk.clearRuns()
-	_ = n.saveOutage(true) // It is logged.
-	_ = n.Save()           // It is logged, and costs only time at the next start.
+	_ = n.saveOutage(true, nil) // It is logged.
+	_ = n.Save()                // It is logged, and costs only time at the next start.
 }
 
 // startAgain replaces the core. The neighbors have heard its goodbye, so to them this must be a new run.

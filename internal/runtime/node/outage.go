@@ -1,9 +1,8 @@
 package node
 
 import (
+	"errors"
 	"fmt"
-	"io"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,11 +12,19 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
-const maxReadingTakes = 5 * time.Millisecond
+const (
+	maxReadingTakes = 5 * time.Millisecond
+	// A read of the ledger is followed by a rest of three times its length. No read needs one over maxRest: the process was paused.
+	restPerRead, maxRest = 3, 50 * time.Millisecond
+	// So is a save that fails, which may have written much in vain.
+	restPerFailure, maxFailureRest = 10, 5 * time.Second
+)
 
 // memory is what the node does so that its watches' knowledge lasts.
 type memory struct {
+	// ledger may be locked for long. Under the node's mutex it is reached only through the scribe.
 	ledger  *ledger.Ledger
+	scribe  scribe
 	saving  atomic.Bool
 	reading sync.Mutex
 	// standing are the ranges that the settings keep watched.
@@ -27,6 +34,14 @@ type memory struct {
 	// These are under the node's mutex.
 	kept    []*keptRange
 	tending bool
+	// compared tells the roster that the ledger last got from any other.
+	compared rosterMark
+}
+
+// rosterMark differs between two rosters of a run, since within a generation one only grows.
+type rosterMark struct {
+	generation uint64
+	ids        int
 }
 
 // setClock tells the ledger the time of day, and returns the time that it goes by.
@@ -40,48 +55,76 @@ func (n *Node) setClock() time.Time {
 	return now
 }
 
-// ReadLedger lets read see what the node's watches have seen. Reading a wide range holds up
-// the core's events for some milliseconds, so all readers together get a quarter of the time.
+// ReadLedger lets read see what the node's watches have seen. All readers together get a quarter of the time.
 func (n *Node) ReadLedger(read func(known *ledger.Ledger, now time.Time)) {
-	n.memory.reading.Lock()
+	m := &n.memory
+	m.reading.Lock()
 	// Running the core first lets it notice a pause, which makes its watches stale.
 	n.call(func() {})
+	n.turn(func() { n.updateLedger(false) })
+	m.scribe.flush()
 	start := time.Now()
-	defer func() { time.AfterFunc(3*time.Since(start), n.memory.reading.Unlock) }()
-	read(n.memory.ledger, n.setClock())
+	defer func() { time.AfterFunc(restAfterRead(time.Since(start)), m.reading.Unlock) }()
+	read(m.ledger, n.setClock())
 }
 
-// Retire is [ledger.Ledger.Retire], logged and saved.
+func restAfterRead(took time.Duration) time.Duration { return min(restPerRead*took, maxRest) }
+
+// Retire is [ledger.Ledger.Retire], logged and saved. It fails with [ErrStopping] if nothing was changed.
 func (n *Node) Retire(r skipplus.Range) (int, error) {
-	return n.noteChange("retired dark gateways", r, n.memory.ledger.Retire(r, n.setClock()))
+	return n.change("retired dark gateways", r, func() int { return n.memory.ledger.Retire(r, n.setClock()) })
 }
 
-// Unretire is [ledger.Ledger.Unretire], logged and saved.
+// Unretire is like Retire, for [ledger.Ledger.Unretire].
 func (n *Node) Unretire(r skipplus.Range) (int, error) {
-	return n.noteChange("undid the retirement of gateways", r, n.memory.ledger.Unretire(r))
+	return n.change("undid the retirement of gateways", r, func() int { return n.memory.ledger.Unretire(r) })
 }
 
-func (n *Node) noteChange(what string, r skipplus.Range, count int) (int, error) {
-	n.log.Warn(what, "from", r.From, "to", r.To, "count", count)
-	if err := n.saveOutage(false); err != nil {
-		return count, fmt.Errorf("the change is made, but a restart may undo it: %w", err)
+// change succeeds only once the next start would find what it has done.
+func (n *Node) change(what string, r skipplus.Range, apply func() int) (int, error) {
+	running := false
+	if n.turn(func() { running = !n.closing; n.planTending() }); !running {
+		return 0, ErrStopping
 	}
-	return count, nil
+	var count atomic.Int64
+	logged := func() {
+		count.Store(int64(apply()))
+		n.log.Warn(what, "from", r.From, "to", r.To, "count", count.Load())
+	}
+	if n.disk == nil {
+		n.memory.scribe.flush()
+		logged()
+		return int(count.Load()), nil
+	}
+	if n.disk.hung() {
+		return 0, fmt.Errorf("nothing is changed: %w", errHung)
+	}
+	err := awaitDisk(hungAfter, func() error { return n.saveOutage(false, logged) })
+	switch {
+	case errors.Is(err, errHung):
+		err = fmt.Errorf("the change may yet be made: %w", err)
+	case err != nil && !errors.Is(err, ErrStopping):
+		err = fmt.Errorf("the change is made, but a restart may undo it: %w", err)
+	}
+	return int(count.Load()), err
 }
 
 // recall reads the outage file, and takes up the ranges that the last run was keeping.
 func (n *Node) recall() {
-	m, now := &n.memory, n.setClock()
-	if err := n.disk.folder.LoadOutage(func(file io.Reader) error { return m.ledger.Load(file, now) }); err != nil {
+	n.disk.outage = n.disk.folder.Outage(n.network, n.memory.ledger)
+	n.logUnread(n.disk.outage.Load(n.setClock()))
+	n.takeUpKept(n.memory.ledger.Kept())
+}
+
+func (n *Node) logUnread(err error) {
+	if _, foreign := errors.AsType[*ledger.ForeignError](err); foreign {
+		n.log.Warn("the outage file is set aside", "error", err)
+	} else if err != nil {
 		n.log.Warn("the outage file is damaged or gone: going on with what is left", "error", err)
-	}
-	for r, until := range m.ledger.Kept() {
-		// The time of day may be wrong after a boot.
-		m.kept = append(m.kept, &keptRange{ids: r, until: Clock() + min(until.Sub(m.ledger.TimeOfDay(now)), longestKeep)})
 	}
 }
 
-// planTending has tend run soon. A node that has watched nothing sets no timer.
+// planTending has tend run soon. A node that has neither watched anything nor been asked sets no timer.
 func (n *Node) planTending() {
 	if m := &n.memory; !m.tending {
 		m.tending = true
@@ -89,43 +132,83 @@ func (n *Node) planTending() {
 	}
 }
 
-func (n *Node) tend() {
-	awake := false
-	n.turn(func() {
-		n.memory.tending = false
-		if awake = !n.paused && n.rejoin == nil && !n.closing; awake {
-			n.memory.ledger.Tick(n.setClock())
-			n.tendKept()
-			for f := range n.feeds.open {
-				f.searchRoster()
-			}
+// updateLedger gives the ledger the time and the roster, and reports whether the node is awake.
+func (n *Node) updateLedger(tick bool) (awake bool) {
+	if n.planTending(); n.paused || n.rejoin != nil || n.closing {
+		return false
+	}
+	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted()
+	var unsearched []*Feed
+	for f := range n.feeds.open {
+		if trusted && f.synced && !f.searched {
+			f.searched, unsearched = true, append(unsearched, f)
 		}
+	}
+	mark := rosterMark{roster.Generation, roster.Known.Len()}
+	changed := mark != m.compared
+	m.compared = mark
+	m.scribe.post(func() {
+		n.setClock()
+		m.ledger.Tick(now)
+		for _, f := range unsearched {
+			f.notes.Search(roster.Known.Within, now)
+		}
+		if changed || tick && m.ledger.Awaiting() {
+			m.ledger.Await(roster.Known.Within, trusted, now)
+		}
+	})
+	return true
+}
+
+func (n *Node) tend() {
+	m, awake := &n.memory, false
+	n.turn(func() {
+		if awake = n.updateLedger(true); awake {
+			n.tendKept()
+		}
+	})
+	m.scribe.flush()
+	empty := m.ledger.Empty()
+	n.turn(func() {
 		// With no watch open, dates must still follow the clock.
-		if len(n.feeds.open)+len(n.memory.kept) > 0 || n.memory.saving.Load() || !n.memory.ledger.Empty() {
+		if m.tending = false; len(n.feeds.open)+len(m.kept) > 0 || !empty {
 			n.planTending()
 		}
 	})
 	// The next tick does not wait for a slow disk.
-	if awake && n.memory.saving.CompareAndSwap(false, true) {
-		if n.saveOutage(false) != nil {
-			time.Sleep(failedSavePause)
+	if awake && n.disk != nil && m.saving.CompareAndSwap(false, true) {
+		if start := time.Now(); n.saveOutage(false, nil) != nil {
+			time.Sleep(min(restPerFailure*time.Since(start), maxFailureRest))
 		}
-		n.memory.saving.Store(false)
+		m.saving.Store(false)
 	}
 }
 
-// saveOutage writes what has changed.
-func (n *Node) saveOutage(last bool) error {
-	if n.disk == nil {
+// saveOutage takes in a file that has appeared in the folder, makes a change unless that is nil, and writes all that is new.
+func (n *Node) saveOutage(last bool, change func()) error {
+	d, m := n.disk, &n.memory
+	if d == nil {
 		return nil
 	}
-	err := n.disk.write(func(folder *store.Folder) error {
-		return n.memory.ledger.Save(n.setClock(), last, func(whole bool, write func(ledger.File) error) error {
-			return n.disk.note(outageFile, folder.SaveOutage(whole, func(file *os.File) error { return write(file) }))
-		})
+	return d.write(func(*store.Folder) error {
+		m.scribe.flush()
+		replaced, err := d.outage.Refresh(n.setClock())
+		if n.logUnread(err); replaced {
+			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
+			kept := m.ledger.Kept()
+			n.turn(func() {
+				n.takeUpKept(kept)
+				n.saveSoon()
+				n.planTending()
+			})
+		}
+		if change != nil {
+			change()
+		}
+		failing := d.failing.Load()&outageFile != 0
+		if err = d.note(outageFile, d.outage.Save(n.setClock(), last)); err != nil && !failing {
+			n.log.Warn("cannot save the outage picture", "error", err)
+		}
+		return err
 	})
-	if err != nil {
-		n.log.Warn("cannot save the outage picture", "error", err)
-	}
-	return err
 }

@@ -31,24 +31,28 @@ func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
 	must(t, fleet[2].Close())
 	nodetest.Eventually(t, "one is dark", func() bool { return len(g.Outage().Dark) == 1 })
 	seen := time.Now()
-	check := func(when string, want time.Duration) {
+	// A step ahead may also end a pause, so the date then reaches back to what the clock said before.
+	check := func(when string, want time.Duration, witnessed bool) {
 		dark := g.Outage().Dark[0]
 		if dark.First != nil {
 			dark.Date = dark.First.Date
 		}
-		if at := dark.Time.Add(-want); !dark.Witnessed || at.Before(stopping.Add(-time.Second)) || at.After(seen.Add(time.Second)) {
+		if at := dark.Time.Add(-want); dark.Witnessed != witnessed || !witnessed && (dark.After.IsZero() || dark.After.After(stopping.Add(2*wrongBy))) ||
+			at.Before(stopping.Add(-time.Second)) || at.After(seen.Add(time.Second)) {
 			t.Errorf("%s: a death at %s is dated %+v", when, stopping, dark.Date)
 		}
 	}
-	check("by the wrong clock", wrongBy)
+	check("by the wrong clock", wrongBy, true)
+	skew.Store(int64(2 * wrongBy))
+	check("after a step back", 2*wrongBy, true)
 	skew.Store(int64(-time.Hour))
-	check("after a step", -time.Hour)
+	check("after a step ahead", -time.Hour, false)
 
 	must(t, g.Close())
 	skew.Store(0)
 	// Only Linux tells one boot from another.
 	if g = start(); runtime.GOOS == "linux" {
-		check("after a correction while it was stopped", 0)
+		check("after a correction while it was stopped", 0, false)
 	}
 }
 

@@ -61,7 +61,6 @@ func (n *Node) Picture(request ledger.Request) (ledger.Picture, error) {
 		}
 		var k *keptRange
 		if k, err = n.keep(request.Range); err == nil {
-			k.feed.searchRoster()
 			kept = *k
 		}
 	})
@@ -126,7 +125,7 @@ func (n *Node) StandingPicture() (picture StandingPicture, exists bool) {
 func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	m := &n.memory
 	i := slices.IndexFunc(m.kept, func(k *keptRange) bool {
-		return ledger.Covers(k.ids, ids) && k.open() && k.feed.notes.Synced()
+		return ledger.Covers(k.ids, ids) && k.open() && k.feed.synced
 	})
 	if i < 0 {
 		i = slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == ids })
@@ -145,7 +144,7 @@ func (n *Node) keep(ids skipplus.Range) (*keptRange, error) {
 	}
 	if !k.standing {
 		k.extend(n.now)
-		m.ledger.Keep(k.ids, steadyAt(k.until))
+		m.noteKept(k.ids, steadyAt(k.until))
 	}
 	return k, nil
 }
@@ -176,7 +175,25 @@ func (n *Node) dropKept(k *keptRange) {
 		k.feed.close()
 	}
 	n.memory.kept = slices.DeleteFunc(n.memory.kept, func(other *keptRange) bool { return other == k })
-	n.memory.ledger.Keep(k.ids, time.Time{})
+	n.memory.noteKept(k.ids, time.Time{})
+}
+
+func (m *memory) noteKept(ids skipplus.Range, until time.Time) {
+	m.scribe.post(func() { m.ledger.Keep(ids, until) })
+}
+
+// takeUpKept goes on with the ranges that a stored record was keeping.
+func (n *Node) takeUpKept(kept map[skipplus.Range]time.Time) {
+	m, now := &n.memory, Clock()
+	for r, date := range kept {
+		// The time of day may be wrong after a boot.
+		until := now + min(date.Sub(m.ledger.TimeOfDay(steadyAt(now))), longestKeep)
+		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 {
+			m.kept[i].until = max(m.kept[i].until, until)
+		} else {
+			m.kept = append(m.kept, &keptRange{ids: r, until: until})
+		}
+	}
 }
 
 // tendKept ends what has run out, and opens what a restart has closed.

@@ -7,7 +7,7 @@ import (
 
 // The kinds of trouble that the runtime finds, beside the core's.
 const (
-	// WarnCannotSave: a file of the data folder could not be written when that was last tried.
+	// WarnCannotSave: a file of the data folder could not be written when that was last tried, or a write hangs.
 	WarnCannotSave base.WarningCode = "cannot_save"
 	// WarnCrashLoop: the last few runs were short and had no clean stop, and this one is still young.
 	WarnCrashLoop base.WarningCode = "crash_loop"
@@ -26,7 +26,7 @@ func (n *Node) troubles() (warnings []base.Warning) {
 	if n.callersTroubles != nil {
 		warnings = n.callersTroubles()
 	}
-	if n.disk != nil && n.disk.failing.Load() != 0 {
+	if n.disk != nil && (n.disk.failing.Load() != 0 || n.disk.hung()) {
 		warnings = append(warnings, base.Warning{Code: WarnCannotSave})
 	}
 	if n.disk != nil && n.disk.loop.looping.Load() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -30,6 +31,8 @@ type Event struct {
 	// These are Unix milliseconds, to keep a backlog small. After is set for a down that was not witnessed: the gateway still ran then.
 	Time, After int64
 	queuedAt    base.Time
+	// dating gives After, once the ledger has had the event.
+	dating *entry
 }
 
 // Overdue reports whether the event has waited too long for its reader.
@@ -40,8 +43,9 @@ func (e *Event) Steady() time.Time { return steadyAt(e.queuedAt) }
 
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
-	node  *Node
-	tag   uint64
+	node *Node
+	tag  uint64
+	// notes is set by the scribe.
 	notes *ledger.Watch
 	// Filled signals that Take has something to give. It is nil if there is no reader.
 	Filled chan struct{}
@@ -49,6 +53,8 @@ type Feed struct {
 	// The rest is under the node's mutex.
 	waiting []Event
 	err     error
+	// searched: since it was last synced, its list has been compared with the roster.
+	synced, searched bool
 }
 
 // feeds are the open ones.
@@ -61,6 +67,7 @@ type feeds struct {
 // Watch opens a watch. The caller must Close it.
 func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
 	err = ErrStopping
+	n.setClock()
 	n.turn(func() {
 		f = n.openFeed(ranges, make(chan struct{}, 1))
 		err = f.err
@@ -70,9 +77,10 @@ func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
 
 // openFeed returns one that has already ended if the core refuses it.
 func (n *Node) openFeed(ranges []skipplus.Range, filled chan struct{}) *Feed {
-	n.setClock()
 	n.feeds.lastTag++
-	f := &Feed{node: n, tag: n.feeds.lastTag, notes: n.memory.ledger.Open(ranges), Filled: filled}
+	f := &Feed{node: n, tag: n.feeds.lastTag, Filled: filled}
+	ranges = slices.Clone(ranges)
+	n.memory.scribe.post(func() { f.notes = n.memory.ledger.Open(ranges) })
 	n.feeds.open[f] = true
 	n.planTending()
 	n.stir()
@@ -88,8 +96,12 @@ func (f *Feed) add(event watch.Event) {
 	}
 	now := steadyNow()
 	dated := Event{Event: event, Time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
-	if after := f.notes.Note(event, now); !after.IsZero() {
-		dated.After = after.UnixMilli()
+	switch noted := f.node.memory.scribe.note(f, event, now); event.Kind {
+	case watch.Down:
+		dated.dating = noted
+	case watch.Stale, watch.Synced:
+		f.synced, f.searched = event.Kind == watch.Synced, false
+	default:
 	}
 	if f.Filled == nil {
 		return
@@ -103,13 +115,6 @@ func (f *Feed) add(event watch.Event) {
 	if f.err == nil {
 		f.waiting, all.backlog = append(f.waiting, dated), all.backlog+1
 		f.signal()
-	}
-}
-
-// searchRoster lets the ledger find those that the watch never saw, since they were dark before it looked.
-func (f *Feed) searchRoster() {
-	if core := f.node.core; core.RosterTrusted() {
-		f.notes.Search(core.Roster().Known.Within, steadyNow())
 	}
 }
 
@@ -135,7 +140,8 @@ func (f *Feed) end(err error) {
 		f.node.feeds.backlog -= len(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
-		f.notes.Close(steadyNow())
+		now := steadyNow()
+		f.node.memory.scribe.post(func() { f.notes.Close(now) })
 		f.signal()
 	}
 }
@@ -149,10 +155,18 @@ func (all *feeds) endAll() {
 // Take returns the events that wait, or why there will be no more.
 func (f *Feed) Take() (events []Event, err error) {
 	f.node.mu.Lock()
-	defer f.node.mu.Unlock()
-	events, f.waiting = f.waiting, nil
+	events, err, f.waiting = f.waiting, f.err, nil
 	f.node.feeds.backlog -= len(events)
-	return events, f.err
+	f.node.mu.Unlock()
+	if slices.ContainsFunc(events, func(e Event) bool { return e.dating != nil }) {
+		f.node.memory.scribe.flush()
+	}
+	for i, e := range events {
+		if e.dating != nil && !e.dating.after.IsZero() {
+			events[i].After = e.dating.after.UnixMilli()
+		}
+	}
+	return events, err
 }
 
 // CatchUp returns a time, as [Event.Steady] does, up to which the next Take has every event.

@@ -1,61 +1,250 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // The outage file holds what watches have seen. Package ledger knows its format.
-// An empty file says that there has been one, so that its loss is not taken for a first start.
-const outageName, damagedOutageName, begunOutageName = "outage", "outage.damaged", "outage.begun"
+const (
+	outageName = "outage"
+	// An empty file says that there has been one, so that its loss is not taken for a first start.
+	begunOutageName = "outage.begun"
+	// A second name of the file outlasts release 0.3.0, which replaces the file with one that says less.
+	sealedOutageName = "outage.v2"
+	// These begin the names of files that are set aside. Another network's is taken in again if the gateway returns there.
+	damagedOutageName, foreignOutageName = "outage.damaged", "outage.network-%08x"
+)
 
-// LoadOutage hands the outage file to read, if there has ever been one. If it is gone or cannot be opened, read gets an empty one.
-// After an error the file is kept under a second name, since the next save would destroy what could not be read.
-func (f *Folder) LoadOutage(read func(io.Reader) error) error {
-	path, kept := filepath.Join(f.dir, outageName), filepath.Join(f.dir, damagedOutageName)
-	file, err := os.Open(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		if _, begunErr := os.Stat(filepath.Join(f.dir, begunOutageName)); errors.Is(begunErr, fs.ErrNotExist) {
-			return nil
+var errOutageReplaced = errors.New("something else has changed the outage file meanwhile")
+
+// Outage keeps a ledger in a folder. It writes only to a file that it has read: whatever else it finds
+// under the name, as after a late mount or a restore, is first added to the ledger, or else set aside.
+type Outage struct {
+	folder  *Folder
+	ledger  *ledger.Ledger
+	network uint32
+	// known is the file as it was last read or written, or nil if there was none.
+	known fs.FileInfo
+	// damaged: that file holds what could not be read.
+	damaged bool
+	// returned are files that had been set aside. They go once the outage file has what they hold.
+	returned []string
+}
+
+// Outage ties a new ledger to the folder. Only one of its methods may run at a time.
+func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
+	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network)}
+	l.SetNetwork(o.network)
+	return o
+}
+
+func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, name) }
+
+// Load reads what earlier runs have left. An error says what is missing from the ledger.
+func (o *Outage) Load(now time.Time) error {
+	_, begunErr := os.Stat(o.path(begunOutageName))
+	if _, err := os.Stat(o.path(outageName)); errors.Is(err, fs.ErrNotExist) && begunErr == nil {
+		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now) // Its error would only say that the file is empty.
+		return errors.Join(err, o.takeBack(now))
+	}
+	_, err := o.Refresh(now)
+	return errors.Join(err, o.takeBack(now))
+}
+
+// Refresh takes in the file, if it is not the one that was last read or written, and reports whether that was so.
+func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
+	found, err := o.stat()
+	if err != nil || unchanged(o.known, found) {
+		return false, nil // A save finds the same, and fails.
+	}
+	if o.known != nil || !o.ledger.Empty() {
+		o.ledger.Rewrite()
+	}
+	if o.known, o.damaged = found, false; found == nil {
+		return true, nil
+	}
+	source := ledger.Source{Network: o.folder.rosterNetwork()}
+	if sealed, err := os.Open(o.path(sealedOutageName)); err == nil {
+		defer sealed.Close()
+		source.Sealed = sealed
+	}
+	err = o.read(outageName, source, now)
+	if foreign, is := errors.AsType[*ledger.ForeignError](err); is {
+		return true, errors.Join(err, o.putAway(fmt.Sprintf(foreignOutageName, foreign.Network)))
+	}
+	o.damaged = err != nil
+	return true, err
+}
+
+func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
+	file, err := os.Open(o.path(name))
+	if err != nil {
+		source.Content = io.MultiReader()
+		return errors.Join(err, o.ledger.Load(source, now))
+	}
+	defer file.Close()
+	source.Content = file
+	return o.ledger.Load(source, now)
+}
+
+// rosterNetwork returns the tag of the network that a sound roster names, or zero.
+func (f *Folder) rosterNetwork() uint32 {
+	content, _ := f.readUpTo(rosterName, maxRosterBytes)
+	start, _, _ := strings.Cut(rosterHeader, "%s")
+	rest, named := bytes.CutPrefix(content, []byte(start))
+	network, _, _ := bytes.Cut(rest, []byte("\n"))
+	if _, err := parseRoster(string(network), content); !named || err != nil {
+		return 0
+	}
+	return ledger.NetworkTag(string(network))
+}
+
+// putAway moves another network's file at once, since the roster that may be the only sign of that is about to be replaced.
+func (o *Outage) putAway(name string) error {
+	_ = os.Remove(o.path(begunOutageName)) // At worst a loss is told of.
+	if err := os.Rename(o.path(outageName), o.freeName(name)); err != nil {
+		o.damaged = true
+		return err
+	}
+	o.known = nil
+	return nil
+}
+
+// takeBack reads what a run in another network has put away.
+func (o *Outage) takeBack(now time.Time) (failures error) {
+	entries, _ := os.ReadDir(o.folder.dir)
+	for _, entry := range entries {
+		name := entry.Name()
+		if !strings.HasPrefix(name, fmt.Sprintf(foreignOutageName, o.network)) {
+			continue
 		}
-		_ = read(io.MultiReader()) // Its error would only say that the file is empty.
-		return err
-	case err != nil:
-		err = errors.Join(err, read(io.MultiReader()))
-	default:
-		err = read(file)
-		_ = file.Close() // It was only read.
+		if err := o.read(name, ledger.Source{}, now); err != nil {
+			failures = errors.Join(failures, err, os.Link(o.path(name), o.freeName(damagedOutageName)))
+		}
+		o.ledger.Rewrite()
+		o.returned = append(o.returned, name)
 	}
-	if err != nil {
-		_ = os.Remove(kept)
-		_ = os.Link(path, kept) // Not every file system can, and nothing depends on it.
-	}
-	return err
+	return failures
 }
 
-// SaveOutage hands write the outage file or, if whole, an empty one that then replaces it durably.
-func (f *Folder) SaveOutage(whole bool, write func(*os.File) error) error {
-	path := filepath.Join(f.dir, outageName)
-	if err := f.claim(); err != nil {
-		return err
+// freeName returns a path that begins with a name, and is not in use.
+func (o *Outage) freeName(name string) string {
+	path := o.path(name)
+	for number := 2; ; number++ {
+		if _, err := os.Lstat(path); err != nil {
+			return path
+		}
+		path = o.path(fmt.Sprintf("%s.%d", name, number))
 	}
-	if !whole {
-		return writeFile(path, 0, write)
-	}
-	if err := replaceFile(path, write); err != nil {
-		return err
-	}
-	return writeFile(filepath.Join(f.dir, begunOutageName), os.O_CREATE, func(*os.File) error { return nil })
 }
 
-func writeFile(path string, flags int, write func(*os.File) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+// stat returns nil if there is no file.
+func (o *Outage) stat() (fs.FileInfo, error) {
+	info, err := os.Stat(o.path(outageName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return info, err
+}
+
+func unchanged(a, b fs.FileInfo) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+// Save is [ledger.Ledger.Save], and follows Refresh. Once it has returned nil, the next start reads all earlier changes.
+func (o *Outage) Save(now time.Time, last bool) error {
+	return o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
+		if err := o.folder.claim(); err != nil {
+			return err
+		}
+		if whole {
+			return o.replace(write)
+		}
+		return o.add(write)
+	})
+}
+
+// adopt fails unless the name leads to a file that has just been written. Some file systems date that only when it is closed.
+func (o *Outage) adopt(written fs.FileInfo) error {
+	found, err := o.stat()
+	if found == nil || !os.SameFile(found, written) || found.Size() != written.Size() {
+		return cmp.Or(err, errOutageReplaced)
+	}
+	o.known = found
+	return nil
+}
+
+func (o *Outage) add(write func(ledger.File) error) error {
+	var written fs.FileInfo
+	err := writeFile(o.path(outageName), 0, func(file *os.File) error {
+		if opened, err := file.Stat(); err != nil || !unchanged(o.known, opened) {
+			return cmp.Or(err, errOutageReplaced)
+		}
+		err := write(file)
+		var statErr error
+		written, statErr = file.Stat()
+		return errors.Join(err, statErr)
+	})
+	if written == nil {
+		return err
+	}
+	return errors.Join(err, o.adopt(written))
+}
+
+func (o *Outage) replace(write func(ledger.File) error) error {
+	var written fs.FileInfo
+	err := replaceFile(o.path(outageName), func(file *os.File) (err error) {
+		if err = write(file); err != nil {
+			return err
+		}
+		if written, err = file.Stat(); err != nil {
+			return err
+		}
+		return o.makeWay()
+	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(write(file), file.Close())
+	if err = o.adopt(written); err != nil {
+		return err
+	}
+	for _, name := range o.returned {
+		_ = os.Remove(o.path(name)) // If it stays, it is only read again.
+	}
+	o.returned = nil
+	o.folder.keepSealed(outageName, sealedOutageName)
+	return createEmpty(o.path(begunOutageName))
+}
+
+// makeWay comes just before the file is replaced. It fails unless nothing would be lost.
+func (o *Outage) makeWay() error {
+	if found, err := o.stat(); err != nil || !unchanged(o.known, found) {
+		return cmp.Or(err, errOutageReplaced)
+	}
+	if !o.damaged {
+		return nil
+	}
+	// A link leaves no moment without a file. But not every file system has them, and one to another user's file is refused.
+	if kept := o.freeName(damagedOutageName); os.Link(o.path(outageName), kept) != nil {
+		if err := os.Rename(o.path(outageName), kept); err != nil {
+			return err
+		}
+		o.known = nil
+	}
+	o.damaged = false
+	return nil
 }

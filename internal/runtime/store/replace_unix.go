@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -17,6 +18,7 @@ func replaceFile(path string, write func(*os.File) error) error {
 		return err
 	}
 	defer func() { _ = pending.Cleanup() }() // What it leaves is cleared at the next start.
+	handOver(pending.File)
 	if err = write(pending.File); err != nil {
 		return err
 	}
@@ -25,6 +27,17 @@ func replaceFile(path string, write func(*os.File) error) error {
 	}
 	// renameio syncs the content. Syncing the folder makes the new name last too.
 	return syncPath(filepath.Dir(path))
+}
+
+// handOver gives a file that root has just created to the folder's owner, so that a run by hand leaves nothing that the service cannot open.
+func handOver(file *os.File) {
+	if os.Geteuid() != 0 {
+		return
+	}
+	if folder, err := os.Stat(filepath.Dir(file.Name())); err == nil {
+		owner := folder.Sys().(*syscall.Stat_t)
+		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // Not every file system has owners.
+	}
 }
 
 // syncPath takes a file or a folder.

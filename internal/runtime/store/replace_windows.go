@@ -1,11 +1,26 @@
 package store
 
-import "os"
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
 
-// replaceFile is not atomic on Windows. The format survives a torn file.
+// replaceFile hands write an empty file, which then takes the place of the old one.
 func replaceFile(path string, write func(*os.File) error) error {
-	return writeFile(path, os.O_CREATE|os.O_TRUNC, write)
+	pending, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(pending.Name()) }() // What it leaves is cleared at the next start.
+	if err = errors.Join(write(pending), pending.Sync(), pending.Close()); err != nil {
+		return err
+	}
+	return os.Rename(pending.Name(), path)
 }
 
-// syncPath leaves the timing to Windows, as replaceFile does.
+// handOver has nothing to do, since a new file inherits its folder's rights.
+func handOver(*os.File) {}
+
+// syncPath leaves the timing to Windows.
 func syncPath(string) error { return nil }

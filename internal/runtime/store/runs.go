@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 )
 
-// The runs file is one sealed line. It is written in place, because a torn one only restarts the count.
+// The runs file is one sealed line. It is not replaced atomically, because a torn one only restarts the count.
 const (
 	runsName   = "runs"
 	runsFormat = "fernmoor runs 1 %d\n"
@@ -29,7 +29,15 @@ func (f *Folder) SaveRuns(runs uint8) error {
 	if err := f.claim(); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(f.dir, runsName), seal(fmt.Sprintf(runsFormat, runs)), 0o600)
+	// The old one may be another user's.
+	if err := f.ClearRuns(); err != nil {
+		return err
+	}
+	return writeFile(filepath.Join(f.dir, runsName), os.O_CREATE|os.O_EXCL, func(file *os.File) error {
+		handOver(file)
+		_, err := file.Write(seal(fmt.Sprintf(runsFormat, runs)))
+		return err
+	})
 }
 
 // SyncRuns makes the saved count durable.

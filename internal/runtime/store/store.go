@@ -4,6 +4,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,9 @@ var ErrLocked = errors.New("another gateway is running on it: stop that one, or 
 type Folder struct {
 	dir  string
 	lock *flock.Flock
+	// locked is the lock's file, and moved says that it is not the one that Moved last saw.
+	locked fs.FileInfo
+	moved  bool
 }
 
 // Open creates the folder if need be, and locks it until Close or the end of the process.
@@ -57,15 +61,37 @@ func open(dir string, lock *flock.Flock) (*Folder, error) {
 func (f *Folder) claim() error {
 	err := os.MkdirAll(f.dir, 0o700)
 	if err == nil && f.lock != nil {
-		var locked bool
-		if locked, err = f.lock.TryLock(); err == nil && !locked {
-			err = ErrLocked
-		}
+		err = f.takeLock()
 	}
 	if err != nil {
 		return fmt.Errorf("data folder %s: %w", f.dir, err)
 	}
 	return nil
+}
+
+// takeLock follows the name, since a lock on a folder that has been moved, or mounted over, keeps nobody out.
+func (f *Folder) takeLock() error {
+	path := f.lock.Path()
+	if found, err := os.Stat(path); err == nil && f.locked != nil && os.SameFile(found, f.locked) {
+		return nil
+	}
+	f.moved, f.locked = f.moved || f.locked != nil, nil
+	if err := errors.Join(f.lock.Unlock(), createEmpty(path)); err != nil {
+		return err
+	}
+	locked, err := f.lock.TryLock()
+	if err != nil || !locked {
+		return cmp.Or(err, ErrLocked)
+	}
+	f.locked, err = os.Stat(path)
+	return err
+}
+
+// Moved reports whether the name has come to lead to another folder since it was last asked. That lacks what was saved.
+func (f *Folder) Moved() (moved bool) {
+	_ = f.claim() // A save finds the same, and fails.
+	moved, f.moved = f.moved, false
+	return moved
 }
 
 // removeUnfinishedSaves clears what power cuts left: permits, and files named like ".peers", with some digits.
@@ -119,6 +145,32 @@ func (f *Folder) replace(name string, content []byte) error {
 		_, err := file.Write(content)
 		return err
 	})
+}
+
+// keepSealed gives a file that has just been replaced its second name. Without one, only a rollback loses anything.
+func (f *Folder) keepSealed(name, second string) {
+	_ = os.Remove(filepath.Join(f.dir, second))
+	_ = os.Link(filepath.Join(f.dir, name), filepath.Join(f.dir, second))
+}
+
+func writeFile(path string, flags int, write func(*os.File) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+// createEmpty leaves alone a file that exists.
+func createEmpty(path string) error {
+	err := writeFile(path, os.O_CREATE|os.O_EXCL, func(file *os.File) error {
+		handOver(file)
+		return nil
+	})
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 // Close releases the lock.

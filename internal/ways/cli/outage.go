@@ -157,9 +157,11 @@ func printOutage(w io.Writer, outage fernmoor.Outage) error {
 		fmt.Fprintf(lines, "%d dark. Watching since %s.\n", len(outage.Dark), localTime(outage.Since))
 	}
 	for _, gap := range outage.Gaps {
-		if gap.From.IsZero() {
+		switch {
+		case gap.From.IsZero() && gap.To.Equal(outage.Since): // That has just been said.
+		case gap.From.IsZero():
 			fmt.Fprintf(lines, "No record of watching before %s.\n", localTime(gap.To))
-		} else {
+		default:
 			fmt.Fprintf(lines, "Not watched from %s to %s.\n", localTime(gap.From), localTime(gap.To))
 		}
 	}

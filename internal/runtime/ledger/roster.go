@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Roster yields, in order, the ids of a range that the fleet expects.
+type Roster func(skipplus.Range) iter.Seq[skipplus.ID]
+
+// newcomer is an id that the roster has learned since its range was searched, and that no watch has seen.
+type newcomer struct {
+	id        skipplus.ID
+	learnedAt instant
+}
+
+// Search compares a complete list with a trusted roster, once after each break in the list.
+// Those that no watch has seen were dark before.
+func (w *Watch) Search(roster Roster, now time.Time) {
+	l := w.ledger
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var due []skipplus.Range
+	for _, r := range w.spanned {
+		if s := l.spans[r]; w.synced && !s.searched {
+			s.searched, due = true, append(due, r)
+		}
+	}
+	l.expect(l.unseen(roster, unionOf(due), instantOf(now)), instantOf(now))
+}
+
+// Await takes in a roster that has changed, or any while the ledger is [Ledger.Awaiting]. An id that no watch has seen may have
+// just joined, or have come and gone beyond a cut. So its range counts as not searched until it is up, or has had its time and is dark.
+func (l *Ledger) Await(roster Roster, trusted bool, t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := instantOf(t)
+	var waiting []newcomer
+	var overdue []skipplus.ID
+	for _, id := range l.unseen(roster, l.rangesWhere(func(s *span) bool { return s.searched }), now) {
+		n := newcomer{id, now}
+		if i, found := l.searchNewcomers(id); found {
+			n = l.newcomers[i]
+		}
+		if trusted && now.since(n.learnedAt) >= NoticeWithin {
+			overdue = append(overdue, id)
+		} else {
+			waiting = append(waiting, n)
+		}
+	}
+	l.newcomers = waiting
+	l.expect(overdue, now)
+}
+
+// Awaiting reports whether any id of the roster is yet to be found up or dark.
+func (l *Ledger) Awaiting() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.newcomers) > 0
+}
+
+func (l *Ledger) searchNewcomers(id skipplus.ID) (int, bool) {
+	return slices.BinarySearchFunc(l.newcomers, id, func(n newcomer, id skipplus.ID) int { return cmp.Compare(n.id, id) })
+}
+
+func (l *Ledger) awaits(r skipplus.Range) bool {
+	for i, _ := l.searchNewcomers(r.From); i < len(l.newcomers) && l.newcomers[i].id <= r.To; i++ {
+		if _, seen := l.search(l.newcomers[i].id); !seen {
+			return true
+		}
+	}
+	return false
+}
+
+// unseen returns the ids of the roster that have no entry, as far as there is room for them.
+func (l *Ledger) unseen(roster Roster, ranges rangeSet, now instant) (ids []skipplus.ID) {
+	for _, r := range ranges {
+		for id := range roster(r) {
+			if _, found := l.search(id); found {
+				continue
+			}
+			if len(l.members)+len(ids) >= maxMembers {
+				l.noteLoss(now)
+				return ids
+			}
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// expect enters unseen ids as dark.
+func (l *Ledger) expect(ids []skipplus.ID, now instant) {
+	for _, id := range ids {
+		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
+		l.touch(m)
+		l.members = append(l.members, m)
+	}
+	if len(ids) > 0 {
+		slices.SortFunc(l.members, byID)
+	}
+}

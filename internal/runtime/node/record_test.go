@@ -1,0 +1,141 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// patient is far more than any of these waits needs, and less than the pauses that they rule out.
+const patient = 40 * time.Second
+
+// startWithOneDark starts a lone node whose record has gateway 2.
+func startWithOneDark(t *testing.T, dir string) *Node {
+	t.Helper()
+	const stored = "fernmoor outage 1 1\ngateway 0000000000000002 dark 1799150500000 1799150400000 true power 10.0.0.2:7470 7 \n"
+	if err := os.WriteFile(filepath.Join(dir, "outage"), []byte(stored), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	n, err := Start(Config{ID: 1, Keys: []wire.Key{{1}}, Listen: "127.0.0.1:0", DataDir: dir})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = n.Kill() })
+	return n
+}
+
+func await(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for start := time.Now(); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Since(start) > patient {
+			t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+func returns(t *testing.T, what string, work func()) {
+	t.Helper()
+	if awaitDisk(patient, func() error { work(); return nil }) != nil {
+		t.Fatal(what + " hangs")
+	}
+}
+
+func cannotSave(n *Node) bool {
+	return slices.ContainsFunc(n.Status().Warnings, func(w base.Warning) bool { return w.Code == WarnCannotSave })
+}
+
+func TestANodeThatHasStoppedConfirmsNoChange(t *testing.T) {
+	n := startWithOneDark(t, t.TempDir())
+	if err := n.Close(); err != nil {
+		t.Fatal(err)
+	}
+	count, err := n.Retire(skipplus.Only(2))
+	if late := n.saveOutage(false, nil); count != 0 || !errors.Is(err, ErrStopping) || !errors.Is(late, ErrStopping) {
+		t.Errorf("retired %d: %v; a late save: %v", count, err, late)
+	}
+}
+
+func TestASaveThatFailsIsSoonTriedAgain(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "data")
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	n := startWithOneDark(t, dir)
+	// A file in the folder's place stops even root.
+	err := n.disk.write(func(*store.Folder) error {
+		return errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600))
+	})
+	if _, unsaved := n.Retire(skipplus.Only(2)); err != nil || unsaved == nil {
+		t.Fatalf("%v; the change gave %v", err, unsaved)
+	}
+	await(t, "a save in the background has failed", func() bool { return n.Counters().SaveErrors > 1 })
+	if err = os.Remove(dir); err != nil {
+		t.Fatal(err)
+	}
+	await(t, "it is saved", func() bool { return n.disk.failing.Load()&outageFile == 0 })
+}
+
+func TestADiskThatHangsIsWarnedOfAndHoldsUpNeitherChangeNorStop(t *testing.T) {
+	usual := hungAfter
+	hungAfter = 50 * time.Millisecond
+	defer func() { hungAfter = usual }()
+	n, thaw := startWithOneDark(t, t.TempDir()), make(chan struct{})
+	frozen := make(chan struct{})
+	go func() {
+		_ = n.disk.write(func(*store.Folder) error { close(frozen); <-thaw; return nil })
+	}()
+	<-frozen
+	await(t, "it warns", func() bool { return cannotSave(n) })
+	returns(t, "a change or the stop", func() {
+		if _, err := n.Retire(skipplus.Only(2)); !errors.Is(err, errHung) {
+			t.Errorf("a change gave %v", err)
+		}
+		if err := n.Close(); !errors.Is(err, errHung) {
+			t.Errorf("the stop gave %v", err)
+		}
+	})
+	close(thaw)
+	await(t, "the folder is released", func() bool { return n.disk.write(func(*store.Folder) error { return nil }) != nil })
+}
+
+func TestTheProtocolNeverWaitsForTheLedger(t *testing.T) {
+	n := startWithOneDark(t, t.TempDir())
+	feed, err := n.Watch([]skipplus.Range{skipplus.WholeLine})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.setClock()
+	// The ledger is locked for as long as this loop runs.
+	for range n.memory.ledger.Deaths(ledger.Dark, 0, nil) {
+		returns(t, "a turn", func() {
+			n.turn(func() {
+				n.updateLedger(true)
+				_, _ = n.keep(skipplus.Only(3))
+				feed.add(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 3}, Run: 1})
+				feed.add(watch.Event{Kind: watch.Down, Gateway: wire.Pointer{ID: 3}, Run: 1})
+			})
+		})
+	}
+	events, _ := feed.Take()
+	if i := slices.IndexFunc(events, func(e Event) bool { return e.Kind == watch.Down }); i < 0 || events[i].After == 0 {
+		t.Errorf("a death that was not witnessed has no date: %+v", events)
+	}
+}
+
+func TestAPauseWithinAReadHoldsUpNoLaterOne(t *testing.T) {
+	t.Parallel()
+	if rest := restAfterRead(time.Hour); rest > time.Second/10 || restAfterRead(time.Millisecond) != 3*time.Millisecond {
+		t.Errorf("a pause of an hour is followed by a rest of %s", rest)
+	}
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// run is one of a gateway, with its record.
+type run struct {
+	*ledger.Ledger
+	t       *testing.T
+	folder  *Folder
+	outage  *Outage
+	now     time.Time
+	loadErr error
+}
+
+func startRun(t *testing.T, dir, network string) *run {
+	r := &run{Ledger: ledger.New(), t: t, folder: openFolder(t, dir), now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
+	r.outage = r.folder.Outage(network, r.Ledger)
+	r.loadErr = r.outage.Load(r.now)
+	return r
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// retire has a gateway come, go and be retired.
+func (r *run) retire(id skipplus.ID) *run {
+	w := r.Open([]skipplus.Range{skipplus.Only(id)})
+	for _, kind := range []watch.Kind{watch.Up, watch.Synced, watch.Down} {
+		w.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: id}, Run: 1, Reason: watch.ReasonPower}, r.now)
+	}
+	w.Close(r.now)
+	r.Retire(skipplus.Only(id), r.now)
+	return r.save()
+}
+
+func (r *run) save() *run {
+	r.t.Helper()
+	_, _ = r.outage.Refresh(r.now) // The record must tell of it.
+	must(r.t, r.outage.Save(r.now, false))
+	return r
+}
+
+func (r *run) stop() { must(r.t, r.folder.Close()) }
+
+func (r *run) expect(lost bool, retired ...skipplus.ID) *run {
+	r.t.Helper()
+	var got []skipplus.ID
+	for d := range r.Deaths(ledger.Retired, 0, nil) {
+		got = append(got, d.Event.Gateway.ID)
+	}
+	if told := !r.Trust(nil, r.now).Lost.IsZero(); told != lost || !slices.Equal(got, retired) {
+		r.t.Errorf("retired: %v, loss told of: %t (%v); want %v and %t", got, told, r.loadErr, retired, lost)
+	}
+	return r
+}
+
+func content(t *testing.T, dir, name string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	must(t, err)
+	return string(text)
+}
+
+func put(t *testing.T, dir, name, text string) {
+	t.Helper()
+	must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+}
+
+func TestEachDamagedRecordIsKeptUnderANameOfItsOwn(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"outage.damaged", "outage.damaged.2", "outage.damaged.3"} {
+		put(t, dir, outageName, name)
+		startRun(t, dir, "net").expect(true).save().stop()
+	}
+	for _, name := range []string{"outage.damaged", "outage.damaged.2", "outage.damaged.3"} {
+		if got := content(t, dir, name); got != name {
+			t.Errorf("%s holds %q", name, got)
+		}
+	}
+}
+
+// Not even root can read a folder as a file, or link to it.
+func TestARecordThatCanBeNeitherReadNorLinkedIsMovedAside(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(dir, outageName), 0o700))
+	put(t, dir, "outage/inside", "precious")
+	startRun(t, dir, "net").retire(1).stop()
+	startRun(t, dir, "net").expect(true, 1)
+	if got := content(t, dir, "outage.damaged/inside"); got != "precious" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAFolderThatIsMountedLateKeepsItsRecordAndIsLocked(t *testing.T) {
+	root := t.TempDir()
+	dir, card := filepath.Join(root, "data"), filepath.Join(root, "card")
+	startRun(t, card, "net").retire(1).stop()
+	r := startRun(t, dir, "net").retire(2)
+	must(t, errors.Join(os.Rename(dir, filepath.Join(root, "below")), os.Rename(card, dir)))
+	r.retire(3).expect(false, 1, 2, 3)
+	if _, err := Open(dir); !errors.Is(err, ErrLocked) || !r.folder.Moved() || r.folder.Moved() {
+		t.Errorf("the move was not noticed once: %v", err)
+	}
+	r.stop()
+	startRun(t, dir, "net").expect(false, 1, 2, 3)
+}
+
+func TestABackupThatIsCopiedBackUndoesNothingThatWasConfirmed(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1).retire(2)
+	backup := content(t, dir, outageName)
+	r.Unretire(skipplus.Only(1))
+	r.retire(3)
+	put(t, dir, outageName, backup)
+	r.save().stop()
+	startRun(t, dir, "net").expect(false, 2, 3)
+}
+
+func TestAFileThatHasNotBeenReadIsNeverWritten(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1)
+	r.Unretire(skipplus.Only(1))
+	put(t, dir, outageName, "another")
+	if err := r.outage.Save(r.now, false); err == nil || content(t, dir, outageName) != "another" {
+		t.Errorf("got %v, and the file holds %q", err, content(t, dir, outageName))
+	}
+}
+
+func TestAnotherNetworksRecordWaitsUntilTheGatewayReturnsThere(t *testing.T) {
+	dir := t.TempDir()
+	startRun(t, dir, "bench").retire(1).stop()
+	startRun(t, dir, "fleet").expect(false).stop()
+	startRun(t, dir, "fleet").expect(false).retire(2).stop()
+	startRun(t, dir, "bench").expect(false, 1).save().stop()
+	startRun(t, dir, "fleet").expect(false, 2).save().stop()
+	startRun(t, dir, "fleet").expect(false, 2)
+}
+
+const firstFormat = "fernmoor outage 1 2\ntimes 0 0\ngateway 0000000000000001 retired 1799150400000 1799150300000 true power 10.0.0.2:7470 7 \n"
+
+func TestARecordThatNamesNoNetworkIsOfTheRostersBesideIt(t *testing.T) {
+	for network, want := range map[string][]skipplus.ID{"bench": {1}, "fleet": nil} {
+		dir := t.TempDir()
+		put(t, dir, outageName, firstFormat)
+		put(t, dir, rosterName, string(formatRoster("bench", gateway.Roster{})))
+		startRun(t, dir, network).expect(false, want...)
+	}
+}
+
+func TestWhatARollbackDropsIsBackAfterTheNextUpgrade(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1).retire(2)
+	before := slices.Collect(r.Deaths(ledger.Retired, 0, nil))
+	gaps := r.Trust([]skipplus.Range{skipplus.Only(1)}, r.now).Gaps
+	r.stop()
+
+	// Release 0.3.0 keeps the lines, drops the seals, notes a loss, and replaces the file. There gateway 2 is no longer retired.
+	older := "fernmoor outage 1 0\n"
+	for line := range strings.Lines(content(t, dir, outageName)) {
+		if strings.HasPrefix(line, "gateway") || strings.HasPrefix(line, "range") {
+			older += strings.Replace(line, "2 retired", "2 dark", 1)
+		}
+	}
+	must(t, os.Remove(filepath.Join(dir, outageName)))
+	put(t, dir, outageName, older+"times 1799150400001 0\n")
+
+	for range 2 {
+		r = startRun(t, dir, "net").expect(false, 1).save()
+		after := slices.Collect(r.Deaths(ledger.Retired, 0, nil))
+		if got := r.Trust([]skipplus.Range{skipplus.Only(1)}, r.now).Gaps; len(after) != 1 || after[0].History != before[0].History || !slices.Equal(got, gaps) {
+			t.Errorf("got %+v and %v, want %+v and %v", after, got, before[0], gaps)
+		}
+		r.stop()
+	}
+}
