@@ -50,7 +50,6 @@ func TestGatewaysThatAHubPassedOnLeaveItAlone(t *testing.T) {
 	f, nodes := newFleet(t, Settings{Seed: 1}, 1500)
 	hub := nodes[700]
 	hub.Config.Budget = gateway.MinBudget // it can pass them all on, but answer few
-	giveRosters(nodes)
 	for _, n := range nodes {
 		n.Start()
 	}

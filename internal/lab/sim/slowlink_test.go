@@ -95,10 +95,12 @@ func TestAdjacentNeighborsShareOneBriefExchange(t *testing.T) {
 // Queries for a dead district all tend toward its survivors. Each call is one attempt, with time for two round trips.
 func TestASlowSurvivorIsSparedTheCrowdForItsDistrict(t *testing.T) {
 	t.Parallel()
-	calls := slices.Concat(askForASlowSurvivor(t, 1), askForASlowSurvivor(t, 2), askForASlowSurvivor(t, 3))
-	missed := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome == search.Found })
-	if 4*len(missed) > len(calls) {
-		t.Errorf("%d of %d lookups did not find it", len(missed), len(calls))
+	for seed := uint64(1); seed <= 3; seed++ {
+		calls := askForASlowSurvivor(t, seed)
+		missed := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.Answer.Outcome == search.Found })
+		if 4*len(missed) > len(calls) {
+			t.Errorf("seed %d: %d of %d lookups did not find it", seed, len(missed), len(calls))
+		}
 	}
 }
 
