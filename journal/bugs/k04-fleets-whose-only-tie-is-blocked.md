@@ -8,6 +8,11 @@ Status: open. The cases that leave evidence are fixed. The rest look impossible.
 
 **Cause and fix.** In wide seed 28053165 the gateway heard nobody, but others heard it and could have reached its seed. Its knocks now lend them that address.
 
+On real agents, two newcomers had each other and one member for seeds, and were blocked from that member. One silent seed of two is not most, so they marked nothing.
+A fleet of up to 16 that was founded without one of its seeds is now marked until that answers, for a day at most. A flag in Standing tells its later members.
+
+**Cost.** A new fleet that small, with a seed that is simply off, is marked too, until the seed starts or `seed` or `expect_gateways` is set. A larger one is taken for a new fleet that lacks a seed: nothing that it receives tells the two apart.
+
 **What is left.** Five seeds were played again with the victims' fleet stopped. The deniers received the same messages at the same times, up to the denial, and there the denial is right.
 
 | Seed | Deniers | Stopped in the second run | Messages, all the same |
@@ -20,4 +25,4 @@ Status: open. The cases that leave evidence are fixed. The rest look impossible.
 
 The checker counts these, since it takes a blocked pointer for a link.
 
-**Test.** The case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.
+**Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

@@ -21,21 +21,29 @@ const (
 	Heals Shape = "heals"
 	// ColdStarts found a fleet from empty disks, often on machines that are short of CPU.
 	ColdStarts Shape = "cold-starts"
+	// Bridges are the one to three gateways of a district that a block leaves in reach of the rest.
+	Bridges Shape = "bridges"
 )
 
 // Shapes returns all shapes.
-func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts} }
+func Shapes() []Shape { return []Shape{Faults, Merges, Heals, ColdStarts, Bridges} }
 
 // faultsWeight makes seven runs in ten of the shape Faults, if all are allowed.
 const faultsWeight = 7
+
+// bridgesOneIn of the seeds are Bridges. That is a draw of its own, so the other seeds keep their runs.
+const bridgesOneIn = 25
 
 // ShapeOf picks one of some shapes for a seed. That takes no draw from the run, which is thus the same in any search that picks its shape.
 func ShapeOf(seed uint64, allowed []Shape) Shape {
 	var lots []Shape
 	for _, shape := range Shapes() {
-		if slices.Contains(allowed, shape) {
+		if slices.Contains(allowed, shape) && shape != Bridges {
 			lots = append(lots, slices.Repeat([]Shape{shape}, max(1, map[Shape]int{Faults: faultsWeight}[shape]))...)
 		}
+	}
+	if len(lots) == 0 || slices.Contains(allowed, Bridges) && rand.New(rand.NewPCG(seed, 1)).IntN(bridgesOneIn) == 0 {
+		return Bridges
 	}
 	return pick(rand.New(rand.NewPCG(seed, 0)), lots)
 }

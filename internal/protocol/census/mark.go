@@ -20,6 +20,8 @@ type Mark struct {
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
 	markedAt base.Time
+	// toldAt is when the denial of another gateway that is cut off was last taken.
+	toldAt base.Time
 	// reviewedAt is when the count was last taken, and changes how many changes of neighbors there had been by then.
 	reviewedAt base.Time
 	changes    uint64
@@ -43,14 +45,29 @@ const (
 
 // NewMark returns the mark of a gateway that has not been cut off in this run.
 func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
-	return Mark{self: self, reach: reach, repair: repair, markedAt: base.LongAgo, reviewedAt: base.LongAgo}
+	return Mark{self: self, reach: reach, repair: repair, markedAt: base.LongAgo, toldAt: base.LongAgo, reviewedAt: base.LongAgo}
 }
 
 // Since reports whether the gateway has been marked at any moment since a time.
 func (m *Mark) Since(began base.Time) bool {
 	m.review(true)
-	return began <= m.markedAt
+	return began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
 }
+
+// CutOff reports whether the gateway is marked by its own count. That goes into its reports, so the word of others cannot go round in a circle.
+func (m *Mark) CutOff() bool {
+	m.review(true)
+	return m.markedAt == m.self.Now
+}
+
+// Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
+func (m *Mark) Nearly() bool {
+	reach := m.reach()
+	return 5*reach.Now < 3*reach.Before
+}
+
+// Told marks the gateway for a moment, since it has taken the denial of one that is cut off.
+func (m *Mark) Told() { m.toldAt = m.self.Now }
 
 // Healing reports whether the last review found the count back, and the mark still on.
 func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.reviewedAt }
@@ -91,6 +108,9 @@ func (m *Mark) review(asked bool) {
 	}
 	if m.markedAt > now {
 		m.markedAt = base.LongAgo // junk
+	}
+	if m.toldAt > now {
+		m.toldAt = base.LongAgo
 	}
 	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {
 		m.markedAt = now

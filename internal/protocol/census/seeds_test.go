@@ -1,12 +1,15 @@
 package census_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 func TestNewcomersThatWaitForASilentSeedSaySoAndJoinOnceItAnswers(t *testing.T) {
@@ -25,5 +28,47 @@ func TestNewcomersThatWaitForASilentSeedSaySoAndJoinOnceItAnswers(t *testing.T) 
 	world.RunFor(30 * time.Second)
 	if status := second.Status(); !status.Joined || len(status.Warnings) > 0 {
 		t.Errorf("after the heal, it has joined: %v, and warns %v", status.Joined, status.Warnings)
+	}
+}
+
+func TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers(t *testing.T) {
+	world, grid := converged(t, 20)
+	site := []*sim.Node{world.Add(1, sim.FieldLink), world.Add(2, sim.FieldLink), world.Add(3, sim.FieldLink)}
+	heal := world.Block(site, grid[:1])
+	for _, n := range site[:2] {
+		n.Start(addresses(site[0], site[1], grid[0])...)
+	}
+	world.RunFor(time.Minute)
+	site[2].Start(site[0].Address())
+	world.RunFor(time.Minute)
+	for _, n := range site {
+		if denial := n.Lookup(grid[7].ID()); denial.Outcome != search.NotFound || !denial.Partitioned {
+			t.Errorf("%v got %+v", n.ID(), denial)
+		}
+	}
+	heal()
+	settle(t, world, world.Nodes())
+	if world.RunFor(3 * time.Second); warned(world.Nodes()) > 0 {
+		t.Errorf("%d are still warned after the heal", warned(world.Nodes()))
+	}
+}
+
+func TestACountFromABenchDoesNotExcuseSilentSeeds(t *testing.T) {
+	world, bench := converged(t, 2)
+	world.RunFor(2 * time.Minute)
+	silent := []netip.AddrPort{world.Address(100), world.Address(101), world.Address(102)}
+	bench[1].Stop()
+	bench[0].Stop()
+	site := []*sim.Node{bench[0]}
+	for id := skipplus.ID(1); id <= 3; id++ {
+		site = append(site, world.Add(id, sim.FieldLink))
+	}
+	for range 2 { // the second start finds what the first one saved
+		for _, n := range site {
+			n.Start(append(silent, site[1].Address())...)
+		}
+		if world.RunFor(3 * time.Minute); warned(site) != len(site) {
+			t.Fatalf("%d of %d are warned", warned(site), len(site))
+		}
 	}
 }

@@ -23,6 +23,8 @@ type candidate struct {
 	// owed: it is due a Sync, with echo unless that is zero.
 	owed bool
 	echo uint32
+	// name, unless zero, numbers the name that a seed was resolved from.
+	name uint8
 	// handoff is the nonce of the last offer.
 	handoff uint32
 	// via is the hub that passed it on. For a lost peer it is the other address that it last answered from, and for a twin, who told of it.

@@ -44,6 +44,8 @@ type Config struct {
 	Keys []wire.Key
 	// Seeds are tried until the gateway is in, and slowly ever after.
 	Seeds []netip.AddrPort
+	// SeedNames has, for each seed that was given as a name, those of Seeds that it stands for.
+	SeedNames [][]netip.AddrPort
 	// Remembered is what Gateway.Remembered returned in an earlier run.
 	Remembered []wire.Pointer
 	// Fleet is what Gateway.Fleet returned then. ExpectGateways, unless zero, states the fleet's size instead.

@@ -30,10 +30,11 @@ func (g *Gateway) SetKeys(keys []wire.Key) {
 	g.port.SetKeys(keys)
 }
 
-// SetSeeds replaces Config.Seeds.
-func (g *Gateway) SetSeeds(now base.Time, addresses []netip.AddrPort) {
+// SetSeeds replaces Config.Seeds and Config.SeedNames.
+func (g *Gateway) SetSeeds(now base.Time, addresses []netip.AddrPort, names ...[]netip.AddrPort) {
 	g.setClock(now)
 	g.contacts.Knocks.SetSeeds(addresses)
+	g.contacts.Knocks.NameSeeds(names)
 }
 
 // Introduce adds pointers to be proved before use, and kept until then.

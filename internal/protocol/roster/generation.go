@@ -100,8 +100,16 @@ func (r *Roster) judgeDisk() {
 		}
 	}
 	if 2*known < len(r.table.Neighbors) {
-		r.trusted = false
+		r.trusted, r.foreignIDs = false, r.disk.Known.Len()
 		r.replace(Saved{})
 	}
 	r.disk = nil
+}
+
+// ForeignDisk returns the size of a saved roster that came from another gateway or fleet. It does so once, after the join, and else returns zero.
+func (r *Roster) ForeignDisk() (ids int) {
+	if r.self.Joined {
+		ids, r.foreignIDs = r.foreignIDs, 0
+	}
+	return ids
 }

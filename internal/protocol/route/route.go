@@ -40,6 +40,7 @@ type Parts struct {
 	Tenure   *tenure.Tenure
 	Roster   *roster.Roster
 	Replier  *reply.Replier
+	View     View
 	// Profile is returned with each answer to a lookup of this gateway.
 	Profile []byte
 }
@@ -165,7 +166,7 @@ func (r *Router) end(q *wire.Query) {
 		r.keep(q)
 		return
 	}
-	r.Replier.Reply(&wire.Report{Finding: wire.Result, Range: skipplus.Only(q.Subject)}, reply.AskerOf(q))
+	r.Replier.Reply(r.View.Qualify(&wire.Report{Finding: wire.Result, Range: skipplus.Only(q.Subject)}), reply.AskerOf(q))
 }
 
 // AgeFor returns how old a tenure must be to deny a query's subject.

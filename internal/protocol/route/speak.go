@@ -44,7 +44,7 @@ func (r *Router) speak(q *wire.Query) {
 	}
 	m.Silent = wire.Fitting(r.Contacts.Knocks.LostWithin(m.Range), ListBytes/8)
 	m.Collectors = r.collectors(q, len(m.Near))
-	r.Replier.Reply(&m, reply.AskerOf(q))
+	r.Replier.Reply(r.View.Qualify(&m), reply.AskerOf(q))
 }
 
 // membersNear returns the known members of a range that lie nearest to this gateway, in order.

@@ -75,7 +75,8 @@ func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skippl
 			m.Range.To = living[0].ID - 1
 		}
 		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
-		if ss.Replier.Reply(&m, to); len(living) == 0 {
+		m.CutOff = s.cutOff
+		if ss.Replier.Reply(ss.View.Qualify(&m), to); len(living) == 0 {
 			return
 		}
 	}

@@ -113,7 +113,7 @@ func (p *Port) route(to netip.AddrPort, repair bool) netip.AddrPort {
 	if via == to || len(p.payload) == 0 || len(p.payload) > wire.MaxPayloadBytes-fromBytes-wire.MaxRelayBytes || wire.HoldsRelay(p.payload) {
 		return to
 	}
-	wrapped := p.work.encoder.Append(p.work.scratch[:0], &wire.Relay{To: to, Repair: repair, Messages: p.payload})
+	wrapped := p.work.encoder.Append(p.work.scratch[:0], &wire.Relay{To: to, Repair: repair, Blocked: p.behindBlock(to), Messages: p.payload})
 	p.payload = append(p.payload[:0], wrapped...)
 	return via
 }
@@ -235,6 +235,12 @@ func (p *Port) silence(w *path) base.Time { return (p.self.Now + pathLife - w.un
 func (p *Port) NeedsRelay(address netip.AddrPort, by base.Time) bool {
 	w := p.pathTo(address)
 	return w != nil && w.via.IsValid() && w.tests > 1 && w.since+2*firstTest <= by
+}
+
+// behindBlock is NeedsRelay for an address that has been heard since the test, and so has not just died.
+func (p *Port) behindBlock(address netip.AddrPort) bool {
+	w := p.pathTo(address)
+	return w != nil && p.silence(w) < time.Second && p.NeedsRelay(address, p.self.Now-p.silence(w))
 }
 
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.

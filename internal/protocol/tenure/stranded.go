@@ -1,6 +1,8 @@
 package tenure
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -31,9 +33,9 @@ func (t *Tenure) strandedFor() base.Time {
 	return max(t.founding.strandedUntil-t.Self.Now-safety.StrandedToll, 0)
 }
 
-// DescribeFounding fills in what a neighbor is told of that.
+// DescribeFounding fills in what a neighbor is told of silent seeds.
 func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
-	if n.Joining {
+	if m.Apart = t.founding.apart; n.Joining {
 		m.Stranded = wire.SpanOf(t.strandedFor())
 	}
 }
@@ -41,4 +43,20 @@ func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
 // HeldBySeed reports whether such word, its own or another's, keeps this gateway from founding a fleet.
 func (t *Tenure) HeldBySeed() bool {
 	return !t.Self.Joined && !t.Table.Anchored() && t.Self.Now < t.founding.strandedUntil && t.Contacts.Knocks.Novice() && !t.Contacts.Knocks.MayBeFirst()
+}
+
+// ReviewApart notes whether this gateway's fleet was founded without one of its seeds, behind which the real one may run.
+// Only a gateway that has such a seed itself says so, and so the word ends when the seeds answer.
+func (t *Tenure) ReviewApart(counted bool) {
+	f := &t.founding
+	apart := !counted && t.Self.Joined && (!f.metFleet || f.heardApart) && t.Contacts.Knocks.AnySeedSilent()
+	if apart != f.apart && len(t.Table.Neighbors) < safety.SiteSize {
+		t.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
+	}
+	f.apart = apart
+}
+
+// FoundedApart reports whether this gateway or a neighbor says so.
+func (t *Tenure) FoundedApart() bool {
+	return t.founding.apart || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart })
 }

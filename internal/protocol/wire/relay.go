@@ -18,7 +18,9 @@ type Relay struct {
 	Boot    uint64
 	Counter uint32
 	// Repair: the messages must not wait behind lookups.
-	Repair   bool
+	Repair bool
+	// Blocked: the direct way to the receiver has failed a test, and it has been heard since.
+	Blocked  bool
 	Messages []byte
 }
 
@@ -27,7 +29,7 @@ const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
 
 func (m *Relay) fields(c *codec) {
 	passed := m.From.Address.IsValid()
-	c.flags(&m.Repair, &passed)
+	c.flags(&m.Repair, &passed, &m.Blocked)
 	c.address(&m.To)
 	if passed {
 		c.pointer(&m.From)

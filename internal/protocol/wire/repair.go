@@ -134,6 +134,8 @@ type Suspect struct {
 	Swamped []skipplus.ID
 	// Indirect run, but have reached the sender only through another gateway.
 	Indirect []skipplus.ID
+	// Wall, unless zero, is how many hops the receiver lies from a gateway that is overloaded with relaying across a block.
+	Wall uint8
 }
 
 func (m *Suspect) fields(c *codec) {
@@ -142,6 +144,7 @@ func (m *Suspect) fields(c *codec) {
 	c.ids(&m.Unsure)
 	c.ids(&m.Swamped)
 	c.ids(&m.Indirect)
+	integer(c, &m.Wall, 1)
 }
 
 // Handoff moves pointers toward their place on the line. With a Nonce, the

@@ -41,6 +41,8 @@ type Report struct {
 	RoundTrip, Due Span
 	// Recent: part of the tenure is only seconds old, so the roster's ids in Range need denials of their own.
 	Recent bool
+	// CutOff: the sender, or one whose word it passes on, reaches too little of the fleet to speak for the rest.
+	CutOff bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
 	Profile    []byte
@@ -54,7 +56,7 @@ func (m *Report) fields(c *codec) {
 	integer(c, &m.Finding, 1)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.RoundTrip, 1)
-	c.flags(&m.Recent)
+	c.flags(&m.Recent, &m.CutOff)
 	last := c.pointerList(&m.Living, beforeFirst)
 	c.rangeNear(&m.Range, skipplus.ID(last.id))
 	c.failed = c.failed || m.Finding >= findings || m.Finding == OwnWord && len(m.Living) != 1

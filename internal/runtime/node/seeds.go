@@ -81,8 +81,8 @@ func (n *Node) followSeedNames(seeds seedList) (stop func()) {
 				if !slices.Equal(addresses, seeds.resolved[i]) {
 					n.log.Info("seed resolved", "name", seed.name, "addresses", addresses)
 					seeds.resolved[i] = addresses
-					n.coreConfig.Seeds = seeds.addresses()
-					n.core.SetSeeds(n.now, n.coreConfig.Seeds)
+					n.coreConfig.Seeds, n.coreConfig.SeedNames = seeds.addresses(), slices.Clone(seeds.resolved)
+					n.core.SetSeeds(n.now, n.coreConfig.Seeds, n.coreConfig.SeedNames...)
 				}
 			})
 		}))

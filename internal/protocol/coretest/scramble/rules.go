@@ -59,6 +59,7 @@ var spared = map[string]string{
 	"overlay.Table.lists":       scratch,
 	"overlay.Neighbor.Pointer":  link,
 	"contact.candidate.Pointer": link,
+	"contact.candidate.name":    setting,
 	"contact.table.unresolved":  setting,
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,

@@ -27,6 +27,7 @@ type Rig struct {
 	Roster  roster.Roster
 	Replier reply.Replier
 	Router  route.Router
+	Mark    Mark
 	// Standing is what its neighbors say.
 	Standing wire.Standing
 }
@@ -40,7 +41,7 @@ func InFleet(own skipplus.ID, fleet []skipplus.ID) *Rig {
 	r.Replier = reply.New(&r.Self, &r.Port, &r.Pacer)
 	r.Router = route.New(route.Parts{
 		Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts,
-		Tenure: &r.Tenure, Roster: &r.Roster, Replier: &r.Replier, Profile: []byte(Profile),
+		Tenure: &r.Tenure, Roster: &r.Roster, Replier: &r.Replier, View: route.View{Mark: &r.Mark, Roster: &r.Roster}, Profile: []byte(Profile),
 	})
 	for _, id := range r.neighborsOf(own, fleet) {
 		r.Table.Add(coretest.Peer(id), r.Self.BitsOf(id)).Echoed(r.Self.Now, 0)
@@ -91,3 +92,17 @@ func (r *Rig) Lose(id skipplus.ID, why overlay.Removal) {
 	r.Tenure.PresumedDead(n)
 	r.Tenure.Removed(n, why)
 }
+
+// Mark is a census whose findings the test sets.
+type Mark struct {
+	IsCutOff, IsNearly, WasTold bool
+}
+
+// CutOff returns IsCutOff.
+func (m *Mark) CutOff() bool { return m.IsCutOff }
+
+// Nearly returns IsNearly.
+func (m *Mark) Nearly() bool { return m.IsNearly }
+
+// Told sets WasTold.
+func (m *Mark) Told() { m.WasTold = true }

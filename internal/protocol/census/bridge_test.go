@@ -1,0 +1,47 @@
+package census_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/sim"
+)
+
+func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T) {
+	world, nodes := converged(t, 120)
+	bridge, behind, rest := nodes[54:55], slices.Concat(nodes[40:54], nodes[55:70]), slices.Concat(nodes[:40], nodes[70:])
+	world.Block(behind, rest)
+	world.Block(rest, behind)
+	e := &exile{World: world, inside: bridge, rest: rest[:40], random: rand.New(rand.NewPCG(*seed, 0))}
+	e.ask(15 * time.Second)
+	e.Await(e.calls...)
+	if i := slices.IndexFunc(e.calls, denies); i >= 0 {
+		t.Errorf("asked for %v at %v: %+v", e.calls[i].Range, e.calls[i].Began, e.calls[i].Answer)
+	}
+}
+
+func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
+	world, nodes := converged(t, 100)
+	world.RunFor(counted)
+	e := &exile{World: world, random: rand.New(rand.NewPCG(*seed, 0))}
+	for _, i := range e.random.Perm(len(nodes))[:40] {
+		e.inside = append(e.inside, nodes[i])
+	}
+	world.Partition(e.inside)
+	e.rest = slices.DeleteFunc(slices.Clone(nodes), func(n *sim.Node) bool { return slices.Contains(e.inside, n) })
+	for range 600 {
+		call := sim.LookupCall(e.rest[e.random.IntN(len(e.rest))].ID())
+		e.inside[e.random.IntN(len(e.inside))].Ask(0, call)
+		e.calls = append(e.calls, call)
+		world.RunFor(10 * time.Millisecond)
+	}
+	e.Await(e.calls...)
+	if !slices.ContainsFunc(e.calls, denies) {
+		t.Fatal("nobody was denied")
+	}
+	if i := slices.IndexFunc(e.calls, func(c *sim.Call) bool { return denies(c) && !c.Answer.Partitioned }); i >= 0 {
+		t.Errorf("%v asked at %v: %+v", e.calls[i].Origin.ID(), e.calls[i].Began, e.calls[i].Answer)
+	}
+}

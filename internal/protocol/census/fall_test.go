@@ -1,0 +1,32 @@
+package census
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+)
+
+func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
+	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
+	c := New(&r.Self, &r.Table, silentSeeds(false), Config{Saved: Memory{Size: count(&r.Table) * 3 / 2, Hours: 23}})
+	markedAfter := func(period time.Duration) bool {
+		for end := r.Self.Now + period; r.Self.Now < end; r.Self.Now += 10 * time.Second {
+			c.Audit()
+		}
+		return c.Reach().Partitioned()
+	}
+	if markedAfter(time.Hour - 15*time.Second) {
+		t.Fatalf("it is marked before the cut: %+v", c.Reach())
+	}
+	for len(r.Table.Neighbors) > 3 {
+		r.Table.Remove(r.Table.Neighbors[0], overlay.Silent)
+	}
+	if !markedAfter(forgetAfter - time.Hour) {
+		t.Error("the mark ends early")
+	}
+	if markedAfter(2 * time.Hour) {
+		t.Error("the mark outlasts its day")
+	}
+}

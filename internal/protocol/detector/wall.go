@@ -1,0 +1,127 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+const (
+	// wallLoad of the budget, spent on relaying across blocks, leaves too little for all who need it.
+	// It takes at least wallRate a second, since a narrow link spends that share on a few that are merely slow.
+	wallLoad, wallRate = 0.25, 50
+	// wallPairs of accuser and living suspect, with no gateway in two, show a wall before any relay is set up. One blocked gateway makes two.
+	wallPairs = 5
+	// The word travels wallReach hops from a bridge. Beyond wallTold it only rides on Syncs that go anyway, as many do when a block begins.
+	wallReach, wallTold = 3, 2
+)
+
+// Wall is word that a whole district is blocked, but for a few bridges that cannot carry all that is asked of them.
+// A verdict rests on helpers that would have reached the suspect. Here they cannot, so it shows no death.
+type Wall struct {
+	parts
+	// bridged counts what this gateway relays across blocks.
+	bridged base.Rate
+	// refuted are such pairs, for which it has vouched since refutedAt.
+	refuted   []accusation
+	refutedAt base.Time
+	// The word last came at heardAt, from so many hops off a bridge. It has stood since began, and was last passed on at toldAt.
+	heardAt       [wallReach + 1]base.Time
+	began, toldAt base.Time
+}
+
+func newWall(shared parts) Wall {
+	w := Wall{parts: shared, began: base.LongAgo, toldAt: base.LongAgo}
+	for hops := range w.heardAt {
+		w.heardAt[hops] = base.LongAgo
+	}
+	return w
+}
+
+// OnBridged notes a datagram that is passed on between two gateways whose direct way has failed. A crowd that is joining is only busy.
+func (w *Wall) OnBridged() {
+	now := w.self.Now
+	if w.bridged.Add(now, 1); w.self.Joined && w.bridged.Share(now, w.pacer.Takes(1)) > wallLoad && w.bridged.Share(now, time.Second) > wallRate {
+		w.hear(0)
+	}
+}
+
+// onRefuted notes that this gateway hears both an accuser and its suspect.
+func (w *Wall) onRefuted(a accusation) {
+	if !w.calm() {
+		return
+	}
+	if (w.self.Now - w.refutedAt).Abs() > safety.LongestFade {
+		w.refuted, w.refutedAt = nil, w.self.Now
+	}
+	if slices.ContainsFunc(w.refuted, func(b accusation) bool { return a.suspect == b.suspect || a.by == b.by }) {
+		return
+	}
+	if w.refuted = append(w.refuted, a); len(w.refuted) >= wallPairs {
+		w.refuted = nil
+		w.hear(0)
+	}
+}
+
+// calm reports whether only a block would get the living accused. Near slow links verdicts take long enough for the relays to tell.
+func (w *Wall) calm() bool {
+	busy := func(n *overlay.Neighbor) bool { return n.Lagging() || n.Joining }
+	return w.self.Joined && w.self.Lag == 0 && !w.pacer.Lossy() && w.Ways().slowestLink() == 0 && !slices.ContainsFunc(w.table.Neighbors, busy)
+}
+
+// hear takes in the word, and passes it on if that is due.
+func (w *Wall) hear(hops uint8) {
+	now, told := w.self.Now, w.word()
+	if hops > wallReach {
+		return
+	}
+	if !w.Stands() {
+		w.began = now
+	}
+	w.heardAt[hops] = now
+	if hops < wallTold && (w.word() != told || (now-w.toldAt).Abs() >= safety.WallEvery) {
+		w.toldAt = now
+		w.tell(now, func(n *overlay.Neighbor) bool { return !n.Doubted() })
+	}
+}
+
+func (w *Wall) within(hops int, period base.Time) bool {
+	return (w.self.Now - w.heardAt[hops]).Abs() < period
+}
+
+// word returns how many hops a neighbor lies from a bridge, or zero if it is not told.
+func (w *Wall) word() uint8 {
+	for hops := range wallReach {
+		if w.within(hops, safety.WallEvery) {
+			return uint8(hops) + 1
+		}
+	}
+	return 0
+}
+
+// Stands reports whether there is a wall within reach of the word.
+func (w *Wall) Stands() bool {
+	for hops := range w.heardAt {
+		if w.within(hops, safety.WallLasts) {
+			return true
+		}
+	}
+	return false
+}
+
+// Bridging reports whether this gateway is one of the bridges.
+func (w *Wall) Bridging() bool { return w.within(0, safety.WallLasts) }
+
+// Explains reports whether a gateway that was lost at a time may only be behind the wall.
+func (w *Wall) Explains(lostAt base.Time) bool {
+	return w.Stands() && lostAt > w.began-safety.WallBefore
+}
+
+func (w *Wall) audit() {
+	for hops, at := range w.heardAt {
+		w.heardAt[hops] = min(at, w.self.Now)
+	}
+}

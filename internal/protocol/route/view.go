@@ -1,0 +1,43 @@
+package route
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/roster"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Mark is the gateway's knowledge that it is cut off from most of its fleet.
+type Mark interface {
+	// CutOff reports whether it is so by its own count, and Nearly whether that count is close to it.
+	CutOff() bool
+	Nearly() bool
+	// Told notes that it has taken the denial of another gateway that is cut off.
+	Told()
+}
+
+// View weighs reports by how much of the fleet their sender sees.
+type View struct {
+	Mark
+	Roster *roster.Roster
+}
+
+// LeavesOut reports whether a report calls a gateway absent that this one's roster expects, or might expect.
+// Only such a one can be wrong because of a cut, and most reports have none.
+func (v View) LeavesOut(m *wire.Report) bool {
+	living := m.Living
+	for id := range v.Roster.Within(m.Range) {
+		for len(living) > 0 && living[0].ID < id {
+			living = living[1:]
+		}
+		if len(living) == 0 || living[0].ID != id {
+			return true
+		}
+	}
+	return !v.Roster.CaughtUp() && (len(m.Living) == 0 || m.Range != skipplus.Only(m.Living[0].ID))
+}
+
+// Qualify has a report say if it rests on the view of a gateway that is cut off.
+func (v View) Qualify(m *wire.Report) *wire.Report {
+	m.CutOff = m.CutOff || v.LeavesOut(m) && v.CutOff()
+	return m
+}

@@ -1,0 +1,16 @@
+package safety
+
+import "time"
+
+// Word of a wall, which is a block that has only overloaded relays across it.
+const (
+	// WallLasts is how long the word holds.
+	WallLasts = 10 * time.Second
+	// WallEvery is how often it is renewed. One renewal may be lost.
+	WallEvery = 4 * time.Second
+	// WallBefore is how long before the word the block may have begun.
+	WallBefore = Patience
+)
+
+// SecondOpinion is how long an origin asks by other ways before it takes the denial of a gateway that is cut off, and marks its answer.
+const SecondOpinion = Verdict

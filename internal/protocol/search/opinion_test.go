@@ -1,0 +1,71 @@
+package search_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func lookingUp(t *testing.T, id skipplus.ID) *asker {
+	return newAsker(t, func(f *fleet) { f.gateways[askerID].searches.Lookup(search.LookupRequest{ID: id, Timeout: timeout}) })
+}
+
+// stranger returns a member of the fleet that is not the asker's neighbor.
+func stranger() skipplus.ID {
+	r := routetest.InFleet(askerID, ids)
+	for id := skipplus.ID(300); ; id += 10 {
+		if r.Neighbor(id) == nil {
+			return id
+		}
+	}
+}
+
+func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testing.T) {
+	denial := wire.Report{Finding: wire.Result, Range: skipplus.Only(stranger()), CutOff: true}
+	for own, waits := range map[routetest.Mark]bool{{}: true, {IsNearly: true}: false, {IsCutOff: true}: false} {
+		a := lookingUp(t, denial.Range.From)
+		a.Mark = own
+		a.hear(600, denial)
+		if a.f.run(safety.SecondOpinion + time.Second); (len(a.answers) == 0) != waits {
+			t.Fatalf("with %+v, the first denial gave %+v", own, a.answers)
+		}
+		a.hear(600, denial)
+		if a.f.run(time.Second); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound || !a.Mark.WasTold {
+			t.Errorf("with %+v: got %+v", a.Mark, a.answers)
+		}
+	}
+}
+
+func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
+	for id, taken := range map[skipplus.ID]bool{stranger(): false, stranger() + 1: true} {
+		a := lookingUp(t, id)
+		for range 100 {
+			a.Detector.Helpers.Wall.OnBridged()
+		}
+		a.hearDenied(id)
+		if a.f.run(time.Second); (len(a.answers) > 0) != taken {
+			t.Errorf("the denial of %d gave %+v", id, a.answers)
+		}
+	}
+}
+
+func TestADenialSaysThatItsSenderIsCutOff(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		f, dead := newFleet(t), stranger()
+		f.crash(dead)
+		f.bury()
+		for id, g := range f.gateways {
+			g.Mark.IsCutOff = cutOff && id != askerID
+		}
+		origin := f.gateways[askerID]
+		origin.searches.Lookup(search.LookupRequest{ID: dead, Timeout: timeout})
+		if f.run(timeout); len(origin.answers) != 1 || origin.answers[0].Outcome != search.NotFound || origin.Mark.WasTold != cutOff {
+			t.Errorf("among those that are cut off (%v): got %+v, with %+v", cutOff, origin.answers, origin.Mark)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+# The first denials of a cut lacked the mark
+
+Status: open. The script passes. With two fifths of the fleet cut off, a few denials in 10,000 still lack it.
+
+**Found by** the fault search, and on real agents by a model checking the recorded history.
+
+**How it showed.** A fifth of a fleet was cut off, and 18 of its 883 denials had no `partitioned` mark. Near half the fleet, some gateways never marked.
+
+**Cause.** Only the origin's count decided. That lags, and is an estimate. The denier had often seen the cut already.
+
+**Fix.** A report that leaves out a gateway of the roster says if its sender is cut off. The origin takes it at once, and marks its answers for a moment, if it reaches under three fifths of the fleet itself.
+Otherwise it first asks by other ways for 2 s, so one gateway with a wrong `expect_gateways` does not mark the answers of others. Only a gateway's own count goes into its reports, so marks cannot go round in a circle.
+
+In the simulator, with 100 gateways:
+
+| Cut off | Unmarked on the small side, before | After | Marked on the large side, before | After |
+|---|---|---|---|---|
+| 20, scattered | 4 of 2,338 | 0 of 7,560 | None | None |
+| 30, a district | Not run | 0 of 9,998 | Not run | 0.8% |
+| 40, scattered | 151 of 3,000 | 1 of 10,000 | 7% | 22% |
+
+**Cost.** Near half, more denials on the large side are marked too.
+
+**Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
+
+**Test.** `TestTheFirstDenialsOfACutAreMarked` and `search/opinion_test.go`.
