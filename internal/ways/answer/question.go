@@ -33,6 +33,18 @@ func ParseQuestion(text string) (Question, error) {
 	if err == nil || len(words)%2 == 1 && !strings.Contains(text, "/") || text == "" {
 		return Question{ID: text, Range: fernmoor.Span{From: id, To: id}}, err
 	}
+	return rangeQuestion(words)
+}
+
+// ParseArguments is ParseQuestion for a command's arguments. Two are the ends of a range, though their digits might make one id.
+func ParseArguments(args []string) (Question, error) {
+	if len(args) == 2 {
+		return rangeQuestion(args)
+	}
+	return ParseQuestion(strings.Join(args, " "))
+}
+
+func rangeQuestion(words []string) (Question, error) {
 	typed, r, err := ParseRange(words)
 	if len(typed) == 1 {
 		return Question{Prefix: typed[0], Range: fernmoor.Span(r)}, err
