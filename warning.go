@@ -85,8 +85,8 @@ func explainLink(w base.Warning, peer string) Warning {
 		warning.Explanation = "Only gateways that this one has written to can reach it, so the answers to many of its requests are lost."
 		warning.NextStep = "Let UDP in to its port from the whole fleet. A firewall that passes only replies is the usual cause."
 	case base.WarnLinkOutage:
-		warning.Explanation = "All neighbors fell silent together and have just come back, so this gateway's own link was out."
-		warning.NextStep = "If it recurs, check the radio, its antenna and its power."
+		warning.Explanation = "All neighbors fell silent together and have just come back. Either this gateway's own link was out, or they all were."
+		warning.NextStep = "If it recurs while they run, check the radio, its antenna and its power."
 	case base.WarnSlowLink:
 		warning.Explanation = "Even the quickest round trip from this gateway takes a second, so its answers are slow and its death is noticed late."
 		warning.NextStep = "Nothing on a satellite link. Otherwise look for a full queue on the backhaul. The promises hold up to 3 s."

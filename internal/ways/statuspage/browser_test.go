@@ -264,7 +264,7 @@ func TestResultsAreAskedAgainIfWatchesAreRefusedAndErrorsClear(t *testing.T) {
 	storm.Clone(directorytest.FeederID(1, 4))
 	storm.Partitioned, storm.Self.Warnings = true, []fernmoor.Warning{{Code: "partitioned", Explanation: "Less than half."}}
 	a.serve(storm)
-	for _, want := range []string{"5 gateways reachable", "1 gateway went silent", "1 gateway dropped out", "only for its own side", "10.9.9.9"} {
+	for _, want := range []string{"5 gateways reachable", "1 gateway dark or not answering", "Went silent at", "1 gateway dropped out", "only for its own side", "10.9.9.9"} {
 		p.sees("storm", "result", want)
 	}
 	p.sees("storm", "health", "Cut off")

@@ -57,4 +57,18 @@ export class Contact {
   }
 }
 
+// While a page is hidden or its device asleep it asks little, so silence then says nothing of the agent.
+const napMs = 2000;
+const wakingMs = 3000;
+let tickedAt = Date.now();
+let restedAt = -Infinity;
+
+// noteTick must be called several times a second, and when the page comes into view.
+export function noteTick() {
+  if (document.hidden || ageOf(tickedAt) > napMs) restedAt = Date.now();
+  tickedAt = document.hidden ? -Infinity : Date.now();
+}
+
+export const justWoke = () => ageOf(restedAt) < wakingMs;
+
 export const ageOf = (time) => Math.abs(Date.now() - time);

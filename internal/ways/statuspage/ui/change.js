@@ -1,14 +1,21 @@
 // Retires gateways, and undoes that. A change is confirmed first, and needs the token even where reading does not.
 
-import { post, setToken, Unauthorized } from "./api.js";
-import { byId, html } from "./dom.js";
+import { get, post, setToken, Unauthorized } from "./api.js";
+import { byId, count, html, notice } from "./dom.js";
 
 const changes = {
   retire: {
     verb: "Retire",
     effect: "Do this only for gateways that were removed on purpose. They no longer count as dark at this gateway, unless they run again. You can undo it.",
+    done: ({ retired }) => retired && `Retired ${count(retired, "gateway")}`,
+    idle: "Nothing was retired: no gateway there is dark now.",
   },
-  unretire: { verb: "Undo", effect: "They count as dark again, with the dates that they had." },
+  unretire: {
+    verb: "Undo",
+    effect: "They count as dark again, with the dates that they had.",
+    done: ({ unretired }) => unretired && `Undid the retirement of ${count(unretired, "gateway")}`,
+    idle: "Nothing was undone: no gateway there is retired now.",
+  },
 };
 
 // changeButton asks a question before it changes a range.
@@ -19,6 +26,12 @@ export const undoButton = (id, label) => changeButton("unretire", { from: id, to
 
 // The change that waits to be confirmed.
 let pending;
+// The change that was sent last. Its outcome is told on the page, since its dialog may be closed by then.
+let latest;
+
+const checkMs = 2000;
+const checks = 30;
+const mayStillHappen = "The gateway that serves this page has not answered. The change may still be made.";
 
 export function offerChange({ change, from, to, question }) {
   pending = { change, from, to };
@@ -37,36 +50,78 @@ function dismiss() {
   byId("change-token").value = "";
 }
 
-// send returns what went wrong, or undefined.
-async function send({ change, from, to }, token) {
-  try {
-    const { reason } = await post(`v1/picture/${change}`, { from, to }, token);
-    if (reason) return `The gateway refused: ${reason}.`;
-    if (token) setToken(token);
-    return undefined;
-  } catch (error) {
-    if (!(error instanceof Unauthorized)) return "The gateway that serves this page did not answer. It is safe to try again.";
-    byId("change-token-field").hidden = false;
-    byId("change-token").value = "";
-    byId("change-token").focus();
-    return token ? "That token was refused." : "A change needs this gateway's API token.";
+function tell(change, title, ...paragraphs) {
+  if (change !== latest) return;
+  const first = !byId("change-outcome").firstChild;
+  byId("change-outcome").replaceChildren(...title ? [notice("warn", title, ...paragraphs)] : []);
+  if (first) byId("change-outcome").scrollIntoView({ block: "nearest" });
+}
+
+const rangeWords = ({ from, to }) => (from === to ? from : `${from} to ${to}`);
+
+// followUp tells how things stand after a change whose outcome is open. The agent may get to it late, so it looks more than once.
+async function followUp(change, problem, changed) {
+  change.open = true;
+  tell(change, `Not known yet for ${rangeWords(change)}`, problem);
+  for (let left = checks; left > 0 && change === latest;) {
+    await new Promise((resolve) => { setTimeout(resolve, checkMs); });
+    const { retired, next } = await get("v1/picture/retired", { from: change.from, to: change.to, page: 0 }).catch(() => ({}));
+    if (!retired) continue;
+    if (left-- === checks) changed();
+    change.open = false;
+    const standing = change.from === change.to ? `${change.from} is ${retired.length ? "" : "not "}retired`
+      : `${rangeWords(change)} has ${next ? "over " : ""}${count(retired.length, "retired gateway")}`;
+    tell(change, standing, problem === mayStillHappen ? "The gateway that serves this page answers again." : problem);
   }
 }
 
-// watchChanges calls changed after each change that was made.
+// send returns what was done, or else the problem, and whether that leaves the outcome open.
+async function send({ change, from, to }, token) {
+  try {
+    const answer = await post(`v1/picture/${change}`, { from, to }, token);
+    if (token) setToken(token);
+    // An error may come with a change that is made all the same, as when it cannot be saved.
+    if (answer.reason) return { problem: `The gateway says: ${answer.reason}.`, open: true };
+    const done = changes[change].done(answer);
+    return done ? { done } : { problem: changes[change].idle };
+  } catch (error) {
+    if (!(error instanceof Unauthorized)) return { problem: mayStillHappen, open: true };
+    byId("change-token-field").hidden = false;
+    byId("change-token").value = "";
+    byId("change-token").focus();
+    return { problem: token ? "That token was refused." : "A change needs this gateway's API token." };
+  }
+}
+
+// watchChanges calls changed after each change that may have been made.
 export function watchChanges(changed) {
+  let sending = false;
   byId("change-form").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const sent = pending;
-    byId("change-confirm").disabled = true;
-    const problem = await send(sent, byId("change-token").value.trim() || undefined);
-    byId("change-confirm").disabled = false;
-    if (!problem) changed();
-    if (sent !== pending) return;
+    const asked = pending;
+    const sent = latest = { ...asked };
+    tell(sent);
+    byId("change-confirm").disabled = sending = true;
+    const { done, problem, open } = await send(sent, byId("change-token").value.trim() || undefined);
+    byId("change-confirm").disabled = sending = false;
+    changed();
+    if (open) followUp(sent, problem, changed);
+    else if (done || asked !== pending) tell(sent, done ?? problem);
+    if (asked !== pending) return;
     if (problem) byId("change-problem").textContent = problem;
     else dismiss();
   });
-  byId("change-cancel").addEventListener("click", dismiss);
-  byId("change").addEventListener("keydown", ({ key }) => key === "Escape" && dismiss());
-  addEventListener("hashchange", dismiss);
+  const cancel = () => {
+    if (sending) tell(latest, `Not known yet for ${rangeWords(latest)}`, mayStillHappen);
+    dismiss();
+  };
+  byId("change-cancel").addEventListener("click", cancel);
+  byId("change").addEventListener("keydown", ({ key }) => key === "Escape" && cancel());
+  addEventListener("hashchange", () => {
+    if (!sending && !latest?.open) {
+      tell(latest);
+      latest = undefined;
+    }
+    cancel();
+  });
 }

@@ -17,6 +17,10 @@ export const html = (tag, attributes = {}, ...children) =>
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+// A name may hold characters that turn the text beside it around. The second form is for where there can be no element.
+export const apart = (name) => html("bdi", {}, name);
+export const apartInText = (name) => `\u2068${name.replace(/[\u2066-\u2069]/g, "")}\u2069`;
+
 export const notice = (tone, title, ...paragraphs) =>
   html("div", { class: `notice ${tone}` },
     html("strong", {}, title), ...paragraphs.map((text) => html("p", {}, text)));

@@ -19,6 +19,8 @@ export class Follower {
   contact = new Contact(lostMs);
   askedAt = -Infinity;
   asking = false;
+  // failed says that the latest request got no answer.
+  failed = false;
 
   // parameters give the range, and may give its layout.
   constructor(parameters) {
@@ -29,13 +31,19 @@ export class Follower {
     return this.picture?.status === "live" && !this.refusal && !this.contact.lost;
   }
 
+  // kept is live, but allows for the rare requests of a hidden tab. Browsers may halve their rate.
+  get kept() {
+    return this.live || document.hidden && this.picture?.status === "live" && !this.refusal && !this.failed && ageOf(this.contact.heardAt) < 3 * hiddenPollMs;
+  }
+
   async tick() {
     if (this.asking || this.refusal?.status === "error" || ageOf(this.askedAt) < (document.hidden ? hiddenPollMs : pollMs)) return;
     this.asking = true;
     this.askedAt = Date.now();
     const answer = await get("v1/picture", { ...this.parameters, cursor: this.picture?.cursor ?? "" }).catch(() => undefined);
     this.asking = false;
-    if (!answer) return;
+    this.failed = !answer;
+    if (this.failed) return;
     this.contact.heard(this.askedAt);
     this.refusal = answer.cursor ? undefined : answer;
     if (!this.refusal) this.take(answer);

@@ -1,6 +1,6 @@
 // Shows one status snapshot: identity, trouble, neighbors and budget use.
 
-import { byId, count, idLink, redrawIfChanged, showTitle, table, terms } from "./dom.js";
+import { apart, apartInText, byId, count, idLink, redrawIfChanged, showTitle, table, terms } from "./dom.js";
 import { drawLevels } from "./levels.js";
 import { conditionTerms, profileTerms, stateOf, warningNotice } from "./views.js";
 
@@ -12,9 +12,9 @@ export function showHealth(tone, text) {
 }
 
 export function showStatus(status) {
-  showTitle({ gateway: status.name || status.id });
+  showTitle({ gateway: status.name ? apartInText(status.name) : status.id });
   redrawIfChanged(byId("self-id"), status.id, (id) => [id]);
-  redrawIfChanged(byId("self-about"), [status.name, status.address], (parts) => [parts.filter(Boolean).join(" · ")]);
+  redrawIfChanged(byId("self-about"), [status.name, status.address], ([name, address]) => [...name ? [apart(name), " · "] : [], address]);
   redrawIfChanged(byId("troubles"), status.warnings, (warnings) => warnings.map(warningNotice));
   showHealth(...stateOf(status));
   showFacts(status);

@@ -1,7 +1,7 @@
 // Polls the agent's status while the page is in view, and asks for a token when one is needed.
 
-import { Contact, get, hasToken, setToken, Unauthorized } from "./api.js";
-import { byId, notice, redrawIfChanged } from "./dom.js";
+import { Contact, get, hasToken, justWoke, noteTick, setToken, Unauthorized } from "./api.js";
+import { byId, notice, redrawIfChanged, showTitle } from "./dom.js";
 import { showHealth, showStatus } from "./health.js";
 import { search, tickSearch, watchSearch } from "./search.js";
 
@@ -48,10 +48,14 @@ function showContent(status) {
 }
 
 function tick() {
+  noteTick();
   if ((!locked || tokenUntried) && !document.hidden && !polling && performance.now() - polledAt >= pollMs) poll();
   if (locked) return;
   const silent = !document.hidden && contact.lost;
-  if (silent) {
+  if (silent && justWoke()) {
+    showHealth("warn", "Checking");
+    byId("content").classList.add("silent");
+  } else if (silent) {
     showHealth("bad", "No answer");
     showOutage(true);
     reveal();
@@ -83,6 +87,7 @@ function askForToken() {
   locked = true;
   tokenUntried = false;
   showHealth("warn", "Locked");
+  showTitle({ summary: "" });
   byId("token-help").textContent = hasToken()
     ? "That token was refused."
     : "This gateway needs its API token. The browser keeps it until you close this tab.";

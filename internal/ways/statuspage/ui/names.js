@@ -16,9 +16,9 @@ export const feederName = (id, layout) => `${districtName(id, layout)} ${feederD
 
 const plain = (text) => text.toLowerCase().trim().split(/\s+/).join(" ");
 
-function place(id, bits, layout, label) {
+function place(id, bits, layout, title, words = "") {
   const prefix = `${masked(id, bits)}/${bits}`;
-  return { prefix, label, link: linkTo(`watch ${prefix}`, layout) };
+  return { prefix, title, words, link: linkTo(`watch ${prefix}`, layout) };
 }
 
 // shown has each feeder that a picture of this page has drawn, by its id.
@@ -28,42 +28,44 @@ export function rememberFeeders(feeders, layout) {
   for (const { id, name = "" } of feeders) shown.set(id, { id, name, layout });
 }
 
-function shownPlaces(kind, name) {
-  const places = new Map();
-  for (const { id, name: words, layout } of shown.values()) {
-    const code = feederName(id, layout);
-    if (kind === "district" && name === districtName(id, layout)) {
-      places.set(name, place(id, layout.district, layout, `District ${name}`));
-    } else if (kind !== "district" && [code, `${code} ${words}`, words].map(plain).includes(name)) {
-      places.set(code, place(id, layout.feeder, layout, `Feeder ${code} ${words}`));
-    }
+// mayBeName leaves out what the page's own links hold: a whole id, or the whole fleet.
+export const mayBeName = (text) => !/[0-9a-f]{16}|(^| )0\/0$/i.test(text);
+
+// shownPlaces returns those that a picture calls by a text. A cell has only a feeder's own digits, so those come last.
+export function shownPlaces(text) {
+  const typed = plain(text);
+  const [named, numbered] = [new Map(), []];
+  for (const { id, name, layout } of shown.values()) {
+    const [code, district] = [feederName(id, layout), districtName(id, layout)];
+    const feeder = () => place(id, layout.feeder, layout, `Feeder ${code}`, name);
+    if ([code, `${code} ${name}`, name].some((words) => words && [plain(words), plain(`feeder ${words}`)].includes(typed))) named.set(id, feeder());
+    else if ([feederDigits(id, layout), code.replace(" ", "")].some((digits) => typed === `feeder ${digits}`)) numbered.push(feeder());
+    if (typed === `district ${district}`) named.set(district, place(id, layout.district, layout, `District ${district}`));
   }
-  return [...places.values()];
+  return named.size ? [...named.values()] : numbered;
 }
 
-// spelledPlace reads a name by its digits alone. The link's layout counts where it fits them.
-function spelledPlace(kind, first, second = "", linked) {
+// spelledPlace reads a name by its digits alone. The link's layout counts where it fits them, and is passed on as it is.
+function spelledPlace(first, second, linked) {
   const fitting = (bits, digits) => (Math.ceil(bits / 4) === digits ? Number(bits) : 4 * digits);
   const district = fitting(linked.district, first.length);
   const digits = second ? first.slice(0, Math.floor(district / 4)) + second : first;
-  const id = digits.padEnd(idDigits, "0");
-  if (kind === "district") return place(id, district, { ...linked, district }, `District ${first}`);
-  const feeder = fitting(linked.feeder, digits.length);
-  return place(id, feeder, { district: Math.min(district, feeder), feeder }, `Feeder ${first} ${second}`.trim());
+  return place(digits.padEnd(idDigits, "0"), second ? fitting(linked.feeder, digits.length) : district, linked);
 }
 
 // readName returns the places that a text may name, or undefined if it is no name.
 // A guess could as well be two short ids, so it counts only if some gateway is there.
 export function readName(text, layout) {
+  const places = shownPlaces(text);
+  if (places.length) return { places };
+
   const [, kind, name] = plain(text).match(/^(?:(feeder|district) )?(.*)$/);
   const onlyDigits = /^[0-9a-f ]*$/.test(name);
   if (!kind && onlyDigits && (!name.includes(" ") || name.replaceAll(" ", "").length >= idDigits)) return undefined;
-
-  const places = shownPlaces(kind, name);
-  if (places.length) return { places };
-  const [, first, second] = name.match(/^([0-9a-f]+)(?: ([0-9a-f]+)(?: \S*[g-z].*)?)?$/) ?? [];
-  if (first && first.length + (second?.length ?? 0) <= idDigits && (kind || second)) {
-    return { places: [spelledPlace(kind, first, second, layout)], guess: !kind };
+  const [, first, second = ""] = name.match(/^([0-9a-f]+)(?: ([0-9a-f]+)(?: \S*[g-z].*)?)?$/) ?? [];
+  // A district has one group of digits, and a feeder two.
+  if (first && first.length + second.length <= idDigits && (kind === "district") !== Boolean(second)) {
+    return { places: [spelledPlace(first, second, layout)], guess: !kind };
   }
   return kind || /^\p{L}[^/]*$/u.test(name) ? { places: [] } : undefined;
 }

@@ -1,12 +1,13 @@
 // The outage picture of a range: how far it can be trusted, who is dark since when, and its feeders by district.
 // Nothing in it is green unless the agent vouches for it now.
 
+import { justWoke } from "./api.js";
 import { changeButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
-import { count, figure, html, notice, queryLink } from "./dom.js";
+import { apart, apartInText, count, figure, html, notice, queryLink } from "./dom.js";
 import { inOrder } from "./follow.js";
 import { districtName, feederDigits, feederName, masked, rememberFeeders } from "./names.js";
-import { advice, cutOffNotice, refusal, stateTable, twinNotices } from "./views.js";
+import { advice, cutOffNotice, refusal, stateTable, twinNotice, twinNotices } from "./views.js";
 
 // Up to so many feeders have room for their names. Beyond that, a district's own picture has them.
 const namedCells = 120;
@@ -22,7 +23,7 @@ const allDark = (feeder) => feeder.dark === sizeOf(feeder);
 const pictureLink = (id, bits, layout, attributes, ...children) =>
   queryLink(`watch ${masked(id, bits)}/${bits}`, { layout, ...attributes }, ...children);
 
-// trail names the range, and links to what holds it.
+// trail names the range, and links to what holds it. Those links pass on no guess, since a wider picture guesses better.
 function trail({ from, to }, layout) {
   const within = (bits) => masked(from, bits) === masked(to, bits);
   const steps = [[0, "Whole fleet"], [layout.district, `District ${districtName(from, layout)}`], [layout.feeder, `Feeder ${feederName(from, layout)}`]]
@@ -30,12 +31,13 @@ function trail({ from, to }, layout) {
   const size = BigInt(`0x${to}`) - BigInt(`0x${from}`) + BigInt(1);
   const here = size === BigInt(1) << BigInt(64 - steps[steps.length - 1][0]) ? steps.pop()[1] : `${from} to ${to}`;
   return html("nav", { class: "trail", "aria-label": "Range" },
-    ...steps.flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", { layout }, name), " › "]), html("strong", {}, here));
+    ...steps.flatMap(([bits, name]) => [queryLink(bits ? `watch ${masked(from, bits)}/${bits}` : "watch 0/0", {}, name), " › "]), html("strong", {}, here));
 }
 
 // standing returns a word and a sentence on what time the picture has seen. To a line crew "live" means energized, so that word is never shown.
 function standing({ picture, contact, refusal: refused }) {
   const { status, reason, since, earlier, unconfirmed } = picture;
+  if (contact.lost && justWoke()) return ["Checking", `This is the picture of ${clock(contact.heardAt)}.`];
   if (contact.lost) return ["No contact", `The gateway that serves this page last answered at ${clock(contact.heardAt)}. This is what it said then.`];
   if (refused) return ["Out of date", `Cause: ${refused.reason}. This is the picture of ${clock(picture.time)}.`];
   if (status === "live") return ["Up to date", `Watching since ${clock(since)}.${picture.standing ? " This range is always watched." : ""}`];
@@ -53,13 +55,20 @@ function isClear(follower) {
   return isSure(follower) && !picture.partitioned && picture.up > 0 && picture.up === sizeOf(picture);
 }
 
-export function summaryOf(follower) {
+function summaryOf(follower) {
   const { live, picture: { up, suspect, dark } } = follower;
   if (dark) return `${count(dark, "gateway")} dark`;
   if (isClear(follower)) return "No gateway is dark";
   if (!live) return "Not known";
   if (suspect) return `${count(suspect, "gateway")} not answering`;
   return up ? "None known to be dark" : "No gateway is known here";
+}
+
+// titleOf has no count that may be old, since a title has no room for its age.
+export function titleOf(follower) {
+  if (!follower?.picture) return "";
+  if (!follower.kept) return "Not known";
+  return follower.picture.dark || !document.hidden ? summaryOf(follower) : "";
 }
 
 function headline(follower, feeders) {
@@ -102,7 +111,7 @@ function caveats({ picture, contact, live }) {
 const toneOf = (feeder, sure) => (allDark(feeder) ? "bad" : feeder.up < sizeOf(feeder) ? "warn" : sure ? "good" : "unsure");
 const darkOf = (counts) => `${figure(counts.dark)} of ${figure(sizeOf(counts))} dark`;
 const labelOf = (feeder, layout) =>
-  `${["Feeder", feederName(feeder.id, layout), feeder.name].filter(Boolean).join(" ")}: ${darkOf(feeder)}${feeder.suspect ? `, ${feeder.suspect} not answering` : ""}`;
+  `${["Feeder", feederName(feeder.id, layout), feeder.name && apartInText(feeder.name)].filter(Boolean).join(" ")}: ${darkOf(feeder)}${feeder.suspect ? `, ${feeder.suspect} not answering` : ""}`;
 
 // A cell says in figures, too, what its color says.
 function namedCell(feeder, layout, sure) {
@@ -145,11 +154,18 @@ function feederList(heading, feeders, layout, expanded) {
   const latest = feeders.sort((a, b) => latestFirst(a.latest, b.latest));
   const rows = (expanded.has(heading) ? latest : latest.slice(0, latestShown)).map((feeder) =>
     html("li", {}, pictureLink(feeder.id, layout.feeder, layout, {},
-      html("span", {}, html("span", { class: "mono" }, feederName(feeder.id, layout)), ` ${feeder.name ?? ""}`),
+      html("span", {}, html("span", { class: "mono" }, feederName(feeder.id, layout)), " ", apart(feeder.name ?? "")),
       html("span", { class: "some" }, darkOf(feeder)),
       html("small", {}, `${feeder.dark > 1 ? "The last went" : "It went"} ${dateOf(feeder.latest)}`))));
   const toggle = html("button", { type: "button", class: "plain", "data-expand": heading }, expanded.has(heading) ? "Show the latest only" : `Show all ${figure(latest.length)}`);
   return [html("h3", {}, `${heading} (${figure(latest.length)})`), html("ul", { class: "feeders" }, ...rows), ...latest.length > latestShown ? [toggle] : []];
+}
+
+// twinFeeders stands in for the twins themselves, in a picture that is too wide to list its gateways.
+function twinFeeders(feeders, layout) {
+  const links = feeders.filter(({ twins }) => twins).map(({ id, name = "" }) =>
+    html("p", { class: "suggestion" }, pictureLink(id, layout.feeder, layout, {}, `Feeder ${feederName(id, layout)} `, apart(name))));
+  return links.length ? [twinNotice(), ...links] : [];
 }
 
 function gatewayLists(follower, oneFeeder) {
@@ -178,6 +194,7 @@ export function pictureView(follower, range, expanded) {
   rememberFeeders(feeders, picture.layout);
   const oneFeeder = feeders.length === 1 && follower.gateways;
   const lists = [
+    ...follower.gateways ? [] : twinFeeders(feeders, picture.layout),
     ...oneFeeder ? [] : feederList("Dark feeders", feeders.filter(allDark), picture.layout, expanded),
     ...oneFeeder ? [] : feederList("Partly dark feeders", feeders.filter((feeder) => feeder.dark && !allDark(feeder)), picture.layout, expanded),
     ...gatewayLists(follower, oneFeeder),

@@ -1,16 +1,17 @@
 // The search box and its result. A result follows the agent's picture of it.
 // Without one it shows its age, and is asked for again while the page is in view.
 
-import { ageOf, get, Unauthorized } from "./api.js";
+import { ageOf, get, justWoke, Unauthorized } from "./api.js";
 import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
-import { readName } from "./names.js";
-import { pictureView, summaryOf } from "./picture.js";
+import { mayBeName, readName, rememberFeeders, shownPlaces } from "./names.js";
+import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
+import { recall } from "./recall.js";
 import { retiredView } from "./retired.js";
-import { conditionView, followedView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
+import { conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
 
 const refreshMs = 5000;
 const retryMs = 1000;
@@ -111,9 +112,27 @@ async function ask(s, path, parameters) {
 
 const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id ?? from, to: id ?? to });
 
+let fleetNamed = false;
+
+// learnNames takes them from the fleet's picture, but only if the agent watches that anyway.
+async function learnNames(s) {
+  const { watched = [] } = await ask(s, "v1/watch/outage", { from: 0, to: 0 }) ?? {};
+  if (!watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return;
+  const { feeders, layout, status } = await ask(s, "v1/picture", { prefix: "0/0", ...s.layout }) ?? {};
+  if (feeders) rememberFeeders(feeders, layout);
+  fleetNamed = status === "live";
+}
+
 // followName goes to the picture that the text names. It returns undefined if the text is to be read as ids.
 async function followName(s) {
-  const name = readName(s.text, s.layout);
+  if (!mayBeName(s.query)) return undefined;
+  if (!fleetNamed && !shownPlaces(s.query).length) {
+    await learnNames(s);
+    if (s.failure) return {};
+  }
+  // A name may begin with a word that is also a verb.
+  const shown = shownPlaces(s.query);
+  const name = shown.length ? { places: shown } : s.verb && s.verb !== "watch" ? undefined : readName(s.text, s.layout);
   if (!name) return undefined;
   const { places, guess } = name;
   if (places.length > 1) return { answer: { places } };
@@ -130,10 +149,10 @@ async function followName(s) {
 
 // answerTo has the agent read the text, with the parser that the commands use, and then asks what it means.
 async function answerTo(s) {
+  const named = s.question ? undefined : await followName(s);
+  if (named) return named.answer;
   if (s.verb === "status") return ask(s, `v1/gateways/${encodeURIComponent(s.text)}/status`);
   if (!s.question) {
-    const named = s.verb === "retired" ? undefined : await followName(s);
-    if (named) return named.answer;
     const parsed = await ask(s, "v1/parse", { text: s.text });
     if (!parsed?.range) return parsed;
     s.question = parsed;
@@ -154,8 +173,9 @@ async function refresh(s) {
     s.follower = new Follower({ ...rangeOf(s.question), ...s.verb === "watch" ? s.layout : {} });
     await s.follower.tick(); // The answer alone would look green with gateways known to be dark.
   }
+  const recalled = answer?.gateways && !s.follower?.gateways ? await recall([...answer.silent ?? [], ...vanished({ answer, seen: s.seen })]) : undefined;
   if (answer && s.pages === 1) {
-    Object.assign(s, { answer, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
+    Object.assign(s, { answer, recalled, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
     for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
   }
   Object.assign(s, { asking: false, askedAt: Date.now() });
@@ -169,6 +189,7 @@ async function showMore(s) {
   const answer = await ask(page, "v1/gateways", { ...rangeOf(s.question), from: s.answer.next });
   if (answer?.status === "complete") {
     const before = s.answer;
+    s.recalled = new Map([...s.recalled ?? [], ...await recall(answer.silent)]);
     s.answer = {
       ...answer,
       gateways: [...before.gateways, ...answer.gateways],
@@ -203,14 +224,22 @@ function resultView(s) {
   if (verb === "retired" && question) return retiredView(answer, question.range);
   if (!question || question.id) return lookupView(answer, follower?.inState("dark", "retired")[0], verb ? `${verb} ` : "");
   // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
-  const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower);
+  const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower?.gateways ?? s.recalled);
   return s.unknownName && !answer.gateways?.length ? [unknownName(s.text), html("h3", {}, "Read as two ids"), ...list] : list;
+}
+
+// isOvertaken says that the picture has changed since a lookup's answer, and no longer bears it out.
+function isOvertaken({ question, answer, follower, version }) {
+  if (!question?.id || !follower?.gateways || version === follower.version || !["found", "not_found"].includes(answer?.status)) return false;
+  const [known] = follower.inState("up", "suspect");
+  return answer.status === "found" ? follower.live && (known?.state !== "up" || known.address !== answer.gateway.address || Boolean(known.twin)) : Boolean(known);
 }
 
 function drawAge(s) {
   const dated = s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error";
-  const age = ageOf(s.followedAt ?? s.answeredAt);
-  const live = isFollowed(s) && !s.failure;
+  const overtaken = isOvertaken(s);
+  const age = ageOf(overtaken ? s.answeredAt : s.followedAt ?? s.answeredAt);
+  const live = isFollowed(s) && !s.failure && !overtaken;
   byId("result").classList.toggle("stale", dated && !live && (agentSilent || Boolean(s.followedAt) || age > staleMs));
   redrawIfChanged(byId("result-age"), !dated ? "" : live ? "This updates by itself."
     : `As of ${age < 120000 ? `${Math.floor(age / 1000)} s` : `${Math.floor(age / 60000)} min`} ago.${s.pages > 1 ? " Press Find to ask again." : ""}`,
@@ -238,12 +267,11 @@ function draw(s) {
     [notice("bad", `Could not ask about ${query}`, s.failure, "That says nothing about the gateways you asked for. Trying again.")]);
 
   const { time, cursor, kept_until: keptUntil, ...picture } = follower?.picture ?? {};
-  const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost, Boolean(s.followedAt), new Date().getDate()];
+  const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost && [justWoke()], Boolean(s.followedAt), new Date().getDate()];
   byId("result").setAttribute("aria-live", verb === "watch" ? "off" : "polite");
-  redrawIfChanged(byId("result"), [query, layout, s.answers, Boolean(s.failure), followed, [...s.expanded]], () => resultView(s));
+  redrawIfChanged(byId("result"), [query, layout, s.answers, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : "")]);
   drawAge(s);
-  // In a hidden tab, answers are too rare for more than the count.
-  showTitle({ summary: verb === "watch" && picture.status && (picture.dark || !document.hidden) ? summaryOf(follower) : "" });
+  showTitle({ summary: verb === "watch" ? titleOf(follower) : "" });
 
   byId("layout").hidden = verb !== "watch";
   byId("district-bits").placeholder = picture.layout?.district ?? "";

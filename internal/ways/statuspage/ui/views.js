@@ -2,7 +2,8 @@
 
 import { changeButton, undoButton } from "./change.js";
 import { clock, dateOf } from "./dates.js";
-import { count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
+import { apart, count, html, idLink, notice, queryLink, table, terms } from "./dom.js";
+import { inOrder } from "./follow.js";
 
 const cutOff = "The gateway that serves this page is cut off from most of the fleet, so this holds only for its own side.";
 
@@ -34,8 +35,9 @@ export const stateTable = (gateways) => table(["Gateway", gateways[0].state === 
   html("span", { class: gateway.state === "up" ? "" : "words" }, stateWords(gateway)),
 ]));
 
-const conflictNotices = (conflict) =>
-  (conflict.length ? [notice("bad", "Two gateways use one id", "Either may be the copy."), gatewayTable(conflict)] : []);
+export const twinNotice = () => notice("bad", "Two gateways use one id", "Either may be the copy.");
+
+const conflictNotices = (conflict) => (conflict.length ? [twinNotice(), gatewayTable(conflict)] : []);
 
 const conflictOf = (gateways) => gateways.filter(({ twin }) => twin).flatMap(({ id, address, twin }) => [{ id, address }, { id, address: twin }]);
 
@@ -68,7 +70,7 @@ export function refusal({ status, reason }) {
 export const profileTerms = ({ name, ports = {}, tags = [] }) => [
   ["Name", name],
   ["Ports", Object.entries(ports).map(([service, port]) => `${service} ${port}`).join(", ")],
-  ["Tags", tags.join(", ")],
+  ["Tags", tags.length ? html("span", {}, ...tags.flatMap((tag) => [", ", apart(tag)]).slice(1)) : ""],
 ];
 
 export const conditionTerms = ({ version, reach, keys }) => [
@@ -101,9 +103,10 @@ export function lookupView(answer, dark, verb) {
       : changeButton("retire", { from: dark.id, to: dark.id }, `Retire ${dark.id}?`, "Retire it from the picture…");
     return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([dark]), change];
   }
+  if (answer.conflict) return remarks(answer);
   if (answer.status !== "found") return [refusal(answer), ...remarks(answer, [], verb)];
   const { gateway, hops, path = [] } = answer;
-  return [notice(answer.conflict ? "warn" : "good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
+  return [notice("good", "Found"), ...remarks(answer), html("dl", {}, ...terms([
     ...gatewayTerms(gateway),
     ["Hops", `${hops}`],
     ["Path", path.length ? html("ol", {}, ...path.map((id) => html("li", {}, idLink(id)))) : ""],
@@ -117,8 +120,8 @@ export function conditionView(answer) {
   ]))];
 }
 
-// The follower, if there is one, dates those that the answer lacks.
-export function rangeView(answer, vanished, follower) {
+// known has gateways by their ids, as a picture gives them. It dates those that the answer lacks.
+export function rangeView(answer, vanished, known = new Map()) {
   const { status, gateways = [], next, partitioned } = answer;
   const total = count(gateways.length, "gateway");
   const list = gateways.length ? [gatewayTable(gateways)] : [];
@@ -126,8 +129,8 @@ export function rangeView(answer, vanished, follower) {
     return [refusal(answer), ...remarks(answer),
       ...list.length ? [html("p", {}, `${total} confirmed so far. There may be more.`)] : [], ...list];
   }
-  const dark = follower?.inState("suspect", "dark").filter(({ id }) => !gateways.some((listed) => listed.id === id)) ?? [];
-  const undated = (lacking = []) => lacking.filter(({ id }) => (follower?.gateways?.get(id)?.state ?? "up") === "up");
+  const dark = inOrder(known).filter(({ id, state }) => ["suspect", "dark"].includes(state) && !gateways.some((listed) => listed.id === id));
+  const undated = (lacking = []) => lacking.filter(({ id }) => (known.get(id)?.state ?? "up") === "up");
   const [silent, gone] = [undated(answer.silent), undated(vanished)];
   const lacking = dark.length + silent.length + gone.length > 0 || answer.conflict;
   const tone = lacking || partitioned || gateways.length === 0 ? "warn" : "good";
@@ -145,14 +148,22 @@ export function followedView(follower, { silent = [], hint, suggestion }) {
   return rangeView({
     status: "complete", next: null, gateways, conflict: conflict.length ? conflict : undefined, hint, suggestion,
     partitioned: follower.picture.partitioned, silent: silent.filter(({ id }) => !follower.gateways?.has(id)),
-  }, [], follower);
+  }, [], follower.gateways);
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
 
 // namesView lists the places that a name may mean.
-export const namesView = (places) => [notice("warn", `${count(places.length, "feeder")} have that name`),
-  ...places.map(({ label, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, label)))];
+export const namesView = (places) => [notice("warn", `${count(places.length, "place")} have that name`),
+  ...places.map(({ title, words, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, `${title} `, apart(words))))];
+
+// halvesView goes with an id in two groups, which may have been meant as the ends of a range.
+export function halvesView(id = "", verb = "") {
+  const groups = id.replace(/^0x/i, "").split(" ");
+  const ends = groups.map((group) => group.toLowerCase().padStart(16, "0"));
+  return groups.length === 2 && /^[0-9a-f]{32}$/.test(ends.join("")) && ends[0] <= ends[1]
+    ? advice({ hint: `This was read as one id, ${groups.join("")}.`, suggestion: ends.join(" ") }, verb) : [];
+}
 
 export const unknownName = (text) =>
   notice("warn", `No feeder called ${text} is known here`, "A feeder is found by its digits, or by its name once the outage picture has shown it.");
