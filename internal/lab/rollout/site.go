@@ -61,6 +61,8 @@ type agent struct {
 
 	program string
 	logFrom int64
+	// peers is how many were stored at its start.
+	peers int
 }
 
 // install gives each gateway an address and a folder. The addresses are held until the claim is closed.
@@ -158,9 +160,10 @@ func (s *site) start(unit string) error {
 	if err != nil {
 		return err
 	}
+	peers, _ := os.ReadFile(s.path("data/peers")) // It need not exist.
 	process, err := child.Start(command)
 	if err == nil {
-		s.agents[unit] = &agent{process, s.programs[unit], logFrom}
+		s.agents[unit] = &agent{process, s.programs[unit], logFrom, strings.Count(string(peers), "\n") - 1}
 		process.Yield()
 	}
 	return err
@@ -184,10 +187,18 @@ func (s *site) stop(unit string) error {
 	if err != nil {
 		return err
 	}
-	if agent.program != s.earlier && strings.Contains(string(log[agent.logFrom:]), "damaged") {
-		return fmt.Errorf("an agent could not read what another had stored: see %s", s.path(unit+".log"))
+	for line := range strings.Lines(string(log[agent.logFrom:])) {
+		if strings.Contains(line, "damaged") && (agent.program != s.earlier || !agent.losesNothingBy(line)) {
+			return fmt.Errorf("an agent could not read what another had stored: see %s", s.path(unit+".log"))
+		}
 	}
 	return nil
+}
+
+// losesNothingBy judges an earlier release's warning. It takes the peers' checksum for damage, but must keep every peer.
+// It counts the fleet again, whose size waits for the next upgrade.
+func (a *agent) losesNothingBy(warning string) bool {
+	return strings.HasSuffix(warning, fmt.Sprintf(" peers=%d\n", a.peers)) || strings.Contains(warning, "the fleet's size is lost")
 }
 
 // awaitJoins ends a restart once the agent that serves is acknowledged, and the other too if its fleet has clients.

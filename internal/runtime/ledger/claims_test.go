@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func (b *bench) trust() Trust { return b.Trust([]skipplus.Range{all}, b.now) }
@@ -179,5 +181,15 @@ func TestManyRangesTakeBoundedRoomAndLeaveSomeForPictures(t *testing.T) {
 	b.note(watch.Down, 99<<16)
 	if b.open(); len(b.spans) > maxSpans+1 || b.trust().Since.IsZero() || b.dark() != "6488064 at 0" {
 		t.Errorf("%d spans, %+v, %q", len(b.spans), b.trust(), b.dark())
+	}
+}
+
+func TestAFeederCountsItsTwinsWhileTheyLive(t *testing.T) {
+	b := newBench(t, 1)
+	b.watch.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: 2}, Run: 1, Twin: netip.MustParseAddrPort("10.0.0.9:7470")}, b.now)
+	living := b.picture(Request{}).Feeders[0].Twins
+	b.note(watch.Down, 2)
+	if dark := b.picture(Request{}).Feeders[0].Twins; living != 1 || dark != 0 {
+		t.Errorf("got %d, and then %d", living, dark)
 	}
 }

@@ -85,6 +85,8 @@ type Feeder struct {
 	// Name is the words with which its gateways' names begin.
 	Name string `json:"name,omitempty"`
 	Counts
+	// Twins counts those of its living whose id another gateway uses too.
+	Twins int `json:"twins,omitempty"`
 	// Latest is when the last of its dark gateways went.
 	Latest Date `json:"latest,omitzero"`
 }
@@ -161,6 +163,9 @@ func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 	// The last went no sooner than the latest of the earlier bounds, and no later than the latest of the later ones.
 	var after, by instant
 	for _, m := range members {
+		if m.twin != nil {
+			feeder.Twins++
+		}
 		if feeder.add(m); m.phase != dark {
 			continue
 		}

@@ -12,30 +12,50 @@ import (
 // The fleet file is one sealed line, with the fleet's size and the hours since that was last reached.
 // It is apart from the peers, so that a release that does not know it can still read those.
 const (
-	fleetName   = "fleet"
-	fleetFormat = "fernmoor fleet 1 %d %d\n"
+	fleetName = "fleet"
+	// A second name of the file outlasts release 0.3.0, which cannot read it, and counts only what it reaches.
+	sealedFleetName = "fleet.v2"
+	fleetFormat     = "fernmoor fleet 1 %d %d\n"
 )
 
 // LoadFleet returns what an earlier run knew of the fleet's size. A missing file is no error, and a damaged one gives nothing.
 func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
-	content, err := f.read(fleetName)
-	if errors.Is(err, fs.ErrNotExist) {
-		return gateway.FleetMemory{}, nil
+	memory, sealed, err := f.readFleet(fleetName)
+	switch {
+	case err != nil || memory == (gateway.FleetMemory{}):
+	case sealed:
+		f.keepSealed(fleetName, sealedFleetName)
+	default:
+		if before, _, _ := f.readFleet(sealedFleetName); before.Size > memory.Size {
+			memory = before
+		}
 	}
-	content, sound := unseal(content)
+	return memory, err
+}
+
+func (f *Folder) readFleet(name string) (memory gateway.FleetMemory, sealed bool, err error) {
+	stored, err := f.read(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return memory, false, nil
+	}
+	content, sound := unseal(stored)
 	var size, hours uint32
 	_, _ = fmt.Sscanf(content, fleetFormat, &size, &hours) // The comparison finds more than its error does.
 	if err == nil && (!sound || content != fmt.Sprintf(fleetFormat, size, hours) || size > gateway.MaxFleet) {
-		err = fmt.Errorf("%s is damaged or in an unknown format", filepath.Join(f.dir, fleetName))
+		err = fmt.Errorf("%s is damaged or in an unknown format", filepath.Join(f.dir, name))
 	}
 	if err != nil {
-		return gateway.FleetMemory{}, err
+		return memory, false, err
 	}
 	const year = 365 * 24
-	return gateway.FleetMemory{Size: int(size), Hours: int(min(hours, year))}, nil
+	return gateway.FleetMemory{Size: int(size), Hours: int(min(hours, year))}, content != stored, nil
 }
 
 // SaveFleet replaces what is known of the fleet's size, atomically and durably.
 func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
-	return f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
+	err := f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
+	if err == nil {
+		f.keepSealed(fleetName, sealedFleetName)
+	}
+	return err
 }

@@ -54,11 +54,14 @@ func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, n
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {
 	_, begunErr := os.Stat(o.path(begunOutageName))
-	if _, err := os.Stat(o.path(outageName)); errors.Is(err, fs.ErrNotExist) && begunErr == nil {
-		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now) // Its error would only say that the file is empty.
-		return errors.Join(err, o.takeBack(now))
+	_, err := os.Stat(o.path(outageName))
+	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
+		_, err = o.Refresh(now)
+	} else {
+		// The second name may still lead to the file, or to an older one. If not, the loss is noted all the same.
+		_ = o.read(sealedOutageName, ledger.Source{}, now)
+		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now)
 	}
-	_, err := o.Refresh(now)
 	return errors.Join(err, o.takeBack(now))
 }
 
@@ -130,10 +133,11 @@ func (o *Outage) takeBack(now time.Time) (failures error) {
 			continue
 		}
 		if err := o.read(name, ledger.Source{}, now); err != nil {
-			failures = errors.Join(failures, err, os.Link(o.path(name), o.freeName(damagedOutageName)))
+			failures = errors.Join(failures, err, os.Rename(o.path(name), o.freeName(damagedOutageName)))
+		} else {
+			o.returned = append(o.returned, name)
 		}
 		o.ledger.Rewrite()
-		o.returned = append(o.returned, name)
 	}
 	return failures
 }

@@ -191,3 +191,43 @@ func TestWhatARollbackDropsIsBackAfterTheNextUpgrade(t *testing.T) {
 		r.stop()
 	}
 }
+
+func TestTheFleetsSizeIsBackAfterARollback(t *testing.T) {
+	dir, memory := t.TempDir(), gateway.FleetMemory{Size: 60000, Hours: 3}
+	folder := openFolder(t, dir)
+	must(t, folder.SaveFleet(memory))
+	for counted, want := range map[string]gateway.FleetMemory{"40 0": memory, "70000 0": {Size: 70000}} {
+		must(t, os.Remove(filepath.Join(dir, fleetName)))
+		put(t, dir, fleetName, "fernmoor fleet 1 "+counted+"\n")
+		if got, err := folder.LoadFleet(); got != want || err != nil {
+			t.Errorf("after 0.3.0 has counted %s: got %v, %v", counted, got, err)
+		}
+	}
+}
+
+func TestARecordThatWasDeletedIsToldOfAndTakenFromItsSecondName(t *testing.T) {
+	dir := t.TempDir()
+	startRun(t, dir, "net").retire(1).stop()
+	must(t, os.Remove(filepath.Join(dir, outageName)))
+	startRun(t, dir, "net").save().stop()
+	startRun(t, dir, "net").expect(true, 1)
+}
+
+// The file is from a real agent of that release, which showed these dates. The second run opens what the first has written.
+func TestTheRecordOfTheLastReleaseOpensWhole(t *testing.T) {
+	dir := t.TempDir()
+	put(t, dir, outageName, content(t, "testdata", "outage-0d917d4"))
+	for range 2 {
+		r := startRun(t, dir, "net").expect(false, 0x0102000000000200).save()
+		dark, retired := slices.Collect(r.Deaths(ledger.Dark, 0, nil)), slices.Collect(r.Deaths(ledger.Retired, 0, nil))
+		gaps := r.Trust([]skipplus.Range{skipplus.WholeLine}, r.now).Gaps
+		if len(dark) != 1 || len(gaps) != 2 {
+			t.Fatalf("got %+v and %v", dark, gaps)
+		}
+		got := []int64{dark[0].First.Time.UnixMilli(), retired[0].RetiredAt.UnixMilli(), gaps[1].From.UnixMilli()}
+		if want := []int64{1799246689194, 1799246691519, 1799246691093}; !slices.Equal(got, want) || dark[0].First.Reason != watch.ReasonPower {
+			t.Errorf("got %v, want %v", got, want)
+		}
+		r.stop()
+	}
+}

@@ -147,10 +147,14 @@ func (f *Folder) replace(name string, content []byte) error {
 	})
 }
 
-// keepSealed gives a file that has just been replaced its second name. Without one, only a rollback loses anything.
+// keepSealed gives a file its second name. Without one, only a rollback loses anything.
 func (f *Folder) keepSealed(name, second string) {
-	_ = os.Remove(filepath.Join(f.dir, second))
-	_ = os.Link(filepath.Join(f.dir, name), filepath.Join(f.dir, second))
+	path, secondPath := filepath.Join(f.dir, name), filepath.Join(f.dir, second)
+	file, _ := os.Stat(path)
+	if kept, _ := os.Stat(secondPath); !os.SameFile(file, kept) {
+		_ = os.Remove(secondPath)
+		_ = os.Link(path, secondPath)
+	}
 }
 
 func writeFile(path string, flags int, write func(*os.File) error) error {
