@@ -52,6 +52,7 @@ func (h *hooks) Link() safety.Link { return h.tenure.Link() }
 
 func (h *hooks) Accompany(n *overlay.Neighbor) {
 	var m wire.Standing
+	h.table.DescribePaces(n, &m)
 	h.tenure.Describe(n, &m)
 	h.tenure.DescribeFounding(n, &m)
 	h.roster.Describe(n, &m)

@@ -121,12 +121,22 @@ func (k Gateways) LikelyNeighbors(s Subject) (kin []wire.Pointer) {
 	return kin
 }
 
+// prompt reports whether a neighbor would pass a query on without delay.
+func (k Gateways) prompt(n *overlay.Neighbor) bool {
+	return n.Slack() == 0 && k.table.PaceOf(n.ID) == overlay.Usual && (!n.Lagging() || k.self.Lagging())
+}
+
+// takesQueries reports whether a gateway that a view lists may be a hop.
+func (k Gateways) takesQueries(id skipplus.ID, slowToo bool) bool {
+	return id != k.self.ID && k.table.Neighbors.Find(id) == nil && !k.table.Spares(id) && (slowToo || k.table.PaceOf(id) == overlay.Usual)
+}
+
 // rank finds so many of the best kin in a range.
 func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
 		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
-		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || n.Slack() == 0 && (!n.Lagging() || k.self.Lagging())) {
+		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || k.prompt(n)) {
 			best.add(kinship, n.Pointer)
 		}
 	}
@@ -150,7 +160,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 			if !best.wants(kinship) && kinship.shared == s.enough {
 				break
 			}
-			if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && h.ID != k.self.ID && !h.Shunned(tick) && k.table.Neighbors.Find(h.ID) == nil && !k.table.Spares(h.ID) {
+			if best.wants(kinship) && h.ID != s.id && r.Contains(h.ID) && !h.Shunned(tick) && k.takesQueries(h.ID, s.slowToo) {
 				best.add(kinship, k.table.Hints.Pointer(*h))
 				most = worst()
 			}

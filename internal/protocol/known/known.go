@@ -104,12 +104,12 @@ func (k Gateways) Find(id skipplus.ID) (wire.Pointer, bool) {
 	return pointer, ok && pointer.ID == id
 }
 
-// Holders yields the neighbors, suspects and the spared apart, whose views have an id.
+// Holders yields the neighbors, suspects, the spared and the slow apart, whose views have an id.
 func (k Gateways) Holders(id skipplus.ID) iter.Seq[*overlay.Neighbor] {
 	return func(yield func(*overlay.Neighbor) bool) {
 		for _, h := range k.table.Hints.WithID(id) {
 			for _, n := range k.table.Neighbors {
-				if n.Slot == h.Holder && !n.Suspect(k.self.Now) && !k.table.Spares(n.ID) && !yield(n) {
+				if n.Slot == h.Holder && !n.Suspect(k.self.Now) && !k.table.Spares(n.ID) && k.table.PaceOf(n.ID) == overlay.Usual && !yield(n) {
 					return
 				}
 			}

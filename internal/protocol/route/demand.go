@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -47,11 +48,13 @@ func (r *Router) count(q *wire.Query) {
 	if r.Table.Spares(d.subject) || r.Detector.Doubting() {
 		most /= 2 // so that it stays spared, or since repair is about to take half
 	}
-	// A neighbor that gathers for a popular gateway is meant to get many.
-	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) || r.Table.Neighbors.Find(d.subject) != nil && !q.Doubt {
+	if d.queries.Share(now, r.Pacer.Takes(1)) < most || (now-d.sparedAt).Abs() < max(spareEvery, r.Pacer.Takes(spareShare*len(r.Table.Neighbors))) {
 		return
 	}
-	if r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
+	if !q.Doubt && r.Table.Neighbors.Find(d.subject) != nil && !r.narrow(d.subject) {
+		return // a keeper is meant to get many, and its subject says when it is too popular
+	}
+	if r.narrow(r.Self.ID) || r.Pacer.Takes(len(r.Table.Neighbors)) > spareEvery*2/3 {
 		return // the telling would hold up its answers for seconds, and its neighbors know that it is slow
 	}
 	d.sparedAt = now
@@ -61,17 +64,19 @@ func (r *Router) count(q *wire.Query) {
 
 // OnSpare takes in word of a popular id, and passes it to all who know of that id through this gateway.
 func (r *Router) OnSpare(m *wire.Spare) {
-	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward {
+	if r.Table.Spare(m.Subject, m.Rest.Duration()) && m.Onward && !r.narrow(r.Self.ID) {
 		r.tellNeighbors(&wire.Spare{Subject: m.Subject, Rest: m.Rest})
 	}
 }
+
+func (r *Router) narrow(id skipplus.ID) bool { return r.Table.PaceOf(id) == overlay.Narrow }
 
 func (r *Router) tellNeighbors(m *wire.Spare) {
 	if r.Pacer.Narrow() {
 		return // on a shared channel every id seems popular, and the notices would fill it
 	}
 	for _, n := range r.Table.Neighbors {
-		if n.ID != m.Subject && !n.Doubted() {
+		if n.ID != m.Subject && !n.Doubted() && (m.Onward || !r.narrow(n.ID)) {
 			r.Pacer.Post(pacer.Chores, n.Address, m)
 		}
 	}

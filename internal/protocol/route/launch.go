@@ -13,7 +13,7 @@ func (r *Router) Launch(q *wire.Query) { r.launch(q, 0) }
 
 func (r *Router) launch(q *wire.Query, failures uint8) {
 	if q.Way == wire.ByKin && q.Purpose != wire.List && q.Copy%2 == 0 {
-		if subject, trusted := r.known.Find(q.Subject); trusted && !q.Doubt && !r.Table.Spares(q.Subject) {
+		if subject, trusted := r.known.Find(q.Subject); trusted && r.goesStraight(q) {
 			r.Forward(q, subject)
 			return
 		}

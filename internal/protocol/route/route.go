@@ -127,7 +127,7 @@ func (r *Router) step(q *wire.Query, failures uint8) {
 func (r *Router) seek(q *wire.Query, failures uint8) {
 	subject, trusted := r.known.Find(q.Subject)
 	held := r.Table.Neighbors.Find(q.Subject) != nil
-	if trusted && !q.Doubt && !r.Table.Spares(q.Subject) && (q.Way != wire.Last || !held) {
+	if trusted && r.goesStraight(q) && (q.Way != wire.Last || !held) {
 		r.Forward(q, subject) // nothing is gained by going around it, and a popular one would pay for the receipts
 		return
 	}
@@ -150,6 +150,14 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		}
 		r.end(q)
 	}
+}
+
+// goesStraight reports whether any gateway that knows the address of a query's subject may send it there.
+func (r *Router) goesStraight(q *wire.Query) bool {
+	if q.Purpose == wire.Locate {
+		return !q.Doubt && !r.Table.Shielded(q.Subject)
+	}
+	return !q.Doubt && !r.Table.Spares(q.Subject)
 }
 
 // gathers reports whether this hop holds a retry for a popular id, and asks once for all that come, so that they do not all reach

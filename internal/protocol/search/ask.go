@@ -105,7 +105,7 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	q := ss.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
 	called := e.likely()
-	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Spares(e.ID)) {
+	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Shielded(e.ID)) {
 		called = false // all who have once had its word would call it, and those are as many as its crowd
 	}
 	if purpose == wire.Locate && s.role == helper {

@@ -1,0 +1,15 @@
+# A popular gateway on a narrow link was refused
+
+Status: fixed.
+
+**Found by** the lab's sweeps `popular-on-narrow` and `popular-in-weather`.
+
+**How it showed.** With no fault, lookups of a gateway on 64 kbit/s were refused for 10 s.
+
+**Cause.** A view did not say that a gateway is slow. A radio was as likely a hop or a collector as any, and a crowd reached a narrow gateway before anyone had spared it.
+
+**Fix.** The [marks](../crowds.md) of 5ea13c6, which had been left out for their size. Queries go around the slow, and only its neighbors call a narrow gateway for a lookup.
+
+**Cost.** Standing gains two trailing fields, which 0d917d4 skips. They add up to 16 bytes to a Sync where a neighbor is slow.
+
+**Test.** `TestACrowdForAGatewayOnANarrowLinkIsAnsweredInSeconds`, and `overlay/pace_test.go`.
