@@ -31,6 +31,7 @@ const (
 	memberIsCrowded
 	denialIsInDoubt
 	nothingIsHeard
+	pageIsTooLong
 	events
 )
 
@@ -43,6 +44,7 @@ var nextCharge = [events][charges]charge{
 	memberIsCrowded:   {crowded, crowded, silent, crowded, checkingSilent, checkingCrowded},
 	denialIsInDoubt:   {alone, alone, checkingSilent, checkingCrowded, checkingSilent, checkingCrowded},
 	nothingIsHeard:    {alone, alone, silent, crowded, silent, crowded},
+	pageIsTooLong:     {alone, alone, alone, alone, alone, alone},
 }
 
 // delegate is the other gateway that does a search's work, if any does.

@@ -24,15 +24,24 @@ const (
 	earlyCovers = 2
 )
 
-// collectable reports whether a collector could do this search.
+// collectable reports whether a collector could do this search. A feeder's page is short whatever its client's limit.
 func (s *search) collectable() bool {
-	return s.role != collector && s.purpose == wire.List && s.limit <= maxCollected
+	short := s.limit <= maxCollected || !s.hasUnplanned && len(s.entries) < maxCollected
+	return s.role != collector && s.purpose == wire.List && short
+}
+
+// collectorName returns the id whose best kin is one of a range's collectors.
+func (s *search) collectorName(number skipplus.ID) skipplus.ID {
+	return s.want.From + (s.want.To+number)*nameStride
 }
 
 // handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
 // a feeder of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
 func (ss *Searches) handOver(s *search) base.Time {
 	now, d := ss.Self.Now, &s.delegate
+	if !s.collectable() {
+		d.on(pageIsTooLong)
+	}
 	// Its members are dead or slow. Looking them all up is dear, so one gateway does it for all who ask.
 	unanswered := len(s.covers) == 0 && len(s.entries) > fewMembers && now >= s.rosterAt
 	if unanswered && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
@@ -74,9 +83,10 @@ func (ss *Searches) askDelegate(s *search) base.Time {
 	switch better := ss.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
 		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
-		q.Way, q.Subject, q.Careful = wire.ByKin, s.want.From+(s.want.To+name)*nameStride, d.collectors == 1
+		q.Way, q.Subject, q.Careful = wire.ByKin, s.collectorName(name), d.collectors == 1
 		ss.Launch(q)
 	case better != nil && d.tries < base.BriefTries && turn == 0:
+		q.Twice = true // a second try would come too late on a path that needs a helper
 		ss.Forward(q, better.Pointer)
 	default:
 		ss.Forward(q, ss.Table.Draw().Pointer)
@@ -96,6 +106,9 @@ func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
 			d.on(firstWordWasLate)
 		}
 		return
+	}
+	if s.earlier.crowd = max(s.earlier.crowd, m.Collectors); d.unanswered() {
+		d.collectors = m.Collectors // the members were only far, and one collector cannot serve their crowd
 	}
 	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
 	late := ss.Self.Now-s.began > ss.waits.routeTakes(s)

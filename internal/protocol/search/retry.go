@@ -1,0 +1,67 @@
+package search
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A range that is asked for again within retryWithin of running out of time is taken for a retry.
+	retryWithin = 5 * time.Second
+	maxExpired  = 16
+	// A retry asks retryCollectors at once, since either may be slow and a second try would come too late.
+	// It picks them from retryNames, or from as many as a member has called for. More would each call every member.
+	retryCollectors, retryNames = 2, 3
+	// One retry in aloneEvery calls the members too, in case no collector reaches them.
+	aloneEvery = 4
+)
+
+// attempts is what is kept of the attempts at a range that have run out of time.
+type attempts struct {
+	// failed counts them, and crowd is the most collectors that a member has called for.
+	failed, crowd uint8
+}
+
+// expiry is a client's range that has run out of time. No answer rests on it, so junk in it costs only an attempt.
+type expiry struct {
+	want skipplus.Range
+	at   base.Time
+	attempts
+}
+
+// noteExpiry remembers a range whose client may ask again.
+func (ss *Searches) noteExpiry(s *search) {
+	if !s.collectable() {
+		return
+	}
+	ss.expired = slices.DeleteFunc(ss.expired, func(e expiry) bool { return e.want == s.want })
+	last := expiry{s.want, ss.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd}}
+	ss.expired = append(ss.expired[max(len(ss.expired)-maxExpired+1, 0):], last)
+}
+
+// planRetry has collectors search at once for a retry, which would otherwise take the same steps as the last attempt, and run out
+// of time again. It reports whether they do all the work. Members that have said that they are crowded are not called once more.
+func (ss *Searches) planRetry(s *search) (handedOver bool) {
+	i := slices.IndexFunc(ss.expired, func(e expiry) bool { return e.want == s.want && (ss.Self.Now-e.at).Abs() < retryWithin })
+	if i < 0 || s.role != origin || !s.collectable() {
+		return false
+	}
+	s.earlier = ss.expired[i].attempts
+	names, q := max(s.earlier.crowd, retryNames), ss.query(s, wire.List, wire.ByKin)
+	q.Limit, q.Careful = uint16(s.limit), false
+	for turn := range uint32(retryCollectors) {
+		q.Subject = s.collectorName(skipplus.ID((s.number + turn) % uint32(names)))
+		ss.Launch(q)
+	}
+	if s.earlier.crowd == 0 || s.earlier.failed%aloneEvery == 0 {
+		return false
+	}
+	s.delegate.on(memberIsCrowded)
+	s.delegate.collectors = names
+	ss.waits.tried(&s.delegate.ask, ss.waits.handOverTakes(s))
+	return true
+}
