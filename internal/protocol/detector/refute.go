@@ -40,7 +40,7 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
-			h.pacer.Post(pacer.Chores, a.by, &wire.Sought{By: n.Pointer, Answering: true})
+			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
 			h.Wall.onRefuted(a)
 		}
 		return a.suspect == n.ID
