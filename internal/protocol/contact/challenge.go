@@ -70,7 +70,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 			if !k.challenge.Open() {
 				k.challenge = c.cookies.challenge(k.Address)
 			}
-			c.self.Try(&k.challenge)
+			c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
 			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
 			if k.challenge.Tries == 2 {
 				c.Knocks.lookFor(k)

@@ -35,6 +35,8 @@ type capacity struct {
 	// train is the last one, when round trips took roundTrip. gap is the time to the next.
 	train          train
 	roundTrip, gap base.Time
+	// lostOne: too little of that train came back for a reading.
+	lostOne bool
 	// easyAt is when the link was last neither in trouble nor at its limit.
 	easyAt base.Time
 	// leavesAt is when the link will have drained for a train, or never.
@@ -71,6 +73,24 @@ func (c *capacity) adopt(reading float64) bool {
 		c.gap = firstGap
 	}
 	return true
+}
+
+// loseTrain takes in a train that was lost on a link that works. Repair may fill a narrow link so that hardly a car gets on,
+// and the rate would then never be learned. The neighbors may also have just died, so it takes two to give a reading.
+func (c *capacity) loseTrain() (reading float64, ok bool) {
+	if c.rate() <= narrowestLink {
+		return 0, false
+	}
+	ok, c.lostOne, c.gap = c.lostOne, !c.lostOne, firstGap
+	return narrowestLink, ok
+}
+
+// doubt has the link measured again as soon as it has drained, since the rate that was believed has filled it.
+func (c *capacity) doubt(now base.Time) {
+	if !c.slow() {
+		c.keep(0)
+	}
+	c.gap, c.easyAt = firstGap, now
 }
 
 // start begins anew, with a rate that may be zero.

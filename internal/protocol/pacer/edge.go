@@ -59,6 +59,9 @@ func (p *Pacer) WantsSample() bool {
 func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 	now := p.self.Now
 	e.sentAt, m.Slowed, m.Busy = now, p.Slowed(), p.traffic() > quietLoad
+	if p.Gauge().Asked(m.Nonce); p.queue.stands(now) {
+		m.Loss = max(m.Loss, 1) // with Fragile, that spaces its neighbors' tries
+	}
 	p.unanswered = min(p.unanswered, fadeSyncs) + 1
 	if m.Echo != 0 {
 		m.Held = uint8(min((now-e.AskedAt).Abs()/wire.HeldUnit, wire.MaxHeld))
@@ -69,4 +72,5 @@ func (p *Pacer) Stamp(e *Edge, m *wire.Sync) {
 func (p *Pacer) ReadSync(m *wire.Sync) {
 	p.jam.hear(m.Fragile)
 	p.capacity.train.echoed(p.self.Now, base.Time(m.Held)*wire.HeldUnit, m.Echo)
+	p.capacity.train.lag = max(p.capacity.train.lag, p.self.Lag)
 }

@@ -38,7 +38,7 @@ func (g Gauge) wantsTrain() bool {
 		c.easyAt = now
 	}
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
-	case c.stated > 0 || g.self.Lag > 0:
+	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now):
 		return false
 	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
@@ -48,9 +48,14 @@ func (g Gauge) wantsTrain() bool {
 	return since >= c.gap && (c.measured == 0 || c.slow() && g.idle())
 }
 
+// ObserveTries counts a challenge whose echo names this try.
+func (g Gauge) ObserveTries(try uint32) {
+	g.pacer.retried += (float64(min(try, 1)) - g.pacer.retried) * exchangeWeight
+}
+
 // troubled reports loss or delay that a full link could be the cause of.
 func (g Gauge) troubled() bool {
-	return g.pacer.Lossy() || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
+	return g.pacer.Lossy() || g.self.Lag > 0 && g.pacer.retried >= weatherLoss || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
 }
 
 // idle reports whether the link is so little used that a train would find it empty, and hold nothing up.
@@ -60,7 +65,7 @@ func (g Gauge) idle() bool { return g.pacer.traffic() < quietLoad/4 }
 func (g Gauge) BeginTrain() bool {
 	c, now := g.capacity, g.self.Now
 	if len(c.train.cars) > 0 {
-		if now >= c.train.dueAt {
+		if now >= c.train.dueAt && !g.awaitsCars() {
 			g.readTrain()
 		}
 		return false
@@ -71,11 +76,22 @@ func (g Gauge) BeginTrain() bool {
 	if now < c.leavesAt {
 		return false
 	}
-	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle()}
+	c.train = train{nonce: g.self.Nonce(), leftAt: now, dueAt: now, routine: c.measured > 0 && g.idle(), lag: g.self.Lag}
 	c.leavesAt, c.gap = base.Never, min(gapGrowth*c.gap, longestGap)
 	if c.measured > 0 && c.gap > troubleGap {
 		c.gap = longestGap
 	}
+	return true
+}
+
+// awaitsCars puts off the reading while the train may still be in a deep queue, since nothing that was sent after it has come back.
+func (g Gauge) awaitsCars() bool {
+	t, now := &g.capacity.train, g.self.Now
+	overtaken := g.pacer.queue.passedAt > t.leftAt
+	if overtaken || t.cars[len(t.cars)-1].back || (now-t.leftAt).Abs() >= MaxRoundTrip {
+		return false
+	}
+	t.dueAt = now + straggleFor
 	return true
 }
 
@@ -108,7 +124,7 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 		return false
 	}
 	knock.Nonce, knock.At, knock.Knock = c.train.nextNonce(), to, true
-	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor)
+	c.train.dueAt = max(c.train.dueAt, now+g.pacer.Timeout(min(e.usual, MaxRoundTrip))+straggleFor+laggedTurns*g.self.Lag)
 	g.pacer.port.Begin()
 	g.pacer.port.Via(to)
 	g.pacer.port.PutPadded(&knock, c.train.couple(e.usual)-packetOverhead)
@@ -123,8 +139,19 @@ func (g Gauge) SendCar(e *Edge, to netip.AddrPort, knock wire.Sync) bool {
 func (g Gauge) readTrain() {
 	c := g.capacity
 	c.audit(g.self.Now)
-	if reading, ok := c.train.read(c.rate()); ok && g.self.Lag == 0 && c.adopt(reading) {
+	c.train.lag = max(c.train.lag, g.self.Lag)
+	reading, ok := c.train.read(c.rate())
+	if !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt {
+		reading, ok = c.loseTrain()
+	} else {
+		c.lostOne = false
+	}
+	ok = ok && c.train.lag < base.LongPause
+	if ok && c.adopt(reading) {
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
+	}
+	if q := &g.pacer.queue; ok && q.unmeasured && q.stoodAt < c.train.leftAt {
+		q.unmeasured, g.pacer.jam.ceiling = false, 0 // the queue has drained, and the rate keeps it so
 	}
 	c.train.cars, c.roundTrip = nil, g.pacer.RoundTrip()
 }

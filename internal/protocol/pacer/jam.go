@@ -21,6 +21,8 @@ const (
 	// longestMemory is more than that takes from the lowest.
 	longestMemory = 6 * jamMemory
 	riseGap       = 400 * time.Millisecond
+	// While a queue stands, drainShare of the link is used. Echoes that are not paced take as much again.
+	drainShare = 0.25
 	// Ceilings lie between these, in bytes a second. A link that needs a higher one needs none.
 	leastCeiling, freeCeiling = 1000, 32000
 )
@@ -73,6 +75,13 @@ func (j *jam) echoed(now base.Time, points float64, prompt bool, out, in float64
 	j.age(now)
 }
 
+// drain cuts the ceiling to a part of what arrives, which is about the rate of a link whose queue stands.
+func (j *jam) drain(now base.Time, in float64) {
+	j.age(now)
+	j.ceiling = j.limit(drainShare * min(max(in, narrowestLink), freeCeiling))
+	j.points, j.cutAt, j.roseAt = jamPoints/2, now, now
+}
+
 // hear notes whether a neighbor says that it is fragile.
 func (j *jam) hear(fragile bool) {
 	if !(j.fragilePeers >= 0 && j.fragilePeers <= 1) {
@@ -100,6 +109,10 @@ func (j *jam) full(now base.Time) bool { return j.ceiling > 0 && (now-j.cutAt).A
 // ObserveEcho takes in the try of a challenge that anybody has echoed, its round trip if that can be told, and the quickest of late.
 func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest base.Time) {
 	now := p.self.Now
+	if roundTrip > 0 && now-roundTrip > p.queue.passedAt && roundTrip < p.queue.usual()+standingDelay {
+		p.queue.passed(now - roundTrip)
+		p.queue.timed(now, roundTrip, false)
+	}
 	took := cmp.Or(roundTrip, p.RoundTrip())
 	prompt := took < quickest+queueDepth/2
 	since := func(at base.Time) bool { return c.FirstAt < at && at <= now }

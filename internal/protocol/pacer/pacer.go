@@ -1,5 +1,6 @@
 // Package pacer holds every datagram to the budget. It owns the gate, the lanes in which messages wait, and the
-// estimates of the link: timing for round trip and loss, capacity for the rate of a link of one's own, and jam for a shared one.
+// estimates of the link: timing for round trip and loss, capacity for the rate of a link of one's own, jam for a shared one,
+// and queue for one that delays where others drop.
 // The layers that answer requests go by State, Cost and Afford.
 package pacer
 
@@ -18,6 +19,7 @@ type Pacer struct {
 	timing
 	capacity capacity
 	jam      jam
+	queue    queue
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.
@@ -36,7 +38,7 @@ type Pacer struct {
 func New(self *base.Self, port *session.Port) Pacer {
 	p := Pacer{
 		self: self, port: port, gate: newGate(self.Round, self.Budget),
-		timing: timing{floor: self.Round}, jam: newJam(self.Now), fadedAt: base.LongAgo,
+		timing: timing{floor: self.Round}, jam: newJam(self.Now), queue: newQueue(self.Now), fadedAt: base.LongAgo,
 		capacity:     capacity{most: float64(self.Budget*linkBytesPerDatagram) / self.Round.Seconds()},
 		floodedUntil: self.Now,
 	}
@@ -66,6 +68,7 @@ func (p *Pacer) Audit() {
 	p.capacity.audit(p.self.Now)
 	p.fadedAt = min(p.fadedAt, p.self.Now)
 	p.jam.age(p.self.Now)
+	p.queue.audit(p.self.Now)
 	p.floodedUntil = min(p.floodedUntil, p.self.Now+base.Soon)
 }
 
@@ -84,5 +87,6 @@ func (p *Pacer) Send(to netip.AddrPort, share Share) {
 	bytes := p.port.Emit(to, share != Lookups)
 	p.gate.record(p.self.Now, share, bytes)
 	p.sent.Add(p.self.Now, float64(bytes+packetOverhead))
+	p.queue.charge(p.self.Now, bytes+packetOverhead)
 	p.gate.pace(p.self.Now, share, p.AirTime(bytes+packetOverhead), p.Slowed(), p.Narrow())
 }

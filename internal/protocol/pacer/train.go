@@ -22,6 +22,8 @@ const (
 	slopeErrors, leastScatter = 3, 0.008 * 0.008
 	// straggleFor is how long a car is waited for beyond its round trip, or after another.
 	straggleFor = 2 * queueDepth
+	// A car and its echo wait for a processor laggedTurns times: to be sent and to be read, each way.
+	laggedTurns = 4
 )
 
 // car is one padded probe of a train.
@@ -43,6 +45,8 @@ type train struct {
 	leftAt, dueAt base.Time
 	// routine: it was sent on an idle link whose rate is known.
 	routine bool
+	// lag is the longest that this gateway has waited for the processor meanwhile.
+	lag base.Time
 }
 
 func (t *train) nextNonce() uint32 { return t.nonce + uint32(len(t.cars))*(base.TryMask+1) }
@@ -64,7 +68,7 @@ func (t *train) echoed(now, held base.Time, echo uint32) {
 	i := (echo - t.nonce) / (base.TryMask + 1)
 	if i < uint32(len(t.cars)) && echo&base.TryMask == 0 && !t.cars[i].back {
 		t.cars[i].back, t.cars[i].late = true, now-held-t.leftAt-t.cars[i].usual
-		t.dueAt = max(t.dueAt, now+straggleFor)
+		t.dueAt = max(t.dueAt, now+straggleFor+t.lag)
 	}
 }
 
@@ -81,7 +85,8 @@ func (t *train) read(believed float64) (rate float64, ok bool) {
 	if len(back) < fewestCars {
 		return 0, false
 	}
-	rate = 1 / max(leastSlope(back), 0)
+	// A wait for the processor may have delayed the last cars and not the first.
+	rate = 1 / max(leastSlope(back)-t.lag.Abs().Seconds()/t.cars[last].ahead, 0)
 	loss := (float64(last+1-len(back)) + 0.5) / float64(last+2)
 	if tail := len(t.cars) - 1 - last; tail > 0 {
 		passed := (t.cars[last].ahead + t.cars[last+1].ahead) / 2 / queueDepth.Seconds()

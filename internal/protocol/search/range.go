@@ -33,7 +33,7 @@ func (ss *Searches) planRange(s *search) {
 	if s.flanksBy > ss.Self.Now {
 		ss.Launch(ss.query(s, wire.Open, wire.ByID))
 	}
-	if s.role != origin || ss.planRetry(s) || s.lavish && count > 3*leastShare/2 && ss.shareOut(s, count) {
+	if s.role != origin || s.planRetry(ss) || s.lavish && count > 3*leastShare/2 && ss.shareOut(s, count) {
 		return
 	}
 	if count > fewMembers && s.collectable() && ss.BetterPlaced() != nil {

@@ -34,7 +34,7 @@ type expiry struct {
 }
 
 // noteExpiry remembers a range whose client may ask again.
-func (ss *Searches) noteExpiry(s *search) {
+func (s *search) noteExpiry(ss *Searches) {
 	if !s.collectable() {
 		return
 	}
@@ -45,7 +45,7 @@ func (ss *Searches) noteExpiry(s *search) {
 
 // planRetry has collectors search at once for a retry, which would otherwise take the same steps as the last attempt, and run out
 // of time again. It reports whether they do all the work. Members that have said that they are crowded are not called once more.
-func (ss *Searches) planRetry(s *search) (handedOver bool) {
+func (s *search) planRetry(ss *Searches) (handedOver bool) {
 	i := slices.IndexFunc(ss.expired, func(e expiry) bool { return e.want == s.want && (ss.Self.Now-e.at).Abs() < retryWithin })
 	if i < 0 || s.role != origin || !s.collectable() {
 		return false

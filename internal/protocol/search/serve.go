@@ -37,7 +37,7 @@ func (ss *Searches) serve(s *search) {
 	}
 	s.waiters = slices.DeleteFunc(s.waiters[served:], func(w waiter) bool {
 		if w.deadline <= now && s.role == origin {
-			ss.noteExpiry(s)
+			s.noteExpiry(ss)
 			ss.giveUp(s, w, ss.whyUnanswered(s))
 		}
 		return w.deadline <= now

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// Any lag stopped all measuring, so on a busy machine a radio was sent to at the full budget, and never got its repair through.
+func TestRadiosLearnTheirRateOnABusyMachine(t *testing.T) {
+	t.Parallel()
+	const size, radios, period = 100, 20, 25 * time.Second
+	f, machine := fleet{NewWorld(Settings{Seed: 1}), t}, new(Machine)
+	for i := range size {
+		if id := skipplus.ID((i + 1) * idSpacing); i < radios {
+			f.AddTo(machine, id, FieldLink)
+		} else {
+			f.Add(id, FieldLink)
+		}
+	}
+	nodes := f.Nodes()
+	f.must(f.Converge(nodes))
+	machine.SetSpeed(0.15)
+	f.RunFor(5 * time.Second)
+	f.Degrade(nodes[:radios], link.Profile{KbitS: 64})
+	f.schedule(period, 8*radios, nodes[:radios], *RangeCall(skipplus.Range{From: nodes[60].ID(), To: nodes[70].ID()}))
+	f.RunFor(period)
+	paced := 0
+	for _, n := range nodes[:radios] {
+		if n.Status().Link.Rate < 128*1000/8 {
+			paced++
+		}
+	}
+	if paced < radios*3/4 {
+		t.Errorf("only %d of %d keep to their link", paced, radios)
+	}
+}
