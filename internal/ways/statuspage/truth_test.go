@@ -114,6 +114,21 @@ func TestAResultFromBeforeTheTabWasHiddenIsGrayUntilTheNewOne(t *testing.T) {
 	p.await(`window.wrong === false`)
 }
 
+func TestADenialFollowsTheMarkOfItsPicture(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(namedFleet())
+	p.find("00000000000000ff", "Not found")
+	p.sees("", "result-age", "updates by itself")
+	p.await(`(window.foundAt ??= Date.now()) < Date.now() - 2500`) // It asks once more when its picture has come.
+	for _, cutOff := range []bool{true, false} {
+		side := namedFleet()
+		side.Partitioned = cutOff
+		a.handler.Store(new(api.Handler(api.Config{Directory: scripted{side, fleet.notes}})))
+		fleet.notes.Note(watch.Event{Kind: watch.Synced, Partitioned: cutOff}, time.Now())
+		p.await(fmt.Sprintf(`document.querySelector("#result:not(.stale)")?.innerText.includes("Cut off") === %t`, cutOff))
+	}
+}
+
 // retiring is a directory with one dark gateway, whose retirement ends as a test says.
 type retiring struct {
 	scripted

@@ -96,7 +96,11 @@ function isDue(s) {
   return ageOf(s.askedAt) > (s.failure || s.followedAt ? retryMs : refreshMs);
 }
 
-const isSettled = ({ failure, answer }) => !failure && answer.status !== "retry";
+// A cut or a heal changes what a denial is worth, though no gateway of its picture changes.
+const hasOldMark = ({ answer, follower }) =>
+  answer?.status === "not_found" && Boolean(follower?.live) && Boolean(answer.partitioned) !== Boolean(follower.picture.partitioned);
+
+const isSettled = (s) => !s.failure && s.answer.status !== "retry" && !hasOldMark(s);
 
 // ask returns the answer, or else notes a failure in words.
 async function ask(s, path, parameters) {
@@ -237,7 +241,7 @@ function isOvertaken({ question, answer, follower, version }) {
 
 function drawAge(s) {
   const dated = s.verb !== "watch" && s.answer !== undefined && s.answer.status !== "error";
-  const overtaken = isOvertaken(s);
+  const overtaken = isOvertaken(s) || hasOldMark(s);
   const age = ageOf(overtaken ? s.answeredAt : s.followedAt ?? s.answeredAt);
   const live = isFollowed(s) && !s.failure && !overtaken;
   byId("result").classList.toggle("stale", dated && !live && (agentSilent || Boolean(s.followedAt) || age > staleMs));
