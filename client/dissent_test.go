@@ -49,7 +49,9 @@ var endings = map[string]func(context.Context, *Client) (fernmoor.Caveats, error
 	"health": func(ctx context.Context, c *Client) (caveats fernmoor.Caveats, err error) {
 		report, err := c.Health(ctx, fernmoor.Prefix(0, 0), nil)
 		for _, group := range report.Warnings {
-			caveats.Conflict = []fernmoor.Peer{peer(group.IDs[0]), {ID: group.IDs[0], Address: group.Peers[0]}}
+			for _, twin := range group.Peers {
+				caveats.Conflict = append(caveats.Conflict, peer(group.IDs[0]), fernmoor.Peer{ID: group.IDs[0], Address: twin})
+			}
 		}
 		return caveats, err
 	},
@@ -316,4 +318,19 @@ func TestOneFreezeDoesNotLengthenTheWaitForTheNext(t *testing.T) {
 			wait(time.Minute)
 		}
 	})
+}
+
+func TestAcrossASplitAFindWaitsForASlowAgentsTwin(t *testing.T) {
+	for kind, ending := range endings {
+		for cutOff := range 2 {
+			synctest.Test(t, func(t *testing.T) {
+				sites := []*site{newSite(t, 2), newSite(t)}
+				sites[1].Members, sites[1].delay = []fernmoor.Peer{elsewhere(2)}, 3*twinWait
+				sites[cutOff].Self.Warnings = []fernmoor.Warning{{Code: "partitioned"}}
+				if _, err := ending(t.Context(), clientOf(t, sites...)); !errors.Is(err, fernmoor.ErrConflict) {
+					t.Errorf("%s, with agent %d cut off: got %v", kind, cutOff, err)
+				}
+			})
+		}
+	}
 }

@@ -154,7 +154,12 @@ func (p *panel[News]) awaits(i int, cutOff bool) bool {
 
 // awaitsTwin reports whether an agent that has not spoken of a gateway, found at some time, may be about to find another with its id.
 func (p *panel[News]) awaitsTwin(i int, since time.Time) bool {
-	return p.seats[i].stage == trying && p.agents[i].pulse.worthATwinWait(since)
+	if p.seats[i].stage != trying {
+		return false
+	}
+	// The usual wait is over before any agent need be asked whether it is cut off.
+	split := time.Since(since) > twinWait/2 && slices.ContainsFunc(p.agents, func(a *agent) bool { return a.pulse.isCutOff() })
+	return p.agents[i].pulse.worthATwinWait(since, split)
 }
 
 // dissent returns the retry that takes the place of a negative answer, if an agent has neither agreed nor is excused.

@@ -56,6 +56,8 @@ type pulse struct {
 	// RoundTrip is the quicker of the last two, since one may have waited out a freeze.
 	answeredAt      time.Time
 	took, roundTrip time.Duration
+	// cutOff says that its latest status had it on the small side of a split.
+	cutOff bool
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
 	connecting time.Duration
@@ -96,14 +98,22 @@ func (p *pulse) allowance() time.Duration {
 }
 
 // worthATwinWait reports whether a gateway that was found at some time should still wait for this agent.
-func (p *pulse) worthATwinWait(since time.Time) bool {
+// Only across a split does no single agent know of both twins, so then there is no limit.
+func (p *pulse) worthATwinWait(since time.Time, split bool) bool {
 	health, _ := p.health()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.distant && since.Sub(p.heardAt) > 2*probeEvery {
 		return health == working && time.Since(since) < glance
 	}
-	return health == working && time.Since(since) < twinWait+2*max(p.roundTrip, p.connecting)
+	return health == working && (split || time.Since(since) < twinWait+2*max(p.roundTrip, p.connecting))
+}
+
+func (p *pulse) isCutOff() bool {
+	health, _ := p.health()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return health == working && p.cutOff
 }
 
 // heard takes a sign of life, which starts the allowance of an unanswered probe afresh.
@@ -197,7 +207,11 @@ func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Du
 	}
 	took := time.Since(began)
 	p.unansweredSince, p.answeredAt, p.took, p.roundTrip = time.Time{}, time.Now(), took, min(took, p.took)
-	mark(&p.isolatedSince, slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == "isolated" }))
+	warns := func(code string) bool {
+		return slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == code })
+	}
+	p.cutOff = warns("partitioned")
+	mark(&p.isolatedSince, warns("isolated"))
 	mark(&p.unjoinedSince, err == nil && !status.Joined && len(status.Neighbors) == 0)
 	if !p.isolatedSince.IsZero() || !p.unjoinedSince.IsZero() {
 		return probeEvery // An excuse must be fresh.

@@ -16,7 +16,7 @@ A watch takes the address and profile from the lookup, and keeps a goodbye until
 With several agents, all list the range before and after the survey. What only others list is asked one by one, and what changed sides meanwhile is unanswered. `duplicate_id` makes a report a retry. A collector says in a new flag that it is cut off, and another is then asked.
 
 ## Cost
-A find waits for the other agents: up to about a second, or 0.1 s for a silent one on plain loopback. A twin that an agent needs longer for is missed by that lookup, whose gateway did answer. A batch keeps pace with the slowest agent that is sending. `status PREFIX` with several agents costs two listings more.
+A find waits for the other agents: up to about a second, or 0.1 s for a silent one on plain loopback. While an agent's status says `partitioned`, it waits for each that is at work, as only then are twins unknown to the gateways themselves. A batch keeps pace with the slowest agent that is sending. `status PREFIX` with several agents costs two listings more.
 
 ## Tried in vain
 One listing before the survey: the random test found reports that were short, after a cut between the two, in several of 1,200 seeds. Comparing counts alone can be fooled by joins, so it is only a last check.

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
@@ -213,6 +214,18 @@ func TestALongListSaysWhatAFeedersPictureWould(t *testing.T) {
 		p.find(query, "Two gateways use one id")
 		p.sees("", "result", "10.9.9.9")
 	}
+}
+
+func TestAWidePictureNamesTheFeedersWithTwins(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(directorytest.NewFake(3, 100))
+	p.click("#to-picture")
+	p.sees("", "result", "300 of 300 reachable")
+	twinned := fleet.Members[150]
+	fleet.notes.Note(watch.Event{Kind: watch.Up, Gateway: wire.Pointer(twinned), Run: 1, Twin: fleet.Members[0].Address}, time.Now())
+	p.sees("wide-twins", "result", "Two gateways use one id")
+	p.click(".lists .suggestion a")
+	p.sees("", "result", twinned.Address.String())
 }
 
 func TestTheTitleHasNoOldCountAndANameTurnsNothingAround(t *testing.T) {
