@@ -18,6 +18,19 @@ remove_folder() {
 	rmdir "$1" 2>/dev/null || true
 }
 
+next_drop_ins=$DPKG_ROOT/etc/systemd/system/fernmoor-next.service.d
+
+# share_drop_ins gives the second agent what the operator has given the service, such as port 53, since it serves the same clients.
+# systemd does not follow a link to the whole folder.
+share_drop_ins() {
+	for file in "$DPKG_ROOT"/etc/systemd/system/fernmoor.service.d/*.conf; do
+		if [ -e "$file" ] && [ ! -e "$next_drop_ins/${file##*/}" ]; then
+			mkdir -p "$next_drop_ins"
+			ln -sf "../fernmoor.service.d/${file##*/}" "$next_drop_ins"
+		fi
+	done
+}
+
 # retire_next stops the second agent for good. Being enabled says that an upgrade is under way.
 retire_next() {
 	if systemd_runs; then

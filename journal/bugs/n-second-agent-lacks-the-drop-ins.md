@@ -12,13 +12,13 @@ Under real systemd, with the manual's drop-in for port 53, `switch` always faile
 The second unit did not get the first one's drop-ins.
 
 ## Fix
-Its folder of drop-ins is a link to the first one's. A drop-in of the package, which sorts last, keeps its own program.
+Step 1, and a rollback of step 3, link each of them into its folder. A drop-in of the package, which sorts last, keeps its own program.
 
 ## Cost
 None.
 
 ## Tried in vain
-Granting only the right to low ports would miss other drop-ins, such as another data folder. It was not built.
+A link to the whole folder: systemd 252 does not follow it. Granting only the right to low ports would miss other drop-ins, such as another data folder. It was not built.
 
 ## Test
 `TestPackages`.

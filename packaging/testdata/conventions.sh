@@ -77,11 +77,12 @@ grep -q 'stop fernmoor-next.service' /calls
 dpkg --purge fernmoor-next
 
 # The second agent gets the operator's drop-ins for the service, and keeps its own program.
-dpkg --install "$deb" "$next"
 mkdir /etc/systemd/system/fernmoor.service.d
 touch /etc/systemd/system/fernmoor.service.d/override.conf
+dpkg --install "$deb" "$next"
+[ ! -L /etc/systemd/system/fernmoor-next.service.d ]
 [ -e /etc/systemd/system/fernmoor-next.service.d/override.conf ]
 grep -q '^ExecStart=/usr/bin/fernmoor-next .*--beside' /lib/systemd/system/fernmoor-next.service.d/zz-own-program.conf
 dpkg --purge fernmoor fernmoor-next
-[ ! -L /etc/systemd/system/fernmoor-next.service.d ]
+[ ! -e /etc/systemd/system/fernmoor-next.service.d ]
 [ -e /etc/systemd/system/fernmoor.service.d/override.conf ]

@@ -108,7 +108,7 @@ func (s *site) configure(seeds []string, secure bool) (err error) {
 	if err != nil {
 		return err
 	}
-	s.machine = upgrade.Gateway{Settings: *settings, Systemctl: s.systemctl, SyncFolder: upgrade.SyncFolder}
+	s.machine = upgrade.Gateway{Settings: *settings, Systemctl: s.systemctl, SyncFolder: upgrade.SyncFolder, PortIsClosed: upgrade.PortIsClosed}
 	s.client, err = client.New(reach)
 	return err
 }

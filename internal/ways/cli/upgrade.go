@@ -60,7 +60,9 @@ func (f *upgradeFlags) step(name, short string, action upgradeAction) *cobra.Com
 		if err != nil {
 			return err
 		}
-		return action(&upgrade.Gateway{Settings: *settings, Systemctl: upgrade.Systemctl, SyncFolder: upgrade.SyncFolder, SkipOff: f.skipOff}, cmd.Context())
+		return action(&upgrade.Gateway{
+			Settings: *settings, Systemctl: upgrade.Systemctl, SyncFolder: upgrade.SyncFolder, PortIsClosed: upgrade.PortIsClosed, SkipOff: f.skipOff,
+		}, cmd.Context())
 	}}
 }
 

@@ -68,15 +68,17 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 		return err
 	}
 	defer agents.Close()
-	anyFinished := false
+	// othersLeft: others have taken a step that ends a fleet, so they found it safe.
+	othersLeft := false
 	stragglersIn := func(ids fernmoor.Range) ([]straggler, error) {
 		c, err := agents.compare(ctx, ids, r.ends)
 		if err != nil {
 			return nil, err
 		}
-		anyFinished = anyFinished || c.AnyFinished
-		c.AnyFinished = anyFinished
-		return r.stragglers(c, g.SkipOff)
+		if r.ends && !othersLeft {
+			othersLeft = r.toNew && c.AnyFinished || !r.toNew && !c.New.Whole() && !c.New.Deserted && g.manyRemoved(ctx, c.oldAddresses)
+		}
+		return r.stragglers(c, othersLeft, g.SkipOff)
 	}
 	var stragglers []straggler
 	err = persist(ctx, func() (err error) {
@@ -101,7 +103,7 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 	return nil
 }
 
-func (r rule) stragglers(c Comparison, skipOff bool) (all []straggler, err error) {
+func (r rule) stragglers(c Comparison, othersLeft, skipOff bool) (all []straggler, err error) {
 	taking, giving, name, other := c.Old, c.New, "old", "new"
 	if r.toNew {
 		taking, giving, name, other = c.New, c.Old, "new", "old"
@@ -116,7 +118,7 @@ func (r rule) stragglers(c Comparison, skipOff bool) (all []straggler, err error
 		}
 	}
 	// A fleet that is ending dwindles, so its last gateways see few or none of it.
-	dwindled := r.ends && (giving.Deserted || r.toNew && c.AnyFinished)
+	dwindled := r.ends && (giving.Deserted || othersLeft)
 	switch {
 	case !taking.Listed:
 		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody", name)

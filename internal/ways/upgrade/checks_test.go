@@ -72,6 +72,7 @@ func gatewayWith(t *testing.T, switched bool, serving, other api.Directory) *Gat
 		t.Cleanup(server.Close)
 	}
 	g, _ := newGateway(t, `api = "`+host+`:7471"`)
+	g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return false }
 	if switched {
 		must(t, g.markSwitched())
 	}
@@ -138,6 +139,28 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.refusal)
 			}
 		})
+	}
+}
+
+func TestTheLastGatewaysMayRemoveTheNewAgentOnceOthersHave(t *testing.T) {
+	g := gatewayWith(t, false, fleetIn(whole), fleetIn(lostAll))
+	g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return address.Port() == 7480 }
+	must(t, g.MayRemove(t.Context()))
+}
+
+func TestAPortIsClosedOnlyIfItsMachineSaysSo(t *testing.T) {
+	block, claim, err := layout.ClaimLoopback()
+	must(t, err)
+	defer claim.Close()
+	address := netip.AddrPortFrom(block.Block.Addr().Next(), 7480)
+	if !PortIsClosed(t.Context(), address) {
+		t.Error("a port at which nothing listens is not closed")
+	}
+	silent, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	must(t, err)
+	defer silent.Close()
+	if PortIsClosed(t.Context(), address) {
+		t.Error("a port that is silent is closed")
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,6 +47,8 @@ type Comparison struct {
 	Standby, Serving []fernmoor.ID
 	// AnyFinished says that some gateway has the new agent at the old one's port.
 	AnyFinished bool
+	// oldAddresses are those of Old.Running.
+	oldAddresses []netip.AddrPort
 	// Beside still have the new agent at its port for the upgrade. It is filled in only if Finished.
 	Beside []fernmoor.ID
 }
@@ -103,7 +106,7 @@ func releaseOf(version string) string {
 }
 
 func (a Agents) compare(ctx context.Context, ids fernmoor.Range, withRoles bool) (c Comparison, err error) {
-	if c.Old, err = list(ctx, a.Old, ids, func(fernmoor.Peer) {}); err != nil {
+	if c.Old, err = list(ctx, a.Old, ids, func(peer fernmoor.Peer) { c.oldAddresses = append(c.oldAddresses, peer.Address) }); err != nil {
 		return c, fmt.Errorf("the old fleet: %w", err)
 	}
 	noted := slices.DeleteFunc(slices.Clone(a.noted), func(id fernmoor.ID) bool { return !ids.Contains(id) })

@@ -20,6 +20,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 
@@ -43,6 +44,8 @@ type Gateway struct {
 	Systemctl func(ctx context.Context, verb, unit string) error
 	// SyncFolder makes the names in a folder outlast a power cut. It is [SyncFolder] except in tests.
 	SyncFolder func(path string) error
+	// PortIsClosed reports whether a machine says that nothing listens at a UDP port. It is [PortIsClosed] except in tests.
+	PortIsClosed func(context.Context, netip.AddrPort) bool
 	// SkipOff lets a step go on though gateways that are off may be denied when they return.
 	SkipOff bool
 }
