@@ -76,7 +76,7 @@ A is acknowledged at the start, J joins, and the judge is in lower case. All of 
 ## What is left
 
 - **A block and a join together.** b is blocked from the judge, with no relay, and has dropped it. A joiner between them displaces the judge from the only other view, and so never hears of it.
-  A test keeps this run. Waiting until the displaced are held by others mends it in the model. It was not built, since a real gateway is in dozens of views.
-- **A block and, within seconds of its verdict, a fade, a crash or a join** that takes the blocked gateway out of the last view. That is the third assumption.
+  The joiner now waits for those that it was referred to, which leaves only a run with a fade: see [K5](bugs/k05-block-and-then-the-last-view.md).
+- **A block and, within seconds of its verdict, a fade or a join** that takes the blocked gateway out of the last view that is kept. That is the third assumption.
 - A merge has one bridge and one direction. With several, a sign from a roster that lags may be no news to one that is further on.
 - With five gateways, nearly all are neighbors. A chain of joiners that hide one another needs six or more, which the search cannot finish.

@@ -23,6 +23,7 @@ A fleet of up to 16 that was founded without one of its seeds is now marked unti
 | 91618538 | g1, g2 | g0, at 19.2 s | 2,493 |
 | 80058150 | g0, g8 | g2 and g17, at 14 s | 6,869 |
 
+Wide seed 41000693 is of the same kind, by its log: after a restart, the only tie is blocked both ways from its seed and from all that it remembers.
 The checker counts these, since it takes a blocked pointer for a link.
 
 **Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

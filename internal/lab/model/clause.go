@@ -18,6 +18,8 @@ const (
 
 	// WaitForPlace: a joiner waits until all that it knows of in its range hold it.
 	WaitForPlace
+	// WaitForReferrals: that includes those whom a neighbor named before it made room for the joiner.
+	WaitForReferrals
 	// WaitAmongJoiners: it waits as long as a tenure needs if a neighbor is joining too.
 	WaitAmongJoiners
 	// WaitAfterLoss: or if a neighbor has lately lost one of its own.
@@ -49,7 +51,7 @@ const (
 	RepairInTime
 	// FadesEndInTime assumes that a fade ends before any verdict on it, and before a wait that began in it.
 	FadesEndInTime
-	// OneTroubleAtATime assumes that no view drops a blocked gateway in the seconds after the judge's own verdict on it.
+	// OneTroubleAtATime assumes that no view that is kept drops a blocked gateway in the seconds after the judge's own verdict on it.
 	OneTroubleAtATime
 	// PullsGoOn assumes that a roster that has a neighbor to pull from gets a page in each wait.
 	PullsGoOn

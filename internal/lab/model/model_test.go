@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -37,7 +39,9 @@ var (
 	block      = ofTenure(Fleet{Roles: "aAAA", Block: true, Fades: 1, Crashes: 1})
 	blockJoin  = ofTenure(Fleet{Roles: "aAJ", Block: true, Fades: 1})
 	blockCrash = ofTenure(Fleet{Roles: "aAAA", Block: true, Crashes: 1})
+	displaced  = ofTenure(Fleet{Roles: "aAAJ", Block: true})
 	crash      = ofTenure(Fleet{Roles: "aAAJ", Crashes: 1})
+	crashFade  = ofTenure(Fleet{Roles: "aAAJ", Crashes: 1, Fades: 1})
 	joiners    = ofTenure(Fleet{Roles: "aAJJ"})
 	restart    = ofRosters(Rosters{Gateways: 4, Neighbors: 2, Crashes: 2})
 	blackout   = ofRosters(Rosters{Gateways: 4, Neighbors: 1, Blackout: true})
@@ -47,7 +51,7 @@ var (
 
 func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 	checks := []check{
-		fade, deafness, block, blockJoin, blockCrash, crash, joiners, restart, blackout, merge, crowd,
+		fade, deafness, block, blockJoin, blockCrash, displaced, crash, crashFade, joiners, restart, blackout, merge, crowd,
 		ofTenure(Fleet{Roles: "aAJ", Crashes: 1, Returns: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "jAJ", Crashes: 1, Returns: 1}),
 		ofTenure(Fleet{Roles: "jAAJ"}),
@@ -88,7 +92,7 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	needs := map[Clause]check{
 		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, FormerNeighbors: crash, RestartAfterDeafness: deafness,
-		WaitForPlace: fade, WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crash,
+		WaitForPlace: fade, WaitForReferrals: displaced, WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crashFade,
 		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, WaitAgainAfterLoss: restart, DistrustDisk: blackout,
 		StrangerIsASign: merge, NameJoiners: crowd, SignsWhilePulling: merge, SeekWhileShort: merge, PullsGoOn: merge,
 		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, SpreadInTime: restart,
@@ -102,11 +106,14 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	}
 }
 
-// This is a limit of the design. It needs a block that no relay bridges, and so few neighbors that no other lists the judge.
-func TestAJoinerMayNeverHearOfAGatewayThatIsBlockedFromItsOnlyLister(t *testing.T) {
-	run := CheckTenure(Fleet{Roles: "aAAJ", Block: true}, 0).Counterexample
-	if t.Log(strings.Join(run, "; ")); run == nil {
-		t.Error("that is mended: add this fleet to the safe ones")
+// Both need a block that no relay bridges, a fade, and so few neighbors that one view is the last.
+func TestABlockAndAFadeTogetherDenyNobody(t *testing.T) {
+	for _, result := range []Result{block.run(OneTroubleAtATime), CheckTenure(Fleet{Roles: "aAAJ", Block: true, Fades: 1}, 0)} {
+		var shown error
+		if result.Counterexample != nil {
+			shown = errors.New(strings.Join(result.Counterexample, "; "))
+		}
+		knownbug.Always(t, "k05-block-and-then-the-last-view", shown)
 	}
 }
 

@@ -114,7 +114,10 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 	if s.joined.has(g) || t.holds == 0 {
 		return
 	}
-	held := t.holds&^t.heldBy|t.hints()&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
+	for n := range (t.referred & s.faded).all() {
+		try(step{"X gives Y up", g, n}, func(s *world) { s.tables[g].referred.put(n, false) })
+	}
+	held := t.holds&^t.heldBy|(t.hints()|t.referred)&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
 	sure := t.anchors != 0 && held && !t.unsure && (!t.bereaved || !m.with(WaitAfterOwnLoss))
 	switch {
 	case !s.placed.has(g) && t.heldBy != 0 && (held || t.unsure || s.waited.has(g)):
@@ -129,7 +132,12 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 func (m *tenureModel) meet(s *world, a, b int) {
 	ends := [...][2]int{{a, b}, {b, a}}
 	for _, end := range ends {
-		m.take(s, end[0], end[1])
+		g, n := end[0], end[1]
+		before := s.tables[g].view()
+		// The code refers a joiner to all in its range. Here it is only to the displaced, which is laxer.
+		if m.take(s, g, n); m.with(WaitForReferrals) {
+			s.tables[n].referred |= before &^ s.tables[g].holds
+		}
 	}
 	for _, end := range ends {
 		g, n := end[0], end[1]
@@ -169,19 +177,19 @@ func (m *tenureModel) hear(s *world, g, n int) {
 		m.forgetView(s, g, n)
 		return
 	}
-	m.setView(s, g, n, s.tables[n].view()&^only(g))
+	justTried := s.former
+	if m.with(OneTroubleAtATime) {
+		justTried &^= s.blocked
+	}
+	m.setView(s, g, n, s.tables[n].view()&^only(g), justTried)
 }
 
 // setView replaces a copy. What the judge no longer finds in any goes on ending ranges and is vetoed, as in Tenure.Unlisted.
-func (m *tenureModel) setView(s *world, g, n int, view set) {
+func (m *tenureModel) setView(s *world, g, n int, view, justTried set) {
 	t := &s.tables[g]
 	before := t.views[n]
 	if t.views[n] = view; g != m.judgeAt {
 		return
-	}
-	justTried := s.former
-	if m.with(OneTroubleAtATime) {
-		justTried &^= s.blocked
 	}
 	for id := range (before &^ t.hints() &^ t.holds &^ justTried).all() {
 		if m.inRange(s).has(id) {
@@ -193,7 +201,7 @@ func (m *tenureModel) setView(s *world, g, n int, view set) {
 
 func (m *tenureModel) forgetView(s *world, g, n int) {
 	if m.with(VetoOutlastsListers) {
-		m.setView(s, g, n, 0)
+		m.setView(s, g, n, 0, 0)
 	}
 	s.tables[g].views[n] = 0
 }
@@ -216,8 +224,8 @@ func (m *tenureModel) tidy(s *world) {
 	for g := range s.running.all() {
 		t := &s.tables[g]
 		t.suspects, t.outlived, t.heldBy, t.anchors = t.suspects&t.holds, t.outlived&t.holds, t.heldBy&t.view(), t.anchors&t.view()
-		if s.joined.has(g) || s.waited.has(g) {
-			t.anchors, t.unsure = 0, false
+		if t.referred &^= t.holds; s.joined.has(g) || s.waited.has(g) {
+			t.anchors, t.referred, t.unsure = 0, 0, false
 		}
 		if s.joined.has(g) {
 			t.heldBy = 0

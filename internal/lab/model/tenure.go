@@ -107,6 +107,8 @@ type table struct {
 	views [maxGateways]set
 	// A joiner notes which neighbors hold it too, and which of those are acknowledged.
 	heldBy, anchors set
+	// referred are those that it has been told to try.
+	referred set
 	// bereaved: it has lost a neighbor since the last wait. unsure: it is joining, and has been told to wait.
 	bereaved, unsure bool
 }

@@ -75,8 +75,8 @@ func (w *Wall) calm() bool {
 // hear takes in the word, and passes it on if that is due.
 func (w *Wall) hear(hops uint8) {
 	now, told := w.self.Now, w.word()
-	if hops > wallReach {
-		return
+	if hops > wallReach || w.nearer(hops) {
+		return // its own word, come back, must not make it last longer
 	}
 	if !w.Stands() {
 		w.began = now
@@ -89,28 +89,31 @@ func (w *Wall) hear(hops uint8) {
 }
 
 func (w *Wall) within(hops int, period base.Time) bool {
-	return (w.self.Now - w.heardAt[hops]).Abs() < period
+	return w.heardAt[hops] <= w.self.Now && w.self.Now < w.heardAt[hops]+period
 }
 
 // word returns how many hops a neighbor lies from a bridge, or zero if it is not told.
 func (w *Wall) word() uint8 {
 	for hops := range wallReach {
-		if w.within(hops, safety.WallEvery) {
+		if w.within(hops, safety.WallEvery/2) {
 			return uint8(hops) + 1
 		}
 	}
 	return 0
 }
 
-// Stands reports whether there is a wall within reach of the word.
-func (w *Wall) Stands() bool {
-	for hops := range w.heardAt {
+// nearer reports whether the word has lately come by fewer than so many hops.
+func (w *Wall) nearer(than uint8) bool {
+	for hops := range int(than) {
 		if w.within(hops, safety.WallLasts) {
 			return true
 		}
 	}
 	return false
 }
+
+// Stands reports whether there is a wall within reach of the word.
+func (w *Wall) Stands() bool { return w.nearer(wallReach + 1) }
 
 // Bridging reports whether this gateway is one of the bridges.
 func (w *Wall) Bridging() bool { return w.within(0, safety.WallLasts) }
@@ -122,6 +125,8 @@ func (w *Wall) Explains(lostAt base.Time) bool {
 
 func (w *Wall) audit() {
 	for hops, at := range w.heardAt {
-		w.heardAt[hops] = min(at, w.self.Now)
+		if at > w.self.Now {
+			w.heardAt[hops] = base.LongAgo // junk, which would hold up every denial nearby
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -66,6 +67,36 @@ func TestADenialSaysThatItsSenderIsCutOff(t *testing.T) {
 		origin.searches.Lookup(search.LookupRequest{ID: dead, Timeout: timeout})
 		if f.run(timeout); len(origin.answers) != 1 || origin.answers[0].Outcome != search.NotFound || origin.Mark.WasTold != cutOff {
 			t.Errorf("among those that are cut off (%v): got %+v, with %+v", cutOff, origin.answers, origin.Mark)
+		}
+	}
+}
+
+func TestALostPeerThatIsNotInTheRosterIsNotNamedSilent(t *testing.T) {
+	for id, named := range map[skipplus.ID]int{stranger(): 1, stranger() + 1: 0} {
+		a := lookingUp(t, id)
+		a.hear(600, wire.Report{Finding: wire.Result, Range: skipplus.Only(id), Silent: repairtest.Peers(id)})
+		if a.f.run(time.Second); len(a.answers) != 1 || len(a.answers[0].Silent) != named {
+			t.Errorf("the lookup of %d gave %+v", id, a.answers)
+		}
+		a = listing(t, skipplus.Range{From: id, To: id + 2}, 10)
+		a.hear(600, wire.Report{Finding: wire.Result, Range: skipplus.Range{From: id, To: id + 2}, Silent: repairtest.Peers(id)})
+		if a.f.run(time.Second); len(a.answers) != 1 || len(a.answers[0].Silent) != named {
+			t.Errorf("the range from %d gave %+v", id, a.answers)
+		}
+	}
+}
+
+func TestOtherRostersDoNotVouchForAHoleWhileThisOneHasASignOfAnotherFleet(t *testing.T) {
+	hole := skipplus.Range{From: 301, To: 309}
+	for _, merging := range []bool{false, true} {
+		a := listing(t, hole, 10)
+		if merging {
+			a.Roster.OnEnlist(&wire.Enlist{IDs: []skipplus.ID{5000}, Sign: true})
+		}
+		a.hearRosterOf(0, hole)
+		a.hearRosterOf(1, hole)
+		if a.f.run(time.Second); (len(a.answers) == 0) != merging {
+			t.Errorf("while merging (%v), got %+v", merging, a.answers)
 		}
 	}
 }

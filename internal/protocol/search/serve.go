@@ -95,7 +95,7 @@ func (ss *Searches) answerOf(s *search, w waiter, living []wire.Pointer, part sk
 			answer.Flanks = s.flanks()
 		}
 	case len(living) == 0:
-		answer.Outcome, answer.Silent = NotFound, s.word.Silent
+		answer.Outcome, answer.Silent = NotFound, s.lastAddresses(ss)
 	default:
 		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
 		if answer.Gateway.ID != ss.Self.ID {
@@ -150,7 +150,7 @@ func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Poin
 			expected.enter(e.ID) // another roster has it
 		}
 	}
-	for _, gateway := range s.word.Silent {
+	for _, gateway := range s.lastAddresses(ss) {
 		expected.enter(gateway.ID).Address = gateway.Address
 	}
 	for _, e := range expected.within(part) {
@@ -159,6 +159,12 @@ func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Poin
 		}
 	}
 	return silent
+}
+
+// lastAddresses returns where the silent were last heard. Their neighbors knock on lost peers for ever,
+// so those that have left the roster are left out, with those that were never in it, as from a bench.
+func (s *search) lastAddresses(ss *Searches) []wire.Pointer {
+	return slices.DeleteFunc(slices.Clone(s.word.Silent), func(p wire.Pointer) bool { return ss.Roster.Lacks(p.ID) })
 }
 
 func (ss *Searches) whyUnanswered(s *search) Reason {

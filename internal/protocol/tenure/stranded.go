@@ -11,13 +11,13 @@ import (
 
 // reviewStranded spreads word of a gateway that has reached none of its seeds. The fleet that it was sent to may run
 // behind a block, and a second one would deny its members, and be denied by them, with nothing to show for it on either side.
-func (t *Tenure) reviewStranded() {
-	f, now := &t.founding, t.Self.Now
+func (f *founding) reviewStranded(t *Tenure) {
+	now := t.Self.Now
 	f.beganAt, f.strandedUntil = min(f.beganAt, now), min(f.strandedUntil, now+safety.StrandedLasts)
 	if t.Contacts.Knocks.Stranded() && now >= f.beganAt+safety.StrandedAfter {
 		f.strandedUntil = now + safety.StrandedLasts
 	}
-	if t.strandedFor() > 0 && (f.strandedUntil-f.strandedTold).Abs() >= safety.StrandedEvery {
+	if f.strandedFor(t) > 0 && (f.strandedUntil-f.strandedTold).Abs() >= safety.StrandedEvery {
 		f.strandedTold = f.strandedUntil
 		for _, n := range t.Table.Neighbors {
 			t.Detector.Probe(n)
@@ -26,17 +26,17 @@ func (t *Tenure) reviewStranded() {
 }
 
 // strandedFor is how long the neighbors are told to wait for that.
-func (t *Tenure) strandedFor() base.Time {
+func (f *founding) strandedFor(t *Tenure) base.Time {
 	if t.Self.Joined || t.Table.Anchored() {
 		return 0
 	}
-	return max(t.founding.strandedUntil-t.Self.Now-safety.StrandedToll, 0)
+	return max(f.strandedUntil-t.Self.Now-safety.StrandedToll, 0)
 }
 
 // DescribeFounding fills in what a neighbor is told of silent seeds.
 func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
 	if m.Apart = t.founding.apart; n.Joining {
-		m.Stranded = wire.SpanOf(t.strandedFor())
+		m.Stranded = wire.SpanOf(t.founding.strandedFor(t))
 	}
 }
 

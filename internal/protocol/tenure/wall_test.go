@@ -28,3 +28,26 @@ func TestTenureDoesNotGrowByVerdictsWhileAWallStands(t *testing.T) {
 	r.mustJudge("once the word has lapsed", edge, tenure.Absent)
 	r.mustJudge("once the word has lapsed", beyond, tenure.Absent)
 }
+
+func TestAViewThatIsDroppedVetoesEvenOneThatHasJustHadItsVerdict(t *testing.T) {
+	r := tenured(t, lower, near, inside)
+	r.Show(lower, inside)
+	r.Neighbor(inside).Apply(peer.Lingered)
+	r.lose(inside, overlay.Silent)
+	r.lose(lower, overlay.Departed)
+	r.mustJudge("as its last holder goes", inside, tenure.Vetoed)
+	r.pass(safety.UnlistedVeto)
+	r.mustJudge("once no other has named it", inside, tenure.Absent)
+}
+
+func TestAJoinIsNotQuickWhileAGatewayThatWasReferredHasYetToAnswer(t *testing.T) {
+	r := newRig(t, false, near, edge)
+	r.Contacts.OnRefer(&wire.Refer{Pointers: repairtest.Peers(inside)})
+	r.Contacts.Review()
+	r.pass(moment)
+	r.mustBeJoined("before it has answered", false)
+	r.meet(inside)
+	r.Contacts.Audit()
+	r.pass(moment)
+	r.mustBeJoined("once it has", true)
+}
