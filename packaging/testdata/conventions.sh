@@ -53,6 +53,9 @@ dpkg --install "$deb"
 [ "$(ls /etc/fernmoor)" = agent.toml ]
 grep -q 'disable fernmoor-next.service' /calls
 
+# A reload needs no program but the shell.
+grep -q '^ExecReload=/bin/sh ' /lib/systemd/system/fernmoor.service
+
 # A removed service stays enabled until it is purged. The key stays even then.
 link=/etc/systemd/system/multi-user.target.wants/fernmoor.service
 mkdir -p "$(dirname $link)"
