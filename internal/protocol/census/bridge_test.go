@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T) {
@@ -43,5 +45,31 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	}
 	if i := slices.IndexFunc(e.calls, func(c *sim.Call) bool { return denies(c) && !c.Answer.Partitioned }); i >= 0 {
 		t.Errorf("%v asked at %v: %+v", e.calls[i].Origin.ID(), e.calls[i].Began, e.calls[i].Answer)
+	}
+}
+
+func TestOneGatewayWithAWrongSizeMarksNobodyElsesAnswers(t *testing.T) {
+	world, nodes := converged(t, 30)
+	wrong, dead, origins := nodes[14], nodes[15:18], slices.Concat(nodes[:14], nodes[18:])
+	wrong.Config.ExpectGateways = 1000
+	wrong.Start()
+	for _, n := range dead {
+		n.PowerCut()
+	}
+	world.RunFor(counted)
+	var calls []*sim.Call
+	for _, origin := range origins {
+		for _, n := range dead {
+			calls = append(calls, sim.LookupCall(n.ID()), sim.RangeCall(skipplus.Range{From: wrong.ID(), To: n.ID()}))
+			origin.Ask(0, calls[len(calls)-2])
+			origin.Ask(0, calls[len(calls)-1])
+		}
+		world.RunFor(time.Second)
+	}
+	world.Await(calls...)
+	for _, call := range calls {
+		if call.Answer.Outcome == search.Retry || call.Answer.Partitioned {
+			t.Errorf("%v asked for %v: %v, marked: %v", call.Origin.ID(), call.Range, call.Answer.Outcome, call.Answer.Partitioned)
+		}
 	}
 }

@@ -41,7 +41,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
-			h.Wall.onRefuted(a)
+			h.Wall.onRefuted(a.by, n.Address)
 		}
 		return a.suspect == n.ID
 	})

@@ -1,8 +1,8 @@
 package detector
 
 import (
+	"net/netip"
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -11,10 +11,10 @@ import (
 
 const (
 	// wallLoad of the budget, spent on relaying across blocks, leaves too little for all who need it.
-	// It takes at least wallRate a second, since a narrow link spends that share on a few that are merely slow.
-	wallLoad, wallRate = 0.25, 50
-	// wallPairs of accuser and living suspect, with no gateway in two, show a wall before any relay is set up. One blocked gateway makes two.
-	wallPairs = 5
+	wallLoad = 0.25
+	// It takes so many pairs, with no gateway in two, to tell a wall from one or two blocked gateways.
+	// Accusations come before any relay is set up, but also by chance.
+	relayedPairs, accusedPairs = 3, 5
 	// The word travels wallReach hops from a bridge. Beyond wallTold it only rides on Syncs that go anyway, as many do when a block begins.
 	wallReach, wallTold = 3, 2
 )
@@ -25,9 +25,8 @@ type Wall struct {
 	parts
 	// bridged counts what this gateway relays across blocks.
 	bridged base.Rate
-	// refuted are such pairs, for which it has vouched since refutedAt.
-	refuted   []accusation
-	refutedAt base.Time
+	// relayed are the pairs that it has lately done that for, and accused the accusers and suspects that it has heard both of.
+	relayed, accused pairs
 	// The word last came at heardAt, from so many hops off a bridge. It has stood since began, and was last passed on at toldAt.
 	heardAt       [wallReach + 1]base.Time
 	began, toldAt base.Time
@@ -41,27 +40,35 @@ func newWall(shared parts) Wall {
 	return w
 }
 
+// pairs of gateways have been seen since a time. No gateway is in two.
+type pairs struct {
+	members []netip.AddrPort
+	since   base.Time
+}
+
+// add reports whether there are enough within a period.
+func (p *pairs) add(a, b netip.AddrPort, now, period base.Time, enough int) bool {
+	if (now - p.since).Abs() > period {
+		p.members, p.since = nil, now
+	}
+	if len(p.members) < 2*enough && !slices.Contains(p.members, a) && !slices.Contains(p.members, b) {
+		p.members = append(p.members, a, b)
+	}
+	return len(p.members) >= 2*enough
+}
+
 // OnBridged notes a datagram that is passed on between two gateways whose direct way has failed. A crowd that is joining is only busy.
-func (w *Wall) OnBridged() {
+func (w *Wall) OnBridged(from, to netip.AddrPort) {
 	now := w.self.Now
-	if w.bridged.Add(now, 1); w.self.Joined && w.bridged.Share(now, w.pacer.Takes(1)) > wallLoad && w.bridged.Share(now, time.Second) > wallRate {
+	w.bridged.Add(now, 1)
+	if w.relayed.add(from, to, now, safety.WallEvery, relayedPairs) && w.self.Joined && w.bridged.Share(now, w.pacer.Takes(1)) > wallLoad {
 		w.hear(0)
 	}
 }
 
 // onRefuted notes that this gateway hears both an accuser and its suspect.
-func (w *Wall) onRefuted(a accusation) {
-	if !w.calm() {
-		return
-	}
-	if (w.self.Now - w.refutedAt).Abs() > safety.LongestFade {
-		w.refuted, w.refutedAt = nil, w.self.Now
-	}
-	if slices.ContainsFunc(w.refuted, func(b accusation) bool { return a.suspect == b.suspect || a.by == b.by }) {
-		return
-	}
-	if w.refuted = append(w.refuted, a); len(w.refuted) >= wallPairs {
-		w.refuted = nil
+func (w *Wall) onRefuted(accuser, suspect netip.AddrPort) {
+	if w.calm() && w.accused.add(accuser, suspect, w.self.Now, safety.LongestFade, accusedPairs) {
 		w.hear(0)
 	}
 }

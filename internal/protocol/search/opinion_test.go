@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -45,8 +46,8 @@ func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testin
 func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 	for id, taken := range map[skipplus.ID]bool{stranger(): false, stranger() + 1: true} {
 		a := lookingUp(t, id)
-		for range 100 {
-			a.Detector.Helpers.Wall.OnBridged()
+		for i := range skipplus.ID(100) {
+			a.Detector.Helpers.Wall.OnBridged(coretest.Peer(i).Address, coretest.Peer(1000+i).Address)
 		}
 		a.hearDenied(id)
 		if a.f.run(time.Second); (len(a.answers) > 0) != taken {
