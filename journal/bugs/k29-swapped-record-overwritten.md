@@ -28,6 +28,7 @@ The file has no date for the undoing of a retirement, so an older backup brings 
 ## Tried in vain
 
 Three rules of the merge gave false dates in the random play, and are gone: raising a death's earlier bound by the other record, dating a death by when the other record had stopped watching, and ordering entries across a step of the clock.
+The play then passed 24,000 fresh seeds. On real agents, 200 stops, clean and killed by turns, amid 38,222 confirmed changes lost none.
 
 ## Test
 

@@ -193,3 +193,21 @@ func TestAFeederCountsItsTwinsWhileTheyLive(t *testing.T) {
 		t.Errorf("got %d, and then %d", living, dark)
 	}
 }
+
+func TestAClockThatWasSlowAtBootCostsNoWatchingOfEarlierBoots(t *testing.T) {
+	b := newBench(t, 1)
+	b.run(100)
+	b.watch.Close(b.now)
+	b.run(1)
+	b.Ledger, b.now = New(), time.Unix(10, 0)
+	b.SetClock(7, b.now, start.Add(-48*time.Hour))
+	if err := b.Load(Source{Content: bytes.NewReader(b.file)}, b.now); err != nil {
+		t.Fatal(err)
+	}
+	b.open(1)
+	b.run(10)
+	b.SetClock(7, b.now, start.Add(time.Hour))
+	if got, want := b.trust().Gaps, []Gap{{To: start}, {start.Add(100 * time.Second), start.Add(time.Hour)}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -117,7 +117,7 @@ func (l *Ledger) allowForStandstill(before clock, now instant) {
 		}
 		// The watch may have stood still too, at any time since the clock was last checked.
 		s.until = before.fixed(min(s.until, now.add(-setWithin)))
-		for len(s.gaps) > 1 && l.clock.unixMilli(s.gaps[len(s.gaps)-2].to) > int64(s.until) {
+		for len(s.gaps) > 1 && s.gaps[len(s.gaps)-2].to > now.add(-setWithin) {
 			s.gaps = s.gaps[:len(s.gaps)-1]
 		}
 		s.resume(l.clock, now)

@@ -110,7 +110,7 @@ func (r *loader) setClock(present clock) (corrected bool) {
 	}
 	l.clock = *r.written
 	// Some boards give the same id at every boot, but no steady clock runs backward.
-	if l.latest() > r.now.add(time.Second) {
+	if l.latest() > r.now.add(minStep) {
 		l.eachInstant(func(i *instant) { *i = l.clock.fixed(*i) })
 		l.clock = present
 		return true

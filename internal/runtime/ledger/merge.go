@@ -71,7 +71,7 @@ func (l *Ledger) merge(other *Ledger, now instant) {
 func (l *Ledger) yieldTo(other *Ledger) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		i, found := other.search(m.ID)
-		return found && other.members[i].run != 0
+		return found && (other.members[i].run != 0 || m.living())
 	})
 	for _, s := range l.spans {
 		s.until, s.gaps = 0, nil

@@ -67,6 +67,7 @@ type feeds struct {
 // Watch opens a watch. The caller must Close it.
 func (n *Node) Watch(ranges []skipplus.Range) (f *Feed, err error) {
 	err = ErrStopping
+	n.memory.scribe.flush() // So watches cannot be opened faster than the ledger takes them.
 	n.setClock()
 	n.turn(func() {
 		f = n.openFeed(ranges, make(chan struct{}, 1))

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,7 +43,7 @@ func newOutageCommand() *cobra.Command {
 }
 
 func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
-	question, err := answer.ParseQuestion(strings.Join(args, " "))
+	question, err := answer.ParseArguments(args)
 	if err != nil {
 		return err
 	}
