@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,9 @@ func newOutageCommand() *cobra.Command {
 
 func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
 	question, err := answer.ParseArguments(args)
+	if (f.retire || f.unretire) && !f.yes {
+		question, err = answer.ParseQuestion(strings.Join(args, " ")) // A change is mostly of one id, which may be written in two groups.
+	}
 	if err != nil {
 		return err
 	}
