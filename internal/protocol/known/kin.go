@@ -40,15 +40,29 @@ type Subject struct {
 	enough int
 	// slowToo: a neighbor that is slow or short of CPU counts like any other.
 	slowToo bool
+	// afresh: stored bits are not relied on.
+	afresh bool
 }
 
 // Subject hashes an id once, for all the rankings that follow.
 func (k Gateways) Subject(id skipplus.ID) Subject {
-	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt, false}
+	return Subject{id, overlay.TopBits(k.self.BitsOf(id)), math.MaxInt, false, false}
 }
 
 func (s Subject) kinship(id skipplus.ID, topBits uint16) closeness {
 	return closeness{min(bits.LeadingZeros16(topBits^s.topBits), s.enough), skipplus.Distance(id, s.id)}
+}
+
+func (k Gateways) trueKinship(s Subject, id skipplus.ID) closeness {
+	return s.kinship(id, overlay.TopBits(k.self.BitsOf(id)))
+}
+
+// kinshipOf ranks a gateway whose bits are stored.
+func (k Gateways) kinshipOf(s Subject, id skipplus.ID, topBits uint16) closeness {
+	if s.afresh {
+		return k.trueKinship(s, id)
+	}
+	return s.kinship(id, topBits)
 }
 
 // podium keeps the best few kin, the best first.
@@ -83,8 +97,17 @@ func (k Gateways) Kin(s Subject, skip int) (wire.Pointer, bool) {
 }
 
 // CloserKin appends up to so many of a subject's best kin, of those that are closer than this gateway.
+// It derives their bits afresh, since junk in stored ones could send a query back to where it has been.
 func (k Gateways) CloserKin(kin []wire.Pointer, s Subject, count int) []wire.Pointer {
-	best, own := k.rank(s, count, skipplus.WholeLine), s.kinship(k.self.ID, overlay.TopBits(k.self.Bits))
+	best, own := k.rank(s, count, skipplus.WholeLine), k.trueKinship(s, k.self.ID)
+	for _, place := range best.places[:best.filled] {
+		if place.above(own) && place.closeness != k.trueKinship(s, place.ID) {
+			s.afresh = true
+		}
+	}
+	if s.afresh {
+		best = k.rank(s, count, skipplus.WholeLine)
+	}
 	for _, place := range best.places[:best.filled] {
 		if place.above(own) {
 			kin = append(kin, place.Pointer)
@@ -135,7 +158,7 @@ func (k Gateways) takesQueries(id skipplus.ID, slowToo bool) bool {
 func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 	best, tick := podium{size: min(count, MaxKin)}, overlay.TickOf(k.self.Now)
 	for _, n := range k.table.Neighbors {
-		kinship := s.kinship(n.ID, overlay.TopBits(n.Bits))
+		kinship := k.kinshipOf(s, n.ID, overlay.TopBits(n.Bits))
 		if best.wants(kinship) && n.ID != s.id && r.Contains(n.ID) && !n.Suspect(k.self.Now) && (s.slowToo || k.prompt(n)) {
 			best.add(kinship, n.Pointer)
 		}
@@ -156,7 +179,7 @@ func (k Gateways) rank(s Subject, count int, r skipplus.Range) podium {
 			if h.TopBits^s.topBits > most {
 				continue
 			}
-			kinship := s.kinship(h.ID, h.TopBits)
+			kinship := k.kinshipOf(s, h.ID, h.TopBits)
 			if !best.wants(kinship) && kinship.shared == s.enough {
 				break
 			}

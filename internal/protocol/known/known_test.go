@@ -119,6 +119,9 @@ func (f fixture) rank(id, target skipplus.ID) int {
 
 func TestKinRankBySharedBitsAndThenByDistance(t *testing.T) {
 	eachFixture(func(f fixture, target skipplus.ID) {
+		for _, n := range f.Table.Neighbors {
+			n.Bits = f.Self.BitsOf(n.ID) // the rig's are made up
+		}
 		rank := func(id skipplus.ID) int { return f.rank(id, target) }
 		want := f.where(func(id skipplus.ID) bool { return id != target })
 		slices.SortFunc(want, func(a, b wire.Pointer) int { return rank(b.ID) - rank(a.ID) })
