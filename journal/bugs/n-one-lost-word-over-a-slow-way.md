@@ -1,0 +1,15 @@
+# One lost datagram over a slow way got a gateway denied
+
+Status: fixed.
+
+**Found by** the fault search, when the marks on slow gateways changed the luck of the case `wait-covers-one-call-through-a-very-slow-way`: 1 replay of 100.
+
+**How it showed.** A gateway's only way had a round trip of 2.7 s and lost 5%. It passed on word of the suspect to each accuser once. One of those datagrams was lost, and that accuser's verdict stood for all.
+
+**Cause.** A second call through such a way would take longer than a verdict waits.
+
+**Fix.** A gateway whose own round trip is a second or more sends that word twice, if it has room.
+
+**Cost.** One more datagram for each accuser. Both can still be lost: see [the slow way](k03-one-slow-way-left.md).
+
+**Test.** That case, which failed on its sixth seed.
