@@ -141,7 +141,7 @@ func (t Trial) silentSince() base.Time {
 func (t Trial) stall() base.Time {
 	lag, longest := max(t.c.Lag, period(t.w.said.lag)), safety.LongestStall
 	switch {
-	case t.w.challenge.FirstAt < t.c.StarvingUntil && t.c.Laggards > 0:
+	case t.w.challenge.FirstAt < t.c.StarvingUntil:
 		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
 	case t.c.Laggards <= 1 && t.c.Lag < NotableLag:
 		longest = safety.LoneStall
