@@ -18,6 +18,7 @@ const messengers = 3
 type farewell struct {
 	begun, power bool
 	remaining    []netip.AddrPort
+	sent         int
 	// messengers are asked to repeat the goodbye to all the other neighbors. One that missed it would hold up every denial.
 	messengers []*overlay.Neighbor
 }
@@ -84,7 +85,12 @@ func (g *Gateway) sendGoodbyes() base.Time {
 		}
 		g.port.Begin()
 		onward := slices.ContainsFunc(f.messengers, func(n *overlay.Neighbor) bool { return n.Address == f.remaining[0] })
-		g.port.Put(&wire.Goodbye{ID: g.self.ID, Boot: g.port.Boot(), Power: f.power, Onward: onward})
+		goodbye := &wire.Goodbye{ID: g.self.ID, Boot: g.port.Boot(), Power: f.power, Onward: onward}
+		news := g.publisher.FarewellNews(goodbye, f.sent-len(base.BothSides)) // the adjacent two are the likeliest to be losing power
+		f.sent++
+		if g.port.Put(goodbye); news != nil {
+			g.port.Put(news)
+		}
 		g.pacer.Send(f.remaining[0], share)
 	}
 	return g.self.Now + base.SweepEvery
@@ -96,6 +102,9 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 	n := g.table.Neighbors.Find(m.ID)
 	if n == nil || n.Boot != m.Boot {
 		return
+	}
+	if m.Power {
+		g.pacer.Brace()
 	}
 	if m.Onward {
 		for _, other := range g.table.ViewOf(n) {

@@ -63,7 +63,9 @@ type gate struct {
 	owedUntil base.Time
 	// crowdedAt is when lookups last took over a quarter of the budget.
 	crowdedAt base.Time
-	peak      int
+	// bracedAt is when a neighbor's power last failed.
+	bracedAt base.Time
+	peak     int
 }
 
 func newGate(round base.Time, budget int) gate {
@@ -75,6 +77,7 @@ func newGate(round base.Time, budget int) gate {
 		recent:    make([]sending, budget),
 		idleAt:    base.LongAgo,
 		crowdedAt: base.LongAgo,
+		bracedAt:  base.LongAgo,
 	}
 }
 
@@ -112,7 +115,8 @@ func (g *gate) opensAt(now base.Time, s Share) base.Time {
 		// What waits here can be packed or shed. What waits on a slow link pushes probes off it.
 		at = max(now, g.drainedAt-promptLag)
 	}
-	if g.total.datagrams == g.limit.datagrams || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
+	braced := s != Burst && (now-g.bracedAt).Abs() < g.round && g.total.datagrams*4 >= g.limit.datagrams*3
+	if braced || g.total.datagrams == g.limit.datagrams || g.total.bytes+wire.MaxDatagramBytes > g.limit.bytes ||
 		lane.datagrams*8 >= g.limit.datagrams*part || lane.bytes > 0 && (lane.bytes+wire.MaxDatagramBytes/2)*8 > g.limit.bytes*part {
 		at = max(at, g.recent[g.head].at+g.window())
 	}

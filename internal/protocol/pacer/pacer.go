@@ -50,6 +50,10 @@ func New(self *base.Self, port *session.Port) Pacer {
 // Admits reports whether a datagram of any size may go now.
 func (p *Pacer) Admits(s Share) bool { return p.gate.admits(p.self.Now, s) }
 
+// Brace keeps a quarter of the budget back for a round. This gateway's power may be about to fail too,
+// and its answer to a neighbor's last gasp would leave nothing for its own.
+func (p *Pacer) Brace() { p.gate.bracedAt = p.self.Now }
+
 // OpensAt returns the earliest time at which a datagram could be admitted.
 func (p *Pacer) OpensAt(s Share) base.Time { return p.gate.opensAt(p.self.Now, s) }
 

@@ -19,9 +19,9 @@ const (
 	ListBytes = session.MaxMessageBytes * 4 / 5
 )
 
-// speak gives this gateway's own word, unless its id may be another's.
+// speak gives this gateway's own word, unless its id may be another's, or it was reached at an address that others cannot use.
 func (r *Router) speak(q *wire.Query) {
-	if r.Tenure.Contested() {
+	if r.Tenure.Contested() || r.Port.Disowns(q.To.Address) {
 		return
 	}
 	r.count(q)

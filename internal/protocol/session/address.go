@@ -49,13 +49,17 @@ func (own *ownAddress) heardFrom(now base.Time, source netip.AddrPort) {
 // Address returns where peers reach this gateway, as far as it knows.
 func (p *Port) Address() netip.AddrPort { return p.address.current }
 
+// Disowns reports whether an address that reaches this gateway must not be given as its own.
+func (p *Port) Disowns(address netip.AddrPort) bool {
+	return base.Loopback(address) && base.Routable(p.address.current)
+}
+
 // LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
 func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own := &p.address
 	// Every machine has loopback as a second address, and any other is better.
 	better := base.Loopback(own.current) && base.Routable(address) && !p.advertise.IsValid()
-	worse := base.Loopback(address) && base.Routable(own.current)
-	if address == own.current || own.pinned && !better || worse || !base.Usable(address) {
+	if address == own.current || own.pinned && !better || p.Disowns(address) || !base.Usable(address) {
 		return false
 	}
 	// Reached at two addresses in turn, it has both, and its peers must agree on one.

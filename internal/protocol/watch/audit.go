@@ -22,9 +22,9 @@ func (w *Watcher) Audit() {
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
 	// Junk may have hidden a change, so any sign of it has everything looked at again.
-	if max(w.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
+	if max(w.link.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
 		slices.ContainsFunc(s.open, func(open openSearch) bool { return open.began > now || open.began < now-search.MaxTimeout }) {
-		w.heardAt, w.passedAt, w.searches, w.crowd = min(w.heardAt, now), base.LongAgo, searches{}, 0
+		w.link.heardAt, w.passedAt, w.searches, w.crowd = min(w.link.heardAt, now), base.LongAgo, searches{}, 0
 		for i, m := range w.members {
 			w.members[i] = newMember(m.listing)
 		}
@@ -38,8 +38,13 @@ func (w *Watcher) Audit() {
 			w.schedule(m, sampleEvery+m.spread)
 		}
 	}
-	wanted := s.wanted
-	s.wanted = nil
+	wanted, failed := s.wanted, s.failed
+	s.wanted, s.failed = nil, nil
+	for _, r := range failed {
+		if s.lists(r) || wanted.overlaps(r) {
+			s.failed.add(r)
+		}
+	}
 	for _, r := range wanted {
 		w.list(r)
 	}
@@ -48,8 +53,8 @@ func (w *Watcher) Audit() {
 	}
 	w.limiter.opensAt = min(w.limiter.opensAt, now+base.Soon)
 	w.crowd = min(max(w.crowd-w.crowd/8-time.Millisecond, 0), longestSpread)
-	w.sampleAt, s.restUntil = min(w.sampleAt, now+max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))), min(s.restUntil, now+time.Second<<min(s.failures, maxDoublings+1))
-	s.waitingSince = min(s.waitingSince, now)
+	w.sampleAt, s.restUntil = min(w.sampleAt, now+samplePeriod(w.Parts, w.covered)), min(s.restUntil, now+2*s.rest(w.Parts, w.crowd))
+	s.waitingSince, w.link.answeredAt, w.link.wokeAt = min(s.waitingSince, now), min(w.link.answeredAt, now), min(w.link.wokeAt, now)
 	w.wake()
 }
 

@@ -39,7 +39,7 @@ func (w *Watcher) Open(request Request) error {
 		return fmt.Errorf("%w of %d watched ranges", ErrTooMany, MaxRanges)
 	}
 	if len(w.clients) == 0 {
-		w.heardAt = now // nobody was testing the link
+		w.link.heardAt = now // nobody was testing the link
 	}
 	added := slices.Clone(c.ranges)
 	for _, r := range w.covered {
@@ -93,7 +93,7 @@ func (w *Watcher) tellUp(m *member, askedAt base.Time, changed bool) {
 		switch {
 		case !c.ranges.contains(m.ID):
 		case c.since > m.provedAt:
-			w.schedule(m, m.spread)
+			w.scheduleAll(memberList{m})
 		case changed || c.since > before:
 			c.emit(m.event(Up))
 		}
@@ -120,11 +120,13 @@ func (c *client) goStale(reason string) {
 }
 
 // vouch tells a watch when its list has become whole, and when it has been in doubt too long.
-func (w *Watcher) vouch(c *client, unsettled memberList) {
+func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 	has := func(test func(*member) bool) bool {
 		return slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return slices.ContainsFunc(w.members.within(r), test) })
 	}
-	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool { return len(unsettled.within(r)) > 0 || w.searches.lists(r) }) {
+	if !slices.ContainsFunc(c.ranges, func(r skipplus.Range) bool {
+		return len(unsettled.within(r)) > 0 || w.searches.lists(r) || lapsed.overlaps(r)
+	}) {
 		c.doubtedAt = base.Never
 		// A list made while a cut heals is about to be made again.
 		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) {

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
@@ -26,9 +28,11 @@ type fleet struct {
 
 func feederRange(feeder int) skipplus.Range { return skipplus.Prefix(skipplus.ID(feeder+1)<<48, 16) }
 
-func newFleet(t *testing.T, feeders int) *fleet {
+func newFleet(t *testing.T, feeders int) *fleet { return newSeededFleet(t, feeders, 1) }
+
+func newSeededFleet(t *testing.T, feeders int, seed uint64) *fleet {
 	t.Parallel()
-	f := &fleet{World: sim.NewWorld(sim.Settings{Seed: 1}), t: t}
+	f := &fleet{World: sim.NewWorld(sim.Settings{Seed: seed}), t: t}
 	for i := range feeders * feederSize {
 		n := f.Add(feederRange(i/feederSize).From+skipplus.ID(i%feederSize+1)*16, sim.FieldLink)
 		n.Config.Profile = []byte(n.ID().String())
@@ -291,17 +295,44 @@ func TestHundredsWatchOneFeeder(t *testing.T) {
 	f.mustBeTrueIn(5*time.Second, views...)
 }
 
-func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
-	f := newFleet(t, 4)
+// watchThroughJunk returns the views of a feeder 30 s after all gateways were scrambled, and one of its members died.
+func (f *fleet) watchThroughJunk() []*view {
 	views := f.watchFeeder()
 	for _, n := range f.nodes {
 		n.Scramble([]wire.Pointer{f.nodes[1].Pointer(), f.feeder(2)[1].Pointer(), {ID: feederRange(2).From + 1, Address: f.Address(999)}})
 	}
 	f.feeder(2)[8].PowerCut()
-	f.RunFor(45 * time.Second)
+	f.RunFor(30 * time.Second)
+	return views
+}
+
+func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
+	f := newFleet(t, 4)
+	views := f.watchThroughJunk()
+	f.RunFor(15 * time.Second)
 	f.mustBeTrueIn(0, views...)
 	f.feeder(2)[3].PowerCut()
 	f.mustBeTrueIn(5*time.Second, views...)
+}
+
+// The last word of the member that dies may be junk that asks for the longest of trials.
+func TestWatchesAreTrueSoonAfterJunkOrElseStale(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			f := newSeededFleet(t, 4, seed+1)
+			views := f.watchThroughJunk()
+			var late error
+			for _, v := range views {
+				if flaw := f.flaw(v); flaw != "" && v.synced {
+					t.Error(flaw)
+				} else if flaw != "" {
+					late = errors.New(flaw)
+				}
+			}
+			knownbug.Sometimes(t, "k21-watch-stale-after-junk", late)
+			f.mustBeTrueIn(30*time.Second, views...)
+		})
+	}
 }
 
 // Its only adjacent neighbor is probed less often than a watcher expects to hear somebody.

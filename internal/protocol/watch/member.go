@@ -40,8 +40,8 @@ type member struct {
 	askAt    base.Time
 	// doubtedAt is when there was last reason to think it gone, or never. Its answer or a later search settles that.
 	doubtedAt base.Time
-	// owed: the list cannot be vouched for until it has answered. inBulk: it is due only as one of thousands.
-	owed, inBulk bool
+	// owed: the list cannot be vouched for until it has answered. again: it is due only for a list that is being made, and inBulk: as one of thousands.
+	owed, again, inBulk bool
 }
 
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
@@ -59,12 +59,14 @@ func (m *member) silent() bool  { return m.question.Tries > quickTries }
 func (m *member) doubted() bool { return m.doubtedAt != base.Never }
 func (m *member) settled() bool { return m.run != 0 && !m.owed && !m.suspect && !m.doubted() }
 
+const ranks = 3
+
 // rank orders the questions that are due. Those that keep a list true go first.
 func (m *member) rank() int {
 	switch {
 	case m.inBulk:
 		return 2
-	case m.run == 0 || m.silent():
+	case m.run == 0 || m.silent() || m.again:
 		return 1
 	}
 	return 0

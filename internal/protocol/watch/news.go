@@ -17,12 +17,13 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	if m == nil || w.cutOff {
 		return
 	}
-	first := m.run == 0
+	first, onGoodbye := m.run == 0, w.OnGoodbye
 	m.heardAt, m.spread = w.Self.Now, update.Spread.Duration()
 	w.crowd = max(w.crowd, m.spread)
 	switch {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
 		w.onAnswer(m, update)
+		onGoodbye = w.takeGoodbye // an answer is never old
 	case update.Twin != m.twin:
 		w.require(m)
 	case len(w.members) >= pageSize && w.Pacer.Flooded():
@@ -31,7 +32,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	for _, side := range base.BothSides {
 		next, before := &update.Sides[side], m.sides[side]
 		if gone := next.Departed; gone.Boot != 0 {
-			w.OnGoodbye(&wire.Goodbye{ID: gone.ID, Boot: gone.Boot, Power: gone.Power})
+			onGoodbye(&wire.Goodbye{ID: gone.ID, Boot: gone.Boot, Power: gone.Power})
 		}
 		end := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}[side]
 		if next.Address.IsValid() {

@@ -19,6 +19,8 @@ const (
 	directRounds, detourOthers = 2, 8
 	// Up to fewSubscribers need not spread their questions. More ask at answersPerDatagram times the rate of datagrams.
 	fewSubscribers, answersPerDatagram = 64, 2
+	// The first goodbyes name each subscriber farewellCopies times, in up to farewellBytes each.
+	farewellCopies, farewellBytes = 4, 160
 )
 
 // repeatGaps follow each round of the same news. No subscriber acknowledges it, as thousands could not.
@@ -61,6 +63,9 @@ func NewPublisher(parts *Parts, profile []byte) Publisher {
 // OnSubscribe grants or renews a subscription. The answer waits for its turn, so that a crowd neither
 // fills the queue that lookups need nor has to ask again.
 func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
+	if p.Port.Disowns(m.At) || !p.Self.Joined && p.Tenure.Contested() {
+		return // the answer would prove that address
+	}
 	if len(p.subscribers) == 0 {
 		p.told, p.repeatAt = p.look(), base.Never
 	}
@@ -99,6 +104,26 @@ func (p *Publisher) Farewells() (addresses []netip.AddrPort) {
 		addresses = append(addresses, s.to)
 	}
 	return addresses
+}
+
+// FarewellNews returns news of this gateway's goodbye, for whoever gets the goodbye of this number to pass on to some subscribers.
+// A last gasp has only one round's budget, and the neighbors that would tell the rest may be losing power too.
+// It is nil if that budget or the earlier numbers reach them all, or the link has no room for more.
+func (p *Publisher) FarewellNews(goodbye *wire.Goodbye, number int) *wire.Update {
+	count := len(p.subscribers)
+	if count <= p.Self.Budget/4 || p.Pacer.Slowed() {
+		return nil
+	}
+	share := min(count, farewellBytes/wire.Recipient{Address: p.subscribers[0].to}.Bytes())
+	if number < 0 || number*share >= farewellCopies*count {
+		return nil
+	}
+	m := &wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread()}
+	m.Sides[base.Left].Departed = wire.Departure{ID: goodbye.ID, Boot: goodbye.Boot, Power: goodbye.Power}
+	for i := range share {
+		m.Others = append(m.Others, wire.Recipient{Address: p.subscribers[(number*share+i)%count].to})
+	}
+	return m
 }
 
 // Advance sends the updates that are due, and returns when it is next needed.
@@ -150,12 +175,16 @@ func (p *Publisher) startRound() {
 	}
 }
 
-func (p *Publisher) update(question *wire.Subscribe) wire.Update {
+func (p *Publisher) spread() wire.Span {
 	spread := (p.Pacer.Takes(2*len(p.subscribers)) - 2*fewSubscribers*base.DefaultRound/base.DefaultBudget) / answersPerDatagram
 	if p.Self.Round > base.DefaultRound {
 		spread = max(spread, p.Self.Round) // even one answer may wait a round
 	}
-	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: wire.SpanOf(spread), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
+	return wire.SpanOf(spread)
+}
+
+func (p *Publisher) update(question *wire.Subscribe) wire.Update {
+	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
 	if question.Run != p.run {
 		m.Profile = p.profile
 	}

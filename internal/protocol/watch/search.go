@@ -18,8 +18,9 @@ const (
 
 	// searchTimeout grows with this gateway's round trip, from a second up.
 	searchTimeout = 8 * time.Second
-	// After a range has failed, none is searched for a second, and twice as long each time, up to maxDoublings.
-	// Otherwise the watchers of an overloaded gateway would keep it so.
+	// A range that has failed rests for a second, and twice as long each time, or the watchers of an overloaded gateway would keep it so.
+	// The longest rest is usualRest, but for a crowd or a small budget, where it grows up to maxDoublings.
+	usualRest    = 8 * time.Second
 	maxDoublings = 7
 	pageSize     = 256
 	maxWanted    = 4096
@@ -33,7 +34,8 @@ const (
 type searches struct {
 	wanted idSet
 	open   []openSearch
-	// No range is searched until restUntil. failures counts those that have failed in a row.
+	// The ranges that have failed are not searched until restUntil. failures counts their tries.
+	failed    idSet
 	restUntil base.Time
 	// Searches have been waiting to start since waitingSince. turn is this watcher's place in a crowd.
 	waitingSince base.Time
@@ -79,10 +81,16 @@ func (w *Watcher) list(r skipplus.Range) {
 func (w *Watcher) listLater(r skipplus.Range, reason string) {
 	w.goStale(r, reason)
 	w.list(r)
-	if s := &w.searches; s.restUntil <= w.Self.Now {
-		s.failures = min(s.failures, maxDoublings)
-		s.restUntil, s.failures = w.Self.Now+w.Self.Jitter(time.Second<<s.failures), s.failures+1
+	s := &w.searches
+	if s.failed.add(r); s.restUntil <= w.Self.Now {
+		s.restUntil, s.failures = w.Self.Now+w.Self.Jitter(s.rest(w.Parts, w.crowd)), min(s.failures, maxDoublings)+1
 	}
+}
+
+// rest is how long the ranges that have failed are left alone.
+func (s *searches) rest(p *Parts, crowd base.Time) base.Time {
+	longest := usualRest*max(p.Pacer.Takes(base.DefaultBudget)/base.DefaultRound, 1) + sampleSpreads*crowd
+	return min(time.Second<<min(s.failures, maxDoublings), longest)
 }
 
 // endRest forgets the failures, since whatever caused them may be over.
@@ -139,8 +147,11 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 		}
 	}
 	// No page is asked for while two of them wait for their first question. One that keeps failing holds no other up.
-	for turn := min(len(s.wanted), feederSize); turn > 0 && room > 0 && !resting && unasked < 2*pageSize; turn-- {
+	for turn := min(len(s.wanted), feederSize); turn > 0 && room > 0 && unasked < 2*pageSize; turn-- {
 		r := s.wanted[w.Self.Random.IntN(len(s.wanted))]
+		if resting && s.failed.overlaps(r) {
+			continue
+		}
 		members := w.members.within(r)
 		if len(members) > pageSize {
 			members, r.To = members[:pageSize*7/8], members[pageSize*7/8].ID // a search holds only so many of the dead
@@ -182,7 +193,9 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			defer w.list(skipplus.Range{From: answer.Next, To: s.ids.To}) // once this page is entered
 			s.ids.To = answer.Next - 1
 		}
-		w.searches.failures = 0
+		if w.searches.failed.remove(s.ids); len(w.searches.failed) == 0 {
+			w.searches.failures = 0
+		}
 		w.onAbsent(s, found, answer.Partitioned)
 	case !s.lookup:
 		w.listLater(s.ids, string(answer.Reason))

@@ -60,6 +60,7 @@ const (
 	ReasonSilent = "silent"
 
 	ReasonDeaf    = "this gateway hears no other"
+	ReasonUnheard = "no other gateway answers this one"
 	ReasonStalled = "this gateway was paused"
 	ReasonMoved   = "this gateway's address has changed"
 	ReasonReach   = "this gateway has lost or regained most of the fleet"

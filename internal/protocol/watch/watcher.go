@@ -2,11 +2,10 @@ package watch
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -31,8 +30,9 @@ type Watcher struct {
 	// crowd is the longest spread that any member has lately asked for.
 	crowd   base.Time
 	limiter limiter
-	// heardAt is when another gateway was last heard.
-	heardAt base.Time
+	// resumeAt is the member of each rank that is next to be asked.
+	resumeAt [ranks]skipplus.ID
+	link     ownLink
 	// address is where the subscriptions were made from.
 	address netip.AddrPort
 	// cutOff: this gateway is deaf or not acknowledged, and asks nobody.
@@ -45,23 +45,25 @@ type Watcher struct {
 
 // NewWatcher returns a watcher with no watch open.
 func NewWatcher(parts *Parts) Watcher {
-	return Watcher{Parts: parts, heardAt: parts.Self.Now, passedAt: base.LongAgo}
+	return Watcher{Parts: parts, link: ownLink{parts, parts.Self.Now, base.LongAgo, base.LongAgo}, passedAt: base.LongAgo}
 }
 
 func (w *Watcher) wake() { w.dueAt = min(w.dueAt, w.Self.Now) }
 
 // Heard notes a datagram from another gateway.
 func (w *Watcher) Heard() {
-	w.heardAt = w.Self.Now
+	w.link.heardAt = w.Self.Now
 	if w.cutOff || w.address != w.Port.Address() {
 		w.wake()
+	} else if len(w.clients) > 0 && w.Detector.Doubting() {
+		w.dueAt = min(w.dueAt, w.link.muteAt())
 	}
 }
 
 // Stalled notes that the process has been deaf for a while.
 func (w *Watcher) Stalled() {
 	w.goStale(skipplus.WholeLine, ReasonStalled)
-	w.cutOff = true
+	w.cutOff, w.link.wokeAt = true, w.Self.Now
 	w.wake()
 }
 
@@ -80,20 +82,20 @@ func (w *Watcher) Advance() {
 		return
 	}
 	w.passedAt, w.dueAt = now, now+sampleEvery
-	if reason := w.whyCutOff(); reason != "" {
+	if reason := w.link.whyCutOff(); reason != "" {
 		w.goStale(skipplus.WholeLine, reason)
 		w.cutOff = true
 		return
 	}
 	w.catchUp()
 	if now >= w.sampleAt {
-		w.sampleAt = now + max(sampleEvery, w.Pacer.Takes(renewalShare*len(w.covered)))
+		w.sampleAt = now + samplePeriod(w.Parts, w.covered)
 		w.prune()
 		for _, r := range w.covered {
 			w.sample(r)
 		}
 	}
-	w.dueAt = min(w.sampleAt, w.listen())
+	w.dueAt = min(w.sampleAt, w.link.listen(), w.link.muteAt())
 	w.askAll()
 	w.startSearches()
 	var unsettled memberList
@@ -102,37 +104,20 @@ func (w *Watcher) Advance() {
 			unsettled = append(unsettled, m)
 		}
 	}
+	var lapsed idSet
+	for _, r := range w.covered {
+		if at := w.members.lapsesAt(r, samplePeriod(w.Parts, w.covered)); at <= now {
+			lapsed.add(r)
+		} else {
+			w.dueAt = min(w.dueAt, at)
+		}
+	}
 	for _, c := range w.clients {
-		w.vouch(c, unsettled)
+		if c.synced && slices.ContainsFunc(c.ranges, lapsed.overlaps) {
+			c.goStale(ReasonMute)
+		}
+		w.vouch(c, unsettled, lapsed)
 	}
-}
-
-func (w *Watcher) whyCutOff() string {
-	switch {
-	case len(w.Table.Neighbors) == 0:
-		return string(search.ReasonIsolated)
-	case !w.Self.Joined:
-		return string(search.ReasonNotJoined)
-	case w.Self.Now >= w.deafAt():
-		return ReasonDeaf
-	}
-	return ""
-}
-
-// deafAt allows for the time between the probes of an idle overlay, and for a fade.
-// It is later than tenure's, since a wide watch takes minutes to fill again.
-func (w *Watcher) deafAt() base.Time {
-	return w.heardAt + base.AdjacentEvery + safety.LongestFade + 2*max(w.Pacer.RoundTrip(), w.Self.Round, w.Table.Quickest().EchoTakes())
-}
-
-// listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.
-// It returns when to look again.
-func (w *Watcher) listen() base.Time {
-	if quietAt := w.heardAt + base.AdjacentEvery*5/4; w.Self.Now < quietAt {
-		return quietAt
-	}
-	w.Detector.Probe(w.Table.Quickest())
-	return w.deafAt()
 }
 
 // catchUp starts afresh after this gateway's own outage or move, and follows a change in how much of the fleet it reaches.
@@ -154,6 +139,22 @@ func (w *Watcher) catchUp() {
 	}
 }
 
+func samplePeriod(p *Parts, ranges idSet) base.Time {
+	return max(sampleEvery, p.Pacer.Takes(renewalShare*len(ranges)))
+}
+
+// lapsesAt is when the members of a range will have been silent for so long that all of them may have died.
+func (l memberList) lapsesAt(r skipplus.Range, samplePeriod base.Time) base.Time {
+	if len(l.within(r)) == 0 {
+		return base.Never
+	}
+	last := base.LongAgo
+	for _, m := range l.around(r, 1) {
+		last = max(last, m.heardAt+2*m.roundTrip)
+	}
+	return last + overdueAfter + 3*(samplePeriod-sampleEvery)
+}
+
 // sample asks the gateway in or beside a range that was asked longest ago, and so renews the subscriptions in turn.
 // Any one that answers would have told of deaths beside it.
 func (w *Watcher) sample(r skipplus.Range) {
@@ -164,7 +165,7 @@ func (w *Watcher) sample(r skipplus.Range) {
 	var oldest *member
 	for _, m := range members {
 		rest := (sampleSpreads*m.spread + sampleTrips*m.roundTrip) / base.Time(len(members))
-		if w.Self.Now-m.provedAt < min(max(fresh, rest), overdueAfter) {
+		if w.Self.Now-m.provedAt < min(max(fresh, rest), overdueAfter/2) {
 			return
 		}
 		if m.run != 0 && !m.question.Open() && (oldest == nil || m.provedAt < oldest.provedAt) {

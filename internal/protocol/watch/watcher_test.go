@@ -287,7 +287,7 @@ func TestOneOfACrowdDoesNotVouchLongForARangeThatHasDiedWhole(t *testing.T) {
 		t.Fatalf("got %q", r.events)
 	}
 	r.stop(5, 20, 30, 40, 200)
-	if r.run(27 * time.Second); r.watcher.clients[0].synced {
+	if r.run(overdueAfter + moment); r.watcher.clients[0].synced {
 		t.Errorf("still synced after %q", r.events)
 	}
 }

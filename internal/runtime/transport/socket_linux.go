@@ -35,7 +35,11 @@ func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) error 
 	}
 	c.ipv4 = address.Addr().Is4()
 	_ = unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without stamps, all waits count as zero.
-	return os.NewSyscallError("fcntl", copyErr)
+	if copyErr != nil {
+		return os.NewSyscallError("fcntl", copyErr)
+	}
+	// Go allows broadcasts. A garbage pointer with a subnet's broadcast address would reach its gateway, and pass for that one's address.
+	return os.NewSyscallError("setsockopt", unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_BROADCAST, 0))
 }
 
 // Descriptor is for a caller that does its own waiting. The socket still owns it.

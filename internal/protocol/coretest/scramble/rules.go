@@ -75,6 +75,7 @@ var spared = map[string]string{
 	"watch.Publisher.run":     "it is fixed at the start",
 	"watch.Publisher.profile": setting,
 	"watch.Watcher.Parts":     wiring,
+	"watch.ownLink.Parts":     wiring,
 	"watch.Watcher.clients":   clients,
 	"watch.Watcher.covered":   clients,
 	"watch.member.listing":    clients,
