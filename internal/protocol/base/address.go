@@ -8,17 +8,20 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Usable reports whether an address could be one gateway's.
+// Usable reports whether an address could be one gateway's. A link-local one of IPv6 cannot, as it means nothing
+// without an interface. A machine sends from that one for a second or two after each new address.
 func Usable(address netip.AddrPort) bool {
 	ip := address.Addr()
-	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && address.Port() != 0
+	return ip.IsValid() && !ip.IsUnspecified() && !ip.IsMulticast() && (ip.Is4() || !ip.IsLinkLocalUnicast()) && address.Port() != 0
 }
 
-// Loopback reports whether an address means another machine to each that uses it.
-func Loopback(address netip.AddrPort) bool { return address.Addr().IsLoopback() }
+// Local reports whether an address holds only on one machine or one link.
+func Local(address netip.AddrPort) bool {
+	return address.Addr().IsLoopback() || address.Addr().IsLinkLocalUnicast()
+}
 
-// Routable reports whether an address could be one gateway's, as other machines see it.
-func Routable(address netip.AddrPort) bool { return Usable(address) && !Loopback(address) }
+// Routable reports whether an address could be one gateway's, as all other machines see it.
+func Routable(address netip.AddrPort) bool { return Usable(address) && !Local(address) }
 
 // Unmapped gives an IPv4 address its one spelling.
 func Unmapped(address netip.AddrPort) netip.AddrPort {

@@ -11,14 +11,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// confined reports whether an address is loopback, in a fleet that reaches beyond this machine.
+// confined reports whether an address is loopback or link-local, in a fleet that reaches beyond this machine.
 // No gateway is held at such an address, since views and answers would give it to other machines.
 func (t *table) confined(address netip.AddrPort) bool {
 	own := t.port.Address()
 	elsewhere := func(n *overlay.Neighbor) bool {
 		return n.Confirmed() && base.Routable(n.Address) && n.Address.Addr() != own.Addr()
 	}
-	return base.Loopback(address) && !base.Loopback(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
+	return base.Local(address) && !base.Local(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
 }
 
 // usable reports whether a gateway may be held at an address.

@@ -27,10 +27,10 @@ type ownAddress struct {
 // mustBeStated reports whether a datagram to this peer would seem to come from another address.
 // An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
 func (own *ownAddress) mustBeStated(now base.Time, to netip.AddrPort) bool {
-	if base.Loopback(to) && base.Routable(own.current) {
+	if base.Local(to) && base.Routable(own.current) {
 		return true
 	}
-	if base.Loopback(own.current) && !base.Loopback(to) {
+	if base.Local(own.current) && !base.Local(to) {
 		return false // the answer would never leave the peer's machine
 	}
 	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (now-own.reachedAt).Abs() < reachedWithin
@@ -51,14 +51,14 @@ func (p *Port) Address() netip.AddrPort { return p.address.current }
 
 // Disowns reports whether an address that reaches this gateway must not be given as its own.
 func (p *Port) Disowns(address netip.AddrPort) bool {
-	return base.Loopback(address) && base.Routable(p.address.current)
+	return base.Local(address) && base.Routable(p.address.current)
 }
 
 // LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
 func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own := &p.address
 	// Every machine has loopback as a second address, and any other is better.
-	better := base.Loopback(own.current) && base.Routable(address) && !p.advertise.IsValid()
+	better := base.Local(own.current) && base.Routable(address) && !p.advertise.IsValid()
 	if address == own.current || own.pinned && !better || p.Disowns(address) || !base.Usable(address) {
 		return false
 	}

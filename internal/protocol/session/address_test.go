@@ -45,3 +45,15 @@ func TestARelayIsGivenUpWhenTheTestIsAnsweredFromAnotherAddress(t *testing.T) {
 		t.Errorf("it still goes through %v", hop)
 	}
 }
+
+func TestALinkLocalAddressNeverReplacesAnother(t *testing.T) {
+	a, _ := twoEnds()
+	six, four := netip.MustParseAddrPort("[fe80::1]:7470"), netip.MustParseAddrPort("169.254.0.1:7470")
+	if a.LearnAddress(six) || a.LearnAddress(four) {
+		t.Errorf("it took %v", a.Address())
+	}
+	a.listen = netip.MustParseAddrPort("[::]:7470")
+	if a.ForgetAddress(); a.LearnAddress(six) || !a.LearnAddress(four) {
+		t.Errorf("with no other, it took %v", a.Address())
+	}
+}
