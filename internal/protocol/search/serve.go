@@ -100,6 +100,9 @@ func (ss *Searches) answerOf(s *search, w waiter, living []wire.Pointer, part sk
 		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
 		if answer.Gateway.ID != ss.Self.ID {
 			answer.Hops, answer.Path = int(s.word.Hops), s.word.Path
+			if s.trace && len(answer.Path) == 0 {
+				answer.Path = []skipplus.ID{answer.Gateway.ID} // the query had come back, and was kept here
+			}
 		}
 	}
 	return answer
