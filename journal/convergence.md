@@ -43,8 +43,8 @@ A link from u to w is removed in only three ways.
 3. It stayed silent and went to the lost set, where it is still a link. A hub that is known to have passed u on goes there early, and is
    knocked on as seldom as a seed.
 
-The exception is the cap on the lost set. If a live address misses all its tries, and over 48 others are lost at about the same
-time, it can be forgotten before it is knocked on. No gateway with bounded memory can avoid that.
+The exception is the cap on pointers. Beyond 48, lost addresses go to a reserve that is knocked on in turn. If a live address misses all
+its tries while the gateway has about 1,900 other pointers, it can be forgotten. No gateway with bounded memory can avoid that.
 
 ## 3. The line forms: proved
 

@@ -46,7 +46,10 @@ var mending = []step{
 	func(g *Gateway, share pacer.Share) { g.exchange.SendNews(share) },
 	func(g *Gateway, share pacer.Share) { g.detector.Helpers.TestPaths(share, false) },
 	func(g *Gateway, share pacer.Share) { g.contacts.ChallengeUnlikely(share) },
-	func(g *Gateway, share pacer.Share) { g.contacts.Knocks.Knock(share) },
+	func(g *Gateway, share pacer.Share) {
+		g.contacts.Knocks.Knock(share)
+		g.contacts.Knocks.KnockOnReserve(share)
+	},
 }
 
 // showLife comes first in a turn, and is not paced. A starved gateway may get only one round's budget before a verdict,

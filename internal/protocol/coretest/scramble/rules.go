@@ -60,6 +60,7 @@ var spared = map[string]string{
 	"overlay.Neighbor.Pointer":  link,
 	"contact.candidate.Pointer": link,
 	"contact.candidate.name":    setting,
+	"contact.table.reserve":     link,
 	"contact.table.unresolved":  setting,
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,

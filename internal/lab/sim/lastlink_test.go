@@ -1,0 +1,47 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// keepsLastLink gives an outsider its only link while that is blocked, between two batches of dead pointers.
+// It reports whether the outsider joins in time once the block ends.
+func keepsLastLink(t *testing.T, before, after int, limit time.Duration) bool {
+	f, nodes := convergedFleet(t, 8)
+	outsider, number := f.Add(nodes[3].ID()+1, FieldLink), 0
+	unblock := f.Block([]*Node{outsider}, nodes)
+	outsider.Start()
+	lose := func(count int) {
+		for range count {
+			number++
+			outsider.Introduce(wire.Pointer{ID: outsider.ID() + skipplus.ID(number), Address: f.Address(spareSlot + number)})
+			f.RunFor(100 * time.Millisecond)
+		}
+	}
+	lose(before)
+	outsider.Introduce(nodes[5].Pointer())
+	lose(after)
+	f.RunFor(5 * time.Minute)
+	unblock()
+	return f.RunUntil(limit, func() bool { return outsider.Status().Joined })
+}
+
+func TestALastLinkOutlastsHundredsOfOtherLosses(t *testing.T) {
+	if !keepsLastLink(t, 100, 100, 2*time.Minute) {
+		t.Error("the link was forgotten")
+	}
+}
+
+func TestALastLinkOutlastsMoreLossesThanATableHolds(t *testing.T) {
+	var forgotten error
+	if !keepsLastLink(t, 2500, 2500, 20*time.Minute) {
+		forgotten = errors.New("the link was forgotten")
+	}
+	knownbug.Sometimes(t, "k16-last-link-forgotten", forgotten)
+}

@@ -1,0 +1,60 @@
+package contact
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+)
+
+// The reserve holds the addresses for which the lost peers have no room, since any of them may be a last link.
+// One is knocked on every reserveKnock, or every isolatedReserveKnock by a gateway that has no neighbor.
+const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisecond
+
+// putInReserve adds an address, which waits for all the others.
+func (t *table) putInReserve(address netip.AddrPort) {
+	t.takeFromReserve(address)
+	t.reserve = append(t.reserve, address)
+	t.trimReserve()
+}
+
+// takeFromReserve reports whether an address was there.
+func (t *table) takeFromReserve(address netip.AddrPort) bool {
+	i := slices.Index(t.reserve, address)
+	if i >= 0 {
+		t.reserve = slices.Delete(t.reserve, i, i+1)
+	}
+	return i >= 0
+}
+
+// trimReserve leaves it only the room that other pointers do not need.
+func (t *table) trimReserve() {
+	room := max(maxHeld+maxUnheld-len(t.active)-len(t.stable.Neighbors), 0)
+	t.reserve = t.reserve[:min(len(t.reserve), room)]
+}
+
+// KnockOnReserve tries the next address of the reserve, if that is due. The cookie is all that its echo needs.
+func (ks *Knocks) KnockOnReserve(share pacer.Share) {
+	t, every := ks.candidates, reserveKnock
+	if len(ks.table.Neighbors) == 0 {
+		every = isolatedReserveKnock
+	}
+	t.reserveKnockedAt = min(t.reserveKnockedAt, ks.self.Now)
+	if len(t.reserve) == 0 || !ks.pacer.MaySend(t.reserveKnockedAt+every, share) {
+		return
+	}
+	address := t.reserve[0]
+	t.reserve, t.reserveKnockedAt = t.reserve[1:], ks.self.Now
+	ks.self.RepairBy(ks.self.Now + every)
+	if !base.Usable(address) {
+		return
+	}
+	t.reserve = append(t.reserve, address)
+	m := ks.NewSync(0)
+	m.Nonce, m.At, m.Knock = ks.cookies.challenge(address).Nonce, address, true
+	ks.port.Begin()
+	ks.port.Put(&m)
+	ks.pacer.Send(address, share)
+}

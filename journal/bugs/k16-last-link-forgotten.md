@@ -1,0 +1,17 @@
+# A last link was forgotten if over 48 other peers were lost
+
+Status: impossible. It now takes about 1,900 others, and no gateway with bounded memory can keep them all.
+
+**Found by** a model writing the proof of convergence.
+
+**How it showed.** A gateway's only living address missed its tries among many dead ones, and was never tried again.
+
+**Cause.** Only 48 lost peers were kept, and silence does not tell a dead address from one that is out of reach.
+
+**Fix.** Those for which there is no room go to a reserve, which takes what the other pointers leave of the cap. One is knocked on every 10 s, or twice a second by a gateway with no neighbor.
+
+**What is left.** Given one more silent address than it can hold, a gateway must drop one, and that may be the living one. The reserve is not saved, so a restart loses it too.
+
+**Cost.** About 9 bytes/s for a gateway that has a reserve, and 180 while it has no neighbor.
+
+**Test.** `sim/lastlink_test.go`, whose second test is expected to fail.
