@@ -15,7 +15,7 @@ The arguments were joined, and tried as an id first. These have 16 digits in all
 Two arguments are the ends of a range. The page's box has no arguments, so it says when it has read two groups as one id, and offers the range.
 
 ## Cost
-An id in two halves must be quoted.
+An id in two halves must be quoted, except after `--retire` or `--unretire` without `--yes`.
 
 ## Tried in vain
 Nothing.

@@ -20,6 +20,7 @@ func TestOutageExitsZeroOnlyWithACompleteList(t *testing.T) {
 		{"0/0 --json", `"complete":true`, false, exitOK},
 		{"0/0", "cut off", true, exitRetry},
 		{"--retire 01010000 00000002", "retired: 0", false, exitOK},
+		{"01010000 00000002", "range starts at", false, exitUsage},
 		{"--retire 0/0", "add --yes", false, exitUsage},
 		{"--retire --yes 0/0 --json", `{"retired":0}`, false, exitOK},
 		{"--unretire 0/0 --json", `{"unretired":0}`, false, exitOK},
