@@ -24,6 +24,8 @@ func TestAnAgentThatMayBeCutOffMarksItsDenials(t *testing.T) {
 	}
 	key := fernmoor.NewKey()
 	other := newProcess(t, key).start(t, 1, nil)
+	// The fleet is there first. One that is founded without a seed is marked, however many others answer.
+	newProcess(t, key).start(t, 0x100, nil, "--seed", other.Listen).await(t, "GET /readyz", "", "ready")
 	cases := []struct {
 		name, saved string
 		args        []string

@@ -13,4 +13,4 @@ const (
 )
 
 // SecondOpinion is how long an origin asks by other ways before it takes the denial of a gateway that is cut off, and marks its answer.
-const SecondOpinion = Verdict
+const SecondOpinion = 2 * time.Second

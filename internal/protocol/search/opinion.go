@@ -1,30 +1,61 @@
 package search
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
+
+// maxDoubted caps the reports that a search keeps. Any more are asked for again.
+const maxDoubted = 32
+
+// opinion is what a search has been told by gateways that are cut off.
+type opinion struct {
+	// doubted are kept until dueAt, in case no other gateway settles what they say. That is never, until the first comes.
+	doubted []wire.Report
+	dueAt   base.Time
+	// takenAt is when such word was last taken.
+	takenAt base.Time
+}
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
 //
 // A bridge over a wall hears from both sides, and each may have given the other up. Any other origin asks by other ways
 // before it takes the word of one that is cut off, unless its own count bears that out. Its answer is then marked.
+// A search for others leaves the choice to them.
 func (s *search) believes(ss *Searches, m *wire.Report) bool {
-	now := ss.Self.Now
+	o, now := &s.opinion, ss.Self.Now
 	switch {
 	case ss.Detector.Helpers.Wall.Bridging() && ss.View.LeavesOut(m):
 		return false
 	case !m.CutOff:
 		return true
+	case s.role != origin:
+		o.takenAt = now
+		return true
 	}
-	if s.doubtedAt = min(s.doubtedAt, now); now < s.doubtedAt+safety.SecondOpinion && !ss.View.CutOff() && !ss.View.Nearly() {
+	o.dueAt = min(o.dueAt, now+min(safety.SecondOpinion, (s.waiters[0].deadline-now)*2/3))
+	if now < o.dueAt && !ss.View.CutOff() && !ss.View.Nearly() {
+		if len(o.doubted) < maxDoubted {
+			o.doubted = append(o.doubted, m.Clone())
+		}
 		return false
 	}
-	s.cutOff = true
-	if s.role == origin {
-		ss.View.Told()
-	}
+	ss.View.Told()
 	return true
+}
+
+// takeDoubted takes the reports that were kept, once their time is up, and returns when that is.
+func (s *search) takeDoubted(ss *Searches) base.Time {
+	doubted := s.opinion.doubted
+	if len(doubted) > 0 && ss.Self.Now < s.opinion.dueAt {
+		return s.opinion.dueAt
+	}
+	s.opinion.doubted, s.cutOff = nil, len(s.waiters) > 0 && s.opinion.takenAt >= s.waiters[0].since
+	for i := range doubted {
+		ss.OnReport(wire.Pointer{}, &doubted[i])
+	}
+	return base.Never
 }
 
 // doubt has the gateways that a report called absent asked about by another way, and not left to the same delegate.

@@ -33,10 +33,9 @@ func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testin
 		a := lookingUp(t, denial.Range.From)
 		a.Mark = own
 		a.hear(600, denial)
-		if a.f.run(safety.SecondOpinion + time.Second); (len(a.answers) == 0) != waits {
+		if a.f.run(safety.SecondOpinion - hop); (len(a.answers) == 0) != waits {
 			t.Fatalf("with %+v, the first denial gave %+v", own, a.answers)
 		}
-		a.hear(600, denial)
 		if a.f.run(time.Second); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound || !a.Mark.WasTold {
 			t.Errorf("with %+v: got %+v", a.Mark, a.answers)
 		}
@@ -99,5 +98,19 @@ func TestOtherRostersDoNotVouchForAHoleWhileThisOneHasASignOfAnotherFleet(t *tes
 		if a.f.run(time.Second); (len(a.answers) == 0) != merging {
 			t.Errorf("while merging (%v), got %+v", merging, a.answers)
 		}
+	}
+}
+
+func TestAShortRequestAmongGatewaysThatAreAllCutOffIsAnsweredInTime(t *testing.T) {
+	f := newFleet(t)
+	f.crash(320, 330)
+	f.bury()
+	for id, g := range f.gateways {
+		g.Mark.IsCutOff = id != askerID
+	}
+	origin := f.gateways[askerID]
+	origin.searches.Range(search.RangeRequest{Range: feeder, Limit: 10, Timeout: safety.SecondOpinion})
+	if f.run(timeout); len(origin.answers) != 1 || origin.answers[0].Outcome != search.Complete || !origin.Mark.WasTold {
+		t.Errorf("got %+v, with %+v", origin.answers, origin.Mark)
 	}
 }
