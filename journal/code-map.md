@@ -75,7 +75,7 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Word | Meaning |
 |---|---|
 | Audit | The pass, about every 8 s, that derives again all state that can be derived |
-| Boot number | A random number for one run of a gateway, drawn again after a stall |
+| Boot number | A random number for one run of a gateway, drawn again after a stall of 20 s or a step of the clock |
 | Bundle | One report for many origins, which one of them passes on |
 | Caller, passing | A stranger that sent a Sync; one that a hub has passed on unanswered |
 | Candidate | A pointer that is not a neighbor. Status calls it *temporary*, unless it is a seed or lost peer |

@@ -63,6 +63,8 @@ type Config struct {
 	Troubles func() []base.Warning
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
+	// Repeated, if set, is shown each datagram that opens, and reports whether to drop it as a replay. Nor may it call the gateway.
+	Repeated func(source netip.AddrPort, datagram []byte) bool
 	// Trace, if set, is shown the steps of searches and joins. Nor may it call the gateway.
 	Trace func(base.Trace)
 	// Budget is the most datagrams sent in any stretch of time one Round long.

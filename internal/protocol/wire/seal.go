@@ -51,7 +51,7 @@ var (
 	ErrOtherVersion = errors.New("datagram is of another wire version")
 	ErrWrongKey     = errors.New("datagram is sealed with a key not held")
 	ErrRetiredKey   = errors.New("datagram is sealed with a retired key")
-	ErrStale        = errors.New("brief datagram is not from a neighbor")
+	ErrStale        = errors.New("datagram is a replay, or brief and not from a neighbor")
 	ErrMalformed    = errors.New("datagram holds a malformed message")
 )
 

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/rand"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -62,7 +61,7 @@ func (n *Node) startAgain() {
 
 // startCore begins a run, in a turn that has a workspace.
 func (n *Node) startCore(config gateway.Config) {
-	_, _ = rand.Read(config.Entropy[:]) // It is documented never to fail.
+	config.Entropy = freshEntropy()
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
+)
+
+func TestCopiesThatAreRenewedShareNoNonceOrChallenge(t *testing.T) {
+	a, b := newWired(t), newWired(t) // Both have the same entropy and history.
+	a.own.Renew(a.now, [32]byte{1})
+	b.own.Renew(b.now, [32]byte{2})
+	if a.own.port.Boot() == b.own.port.Boot() || a.own.self.Random.Uint64() == b.own.self.Random.Uint64() {
+		t.Error("the copies are still alike")
+	}
+}
+
+func TestARenewedGatewayKeepsItsPlace(t *testing.T) {
+	w := newWired(t)
+	w.own.Renew(w.now, [32]byte{1})
+	w.run(time.Second)
+	for _, g := range w.running {
+		if n := g.table.Neighbors.Find(wiredID); n != nil && (n.Boot != w.own.port.Boot() || n.Doubted()) {
+			t.Errorf("a second later, %d has not taken up the new boot number", g.self.ID)
+		}
+	}
+	w.run(time.Minute)
+	w.mustJudge("after a renewal", absentID, tenure.Absent)
+	for _, g := range w.running {
+		if g.self.Counters.Evictions > 0 {
+			t.Errorf("%d has evicted a neighbor", g.self.ID)
+		}
+	}
+}
+
+func TestReplaysDoNotKeepADeadGatewayFromBeingDenied(t *testing.T) {
+	const deadID = wiredID + 10
+	w, seen := newWired(t), map[string]bool{}
+	w.own.config.Repeated = func(_ netip.AddrPort, datagram []byte) bool {
+		known := seen[string(datagram)]
+		seen[string(datagram)] = true
+		return known
+	}
+	dead := w.running[deadID/10-1]
+	dead.Renew(w.now, [32]byte{1}) // So that it sends with full headers.
+	var recorded []flight
+	for range time.Minute / wireTakes {
+		w.run(wireTakes)
+		for _, f := range w.inFlight {
+			if f.from == dead.config.Address && f.to == w.own.config.Address {
+				recorded = append(recorded, f)
+			}
+		}
+	}
+	w.running = slices.DeleteFunc(w.running, func(g *Gateway) bool { return g == dead })
+	for range 30 {
+		w.inFlight = append(w.inFlight, recorded...)
+		w.run(time.Second)
+	}
+	w.mustJudge("30 s after its death", deadID, tenure.Absent)
+}

@@ -1,0 +1,35 @@
+# A snapshot that is resumed twice reuses nonces, and replays count again
+
+Status: open. Both are narrowed. No whole fix fits a datagram that 0d917d4 can read.
+
+## Found by
+A model that read the manual's own list of what security leaves out.
+
+## How it showed
+By reading, and then in tests. No virtual machine was resumed. In a test of eight gateways, a replayed minute of a dead one's datagrams kept it from being denied 30 s later.
+
+## Cause
+The nonce is sender, boot number and counter. All three lie in memory, as does the generator of challenges, and the boot number was drawn only at the start.
+Only a Sync's view was checked for being new. Every other effect of a datagram, such as the sign of life that vetoes a denial, came again with each copy.
+
+## Fix
+Before a turn seals anything, the node looks for missing time: a stall of 20 s, or a step of 2 s between the time of day and the steady clock. It then takes new entropy from the kernel, and with it a new boot number, counter and challenges. To a neighbor of either build that is a quick restart.
+
+The node keeps 8,192 fingerprints of datagrams that have opened, and drops a repeat from the same source as `stale`.
+
+## What is left
+- A snapshot whose clocks resume where they stood repeats nonces until its time of day is set. So do two copies that both resume within 20 s, and the rest of a turn that was under way. Copies also need a kernel that reseeds, as Linux 5.18 does if the hypervisor gives a generation id.
+- A replay counts again after some 8,192 other datagrams, from another source, or at another receiver.
+
+A copy that cannot tell that it is one is safe only if each nonce is drawn afresh, or derived from the messages. That needs some 64 free bits. 0d917d4 builds the nonce from the 18 header bytes alone: the sender must be the id, a Sync with another boot number is ignored until an echo proves it, and the 32-bit counter must ascend. So no such bits exist before wire 5.
+Nor does a datagram name its receiver or its time, and a stranger's first must be answered, so a receiver cannot tell an old one without having seen it.
+
+## Cost
+32 KiB, a hash for each datagram and a reading of the clock for each turn. After a step of the clock, the gateway proves its neighbors again, which takes a round trip. A goodbye within that time may count as silence.
+
+## Tried in vain
+Only on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
+
+## Test
+`TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.
+Expected to fail: `TestASnapshotThatIsResumedWithItsClocksSealsWithNewNonces`.
