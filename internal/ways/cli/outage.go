@@ -17,6 +17,9 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/answer"
 )
 
+// leastTimeToList is left for the list if the wait for a complete one has used up the timeout.
+const leastTimeToList = 2 * time.Second
+
 type outageFlags struct {
 	connection
 	retire, unretire, retired, yes bool
@@ -63,11 +66,19 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 	case f.retired:
 		return f.listRetired(cmd, agent, ids)
 	}
-	picture, err := f.awaitPicture(cmd.Context(), agent, ids)
+	deadline := time.Now().Add(f.timeout)
+	picture, err := f.awaitPicture(cmd.Context(), agent, ids, deadline)
 	if err != nil {
 		return err
 	}
-	outage, err := agent.Outage(cmd.Context(), ids)
+	ctx := cmd.Context()
+	if len(f.addresses) > 1 {
+		// Those about which the agents differ are looked up, which for thousands outlasts any timeout.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, max(time.Until(deadline), leastTimeToList))
+		defer cancel()
+	}
+	outage, err := agent.Outage(ctx, ids)
 	if err != nil {
 		return err
 	}
@@ -119,9 +130,9 @@ func (f *outageFlags) listRetired(cmd *cobra.Command, agent *client.Client, ids 
 	return lines.Flush()
 }
 
-// awaitPicture returns the picture once it is complete, or else the last before the timeout.
-func (f *outageFlags) awaitPicture(ctx context.Context, agent *client.Client, ids fernmoor.Range) (picture fernmoor.Picture, err error) {
-	for deadline := time.Now().Add(f.timeout); ; time.Sleep(fernmoor.HeartbeatEvery / 4) {
+// awaitPicture returns the picture once it is complete, or else the last before the deadline.
+func (f *outageFlags) awaitPicture(ctx context.Context, agent *client.Client, ids fernmoor.Range, deadline time.Time) (picture fernmoor.Picture, err error) {
+	for ; ; time.Sleep(fernmoor.HeartbeatEvery / 4) {
 		picture, err = agent.Picture(ctx, fernmoor.PictureRequest{Range: ids, Cursor: picture.Cursor})
 		// Beside an agent that is cut off, another's picture may still be filling.
 		ready := picture.Status == fernmoor.PictureLive && picture.Searched && (!picture.Partitioned || len(f.addresses) == 1)

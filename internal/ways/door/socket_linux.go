@@ -43,6 +43,12 @@ func (g *Guest) Unread() (full time.Duration) {
 	return full
 }
 
+// waitingBytes returns how much has arrived and is yet to be read.
+func (g *Guest) waitingBytes() (count int) {
+	control(g.Conn.Conn, func(fd int) { count, _ = unix.IoctlGetInt(fd, unix.SIOCINQ) }) // It fails only once the client has gone.
+	return count
+}
+
 // control calls use with the descriptor of a TCP connection, unless the client has gone.
 func control(conn net.Conn, use func(fd int)) {
 	if stream, ok := conn.(*net.TCPConn); ok {

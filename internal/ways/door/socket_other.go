@@ -19,3 +19,6 @@ func excuseStalls(net.Conn, bool) {}
 func (*Guest) Unread() time.Duration { return 0 }
 
 func fileLimit() int { return math.MaxInt32 }
+
+// waitingBytes is not known here.
+func (*Guest) waitingBytes() int { return 0 }
