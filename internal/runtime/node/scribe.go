@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
@@ -22,7 +21,7 @@ type scribe struct {
 type entry struct {
 	work  func()
 	feed  *Feed
-	event watch.Event
+	event *watch.Event
 	at    time.Time
 	// after is what the ledger said to the event, once it has been entered.
 	after time.Time
@@ -36,7 +35,7 @@ func (s *scribe) post(work func()) {
 }
 
 // note posts an event. What the core tells many watches of one gateway is entered once, for the newest.
-func (s *scribe) note(f *Feed, event watch.Event, at time.Time) *entry {
+func (s *scribe) note(f *Feed, event *watch.Event, at time.Time) *entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.queue) > 0 {
@@ -52,9 +51,8 @@ func (s *scribe) note(f *Feed, event watch.Event, at time.Time) *entry {
 	return e
 }
 
-func sameNews(a, b watch.Event) bool {
-	return (a.Kind == watch.Up || a.Kind == watch.Suspect || a.Kind == watch.Down) && a.Kind == b.Kind && a.Gateway == b.Gateway &&
-		a.Run == b.Run && a.Twin == b.Twin && a.Reason == b.Reason && a.Partitioned == b.Partitioned && bytes.Equal(a.Profile, b.Profile)
+func sameNews(a, b *watch.Event) bool {
+	return (a.Kind == watch.Up || a.Kind == watch.Suspect || a.Kind == watch.Down) && sameEvent(a, b)
 }
 
 func (s *scribe) enqueue(e *entry) {
@@ -86,7 +84,7 @@ func (s *scribe) flush() {
 		if e.work != nil {
 			e.work()
 		} else {
-			e.after = e.feed.notes.Note(e.event, e.at)
+			e.after = e.feed.notes.Note(*e.event, e.at)
 		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	MaxUnread = 30 * time.Second
 	// maxBacklog bounds the events that wait for all readers together. It holds the widest range twice.
 	maxBacklog = 2 * watch.MaxMembers
+	// maxTaken is how many a reader gets at a time. Those are in no backlog, however long it keeps them.
+	maxTaken = 8
 )
 
 // The ends of a Feed.
@@ -28,11 +30,9 @@ var (
 // Event is one of the core's, with the time of day.
 type Event struct {
 	watch.Event
-	// These are Unix milliseconds, to keep a backlog small. After is set for a down that was not witnessed: the gateway still ran then.
+	// These are Unix milliseconds. After is set for a down that was not witnessed: the gateway still ran then.
 	Time, After int64
 	queuedAt    base.Time
-	// dating gives After, once the ledger has had the event.
-	dating *entry
 }
 
 // Overdue reports whether the event has waited too long for its reader.
@@ -51,7 +51,7 @@ type Feed struct {
 	Filled chan struct{}
 
 	// The rest is under the node's mutex.
-	waiting []Event
+	waiting []queued
 	err     error
 	// searched: since it was last synced, its list has been compared with the roster.
 	synced, searched bool
@@ -61,7 +61,7 @@ type Feed struct {
 type feeds struct {
 	open    map[*Feed]bool
 	lastTag uint64
-	backlog int
+	backlog backlog
 }
 
 // Watch opens a watch. The caller must Close it.
@@ -95,11 +95,11 @@ func (f *Feed) add(event watch.Event) {
 	if f.err != nil {
 		return
 	}
-	now := steadyNow()
-	dated := Event{Event: event, Time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
-	switch noted := f.node.memory.scribe.note(f, event, now); event.Kind {
+	all, now := &f.node.feeds, steadyNow()
+	said, at := all.backlog.newsOf(event), moment{time: f.node.memory.ledger.TimeOfDay(now).UnixMilli(), queuedAt: f.node.now}
+	switch noted := f.node.memory.scribe.note(f, &said.Event, now); event.Kind {
 	case watch.Down:
-		dated.dating = noted
+		at.dating = noted
 	case watch.Stale, watch.Synced:
 		f.synced, f.searched = event.Kind == watch.Synced, false
 	default:
@@ -107,14 +107,13 @@ func (f *Feed) add(event watch.Event) {
 	if f.Filled == nil {
 		return
 	}
-	all := &f.node.feeds
 	if len(f.waiting) > 0 && f.node.now-f.waiting[0].queuedAt > MaxUnread {
 		f.end(ErrSlowReader)
-	} else if all.backlog >= maxBacklog {
+	} else if all.backlog.count >= maxBacklog {
 		all.longest().end(ErrSlowReader)
 	}
 	if f.err == nil {
-		f.waiting, all.backlog = append(f.waiting, dated), all.backlog+1
+		f.waiting = append(f.waiting, all.backlog.hold(said, at))
 		f.signal()
 	}
 }
@@ -138,7 +137,7 @@ func (f *Feed) signal() {
 // end drops the events that wait: after a gap, the rest would only mislead.
 func (f *Feed) end(err error) {
 	if f.err == nil {
-		f.node.feeds.backlog -= len(f.waiting)
+		f.node.feeds.backlog.release(f.waiting)
 		f.waiting, f.err = nil, err
 		delete(f.node.feeds.open, f)
 		now := steadyNow()
@@ -153,16 +152,15 @@ func (all *feeds) endAll() {
 	}
 }
 
-// Take returns the events that wait, or why there will be no more.
+// Take returns the first few events that wait, or why there will be no more. Filled signals again if any are left.
 func (f *Feed) Take() (events []Event, err error) {
-	f.node.mu.Lock()
-	events, err, f.waiting = f.waiting, f.err, nil
-	f.node.feeds.backlog -= len(events)
-	f.node.mu.Unlock()
-	if slices.ContainsFunc(events, func(e Event) bool { return e.dating != nil }) {
+	taken, err := f.dequeue()
+	if slices.ContainsFunc(taken, func(e queued) bool { return e.dating != nil }) {
 		f.node.memory.scribe.flush()
 	}
-	for i, e := range events {
+	events = make([]Event, len(taken))
+	for i, e := range taken {
+		events[i] = Event{Event: e.Event, Time: e.time, queuedAt: e.queuedAt}
 		if e.dating != nil && !e.dating.after.IsZero() {
 			events[i].After = e.dating.after.UnixMilli()
 		}
@@ -170,7 +168,21 @@ func (f *Feed) Take() (events []Event, err error) {
 	return events, err
 }
 
-// CatchUp returns a time, as [Event.Steady] does, up to which the next Take has every event.
+func (f *Feed) dequeue() (taken []queued, err error) {
+	f.node.mu.Lock()
+	defer f.node.mu.Unlock()
+	first := f.waiting[:min(len(f.waiting), maxTaken)]
+	taken = slices.Clone(first)
+	f.node.feeds.backlog.release(first)
+	if f.waiting = f.waiting[len(first):]; len(f.waiting) > 0 {
+		f.signal()
+	} else {
+		f.waiting = nil
+	}
+	return taken, f.err
+}
+
+// CatchUp returns a time, as [Event.Steady] does, up to which every event has been taken if the next Take has none.
 func (f *Feed) CatchUp() time.Time {
 	now := steadyNow()
 	// Running the core lets it notice a pause, which makes its watches stale.

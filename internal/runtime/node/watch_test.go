@@ -29,7 +29,7 @@ func TestOnlyTheReaderThatFallsBehindIsCutOff(t *testing.T) {
 		quick.add(watch.Event{})
 		lost, slowErr := slow.Take()
 		got, quickErr := quick.Take()
-		if len(lost) > 0 || !errors.Is(slowErr, ErrSlowReader) || len(got) != 1 || quickErr != nil || n.feeds.backlog != 0 {
+		if len(lost) > 0 || !errors.Is(slowErr, ErrSlowReader) || len(got) != 1 || quickErr != nil || n.feeds.backlog.count != 0 {
 			t.Errorf("%s: the slow one got %d and %v, the quick one %d and %v", name, len(lost), slowErr, len(got), quickErr)
 		}
 	}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"bytes"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+// backlog is the events that wait for all readers together. Many watches are told the same, so each
+// piece of news is held once, and an event that waits takes only two pointers. It is under the node's mutex.
+type backlog struct {
+	count int
+	// newest is the latest news of each gateway, for as long as it waits for any reader.
+	newest map[skipplus.ID]*news
+	latest *moment
+}
+
+// news is what an event says. That never changes.
+type news struct {
+	watch.Event
+	// holders counts the queues that have it.
+	holders int
+}
+
+// moment is when an event came. Its fields are as in Event.
+type moment struct {
+	time     int64
+	queuedAt base.Time
+	// dating gives After, once the ledger has had the event.
+	dating *entry
+}
+
+// queued is an event that waits for one reader.
+type queued struct {
+	*news
+	*moment
+}
+
+// newsOf returns the copy that waits already, if there is one.
+func (b *backlog) newsOf(event watch.Event) *news {
+	if known := b.newest[event.Gateway.ID]; known != nil && sameEvent(&known.Event, &event) {
+		return known
+	}
+	return &news{Event: event}
+}
+
+func sameEvent(a, b *watch.Event) bool {
+	return a.Kind == b.Kind && a.Gateway == b.Gateway && a.Run == b.Run && a.Twin == b.Twin &&
+		a.Reason == b.Reason && a.Partitioned == b.Partitioned && bytes.Equal(a.Profile, b.Profile)
+}
+
+// hold counts an event until it is released.
+func (b *backlog) hold(said *news, at moment) queued {
+	if b.newest == nil {
+		b.newest = map[skipplus.ID]*news{}
+	}
+	if b.latest == nil || *b.latest != at {
+		b.latest = new(at)
+	}
+	b.count++
+	said.holders++
+	b.newest[said.Gateway.ID] = said
+	return queued{said, b.latest}
+}
+
+// release also clears the events, so that the queue that they were cut from does not keep them.
+func (b *backlog) release(events []queued) {
+	for _, e := range events {
+		if e.holders--; e.holders == 0 && b.newest[e.Gateway.ID] == e.news {
+			delete(b.newest, e.Gateway.ID)
+		}
+	}
+	clear(events)
+	if b.count -= len(events); b.count == 0 {
+		*b = backlog{} // A map never shrinks.
+	}
+}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// idleFeeds returns the feeds of a node that has no core.
+func idleFeeds(count int) (n *Node, open []*Feed) {
+	n = &Node{feeds: feeds{open: map[*Feed]bool{}}, memory: memory{ledger: ledger.New()}}
+	for range count {
+		f := &Feed{node: n, notes: n.memory.ledger.Open(nil), Filled: make(chan struct{}, 1)}
+		open, n.feeds.open[f] = append(open, f), true
+	}
+	return n, open
+}
+
+func upOf(id, run int) watch.Event {
+	return watch.Event{Kind: watch.Up, Gateway: wire.Pointer{ID: skipplus.ID(id)}, Run: uint32(run)}
+}
+
+func liveBytes(n *Node) int64 {
+	n.memory.scribe.flush()
+	runtime.GC()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	runtime.KeepAlive(n)
+	return int64(stats.HeapAlloc)
+}
+
+func TestAFullBacklogOfManyReadersTakesLittleMemory(t *testing.T) {
+	const readers, allowed = 400, 10 << 20
+	n, open := idleFeeds(readers)
+	before := liveBytes(n)
+	for id := range maxBacklog / readers {
+		for _, f := range open {
+			f.add(upOf(id, 1))
+		}
+	}
+	// A slow reader keeps what it has taken.
+	taken := make([][]Event, readers)
+	for i, f := range open {
+		var err error
+		if taken[i], err = f.Take(); err != nil {
+			t.Fatal("a reader within the limit was cut off:", err)
+		}
+	}
+	if held := liveBytes(n) - before; held > allowed {
+		t.Errorf("the waiting events take %d MiB", held>>20)
+	}
+	runtime.KeepAlive(taken)
+}
+
+func TestEachReaderGetsAllItsEventsInOrder(t *testing.T) {
+	const events, gateways = 10*maxTaken + 1, 3
+	n, open := idleFeeds(3)
+	for i := range events {
+		for _, f := range open {
+			f.add(upOf(i%gateways, i+1))
+		}
+	}
+	open[0].end(ErrSlowReader)
+	for _, f := range open[1:] {
+		got := 0
+		for len(f.Filled) > 0 {
+			<-f.Filled
+			taken, _ := f.Take()
+			for _, e := range taken {
+				if want := upOf(got%gateways, got+1); !sameEvent(&e.Event, &want) {
+					t.Fatalf("event %d is %+v", got, e)
+				}
+				got++
+			}
+		}
+		if got != events {
+			t.Errorf("a reader was signaled for %d of %d events", got, events)
+		}
+	}
+	if left := n.feeds.backlog; left.count != 0 || len(left.newest) != 0 {
+		t.Errorf("the backlog still has %+v", left)
+	}
+}
