@@ -40,7 +40,7 @@ func TestALastLinkOutlastsHundredsOfOtherLosses(t *testing.T) {
 
 func TestALastLinkOutlastsMoreLossesThanATableHolds(t *testing.T) {
 	var forgotten error
-	if !keepsLastLink(t, 2500, 2500, 20*time.Minute) {
+	if !keepsLastLink(t, 1000, 3000, 20*time.Minute) {
 		forgotten = errors.New("the link was forgotten")
 	}
 	knownbug.Sometimes(t, "k16-last-link-forgotten", forgotten)
