@@ -20,4 +20,7 @@ The longer trials kept pointers passing through a gateway after a heal, which he
 **Tried in vain.** Long waits for all doubled the p99 on field links. Long waits only for a suspect that had named a slow witness left 27 denials in 208 replays, against 18.
 Letting an origin veto whom it had heard changed nothing.
 
-**Test.** `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.
+**What is left.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
+In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter.
+
+**Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

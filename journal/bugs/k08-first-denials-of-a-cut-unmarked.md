@@ -23,4 +23,4 @@ In the simulator, with 100 gateways:
 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
-**Test.** `TestTheFirstDenialsOfACutAreMarked` and `search/opinion_test.go`.
+**Test.** `TestTheFirstDenialsOfACutAreMarked` and `search/opinion_test.go`. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.

@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. The script passes, and about 1 run in 200 of the new search shape still denies.
+Status: open. The script passes, and 1 run in 400 of the new search shape still denied.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -9,14 +9,14 @@ Status: open. The script passes, and about 1 run in 200 of the new search shape 
 **Cause.** A verdict rests on helpers that would have reached the suspect. Here only one could, and hundreds of edges were relayed through its one budget.
 So both sides reached false verdicts and gained tenure by them, and the origin took anybody's denial.
 
-**Fix.** A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block.
+**Fix.** A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block, for three pairs or more.
 It tells those within three hops, in a new byte of Suspect. While that word stands their tenure does not grow by silence, and the bridge takes no denial of an id in its roster.
 A report also says if its sender is cut off: see [K8](k08-first-denials-of-a-cut-unmarked.md).
 
-**Cost.** While a bridge is overloaded, and for up to 20 s more, requests near it about a gateway that dies meanwhile get retry. See also [the measured costs](../denial-costs.md).
+**Cost.** While a bridge is overloaded, and for about 15 s more, [requests near it about a gateway that dies meanwhile get retry](n-deaths-near-a-wall-are-refused.md). See also [the measured costs](../denial-costs.md).
 The bridge itself refuses about 85% of its own requests in the simulator, as it did before.
 
-**Tried in vain.** These took storms and plain cuts for walls. None was committed.
+**Tried in vain.** These took storms and plain cuts for walls. Only the last was committed.
 
 | Sign of a bridge | What went wrong |
 |---|---|
@@ -24,5 +24,9 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | The same for pairs, and only if it has lost few neighbors itself | 17 to 29% of the large side's denials were refused |
 | Vouching, also near slow links | Mixed links gave up 3,285 requests in a storm, against 78 |
 | Flagged relays as a share of the budget alone, to peers that may have died | 711 against 98 |
+| At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and 5 in 2,500 wide runs refused for it. A narrow bridge made none |
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`.
+**What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`. In a large fleet, some deniers lie beyond three hops.
+Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
+
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.

@@ -46,3 +46,27 @@ func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
 		knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(script, 1))
 	})
 }
+
+// Each of these fails on some seeds, and which they are moves with every change to the gateways.
+func TestTheHardestCasesKeepThePromises(t *testing.T) {
+	for name, c := range map[string]struct {
+		bug   string
+		seeds uint64
+	}{
+		"fade-then-one-lossy-way":      {"k03-one-slow-way-left", 100},
+		"narrow-bridge-is-never-found": {"k36-bridge-denies-healthy-gateways", 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Sometimes(t, c.bug, denialIn(readScript(t, "testdata/rare/"+name+".txt"), c.seeds))
+		})
+	}
+}
+
+func TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet(t *testing.T) {
+	var shown error
+	if found := readScript(t, "testdata/rare/newcomers-whose-seeds-have-all-moved.txt").Run(Log{}); found.Has(BrokenRepair) {
+		shown = errors.New(found.String())
+	}
+	knownbug.Sometimes(t, "n-no-founding-while-all-seeds-are-dead", shown)
+}

@@ -1,11 +1,13 @@
 package census_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -25,10 +27,21 @@ func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T
 }
 
 func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
+	if err := unmarkedInACutOf(t, 40); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheDenialsOfJustUnderHalfAFleetAreMarked(t *testing.T) {
+	knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", unmarkedInACutOf(t, 49))
+}
+
+// unmarkedInACutOf cuts so many of 100 off, and returns their first denial of the rest that lacks the mark.
+func unmarkedInACutOf(t *testing.T, size int) error {
 	world, nodes := converged(t, 100)
 	world.RunFor(counted)
 	e := &exile{World: world, random: rand.New(rand.NewPCG(*seed, 0))}
-	for _, i := range e.random.Perm(len(nodes))[:40] {
+	for _, i := range e.random.Perm(len(nodes))[:size] {
 		e.inside = append(e.inside, nodes[i])
 	}
 	world.Partition(e.inside)
@@ -44,8 +57,9 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 		t.Fatal("nobody was denied")
 	}
 	if i := slices.IndexFunc(e.calls, func(c *sim.Call) bool { return denies(c) && !c.Answer.Partitioned }); i >= 0 {
-		t.Errorf("%v asked at %v: %+v", e.calls[i].Origin.ID(), e.calls[i].Began, e.calls[i].Answer)
+		return fmt.Errorf("%v asked at %v: %+v", e.calls[i].Origin.ID(), e.calls[i].Began, e.calls[i].Answer)
 	}
+	return nil
 }
 
 func TestOneGatewayWithAWrongSizeMarksNobodyElsesAnswers(t *testing.T) {

@@ -1,9 +1,11 @@
 package search_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
@@ -113,4 +115,17 @@ func TestAShortRequestAmongGatewaysThatAreAllCutOffIsAnsweredInTime(t *testing.T
 	if f.run(timeout); len(origin.answers) != 1 || origin.answers[0].Outcome != search.Complete || !origin.Mark.WasTold {
 		t.Errorf("got %+v, with %+v", origin.answers, origin.Mark)
 	}
+}
+
+// A roster of 0.3.0 stays trusted through a merge, passes no sign on, and says nothing by which it could be told from another.
+func TestRostersThatMissedAMergeDoNotHideAGateway(t *testing.T) {
+	hole := skipplus.Range{From: 301, To: 309}
+	a := listing(t, hole, 10)
+	a.hearRosterOf(0, hole)
+	a.hearRosterOf(1, hole)
+	var shown error
+	if a.f.run(time.Second); len(a.answers) > 0 {
+		shown = fmt.Errorf("their word alone gave %+v", a.answers[0])
+	}
+	knownbug.Always(t, "k09-omissions-beside-agents-of-0.3", shown)
 }

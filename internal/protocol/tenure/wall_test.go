@@ -1,8 +1,10 @@
 package tenure_test
 
 import (
+	"errors"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -22,6 +24,11 @@ func TestTenureDoesNotGrowByVerdictsWhileAWallStands(t *testing.T) {
 		r.pass(safety.WallEvery)
 	}
 	r.mustJudge("behind a wall", edge, tenure.Vetoed)
+	var refused error
+	if r.tenure.Judge(edge, tenure.Recent) != tenure.Absent {
+		refused = errors.New("if it had died instead, it could not be denied either")
+	}
+	knownbug.Always(t, "n-deaths-near-a-wall-are-refused", refused)
 	r.mustJudge("behind a wall", beyond, tenure.Outside)
 	r.mustJudge("before it", inside, tenure.Absent)
 	r.pass(safety.WallLasts)
