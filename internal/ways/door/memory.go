@@ -3,6 +3,7 @@ package door
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // Class is a kind of request. Each has its own memory, so that clients who stall in one leave the others alone.
@@ -31,6 +32,28 @@ var classBytes = [classes]int64{Local: 2 << 20, Question: 12 << 20, Report: 3 <<
 // keptFromPipelines of the memory for questions is for connections that have none under way.
 // Otherwise one client that asks and does not read would hold it all.
 const keptFromPipelines = 768 << 10
+
+const (
+	// allBytes is for requests and connections together. Their limits add up to more than an agent has, so idle connections give way.
+	allBytes = 36 << 20
+	// What a connection holds, as measured: its stack and buffers.
+	plainBytes, sealedBytes = 7 << 10, 24 << 10
+)
+
+// shedIdle closes idle connections while memory is short. Those with TLS stay, since they are few and cost much to make again.
+func (l *ledger) shedIdle() {
+	left := l.spareBytes - sealedBytes*int64(len(l.sealed.places.taken))
+	for class := range l.accounts {
+		left += l.accounts[class].free.Load()
+	}
+	guests := int(left / plainBytes)
+	if len(l.plain.places.taken) <= guests {
+		return
+	}
+	if now, last := int64(time.Since(opening)), l.shedAt.Load(); now-last >= int64(roomPause) && l.shedAt.CompareAndSwap(last, now) {
+		l.plain.places.shrink(guests)
+	}
+}
 
 // account is what is left of something, such as a class's memory.
 type account struct{ free atomic.Int64 }
@@ -74,6 +97,7 @@ func (s *Server) reserve(class Class, bytes int) bool {
 	if !fits {
 		s.release(class, bytes)
 	}
+	s.shedIdle()
 	return fits
 }
 
@@ -97,6 +121,7 @@ func Reserve(ctx context.Context, bytes int) bool {
 		return false
 	}
 	e.heldBytes.Add(int64(bytes))
+	e.caller.server.shedIdle()
 	return true
 }
 

@@ -1,7 +1,10 @@
 package door
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -9,6 +12,8 @@ import (
 const (
 	// evictAfter gives a new connection time to send its request.
 	evictAfter = time.Second
+	// keptIdle connections outlast a want of memory, so that a few steady clients never notice it.
+	keptIdle = 64
 	// roomPause is how often a newcomer looks for room.
 	roomPause = 20 * time.Millisecond
 
@@ -82,9 +87,34 @@ func (p *Places) evictOne() {
 		}
 	}
 	if oldest != nil {
-		delete(p.guests, oldest)
-		_ = oldest.Close()
+		p.evict(oldest)
 	}
+}
+
+// shrink closes those that have been idle longest until so many guests are left, or only the last few idle ones.
+func (p *Places) shrink(guests int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	idle := p.idlest()
+	for _, guest := range idle[:max(min(len(p.guests)-guests, len(idle)-keptIdle), 0)] {
+		p.evict(guest)
+	}
+}
+
+// idlest returns the guests that may be evicted, from the longest idle on.
+func (p *Places) idlest() []*Guest {
+	since, before := map[*Guest]int64{}, int64(time.Since(opening)-evictAfter)
+	for guest := range p.guests {
+		if at := guest.idleSince.Load(); at != notIdle && at < before {
+			since[guest] = at
+		}
+	}
+	return slices.SortedFunc(maps.Keys(since), func(a, b *Guest) int { return cmp.Compare(since[a], since[b]) })
+}
+
+func (p *Places) evict(guest *Guest) {
+	delete(p.guests, guest)
+	_ = guest.Close()
 }
 
 func (p *Places) free(guest *Guest) {

@@ -71,6 +71,10 @@ type ledger struct {
 	plain, sealed *hall
 	// handshaking has an entry while a TLS handshake computes.
 	handshaking chan struct{}
+	// spareBytes is what connections may hold once all accounts are used up. It may be negative.
+	spareBytes int64
+	// shedAt is when idle connections were last looked through, as Guest.idleSince is.
+	shedAt atomic.Int64
 }
 
 // hall is the connections of one kind: with TLS, or without.
@@ -95,6 +99,10 @@ func newLedger(scale int) *ledger {
 		l.accounts[class].free.Store(bytes)
 	}
 	l.accounts[Question].free.Store(classBytes[Question] * int64(max(1, scale)))
+	l.spareBytes = allBytes * int64(max(1, scale))
+	for class := range l.accounts {
+		l.spareBytes -= l.accounts[class].free.Load()
+	}
 	return l
 }
 
