@@ -1,9 +1,33 @@
 # What the fixes of false denials cost
 
-All figures are from the simulator: `fernlab sweep` at 1,000 gateways, on seeds 1 and 2. Times are in seconds.
+All figures are from the simulator: `fernlab sweep storm mixed-storm` at 1,000 gateways, on seeds 1 and 2. Times are p99, in seconds. No run had a false denial.
+Each row has the fixes of those above it. The last two also have other changes of the same days, so the fixes were not measured one by one.
 
-| Core | Field links: storm p99 | Damaged p99 | Mixed links: storm p99 | Damaged p99 | Given up there |
-|---|---|---|---|---|---|
-| 0d917d4 | 2.40, 2.35 | 3.37, 3.65 | 6.63, 6.72 | 10.00 | 19, 10 |
-| With the fixes of K1 to K3, as first written | 2.40, 2.35 | 3.37, 3.65 | 9.55, 9.82 | 10.00 | 78, 98 |
-| With those of K36, K8 and K40 too | 2.40, 2.35 | 3.50, 3.65 | 8.90, 10.00 | 10.00 | 64, 106 |
+| Field links | Storm | Damaged | Join | Given up |
+|---|---|---|---|---|
+| 0d917d4 | 2.40, 2.35 | 3.37, 3.65 | 4.75, 5.04 | 0, 0 |
+| K1 to K3 (ce1d881) | 2.40, 2.35 | 3.37, 3.65 | 4.75, 5.04 | 0, 0 |
+| K36, K8, K40, K5 and K13 (d385b9d) | 2.40, 2.35 | 3.50, 3.60 | 4.75, 5.08 | 0, 0 |
+| Walls told by their pairs (fc63052) | 2.40, 2.35 | 3.50, 3.60 | 4.75, 5.08 | 0, 0 |
+
+| Mixed links | Storm | Damaged | Join | Given up |
+|---|---|---|---|---|
+| 0d917d4 | 6.63, 6.72 | 10.00 | 18.40, 15.96 | 19, 10 |
+| K1 to K3 (ce1d881) | 9.55, 9.82 | 10.00 | 19.49, 16.49 | 78, 98 |
+| K36, K8, K40, K5 and K13 (d385b9d) | 9.50, 10.00 | 10.00 | 19.73, 15.87 | 71, 153 |
+| Walls told by their pairs (fc63052) | 10.00, 9.60 | 10.00 | 21.76, 15.73 | 129, 91 |
+
+A request is given up at 10 s, so 10.00 is a floor.
+
+## Searches on fresh seeds
+
+| Search | Core | Runs | Denials | Refusals |
+|---|---|---|---|---|
+| Wide, from 51000000 | Just after e6cdc71 | 2,500 | 1, of the shape `bridges` | 27, and 2 stale watches |
+| Wide, from 55000000 | fc63052 | 1,500 | 0 | 14, of which 6 are `bridges` |
+| `walls`, from 52000000 | d385b9d | 3,000 | 1 | 0 |
+| `walls`, from 56000000 | fc63052 | 2,000 | 0 | 0 |
+| `lifelines`, from 54000000 and 57000000 | e461e6c, fc63052 | 800 | 0 | 0 |
+| `bridges` in mode garbage, from 53000000 | e461e6c | 400 | 1 | Not judged |
+
+On 0d917d4, 3,000 wide runs without `bridges` had 7 refusals.

@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. Five causes are fixed, and three cases still deny in about 1 replay of 100.
+Status: open. Five causes are fixed, and two cases each still denied in 1 replay of 200, at fc63052.
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -21,6 +21,7 @@ The longer trials kept pointers passing through a gateway after a heal, which he
 Letting an origin veto whom it had heard changed nothing.
 
 **What is left.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
+In one of `second-hand-word-*`, an accuser got no word at all, though others had it at first hand. They could tell a few of the suspect's other neighbors, which was not tried.
 In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter.
 
 **Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

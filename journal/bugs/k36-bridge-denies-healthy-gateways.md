@@ -24,7 +24,7 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | The same for pairs, and only if it has lost few neighbors itself | 17 to 29% of the large side's denials were refused |
 | Vouching, also near slow links | Mixed links gave up 3,285 requests in a storm, against 78 |
 | Flagged relays as a share of the budget alone, to peers that may have died | 711 against 98 |
-| At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and 5 in 2,500 wide runs refused for it. A narrow bridge made none |
+| At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and at least 4 in 2,500 wide runs refused for it. A narrow bridge made none |
 
 **What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`. In a large fleet, some deniers lie beyond three hops.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.

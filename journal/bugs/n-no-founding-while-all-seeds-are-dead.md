@@ -2,7 +2,7 @@
 
 Status: open. It is the price of [K1's fix](k01-second-fleet-behind-a-blocked-seed.md).
 
-**Found by** the fault search (wide seeds 52000124 and 52000544, as broken repair).
+**Found by** the fault search (wide seeds 52000124, 52000544, 36200280 and 36200536, as broken repair).
 
 **How it shows.** Two gateways that have never been in a fleet reach each other, and the only seed of one has moved. They stay unacknowledged and warn `silent_seed`, until a seed answers or one of them is given none, or itself.
 
