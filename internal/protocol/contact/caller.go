@@ -54,7 +54,7 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Joined && !c.table.Anchored() && c.table.Rule().Wants(from.ID, c.self.BitsOf(from.ID)) {
 		owed = held // it shows that there is a fleet, so none may be founded, even if no answer reaches it
 	}
-	if k := c.candidates.add(from.Pointer, owed); k != nil {
+	if k := (glut{c}).admit(from.Pointer, owed); k != nil {
 		k.echo, k.owed, k.member = m.Nonce, true, owed == held
 	}
 	if from.Source != from.Address && !m.Joined && m.Echo == 0 && !c.pacer.Flooded() {

@@ -37,11 +37,14 @@ func (c *Contacts) ChallengeUnlikely(share pacer.Share) {
 // challenge gives first tries to the nearest first, since those make most of the
 // others unwanted. Later tries take turns.
 func (c *Contacts) challenge(share pacer.Share, turn odds) {
-	active := c.candidates.active
+	active, room := c.candidates.active, glut{c}.roomToOpen()
 	try := func(i int, again bool) bool {
 		due := i >= 0 && i < len(active) && active[i].challenged() && active[i].challenge.Open() == again &&
-			c.oddsOf(active[i]) == turn && c.pacer.MaySend(active[i].dueAt, share)
+			c.oddsOf(active[i]) == turn && (again || room > 0 || active[i].duty != held) && c.pacer.MaySend(active[i].dueAt, share)
 		if due {
+			if !again && active[i].duty == held {
+				room--
+			}
 			c.contact(active[i], share)
 		}
 		return due
@@ -73,7 +76,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 			c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
 			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
 			if k.challenge.Tries == 2 {
-				c.Knocks.lookFor(k)
+				glut{c}.lookFor(k)
 				c.reconsider()
 			}
 		}
@@ -140,6 +143,8 @@ func (c *Contacts) triesFor(k *candidate, others int) uint8 {
 		return hearsayTries
 	case len(c.candidates.lost)+others >= maxLost && !c.detector.Own.LinkWorkedSince(k.challenge.FirstAt):
 		return base.TryMask // it would push another lost peer out, and the fault may be here
+	case glut{c}.includes(k):
+		return c.detector.VerdictTries() / 3 // with more, thousands would take minutes
 	}
 	return c.detector.VerdictTries() * 2 / 3
 }

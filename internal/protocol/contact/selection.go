@@ -55,7 +55,7 @@ func (c *Contacts) scanHints(side base.Side) {
 			c.rescanBy(c.self.Now + base.ShunFor/8)
 			return false
 		}
-		k := c.candidates.add(c.table.Hints.Pointer(*h), hearsay)
+		k := glut{c}.admit(c.table.Hints.Pointer(*h), hearsay)
 		return k != nil && !k.overdue()
 	})
 }
