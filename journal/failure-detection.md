@@ -14,11 +14,11 @@ It took one observer's silence for death, so a gateway blocked from its neighbor
 | Suspect | Three tries go unanswered: two after a missed query or in a storm, and more under loss at either end | Queries avoid it, and the first to notice probes all its other neighbors. With two suspects they are asked to do the same, and with three that alarm travels two hops |
 | Presumed | It stays silent while others answer: for 0.5 s in a storm, and about 1.3 s alone | Its place is filled, so that the verdict is the last step of a repair |
 | Dead | The verdict, below | It is removed, and this gateway may say that it is gone |
-| Abandoned | 4 s pass in which nobody answers, or 15 s without a verdict, or it is still heard then and never echoes | It is removed, but the fault may be here, so nothing is said of it |
+| Abandoned | 6 s pass in which nobody answers, or 15 s without a verdict, or it is still heard then and never echoes | It is removed, but the fault may be here, so nothing is said of it |
 
-**The verdict** needs all of these. On field links it comes 2.0 to 2.1 s after a missed query, and 2.15 to 2.25 s after the first try of a routine probe.
+**The verdict** needs all of these. On field links it comes 3.0 to 3.1 s after a missed query, and 3.15 to 3.25 s after the first try of a routine probe.
 
-- 1.55 s of silence, which outlasts a fade. Any datagram from the suspect starts that anew, for up to 15 s, or a minute if it says that its link is full. One that says that it has received nothing for longer than a fade gets no such time.
+- 2.55 s of silence, which outlasts a fade and [a second of ARP](bugs/n-carrier-loss-outlasts-a-verdict.md), or [up to 15 s](bugs/n-loss-hits-arp-too.md) if it has stated loss. Any datagram from the suspect starts that anew, for up to 15 s, or a minute if it says that its link is full. One that says that it has received nothing for longer than a fade gets no such time.
 - Three more tries, 100 ms apart, the last a whole fade after the first call to others. Each is given the suspect's own round trip. They count only while other neighbors are echoing and this gateway's link drops nothing.
 - Nine tries in all, or as many as its measured loss calls for, or 13 since the suspect was last heard.
 - Other gateways have had time to try it: its other neighbors, and three of this gateway's own, or twelve once the fade is over. That is a fade and two round trips. Nobody reports a failure.

@@ -46,7 +46,7 @@ func TestABrokenWatchIsCaught(t *testing.T) {
 		{name: "up after its crash", want: "said up of", add: about(12*sec, record.Up, crashed)},
 		{name: "up at another's address", want: "said up of", add: about(12*sec, record.Up, elsewhere)},
 		{name: "down while it runs", want: "though it was live", add: about(30*sec, record.Silent, sound)},
-		{name: "down in the watcher's own outage", want: "by a gateway", add: about(75*sec, record.Silent, sound)},
+		{name: "down in the watcher's own outage", want: "by a gateway", add: about(78*sec, record.Silent, sound)},
 		{name: "a crash for a goodbye", want: "had left", add: about(6*sec, record.Left, crashed)},
 		{name: "a member never listed", want: "synced without", lose: func(e record.Watched) bool { return e.Peer.ID == sound.ID }},
 		{name: "a crash missed", want: "had not run", lose: func(e record.Watched) bool { return e.News == record.Silent }},

@@ -17,7 +17,7 @@ func TestTheDeadAreAnsweredForThoughTheirAddressesAreReused(t *testing.T) {
 	for i, heir := range heirs {
 		heir.Readdress(district[18+i].Address())
 	}
-	f.RunFor(1500 * time.Millisecond)
+	f.RunFor(2500 * time.Millisecond)
 	var calls []*Call
 	for _, dead := range district[18:21] {
 		calls = append(calls, f.schedule(time.Second, 10, nodes[:100], *LookupCall(dead.ID()))...)

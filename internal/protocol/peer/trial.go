@@ -156,7 +156,7 @@ func (t Trial) ClosesAt() base.Time {
 	if t.w.Accused() {
 		calledAt = t.w.evidence.firstCallAt
 	}
-	return max(t.silentSince(), calledAt-(closingTries-1)*TryGap) + safety.Fade
+	return max(t.silentSince()+t.w.unresolved(), calledAt-(closingTries-1)*TryGap) + safety.Fade
 }
 
 // triesLeft is how many more tries a verdict needs.
@@ -216,11 +216,11 @@ func (t Trial) suspectGap() base.Time {
 	switch {
 	case left > 0:
 		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
-		if !t.w.PresumedDead() && (t.c.Storm || !t.w.reported) {
+		if !t.w.PresumedDead() && t.w.unresolved() == 0 && (t.c.Storm || !t.w.reported) {
 			gap = min(gap, 3*TryGap/2) // repair is waiting, or nobody else may be trying it
 		}
-		gap = max(gap, TryGap, t.w.Slack()/8, left-safety.Fade)
-		if outlasts := t.silentSince() + safety.Fade - t.c.Now; outlasts > 0 && outlasts < left {
+		gap = max(gap, TryGap, t.w.Slack()/8, left-safety.Fade-t.w.unresolved())
+		if outlasts := t.silentSince() + t.w.unresolved() + safety.Fade - t.c.Now; outlasts > 0 && outlasts < left {
 			left = outlasts // the verdict of whoever reported it waits for this try
 		}
 		if gap+TryGap/2 > left {

@@ -19,6 +19,8 @@ const (
 	CallGap = 3 * TryGap
 	// NotableLag is one that all neighbors are told of.
 	NotableLag = 250 * time.Millisecond
+	// HeavyLoss of its tries is one that a gateway tells all its neighbors of. The figure is rough and soon old, so they allow for the worst.
+	HeavyLoss = 0.25
 	// A round trip over longestRoundTrip is junk.
 	longestRoundTrip = 5 * time.Second
 	// fewestTries are needed for a verdict on a link with little loss. heardTries more are needed

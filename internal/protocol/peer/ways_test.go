@@ -28,11 +28,11 @@ func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
 		each     func(*Watch, *Conditions)
 		from, to base.Time
 	}{
-		"a call, a fade and a call":            {few(1), 1500*ms + 4*slow, 5500 * ms},
-		"and the fade of another suspect":      {few(2), 3*time.Second + 4*slow, 7 * time.Second},
-		"a slow witness after a fade":          {func(w *Watch, _ *Conditions) { w.said.slowest = 16 }, 1500*ms + 5*slow/2, 4500 * ms},
-		"one behind a block, despite others":   {indirect, 5 * time.Second, 6500 * ms},
-		"ways that only the storm has thinned": {func(_ *Watch, c *Conditions) { c.Detour = slow }, 2200 * ms, 2300 * ms},
+		"a call, a fade and a call":            {few(1), 2500*ms + 4*slow, 6500 * ms},
+		"and the fade of another suspect":      {few(2), 5*time.Second + 4*slow, 9 * time.Second},
+		"a slow witness after a fade":          {func(w *Watch, _ *Conditions) { w.said.slowest = 16 }, 2500*ms + 5*slow/2, 5500 * ms},
+		"one behind a block, despite others":   {indirect, 6 * time.Second, 7500 * ms},
+		"ways that only the storm has thinned": {func(_ *Watch, c *Conditions) { c.Detour = slow }, 3200 * ms, 3300 * ms},
 	} {
 		trial := field(always, never)
 		trial.each = test.each
@@ -59,7 +59,7 @@ func TestAnothersVerdictDoesNotWaitForTheNextOfManySlowTries(t *testing.T) {
 func TestAGatewayThatOnlyOneStillAnswersWaitsASecondFade(t *testing.T) {
 	trial := field(always, never)
 	trial.each = func(_ *Watch, c *Conditions) { c.Suspects, c.Hemmed = 20, true }
-	if got, at := trial.run(); got != Dead || at < 3500*ms || at > 4500*ms {
+	if got, at := trial.run(); got != Dead || at < 5500*ms || at > 6500*ms {
 		t.Errorf("state %d after %v", got, at)
 	}
 }

@@ -8,10 +8,21 @@ import "time"
 
 // What the promises cover. Beyond these, silence is a gateway's own outage.
 const (
-	// LongestFade is the longest silence that a living gateway may keep.
+	// LongestFade is the longest that a living gateway's link may pass nothing.
 	LongestFade = 1500 * time.Millisecond
+	// LongestSilence is what a fade may become. A host forgets its router's link-layer address with the carrier,
+	// and may have asked for it just before that returned.
+	LongestSilence = LongestFade + ResolveEvery
 	// LongestRoundTrip is that of the slowest path.
 	LongestRoundTrip = 3 * time.Second
+)
+
+// ARP and neighbor discovery, as Linux does them by default (arp(7), RFC 4861). Nothing is sent to an address until it is resolved.
+const (
+	// ResolveEvery is the time between two questions for a link-layer address.
+	ResolveEvery = time.Second
+	// Rechecks of a known address must go unanswered before it is forgotten. They are made about twice a minute.
+	Rechecks = 3
 )
 
 // Link is what a gateway has measured of itself.

@@ -15,7 +15,7 @@ func TestEachWaitOutlastsWhatItGuardsAgainst(t *testing.T) {
 		{RoundTrip: 90 * time.Millisecond, Echo: 130 * time.Millisecond, Slack: time.Second, Lag: LongestFade},
 	} {
 		for name, row := range map[string]struct{ wait, guards time.Duration }{
-			"a fade":                          {Fade, LongestFade},
+			"a fade":                          {Fade, LongestFade + ResolveEvery},
 			"a verdict, a fade":               {Verdict, Fade},
 			"an unlisted id, a fade":          {UnlistedVeto, Fade},
 			"a stall, a covered pause":        {Stall, LongestFade},

@@ -6,7 +6,8 @@ import "time"
 const (
 	// repair, and repairExchanges, are what it takes to find whoever runs in a stretch that a range has gained:
 	// one exchange to learn of it, one to prove it and one for its view. repair lets a fade, or a few lost tries, hold those up.
-	repair, repairExchanges = LongestFade + time.Second, 3
+	// What is sent while an address is resolved waits for that, so the second of resolving is also the second for the next try.
+	repair, repairExchanges = LongestSilence + 100*time.Millisecond, 3
 	// Settling is how much longer it takes until even a survivor on the slowest link has been found.
 	Settling = Patience
 	// RelayedRepair is how much longer repair takes near a block, where each of its tries may first go the direct way in vain.
@@ -16,7 +17,7 @@ const (
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
 	UnlistedVeto = Verdict
 	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
-	Stall = Verdict
+	Stall = earliestVerdict
 	// deafEchoes of silence from all neighbors, past their probes, are more than chance explains.
 	deafEchoes = 4
 	// deafEcho caps each on a quick link, where one late echo swells the timeout until a joiner's whole wait fits in the silence.

@@ -5,14 +5,19 @@ import "time"
 // The waits of a verdict.
 const (
 	// Fade is waited out before the closing tries. It has a little over for a try that is on its way.
-	Fade = LongestFade + 50*time.Millisecond
+	Fade = LongestSilence + 50*time.Millisecond
 	// Verdict is the least time from a first missed try to a verdict: the fade, the closing tries and their echo.
 	Verdict = Fade + 450*time.Millisecond
+	// LongestUnresolved is the most that loss is taken to keep a gateway and its router from resolving each other.
+	// At 30% each way, one recheck in 200,000 ends in a longer silence, and dozens of probes go between two.
+	LongestUnresolved = 15 * ResolveEvery
+	// earliestVerdict is that of an older release in the same fleet, which allows nothing for resolving.
+	earliestVerdict = Verdict - ResolveEvery
 	// LinkProof is how old the last echo from anybody may be, if a silence is to be blamed on the peer.
 	// Adjacent neighbors are probed that often.
-	LinkProof = Verdict
+	LinkProof = 2 * time.Second
 	// FloodExcuse is how long silence does not count after a peer has said that its link is full. It repeats that sooner.
-	FloodExcuse = Verdict
+	FloodExcuse = earliestVerdict
 	// Patience is how long a peer that is heard, but does not echo, is kept. It holds five of the longest round trips.
 	Patience = 5 * LongestRoundTrip
 	// FloodedPatience is the same for one that keeps saying that its link is full or its processor short.
@@ -23,9 +28,9 @@ const (
 	// LongestStall is the same where others lag too. A machine that many share has been seen to keep one waiting that long.
 	LongestStall = 20 * time.Second
 	// Starving is how close together two neighbors must begin to lag, and for how long all others are then taken to share their machine.
-	Starving = Verdict
+	Starving = 2 * time.Second
 	// Deaf is how long a gateway must go unanswered before it says that it hears nobody: a fade, and the first try after it.
-	Deaf = LongestFade + 200*time.Millisecond
+	Deaf = LongestSilence + 200*time.Millisecond
 )
 
 const (

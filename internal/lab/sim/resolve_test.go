@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/link"
+)
+
+// A host that has lost a link-layer address asks for it once a second, and sends nothing that way until it has an answer.
+const resolveEvery = time.Second
+
+// unresolved stops what a gateway sends, or else what its router sends to it, while others keep looking it up.
+func (f fleet) unresolved(n *Node, atRouter bool, period time.Duration) []*Call {
+	from, to := []*Node{n}, except(f.Nodes(), n)
+	calls := f.schedule(period+resolveEvery, 20, to[:10], *LookupCall(n.ID()))
+	if atRouter {
+		from, to = to, from
+	}
+	resolve := f.Block(from, to)
+	f.RunFor(period)
+	resolve()
+	return calls
+}
+
+func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
+	const fade = 1500 * time.Millisecond
+	f, nodes := convergedFleet(t, 100)
+	f.forbidEvictions()
+	for i, n := range everyNth(nodes[20:], 8) {
+		calls := f.schedule(fade, 20, nodes[:10], *LookupCall(n.ID()))
+		heal := f.Partition([]*Node{n})
+		f.RunFor(fade)
+		heal()
+		// It last asked just before the carrier came back.
+		calls = append(calls, f.unresolved(n, i%2 == 1, resolveEvery)...)
+		f.mustNeverGet(search.NotFound, f.finish(calls))
+		f.RunFor(5 * time.Second)
+	}
+}
+
+// At 30% loss each way half the questions go unanswered, so ten in a row do within days.
+func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
+	for name, atRouter := range map[string]bool{"at the gateway": false, "at the router": true} {
+		t.Run(name, func(t *testing.T) {
+			f, nodes := convergedFleet(t, 100)
+			lossy := everyNth(nodes[20:], 16)
+			f.Degrade(lossy, link.Profile{Loss: 0.3})
+			f.RunFor(30 * time.Second)
+			for _, n := range lossy {
+				f.mustNeverGet(search.NotFound, f.finish(f.unresolved(n, atRouter, 10*resolveEvery)))
+				f.RunFor(20 * time.Second)
+			}
+		})
+	}
+}
