@@ -17,7 +17,7 @@ Each row has the fixes of those above it. The last two also have other changes o
 | K36, K8, K40, K5 and K13 (d385b9d) | 9.50, 10.00 | 10.00 | 19.73, 15.87 | 71, 153 |
 | Walls told by their pairs (fc63052) | 10.00, 9.60 | 10.00 | 21.76, 15.73 | 129, 91 |
 
-A request is given up at 10 s, so 10.00 is a floor.
+A request is given up at 10 s, so 10.00 is a floor. All of this is from before verdicts took 3 s.
 
 ## Searches on fresh seeds
 

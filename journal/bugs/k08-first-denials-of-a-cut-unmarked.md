@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. The script passes. With two fifths of the fleet cut off, a few denials in 10,000 still lack it.
+Status: open. The script passes. With two fifths of the fleet cut off, some denials still lack it.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -19,8 +19,10 @@ In the simulator, with 100 gateways:
 | 30, a district | Not run | 0 of 9,998 | Not run | 0.8% |
 | 40, scattered | 151 of 3,000 | 1 of 10,000 | 7% | 22% |
 
+Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least one unmarked denial in 600, and 11 once verdicts took 3 s. With 20 cut off, none had.
+
 **Cost.** Near half, more denials on the large side are marked too.
 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
-**Test.** `TestTheFirstDenialsOfACutAreMarked` and `search/opinion_test.go`. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
+**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for a fifth of a fleet. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
