@@ -36,6 +36,8 @@ type Inventory struct {
 	feederBits             int
 	// holds is what most cells of each column are.
 	holds []content
+	// rearranged: there are gateways above the header.
+	rearranged bool
 }
 
 // Entry is one gateway of an inventory.
@@ -79,6 +81,7 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	if err := v.chooseColumns(options); err != nil {
 		return nil, err
 	}
+	v.rearranged = v.hasGatewaysAboveHeader()
 	evidence, err := v.inspect()
 	if err != nil {
 		return nil, err
@@ -119,7 +122,7 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 	for row := range v.rows() {
 		ambiguity := v.ambiguity(row)
 		if ambiguity == nil && v.isTitle(row) {
-			if cell := cellAt(row.cells, v.idColumn); contentOf(cell) == smallNumbers {
+			if cell := cellAt(row.cells, v.idColumn); contentOf(cell) != words && row.number != v.headerRow {
 				v.note("Row %d was taken for a title. If %s is an id, write it with 0x.", row.number, cell)
 			}
 			continue

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,18 +17,58 @@ var (
 	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
 	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
 	fullID = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
+	// slippedID is a full one with a typing error.
+	slippedID = regexp.MustCompile(`(?i)^(0x)?[0-9]{2}[0-9a-z]{12,16}$`)
 )
 
-func (r row) holdsFullID() bool { return slices.ContainsFunc(r.cells, fullID.MatchString) }
+// holdsFullID reports whether a cell is one, or would be under another separator. One among the words of a title is not.
+func (r row) holdsFullID() bool {
+	for _, cell := range r.cells {
+		for field := range fieldsOf(cell) {
+			if contentOf(field) == fullIDs {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// fieldsOf splits text at every separator, and drops its quotes.
+func fieldsOf(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return slices.Contains(separators, r) }) {
+			if !yield(strings.Trim(field, "\"'= \n")) {
+				return
+			}
+		}
+	}
+}
 
 // looksLikeID reports whether a cell could be one of the file's ids. Beside full ones, a small number is a count or a year.
 func (v *Inventory) looksLikeID(cell string) bool {
 	return contentOf(cell) >= shortIDs || contentOf(cell) == smallNumbers && v.holds[v.idColumn] != fullIDs
 }
 
-// isTitle reports whether a row is the header, or stands above it and holds no id. Sorting a file, or joining two, puts ids there.
+// isTitle reports whether a row is the header, or stands above it and is no gateway's. Sorting a file, or joining two, puts gateways there.
+// If it has, a row of several cells is one of theirs too, whatever is wrong with its id.
 func (v *Inventory) isTitle(r row) bool {
-	return r.number == v.headerRow || r.number < v.headerRow && !r.holdsFullID() && !v.looksLikeID(cellAt(r.cells, v.idColumn))
+	return r.number == v.headerRow || r.number < v.headerRow && !v.namesGateway(r) && (!v.rearranged || filled(r.cells) == 1)
+}
+
+// namesGateway is for a row above the header. Beside full ids, a short word such as Dec or F12 is part of a title.
+func (v *Inventory) namesGateway(r row) bool {
+	cell := cellAt(r.cells, v.idColumn)
+	short := contentOf(cell) != words && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(cell, "0x"))
+	return short || slippedID.MatchString(cell) || r.holdsFullID()
+}
+
+func (v *Inventory) hasGatewaysAboveHeader() bool {
+	for row := range v.rows() {
+		if row.number >= v.headerRow || v.namesGateway(row) {
+			return row.number < v.headerRow
+		}
+	}
+	return false
 }
 
 // isSummary reports whether a row is a total, or a header again. A total may have its count where an id would be.
@@ -75,8 +116,7 @@ func (v *Inventory) swallowed(column int, cell string) string {
 		return ""
 	}
 	for line := range strings.Lines(cell) {
-		for field := range strings.FieldsFuncSeq(line, func(r rune) bool { return slices.Contains(separators, r) }) {
-			field = strings.Trim(field, "\"'= \n")
+		for field := range fieldsOf(line) {
 			if contentOf(field) == fullIDs || column == v.idColumn && v.looksLikeID(field) {
 				return field
 			}

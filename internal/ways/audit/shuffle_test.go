@@ -90,6 +90,11 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 			t.Errorf("%s: got %s, %v", name, summary(entries), err)
 		}
 	}
+	for _, title := range []string{"Feeder:,F12", "Dec,2026", "Revision,B", "Export 123e4567-e89b-12d3-a456-426614174000", "# replaced 0101000000000009 in May"} {
+		if entries, err := read(title + "\nFeeder,id\nAsh,0101000000000001\n"); err != nil || len(entries) != 1 {
+			t.Errorf("under %q: got %s, %v", title, summary(entries), err)
+		}
+	}
 	for _, list := range []string{"1\n## Gateway ##\n2\n# end\n", "1\n# spurs \"North\", \"South\" and more\n2\n", "1\nid\n2\n"} {
 		if entries, err := read(list); err != nil || len(entries) != 2 {
 			t.Errorf("%q: got %s, %v", list, summary(entries), err)
@@ -100,6 +105,8 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 	for text, want := range map[string]string{
 		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                   `row 2: a quoted cell holds "a2"`,
+		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                `row 2: id "TBD"`,
+		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
 		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                      `row 2: a quoted cell holds "2"`,
 		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                 "row 3: this could be a total",
 		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",

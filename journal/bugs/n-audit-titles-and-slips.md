@@ -1,0 +1,24 @@
+# The audit took titles for gateways, and a mistyped id for a title
+
+Status: fixed.
+
+## Found by
+A model that was given the fix to try and break.
+
+## How it showed
+Titles such as "Dec,2026", or one with a UUID, gave not-found or a bad row. That came from the first fix for K44. Above the header, a row with a slip in its id still vanished.
+
+## Cause
+Any word of hex letters counted as an id, and so did digits inside prose. Any row with no valid id was a title.
+
+## Fix
+Only a whole cell is an id, and beside full ids a short one needs 0x. Once a gateway stands above the header, every row of several cells there is a gateway's. So is one with a nearly valid id.
+
+## Cost
+In a file with gateways above its header, a title of several cells is a bad row.
+
+## Tried in vain
+Nothing.
+
+## Test
+`TestRearrangedFilesReadWhole`, `TestRowsThatCouldHideAGatewayAreReported`.
