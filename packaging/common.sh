@@ -7,7 +7,7 @@ systemd_runs() {
 
 # ask_fleet CHECK passes on the operator's waivers, which apt and dpkg can carry only in the environment.
 ask_fleet() {
-	fernmoor-next upgrade "$1" ${FERNMOOR_SKIP_OFF:+--skip-off} ${FERNMOOR_FORCE:+--force} 2>&1
+	fernmoor-next upgrade "$1" --skip-off="${FERNMOOR_SKIP_OFF:-0}" --force="${FERNMOOR_FORCE:-0}" 2>&1
 }
 
 # remove_folder FOLDER leaves an empty one if it is a mount point.
@@ -20,13 +20,26 @@ remove_folder() {
 
 next_drop_ins=$DPKG_ROOT/etc/systemd/system/fernmoor-next.service.d
 
+copied='# The package fernmoor-next has copied this from fernmoor.service.d.'
+
+unshare_drop_ins() {
+	for file in "$next_drop_ins"/*.conf; do
+		if grep -qsxF "$copied" "$file"; then
+			rm "$file"
+		fi
+	done
+	rmdir "$next_drop_ins" 2>/dev/null || true
+}
+
 # share_drop_ins gives the second agent what the operator has given the service, such as port 53, since it serves the same clients.
-# systemd does not follow a link to the whole folder.
+# systemd follows no link to the whole folder, and a link to a file that is gone would keep the unit from starting.
 share_drop_ins() {
+	unshare_drop_ins
 	for file in "$DPKG_ROOT"/etc/systemd/system/fernmoor.service.d/*.conf; do
-		if [ -e "$file" ] && [ ! -e "$next_drop_ins/${file##*/}" ]; then
+		if [ -s "$file" ] && [ ! -e "$next_drop_ins/${file##*/}" ]; then
 			mkdir -p "$next_drop_ins"
-			ln -sf "../fernmoor.service.d/${file##*/}" "$next_drop_ins"
+			cp -p "$file" "$next_drop_ins"
+			sed -i "1i $copied" "$next_drop_ins/${file##*/}"
 		fi
 	done
 }

@@ -12,7 +12,7 @@ Under real systemd, with the manual's drop-in for port 53, `switch` always faile
 The second unit did not get the first one's drop-ins.
 
 ## Fix
-Step 1, and a rollback of step 3, link each of them into its folder. A drop-in of the package, which sorts last, keeps its own program.
+Step 1, and a rollback of step 3, copy each of them into its folder. A drop-in of the package, which sorts last, keeps its own program.
 
 ## Cost
 None.

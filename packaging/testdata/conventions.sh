@@ -81,10 +81,10 @@ dpkg --purge fernmoor-next
 
 # The second agent gets the operator's drop-ins for the service, and keeps its own program.
 mkdir /etc/systemd/system/fernmoor.service.d
-touch /etc/systemd/system/fernmoor.service.d/override.conf
+echo [Service] >/etc/systemd/system/fernmoor.service.d/override.conf
 dpkg --install "$deb" "$next"
-[ ! -L /etc/systemd/system/fernmoor-next.service.d ]
-[ -e /etc/systemd/system/fernmoor-next.service.d/override.conf ]
+[ -z "$(find /etc/systemd/system/fernmoor-next.service.d -type l)" ]
+grep -q Service /etc/systemd/system/fernmoor-next.service.d/override.conf
 grep -q '^ExecStart=/usr/bin/fernmoor-next .*--beside' /lib/systemd/system/fernmoor-next.service.d/zz-own-program.conf
 dpkg --purge fernmoor fernmoor-next
 [ ! -e /etc/systemd/system/fernmoor-next.service.d ]

@@ -43,8 +43,8 @@ func newUpgradeCommand() *cobra.Command {
 		f.swap("back", "Have the old agent serve them again", false, (*upgrade.Gateway).MayGoBack, (*upgrade.Gateway).Back),
 		// The rest are for the packages' scripts.
 		f.step("note", "", (*upgrade.Gateway).NoteOldFleet),
-		f.guard("may-finish", (*upgrade.Gateway).MayFinish),
-		f.guard("may-remove", (*upgrade.Gateway).MayRemove),
+		f.withWaivers(f.step("may-finish", "", (*upgrade.Gateway).MayFinish)),
+		f.withWaivers(f.step("may-remove", "", (*upgrade.Gateway).MayRemove)),
 		f.step("finish", "", uninterrupted((*upgrade.Gateway).Finish)),
 		f.step("hand-over", "", uninterrupted((*upgrade.Gateway).HandOver)),
 		f.step("reopen", "", uninterrupted((*upgrade.Gateway).Reopen)),
@@ -61,19 +61,10 @@ func (f *upgradeFlags) step(name, short string, action upgradeAction) *cobra.Com
 			return err
 		}
 		return action(&upgrade.Gateway{
-			Settings: *settings, Systemctl: upgrade.Systemctl, SyncFolder: upgrade.SyncFolder, PortIsClosed: upgrade.PortIsClosed, SkipOff: f.skipOff,
+			Settings: *settings, Systemctl: upgrade.Systemctl, SyncFolder: upgrade.SyncFolder, PortIsClosed: upgrade.PortIsClosed,
+			SkipOff: f.skipOff, Force: f.force,
 		}, cmd.Context())
 	}}
-}
-
-// guard returns a check that a package makes before its step.
-func (f *upgradeFlags) guard(name string, may upgradeAction) *cobra.Command {
-	return f.withWaivers(f.step(name, "", func(g *upgrade.Gateway, ctx context.Context) error {
-		if f.force {
-			return nil
-		}
-		return may(g, ctx)
-	}))
 }
 
 func (f *upgradeFlags) withWaivers(command *cobra.Command) *cobra.Command {
@@ -96,7 +87,7 @@ func (f *upgradeFlags) swap(name, short string, switched bool, may, take upgrade
 		case !g.UnderWay(ctx):
 			return errors.New("no upgrade is under way here, as the service fernmoor-next is not enabled: to begin one, install fernmoor-next " +
 				"beside a running agent, and to undo one, install the earlier package first")
-		case !begun && !f.force:
+		case !begun:
 			if err := may(g, ctx); err != nil {
 				return fmt.Errorf("nothing was changed, because %v", err) //nolint:errorlint // What a gateway answered must not set the exit code.
 			}

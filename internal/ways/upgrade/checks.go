@@ -58,11 +58,20 @@ func (g *Gateway) MayRemove(ctx context.Context) error {
 	if g.Switched() {
 		return fmt.Errorf("this gateway's clients use the new agent: %s", remedy)
 	}
-	return g.require(ctx, rule{ends: true, remedy: remedy})
+	// A new agent that is restarting looks like one that was removed, so the fleets are listed again once it would be back.
+	r := rule{ends: true, remedy: remedy}
+	if err := g.require(ctx, r); err != nil || g.Force {
+		return err
+	}
+	time.Sleep(patience / 2)
+	return g.require(ctx, r)
 }
 
 // require lists the fleets once. Then it asks again about each straggler, since many are just restarting while the fleet takes a step.
 func (g *Gateway) require(ctx context.Context, r rule) error {
+	if g.Force {
+		return nil
+	}
 	agents, err := g.Agents()
 	if err != nil {
 		return err

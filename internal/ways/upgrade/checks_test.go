@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,6 +140,52 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.refusal)
 			}
 		})
+	}
+}
+
+func TestAGatewayThatHasFinishedAndIsOffHoldsUpARollback(t *testing.T) {
+	g := gatewayWith(t, true, fleetIn(farIsOff), fleetIn(lacksFar))
+	must(t, g.mark(notedFile, far.String()))
+	if err := g.MayGoBack(t.Context()); err == nil || !strings.Contains(err.Error(), "0102000000000003 is off") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestForceSparesOnlyTheCheckOfTheFleets(t *testing.T) {
+	g := gatewayWith(t, true, nil, nil)
+	g.Force = true
+	must(t, g.MayFinish(t.Context()))
+	if g.MayRemove(t.Context()) == nil {
+		t.Error("the agent that serves the clients may be removed")
+	}
+}
+
+// returning lacks a gateway only until its fleet's health has been asked for.
+type returning struct {
+	*directorytest.Fake
+
+	back  *directorytest.Fake
+	asked *atomic.Bool
+}
+
+func (r returning) Health(ctx context.Context, ids fernmoor.Range, progress func(int)) (fernmoor.Health, error) {
+	r.asked.Store(true)
+	return r.Fake.Health(ctx, ids, progress)
+}
+
+func (r returning) Range(ctx context.Context, ids fernmoor.Range, limit int) (fernmoor.Page, error) {
+	if r.asked.Load() {
+		return r.back.Range(ctx, ids, limit)
+	}
+	return r.Fake.Range(ctx, ids, limit)
+}
+
+func TestASwitchedGatewayWhoseNewAgentIsRestartingHoldsUpTheRemoval(t *testing.T) {
+	without := directorytest.NewFake(2, 3)
+	standbyButFarIsOff(without)
+	g := gatewayWith(t, false, fleetIn(whole), returning{without, directorytest.NewFake(2, 3), new(atomic.Bool)})
+	if err := g.MayRemove(t.Context()); err == nil || !strings.Contains(err.Error(), "0102000000000003 serves its clients") {
+		t.Errorf("got %v", err)
 	}
 }
 

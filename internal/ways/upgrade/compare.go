@@ -26,6 +26,8 @@ type Fleet struct {
 	Deserted bool
 	// Off are expected, and do not answer.
 	Running, Off []fernmoor.ID
+	// forgotten were in this fleet when the upgrade began. They may be off, or have left it.
+	forgotten []fernmoor.ID
 	// port is the agent's own.
 	port uint16
 }
@@ -35,7 +37,7 @@ func (f Fleet) Whole() bool { return f.Listed && !f.Partitioned }
 
 // Lacks returns the gateways that run in another fleet and not in this one, and those that are off and that only the other knows.
 func (f Fleet) Lacks(other Fleet) (running, off []fernmoor.ID) {
-	return without(other.Running, f.Running), without(without(other.Off, f.Running), f.Off)
+	return without(other.Running, f.Running), without(without(union(other.Off, other.forgotten), f.Running), f.Off)
 }
 
 // Comparison is how far the upgrade has come. Its lists are in order.
@@ -55,7 +57,7 @@ type Comparison struct {
 
 // Off returns the gateways that one of the fleets expects, and that run in neither.
 func (c Comparison) Off() []fernmoor.ID {
-	return without(without(union(c.Old.Off, c.New.Off), c.Old.Running), c.New.Running)
+	return without(without(union(c.Old.Off, c.Old.forgotten, c.New.Off), c.Old.Running), c.New.Running)
 }
 
 // Compare lists both fleets, and asks the new one who has switched.
@@ -111,7 +113,7 @@ func (a Agents) compare(ctx context.Context, ids fernmoor.Range, withRoles bool)
 	}
 	noted := slices.DeleteFunc(slices.Clone(a.noted), func(id fernmoor.ID) bool { return !ids.Contains(id) })
 	if c.Old.Listed {
-		c.Old.Off = union(c.Old.Off, without(noted, c.Old.Running))
+		c.Old.forgotten = without(noted, c.Old.Running)
 	}
 	ports := map[uint16]bool{}
 	c.New, err = list(ctx, a.New, ids, func(peer fernmoor.Peer) { ports[peer.Address.Port()] = true })

@@ -48,6 +48,8 @@ type Gateway struct {
 	PortIsClosed func(context.Context, netip.AddrPort) bool
 	// SkipOff lets a step go on though gateways that are off may be denied when they return.
 	SkipOff bool
+	// Force spares a step all checks of the fleets, but not those of this gateway.
+	Force bool
 }
 
 // Switch hands the clients to the new agent.
