@@ -101,7 +101,7 @@ func Listen(config Config) (*Server, error) {
 			"name the networks that may ask with --dns-allow", config.Address)
 	}
 	log := cmp.Or(config.Logger, slog.Default())
-	stream, packets, err := listenOnBoth(address, door.Binding(address.IP, log))
+	stream, packets, err := listenOnBoth(address, door.Binding(address, log))
 	if err != nil {
 		return nil, fmt.Errorf("DNS: %w", err)
 	}

@@ -75,13 +75,16 @@ func (e *exchange) Write(data []byte) (int, error) {
 		// The head is the whole answer. A stream would go on unseen, since net/http drops what it writes.
 		defer e.caller.hangUp()
 	}
-	e.awaitTurn()
-	e.caller.server.config.Gateway.Attend()
+	// A short answer is not held back: it would keep its share of memory while all who wait behind it take theirs.
+	if e.awaitTurn(); e.class != Local {
+		e.caller.server.config.Gateway.Attend()
+	}
 	return e.caller.write(data)
 }
 
 func (e *exchange) awaitTurn() {
 	if e.turn != nil {
+		e.caller.leaveDesk()
 		<-e.turn
 	}
 }
@@ -90,6 +93,7 @@ func (e *exchange) awaitTurn() {
 func (e *exchange) Close() error {
 	e.closing.Do(func() {
 		c := e.caller
+		c.leaveDesk()
 		e.awaitTurn()
 		if !e.last && !e.answered.Load() {
 			c.abort()

@@ -136,9 +136,7 @@ func TestWhatIsReadyWaitsBehindFewClients(t *testing.T) {
 	for range clients {
 		go func() {
 			turnstile.Attend()
-			for began := time.Now(); time.Since(began) < piece; {
-				_ = fmt.Sprint(began)
-			}
+			compute(piece)
 			done.Add(1)
 		}()
 	}
@@ -149,5 +147,64 @@ func TestWhatIsReadyWaitsBehindFewClients(t *testing.T) {
 	}
 	if most := 4 * int32(clientsTurn/piece); longest > most {
 		t.Errorf("it waited behind %d pieces of work, and the most is %d", longest, most)
+	}
+}
+
+func TestAHandshakeThatWaitsForItsTurnIsNotEvicted(t *testing.T) {
+	const places, clients = 8, 12
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	h := openHouse(t)
+	h.sealed.places = NewPlaces(places)
+	secure := h.openBeside(t, func(c *Config) {
+		c.Certificate = func() *tls.Certificate {
+			time.Sleep(evictAfter / 4)
+			return &issuer.TLS.Certificates[0]
+		}
+	})
+	var asking sync.WaitGroup
+	for range clients {
+		asking.Go(func() {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+secure.address+"/a", http.NoBody)
+			request.Close = true
+			response, err := issuer.Client().Do(request)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			_ = response.Body.Close()
+		})
+	}
+	asking.Wait()
+}
+
+func TestQuickRequestsWaitForTheirTurnBeforeTheyTakeMemory(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const clients = 300
+	h := openHouse(t)
+	crowded := h.openBeside(t, func(c *Config) {
+		c.Gateway = &Turnstile{Gateway: Unattended{}}
+		c.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { compute(time.Millisecond) })
+	})
+	visitors := make([]visitor, clients)
+	for i := range visitors {
+		visitors[i] = crowded.visit(t, "")
+	}
+	for range 3 {
+		for _, v := range visitors {
+			v.say(get("/metrics"))
+		}
+		for _, v := range visitors {
+			v.hear()
+		}
+	}
+	if refused := h.refused.Load(); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func compute(period time.Duration) {
+	for began := time.Now(); time.Since(began) < period; {
+		_ = fmt.Sprint(began)
 	}
 }

@@ -25,6 +25,8 @@ type patient struct {
 
 	// hoards reports whether waiting for this client keeps much from others. It then gets only stallTimeout.
 	hoards func() bool
+	// waits, if set, is called before a write that may have to.
+	waits func()
 
 	// readBy is when the slowest client will have read all that was written.
 	readBy time.Time
@@ -45,6 +47,9 @@ func (p *patient) Write(data []byte) (written int, err error) {
 func (p *patient) writePiece(piece []byte) (int, error) {
 	p.earn(len(piece))
 	written := p.TryWrite(piece)
+	if written < len(piece) && p.waits != nil {
+		p.waits()
+	}
 	for written < len(piece) {
 		_ = p.SetWriteDeadline(time.Now().Add(stallTimeout)) // If it fails, so does the write.
 		count, err := p.Guest.Write(piece[written:])

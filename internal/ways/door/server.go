@@ -71,6 +71,8 @@ type ledger struct {
 	plain, sealed *hall
 	// handshaking has an entry while a TLS handshake computes.
 	handshaking chan struct{}
+	// desks has one for each local request that is being worked out.
+	desks chan struct{}
 	// spareBytes is what connections may hold once all accounts are used up. It may be negative.
 	spareBytes int64
 	// shedAt is when idle connections were last looked through, as Guest.idleSince is.
@@ -95,6 +97,7 @@ func newHall(connections int) *hall {
 
 func newLedger(scale int) *ledger {
 	l := &ledger{plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
+	l.desks = make(chan struct{}, localDesks*max(1, scale))
 	for class, bytes := range classBytes {
 		l.accounts[class].free.Store(bytes)
 	}
@@ -117,10 +120,7 @@ func Serve(listener net.Listener, config Config) *Server {
 	}
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
 	if s.hall = s.plain; config.Certificate != nil {
-		s.hall, s.tls = s.sealed, &tls.Config{
-			MinVersion:     tls.VersionTLS12,
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return config.Certificate(), nil },
-		}
+		s.hall, s.tls = s.sealed, newTLSConfig(config.Certificate)
 	}
 	go func() { _ = s.inner().Serve(s.lent) }() // It ends only when Close ends the lending.
 	s.lobby = OpenLobby(listener, s.places, config.Log, s.serveGuest)
@@ -157,7 +157,6 @@ func (s *Server) inner() *http.Server {
 			if r.Context().Value(exchangeKey{}).(*exchange).last {
 				w.Header().Set("Connection", "close")
 			}
-			s.config.Gateway.Attend()
 			s.config.Handler.ServeHTTP(w, r)
 		}),
 	}

@@ -49,6 +49,15 @@ func (g *Guest) waitingBytes() (count int) {
 	return count
 }
 
+// HungUp reports whether the client has closed the connection, or its own side of it.
+func (g *Guest) HungUp() (gone bool) {
+	control(g.Conn.Conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		gone = err == nil && info.State != unix.BPF_TCP_ESTABLISHED
+	})
+	return gone
+}
+
 // control calls use with the descriptor of a TCP connection, unless the client has gone.
 func control(conn net.Conn, use func(fd int)) {
 	if stream, ok := conn.(*net.TCPConn); ok {

@@ -18,6 +18,9 @@ func excuseStalls(net.Conn, bool) {}
 // Unread returns 0, since only Linux tells.
 func (*Guest) Unread() time.Duration { return 0 }
 
+// HungUp returns false, for the same reason.
+func (*Guest) HungUp() bool { return false }
+
 func fileLimit() int { return math.MaxInt32 }
 
 // waitingBytes is not known here.

@@ -42,26 +42,48 @@ type rationed struct {
 // and cannot attend to the gateway meanwhile. Side by side, they would keep it from running for seconds.
 type handshake struct {
 	server    *Server
+	guest     *Guest
 	computing bool
-	// deadline leaves out the time spent waiting for turns.
-	deadline time.Time
 }
 
+// newTLSConfig has each handshake take its turn once its hello is whole, and again if the client had to send a second.
+// The rest is cheap, and would only make a client wait twice.
+func newTLSConfig(certificate func() *tls.Certificate) *tls.Config {
+	awaitTurn := func(hello *tls.ClientHelloInfo) error { return hello.Conn.(*rationed).handshake.awaitTurn() }
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS12,
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, awaitTurn(hello) },
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			err := awaitTurn(hello)
+			return certificate(), err
+		},
+	}
+}
+
+// awaitTurn is not the client's time, so it does not count as idle, or against its deadline.
 func (h *handshake) awaitTurn() error {
-	began := time.Now()
+	if h.computing {
+		return nil
+	}
+	h.guest.SetIdle(false)
 	select {
 	case h.server.handshaking <- struct{}{}:
-		h.computing, h.deadline = true, h.deadline.Add(time.Since(began))
-		return nil
+		h.computing = true
 	case <-h.server.ctx.Done():
 		return h.server.ctx.Err()
 	}
+	if h.guest.HungUp() {
+		return net.ErrClosed
+	}
+	h.server.config.Gateway.Attend()
+	return h.guest.SetReadDeadline(time.Now().Add(readTimeout))
 }
 
 // endTurn comes before each wait for the client.
 func (h *handshake) endTurn() {
 	if h != nil && h.computing {
 		h.computing = false
+		h.guest.SetIdle(true)
 		<-h.server.handshaking
 	}
 }
@@ -70,14 +92,9 @@ func (r *rationed) Read(into []byte) (int, error) {
 	if r.leftBytes == 0 {
 		return 0, errNoProgress
 	}
-	if r.handshake != nil {
-		r.handshake.endTurn()
-		_ = r.SetReadDeadline(r.handshake.deadline) // If it fails, so does the read.
-	}
+	r.handshake.endTurn()
 	count, err := r.Conn.Read(into[:min(len(into), r.leftBytes)])
-	if r.leftBytes -= count; r.handshake != nil && err == nil {
-		err = r.handshake.awaitTurn()
-	}
+	r.leftBytes -= count
 	r.gateway.Attend()
 	return count, err
 }
@@ -88,9 +105,10 @@ func (r *rationed) Write(data []byte) (int, error) {
 }
 
 // handshake returns nil if it fails.
-func (s *Server) handshake(guest net.Conn) net.Conn {
-	raw := &rationed{guest, s.config.Gateway, maxSealedBytes, &handshake{server: s, deadline: time.Now().Add(readTimeout)}}
+func (s *Server) handshake(guest *patient) net.Conn {
+	raw := &rationed{guest, s.config.Gateway, maxSealedBytes, &handshake{server: s, guest: guest.Guest}}
 	conn := sealedConn{tls.Server(raw, s.tls), raw}
+	_ = guest.SetReadDeadline(time.Now().Add(readTimeout)) // If it fails, so does the handshake.
 	err := conn.HandshakeContext(s.ctx)
 	if raw.handshake.endTurn(); err == nil {
 		raw.leftBytes, raw.handshake = maxSealedBytes, nil
