@@ -1,0 +1,48 @@
+# Clients within their limits took an agent past 64 MiB
+
+Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back and 60,000 long profiles are not, and all limits at once leave no margin.
+
+## Found by
+A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
+
+## How it showed
+Each of these passed 64 MiB: 400 watchers that read 5,000 bytes a second while gateways restarted, a full batch whose agent lost its link, and 2,040 idle connections at each of four addresses.
+
+## Cause
+- Each watch had its own copy of every waiting event, and a reader took all of them out of the count at once. The 262,144 that may wait took 59 MiB.
+- A batch that was given up made all its 65,536 results together.
+- The limit on connections was for each address, and they were charged to no memory.
+
+## Fix
+| Part | Change | The script's peak now |
+|---|---|---|
+| Watchers | An event is held once for all watches, and a reader takes 8 at a time | 50 MiB |
+| Batch | Each result is made when it is read | 52 MiB |
+| Connections | All addresses share them | 36 MiB |
+
+The shares of requests add up to 43 MiB, and connections to 20 more, which cannot fit beside 20 MiB of program and runtime. So while they hold over 36 MiB together, idle plain connections are closed.
+
+## All limits at once
+One agent in a fleet of 40 had 400 watches, 1,450 idle and 240 TLS connections, 400 pipelined lookups, 90 ranges, a full batch, pictures, unfinished heads and DNS. Others restarted several times a second, and its link went out for 12 s at a time. All ran on three busy cores.
+
+| Build | Length | Peak |
+|---|---|---|
+| With a copy of each event for each watch | 60 s | 68 MiB |
+| With shared events | 75 s; 65 s | 69; 66 MiB |
+| And closing idle connections | 80 s | 64.1 MiB |
+
+Up to 23 MiB were stacks. The collector ran almost without a pause, and took a third of the core.
+
+## What is left
+- A watch with `down_after` keeps 300 bytes and the profile for each down that it holds back, charged to nothing: 57 MiB for 400 watches of 500 dark. Ending such watches would lose their alarms in the very outage that they are for, so they need one shared copy. There was no time for that.
+- 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.
+
+## Cost
+A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, a quarter of their health checks got 503.
+
+## Tried in vain
+A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in 50 s. What is live sets the peak, and the collector would run as hard for every large fleet.
+
+## Test
+`TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`.
+Expected to fail: `TestDownsThatAreHeldBackFitTheMemoryOfWatches`.
