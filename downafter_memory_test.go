@@ -28,7 +28,7 @@ func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
 			held = liveBytes() - before
 			return
 		}
-		for range fernmoor.DownAfter(time.Hour, func(yield func(fernmoor.Event, error) bool) {
+		for _, err := range fernmoor.DownAfter(time.Hour, func(yield func(fernmoor.Event, error) bool) {
 			down := fernmoor.Event{Kind: fernmoor.EventDown}
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
@@ -36,7 +36,9 @@ func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
 			open(more - 1)
 			yield(fernmoor.Event{Kind: fernmoor.EventHeartbeat}, nil)
 		}) {
-			continue
+			if err != nil {
+				t.Fatal(err)
+			}
 		}
 	}
 	open(watches)
