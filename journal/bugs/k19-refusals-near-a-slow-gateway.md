@@ -1,0 +1,19 @@
+# Requests near a slow gateway are refused for over 10 s
+
+Status: open. One cause is fixed.
+
+**Found by** the fault search, `--mode clean --shapes faults --vary links`. A model traced it.
+
+**How it shows.** In fleets of 3 to 30 on slow links, a request is refused for 10 to 15 s although neither of its ends has had a fault. Of seeds 0 to 499, 14 failed before the fixes, and 7 with them (1b308e1).
+
+| Cause | State |
+|---|---|
+| With under seven neighbors a link is never measured. Loss from its own queue then doubled every datagram, which kept it full. Even the origin's own id was refused | Fixed: no copies on a busy, lossy link that has no known rate. Seeds 58, 240, 346 and 492 pass |
+| Those who could deny an absent id have no tenure for it, since they have just joined, paused or lost neighbors. That is six of the seven, judging by their requests and faults. The seventh is a range beside gateways that are joining | Open. A denial rests on that wait |
+| [A pause beside a storm](k23-starved-machines-hold-up-answers.md) puts off all verdicts | Open, likewise |
+
+**Cost.** In real bad weather, a fleet too small for trains sends no copies under load.
+
+**Tried in vain.** Ranking slow kin where no other is known gave 10 failing runs in 500, against 8.
+
+**Test.** `TestNoCopiesOnABusyLossyLinkThatWasNeverMeasured`. `TestNothingIsRefusedForLongNearASlowGateway` is expected to fail.
