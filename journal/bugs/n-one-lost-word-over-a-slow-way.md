@@ -9,7 +9,8 @@ Status: fixed.
 **Cause.** A second call through such a way would take longer than a verdict waits.
 
 **Fix.** A gateway whose own round trip is a second or more sends that word twice, if it has room.
+A later replay lost an accuser's first call, and then the suspect's echo. So such a gateway also vouches at once for a neighbor whose echo came while the accusation was on its way.
 
-**Cost.** One more datagram for each accuser. Both can still be lost: see [the slow way](k03-one-slow-way-left.md).
+**Cost.** One more datagram for each accuser. A gateway that dies just after such an echo is denied one trial later. More losses can still deny the living: see [the slow way](k03-one-slow-way-left.md).
 
-**Test.** That case, which failed on its sixth seed.
+**Test.** That case, which failed on its sixth seed, and later on its ninth.

@@ -29,9 +29,16 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	if h.Ways().indirect(n) {
 		h.pacer.Post(pacer.Chores, accuser, &wire.Suspect{Indirect: []skipplus.ID{n.ID}}) // its next echo may be long in coming
 	}
-	if h.self.Now-n.EchoedAt() < peer.CallGap {
+	age := h.self.Now - n.EchoedAt()
+	if age < peer.CallGap {
 		h.answerAccusers(n)
-	} else if !n.Probing() {
+		return
+	}
+	if roundTrip := h.pacer.RoundTrip(); roundTrip >= slowLink && age < roundTrip/2 {
+		// That echo came while the accusation was on its way. If the next is lost, another would come too late.
+		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true})
+	}
+	if !n.Probing() {
 		n.ProbeBy(max(n.EchoedAt()+rest(n), h.self.Now))
 	}
 }
