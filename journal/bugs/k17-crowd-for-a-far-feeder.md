@@ -18,5 +18,6 @@ Status: fixed.
 
 **Tried in vain.** Retries that ask a new collector each time, and call the members as well, kept a feeder on radios from ever recovering. We did not trace that, but each collector calls every member.
 So a retry keeps to three names, or to those that the crowd uses anyway, and leaves members alone once they have said that they are crowded.
+Drawing each retry's collectors afresh, with the same first hop, failed 55 second attempts in 20 seeds of the test. Taking them in turn, by other first hops, fails 11.
 
 **Test.** `sim/farfeeder_test.go`. `fernlab chaos --attempt 3s` now searches with such clients.

@@ -1,6 +1,6 @@
 # A popular gateway on a narrow link was refused
 
-Status: fixed.
+Status: fixed. A feeder with 4,000 watchers, which was reported with it, was not run again.
 
 **Found by** the lab's sweeps `popular-on-narrow` and `popular-in-weather`.
 
@@ -9,6 +9,7 @@ Status: fixed.
 **Cause.** A view did not say that a gateway is slow. A radio was as likely a hop or a collector as any, and a crowd reached a narrow gateway before anyone had spared it.
 
 **Fix.** The [marks](../crowds.md) of 5ea13c6, which had been left out for their size. Queries go around the slow, and only its neighbors call a narrow gateway for a lookup.
+`popular-on-narrow` then gave up nothing, in one run each at 1,000 and 2,000.
 
 **Cost.** Standing gains two trailing fields, which 0d917d4 skips. They add up to 16 bytes to a Sync where a neighbor is slow.
 

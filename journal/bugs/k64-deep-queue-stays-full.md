@@ -14,7 +14,7 @@ Three in order, from two peers, that come 2 s later than the path explains, coun
 Once the queue has drained, a train measures the link and lifts the ceiling. A train is now waited for until something overtakes it.
 A delay under traffic that could not queue on 64 kbit/s is taken for the path's.
 
-**Cost.** A first start behind 10 s of queue still fills it once: acknowledged after 27 s in one run, and after 7 s in another.
+**Cost.** A first start behind 10 s of queue still fills it once: it was acknowledged after 7 to 31 s, in five runs.
 A busy gateway whose round trip suddenly grows by over 2 s holds back for about 8 s.
 
 **Tried in vain.** A threshold of 1 s, which jitter and shallow queues at both ends can reach. Timing a nonce that a reply repeats: it made the path seem short, and jammed a distant joiner.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 type attempts struct {
 	// failed counts them, and crowd is the most collectors that a member has called for.
 	failed, crowd uint8
+	// name is that of the first collector that the last retry asked. The next asks those that follow.
+	name uint8
 }
 
 // expiry is a client's range that has run out of time. No answer rests on it, so junk in it costs only an attempt.
@@ -39,7 +42,7 @@ func (s *search) noteExpiry(ss *Searches) {
 		return
 	}
 	ss.expired = slices.DeleteFunc(ss.expired, func(e expiry) bool { return e.want == s.want })
-	last := expiry{s.want, ss.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd}}
+	last := expiry{s.want, ss.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
 	ss.expired = append(ss.expired[max(len(ss.expired)-maxExpired+1, 0):], last)
 }
 
@@ -52,9 +55,10 @@ func (s *search) planRetry(ss *Searches) (handedOver bool) {
 	}
 	s.earlier = ss.expired[i].attempts
 	names, q := max(s.earlier.crowd, retryNames), ss.query(s, wire.List, wire.ByKin)
-	q.Limit, q.Careful = uint16(s.limit), false
+	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop
+	s.earlier.name = cmp.Or(s.earlier.name, uint8(s.number)) + retryCollectors
 	for turn := range uint32(retryCollectors) {
-		q.Subject = s.collectorName(skipplus.ID((s.number + turn) % uint32(names)))
+		q.Subject = s.collectorName(skipplus.ID((uint32(s.earlier.name) + turn) % uint32(names)))
 		ss.Launch(q)
 	}
 	if s.earlier.crowd == 0 || s.earlier.failed%aloneEvery == 0 {
