@@ -11,8 +11,7 @@ With free processors the scenario repairs 15 s after the last fault. With 32 gat
 Even without lag, repair could fill 64 kbit/s so that under three cars of a train got on, which gave no reading.
 
 **Fix.** Trains go on up to a lag of 500 ms. They are waited for longer, and the lag comes off their slope. Retries count as trouble while loss cannot be told.
-Two lost trains in a row, on a link that works, are read as 64 kbit/s, and later trains raise that.
-On a shared channel that pace would put off the jam rule, so one lost try in four now makes a jam wherever the neighbors are fragile.
+Under lag, two lost trains in a row, on a link that works, are read as 64 kbit/s, and later trains raise that.
 
 | That scenario, every client retrying attempts of 3 s | Last change of a table, after the last fault | Refused for 10 s in the calm | Living evicted |
 |---|---|---|---|
@@ -22,7 +21,6 @@ On a shared channel that pace would put off the jam rule, so one lost try in fou
 
 **Cost.** A lagging gateway whose tries are often repeated sends a train of 8 kB every 15 s. One that lags by over 500 ms still measures nothing.
 
-**Tried in vain.** Lost trains without the quicker jam (1b308e1): 7,883 requests gave up on [shared channels](k18-shared-channels-jam-after-a-storm.md), against 3,373 with it.
-Lost trains only under lag (a50ecc9): a radio kept the rate of its old link for good, and 2 requests were refused in the calm.
+**Tried in vain.** Reading lost trains so without lag too (1b308e1). On shared channels that took the place of the jam rule, and 7,883 requests gave up, against 2,247.
 
 **Test.** `TestRadiosLearnTheirRateOnABusyMachine`.

@@ -75,8 +75,8 @@ func (c *capacity) adopt(reading float64) bool {
 	return true
 }
 
-// loseTrain takes in a train that was lost on a link that works. Repair may fill a narrow link so that hardly a car gets on,
-// and the rate would then never be learned. The neighbors may also have just died, so it takes two to give a reading.
+// loseTrain takes in a train that was lost on a link that works, while lag blinds the jam rule. Repair may fill a narrow link so that
+// hardly a car gets on, and nothing would then relieve it. The neighbors may also have just died, so it takes two to give a reading.
 func (c *capacity) loseTrain() (reading float64, ok bool) {
 	if c.rate() <= narrowestLink {
 		return 0, false

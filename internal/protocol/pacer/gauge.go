@@ -141,7 +141,7 @@ func (g Gauge) readTrain() {
 	c.audit(g.self.Now)
 	c.train.lag = max(c.train.lag, g.self.Lag)
 	reading, ok := c.train.read(c.rate())
-	if !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt {
+	if !ok && c.train.lag > 0 && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt {
 		reading, ok = c.loseTrain()
 	} else {
 		c.lostOne = false
