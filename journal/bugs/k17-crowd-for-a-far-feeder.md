@@ -14,7 +14,7 @@ Status: fixed.
 | A lost hand-over to a neighbor cost the whole attempt | It goes twice |
 | A limit of over 256, as DNS uses, kept a feeder from collectors, so each query called every member. A model testing the clients found this | The size of the page decides, not the limit |
 
-**Cost.** Two more queries for a retry. In the simulator, with the check's fleet of 1,000 and seeds 2498108, 27701 and 1, nothing was refused for 10 s in the calm, and none of the living evicted.
+**Cost.** Two more queries for a retry. In the simulator, with the check's fleet of 1,000 and seeds 2498108, 27701 and 1, nothing was refused for 10 s in the calm, and none of the living evicted (1b308e1).
 
 **Tried in vain.** Retries that ask a new collector each time, and call the members as well, kept a feeder on radios from ever recovering. We did not trace that, but each collector calls every member.
 So a retry keeps to three names, or to those that the crowd uses anyway, and leaves members alone once they have said that they are crowded.

@@ -5,16 +5,16 @@ Status: open. No cause of the jam is removed.
 **Found by** the lab's sweeps.
 
 **How it shows.** Where a feeder of 60 shares 1 to 2 Mbit/s, a storm has requests refused for half a minute, and again when the dead return.
-These are single runs at 1,000 on seed 8801, with attempts of 3 s. *Before* is the core just before the fixes to [the pacer](k65-repair-misses-its-bound-on-mixed-links.md). Nobody was denied in any.
+These are single runs at 1,000 on seed 8801, with attempts of 3 s. *Before* is the core just before the fixes to [the pacer](k65-repair-misses-its-bound-on-mixed-links.md). *After* is a50ecc9 for the first row, and 1b308e1 for the rest. Nobody was denied or evicted in any.
 
 | Scenario | Gave up, before | After | Violations of P4 and P9, before | After | Repair, before | After |
 |---|---|---|---|---|---|---|
-| `shared-channel` | 2,247 | 3,373 | 8, 305 | 14, 876 | Not within 40 s | 35 s |
-| `slow-radio` | 88 | 121 | 6, 6 | 1, 7 | 16 s | 15 s |
-| `mixed-storm` | 155 | 66 | 0, 15 | 0, 1 | 1 s | 1 s |
-| `storm-random` (after: 1b308e1) | 1,144 | 989 | 1, 0 | 0, 0 | 0.4 s | 0.8 s |
+| `shared-channel` | 2,247 | 3,219 | 8, 305 | 19, 834 | Not within 40 s | 37 s |
+| `slow-radio` | 88 | 120 | 6, 6 | 1, 7 | 16 s | 14 s |
+| `mixed-storm` | 155 | 39 | 0, 15 | 0, 0 | 1 s | 1 s |
+| `storm-random` | 1,144 | 989 | 1, 0 | 0, 0 | 0.4 s | 0.8 s |
 
-So `shared-channel` refuses more than it did, on a figure that can double between builds. It evicted one living gateway, where it had evicted none. `links-random` kept every promise on that seed.
+So `shared-channel` refuses more than it did, on a figure that can double between builds. `links-random` kept every promise on that seed.
 
 **Cause.** The fullest channel carries 200 kB/s, and is offered 290 to 440 for 35 s. No one message fills it: lookups of the dead, suspicions, repeated tries, echoes, trains, introductions and calls to helpers each take 5 to 15%.
 About two thirds come from other feeders, whose own links are well, so the members' ceilings cannot relieve it.
@@ -26,9 +26,12 @@ About two thirds come from other feeders, whose own links are well, so the membe
 | Lost trains read as 64 kbit/s, alone | 1,648 |
 | Without the marks on slow gateways | 1,518 |
 | A quicker jam among fragile neighbors, only for those that are paced | 1,443 |
-| The same for all, which is kept | 1,150 |
+| The same for all | 1,150 |
+| Lost trains only under lag, which is kept | 1,178 |
 | Neither lost trains nor marks, about as before | 1,111 |
 | The quicker jam, no lost trains, and no trains in a jam | 880 |
+
+A link that narrows can also keep its old rate, if all its trains are lost and nothing lags. In the check's fleet of seed 2498108, that had 2 requests refused in the calm.
 
 What is left to try is a limit on what outsiders send to one feeder.
 
