@@ -23,7 +23,9 @@ A fleet of up to 16 that was founded without one of its seeds is now marked unti
 | 91618538 | g1, g2 | g0, at 19.2 s | 2,493 |
 | 80058150 | g0, g8 | g2 and g17, at 14 s | 6,869 |
 
-Wide seed 41000693 is of the same kind, by its log: after a restart, the only tie is blocked both ways from its seed and from all that it remembers.
-The checker counts these, since it takes a blocked pointer for a link.
+Another model confirmed that on the mended core, with four seeds of luck for each of these, their shrunk cases and wide seed 41000693: the datagrams were the same to the byte and the nanosecond. Without the block they differed.
 
-**Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.
+**The checker** now takes a seed or remembered address for no link while its holder can send neither there nor to anyone in its own overlay. That covers all but 80058150, where the holder is heard and one of its seeds is silent.
+To excuse that would also excuse [a fleet founded behind a blocked seed](k01-second-fleet-behind-a-blocked-seed.md), so it still counts.
+
+**Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder` bounds the checker's rule. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

@@ -50,7 +50,7 @@ func (s *Script) Run(log Log) (found Findings) {
 	}
 	found = found.with(BrokenRepair, s.play(player, watched))
 	found = found.with(Breakage, player.Close())
-	violations, err := judge(whole, recorded.Bytes(), player.LongestStall())
+	violations, err := judge(whole, recorded.Bytes())
 	for _, v := range violations {
 		if f := findingOf(v); s.demands(v.Promise, f.Kind) {
 			found = found.add(f)
@@ -91,9 +91,7 @@ func (s *Script) play(player *sim.Player, watched lists) error {
 	}
 	player.World().Mischief = sim.Mischief{}
 	quiet := beginQuiet(player.World(), s.stretch)
-	for _, r := range s.rosters {
-		quiet.catchUp += catchUpPerID * time.Duration(r.more)
-	}
+	quiet.catchUp = s.catchUp()
 	if err := player.Play(context.Background()); err != nil {
 		return err
 	}
@@ -103,14 +101,10 @@ func (s *Script) play(player *sim.Player, watched lists) error {
 	return watched.demandTruth(player.World(), s.scenario.Watches, quiet.components())
 }
 
-func judge(s *scenario.Scenario, recorded []byte, longestStall time.Duration) ([]report.Violation, error) {
+func judge(s *scenario.Scenario, recorded []byte) ([]report.Violation, error) {
 	part, err := record.FromBytes(recorded)
 	if err != nil {
 		return nil, err
-	}
-	// P1 leaves out the time for which an agent is kept from running. The record allows for as much as P8 covers, which a crowd of requests can pass.
-	if longestStall > part.DeadlineSlack {
-		part.DeadlineSlack = 2 * longestStall // once before a request is read, and once at its deadline
 	}
 	verdict, err := check.Run(s, part)
 	if err != nil {
@@ -121,12 +115,5 @@ func judge(s *scenario.Scenario, recorded []byte, longestStall time.Duration) ([
 
 // demands reports whether a violation that the checker has found fails this run.
 func (s *Script) demands(promise string, kind Kind) bool {
-	switch {
-	case promise == "P1" || promise == "P5":
-		return true
-	case kind == ForbiddenDenial:
-		return s.mischief.MaxHoldUp <= briefHoldUp
-	default:
-		return s.mode == Clean
-	}
+	return promise == "P1" || promise == "P5" || kind == ForbiddenDenial || s.mode == Clean
 }

@@ -2,11 +2,13 @@ package chaos
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 )
 
@@ -25,27 +27,52 @@ func TestGeneratedRunsKeepThePromises(t *testing.T) {
 		varieties []Variety
 		seeds     int
 	}{
-		"garbage": {Garbage, nil, 100},
-		"clean":   {Clean, nil, 100},
-		"pairs":   {Clean, []Variety{Pairs}, 50},
-		"links":   {Clean, []Variety{Links}, 40},
-		"cpu":     {Clean, []Variety{CPU}, 20},
-		"budgets": {Clean, []Variety{Links, Budgets}, 40},
+		"garbage":   {Garbage, nil, 100},
+		"clean":     {Clean, nil, 100},
+		"pairs":     {Clean, []Variety{Pairs}, 50},
+		"links":     {Clean, []Variety{Links}, 40},
+		"lifelines": {Clean, []Variety{Lifelines}, 16},
+		"cpu":       {Clean, []Variety{CPU}, 20},
+		"budgets":   {Clean, []Variety{Links, Budgets}, 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			searchSeeds(t, c.seeds, func(seed int) Findings {
 				script := Generate(c.mode, uint64(seed), c.varieties...)
-				return slices.DeleteFunc(script.Run(Log{}), func(f Finding) bool {
-					// No refusal is promised against with a budget or round that is not the default.
-					return f.Kind == Refusal && !hasDefaults(script.scenario)
-				})
+				return slices.DeleteFunc(script.Run(Log{}), func(f Finding) bool { return refusedOffDefaults(script.playable(), f) })
 			})
 		})
 	}
 }
 
-func hasDefaults(s *scenario.Scenario) bool {
-	return !slices.ContainsFunc(s.Fleet, func(g scenario.Gateway) bool { return s.BudgetOf(g) != s.Budget() })
+// These go on from the seeds of "links" above. About one in sixty has a refusal soon after its faults.
+func TestMoreRunsOnSlowLinksKeepThePromises(t *testing.T) {
+	const first, count = 40, 120
+	var shown error
+	Search(t.Context(), count, func(i int) Findings { return Generate(Clean, uint64(first+i), Links).Run(Log{}) }, func(i int, found Findings) {
+		for _, f := range found {
+			if f.Kind == Refusal && f.violation != nil && f.violation.Promise == "P9" {
+				shown = fmt.Errorf("seed %d: %v", first+i, f)
+			} else {
+				t.Errorf("seed %d: %v", first+i, f)
+			}
+		}
+	})
+	knownbug.Sometimes(t, "k19-refusals-near-a-slow-gateway", shown)
+}
+
+// refusedOffDefaults reports whether a request was refused from or about a gateway whose budget or round is not the default. No promise covers that.
+func refusedOffDefaults(s *scenario.Scenario, f Finding) bool {
+	if f.Kind != Refusal || f.violation == nil {
+		return false
+	}
+	for request := range s.Requests() {
+		if request.Row+1 == f.violation.Request {
+			return slices.ContainsFunc(s.Fleet, func(g scenario.Gateway) bool {
+				return s.BudgetOf(g) != s.Budget() && (g.ID == request.Origin || request.Range.Contains(g.ID))
+			})
+		}
+	}
+	return false
 }
 
 func TestTheGravestFindingComesFirst(t *testing.T) {

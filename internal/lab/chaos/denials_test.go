@@ -40,11 +40,21 @@ func TestNobodyIsDeniedOnAFullLink(t *testing.T) {
 	})
 }
 
-// In these the deniers receive just what they would if the others were off.
-func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
+// In these the deniers receive just what they would if the others were off. The one gateway that knows better is heard by nobody.
+func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 	eachCase(t, "unseen", func(t *testing.T, script *Script) {
-		knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(script, 1))
+		if found := script.Run(Log{}); len(found) > 0 {
+			t.Error(found)
+		}
 	})
+}
+
+func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
+	knownbug.Always(t, "k04-fleets-whose-only-tie-is-blocked", denialIn(readScript(t, "testdata/rare/one-of-two-seeds-is-deaf.txt"), 1))
+}
+
+func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.

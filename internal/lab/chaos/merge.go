@@ -37,6 +37,21 @@ func (r storedRoster) store(player *sim.Player) {
 	}
 }
 
+// catchUp is how much longer the fleet may take to fall idle. Only a narrow link needs time for a long roster.
+func (s *Script) catchUp() (longer time.Duration) {
+	narrow := func(g scenario.Gateway) bool {
+		kbit := s.scenario.Links[g.Link].KbitPerSecond
+		return kbit > 0 && kbit < scenario.FieldLink().KbitPerSecond
+	}
+	if !slices.ContainsFunc(s.scenario.Fleet, narrow) {
+		return 0
+	}
+	for _, r := range s.rosters {
+		longer += catchUpPerID * time.Duration(r.more)
+	}
+	return longer
+}
+
 // planMerge founds a second fleet beside one that runs, and then gives one gateway a way into the other.
 func (p *plan) planMerge() {
 	p.plotted = true
@@ -70,10 +85,9 @@ func (p *plan) planMerge() {
 }
 
 // bridge introduces a gateway of one fleet to one of another, or restarts it with that one as its seed.
-// One of a pair is not restarted: that would leave a lone gateway, whose return the checker does not take for a merge.
 func (t *troublemaker) bridge(fleet, others []*machine) {
 	m, other := pick(t.random, fleet), pick(t.random, others)
-	if t.oneIn(2) || len(fleet) == minGateways {
+	if t.oneIn(2) {
 		t.add(scenario.Fault{Op: scenario.OpIntroduce, ID: m.id, Pointers: []scenario.Planted{{Pointer: scenario.Pointer{ID: other.id, Slot: other.slot}}}})
 		return
 	}

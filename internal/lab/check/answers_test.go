@@ -407,12 +407,36 @@ func TestP8HoldsOnlyWhereItsTextDoes(t *testing.T) {
 			h.add(record.Neighbor{At: sec, Gateway: id(20), Peer: h.pointer(19)})
 			miss(h)
 		}},
-		{"the survivors are no longer one overlay", "", func(h *history) {
+		{"the survivors have lost their last neighbor in common", "P8", func(h *history) {
 			h.on(10*sec, scenario.OpStop, allBut(3, 4, 24, 25)...)
 			h.settle(10*sec, []int{3, 4}, []int{24, 25})
 			h.lookup(11*sec, 3, 24, notFound)
 			h.settle(15*sec, []int{3, 4, 24, 25})
 		}},
+	})
+}
+
+func TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder(t *testing.T) {
+	// Gateway 0 comes back with a seed in the east, long after the last pointer between the sides has gone.
+	west, east := span(0, 16), span(16, 32)
+	blockedFrom := func(deaf []int) func(*history) {
+		return func(h *history) {
+			for gateway := range 32 {
+				kept := h.pointers([]int{gateway ^ 1})
+				h.fault(scenario.Fault{At: sec, Op: scenario.OpCorrupt, ID: id(gateway), Replace: true, Pointers: []scenario.Planted{{Pointer: kept[0]}}})
+			}
+			h.settle(sec, west, east)
+			h.on(2*sec, scenario.OpStop, 0)
+			h.block(3*sec, []int{0}, deaf)
+			h.move(4*sec, scenario.OpStart, 0, 0)
+			h.lookup(40*sec, 8, 24, notFound)
+			h.Length = 50 * sec
+		}
+	}
+	runStories(t, []story{
+		{"nobody hears it", "", blockedFrom(allBut(0))},
+		{"one of its side hears it", "P8", blockedFrom(allBut(0, 1))},
+		{"its seed hears it", "P8", blockedFrom(allBut(0, 31))},
 	})
 }
 

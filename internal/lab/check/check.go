@@ -40,10 +40,10 @@ type checker struct {
 	// It settles most of what a request asks without a look at the much larger life.
 	homes []scenario.Slot
 	links *scenario.LinkPlan
-	// partitions are few. Blocks may be many, so each is listed with the lives that it names.
-	partitions []*cut
-	exiles     []exile
-	epochs     []epoch
+	// partitions are few. Blocks may be many, so each is also listed with the lives that it names.
+	partitions, blocks []*cut
+	exiles             []exile
+	epochs             []epoch
 	// epochStarts repeats the start of each epoch's burst, for quick searching.
 	epochStarts []time.Duration
 	// troubled holds the times when any gateway was.

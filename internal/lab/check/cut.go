@@ -83,6 +83,8 @@ func (c *checker) findCuts() {
 	for _, k := range cuts {
 		if k.receivers == nil {
 			c.partitions = append(c.partitions, k)
+		} else {
+			c.blocks = append(c.blocks, k)
 		}
 		for _, gateway := range k.named(len(c.ids)) {
 			if l := &c.lives[gateway]; k.receivers == nil {
@@ -110,6 +112,16 @@ func (c *checker) group(cache map[string]*group, name string) *group {
 
 func anyParts(cuts []*cut, a, b int32, during span) bool {
 	return slices.ContainsFunc(cuts, func(k *cut) bool { return k.touches(during) && k.parts(a, b) })
+}
+
+// blocksThroughout returns the blocks that surely stood for all of a span, and for longer than a fade.
+func (c *checker) blocksThroughout(during span) []*cut {
+	return slices.DeleteFunc(slices.Clone(c.blocks), func(k *cut) bool { return !k.sure.covers(during) || k.to-k.from <= longestFade })
+}
+
+// anyStops reports whether a block drops what one gateway sends to another.
+func anyStops(blocks []*cut, from, to int32) bool {
+	return slices.ContainsFunc(blocks, func(k *cut) bool { return k.group.has(from) && k.receivers.has(to) })
 }
 
 // partitioned reports whether a partition may have lain between two gateways at some moment.

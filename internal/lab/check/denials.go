@@ -61,7 +61,7 @@ func (c *checker) judgeDenial(r *record.Request, a *record.Attempt, f *finding, 
 }
 
 func (c *checker) excuseDenial(origin, target int32, during span, stretch scenario.Stretch) report.Excuse {
-	from, to, recent := &c.lives[origin], &c.lives[target], lately(during, stretch)
+	to, recent := &c.lives[target], lately(during, stretch)
 	// A gateway that restarts is never denied once it is acknowledged, whatever befell it before.
 	thisRun := to.sinceBoot(recent, during.from)
 	switch {
@@ -82,8 +82,6 @@ func (c *checker) excuseDenial(origin, target int32, during span, stretch scenar
 		return report.DeniedOnBadLink
 	case c.walledOff(origin, target, recent), c.onlyLinkFailed(origin, target, during, thisRun):
 		return report.DeniedBehindBlock
-	case from.adrift.touch(recent), to.adrift.touch(thisRun):
-		return report.DeniedWhileCutOff
 	default:
 		return ""
 	}

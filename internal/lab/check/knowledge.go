@@ -141,10 +141,20 @@ func (c *components) linkStable(tables []table) {
 
 // linkHidden adds the pointers that tables do not show: those that gateways are
 // known to have, and those that must have been there as they led to a neighbor later.
-func (c *components) linkHidden(known []knowledge, later []step, seen *sightings) {
-	for i := range known {
-		for _, slots := range [...][]scenario.Slot{known[i].seeds, known[i].given, known[i].remembered} {
-			c.link(int32(i), slots...)
+func (c *components) linkHidden(known []knowledge, later []step, seen *sightings, blocks []*cut) {
+	if c.spare == 0 {
+		return
+	}
+	var blocked []hiddenPointer
+	for holder := range int32(len(known)) {
+		for _, slots := range [...][]scenario.Slot{known[holder].seeds, known[holder].given, known[holder].remembered} {
+			for _, slot := range slots {
+				if other, answers := c.occupant(slot); answers && anyStops(blocks, holder, other) {
+					blocked = append(blocked, hiddenPointer{holder, slot})
+				} else {
+					c.link(holder, slot)
+				}
+			}
 		}
 	}
 	for i := 0; i < len(later) && c.spare > 0; i++ {
@@ -154,6 +164,35 @@ func (c *components) linkHidden(known []knowledge, later []step, seen *sightings
 			c.link(s.gateway, s.peer.Slot)
 		}
 	}
+	c.linkBlocked(blocked, blocks)
+}
+
+type hiddenPointer struct {
+	holder int32
+	slot   scenario.Slot
+}
+
+// linkBlocked adds pointers that their holders cannot use, but can pass on. One whose holder can send to nobody
+// in its component is no link: both components then receive just what they would if the other were off.
+func (c *components) linkBlocked(pointers []hiddenPointer, blocks []*cut) {
+	for before := 0; before != c.spare && c.spare > 0; {
+		before = c.spare
+		for _, p := range pointers {
+			if c.isHeard(p.holder, blocks) {
+				c.link(p.holder, p.slot)
+			}
+		}
+	}
+}
+
+// isHeard reports whether a gateway can send to any other of its component.
+func (c *components) isHeard(gateway int32, blocks []*cut) bool {
+	for other := range int32(len(c.slots)) {
+		if other != gateway && c.root(other) == c.root(gateway) && !anyStops(blocks, gateway, other) {
+			return true
+		}
+	}
+	return false
 }
 
 // overlays numbers each running gateway's component.

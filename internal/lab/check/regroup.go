@@ -87,7 +87,7 @@ func (r *replayer) findOverlays(e *epoch, faults []*fault) (overlays, pieces []i
 		}
 	}
 	later, _ := slices.BinarySearchFunc(r.pending, e.quiet.to-1, func(s step, at time.Duration) int { return startsAfter(s.at, at) })
-	linked.linkHidden(r.known, r.pending[:later], r.seen)
+	linked.linkHidden(r.known, r.pending[:later], r.seen, r.blocksThroughout(span{e.quiet.from, e.quiet.to - 1}))
 	e.strays = linked.spare
 	return linked.overlays(), pieces
 }

@@ -83,16 +83,13 @@ func (w *World) converge(nodes []*Node, settle func(*Expectation) error) error {
 	return nil
 }
 
-// tripsPerRange is what an attempt at a range gets on slow links: it opens, calls, and asks again for what was lost.
-const tripsPerRange = 6
-
 // Settle runs the world until an overlay has settled, and each stretch of the line has given a complete and true range.
 func (w *World) Settle(expected *Expectation, limit time.Duration) error {
 	deadline := w.now + limit
 	if !w.RunUntil(limit, expected.Settled) {
 		return fmt.Errorf("not settled after %v:\n%s", limit, expected.Differences())
 	}
-	timeout := max(gateway.DefaultTimeout, tripsPerRange*longestRoundTrip(expected.Nodes))
+	timeout := patience(expected.Nodes)
 	if s := w.confirm(expected, timeout, deadline); s != nil {
 		return fmt.Errorf("settled, but after %v: %w", limit, s.mismatch())
 	}

@@ -58,14 +58,6 @@ func (p *Player) World() *World { return p.world }
 // Node returns the gateway with an id of the fleet.
 func (p *Player) Node(id skipplus.ID) *Node { return p.nodes[id] }
 
-// LongestStall returns the longest that any process has waited for its machine.
-func (p *Player) LongestStall() (longest time.Duration) {
-	for _, m := range p.machines {
-		longest = max(longest, m.Load().LongestStall)
-	}
-	return longest
-}
-
 // Now returns the scenario's time.
 func (p *Player) Now() time.Duration { return p.world.now - p.world.epoch }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -94,7 +95,7 @@ func TestASplitThatOutlastsAGenerationHealsWithNoShortRosterTrusted(t *testing.T
 	}
 }
 
-// The share varies from 70 to 96% with the seed, so it is taken over several.
+// The share varies from 70 to 96% with the seed, so it is taken over several. On each, the rest must follow soon.
 func TestMostRostersAreTrustedAsAFleetIsFounded(t *testing.T) {
 	t.Parallel()
 	const seeds, size = 4, 400
@@ -109,6 +110,9 @@ func TestMostRostersAreTrustedAsAFleetIsFounded(t *testing.T) {
 		}
 		f.RunFor(time.Second)
 		trusted += len(trusting(nodes))
+		if !f.RunUntil(record.Patience, func() bool { return len(trusting(nodes)) == size }) {
+			t.Errorf("seed %d: only %d are once a client has given up", seed+1, len(trusting(nodes)))
+		}
 	}
 	if trusted < seeds*size*3/4 {
 		t.Errorf("only %d of %d are, so ranges wait", trusted, seeds*size)

@@ -1,0 +1,14 @@
+# A pair that a restart merges with a fleet is denied for a moment
+
+Status: open. It looks impossible, by reasoning only.
+
+**Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
+
+**How it shows.** One of a fleet of two restarts with a seed in another fleet. That fleet denies the pair, which is acknowledged, until word of it arrives. The denials that we read were of requests sent within 0.2 s of the start.
+
+**Cause.** The pair acknowledges itself without its seed. Until a datagram has crossed, the other fleet receives just what it would if the pair were off.
+With three or more the checker excuses that as a merge. It does not for one that was left alone, since that would excuse a whole fleet whenever a lone gateway returns.
+
+**Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
+
+**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its case fails on 40 seeds of 40.
