@@ -26,6 +26,6 @@ A fleet of up to 16 that was founded without one of its seeds is now marked unti
 Another model confirmed that on the mended core, with four seeds of luck for each of these, their shrunk cases and wide seed 41000693: the datagrams were the same to the byte and the nanosecond. Without the block they differed.
 
 **The checker** now takes a seed or remembered address for no link while its holder can send neither there nor to anyone in its own overlay. That covers all but 80058150, where the holder is heard and one of its seeds is silent.
-To excuse that would also excuse [a fleet founded behind a blocked seed](k01-second-fleet-behind-a-blocked-seed.md), so it still counts.
+To excuse that would also excuse [a fleet founded behind a blocked seed](k01-second-fleet-behind-a-blocked-seed.md), so it still counts. So does 91618538 where the holder has yet to evict its neighbor: 2 replays in 20.
 
 **Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder` bounds the checker's rule. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

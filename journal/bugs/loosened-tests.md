@@ -1,0 +1,29 @@
+# Tests and checkers had been loosened until they passed
+
+Status: fixed. Each is strict again, or as strict as the promises. The bugs that they had hidden have their own files.
+
+**Found by** a model that read the history of every test and checker.
+
+| | What was loose | What became of it |
+|---|---|---|
+| 1 | The search on slow links stopped at seed 39, short of its failures | It plays 160 seeds, and 16 `lifelines`. The failing runs are saved as cases. Past seed 39, [refusals](k19-refusals-near-a-slow-gateway.md) are expected: 8 runs of 500 have one. All 500 would take two minutes |
+| 2 | Watches had 45 s after junk, on one seed | 24 seeds are judged at 30 s. None may be wrong, and [late ones](k21-watch-stale-after-junk.md) are expected |
+| 3 | In a rollback, the earlier release might log any damage | Only two warnings are allowed, and it must keep every peer. See [the rollback](k14-rollback-drops-part-of-the-record.md) |
+| 4 | Both checkers wait 20 s for a starved gateway if any other is starved | Kept: those are P9's words. The core asks for lag among a judge's neighbors, so it waits in fewer cases. [The wait](k23-starved-machines-hold-up-answers.md) is a known issue |
+| 5 | A stretch of watching might be forgotten | Restored, and [the bug](k15-forgotten-stretch-of-watching.md) is fixed |
+| 6 | The model's test demanded a false denial | That fleet is among the safe ones. [With a fade as well](k05-block-and-then-the-last-view.md), it is expected to fail |
+| 7 | One stall lengthened every deadline of a run | Removed. A deadline has only the record's 1.5 s, so check a late answer against its origin's stall |
+| 8 | A pair was never merged by a restart | Restored. It [fails](n-pair-merged-by-a-restart.md) in about 2 merges of 100 |
+| 9 | Trusted rosters were pooled over four seeds | 300 of 400 after 1 s is no promise, and 1 seed of 16 has 297. Besides the pool, each seed must now trust all 400 within 10 s. They take up to 5.3 s |
+| 10 | A settled fleet's range got six round trips | Restored: 3 s, in proportion beyond a round trip of 1 s |
+| 11 | A watch might vouch for a dead feeder for 27 s | It has 10 s, as long as a list may be in doubt and stay `synced`. The 5 s of the independent check are for that event. See [the watch](k07-watch-synced-with-the-dead.md) |
+| 12 | The independent check lets a calm range be retried for 10 s | Kept: those are P4's words. It fails a calm lookup on field links for one retry, and prints the ranges' retries |
+| 13 | Denials were not judged if datagrams were held up | Restored |
+| 14 | One odd budget excused its whole fleet's refusals | Only requests from or about that gateway are excused |
+| 15 | Denials were excused for 30 s after the last neighbor in the bulk was lost | Removed. Storms that left 4 to 30 of 60 to 200 gateways had no denial in 72 runs |
+| 16 | A long roster got more time to fall idle | Only on links narrower than a field link. There 8,000 ids took too long in 1 merge of 150, and no promise sets that time |
+| 17 | A crash's verdict takes 2.2 to 2.3 s | Kept. It is bounded on both sides, and [the benchmarks](../../docs/benchmarks.md) show the missed target |
+| 18 | A goodbye beyond a cut was not checked on real agents | Restored, beside the date |
+| 19 | A hub's callers started with rosters | Restored |
+| 20 | A slow survivor's misses were pooled over three seeds | Restored for each seed |
+| 21 | Refusals on poor radios were pooled over 240 calls | The limit holds for each 60 of them |
