@@ -36,8 +36,8 @@ type Inventory struct {
 	feederBits             int
 	// holds is what most cells of each column are.
 	holds []content
-	// rearranged: there are gateways above the header.
-	rearranged bool
+	// firstAboveHeader is the first row there that names a gateway, or zero.
+	firstAboveHeader int
 }
 
 // Entry is one gateway of an inventory.
@@ -81,7 +81,7 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	if err := v.chooseColumns(options); err != nil {
 		return nil, err
 	}
-	v.rearranged = v.hasGatewaysAboveHeader()
+	v.firstAboveHeader = v.findGatewayAboveHeader()
 	evidence, err := v.inspect()
 	if err != nil {
 		return nil, err

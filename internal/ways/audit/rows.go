@@ -52,7 +52,11 @@ func (v *Inventory) looksLikeID(cell string) bool {
 // isTitle reports whether a row is the header, or stands above it and is no gateway's. Sorting a file, or joining two, puts gateways there.
 // If it has, a row of several cells is one of theirs too, whatever is wrong with its id.
 func (v *Inventory) isTitle(r row) bool {
-	return r.number == v.headerRow || r.number < v.headerRow && !v.namesGateway(r) && (!v.rearranged || filled(r.cells) == 1)
+	if r.number >= v.headerRow || v.namesGateway(r) {
+		return r.number == v.headerRow
+	}
+	padded := r.number < v.firstAboveHeader && r.cells[0] != "" && filled(r.cells) == 1
+	return v.firstAboveHeader == 0 || len(r.cells) == 1 || padded
 }
 
 // namesGateway is for a row above the header. Beside full ids, a short word such as Dec or F12 is part of a title.
@@ -62,13 +66,16 @@ func (v *Inventory) namesGateway(r row) bool {
 	return short || slippedID.MatchString(cell) || r.holdsFullID()
 }
 
-func (v *Inventory) hasGatewaysAboveHeader() bool {
+func (v *Inventory) findGatewayAboveHeader() (number int) {
 	for row := range v.rows() {
-		if row.number >= v.headerRow || v.namesGateway(row) {
-			return row.number < v.headerRow
+		if row.number >= v.headerRow {
+			break
+		}
+		if v.namesGateway(row) {
+			return row.number
 		}
 	}
-	return false
+	return 0
 }
 
 // isSummary reports whether a row is a total, or a header again. A total may have its count where an id would be.

@@ -107,6 +107,7 @@ func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                   `row 2: a quoted cell holds "a2"`,
 		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                `row 2: id "TBD"`,
 		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
+		"Ash,0101000000000001\nAsh,\nfeeder,id\n":                   "row 2: the id is empty",
 		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                      `row 2: a quoted cell holds "2"`,
 		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                 "row 3: this could be a total",
 		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
