@@ -2,7 +2,7 @@
 
 Each page records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commit that a page names.
 [How it works](../docs/design.md) describes the present design, and [benchmarks](../docs/benchmarks.md) has the present figures.
-The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise.
+The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row says otherwise. [Bugs](bugs/README.md) have a page each.
 
 ## Answering
 

@@ -41,7 +41,7 @@ notices() {
 stage_docs() {
 	local docs=$stage/$1/usr/share/doc/$1
 	install -Dm644 -t "$docs" docs/*.* CHANGELOG.md
-	sed -Ei 's|\]\(\.\./CHANGELOG|](CHANGELOG|g; s|\]\(docs/|](|g; s|\[([^]]*)\]\(\.\./([^)#]*)[^)]*\)|\1 (`\2` in the source)|g' "$docs"/*.md
+	sed -Ei 's|\]\(\.\./CHANGELOG|](CHANGELOG|g; s|\]\(docs/|](|g; s,\]\((README\.md|journal/),](../\1,g; s|\[([^]]*)\]\(\.\./([^)#]*)[^)]*\)|\1 (`\2` in the source)|g' "$docs"/*.md
 	cp "$stage/notices" "$docs/copyright"
 	gzip -9n <CHANGELOG.md >"$docs/changelog.gz"
 }

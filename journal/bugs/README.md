@@ -1,0 +1,111 @@
+# Bugs
+
+Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
+*Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../README.md#known-issues).
+
+[Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these.
+
+## Known at release 0.4.0
+
+| | Bug | Status |
+|---|---|---|
+| K1 | [Newcomers behind a blocked seed founded a second fleet](k01-second-fleet-behind-a-blocked-seed.md) | fixed |
+| K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
+| K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
+| K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | open |
+| K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
+| K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
+| K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | open |
+| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | open |
+| K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | open |
+| K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
+| K11 | [Dates were false after a virtual machine's pause, and just after a heal](k11-dates-after-a-standstill-or-heal.md) | fixed |
+| K12 | [An HTTP lookup of a twinned id was 200 `found`](k12-twinned-id-is-http-200.md) | fixed |
+| K13 | [Ids that were not in the fleet were named silent for ever](k13-bench-ids-named-silent.md) | fixed |
+| K14 | [A rollback to 0.3.0 dropped gaps, dates of retirements and the fleet's size for good](k14-rollback-drops-part-of-the-record.md) | fixed |
+| K15 | [A stretch of watching was forgotten without notice](k15-forgotten-stretch-of-watching.md) | fixed |
+| K16 | [A last link was forgotten if over 48 other peers were lost](k16-last-link-forgotten.md) | impossible |
+| K17 | [A crowd for a far feeder was refused for as long as it asked](k17-crowd-for-a-far-feeder.md) | fixed |
+| K18 | [Shared channels jam after a storm, and slow fleets refuse](k18-shared-channels-jam-after-a-storm.md) | open |
+| K19 | [Requests near a slow gateway are refused for over 10 s](k19-refusals-near-a-slow-gateway.md) | open |
+| K20 | [A popular gateway on a narrow link was refused](k20-popular-gateway-on-a-narrow-link.md) | fixed |
+| K21 | [A watch stays stale for over 30 s after junk](k21-watch-stale-after-junk.md) | open |
+| K22 | [Requests outlasted their timeout where they should have been refused](k22-requests-outlast-their-timeout.md) | fixed |
+| K23 | [Starved machines hold up answers about others](k23-starved-machines-hold-up-answers.md) | open |
+| K24 | [The mass rejoin has not been shown at 60,000](k24-mass-rejoin-at-full-size.md) | open |
+| K25 | [A lookup passed a gateway twice, and a settled fleet kept knocking](k25-loops-knocks-and-unnamed-causes.md) | fixed |
+| K26 | [A snapshot that is resumed twice reuses nonces, and replays count again](k26-nonces-of-a-resumed-snapshot.md) | open |
+| K27 | [A retirement was confirmed during a stop, and lost](k27-retirement-lost-in-a-stop.md) | fixed |
+| K28 | [A record that could not be read was overwritten](k28-unreadable-record-destroyed.md) | fixed |
+| K29 | [A record that was mounted late or restored was overwritten](k29-swapped-record-overwritten.md) | fixed |
+| K30 | [A full disk cost every stored gap](k30-full-disk-tears-the-record.md) | fixed |
+| K31 | [One failed write stopped saving for a minute, and a hung disk raised no warning](k31-failed-or-hung-save.md) | fixed |
+| K32 | [A complete outage list lacked a gateway that came and went beyond a cut](k32-complete-list-omits-late-ids.md) | fixed |
+| K33 | [Dates that were false were stated as fact](k33-false-dates.md) | fixed |
+| K34 | [Another network's outage record was believed](k34-record-of-another-network.md) | fixed |
+| K35 | [A restart rolled `kept_until` back](k35-kept-until-rolled-back.md) | fixed |
+| K36 | [The one gateway of a blocked district that reached the rest denied them](k36-bridge-denies-healthy-gateways.md) | open |
+| K37 | [The fleet gave 127.0.0.1 as a gateway's address](k37-loopback-given-to-the-fleet.md) | fixed |
+| K38 | [A twin took the id of an acknowledged gateway](k38-twin-takes-an-acknowledged-id.md) | fixed |
+| K39 | [A stolen gateway's address lost its conflict mark during a rotation](k39-stolen-gateway-loses-its-mark.md) | fixed |
+| K40 | [The mark was missing on clones, ended early, or was false with dual-stack seed names](k40-mark-missing-early-or-false.md) | fixed |
+| K41 | [A watch took an old goodbye, stayed synced while mute, and missed last gasps](k41-watch-after-a-pause-a-mute-link-or-a-last-gasp.md) | fixed |
+| K42 | [A trace had no path, and dual-stack fleets warned `relayed`](k42-empty-trace-and-false-relayed-warning.md) | fixed |
+| K43 | [A range with a tag or profiles lost its marks](k43-tag-range-loses-its-marks.md) | fixed |
+| K44 | [The audit dropped rows with no word](k44-audit-drops-rows.md) | fixed |
+| K45 | [`DownAfter` raised false alarms, and left the example mute](k45-down-after-goes-by-the-reader.md) | fixed |
+| K46 | [Merging several agents lost addresses, reasons and conflicts](k46-merging-agents-loses-facts.md) | fixed |
+| K47 | [The upgrade's guards passed when they could not see](k47-upgrade-guards-pass-blind.md) | fixed |
+| K48 | [Resuming `All` as documented left out running gateways](k48-resumed-listing-omits-the-living.md) | fixed |
+| K49 | [The status page showed the wrong place, old results and wrong outcomes](k49-status-page-misleads.md) | fixed |
+| K50 | [With the manual's recipe, unbound shunned an agent that had restarted](k50-unbound-shuns-a-restarted-agent.md) | fixed |
+| K51 | [A range with a tag never got a page on a slow link](k51-tag-page-never-comes.md) | fixed |
+| K52 | [A retired gateway ran on in mid-upgrade, and package scripts tripped](k52-package-scripts.md) | fixed |
+| K53 | [An empty tag, a token change in a batch, and uncounted DNS refusals](k53-empty-tag-token-change-dns-refusals.md) | fixed |
+| K54 | [Watches of many ranges stalled the agent until the fleet denied it](k54-watched-ranges-stall-the-agent.md) | fixed |
+| K55 | [A burst of TLS handshakes starved the protocol](k55-handshakes-starve-the-protocol.md) | fixed |
+| K56 | [Requests whose clients had hung up kept their memory](k56-abandoned-requests-keep-their-memory.md) | fixed |
+| K57 | [A HEAD request could leak its watch for good](k57-head-request-leaks-a-watch.md) | fixed |
+| K58 | [A key that was given in place of its file was printed](k58-key-given-as-its-file-is-printed.md) | fixed |
+| K59 | [A pause within a read locked pictures for three times as long](k59-pause-locks-pictures.md) | fixed |
+| K60 | [A last gasp waited behind HTTP clients](k60-last-gasp-waits-behind-clients.md) | fixed |
+| K61 | [Clients within their limits took an agent past 64 MiB](k61-clients-pass-64-mib.md) | open |
+| K62 | [Clients that idle, or do not read, crowded others out](k62-idle-and-unread-clients-crowd-others-out.md) | fixed |
+| K63 | [Four leads: a round trip, a race, 2038, and a hung key file](k63-four-leads.md) | fixed |
+| K64 | [A gateway kept its own deep queue full](k64-deep-queue-stays-full.md) | fixed |
+| K65 | [Repair missed its 90 s on mixed links](k65-repair-misses-its-bound-on-mixed-links.md) | fixed |
+
+## Found since
+
+Some came from the fixes above, and were in no release.
+
+| Bug | Status |
+|---|---|
+| [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
+| [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
+| [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
+| [A short loss of carrier got a running gateway denied](n-carrier-loss-outlasts-a-verdict.md) | fixed |
+| [The alert for a crash loop never fired for a gateway that boots slowly](n-crash-loop-alert-never-fires.md) | fixed |
+| [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
+| [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
+| [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
+| [A garbage pointer's address was given as the gateway's own](n-garbage-address-given-as-found.md) | fixed |
+| [Beside many scrapes, health checks were refused](n-health-checks-refused-beside-scrapes.md) | fixed |
+| [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
+| [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
+| [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |
+| [Loss that hit ARP too got a running gateway denied](n-loss-hits-arp-too.md) | fixed |
+| [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
+| [Newcomers whose seeds are all dead never found a fleet](n-no-founding-while-all-seeds-are-dead.md) | open |
+| [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
+| [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |
+| [`outage FROM TO` read two short ids as one](n-outage-reads-two-short-ids-as-one.md) | fixed |
+| [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
+| [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
+| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
+| [`systemctl reload` failed on a machine without procps](n-reload-needs-procps.md) | fixed |
+| [A gateway with DNS on port 53 could not switch](n-second-agent-lacks-the-drop-ins.md) | fixed |
+| [A gateway with only a slow neighbor left took itself for deaf](n-slow-neighbor-passes-for-deafness.md) | fixed |
+| [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
+| [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
