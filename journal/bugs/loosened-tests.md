@@ -21,7 +21,7 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | 13 | Denials were not judged if datagrams were held up | Restored |
 | 14 | One odd budget excused its whole fleet's refusals | Only requests from or about that gateway are excused |
 | 15 | Denials were excused for 30 s after the last neighbor in the bulk was lost | Removed. Storms that left 4 to 30 of 60 to 200 gateways had no denial in 72 runs |
-| 16 | A long roster got more time to fall idle | Only on links narrower than a field link. There 8,000 ids took too long in 1 merge of 150, and no promise sets that time |
+| 16 | A long roster got more time to fall idle | Only on links narrower or longer than a field link. There 8,000 ids can need it, and no promise sets that time |
 | 17 | A crash's verdict takes 2.2 to 2.3 s | Kept. It is bounded on both sides, and [the benchmarks](../../docs/benchmarks.md) show the missed target |
 | 18 | A goodbye beyond a cut was not checked on real agents | Restored, beside the date |
 | 19 | A hub's callers started with rosters | Restored |

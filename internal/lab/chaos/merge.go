@@ -37,13 +37,13 @@ func (r storedRoster) store(player *sim.Player) {
 	}
 }
 
-// catchUp is how much longer the fleet may take to fall idle. Only a narrow link needs time for a long roster.
+// catchUp is how much longer the fleet may take to fall idle. A long roster needs that only on links worse than a field link.
 func (s *Script) catchUp() (longer time.Duration) {
-	narrow := func(g scenario.Gateway) bool {
-		kbit := s.scenario.Links[g.Link].KbitPerSecond
-		return kbit > 0 && kbit < scenario.FieldLink().KbitPerSecond
+	slow := func(g scenario.Gateway) bool {
+		link, field := s.scenario.Links[g.Link], scenario.FieldLink()
+		return link.Delay > field.Delay || link.KbitPerSecond > 0 && link.KbitPerSecond < field.KbitPerSecond
 	}
-	if !slices.ContainsFunc(s.scenario.Fleet, narrow) {
+	if !slices.ContainsFunc(s.scenario.Fleet, slow) {
 		return 0
 	}
 	for _, r := range s.rosters {
