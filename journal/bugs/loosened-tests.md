@@ -22,7 +22,7 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | 14 | One odd budget excused its whole fleet's refusals | Only requests from or about that gateway are excused |
 | 15 | Denials were excused for 30 s after the last neighbor in the bulk was lost | Removed. Storms that left 4 to 30 of 60 to 200 gateways had no denial in 72 runs |
 | 16 | A long roster got more time to fall idle | Only on links narrower or longer than a field link. There 8,000 ids can need it, and no promise sets that time |
-| 17 | A crash's verdict takes 2.2 to 2.3 s | Kept. It is bounded on both sides, and [the benchmarks](../../docs/benchmarks.md) show the missed target |
+| 17 | A crash's verdict went from 2 s to 2.2 s | Kept, and now 3.2 to 3.3 s, since a verdict must outlast [a loss of carrier](n-carrier-loss-outlasts-a-verdict.md). The target of 2.5 s is missed |
 | 18 | A goodbye beyond a cut was not checked on real agents | Restored, beside the date |
 | 19 | A hub's callers started with rosters | Restored |
 | 20 | A slow survivor's misses were pooled over three seeds | Restored for each seed |

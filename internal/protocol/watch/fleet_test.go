@@ -130,7 +130,7 @@ func TestCrashStopAndReturnAreSeenInTime(t *testing.T) {
 	views := f.watchFeeder()
 	for _, n := range []*sim.Node{f.feeder(2)[5], f.feeder(2)[feederSize-1]} {
 		n.PowerCut()
-		f.mustBeTrueIn(6*time.Second, views...)
+		f.mustBeTrueIn(5*time.Second, views...)
 		f.mustEndWith(views, watch.Down, n.Pointer(), watch.ReasonSilent)
 		f.RunFor(10 * time.Second)
 		n.Start()
