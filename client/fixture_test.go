@@ -61,7 +61,11 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 	handler := api.Handler(api.Config{Directory: s.Fake})
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		waits.Load()
-		if s.roundTrip > 0 && !sleep(t.Context(), s.roundTrip) {
+		lateBy := func(pause time.Duration) bool {
+			defer waits.Load() // The test may have changed things meanwhile.
+			return pause == 0 || sleep(t.Context(), pause)
+		}
+		if !lateBy(s.roundTrip) {
 			return
 		}
 		if s.barred {
@@ -70,7 +74,7 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		}
 		if r.URL.Path != "/v1/status" && time.Now().Before(s.busyUntil) {
 			respond(503, "1", `{"status":"retry","reason":"busy"}`)(w, r)
-		} else if r.URL.Path == "/v1/status" || sleep(t.Context(), s.delay) {
+		} else if r.URL.Path == "/v1/status" || lateBy(s.delay) {
 			handler.ServeHTTP(w, r)
 		}
 	})}
@@ -140,6 +144,7 @@ func (c freezable) Write(data []byte) (int, error) {
 	for c.frozen.Load() {
 		time.Sleep(100 * time.Millisecond)
 	}
+	defer waits.Load() // The handler goes on from here.
 	return c.Conn.Write(data)
 }
 

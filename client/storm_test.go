@@ -83,6 +83,7 @@ func (s *storm) play() {
 		s.mu.Lock()
 		s.change()
 		s.mu.Unlock()
+		wait(0) // A broken connection sets the client going, and spread must not write while the agents read.
 		s.spread()
 		request, limit := s.random.IntN(4), time.Second<<s.random.IntN(5)
 		asking.Go(func() { _ = s.ask(request, limit) })
@@ -133,9 +134,9 @@ func (s *storm) change() {
 	case 3:
 		a.delay = 250 * time.Millisecond << s.random.IntN(7)
 	case 4: // It restarts with another token, or with no room for the watch.
+		a.barred, a.Full, a.countsSince = side == 0, side == 1, time.Time{}
 		a.stop()
 		a.off.Store(false)
-		a.barred, a.Full, a.countsSince = side == 0, side == 1, time.Time{}
 	case 5:
 		a.busyUntil, a.Self.Warnings = time.Now().Add(never), []fernmoor.Warning{{Code: "isolated"}}
 	case 6, 7, 8, 9:
