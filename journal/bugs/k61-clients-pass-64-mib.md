@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back and 60,000 long profiles are not, and all limits at once leave no margin.
+Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back and 60,000 long profiles are not, and all limits at once still reach 65 MiB.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -29,16 +29,19 @@ One agent in a fleet of 40 had 400 watches, 1,450 idle and 240 TLS connections, 
 |---|---|---|
 | With a copy of each event for each watch | 60 s | 68 MiB |
 | With shared events | 75 s; 65 s | 69; 66 MiB |
-| And closing idle connections | 80 s | 64.1 MiB |
+| And closing idle connections | 80 s; 20 minutes | 64.1; 65 MiB |
 
 Up to 23 MiB were stacks. The collector ran almost without a pause, and took a third of the core.
+
+The 20 minutes, on d39c93b, had 4,530 restarts and 9 outages. All 2,557 lookups of the agent found it, apart from those in an outage or the 30 s after. Then its descriptors were the 15 that it began with, no request was under way, and 400 watches were admitted.
+Of goroutines, only the capped pools for DNS and lookups had grown, by 64 and 16. Of 13,053 requests with TLS, 384 found their connection closed, which was not traced.
 
 ## What is left
 - A watch with `down_after` keeps 300 bytes and the profile for each down that it holds back, charged to nothing: 57 MiB for 400 watches of 500 dark. Ending such watches would lose their alarms in the very outage that they are for, so they need one shared copy. There was no time for that.
 - 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.
 
 ## Cost
-A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, a quarter of their health checks got 503.
+A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, 39% of their health checks got 503.
 
 ## Tried in vain
 A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in 50 s. What is live sets the peak, and the collector would run as hard for every large fleet.
