@@ -20,3 +20,5 @@ Tenure's wait for repair already had a second for the next try. Held datagrams l
 **Tried in vain.** A whole second more for repair too made joins a second longer (5.99 s against 5.09 s in `storm`), and guards against nothing more.
 
 **Test.** `TestAFadeThatTakesTheCarrierGetsNobodyDenied`, and `TestNoFadeAtEitherEndOrBothEndsInAVerdict`, now with 2.5 s.
+
+On real agents, fades of 1.44 s got 5 of 10 gateways denied before the fix. After it none of 30 were, at 1.3 to 1.44 s, over IPv4 and IPv6.

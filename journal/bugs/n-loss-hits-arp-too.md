@@ -19,3 +19,6 @@ By calculation, a silence of over 15 s follows one recheck in 200,000. That is a
 `MSG_CONFIRM` was not tried. It spares the gateway's rechecks and not the router's, which halves the rate, as one more second of waiting does.
 
 **Test.** `TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied`, and two rows of `TestHowAChallengeEnds`.
+
+On real agents the finder's script denied nobody, but nor did the build just before the fix, in 900 s with quick rechecks. So ARP was also dropped for 8 s at one end of a lossy link.
+That got 6 of 6 gateways denied before the fix, and none after.
