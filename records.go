@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
@@ -12,24 +14,42 @@ import (
 // Records is like [Gateway.Range], with each gateway's profile. If tag is not
 // empty, it leaves out the gateways without it. It looks up each member, and
 // ends the page where time runs out, so a page may be short or empty and still have a Next.
+// A page that has begun ends after two thirds of its time, but not before [DefaultTimeout], which leaves the rest for its way to a distant client.
 func (g *Gateway) Records(ctx context.Context, r Range, limit int, tag string) (PageOf[Record], error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
+	enoughAt := time.Now().Add(max(timeoutOf(ctx)*2/3, DefaultTimeout))
 	members, err := g.Range(ctx, r, limit)
 	if err != nil {
 		return PageOf[Record]{Gateways: []Record{}, Caveats: members.Caveats}, err
 	}
-	ids, results := make([]ID, len(members.Gateways)), make(map[ID]Result, len(members.Gateways))
+	ids := make([]ID, len(members.Gateways))
 	for i, member := range members.Gateways {
 		ids[i] = member.ID
 	}
 	// Only an unbroken run from the first member makes a page.
-	for result, failure := range g.lookups(ctx, Batch{IDs: ids, Profiles: true}, batch.InOrder) {
-		if err = failure; err == nil {
-			results[result.ID] = result
+	results, err := collect(ctx, ids, enoughAt, func(ctx context.Context) iter.Seq2[Result, error] {
+		return g.lookups(ctx, Batch{IDs: ids, Profiles: true}, batch.InOrder)
+	})
+	return recordsOf(members, results, tag, err)
+}
+
+// collect returns the results of some lookups. It stops them at enoughAt, or as soon after that as the first id has its result.
+func collect(ctx context.Context, ids []ID, enoughAt time.Time, lookups func(context.Context) iter.Seq2[Result, error]) (map[ID]Result, error) {
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	results := make(map[ID]Result, len(ids))
+	for result, err := range lookups(asking) {
+		if errors.Is(err, context.Canceled) {
+			return results, ended(ctx)
+		} else if err != nil {
+			return results, err
+		}
+		if results[result.ID] = result; result.ID == ids[0] {
+			defer time.AfterFunc(time.Until(enoughAt), stop).Stop()
 		}
 	}
-	return recordsOf(members, results, tag, err)
+	return results, nil
 }
 
 // recordsOf makes a page of the members' lookups, with the marks of them all. Ending is why some have no result.
