@@ -41,7 +41,7 @@ var tempers = []temper{
 	{"deaf", 9, func(s *site) { s.delay, s.Self.Warnings = never, []fernmoor.Warning{{Code: "isolated"}} }, never},
 }
 
-var twinLimits = map[string]time.Duration{"slow": twinWait, "deaf": grace + probeEvery, "frozen": glance, "retrying": reviewEvery}
+var twinLimits = map[string]time.Duration{"slow": twinWait, "deaf": grace + probeEvery, "frozen": glance}
 
 // listing is what a request says of the ids from 0 to absent.
 type listing struct {
@@ -147,14 +147,14 @@ func TestEveryRequestThroughEveryMixOfAgents(t *testing.T) {
 					}
 					began := time.Now()
 					got := requests[kind](t.Context(), clientOf(t, sites...))
-					judgeMix(t, mix, got, time.Since(began))
+					judgeMix(t, mix, got, time.Since(began), kind != "watch")
 				})
 			})
 		}
 	}
 }
 
-func judgeMix(t *testing.T, mix []temper, got listing, took time.Duration) {
+func judgeMix(t *testing.T, mix []temper, got listing, took time.Duration, awaitsTwins bool) {
 	has := func(name string) bool { return slices.ContainsFunc(mix, func(a temper) bool { return a.name == name }) }
 	first, last, allCutOff := never, time.Duration(0), true
 	for _, agent := range mix {
@@ -176,10 +176,10 @@ func judgeMix(t *testing.T, mix []temper, got listing, took time.Duration) {
 	if got.err != nil || slices.Contains(got.ids, absent) || got.partitioned != (allCutOff && !slices.Contains(got.ids, 6)) {
 		t.Errorf("got %+v", got)
 	}
-	// A find waits a little for each agent that may be about to name a twin.
+	// A find waits a little for each agent that may be about to name a twin. A watch names it later.
 	limit := time.Duration(0)
 	for _, agent := range mix {
-		if agent.answersBy > first || agent.name == "retrying" {
+		if awaitsTwins && agent.answersBy > first {
 			limit = max(limit, twinLimits[agent.name])
 		}
 	}
