@@ -169,7 +169,10 @@ func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmo
 
 // Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
 func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
-	return askDirectory(ctx, c, recordsOf(r, limit, tag))
+	if tag == "" || len(c.agents) == 1 {
+		return askDirectory(ctx, c, recordsOf(r, limit, tag))
+	}
+	return c.tagged(ctx, recordsOf(r, limit, tag))
 }
 
 // All yields every gateway of a range in id order. See [fernmoor.Members].

@@ -99,13 +99,14 @@ func (r pageRequest[Member]) reached(id fernmoor.ID, replies []reply[fernmoor.Pa
 
 func idOfPeer(p fernmoor.Peer) fernmoor.ID { return p.ID }
 
+func peerOfRecord(record fernmoor.Record) fernmoor.Peer { return record.Peer }
+
 func peersOf(r fernmoor.Range, limit int) question[fernmoor.Page] {
 	return pageRequest[fernmoor.Peer]{Range: r, limit: limit, peerOf: func(p fernmoor.Peer) fernmoor.Peer { return p }}.question()
 }
 
 func recordsOf(r fernmoor.Range, limit int, tag string) question[fernmoor.PageOf[fernmoor.Record]] {
-	peerOf := func(record fernmoor.Record) fernmoor.Peer { return record.Peer }
-	return pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, peerOf: peerOf}.question()
+	return pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, peerOf: peerOfRecord}.question()
 }
 
 // distinct sorts by id, and keeps the first of each.

@@ -16,6 +16,8 @@ const (
 	thawTakes = 2 * time.Second
 	// recheckAfter follows a lookup that has settled nothing.
 	recheckAfter = time.Second
+	// heartbeatIsLate is how long a stream may be quiet before its agent is asked whether it runs.
+	heartbeatIsLate = fernmoor.HeartbeatEvery + reviewEvery
 )
 
 // roll merges the streams of several agents into one list, and into the events that keep a caller's copy right.
@@ -133,10 +135,16 @@ func later(a, b time.Time) time.Time {
 }
 
 // advance moves the steady time on. If no event waits, a stream that has lately spoken is up to date.
+// Beside such a one, a frozen agent's holds nothing up.
 func (r *roll) advance(idle bool) {
 	upTo, known := time.Now(), idle
-	for _, v := range r.views {
-		if v.open && !v.lapsed && (!idle || time.Since(v.steady) > 2*fernmoor.HeartbeatEvery) && !v.steady.After(upTo) {
+	upToDate := func(v view) bool { return idle && time.Since(v.steady) <= 2*fernmoor.HeartbeatEvery }
+	relieved := slices.ContainsFunc(r.views, func(v view) bool { return v.vouches() && upToDate(v) })
+	for i, v := range r.views {
+		if !v.open || v.lapsed || relieved && time.Since(v.steady) > heartbeatIsLate && r.excused(i, true) {
+			continue
+		}
+		if !upToDate(v) && !v.steady.After(upTo) {
 			upTo, known = v.steady, true
 		}
 	}
