@@ -212,12 +212,12 @@ func TestAPictureSaysWhatTimeItDidNotSee(t *testing.T) {
 	}
 }
 
-// churn has gateways of five feeders come and go.
-func (b *bench) churn(random *rand.Rand) {
+// churn has gateways of five feeders come and go. One that returns without a restart ends a cut.
+func (b *bench) churn(random *rand.Rand, restart bool) {
 	for range random.IntN(4) {
 		id := skipplus.ID(1+random.IntN(5))<<32 | skipplus.ID(random.IntN(4))
 		kind := []watch.Kind{watch.Up, watch.Suspect, watch.Down}[random.IntN(3)]
-		if b.note(kind, id); kind == watch.Down {
+		if b.note(kind, id); kind == watch.Down && restart {
 			b.runs[id]++
 		}
 	}
@@ -225,12 +225,17 @@ func (b *bench) churn(random *rand.Rand) {
 }
 
 func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
+	t.Run("restarts", func(t *testing.T) { addUpChanges(t, true) })
+	t.Run("cuts", func(t *testing.T) { addUpChanges(t, false) })
+}
+
+func addUpChanges(t *testing.T, restart bool) {
 	b, random := newBench(t), rand.New(rand.NewPCG(1, 2))
 	feeders, cursor, largest := map[skipplus.ID]Feeder{}, "", 0
 	for range 1500 {
-		b.churn(random)
+		b.churn(random, restart)
 		changes := b.picture(Request{Cursor: cursor, Layout: Layout{Feeder: 32}})
-		if changes.Whole != (cursor == "") || len(changes.Feeders) > 3 {
+		if changes.Whole != (cursor == "") || restart && len(changes.Feeders) > 3 {
 			t.Fatalf("these are not only the changes: %+v", changes)
 		}
 		for _, feeder := range changes.Feeders {
@@ -243,6 +248,7 @@ func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
 		}
 		cursor, largest = changes.Cursor, max(largest, bytes.Count(b.file, []byte("\n")))
 	}
+	b.run(int(unsettledFor / time.Second)) // Until then, the file is ahead of the dates that a heal moves.
 	before := b.picture(Request{})
 	err := b.crash(0)
 	b.watch = b.Open([]skipplus.Range{all})

@@ -94,8 +94,9 @@ func (w *world) checkRecall() error {
 		return nil
 	}
 	now := w.deaths()
-	// After a step ahead, a date is an interval.
-	widened := w.ledger.clock.offsetMs > w.savedOffsetMs
+	// After a step ahead that may have ended a standstill, a date is an interval.
+	ahead := time.Duration(w.ledger.clock.offsetMs-w.savedClock.offsetMs) * time.Millisecond
+	widened := w.boot == w.savedClock.boot && ahead >= minPause && ahead < maxStandstill
 	for _, was := range w.saved {
 		of := func(d Death) bool { return d.Event.Gateway.ID == was.Event.Gateway.ID }
 		i := slices.IndexFunc(now, of)
@@ -174,13 +175,11 @@ func (w *world) checkDeath(d Death, live bool) error {
 	unshown := func(cut outage) bool {
 		return cut.fits(d.Reason, d.Date) && (d.Checked.Equal(d.Time) || !d.Checked.After(cut.to.Add(NoticeWithin)))
 	}
-	if !live && slices.ContainsFunc(cuts, unshown) {
-		return nil
-	}
+	excused := !live && slices.ContainsFunc(cuts, unshown)
 	switch {
 	case !slices.Contains(fleetIDs, d.Event.Gateway.ID) && (!w.lateInRoster || d.Event.Gateway.ID != lateID):
 		return fmt.Errorf("never existed: %+v", d)
-	case !slices.ContainsFunc(l, func(o outage) bool { return o.fits(d.Reason, d.Date) && lasts(o) }):
+	case !excused && !slices.ContainsFunc(l, func(o outage) bool { return o.fits(d.Reason, d.Date) && lasts(o) }):
 		return fmt.Errorf("false date or reason: %s %+v, checked at %s, of %v", d.Event.Gateway.ID, d.History, d.Checked, l[max(len(l)-3, 0):])
 	case d.First != nil && !slices.ContainsFunc(sightings, func(o outage) bool { return o.fits(d.First.Reason, d.First.Date) }):
 		return fmt.Errorf("false first sighting: %s %+v of %v", d.Event.Gateway.ID, *d.First, l[max(len(l)-5, 0):])

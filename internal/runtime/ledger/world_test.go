@@ -63,9 +63,9 @@ type world struct {
 	skew     time.Duration
 	file     memoryFile
 	// saved is what the ledger held at its last save, and savedRight whether its clock has been right since.
-	saved         []Death
-	savedRight    bool
-	savedOffsetMs int64
+	saved      []Death
+	savedRight bool
+	savedClock clock
 
 	ledger  *Ledger
 	watches map[skipplus.Range]*playedWatch
@@ -236,7 +236,7 @@ func (w *world) save(last bool) {
 
 func (w *world) confirm() {
 	w.saved, w.savedRight, w.unconfirmed = w.deaths(), w.skew == 0, nil
-	w.savedOffsetMs = w.ledger.clock.offsetMs
+	w.savedClock = w.ledger.clock
 }
 
 func (w *world) deaths() []Death {

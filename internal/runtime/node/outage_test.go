@@ -25,7 +25,7 @@ func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
 		return (*fernmoor.Gateway)(nodetest.Start(t, config))
 	}
 	skew.Store(int64(wrongBy))
-	g := start()
+	began, g := time.Now(), start()
 	nodetest.Eventually(t, "the picture is complete", func() bool { return g.Outage().Complete })
 	stopping := time.Now()
 	must(t, fleet[2].Close())
@@ -37,7 +37,8 @@ func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
 		if dark.First != nil {
 			dark.Date = dark.First.Date
 		}
-		if at := dark.Time.Add(-want); dark.Witnessed != witnessed || !witnessed && (dark.After.IsZero() || dark.After.After(stopping.Add(2*wrongBy))) ||
+		at, after := dark.Time.Add(-want), dark.After.Add(-2*wrongBy)
+		if dark.Witnessed != witnessed || !witnessed && (after.Before(began.Add(-time.Second)) || after.After(stopping)) ||
 			at.Before(stopping.Add(-time.Second)) || at.After(seen.Add(time.Second)) {
 			t.Errorf("%s: a death at %s is dated %+v", when, stopping, dark.Date)
 		}
