@@ -16,12 +16,12 @@ It has no place for those facts, and nothing else kept them.
 
 ## Fix
 
-`outage` and `fleet` each have a hard link, `outage.v2` and `fleet.v2`. Since 0.3.0 replaces files by renaming, those stay. If a file is of version 1 and its link is sound, the two are merged, and what 0.3.0 has changed meanwhile counts.
+`outage` and `fleet` each have a hard link, `outage.v2-WORD` and `fleet.v2-WORD`. Since 0.3.0 replaces files by renaming, those stay. If a file is of version 1 and its link is sound, the two are merged, and what 0.3.0 has changed meanwhile counts.
 The loss that 0.3.0 noted is withdrawn, unless it had recorded anything before then, which shows a later and real one.
 
 ## Cost
 
-None on disk. While 0.3.0 runs it still warns, and shows no gaps. On a file system without hard links, nothing comes back.
+None on disk. While 0.3.0 runs it still warns, and shows no gaps. On a file system without hard links, nothing comes back. If 0d917d4 ran between this release and 0.3.0, the link is outdated, and the loss is told of for a day.
 
 ## Tried in vain
 

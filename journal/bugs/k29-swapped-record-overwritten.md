@@ -17,13 +17,12 @@ Each save opened the file by name, and trusted it to be the one that had been lo
 ## Fix
 
 The store remembers the file's identity, size and time, and looks at them each second and around each write. Any other file is first merged into the ledger (ledger/merge.go), which is then written whole.
-Of two entries, the one that knows of the later run counts. A retirement stands unless the gateway ran after it, or this process has undone it. Gaps are the times that neither record watched.
+Of two entries, the one that knows of the later run counts. A retirement stands unless the gateway ran after it, or [it has been undone](n-late-mount-brings-a-retirement-back.md). Gaps are the times that neither record watched.
 The lock follows the name too, and the other files are written again in a folder that has moved. Those can be learned again, so they are not merged.
 
 ## Cost
 
-One `stat` a second while there is a record. A merge holds both records in memory for a moment.
-The file has no date for the undoing of a retirement, so an older backup brings back one that an earlier process had undone.
+One `stat` a second while there is a record, and [fewer without](n-late-mount-unnoticed.md). A merge holds both records in memory for a moment.
 
 ## Tried in vain
 

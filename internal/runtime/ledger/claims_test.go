@@ -79,6 +79,7 @@ func TestNoDateRestsOnATimeInWhichTheGatewayCouldNotBeSeen(t *testing.T) {
 			b.note(watch.Up, 1)
 			b.run(100)
 		}, "2 at 100"},
+		"first watched during a cut": {func(b *bench) { b.search(1, 2, 3, 4); b.run(500); b.note(watch.Up, 3); b.run(100) }, "4 before 640 (first 100)"},
 		"others go on fading": {func(b *bench) {
 			b.note(watch.Down, 2)
 			for range 100 {
@@ -209,5 +210,21 @@ func TestAClockThatWasSlowAtBootCostsNoWatchingOfEarlierBoots(t *testing.T) {
 	b.SetClock(7, b.now, start.Add(time.Hour))
 	if got, want := b.trust().Gaps, []Gap{{To: start}, {start.Add(100 * time.Second), start.Add(time.Hour)}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestWhatIsReadBeyondTheCountedRecordsIsSoonCounted(t *testing.T) {
+	b := newBench(t, 1, 2)
+	b.run(1)
+	counted := slices.Clone(b.file[:len(header(0))])
+	b.note(watch.Down, 2)
+	b.run(1)
+	copy(b.file, counted)
+	if err := b.crash(0); err != nil || b.dark() == "" {
+		t.Fatalf("got %q, %v", b.dark(), err)
+	}
+	b.run(1)
+	if b.file = b.file[:len(b.file)-1]; b.crash(0) == nil {
+		t.Error("the loss of a record that has been shown is not noticed")
 	}
 }

@@ -127,12 +127,13 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if !changed {
 		return
 	}
-	if m.cause == silent && m.run == event.Run {
+	// One that no watch has seen may have run all along too.
+	if m.cause == silent && (m.run == event.Run || m.run == 0) {
 		l.noteSurvivor(m, now)
 	}
 	if returned {
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
-		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.decided = noCause, 0, 0, 0, false
+		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.undoneMs, m.decided = noCause, 0, 0, 0, 0, false
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
@@ -195,6 +196,9 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 	defer l.mu.Unlock()
 	for _, m := range l.within(r) {
 		if m.phase == from {
+			if m.undoneMs = 0; to == dark {
+				m.undoneMs = max(l.clock.unixMilli(m.retiredAt), 1)
+			}
 			m.phase, m.retiredAt, m.decided = to, retiredAt, true
 			l.touch(m)
 			count++

@@ -31,6 +31,9 @@ type loader struct {
 	widened bool
 }
 
+// ErrArriving says that a file which has just appeared is not whole yet.
+var ErrArriving = errors.New("the outage file is being written from outside, and is not whole yet")
+
 // ForeignError says that a file is the record of another network.
 type ForeignError struct{ Network uint32 }
 
@@ -53,6 +56,8 @@ type Source struct {
 	Network uint32
 	// Sealed, unless it is nil, is the last file of version 2. It has what is missing from one of version 1 that has replaced it.
 	Sealed io.Reader
+	// Arriving: the content may still be being written, so nothing is added if it seems damaged.
+	Arriving bool
 }
 
 // Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
@@ -65,6 +70,9 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	err := r.read(bufio.NewReader(source.Content))
 	if tag := cmp.Or(r.ledger.network, source.Network); tag != 0 && network != 0 && tag != network {
 		return &ForeignError{tag}
+	}
+	if err != nil && source.Arriving {
+		return ErrArriving
 	}
 	corrected := r.setClock(present)
 	if err != nil {
@@ -86,8 +94,8 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	l.members, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
-	// The next boot could not work a correction out, nor the network.
-	if corrected || r.ledger.file.due || r.ledger.network != network {
+	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
+	if corrected || r.ledger.file.due || r.ledger.network != network || r.sealed && r.records > r.promised {
 		l.file.renew()
 	}
 	return err

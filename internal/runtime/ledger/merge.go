@@ -16,12 +16,14 @@ type account struct {
 	until instant
 	// current: a watch vouches for the id now.
 	current bool
+	// retiredMs is the Unix time of its retirement.
+	retiredMs int64
 }
 
 func (l *Ledger) account(id skipplus.ID, vouched rangeSet, now instant) account {
 	a := account{until: l.watchedUntil(id), current: vouched.has(id)}
 	if i, found := l.search(id); found {
-		a.member = l.members[i]
+		a.member, a.retiredMs = l.members[i], l.clock.unixMilli(l.members[i].retiredAt)
 	}
 	if a.current {
 		a.until = now
@@ -39,6 +41,11 @@ func (a account) ranAt() instant {
 	default:
 		return a.aliveAt
 	}
+}
+
+// undoes reports whether an entry is from after the undoing of another's retirement.
+func (m *member) undoes(other account) bool {
+	return m.undoneMs != 0 && other.phase == retired && other.retiredMs < m.undoneMs+minStep.Milliseconds()
 }
 
 // merge takes in another ledger, which is used up.
@@ -104,8 +111,8 @@ func joinAccounts(own, other account) *member {
 		m.phase, m.at, m.witnessed = suspect, later.ranAt().add(NoticeWithin), false
 	}
 	// A retirement ends only with a return that came after it.
-	if earlier.member != nil && earlier.phase == retired && m.phase == dark && !m.decided && earlier.retiredAt > later.ranAt() {
-		m.phase, m.retiredAt = retired, earlier.retiredAt
+	if earlier.member != nil && earlier.phase == retired && m.phase == dark && !m.decided && !m.undoes(earlier) && earlier.retiredAt > later.ranAt() {
+		m.phase, m.retiredAt, m.undoneMs = retired, earlier.retiredAt, 0
 	}
 	return &m
 }
@@ -142,11 +149,16 @@ func sameOutage(own, other account) member {
 	}
 	// A retirement stands unless it is known to have been undone.
 	decider := own
-	if !own.decided && own.phase != retired {
+	if !own.decided && (own.phase != retired && !own.undoes(other) || other.undoes(own)) {
 		decider = other
 	}
 	if m.phase, m.retiredAt, m.decided = decider.phase, decider.retiredAt, own.decided; m.phase == retired {
-		m.retiredAt = cmp.Or(m.retiredAt, other.retiredAt)
+		m.retiredAt, m.undoneMs = cmp.Or(m.retiredAt, other.retiredAt), 0
+		if !own.decided {
+			m.retiredAt = max(own.retiredAt, other.retiredAt)
+		}
+	} else {
+		m.undoneMs = max(own.undoneMs, other.undoneMs)
 	}
 	return m
 }

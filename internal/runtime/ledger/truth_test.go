@@ -26,7 +26,7 @@ func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 
 func TestNorAmidCutsStandstillsAndFilesThatFailOrAreSwapped(t *testing.T) {
 	t.Parallel()
-	play(t, true, 7002732, 7011898)
+	play(t, true, 7002732, 7011898, 91002155)
 }
 
 func play(t *testing.T, rough bool, seeds ...uint64) {

@@ -18,6 +18,8 @@ const (
 	restPerRead, maxRest = 3, 50 * time.Millisecond
 	// So is a save that fails, which may have written much in vain.
 	restPerFailure, maxFailureRest = 10, 5 * time.Second
+	// idlePause is how soon a node that has no record looks again whether one has appeared, as by a late mount.
+	idlePause = 4 * time.Second
 )
 
 // memory is what the node does so that its watches' knowledge lasts.
@@ -34,6 +36,8 @@ type memory struct {
 	// These are under the node's mutex.
 	kept    []*keptRange
 	tending bool
+	// idle is nil if nothing but the node changes its folder.
+	idle *time.Timer
 	// compared tells the roster that the ledger last got from any other.
 	compared rosterMark
 }
@@ -86,27 +90,33 @@ func (n *Node) change(what string, r skipplus.Range, apply func() int) (int, err
 	if n.turn(func() { running = !n.closing; n.planTending() }); !running {
 		return 0, ErrStopping
 	}
-	var count atomic.Int64
+	// Either the change is made or it is given up. Made later, it would take in gateways that have died since.
+	var decide sync.Once
+	count, made := 0, false
 	logged := func() {
-		count.Store(int64(apply()))
-		n.log.Warn(what, "from", r.From, "to", r.To, "count", count.Load())
+		decide.Do(func() {
+			count, made = apply(), true
+			n.log.Warn(what, "from", r.From, "to", r.To, "count", count)
+		})
 	}
 	if n.disk == nil {
 		n.memory.scribe.flush()
 		logged()
-		return int(count.Load()), nil
+		return count, nil
 	}
 	if n.disk.hung() {
 		return 0, fmt.Errorf("nothing is changed: %w", errHung)
 	}
 	err := awaitDisk(hungAfter, func() error { return n.saveOutage(false, logged) })
+	decide.Do(func() {})
 	switch {
-	case errors.Is(err, errHung):
-		err = fmt.Errorf("the change may yet be made: %w", err)
-	case err != nil && !errors.Is(err, ErrStopping):
+	case err == nil || errors.Is(err, ErrStopping):
+	case made:
 		err = fmt.Errorf("the change is made, but a restart may undo it: %w", err)
+	default:
+		err = fmt.Errorf("nothing is changed: %w", err)
 	}
-	return int(count.Load()), err
+	return count, err
 }
 
 // recall reads the outage file, and takes up the ranges that the last run was keeping.
@@ -124,7 +134,7 @@ func (n *Node) logUnread(err error) {
 	}
 }
 
-// planTending has tend run soon. A node that has neither watched anything nor been asked sets no timer.
+// planTending has tend run soon.
 func (n *Node) planTending() {
 	if m := &n.memory; !m.tending {
 		m.tending = true
@@ -173,6 +183,8 @@ func (n *Node) tend() {
 		// With no watch open, dates must still follow the clock.
 		if m.tending = false; len(n.feeds.open)+len(m.kept) > 0 || !empty {
 			n.planTending()
+		} else if m.idle != nil {
+			m.idle.Reset(idlePause)
 		}
 	})
 	// The next tick does not wait for a slow disk.

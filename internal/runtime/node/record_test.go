@@ -19,13 +19,18 @@ import (
 // patient is far more than any of these waits needs, and less than the pauses that they rule out.
 const patient = 40 * time.Second
 
-// startWithOneDark starts a lone node whose record has gateway 2.
-func startWithOneDark(t *testing.T, dir string) *Node {
+func putOneDark(t *testing.T, dir string) {
 	t.Helper()
 	const stored = "fernmoor outage 1 1\ngateway 0000000000000002 dark 1799150500000 1799150400000 true power 10.0.0.2:7470 7 \n"
 	if err := os.WriteFile(filepath.Join(dir, "outage"), []byte(stored), 0o600); err != nil {
 		t.Fatal(err)
 	}
+}
+
+// startWithOneDark starts a lone node whose record has gateway 2.
+func startWithOneDark(t *testing.T, dir string) *Node {
+	t.Helper()
+	putOneDark(t, dir)
 	n, err := Start(Config{ID: 1, Keys: []wire.Key{{1}}, Listen: "127.0.0.1:0", DataDir: dir})
 	if err != nil {
 		t.Fatal(err)
@@ -138,4 +143,31 @@ func TestAPauseWithinAReadHoldsUpNoLaterOne(t *testing.T) {
 	if rest := restAfterRead(time.Hour); rest > time.Second/10 || restAfterRead(time.Millisecond) != 3*time.Millisecond {
 		t.Errorf("a pause of an hour is followed by a rest of %s", rest)
 	}
+}
+
+func TestAChangeThatHasFailedIsNotMadeWhenTheDiskReturns(t *testing.T) {
+	usual := hungAfter
+	hungAfter = 50 * time.Millisecond
+	defer func() { hungAfter = usual }()
+	n := startWithOneDark(t, t.TempDir())
+	n.disk.mu.Lock()
+	_, err := n.Retire(skipplus.WholeLine)
+	n.disk.mu.Unlock()
+	time.Sleep(100 * time.Millisecond) // Its turn comes now.
+	if dark := n.memory.ledger.CountDark([]skipplus.Range{skipplus.WholeLine}); !errors.Is(err, errHung) || dark != 1 {
+		t.Errorf("%d dark after %v", dark, err)
+	}
+}
+
+func TestANodeThatWatchesNothingFindsARecordThatAppears(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	n, err := Start(Config{ID: 1, Keys: []wire.Key{{1}}, Listen: "127.0.0.1:0", DataDir: dir})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = n.Kill() })
+	time.Sleep(2 * ledger.TickEvery) // The first look finds nothing.
+	putOneDark(t, dir)
+	await(t, "it is read", func() bool { return !n.memory.ledger.Empty() })
 }

@@ -12,10 +12,8 @@ import (
 // The fleet file is one sealed line, with the fleet's size and the hours since that was last reached.
 // It is apart from the peers, so that a release that does not know it can still read those.
 const (
-	fleetName = "fleet"
-	// A second name of the file outlasts release 0.3.0, which cannot read it, and counts only what it reaches.
-	sealedFleetName = "fleet.v2"
-	fleetFormat     = "fernmoor fleet 1 %d %d\n"
+	fleetName   = "fleet"
+	fleetFormat = "fernmoor fleet 1 %d %d\n"
 )
 
 // LoadFleet returns what an earlier run knew of the fleet's size. A missing file is no error, and a damaged one gives nothing.
@@ -24,9 +22,11 @@ func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
 	switch {
 	case err != nil || memory == (gateway.FleetMemory{}):
 	case sealed:
-		f.keepSealed(fleetName, sealedFleetName)
+		second, _ := f.secondNames(fleetName)
+		f.keepSealed(fleetName, second)
 	default:
-		if before, _, _ := f.readFleet(sealedFleetName); before.Size > memory.Size {
+		// Release 0.3.0 cannot read a sealed file, and counts only what it reaches.
+		if before, _, _ := f.readFleet(f.lastSealed(fleetName)); before.Size > memory.Size {
 			memory = before
 		}
 	}
@@ -53,9 +53,10 @@ func (f *Folder) readFleet(name string) (memory gateway.FleetMemory, sealed bool
 
 // SaveFleet replaces what is known of the fleet's size, atomically and durably.
 func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
+	second, _ := f.secondNames(fleetName)
 	err := f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
 	if err == nil {
-		f.keepSealed(fleetName, sealedFleetName)
+		f.keepSealed(fleetName, second)
 	}
 	return err
 }

@@ -20,11 +20,12 @@ const (
 	outageName = "outage"
 	// An empty file says that there has been one, so that its loss is not taken for a first start.
 	begunOutageName = "outage.begun"
-	// A second name of the file outlasts release 0.3.0, which replaces the file with one that says less.
-	sealedOutageName = "outage.v2"
 	// These begin the names of files that are set aside. Another network's is taken in again if the gateway returns there.
 	damagedOutageName, foreignOutageName = "outage.damaged", "outage.network-%08x"
 )
+
+// arrivalPause is how long a file that is being copied in may stand still before it counts as damaged.
+const arrivalPause = 10 * time.Second
 
 var errOutageReplaced = errors.New("something else has changed the outage file meanwhile")
 
@@ -38,6 +39,9 @@ type Outage struct {
 	known fs.FileInfo
 	// damaged: that file holds what could not be read.
 	damaged bool
+	// arriving is a file that has appeared and is not whole, as it has been since arrivingSince.
+	arriving      fs.FileInfo
+	arrivingSince time.Time
 	// returned are files that had been set aside. They go once the outage file has what they hold.
 	returned []string
 }
@@ -56,38 +60,57 @@ func (o *Outage) Load(now time.Time) error {
 	_, begunErr := os.Stat(o.path(begunOutageName))
 	_, err := os.Stat(o.path(outageName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
-		_, err = o.Refresh(now)
+		_, err = o.takeIn(now, false)
 	} else {
 		// The second name may still lead to the file, or to an older one. If not, the loss is noted all the same.
-		_ = o.read(sealedOutageName, ledger.Source{}, now)
+		_ = o.read(o.folder.lastSealed(outageName), ledger.Source{}, now)
 		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now)
 	}
 	return errors.Join(err, o.takeBack(now))
 }
 
 // Refresh takes in the file, if it is not the one that was last read or written, and reports whether that was so.
-func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
+// One that is not whole is left alone for as long as it changes, and saves fail meanwhile.
+func (o *Outage) Refresh(now time.Time) (changed bool, err error) { return o.takeIn(now, true) }
+
+func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	found, err := o.stat()
-	if err != nil || unchanged(o.known, found) {
-		return false, nil // A save finds the same, and fails.
+	// After an error a save finds the same, and fails.
+	if other := err == nil && !unchanged(o.known, found); !other {
+		o.arriving = nil
+		return false, nil
+	}
+	if mayWait && found != nil && unchanged(o.arriving, found) {
+		if now.Sub(o.arrivingSince) < arrivalPause {
+			return false, nil
+		}
+		mayWait = false
 	}
 	if o.known != nil || !o.ledger.Empty() {
 		o.ledger.Rewrite()
 	}
-	if o.known, o.damaged = found, false; found == nil {
-		return true, nil
+	if o.arriving = nil; found != nil {
+		err = o.readCurrent(now, mayWait)
 	}
-	source := ledger.Source{Network: o.folder.rosterNetwork()}
-	if sealed, err := os.Open(o.path(sealedOutageName)); err == nil {
-		defer sealed.Close()
-		source.Sealed = sealed
+	if errors.Is(err, ledger.ErrArriving) {
+		o.arriving, o.arrivingSince = found, now
+		return false, nil
 	}
-	err = o.read(outageName, source, now)
+	o.known, o.damaged = found, false
 	if foreign, is := errors.AsType[*ledger.ForeignError](err); is {
 		return true, errors.Join(err, o.putAway(fmt.Sprintf(foreignOutageName, foreign.Network)))
 	}
 	o.damaged = err != nil
 	return true, err
+}
+
+func (o *Outage) readCurrent(now time.Time, arriving bool) error {
+	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving}
+	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
+		defer sealed.Close()
+		source.Sealed = sealed
+	}
+	return o.read(outageName, source, now)
 }
 
 func (o *Outage) read(name string, source ledger.Source, now time.Time) error {
@@ -171,6 +194,12 @@ func unchanged(a, b fs.FileInfo) bool {
 
 // Save is [ledger.Ledger.Save], and follows Refresh. Once it has returned nil, the next start reads all earlier changes.
 func (o *Outage) Save(now time.Time, last bool) error {
+	if o.arriving != nil {
+		if !last {
+			return ledger.ErrArriving
+		}
+		_, _ = o.takeIn(now, false) // The ledger tells of the loss.
+	}
 	return o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
 		if err := o.folder.claim(); err != nil {
 			return err
@@ -211,6 +240,7 @@ func (o *Outage) add(write func(ledger.File) error) error {
 
 func (o *Outage) replace(write func(ledger.File) error) error {
 	var written fs.FileInfo
+	second, _ := o.folder.secondNames(outageName)
 	err := replaceFile(o.path(outageName), func(file *os.File) (err error) {
 		if err = write(file); err != nil {
 			return err
@@ -230,7 +260,7 @@ func (o *Outage) replace(write func(ledger.File) error) error {
 		_ = os.Remove(o.path(name)) // If it stays, it is only read again.
 	}
 	o.returned = nil
-	o.folder.keepSealed(outageName, sealedOutageName)
+	o.folder.keepSealed(outageName, second)
 	return createEmpty(o.path(begunOutageName))
 }
 

@@ -231,3 +231,90 @@ func TestTheRecordOfTheLastReleaseOpensWhole(t *testing.T) {
 		r.stop()
 	}
 }
+
+func TestABackupIsLeftAloneWhileItIsCopiedBack(t *testing.T) {
+	dir, elsewhere := t.TempDir(), t.TempDir()
+	startRun(t, elsewhere, "net").retire(1).retire(2).stop()
+	backup, r := content(t, elsewhere, outageName), startRun(t, dir, "net").retire(3)
+	copyUpTo := func(length int) {
+		put(t, dir, outageName, backup[:length])
+		_, _ = r.outage.Refresh(r.now) // The record must tell of it.
+		if err := r.outage.Save(r.now, false); err == nil || content(t, dir, outageName) != backup[:length] {
+			t.Fatalf("a save after %d bytes gave %v", length, err)
+		}
+	}
+	for length := 0; length < len(backup); length += 50 {
+		copyUpTo(length)
+		r.now = r.now.Add(9 * time.Second)
+	}
+	put(t, dir, outageName, backup)
+	r.save().expect(false, 1, 2, 3)
+
+	// One that gets no further is damaged, and so is one that a stop cannot wait for.
+	copyUpTo(100)
+	r.now = r.now.Add(10 * time.Second)
+	r.save().expect(true, 1, 2, 3)
+	copyUpTo(101)
+	must(t, r.outage.Save(r.now, true))
+	r.stop()
+	startRun(t, dir, "net").expect(true, 1, 2, 3)
+	if content(t, dir, "outage.damaged") != backup[:100] || content(t, dir, "outage.damaged.2") != backup[:101] {
+		t.Error("the unfinished copies are not kept")
+	}
+}
+
+// copyFiles writes into the files that exist, in the order of their names, as cp does.
+func copyFiles(t *testing.T, from, to string) {
+	entries, err := os.ReadDir(from)
+	must(t, err)
+	for _, entry := range entries {
+		put(t, to, entry.Name(), content(t, from, entry.Name()))
+	}
+}
+
+func TestAnOutdatedSecondNameIsNeverRestoredOverTheRecord(t *testing.T) {
+	dir, elsewhere, backup := t.TempDir(), t.TempDir(), t.TempDir()
+	startRun(t, dir, "net").retire(1).stop()
+	// Release 0.4.0 replaces the file, and leaves the second name as it is.
+	startRun(t, elsewhere, "net").retire(1).retire(2).stop()
+	must(t, os.Rename(filepath.Join(elsewhere, outageName), filepath.Join(dir, outageName)))
+	copyFiles(t, dir, backup)
+	startRun(t, dir, "net").retire(3).stop()
+	copyFiles(t, backup, dir)
+	startRun(t, dir, "net").expect(false, 1, 2).retire(4).stop()
+
+	before, _ := filepath.Glob(filepath.Join(dir, "outage.v2*"))
+	startRun(t, dir, "net").retire(5).stop()
+	if after, _ := filepath.Glob(filepath.Join(dir, "outage.v2*")); len(after) != 1 || !slices.Equal(before, after) {
+		t.Errorf("second names would pile up in a backup: %v, then %v", before, after)
+	}
+}
+
+func TestOfARetirementAndItsUndoingTheLaterStandsInWhicheverFile(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1)
+	files := []string{content(t, dir, outageName)}
+	for range 2 {
+		r.Unretire(skipplus.Only(1))
+		r.save()
+		files = append(files, content(t, dir, outageName))
+		r.now = r.now.Add(time.Second)
+		r.Retire(skipplus.Only(1), r.now)
+		r.save()
+		files = append(files, content(t, dir, outageName))
+	}
+	for i, first := range files {
+		for j, second := range files {
+			put(t, dir, outageName, first)
+			r.stop()
+			r = startRun(t, dir, "net")
+			put(t, dir, "copy", second)
+			must(t, os.Rename(filepath.Join(dir, "copy"), filepath.Join(dir, outageName)))
+			if r.save(); max(i, j)%2 == 0 {
+				r.expect(false, 1)
+			} else if dark := slices.Collect(r.Deaths(ledger.Dark, 0, nil)); len(dark) != 1 || !dark[0].RetiredAt.IsZero() {
+				t.Errorf("file %d and then %d: %+v", i, j, dark)
+			}
+		}
+	}
+}

@@ -147,16 +147,6 @@ func (f *Folder) replace(name string, content []byte) error {
 	})
 }
 
-// keepSealed gives a file its second name. Without one, only a rollback loses anything.
-func (f *Folder) keepSealed(name, second string) {
-	path, secondPath := filepath.Join(f.dir, name), filepath.Join(f.dir, second)
-	file, _ := os.Stat(path)
-	if kept, _ := os.Stat(secondPath); !os.SameFile(file, kept) {
-		_ = os.Remove(secondPath)
-		_ = os.Link(path, secondPath)
-	}
-}
-
 func writeFile(path string, flags int, write func(*os.File) error) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
 	if err != nil {
