@@ -142,7 +142,9 @@ func (l *Ledger) eachPastInstant(visit func(*instant)) {
 	visit(&l.cutAt)
 	for _, m := range l.members {
 		for _, i := range [...]*instant{&m.at, &m.aliveAt, &m.retiredAt} {
-			visit(i)
+			if *i >= 0 {
+				visit(i)
+			}
 		}
 	}
 	for _, s := range l.spans {

@@ -107,7 +107,7 @@ func (e *encoder) member(m *member) {
 	e.text, _ = m.Address.AppendText(append(e.text, ' ')) // It never fails.
 	e.number(int64(m.run))
 	e.text = hex.AppendEncode(append(e.text, ' '), m.profile)
-	e.seal(max(m.recheckedAt, m.unsettledUntil), cmp.Or(m.retiredAt, instant(-m.undoneMs)))
+	e.seal(max(m.recheckedAt, m.unsettledUntil), m.retiredAt)
 }
 
 func (e *encoder) span(r skipplus.Range, s span) {
@@ -178,7 +178,7 @@ func (d *decoder) member() (m member) {
 	d.bad = d.bad || state <= int(unknown) || reason < 0
 	if len(d.fields) > 0 {
 		if m.recheckedAt = d.instant(); m.phase == dark {
-			m.undoneMs = max(-d.number(), 0)
+			m.retiredAt = instant(min(d.number(), 0))
 		} else {
 			m.retiredAt = d.instant()
 		}

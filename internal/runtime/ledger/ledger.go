@@ -133,7 +133,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	}
 	if returned {
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
-		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.undoneMs, m.decided = noCause, 0, 0, 0, 0, false
+		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.decided = noCause, 0, 0, 0, false
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
@@ -196,8 +196,8 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 	defer l.mu.Unlock()
 	for _, m := range l.within(r) {
 		if m.phase == from {
-			if m.undoneMs = 0; to == dark {
-				m.undoneMs = max(l.clock.unixMilli(m.retiredAt), 1)
+			if to == dark {
+				retiredAt = -max(l.clock.fixed(m.retiredAt), 1)
 			}
 			m.phase, m.retiredAt, m.decided = to, retiredAt, true
 			l.touch(m)

@@ -58,9 +58,8 @@ type member struct {
 	recheckedAt instant
 	// unsettledUntil is how far that goes on moving after a heal. The file has it in that place.
 	unsettledUntil instant
-	retiredAt      instant
-	// undoneMs is the Unix time of the last retirement, if that has been undone. The file has it negated, in the place of retiredAt.
-	undoneMs int64
+	// retiredAt is minus the Unix time of the last retirement, once that has been undone. A full ledger has no room for another field.
+	retiredAt instant
 	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
 	changed, listed uint64
 	// due is the serial at its last change that the file must get.

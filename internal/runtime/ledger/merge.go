@@ -45,7 +45,7 @@ func (a account) ranAt() instant {
 
 // undoes reports whether an entry is from after the undoing of another's retirement.
 func (m *member) undoes(other account) bool {
-	return m.undoneMs != 0 && other.phase == retired && other.retiredMs < m.undoneMs+minStep.Milliseconds()
+	return m.retiredAt < 0 && other.phase == retired && other.retiredMs < int64(-m.retiredAt)+minStep.Milliseconds()
 }
 
 // merge takes in another ledger, which is used up.
@@ -112,7 +112,7 @@ func joinAccounts(own, other account) *member {
 	}
 	// A retirement ends only with a return that came after it.
 	if earlier.member != nil && earlier.phase == retired && m.phase == dark && !m.decided && !m.undoes(earlier) && earlier.retiredAt > later.ranAt() {
-		m.phase, m.retiredAt, m.undoneMs = retired, earlier.retiredAt, 0
+		m.phase, m.retiredAt = retired, earlier.retiredAt
 	}
 	return &m
 }
@@ -153,12 +153,12 @@ func sameOutage(own, other account) member {
 		decider = other
 	}
 	if m.phase, m.retiredAt, m.decided = decider.phase, decider.retiredAt, own.decided; m.phase == retired {
-		m.retiredAt, m.undoneMs = cmp.Or(m.retiredAt, other.retiredAt), 0
+		m.retiredAt = cmp.Or(m.retiredAt, max(other.retiredAt, 0))
 		if !own.decided {
 			m.retiredAt = max(own.retiredAt, other.retiredAt)
 		}
 	} else {
-		m.undoneMs = max(own.undoneMs, other.undoneMs)
+		m.retiredAt = min(own.retiredAt, other.retiredAt, 0)
 	}
 	return m
 }
