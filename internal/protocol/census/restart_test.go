@@ -1,0 +1,91 @@
+package census_test
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+func newSite(world *sim.World, size skipplus.ID) (site []*sim.Node) {
+	for id := range size {
+		site = append(site, world.Add(1+id, sim.FieldLink))
+	}
+	return site
+}
+
+func joined(nodes []*sim.Node) (count int) {
+	for _, n := range nodes {
+		if n.Status().Joined {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAFleetThatWasNeverCountedRejoinsWithoutItsSeeds(t *testing.T) {
+	world, _ := converged(t, 2)
+	site := newSite(world, 8)
+	seeds := append(addresses(site[:2]...), world.Address(100))
+	for _, n := range site {
+		n.Start(seeds...)
+	}
+	world.RunFor(2 * time.Minute)
+	for _, n := range site {
+		n.PowerCut()
+	}
+	back := site[2:]
+	for _, n := range back {
+		n.Start(seeds...)
+	}
+	if world.RunFor(time.Minute); joined(back) != len(back) || warned(back) != len(back) {
+		t.Errorf("of %d, %d have joined and %d are warned", len(back), joined(back), warned(back))
+	}
+}
+
+func TestNewcomersThatRestartStillWaitForASilentSeed(t *testing.T) {
+	world, grid := converged(t, 2)
+	site := newSite(world, 3)
+	world.Block(site, grid)
+	for run, lasts := range []time.Duration{time.Minute, 70 * time.Minute, time.Minute} {
+		site[0].Start(grid[0].Address())
+		for _, n := range site[1:] {
+			n.Start(site[0].Address())
+		}
+		if world.RunFor(lasts); joined(site) > 0 {
+			t.Fatalf("after %d restarts, %d have joined", run, joined(site))
+		}
+		for _, n := range site {
+			n.PowerCut()
+		}
+	}
+}
+
+func TestAllOfASiteThatLacksTheSeedOfOneAreMarkedAlsoAfterARestart(t *testing.T) {
+	world, grid := converged(t, 8)
+	site := newSite(world, 4)
+	world.Block(site, grid)
+	seeds := []netip.AddrPort{site[0].Address(), grid[0].Address()}
+	for _, n := range []*sim.Node{site[0], site[2], site[3]} {
+		n.Start(seeds[0])
+	}
+	for _, when := range []string{"founded", "restarted"} {
+		site[1].PowerCut()
+		site[1].Start(seeds...)
+		world.RunFor(time.Minute)
+		t.Run(when, func(t *testing.T) {
+			var shown error
+			for _, n := range site {
+				if denial := n.Lookup(grid[5].ID()); denial.Outcome == search.NotFound && !denial.Partitioned {
+					shown = fmt.Errorf("%v got %+v", n.ID(), denial)
+				}
+			}
+			knownbug.Always(t, "n-site-marked-only-in-part", shown)
+		})
+	}
+}
