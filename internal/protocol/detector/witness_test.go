@@ -39,3 +39,20 @@ func TestAllNeighborsAreToldAtOnceOfASlowWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestAllNeighborsAreToldOnceNoWitnessIsSlow(t *testing.T) {
+	o := newObserver(t)
+	slow := o.Table.Neighbors[0]
+	for _, slack := range []uint8{uint8(time.Second / wire.SlackUnit), 0} {
+		o.slack[slow.ID] = slack
+		o.Detector.Probe(slow)
+		o.run(time.Second)
+	}
+	o.Detector.Audit()
+	o.run(time.Second)
+	for _, n := range o.Table.Neighbors {
+		if n.ToldSlowest != 0 {
+			t.Errorf("%v was last told %d", n.ID, n.ToldSlowest)
+		}
+	}
+}

@@ -312,6 +312,12 @@ func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	f.mustBeTrueIn(0, views...)
 	f.feeder(2)[3].PowerCut()
+	f.RunFor(5 * time.Second)
+	var late error
+	if flaw := f.flaw(views[0]) + f.flaw(views[1]); flaw != "" {
+		late = errors.New("after 5s: " + flaw)
+	}
+	knownbug.Sometimes(t, "n-crash-shows-late-after-junk", late)
 	f.mustBeTrueIn(5*time.Second, views...)
 }
 

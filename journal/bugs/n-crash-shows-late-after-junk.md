@@ -1,0 +1,24 @@
+# After junk, a crash can take too long to show
+
+Status: open. It is part of the price of [the longer verdict](n-carrier-loss-outlasts-a-verdict.md).
+
+## Found by
+The tests `TestWatchesRecoverFromJunkEverywhere` and `TestScramblingEveryRosterBreaksNoPromiseAfter30Seconds`.
+
+## How it showed
+45 s after junk in a fleet of 40, a watch saw a crash after 3.4 to 8.6 s, and after more than its test's 5 s in 4 of 24 seeds. 30 s after junk, a storm had a feeder refused for 10 s in 2 of 30 seeds (8 and 29).
+
+## Cause
+A verdict takes 3 s, and up to a second passes before the first try. In the two seeds, a few neighbors still had a round trip from the junk, which others pass on as word of a slow witness.
+
+## Fix
+None yet. Measuring such a round trip again sooner has not been tried.
+
+## Cost
+None.
+
+## Tried in vain
+[Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
+
+## Test
+`TestWatchesRecoverFromJunkEverywhere` marks its 5 s as expected to fail, and still demands 10 s.
