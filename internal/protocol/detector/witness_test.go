@@ -45,7 +45,7 @@ func TestAllNeighborsAreToldOnceNoWitnessIsSlow(t *testing.T) {
 	slow := o.Table.Neighbors[0]
 	for _, slack := range []uint8{uint8(time.Second / wire.SlackUnit), 0} {
 		o.slack[slow.ID] = slack
-		o.Detector.Probe(slow)
+		o.sync(slow, wire.Sync{Slack: slack})
 		o.run(time.Second)
 	}
 	o.Detector.Audit()
