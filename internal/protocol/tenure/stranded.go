@@ -14,7 +14,7 @@ import (
 func (f *founding) reviewStranded(t *Tenure) {
 	now := t.Self.Now
 	f.beganAt, f.strandedUntil = min(f.beganAt, now), min(f.strandedUntil, now+safety.StrandedLasts)
-	if t.stranded() && now >= f.beganAt+safety.StrandedAfter {
+	if t.Contacts.Knocks.Stranded() && now >= f.beganAt+safety.StrandedAfter {
 		f.strandedUntil = now + safety.StrandedLasts
 	}
 	if f.strandedFor(t) > 0 && (f.strandedUntil-f.strandedTold).Abs() >= safety.StrandedEvery {
@@ -23,11 +23,6 @@ func (f *founding) reviewStranded(t *Tenure) {
 			t.Detector.Probe(n)
 		}
 	}
-}
-
-// stranded reports whether this gateway still waits for the first of its seeds.
-func (t *Tenure) stranded() bool {
-	return t.Contacts.Knocks.Stranded() && t.Self.Now < t.founding.beganAt+safety.StrandedAtMost
 }
 
 // strandedFor is how long the neighbors are told to wait for that.
