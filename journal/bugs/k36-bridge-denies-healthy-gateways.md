@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. The script passes, and 1 run in 400 of the new search shape still denied.
+Status: open. The script passes, but a wider wall still gets running gateways denied, as did 1 run in 400 of the new search shape.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -27,6 +27,8 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and at least 4 in 2,500 wide runs refused for it. A narrow bridge made none |
 
 **What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`. In a large fleet, some deniers lie beyond three hops.
+On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
+They began 10 to 16 s into the block, and in one run went on to 46 s. The simulator shows the same on 2 seeds of 3. It is not traced, and no fix was tried: the word may lapse, or not reach the deniers.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` and `TestAWideWallWithOneBridgeGetsNobodyDenied` are expected to fail.

@@ -8,6 +8,8 @@ Status: open. It is the price of [K1's fix](k01-second-fleet-behind-a-blocked-se
 
 **Cause.** A seed that is dead looks like one that is blocked, behind which the real fleet would deny them once they were acknowledged.
 
-**Not tried.** Founding after some minutes, which would bring K1 back that much later. The search still counts these runs as failures.
+**Tried in vain.** Founding after 45 s (the commit "Try founding after 45 s without a seed", reverted). The case and wide seeds 52000124, 52000544 and 54100296 then pass, and K1's three cases still do, 100 runs each.
+But behind a block that lasts, the mark reaches too few. In the simulator, with one fleet of each size, 0 of a site of 5 denied the real fleet unmarked, 2 of 12, and 23 of 24. It would need a word that marks a whole fleet of any size.
+The search still counts these runs as failures.
 
 **Test.** `TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet` is expected to fail.
