@@ -22,3 +22,6 @@ Nothing.
 
 ## Test
 `TestRearrangedFilesReadWhole`, `TestRowsThatCouldHideAGatewayAreReported`.
+
+## A third look
+Another tester found that an id with a remark behind it, and any row of a sorted file of one column, still passed for a title. A cell that begins like an id now names a gateway, and in one column no title stands below one.

@@ -17,8 +17,8 @@ var (
 	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
 	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
 	fullID = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
-	// slippedID is a full one with a typing error.
-	slippedID = regexp.MustCompile(`(?i)^(0x)?[0-9]{2}[0-9a-z]{12,16}$`)
+	// slippedID is a full one with a typing error, or a remark behind it.
+	slippedID = regexp.MustCompile(`(?i)^(0x)?[0-9a-z]{0,3}[0-9][0-9a-z-]{14,18}($|[^0-9a-z:/-])`)
 )
 
 // holdsFullID reports whether a cell is one, or would be under another separator. One among the words of a title is not.
@@ -55,8 +55,8 @@ func (v *Inventory) isTitle(r row) bool {
 	if r.number >= v.headerRow || v.namesGateway(r) {
 		return r.number == v.headerRow
 	}
-	padded := r.number < v.firstAboveHeader && r.cells[0] != "" && filled(r.cells) == 1
-	return v.firstAboveHeader == 0 || len(r.cells) == 1 || padded
+	onTop := r.number < v.firstAboveHeader && r.cells[0] != "" && filled(r.cells) == 1
+	return v.firstAboveHeader == 0 || onTop || len(r.cells) == 1 && len(v.names) > 1
 }
 
 // namesGateway is for a row above the header. Beside full ids, a short word such as Dec or F12 is part of a title.

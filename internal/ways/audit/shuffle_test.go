@@ -90,7 +90,7 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 			t.Errorf("%s: got %s, %v", name, summary(entries), err)
 		}
 	}
-	for _, title := range []string{"Feeder:,F12", "Dec,2026", "Revision,B", "Export 123e4567-e89b-12d3-a456-426614174000", "# replaced 0101000000000009 in May"} {
+	for _, title := range []string{"Feeder:,F12", "Dec,2026", "export,20270106155417", "at,2027-01-06T15:54:17", "Revision,B", "Export 123e4567-e89b-12d3-a456-426614174000", "# replaced 0101000000000009 in May"} {
 		if entries, err := read(title + "\nFeeder,id\nAsh,0101000000000001\n"); err != nil || len(entries) != 1 {
 			t.Errorf("under %q: got %s, %v", title, summary(entries), err)
 		}
@@ -104,15 +104,19 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 
 func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 	for text, want := range map[string]string{
-		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                   `row 2: a quoted cell holds "a2"`,
-		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                `row 2: id "TBD"`,
-		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
-		"Ash,0101000000000001\nAsh,\nfeeder,id\n":                   "row 2: the id is empty",
-		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                      `row 2: a quoted cell holds "2"`,
-		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                 "row 3: this could be a total",
-		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":  "row 1: ",
-		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":    "row 2: the row has more cells",
-		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n": `row 3: id "Total"`,
+		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                       `row 2: a quoted cell holds "a2"`,
+		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                    `row 2: id "TBD"`,
+		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":      "row 1: ",
+		"Ash,0101000000000001\nAsh,\nfeeder,id\n":                       "row 2: the id is empty",
+		"0101000000000001\n0101000000000fe7 (spare)\nid\n":              "row 2: ",
+		"0101000000000001\nTBD\nid\n":                                   "row 2: ",
+		"0101000000000fe7 (spare),\nid,feeder\n0101000000000002,Mill\n": "row 1: ",
+		"O101000000000fe7*\nid\n0101000000000002\n":                     "row 1: ",
+		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                          `row 2: a quoted cell holds "2"`,
+		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                     "row 3: this could be a total",
+		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":      "row 1: ",
+		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":        "row 2: the row has more cells",
+		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n":     `row 3: id "Total"`,
 	} {
 		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
