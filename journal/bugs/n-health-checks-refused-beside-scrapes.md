@@ -22,3 +22,6 @@ Freeing the desk at the first write left up to 205 of 900 refused. Only dropping
 
 ## Test
 `TestQuickRequestsWaitForTheirTurnBeforeTheyTakeMemory`.
+
+## A third look
+Another tester found that scrapes with `Connection: close` took no desk, so `/readyz` still got 503 in 19 of 78 tries. They take one too.

@@ -1,8 +1,10 @@
 package door
 
 import (
+	"bufio"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -190,9 +192,9 @@ func TestQuickRequestsWaitForTheirTurnBeforeTheyTakeMemory(t *testing.T) {
 	for i := range visitors {
 		visitors[i] = crowded.visit(t, "")
 	}
-	for range 3 {
+	for _, connection := range []string{"keep-alive", "keep-alive", "keep-alive", "close"} {
 		for _, v := range visitors {
-			v.say(get("/metrics"))
+			v.say(get("/metrics", "Connection: "+connection))
 		}
 		for _, v := range visitors {
 			v.hear()
@@ -207,4 +209,40 @@ func compute(period time.Duration) {
 	for began := time.Now(); time.Since(began) < period; {
 		_ = fmt.Sprint(began)
 	}
+}
+
+// distant waits before each read, as on a long round trip.
+type distant struct{ net.Conn }
+
+func (d distant) Read(into []byte) (int, error) {
+	time.Sleep(evictAfter * 3 / 4)
+	return d.Conn.Read(into)
+}
+
+func TestAHandshakeOverALongRoundTripIsNotEvicted(t *testing.T) {
+	issuer := httptest.NewTLSServer(nil)
+	issuer.Close()
+	h, began := openHouse(t), make(chan struct{})
+	h.sealed.places = NewPlaces(1)
+	secure := h.openBeside(t, func(c *Config) {
+		c.Certificate = func() *tls.Certificate {
+			close(began)
+			return &issuer.TLS.Certificates[0]
+		}
+	})
+	config := issuer.Client().Transport.(*http.Transport).TLSClientConfig
+	config.ServerName = "127.0.0.1"
+	conn := tls.Client(distant{secure.visit(t, "").Conn}, config)
+	asked := make(chan error)
+	go func() {
+		err := conn.HandshakeContext(t.Context())
+		if time.Sleep(evictAfter / 2); err == nil {
+			_, err = io.WriteString(conn, get("/a"))
+		}
+		asked <- err
+	}()
+	<-began
+	secure.visit(t, "")
+	must(t, <-asked)
+	visitor{conn, t, bufio.NewReader(conn)}.expect("200 /a")
 }

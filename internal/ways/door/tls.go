@@ -11,6 +11,9 @@ import (
 // maxSealedBytes is more than the largest TLS record, or an ordinary handshake.
 const maxSealedBytes = 24 << 10
 
+// flightsTake is two of the longest round trips, which a client may need for its request after the answer to its hello.
+const flightsTake = 6 * time.Second
+
 var errNoProgress = errors.New("too much TLS with no data in it")
 
 // sealedConn is TLS that reads a bounded amount for each piece of data that it yields.
@@ -83,7 +86,7 @@ func (h *handshake) awaitTurn() error {
 func (h *handshake) endTurn() {
 	if h != nil && h.computing {
 		h.computing = false
-		h.guest.SetIdle(true)
+		h.guest.idleSince.Store(int64(time.Since(opening) + flightsTake))
 		<-h.server.handshaking
 	}
 }
