@@ -1,6 +1,6 @@
 # A last link was forgotten if over 48 other peers were lost
 
-Status: impossible. It now takes about 1,900 others, and no gateway with bounded memory can keep them all.
+Status: open. No gateway with bounded memory can keep every address, but a restart still forgets a last link among 200.
 
 **Found by** a model writing the proof of convergence.
 
@@ -11,6 +11,7 @@ Status: impossible. It now takes about 1,900 others, and no gateway with bounded
 **Fix.** Those for which there is no room go to a reserve, which takes what the other pointers leave of the cap. One is knocked on every 10 s, or twice a second by a gateway with no neighbor.
 
 **What is left.** Given one more silent address than it can hold, a gateway must drop one, and that may be the living one. The reserve is not saved, so a restart loses it too.
+On real agents with 200 dead addresses, a lone gateway found its link again in 18 and 72 s. One that had restarted, or had a neighbor, did not in 110 s: with a neighbor, one pass over that reserve takes 25 minutes. Neither is beyond mending.
 
 **Cost.** About 9 bytes/s for a gateway that has a reserve, and 180 while it has no neighbor.
 

@@ -21,6 +21,9 @@ func (t *table) confined(address netip.AddrPort) bool {
 	return base.Local(address) && !base.Local(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
 }
 
+// Confined reports whether a gateway's address would mean another machine, or none, to this gateway's clients.
+func (c *Contacts) Confined(gateway wire.Pointer) bool { return c.candidates.confined(gateway.Address) }
+
 // usable reports whether a gateway may be held at an address.
 func (t *table) usable(address netip.AddrPort) bool {
 	return base.Usable(address) && !t.confined(address)
@@ -41,7 +44,8 @@ func (c *Contacts) dropConfined() {
 // answerConfined answers a call from a confined address. The echo states this gateway's own address, and a caller that
 // tries that one sends from its machine's address too. One that does not is bound to loopback, and is told that it cannot be reached.
 func (c *Contacts) answerConfined(from *session.Sender, m *wire.Sync) {
-	if base.Routable(m.At) {
+	// An echo would let a gateway that has fallen back to a link-local address keep neighbors that no longer hold it.
+	if base.Routable(m.At) || m.Neighbor && !from.Address.Addr().IsLoopback() {
 		c.pacer.Post(pacer.Chores, from.Address, &wire.Heard{})
 		return
 	}

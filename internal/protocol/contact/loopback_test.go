@@ -7,6 +7,8 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -45,4 +47,27 @@ func TestNobodyIsHeldAtLoopbackOnceTheFleetReachesAnotherMachine(t *testing.T) {
 	if f.run(50 * time.Millisecond); !heard {
 		t.Error("one that is bound to loopback is not told why it cannot join")
 	}
+}
+
+func TestAGatewayAtLoopbackLearnsItsAddressFromAnyCallerElsewhere(t *testing.T) {
+	f := newFixture()
+	routable := f.Port.Address()
+	f.Port = session.New(&f.Self, netip.MustParseAddrPort("[::]:7470"), netip.AddrPort{}, repairtest.Keys, f.transmit)
+	f.Port.Use(new(session.Workspace))
+	f.Port.LearnAddress(netip.MustParseAddrPort("127.0.0.1:7470"))
+	if f.hear(coretest.Peer(30), wire.Sync{Nonce: base.TryMask + 1, Knock: true, At: routable}); f.Port.Address() != routable {
+		t.Errorf("its address is still %v", f.Port.Address())
+	}
+}
+
+func TestAProbeFromALinkLocalAddressGetsNoEcho(t *testing.T) {
+	f := newFixture()
+	f.befriend(coretest.Peer(30))
+	f.sent = func(_ netip.AddrPort, message wire.Message) {
+		if m, ok := message.(*wire.Sync); ok && m.Echo != 0 {
+			t.Error("it may go on believing that it is held")
+		}
+	}
+	f.hear(wire.Pointer{ID: 20, Address: netip.MustParseAddrPort("169.254.1.1:7470")}, wire.Sync{Nonce: base.TryMask + 1, Neighbor: true})
+	f.run(50 * time.Millisecond)
 }

@@ -43,6 +43,9 @@ func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
 		case other.ID != n.ID || other.state != rival:
 		case other.boot == boot:
 			tw.candidates.giveUp(other) // one gateway with two addresses
+		case n.Boot != boot:
+			other.on(contested) // this run may have begun after the rival's ended, so that one must echo again
+			other.dueAt, tw.candidates.changed = tw.self.Now, true
 		case askedAt < other.echoedAt:
 			tw.detector.Probe(n) // this echo may have been its last
 		default:

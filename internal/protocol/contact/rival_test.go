@@ -1,0 +1,62 @@
+package contact_test
+
+import (
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// claim has a gateway call, and echo the challenge that follows.
+func (f *fixture) claim(pointer wire.Pointer) {
+	f.hear(pointer, wire.Sync{Nonce: base.TryMask + 1, Wanted: true})
+	f.run(50 * time.Millisecond)
+	f.hear(pointer, wire.Sync{Echo: f.asked[pointer.Address], Wanted: true})
+	f.run(50 * time.Millisecond)
+}
+
+func TestRunsThatFollowEachOtherAtTwoAddressesAreNoTwins(t *testing.T) {
+	f, holder, second := newFixture(), coretest.Peer(20), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+	f.befriend(holder)
+	f.claim(second)
+	witnessed := false
+	f.sent = func(_ netip.AddrPort, message wire.Message) {
+		if m, ok := message.(*wire.Twin); ok && m.Witnessed {
+			witnessed = true
+		}
+	}
+	third := f.sender(holder)
+	third.Boot += 1000
+	echo := func() {
+		var probe wire.Sync
+		f.Detector.Try(f.Table.Neighbors.At(holder), &probe)
+		f.Exchange.OnSync(third, &wire.Sync{Echo: probe.Nonce, Wanted: true})
+		f.Self.RepairSoon()
+		f.run(50 * time.Millisecond)
+	}
+	echo()
+	if echo(); witnessed {
+		t.Fatal("a run that may have ended is called a twin")
+	}
+	f.claim(second)
+	if echo(); !witnessed {
+		t.Error("one that still answers is not")
+	}
+}
+
+func TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant(t *testing.T) {
+	f, twin := newFixture(), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+	f.befriend(coretest.Peer(30))
+	f.showView(coretest.Peer(30), []wire.Pointer{coretest.Peer(20)})
+	f.claim(twin)
+	var taken error
+	if f.Table.Neighbors.At(twin) != nil {
+		taken = errors.New("the twin is held before the holder could answer")
+	}
+	knownbug.Always(t, "n-twin-of-0.4-takes-the-id", taken)
+}
