@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. The script passes. With two fifths of the fleet cut off, some denials still lack it.
+Status: open. The script passed four times, and then failed once. With two fifths of the fleet cut off, some denials still lack it.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -26,3 +26,5 @@ Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
 **Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for a fifth of a fleet. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
+
+**After the longer verdict.** In a run of all the fault scripts on a busy machine, the script failed again: 1 of 881 denials was unmarked, 3.3 s after the cut. That was not traced.
