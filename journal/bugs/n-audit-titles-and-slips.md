@@ -25,3 +25,4 @@ Nothing.
 
 ## A third look
 Another tester found that an id with a remark behind it, and any row of a sorted file of one column, still passed for a title. A cell that begins like an id now names a gateway, and in one column no title stands below one.
+That first took titles such as 2026-Q4-gateways for ids, so at most two characters may now be wrong.

@@ -17,8 +17,9 @@ var (
 	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
 	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
 	fullID = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
-	// slippedID is a full one with a typing error, or a remark behind it.
-	slippedID = regexp.MustCompile(`(?i)^(0x)?[0-9a-z]{0,3}[0-9][0-9a-z-]{14,18}($|[^0-9a-z:/-])`)
+	notHex = regexp.MustCompile(`(?i)[^0-9a-f]`)
+	// longWord may be a full id with a typing error, or with a remark behind it.
+	longWord = regexp.MustCompile(`(?i)^(?:0x)?([0-9a-z-]{15,22})($|[^0-9a-z:/-])`)
 )
 
 // holdsFullID reports whether a cell is one, or would be under another separator. One among the words of a title is not.
@@ -63,7 +64,18 @@ func (v *Inventory) isTitle(r row) bool {
 func (v *Inventory) namesGateway(r row) bool {
 	cell := cellAt(r.cells, v.idColumn)
 	short := contentOf(cell) != words && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(cell, "0x"))
-	return short || slippedID.MatchString(cell) || r.holdsFullID()
+	return short || isSlippedID(cell) || r.holdsFullID()
+}
+
+// isSlippedID reports whether a cell begins with a word that is all but a full id.
+func isSlippedID(cell string) bool {
+	const mostSlips = 2
+	match := longWord.FindStringSubmatch(cell)
+	if match == nil {
+		return false
+	}
+	word := strings.ReplaceAll(match[1], "-", "")
+	return len(word) >= idDigits-mostSlips && len(notHex.FindAllString(word, -1)) <= mostSlips
 }
 
 func (v *Inventory) findGatewayAboveHeader() (number int) {

@@ -90,7 +90,7 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 			t.Errorf("%s: got %s, %v", name, summary(entries), err)
 		}
 	}
-	for _, title := range []string{"Feeder:,F12", "Dec,2026", "export,20270106155417", "at,2027-01-06T15:54:17", "Revision,B", "Export 123e4567-e89b-12d3-a456-426614174000", "# replaced 0101000000000009 in May"} {
+	for _, title := range []string{"Feeder:,F12", "Dec,2026", "list,2026-Q4-gateways", "list,2027-01-06-export.csv", "list,FY27-asset-register", "export,20270106155417", "at,2027-01-06T15:54:17", "Revision,B", "Export 123e4567-e89b-12d3-a456-426614174000", "# replaced 0101000000000009 in May"} {
 		if entries, err := read(title + "\nFeeder,id\nAsh,0101000000000001\n"); err != nil || len(entries) != 1 {
 			t.Errorf("under %q: got %s, %v", title, summary(entries), err)
 		}
