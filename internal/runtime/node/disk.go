@@ -119,6 +119,10 @@ func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	if n.disk.savedRoster, err = folder.LoadRoster(n.network); err != nil {
 		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
 	}
+	if errors.Is(err, store.ErrForeignRoster) {
+		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
+		n.disk.fleet.Store(new(gateway.FleetMemory))
+	}
 	if err = n.disk.countRun(); err != nil {
 		n.log.Warn("cannot count this run", "error", err)
 	}
