@@ -1,10 +1,12 @@
 package contact_test
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -70,4 +72,20 @@ func TestAProbeFromALinkLocalAddressGetsNoEcho(t *testing.T) {
 	}
 	f.hear(wire.Pointer{ID: 20, Address: netip.MustParseAddrPort("169.254.1.1:7470")}, wire.Sync{Nonce: base.TryMask + 1, Neighbor: true})
 	f.run(50 * time.Millisecond)
+}
+
+func TestNobodyIsHeldAtLoopbackOnceAViewNamesAnotherMachine(t *testing.T) {
+	f, local := newFixture(), wire.Pointer{ID: 20, Address: netip.MustParseAddrPort("127.0.0.1:7480")}
+	sibling, far := wire.Pointer{ID: 40, Address: netip.AddrPortFrom(f.Port.Address().Addr(), 7490)}, coretest.Peer(30)
+	f.befriend(sibling)
+	f.befriend(local)
+	f.hear(sibling, wire.Sync{Neighbor: true, Wanted: true, Joined: true, Reset: true, Added: []wire.Pointer{far}, Digest: base.Fingerprint(far)})
+	if len(f.Table.Hints.WithID(far.ID)) == 0 {
+		t.Fatal("the view was not taken in")
+	}
+	var shown error
+	if f.run(time.Second); f.Table.Neighbors.Find(local.ID) != nil {
+		shown = errors.New("it is still held, and so is reported to a machine that drops such reports")
+	}
+	knownbug.Always(t, "n-member-at-loopback-holds-its-feeder", shown)
 }
