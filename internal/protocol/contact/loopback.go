@@ -21,8 +21,10 @@ func (t *table) confined(address netip.AddrPort) bool {
 	return base.Local(address) && !base.Local(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
 }
 
-// Confined reports whether a gateway's address would mean another machine, or none, to this gateway's clients.
-func (c *Contacts) Confined(gateway wire.Pointer) bool { return c.candidates.confined(gateway.Address) }
+// AnyConfined reports whether some gateway's address would mean another machine, or none, to this gateway's clients.
+func AnyConfined(c *Contacts, gateways []wire.Pointer) bool {
+	return slices.ContainsFunc(gateways, func(gateway wire.Pointer) bool { return c.candidates.confined(gateway.Address) })
+}
 
 // usable reports whether a gateway may be held at an address.
 func (t *table) usable(address netip.AddrPort) bool {
