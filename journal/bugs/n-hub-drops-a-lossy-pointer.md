@@ -1,0 +1,24 @@
+# A hub full of dead pointers drops the only pointer to a lossy group
+
+Status: open. It came with [the steady drain](n-hub-full-of-dead-pointers.md).
+
+## Found by
+A model testing that fix on real agents.
+
+## How it showed
+A hub held 4,000 dead pointers and the only pointer to each of 30 pairs, behind 30% loss. In two runs of three, one pair was still apart 100 and 200 s after the loss ended, and the hub denied it. One run of 0.4.0 joined all 30, though it drained next to nothing.
+
+## Cause
+Amid such garbage a pointer gets three tries and no helpers. It is then only knocked on, until the rest of the garbage pushes it out of the lost set.
+
+## Fix
+None yet. Six tries with helpers, as before, would make it rarer, at the price of the bound on the drain. The drain must give way, since a split that lasts is worse.
+
+## Cost
+None so far.
+
+## Tried in vain
+Nothing yet.
+
+## Test
+`TestAHubFullOfDeadPointersKeepsTheOnlyOneToALossyPair`, which is expected to fail.
