@@ -95,7 +95,8 @@ All of these stand. Their runs on earlier cores are kept as they were.
 
 | Page | The core of | Status |
 |---|---|---|
-| [results-0.4](results-0.4.md) | 40ca2bb (release 0.4.0) | The last runs, and the causes of the misses |
+| [results-0.5](results-0.5.md) | 85d0671 (release 0.5.0) | What its fixes cost |
+| [results-0.4](results-0.4.md) | 40ca2bb (release 0.4.0) | The last runs at full size, and the causes of the misses |
 | [results-0.3](results-0.3.md) | 56ad384 (release 0.3.0) | Every late run, and the causes of the misses |
 | [baseline-0.3](baseline-0.3.md) | 8ef3dc8 | Release 0.3.0 is compared with it |
 | [baseline](baseline.md) | 68a61b5 | Superseded |

@@ -3,7 +3,7 @@
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
 *Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../README.md#known-issues).
 
-[Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these.
+[Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Leads](leads.md) lists what nobody had time for.
 
 ## Known at release 0.4.0
 
@@ -24,7 +24,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K13 | [Ids that were not in the fleet were named silent for ever](k13-bench-ids-named-silent.md) | fixed |
 | K14 | [A rollback to 0.3.0 dropped gaps, dates of retirements and the fleet's size for good](k14-rollback-drops-part-of-the-record.md) | fixed |
 | K15 | [A stretch of watching was forgotten without notice](k15-forgotten-stretch-of-watching.md) | fixed |
-| K16 | [A last link was forgotten if over 48 other peers were lost](k16-last-link-forgotten.md) | impossible |
+| K16 | [A last link was forgotten if over 48 other peers were lost](k16-last-link-forgotten.md) | open |
 | K17 | [A crowd for a far feeder was refused for as long as it asked](k17-crowd-for-a-far-feeder.md) | fixed |
 | K18 | [Shared channels jam after a storm, and slow fleets refuse](k18-shared-channels-jam-after-a-storm.md) | open |
 | K19 | [Requests near a slow gateway are refused for over 10 s](k19-refusals-near-a-slow-gateway.md) | open |
@@ -84,28 +84,55 @@ Some came from the fixes above, and were in no release.
 | [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
 | [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
+| [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
 | [A short loss of carrier got a running gateway denied](n-carrier-loss-outlasts-a-verdict.md) | fixed |
 | [The alert for a crash loop never fired for a gateway that boots slowly](n-crash-loop-alert-never-fires.md) | fixed |
+| [After junk, a crash can take too long to show](n-crash-shows-late-after-junk.md) | open |
+| [A crowd keeps a deep queue full](n-crowd-keeps-a-deep-queue-full.md) | open |
 | [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
+| [A crowd of distant TLS clients evicted itself](n-distant-tls-crowd-evicts-itself.md) | fixed |
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
+| [A retirement that had failed on a hung disk took in gateways that died afterwards](n-failed-retirement-takes-later-deaths.md) | fixed |
+| [A frozen second agent delayed a held down](n-frozen-agent-delays-a-held-down.md) | fixed |
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
 | [A garbage pointer's address was given as the gateway's own](n-garbage-address-given-as-found.md) | fixed |
 | [Beside many scrapes, health checks were refused](n-health-checks-refused-beside-scrapes.md) | fixed |
+| [A hub full of dead pointers drops the only pointer to a lossy group](n-hub-drops-a-lossy-pointer.md) | open |
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
+| [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
+| [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
+| [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
+| [An agent that watched nothing never looked at a folder that was mounted late](n-late-mount-unnoticed.md) | fixed |
+| [A gateway that fell back to 169.254 had its feeder refused again and again](n-link-local-fallback-holds-the-feeder.md) | fixed |
 | [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |
 | [Loss that hit ARP too got a running gateway denied](n-loss-hits-arp-too.md) | fixed |
+| [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | open |
 | [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
 | [Newcomers whose seeds are all dead never found a fleet](n-no-founding-while-all-seeds-are-dead.md) | open |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
 | [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |
 | [`outage FROM TO` read two short ids as one](n-outage-reads-two-short-ids-as-one.md) | fixed |
 | [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
+| [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
 | [`systemctl reload` failed on a machine without procps](n-reload-needs-procps.md) | fixed |
+| [One restart let newcomers behind a blocked seed found a second fleet](n-restart-founds-behind-a-blocked-seed.md) | fixed |
+| [A restore wrote an outdated second name over the record](n-restore-through-the-second-name.md) | fixed |
 | [A gateway with DNS on port 53 could not switch](n-second-agent-lacks-the-drop-ins.md) | fixed |
+| [A site that lacks one member's seed is marked only in part](n-site-marked-only-in-part.md) | open |
+| [A fleet's size from another network let newcomers found a fleet](n-size-of-another-network-recalled.md) | fixed |
 | [A gateway with only a slow neighbor left took itself for deaf](n-slow-neighbor-passes-for-deafness.md) | fixed |
+| [A backup that was copied back slowly was called damaged and cut off](n-slow-restore-cut-off.md) | fixed |
+| [A tag hid a twin across a cut](n-tag-hides-a-twin-across-a-cut.md) | fixed |
+| [A page with a tag never reached a distant client](n-tag-page-never-reaches-a-distant-client.md) | fixed |
 | [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
+| [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | open |
+| [A fleet that was never counted did not rejoin without a seed](n-uncounted-fleet-never-rejoins.md) | fixed |
+| [Records that were read beyond the counted ones could be lost without notice](n-uncounted-records-lost-without-notice.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
+| [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
+| [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |

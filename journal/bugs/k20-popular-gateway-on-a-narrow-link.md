@@ -1,6 +1,6 @@
 # A popular gateway on a narrow link was refused
 
-Status: fixed. A feeder with 4,000 watchers, which was reported with it, was not run again.
+Status: fixed. A feeder with 4,000 watchers, which was reported with it, was not run again. The fix was measured in the simulator, and [real processes may still show the bug](n-independent-check-fails.md).
 
 **Found by** the lab's sweeps `popular-on-narrow` and `popular-in-weather`.
 

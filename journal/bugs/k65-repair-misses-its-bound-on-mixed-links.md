@@ -1,6 +1,6 @@
 # Repair missed its 90 s on mixed links
 
-Status: fixed. The cause was traced and the fix measured in the simulator, on the fleet, links, storm and load of the failing seed.
+Status: fixed. The cause was traced and the fix measured in the simulator, on the fleet, links, storm and load of the failing seed. On real processes that seed now repairs in 21 s, but [fails on refusals and watches](n-independent-check-fails.md).
 
 **Found by** the independent check, `make verify SEED=2498108`, on a machine that the fleet filled.
 
