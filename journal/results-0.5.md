@@ -29,6 +29,8 @@ A few fixes to the core came after 85d0671. Times are in seconds.
 
 The host held the first two runs of 85d0671 up for 226 and 134 s of CPU time, against 18 to 71 s for the others. The third had the least, and shows the same cost.
 
+One later run at f8b7090, on the development machine with nothing beside it, was worse: storm p99 8.4 s, dead ids 9.9 s, damaged p99 10 s with 4 ranges given up, and repair 10.8 s. Its mixed storm gave up 442. Nobody was denied. 0d917d4 did not take turns with it.
+
 The [longer verdict](arp-costs.md) explains about a second. The rest is more than the simulator showed for that change, and is not traced.
 Verdicts near slow or lagging witnesses and tenure near a wall both wait longer now, and are the first to suspect.
 The mixed storm keeps P9 only because the checker excuses refusals just after a fault at either end: over 400 a run.

@@ -117,6 +117,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [A plain storm holds answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | open |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
 | [`systemctl reload` failed on a machine without procps](n-reload-needs-procps.md) | fixed |

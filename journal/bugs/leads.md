@@ -14,7 +14,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A clone with a missing or damaged roster should pass for a member of its bench's fleet. A newcomer that waits for over 24 hours may lose its mark as it joins.
 - The audit takes a row with a remark behind its id, and a word such as Total, for a total.
 - A daily fall of a quarter may restart the mark's 24 hours for ever.
-- On real processes, a plain storm takes [three times as long to repair](../results-0.5.md) as in 0.4.0, and damaged feeders waited 9.4 s in one run. Which fix costs that is not traced.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
