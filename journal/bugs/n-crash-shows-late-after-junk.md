@@ -21,4 +21,4 @@ None.
 [Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
 
 ## Test
-`TestWatchesRecoverFromJunkEverywhere` marks its 5 s as expected to fail, and still demands 10 s.
+`TestACrashSoonAfterJunkShowsInTime`, which is expected to fail in a few of its 24 seeds.

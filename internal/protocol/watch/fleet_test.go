@@ -312,13 +312,24 @@ func TestWatchesRecoverFromJunkEverywhere(t *testing.T) {
 	f.RunFor(15 * time.Second)
 	f.mustBeTrueIn(0, views...)
 	f.feeder(2)[3].PowerCut()
-	f.RunFor(5 * time.Second)
-	var late error
-	if flaw := f.flaw(views[0]) + f.flaw(views[1]); flaw != "" {
-		late = errors.New("after 5s: " + flaw)
-	}
-	knownbug.Sometimes(t, "n-crash-shows-late-after-junk", late)
 	f.mustBeTrueIn(5*time.Second, views...)
+}
+
+func TestACrashSoonAfterJunkShowsInTime(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			f := newSeededFleet(t, 4, seed+1)
+			views := f.watchThroughJunk()
+			f.RunFor(15 * time.Second)
+			f.feeder(2)[3].PowerCut()
+			f.RunFor(5 * time.Second)
+			var late error
+			if flaw := f.flaw(views[0]) + f.flaw(views[1]); flaw != "" {
+				late = errors.New("after 5s: " + flaw)
+			}
+			knownbug.Sometimes(t, "n-crash-shows-late-after-junk", late)
+		})
+	}
 }
 
 // The last word of the member that dies may be junk that asks for the longest of trials.
