@@ -112,6 +112,7 @@ Some came from the fixes above, and were in no release.
 | [Newcomers whose seeds are all dead never found a fleet](n-no-founding-while-all-seeds-are-dead.md) | open |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
 | [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |
+| [One yield did not let all that was ready run](n-one-yield-does-not-end-a-turn.md) | fixed |
 | [`outage FROM TO` read two short ids as one](n-outage-reads-two-short-ids-as-one.md) | fixed |
 | [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |

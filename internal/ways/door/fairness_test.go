@@ -3,7 +3,6 @@ package door
 import (
 	"bufio"
 	"crypto/tls"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -205,9 +204,11 @@ func TestQuickRequestsWaitForTheirTurnBeforeTheyTakeMemory(t *testing.T) {
 	}
 }
 
+// compute keeps the processor. It must not allocate or load anything: pieces that wait, as for the collector,
+// spend their periods side by side, and then all end at once.
 func compute(period time.Duration) {
 	for began := time.Now(); time.Since(began) < period; {
-		_ = fmt.Sprint(began)
+		continue
 	}
 }
 
