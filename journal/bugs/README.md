@@ -3,7 +3,7 @@
 Each page says who found a bug, how it showed, its cause, the fix and its cost, what was tried in vain, and its test. The finders were models.
 *Open* includes those that are partly fixed. *Impossible* means that the page argues that no whole fix exists. Both stand in the [known issues](../../README.md#known-issues).
 
-[Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Leads](leads.md) lists what nobody had time for.
+[Loosened tests](loosened-tests.md) says what became of the tests and checkers that hid some of these. [Differences](differences.md) does so for the places where the manual said less than the brief, or contradicted itself. [Leads](leads.md) lists what nobody had time for.
 
 ## Known at release 0.4.0
 
@@ -92,6 +92,7 @@ Some came from the fixes above, and were in no release.
 | [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
 | [A crowd of distant TLS clients evicted itself](n-distant-tls-crowd-evicts-itself.md) | fixed |
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
+| [Exact SKIP+ on a fixed budget can pass the brief's bounds on neighbors and time](n-exact-skip-plus-passes-two-bounds.md) | impossible |
 | [A retirement that had failed on a hung disk took in gateways that died afterwards](n-failed-retirement-takes-later-deaths.md) | fixed |
 | [A frozen second agent delayed a held down](n-frozen-agent-delays-a-held-down.md) | fixed |
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
