@@ -48,6 +48,40 @@ func TestAWriteThatFailsIsUndone(t *testing.T) {
 	}
 }
 
+func TestALittleRoomOnAFullDiskIsEnoughToGoOnSaving(t *testing.T) {
+	for name, before := range map[string]func(*bench){
+		"in the same run": func(*bench) {},
+		"after a cut":     func(b *bench) { b.noteCut(instantOf(b.now)) },
+		"after a crash": func(b *bench) {
+			b.file = append(b.file, "gateway torn"...)
+			if err := b.crash(time.Second); err != nil {
+				t.Fatal(err)
+			}
+		},
+	} {
+		b := newBench(t, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+		b.note(watch.Down, 2)
+		b.run(1)
+		before(b)
+		b.Retire(all, b.now)
+		saveWith := func(room int) error {
+			return b.Save(b.now, false, func(whole bool, write func(File) error) error {
+				if whole {
+					return write(&failingFile{memoryFile: new(memoryFile), room: room})
+				}
+				return write(&failingFile{memoryFile: &b.file, room: room})
+			})
+		}
+		if full, freed := saveWith(20), saveWith(len(b.file)/2); full == nil || freed != nil {
+			t.Errorf("%s: saves gave %v, and then %v", name, full, freed)
+		}
+		cutAt := b.cutAt
+		if err := b.crash(0); err != nil || b.members[1].phase != retired || (b.cutAt == 0) != (cutAt == 0) {
+			t.Errorf("%s: got %v from\n%s", name, err, b.file)
+		}
+	}
+}
+
 func TestAnIDThatTheRosterLearnsLaterIsUpOrDarkBeforeTheListIsComplete(t *testing.T) {
 	b := newBench(t, 1)
 	b.search(1)

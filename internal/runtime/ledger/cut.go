@@ -30,7 +30,7 @@ func (h heal) concerns(m *member) bool {
 func (l *Ledger) noteCut(now instant) {
 	if l.cutAt == 0 {
 		l.cutAt = now
-		l.file.renew()
+		l.file.tidy()
 	}
 }
 
@@ -39,7 +39,7 @@ func (l *Ledger) noteReach(now instant) {
 	if l.cutAt != 0 {
 		l.noteHeal(0, now, now)
 		l.cutAt = 0
-		l.file.renew()
+		l.file.tidy()
 	}
 }
 

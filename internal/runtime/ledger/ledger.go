@@ -47,12 +47,15 @@ type Ledger struct {
 	sleep         sleep
 	// network is the tag of the network that the record is of, or zero.
 	network uint32
-	file    file
+	// untaggedUntil is the last date in the file that was last loaded, if an earlier release wrote that.
+	untaggedUntil instant
+	// file has all that is known, and retirements a second copy of those.
+	file, retirements file
 }
 
 // New returns a ledger that knows nothing.
 func New() *Ledger {
-	return &Ledger{spans: map[skipplus.Range]*span{}, epoch: rand.Uint32(), file: file{rewrite: true}}
+	return &Ledger{spans: map[skipplus.Range]*span{}, epoch: rand.Uint32(), file: file{rewrite: true}, retirements: file{due: true}}
 }
 
 func (l *Ledger) search(id skipplus.ID) (int, bool) {
@@ -132,6 +135,9 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		l.noteSurvivor(m, now)
 	}
 	if returned {
+		if m.everRetired() {
+			l.retirements.renew()
+		}
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
 		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.decided = noCause, 0, 0, 0, false
 	}
@@ -201,6 +207,7 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 			}
 			m.phase, m.retiredAt, m.decided = to, retiredAt, true
 			l.touch(m)
+			l.retirements.due = true
 			count++
 		}
 	}

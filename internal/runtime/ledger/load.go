@@ -29,6 +29,8 @@ type loader struct {
 	written *clock
 	// widened: it is not known when by the present clock they were written.
 	widened bool
+	// bytes have been read, and the last sound record ends at end.
+	bytes, end int64
 }
 
 // ErrArriving says that a file which has just appeared is not whole yet.
@@ -84,6 +86,9 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.untaggedUntil = 0; r.ledger.network != network {
+		l.untaggedUntil = r.ledger.clock.fixed(r.ledger.latest())
+	}
 	if !l.empty() {
 		if r.widened {
 			r.ledger.yieldTo(l)
@@ -95,9 +100,14 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
-	if corrected || r.ledger.file.due || r.ledger.network != network || r.sealed && r.records > r.promised {
+	if corrected || r.ledger.file.due {
 		l.file.renew()
+		return err
 	}
+	if r.ledger.network != network || r.sealed && r.records > r.promised {
+		l.file.tidy()
+	}
+	l.file.extendable, l.file.records, l.file.bytes, l.file.torn = r.sealed, r.records, r.end, true
 	return err
 }
 
@@ -154,6 +164,7 @@ func (r *loader) read(content *bufio.Reader) error {
 	damage := r.readHeader(content)
 	for number := 2; ; number++ {
 		line, err := content.ReadSlice('\n')
+		r.bytes += int64(len(line))
 		r.whole = damage == nil && r.sealed && r.records >= r.promised
 		switch {
 		case errors.Is(err, io.EOF) && (r.whole || len(line) == 0 && r.pending == "" && r.records >= r.promised):
@@ -174,6 +185,8 @@ func (r *loader) read(content *bufio.Reader) error {
 func (r *loader) readHeader(content *bufio.Reader) error {
 	line, _ := content.ReadSlice('\n')
 	first := string(line)
+	r.bytes = int64(len(line))
+	r.end = r.bytes
 	if _, err := fmt.Sscanf(first, firstHeaderFormat, &r.promised); err == nil {
 		return nil
 	}
@@ -215,7 +228,7 @@ func (r *loader) readLine(line string) bool {
 	if written.boot != 0 && written.boot == r.boot {
 		d.written, r.written = &written, &written
 	}
-	r.records, r.ledger.network = number, uint32(origin>>bootBits)
+	r.records, r.end, r.ledger.network = number, r.bytes, uint32(origin>>bootBits)
 	return r.apply(&d) && follows
 }
 

@@ -75,6 +75,9 @@ type member struct {
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }
 
+// everRetired is about its present outage.
+func (m *member) everRetired() bool { return m.phase == retired || m.retiredAt != 0 }
+
 func (m *member) twinAddress() netip.AddrPort {
 	if m.twin == nil {
 		return netip.AddrPort{}

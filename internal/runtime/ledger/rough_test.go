@@ -193,6 +193,27 @@ func (w *world) restoreBackup() error {
 	return cmp.Or(w.swap(w.backup), w.keepsRetired(before, w.now))
 }
 
+// crashingStep also has the watcher crash before it has noticed a restore.
+func (w *world) crashingStep() error {
+	if !w.oneIn(30) {
+		return w.roughStep()
+	}
+	if w.backup == nil || w.skew != 0 || !w.savedRight {
+		return nil
+	}
+	if err := w.ledger.Save(w.steady(), false, w.file.open); err != nil {
+		return err
+	}
+	w.confirm()
+	before, since := w.saved, w.now
+	w.pass(1 + w.random.IntN(100))
+	w.file, w.ledger, w.watches = slices.Clone(w.backup), New(), map[skipplus.Range]*playedWatch{}
+	w.load()
+	err := w.ledger.Save(w.steady(), false, w.file.open)
+	w.confirm()
+	return cmp.Or(err, w.keepsRetired(before, since))
+}
+
 // mountLate starts the watcher on an empty folder, or on a file that it cannot read, and brings the right one a while later.
 func (w *world) mountLate() error {
 	if w.save(true); !w.savedRight || w.skew != 0 || len(w.unconfirmed) > 0 || len(w.file) == 0 {

@@ -18,6 +18,8 @@ const (
 	minRangePause, maxRangePause = 5 * time.Second, 10 * time.Minute
 	// keptAhead is added to how long a range is kept, so that a crash takes nothing back, and not each look at a picture costs a write.
 	keptAhead = 5 * time.Minute
+	// rewritePause follows a replacement that has failed, if the file can be added to meanwhile.
+	rewritePause = time.Minute
 )
 
 // File is the stored form of a ledger, open for writing.
@@ -36,12 +38,21 @@ type file struct {
 	serial  uint64
 	due     bool
 	rewrite bool
+	// extendable: more records would bring it up to date, if there is no room to replace it. That is next tried at retryAt.
+	extendable bool
+	retryAt    instant
+	triedWhole bool
+	// The records end at bytes. If it is torn, something may follow.
 	records int
 	bytes   int64
+	torn    bool
 }
 
-// renew has the next save replace the file.
-func (f *file) renew() { f.rewrite, f.due = true, true }
+// renew has the next save replace the file, since no record could say what has changed.
+func (f *file) renew() { f.rewrite, f.due, f.extendable = true, true, false }
+
+// tidy has the next save replace the file, if it can.
+func (f *file) tidy() { f.rewrite, f.due = true, true }
 
 func (s *span) saveDue(now instant, last bool) bool {
 	if s.savedAt == 0 || last && (s.watches > 0 || s.keptUntil != s.savedKeptUntil) {
@@ -54,34 +65,38 @@ func (s *span) saveDue(now instant, last bool) bool {
 type save struct {
 	encoder
 	ledger *Ledger
+	file   *file
 	whole  bool
+	// wanted picks the gateways that the file is for.
+	wanted func(*member) bool
 	// It is for the changes with serials above from, up to upTo.
 	from, upTo uint64
 	// spans are as they were at the start, so they vouch for nothing that the gateways lack.
 	spans map[skipplus.Range]span
 	// bytes are in the file so far.
 	bytes int64
+	torn  bool
+	// before is the file's state at the start.
+	before file
+	// counted: the first line may have been written, or the file replaced, though the save has failed.
+	counted bool
 }
 
 // Save writes what has changed, if anything. With last, it leaves nothing for later. Only one may run at a time.
 // Once it has returned nil, all earlier changes are stored.
 func (l *Ledger) Save(now time.Time, last bool, disk Disk) error {
-	for {
-		s := l.beginSave(instantOf(now), last)
-		if s == nil {
-			return nil
-		}
-		err := disk(s.whole, s.write)
-		l.mu.Lock()
-		if l.file.records, l.file.bytes = s.records, s.bytes; err != nil {
-			l.file.renew()
-		}
-		l.mu.Unlock()
-		// A file that cannot be added to may still be replaced, and there may be no later save.
-		if err == nil || s.whole {
-			return err
+	s := l.beginSave(instantOf(now), last, false)
+	if s == nil {
+		return nil
+	}
+	// A file that cannot be added to may still be replaced, and a full disk may have room for an addition.
+	err := s.run(disk)
+	if err != nil {
+		if other := l.beginSave(instantOf(now), last, true); other != nil {
+			err = other.run(disk)
 		}
 	}
+	return err
 }
 
 // Rewrite has the next save replace the file, which is no longer the one that was written.
@@ -91,7 +106,8 @@ func (l *Ledger) Rewrite() {
 	l.file.renew()
 }
 
-func (l *Ledger) beginSave(now instant, last bool) *save {
+// beginSave returns nil if nothing is due. With again, it takes the other way than the save that has just failed, if there is one.
+func (l *Ledger) beginSave(now instant, last, again bool) *save {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f := &l.file
@@ -99,17 +115,17 @@ func (l *Ledger) beginSave(now instant, last bool) *save {
 	for _, s := range l.spans {
 		due = due || s.saveDue(now, last)
 	}
-	if !due {
+	whole := !f.extendable || now >= f.retryAt && (f.rewrite || l.outgrown(f))
+	if again {
+		whole = !f.triedWhole
+	}
+	if !due || !whole && !f.extendable {
 		return nil
 	}
-	s := &save{ledger: l, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.network, s.whole = l.clock, l.network, f.rewrite || f.records > 2*len(l.members)+len(l.spans)+spareRecords
-	if s.whole {
-		s.text = header(0)
-		s.times(l.lostAt, l.cutAt)
-	} else {
-		s.records, s.bytes = f.records, f.bytes
+	if f.triedWhole = whole; whole {
+		f.retryAt = now.add(rewritePause)
 	}
+	s := l.newSave(f, whole, func(*member) bool { return true })
 	for r, watched := range l.spans {
 		if s.whole || watched.saveDue(now, last) {
 			if watched.savedAt, watched.savedKeptUntil = now, watched.keptUntil; watched.keptUntil != 0 && !last {
@@ -118,16 +134,64 @@ func (l *Ledger) beginSave(now instant, last bool) *save {
 			s.spans[r] = span{until: watched.until, keptUntil: watched.savedKeptUntil, gaps: slices.Clone(watched.gaps)}
 		}
 	}
-	f.serial, f.due, f.rewrite = l.serial, false, false
 	return s
+}
+
+func (l *Ledger) outgrown(f *file) bool {
+	return f.records > 2*len(l.members)+len(l.spans)+spareRecords
+}
+
+func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
+	s := &save{ledger: l, file: f, whole: whole, wanted: wanted, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
+	s.clock, s.network = l.clock, l.network
+	if whole {
+		s.text = header(0)
+	} else {
+		s.records, s.bytes, s.torn = f.records, f.bytes, f.torn
+	}
+	if whole || f.rewrite {
+		s.times(l.lostAt, l.cutAt)
+	}
+	s.before = *f
+	f.serial, f.due, f.rewrite, f.extendable = l.serial, false, false, true
+	return s
+}
+
+// run notes what has become of the file. After a failure, all that it was to write is due again.
+func (s *save) run(disk Disk) error {
+	err := disk(s.whole, s.write)
+	s.ledger.mu.Lock()
+	defer s.ledger.mu.Unlock()
+	f := s.file
+	if err == nil {
+		if f.records, f.bytes, f.torn = s.records, s.bytes, false; s.whole {
+			f.retryAt = 0
+			s.ledger.followRewrite(f)
+		}
+		return nil
+	}
+	f.serial, f.due, f.rewrite = s.from, true, f.rewrite || s.before.rewrite
+	f.extendable, f.torn = f.extendable && s.before.extendable && !s.counted, f.torn || !s.whole
+	for r := range s.spans {
+		if watched := s.ledger.spans[r]; watched != nil {
+			watched.savedAt = 0
+		}
+	}
+	return err
 }
 
 // write leaves the file as it was, if it cannot add all.
 func (s *save) write(file File) error {
 	before := s.bytes
+	if s.torn {
+		if err := file.Truncate(before); err != nil {
+			return err
+		}
+	}
 	if err := s.writeRecords(file); err != nil {
 		return errors.Join(err, file.Truncate(before))
 	}
+	s.counted = true
 	_, err := file.WriteAt(header(s.records), 0)
 	return err
 }
@@ -161,7 +225,7 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 			return m.ID, true
 		}
 		// One that has died since the dark were written must not fall between the two passes.
-		if m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo {
+		if (m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo) && s.wanted(m) {
 			s.member(m)
 		}
 	}

@@ -21,27 +21,29 @@ var (
 func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 	t.Parallel()
 	// These seeds once found what the rest do not.
-	play(t, false, 2148, 4011, 32127)
+	play(t, false, (*world).step, 2148, 4011, 32127)
 }
 
 func TestNorAmidCutsStandstillsAndFilesThatFailOrAreSwapped(t *testing.T) {
 	t.Parallel()
-	play(t, true, 7002732, 7011898, 91002155)
+	play(t, true, (*world).roughStep, 7002732, 7011898, 91002155)
 }
 
-func play(t *testing.T, rough bool, seeds ...uint64) {
+func TestNorAfterCrashesThatFollowRestores(t *testing.T) {
+	t.Parallel()
+	play(t, true, (*world).crashingStep)
+}
+
+func play(t *testing.T, rough bool, step func(*world) error, seeds ...uint64) {
 	seen := map[string]int{}
 	for i := range *seedCount {
 		seeds = append(seeds, *firstSeed+i)
 	}
 	for _, seed := range seeds {
 		w := newWorld(seed)
-		step := w.step
-		if w.rough = rough; rough {
-			step = w.roughStep
-		}
+		w.rough = rough
 		for range 300 {
-			if err := cmp.Or(step(), w.check(seen)); err != nil {
+			if err := cmp.Or(step(w), w.check(seen)); err != nil {
 				t.Errorf("seed %d, at %s: %v", seed, w.now.Format(time.TimeOnly), err)
 				break
 			}

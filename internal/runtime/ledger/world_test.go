@@ -62,6 +62,8 @@ type world struct {
 	bootedAt time.Time
 	skew     time.Duration
 	file     memoryFile
+	// retirements is the second copy of those.
+	retirements memoryFile
 	// saved is what the ledger held at its last save, and savedRight whether its clock has been right since.
 	saved      []Death
 	savedRight bool
@@ -225,16 +227,21 @@ func (w *world) save(last bool) {
 		if after := slices.Clone(w.file); !whole && write(&after) == nil && len(after) > len(w.file)+1 {
 			// It ends within a record, so that what was saved stays known to the test.
 			added := after[len(w.file):]
-			w.file = append(w.file, added[:w.random.IntN(bytes.IndexByte(added, '\n'))]...)
+			w.file = append(w.file, added[:w.random.IntN(max(bytes.IndexByte(added, '\n'), 1))]...)
 		}
 		return errors.New("the disk is full")
 	})
 	if err == nil {
 		w.confirm()
 	}
+	if err == nil && last {
+		w.retirements = nil
+		w.ledger.RewriteRetirements()
+	}
 }
 
 func (w *world) confirm() {
+	_ = w.ledger.SaveRetirements(w.retirements.open) // It never fails.
 	w.saved, w.savedRight, w.unconfirmed = w.deaths(), w.skew == 0, nil
 	w.savedClock = w.ledger.clock
 }
@@ -298,8 +305,15 @@ func (w *world) restart() {
 		if w.oneIn(3) {
 			w.damage()
 		}
-		_ = w.ledger.Load(Source{Content: bytes.NewReader(w.file)}, w.steady()) // The picture must tell of it.
+		w.load()
 	}
+}
+
+func (w *world) load() {
+	_ = w.ledger.Load(Source{Content: bytes.NewReader(w.file)}, w.steady()) // The picture must tell of it.
+	w.ledger.LoadRetirements(bytes.NewReader(w.retirements), w.steady())
+	w.retirements = nil
+	_ = w.ledger.SaveRetirements(w.retirements.open) // It never fails.
 }
 
 func (w *world) damage() {

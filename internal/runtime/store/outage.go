@@ -43,12 +43,13 @@ type Outage struct {
 	arriving      fs.FileInfo
 	arrivingSince time.Time
 	// returned are files that had been set aside. They go once the outage file has what they hold.
-	returned []string
+	returned    []string
+	retirements retirements
 }
 
 // Outage ties a new ledger to the folder. Only one of its methods may run at a time.
 func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
-	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network)}
+	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network), retirements: retirements{folder: f, ledger: l}}
 	l.SetNetwork(o.network)
 	return o
 }
@@ -66,12 +67,22 @@ func (o *Outage) Load(now time.Time) error {
 		_ = o.read(o.folder.lastSealed(outageName), ledger.Source{}, now)
 		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now)
 	}
-	return errors.Join(err, o.takeBack(now))
+	err = errors.Join(err, o.takeBack(now))
+	o.retirements.load(now)
+	_ = o.retirements.save() // The first save tries again.
+	return err
 }
 
 // Refresh takes in the file, if it is not the one that was last read or written, and reports whether that was so.
 // One that is not whole is left alone for as long as it changes, and saves fail meanwhile.
-func (o *Outage) Refresh(now time.Time) (changed bool, err error) { return o.takeIn(now, true) }
+func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
+	// A restore may have deleted the second copy, and a merge takes long.
+	_ = o.retirements.save() // The save tries again.
+	if changed, err = o.takeIn(now, true); changed {
+		o.retirements.load(now)
+	}
+	return changed, err
+}
 
 func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	found, err := o.stat()
@@ -200,7 +211,7 @@ func (o *Outage) Save(now time.Time, last bool) error {
 		}
 		_, _ = o.takeIn(now, false) // The ledger tells of the loss.
 	}
-	return o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
+	err := o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
 		if err := o.folder.claim(); err != nil {
 			return err
 		}
@@ -209,6 +220,14 @@ func (o *Outage) Save(now time.Time, last bool) error {
 		}
 		return o.add(write)
 	})
+	switch {
+	case err != nil:
+		return err
+	case last:
+		o.retirements.remove()
+		return nil
+	}
+	return o.retirements.save()
 }
 
 // adopt fails unless the name leads to a file that has just been written. Some file systems date that only when it is closed.

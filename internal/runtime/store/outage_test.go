@@ -58,7 +58,12 @@ func (r *run) save() *run {
 	return r
 }
 
-func (r *run) stop() { must(r.t, r.folder.Close()) }
+func (r *run) stop() {
+	must(r.t, r.outage.Save(r.now, true))
+	r.crash()
+}
+
+func (r *run) crash() { must(r.t, r.folder.Close()) }
 
 func (r *run) expect(lost bool, retired ...skipplus.ID) *run {
 	r.t.Helper()

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// changeAfterBackup leaves 2 and 3 retired, and a backup with 1 and 2.
+func changeAfterBackup(t *testing.T) (r *run, dir, backup string) {
+	dir, backup = t.TempDir(), t.TempDir()
+	r = startRun(t, dir, "net").retire(1).retire(2)
+	copyFiles(t, dir, backup)
+	r.Unretire(skipplus.Only(1))
+	return r.retire(3), dir, backup
+}
+
+func TestACrashJustAfterARestoreLosesNoLaterRetirement(t *testing.T) {
+	for name, restore := range map[string]func(r *run, dir, backup string) *run{
+		"copied over": func(r *run, dir, backup string) *run {
+			copyFiles(t, backup, dir)
+			return r
+		},
+		"moved in": func(r *run, dir, backup string) *run {
+			must(t, os.Rename(filepath.Join(backup, outageName), filepath.Join(dir, outageName)))
+			return r
+		},
+		"in a later run": func(r *run, dir, backup string) *run {
+			r.stop()
+			r = startRun(t, dir, "net")
+			copyFiles(t, backup, dir)
+			return r
+		},
+		"into an emptied folder, and merged but not saved": func(r *run, dir, backup string) *run {
+			must(t, os.RemoveAll(dir))
+			must(t, os.Rename(backup, dir))
+			_, err := r.outage.Refresh(r.now)
+			must(t, err)
+			return r
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, dir, backup := changeAfterBackup(t)
+			restore(r, dir, backup).crash()
+			startRun(t, dir, "net").expect(false, 2, 3).crash()
+			startRun(t, dir, "net").expect(false, 2, 3).save().stop()
+			if left, _ := filepath.Glob(filepath.Join(dir, retirementsName+"*")); len(left) > 0 {
+				t.Errorf("a clean stop has left %v", left)
+			}
+			startRun(t, dir, "net").expect(false, 2, 3)
+		})
+	}
+}
+
+func TestTheSecondCopyRetiresNobodyWhoHasRunSince(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1).retire(2)
+	// By a clock that has been set back, the second death comes before the retirement.
+	r.now = r.now.Add(-time.Hour)
+	w := r.Open([]skipplus.Range{skipplus.Only(1)})
+	for _, kind := range []watch.Kind{watch.Up, watch.Down} {
+		w.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: 1}, Run: 2}, r.now)
+	}
+	r.save().crash()
+	startRun(t, dir, "net").expect(false, 2)
+}
+
+func TestWhatAnEarlierReleaseUndidAfterACrashStaysUndone(t *testing.T) {
+	dir := t.TempDir()
+	startRun(t, dir, "net").retire(1).crash()
+	put(t, dir, outageName, "fernmoor outage 1 3\ntimes 0 0\ngateway 0000000000000001 dark 1799150400000 1799150300000 true power 10.0.0.2:7470 1 \n"+
+		"range 0000000000000001 0000000000000001 1799150500000 0\n")
+	startRun(t, dir, "net").expect(false)
+}
