@@ -39,13 +39,32 @@ func (a *agent) change(ctx context.Context, change call) (int, error) {
 	if folder == "" || !loopback.IsHost(a.base.Hostname()) {
 		return count, refusal
 	}
+	// The disk may freeze just now, and nothing interrupts a wait for it.
+	type result struct {
+		count int
+		err   error
+	}
+	done := make(chan result, 1)
+	go func() {
+		count, err := a.changeByPermit(ctx, change, folder, refusal)
+		done <- result{count, err}
+	}()
+	select {
+	case r := <-done:
+		return r.count, r.err
+	case <-ctx.Done():
+		return 0, fmt.Errorf("no answer from the agent, or from the disk of %s: %w", folder, ctx.Err())
+	}
+}
+
+func (a *agent) changeByPermit(ctx context.Context, change call, folder string, refusal error) (int, error) {
 	permit, withdraw, err := store.MakePermit(folder, "/"+change.path+"?"+change.query.Encode())
 	if err != nil {
 		return 0, fmt.Errorf("%w (this user %w)", refusal, err)
 	}
 	defer withdraw()
 	permitted := &agent{base: a.base, token: a.token, http: a.http, permit: permit}
-	count, _, err = permitted.tryChange(ctx, change)
+	count, _, err := permitted.tryChange(ctx, change)
 	return count, err
 }
 

@@ -104,6 +104,10 @@ Some came from the fixes above, and were in no release.
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
 | [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
+| [A crash just after a restore lost later retirements](n-crash-after-a-restore.md) | fixed |
+| [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
+| [A bench's outage record was believed if only its key differed](n-bench-with-the-fleets-name.md) | fixed |
+| [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |
 | [An agent that watched nothing never looked at a folder that was mounted late](n-late-mount-unnoticed.md) | fixed |
 | [A gateway that fell back to 169.254 had its feeder refused again and again](n-link-local-fallback-holds-the-feeder.md) | fixed |
 | [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |

@@ -2,13 +2,10 @@
 
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- A crash after a restore, before the merged outage file is written, lost later retirements. It was seen once, at 163,000 entries, where that write takes over 5 s. Such a merge peaks at about 120 MB.
-- After a full disk only whole rewrites are tried, so freeing a little room may not resume saving.
 - `Retired` passes over an agent that rejects the token. A watch shows a twin across a cut as a plain `up` for about 0.1 s.
 - With two agents, a gateway that moves between their replies was once given as a conflict. `askDirectory` keeps the first answer if its second look ends in a retry.
 - If the first ARP request after a long loss of carrier is lost too, the gateway can still be denied: by calculation, one such fade in 50 at 1% loss.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
-- A bench with the fleet's network name but another key is not told from the fleet by the outage record.
 - Installing `fernmoor-next` with the link out notes nobody. A firewall that rejects the new port could pass for removed agents.
 - The audit ignores a second column of ids that has an unusual name. A token of lowercase words, given in place of its file, is still printed.
 - A clone with a missing or damaged roster should pass for a member of its bench's fleet. A newcomer that waits for over 24 hours may lose its mark as it joins.
@@ -18,7 +15,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
 - In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
-- Without a token, `outage --retire` hangs on a frozen disk past its timeout.
 - A rollback to 0.4.0, then to 0.3.0, and the upgrade after both leave the outage list incomplete for a day.
 - With a second agent that is isolated, `status 0/0` exits now 0, now 3. One that is switched off makes every negative answer a retry at timeouts under 4 s.
 - A browser's EventSource may give up for good on a 503.

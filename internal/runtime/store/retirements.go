@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
@@ -28,10 +27,9 @@ type retirements struct {
 
 // load reads the copies that crashes or backups have left.
 func (r *retirements) load(now time.Time) {
-	entries, _ := os.ReadDir(r.folder.dir)
-	for _, entry := range entries {
-		path := filepath.Join(r.folder.dir, entry.Name())
-		if !strings.HasPrefix(entry.Name(), retirementsName) || path == r.path {
+	for _, name := range r.folder.namesWith(retirementsName) {
+		path := filepath.Join(r.folder.dir, name)
+		if path == r.path {
 			continue
 		}
 		if file, err := os.Open(path); err == nil {
@@ -40,6 +38,14 @@ func (r *retirements) load(now time.Time) {
 			_ = file.Close() // It was only read.
 		}
 	}
+}
+
+// discardOthers comes before load, if the record that they go with is put away.
+func (r *retirements) discardOthers() {
+	for _, name := range r.folder.namesWith(retirementsName) {
+		r.outdated = append(r.outdated, filepath.Join(r.folder.dir, name))
+	}
+	r.removeOutdated()
 }
 
 func (r *retirements) save() error {

@@ -99,10 +99,21 @@ func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
-		if strings.HasPrefix(stem, permitPrefix) || strings.HasPrefix(stem, "."+retirementsName) || slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName}, stem) {
+		if strings.HasPrefix(stem, permitPrefix) || strings.HasPrefix(stem, "."+retirementsName) || slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + keyName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}
+}
+
+// namesWith lists the files whose names have a prefix.
+func (f *Folder) namesWith(prefix string) (names []string) {
+	entries, _ := os.ReadDir(f.dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			names = append(names, entry.Name())
+		}
+	}
+	return names
 }
 
 // Load returns the saved peers. If the file is damaged it returns those that

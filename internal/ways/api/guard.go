@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/loopback"
 	"fernmoor.example/fernmoor/internal/runtime/store"
@@ -35,6 +36,9 @@ func (h *handler) guard(next http.Handler) http.Handler {
 	})
 }
 
+// diskAnswersWithin is far more than a slow card takes. A client may give up sooner.
+const diskAnswersWithin = 10 * time.Second
+
 // guardChange comes after guard, for a request that changes what the agent stores. Any user of the machine may read,
 // but this needs the token, or a permit that shows the right to write the data folder.
 func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
@@ -44,6 +48,9 @@ func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
 		switch {
 		case h.Token != nil && hasToken(r, h.Token()):
 			by = "token"
+		case h.DataDir != "" && !h.disk.Answers(h.DataDir, diskAnswersWithin):
+			refuse(w, http.StatusServiceUnavailable, "nothing is changed: the data folder's disk does not answer")
+			return
 		case store.UsePermit(h.DataDir, r.Header.Get(store.PermitHeader), request):
 			by = "data folder"
 		default:

@@ -11,6 +11,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 	"fernmoor.example/fernmoor/internal/ways/openapi"
 	"fernmoor.example/fernmoor/internal/ways/statuspage"
 )
@@ -52,6 +53,7 @@ type Config struct {
 type handler struct {
 	Config
 	metrics *requestMetrics
+	disk    store.Probe
 }
 
 // Handler returns the whole API.
