@@ -81,7 +81,9 @@ func (o *Outage) Load(now time.Time) error {
 // One that is not whole is left alone for as long as it changes, and saves fail meanwhile.
 func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
 	// A restore may have deleted the second copy, and a merge takes long.
-	_ = o.retirements.save() // The save tries again.
+	if o.retirements.lost() {
+		_ = o.retirements.save() // The save tries again.
+	}
 	if changed, err = o.takeIn(now, true); changed {
 		o.retirements.load(now)
 		o.savedKey = ""

@@ -48,11 +48,15 @@ func (r *retirements) discardOthers() {
 	r.removeOutdated()
 }
 
+// lost reports whether something else has changed or deleted this run's copy.
+func (r *retirements) lost() bool {
+	found, _ := os.Stat(r.path)
+	return r.path != "" && !unchanged(r.written, found)
+}
+
 func (r *retirements) save() error {
-	if r.path != "" {
-		if found, _ := os.Stat(r.path); !unchanged(r.written, found) {
-			r.ledger.RewriteRetirements()
-		}
+	if r.lost() {
+		r.ledger.RewriteRetirements()
 	}
 	err := r.ledger.SaveRetirements(r.write)
 	if err == nil {
