@@ -1,0 +1,55 @@
+package detector
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Word of a poor link lengthens verdicts up to two hops away. A far neighbor hears nothing newer until the next sweep,
+// minutes later, so such word is taken back once it no longer holds.
+const (
+	lossyWord overlay.Caveats = 1 << iota
+	slowWord
+	narrowWord
+)
+
+// CaveatsOf returns what a Sync says of its sender's link that has others wait longer.
+func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
+	if m.Loss > 0 {
+		said |= lossyWord
+	}
+	if m.Slack >= inUnits(notableDelay) {
+		said |= slowWord
+	}
+	if m.Slowed {
+		said |= narrowWord
+	}
+	return said
+}
+
+// takeBackCaveats probes those who were told of trouble that has ended. Unlike a plain Sync, a probe is repeated if it is lost.
+func takeBackCaveats(d *Detector) {
+	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() {
+		return // probes could bring the trouble back
+	}
+	m := wire.Sync{Slowed: d.pacer.Slowed()}
+	d.Own.Describe(&m)
+	holds := CaveatsOf(&m)
+	for _, n := range d.table.Neighbors {
+		if n.ToldCaveats&^holds != 0 && !n.Probing() {
+			n.ToldCaveats &= holds
+			d.Probe(n)
+		}
+	}
+}
+
+// takeBackSlowWitness tells those who were warned of a slow neighbor that none is left.
+func takeBackSlowWitness(d *Detector) {
+	warned := func(n *overlay.Neighbor) bool { return n.ToldSlowest >= inUnits(notableDelay) && !n.Doubted() }
+	if slices.ContainsFunc(d.table.Neighbors, warned) && d.Own.Slowest(nil) < inUnits(notableDelay) {
+		d.TellAll(warned)
+	}
+}
