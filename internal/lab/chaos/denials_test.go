@@ -75,9 +75,7 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 }
 
 func TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet(t *testing.T) {
-	var shown error
-	if found := readScript(t, "testdata/rare/newcomers-whose-seeds-have-all-moved.txt").Run(Log{}); found.Has(BrokenRepair) {
-		shown = errors.New(found.String())
+	if found := readScript(t, "testdata/rare/newcomers-whose-seeds-have-all-moved.txt").Run(Log{}); len(found) > 0 {
+		t.Error(found)
 	}
-	knownbug.Sometimes(t, "n-no-founding-while-all-seeds-are-dead", shown)
 }

@@ -75,5 +75,5 @@ func TestAHubFullOfDeadPointersKeepsTheOnlyOneToALossyPair(t *testing.T) {
 		apart := slices.DeleteFunc(lossy, func(n *Node) bool { return hub.Lookup(n.ID()).Outcome == search.Found })
 		shown = fmt.Errorf("no repair, with %d of %d pairs still apart", len(apart), pairs)
 	}
-	knownbug.Always(t, "n-hub-drops-a-lossy-pointer", shown)
+	knownbug.Sometimes(t, "n-hub-drops-a-lossy-pointer", shown)
 }

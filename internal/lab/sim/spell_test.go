@@ -9,7 +9,7 @@ import (
 )
 
 func TestASpellOfPoorLinkDoesNotLengthenLaterVerdicts(t *testing.T) {
-	const spell, calm, plainVerdict = 20 * time.Second, 45 * time.Second, 6500 * time.Millisecond
+	const spell, calm, plainVerdict = 20 * time.Second, 20 * time.Second, 6500 * time.Millisecond
 	lossy := FieldLink
 	lossy.Loss = 0.2
 	for name, poor := range map[string]link.Profile{"lossy": lossy, "slow": farLink(1500 * time.Millisecond)} {
@@ -19,6 +19,7 @@ func TestASpellOfPoorLinkDoesNotLengthenLaterVerdicts(t *testing.T) {
 			setLink(troubled, poor)
 			f.finish(f.keepAsking(spell, []*Node{troubled}, nodes[0].ID()))
 			setLink(troubled, FieldLink)
+			f.RunUntil(time.Minute, func() bool { return troubled.Status().Link.Loss < 0.1 }) // an idle link shows its recovery slowly
 			f.RunFor(calm)
 			dead := nodes[28:33]
 			if name == "slow" {

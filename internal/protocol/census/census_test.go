@@ -12,6 +12,7 @@ import (
 type silentSeeds bool
 
 func (s silentSeeds) MostSeedsSilent() bool    { return bool(s) }
+func (silentSeeds) Adrift() bool               { return false }
 func (silentSeeds) FoundedApart() bool         { return false }
 func (silentSeeds) RetrySilentSeeds(base.Time) {}
 

@@ -48,21 +48,37 @@ func TestAFleetThatWasNeverCountedRejoinsWithoutItsSeeds(t *testing.T) {
 	}
 }
 
-func TestNewcomersThatRestartStillWaitForASilentSeed(t *testing.T) {
-	world, grid := converged(t, 2)
-	site := newSite(world, 3)
-	world.Block(site, grid)
-	for run, lasts := range []time.Duration{time.Minute, 70 * time.Minute, time.Minute} {
-		site[0].Start(grid[0].Address())
-		for _, n := range site[1:] {
-			n.Start(site[0].Address())
-		}
-		if world.RunFor(lasts); joined(site) > 0 {
-			t.Fatalf("after %d restarts, %d have joined", run, joined(site))
-		}
-		for _, n := range site {
-			n.PowerCut()
-		}
+func TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal(t *testing.T) {
+	for _, size := range []int{3, 24, 200} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			world, grid := converged(t, 8)
+			site := newSite(world, skipplus.ID(size))
+			heal := world.Block(site, grid)
+			for run, lasts := range []time.Duration{80 * time.Second, 2 * time.Minute, time.Minute} {
+				for _, n := range site {
+					n.PowerCut()
+				}
+				site[0].Start(grid[0].Address())
+				for _, n := range site[1:] {
+					n.Start(site[0].Address())
+				}
+				for began := world.Now(); world.Now() < began+lasts; world.RunFor(time.Second) {
+					for _, n := range site {
+						if status := n.Status(); status.Joined && !status.Reach.Partitioned() {
+							t.Fatalf("%v into run %d, %v has joined and is not marked", world.Now()-began, run, n.ID())
+						}
+					}
+				}
+				if joined(site) != size {
+					t.Fatalf("in run %d, %d have joined", run, joined(site))
+				}
+			}
+			heal()
+			settle(t, world, world.Nodes())
+			if world.RunFor(30 * time.Second); warned(world.Nodes()) > 0 {
+				t.Errorf("%d are still warned after the heal", warned(world.Nodes()))
+			}
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -18,7 +19,7 @@ func TestNewcomersThatWaitForASilentSeedSaySoAndJoinOnceItAnswers(t *testing.T) 
 	heal := world.Block([]*sim.Node{first, second}, grid[:1])
 	first.Start(grid[0].Address())
 	second.Start(first.Address())
-	world.RunFor(2 * time.Minute)
+	world.RunFor(safety.StrandedAtMost - time.Second)
 	for n, want := range map[*sim.Node]base.Warning{first: {Code: base.WarnSilentSeed, Peer: grid[0].Address()}, second: {Code: base.WarnSilentSeed}} {
 		if status := n.Status(); status.Joined || !slices.Contains(status.Warnings, want) {
 			t.Errorf("%v has joined: %v, and warns %v", n.ID(), status.Joined, status.Warnings)

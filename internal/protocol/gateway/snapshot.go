@@ -50,7 +50,7 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	if isolated && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
 	}
-	if !isolated && g.tenure.HeldBySeed() {
+	if !isolated && (g.tenure.HeldBySeed() || g.tenure.Adrift()) {
 		warnings = append(warnings, base.Warning{Code: base.WarnSilentSeed, Peer: g.contacts.Knocks.UnreachedSeed()})
 	}
 	for _, warning := range g.self.RaisedWarnings(now) {

@@ -9,46 +9,81 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// reviewStranded spreads word of a gateway that has reached none of its seeds. The fleet that it was sent to may run
-// behind a block, and a second one would deny its members, and be denied by them, with nothing to show for it on either side.
-func (f *founding) reviewStranded(t *Tenure) {
+// word spreads through a whole fleet, and lapses unless its source renews it.
+// It holds until a time. The neighbors were last told when that was told.
+type word struct{ until, told base.Time }
+
+func (w *word) hear(now base.Time, lasts wire.Span) { w.until = max(w.until, now+lasts.Duration()) }
+
+// left is how long it holds for a neighbor.
+func (w *word) left(now base.Time) base.Time { return max(w.until-now-safety.StrandedToll, 0) }
+
+// spread renews the word if this gateway is a source, and passes it on when that is due.
+func (w *word) spread(t *Tenure, source bool) {
 	now := t.Self.Now
-	f.beganAt, f.strandedUntil = min(f.beganAt, now), min(f.strandedUntil, now+safety.StrandedLasts)
-	if t.Contacts.Knocks.Stranded() && now >= f.beganAt+safety.StrandedAfter {
-		f.strandedUntil = now + safety.StrandedLasts
+	if w.until = min(w.until, now+safety.StrandedLasts); source {
+		w.until = now + safety.StrandedLasts
 	}
-	if f.strandedFor(t) > 0 && (f.strandedUntil-f.strandedTold).Abs() >= safety.StrandedEvery {
-		f.strandedTold = f.strandedUntil
+	if w.left(now) > 0 && (w.until-w.told).Abs() >= safety.StrandedEvery {
+		w.told = w.until
 		for _, n := range t.Table.Neighbors {
 			t.Detector.Probe(n)
 		}
 	}
 }
 
-// strandedFor is how long the neighbors are told to wait for that.
-func (f *founding) strandedFor(t *Tenure) base.Time {
-	if t.Self.Joined || t.Table.Anchored() {
-		return 0
+// reviewStranded spreads word of a gateway that has reached none of its seeds. The fleet that it was sent to may run
+// behind a block, and a second one would deny its members, and be denied by them, with nothing to show for it on either side.
+func (f *founding) reviewStranded(t *Tenure) {
+	now, stranded := t.Self.Now, t.Contacts.Knocks.Stranded()
+	f.beganAt = min(f.beganAt, now)
+	if stranded && now >= f.givesUpAt() {
+		f.gaveUpAt = f.givesUpAt()
 	}
-	return max(f.strandedUntil-t.Self.Now-safety.StrandedToll, 0)
+	if awaitsFounding(t) {
+		f.stranded.spread(t, stranded && now >= f.beganAt+safety.StrandedAfter)
+	}
 }
+
+func (f *founding) givesUpAt() base.Time { return f.beganAt + safety.StrandedAtMost }
+
+func awaitsFounding(t *Tenure) bool { return !t.Self.Joined && !t.Table.Anchored() && !t.Adrift() }
 
 // DescribeFounding fills in what a neighbor is told of silent seeds.
 func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
-	if m.Apart = t.founding.apart; n.Joining {
-		m.Stranded = wire.SpanOf(t.founding.strandedFor(t))
+	switch m.Apart = t.founding.apart; {
+	case t.Adrift():
+		m.Adrift, m.Stranded = true, wire.SpanOf(t.founding.adrift.left(t.Self.Now))
+	case n.Joining && awaitsFounding(t):
+		m.Stranded = wire.SpanOf(t.founding.stranded.left(t.Self.Now))
 	}
 }
 
 // HeldBySeed reports whether such word, its own or another's, keeps this gateway from founding a fleet.
 func (t *Tenure) HeldBySeed() bool {
-	return !t.Self.Joined && !t.Table.Anchored() && t.Self.Now < t.founding.strandedUntil && t.Contacts.Knocks.Novice() && !t.Contacts.Knocks.MayBeFirst()
+	return awaitsFounding(t) && t.Self.Now < t.founding.stranded.until && t.Contacts.Knocks.Novice() && !t.Contacts.Knocks.MayBeFirst()
+}
+
+// Adrift reports whether some gateway of this fleet has given up all its seeds. Nobody waits for them then, but all mark their answers.
+func (t *Tenure) Adrift() bool { return !t.founding.counted && t.Self.Now < t.founding.adrift.until }
+
+// isAdrift reports whether this gateway is that one.
+// An acknowledged neighbor that does not repeat the word has counted its fleet, so this is no second one.
+func (f *founding) isAdrift(t *Tenure) bool {
+	knowsBetter := func(n *overlay.Neighbor) bool { return !n.Joining && !n.Adrift }
+	return f.gaveUpAt == f.givesUpAt() && len(t.Table.Neighbors) > 0 && t.Contacts.Knocks.ReachedNoSeed() && !slices.ContainsFunc(t.Table.Neighbors, knowsBetter)
 }
 
 // ReviewApart notes whether this gateway's fleet was founded without one of its seeds, behind which the real one may run.
 // Only a gateway that has such a seed itself says so, and so the word ends when the seeds answer.
 func (t *Tenure) ReviewApart(counted bool) {
 	f := &t.founding
+	if f.counted = counted; !counted {
+		source := f.isAdrift(t)
+		if f.adrift.spread(t, source); source {
+			t.Contacts.Knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
+		}
+	}
 	apart := !counted && t.Self.Joined && (!f.metFleet || f.heardApart) && t.Contacts.Knocks.AnySeedSilent()
 	if apart != f.apart && len(t.Table.Neighbors) < safety.SiteSize {
 		t.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
