@@ -114,7 +114,7 @@ Some came from the fixes above, and were in no release.
 | [Loss that hit ARP too got a running gateway denied](n-loss-hits-arp-too.md) | fixed |
 | [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | open |
 | [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
-| [Newcomers whose seeds are all dead never found a fleet](n-no-founding-while-all-seeds-are-dead.md) | open |
+| [Newcomers whose seeds were all dead never founded a fleet](n-no-founding-while-all-seeds-are-dead.md) | fixed |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
 | [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |
 | [One yield did not let all that was ready run](n-one-yield-does-not-end-a-turn.md) | fixed |
@@ -123,7 +123,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
-| [A plain storm holds answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | open |
+| [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
 | [`systemctl reload` failed on a machine without procps](n-reload-needs-procps.md) | fixed |

@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A newcomer that has reached none of its seeds founds no fleet, and a byte at the end of Standing tells those who wait with it. They warn `silent_seed`.
 It also lends the seed's address to up to 12 neighbors, who knock themselves. A loopback address is not tried on another machine.
 
-**Cost.** A new fleet in which no gateway is seedless or among its own seeds [is not acknowledged](n-no-founding-while-all-seeds-are-dead.md) while such a seed is silent. See also [the measured costs](../denial-costs.md).
+**Cost.** A new fleet in which no gateway is seedless or among its own seeds [waits 45 s, and is then marked](n-no-founding-while-all-seeds-are-dead.md) while such a seed is silent. See also [the measured costs](../denial-costs.md).
 
 **Tried in vain.** Holding up every founder failed P2 in 6 of 3,000 wide runs. A mark alone would not do, since the real fleet denies the false one's members too.
 

@@ -12,13 +12,13 @@ The tests `TestWatchesRecoverFromJunkEverywhere` and `TestScramblingEveryRosterB
 A verdict takes 3 s, and up to a second passes before the first try. In the two seeds, a few neighbors still had a round trip from the junk, which others pass on as word of a slow witness.
 
 ## Fix
-None yet. Measuring such a round trip again sooner has not been tried.
+In part. A round trip has a checksum, and is measured again if that fails. The watch is then late in 1 seed of 24. The storm still had a refusal in 3 seeds of 30 (7, 8 and 13).
 
 ## Cost
 None.
 
 ## Tried in vain
-[Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
+[Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause. Not counting a relayed path to a stranger that has been silent for 15 s gave 2 of 24 and 2 of 30, which is no clear gain.
 
 ## Test
 `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail in a few of its 24 seeds.

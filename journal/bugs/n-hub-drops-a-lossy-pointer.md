@@ -12,13 +12,13 @@ A hub held 4,000 dead pointers and the only pointer to each of 30 pairs, behind 
 Amid such garbage a pointer gets three tries and no helpers. It is then only knocked on, until the rest of the garbage pushes it out of the lost set.
 
 ## Fix
-None yet. Six tries with helpers, as before, would make it rarer, at the price of the bound on the drain. The drain must give way, since a split that lasts is worse.
+None yet.
 
 ## Cost
 None so far.
 
 ## Tried in vain
-Nothing yet.
+Six tries in place of three still left 1 pair of 60 apart, and 4,366 of 10,000 pointers at the bound on the drain.
 
 ## Test
 `TestAHubFullOfDeadPointersKeepsTheOnlyOneToALossyPair`, which is expected to fail.

@@ -1,15 +1,24 @@
-# Newcomers whose seeds are all dead never found a fleet
+# Newcomers whose seeds were all dead never founded a fleet
 
-Status: open. It is the price of [K1's fix](k01-second-fleet-behind-a-blocked-seed.md).
+Status: fixed. It came with [K1's fix](k01-second-fleet-behind-a-blocked-seed.md), and was in no release.
 
-**Found by** the fault search (wide seeds 52000124, 52000544, 36200280 and 36200536, as broken repair).
+## Found by
+The fault search (wide seeds 52000124, 52000544, 36200280 and 36200536, as broken repair).
 
-**How it shows.** Two gateways that have never been in a fleet reach each other, and the only seed of one has moved. They stay unacknowledged and warn `silent_seed`, until a seed answers or one of them is given none, or itself.
+## How it showed
+Two gateways that had never been in a fleet reached each other, and the only seed of one had moved. They stayed unacknowledged for good.
 
-**Cause.** A seed that is dead looks like one that is blocked, behind which the real fleet would deny them once they were acknowledged.
+## Cause
+A seed that is dead looks like one that is blocked, behind which the real fleet would be denied.
 
-**Tried in vain.** Founding after 45 s (the commit "Try founding after 45 s without a seed", reverted). The case and wide seeds 52000124, 52000544 and 54100296 then pass, and K1's three cases still do, 100 runs each.
-But behind a block that lasts, the mark reaches too few. In the simulator, with one fleet of each size, 0 of a site of 5 denied the real fleet unmarked, 2 of 12, and 23 of 24. It would need a word that marks a whole fleet of any size.
-The search still counts these runs as failures.
+## Fix
+A newcomer gives its seeds up after 45 s, in which up to 12 neighbors have tried them too. Its word then changes from "wait" to "adrift", which reaches a site of any size. All found the fleet, mark their answers `partitioned` and warn `silent_seed`. The word ends when a seed answers, when its source meets a gateway that has counted its fleet, or after a day.
 
-**Test.** `TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet` is expected to fail.
+## Cost
+While the word lasts, each gateway of that fleet probes its neighbors every 3.75 s. Behind a block that no neighbor passes, the real fleet denies the site's members with no mark, as the large side of any split does.
+
+## Tried in vain
+Founding after 45 s without that word (the commit "Try founding after 45 s without a seed", reverted). 23 of a site of 24 then denied the real fleet unmarked.
+
+## Test
+`TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet`, and `TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal` with 3, 24 and 200 gateways. The latter replaces a test that demanded waiting for good.
