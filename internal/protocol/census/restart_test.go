@@ -48,6 +48,17 @@ func TestAFleetThatWasNeverCountedRejoinsWithoutItsSeeds(t *testing.T) {
 	}
 }
 
+func mustStayMarked(t *testing.T, world *sim.World, site []*sim.Node, period time.Duration) {
+	t.Helper()
+	for end := world.Now() + period; world.Now() < end; world.RunFor(time.Second) {
+		for _, n := range site {
+			if status := n.Status(); status.Joined && !status.Reach.Partitioned() {
+				t.Fatalf("at %v, %v has joined and is not marked", world.Now(), n.ID())
+			}
+		}
+	}
+}
+
 func TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal(t *testing.T) {
 	for _, size := range []int{3, 24, 200} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -62,13 +73,7 @@ func TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal(t *testing.T) {
 				for _, n := range site[1:] {
 					n.Start(site[0].Address())
 				}
-				for began := world.Now(); world.Now() < began+lasts; world.RunFor(time.Second) {
-					for _, n := range site {
-						if status := n.Status(); status.Joined && !status.Reach.Partitioned() {
-							t.Fatalf("%v into run %d, %v has joined and is not marked", world.Now()-began, run, n.ID())
-						}
-					}
-				}
+				mustStayMarked(t, world, site, lasts)
 				if joined(site) != size {
 					t.Fatalf("in run %d, %d have joined", run, joined(site))
 				}
