@@ -1,6 +1,6 @@
 # A watch stays synced while dead members show as up
 
-Status: open. Crowds and outages are mended, but a change whose notices are all lost by chance still shows late.
+Status: open, but only for watches that are too wide, or too many, for a roll call.
 
 **Found by** the simulator and the independent check, and listed by a model reading the journal.
 
@@ -12,6 +12,17 @@ Status: open. Crowds and outages are mended, but a change whose notices are all 
 
 **Cost.** The largest crowds sample up to twice as often.
 
-**What is left.** Two gateways send each change four times over 16 s, twice through others. If all eight are lost while other members are heard, nothing tells the watcher. To bound that at 30 s, it must hear from every second member in that time, which is 1,000 questions a second for 60,000, against a budget of 320. Acknowledged news would end the chance for a watcher that can be reached again, but thousands cannot acknowledge, and earlier builds would not. It was not built.
+**Lost notices.** Two gateways sent each change four times over 16 s. If all eight were lost while other members were heard, nothing told the watcher.
+Now a roll call (`watch/rollcall.go`) has both sides of each member borne out every 19 s, by itself or the one beside it, and the list is stale after 25 s without.
+A gateway serves its smallest watches first, as far as a tenth of its budget goes. Notices are also repeated five more times over 4 minutes, to subscribers that have asked nothing since.
 
-**Test.** `TestOneOfACrowdDoesNotVouchLongForARangeThatHasDiedWhole`, now at 10 s, and `watch/lapse_test.go`, whose last test is expected to fail.
+**Its cost.** With each of 128 simulated gateways watching its own 32, a gateway sends 331 bytes a second, not 142.
+
+**What is left.** There is no roll call for over 1,200 members on the default budget, nor of a member that asks for a spread of over 4 s, which is 1,400 watchers.
+For 60,000 it would take 1,600 questions a second, against a budget of 320, and calling such a watch stale would be for good. It rests on the notices: ten in about 25 s, and 18 in all.
+A digest that members pass along the line could close that, and was not built. A conflict is told only by its own gateway, so the roll call sees it for half of the members.
+
+**Tried in vain.** Asking whichever of two members had answered longer ago asked them all. Letting a roll call stand in for a sample made a mute watcher stale after over 4 s.
+
+**Test.** `TestOneOfACrowdDoesNotVouchLongForARangeThatHasDiedWhole`, `TestAChangeShowsInTimeThoughAllNewsOfItIsLost` and `TestNewsIsRepeatedForMinutesUntilItsSubscriberAsks`.
+`TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost` is expected to fail.

@@ -21,6 +21,7 @@ func (w *Watcher) Audit() {
 	slices.SortStableFunc(w.members, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
+	w.chooseCalled()
 	// Junk may have hidden a change, so any sign of it has everything looked at again.
 	if max(w.link.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
 		slices.ContainsFunc(s.open, func(open openSearch) bool { return open.began > now || open.began < now-search.MaxTimeout }) {
@@ -59,7 +60,7 @@ func (w *Watcher) Audit() {
 }
 
 func (m *member) sound(now base.Time) bool {
-	return m.heardAt <= now && (m.doubtedAt <= now || !m.doubted()) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
+	return max(m.heardAt, m.checkedAt[base.Left], m.checkedAt[base.Right]) <= now && (m.doubtedAt <= now || !m.doubted()) && m.roundTrip >= 0 && m.roundTrip < pacer.MaxRoundTrip &&
 		m.spread >= 0 && m.spread <= longestSpread &&
 		(!m.question.Open() || max(m.question.FirstAt, m.question.LastAt) <= now && m.askAt <= now+2*slowestTry+longestSpread)
 }
@@ -72,7 +73,7 @@ func (p *Publisher) Audit() {
 	p.subscribers = slices.CompactFunc(p.subscribers, func(a, b subscriber) bool { return a.to == b.to })
 	p.pending = slices.ContainsFunc(p.subscribers, func(s subscriber) bool { return s.due })
 	if p.repeatAt != base.Never {
-		p.repeatAt = min(p.repeatAt, now+2*repeatGaps[len(repeatGaps)-1])
+		p.repeatAt = min(p.repeatAt, now+2*p.repeatGap())
 	}
 	p.limiter.opensAt = min(p.limiter.opensAt, now+base.Soon)
 }

@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 func TestNewWatchesStarveNoOldOne(t *testing.T) {
@@ -69,16 +70,62 @@ func TestNewsThatWasLostWhileARangeWasOutOfReachShowsWhenItIsBack(t *testing.T) 
 	}
 }
 
-func TestAChangeShowsInTimeThoughAllNewsOfItIsLost(t *testing.T) {
-	r := newRig(t, 5, 200)
-	for id := range skipplus.ID(60) {
-		r.start(feeder.From + id)
+// watchMany returns a rig that has long been watching so many members, with even ids from 1000 up.
+func watchMany(t *testing.T, members int, spread time.Duration) *rig {
+	t.Helper()
+	r := newRig(t, 5, 60000)
+	r.spread = wire.SpanOf(spread)
+	for id := range skipplus.ID(members) {
+		r.running[1000+2*id], r.listed = 1, append(r.listed, 1000+2*id)
 	}
-	_ = r.watch(1, feeder)
-	r.run(10 * time.Second)
-	r.stop(65)
+	slices.Sort(r.listed)
+	_ = r.watch(1, skipplus.Range{From: 1000, To: 50000})
+	if r.run(time.Minute); r.events[len(r.events)-1] != "synced" || len(r.events) != members+1 {
+		t.Fatalf("%d events, the last %q", len(r.events), r.events[len(r.events)-1])
+	}
+	r.events = nil
+	return r
+}
+
+func TestAChangeShowsInTimeThoughAllNewsOfItIsLost(t *testing.T) {
+	for _, members := range []int{60, 1000} {
+		for _, spread := range []time.Duration{0, 3 * time.Second} {
+			r := watchMany(t, members, spread)
+			r.stop(1010)
+			r.start(1031, 1050, 1072)
+			r.run(30 * time.Second)
+			for _, want := range []string{"down 1010.1 silent", "up 1031.1", "up 1050.2", "up 1072.2"} {
+				if !slices.Contains(r.events, want) {
+					t.Errorf("%d members, spread %v: %q is not among %q", members, spread, want, r.events)
+				}
+			}
+		}
+	}
+}
+
+func TestARollCallAsksAboutEverySecondMember(t *testing.T) {
+	const members, calls = 200, 10
+	r := watchMany(t, members, 0)
+	if questions := len(r.run(calls * callAfter)); questions > calls*members*2/3 || len(r.events) > 0 {
+		t.Errorf("%d questions, and %q", questions, r.events)
+	}
+}
+
+func TestAFeederHasItsRollCallBesideAWatchThatIsTooWideForOne(t *testing.T) {
+	r := watchMany(t, 2000, 0)
+	_ = r.watch(2, skipplus.Range{From: 1000, To: 1099})
+	r.run(5 * time.Second)
+	r.stop(1010)
+	if r.run(30 * time.Second); !slices.Contains(r.events, "down 1010.1 silent") {
+		t.Errorf("got %q", r.events)
+	}
+}
+
+func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
+	r := watchMany(t, 2000, 0)
+	r.stop(4000)
 	var wrong error
-	if r.run(30 * time.Second); r.watcher.clients[0].synced && r.watcher.members.find(65) != nil {
+	if r.run(30 * time.Second); r.watcher.clients[0].synced && r.watcher.members.find(4000) != nil {
 		wrong = errors.New("a list is synced 30 s after one of its members died")
 	}
 	knownbug.Always(t, "k07-watch-synced-with-the-dead", wrong)

@@ -34,6 +34,8 @@ type member struct {
 	boot                       uint64
 	roundTrip, heardAt, spread base.Time
 	sides                      [2]sight
+	// checkedAt is when it, or the gateway on each side, last bore out what is listed of that side.
+	checkedAt [2]base.Time
 
 	// question is open until it is answered. Its next try, or the next question, is due at askAt.
 	question base.Challenge
@@ -98,6 +100,13 @@ func (l memberList) bounds(ids skipplus.Range) (from, to int) {
 
 func (l memberList) within(ids skipplus.Range) memberList { return l.around(ids, 0) }
 
+func (l memberList) count(ids idSet) (count int) {
+	for _, r := range ids {
+		count += len(l.within(r))
+	}
+	return count
+}
+
 // around is within, with up to so many more on either side.
 func (l memberList) around(ids skipplus.Range, more int) memberList {
 	from, to := l.bounds(ids)
@@ -140,6 +149,7 @@ func (w *Watcher) add(gateway wire.Pointer, spread base.Time) {
 	default:
 		m := newMember(listing{Pointer: gateway, provedAt: base.LongAgo})
 		w.members, m.spread = slices.Insert(w.members, i, m), spread
+		m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
 		w.schedule(m, spread)
 	}
 }

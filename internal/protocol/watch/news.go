@@ -19,6 +19,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	}
 	first, onGoodbye := m.run == 0, w.OnGoodbye
 	m.heardAt, m.spread = w.Self.Now, update.Spread.Duration()
+	m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
 	w.crowd = max(w.crowd, m.spread)
 	switch {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
@@ -41,6 +42,9 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 			}
 			end = next.ID - skipplus.ID(side.Step())
 			w.meet(m, next, first)
+			if n := w.members.find(next.ID); n != nil && !next.Doubted && next.Address == n.Address && next.Mark == uint16(n.boot) {
+				n.checkedAt[base.SideOf(n.ID, m.ID)] = w.Self.Now
+			}
 		}
 		m.sides[side] = sight{end, next.Mark, next.Doubted, next.Vouched}
 		// Two members that disagree would otherwise have each other asked for ever.

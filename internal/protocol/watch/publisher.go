@@ -26,6 +26,9 @@ const (
 // repeatGaps follow each round of the same news. No subscriber acknowledges it, as thousands could not.
 var repeatGaps = [...]base.Time{time.Second, 3 * time.Second, 12 * time.Second}
 
+// Then come lateRounds, from lateGap apart and doubling, for those who have asked nothing since. They may be too wide or too many for a roll call.
+const lateRounds, lateGap = 5, 8 * time.Second
+
 // Publisher serves the gateways that watch this one.
 type Publisher struct {
 	*Parts
@@ -51,6 +54,8 @@ type subscriber struct {
 	// question is zero once it has been answered.
 	question wire.Subscribe
 	due      bool
+	// behind: it has not asked since the last change.
+	behind bool
 }
 
 func compareSubscribers(a, b subscriber) int { return a.to.Compare(b.to) }
@@ -167,12 +172,25 @@ func (p *Publisher) startRound() {
 		return
 	}
 	for i := range p.subscribers {
-		p.subscribers[i].due = true
+		s := &p.subscribers[i]
+		s.behind = s.behind || p.repeats == 0
+		s.due = s.due || s.behind || int(p.repeats) <= len(repeatGaps)
 	}
 	p.pending, p.repeatAt = true, base.Never
-	if int(p.repeats) < len(repeatGaps) {
-		p.repeatAt = p.Self.Now + p.Self.Jitter(repeatGaps[p.repeats])
+	if gap := p.repeatGap(); gap > 0 {
+		p.repeatAt = p.Self.Now + p.Self.Jitter(gap)
 	}
+}
+
+// repeatGap is the time from this round to the next, or zero after the last.
+func (p *Publisher) repeatGap() base.Time {
+	switch late := int(p.repeats) - len(repeatGaps); {
+	case late < 0:
+		return repeatGaps[p.repeats]
+	case late < lateRounds:
+		return lateGap << late
+	}
+	return 0
 }
 
 func (p *Publisher) spread() wire.Span {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,17 +31,29 @@ func TestASubscriptionBringsNewsOfEachChangeUntilItEnds(t *testing.T) {
 	neighbor := r.Table.Neighbors[0]
 	r.publisher.Departing(neighbor, &wire.Goodbye{Boot: 9})
 	r.Table.Remove(neighbor, overlay.Departed)
-	sent := r.run(30 * time.Second)
+	sent := r.run(time.Second / 2)
+	r.subscribe(7, first.Run)
+	sent = slices.DeleteFunc(append(sent, r.run(30*time.Second)...), func(l letter) bool { return l.message.(*wire.Update).Nonce != 0 })
 	if len(sent) != 1+len(repeatGaps) || sent[0].message.(*wire.Update).Sides[base.Right] != (wire.Adjacent{Departed: wire.Departure{ID: neighbor.ID, Boot: 9}}) {
 		t.Errorf("got %d, first %+v", len(sent), sent[0].message)
 	}
 	if farewells := r.publisher.Farewells(); len(farewells) != 1 {
 		t.Errorf("the goodbye goes to %v", farewells)
 	}
-	r.run(20 * time.Second)
+	r.run(40 * time.Second)
 	r.Table.Add(neighbor.Pointer, neighbor.Bits)
 	if len(r.run(time.Second)) > 0 {
 		t.Error("news came after the subscription had ended")
+	}
+}
+
+func TestNewsIsRepeatedForMinutesUntilItsSubscriberAsks(t *testing.T) {
+	r := newRig(t)
+	r.publisher.OnSubscribe(r.sender(7).Address, &wire.Subscribe{Nonce: 1 << 5, At: coretest.Peer(ownID).Address, Seconds: 3600})
+	r.run(time.Second)
+	r.Table.Add(coretest.Peer(ownID-1), 0)
+	if sent := r.run(10 * time.Minute); len(sent) != 1+len(repeatGaps)+lateRounds {
+		t.Errorf("%d were sent", len(sent))
 	}
 }
 
@@ -87,9 +100,15 @@ func TestThePublisherRecoversFromAnyState(t *testing.T) {
 		r.subscribe(7, 0)
 		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.publisher)
 		r.run(45 * time.Second)
+		for i := range r.publisher.subscribers {
+			r.publisher.subscribers[i].behind = false // as if those that junk has made up had asked too
+		}
 		r.subscribe(7, 0)
 		if sent := r.run(10 * time.Second); len(sent) != 1 || sent[0].to != coretest.Peer(7).Address {
 			t.Errorf("seed %d: sent %v", seed, sent)
+		}
+		if r.run(lateGap << (lateRounds + 1)); r.publisher.Advance() != base.Never {
+			t.Errorf("seed %d: the repeats do not end", seed)
 		}
 	}
 }

@@ -22,10 +22,10 @@ const (
 type Watcher struct {
 	*Parts
 	clients []*client
-	// covered is the union of their ranges.
-	covered  idSet
-	members  memberList
-	searches searches
+	// covered is the union of their ranges, and called the part that has a roll call.
+	covered, called idSet
+	members         memberList
+	searches        searches
 
 	// crowd is the longest spread that any member has lately asked for.
 	crowd   base.Time
@@ -91,11 +91,13 @@ func (w *Watcher) Advance() {
 	if now >= w.sampleAt {
 		w.sampleAt = now + samplePeriod(w.Parts, w.covered)
 		w.prune()
+		w.chooseCalled()
 		for _, r := range w.covered {
 			w.sample(r)
 		}
 	}
 	w.dueAt = min(w.sampleAt, w.link.listen(), w.link.muteAt())
+	lapsed := w.callRoll()
 	w.askAll()
 	w.startSearches()
 	var unsettled memberList
@@ -104,7 +106,6 @@ func (w *Watcher) Advance() {
 			unsettled = append(unsettled, m)
 		}
 	}
-	var lapsed idSet
 	for _, r := range w.covered {
 		if at := w.members.lapsesAt(r, samplePeriod(w.Parts, w.covered)); at <= now {
 			lapsed.add(r)
@@ -158,7 +159,7 @@ func (l memberList) lapsesAt(r skipplus.Range, samplePeriod base.Time) base.Time
 // sample asks the gateway in or beside a range that was asked longest ago, and so renews the subscriptions in turn.
 // Any one that answers would have told of deaths beside it.
 func (w *Watcher) sample(r skipplus.Range) {
-	members, fresh := w.members.around(r, 1), sampleEvery/4
+	members, fresh := w.members.around(r, 1), base.Time(0) // a sample also tests this gateway's own link, so a roll call stands in for none
 	if r.Contains(w.Self.ID) || len(w.members.within(r)) == 0 {
 		fresh = sampleEvery * 3 / 2 // this gateway outlives whatever it is to see, or there is nobody to lose
 	}
