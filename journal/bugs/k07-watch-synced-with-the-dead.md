@@ -1,6 +1,6 @@
 # A watch stays synced while dead members show as up
 
-Status: open, but only for watches that are too wide, or too many, for a roll call.
+Status: open. It is left only in watches that are too wide, or too many, for a roll call.
 
 **Found by** the simulator and the independent check, and listed by a model reading the journal.
 

@@ -19,8 +19,12 @@ const (
 	longestCalledSpread = 4 * time.Second
 )
 
-// chooseCalled picks the watches, smallest first, whose roll calls fit into the share of renewals.
-func (w *Watcher) chooseCalled() {
+// rollCall is that part of a watcher.
+type rollCall struct{ watcher *Watcher }
+
+// choose picks the watches, smallest first, whose roll calls fit into the share of renewals.
+func (rc rollCall) choose() {
+	w := rc.watcher
 	sizes := make(map[*client]int, len(w.clients))
 	for _, c := range w.clients {
 		sizes[c] = w.members.count(c.ranges)
@@ -37,14 +41,15 @@ func (w *Watcher) chooseCalled() {
 	}
 }
 
-// callRoll asks for each side that is due, and returns the members for which no word has come in time.
-func (w *Watcher) callRoll() (lapsed idSet) {
+// advance asks for each side that is due, and returns the members for which no word has come in time.
+func (rc rollCall) advance() (lapsed idSet) {
+	w := rc.watcher
 	for _, r := range w.called {
 		for place, to := w.members.bounds(r); place < to; place++ {
 			m := w.members[place]
 			for _, side := range base.BothSides {
 				beside := w.members[min(max(place+side.Step(), 0), len(w.members)-1)]
-				if !m.suspect && m.spread <= longestCalledSpread && w.call(m, beside, m.checkedAt[side]) {
+				if !m.suspect && m.spread <= longestCalledSpread && rc.call(m, beside, m.checkedAt[side]) {
 					lapsed.add(skipplus.Only(m.ID))
 				}
 			}
@@ -54,7 +59,8 @@ func (w *Watcher) callRoll() (lapsed idSet) {
 }
 
 // call sees to one side of a member, and reports whether that has lapsed.
-func (w *Watcher) call(m, beside *member, checkedAt base.Time) (lapsed bool) {
+func (rc rollCall) call(m, beside *member, checkedAt base.Time) (lapsed bool) {
+	w := rc.watcher
 	now, answerTakes := w.Self.Now, m.spread+m.roundTrip
 	callAt, insistAt, lapseAt := checkedAt+callAfter-answerTakes, checkedAt+insistAfter-answerTakes, checkedAt+lapseAfter
 	for _, at := range [...]base.Time{callAt, insistAt, lapseAt} {

@@ -91,13 +91,13 @@ func (w *Watcher) Advance() {
 	if now >= w.sampleAt {
 		w.sampleAt = now + samplePeriod(w.Parts, w.covered)
 		w.prune()
-		w.chooseCalled()
+		rollCall{w}.choose()
 		for _, r := range w.covered {
 			w.sample(r)
 		}
 	}
 	w.dueAt = min(w.sampleAt, w.link.listen(), w.link.muteAt())
-	lapsed := w.callRoll()
+	lapsed := rollCall{w}.advance()
 	w.askAll()
 	w.startSearches()
 	var unsettled memberList
