@@ -7,11 +7,16 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
+const shortestToken = 16
+
 // longWord is as long as the shortest token, and wordsOfAName matches what people call their files.
+// A phrase can be a token too, so a long name needs a folder or a usual ending.
 var (
+	likeAPath    = regexp.MustCompile(`[/\\]|\.(key|keys|pem|token|txt)$`)
 	longWord     = regexp.MustCompile(`[^.\s]{16,}`)
 	wordsOfAName = regexp.MustCompile(`^[a-z_/\\-]+$`)
 )
@@ -24,10 +29,11 @@ func ReadSecret(path string) (string, error) {
 	if !ok {
 		return text, err
 	}
-	for _, word := range longWord.FindAllString(missingPart(path), -1) {
-		if !wordsOfAName.MatchString(word) {
-			return "", fmt.Errorf("%w: the name is not shown, as it may be the secret itself: give the path of the file that holds it", failure.Err)
-		}
+	missing := missingPart(path)
+	name := strings.TrimLeft(missing, `/\`)
+	random := slices.ContainsFunc(longWord.FindAllString(missing, -1), func(word string) bool { return !wordsOfAName.MatchString(word) })
+	if random || len(name) >= shortestToken && !likeAPath.MatchString(name) {
+		return "", fmt.Errorf("%w: the name is not shown, as it may be the secret itself: give the path of the file that holds it", failure.Err)
 	}
 	return "", err
 }

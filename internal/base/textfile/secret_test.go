@@ -35,3 +35,14 @@ func TestAMissingSecretsFileIsNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhraseInPlaceOfItsFileIsNotShown(t *testing.T) {
+	for _, between := range []string{"", "-", "_", ".", " "} {
+		phrase := strings.Join([]string{"purple", "heron", "battery", "staple"}, between)
+		for _, path := range []string{phrase, filepath.Join(t.TempDir(), phrase)} {
+			if _, err := ReadSecret(path); err == nil || strings.Contains(err.Error(), "heron") {
+				t.Errorf("%q gave %v", path, err)
+			}
+		}
+	}
+}

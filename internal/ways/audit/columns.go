@@ -144,3 +144,45 @@ func (v *Inventory) likeliest(candidates []int) (int, error) {
 	}
 	return first, nil
 }
+
+// checkOtherColumns looks for full ids that are not audited. Unless the column was chosen, the file is then ambiguous.
+func (v *Inventory) checkOtherColumns(chosen bool) error {
+	audited := make([]skipplus.ID, len(v.Entries))
+	for i, entry := range v.Entries {
+		audited[i] = entry.ID
+	}
+	slices.Sort(audited)
+	for row := range v.rows() {
+		if _, good := slices.BinarySearchFunc(v.Entries, row.number, func(e Entry, number int) int { return e.Row - number }); !good {
+			continue
+		}
+		for i, cell := range row.cells[:min(len(row.cells), len(v.names))] {
+			if i == v.idColumn || cell == cellAt(row.cells, v.feederColumn) || !mayBeGateway(cell, audited) || isAboutFeeders(v.names[i]) {
+				continue
+			}
+			if !chosen {
+				return fmt.Errorf("the ids could be in column %.40q or in %.40q, which has %s in row %d: say which with --column",
+					v.names[v.idColumn], v.names[i], cell, row.number)
+			}
+			v.note("Column %.40q is not audited, and has what may be another gateway in row %d.", v.names[i], row.number)
+			return nil
+		}
+	}
+	return nil
+}
+
+// mayBeGateway reports whether a cell is a full id other than some, which are in order.
+// Fifteen decimal digits are more often a modem's number, unless they lie in a district of those.
+func mayBeGateway(cell string, others []skipplus.ID) bool {
+	const districtBits = 8
+	if len(cell) < idDigits-1 {
+		return false
+	}
+	id, err := skipplus.ParseID(cell)
+	if _, found := slices.BinarySearch(others, id); found || err != nil {
+		return false
+	}
+	district := skipplus.Prefix(id, districtBits)
+	i, _ := slices.BinarySearch(others, district.From)
+	return len(cell) >= idDigits || !isDecimal(cell) || i < len(others) && district.Contains(others[i])
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -89,6 +90,10 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	v.readEntries(evidence, options.TrustIDs)
 	if len(v.Entries) == 0 {
 		return nil, v.whyEmpty()
+	}
+	ownReport := slices.Equal(v.names[:min(len(v.names), len(reportColumns))], reportColumns)
+	if err := v.checkOtherColumns(options.IDColumn != "" || ownReport); err != nil {
+		return nil, err
 	}
 	return v, nil
 }

@@ -16,8 +16,9 @@ var (
 	totalWord   = regexp.MustCompile(`(?i)^(((grand|sub)[ -]?)?(totals?|sum|count)|result):?$`)
 	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
 	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
-	fullID = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
-	notHex = regexp.MustCompile(`(?i)[^0-9a-f]`)
+	fullID    = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
+	notHex    = regexp.MustCompile(`(?i)[^0-9a-f]`)
+	firstWord = regexp.MustCompile(`^\w+`)
 	// longWord may be a full id with a typing error, or with a remark behind it.
 	longWord = regexp.MustCompile(`(?i)^(?:0x)?([0-9a-z-]{15,22})($|[^0-9a-z:/-])`)
 )
@@ -93,12 +94,19 @@ func (v *Inventory) findGatewayAboveHeader() (number int) {
 // isSummary reports whether a row is a total, or a header again. A total may have its count where an id would be.
 func (v *Inventory) isSummary(r row) bool {
 	id := cellAt(r.cells, v.idColumn)
-	if contentOf(id) >= shortIDs {
+	if contentOf(id) >= shortIDs || v.hasIDAmongWords(id) {
 		return false
 	}
 	header := v.headerRow > 0 && (id == v.names[v.idColumn] || slices.Contains(idKeys, columnKey(id)))
 	total := totalWord.MatchString(r.label()) || r.mayBeTotal() && !v.looksLikeID(id)
 	return (header || total) && !r.holdsFullID()
+}
+
+// hasIDAmongWords is for a cell in the column of ids.
+func (v *Inventory) hasIDAmongWords(cell string) bool {
+	first := firstWord.FindString(cell)
+	short := contentOf(first) == shortIDs && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(first, "0x"))
+	return short || isSlippedID(cell) || fullID.MatchString(cell)
 }
 
 func (r row) mayBeTotal() bool {

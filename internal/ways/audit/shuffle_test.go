@@ -116,10 +116,27 @@ func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                     "row 3: this could be a total",
 		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":      "row 1: ",
 		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":        "row 2: the row has more cells",
+		"id,Partner\n0101000000000001,02010000000000a2\n":               `or in "Partner"`,
+		"id,EUI\n0101000000000001,\n0101000000000002,101000000000003\n": `or in "EUI"`,
+		"id,note\n0101000000000001,\n0101000000000002 (spare),Total\n":  "row 3: ",
+		"id,note\n0101000000000001,\nspare 0101000000000002,Count\n":    "row 3: ",
+		"0101000000000001\n0101000000000002 not in total\n":             "row 2: ",
+		"id,note\na1,\na2 (spare),Sum\n":                                "row 3: ",
 		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n":     `row 3: id "Total"`,
 	} {
 		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
 		}
+	}
+}
+
+func TestOtherColumnsStopNoAuditIfTheyHideNoGateway(t *testing.T) {
+	const file = "id,Relay,IMEI,Feeder prefix\n0101000000000001,0101000000000002,356938035643809,0101000000000000\n0101000000000002,,,\n"
+	if entries, err := read(file); err != nil || len(entries) != 2 {
+		t.Errorf("got %s, %v", summary(entries), err)
+	}
+	v, err := Read(strings.NewReader("id,Partner\n0101000000000001,02010000000000a2\n"), ReadOptions{IDColumn: "id"})
+	if err != nil || len(v.Entries) != 1 || !strings.Contains(strings.Join(v.Notes, " "), `"Partner" is not audited`) {
+		t.Errorf("with the column chosen: got %+v, %v", v, err)
 	}
 }
