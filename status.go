@@ -27,6 +27,9 @@ type Status struct {
 	Temporary int `json:"temporary"`
 	// Lost counts peers that fell silent and are probed slowly, to heal partitions.
 	Lost int `json:"lost"`
+	// Evictions counts the neighbors that it has given up for silence in this run, and Goodbyes those that left.
+	Evictions uint64 `json:"evictions"`
+	Goodbyes  uint64 `json:"goodbyes"`
 	// Hints counts the entries of its neighbors' own tables, which shorten lookups.
 	Hints    int       `json:"hints"`
 	Reach    Reach     `json:"reach"`
@@ -89,6 +92,7 @@ func (g *Gateway) Status() Status {
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
 		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach(core.Reach),
+		Evictions: core.Counters.Evictions, Goodbyes: core.Counters.Goodbyes,
 		Roster:   Roster{core.RosterIDs, core.RosterTrusted},
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},
 		Sent:     Traffic{core.Counters.SentDatagrams, core.Counters.SentBytes},

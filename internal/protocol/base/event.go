@@ -47,6 +47,6 @@ type Counters struct {
 	Unheard uint64
 	// NeighborChanges counts entries to and exits from the stable set.
 	NeighborChanges uint64
-	// Evictions counts neighbors given up for silence.
-	Evictions uint64
+	// Evictions counts neighbors given up for silence, and Goodbyes those that left.
+	Evictions, Goodbyes uint64
 }

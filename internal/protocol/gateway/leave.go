@@ -113,6 +113,7 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 			}
 		}
 	}
+	g.self.Counters.Goodbyes++
 	g.publisher.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }

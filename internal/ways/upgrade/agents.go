@@ -27,7 +27,7 @@ func (g *Gateway) Agents() (agents Agents, err error) {
 	if err != nil {
 		return agents, err
 	}
-	if agents.noted, err = g.noted(); err != nil {
+	if agents.noted, _, err = g.noted(); err != nil {
 		return agents, err
 	}
 	if agents.Old, err = connect(&g.Settings); err != nil {

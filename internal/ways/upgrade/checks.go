@@ -35,7 +35,10 @@ type straggler struct {
 
 // MaySwitch fails unless the new fleet has every gateway of the old one.
 func (g *Gateway) MaySwitch(ctx context.Context) error {
-	return g.require(ctx, rule{toNew: true, remedy: "install fernmoor-next on every gateway first"})
+	if err := g.require(ctx, rule{toNew: true, remedy: "install fernmoor-next on every gateway first"}); err != nil || g.Force || g.SkipOff {
+		return err
+	}
+	return g.requireNoted(ctx)
 }
 
 // MayGoBack fails unless the old fleet has every gateway of the new one.
@@ -85,7 +88,7 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 			return nil, err
 		}
 		if r.ends && !othersLeft {
-			othersLeft = r.toNew && c.AnyFinished || !r.toNew && !c.New.Whole() && !c.New.Deserted && g.manyRemoved(ctx, c.oldAddresses)
+			othersLeft = r.toNew && c.AnyFinished || !r.toNew && !c.New.Whole() && !c.New.Deserted && c.New.heardLeave && g.manyRemoved(ctx, c.oldAddresses)
 		}
 		return r.stragglers(c, othersLeft, g.SkipOff)
 	}

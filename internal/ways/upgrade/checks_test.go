@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http/httptest"
 	"net/netip"
@@ -190,9 +191,47 @@ func TestASwitchedGatewayWhoseNewAgentIsRestartingHoldsUpTheRemoval(t *testing.T
 }
 
 func TestTheLastGatewaysMayRemoveTheNewAgentOnceOthersHave(t *testing.T) {
-	g := gatewayWith(t, false, fleetIn(whole), fleetIn(lostAll))
-	g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return address.Port() == 7480 }
-	must(t, g.MayRemove(t.Context()))
+	for name, c := range map[string]struct {
+		goodbyes, evictions uint64
+		may                 bool
+	}{
+		"they have left":                  {5, 0, true},
+		"one goodbye was lost":            {4, 1, true},
+		"a firewall rejects the port":     {0, 5, false},
+		"it has since they restarted":     {10, 5, false},
+		"it has since this agent started": {0, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := gatewayWith(t, false, fleetIn(whole), fleetIn(func(f *directorytest.Fake) {
+				lostAll(f)
+				f.Self.Goodbyes, f.Self.Evictions = c.goodbyes, c.evictions
+			}))
+			g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return address.Port() == 7480 }
+			if err := g.MayRemove(t.Context()); (err == nil) != c.may {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestAFleetThatWasOutOfSightAtTheInstallIsListedTwiceBeforeTheSwitch(t *testing.T) {
+	g := gatewayWith(t, false, fleetIn(lostAll), nil)
+	if g.NoteOldFleet(t.Context()) == nil {
+		t.Error("nobody was noted, without a word")
+	}
+	refusedWith := func(state fleetState, want string) {
+		t.Helper()
+		before := g
+		g = gatewayWith(t, false, fleetIn(state), fleetIn(state))
+		must(t, os.Rename(stageFile(before.Settings.File, notedFile), stageFile(g.Settings.File, notedFile)))
+		if err := g.MaySwitch(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	refusedWith(lacksFar, "out of sight")
+	refusedWith(whole, "out of sight")
+	must(t, g.mark(notedFile, fmt.Sprintf(listedLate, time.Now().Add(-rebootTakes).Unix())))
+	must(t, g.MaySwitch(t.Context()))
 }
 
 func TestAPortIsClosedOnlyIfItsMachineSaysSo(t *testing.T) {

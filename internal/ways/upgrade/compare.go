@@ -24,6 +24,8 @@ type Fleet struct {
 	// Deserted says that the agent runs, and has more neighbors left than have fallen silent, or none of either.
 	// If it reaches few or none, the rest have then said goodbye, and are not merely out of reach.
 	Deserted bool
+	// heardLeave: most of the peers that it has lost said goodbye to it.
+	heardLeave bool
 	// Off are expected, and do not answer.
 	Running, Off []fernmoor.ID
 	// forgotten were in this fleet when the upgrade began. They may be off, or have left it.
@@ -148,6 +150,7 @@ func (c *Comparison) askWhoServes(ctx context.Context, agent *client.Client, ids
 func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit func(fernmoor.Peer)) (Fleet, error) {
 	status, err := agent.Status(ctx)
 	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), port: status.Address.Port()}
+	fleet.heardLeave = 2*status.Goodbyes >= uint64(status.Lost) && 2*status.Evictions < uint64(status.Lost)
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return Fleet{}, nil

@@ -18,8 +18,8 @@ const (
 	refusalTakes = 3 * time.Second
 )
 
-// manyRemoved reports whether the new fleet is ending, given the old one's addresses. The new agent
-// cannot tell that from being cut off, but a machine that refuses a datagram is in reach, and runs no such agent.
+// manyRemoved reports whether the new fleet may be ending, given the old one's addresses. A machine that refuses a datagram
+// is in reach, and runs no such agent. But a firewall can refuse in its place, so this counts only beside goodbyes.
 func (g *Gateway) manyRemoved(ctx context.Context, old []netip.AddrPort) bool {
 	var tries sync.WaitGroup
 	var closed atomic.Int32
