@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -63,28 +62,12 @@ func (r *Roster) enter(generation uint64) {
 	}
 	kept := r.saved.Renewed
 	switch {
-	case r.trusted && generation > r.saved.Generation+1:
-		r.startOver(generation)
-		return
 	case r.trusted && !r.swept():
 		kept = r.saved.Known // another fleet, or junk, has cut this generation short
 	case !r.trusted && generation > r.saved.Generation+1:
 		kept = Set{} // it has been off for so long that all its ids have expired
 	}
 	r.replace(Saved{Generation: generation, Known: kept})
-}
-
-// startOver keeps only those that this gateway sees running, and gives them out as signs that more are to come.
-func (r *Roster) startOver(generation uint64) {
-	ids := []skipplus.ID{r.self.ID}
-	for _, n := range r.table.Neighbors {
-		ids = append(ids, n.ID)
-	}
-	slices.Sort(ids)
-	kept, _ := Set{}.With(ids...)
-	r.trusted = false
-	r.replace(Saved{Generation: generation, Known: kept, Renewed: kept})
-	r.fallShort(ids...)
 }
 
 // replace is the one place where ids leave a roster.
