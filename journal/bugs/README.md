@@ -90,6 +90,7 @@ Some came from the fixes above, and were in no release.
 | [After junk, a crash can take too long to show](n-crash-shows-late-after-junk.md) | open |
 | [A crowd keeps a deep queue full](n-crowd-keeps-a-deep-queue-full.md) | open |
 | [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
+| [A range of one id named it as silent, though no gateway ever had it](n-denied-id-named-silent.md) | fixed |
 | [A crowd of distant TLS clients evicted itself](n-distant-tls-crowd-evicts-itself.md) | fixed |
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
 | [Exact SKIP+ on a fixed budget can pass the brief's bounds on neighbors and time](n-exact-skip-plus-passes-two-bounds.md) | impossible |

@@ -129,3 +129,13 @@ func TestRostersThatMissedAMergeDoNotHideAGateway(t *testing.T) {
 	}
 	knownbug.Always(t, "k09-omissions-beside-agents-of-0.3", shown)
 }
+
+func TestAnIDThatWasOnlyDeniedIsNotNamedSilent(t *testing.T) {
+	for id, named := range map[skipplus.ID]int{stranger(): 1, stranger() + 1: 0} {
+		a := listing(t, skipplus.Only(id), 10)
+		a.hear(600, wire.Report{Finding: wire.Result, Range: skipplus.Only(id)})
+		if a.f.run(time.Second); len(a.answers) != 1 || len(a.answers[0].Silent) != named {
+			t.Errorf("the range of %d gave %+v", id, a.answers)
+		}
+	}
+}

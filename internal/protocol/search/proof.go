@@ -36,6 +36,8 @@ type entry struct {
 	denier wire.Pointer
 	// opens: it is asked at once, and for the addresses of the others.
 	opens bool
+	// unexpected: it was entered only to note its denial, and no other roster has it.
+	unexpected bool
 	ask
 }
 

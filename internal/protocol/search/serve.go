@@ -149,7 +149,7 @@ func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Poin
 	for _, e := range s.within(part) {
 		if e.aliveAt >= s.began {
 			expected.enter(e.ID).aliveAt = e.aliveAt
-		} else if e.namedAt < s.began {
+		} else if e.namedAt < s.began && !e.unexpected {
 			expected.enter(e.ID) // another roster has it
 		}
 	}
