@@ -60,6 +60,10 @@ func (r *Roster) enter(generation uint64) {
 	if generation <= r.saved.Generation {
 		return
 	}
+	if r.trusted && generation > r.saved.Generation+1 && r.onIsland() {
+		r.leaveIsland(generation)
+		return
+	}
 	kept := r.saved.Renewed
 	switch {
 	case r.trusted && !r.swept():
