@@ -12,7 +12,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
 - In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
-- A rollback to 0.4.0, then to 0.3.0, and the upgrade after both leave the outage list incomplete for a day.
 - With a second agent that is isolated, `status 0/0` exits now 0, now 3. One that is switched off makes every negative answer a retry at timeouts under 4 s.
 - A browser's EventSource may give up for good on a 503.
 

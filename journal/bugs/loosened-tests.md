@@ -27,3 +27,5 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | 19 | A hub's callers started with rosters | Restored |
 | 20 | A slow survivor's misses were pooled over three seeds | Restored for each seed |
 | 21 | Refusals on poor radios were pooled over 240 calls | The limit holds for each 60 of them |
+| 22 | After a step of the clock ahead, a date might lose `witnessed` | The strict form was wrong: it demands a false date after [a pause](k11-dates-after-a-standstill-or-heal.md), which gives the same readings. `TestOnlyAStepThatNoPauseExplainsKeepsADeathWitnessed` pins both sides. A date that is recalled so must now hold the old one by both clocks. Any other step keeps `witnessed`, across a restart too |
+| 23 | With cuts, a picture's changes might name any number of feeders | The limit of three was wrong there, since a heal moves the dates of others. Now each feeder that is named must have been touched, or with cuts have a dark gateway whose date has moved |

@@ -262,3 +262,25 @@ func TestWhatIsReadBeyondTheCountedRecordsIsSoonCounted(t *testing.T) {
 		t.Error("the loss of a record that has been shown is not noticed")
 	}
 }
+
+// The ledger gets the same readings whether a slow clock is corrected, or a machine that was paused with its clocks is set right.
+// The death came at different times in the two, so no witnessed time is true of both.
+func TestOnlyAStepThatNoPauseExplainsKeepsADeathWitnessed(t *testing.T) {
+	for step, pauseExplains := range map[time.Duration]bool{
+		-time.Hour: false, minPause - time.Second: false, maxStandstill: false,
+		minPause: true, 48 * time.Hour: true,
+	} {
+		b := newBench(t, 1, 2)
+		b.run(100)
+		b.note(watch.Down, 2)
+		ifPaused, ifCorrected := b.now, b.now.Add(step)
+		b.run(10)
+		b.SetClock(0, b.now, b.now.Add(step))
+		got := slices.Collect(b.Deaths(Dark, 0, nil))[0].Date
+		exact := got.Witnessed && got.Time.Equal(ifCorrected)
+		both := !got.Witnessed && !got.After.IsZero() && !got.After.After(ifPaused) && !got.Time.Before(ifCorrected)
+		if pauseExplains && !both || !pauseExplains && !exact {
+			t.Errorf("after a step of %v, a death at %v is dated %+v", step, ifPaused, got)
+		}
+	}
+}

@@ -212,16 +212,18 @@ func TestAPictureSaysWhatTimeItDidNotSee(t *testing.T) {
 	}
 }
 
-// churn has gateways of five feeders come and go. One that returns without a restart ends a cut.
-func (b *bench) churn(random *rand.Rand, restart bool) {
+// churn has gateways of five feeders come and go. One that returns without a restart ends a cut. It returns up to three feeders that it has touched.
+func (b *bench) churn(random *rand.Rand, restart bool) (feeders []skipplus.ID) {
 	for range random.IntN(4) {
 		id := skipplus.ID(1+random.IntN(5))<<32 | skipplus.ID(random.IntN(4))
 		kind := []watch.Kind{watch.Up, watch.Suspect, watch.Down}[random.IntN(3)]
 		if b.note(kind, id); kind == watch.Down && restart {
 			b.runs[id]++
 		}
+		feeders = append(feeders, skipplus.Prefix(id, 32).From)
 	}
 	b.run(1)
+	return feeders
 }
 
 func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
@@ -232,10 +234,18 @@ func TestTheChangesAddUpToThePictureAndToTheFile(t *testing.T) {
 func addUpChanges(t *testing.T, restart bool) {
 	b, random := newBench(t), rand.New(rand.NewPCG(1, 2))
 	feeders, cursor, largest := map[skipplus.ID]Feeder{}, "", 0
+	dates := map[skipplus.ID]Date{}
 	for range 1500 {
-		b.churn(random, restart)
+		touched := b.churn(random, restart)
 		changes := b.picture(Request{Cursor: cursor, Layout: Layout{Feeder: 32}})
-		if changes.Whole != (cursor == "") || restart && len(changes.Feeders) > 3 {
+		for _, g := range changes.Gateways {
+			// The end of a cut also moves the dates of others that it hid.
+			if !restart && g.State == Dark && g.Date != dates[g.ID] {
+				touched = append(touched, skipplus.Prefix(g.ID, 32).From)
+			}
+			dates[g.ID] = g.Date
+		}
+		if changes.Whole != (cursor == "") || slices.ContainsFunc(changes.Feeders, func(f Feeder) bool { return !slices.Contains(touched, f.ID) }) {
 			t.Fatalf("these are not only the changes: %+v", changes)
 		}
 		for _, feeder := range changes.Feeders {

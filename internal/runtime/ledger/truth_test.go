@@ -96,7 +96,7 @@ func (w *world) checkRecall() error {
 		return nil
 	}
 	now := w.deaths()
-	// After a step ahead that may have ended a standstill, a date is an interval.
+	// After a step ahead that may have ended a standstill, a witnessed time must become an interval that holds it by both clocks.
 	ahead := time.Duration(w.ledger.clock.offsetMs-w.savedClock.offsetMs) * time.Millisecond
 	widened := w.boot == w.savedClock.boot && ahead >= minPause && ahead < maxStandstill
 	for _, was := range w.saved {
@@ -108,7 +108,8 @@ func (w *world) checkRecall() error {
 				return i == j
 			}
 			is, was := now[i], stored[j]
-			return is.Event.Gateway == was.Event.Gateway && is.Reason == was.Reason && (is.Witnessed == was.Witnessed || widened && !is.Witnessed) &&
+			byBothClocks := !is.Witnessed && !is.After.After(was.Time) && !is.Time.Before(was.Time.Add(ahead))
+			return is.Event.Gateway == was.Event.Gateway && is.Reason == was.Reason && (is.Witnessed == was.Witnessed || widened && byBothClocks) &&
 				(is.RetiredAt.IsZero() == was.RetiredAt.IsZero() || w.skew != 0 || !w.savedRight)
 		}
 		if !recalls(w.saved) && !slices.ContainsFunc(w.unconfirmed, recalls) {

@@ -38,7 +38,7 @@ func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
 		if dark.First != nil {
 			dark.Date = dark.First.Date
 		}
-		at, after := dark.Time.Add(-want), dark.After.Add(-2*wrongBy)
+		at, after := dark.Time.Add(-want), dark.After.Add(-3*wrongBy)
 		if dark.Witnessed != witnessed || !witnessed && (after.Before(began.Add(-time.Second)) || after.After(stopping)) ||
 			at.Before(stopping.Add(-time.Second)) || at.After(seen.Add(time.Second)) {
 			t.Errorf("%s: a death at %s is dated %+v", when, stopping, dark.Date)
@@ -47,15 +47,20 @@ func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
 	check("by the wrong clock", wrongBy, true)
 	skew.Store(int64(2 * wrongBy))
 	check("after a step back", 2*wrongBy, true)
+	must(t, g.Close())
+	skew.Store(int64(3 * wrongBy))
+	// Only Linux tells one boot from another.
+	if g = start(); runtime.GOOS != "linux" {
+		return
+	}
+	check("after a step back while it was stopped", 3*wrongBy, true)
 	skew.Store(int64(-time.Hour))
 	check("after a step ahead", -time.Hour, false)
 
 	must(t, g.Close())
 	skew.Store(0)
-	// Only Linux tells one boot from another.
-	if g = start(); runtime.GOOS == "linux" {
-		check("after a correction while it was stopped", 0, false)
-	}
+	g = start()
+	check("after a correction while it was stopped", 0, false)
 }
 
 // A folder in a file's place stops even root from replacing that.
