@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,10 +46,19 @@ func contentOf(cell string) content {
 	return shortIDs
 }
 
+// contents goes by the rows that fit the header, if any do: a stray separator shifts cells.
 func (t *table) contents() []content {
-	counts, seen := make([][contents]int, max(len(t.names), 1)), 0
+	if most, seen := t.contentsUpTo(max(len(t.names), 1)); seen > 0 {
+		return most
+	}
+	most, _ := t.contentsUpTo(math.MaxInt)
+	return most
+}
+
+func (t *table) contentsUpTo(cells int) (most []content, seen int) {
+	counts := make([][contents]int, max(len(t.names), 1))
 	for row := range t.rows() {
-		if row.number == t.headerRow || (row.number < t.headerRow || row.mayBeTotal()) && !row.holdsFullID() {
+		if len(row.cells) > cells || row.number == t.headerRow || (row.number < t.headerRow || row.mayBeTotal()) && !row.holdsFullID() {
 			continue
 		}
 		for i, cell := range row.cells[:min(len(row.cells), len(counts))] {
@@ -60,7 +70,7 @@ func (t *table) contents() []content {
 			break
 		}
 	}
-	most := make([]content, len(counts))
+	most = make([]content, len(counts))
 	for i, count := range counts {
 		count[words] /= 4 // A column of ids may have many a TBD.
 		for c := range contents {
@@ -69,7 +79,7 @@ func (t *table) contents() []content {
 			}
 		}
 	}
-	return most
+	return most, seen
 }
 
 // named returns the columns that have one of the keys, in the order of the keys.
@@ -157,7 +167,7 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 			continue
 		}
 		for i, cell := range row.cells[:min(len(row.cells), len(v.names))] {
-			if i == v.idColumn || cell == cellAt(row.cells, v.feederColumn) || !mayBeGateway(cell, audited) || isAboutFeeders(v.names[i]) {
+			if i == v.idColumn || cell == cellAt(row.cells, v.feederColumn) || !v.mayBeGateway(cell, audited) || isAboutFeeders(v.names[i]) {
 				continue
 			}
 			if !chosen {
@@ -172,10 +182,10 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 }
 
 // mayBeGateway reports whether a cell is a full id other than some, which are in order.
-// Fifteen decimal digits are more often a modem's number, unless they lie in a district of those.
-func mayBeGateway(cell string, others []skipplus.ID) bool {
+// Fewer than 16 decimal digits are more often a modem's number, unless they lie in a district of those.
+func (v *Inventory) mayBeGateway(cell string, others []skipplus.ID) bool {
 	const districtBits = 8
-	if len(cell) < idDigits-1 {
+	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) {
 		return false
 	}
 	id, err := skipplus.ParseID(cell)

@@ -37,6 +37,8 @@ type Inventory struct {
 	feederBits             int
 	// holds is what most cells of each column are.
 	holds []content
+	// idLengths says how many digits its full ids have after their leading zeros.
+	idLengths [idDigits + 1]bool
 	// firstAboveHeader is the first row there that names a gateway, or zero.
 	firstAboveHeader int
 }
@@ -82,6 +84,7 @@ func Read(file io.Reader, options ReadOptions) (*Inventory, error) {
 	if err := v.chooseColumns(options); err != nil {
 		return nil, err
 	}
+	v.measureIDs()
 	v.firstAboveHeader = v.findGatewayAboveHeader()
 	evidence, err := v.inspect()
 	if err != nil {

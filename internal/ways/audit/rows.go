@@ -6,7 +6,10 @@ import (
 	"iter"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // A row is left out only if it holds no id. This file tells which those are, and which rows may hide a second id.
@@ -48,7 +51,28 @@ func fieldsOf(text string) iter.Seq[string] {
 
 // looksLikeID reports whether a cell could be one of the file's ids. Beside full ones, a small number is a count or a year.
 func (v *Inventory) looksLikeID(cell string) bool {
-	return contentOf(cell) >= shortIDs || contentOf(cell) == smallNumbers && v.holds[v.idColumn] != fullIDs
+	return contentOf(cell) >= shortIDs || isLongNumber(cell) || contentOf(cell) == smallNumbers && v.holds[v.idColumn] != fullIDs
+}
+
+// isLongNumber reports whether a cell is too large for a count, as an id is that has lost its leading zeros.
+func isLongNumber(cell string) bool { return isDecimal(cell) && len(cell) > len(strconv.Itoa(MaxRows)) }
+
+// hasLostZeros reports whether a long number has as many digits as some full id of the file has after its leading zeros.
+func (v *Inventory) hasLostZeros(cell string) bool {
+	return isLongNumber(cell) && len(cell) < len(v.idLengths) && v.idLengths[len(cell)]
+}
+
+func (v *Inventory) measureIDs() {
+	for row := range v.rows() {
+		if cell := cellAt(row.cells, v.idColumn); contentOf(cell) == fullIDs {
+			if id, err := skipplus.ParseID(cell); err == nil {
+				v.idLengths[len(strconv.FormatUint(uint64(id), 16))] = true
+			}
+		}
+		if row.number > sampleRows {
+			return
+		}
+	}
 }
 
 // isTitle reports whether a row is the header, or stands above it and is no gateway's. Sorting a file, or joining two, puts gateways there.
@@ -65,7 +89,7 @@ func (v *Inventory) isTitle(r row) bool {
 func (v *Inventory) namesGateway(r row) bool {
 	cell := cellAt(r.cells, v.idColumn)
 	short := contentOf(cell) != words && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(cell, "0x"))
-	return short || isSlippedID(cell) || r.holdsFullID()
+	return short || v.hasLostZeros(cell) || isSlippedID(cell) || r.holdsFullID()
 }
 
 // isSlippedID reports whether a cell begins with a word that is all but a full id.
@@ -106,7 +130,7 @@ func (v *Inventory) isSummary(r row) bool {
 func (v *Inventory) hasIDAmongWords(cell string) bool {
 	first := firstWord.FindString(cell)
 	short := contentOf(first) == shortIDs && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(first, "0x"))
-	return short || isSlippedID(cell) || fullID.MatchString(cell)
+	return short || isLongNumber(first) || isSlippedID(cell) || fullID.MatchString(cell)
 }
 
 func (r row) mayBeTotal() bool {
@@ -127,9 +151,9 @@ func (v *Inventory) ambiguity(r row) error {
 	if id := cellAt(r.cells, v.idColumn); contentOf(id) == smallNumbers && r.mayBeTotal() && !v.isSummary(r) && !v.isTitle(r) {
 		return fmt.Errorf("this could be a total, or the gateway %s: delete the row, or write the id with 0x", id)
 	}
-	if v.headerRow > 0 && len(r.cells) > len(v.names) && filled(r.cells[len(v.names):]) > 0 {
+	if v.headerRow > 0 && len(r.cells) > len(v.names) {
 		for column, cell := range r.cells {
-			if column != v.idColumn && (column >= len(v.holds) || v.holds[column] != fullIDs) && fullID.MatchString(cell) {
+			if column != v.idColumn && (column >= len(v.holds) || v.holds[column] != fullIDs) && (fullID.MatchString(cell) || v.hasLostZeros(cell)) {
 				return errors.New("the row has more cells than the header, and a second id: put each gateway on its own line")
 			}
 		}
@@ -144,7 +168,7 @@ func (v *Inventory) swallowed(column int, cell string) string {
 	}
 	for line := range strings.Lines(cell) {
 		for field := range fieldsOf(line) {
-			if contentOf(field) == fullIDs || column == v.idColumn && v.looksLikeID(field) {
+			if contentOf(field) == fullIDs || v.hasLostZeros(field) || column == v.idColumn && v.looksLikeID(field) {
 				return field
 			}
 			column++

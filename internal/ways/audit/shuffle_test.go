@@ -95,7 +95,7 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 			t.Errorf("under %q: got %s, %v", title, summary(entries), err)
 		}
 	}
-	for _, list := range []string{"1\n## Gateway ##\n2\n# end\n", "1\n# spurs \"North\", \"South\" and more\n2\n", "1\nid\n2\n"} {
+	for _, list := range []string{"# sorted by feeder, id\n1\n2\n", "1\n# Mill Lane; gateway ID\n2;\n", "#,id\n7,a1\n8,a2\n", "1\n## Gateway ##\n2\n# end\n", "1\n# spurs \"North\", \"South\" and more\n2\n", "1\nid\n2\n"} {
 		if entries, err := read(list); err != nil || len(entries) != 2 {
 			t.Errorf("%q: got %s, %v", list, summary(entries), err)
 		}
@@ -104,25 +104,30 @@ func TestRearrangedFilesReadWhole(t *testing.T) {
 
 func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 	for text, want := range map[string]string{
-		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                       `row 2: a quoted cell holds "a2"`,
-		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                    `row 2: id "TBD"`,
-		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":      "row 1: ",
-		"Ash,0101000000000001\nAsh,\nfeeder,id\n":                       "row 2: the id is empty",
-		"0101000000000001\n0101000000000fe7 (spare)\nid\n":              "row 2: ",
-		"0101000000000001\nTBD\nid\n":                                   "row 2: ",
-		"0101000000000fe7 (spare),\nid,feeder\n0101000000000002,Mill\n": "row 1: ",
-		"O101000000000fe7*\nid\n0101000000000002\n":                     "row 1: ",
-		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                          `row 2: a quoted cell holds "2"`,
-		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                     "row 3: this could be a total",
-		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":      "row 1: ",
-		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":        "row 2: the row has more cells",
-		"id,Partner\n0101000000000001,02010000000000a2\n":               `or in "Partner"`,
-		"id,EUI\n0101000000000001,\n0101000000000002,101000000000003\n": `or in "EUI"`,
-		"id,note\n0101000000000001,\n0101000000000002 (spare),Total\n":  "row 3: ",
-		"id,note\n0101000000000001,\nspare 0101000000000002,Count\n":    "row 3: ",
-		"0101000000000001\n0101000000000002 not in total\n":             "row 2: ",
-		"id,note\na1,\na2 (spare),Sum\n":                                "row 3: ",
-		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n":     `row 3: id "Total"`,
+		"id,note\na1,\"open\na2,x\na3,pole 6\"\n":                                                                  `row 2: a quoted cell holds "a2"`,
+		"Ash,0101000000000001\nAsh,TBD\nfeeder,id\n":                                                               `row 2: id "TBD"`,
+		"Ash,01010000000O0fff\nfeeder,id\nMill,0101000000000002\n":                                                 "row 1: ",
+		"Ash,0101000000000001\nAsh,\nfeeder,id\n":                                                                  "row 2: the id is empty",
+		"0101000000000001\n0101000000000fe7 (spare)\nid\n":                                                         "row 2: ",
+		"0101000000000001\nTBD\nid\n":                                                                              "row 2: ",
+		"0101000000000fe7 (spare),\nid,feeder\n0101000000000002,Mill\n":                                            "row 1: ",
+		"O101000000000fe7*\nid\n0101000000000002\n":                                                                "row 1: ",
+		"id,note\n1,\"open\n2,pole 6\"\n3,x\n":                                                                     `row 2: a quoted cell holds "2"`,
+		"feeder,id\nAsh,17\nTotal Energy Park,18\n":                                                                "row 3: this could be a total",
+		"Ash;0101000000000001\nfeeder,id\nMill,0101000000000002\n":                                                 "row 1: ",
+		"id,feeder\n0101000000000001,Ash0101000000000002,Mill\n":                                                   "row 2: the row has more cells",
+		"id,Partner\n0101000000000001,02010000000000a2\n":                                                          `or in "Partner"`,
+		"id,EUI\n0101000000000001,\n0101000000000002,101000000000003\n":                                            `or in "EUI"`,
+		"id,note\n0101000000000001,\n0101000000000002 (spare),Total\n":                                             "row 3: ",
+		"id,note\n0101000000000001,\nspare 0101000000000002,Count\n":                                               "row 3: ",
+		"0101000000000001\n0101000000000002 not in total\n":                                                        "row 2: ",
+		"Site,id\nAsh,00020001000000a2\nTotal Garage,O002000100000009\n":                                           "row 3: ",
+		"Site,id\nAsh,00020001000000a2\nTotal,2000100000009\n":                                                     "row 3: ",
+		"Site,id,note\nAsh,00020001000000a2,\"gate\nMill,2000100000009,12\"\n":                                     "row 2: a quoted cell",
+		"id,Partner\n00020001000000a2,2000100000009\n":                                                             `or in "Partner"`,
+		"Site,Uplink,id,note\nA,00020001000000a1,00020001000000a1,\nB, north,00020001000000a1,00020001000000a2,\n": "row 3: the row has more",
+		"id,note\na1,\na2 (spare),Sum\n":                                                                           "row 3: ",
+		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n":                                                `row 3: id "Total"`,
 	} {
 		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
@@ -138,5 +143,11 @@ func TestOtherColumnsStopNoAuditIfTheyHideNoGateway(t *testing.T) {
 	v, err := Read(strings.NewReader("id,Partner\n0101000000000001,02010000000000a2\n"), ReadOptions{IDColumn: "id"})
 	if err != nil || len(v.Entries) != 1 || !strings.Contains(strings.Join(v.Notes, " "), `"Partner" is not audited`) {
 		t.Errorf("with the column chosen: got %+v, %v", v, err)
+	}
+}
+
+func TestAnIDThatHasLostItsZerosIsNoTitle(t *testing.T) {
+	if entries, err := read("Ash,2000100000009\nFeeder,id\nMill,00020001000000a2\n"); err != nil || len(entries) != 2 {
+		t.Errorf("got %s, %v", summary(entries), err)
 	}
 }

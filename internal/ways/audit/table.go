@@ -110,11 +110,25 @@ func findHeader(text string, separator rune, key string, mayHoldID bool) (number
 		if err != nil || number > maxTitleRows {
 			return 0, nil
 		}
-		isComment := filled(cells) == 1 && comment.MatchString(cells[0])
-		if i := indexOf(cells, key); i >= 0 && !strings.HasPrefix(cells[i], "# ") && !isComment && (mayHoldID || !row{cells: cells}.holdsFullID()) {
+		i := indexOf(cells, key)
+		if i < 0 || strings.HasPrefix(cells[i], "# ") || !mayHoldID && (row{cells: cells}).holdsFullID() {
+			continue
+		}
+		// A list's comment may have a separator among its words.
+		if !comment.MatchString(cells[0]) || filled(cells) > 1 && hasColumns(text, separator) {
 			return number, cells
 		}
 	}
+}
+
+// hasColumns reports whether any line but a comment has several cells.
+func hasColumns(text string, separator rune) bool {
+	for line := range strings.Lines(comment.ReplaceAllLiteralString(text, "")) {
+		if strings.ContainsRune(strings.TrimRight(line, string(separator)+" \n"), separator) {
+			return true
+		}
+	}
+	return false
 }
 
 // columnKey makes "Feeder No." and "feeder_no" the same name. It keeps
