@@ -82,3 +82,31 @@ func TestADeathHasTheDateOfTheLastAgentToLoseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatCameAndWentBeyondACutIsDark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mainland, island := newSite(t, 1, 2, 3), newSite(t, 4)
+		mainland.Silent = []fernmoor.Peer{peer(4)}
+		island.Partitioned, island.Silent = true, []fernmoor.Peer{peer(1), peer(2), peer(3), peer(5)}
+		outage, err := clientOf(t, mainland, island).Outage(t.Context())
+		if err != nil || !outage.Complete || len(outage.Dark) != 1 || outage.Dark[0].Gateway.ID != 5 {
+			t.Errorf("got %+v, %v", outage, err)
+		}
+	})
+}
+
+func TestARecordThatIsOutOfDateDatesOnlyWhatItWatched(t *testing.T) {
+	at := func(second int64) time.Time { return time.Unix(second, 0) }
+	afterGap := fernmoor.Dark{Reason: "silent", Date: fernmoor.Date{After: at(90), Time: at(200)}, Checked: at(500)}
+	for checked, stands := range map[int64]bool{110: false, 220: false, 400: true} {
+		goodbye := fernmoor.Dark{Reason: "power", Date: fernmoor.Date{Time: at(100), Witnessed: true}, Checked: at(checked)}
+		dark := []fernmoor.Dark{afterGap}
+		dateDeaths(dark, []record{
+			{Outage: fernmoor.Outage{Dark: []fernmoor.Dark{goodbye}}},
+			{Outage: fernmoor.Outage{Since: at(200), Dark: []fernmoor.Dark{afterGap}}},
+		}, false)
+		if got := dark[0].Date; stands && got != goodbye.Date || !stands && got != afterGap.Date {
+			t.Errorf("beside one that was watched until %d: got %+v", checked, got)
+		}
+	}
+}

@@ -81,11 +81,13 @@ func (c *Client) Outage(ctx context.Context, ranges ...fernmoor.Range) (fernmoor
 		return best.Outage, err
 	}
 	outage := joinRecords(records)
+	beyond, listed := c.darkBeyondCut(ctx, outage, records)
+	outage.Dark = distinct(append(outage.Dark, beyond...), idOfDark)
 	reached, unsure := c.settle(ctx, c.disputed(ctx, outage.Dark, records))
 	outage.Dark = slices.DeleteFunc(outage.Dark, func(d fernmoor.Dark) bool { return has(reached, d.Gateway.ID) })
 	// Near half of the fleet, neither side of a cut is marked. Then one agent reaches what the other has lost.
 	dateDeaths(outage.Dark, records, len(reached) > 0 || slices.ContainsFunc(records, func(r record) bool { return r.Partitioned }))
-	outage.Complete = outage.Complete && len(unsure) == 0
+	outage.Complete = outage.Complete && listed && len(unsure) == 0
 	return outage, nil
 }
 
@@ -103,15 +105,52 @@ func joinRecords(records []record) fernmoor.Outage {
 	return outage
 }
 
+// darkBeyondCut returns those that only an agent which is cut off has as dark, and that no agent lists. They may have come and gone on its side.
+// Its other dark are most of the fleet, which is far cheaper to list than to look up. It reports false if that fails.
+func (c *Client) darkBeyondCut(ctx context.Context, outage fernmoor.Outage, records []record) (dark []fernmoor.Dark, listed bool) {
+	for _, r := range records {
+		if r.Partitioned && r.rank() > 0 {
+			dark = append(dark, r.Dark...)
+		}
+	}
+	dark = slices.DeleteFunc(distinct(dark, idOfDark), func(d fernmoor.Dark) bool {
+		_, found := search(d.Gateway.ID, outage.Dark, idOfDark)
+		return found
+	})
+	if len(dark) == 0 {
+		return nil, true
+	}
+	living := c.takeCensus(ctx, fernmoor.Range{From: dark[0].Gateway.ID, To: dark[len(dark)-1].Gateway.ID})
+	if living.err != nil {
+		return nil, false
+	}
+	return slices.DeleteFunc(dark, func(d fernmoor.Dark) bool { return has(living.ids, d.Gateway.ID) }), true
+}
+
+// accountsOf returns what the records say of a gateway, but for those that have stopped short of a time at which a better one says it may have run.
+func accountsOf(id fernmoor.ID, records []record) (accounts []fernmoor.Dark) {
+	outdated := func(d fernmoor.Dark, rank int) bool {
+		return slices.ContainsFunc(records, func(better record) bool {
+			at, found := search(id, better.Dark, idOfDark)
+			if !found || better.rank() <= rank {
+				return false
+			}
+			by := better.Dark[at].Time
+			return by.After(d.Time) && by.After(d.Checked.Add(-ledger.NoticeWithin))
+		})
+	}
+	for _, r := range records {
+		if at, found := search(id, r.Dark, idOfDark); found && !outdated(r.Dark[at], r.rank()) {
+			accounts = append(accounts, r.Dark[at])
+		}
+	}
+	return accounts
+}
+
 // dateDeaths gives each of the dark the date that all records together allow.
 func dateDeaths(dark []fernmoor.Dark, records []record, cut bool) {
 	for i := range dark {
-		var accounts []fernmoor.Dark
-		for _, r := range records {
-			if at, found := search(dark[i].Gateway.ID, r.Dark, idOfDark); found {
-				accounts = append(accounts, r.Dark[at])
-			}
-		}
+		accounts := accountsOf(dark[i].Gateway.ID, records)
 		for _, account := range accounts {
 			dark[i] = betterAccount(dark[i], account)
 		}
