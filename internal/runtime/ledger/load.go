@@ -58,7 +58,7 @@ type Source struct {
 	Content io.Reader
 	// Network, unless it is zero, stands in for a tag that the content lacks.
 	Network uint32
-	// Sealed, unless it is nil, is the last file of version 2. It has what is missing from one of version 1 that has replaced it.
+	// Sealed, unless it is nil, is the last file of version 2. It has what is missing from one that an earlier release has replaced it with.
 	Sealed io.Reader
 	// Arriving: the content may still be being written, so nothing is added if it seems damaged.
 	Arriving bool
@@ -84,6 +84,8 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	}
 	if !r.sealed && source.Sealed != nil {
 		r.restore(source.Sealed, network, err == nil)
+	} else if r.ledger.network != network && source.Sealed != nil {
+		r.restoreUndoings(source.Sealed, network)
 	}
 
 	l.mu.Lock()
@@ -179,6 +181,20 @@ func (r *loader) restore(content io.Reader, network uint32, sound bool) {
 	cutAt := l.cutAt
 	l.merge(before.ledger, r.now)
 	l.cutAt = cutAt
+}
+
+// restoreUndoings follows a stay with release 0.4.0. That forgets which retirements were undone, so a backup would bring them back.
+func (r *loader) restoreUndoings(content io.Reader, network uint32) {
+	before := loader{ledger: New(), now: r.now}
+	if _ = before.read(bufio.NewReader(content)); before.ledger.network != network { // Each record that is sound is true.
+		return
+	}
+	for _, was := range before.ledger.members {
+		if i, found := r.ledger.search(was.ID); found && was.retiredAt < 0 && r.ledger.members[i].phase == dark {
+			r.ledger.members[i].retiredAt = was.retiredAt
+			r.ledger.file.renew()
+		}
+	}
 }
 
 func (r *loader) read(content *bufio.Reader) error {

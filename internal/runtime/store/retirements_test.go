@@ -3,12 +3,14 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
 // changeAfterBackup leaves 2 and 3 retired, and a backup with 1 and 2.
@@ -76,4 +78,26 @@ func TestWhatAnEarlierReleaseUndidAfterACrashStaysUndone(t *testing.T) {
 	put(t, dir, outageName, "fernmoor outage 1 3\ntimes 0 0\ngateway 0000000000000001 dark 1799150400000 1799150300000 true power 10.0.0.2:7470 1 \n"+
 		"range 0000000000000001 0000000000000001 1799150500000 0\n")
 	startRun(t, dir, "net").expect(false)
+}
+
+func TestAnUndoingOutlastsAStayWithTheLastRelease(t *testing.T) {
+	dir := t.TempDir()
+	r := startRun(t, dir, "net").retire(1)
+	backup := content(t, dir, outageName)
+	r.Unretire(skipplus.Only(1))
+	r.save().stop()
+
+	// Release 0.4.0 replaces the file with one that names no network, and has only that the gateway is dark.
+	older := ledger.New()
+	const dark = "fernmoor outage 1 1\ngateway 0000000000000001 dark 1799150400000 1799150400000 true power  1 \n"
+	must(t, older.Load(ledger.Source{Content: strings.NewReader(dark)}, r.now))
+	older.Rewrite()
+	must(t, older.Save(r.now, true, func(_ bool, write func(ledger.File) error) error {
+		return replaceFile(filepath.Join(dir, outageName), func(file *os.File) error { return write(file) })
+	}))
+
+	startRun(t, dir, "net").stop()
+	r = startRun(t, dir, "net")
+	put(t, dir, outageName, backup)
+	r.save().expect(false)
 }
