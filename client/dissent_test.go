@@ -198,7 +198,7 @@ func TestAWatchTellsTwinsAcrossACutFromAMove(t *testing.T) {
 	twoAgents(t, func(a, b *site, v *viewer) {
 		b.Members[1] = elsewhere(2)
 		b.Changes <- b.Event(fernmoor.EventUp, elsewhere(2))
-		if v.expect(time.Minute, "up 2, up 2"); !slices.Equal(v.last.Conflict, []fernmoor.Peer{elsewhere(2), peer(2)}) {
+		if v.expect(time.Minute, "up 2"); !slices.Equal(v.last.Conflict, []fernmoor.Peer{elsewhere(2), peer(2)}) {
 			t.Errorf("got %+v", v.last)
 		}
 		a.Remove(2)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,19 +17,13 @@ func (r *roll) judge(id fernmoor.ID) {
 	m := r.members[id]
 	life, denial, awaited := r.weigh(m)
 	switch {
-	case life.Event != nil && r.hasRival(m, life):
-		if d := r.doubts[id]; d == nil || !d.twins {
-			r.doubts[id], m.twins = &doubt{twins: true}, nil
-		}
-		event := *life.Event
-		event.Conflict = joinConflicts(event.Gateway.Peer, slices.Concat(event.Conflict, m.twins))
-		r.tellAlive(m, &event)
+	case life.Event != nil && len(r.rivals(m, life)) > 0:
+		r.judgeRivals(m, life)
 	case life.Event != nil:
 		delete(r.doubts, id)
 		m.twins = nil
 		r.tellAlive(m, life.Event)
-	case m.told == nil:
-	case denial.Event == nil:
+	case m.told == nil, denial.Event == nil:
 		delete(r.doubts, id)
 	case !awaited && time.Since(denial.at) < denialLasts:
 		r.tellDown(m, *denial.Event)
@@ -57,14 +52,30 @@ func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
 	return life, denial, awaited
 }
 
-// hasRival reports whether another agent has the gateway up elsewhere. That is a twin, or else a move that it has yet to learn of.
-func (r *roll) hasRival(m *member, life word) bool {
+// rivals returns where else other agents have the gateway up. That is a twin, or else a move that they have yet to learn of.
+func (r *roll) rivals(m *member, life word) (peers []fernmoor.Peer) {
 	for i, w := range m.words {
 		if w.Event != nil && w.Kind == fernmoor.EventUp && !w.at.Before(r.views[i].trustFrom) && w.Gateway.Peer != life.Gateway.Peer {
-			return true
+			peers = append(peers, w.Gateway.Peer)
 		}
 	}
-	return false
+	return peers
+}
+
+// judgeRivals holds a plain up back until a lookup has told twins from a move. If that fails, both addresses are given.
+func (r *roll) judgeRivals(m *member, life word) {
+	event, id := *life.Event, life.Gateway.ID
+	if d := r.doubts[id]; d == nil || !d.twins {
+		r.doubts[id], m.twins = &doubt{twins: true}, nil
+	}
+	d := r.doubts[id]
+	if d.foundAt.IsZero() && d.failed {
+		m.twins = r.rivals(m, life)
+	}
+	event.Conflict = joinConflicts(event.Gateway.Peer, slices.Concat(event.Conflict, m.twins))
+	if len(event.Conflict) > 0 || !d.foundAt.IsZero() {
+		r.tellAlive(m, &event)
+	}
 }
 
 // compareLife prefers up to suspect, then news of a conflict, and then the later word.
@@ -133,9 +144,11 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 	d, m := r.doubts[result.ID], r.members[result.ID]
 	switch {
 	case !more:
-		for _, d := range r.doubts {
-			if d.asked {
-				d.asked, d.checkAt = false, time.Now().Add(recheckAfter)
+		for _, id := range slices.Sorted(maps.Keys(r.doubts)) {
+			if d := r.doubts[id]; d.asked {
+				if d.asked, d.failed, d.checkAt = false, true, time.Now().Add(recheckAfter); d.twins {
+					r.judge(id)
+				}
 			}
 		}
 	case d == nil || !d.asked: // An agent has spoken since.

@@ -37,7 +37,9 @@ func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
 		page.err, page.worth = err, worthOf(cmp.Or(err, fernmoor.ErrNotFound), partitioned)
 		return page
 	}
-	return question[fernmoor.PageOf[Member]]{try, r.merge, func(page fernmoor.PageOf[Member]) bool { return len(page.Conflict) > 0 }}
+	return question[fernmoor.PageOf[Member]]{
+		try: try, merge: r.merge, conflict: func(page fernmoor.PageOf[Member]) []fernmoor.Peer { return page.Conflict },
+	}
 }
 
 // merge lists each gateway that any agent has reached, up to where the shortest complete page ends.

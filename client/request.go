@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -60,9 +61,11 @@ type question[Value any] struct {
 	try func(context.Context, *agent) reply[Value]
 	// merge makes one value of the replies, which come best first. Without it the best stands alone.
 	merge func([]reply[Value]) Value
-	// contested is set for a question to the fleet, and reports whether a value has a conflict.
+	// conflict is set for a question to the fleet, and returns that of a value.
 	// There a negative answer needs every agent's word, and a final one waits a little for twins.
-	contested func(Value) bool
+	conflict func(Value) []fernmoor.Peer
+	// thorough has any answer need every agent's word.
+	thorough bool
 }
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
@@ -81,9 +84,9 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 			return r.err
 		},
 	})
-	replies, err := gather(ctx, p, q.contested != nil)
-	if q.contested != nil && err == nil {
-		questionDenials(p, replies)
+	replies, err := gather(ctx, p, q)
+	if (q.conflict != nil || q.thorough) && err == nil {
+		questionDenials(p, replies, q.thorough)
 	}
 	if err == nil && len(c.agents) > 1 {
 		time.AfterFunc(loserLingers, hangUp)
@@ -102,13 +105,13 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 }
 
 // questionDenials turns the negative replies, which are in the order of their agents, into retries if there is dissent.
-func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value]) {
+func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value], findsToo bool) {
 	best := slices.MaxFunc(replies, func(a, b reply[Value]) int { return cmp.Compare(a.worth, b.worth) }).worth
-	if best != cutOff && best != whole {
+	if best < cutOff || best == final && !findsToo {
 		return
 	}
-	denied := func(i int) bool { return replies[i].worth >= cutOff }
-	if retry := p.dissent(denied, best == cutOff); retry != nil {
+	answered := func(i int) bool { return replies[i].worth >= cutOff }
+	if retry := p.dissent(answered, best == cutOff); retry != nil {
 		for i := range replies {
 			replies[i].err = retry
 		}
@@ -116,7 +119,7 @@ func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value]) 
 }
 
 // gather returns each agent's best reply. Its error is the caller's own doing.
-func gather[Value any](ctx context.Context, p *panel[reply[Value]], seekTwins bool) ([]reply[Value], error) {
+func gather[Value any](ctx context.Context, p *panel[reply[Value]], q question[Value]) ([]reply[Value], error) {
 	replies, best := make([]reply[Value], len(p.agents)), failed
 	var foundAt time.Time
 	reviews := time.NewTicker(reviewEvery)
@@ -138,8 +141,8 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]], seekTwins bo
 			return replies, nil
 		}
 		switch {
-		case best == final && seekTwins && awaitsTwins(p, replies, foundAt):
-		case best == final, best >= cutOff && !p.awaitsAny(best == cutOff), best < cutOff && p.exhausted():
+		case best == final && q.conflict != nil && awaitsTwins(p, replies, foundAt):
+		case best == final && !q.thorough, best >= cutOff && !p.awaitsAny(best == cutOff), best < cutOff && p.exhausted():
 			return replies, nil
 		case p.rejected() != nil:
 			return replies, p.rejected()
@@ -160,14 +163,36 @@ func awaitsTwins[Value any](p *panel[reply[Value]], replies []reply[Value], foun
 func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
 	defer cancel()
-	value, err := ask(ctx, c, q)
+	var named []fernmoor.Peer
+	first := q
+	first.merge = func(replies []reply[Value]) Value {
+		for _, r := range replies {
+			named = append(named, q.conflict(r.value)...)
+		}
+		return q.merge(replies)
+	}
+	value, err := ask(ctx, c, first)
+	if err != nil {
+		return value, silenceAsRetry(err)
+	}
 	// A gateway that has moved between two agents' replies looks like twins, but only once.
-	if err == nil && len(c.agents) > 1 && q.contested(value) {
-		if again, err := ask(ctx, c, q); err == nil || errors.Is(err, fernmoor.ErrNotFound) {
-			return again, err
+	for pair := range slices.Chunk(q.conflict(value), 2) {
+		if !slices.Contains(named, pair[0]) || !slices.Contains(named, pair[1]) {
+			return lookAgain(ctx, c, q, pair)
 		}
 	}
-	return value, silenceAsRetry(err)
+	return value, nil
+}
+
+// lookAgain asks once more about two addresses that agents gave for one id. Only the word of all settles that.
+func lookAgain[Value any](ctx context.Context, c *Client, q question[Value], pair []fernmoor.Peer) (Value, error) {
+	q.thorough = true
+	value, err := ask(ctx, c, q)
+	if retry, unsettled := errors.AsType[*fernmoor.RetryError](silenceAsRetry(err)); unsettled {
+		reason := fmt.Sprintf("%s was found at both %s and %s, which is a twin or a move: %s", pair[0].ID, pair[0].Address, pair[1].Address, retry.Reason)
+		err = &fernmoor.RetryError{Reason: reason, After: retry.After}
+	}
+	return value, err
 }
 
 // silenceAsRetry makes running out of time a retry, as it is for an embedded gateway.
@@ -199,9 +224,9 @@ func aboutGateway[Value any](path string, query url.Values, parts func(*Value) (
 			}
 			return value
 		},
-		contested: func(value Value) bool {
+		conflict: func(value Value) []fernmoor.Peer {
 			_, caveats := parts(&value)
-			return len(caveats.Conflict) > 0
+			return caveats.Conflict
 		},
 	}
 }

@@ -84,8 +84,10 @@ func (a *agent) tryChange(ctx context.Context, change call) (count int, folder s
 }
 
 // Retired is like [fernmoor.Gateway.Retired]. It has each gateway that any agent has retired.
+// It is a retry while an agent that is neither gone nor isolated gives no list.
 func (c *Client) Retired(ctx context.Context, ranges ...fernmoor.Range) ([]fernmoor.Dark, error) {
 	return ask(ctx, c, question[[]fernmoor.Dark]{
+		thorough: true,
 		try: func(ctx context.Context, a *agent) reply[[]fernmoor.Dark] {
 			retired, err := a.retired(ctx, ranges)
 			return ownReply(retired, err, true)

@@ -92,7 +92,8 @@ type word struct {
 type doubt struct {
 	twins   bool
 	checkAt time.Time
-	asked   bool
+	// asked: a lookup is under way. failed: one has settled nothing.
+	asked, failed bool
 	// foundAt is when a lookup has reached it, or zero.
 	foundAt time.Time
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -60,6 +62,77 @@ func TestAFrozenAgentDelaysNoHeldDown(t *testing.T) {
 			}
 			if late := (<-downs).Sub(began) - delay; late < 0 || late > time.Second {
 				t.Errorf("frozen after %s: the down is %s late", freezeAt, late)
+			}
+		})
+	}
+}
+
+// The slow agent has time for one reply only, so twins cannot be told from a move.
+func TestASecondLookThatFailsIsARetry(t *testing.T) {
+	for _, kind := range []string{"lookup", "status", "range"} {
+		for _, moves := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				quick, slow := newSite(t, 2), newSite(t)
+				slow.Members, slow.delay = []fernmoor.Peer{elsewhere(2)}, 3*twinWait
+				slow.Self.Warnings = []fernmoor.Warning{{Code: "partitioned"}}
+				go func() {
+					if wait(twinWait); moves {
+						quick.Members = slow.Members
+						waits.Add(1)
+					}
+				}()
+				ctx, cancel := context.WithTimeout(t.Context(), 5*twinWait)
+				defer cancel()
+				caveats, err := endings[kind](ctx, clientOf(t, quick, slow))
+				if !isRetry(err) || errors.Is(err, fernmoor.ErrConflict) || caveats.Conflict != nil || !strings.Contains(err.Error(), elsewhere(2).Address.String()) {
+					t.Errorf("%s, with a move %t: got %+v, %v", kind, moves, caveats, err)
+				}
+			})
+		}
+	}
+}
+
+func TestAConflictThatOneAgentNamesNeedsNoSecondLook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sites := []*site{newSite(t, 2), newSite(t, 2)}
+		for _, s := range sites {
+			s.Conflict, s.delay = []fernmoor.Peer{peer(2), elsewhere(2)}, 3*twinWait
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*twinWait)
+		defer cancel()
+		if _, err := clientOf(t, sites...).Lookup(ctx, 2); !errors.Is(err, fernmoor.ErrConflict) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func TestRetiredPassesOverNoAgentThatRuns(t *testing.T) {
+	for name, hinder := range hindrances {
+		synctest.Test(t, func(t *testing.T) {
+			second := newSite(t, 2)
+			hinder(second)
+			client := clientOf(t, newSite(t, 1), second)
+			if _, err := client.Retired(t.Context(), fernmoor.Prefix(0, 0)); !isRetry(err) || !strings.Contains(err.Error(), "localhost:2") {
+				t.Errorf("beside one that is %s: got %v", name, err)
+			}
+			second.stop()
+			wait(time.Minute)
+			if _, err := client.Retired(t.Context(), fernmoor.Prefix(0, 0)); err != nil {
+				t.Errorf("once it is gone: got %v", err)
+			}
+		})
+	}
+}
+
+func TestAWatchNeverShowsATwinAsAPlainUp(t *testing.T) {
+	for _, lookupsFail := range []bool{false, true} {
+		twoAgents(t, func(a, b *site, v *viewer) {
+			if b.Members[1] = elsewhere(2); lookupsFail {
+				a.busyUntil, b.busyUntil = time.Now().Add(never), time.Now().Add(never)
+			}
+			b.Changes <- b.Event(fernmoor.EventUp, elsewhere(2))
+			if v.expect(time.Minute, "up 2"); !slices.Equal(v.last.Conflict, []fernmoor.Peer{elsewhere(2), peer(2)}) {
+				t.Errorf("lookups fail %t: got %+v", lookupsFail, v.last)
 			}
 		})
 	}
