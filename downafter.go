@@ -3,7 +3,6 @@ package fernmoor
 import (
 	"cmp"
 	"iter"
-	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
@@ -26,16 +25,15 @@ func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Ev
 			yield(Event{}, invalid.Errorf("down may be held back from 0s to %gh, not %s", MaxDownAfter.Hours(), delay))
 			return
 		}
-		h := holder{delay: delay, suspects: map[ID]*heldEvent{}}
+		h := holder{delay: delay, suspects: map[ID]int{}}
 		for event, err := range events {
 			if err != nil {
 				yield(event, err)
 				return
 			}
-			for _, passed := range h.take(event, cmp.Or(event.Steady, event.Time, time.Now())) {
-				if !yield(passed, nil) {
-					return
-				}
+			now := h.since(cmp.Or(event.Steady, event.Time, time.Now()))
+			if event = h.take(event, now); !h.release(now, yield) || !yield(event, nil) {
+				return
 			}
 		}
 	}
@@ -44,31 +42,36 @@ func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Ev
 // holder is the state of one [DownAfter].
 type holder struct {
 	delay time.Duration
-	// suspects are those that the reader takes for such, each with its down event once that has come.
-	suspects map[ID]*heldEvent
-	// queue is in the order of arrival. An event that suspects no longer has is void.
-	queue []*heldEvent
+	began time.Time
+	// suspects are those that the reader takes for such, each with the number of its down event, or noDown until that has come.
+	suspects map[ID]int
+	// queue is in the order of arrival, and numbered from first on. An event that suspects no longer has is void.
+	queue []heldDown
+	first int
 	stale bool
 }
 
-type heldEvent struct {
-	Event
-	dueAt time.Time
+const noDown = -1
+
+func (h *holder) since(at time.Time) time.Duration {
+	h.began = cmp.Or(h.began, at)
+	return at.Sub(h.began)
 }
 
-// take returns what the reader is to get now that an event has come. Heartbeats keep the time going.
-func (h *holder) take(event Event, now time.Time) []Event {
+// take returns what the reader is to get in place of an event. Heartbeats keep the time going.
+func (h *holder) take(event Event, now time.Duration) Event {
 	id := event.Gateway.ID
-	held, suspected := h.suspects[id]
+	number, suspected := h.suspects[id]
 	switch event.Kind {
 	case EventUp:
 		delete(h.suspects, id)
 	case EventSuspect:
-		h.suspects[id] = held
+		if !suspected {
+			h.suspects[id] = noDown
+		}
 	case EventDown:
-		if held == nil {
-			h.suspects[id] = &heldEvent{event, now.Add(h.delay)}
-			h.queue = append(h.queue, h.suspects[id])
+		if !suspected || number == noDown {
+			h.hold(heldDown{packDown(event), now + h.delay})
 		}
 		event.Kind = EventSuspect
 		if suspected {
@@ -80,26 +83,48 @@ func (h *holder) take(event Event, now time.Time) []Event {
 	case EventSynced:
 		// The list denies them afresh, from the side that the watcher is on now.
 		h.stale = false
-		for _, held := range h.queue {
-			held.Partitioned = event.Partitioned
+		for i := range h.queue {
+			h.queue[i].mark(event.Partitioned)
 		}
 	default:
 	}
-	return append(h.release(now), event)
+	return event
 }
 
-// release returns the events that are due. A stale watch might have missed a return, so it waits.
-func (h *holder) release(now time.Time) (due []Event) {
+func (h *holder) hold(down heldDown) {
+	h.suspects[down.id()] = h.first + len(h.queue)
+	h.queue = append(h.queue, down)
+}
+
+// release yields the events that are due one by one, and reports whether the reader wants more.
+// A stale watch might have missed a return, so it waits.
+func (h *holder) release(now time.Duration, yield func(Event, error) bool) bool {
 	if len(h.queue) > 2*len(h.suspects) {
-		h.queue = slices.DeleteFunc(h.queue, h.isVoid)
+		h.dropVoid()
 	}
-	for ; !h.stale && len(h.queue) > 0 && !now.Before(h.queue[0].dueAt); h.queue = h.queue[1:] {
-		if held := h.queue[0]; !h.isVoid(held) {
-			delete(h.suspects, held.Gateway.ID)
-			due = append(due, held.Event)
+	for ; !h.stale && len(h.queue) > 0 && now >= h.queue[0].dueAt; h.queue, h.first = h.queue[1:], h.first+1 {
+		if down := h.queue[0]; h.holds(down, h.first) {
+			delete(h.suspects, down.id())
+			if !yield(down.event(), nil) {
+				return false
+			}
 		}
 	}
-	return due
+	return true
 }
 
-func (h *holder) isVoid(held *heldEvent) bool { return h.suspects[held.Gateway.ID] != held }
+// dropVoid gives the rest new numbers, above all the old.
+func (h *holder) dropVoid() {
+	queue, first := h.queue, h.first
+	h.queue, h.first = nil, first+len(queue)
+	for i, down := range queue {
+		if h.holds(down, first+i) {
+			h.hold(down)
+		}
+	}
+}
+
+func (h *holder) holds(down heldDown, number int) bool {
+	current, suspected := h.suspects[down.id()]
+	return suspected && current == number
+}

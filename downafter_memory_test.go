@@ -17,9 +17,19 @@ func liveBytes() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// An agent does this for each watch that has down_after.
 func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
-	const watches, dark, allowed = 400, 500, 12 << 20
+	if err := holdDowns(t, 400, 500); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
+	knownbug.Always(t, "k61-clients-pass-64-mib", holdDowns(t, 400, 1000))
+}
+
+// holdDowns does what an agent does for each watch that has down_after.
+func holdDowns(t *testing.T, watches int, dark fernmoor.ID) error {
+	const allowed = 12 << 20
 	before, held := liveBytes(), int64(0)
 	// Each watch stays open while it opens the next.
 	var open func(more int)
@@ -42,9 +52,9 @@ func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
 		}
 	}
 	open(watches)
-	var err error
 	if held > allowed {
-		err = fmt.Errorf("%d watches hold %d MiB for %d dark gateways", watches, held>>20, dark)
+		return fmt.Errorf("%d watches hold %d MiB for %d dark gateways", watches, held>>20, dark)
 	}
-	knownbug.Always(t, "k61-clients-pass-64-mib", err)
+	t.Logf("they hold %d KiB", held>>10)
+	return nil
 }

@@ -3,6 +3,9 @@ package fernmoor_test
 import (
 	"fmt"
 	"iter"
+	"net/netip"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -109,5 +112,30 @@ func TestAHeldDownTakesTheMarkOfALaterList(t *testing.T) {
 		if len(marks) != 1 || marks[0] != cutOff {
 			t.Errorf("after a list with the mark %t: got %v", cutOff, marks)
 		}
+	}
+}
+
+func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
+	peer := fernmoor.Peer{ID: 1, Address: netip.MustParseAddrPort("[fe80::1%eth0]:7470")}
+	profile := fernmoor.Profile{Name: `<Süd "1">`, Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"b", "a"}}
+	down := fernmoor.Event{
+		Kind: fernmoor.EventDown, Time: time.Unix(3, 0), Steady: time.Unix(2, 0), After: time.Unix(1, 0), Reason: "power", Partitioned: true,
+		Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []fernmoor.Peer{peer, {ID: 1}},
+	}
+	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
+		if fields.Field(i).IsZero() {
+			t.Errorf("this test leaves out %s", fields.Type().Field(i).Name)
+		}
+	}
+	fade := []fernmoor.Event{{Kind: fernmoor.EventDown, Steady: down.Steady}, {Kind: fernmoor.EventUp, Steady: down.Steady}}
+	events := slices.Concat(fade, []fernmoor.Event{down}, slices.Repeat(fade, 9), []fernmoor.Event{{Kind: fernmoor.EventHeartbeat, Steady: time.Unix(9, 0)}})
+	var downs []fernmoor.Event
+	for event, err := range fernmoor.DownAfter(time.Second, replay(events...)) {
+		if err == nil && event.Kind == fernmoor.EventDown {
+			downs = append(downs, event)
+		}
+	}
+	if !reflect.DeepEqual(downs, []fernmoor.Event{down}) {
+		t.Errorf("got %+v", downs)
 	}
 }
