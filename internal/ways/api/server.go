@@ -15,9 +15,9 @@ import (
 
 const reasonTooMany = "this gateway is overloaded, with more requests than its message budget, processor or memory allows: " + search.OverloadAdvice
 
-// Serve starts serving. It fills in the config's Classify and Explain.
+// Serve starts serving. It fills in the config's Classify, Explain and PutOff.
 func Serve(listener net.Listener, config door.Config) *door.Server {
-	config.Classify, config.Explain = classify, explain
+	config.Classify, config.Explain, config.PutOff = classify, explain, putOff
 	return door.Serve(listener, config)
 }
 

@@ -43,7 +43,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		} else if begun && !h.admits(r) {
 			err = errTokenReplaced
 		}
-		if err != nil && !begun {
+		if err != nil && !begun && (!fromEventSource(r) || !errors.As(err, new(*fernmoor.RetryError))) {
 			fail(w, err)
 			return
 		}
@@ -51,7 +51,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 			beginStream(w, contentType)
 			w.Header().Set("Vary", "Accept")
 		}
-		if !begun && contentType == eventStream {
+		if !begun && err == nil && contentType == eventStream {
 			// An EventSource reconnects unseen, and would keep those that have left meanwhile.
 			_ = write(w, answer.Event{Event: fernmoor.Event{Kind: eventReset, Time: event.Time}}) // The next write fails too.
 		}

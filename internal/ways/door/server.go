@@ -36,6 +36,8 @@ type Config struct {
 	Classify func(head []byte) Class
 	// Explain returns the JSON body of an answer that the door gives by itself.
 	Explain func(code int, reason string) []byte
+	// PutOff, if set, may return a body that a refused watch gets with the code 200, in place of 503.
+	PutOff func(head []byte) (contentType string, body []byte)
 	// Scale multiplies the memory for questions, for a gateway whose budget carries more of them.
 	Scale int
 	// Beside, if set, is a Server whose memory and connections this one shares.
@@ -129,12 +131,16 @@ func Serve(listener net.Listener, config Config) *Server {
 
 // response returns an answer of the door's own. Each of the further headers ends with its line break.
 func (s *Server) response(code int, reason, headers string) (head, body []byte) {
-	head = fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n%s", code, http.StatusText(code), headers)
 	if code == http.StatusServiceUnavailable {
-		head = append(head, "Retry-After: 1\r\n"...)
+		headers += "Retry-After: 1\r\n"
 	}
 	body = s.config.Explain(code, reason)
-	return fmt.Appendf(head, "Content-Type: application/json\r\nCache-Control: no-store\r\nContent-Length: %d\r\n\r\n", len(body)), body
+	return responseHead(code, headers, "application/json", body), body
+}
+
+func responseHead(code int, headers, contentType string, body []byte) []byte {
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n%sContent-Type: %s\r\nCache-Control: no-store\r\nContent-Length: %d\r\n\r\n",
+		code, http.StatusText(code), headers, contentType, len(body))
 }
 
 func dateHeader() string { return "Date: " + time.Now().UTC().Format(http.TimeFormat) + "\r\n" }
