@@ -1,6 +1,7 @@
 package dns
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"net/netip"
@@ -9,11 +10,13 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/miekg/dns"
 
+	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
@@ -79,7 +82,7 @@ func testRecipe(t *testing.T, preamble, program string, args ...string) {
 		t.Fatal(err)
 	}
 	defer claim.Close()
-	config := Config{Address: net.JoinHostPort(block.Block.Addr().Next().String(), "7453"), Directory: testFleet()}
+	config := Config{Address: net.JoinHostPort(block.Block.Addr().Next().String(), "7453"), Directory: slowToFind{testFleet()}}
 	agent, err := Listen(config)
 	if err != nil {
 		t.Fatal(err)
@@ -91,6 +94,7 @@ func testRecipe(t *testing.T, preamble, program string, args ...string) {
 	}
 	nodetest.Eventually(t, program+" answers", resolves)
 	checkAnswers(t, address)
+	checkSlowAnswer(t, address, resolves)
 
 	// Each query that fails may lengthen the resolver's back-off.
 	const away, askEvery, mostFailuresAfter = 15 * time.Second, time.Second / 4, 20
@@ -127,5 +131,34 @@ func checkAnswers(t *testing.T, address netip.AddrPort) {
 		if reply := ask(t, address, "tcp", question(c.name, c.recordType)); reply.Rcode != c.code || len(reply.Answer) != c.answers {
 			t.Errorf("got\n%s", reply)
 		}
+	}
+}
+
+// slowID takes longer to find than unbound lets a reply take by default.
+const slowID, slowLookup = 0x0101000000000003, 2200 * time.Millisecond
+
+type slowToFind struct{ Directory }
+
+func (s slowToFind) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
+	if id == slowID {
+		time.Sleep(slowLookup)
+	}
+	return s.Directory.Lookup(ctx, id)
+}
+
+// checkSlowAnswer asks amid quick answers, from which a resolver learns to wait less.
+func checkSlowAnswer(t *testing.T, address netip.AddrPort, askQuickly func() bool) {
+	ctx, stop := context.WithCancel(t.Context())
+	var others sync.WaitGroup
+	defer others.Wait()
+	defer stop()
+	others.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			askQuickly()
+		}
+	})
+	time.Sleep(time.Second / 2)
+	if reply := ask(t, address, "udp", question(fernmoor.ID(slowID).String(), dns.TypeA)); len(reply.Answer) != 1 {
+		t.Errorf("for a slow gateway, got\n%s", reply)
 	}
 }
