@@ -42,7 +42,7 @@ func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
 		case w.Event == nil && v.vouches():
 			denial = joinDenials(denial, word{Event: &fernmoor.Event{Partitioned: v.partitioned}})
 		case w.Event == nil || w.at.Before(v.trustFrom):
-			awaited = awaited || !v.lapsed
+			awaited = awaited || !v.lapsed || v.adrift
 		case w.Kind == fernmoor.EventDown:
 			denial = joinDenials(denial, w)
 		case life.Event == nil || compareLife(w, life) > 0:

@@ -26,6 +26,7 @@ type panel[News any] struct {
 	agents  []*agent
 	reports chan report[News]
 	seats   []seat
+	began   time.Time
 }
 
 // errand is what a panel has each agent do.
@@ -63,7 +64,7 @@ const (
 
 // convene starts an errand. No attempt begins after the context has ended.
 func convene[News any](ctx context.Context, agents []*agent, e errand[News]) *panel[News] {
-	p := &panel[News]{agents: agents, reports: make(chan report[News], e.queue), seats: make([]seat, len(agents))}
+	p := &panel[News]{agents: agents, reports: make(chan report[News], e.queue), seats: make([]seat, len(agents)), began: time.Now()}
 	for i := range agents {
 		go p.keepAsking(ctx, i, e)
 	}
@@ -136,7 +137,8 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 	if s.stage != trying && isGone(s.err) && !answeredAt.After(s.since) {
 		return true // It has given no sign of being back.
 	}
-	return health == silent || health == adrift && !cutOff
+	// An isolated agent still finds itself, and may find gateways that were never its neighbors.
+	return health == silent || health == adrift && !cutOff && time.Since(p.began) > grace
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }

@@ -109,6 +109,11 @@ func (p *pulse) worthATwinWait(since time.Time, split bool) bool {
 	return health == working && (split || time.Since(since) < twinWait+2*max(p.roundTrip, p.connecting))
 }
 
+func (p *pulse) isAdrift() bool {
+	health, _ := p.health()
+	return health == adrift
+}
+
 func (p *pulse) isCutOff() bool {
 	health, _ := p.health()
 	p.mu.Lock()

@@ -52,8 +52,9 @@ type view struct {
 	// trustFrom voids what it said before then.
 	trustFrom time.Time
 	// lapsed: it is not awaited. lapsedAt is when that last held.
-	lapsed   bool
-	lapsedAt time.Time
+	// adrift: it is lapsed but runs, so a lookup may yet find what its stream cannot vouch for.
+	lapsed, adrift bool
+	lapsedAt       time.Time
 	// open says that its stream is, and lostAt when that ended.
 	open   bool
 	lostAt time.Time
@@ -254,6 +255,7 @@ func (r *roll) review(idle bool) {
 		// A synced agent says stale by itself when it hears nobody, so only its silence counts, and only when it matters.
 		matters := !v.vouches() || time.Since(r.disputedAt) < denialLasts
 		changed = v.setLapsed(len(r.views) > 1 && matters && r.excused(i, v.synced) && !v.restarting()) || changed
+		v.adrift = v.lapsed && r.agents[i].pulse.isAdrift()
 	}
 	if changed {
 		r.judgeAll()

@@ -137,3 +137,26 @@ func TestAWatchNeverShowsATwinAsAPlainUp(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAnIsolatedAgentFindsIsNotDenied(t *testing.T) {
+	twoAgents(t, func(a, b *site, v *viewer) {
+		t := v.t
+		b.delay, b.Self.Warnings = grace/2, []fernmoor.Warning{{Code: "isolated"}}
+		b.say("stale hears no other")
+		wait(5 * time.Second)
+		a.Remove(2)
+		a.say("down 2")
+		v.expect(time.Minute, "")
+		client := clientOf(t, a, b)
+		for kind, ending := range endings {
+			if _, err := client.Lookup(t.Context(), absent); !errors.Is(err, fernmoor.ErrNotFound) {
+				t.Errorf("for one that neither finds: got %v", err)
+			}
+			for range 5 {
+				if _, err := ending(t.Context(), client); err != nil {
+					t.Errorf("%s: got %v", kind, err)
+				}
+			}
+		}
+	})
+}

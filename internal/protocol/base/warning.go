@@ -47,7 +47,7 @@ type WarningCode string
 
 // The kinds of trouble.
 const (
-	// WarnIsolated: no neighbor answers. A gateway that sends but cannot receive shows this.
+	// WarnIsolated: no neighbor answers, nor any gateway that it searches for. A gateway that sends but cannot receive shows this.
 	WarnIsolated WarningCode = "isolated"
 	// WarnPartitioned: this gateway reaches less than half of the fleet it knew.
 	WarnPartitioned WarningCode = "partitioned"

@@ -1,9 +1,12 @@
 package gateway
 
+import "fernmoor.example/fernmoor/internal/protocol/safety"
+
 // audit derives again all that can be derived, and pulls every timer back into
 // its range. It is what lets repair start from any state, not only from any pointers.
 func (g *Gateway) audit() {
 	g.self.AuditAt = g.self.Now + g.self.Jitter(auditEvery)
+	g.answeredUntil = min(g.answeredUntil, g.self.Now+safety.LongestRoundTrip)
 	g.self.Audit()
 	g.port.Audit()
 	g.pacer.Audit()

@@ -47,7 +47,8 @@ func (g *Gateway) edgesInOrder() bool {
 
 func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
-	if isolated && !g.contacts.Twin.Yielded() {
+	// Clients pass over an agent that warns so. One whose searches are answered reaches others than its neighbors.
+	if isolated && now >= g.answeredUntil && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
 	}
 	if !isolated && (g.tenure.HeldBySeed() || g.tenure.Adrift()) {
