@@ -14,6 +14,8 @@ import (
 // Condition is the part of a far gateway's [Status] that crosses the overlay.
 type Condition struct {
 	Gateway Record `json:"gateway"`
+	// Run is a random number that tells this run of the gateway from any other. It is zero through an agent before 0.5.0.
+	Run     uint64 `json:"run,omitempty"`
 	Version string `json:"version"`
 	Joined  bool   `json:"joined"`
 	Stable  bool   `json:"stable"`
@@ -41,7 +43,7 @@ func (g *Gateway) StatusOf(ctx context.Context, id ID) (Condition, error) {
 	}
 	far := answer.Condition
 	condition := Condition{
-		Gateway: found.Gateway, Caveats: found.Caveats, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
+		Gateway: found.Gateway, Caveats: found.Caveats, Run: far.Boot, Version: far.Version, Joined: far.Joined, Stable: far.Stable,
 		Neighbors: int(far.Neighbors), Reach: Reach{int(far.Reachable), int(far.Remembered), far.SeedsSilent},
 		Warnings: make([]Warning, len(far.Troubles)), Keys: make([]string, len(far.Keys)),
 	}

@@ -1,6 +1,7 @@
 package fernmoor_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -55,8 +56,12 @@ func TestEmbeddedGateway(t *testing.T) {
 	if err != nil || len(page.Gateways) != 3 || page.Gateways[2] != want.Peer || page.Next == nil || *page.Next <= 0x45 || *page.Next > 0x50 {
 		t.Errorf("got %+v, %v", page, err)
 	}
+	var run uint64
 	for _, origin := range []*fernmoor.Gateway{(*fernmoor.Gateway)(fleet[7]), g} {
 		far, err := settled(t, func() (fernmoor.Condition, error) { return origin.StatusOf(ctx, 0x45) })
+		if run = cmp.Or(run, far.Run); far.Run == 0 || far.Run != run {
+			t.Errorf("its run is %d, and was %d", far.Run, run)
+		}
 		if own := g.Status(); err != nil || !reflect.DeepEqual(far.Gateway, want) || far.Version != own.Version || !slices.Equal(far.Keys, own.Keys) || !far.Joined {
 			t.Errorf("got %+v, %v", far, err)
 		}

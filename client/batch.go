@@ -27,28 +27,7 @@ func (c *Client) Lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmo
 	if len(c.agents) == 1 {
 		return c.lookups(ctx, b)
 	}
-	return func(yield func(fernmoor.Result, error) bool) {
-		// A gateway that has moved between two agents' replies looks like twins, but only once.
-		again, ending := b, error(nil)
-		again.IDs = nil
-		for result, err := range c.lookups(ctx, b) {
-			if ending = err; errors.Is(result.Err, fernmoor.ErrConflict) {
-				again.IDs = append(again.IDs, result.ID)
-			} else if err == nil && !yield(result, nil) {
-				return
-			}
-		}
-		if len(again.IDs) > 0 {
-			for result, err := range c.lookups(ctx, again) {
-				if !yield(result, err) || err != nil {
-					return
-				}
-			}
-		}
-		if ending != nil {
-			yield(fernmoor.Result{}, ending)
-		}
-	}
+	return func(yield func(fernmoor.Result, error) bool) { c.lookupsOfAll(ctx, b, yield) }
 }
 
 func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmoor.Result, error] {

@@ -182,8 +182,7 @@ func (c *Client) All(ctx context.Context, r fernmoor.Range) iter.Seq2[fernmoor.P
 
 // StatusOf finds a gateway and asks how it is doing. It fails as [Client.Lookup] does.
 func (c *Client) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
-	condition, err := askDirectory(ctx, c, aboutGateway("v1/gateways/"+id.String()+"/status", url.Values{},
-		func(c *fernmoor.Condition) (fernmoor.Peer, *fernmoor.Caveats) { return c.Gateway.Peer, &c.Caveats }))
+	condition, err := askDirectory(ctx, c, conditionOf(id))
 	return condition, cmp.Or(err, condition.Contested())
 }
 

@@ -197,7 +197,7 @@ func TestAMoveBetweenTwoRepliesIsNoConflict(t *testing.T) {
 func TestAWatchTellsTwinsAcrossACutFromAMove(t *testing.T) {
 	twoAgents(t, func(a, b *site, v *viewer) {
 		b.Members[1] = elsewhere(2)
-		b.Changes <- b.Event(fernmoor.EventUp, elsewhere(2))
+		b.Changes <- b.upElsewhere(2)
 		if v.expect(time.Minute, "up 2"); !slices.Equal(v.last.Conflict, []fernmoor.Peer{elsewhere(2), peer(2)}) {
 			t.Errorf("got %+v", v.last)
 		}
@@ -207,7 +207,7 @@ func TestAWatchTellsTwinsAcrossACutFromAMove(t *testing.T) {
 			t.Errorf("once it is alone: got %+v", v.last)
 		}
 		a.Members[1], b.Members[2] = elsewhere(3), elsewhere(3)
-		b.Changes <- b.Event(fernmoor.EventUp, elsewhere(3))
+		b.Changes <- b.upElsewhere(3)
 		v.expect(time.Minute, "up 3")
 	})
 }

@@ -52,10 +52,11 @@ func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
 	return life, denial, awaited
 }
 
-// rivals returns where else other agents have the gateway up. That is a twin, or else a move that they have yet to learn of.
+// rivals returns where else other agents have another run of the gateway up. That is a twin, or else a move that they have yet to learn of.
 func (r *roll) rivals(m *member, life word) (peers []fernmoor.Peer) {
 	for i, w := range m.words {
-		if w.Event != nil && w.Kind == fernmoor.EventUp && !w.at.Before(r.views[i].trustFrom) && w.Gateway.Peer != life.Gateway.Peer {
+		up := w.Event != nil && w.Kind == fernmoor.EventUp && !w.at.Before(r.views[i].trustFrom)
+		if up && w.Gateway.Peer != life.Gateway.Peer && w.Gateway.Boot != life.Gateway.Boot {
 			peers = append(peers, w.Gateway.Peer)
 		}
 	}

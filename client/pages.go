@@ -38,7 +38,7 @@ func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
 		return page
 	}
 	return question[fernmoor.PageOf[Member]]{
-		try: try, merge: r.merge, conflict: func(page fernmoor.PageOf[Member]) []fernmoor.Peer { return page.Conflict },
+		try: try, merge: r.merge, caveats: func(page *fernmoor.PageOf[Member]) *fernmoor.Caveats { return &page.Caveats },
 	}
 }
 

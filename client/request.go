@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -61,9 +60,9 @@ type question[Value any] struct {
 	try func(context.Context, *agent) reply[Value]
 	// merge makes one value of the replies, which come best first. Without it the best stands alone.
 	merge func([]reply[Value]) Value
-	// conflict is set for a question to the fleet, and returns that of a value.
+	// caveats is set for a question to the fleet, and returns those of a value.
 	// There a negative answer needs every agent's word, and a final one waits a little for twins.
-	conflict func(Value) []fernmoor.Peer
+	caveats func(*Value) *fernmoor.Caveats
 	// thorough has any answer need every agent's word.
 	thorough bool
 }
@@ -85,7 +84,7 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 		},
 	})
 	replies, err := gather(ctx, p, q)
-	if (q.conflict != nil || q.thorough) && err == nil {
+	if (q.caveats != nil || q.thorough) && err == nil {
 		questionDenials(p, replies, q.thorough)
 	}
 	if err == nil && len(c.agents) > 1 {
@@ -141,7 +140,7 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]], q question[V
 			return replies, nil
 		}
 		switch {
-		case best == final && q.conflict != nil && awaitsTwins(p, replies, foundAt):
+		case best == final && q.caveats != nil && awaitsTwins(p, replies, foundAt):
 		case best == final && !q.thorough, best >= cutOff && !p.awaitsAny(best == cutOff), best < cutOff && p.exhausted():
 			return replies, nil
 		case p.rejected() != nil:
@@ -157,42 +156,6 @@ func awaitsTwins[Value any](p *panel[reply[Value]], replies []reply[Value], foun
 		}
 	}
 	return false
-}
-
-// askDirectory is ask for what an agent must put to the fleet.
-func askDirectory[Value any](ctx context.Context, c *Client, q question[Value]) (Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeFor(ctx))
-	defer cancel()
-	var named []fernmoor.Peer
-	first := q
-	first.merge = func(replies []reply[Value]) Value {
-		for _, r := range replies {
-			named = append(named, q.conflict(r.value)...)
-		}
-		return q.merge(replies)
-	}
-	value, err := ask(ctx, c, first)
-	if err != nil {
-		return value, silenceAsRetry(err)
-	}
-	// A gateway that has moved between two agents' replies looks like twins, but only once.
-	for pair := range slices.Chunk(q.conflict(value), 2) {
-		if !slices.Contains(named, pair[0]) || !slices.Contains(named, pair[1]) {
-			return lookAgain(ctx, c, q, pair)
-		}
-	}
-	return value, nil
-}
-
-// lookAgain asks once more about two addresses that agents gave for one id. Only the word of all settles that.
-func lookAgain[Value any](ctx context.Context, c *Client, q question[Value], pair []fernmoor.Peer) (Value, error) {
-	q.thorough = true
-	value, err := ask(ctx, c, q)
-	if retry, unsettled := errors.AsType[*fernmoor.RetryError](silenceAsRetry(err)); unsettled {
-		reason := fmt.Sprintf("%s was found at both %s and %s, which is a twin or a move: %s", pair[0].ID, pair[0].Address, pair[1].Address, retry.Reason)
-		err = &fernmoor.RetryError{Reason: reason, After: retry.After}
-	}
-	return value, err
 }
 
 // silenceAsRetry makes running out of time a retry, as it is for an embedded gateway.
@@ -224,9 +187,9 @@ func aboutGateway[Value any](path string, query url.Values, parts func(*Value) (
 			}
 			return value
 		},
-		conflict: func(value Value) []fernmoor.Peer {
-			_, caveats := parts(&value)
-			return caveats.Conflict
+		caveats: func(value *Value) *fernmoor.Caveats {
+			_, caveats := parts(value)
+			return caveats
 		},
 	}
 }

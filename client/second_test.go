@@ -130,7 +130,7 @@ func TestAWatchNeverShowsATwinAsAPlainUp(t *testing.T) {
 			if b.Members[1] = elsewhere(2); lookupsFail {
 				a.busyUntil, b.busyUntil = time.Now().Add(never), time.Now().Add(never)
 			}
-			b.Changes <- b.Event(fernmoor.EventUp, elsewhere(2))
+			b.Changes <- b.upElsewhere(2)
 			if v.expect(time.Minute, "up 2"); !slices.Equal(v.last.Conflict, []fernmoor.Peer{elsewhere(2), peer(2)}) {
 				t.Errorf("lookups fail %t: got %+v", lookupsFail, v.last)
 			}
@@ -157,6 +157,38 @@ func TestWhatAnIsolatedAgentFindsIsNotDenied(t *testing.T) {
 					t.Errorf("%s: got %v", kind, err)
 				}
 			}
+		}
+	})
+}
+
+// upElsewhere is the event for another run with an id.
+func (s *site) upElsewhere(id fernmoor.ID) fernmoor.Event {
+	event := s.Event(fernmoor.EventUp, elsewhere(id))
+	event.Gateway.Boot++
+	return event
+}
+
+func TestOneRunAtTwoAddressesIsNoConflict(t *testing.T) {
+	for kind, ending := range endings {
+		for _, twins := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				a, b := newSite(t, 2), newSite(t)
+				if a.Run, b.Run, b.Members = 7, 7, []fernmoor.Peer{elsewhere(2)}; twins {
+					b.Run++
+				}
+				b.delay = glance / 2
+				caveats, err := ending(t.Context(), clientOf(t, a, b))
+				if errors.Is(err, fernmoor.ErrConflict) != twins || (err != nil) != twins || (caveats.Conflict != nil) != twins {
+					t.Errorf("%s, with twins %t: got %+v, %v", kind, twins, caveats, err)
+				}
+			})
+		}
+	}
+	twoAgents(t, func(_, b *site, v *viewer) {
+		b.Members[1] = elsewhere(2)
+		b.Changes <- b.Event(fernmoor.EventUp, elsewhere(2))
+		if v.expect(time.Minute, "up 2"); v.last.Conflict != nil {
+			t.Errorf("a watch: got %+v", v.last)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (h *hooks) Describe() wire.Condition {
 	condition := wire.Condition{
 		Joined: status.Joined, Stable: status.Stable, Neighbors: uint16(min(len(status.Neighbors), math.MaxUint16)),
 		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent,
-		Traits: wire.Traits{Version: h.config.Version},
+		Traits: wire.Traits{Version: h.config.Version}, Boot: h.port.Boot(),
 	}
 	for _, key := range h.config.Keys {
 		condition.Keys = append(condition.Keys, wire.KeyFingerprint(key))

@@ -165,6 +165,7 @@ func (q *Inquiries) Fulfill(c Commission, findings wire.Findings) {
 // OnCondition takes in a reply.
 func (q *Inquiries) OnCondition(from *session.Sender, m *wire.Condition) {
 	kept := m.Detach()
+	kept.Boot = from.Boot
 	q.end(func(i inquiry) bool { return i.nonce == kept.Nonce && i.to.ID == from.ID }, kept)
 }
 

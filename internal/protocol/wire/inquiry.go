@@ -36,6 +36,8 @@ type Condition struct {
 	Reachable, Remembered uint32
 	Traits
 	Findings Findings
+	// Boot is its sender's, which travels in the header.
+	Boot uint64
 }
 
 // Traits is the part of a Condition that most gateways have in common.

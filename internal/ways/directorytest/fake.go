@@ -34,6 +34,8 @@ type Fake struct {
 	Full    bool
 	// Self is what Status returns.
 	Self fernmoor.Status
+	// Run is that of every member's condition.
+	Run uint64
 
 	// Singles and Pages count requests, and Listed the gateways in all pages.
 	Singles, Pages, Listed atomic.Int64
@@ -179,7 +181,7 @@ func (f *Fake) Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fern
 func (f *Fake) StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error) {
 	found, err := f.Lookup(ctx, id)
 	return fernmoor.Condition{
-		Gateway: found.Gateway, Caveats: found.Caveats, Version: f.Self.Version, Joined: f.Self.Joined, Stable: f.Self.Stable,
+		Gateway: found.Gateway, Caveats: found.Caveats, Run: f.Run, Version: f.Self.Version, Joined: f.Self.Joined, Stable: f.Self.Stable,
 		Neighbors: len(f.Self.Neighbors), Reach: f.Self.Reach, Warnings: f.Self.Warnings, Keys: f.Self.Keys,
 	}, err
 }
