@@ -1,9 +1,12 @@
 package dns
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
-// maxIdle goroutines wait for further queries. A burst of more costs only time.
-const maxIdle = 64
+// maxIdle goroutines wait for further queries, for up to longestIdle. A burst of more costs only time.
+const maxIdle, longestIdle = 64, 10 * time.Second
 
 // crew answers queries on goroutines that last, since growing a new stack for each costs an eighth of a lookup.
 // With its zero value, each has its own.
@@ -35,6 +38,7 @@ func (c *crew) next() (job func()) {
 		select {
 		case job = <-c.jobs:
 		case <-c.dismissed:
+		case <-time.After(longestIdle):
 		}
 	}
 	return job
