@@ -143,6 +143,11 @@ Some came from the fixes above, and were in no release.
 | [A backup that was copied back slowly was called damaged and cut off](n-slow-restore-cut-off.md) | fixed |
 | [A tag hid a twin across a cut](n-tag-hides-a-twin-across-a-cut.md) | fixed |
 | [A page with a tag never reached a distant client](n-tag-page-never-reaches-a-distant-client.md) | fixed |
+| [A client of several agents mistook twins for one gateway, and the reverse](n-two-addresses-pass-for-twins.md) | fixed |
+| [`Retired` passed over an agent that gave no list](n-retired-passes-over-an-agent.md) | fixed |
+| [Clients denied gateways that an `isolated` agent found](n-isolated-agent-still-finds.md) | fixed |
+| [A browser's EventSource gave up on an agent at a limit](n-eventsource-gives-up.md) | fixed |
+| [With the manual's recipe, unbound lost slow answers](n-unbound-drops-slow-answers.md) | fixed |
 | [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
 | [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | open |
 | [A fleet that was never counted did not rejoin without a seed](n-uncounted-fleet-never-rejoins.md) | fixed |

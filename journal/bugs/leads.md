@@ -2,8 +2,6 @@
 
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- `Retired` passes over an agent that rejects the token. A watch shows a twin across a cut as a plain `up` for about 0.1 s.
-- With two agents, a gateway that moves between their replies was once given as a conflict. `askDirectory` keeps the first answer if its second look ends in a retry.
 - If the first ARP request after a long loss of carrier is lost too, the gateway can still be denied: by calculation, one such fade in 50 at 1% loss.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
 - A clone with a missing or damaged roster should pass for a member of its bench's fleet. A newcomer that waits for over 24 hours may lose its mark as it joins.
@@ -12,7 +10,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
 - In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
-- With a second agent that is isolated, `status 0/0` exits now 0, now 3. One that is switched off makes every negative answer a retry at timeouts under 4 s.
-- A browser's EventSource may give up for good on a 503.
+- With an isolated agent first in the list, `status 0/0` took 39 s. A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for partitions, retries and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
