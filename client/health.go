@@ -85,7 +85,7 @@ func (c *Client) survey(ctx context.Context, r fernmoor.Range, progress func(int
 	var fullest *fernmoor.Health
 	var author *agent
 	var failures []error
-	for i, a := range c.agents {
+	for i, a := range c.adriftLast() {
 		pause := max(c.patience(), healthPause)
 		if i < len(c.agents)-1 {
 			pause = healthPause
@@ -104,6 +104,19 @@ func (c *Client) survey(ctx context.Context, r fernmoor.Range, progress func(int
 		return fernmoor.Health{}, nil, errors.Join(failures...)
 	}
 	return *fullest, author, nil
+}
+
+// adriftLast returns the agents in their order, but for the isolated ones, which would take long to report nothing.
+func (c *Client) adriftLast() []*agent {
+	var others, last []*agent
+	for _, a := range c.agents {
+		if len(c.agents) > 1 && a.pulse.isAdrift() {
+			last = append(last, a)
+		} else {
+			others = append(others, a)
+		}
+	}
+	return append(others, last...)
 }
 
 // amend enters into one agent's report the gateways that only the others reach: some of its silent, and those that it has missed.

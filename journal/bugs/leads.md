@@ -10,6 +10,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
 - In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
-- With an isolated agent first in the list, `status 0/0` took 39 s. A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
+- A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for partitions, retries and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
