@@ -8,7 +8,7 @@ Models testing the clients and checking histories, and one that followed up thei
 ## How it showed
 - A gateway that moved between two agents' replies was a conflict, if the client's second look ended in a retry.
 - With a slow second agent, that look could hear only the first, and gave twins as a plain find.
-- After a restart, agents found a gateway with two addresses at one each, which was a conflict for as long as it lasted.
+- A gateway with two addresses was a conflict while agents found it at one each. Only a test shows that: 24 restarts of real gateways did not bring it about.
 - A watch gave a twin across a cut as a plain `up` for 0.1 s, or for as long as its lookup failed.
 
 ## Cause
