@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. The script passes, but a wider wall still gets running gateways denied, as did 1 run in 400 of the new search shape.
+Status: open, for a bridge so narrow that it is never found. Walls with a working bridge are fixed.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -10,7 +10,7 @@ Status: open. The script passes, but a wider wall still gets running gateways de
 So both sides reached false verdicts and gained tenure by them, and the origin took anybody's denial.
 
 **Fix.** A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block, for three pairs or more.
-It tells those within three hops, in a new byte of Suspect. While that word stands their tenure does not grow by silence, and the bridge takes no denial of an id in its roster.
+It tells those within three hops, in a new byte of Suspect, and those who have lost a neighbor pass it on up to eight. While that word stands their tenure does not grow by silence, and the bridge takes no denial of an id in its roster.
 A report also says if its sender is cut off: see [K8](k08-first-denials-of-a-cut-unmarked.md).
 
 **Cost.** While a bridge is overloaded, and for about 15 s more, [requests near it about a gateway that dies meanwhile get retry](n-deaths-near-a-wall-are-refused.md). See also [the measured costs](../denial-costs.md).
@@ -26,9 +26,11 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | Flagged relays as a share of the budget alone, to peers that may have died | 711 against 98 |
 | At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and at least 4 in 2,500 wide runs refused for it. A narrow bridge made none |
 
-**What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`. In a large fleet, some deniers lie beyond three hops.
-On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
-They began 10 to 16 s into the block, and in one run went on to 46 s. The simulator shows the same on 2 seeds of 3. It is not traced, and no fix was tried: the word may lapse, or not reach the deniers.
+**What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`.
+
+**A wider wall.** On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
+The word reached the third hop only on Syncs that went anyway, and so lapsed there after 10 s. When it came back, it no longer covered the earlier losses.
+Now the third hop is told too, word from farther off renews it before it lapses, and a wall that returns within 15 s is the same wall. In the simulator 3 seeds of 8 had denials, and now none.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` and `TestAWideWallWithOneBridgeGetsNobodyDenied` are expected to fail.
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.

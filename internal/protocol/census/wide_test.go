@@ -1,13 +1,11 @@
 package census_test
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
@@ -19,9 +17,7 @@ func TestAWideWallWithOneBridgeGetsNobodyDenied(t *testing.T) {
 	e := &exile{World: world, inside: rest, rest: behind, random: rand.New(rand.NewPCG(*seed, 0))}
 	e.ask(30 * time.Second)
 	e.Await(e.calls...)
-	var shown error
 	if i := slices.IndexFunc(e.calls, func(c *sim.Call) bool { return denies(c) && !c.Answer.Partitioned }); i >= 0 {
-		shown = fmt.Errorf("asked for %v at %v: %+v", e.calls[i].Range, e.calls[i].Began, e.calls[i].Answer)
+		t.Errorf("asked for %v at %v: %+v", e.calls[i].Range, e.calls[i].Began, e.calls[i].Answer)
 	}
-	knownbug.Sometimes(t, "k36-bridge-denies-healthy-gateways", shown)
 }

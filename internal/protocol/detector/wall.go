@@ -15,8 +15,8 @@ const (
 	// It takes so many pairs, with no gateway in two, to tell a wall from one or two blocked gateways.
 	// Accusations come before any relay is set up, but also by chance.
 	relayedPairs, accusedPairs = 3, 5
-	// The word travels wallReach hops from a bridge. Beyond wallTold it only rides on Syncs that go anyway, as many do when a block begins.
-	wallReach, wallTold = 3, 2
+	// All within wallNear hops of a bridge are told. From there up to wallReach, only those who have lost a neighbor pass the word on.
+	wallNear, wallReach = 3, 8
 )
 
 // Wall is word that a whole district is blocked, but for a few bridges that cannot carry all that is asked of them.
@@ -30,10 +30,12 @@ type Wall struct {
 	// The word last came at heardAt, from so many hops off a bridge. It has stood since began, and was last passed on at toldAt.
 	heardAt       [wallReach + 1]base.Time
 	began, toldAt base.Time
+	// lostAt is when a neighbor was last presumed dead.
+	lostAt base.Time
 }
 
 func newWall(shared parts) Wall {
-	w := Wall{parts: shared, began: base.LongAgo, toldAt: base.LongAgo}
+	w := Wall{parts: shared, began: base.LongAgo, toldAt: base.LongAgo, lostAt: base.LongAgo}
 	for hops := range w.heardAt {
 		w.heardAt[hops] = base.LongAgo
 	}
@@ -82,14 +84,14 @@ func (w *Wall) calm() bool {
 // hear takes in the word, and passes it on if that is due.
 func (w *Wall) hear(hops uint8) {
 	now, told := w.self.Now, w.word()
-	if hops > wallReach || w.nearer(hops) {
+	if hops > wallReach || w.nearer(hops, safety.WallEchoes) {
 		return // its own word, come back, must not make it last longer
 	}
-	if !w.Stands() {
+	if !w.nearer(wallReach+1, safety.WallLasts+safety.WallBefore) {
 		w.began = now
 	}
 	w.heardAt[hops] = now
-	if hops < wallTold && (w.word() != told || (now-w.toldAt).Abs() >= safety.WallEvery) {
+	if word := w.word(); word > 0 && (told == 0 || word < told || (now-w.toldAt).Abs() >= safety.WallEvery) {
 		w.toldAt = now
 		w.tell(now, func(n *overlay.Neighbor) bool { return !n.Doubted() })
 	}
@@ -102,17 +104,17 @@ func (w *Wall) within(hops int, period base.Time) bool {
 // word returns how many hops a neighbor lies from a bridge, or zero if it is not told.
 func (w *Wall) word() uint8 {
 	for hops := range wallReach {
-		if w.within(hops, safety.WallEvery/2) {
+		if w.within(hops, safety.WallEvery/2) && (hops < wallNear || w.Explains(w.lostAt)) {
 			return uint8(hops) + 1
 		}
 	}
 	return 0
 }
 
-// nearer reports whether the word has lately come by fewer than so many hops.
-func (w *Wall) nearer(than uint8) bool {
+// nearer reports whether the word has come within a period by fewer than so many hops.
+func (w *Wall) nearer(than uint8, period base.Time) bool {
 	for hops := range int(than) {
-		if w.within(hops, safety.WallLasts) {
+		if w.within(hops, period) {
 			return true
 		}
 	}
@@ -120,7 +122,7 @@ func (w *Wall) nearer(than uint8) bool {
 }
 
 // Stands reports whether there is a wall within reach of the word.
-func (w *Wall) Stands() bool { return w.nearer(wallReach + 1) }
+func (w *Wall) Stands() bool { return w.nearer(wallReach+1, safety.WallLasts) }
 
 // Bridging reports whether this gateway is one of the bridges.
 func (w *Wall) Bridging() bool { return w.within(0, safety.WallLasts) }
@@ -131,6 +133,7 @@ func (w *Wall) Explains(lostAt base.Time) bool {
 }
 
 func (w *Wall) audit() {
+	w.lostAt = min(w.lostAt, w.self.Now)
 	for hops, at := range w.heardAt {
 		if at > w.self.Now {
 			w.heardAt[hops] = base.LongAgo // junk, which would hold up every denial nearby
