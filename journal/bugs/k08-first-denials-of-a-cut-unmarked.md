@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. The script passed four times, and then failed once. With two fifths of the fleet cut off, some denials still lack it.
+Status: open within a twentieth of half the fleet, where an estimate cannot tell the sides apart. The lag of the first denials is fixed.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -25,6 +25,11 @@ Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least 
 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
-**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for a fifth of a fleet. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
+**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for one and two fifths of 8 fleets. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
 
-**After the longer verdict.** In a run of all the fault scripts on a busy machine, the script failed again: 1 of 881 denials was unmarked, 3.3 s after the cut. That was not traced.
+**The lag.** The script still failed now and then, 3.3 s after the cut. Views list suspects for a moment after the first verdicts, so origin and denier both still counted them.
+Now an origin also counts without all suspects, while a neighbor is presumed dead and for 1.5 s after a verdict. If a quarter is missing by that count, an answer that leaves somebody out waits until it can tell, for 2 s at most.
+Of 24 simulated fleets of 100, those with an unmarked denial went from 7 to none with 40 cut off. With 30 there is none, and with 45 there are 2.
+Requests came 100 a second. With few, an origin and its denier that both overestimate their side still give no mark.
+
+**Also tried in vain.** Ending that wait with the last trial, or before the request's deadline, left 5 fleets of 30 with unmarked denials.

@@ -27,24 +27,27 @@ func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T
 }
 
 func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
-	if err := unmarkedInACutOf(t, 20); err != nil {
-		t.Error(err)
+	const fleets = 8
+	for _, size := range []int{20, 40} {
+		for fleet := range uint64(fleets) {
+			t.Run(fmt.Sprint(size, " of fleet ", fleet), func(t *testing.T) {
+				if err := unmarkedInACutOf(t, size, *seed+fleet); err != nil {
+					t.Error(err)
+				}
+			})
+		}
 	}
 }
 
 func TestTheDenialsOfJustUnderHalfAFleetAreMarked(t *testing.T) {
-	for _, size := range []int{40, 49} {
-		t.Run(fmt.Sprint(size), func(t *testing.T) {
-			knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", unmarkedInACutOf(t, size))
-		})
-	}
+	knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", unmarkedInACutOf(t, 49, *seed))
 }
 
 // unmarkedInACutOf cuts so many of 100 off, and returns their first denial of the rest that lacks the mark.
-func unmarkedInACutOf(t *testing.T, size int) error {
-	world, nodes := converged(t, 100)
+func unmarkedInACutOf(t *testing.T, size int, seed uint64) error {
+	world, nodes := convergedFrom(t, 100, seed)
 	world.RunFor(counted)
-	e := &exile{World: world, random: rand.New(rand.NewPCG(*seed, 0))}
+	e := &exile{World: world, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, i := range e.random.Perm(len(nodes))[:size] {
 		e.inside = append(e.inside, nodes[i])
 	}

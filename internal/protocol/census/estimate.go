@@ -27,10 +27,14 @@ const (
 func count(table *overlay.Table) int {
 	// One that is presumed dead has no view any more, and others may have given their verdicts on it.
 	living := slices.DeleteFunc(slices.Clone(table.Neighbors), (*overlay.Neighbor).PresumedDead)
+	return countAmong(living, table.Hints.Entries)
+}
+
+func countAmong(living overlay.Neighbors, hints []overlay.Hint) int {
 	if len(living) == 0 {
 		return 1
 	}
-	s := sampleOf(living, table.Hints.Entries)
+	s := sampleOf(living, hints)
 	depth := 0
 	for depth < maxDepth && s.matesAt(depth+1) >= mates {
 		depth++

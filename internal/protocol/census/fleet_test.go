@@ -25,10 +25,14 @@ var (
 const counted = 41 * time.Second
 
 func converged(t *testing.T, size int) (*sim.World, []*sim.Node) {
+	return convergedFrom(t, size, *seed)
+}
+
+func convergedFrom(t *testing.T, size int, seed uint64) (*sim.World, []*sim.Node) {
 	t.Parallel()
-	world := sim.NewWorld(sim.Settings{Seed: *seed, Workers: 1 + size/4000})
+	world := sim.NewWorld(sim.Settings{Seed: seed, Workers: 1 + size/4000})
 	for i := range size {
-		world.Add(skipplus.ID(*seed<<32)+skipplus.ID(i+1)*1000, sim.FieldLink)
+		world.Add(skipplus.ID(seed<<32)+skipplus.ID(i+1)*1000, sim.FieldLink)
 	}
 	if err := world.Converge(world.Nodes()); err != nil {
 		t.Fatal(err)

@@ -17,6 +17,9 @@ func (h *hooks) Added(n *overlay.Neighbor) {
 }
 
 func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
+	if why == overlay.Silent {
+		h.census.NoteVerdict()
+	}
 	h.contacts.KeepLink(n, why)
 	h.tenure.Removed(n, why)
 }

@@ -13,6 +13,8 @@ type Mark interface {
 	Nearly() bool
 	// Told notes that it has taken the denial of another gateway that is cut off.
 	Told()
+	// Falling reports whether so many are on trial that it cannot tell yet.
+	Falling() bool
 }
 
 // View weighs reports by how much of the fleet their sender sees.

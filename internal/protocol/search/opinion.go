@@ -16,6 +16,8 @@ type opinion struct {
 	dueAt   base.Time
 	// takenAt is when such word was last taken.
 	takenAt base.Time
+	// heldUntil ends the wait for this gateway's own count. It is never, until that begins.
+	heldUntil base.Time
 }
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
@@ -43,6 +45,24 @@ func (s *search) believes(ss *Searches, m *wire.Report) bool {
 	}
 	ss.View.Told()
 	return true
+}
+
+// awaitsCount reports whether an answer that leaves gateways out must wait, since this gateway cannot yet tell whether to mark it.
+func (s *search) awaitsCount(ss *Searches, answer *wire.Report) bool {
+	o, now := &s.opinion, ss.Self.Now
+	if s.role != origin || now >= o.heldUntil || !ss.View.LeavesOut(answer) || !ss.View.Falling() || ss.View.CutOff() {
+		return false
+	}
+	o.heldUntil = min(o.heldUntil, now+safety.SecondOpinion)
+	return true
+}
+
+// recountAt is when such an answer is next looked at.
+func (s *search) recountAt(ss *Searches) base.Time {
+	if until := s.opinion.heldUntil; until != base.Never && ss.Self.Now < until {
+		return min(until, ss.Self.Now+ss.Self.Round/2)
+	}
+	return base.Never
 }
 
 // takeDoubted takes the reports that were kept, once their time is up, and returns when that is.

@@ -26,7 +26,7 @@ func (ss *Searches) serve(s *search) {
 		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
 			break
 		}
-		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 {
+		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || s.awaitsCount(ss, &wire.Report{Range: part, Living: living}) {
 			break
 		}
 		if served++; s.role == origin {

@@ -95,7 +95,7 @@ func (r *Rig) Lose(id skipplus.ID, why overlay.Removal) {
 
 // Mark is a census whose findings the test sets.
 type Mark struct {
-	IsCutOff, IsNearly, WasTold bool
+	IsCutOff, IsNearly, IsFalling, WasTold bool
 }
 
 // CutOff returns IsCutOff.
@@ -103,6 +103,9 @@ func (m *Mark) CutOff() bool { return m.IsCutOff }
 
 // Nearly returns IsNearly.
 func (m *Mark) Nearly() bool { return m.IsNearly }
+
+// Falling returns IsFalling.
+func (m *Mark) Falling() bool { return m.IsFalling }
 
 // Told sets WasTold.
 func (m *Mark) Told() { m.WasTold = true }
