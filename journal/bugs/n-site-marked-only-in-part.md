@@ -1,6 +1,6 @@
 # A site that lacks one member's seed is marked only in part
 
-Status: open. There was no time for a safe fix.
+Status: fixed.
 
 **Found by** a model testing the fixes against false denials on real agents.
 
@@ -8,6 +8,8 @@ Status: open. There was no time for a safe fix.
 
 **Cause.** It tells of its silent seed only when it is acknowledged, and by then the others have counted. After a restart it meets acknowledged neighbors, and takes them for the real fleet.
 
-**Not tried.** Telling before the join, and taking the saved `fleet` for the word after a restart. Either would mark more new fleets for a day, where one seed is merely off.
+**Fix.** A founder says so after 5 s, acknowledged or not, and a new flag of Standing takes the word a second hop. Its neighbors keep the word while it is off. After a restart it says so again, if it has never counted a fleet.
 
-**Test.** `TestAllOfASiteThatLacksTheSeedOfOneAreMarkedAlsoAfterARestart` is expected to fail.
+**Cost.** A new fleet of up to 16 with a dead seed is marked as a whole for a day, not in part. If the others restart while that one is off, they have no evidence left, which is [K4](k04-fleets-whose-only-tie-is-blocked.md).
+
+**Test.** `TestAllOfASiteThatLacksTheSeedOfOneAreMarkedAlsoAfterARestart`, with sites of 4 and 12.

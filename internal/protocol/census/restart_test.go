@@ -2,11 +2,10 @@ package census_test
 
 import (
 	"fmt"
-	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -88,25 +87,31 @@ func TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal(t *testing.T) {
 }
 
 func TestAllOfASiteThatLacksTheSeedOfOneAreMarkedAlsoAfterARestart(t *testing.T) {
-	world, grid := converged(t, 8)
-	site := newSite(world, 4)
-	world.Block(site, grid)
-	seeds := []netip.AddrPort{site[0].Address(), grid[0].Address()}
-	for _, n := range []*sim.Node{site[0], site[2], site[3]} {
-		n.Start(seeds[0])
-	}
-	for _, when := range []string{"founded", "restarted"} {
-		site[1].PowerCut()
-		site[1].Start(seeds...)
-		world.RunFor(time.Minute)
-		t.Run(when, func(t *testing.T) {
-			var shown error
-			for _, n := range site {
-				if denial := n.Lookup(grid[5].ID()); denial.Outcome == search.NotFound && !denial.Partitioned {
-					shown = fmt.Errorf("%v got %+v", n.ID(), denial)
-				}
+	for _, size := range []skipplus.ID{4, 12} {
+		t.Run(fmt.Sprint(uint64(size)), func(t *testing.T) {
+			world, grid := converged(t, 8)
+			site := newSite(world, size)
+			heal := world.Block(site, grid)
+			for _, n := range slices.Concat(site[:1], site[2:]) {
+				n.Start(site[0].Address())
 			}
-			knownbug.Always(t, "n-site-marked-only-in-part", shown)
+			for _, off := range []time.Duration{0, time.Minute, 0} {
+				site[1].Start(site[0].Address(), grid[0].Address())
+				mustStayMarked(t, world, site, time.Minute)
+				for _, n := range site {
+					if denial := n.Lookup(grid[5].ID()); denial.Outcome != search.NotFound || !denial.Partitioned {
+						t.Fatalf("%v got %+v", n.ID(), denial)
+					}
+				}
+				site[1].PowerCut()
+				mustStayMarked(t, world, site, off)
+			}
+			heal()
+			site[1].Start(site[0].Address(), grid[0].Address())
+			settle(t, world, world.Nodes())
+			if world.RunFor(time.Minute); warned(world.Nodes()) > 0 {
+				t.Errorf("%d are still warned after the heal", warned(world.Nodes()))
+			}
 		})
 	}
 }

@@ -51,7 +51,7 @@ func awaitsFounding(t *Tenure) bool { return !t.Self.Joined && !t.Table.Anchored
 
 // DescribeFounding fills in what a neighbor is told of silent seeds.
 func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
-	switch m.Apart = t.founding.apart; {
+	switch m.Apart, m.NearApart = t.founding.apart.own, t.founding.apart.near; {
 	case t.Adrift():
 		m.Adrift, m.Stranded = true, wire.SpanOf(t.founding.adrift.left(t.Self.Now))
 	case n.Joining && awaitsFounding(t):
@@ -74,24 +74,21 @@ func (f *founding) isAdrift(t *Tenure) bool {
 	return f.gaveUpAt == f.givesUpAt() && len(t.Table.Neighbors) > 0 && t.Contacts.Knocks.ReachedNoSeed() && !slices.ContainsFunc(t.Table.Neighbors, knowsBetter)
 }
 
-// ReviewApart notes whether this gateway's fleet was founded without one of its seeds, behind which the real one may run.
-// Only a gateway that has such a seed itself says so, and so the word ends when the seeds answer.
+// ReviewApart notes whether this gateway's fleet was founded without a seed, behind which the real one may run.
 func (t *Tenure) ReviewApart(counted bool) {
 	f := &t.founding
-	if f.counted = counted; !counted {
+	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
+	if f.counted = counted && (t.Self.Joined || !t.Contacts.Knocks.Novice()); !f.counted {
 		source := f.isAdrift(t)
 		if f.adrift.spread(t, source); source {
 			t.Contacts.Knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
 		}
 	}
-	apart := !counted && t.Self.Joined && (!f.metFleet || f.heardApart) && t.Contacts.Knocks.AnySeedSilent()
-	if apart != f.apart && len(t.Table.Neighbors) < safety.SiteSize {
-		t.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
-	}
-	f.apart = apart
+	f.apart.review(t)
 }
 
-// FoundedApart reports whether this gateway or a neighbor says so.
+// FoundedApart reports whether this gateway, or one within two hops, says so.
 func (t *Tenure) FoundedApart() bool {
-	return t.founding.apart || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart })
+	a := &t.founding.apart
+	return a.own || a.near || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart || n.NearApart })
 }

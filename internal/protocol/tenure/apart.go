@@ -1,0 +1,57 @@
+package tenure
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// apartness is word that a small fleet was founded without one gateway's seed.
+// It goes two hops from that gateway, and so ends when the seed answers.
+type apartness struct {
+	// own and near are what the neighbors are told: that this is such a gateway, and that it knows one.
+	own, near bool
+	// heard: a neighbor has said it of itself in this run.
+	heard bool
+	// source is the last of those. Its word outlasts its run, or the others would meanwhile take the site for the whole fleet.
+	// It is none, or junk, unless check is its seal.
+	source, check skipplus.ID
+}
+
+func seal(id skipplus.ID) skipplus.ID {
+	const odd = 0x9e3779b97f4a7c15
+	return (id + odd) * odd
+}
+
+// hear takes in a neighbor's word. One that is joining cannot yet tell that it no longer holds.
+func (a *apartness) hear(n *overlay.Neighbor, m *wire.Standing) {
+	n.Apart, n.NearApart = m.Apart, m.NearApart
+	switch {
+	case m.Apart:
+		a.heard, a.source, a.check = true, n.ID, seal(n.ID)
+	case !n.Joining:
+		a.forget(n.ID)
+	}
+}
+
+func (a *apartness) forget(id skipplus.ID) {
+	if id == a.source {
+		a.check = seal(id) + 1
+	}
+}
+
+// review tells the neighbors of any change. A founder speaks before it is acknowledged, since the others count as soon as they are.
+func (a *apartness) review(t *Tenure) {
+	f, knocks := &t.founding, &t.Contacts.Knocks
+	founder := !f.metFleet && t.Self.Now >= f.beganAt+safety.StrandedAfter
+	member := t.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
+	own := !f.counted && (founder || member) && knocks.AnySeedSilent()
+	near := !f.counted && (a.check == seal(a.source) || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
+	if (own != a.own || near != a.near) && len(t.Table.Neighbors) < safety.SiteSize {
+		t.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
+	}
+	a.own, a.near = own, near
+}
