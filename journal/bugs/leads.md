@@ -4,8 +4,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 
 - If the first ARP request after a long loss of carrier is lost too, the gateway can still be denied: by calculation, one such fade in 50 at 1% loss.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
-- A clone with a missing or damaged roster should pass for a member of its bench's fleet. A newcomer that waits for over 24 hours may lose its mark as it joins.
-- A daily fall of a quarter may restart the mark's 24 hours for ever.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.

@@ -30,3 +30,34 @@ func TestACutLateInTheDayOfAnEarlierFallGetsADayOfItsOwn(t *testing.T) {
 		t.Error("the mark outlasts its day")
 	}
 }
+
+func TestADailyFallDoesNotKeepTheMarkForEver(t *testing.T) {
+	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
+	day := r.Table.Neighbors
+	c := New(&r.Self, &r.Table, silentSeeds(false), Config{Saved: Memory{Size: count(&r.Table) * 3}})
+	for range 3 {
+		for _, neighbors := range []overlay.Neighbors{day[:len(day)*3/5], day} {
+			r.Table.Neighbors = neighbors
+			for end := r.Self.Now + forgetAfter/2; r.Self.Now < end; r.Self.Now += 10 * time.Second {
+				c.Audit()
+			}
+		}
+	}
+	if c.Reach().Partitioned() {
+		t.Errorf("after three days, it has %+v", c.Reach())
+	}
+}
+
+func TestTheDayOfANewcomersMarkBeginsWithItsJoin(t *testing.T) {
+	r := repairtest.NewRig(100, repairtest.Span(1, 18, 1)...)
+	c := New(&r.Self, &r.Table, silentSeeds(true), Config{})
+	for _, joined := range []bool{false, false, true} {
+		r.Self.Joined = joined
+		for end := r.Self.Now + forgetAfter - time.Hour; r.Self.Now < end; r.Self.Now += 10 * time.Second {
+			c.Audit()
+		}
+	}
+	if !c.Reach().Partitioned() {
+		t.Errorf("it has %+v", c.Reach())
+	}
+}

@@ -73,3 +73,34 @@ func TestACountFromABenchDoesNotExcuseSilentSeeds(t *testing.T) {
 		}
 	}
 }
+
+func TestACountOnADiskWithoutARosterDoesNotExcuseSilentSeeds(t *testing.T) {
+	world, clones := converged(t, 4)
+	world.RunFor(2 * time.Minute)
+	for _, n := range clones {
+		n.PowerCut()
+		n.SetRoster(nil)
+	}
+	for _, n := range clones {
+		n.Start(world.Address(100))
+	}
+	if world.RunFor(3 * time.Minute); joined(clones) != len(clones) || warned(clones) != len(clones) {
+		t.Errorf("of %d, %d have joined and %d are warned", len(clones), joined(clones), warned(clones))
+	}
+}
+
+func TestNewcomersThatExpectASizeFoundAFleetWithoutTheirSeeds(t *testing.T) {
+	world, _ := converged(t, 2)
+	site := newSite(world, 4)
+	for i, n := range site {
+		n.Config.ExpectGateways = 100
+		if i == 0 {
+			n.Start(world.Address(100))
+		} else {
+			n.Start(site[0].Address())
+		}
+	}
+	if world.RunFor(3 * time.Minute); joined(site) != len(site) || warned(site) != len(site) {
+		t.Errorf("of %d, %d have joined and %d are warned", len(site), joined(site), warned(site))
+	}
+}
