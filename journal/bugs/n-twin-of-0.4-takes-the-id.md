@@ -1,6 +1,6 @@
 # A twin that runs 0d917d4 still takes an acknowledged gateway's id
 
-Status: open. There was no time to try a fix.
+Status: fixed.
 
 **Found by** a model testing mixed fleets, on real agents.
 
@@ -8,4 +8,8 @@ Status: open. There was no time to try a fix.
 
 **Cause.** A restarted neighbor holds whichever claimant echoes first, even if views list the id elsewhere. What then keeps a twin from answering and joining is in the twin's own build.
 
-**Test.** `TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant` is expected to fail.
+**Fix.** A claimant that is not acknowledged waits as a rival while any view lists its id at another address, or a remembered address for it is still being tried.
+
+**Cost.** A gateway that restarts at a new address waits for that too, which can be a few seconds if its neighbors restart with it.
+
+**Test.** `TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant`.

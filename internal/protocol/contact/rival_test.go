@@ -1,12 +1,10 @@
 package contact_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -54,9 +52,12 @@ func TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant(t *testing.T) {
 	f.befriend(coretest.Peer(30))
 	f.showView(coretest.Peer(30), []wire.Pointer{coretest.Peer(20)})
 	f.claim(twin)
-	var taken error
 	if f.Table.Neighbors.At(twin) != nil {
-		taken = errors.New("the twin is held before the holder could answer")
+		t.Fatal("the twin is held before the holder could answer")
 	}
-	knownbug.Always(t, "n-twin-of-0.4-takes-the-id", taken)
+	f.showView(coretest.Peer(30), nil)
+	f.run(time.Second)
+	if f.claim(twin); f.Table.Neighbors.At(twin) == nil {
+		t.Error("it is still kept out when no view lists the other")
+	}
 }

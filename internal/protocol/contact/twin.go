@@ -56,6 +56,23 @@ func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
 	}
 }
 
+// putOff makes a rival of a gateway that has echoed while its id may be another's.
+func (tw *Twin) putOff(from *session.Sender, owed duty) {
+	k := tw.candidates.insert(from.Pointer, owed)
+	k.on(echoedAsRival)
+	k.alive, k.boot, k.echoedAt, k.dueAt = true, from.Boot, tw.self.Now, tw.self.Now+safety.Patience
+}
+
+// knownElsewhere reports whether a view lists an id at another address, or it was held at one that has yet to fail its tries.
+// The gateway there may only be slower to echo.
+func (t *table) knownElsewhere(claimant wire.Pointer) bool {
+	listed := func(h overlay.Hint) bool { return t.stable.Hints.Pointer(h) != claimant }
+	tried := func(k *candidate) bool {
+		return k.ID == claimant.ID && k.Address != claimant.Address && k.duty == held && k.challenged()
+	}
+	return slices.ContainsFunc(t.stable.Hints.WithID(claimant.ID), listed) || slices.ContainsFunc(t.active, tried)
+}
+
 // contest adds to the datagram for a candidate that its id is held at another address, if it is.
 func (tw *Twin) contest(k *candidate) {
 	if n := tw.table.Neighbors.Find(k.ID); n != nil {
