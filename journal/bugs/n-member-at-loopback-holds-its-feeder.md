@@ -1,6 +1,6 @@
 # A member that is bound to loopback gets its feeder refused on other machines
 
-Status: open. It was found too late for a tested fix.
+Status: fixed.
 
 ## Found by
 A model that was given the fix for K37 to try and break.
@@ -12,13 +12,13 @@ In a fleet of 30 on one machine, one listened only on loopback. A gateway on a s
 From reading: only a gateway with a neighbor on another machine drops those at loopback. The member's own neighbors keep and report it, and the second machine drops such reports whole.
 
 ## Fix
-None yet. The members could go by their views too.
+Another machine in any view counts too, and so does a query from one, for an hour. So all who are asked about the member drop it, and it warns that it cannot be reached.
 
 ## Cost
-None.
+Such a member leaves the fleet until it is given another address.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestNobodyIsHeldAtLoopbackOnceAViewNamesAnotherMachine`, expected to fail, shows the likely cause.
+`TestNobodyIsHeldAtLoopbackOnceAViewNamesAnotherMachine` and `TestNobodyIsHeldAtLoopbackOnceAQueryComesFromAnotherMachine`.

@@ -3,6 +3,7 @@ package contact
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -11,14 +12,30 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// askerLasts is how long a query from another machine shows that the fleet reaches there.
+const askerLasts = time.Hour
+
 // confined reports whether an address is loopback or link-local, in a fleet that reaches beyond this machine.
 // No gateway is held at such an address, since views and answers would give it to other machines.
 func (t *table) confined(address netip.AddrPort) bool {
-	own := t.port.Address()
-	elsewhere := func(n *overlay.Neighbor) bool {
-		return n.Confirmed() && base.Routable(n.Address) && n.Address.Addr() != own.Addr()
+	if !base.Local(address) || base.Local(t.port.Address()) {
+		return false
 	}
-	return base.Local(address) && !base.Local(own) && slices.ContainsFunc(t.stable.Neighbors, elsewhere)
+	held := func(n *overlay.Neighbor) bool { return n.Confirmed() && t.onAnotherMachine(n.Address) }
+	listed := func(h overlay.Hint) bool { return t.onAnotherMachine(t.stable.Hints.Pointer(h).Address) }
+	asked := t.askedFromAfar && (t.self.Now-t.askedAt).Abs() < askerLasts
+	return asked || slices.ContainsFunc(t.stable.Neighbors, held) || slices.ContainsFunc(t.stable.Hints.Entries, listed)
+}
+
+func (t *table) onAnotherMachine(address netip.AddrPort) bool {
+	return base.Routable(address) && address.Addr() != t.port.Address().Addr()
+}
+
+// NoteAsker takes a query's origin as a sign of another machine, which may lie beyond all views.
+func NoteAsker(c *Contacts, origin netip.AddrPort) {
+	if t := c.candidates; !base.Local(t.port.Address()) && t.onAnotherMachine(origin) {
+		t.askedFromAfar, t.askedAt = true, t.self.Now
+	}
 }
 
 // AnyConfined reports whether some gateway's address would mean another machine, or none, to this gateway's clients.

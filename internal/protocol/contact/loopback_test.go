@@ -1,13 +1,12 @@
 package contact_test
 
 import (
-	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -83,9 +82,19 @@ func TestNobodyIsHeldAtLoopbackOnceAViewNamesAnotherMachine(t *testing.T) {
 	if len(f.Table.Hints.WithID(far.ID)) == 0 {
 		t.Fatal("the view was not taken in")
 	}
-	var shown error
 	if f.run(time.Second); f.Table.Neighbors.Find(local.ID) != nil {
-		shown = errors.New("it is still held, and so is reported to a machine that drops such reports")
+		t.Error("it is still held, and so is reported to a machine that drops such reports")
 	}
-	knownbug.Always(t, "n-member-at-loopback-holds-its-feeder", shown)
+}
+
+func TestNobodyIsHeldAtLoopbackOnceAQueryComesFromAnotherMachine(t *testing.T) {
+	f, local := newFixture(), wire.Pointer{ID: 20, Address: netip.MustParseAddrPort("127.0.0.1:7480")}
+	f.befriend(local)
+	for i, origin := range []netip.AddrPort{netip.AddrPortFrom(f.Port.Address().Addr(), 7490), coretest.Peer(30).Address} {
+		contact.NoteAsker(f.Contacts, origin)
+		f.Self.RepairSoon()
+		if f.run(50 * time.Millisecond); (f.Table.Neighbors.Find(local.ID) != nil) != (i == 0) {
+			t.Errorf("after a query from %v, it holds %v", origin, f.Table.Neighbors)
+		}
+	}
 }
