@@ -86,6 +86,7 @@ Some came from the fixes above, and were in no release.
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
 | [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
 | [A short loss of carrier got a running gateway denied](n-carrier-loss-outlasts-a-verdict.md) | fixed |
+| [A clone without a roster passed for a member of its bench's fleet](n-clone-without-a-roster-passes-for-a-member.md) | fixed |
 | [The alert for a crash loop never fired for a gateway that boots slowly](n-crash-loop-alert-never-fires.md) | fixed |
 | [After junk, a crash can take too long to show](n-crash-shows-late-after-junk.md) | open |
 | [A crowd keeps a deep queue full](n-crowd-keeps-a-deep-queue-full.md) | open |
@@ -104,10 +105,12 @@ Some came from the fixes above, and were in no release.
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
+| [Newcomers that knew a size never gave their seeds up](n-known-size-keeps-newcomers-waiting.md) | fixed |
 | [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
 | [A crash just after a restore lost later retirements](n-crash-after-a-restore.md) | fixed |
 | [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
 | [A bench's outage record was believed if only its key differed](n-bench-with-the-fleets-name.md) | fixed |
+| [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |
 | [The audit passed over a second column of ids, and took a gateway for a total](n-audit-skips-a-column-and-a-row.md) | fixed |
 | [A token of plain words was printed if it was given in place of its file](n-phrase-printed-as-a-file-name.md) | fixed |
@@ -119,7 +122,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway that fell back to 169.254 had its feeder refused again and again](n-link-local-fallback-holds-the-feeder.md) | fixed |
 | [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |
 | [Loss that hit ARP too got a running gateway denied](n-loss-hits-arp-too.md) | fixed |
-| [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | open |
+| [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | fixed |
 | [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
 | [Newcomers whose seeds were all dead never founded a fleet](n-no-founding-while-all-seeds-are-dead.md) | fixed |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
@@ -129,7 +132,7 @@ Some came from the fixes above, and were in no release.
 | [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
-| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
+| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | impossible |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
@@ -137,7 +140,7 @@ Some came from the fixes above, and were in no release.
 | [One restart let newcomers behind a blocked seed found a second fleet](n-restart-founds-behind-a-blocked-seed.md) | fixed |
 | [A restore wrote an outdated second name over the record](n-restore-through-the-second-name.md) | fixed |
 | [A gateway with DNS on port 53 could not switch](n-second-agent-lacks-the-drop-ins.md) | fixed |
-| [A site that lacks one member's seed is marked only in part](n-site-marked-only-in-part.md) | open |
+| [A site that lacks one member's seed is marked only in part](n-site-marked-only-in-part.md) | fixed |
 | [A fleet's size from another network let newcomers found a fleet](n-size-of-another-network-recalled.md) | fixed |
 | [A gateway with only a slow neighbor left took itself for deaf](n-slow-neighbor-passes-for-deafness.md) | fixed |
 | [A backup that was copied back slowly was called damaged and cut off](n-slow-restore-cut-off.md) | fixed |
@@ -149,7 +152,7 @@ Some came from the fixes above, and were in no release.
 | [A browser's EventSource gave up on an agent at a limit](n-eventsource-gives-up.md) | fixed |
 | [With the manual's recipe, unbound lost slow answers](n-unbound-drops-slow-answers.md) | fixed |
 | [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
-| [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | open |
+| [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | fixed |
 | [A fleet that was never counted did not rejoin without a seed](n-uncounted-fleet-never-rejoins.md) | fixed |
 | [Records that were read beyond the counted ones could be lost without notice](n-uncounted-records-lost-without-notice.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |

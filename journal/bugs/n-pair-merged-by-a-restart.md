@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. It looks impossible, by reasoning only.
+Status: impossible. The fleet cannot tell the pair from one that is off.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -8,6 +8,9 @@ Status: open. It looks impossible, by reasoning only.
 
 **Cause.** The pair acknowledges itself without its seed. Until a datagram has crossed, the other fleet receives just what it would if the pair were off.
 With three or more the checker excuses that as a merge. It does not for one that was left alone, since that would excuse a whole fleet whenever a lone gateway returns.
+
+**The evidence.** With lookups from 1 ms after the start, the case has ten denials. The first comes after 95 ms, and the pair's first datagram takes 220. With the pair never started, the fleet gives the same ten answers at the same milliseconds.
+There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape. The checker still counts them.
 
 **Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
 
