@@ -103,6 +103,7 @@ func (w *Wall) within(hops int, period base.Time) bool {
 
 // word returns how many hops a neighbor lies from a bridge, or zero if it is not told.
 func (w *Wall) word() uint8 {
+	w.audit() // junk must not come due, and be passed on
 	for hops := range wallReach {
 		if w.within(hops, safety.WallEvery/2) && (hops < wallNear || w.Explains(w.lostAt)) {
 			return uint8(hops) + 1
@@ -133,7 +134,9 @@ func (w *Wall) Explains(lostAt base.Time) bool {
 }
 
 func (w *Wall) audit() {
-	w.lostAt = min(w.lostAt, w.self.Now)
+	if w.lostAt > w.self.Now {
+		w.lostAt = base.LongAgo
+	}
 	for hops, at := range w.heardAt {
 		if at > w.self.Now {
 			w.heardAt[hops] = base.LongAgo // junk, which would hold up every denial nearby
