@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open within a twentieth of half the fleet, where an estimate cannot tell the sides apart. The lag of the first denials is fixed.
+Status: open. Within a twentieth of half the fleet, an estimate cannot tell the sides apart. The lag of the first denials is fixed.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 

@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open, for a bridge so narrow that it is never found. Walls with a working bridge are fixed.
+Status: open. A bridge so narrow that it is never found gives no word. Walls with a working bridge are fixed.
 
 **Found by** a model checking the recorded history of real agents.
 
