@@ -24,7 +24,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K13 | [Ids that were not in the fleet were named silent for ever](k13-bench-ids-named-silent.md) | fixed |
 | K14 | [A rollback to 0.3.0 dropped gaps, dates of retirements and the fleet's size for good](k14-rollback-drops-part-of-the-record.md) | fixed |
 | K15 | [A stretch of watching was forgotten without notice](k15-forgotten-stretch-of-watching.md) | fixed |
-| K16 | [A last link was forgotten if over 48 other peers were lost](k16-last-link-forgotten.md) | open |
+| K16 | [A last link was forgotten if over 48 other peers were lost](k16-last-link-forgotten.md) | impossible |
 | K17 | [A crowd for a far feeder was refused for as long as it asked](k17-crowd-for-a-far-feeder.md) | fixed |
 | K18 | [Shared channels jam after a storm, and slow fleets refuse](k18-shared-channels-jam-after-a-storm.md) | open |
 | K19 | [Requests near a slow gateway are refused for over 10 s](k19-refusals-near-a-slow-gateway.md) | open |

@@ -12,7 +12,7 @@ import (
 
 // keepsLastLink gives an outsider its only link while that is blocked, between two batches of dead pointers.
 // It reports whether the outsider joins in time once the block ends.
-func keepsLastLink(t *testing.T, before, after int, limit time.Duration) bool {
+func keepsLastLink(t *testing.T, before, after int, restart bool, limit time.Duration) bool {
 	f, nodes := convergedFleet(t, 8)
 	outsider, number := f.Add(nodes[3].ID()+1, FieldLink), 0
 	unblock := f.Block([]*Node{outsider}, nodes)
@@ -28,19 +28,31 @@ func keepsLastLink(t *testing.T, before, after int, limit time.Duration) bool {
 	outsider.Introduce(nodes[5].Pointer())
 	lose(after)
 	f.RunFor(5 * time.Minute)
+	if restart {
+		outsider.Save()
+		outsider.PowerCut()
+		outsider.Start()
+		f.RunFor(time.Minute)
+	}
 	unblock()
 	return f.RunUntil(limit, func() bool { return outsider.Status().Joined })
 }
 
 func TestALastLinkOutlastsHundredsOfOtherLosses(t *testing.T) {
-	if !keepsLastLink(t, 100, 100, 2*time.Minute) {
+	if !keepsLastLink(t, 100, 100, false, 2*time.Minute) {
+		t.Error("the link was forgotten")
+	}
+}
+
+func TestALastLinkAmongHundredsOutlastsARestart(t *testing.T) {
+	if !keepsLastLink(t, 100, 100, true, 2*time.Minute) {
 		t.Error("the link was forgotten")
 	}
 }
 
 func TestALastLinkOutlastsMoreLossesThanATableHolds(t *testing.T) {
 	var forgotten error
-	if !keepsLastLink(t, 1000, 3000, 20*time.Minute) {
+	if !keepsLastLink(t, 1000, 3000, false, 20*time.Minute) {
 		forgotten = errors.New("the link was forgotten")
 	}
 	knownbug.Sometimes(t, "k16-last-link-forgotten", forgotten)

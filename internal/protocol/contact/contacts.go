@@ -82,18 +82,20 @@ func (c *Contacts) Unsettled() bool {
 	return c.gapBlocked || slices.ContainsFunc(c.candidates.active, c.promising)
 }
 
-// Remembered returns the few peers worth keeping on disk, in a stable order.
+// Remembered returns the peers worth keeping on disk, in a stable order. The reserve comes last.
 func (c *Contacts) Remembered() []wire.Pointer {
 	peers := slices.Grow([]wire.Pointer(nil), len(c.table.Neighbors)+len(c.candidates.lost))
-	for _, n := range c.table.Neighbors[:min(len(c.table.Neighbors), maxRemembered-maxLost)] {
+	for _, n := range c.table.Neighbors[:min(len(c.table.Neighbors), MaxRecalled-maxLost)] {
 		peers = append(peers, n.Pointer)
 	}
 	for _, shelf := range [...][]*candidate{c.candidates.lost, c.candidates.active} {
 		for _, k := range shelf {
-			if k.duty == held && len(peers) < maxRemembered {
+			if k.duty == held && len(peers) < MaxRecalled {
 				peers = append(peers, k.Pointer)
 			}
 		}
 	}
-	return peers
+	reserve := slices.DeleteFunc(slices.Clone(c.candidates.reserve), func(peer wire.Pointer) bool { return !base.Usable(peer.Address) })
+	slices.SortFunc(reserve, base.ComparePointers)
+	return append(peers, reserve...)
 }

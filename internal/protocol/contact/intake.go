@@ -16,10 +16,13 @@ func (c *Contacts) Introduce(pointers []wire.Pointer) {
 
 // Recall adds the peers of an earlier run. Each is tried from here, so that the dead among them are not handed around.
 func (c *Contacts) Recall(pointers []wire.Pointer) {
-	for _, pointer := range pointers[:min(len(pointers), maxRemembered)] {
+	for _, pointer := range pointers[:min(len(pointers), MaxRecalled)] {
 		if k := c.candidates.add(pointer, held); k != nil {
 			k.on(unvouched)
 		}
+	}
+	for _, pointer := range pointers[min(len(pointers), MaxRecalled):] {
+		c.candidates.putInReserve(pointer)
 	}
 }
 

@@ -7,22 +7,23 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // The reserve holds the addresses for which the lost peers have no room, since any of them may be a last link.
 // One is knocked on every reserveKnock, or every isolatedReserveKnock by a gateway that has no neighbor.
 const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisecond
 
-// putInReserve adds an address, which waits for all the others.
-func (t *table) putInReserve(address netip.AddrPort) {
-	t.takeFromReserve(address)
-	t.reserve = append(t.reserve, address)
+// putInReserve adds a peer, which waits for all the others.
+func (t *table) putInReserve(peer wire.Pointer) {
+	t.takeFromReserve(peer.Address)
+	t.reserve = append(t.reserve, peer)
 	t.trimReserve()
 }
 
 // takeFromReserve reports whether an address was there.
 func (t *table) takeFromReserve(address netip.AddrPort) bool {
-	i := slices.Index(t.reserve, address)
+	i := slices.IndexFunc(t.reserve, func(peer wire.Pointer) bool { return peer.Address == address })
 	if i >= 0 {
 		t.reserve = slices.Delete(t.reserve, i, i+1)
 	}
@@ -45,13 +46,13 @@ func (ks *Knocks) KnockOnReserve(share pacer.Share) {
 	if len(t.reserve) == 0 || !ks.pacer.MaySend(t.reserveKnockedAt+every, share) {
 		return
 	}
-	address := t.reserve[0]
+	peer, address := t.reserve[0], t.reserve[0].Address
 	t.reserve, t.reserveKnockedAt = t.reserve[1:], ks.self.Now
 	ks.self.RepairBy(ks.self.Now + every)
 	if !base.Usable(address) {
 		return
 	}
-	t.reserve = append(t.reserve, address)
+	t.reserve = append(t.reserve, peer)
 	m := ks.NewSync(0)
 	m.Nonce, m.At, m.Knock = ks.cookies.challenge(address).Nonce, address, true
 	ks.port.Begin()

@@ -43,7 +43,7 @@ func (g *Gateway) Introduce(now base.Time, pointers []wire.Pointer) {
 	g.contacts.Introduce(pointers)
 }
 
-// Remembered returns the few peers worth keeping on disk, in a stable order.
+// Remembered returns the peers worth keeping on disk, in a stable order.
 func (g *Gateway) Remembered() []wire.Pointer { return g.contacts.Remembered() }
 
 // FleetMemory is what a gateway knows of its fleet's size.
