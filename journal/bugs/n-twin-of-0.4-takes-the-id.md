@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** A restarted neighbor holds whichever claimant echoes first, even if views list the id elsewhere. What then keeps a twin from answering and joining is in the twin's own build.
 
-**Fix.** A claimant that is not acknowledged waits as a rival while any view lists its id at another address, or a remembered address for it is still being tried.
+**Fix.** A claimant that is not acknowledged waits as a rival while any view lists its id at another address, or a saved address for it is still being tried. That ends after 4 s, by when the slowest holder has echoed.
 
-**Cost.** A gateway that restarts at a new address waits for that too, which can be a few seconds if its neighbors restart with it.
+**Cost.** A gateway that restarts at a new address can wait that long too. A run of six slow gateways that restart and move every second (`links` seed 18) has a refusal in 34 replays of 100, against 24.
+
+**Tried in vain.** Waiting for as long as a view lists the other address made that 54. Passing over addresses whose verdict was seen here made it 61.
 
 **Test.** `TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant`.

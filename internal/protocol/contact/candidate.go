@@ -32,6 +32,9 @@ type candidate struct {
 	// boot is that of the run which echoed as a rival, at echoedAt.
 	boot     uint64
 	echoedAt base.Time
+	// If it has waited for a gateway that its id is known at, that ends at waitsUntil.
+	waited     bool
+	waitsUntil base.Time
 
 	challenge base.Challenge
 	// dueAt is when to try again to prove it, or to hand it off.

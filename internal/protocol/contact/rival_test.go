@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -44,6 +45,19 @@ func TestRunsThatFollowEachOtherAtTwoAddressesAreNoTwins(t *testing.T) {
 	f.claim(second)
 	if echo(); !witnessed {
 		t.Error("one that still answers is not")
+	}
+}
+
+func TestAClaimantWaitsForAStaleViewOnlyAsLongAsAnEchoTakes(t *testing.T) {
+	f, moved := newFixture(), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+	f.befriend(coretest.Peer(30))
+	f.showView(coretest.Peer(30), []wire.Pointer{coretest.Peer(20)})
+	began := f.Self.Now
+	for f.Table.Neighbors.At(moved) == nil && f.Self.Now < began+safety.Patience {
+		f.claim(moved)
+	}
+	if waited := f.Self.Now - began; waited < safety.HolderEchoes || waited > safety.HolderEchoes+time.Second {
+		t.Errorf("it waited %v", waited)
 	}
 }
 

@@ -57,20 +57,36 @@ func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
 }
 
 // putOff makes a rival of a gateway that has echoed while its id may be another's.
-func (tw *Twin) putOff(from *session.Sender, owed duty) {
+func (tw *Twin) putOff(from *session.Sender, owed duty, until base.Time) *candidate {
 	k := tw.candidates.insert(from.Pointer, owed)
 	k.on(echoedAsRival)
-	k.alive, k.boot, k.echoedAt, k.dueAt = true, from.Boot, tw.self.Now, tw.self.Now+safety.Patience
+	k.alive, k.boot, k.echoedAt, k.dueAt = true, from.Boot, tw.self.Now, until
+	return k
 }
 
-// knownElsewhere reports whether a view lists an id at another address, or it was held at one that has yet to fail its tries.
+// awaitsHolder puts off a claimant whose id is known elsewhere, until the gateway there has had time to echo. It reports whether it did.
+func (tw *Twin) awaitsHolder(from *session.Sender, owed duty) bool {
+	now, until := tw.self.Now, tw.self.Now+safety.HolderEchoes
+	if k := tw.candidates.find(from.Pointer); k != nil && k.waited {
+		until = min(until, k.waitsUntil)
+	}
+	if now >= until || !tw.candidates.knownElsewhere(from.Pointer) {
+		return false
+	}
+	k := tw.putOff(from, owed, until)
+	k.waited, k.waitsUntil = true, until
+	return true
+}
+
+// knownElsewhere reports whether a view lists an id at another address, or none lists it and a saved address for it has yet to fail its tries.
 // The gateway there may only be slower to echo.
 func (t *table) knownElsewhere(claimant wire.Pointer) bool {
 	listed := func(h overlay.Hint) bool { return t.stable.Hints.Pointer(h) != claimant }
 	tried := func(k *candidate) bool {
 		return k.ID == claimant.ID && k.Address != claimant.Address && k.duty == held && k.challenged()
 	}
-	return slices.ContainsFunc(t.stable.Hints.WithID(claimant.ID), listed) || slices.ContainsFunc(t.active, tried)
+	hints := t.stable.Hints.WithID(claimant.ID)
+	return slices.ContainsFunc(hints, listed) || len(hints) == 0 && slices.ContainsFunc(t.active, tried)
 }
 
 // contest adds to the datagram for a candidate that its id is held at another address, if it is.

@@ -29,6 +29,8 @@ const (
 	LongestStall = 20 * time.Second
 	// Starving is how close together two neighbors must begin to lag, and for how long all others are then taken to share their machine.
 	Starving = 2 * time.Second
+	// HolderEchoes is how long a claimant waits for the gateway at which others hold its id: the longest round trip, and a lost try.
+	HolderEchoes = LongestRoundTrip + time.Second
 	// Deaf is how long a gateway must go unanswered before it says that it hears nobody: a fade, and the first try after it.
 	Deaf = LongestSilence + 200*time.Millisecond
 )
