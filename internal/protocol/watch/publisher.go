@@ -9,6 +9,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	directUpdates = 48
 	// After directRounds of the same news, neighbors pass it on to detourOthers each, in case the direct way is blocked.
 	directRounds, detourOthers = 2, 8
+	// Each such neighbor is picked from detourDraws.
+	detourDraws = 3
 	// Up to fewSubscribers need not spread their questions. More ask at answersPerDatagram times the rate of datagrams.
 	fewSubscribers, answersPerDatagram = 64, 2
 	// The first goodbyes name each subscriber farewellCopies times, in up to farewellBytes each.
@@ -209,6 +212,17 @@ func (p *Publisher) update(question *wire.Subscribe) wire.Update {
 	return m
 }
 
+// detour returns a neighbor to pass news on. It is the farthest of a few, since those nearby tend to lie behind the same block.
+func (p *Publisher) detour() netip.AddrPort {
+	farthest := p.Table.Draw()
+	for range detourDraws - 1 {
+		if n := p.Table.Draw(); skipplus.Distance(n.ID, p.Self.ID) > skipplus.Distance(farthest.ID, p.Self.ID) {
+			farthest = n
+		}
+	}
+	return farthest.Address
+}
+
 // send sends one datagram, to a subscriber that is due and through it to some that want the same.
 // It starts at a random one, so that no subscriber always has that work.
 func (p *Publisher) send() {
@@ -227,7 +241,7 @@ func (p *Publisher) send() {
 			m, to = p.update(&s.question), s.to
 			room = session.MaxMessageBytes - p.Port.SizeOf(&m) - len(p.profile) + len(m.Profile) - recipient.Bytes()
 			if m.Nonce == 0 && p.repeats >= directRounds && len(p.Table.Neighbors) > 0 {
-				to, m.Others, others = p.Table.Draw().Address, []wire.Recipient{recipient}, max(others+1, detourOthers)
+				to, m.Others, others = p.detour(), []wire.Recipient{recipient}, max(others+1, detourOthers)
 			}
 		case len(m.Others) >= others || room < recipient.Bytes() || s.question.At != m.At:
 			p.pending = true
