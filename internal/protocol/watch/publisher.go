@@ -254,7 +254,14 @@ func (p *Publisher) send() {
 		}
 		s.due, s.question = false, wire.Subscribe{}
 	}
-	if to.IsValid() {
-		p.limiter.post(p.Parts, to, &m)
+	if !to.IsValid() {
+		return
+	}
+	p.limiter.post(p.Parts, to, &m)
+	// A detour has two legs to be lost on, and the next comes much later.
+	if m.Nonce == 0 && p.repeats == directRounds && len(p.subscribers) <= detourOthers && len(p.Table.Neighbors) > 0 && p.Pacer.Afford(1) {
+		if other := p.detour(); other != to {
+			p.limiter.post(p.Parts, other, &m)
+		}
 	}
 }
