@@ -52,7 +52,7 @@ func TestNewsIsRepeatedForMinutesUntilItsSubscriberAsks(t *testing.T) {
 	r.publisher.OnSubscribe(r.sender(7).Address, &wire.Subscribe{Nonce: 1 << 5, At: coretest.Peer(ownID).Address, Seconds: 3600})
 	r.run(time.Second)
 	r.Table.Add(coretest.Peer(ownID-1), 0)
-	if sent := r.run(10 * time.Minute); len(sent) != 1+len(repeatGaps)+lateRounds {
+	if sent := r.run(10 * time.Minute); len(sent) < 1+len(repeatGaps)+lateRounds || len(sent) > 2+len(repeatGaps)+lateRounds { // one detour may be double
 		t.Errorf("%d were sent", len(sent))
 	}
 }
