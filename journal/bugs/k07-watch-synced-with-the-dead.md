@@ -15,6 +15,7 @@ Status: open. It is left only in watches that are too wide, or too many, for a r
 **Lost notices.** Two gateways sent each change four times over 16 s. If all eight were lost while other members were heard, nothing told the watcher.
 Now a roll call (`watch/rollcall.go`) has both sides of each member borne out every 19 s, by itself or the one beside it, and the list is stale after 25 s without.
 A gateway serves its smallest watches first, as far as a tenth of its budget goes. Notices are also repeated five more times over 4 minutes, to subscribers that have asked nothing since.
+Those that go through others prefer far neighbors, and the first goes through two if there are up to eight watchers.
 
 **Its cost.** With each of 128 simulated gateways watching its own 32, a gateway sends 331 bytes a second, not 142.
 

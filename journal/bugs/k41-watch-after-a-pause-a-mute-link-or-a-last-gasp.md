@@ -12,6 +12,10 @@ Status: fixed.
 
 That alone left 96 of 512 `silent` on real agents. A member that heard a neighbor's last gasp a moment before its own warning spent its whole budget on that news. It now keeps a quarter back for one round.
 
+Other seeds of the tests showed two remains. With 128 watchers, some `silent` came in 6 seeds of 24: all members had the same eight watchers pass their goodbyes on, and other copies went through the dying.
+Each now begins with a watcher at random, and numbers the far carriers apart, which left none in 25.
+A mute watcher took up to 4.7 s to go stale, in 2 cases of 200, since it tested its link only once it was accused. It now does at its first unanswered question, and took at most 3.9 s.
+
 **Cost.** For one round after a neighbor's last gasp, a gateway has three quarters of its budget. Beyond about 650 watchers, or on a slow link, some may still see `silent`.
 
 **Test.** `watch/outage_test.go`.

@@ -18,7 +18,8 @@ const messengers = 3
 type farewell struct {
 	begun, power bool
 	remaining    []netip.AddrPort
-	sent         int
+	// sentNear and sentFar count the goodbyes to the nearer half of the neighbors, and to all others.
+	sentNear, sentFar int
 	// messengers are asked to repeat the goodbye to all the other neighbors. One that missed it would hold up every denial.
 	messengers []*overlay.Neighbor
 }
@@ -71,6 +72,25 @@ func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
 	return slices.Concat(order[:kin], order[neighbors:early], order[kin:neighbors], adjacent, order[early:])
 }
 
+// number counts the next goodbye. Those nearby may be losing power too, and the adjacent two most of all,
+// so the others are numbered apart, and by themselves pass the news to every watcher in turn.
+func (f *farewell) number(neighbors []*overlay.Neighbor, own skipplus.ID) int {
+	farther := 0
+	if i := slices.IndexFunc(neighbors, func(n *overlay.Neighbor) bool { return n.Address == f.remaining[0] }); i >= 0 {
+		for _, n := range neighbors {
+			if skipplus.Distance(n.ID, own) > skipplus.Distance(neighbors[i].ID, own) {
+				farther++
+			}
+		}
+	}
+	if 2*farther > len(neighbors) {
+		f.sentNear++
+		return f.sentNear - 1 - len(base.BothSides)
+	}
+	f.sentFar++
+	return f.sentFar - 1
+}
+
 // Left reports whether the goodbyes are out, which takes a few rounds at most.
 func (g *Gateway) Left() bool { return g.farewell.begun && len(g.farewell.remaining) == 0 }
 
@@ -86,8 +106,7 @@ func (g *Gateway) sendGoodbyes() base.Time {
 		g.port.Begin()
 		onward := slices.ContainsFunc(f.messengers, func(n *overlay.Neighbor) bool { return n.Address == f.remaining[0] })
 		goodbye := &wire.Goodbye{ID: g.self.ID, Boot: g.port.Boot(), Power: f.power, Onward: onward}
-		news := g.publisher.FarewellNews(goodbye, f.sent-len(base.BothSides)) // the adjacent two are the likeliest to be losing power
-		f.sent++
+		news := g.publisher.FarewellNews(goodbye, f.number(g.table.Neighbors, g.self.ID))
 		if g.port.Put(goodbye); news != nil {
 			g.port.Put(news)
 		}

@@ -108,8 +108,10 @@ func (p *Publisher) Departing(n *overlay.Neighbor, goodbye *wire.Goodbye) {
 
 // Farewells returns the subscribers that are to get this gateway's goodbye. The rest hear from the neighbors.
 func (p *Publisher) Farewells() (addresses []netip.AddrPort) {
-	for _, s := range p.subscribers[:min(len(p.subscribers), fewSubscribers)] {
-		addresses = append(addresses, s.to)
+	// The first few also pass it on, and could not for a whole feeder, so each gateway begins elsewhere.
+	start := p.Self.Random.IntN(max(len(p.subscribers), 1))
+	for i := range min(len(p.subscribers), fewSubscribers) {
+		addresses = append(addresses, p.subscribers[(start+i)%len(p.subscribers)].to)
 	}
 	return addresses
 }
