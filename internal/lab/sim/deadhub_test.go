@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -42,7 +40,7 @@ func TestAHubFullOfDeadPointersTakesANeighborAndDrains(t *testing.T) {
 	t.Logf("drained after %v", f.Now()-began)
 }
 
-// A pointer that misses its few tries amid garbage is soon pushed out of the lost set by the rest.
+// A pointer that misses its few tries amid garbage is soon pushed out of the lost set by the rest, and must still get a whole trial.
 func TestAHubFullOfDeadPointersKeepsTheOnlyOneToALossyPair(t *testing.T) {
 	const count, pairs, loss = 4000, 60, 0.3
 	f, nodes := convergedFleet(t, 16)
@@ -70,10 +68,8 @@ func TestAHubFullOfDeadPointersKeepsTheOnlyOneToALossyPair(t *testing.T) {
 	for _, n := range lossy {
 		setLink(n, FieldLink)
 	}
-	var shown error
 	if f.Settle(Expect(f.Nodes()), repairLimit) != nil {
 		apart := slices.DeleteFunc(lossy, func(n *Node) bool { return hub.Lookup(n.ID()).Outcome == search.Found })
-		shown = fmt.Errorf("no repair, with %d of %d pairs still apart", len(apart), pairs)
+		t.Errorf("no repair, with %d of %d pairs still apart", len(apart), pairs)
 	}
-	knownbug.Sometimes(t, "n-hub-drops-a-lossy-pointer", shown)
 }

@@ -95,7 +95,7 @@ func (c *Contacts) Remembered() []wire.Pointer {
 			}
 		}
 	}
-	reserve := slices.DeleteFunc(slices.Clone(c.candidates.reserve), func(peer wire.Pointer) bool { return !base.Usable(peer.Address) })
+	reserve := slices.DeleteFunc(c.candidates.spare(), func(peer wire.Pointer) bool { return !base.Usable(peer.Address) })
 	slices.SortFunc(reserve, base.ComparePointers)
 	return append(peers, reserve...)
 }

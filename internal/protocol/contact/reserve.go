@@ -21,23 +21,28 @@ func (t *table) putInReserve(peer wire.Pointer) {
 	t.trimReserve()
 }
 
-// takeFromReserve reports whether an address was there.
+// takeFromReserve reports whether an address was there, or in the backlog.
 func (t *table) takeFromReserve(address netip.AddrPort) bool {
 	i := slices.IndexFunc(t.reserve, func(peer wire.Pointer) bool { return peer.Address == address })
 	if i >= 0 {
 		t.reserve = slices.Delete(t.reserve, i, i+1)
 	}
-	return i >= 0
+	return t.backlog.take(address) || i >= 0
 }
 
-// trimReserve leaves it only the room that other pointers do not need.
+// room is what the cap on pointers leaves to the backlog and the reserve.
+func (t *table) room() int { return maxHeld + maxUnheld - len(t.active) - len(t.stable.Neighbors) }
+
+// trimReserve leaves both only the room that other pointers do not need. The backlog goes first.
 func (t *table) trimReserve() {
-	room := max(maxHeld+maxUnheld-len(t.active)-len(t.stable.Neighbors), 0)
-	t.reserve = t.reserve[:min(len(t.reserve), room)]
+	b := &t.backlog
+	b.retrials = b.retrials[:min(len(b.retrials), max(t.room()+b.excess, 0))]
+	t.reserve = t.reserve[:min(len(t.reserve), max(t.room()-len(b.retrials), 0))]
 }
 
-// KnockOnReserve tries the next address of the reserve, if that is due. The cookie is all that its echo needs.
+// KnockOnReserve tries the next address of the reserve, if that is due, and those of the backlog.
 func (ks *Knocks) KnockOnReserve(share pacer.Share) {
+	ks.knockOnBacklog(share)
 	t, every := ks.candidates, reserveKnock
 	if len(ks.table.Neighbors) == 0 {
 		every = isolatedReserveKnock
@@ -53,6 +58,11 @@ func (ks *Knocks) KnockOnReserve(share pacer.Share) {
 		return
 	}
 	t.reserve = append(t.reserve, peer)
+	ks.knockAt(address, share)
+}
+
+// knockAt tries a bare address. The cookie is all that its echo needs.
+func (ks *Knocks) knockAt(address netip.AddrPort, share pacer.Share) {
 	m := ks.NewSync(0)
 	m.Nonce, m.At, m.Knock = ks.cookies.challenge(address).Nonce, address, true
 	ks.port.Begin()

@@ -61,6 +61,7 @@ var spared = map[string]string{
 	"contact.candidate.Pointer": link,
 	"contact.candidate.name":    setting,
 	"contact.table.reserve":     link,
+	"contact.backlog.retrials":  link,
 	"contact.table.unresolved":  setting,
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,
