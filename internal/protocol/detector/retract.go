@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -14,6 +15,7 @@ const (
 	lossyWord overlay.Caveats = 1 << iota
 	slowWord
 	narrowWord
+	lagWord
 )
 
 // CaveatsOf returns what a Sync says of its sender's link that has others wait longer.
@@ -26,6 +28,9 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 	}
 	if m.Slowed {
 		said |= narrowWord
+	}
+	if m.Lag >= inUnits(peer.NotableLag) {
+		said |= lagWord
 	}
 	return said
 }
@@ -51,5 +56,17 @@ func takeBackSlowWitness(d *Detector) {
 	warned := func(n *overlay.Neighbor) bool { return n.ToldSlowest >= inUnits(notableDelay) && !n.Doubted() }
 	if slices.ContainsFunc(d.table.Neighbors, warned) && d.Own.Slowest(nil) < inUnits(notableDelay) {
 		d.TellAll(warned)
+	}
+}
+
+// remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way.
+func remeasure(d *Detector) {
+	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() || d.pacer.Slowed() || d.Own.slack() >= notableDelay/2 {
+		return
+	}
+	for _, n := range d.table.Neighbors {
+		if n.RoundTrip() >= notableDelay && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
+			d.Probe(n)
+		}
 	}
 }

@@ -246,11 +246,21 @@ func (p *Port) behindBlock(address netip.AddrPort) bool {
 // Relayed returns a peer that has needed a relay for some seconds, if there is one.
 func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {
 	for _, w := range p.paths {
-		if w.via.IsValid() && w.tests > lastingTests && now < w.until {
+		if w.lasting(now) {
 			return w.to, true
 		}
 	}
 	return netip.AddrPort{}, false
+}
+
+// Relaying reports whether such a peer has been heard within a period, or is one that is heard only seldom.
+// The path to any other is kept for minutes after it has died or the block has ended, and shows no block.
+func (p *Port) Relaying(within base.Time, seldom func(netip.AddrPort) bool) bool {
+	return slices.ContainsFunc(p.paths, func(w path) bool { return w.lasting(p.self.Now) && (p.silence(&w) < within || seldom(w.to)) })
+}
+
+func (w *path) lasting(now base.Time) bool {
+	return w.via.IsValid() && w.tests > lastingTests && now < w.until
 }
 
 func (p *Port) auditPaths() {
