@@ -34,16 +34,17 @@ type observer struct {
 	t         *testing.T
 	roundTrip base.Time
 	silent    map[skipplus.ID]bool
-	// lag and slack are what each says of itself in every Sync.
-	lag, slack map[skipplus.ID]uint8
-	sent       []sent
-	header     wire.Header
-	counter    uint32
+	// lag, slack and slowest are what each says of itself in every Sync.
+	lag, slack, slowest map[skipplus.ID]uint8
+	sent                []sent
+	header              wire.Header
+	counter             uint32
 }
 
 // newObserver returns a gateway whose neighbors have all been heard, each with six strangers in its view.
 func newObserver(t *testing.T) *observer {
 	o := &observer{t: t, roundTrip: 90 * ms, silent: map[skipplus.ID]bool{}, lag: map[skipplus.ID]uint8{}, slack: map[skipplus.ID]uint8{}}
+	o.slowest = map[skipplus.ID]uint8{}
 	o.Stack = repairtest.New(coretest.Peer(ownID), 1, o.record)
 	for distance := skipplus.ID(1); distance < ownID/2; distance++ {
 		for _, id := range []skipplus.ID{ownID - distance, ownID + distance} {
@@ -99,7 +100,7 @@ func (o *observer) step() {
 	o.Detector.Own.TellLag()
 	for _, n := range slices.Clone(o.Table.Neighbors) {
 		if c := n.Challenge(); c.Open() && !o.silent[n.ID] && o.Self.Now >= c.FirstAt+o.roundTrip {
-			o.sync(n, wire.Sync{Echo: c.Nonce, Lag: o.lag[n.ID], Slack: o.slack[n.ID]})
+			o.sync(n, wire.Sync{Echo: c.Nonce, Lag: o.lag[n.ID], Slack: o.slack[n.ID], Slowest: o.slowest[n.ID]})
 		}
 	}
 	o.Detector.Judge()

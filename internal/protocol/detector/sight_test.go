@@ -32,7 +32,8 @@ func TestAnothersSlowNeighborCountsInFullUntilTheSuspectHasSpokenSince(t *testin
 	for spoke, want := range map[bool]time.Duration{false: distant, true: safety.UsualRoundTrip} {
 		o := newObserver(t)
 		teller, suspect := o.Table.Neighbors[0], o.Table.Neighbors[3]
-		o.sync(teller, wire.Sync{Slowest: uint8(distant / wire.SlackUnit)})
+		o.slowest[teller.ID] = uint8(distant / wire.SlackUnit)
+		o.Detector.Probe(teller)
 		if o.run(safety.Patience + time.Second); spoke {
 			o.sync(suspect, wire.Sync{})
 		}

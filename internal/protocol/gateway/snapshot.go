@@ -61,7 +61,7 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 		}
 	}
 	// A peer whose key is refused here gets through those that still take it. Its way is not to be opened.
-	peer, ok := g.port.Relayed(now)
+	peer, ok := g.detector.Ways().Blocked(now)
 	if ok && !slices.Contains(warnings, base.Warning{Code: base.WarnRetiredKey, Peer: peer}) && !slices.Contains(warnings, base.Warning{Code: base.WarnWrongKey, Peer: peer}) {
 		warnings = append(warnings, base.Warning{Code: base.WarnRelayed, Peer: peer})
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -243,24 +244,15 @@ func (p *Port) behindBlock(address netip.AddrPort) bool {
 	return w != nil && p.silence(w) < time.Second && p.NeedsRelay(address, p.self.Now-p.silence(w))
 }
 
-// Relayed returns a peer that has needed a relay for some seconds, if there is one.
-func (p *Port) Relayed(now base.Time) (peer netip.AddrPort, ok bool) {
+// Relayed returns a peer that has needed a relay for some seconds, if there is one. Unless it is a neighbor, which is heard only seldom,
+// it must have been heard lately. A path is kept for minutes after its peer has died or moved, and then shows no block.
+func (p *Port) Relayed(now base.Time, isNeighbor func(netip.AddrPort) bool) (peer netip.AddrPort, ok bool) {
 	for _, w := range p.paths {
-		if w.lasting(now) {
+		if w.via.IsValid() && w.tests > lastingTests && now < w.until && (now+pathLife-w.until < safety.Patience || isNeighbor(w.to)) {
 			return w.to, true
 		}
 	}
 	return netip.AddrPort{}, false
-}
-
-// Relaying reports whether such a peer has been heard within a period, or is one that is heard only seldom.
-// The path to any other is kept for minutes after it has died or the block has ended, and shows no block.
-func (p *Port) Relaying(within base.Time, seldom func(netip.AddrPort) bool) bool {
-	return slices.ContainsFunc(p.paths, func(w path) bool { return w.lasting(p.self.Now) && (p.silence(&w) < within || seldom(w.to)) })
-}
-
-func (w *path) lasting(now base.Time) bool {
-	return w.via.IsValid() && w.tests > lastingTests && now < w.until
 }
 
 func (p *Port) auditPaths() {

@@ -77,14 +77,14 @@ func TestAReplyGoesBackThroughTheRelayUntilTheDirectWayWorks(t *testing.T) {
 func TestOnlyALastingBlockIsReported(t *testing.T) {
 	a, b, _ := relayed(t)
 	for tests := 0; tests <= lastingTests; b.self.Now += firstTest {
-		if _, reported := b.Relayed(b.self.Now); reported {
+		if _, reported := b.Relayed(b.self.Now, func(netip.AddrPort) bool { return false }); reported {
 			t.Fatalf("reported after %d tests", tests)
 		}
 		if b.test() {
 			tests++
 		}
 	}
-	if peer, reported := b.Relayed(b.self.Now); !reported || peer != a.listen {
+	if peer, reported := b.Relayed(b.self.Now, func(netip.AddrPort) bool { return false }); !reported || peer != a.listen {
 		t.Errorf("%v, %v", peer, reported)
 	}
 }
