@@ -22,6 +22,7 @@ func (g *Gateway) audit() {
 	g.tenure.Audit()
 	g.roster.Audit()
 	g.publisher.Audit()
+	g.detector.Watched = g.publisher.HasSubscribers()
 	g.watcher.Audit()
 	g.self.RepairSoon()
 }

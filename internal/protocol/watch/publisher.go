@@ -68,6 +68,9 @@ func NewPublisher(parts *Parts, profile []byte) Publisher {
 	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
 }
 
+// HasSubscribers reports whether any gateway watches this one.
+func (p *Publisher) HasSubscribers() bool { return len(p.subscribers) > 0 }
+
 // OnSubscribe grants or renews a subscription. The answer waits for its turn, so that a crowd neither
 // fills the queue that lookups need nor has to ask again.
 func (p *Publisher) OnSubscribe(from netip.AddrPort, m *wire.Subscribe) {
