@@ -100,7 +100,7 @@ Some came from the fixes above, and were in no release.
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
 | [A garbage pointer's address was given as the gateway's own](n-garbage-address-given-as-found.md) | fixed |
 | [Beside many scrapes, health checks were refused](n-health-checks-refused-beside-scrapes.md) | fixed |
-| [A hub full of dead pointers drops the only pointer to a lossy group](n-hub-drops-a-lossy-pointer.md) | open |
+| [A hub full of dead pointers drops the only pointer to a lossy group](n-hub-drops-a-lossy-pointer.md) | fixed |
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
@@ -136,6 +136,7 @@ Some came from the fixes above, and were in no release.
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
+| [After a change of address, gateways warned `relayed` for minutes](n-relayed-warning-outlasts-its-peer.md) | fixed |
 | [`systemctl reload` failed on a machine without procps](n-reload-needs-procps.md) | fixed |
 | [One restart let newcomers behind a blocked seed found a second fleet](n-restart-founds-behind-a-blocked-seed.md) | fixed |
 | [A restore wrote an outdated second name over the record](n-restore-through-the-second-name.md) | fixed |

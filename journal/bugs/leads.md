@@ -3,6 +3,7 @@
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - If the first ARP request after a long loss of carrier is lost too, the gateway can still be denied: by calculation, one such fade in 50 at 1% loss.
+- In the first minute of 30% loss, a gateway may still state under 25%. If ARP then fails for 10 s, it is denied: in 1 seed of 40 of the test of that silence.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.

@@ -13,7 +13,7 @@ The table was over its cap all that time, and refused every caller and hint.
 Once the lost set is full, a hub gives those that it cannot hand on three tries, or more under loss, and calls no helpers for them.
 On real agents the tables are exact within 10 s, and drained after 132 s.
 
-**Cost.** Amid such garbage a live pointer misses its tries about once in 15,000 on field links, and is then only knocked on. At 30% loss [it can be dropped for good](n-hub-drops-a-lossy-pointer.md). In an overfull table its first try may wait until the nearer ones have had theirs.
+**Cost.** Amid such garbage a live pointer misses its tries about once in 15,000 on field links, and is then only knocked on. At 30% loss [it needs many such knocks](n-hub-drops-a-lossy-pointer.md). In an overfull table its first try may wait until the nearer ones have had theirs.
 
 **Tried in vain.** Three tries only above the cap left the last 1,664 to take a minute, and missed the bound.
 
