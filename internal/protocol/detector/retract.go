@@ -59,13 +59,16 @@ func takeBackSlowWitness(d *Detector) {
 	}
 }
 
-// remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way.
+// remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way,
+// but two that agree are.
 func remeasure(d *Detector) {
 	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() || d.pacer.Slowed() || d.Own.slack() >= notableDelay/2 {
 		return
 	}
 	for _, n := range d.table.Neighbors {
-		if n.RoundTrip() >= notableDelay && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
+		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
+		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
+			n.Remeasured = n.RoundTrip()
 			d.Probe(n)
 		}
 	}
