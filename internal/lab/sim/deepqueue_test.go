@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -72,21 +70,20 @@ func TestASteadyLoadIsAnsweredBehindADeepQueue(t *testing.T) {
 	t.Parallel()
 	const size, place, seeds, period, adapt = 30, 14, 4, 90 * time.Second, 30 * time.Second
 	loads := map[string]func(f fleet, slow *Node, others []*Node, feeder skipplus.Range){
-		"n-own-lookups-jam-a-deep-queue": func(f fleet, slow *Node, others []*Node, _ skipplus.Range) {
+		"its own clients": func(f fleet, slow *Node, others []*Node, _ skipplus.Range) {
 			for _, target := range others { // ids that nobody has, and more than the link carries, as in a batch
 				f.schedule(period, 2, []*Node{slow}, *LookupCall(target.ID() + 1))
 				f.RunFor(17 * time.Millisecond)
 			}
 		},
-		"n-crowd-keeps-a-deep-queue-full": func(f fleet, slow *Node, others []*Node, feeder skipplus.Range) {
+		"a crowd": func(f fleet, slow *Node, others []*Node, feeder skipplus.Range) {
 			f.schedule(period, 40, others, *LookupCall(slow.ID()))
 			f.schedule(period, 5, others, *RangeCall(feeder))
 		},
 	}
-	for bug, load := range loads {
-		t.Run(bug, func(t *testing.T) {
+	for name, load := range loads {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var shown error
 			for seed := range uint64(seeds) {
 				f := fleet{NewWorld(Settings{Seed: seed}), t}
 				for i := range size {
@@ -102,10 +99,9 @@ func TestASteadyLoadIsAnsweredBehindADeepQueue(t *testing.T) {
 				probes := f.finish(f.schedule(period-adapt, 1, others, *LookupCall(slow.ID())))
 				made := len(probes)
 				if refused := slices.DeleteFunc(probes, func(c *Call) bool { return c.Answer.Outcome == search.Found }); len(refused) > 0 {
-					shown = errors.Join(shown, fmt.Errorf("seed %d: %d of %d lookups did not find it", seed, len(refused), made))
+					t.Errorf("seed %d: %d of %d lookups did not find it", seed, len(refused), made)
 				}
 			}
-			knownbug.Always(t, bug, shown)
 		})
 	}
 }

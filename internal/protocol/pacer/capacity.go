@@ -22,6 +22,8 @@ const (
 	firstGap, gapGrowth, longestGap = time.Second, 4, 6 * time.Hour
 	// A link that has held this gateway back for strainFor is measured every heldGap, and one that is in trouble every troubleGap.
 	strainFor, heldGap, troubleGap = 2 * time.Second, 5 * time.Second, 15 * time.Second
+	// For filledFor after a queue has stood, only a clear reading raises the rate.
+	filledFor = 10 * time.Minute
 	// drainFor is how long a link that may be full is left to drain before a train.
 	drainFor = queueDepth * 5 / 4
 )
@@ -41,6 +43,8 @@ type capacity struct {
 	easyAt base.Time
 	// leavesAt is when the link will have drained for a train, or never.
 	leavesAt base.Time
+	// filledAt is when a deep queue last stood.
+	filledAt base.Time
 }
 
 // rate is what the link is taken to carry.
@@ -85,17 +89,26 @@ func (c *capacity) loseTrain() (reading float64, ok bool) {
 	return narrowestLink, ok
 }
 
-// doubt has the link measured again as soon as it has drained, since the rate that was believed has filled it.
-func (c *capacity) doubt(now base.Time) {
-	if !c.slow() {
+// forgetFast has a link that passed for fast measured until there is a reading, though its trouble may end before.
+func (c *capacity) forgetFast() {
+	if c.measured > 0 && !c.slow() {
 		c.keep(0)
+		c.gap = gapGrowth * firstGap
 	}
-	c.gap, c.easyAt = firstGap, now
 }
+
+// fill takes what arrives while a queue stands for the rate, and has the link measured again as soon as that has drained.
+func (c *capacity) fill(now base.Time, in float64) {
+	c.keep(min(c.rate(), max(in, narrowestLink)))
+	c.gap, c.easyAt, c.filledAt = firstGap, now, now
+}
+
+// lastFilled reports whether a queue has lately stood. A rate that is too high would then cost seconds again.
+func (c *capacity) lastFilled(now base.Time) bool { return (now - c.filledAt).Abs() < filledFor }
 
 // start begins anew, with a rate that may be zero.
 func (c *capacity) start(now base.Time, measured float64) {
-	*c = capacity{most: c.most, stated: c.stated, train: train{leftAt: now}, gap: firstGap / 2, easyAt: now, leavesAt: base.Never}
+	*c = capacity{most: c.most, stated: c.stated, train: train{leftAt: now}, gap: firstGap / 2, easyAt: now, leavesAt: base.Never, filledAt: base.LongAgo}
 	c.keep(measured)
 }
 

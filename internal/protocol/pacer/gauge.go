@@ -140,8 +140,12 @@ func (g Gauge) readTrain() {
 	c := g.capacity
 	c.audit(g.self.Now)
 	c.train.lag = max(c.train.lag, g.self.Lag)
-	reading, ok := c.train.read(c.rate())
-	if !ok && c.train.lag > 0 && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt {
+	reading, ok := c.train.read(c.rate(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
+	lost := !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt
+	if lost {
+		c.forgetFast()
+	}
+	if lost && (c.train.lag > 0 || g.pacer.narrowAndBusy()) {
 		reading, ok = c.loseTrain()
 	} else {
 		c.lostOne = false

@@ -48,6 +48,7 @@ type queue struct {
 	// late counts the echoes in a row that have waited, and lateFrom is the first one's sender.
 	late     uint8
 	lateFrom skipplus.ID
+	climb    climb
 	// stoodAt is when the queue was last seen to stand.
 	stoodAt base.Time
 	// unmeasured: no train has been read since.
@@ -101,6 +102,15 @@ func (q *queue) timed(now, took base.Time, unqueued bool) (late bool) {
 	return false
 }
 
+// countLate counts an echo that has waited, and reports whether enough have in a row.
+func (q *queue) countLate(now base.Time, from skipplus.ID) bool {
+	if q.late == 0 {
+		q.lateFrom = from
+	}
+	q.late = min(q.late, lateEchoes-1) + 1
+	return q.late == lateEchoes && (from != q.lateFrom || q.stands(now))
+}
+
 // stands reports whether the last echoes have waited in the queue.
 func (q *queue) stands(now base.Time) bool { return (now - q.stoodAt).Abs() < jamLasts }
 
@@ -152,16 +162,12 @@ func (g Gauge) Answered(from skipplus.ID, m *wire.Sync) {
 		waited := base.Time(m.Held)*wire.HeldUnit + 2*(p.self.Lag+base.Time(m.Lag)*wire.SlackUnit)
 		took = max(took-waited, q.usual())
 	}
-	if !q.timed(now, took, try.unqueued && q.restAt < now+queueDepth || in >= freeCeiling) {
-		return
-	}
-	if q.late == 0 {
-		q.lateFrom = from
-	}
-	if q.late = min(q.late, lateEchoes-1) + 1; q.late < lateEchoes || from == q.lateFrom && !q.stands(now) {
+	filling := m.Slack == 0 && q.climb.note(took, in, p.narrowAndBusy()) && took >= q.usual()+fillingDelay
+	late := q.timed(now, took, try.unqueued && q.restAt < now+queueDepth || in >= freeCeiling)
+	if stands := late && q.countLate(now, from); !stands && !filling {
 		return
 	}
 	q.stoodAt, q.unmeasured = now, true
 	p.jam.drain(now, in)
-	p.capacity.doubt(now)
+	p.capacity.fill(now, in)
 }

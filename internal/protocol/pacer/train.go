@@ -73,8 +73,8 @@ func (t *train) echoed(now, held base.Time, echo uint32) {
 }
 
 // read returns the rate that the train shows, in bytes a second. That is infinite if it met no limit.
-// A lost tail that may be chance lowers no belief, and raises none beyond what did pass.
-func (t *train) read(believed float64) (rate float64, ok bool) {
+// A lost tail that may be chance lowers no belief, and raises none beyond what did pass. Nor does scatter raise one that is wary.
+func (t *train) read(believed float64, wary bool) (rate float64, ok bool) {
 	var back []car
 	last := 0
 	for i, c := range t.cars {
@@ -86,7 +86,11 @@ func (t *train) read(believed float64) (rate float64, ok bool) {
 		return 0, false
 	}
 	// A wait for the processor may have delayed the last cars and not the first.
-	rate = 1 / max(leastSlope(back)-t.lag.Abs().Seconds()/t.cars[last].ahead, 0)
+	slope, margin := fitSlope(back)
+	rate = 1 / max(slope-margin-t.lag.Abs().Seconds()/t.cars[last].ahead, 0)
+	if wary {
+		rate = min(rate, max(believed, 1/max(slope+margin, 0)))
+	}
 	loss := (float64(last+1-len(back)) + 0.5) / float64(last+2)
 	if tail := len(t.cars) - 1 - last; tail > 0 {
 		passed := (t.cars[last].ahead + t.cars[last+1].ahead) / 2 / queueDepth.Seconds()
@@ -98,8 +102,8 @@ func (t *train) read(believed float64) (rate float64, ok bool) {
 	return rate, true
 }
 
-// leastSlope returns the seconds by which each byte ahead has delayed a car, at the least. It fits a line by least squares.
-func leastSlope(cars []car) float64 {
+// fitSlope returns the seconds by which each byte ahead has delayed a car, and how far that may be off. It fits a line by least squares.
+func fitSlope(cars []car) (slope, margin float64) {
 	var meanAhead, meanLate, xx, xy, yy float64
 	count := float64(len(cars))
 	for _, c := range cars {
@@ -110,8 +114,8 @@ func leastSlope(cars []car) float64 {
 		x, y := c.ahead-meanAhead, c.late.Seconds()-meanLate
 		xx, xy, yy = xx+x*x, xy+x*y, yy+y*y
 	}
-	slope := xy / xx
+	slope = xy / xx
 	scatter := (max(yy-slope*xy, 0) + leastScatter) / (count - 2)
 	// The fewer the cars, the less their scatter says of the jitter.
-	return slope - slopeErrors*(1+fewestCars/(count-2))*math.Sqrt(scatter/xx)
+	return slope, slopeErrors * (1 + fewestCars/(count-2)) * math.Sqrt(scatter/xx)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -111,8 +112,10 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	if purpose == wire.Locate && s.role == helper {
 		q.Weight = 1
 	}
-	if called && (e.tries < base.BriefTries || e.tries%2 == 0) {
-		q.Twice = e.tries > 0 && !s.dark
+	// A narrow one's answer is likelier to be queued than lost. Its keepers call it in their own time, for all who wait.
+	narrow := e.tries > 0 && e.ID != ss.Self.ID && ss.Table.PaceOf(e.ID) == overlay.Narrow
+	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && !(narrow && e.tries > 1) {
+		q.Twice = e.tries > 0 && !s.dark && !narrow
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
