@@ -58,6 +58,11 @@ func (g Gauge) troubled() bool {
 	return g.pacer.Lossy() || g.self.Lag > 0 && g.pacer.retried >= weatherLoss || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
 }
 
+// narrowAndBusy reports whether as much arrives as a narrow link of one's own can bring. A part of a jammed channel brings less.
+func (g Gauge) narrowAndBusy() bool {
+	return g.pacer.queue.restAt > g.self.Now+queueDepth && load(&g.pacer.received, g.self.Now) < freeCeiling
+}
+
 // idle reports whether the link is so little used that a train would find it empty, and hold nothing up.
 func (g Gauge) idle() bool { return g.pacer.traffic() < quietLoad/4 }
 
@@ -145,7 +150,7 @@ func (g Gauge) readTrain() {
 	if lost {
 		c.forgetFast()
 	}
-	if lost && (c.train.lag > 0 || g.pacer.narrowAndBusy()) {
+	if lost && (c.train.lag > 0 || g.narrowAndBusy()) {
 		reading, ok = c.loseTrain()
 	} else {
 		c.lostOne = false

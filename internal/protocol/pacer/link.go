@@ -51,11 +51,6 @@ func (p *Pacer) traffic() float64 {
 // inboundShare is how much of the link's rate is arriving.
 func (p *Pacer) inboundShare() float64 { return load(&p.received, p.self.Now) / p.capacity.rate() }
 
-// narrowAndBusy reports whether as much arrives as a narrow link of one's own can bring. A part of a jammed channel brings less.
-func (p *Pacer) narrowAndBusy() bool {
-	return p.queue.restAt > p.self.Now+queueDepth && load(&p.received, p.self.Now) < freeCeiling
-}
-
 // rate is what may be sent, in bytes a second.
 func (p *Pacer) rate() float64 {
 	if p.capacity.slow() {

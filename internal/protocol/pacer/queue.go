@@ -162,7 +162,7 @@ func (g Gauge) Answered(from skipplus.ID, m *wire.Sync) {
 		waited := base.Time(m.Held)*wire.HeldUnit + 2*(p.self.Lag+base.Time(m.Lag)*wire.SlackUnit)
 		took = max(took-waited, q.usual())
 	}
-	filling := m.Slack == 0 && q.climb.note(took, in, p.narrowAndBusy()) && took >= q.usual()+fillingDelay
+	filling := m.Slack == 0 && q.climb.note(took, in, g.narrowAndBusy()) && took >= q.usual()+fillingDelay
 	late := q.timed(now, took, try.unqueued && q.restAt < now+queueDepth || in >= freeCeiling)
 	if stands := late && q.countLate(now, from); !stands && !filling {
 		return
