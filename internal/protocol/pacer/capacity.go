@@ -103,6 +103,14 @@ func (c *capacity) fill(now base.Time, in float64) {
 	c.gap, c.easyAt, c.filledAt = firstGap, now, now
 }
 
+// checkFill drops the rate that a queue gave if far more arrives, since the delay was then the path's.
+func (c *capacity) checkFill(now base.Time, in float64) {
+	if c.lastFilled(now) && in > overfill*c.rate() {
+		c.keep(0)
+		c.gap, c.filledAt = firstGap, base.LongAgo
+	}
+}
+
 // lastFilled reports whether a queue has lately stood. A rate that is too high would then cost seconds again.
 func (c *capacity) lastFilled(now base.Time) bool { return (now - c.filledAt).Abs() < filledFor }
 

@@ -45,7 +45,7 @@ func (g Gauge) wantsTrain() bool {
 	case strained:
 		return since >= min(c.gap, heldGap)
 	}
-	return since >= c.gap && (c.measured == 0 || c.slow() && g.idle())
+	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
 }
 
 // ObserveTries counts a challenge whose echo names this try.

@@ -157,6 +157,9 @@ func (g Gauge) Answered(from skipplus.ID, m *wire.Sync) {
 	}
 	try, in := q.flying[i], load(&p.received, now)
 	q.passed(try.sentAt)
+	if p.self.Lag == 0 { // or what has piled up is read at once
+		p.capacity.checkFill(now, in)
+	}
 	took := now - try.sentAt
 	if took >= q.usual() {
 		waited := base.Time(m.Held)*wire.HeldUnit + 2*(p.self.Lag+base.Time(m.Lag)*wire.SlackUnit)
