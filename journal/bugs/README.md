@@ -89,7 +89,7 @@ Some came from the fixes above, and were in no release.
 | [A clone without a roster passed for a member of its bench's fleet](n-clone-without-a-roster-passes-for-a-member.md) | fixed |
 | [The alert for a crash loop never fired for a gateway that boots slowly](n-crash-loop-alert-never-fires.md) | fixed |
 | [After junk, a crash can take too long to show](n-crash-shows-late-after-junk.md) | open |
-| [A crowd keeps a deep queue full](n-crowd-keeps-a-deep-queue-full.md) | open |
+| [A crowd keeps a deep queue full](n-crowd-keeps-a-deep-queue-full.md) | fixed |
 | [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
 | [A range of one id named it as silent, though no gateway ever had it](n-denied-id-named-silent.md) | fixed |
 | [A crowd of distant TLS clients evicted itself](n-distant-tls-crowd-evicts-itself.md) | fixed |
@@ -124,13 +124,14 @@ Some came from the fixes above, and were in no release.
 | [Loss that hit ARP too got a running gateway denied](n-loss-hits-arp-too.md) | fixed |
 | [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | fixed |
 | [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
+| [A link that narrowed under load never learned its rate](n-narrowed-link-keeps-its-rate.md) | fixed |
 | [Newcomers whose seeds were all dead never founded a fleet](n-no-founding-while-all-seeds-are-dead.md) | fixed |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
 | [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |
 | [One yield did not let all that was ready run](n-one-yield-does-not-end-a-turn.md) | fixed |
 | [`outage FROM TO` read two short ids as one](n-outage-reads-two-short-ids-as-one.md) | fixed |
 | [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
-| [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | open |
+| [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | fixed |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | impossible |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |

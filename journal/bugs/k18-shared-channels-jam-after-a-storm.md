@@ -31,7 +31,7 @@ About two thirds come from other feeders, whose own links are well, so the membe
 | Neither lost trains nor marks, about as before | 1,111 |
 | The quicker jam, no lost trains, and no trains in a jam | 880 |
 
-A link that narrows can also keep its old rate, if all its trains are lost and nothing lags. In the check's fleet of seed 2498108, that had 2 requests refused in the calm.
+A link that narrowed could also [keep its old rate](n-narrowed-link-keeps-its-rate.md). Fixing that, and calling narrow members less, left the jam as it was: 10 seeds at 300 gave up 5,383 before and 5,726 after.
 
 What is left to try is a limit on what outsiders send to one feeder.
 

@@ -19,6 +19,6 @@ A busy gateway whose round trip suddenly grows by over 2 s holds back for about 
 
 **Tried in vain.** A threshold of 1 s, which jitter and shallow queues at both ends can reach. Timing a nonce that a reply repeats: it made the path seem short, and jammed a distant joiner.
 
-**Left.** Under steady load the queue still fills: from [its own clients](n-own-lookups-jam-a-deep-queue.md), or [a crowd](n-crowd-keeps-a-deep-queue-full.md).
+**Later.** Under steady load the queue still filled, from [its own clients](n-own-lookups-jam-a-deep-queue.md) or [a crowd](n-crowd-keeps-a-deep-queue-full.md). Both are fixed.
 
 **Test.** `TestAGatewayDoesNotKeepADeepQueueFull`, of whose 32 cases 7 fail without the fix. Its two kinds of start collapse only on real links.

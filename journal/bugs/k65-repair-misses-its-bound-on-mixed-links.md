@@ -24,6 +24,6 @@ Under lag, two lost trains in a row, on a link that works, are read as 64 kbit/s
 **Tried in vain.** Reading lost trains so without lag too (1b308e1). On shared channels that took the place of the jam rule, and 7,883 requests gave up, against 2,247.
 A quicker jam among fragile neighbors took that to 3,373, but a generated run then refused a lookup for 10 s, which there was no time to trace.
 
-**Left.** Without lag, a radio whose trains are all lost can keep the rate of its former link. With free processors, 2 requests by or about one such were refused in the calm: see [the jams](k18-shared-channels-jam-after-a-storm.md).
+**Later.** Without lag, a radio whose trains were all lost [kept the rate of its former link](n-narrowed-link-keeps-its-rate.md). That is fixed.
 
 **Test.** `TestRadiosLearnTheirRateOnABusyMachine`.

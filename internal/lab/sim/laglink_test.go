@@ -41,17 +41,20 @@ func TestRadiosLearnTheirRateOnABusyMachine(t *testing.T) {
 // The trains were lost in the full queue, and none followed once a jam's ceiling had emptied it. So the link filled again and again.
 func TestRadiosThatNarrowUnderACrowdLearnTheirRate(t *testing.T) {
 	t.Parallel()
-	const size, first, radios, period = 90, 30, 24, 30 * time.Second
+	const size, first, radios, adapt, period = 90, 30, 24, 20 * time.Second, 20 * time.Second
 	f, nodes := newFleet(t, Settings{Seed: 1}, size)
 	f.must(f.Converge(nodes))
 	feeder := nodes[first:][:radios]
-	f.schedule(5*time.Second+period, 100, except(nodes, feeder...), *RangeCall(skipplus.Range{From: feeder[0].ID(), To: feeder[radios-1].ID()}))
+	f.schedule(5*time.Second+adapt+period, 100, except(nodes, feeder...), *RangeCall(skipplus.Range{From: feeder[0].ID(), To: feeder[radios-1].ID()}))
 	f.RunFor(5 * time.Second)
 	f.Degrade(feeder, link.Profile{KbitS: 64})
-	f.RunFor(period)
-	for _, n := range feeder {
-		if believed := n.Status().Link; believed.Rate > 128*1000/8 {
-			t.Errorf("%v: %+v", n.ID(), believed)
+	f.RunFor(adapt)
+	for range period / time.Second {
+		f.RunFor(time.Second)
+		for _, n := range feeder {
+			if believed := n.Status().Link; believed.Rate > 3*64*1000/8 {
+				t.Fatalf("at %v, %v: %+v", f.Now(), n.ID(), believed)
+			}
 		}
 	}
 }
