@@ -52,6 +52,11 @@ func (l *ownLink) muteAt() base.Time {
 	return since + l.longestSilence() + l.Self.Lag
 }
 
+// inQuestion reports whether the link is to be tested at a try of a question. Hearing others does not show that they hear this gateway.
+func (l *ownLink) inQuestion(turn int, gap, askedAt base.Time) bool {
+	return turn > 0 && l.Self.Now-l.heardAt > gap || turn == 1 && l.answeredAt < askedAt
+}
+
 // listen tests the link when it has been quiet for long, which it may be just because the adjacent neighbors are slow.
 // It returns when to look again.
 func (l *ownLink) listen() base.Time {
