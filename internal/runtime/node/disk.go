@@ -64,6 +64,7 @@ type disk struct {
 	// retryPause is zero unless the last planned save failed.
 	retryPause  time.Duration
 	rateNoticed bool
+	newcomers   newcomers
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu          sync.Mutex
@@ -126,6 +127,7 @@ func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
 	if err = n.disk.countRun(); err != nil {
 		n.log.Warn("cannot count this run", "error", err)
 	}
+	n.disk.newcomers.stored = n.disk.savedRoster
 	n.disk.savedRate = folder.LoadRate()
 	core.Remembered, core.Roster, core.MeasuredRate = peers, n.disk.savedRoster, n.disk.savedRate
 	return nil
@@ -214,7 +216,12 @@ func (n *Node) putOffSave() bool {
 // Save writes the peers and the roster to the data folder now, if they have changed.
 func (n *Node) Save() error {
 	var k keepsake
-	if !n.turn(func() { k = n.keepsake() }) {
+	running := n.turn(func() {
+		if k = n.keepsake(); n.disk != nil {
+			n.disk.newcomers.stored, n.disk.newcomers.due = k.roster, false
+		}
+	})
+	if !running {
 		return nil // The stop has saved them.
 	}
 	return n.save(k)

@@ -122,6 +122,7 @@ func (n *Node) notice(event base.Event) {
 		n.log.Error("withdrew from the directory, because another gateway has this id")
 	case base.EventNeighborAdded:
 		n.logPeer(slog.LevelDebug, "neighbor added", event.Peer)
+		n.noticeNeighbor(event.Peer.ID)
 	case base.EventNeighborRemoved:
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
 	case base.EventPeerLost:
@@ -130,6 +131,7 @@ func (n *Node) notice(event base.Event) {
 		n.noticeRate()
 		return
 	case base.EventRosterChanged:
+		n.saveNewcomers()
 		n.planSave()
 		return // It is no observation.
 	}
