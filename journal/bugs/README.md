@@ -119,6 +119,7 @@ Some came from the fixes above, and were in no release.
 | [With two agents, a complete outage list had an outdated date, or lacked a gateway](n-two-agents-outage-stale-or-short.md) | fixed |
 | [After a stay with 0.4.0, a restore brought back a retirement that had been undone](n-rollback-forgets-an-undoing.md) | fixed |
 | [After a blackout of the whole fleet, a complete outage list lacked a recent newcomer](n-blackout-forgets-a-newcomer.md) | fixed |
+| [A rollback to 0.4.0 and then to 0.3.0 drops what 0.4.0 recorded of gaps and dates](n-two-rollbacks-drop-dates.md) | impossible |
 | [An agent that watched nothing never looked at a folder that was mounted late](n-late-mount-unnoticed.md) | fixed |
 | [A gateway that fell back to 169.254 had its feeder refused again and again](n-link-local-fallback-holds-the-feeder.md) | fixed |
 | [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |

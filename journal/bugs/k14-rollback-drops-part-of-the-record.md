@@ -21,7 +21,7 @@ The loss that 0.3.0 noted is withdrawn, unless it had recorded anything before t
 
 ## Cost
 
-None on disk. While 0.3.0 runs it still warns, and shows no gaps. On a file system without hard links, nothing comes back. If 0d917d4 ran between this release and 0.3.0, the link is outdated, and the loss is told of for a day. That is true, and cannot be helped: 0d917d4 replaces the file without the link, and 0.3.0 then drops its gaps and keeps no copy.
+None on disk. While 0.3.0 runs it still warns, and shows no gaps. On a file system without hard links, nothing comes back. If 0d917d4 ran between this release and 0.3.0, the link is outdated, and [the loss is told of for a day](n-two-rollbacks-drop-dates.md).
 
 ## Tried in vain
 

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -100,4 +102,23 @@ func TestAnUndoingOutlastsAStayWithTheLastRelease(t *testing.T) {
 	r = startRun(t, dir, "net")
 	put(t, dir, outageName, backup)
 	r.save().expect(false)
+}
+
+func TestTwoRollbacksInARowDropNothing(t *testing.T) {
+	dir := t.TempDir()
+	startRun(t, dir, "net").retire(1).stop()
+	// This is what 0.3.0 leaves of a file in which 0.4.0 had retired a second gateway.
+	must(t, os.Remove(filepath.Join(dir, outageName)))
+	put(t, dir, outageName, "fernmoor outage 1 3\ntimes 1799150500000 0\n"+
+		"gateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n"+
+		"gateway 0000000000000002 retired 1799150450000 1799150420000 true power  1 \n")
+	r := startRun(t, dir, "net")
+	var shown error
+	for d := range r.Deaths(ledger.Retired, 0, nil) {
+		if d.RetiredAt.IsZero() {
+			shown = errors.New("a retirement has lost its date")
+		}
+	}
+	r.expect(shown != nil, 1, 2)
+	knownbug.Always(t, "n-two-rollbacks-drop-dates", shown)
 }
