@@ -8,7 +8,7 @@ Status: open. Five causes are fixed, and two cases each still denied in 1 replay
 
 | Cause | Fix |
 |---|---|
-| A large fleet waited for one call through a slow witness, which a fade or a loss could take | The long waits of small fleets apply wherever a slow link, a block or a relay is within two hops |
+| A large fleet waited for one call through a slow witness, which a fade or a loss could take | The long waits of small fleets apply wherever a slow link, a block or a relay is within two hops. They are [narrower](n-independent-check-fails.md) where the suspect has had time to name its slowest neighbor |
 | One accuser's word of the slowest witness was a sweep old, and the others adopted its verdict | A gateway tells its neighbors at once of a slower witness |
 | A witness on 64 kbit/s with a short round trip counted as quick | It counts as slow |
 | Other accusers' word that the suspect runs lengthened a trial only once | It begins the trial anew, while patience lasts |

@@ -29,3 +29,4 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | 21 | Refusals on poor radios were pooled over 240 calls | The limit holds for each 60 of them |
 | 22 | After a step of the clock ahead, a date might lose `witnessed` | The strict form was wrong: it demands a false date after [a pause](k11-dates-after-a-standstill-or-heal.md), which gives the same readings. `TestOnlyAStepThatNoPauseExplainsKeepsADeathWitnessed` pins both sides. A date that is recalled so must now hold the old one by both clocks. Any other step keeps `witnessed`, across a restart too |
 | 23 | With cuts, a picture's changes might name any number of feeders | The limit of three was wrong there, since a heal moves the dates of others. Now each feeder that is named must have been touched, or with cuts have a dark gateway whose date has moved |
+| 24 | A verdict on one that was heard behind a block got 15 s, where it had 12 | It has 12.5 s, and takes 12.2: each of its two trials allows for ARP. In a large fleet, a verdict beside a slow neighbor keeps its bound of 7 s, since that neighbor may be [the only way](k03-one-slow-way-left.md) |

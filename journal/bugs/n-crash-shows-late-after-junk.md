@@ -9,16 +9,20 @@ The tests `TestWatchesRecoverFromJunkEverywhere` and `TestScramblingEveryRosterB
 45 s after junk in a fleet of 40, a watch saw a crash after 3.4 to 8.6 s, and after more than its test's 5 s in 4 of 24 seeds. 30 s after junk, a storm had a feeder refused for 10 s in 2 of 30 seeds (8 and 29).
 
 ## Cause
-A verdict takes 3 s, and up to a second passes before the first try. In the two seeds, a few neighbors still had a round trip from the junk, which others pass on as word of a slow witness.
+Junk left round trips, relayed paths and word of lag behind, and each lengthened the verdicts near it.
+Apart from junk, a verdict takes 3.2 s, and the first try came up to 2 s after a crash if both adjacent neighbors probed in step.
 
 ## Fix
-In part. A round trip has a checksum, and is measured again if that fails. The watch is then late in 1 seed of 24. The storm still had a refusal in 3 seeds of 30 (7, 8 and 13).
+In part. A round trip is measured again if its checksum fails, or if it is slow and neither end knows why. Word of lag is taken back, and [a silent stranger's relay](n-relayed-warning-outlasts-its-peer.md) shows no block.
+A gateway that is watched keeps its two adjacent probes 0.4 s apart.
+The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22). In seed 22 two gateways still took their links for lossy.
 
 ## Cost
-None.
+A few more probes for a gateway that is watched.
 
 ## Tried in vain
-[Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause. Not counting a relayed path to a stranger that has been silent for 15 s gave 2 of 24 and 2 of 30, which is no clear gain.
+[Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
+Probing out of step everywhere kept all 48 seeds within 5 s, but took the idle traffic past its test's limit.
 
 ## Test
-`TestACrashSoonAfterJunkShowsInTime`, which is expected to fail in a few of its 24 seeds.
+`TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.

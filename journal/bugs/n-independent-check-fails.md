@@ -17,16 +17,26 @@ There were 213 violations. None was a wrong gateway or an unexcused denial, and 
 On other seeds, 0.4.0 had [26 and 339](../results-0.4.md#the-independent-check), of which 14 and none were in the phase of trouble.
 
 ## Cause
-Not traced. In the phase of trouble, the longer waits [near a wall](n-deaths-near-a-wall-are-refused.md) and [near slow witnesses](k19-refusals-near-a-slow-gateway.md) are the first to suspect. The feeder looks like [a popular gateway on a narrow link](k20-popular-gateway-on-a-narrow-link.md), whose fix was measured only in the simulator.
+The phase of trouble was traced at 300 gateways, by logging the parts of each verdict. No wall stood at the verdicts that were read. Three waits of [K3's fix](k03-one-slow-way-left.md) add up:
+
+| Wait | A verdict takes |
+|---|---|
+| The dead gateway had a neighbor with a round trip of 3 s. A call, a fade and a call are waited for | 10.7 s, against 7.5 s for that wait in 0.4.0 |
+| Such a gateway was within two hops of an accuser, as it is of most. A second suspect added a fade | 10.7 to 13.3 s |
+| Word that the dead gateway needed a relay begins the trials anew | Up to 15 s, and 26 s with a second trial |
+
+On mixed links, the feeder looks like [a popular gateway on a narrow link](k20-popular-gateway-on-a-narrow-link.md), whose fix was measured only in the simulator.
 
 ## Fix
-None yet.
+In part, for the second row. Another's slow neighbor counts as a round trip of 1 s once the suspect has spoken 15 s after that word came, since the suspect would have named it too.
+In a large fleet, the second fade is waited out only if another suspect has come back, or still may.
+With the phases of cut links and trouble alone, at 300 gateways, one run each had 36 refusals before and 24 after. Most are of one feeder with several faults. The first and third rows stay, since denials rest on them.
 
 ## Cost
 None so far.
 
 ## Tried in vain
-Nothing yet.
+Ending word of a relayed suspect after a fade of silence took one simulated crash of 16 from 10.2 to 7.7 s. It was reverted: that is too little to shorten a wait for.
 
 ## Test
-That command, which is expected to fail. No test of `make test` shows it.
+That command, which is expected to fail. No test of `make test` shows it. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
