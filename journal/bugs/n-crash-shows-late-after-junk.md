@@ -15,7 +15,7 @@ Apart from junk, a verdict takes 3.2 s, and the first try came up to 2 s after a
 ## Fix
 In part. A round trip is measured again if its checksum fails, or if it is slow and neither end knows why. Word of lag is taken back, and [a silent stranger's relay](n-relayed-warning-outlasts-its-peer.md) shows no block.
 A gateway that is watched keeps its two adjacent probes 0.4 s apart.
-The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22). In seed 22 two gateways still took their links for lossy.
+The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22). Verdicts take the usual 3 s in both, so their cause is another.
 
 ## Cost
 A few more probes for a gateway that is watched.
