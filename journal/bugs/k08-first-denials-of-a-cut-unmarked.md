@@ -29,6 +29,7 @@ Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least 
 
 **The lag.** The script still failed now and then, 3.3 s after the cut. Views list suspects for a moment after the first verdicts, so origin and denier both still counted them.
 Now an origin also counts without all suspects, while a neighbor is presumed dead and for 1.5 s after a verdict. If a quarter is missing by that count, an answer that leaves somebody out waits until it can tell, for 2 s at most.
+The script then still failed in 1 run of 12, as that wait ended: the origin's count had stayed high, and its denier had spoken too early. That is from reading. So a denier also says that it is cut off if over half are missing by the count without suspects.
 Of 24 simulated fleets of 100, those with an unmarked denial went from 7 to none with 40 cut off. With 30 there is none, and with 45 there are 2.
 Requests came 100 a second. With few, an origin and its denier that both overestimate their side still give no mark.
 

@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A claimant that is not acknowledged waits as a rival while any view lists its id at another address, or a saved address for it is still being tried. That ends after 4 s, by when the slowest holder has echoed.
 
+On real agents, twins of 0d917d4 were acknowledged 8 times of 8 before, and now never.
+
 **Cost.** A gateway that restarts at a new address can wait that long too. A run of six slow gateways that restart and move every second (`links` seed 18) has a refusal in 34 replays of 100, against 24.
 
 **Tried in vain.** Waiting for as long as a view lists the other address made that 54. Passing over addresses whose verdict was seen here made it 61.

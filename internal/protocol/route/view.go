@@ -13,8 +13,9 @@ type Mark interface {
 	Nearly() bool
 	// Told notes that it has taken the denial of another gateway that is cut off.
 	Told()
-	// Falling reports whether so many are on trial that it cannot tell yet.
+	// Falling reports whether so many are on trial that it cannot tell yet, and Halving whether they are over half.
 	Falling() bool
+	Halving() bool
 }
 
 // View weighs reports by how much of the fleet their sender sees.
@@ -38,8 +39,8 @@ func (v View) LeavesOut(m *wire.Report) bool {
 	return !v.Roster.CaughtUp() && (len(m.Living) == 0 || m.Range != skipplus.Only(m.Living[0].ID))
 }
 
-// Qualify has a report say if it rests on the view of a gateway that is cut off.
+// Qualify has a report say if it rests on the view of a gateway that is cut off, or about to find that it is.
 func (v View) Qualify(m *wire.Report) *wire.Report {
-	m.CutOff = m.CutOff || v.LeavesOut(m) && v.CutOff()
+	m.CutOff = m.CutOff || v.LeavesOut(m) && (v.CutOff() || v.Halving())
 	return m
 }

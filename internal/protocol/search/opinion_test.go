@@ -76,12 +76,14 @@ func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 }
 
 func TestADenialSaysThatItsSenderIsCutOff(t *testing.T) {
-	for _, cutOff := range []bool{false, true} {
+	for mark, cutOff := range map[routetest.Mark]bool{{}: false, {IsCutOff: true}: true, {IsHalving: true}: true} {
 		f, dead := newFleet(t), stranger()
 		f.crash(dead)
 		f.bury()
 		for id, g := range f.gateways {
-			g.Mark.IsCutOff = cutOff && id != askerID
+			if id != askerID {
+				g.Mark = mark
+			}
 		}
 		origin := f.gateways[askerID]
 		origin.searches.Lookup(search.LookupRequest{ID: dead, Timeout: timeout})
