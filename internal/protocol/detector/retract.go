@@ -60,15 +60,12 @@ func takeBackSlowWitness(d *Detector) {
 }
 
 // remeasure probes the neighbors whose last echo was slow, though neither end knows of a slow link. One late echo is no slow way,
-// but two that agree are. It also asks once more for word of trouble, since its end may have been lost, or never been sent here.
+// but two that agree are.
 func remeasure(d *Detector) {
 	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() || d.pacer.Slowed() || d.Own.slack() >= notableDelay/2 {
 		return
 	}
 	for _, n := range d.table.Neighbors {
-		if n.RecheckAt != 0 && n.RecheckAt <= d.self.Now && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) {
-			d.Probe(n)
-		}
 		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
 		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
 			n.Remeasured = n.RoundTrip()

@@ -63,14 +63,3 @@ func TestARelayToAStrangerShowsABlockOnlyWhileThatIsHeard(t *testing.T) {
 		t.Errorf("in the end, a detour of %v", o.Detector.Ways().Detour())
 	}
 }
-
-func TestWordOfASlowWitnessIsAskedForAgainIfItsEndWasLost(t *testing.T) {
-	o := newObserver(t)
-	o.run(20 * time.Second)
-	o.Detector.OnSync(o.Table.Neighbors[0], &wire.Sync{Slowest: uint8(time.Second / wire.SlackUnit)})
-	o.run(safety.Patience)
-	o.Detector.Audit()
-	if o.run(time.Second); o.Detector.Ways().Detour() != 0 {
-		t.Errorf("a detour of %v", o.Detector.Ways().Detour())
-	}
-}

@@ -14,8 +14,6 @@ const (
 	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.
 	probesApart = 400 * time.Millisecond
-	// recheckAfter is how long after its first word of loss or of a slow neighbor a gateway is asked again.
-	recheckAfter = 12 * time.Second
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.
