@@ -15,7 +15,8 @@ Apart from junk, a verdict takes 3.2 s, and the first try came up to 2 s after a
 ## Fix
 In part. A round trip is measured again if its checksum fails, or if it is slow and neither end knows why. Word of lag is taken back, and [a silent stranger's relay](n-relayed-warning-outlasts-its-peer.md) shows no block.
 A gateway that is watched keeps its two adjacent probes 0.4 s apart.
-The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22). Verdicts take the usual 3 s in both, so their cause is another.
+The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22), and in 4 of 36 a few commits later (3, 7, 22 and 28).
+In three of those, one far neighbor still had the dead gateway's word of heavy loss or of a slow witness. Why that was never taken back is not traced.
 
 ## Cost
 A few more probes for a gateway that is watched.
@@ -23,6 +24,7 @@ A few more probes for a gateway that is watched.
 ## Tried in vain
 [Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
 Probing out of step everywhere kept all 48 seeds within 5 s, but took the idle traffic past its test's limit.
+Asking once more, 12 s after such word, left seeds 3 and 22 as they were.
 
 ## Test
 `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.
