@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back and 60,000 long profiles are not, and all limits at once still reach 65 MiB.
+Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back take a fifth of what they did, but have no bound. 60,000 long profiles are not fixed. All limits at once have reached 60 and 65 MiB.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -19,6 +19,7 @@ Each of these passed 64 MiB: 400 watchers that read 5,000 bytes a second while g
 | Watchers | An event is held once for all watches, and a reader takes 8 at a time | 50 MiB |
 | Batch | Each result is made when it is read | 52 MiB |
 | Connections | All addresses share them | 36 MiB |
+| Held downs | Watches share one copy, and each is made whole when it is read | In a test, 11 MiB for 400 watches of 500 dark, from 57 |
 
 The shares of requests add up to 43 MiB, and connections to 20 more, which cannot fit beside 20 MiB of program and runtime. So while they hold over 36 MiB together, idle plain connections are closed.
 
@@ -36,8 +37,11 @@ Up to 23 MiB were stacks. The collector ran almost without a pause, and took a t
 The 20 minutes, on d39c93b, had 4,530 restarts and 9 outages. All 2,557 lookups of the agent found it, apart from those in an outage or the 30 s after. Then its descriptors were the 15 that it began with, no request was under way, and 400 watches were admitted.
 Of goroutines, only the capped pools for DNS and lookups had grown, by 64 and 16. Of 13,053 requests with TLS, 384 found their connection closed, which was not traced.
 
+A second run of 20 minutes, on 9914fce5, had a fleet of 24, 256 TLS connections, half of the watches with `down_after`, 1,258 restarts and 10 outages, on two busy cores. It peaked at 60.0 MiB, with no change since that should explain the difference.
+All 2,141 lookups outside an outage and the 30 s after found the agent. None of 19,772 requests with TLS found its connection closed. Idle workers now end after 10 s, so descriptors and goroutines were back where they began, but for one of the collector's.
+
 ## What is left
-- A watch with `down_after` keeps 300 bytes and the profile for each down that it holds back, charged to nothing: 57 MiB for 400 watches of 500 dark. Ending such watches would lose their alarms in the very outage that they are for, so they need one shared copy. There was no time for that.
+- A watch with `down_after` still keeps about 55 bytes of its own for each down that it holds back, charged to nothing: 20 MiB for 400 watches of 1,000 dark. Ending such watches would lose their alarms in the very outage that they are for, so they would have to share their queues too.
 - 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.
 
 ## Cost
@@ -47,5 +51,5 @@ A reader takes the node's mutex for every 8 events. Clients whose idle connectio
 A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in 50 s. What is live sets the peak, and the collector would run as hard for every large fleet.
 
 ## Test
-`TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`.
-Expected to fail: `TestDownsThatAreHeldBackFitTheMemoryOfWatches`.
+`TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`.
+Expected to fail: `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
