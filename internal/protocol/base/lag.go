@@ -29,6 +29,7 @@ func (s *Self) NoteLag(lag Time) {
 		s.lateAgain = since-lag < lagMemory
 	}
 	s.Lag, s.lateAt, s.behind = min(max(s.Lag, lag), MaxLag), s.Now, lag >= MaxLag/2
+	s.lagCheck = ^s.Lag
 	if s.lateAgain && lag >= laggingFrom {
 		s.Warn(WarnShortOfCPU, netip.AddrPort{})
 	}
@@ -55,6 +56,7 @@ func (s *Self) SteadyLag() Time {
 func (s *Self) SetClock(now Time) {
 	if s.Lag != 0 {
 		s.Lag = s.LagAt(now)
+		s.lagCheck = ^s.Lag
 	}
 	s.Now = now
 }
@@ -66,7 +68,7 @@ func (s *Self) LagAt(now Time) Time {
 		halfLife /= 4
 	}
 	lag := Time(float64(min(s.Lag, MaxLag)) * math.Exp2(-float64((now-s.Now).Abs())/float64(halfLife)))
-	if lag < leastLag {
+	if lag < leastLag || s.lagCheck != ^s.Lag {
 		return 0
 	}
 	return lag

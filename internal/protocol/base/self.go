@@ -28,6 +28,8 @@ type Self struct {
 	// lateAt is when some last did. lateAgain: that was soon after the time before. behind: it was for a second.
 	Lag, lateAt       Time
 	lateAgain, behind bool
+	// lagCheck is derived from Lag. One that told of junk, and then died, would be given the longest of trials.
+	lagCheck Time
 	// RepairAt is when repair next has work, and AuditAt when derived state is next derived again.
 	RepairAt, AuditAt Time
 
