@@ -1,6 +1,6 @@
 # A watch stays stale for over 30 s after junk
 
-Status: open. The watch's own waits are mended. The verdict that it waits for can still take 48 s.
+Status: open. It is left in 4 seeds of 200, for at most 2 s more.
 
 **Found by** the fault search, and a model that restored a loosened test.
 
@@ -10,8 +10,12 @@ Status: open. The watch's own waits are mended. The verdict that it waits for ca
 
 **Fix.** Only the ranges that failed rest, for at most 8 s unless there is a crowd or a small budget. A suspect is tried every 4 s.
 
-**What is left.** With that, 18 of 200 seeds were still stale at 30 s, for up to 19 s more. In 13, a neighbor still held the dead member. The six that were traced were all in such a trial. Shortening it could deny a gateway that really is starved. The watch says `stale` throughout, and is never wrong. A watcher on a slow link whose roster is still being paged was not worked on.
+That left 20 of 200 seeds stale at 30 s, for up to 18 s more. Shortening the trial could deny a gateway that really is starved, so the junk is now kept from being stated:
+the lag has a check value, and the link's delay is checked before each Sync.
+
+**What is left.** 4 of 200 seeds are stale at 30 s, for 0.3 to 1.8 s more. No neighbor holds the dead member by then, and they were not traced further.
+The watch says `stale` throughout, and is never wrong. A watcher on a slow link whose roster is still being paged was not worked on.
 
 **Tried in vain.** Calling no member a suspect before a fade has passed was not taken: it delays every `suspect` by a second. A member with no measured round trip now takes a bound from any answer instead.
 
-**Test.** `TestARangeThatKeepsFailingIsSoonTriedAgainAndHoldsNoOtherUp`. `TestWatchesAreTrueSoonAfterJunkOrElseStale` reports the seeds that are late.
+**Test.** `TestJunkIsNoLag` and `TestARangeThatKeepsFailingIsSoonTriedAgainAndHoldsNoOtherUp`. `TestWatchesAreTrueSoonAfterJunkOrElseStale` reports the seeds that are late.
