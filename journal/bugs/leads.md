@@ -10,7 +10,7 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
 - In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
 - A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
-
-Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for partitions, retries and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
 - `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
 - On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
+
+Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for partitions, retries and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
