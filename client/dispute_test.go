@@ -108,5 +108,8 @@ func TestARecordThatIsOutOfDateDatesOnlyWhatItWatched(t *testing.T) {
 		if got := dark[0].Date; stands && got != goodbye.Date || !stands && got != afterGap.Date {
 			t.Errorf("beside one that was watched until %d: got %+v", checked, got)
 		}
+		if first := dark[0].First; !stands && (dark[0].Reason != "silent" || first == nil || first.Reason != "power" || first.Date != goodbye.Date) {
+			t.Errorf("beside one that was watched until %d, the goodbye is lost: %+v", checked, dark[0])
+		}
 	}
 }

@@ -127,24 +127,34 @@ func (c *Client) darkBeyondCut(ctx context.Context, outage fernmoor.Outage, reco
 	return slices.DeleteFunc(dark, func(d fernmoor.Dark) bool { return has(living.ids, d.Gateway.ID) }), true
 }
 
-// accountsOf returns what the records say of a gateway, but for those that have stopped short of a time at which a better one says it may have run.
+// accountsOf returns what the records say of a gateway, each brought up to date by those that rank higher.
 func accountsOf(id fernmoor.ID, records []record) (accounts []fernmoor.Dark) {
-	outdated := func(d fernmoor.Dark, rank int) bool {
-		return slices.ContainsFunc(records, func(better record) bool {
-			at, found := search(id, better.Dark, idOfDark)
-			if !found || better.rank() <= rank {
-				return false
-			}
-			by := better.Dark[at].Time
-			return by.After(d.Time) && by.After(d.Checked.Add(-ledger.NoticeWithin))
-		})
-	}
 	for _, r := range records {
-		if at, found := search(id, r.Dark, idOfDark); found && !outdated(r.Dark[at], r.rank()) {
-			accounts = append(accounts, r.Dark[at])
+		at, found := search(id, r.Dark, idOfDark)
+		if !found {
+			continue
 		}
+		account := r.Dark[at]
+		for _, better := range records {
+			if at, found := search(id, better.Dark, idOfDark); found && better.rank() > r.rank() {
+				account = widenOutdated(account, better.Dark[at])
+			}
+		}
+		accounts = append(accounts, account)
 	}
 	return accounts
+}
+
+// widenOutdated treats an account as after a gap, if it stops short of a time at which a better one says that the gateway may have run.
+func widenOutdated(d, better fernmoor.Dark) fernmoor.Dark {
+	if !better.Time.After(d.Time) || !better.Time.After(d.Checked.Add(-ledger.NoticeWithin)) {
+		return d
+	}
+	d = widenTo(d, better)
+	if d.Reason, d.Checked = "silent", better.Checked; better.After.After(d.After) {
+		d.After = better.After
+	}
+	return d
 }
 
 // dateDeaths gives each of the dark the date that all records together allow.
@@ -187,6 +197,11 @@ func widenAcrossCut(d, latest fernmoor.Dark) fernmoor.Dark {
 	if d.Reason != "silent" || !latest.Time.After(d.Time) {
 		return d
 	}
+	return widenTo(d, latest)
+}
+
+// widenTo moves a date's later bound to that of another account, and keeps what was seen.
+func widenTo(d, latest fernmoor.Dark) fernmoor.Dark {
 	d.First = cmp.Or(d.First, &fernmoor.Sighting{Reason: d.Reason, Date: d.Date})
 	if d.Witnessed {
 		d.After = d.Time.Add(-ledger.NoticeWithin)

@@ -4,7 +4,7 @@ Status: open. It is fixed for a handful of gateways, and not for a district.
 
 **Found by** a model testing an operator's work on real agents.
 
-**How it showed.** Four gateways were off for three generations of the roster, and came back 35 s before their backhaul. An id that had expired was then in every roster again, and a new picture listed it as dark.
+**How it showed.** Four gateways were off for three generations of the roster, and came back 35 s before their backhaul. An id that had expired was then in every roster again, and a new picture listed it as dark. It also showed with no cut, in 2 of 3 black starts of 12, where 5 adjacent gateways had rosters two generations old. That is not fixed.
 
 **Cause.** A roster that is two generations old was dropped only while it was untrusted. The four had come to trust one another's.
 
