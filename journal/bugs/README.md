@@ -111,6 +111,7 @@ Some came from the fixes above, and were in no release.
 | [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
 | [A bench's outage record was believed if only its key differed](n-bench-with-the-fleets-name.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
+| [A quick restart of a gateway with two interfaces held its feeder for 10 to 17 s](n-restart-with-two-addresses-holds-a-feeder.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |
 | [The audit passed over a second column of ids, and took a gateway for a total](n-audit-skips-a-column-and-a-row.md) | fixed |
 | [A token of plain words was printed if it was given in place of its file](n-phrase-printed-as-a-file-name.md) | fixed |

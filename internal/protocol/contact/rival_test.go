@@ -75,3 +75,20 @@ func TestAnIdThatViewsListElsewhereIsNotGivenToTheFirstClaimant(t *testing.T) {
 		t.Error("it is still kept out when no view lists the other")
 	}
 }
+
+func TestANewRunThatAnswersTheOldOnesProbesFromAnotherAddressIsNoRival(t *testing.T) {
+	for name, answers := range map[string]bool{"it answers the probe": true, "it has not seen it": false} {
+		f, holder, second := newFixture(), coretest.Peer(20), wire.Pointer{ID: 20, Address: coretest.Peer(21).Address}
+		f.befriend(holder)
+		f.claim(second)
+		var probe wire.Sync
+		if f.Detector.Try(f.Table.Neighbors.At(holder), &probe); !answers {
+			probe.Nonce += base.TryMask + 1
+		}
+		f.hear(second, wire.Sync{Echo: probe.Nonce, Wanted: true})
+		f.run(50 * time.Millisecond)
+		if f.claim(second); (f.Table.Neighbors.At(second) != nil) != answers {
+			t.Errorf("%s: the id is held at %v", name, f.Table.Neighbors.Find(20).Address)
+		}
+	}
+}
