@@ -10,17 +10,23 @@ groups:
         annotations:
           summary: More than a tenth of the gateways do not answer scrapes.
 
+      # A rate needs two samples. The wider window stands in where the narrow one lacks them.
       - alert: FernmoorLookupsUndecided
         expr: >
-          (sum(rate(fernmoor_requests_total{outcome="retry"}[10m])) + sum(rate(fernmoor_api_refused_total[10m])))
-          / (sum(rate(fernmoor_requests_total[10m])) + sum(rate(fernmoor_api_refused_total[10m]))) > 0.02
+          (sum(rate(fernmoor_requests_total{outcome="retry"}[10m]) or rate(fernmoor_requests_total{outcome="retry"}[30m]))
+            + sum(rate(fernmoor_api_refused_total[10m]) or rate(fernmoor_api_refused_total[30m])))
+          / (sum(rate(fernmoor_requests_total[10m]) or rate(fernmoor_requests_total[30m]))
+            + sum(rate(fernmoor_api_refused_total[10m]) or rate(fernmoor_api_refused_total[30m]))) > 0.02
         for: 10m
         labels: {severity: page}
         annotations:
           summary: More than 2% of requests end in retry.
 
       - alert: FernmoorLookupsSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(fernmoor_api_request_duration_seconds_bucket{kind="lookup"}[10m]))) > 1
+        expr: >
+          histogram_quantile(0.99, sum by (le) (
+            rate(fernmoor_api_request_duration_seconds_bucket{kind="lookup"}[10m])
+            or rate(fernmoor_api_request_duration_seconds_bucket{kind="lookup"}[30m]))) > 1
         for: 15m
         labels: {severity: ticket}
         annotations:

@@ -117,6 +117,7 @@ Some came from the fixes above, and were in no release.
 | [A token of plain words was printed if it was given in place of its file](n-phrase-printed-as-a-file-name.md) | fixed |
 | [Two guards of the upgrade passed behind a dead link or a firewall](n-guards-blind-at-install-or-firewall.md) | fixed |
 | [The audit missed ids without their zeros, and took a list's comment for a header](n-audit-misses-stripped-ids.md) | fixed |
+| [The page for retries never fired if two scrapes in three were missed](n-retry-alert-lost-to-missed-scrapes.md) | fixed |
 | [With two agents, a complete outage list had an outdated date, or lacked a gateway](n-two-agents-outage-stale-or-short.md) | fixed |
 | [After a stay with 0.4.0, a restore brought back a retirement that had been undone](n-rollback-forgets-an-undoing.md) | fixed |
 | [After a blackout of the whole fleet, a complete outage list lacked a recent newcomer](n-blackout-forgets-a-newcomer.md) | fixed |

@@ -68,3 +68,18 @@ tests:
       - eval_time: 20m
         expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
         exp_samples: [{labels: '{alertname="FernmoorCrashLoop",instance="looping"}', value: 1}]
+  - name: two scrapes in three are missed
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_requests_total{outcome="found"}', values: 0 stale _ 860 stale _ 1720 stale _ 2580 stale _ 3440 stale _ 4300 stale _ 5160 stale _ 6020 stale _}
+      - {series: 'fernmoor_requests_total{outcome="retry"}', values: 0 stale _ 140 stale _ 280 stale _ 420 stale _ 560 stale _ 700 stale _ 840 stale _ 980 stale _}
+      - {series: 'fernmoor_api_refused_total', values: 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _ 0 stale _}
+      - {series: 'fernmoor_api_request_duration_seconds_bucket{kind="lookup",le="1"}', values: 0 stale _ 860 stale _ 1720 stale _ 2580 stale _ 3440 stale _ 4300 stale _ 5160 stale _ 6020 stale _}
+      - {series: 'fernmoor_api_request_duration_seconds_bucket{kind="lookup",le="2.5"}', values: 0 stale _ 1000 stale _ 2000 stale _ 3000 stale _ 4000 stale _ 5000 stale _ 6000 stale _ 7000 stale _}
+      - {series: 'fernmoor_api_request_duration_seconds_bucket{kind="lookup",le="+Inf"}', values: 0 stale _ 1000 stale _ 2000 stale _ 3000 stale _ 4000 stale _ 5000 stale _ 6000 stale _ 7000 stale _}
+    promql_expr_test:
+      - eval_time: 25m
+        expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        exp_samples:
+          - {labels: '{alertname="FernmoorLookupsUndecided"}', value: 1}
+          - {labels: '{alertname="FernmoorLookupsSlow"}', value: 1}
