@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"syscall"
 
 	"fernmoor.example/fernmoor"
 )
@@ -30,12 +32,23 @@ func isRetry(err error) bool { return errors.As(err, new(*fernmoor.RetryError)) 
 
 func isGone(err error) bool {
 	network, failed := errors.AsType[*net.OpError](err)
-	return failed && network.Op == "dial" || errors.As(err, new(goneError))
+	return failed && network.Op == "dial" && !isOwnFault(err) || errors.As(err, new(goneError))
+}
+
+// shortages keep this machine from dialing at all.
+var shortages = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS, syscall.ENOMEM, syscall.EADDRNOTAVAIL}
+
+// isOwnFault reports whether the client could not even try an agent, which may well be running.
+func isOwnFault(err error) bool {
+	if lookup, failed := errors.AsType[*net.DNSError](err); failed {
+		return !lookup.IsNotFound
+	}
+	return slices.ContainsFunc(shortages, func(shortage error) bool { return errors.Is(err, shortage) })
 }
 
 func isBarred(err error) bool {
 	network, failed := errors.AsType[*net.OpError](err)
-	return failed && network.Op == "remote error" || // That is a TLS alert.
+	return isOwnFault(err) || failed && network.Op == "remote error" || // That is a TLS alert.
 		errors.As(err, new(*tls.CertificateVerificationError)) || errors.As(err, new(tls.RecordHeaderError)) ||
 		errors.Is(err, http.ErrSchemeMismatch) || errors.Is(err, ErrUnauthorized) || errors.Is(err, errGarbled) || errors.As(err, new(barredError))
 }

@@ -38,7 +38,7 @@ The 20 minutes, on d39c93b, had 4,530 restarts and 9 outages. All 2,557 lookups 
 Of goroutines, only the capped pools for DNS and lookups had grown, by 64 and 16. Of 13,053 requests with TLS, 384 found their connection closed, which was not traced.
 
 A second run of 20 minutes, on 9914fce5, had a fleet of 24, 256 TLS connections, half of the watches with `down_after`, 1,258 restarts and 10 outages, on two busy cores. It peaked at 60.0 MiB, with no change since that should explain the difference.
-All 2,141 lookups outside an outage and the 30 s after found the agent. None of 19,772 requests with TLS found its connection closed. Idle workers now end after 10 s, so descriptors and goroutines were back where they began, but for one of the collector's.
+All 2,141 lookups outside an outage and the 30 s after found the agent. None of 19,772 requests with TLS found its connection closed. With 290 TLS clients, 275 did in 50 s, as newcomers replace the longest idle. Idle workers now end after 10 s, so descriptors and goroutines were back where they began, but for one of the collector's.
 
 ## What is left
 - A watch with `down_after` still keeps about 55 bytes of its own for each down that it holds back, charged to nothing: 20 MiB for 400 watches of 1,000 dark. Ending such watches would lose their alarms in the very outage that they are for, so they would have to share their queues too.

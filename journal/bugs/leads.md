@@ -8,7 +8,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
-- In a soak at every limit, 384 of 13,053 TLS requests found their connection closed.
 - A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
 - `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
 - On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
