@@ -19,6 +19,17 @@ Each row has the fixes of those above it. The last two also have other changes o
 
 A request is given up at 10 s, so 10.00 is a floor. All of this is from before verdicts took 3 s.
 
+## The later fixes
+
+These are the lasting word of a wall, the wait for the count, and the claimant's wait, together. Each row has seeds 895305 and 895306.
+
+| | Storm | Damaged | Join | Given up |
+|---|---|---|---|---|
+| Field links, before | 3.46 | 5.70 | 5.41 | 0 |
+| After | 3.63 | 5.44 | 5.15 | 0 |
+| Mixed links, before | 10.00 | 10.00 | 18.17 | 416 |
+| After | 10.00 | 10.00 | 17.23 | 428 |
+
 ## Searches on fresh seeds
 
 | Search | Core | Runs | Denials | Refusals |
