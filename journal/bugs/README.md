@@ -100,6 +100,7 @@ Some came from the fixes above, and were in no release.
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
 | [A garbage pointer's address was given as the gateway's own](n-garbage-address-given-as-found.md) | fixed |
 | [Beside many scrapes, health checks were refused](n-health-checks-refused-beside-scrapes.md) | fixed |
+| [A gateway with two interfaces stayed held at both addresses](n-held-at-two-addresses-for-good.md) | fixed |
 | [A hub full of dead pointers drops the only pointer to a lossy group](n-hub-drops-a-lossy-pointer.md) | fixed |
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |

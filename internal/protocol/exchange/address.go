@@ -6,6 +6,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 )
 
+// lastingSplit is how many audits outlast the views that are only behind a move.
+const lastingSplit = 4
+
 // Audit checks the address against the neighbors' views.
 func (e *Exchange) Audit() {
 	if len(e.table.Neighbors) == 0 {
@@ -14,6 +17,8 @@ func (e *Exchange) Audit() {
 	}
 	own := e.table.Hints.WithID(e.self.ID)
 	agrees := slices.ContainsFunc(own, func(h overlay.Hint) bool { return e.table.Hints.Pointer(h).Address == e.port.Address() })
+	differs := slices.ContainsFunc(own, func(h overlay.Hint) bool { return e.table.Hints.Pointer(h).Address != e.port.Address() })
+	e.settle(agrees && differs)
 	if !agrees {
 		e.port.UnpinAddress()
 	}
@@ -21,5 +26,19 @@ func (e *Exchange) Audit() {
 		// The views may only be behind a move. Going back to that address is no sign of having two, and must not pin it.
 		e.port.ForgetAddress()
 		e.detector.LearnAddress(e.table.Hints.Pointer(own[0]).Address)
+	}
+}
+
+// settle has all neighbors use one address, if they go on holding two. Each would otherwise keep the one that its datagrams come from.
+func (e *Exchange) settle(split bool) {
+	if !split || e.splitAudits >= lastingSplit {
+		e.splitAudits = 0
+		return
+	}
+	if e.splitAudits++; e.splitAudits == lastingSplit {
+		e.port.PinAddress()
+		for _, n := range e.table.Neighbors {
+			e.detector.Probe(n)
+		}
 	}
 }

@@ -20,9 +20,11 @@ type Exchange struct {
 	detector *detector.Detector
 	contacts *contact.Contacts
 	hooks    Hooks
+	// splitAudits is how many in a row have found this gateway held at two addresses.
+	splitAudits uint8
 }
 
 // New joins the layers below into an exchange.
 func New(self *base.Self, port *session.Port, link *pacer.Pacer, table *overlay.Table, watch *detector.Detector, contacts *contact.Contacts, hooks Hooks) Exchange {
-	return Exchange{self, port, link, table, watch, contacts, hooks}
+	return Exchange{self, port, link, table, watch, contacts, hooks, 0}
 }

@@ -73,7 +73,10 @@ func (p *Port) StatesAddress(to netip.AddrPort) bool {
 	return p.advertise.IsValid() || p.address.mustBeStated(p.self.Now, to)
 }
 
-// UnpinAddress gives up an address pinned by LearnAddress, when nobody answers to it.
+// PinAddress has peers use the present address, whatever address a datagram leaves from.
+func (p *Port) PinAddress() { p.address.pinned = p.address.pinned || base.Routable(p.address.current) }
+
+// UnpinAddress gives up a pinned address, when nobody answers to it.
 func (p *Port) UnpinAddress() {
 	p.address.pinned = false
 	if p.advertise.IsValid() {
