@@ -21,4 +21,4 @@ A fade that begins a second before the `down` is due looks like an idle link. To
 After a stall, a held `down` comes up to a second later.
 
 ## Test
-`TestAHeartbeatAfterAPauseReleasesNoHeldDown`. No test shows the fade.
+`TestAHeartbeatAfterAPauseReleasesNoHeldDown`. `TestAWatchInAFadeDoesNotVouchForTheAbsenceOfOneThatHasReturned` is expected to fail.

@@ -110,9 +110,6 @@ func (r *Roster) judgeDisk() {
 	r.disk = nil
 }
 
-// DoubtDisk follows a disk that has a fleet's size but no roster. Nothing shows that it is this gateway's.
-func (r *Roster) DoubtDisk(size int) { r.foreignIDs = size }
-
 // ForeignDisk returns the size of a saved roster that came from another gateway or fleet. It does so once, after the join, and else returns zero.
 func (r *Roster) ForeignDisk() (ids int) {
 	if r.self.Joined {
