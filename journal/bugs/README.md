@@ -82,6 +82,7 @@ Some came from the fixes above, and were in no release.
 | Bug | Status |
 |---|---|
 | [An address for the API that was gone kept the agent from starting](n-absent-api-address-keeps-the-agent-down.md) | fixed |
+| [A gateway is denied if ARP fails before it has told of loss](n-arp-fails-before-loss-is-known.md) | open |
 | [The audit took titles for gateways, and a mistyped id for a title](n-audit-titles-and-slips.md) | fixed |
 | [`upgrade back` on a finished gateway started a twin, and its record was lost](n-back-starts-a-twin-after-the-upgrade.md) | fixed |
 | [A picture that was first opened during a cut dated a later death before its opening](n-before-date-false-after-a-cut.md) | fixed |
@@ -96,6 +97,7 @@ Some came from the fixes above, and were in no release.
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
 | [Exact SKIP+ on a fixed budget can pass the brief's bounds on neighbors and time](n-exact-skip-plus-passes-two-bounds.md) | impossible |
 | [A retirement that had failed on a hung disk took in gateways that died afterwards](n-failed-retirement-takes-later-deaths.md) | fixed |
+| [A link that flapped no longer warned `link_outage`](n-flapping-link-loses-its-warning.md) | fixed |
 | [A frozen second agent delayed a held down](n-frozen-agent-delays-a-held-down.md) | fixed |
 | [A frozen agent on another machine holds a denial for 3.7 s](n-frozen-remote-agent-holds-denials.md) | impossible |
 | [A garbage pointer's address was given as the gateway's own](n-garbage-address-given-as-found.md) | fixed |

@@ -2,8 +2,10 @@
 
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- If the first ARP request after a long loss of carrier is lost too, the gateway can still be denied: by calculation, one such fade in 50 at 1% loss.
-- In the first minute of 30% loss, a gateway may still state under 25%. If ARP then fails for 10 s, it is denied: in 1 seed of 40 of the test of that silence.
+- With an isolated agent and a healthy one, `lookup` found the isolated one, and `range` left it out as silent with exit 0.
+- A retired gateway that returns and dies while the picture's agent is down stays retired, in a complete list.
+- The audit ignores an id in a second column if its cell has a remark.
+- The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
@@ -11,5 +13,9 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
 - `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
 - On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
+- With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Seeds 39001433 and 91001284 stay over the bound on idle traffic, to which the roll call of watches adds.
+- A link that narrows while it idles still fills a deep queue once, for about 30 s.
+- With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
+- `fernmoor_requests_total` counts a watch's own searches. A purge leaves the data if its folder is a symbolic link. The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
-Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for partitions, retries and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.
+Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

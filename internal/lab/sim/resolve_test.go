@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
@@ -54,4 +57,15 @@ func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing.T) {
+	f, nodes := convergedFleet(t, 40)
+	f.Degrade(nodes[20:21], link.Profile{Loss: 0.3})
+	f.RunFor(2 * time.Second)
+	var shown error
+	if slices.ContainsFunc(f.finish(f.unresolved(nodes[20], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
+		shown = errors.New("it was denied")
+	}
+	knownbug.Always(t, "n-arp-fails-before-loss-is-known", shown)
 }
