@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. A bridge so narrow that it is never found gives no word, and one other case is not traced. The lapse of the word is fixed.
+Status: open. A bridge so narrow that it is never found gives no word. The lapse of the word is fixed.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -27,7 +27,9 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and at least 4 in 2,500 wide runs refused for it. A narrow bridge made none |
 
 **What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`.
-Seed 39000161 of the shape `bridges` denies a walled gateway 8 s into the block, in 6 replays of 8 (8 before). It is not traced.
+Seed 39000161 of the shape `bridges` denies a walled gateway 8 s into the block, in 6 replays of 8 (8 before). Its bridge has a good link, and a budget of 80 datagrams a second.
+In the whole run it relayed 19 datagrams across a block, too few for that sign. It vouched 360 times, but always knew of a delay nearby, in which case vouching is no sign. So it gave no word.
+Shrunk to `rare/bridge-with-a-small-budget`, that denies in 3 replays of 11, and in none with the default budget at the bridge. To count vouching near slow links was tried, as the table says.
 
 **A wider wall.** On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
 The word reached the third hop only on Syncs that went anyway, and so lapsed there after 10 s. When it came back, it no longer covered the earlier losses.

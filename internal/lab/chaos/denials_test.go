@@ -55,6 +55,7 @@ func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
 
 func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
@@ -66,6 +67,8 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 		"narrow-bridge-is-never-found":        {"k36-bridge-denies-healthy-gateways", 3},
+		"bridge-with-a-small-budget":          {"k36-bridge-denies-healthy-gateways", 3},
+		"fleet-founded-as-a-merge-begins":     {"n-founded-as-a-merge-begins", 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
