@@ -112,7 +112,8 @@ Some came from the fixes above, and were in no release.
 | [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
 | [A crash just after a restore lost later retirements](n-crash-after-a-restore.md) | fixed |
 | [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
-| [A bench's outage record was believed if only its key differed](n-bench-with-the-fleets-name.md) | fixed |
+| [A bench's outage record is believed if only its key differs](n-bench-with-the-fleets-name.md) | open |
+| [A key rotation could cost the fleet's own outage record](n-rotation-costs-the-record.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
 | [A quick restart of a gateway with two interfaces held its feeder for 10 to 17 s](n-restart-with-two-addresses-holds-a-feeder.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |

@@ -1,6 +1,6 @@
-# A bench's outage record was believed if only its key differed
+# A bench's outage record is believed if only its key differs
 
-Status: fixed.
+Status: open.
 
 ## Found by
 
@@ -8,21 +8,18 @@ A model testing the fixes of the outage record.
 
 ## How it showed
 
-A spare from a bench with the fleet's network name listed the bench's ids as dark, with exit 0.
+A spare from a bench with the fleet's network name listed the bench's ids as dark, with exit 0. Two spares that started at one site before their backhaul brought those ids to the whole fleet. Release 0.4.0 does the same.
 
 ## Cause
 
-The record named only its network.
+The record and the roster name only their network. A start with another key cannot tell a bench from a missed rotation.
 
-## Fix
+## Tried in vain
 
-`outage.key` has the fingerprint of the key in use. If no key of a start matches, the gateway comes from a bench or has missed a whole rotation. The record then waits as `outage.unproven-KEY`, and no list is complete, until the roster is trusted.
-It is taken in if the roster has half of the gateways that it last saw running. Otherwise it stays as `outage.key-KEY`, until that key returns.
+A file `outage.key` had the fingerprint of the key in use. If no key of a start matched, the record was held back until the roster was trusted. It was taken in if the roster had half of the gateways that it last saw running, and otherwise set aside.
 
-## Cost
-
-After a missed rotation the record is absent until the gateway has joined. If most of its gateways have expired by then, it must be moved back by hand. A record of 0.4.0 names no key, and a bench with the fleet's key cannot be told apart.
+That was undone, since it [lost the fleet's own record](n-rotation-costs-the-record.md). An island trusts its roster too, so the proof failed both ways: a new neighbor disproved a true record, and two spares proved each other's bench.
 
 ## Test
 
-`TestABenchsRecordWithTheFleetsNetworkNameWaitsForItsKey` and `TestARecordOutlastsAnyChangeOfKeys` in runtime/store, and `TestARecordUnderAnotherKeyCountsOnlyIfTheFleetHasItsGateways` in runtime/node.
+`TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node is expected to fail. No test has the two spares.

@@ -10,8 +10,6 @@ import (
 	"io"
 	"strings"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // loader reads a file of either version. It takes each record on its own, so damage costs only those that it touches.
@@ -113,25 +111,6 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	}
 	l.file.extendable, l.file.records, l.file.bytes, l.file.torn = r.sealed, r.records, r.end, true
 	return err
-}
-
-// LastKnown returns the gateways, other than one, that a file last saw running, or all of them if it saw none.
-func LastKnown(content io.Reader, except skipplus.ID) []skipplus.ID {
-	r := loader{ledger: New()}
-	_ = r.read(bufio.NewReader(content)) // What is left tells as much.
-	var living, all []skipplus.ID
-	for _, m := range r.ledger.members {
-		if m.ID == except {
-			continue
-		}
-		if all = append(all, m.ID); m.living() {
-			living = append(living, m.ID)
-		}
-	}
-	if len(living) > 0 {
-		return living
-	}
-	return all
 }
 
 func (l *Ledger) noteDamage(now instant) {

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/store"
@@ -30,9 +29,6 @@ type memory struct {
 	scribe  scribe
 	saving  atomic.Bool
 	reading sync.Mutex
-	// unproven: a record that was kept under another key awaits proof, which is the roster once that is trusted.
-	unproven atomic.Bool
-	proof    atomic.Pointer[gateway.Roster]
 	// standing are the ranges that the settings keep watched.
 	standing  []skipplus.Range
 	timeOfDay func() time.Time
@@ -126,25 +122,8 @@ func (n *Node) change(what string, r skipplus.Range, apply func() int) (int, err
 // recall reads the outage file, and takes up the ranges that the last run was keeping.
 func (n *Node) recall() {
 	n.disk.outage = n.disk.folder.Outage(n.network, n.memory.ledger)
-	n.disk.outage.SetKeys(n.KeyFingerprints())
 	n.logUnread(n.disk.outage.Load(n.setClock()))
-	if n.memory.unproven.Store(n.disk.outage.AwaitsRoster()); n.memory.unproven.Load() {
-		n.log.Warn("the outage file was kept under another key: it waits until the fleet's ids are known")
-	}
 	n.takeUpKept(n.memory.ledger.Kept())
-}
-
-// prove reports whether a record that was held back has just been taken in, or left aside for good.
-func (n *Node) prove() bool {
-	roster := n.memory.proof.Swap(nil)
-	if roster == nil || !n.memory.unproven.Load() {
-		return false
-	}
-	if err := n.disk.outage.Prove(n.Status().ID, roster.Known.Has, n.setClock()); err != nil {
-		n.log.Warn("the outage file is set aside", "error", err)
-	}
-	n.memory.unproven.Store(false)
-	return true
 }
 
 func (n *Node) logUnread(err error) {
@@ -169,10 +148,6 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 		return false
 	}
 	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted()
-	if trusted && m.unproven.Load() {
-		m.proof.Store(new(roster))
-		trusted = false // No list is complete without that record.
-	}
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {
@@ -229,12 +204,9 @@ func (n *Node) saveOutage(last bool, change func()) error {
 	}
 	return d.write(func(*store.Folder) error {
 		m.scribe.flush()
-		d.outage.SetKeys(n.KeyFingerprints())
 		replaced, err := d.outage.Refresh(n.setClock())
 		if n.logUnread(err); replaced {
 			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
-		}
-		if n.prove() || replaced {
 			kept := m.ledger.Kept()
 			n.turn(func() {
 				n.takeUpKept(kept)

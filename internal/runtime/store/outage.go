@@ -45,9 +45,6 @@ type Outage struct {
 	// returned are files that had been set aside. They go once the outage file has what they hold.
 	returned    []string
 	retirements retirements
-	// keys are the fingerprints of those in use, and savedKey the one that the folder names.
-	keys     []string
-	savedKey string
 }
 
 // Outage ties a new ledger to the folder. Only one of its methods may run at a time.
@@ -61,7 +58,6 @@ func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, n
 
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {
-	heldErr := o.holdBackOtherKeys()
 	_, begunErr := os.Stat(o.path(begunOutageName))
 	_, err := os.Stat(o.path(outageName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
@@ -71,7 +67,7 @@ func (o *Outage) Load(now time.Time) error {
 		_ = o.read(o.folder.lastSealed(outageName), ledger.Source{}, now)
 		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now)
 	}
-	err = errors.Join(heldErr, err, o.takeBack(now))
+	err = errors.Join(err, o.takeBack(now))
 	o.retirements.load(now)
 	_ = o.retirements.save() // The first save tries again.
 	return err
@@ -86,7 +82,6 @@ func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
 	}
 	if changed, err = o.takeIn(now, true); changed {
 		o.retirements.load(now)
-		o.savedKey = ""
 	}
 	return changed, err
 }
@@ -165,27 +160,17 @@ func (o *Outage) putAway(name string) error {
 	return nil
 }
 
-// takeBack reads what a run in another network, or with another key, has put away.
+// takeBack reads what a run in another network has put away.
 func (o *Outage) takeBack(now time.Time) (failures error) {
-	for _, name := range o.folder.namesWith(outageName) {
-		if strings.HasPrefix(name, fmt.Sprintf(foreignOutageName, o.network)) || o.isOfKeyInUse(name) {
-			failures = errors.Join(failures, o.takeBackFile(name, now))
+	for _, name := range o.folder.namesWith(fmt.Sprintf(foreignOutageName, o.network)) {
+		if err := o.read(name, ledger.Source{}, now); err != nil {
+			failures = errors.Join(failures, err, os.Rename(o.path(name), o.freeName(damagedOutageName)))
+		} else {
+			o.returned = append(o.returned, name)
 		}
+		o.ledger.Rewrite()
 	}
 	return failures
-}
-
-func (o *Outage) takeBackFile(name string, now time.Time) error {
-	err := o.read(name, ledger.Source{}, now)
-	o.ledger.Rewrite()
-	if foreign, is := errors.AsType[*ledger.ForeignError](err); is {
-		return errors.Join(err, os.Rename(o.path(name), o.freeName(fmt.Sprintf(foreignOutageName, foreign.Network))))
-	}
-	if err != nil {
-		return errors.Join(err, os.Rename(o.path(name), o.freeName(damagedOutageName)))
-	}
-	o.returned = append(o.returned, name)
-	return nil
 }
 
 // freeName returns a path that begins with a name, and is not in use.
@@ -223,7 +208,6 @@ func (o *Outage) Save(now time.Time, last bool) error {
 		}
 		_, _ = o.takeIn(now, false) // The ledger tells of the loss.
 	}
-	o.saveKey()
 	err := o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
 		if err := o.folder.claim(); err != nil {
 			return err

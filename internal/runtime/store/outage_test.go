@@ -26,10 +26,9 @@ type run struct {
 	loadErr error
 }
 
-func startRun(t *testing.T, dir, network string, keys ...string) *run {
+func startRun(t *testing.T, dir, network string) *run {
 	r := &run{Ledger: ledger.New(), t: t, folder: openFolder(t, dir), now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
 	r.outage = r.folder.Outage(network, r.Ledger)
-	r.outage.SetKeys(keys)
 	r.loadErr = r.outage.Load(r.now)
 	return r
 }

@@ -40,14 +40,6 @@ func (r *retirements) load(now time.Time) {
 	}
 }
 
-// discardOthers comes before load, if the record that they go with is put away.
-func (r *retirements) discardOthers() {
-	for _, name := range r.folder.namesWith(retirementsName) {
-		r.outdated = append(r.outdated, filepath.Join(r.folder.dir, name))
-	}
-	r.removeOutdated()
-}
-
 // lost reports whether something else has changed or deleted this run's copy.
 func (r *retirements) lost() bool {
 	found, _ := os.Stat(r.path)
