@@ -114,6 +114,8 @@ Some came from the fixes above, and were in no release.
 | [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
 | [A bench's outage record is believed if only its key differs](n-bench-with-the-fleets-name.md) | open |
 | [A key rotation could cost the fleet's own outage record](n-rotation-costs-the-record.md) | fixed |
+| [An undoing was lost after a restore of a backup of 0.4.0 and a crash](n-old-backup-and-a-crash-lose-an-undoing.md) | fixed |
+| [A restore and a crash brought back a retirement that a return had ended](n-restore-and-a-crash-forget-a-return.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
 | [A quick restart of a gateway with two interfaces held its feeder for 10 to 17 s](n-restart-with-two-addresses-holds-a-feeder.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |

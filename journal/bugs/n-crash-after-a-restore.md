@@ -16,12 +16,12 @@ The copy writes over `outage` and, through the link, over its second name. Until
 
 ## Fix
 
-A running agent stores its retirements and their undoing a second time, in `outage.retired-WORD`. Each write gives that file a new name, so a backup that lacks a change has no file to copy over it. A start takes from it what `outage` has lost. A clean stop deletes it, so a restore to a stopped agent still goes back to the backup.
+A running agent stores its retirements, and their end by an undoing or a return, a second time, in `outage.retired-WORD`. Each write gives that file a new name, so a backup that lacks a change has no file to copy over it. A start takes from it what `outage` has lost. A clean stop deletes it, so a restore to a stopped agent still goes back to the backup.
 A restore that first deletes the folder's files deletes this one too. The agent then writes it again within a second, before it merges. No file in the folder can close that second.
 
 ## Cost
 
-One more synced write for each retirement. The copy is rewritten at a start, with the record, and when a retired gateway returns. Deaths since the backup are not in it: after such a crash they are dated across a gap.
+One more synced write for each retirement. The copy is rewritten at a start and with the record. Deaths since the backup are not in it: after such a crash they are dated across a gap.
 
 ## Test
 

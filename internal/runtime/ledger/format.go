@@ -30,7 +30,7 @@ import (
 // the fields, which may be empty. Times are Unix milliseconds, or 0 if unknown. One with a sign is of
 // the seal's boot, and less the offset gives the steady clock. The low 32 bits of BOOT tell boots apart.
 // The others are the network's tag, or 0 if it is not known. Release 0.4.0 ignores them.
-// A dark gateway's RETIRED_AT is minus that of the retirement that was undone, if any. Release 0.4.0 takes it for unknown.
+// Unless a gateway is retired, its RETIRED_AT is minus that of its last retirement, if any. Release 0.4.0 takes it for unknown.
 // What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.
@@ -177,7 +177,7 @@ func (d *decoder) member() (m member) {
 	m.phase, m.cause = phase(state), cause(reason)
 	d.bad = d.bad || state <= int(unknown) || reason < 0
 	if len(d.fields) > 0 {
-		if m.recheckedAt = d.instant(); m.phase == dark {
+		if m.recheckedAt = d.instant(); m.phase != retired {
 			m.retiredAt = instant(min(d.number(), 0))
 		} else {
 			m.retiredAt = d.instant()

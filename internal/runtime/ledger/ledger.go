@@ -135,11 +135,11 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 		l.noteSurvivor(m, now)
 	}
 	if returned {
-		if m.everRetired() {
-			l.retirements.renew()
+		if m.phase == retired {
+			m.retiredAt, l.retirements.due = ended(l.clock.unixMilli(m.retiredAt)), true
 		}
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
-		m.cause, m.recheckedAt, m.unsettledUntil, m.retiredAt, m.decided = noCause, 0, 0, 0, false
+		m.cause, m.recheckedAt, m.unsettledUntil, m.decided = noCause, 0, 0, false
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
@@ -203,7 +203,7 @@ func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (coun
 	for _, m := range l.within(r) {
 		if m.phase == from {
 			if to == dark {
-				retiredAt = -max(l.clock.fixed(m.retiredAt), 1)
+				retiredAt = ended(l.clock.unixMilli(m.retiredAt))
 			}
 			m.phase, m.retiredAt, m.decided = to, retiredAt, true
 			l.touch(m)

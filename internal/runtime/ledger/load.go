@@ -169,7 +169,7 @@ func (r *loader) restoreUndoings(content io.Reader, network uint32) {
 		return
 	}
 	for _, was := range before.ledger.members {
-		if i, found := r.ledger.search(was.ID); found && was.retiredAt < 0 && r.ledger.members[i].phase == dark {
+		if i, found := r.ledger.search(was.ID); found && was.retiredAt < 0 && r.ledger.members[i].phase != retired {
 			r.ledger.members[i].retiredAt = was.retiredAt
 			r.ledger.file.renew()
 		}

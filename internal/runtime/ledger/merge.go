@@ -43,7 +43,15 @@ func (a account) ranAt() instant {
 	}
 }
 
-// undoes reports whether an entry is from after the undoing of another's retirement.
+// asEnded is the retiredAt that it leaves to a gateway which is no longer retired.
+func (a account) asEnded() instant {
+	if a.member != nil && a.phase == retired {
+		return ended(a.retiredMs)
+	}
+	return instant(min(a.retiredMs, 0))
+}
+
+// undoes reports whether an entry is from after the end of another's retirement.
 func (m *member) undoes(other account) bool {
 	return m.retiredAt < 0 && other.phase == retired && other.retiredMs < int64(-m.retiredAt)+minStep.Milliseconds()
 }
@@ -58,7 +66,12 @@ func (l *Ledger) merge(other *Ledger, now instant) {
 	slices.Sort(ids)
 	var members []*member
 	for _, id := range slices.Compact(ids) {
-		members = append(members, joinAccounts(l.account(id, vouched, now), other.account(id, nil, now)))
+		own, theirs := l.account(id, vouched, now), other.account(id, nil, now)
+		m := joinAccounts(own, theirs)
+		if m.phase != retired {
+			m.retiredAt = min(own.asEnded(), theirs.asEnded())
+		}
+		members = append(members, m)
 	}
 	l.members = members
 	for r, s := range other.spans {
@@ -157,8 +170,6 @@ func sameOutage(own, other account) member {
 		if !own.decided {
 			m.retiredAt = max(own.retiredAt, other.retiredAt)
 		}
-	} else {
-		m.retiredAt = min(own.retiredAt, other.retiredAt, 0)
 	}
 	return m
 }

@@ -51,13 +51,14 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// An earlier release that has run since has left the copy behind.
-	if copied.network != l.network || l.untaggedUntil > copied.clock.fixed(copied.latest()) {
+	if copied.network != l.network {
 		return
 	}
+	// An earlier release may have run since, and undone a retirement without a trace. The end of one bears its date, and holds all the same.
+	overtaken := l.untaggedUntil > copied.clock.fixed(copied.latest())
 	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {
 		i, found := l.search(m.ID)
-		return (m.phase == retired) == (found && l.members[i].phase == retired)
+		return overtaken && m.phase == retired || (m.phase == retired) == (found && l.members[i].phase == retired)
 	})
 	if len(copied.members) > 0 {
 		l.merge(copied, now)

@@ -122,3 +122,80 @@ func TestTwoRollbacksInARowDropNothing(t *testing.T) {
 	r.expect(shown != nil, 1, 2)
 	knownbug.Always(t, "n-two-rollbacks-drop-dates", shown)
 }
+
+// see has a watch tell of a gateway's second run, a minute later.
+func (r *run) see(id skipplus.ID, kinds ...watch.Kind) *run {
+	r.now = r.now.Add(time.Minute)
+	w := r.Open([]skipplus.Range{skipplus.Only(id)})
+	for _, kind := range kinds {
+		w.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: id}, Run: 2}, r.now)
+	}
+	w.Close(r.now)
+	return r.save()
+}
+
+// restartLater follows a stop or a crash.
+func (r *run) restartLater(dir string) *run {
+	next := startRun(r.t, dir, "net")
+	next.now = r.now.Add(time.Minute)
+	return next
+}
+
+func TestAnUndoingOutlastsARestoreOfTheLastReleasesBackupAndACrash(t *testing.T) {
+	dir := t.TempDir()
+	// Release 0.4.0 names no network, and has watched on after the retirements.
+	r := &run{Ledger: ledger.New(), t: t, folder: openFolder(t, dir), now: time.Date(2027, 1, 5, 11, 0, 0, 0, time.UTC)}
+	r.outage = r.folder.Outage("net", r.Ledger)
+	r.SetNetwork(0)
+	r.retire(1).retire(2).see(3, watch.Up, watch.Synced).stop()
+	backup := content(t, dir, outageName)
+
+	r = startRun(t, dir, "net")
+	r.Unretire(skipplus.Only(1))
+	r.save()
+	put(t, dir, outageName, backup)
+	r.crash()
+	startRun(t, dir, "net").expect(false, 2).save().stop()
+	startRun(t, dir, "net").expect(false, 2)
+}
+
+func TestAReturnOutlastsARestoreAndACrash(t *testing.T) {
+	for name, c := range map[string]struct {
+		since   func(r *run, dir string) *run
+		retired []skipplus.ID
+	}{
+		"it runs":       {func(r *run, _ string) *run { return r }, []skipplus.ID{2}},
+		"it died again": {func(r *run, _ string) *run { return r.see(1, watch.Up, watch.Synced, watch.Down) }, []skipplus.ID{2}},
+		"it died in a later run": {func(r *run, dir string) *run {
+			r.stop()
+			return r.restartLater(dir).see(1, watch.Up, watch.Synced, watch.Down)
+		}, []skipplus.ID{2}},
+		"it was retired again": {func(r *run, _ string) *run {
+			r.see(1, watch.Up, watch.Synced, watch.Down).Retire(skipplus.Only(1), r.now)
+			return r.save()
+		}, []skipplus.ID{1, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir, backup := t.TempDir(), t.TempDir()
+			r := startRun(t, dir, "net").retire(1).retire(2)
+			copyFiles(t, dir, backup)
+			r = c.since(r.see(1, watch.Up, watch.Synced), dir)
+			for range 2 {
+				copyFiles(t, backup, dir)
+				r.crash()
+				r = r.restartLater(dir).expect(false, c.retired...).save()
+			}
+		})
+	}
+}
+
+func TestAReturnThatOnlyAMergeShowsOutlastsARestoreAndACrash(t *testing.T) {
+	dir, card := t.TempDir(), t.TempDir()
+	startRun(t, card, "net").retire(1).stop()
+	r := startRun(t, dir, "net").see(1, watch.Up, watch.Synced)
+	copyFiles(t, card, dir)
+	r.save().expect(false)
+	copyFiles(t, card, dir)
+	r.crash()
+	r.restartLater(dir).expect(false)
+}
