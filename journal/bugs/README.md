@@ -94,6 +94,7 @@ Some came from the fixes above, and were in no release.
 | [While a bridge is overloaded, a death near it gets retry](n-deaths-near-a-wall-are-refused.md) | open |
 | [A range of one id named it as silent, though no gateway ever had it](n-denied-id-named-silent.md) | fixed |
 | [A crowd of distant TLS clients evicted itself](n-distant-tls-crowd-evicts-itself.md) | fixed |
+| [Garbage at one gateway got healthy neighbors marked for a day](n-early-garbage-swells-the-fleets-size.md) | fixed |
 | [The manual's last step for an embedded gateway could strand it](n-embedded-step-3-strands-the-gateway.md) | fixed |
 | [Exact SKIP+ on a fixed budget can pass the brief's bounds on neighbors and time](n-exact-skip-plus-passes-two-bounds.md) | impossible |
 | [A retirement that had failed on a hung disk took in gateways that died afterwards](n-failed-retirement-takes-later-deaths.md) | fixed |
@@ -117,6 +118,7 @@ Some came from the fixes above, and were in no release.
 | [An undoing was lost after a restore of a backup of 0.4.0 and a crash](n-old-backup-and-a-crash-lose-an-undoing.md) | fixed |
 | [A restore and a crash brought back a retirement that a return had ended](n-restore-and-a-crash-forget-a-return.md) | fixed |
 | [The mark's day ended early for a newcomer, and never under a daily fall](n-marks-day-counted-wrongly.md) | fixed |
+| [A small site stayed marked after a merge, if its tie had been replaced](n-merged-site-stays-marked.md) | fixed |
 | [A quick restart of a gateway with two interfaces held its feeder for 10 to 17 s](n-restart-with-two-addresses-holds-a-feeder.md) | fixed |
 | [`outage --retire` hung on a frozen disk](n-retire-hangs-on-a-frozen-disk.md) | fixed |
 | [The audit passed over a second column of ids, and took a gateway for a total](n-audit-skips-a-column-and-a-row.md) | fixed |
@@ -124,6 +126,7 @@ Some came from the fixes above, and were in no release.
 | [Two guards of the upgrade passed behind a dead link or a firewall](n-guards-blind-at-install-or-firewall.md) | fixed |
 | [The audit missed ids without their zeros, and took a list's comment for a header](n-audit-misses-stripped-ids.md) | fixed |
 | [The page for retries never fired if two scrapes in three were missed](n-retry-alert-lost-to-missed-scrapes.md) | fixed |
+| [A large site that gave up its seed can lose its mark](n-site-loses-its-mark-with-its-tie.md) | open |
 | [With two agents, a complete outage list had an outdated date, or lacked a gateway](n-two-agents-outage-stale-or-short.md) | fixed |
 | [After a stay with 0.4.0, a restore brought back a retirement that had been undone](n-rollback-forgets-an-undoing.md) | fixed |
 | [After a blackout of the whole fleet, a complete outage list lacked a recent newcomer](n-blackout-forgets-a-newcomer.md) | fixed |

@@ -14,7 +14,8 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
 - On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Seeds 39001433 and 91001284 stay over the bound on idle traffic, to which the roll call of watches adds.
-- A link that narrows while it idles still fills a deep queue once, for about 30 s.
+- A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
+- A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
 - `fernmoor_requests_total` counts a watch's own searches. A purge leaves the data if its folder is a symbolic link. The agent's SERVFAIL takes 5.9 s through dnsmasq.
 

@@ -19,6 +19,8 @@ type apartness struct {
 	// source is the last of those. Its word outlasts its run, or the others would meanwhile take the site for the whole fleet.
 	// It is none, or junk, unless check is its seal.
 	source, check skipplus.ID
+	// site is how many this gateway reached when the source was last a neighbor.
+	site int
 }
 
 func seal(id skipplus.ID) skipplus.ID {
@@ -44,8 +46,15 @@ func (a *apartness) forget(id skipplus.ID) {
 }
 
 // review tells the neighbors of any change. A founder speaks before it is acknowledged, since the others count as soon as they are.
-func (a *apartness) review(t *Tenure) {
+func (a *apartness) review(t *Tenure, reached func() int) {
 	f, knocks := &t.founding, &t.Contacts.Knocks
+	switch {
+	case f.counted || a.check != seal(a.source):
+	case t.Table.Neighbors.Find(a.source) != nil:
+		a.site = max(a.site, reached())
+	case reached() >= 2*a.site:
+		a.forget(a.source) // the site has met its fleet, and the source may never return to say so
+	}
 	founder := !f.metFleet && t.Self.Now >= f.beganAt+safety.StrandedAfter
 	member := t.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
 	own := !f.counted && (founder || member) && knocks.AnySeedSilent()

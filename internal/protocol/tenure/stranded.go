@@ -75,7 +75,7 @@ func (f *founding) isAdrift(t *Tenure) bool {
 }
 
 // ReviewApart notes whether this gateway's fleet was founded without a seed, behind which the real one may run.
-func (t *Tenure) ReviewApart(counted bool) {
+func (t *Tenure) ReviewApart(counted bool, reached func() int) {
 	f := &t.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
 	if f.counted = counted && (t.Self.Joined || !t.Contacts.Knocks.Novice()); !f.counted {
@@ -84,7 +84,7 @@ func (t *Tenure) ReviewApart(counted bool) {
 			t.Contacts.Knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
 		}
 	}
-	f.apart.review(t)
+	f.apart.review(t, reached)
 }
 
 // FoundedApart reports whether this gateway, or one within two hops, says so.

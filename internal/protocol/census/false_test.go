@@ -1,0 +1,75 @@
+package census_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestANeighborsGarbageEarlyInARunLeavesNoMark(t *testing.T) {
+	world, nodes := converged(t, 12)
+	random := rand.New(rand.NewPCG(*seed, 0))
+	for _, n := range nodes[:4] {
+		n.Stop()
+		n.Start()
+	}
+	world.RunFor(2 * time.Second)
+	for dose := range 14 {
+		var planted []contact.Planted
+		for range 600 {
+			id := nodes[0].ID() + skipplus.ID(random.Uint64N(12_000))
+			planted = append(planted, contact.Planted{Pointer: wire.Pointer{ID: id, Address: world.Address(100 + random.IntN(1000))}})
+		}
+		nodes[4+dose%8].Plant(planted, false)
+		world.RunFor(1500 * time.Millisecond)
+	}
+	settle(t, world, nodes)
+	if world.RunFor(counted); warned(nodes) > 0 {
+		t.Errorf("%d are warned", warned(nodes))
+	}
+}
+
+func TestASiteThatMergesWithoutItsOldTieLosesTheMark(t *testing.T) {
+	world, grid := converged(t, 7)
+	site := newSite(world, 5)
+	heal := world.Block(site, grid)
+	for _, n := range site[:4] {
+		n.Start(site[0].Address())
+	}
+	site[4].Start(site[0].Address(), grid[0].Address())
+	mustStayMarked(t, world, site, time.Minute)
+	site[4].Stop()
+	world.RunFor(5 * time.Second)
+	heal()
+	world.Add(100, sim.FieldLink).Start(site[0].Address(), grid[0].Address())
+	settle(t, world, world.Up())
+	if world.RunFor(30 * time.Second); warned(world.Up()) > 0 {
+		t.Errorf("%d are still warned", warned(world.Up()))
+	}
+}
+
+func TestALargeSiteStaysMarkedWhileTheGatewayWithItsSeedIsOff(t *testing.T) {
+	world, grid := converged(t, 8)
+	site := newSite(world, 24)
+	world.Block(site, grid)
+	site[0].Start(grid[0].Address())
+	for _, n := range site[1:] {
+		n.Start(site[0].Address())
+	}
+	mustStayMarked(t, world, site, 80*time.Second)
+	site[0].Stop()
+	world.RunFor(time.Minute)
+	var shown error
+	if slices.ContainsFunc(site[1:], func(n *sim.Node) bool { return !n.Status().Reach.Partitioned() }) {
+		shown = errors.New("some are no longer marked")
+	}
+	knownbug.Always(t, "n-site-loses-its-mark-with-its-tie", shown)
+}
