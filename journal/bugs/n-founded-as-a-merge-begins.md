@@ -15,6 +15,6 @@ Joiners name their joining neighbors only to a roster that shows a digest, and t
 | Attempt | Denials | Why it is not kept |
 |---|---|---|
 | Joiners that have met a fleet put off their neighbors' founding | 7 of 280 | The last join of a returning crowd took 5.38 s, past its bound of 5 |
-| Joiners also name their joining neighbors to the first member that they meet, digest or not | None of 560 | `TestJunkLeavesNoWarning` then fails in round 17. That is not traced: the new field may only shift the junk that is drawn |
+| Joiners also name their joining neighbors to the first member that they meet, digest or not | None of 560 | `TestJunkLeavesNoWarning` then fails in round 17. The new field may only shift the junk that is drawn: without it, that test fails on 13 of the seeds 2 to 31 |
 
 **Test.** The case `rare/fleet-founded-as-a-merge-begins` of `TestTheHardestCasesKeepThePromises` is expected to fail.
