@@ -109,6 +109,7 @@ Some came from the fixes above, and were in no release.
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | open |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
+| [Junk kept a small fleet marked for over a minute](n-junk-word-of-a-seed-lingers.md) | fixed |
 | [Newcomers that knew a size never gave their seeds up](n-known-size-keeps-newcomers-waiting.md) | fixed |
 | [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
 | [A crash just after a restore lost later retirements](n-crash-after-a-restore.md) | fixed |

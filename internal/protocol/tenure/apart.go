@@ -64,3 +64,15 @@ func (a *apartness) review(t *Tenure, reached func() int) {
 	}
 	a.own, a.near = own, near
 }
+
+// auditApart asks again those whose word marks this gateway. A far neighbor is seldom heard, and what is held of it may be junk.
+func auditApart(t *Tenure) {
+	if t.founding.counted || len(t.Table.Neighbors) >= safety.SiteSize {
+		return
+	}
+	for _, n := range t.Table.Neighbors {
+		if n.Apart || n.NearApart {
+			t.Detector.Probe(n)
+		}
+	}
+}
