@@ -147,7 +147,7 @@ Some came from the fixes above, and were in no release.
 | [An overloaded agent said that the directory was being repaired](n-overload-called-repair.md) | fixed |
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | fixed |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
-| [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | open |
+| [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | fixed |
 | [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | impossible |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |

@@ -68,7 +68,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 		"narrow-bridge-is-never-found":        {"k36-bridge-denies-healthy-gateways", 3},
 		"bridge-with-a-small-budget":          {"k36-bridge-denies-healthy-gateways", 3},
-		"fleet-founded-as-a-merge-begins":     {"n-founded-as-a-merge-begins", 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

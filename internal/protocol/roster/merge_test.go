@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -77,6 +78,29 @@ func TestJoinersThatFoundOneAnotherFirstAreNamedToTheFleet(t *testing.T) {
 		if far := f.members[0]; !far.Saved().Known.Has(97) || far.Trusted() != (len(joiners) == 1) {
 			t.Errorf("of %d, it has %d, and trusts them: %v", joiners, far.ids(), far.Trusted())
 		}
+	}
+}
+
+func TestJoinersAreNamedToAFleetWhoseRostersAreSilent(t *testing.T) {
+	f := settledFleet(t, 3, roster.Saved{})
+	late := f.members[2]
+	late.restart(roster.Saved{})
+	late.Self.Joined = false
+	late.Befriend(97)
+	late.Neighbor(97).Joining = true
+	late.standingFor(97)
+	for range base.AdjacentEvery / base.DefaultRound {
+		late.Self.Now += base.DefaultRound
+		late.Advance()
+		late.Take()
+	}
+	late.OnStanding(late.Neighbor(2), &wire.Standing{})
+	if late.Pacer.Waiting(pacer.Notices) != 1 {
+		t.Error("a member that showed no digest was told of no joiner")
+	}
+	late.OnStanding(late.Neighbor(2), &wire.Standing{})
+	if late.Pacer.Waiting(pacer.Notices) > 1 {
+		t.Error("it was told twice")
 	}
 }
 

@@ -66,9 +66,9 @@ func (r *Roster) postToSome(count int, m wire.Message) {
 	}
 }
 
-// nameJoiners tells the first trusted roster that this one meets of the neighbors that are joining.
+// nameJoiners tells the first member of a fleet that this one meets, and the first trusted roster, of the neighbors that are joining.
 // Their news may have run its course among gateways that had yet to find the fleet.
-func (r *Roster) nameJoiners(to *overlay.Neighbor) {
+func (r *Roster) nameJoiners(to *overlay.Neighbor, trusted bool) {
 	var ids []skipplus.ID
 	for _, n := range r.table.Neighbors {
 		spreading := func(c newcomer) bool { return c.id == n.ID && r.self.Now-c.at < stillSpreading }
@@ -78,7 +78,7 @@ func (r *Roster) nameJoiners(to *overlay.Neighbor) {
 	}
 	if len(ids) > 0 && !r.trusted {
 		ids, _ = wire.FittingIDs(slices.Values(ids), skipplus.WholeLine, session.MaxMessageBytes-8)
-		apart := !r.self.Joined && len(ids) >= crowd && 2*len(ids) > len(r.table.Neighbors)
+		apart := trusted && !r.self.Joined && len(ids) >= crowd && 2*len(ids) > len(r.table.Neighbors)
 		r.pacer.Post(pacer.Notices, to.Address, &wire.Enlist{IDs: ids, Sign: apart})
 	}
 }
