@@ -3,7 +3,7 @@
 ## The standing benchmark
 
 `make bench SEED=27301` on an otherwise idle 32-core AMD EPYC VM. 0d917d4 (release 0.4.0) and 85d0671 took turns, three runs each, listed in order.
-A few fixes to the core came after 85d0671. Times are in seconds.
+A few fixes to the core came after 85d0671: [later runs](#after-the-fix-to-plain-storms) are below. Times are in seconds.
 
 | A district dies among 1,000 | 0d917d4 | 85d0671 |
 |---|---|---|
@@ -31,9 +31,41 @@ The host held the first two runs of 85d0671 up for 226 and 134 s of CPU time, ag
 
 One later run at f8b7090, on the development machine with nothing beside it, was worse: storm p99 8.4 s, dead ids 9.9 s, damaged p99 10 s with 4 ranges given up, and repair 10.8 s. Its mixed storm gave up 442. Nobody was denied. 0d917d4 did not take turns with it.
 
-The [longer verdict](arp-costs.md) explains about a second. The rest is more than the simulator showed for that change, and is not traced.
-Verdicts near slow or lagging witnesses and tenure near a wall both wait longer now, and are the first to suspect.
-The mixed storm keeps P9 only because the checker excuses refusals just after a fault at either end: over 400 a run.
+The [longer verdict](arp-costs.md) explains about a second. The waits of up to 10 s were traced to [stale word of lossy and narrow links](bugs/n-plain-storm-holds-answers.md), which is fixed.
+In these runs the mixed storm kept P9 only because the checker excuses refusals just after a fault at either end: over 400 a run.
+
+## After the fix to plain storms
+
+`fernlab bench --gateways 1000 --seed 27301` on an otherwise idle 32-core AMD EPYC VM. 0d917d4 and 30eb136 took turns, three runs each, listed in order. A few more fixes came after 30eb136. Times are in seconds.
+
+| A district dies among 1,000 | 0d917d4 | 30eb136 |
+|---|---|---|
+| Storm p99 | 2.47, 2.43, 2.37 | 3.56, 3.60, 3.57 |
+| Dead ids, p99 | 2.83, 2.93, 2.69 | 5.25, 5.26, 5.28 |
+| Damaged p99 | 4.67, 3.33, 3.17 | 4.50, 4.38, 4.50 |
+| Whole feeders, p99 | 0.92, 0.77, 0.79 | 0.77, 0.82, 0.80 |
+| Live p99 | 0.190, 0.187, 0.185 | 0.189, 0.190, 0.188 |
+| Join p99 | 5.12, 4.96, 4.86 | 4.97, 5.27, 5.01 |
+| Repair | 4.78, 3.60, 3.56 | 7.29, 7.48, 5.45 |
+| Given up; denied | 0; 0 | 0; 0 |
+| Idle bytes a second | 93, 93, 98 | 92, 92, 91 |
+| Lookups per CPU-second | 12,996, 11,337, 12,304 | 10,495, 11,944, 11,169 |
+
+| Then `mixed-storm` | 0d917d4 | 30eb136 |
+|---|---|---|
+| Promises | P9 broken twice, P9 broken three times, held | P9 broken once in each |
+| Storm p99 | 10, 9.5, 10 | 10, 10, 10 |
+| Live p99 | 3.2, 3.1, 3.4 | 3.1, 3.2, 3.1 |
+| Given up | 108, 80, 76 | 309, 575, 355 |
+| Denied | 0 | 0 |
+| Join p99 | 22.8, 23.0, 22.4 | 24.0, 21.6, 22.6 |
+| The host's CPU time, both parts | 1,661, 1,619, 1,587 | 2,030, 1,999, 1,936 |
+
+The host held the runs of 30eb136 up for 51, 46 and 53 s of CPU time, and those of 0d917d4 for 30, 13 and 24 s.
+
+At the median, storm p99 is 1.1 s longer than in 0.4.0, dead ids 2.4 s and the repair 3.7 s. Damaged p99 is 1.2 s longer, but inside the range of 0.4.0. The host's CPU time is 23% higher.
+All three runs were slower than the single run that followed the fix, with its damaged p99 of 4.2 s and repair of 4.5 s. They do not show why dead ids and the repair lose more than the longer verdict's second.
+Each mixed storm of 30eb136 refused one request for 10 s with no recent fault at either end, which breaks P9. The checker excused 306, 570 and 361 more refusals.
 
 ## The fault searches
 
