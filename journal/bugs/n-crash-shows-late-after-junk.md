@@ -27,4 +27,4 @@ Probing out of step everywhere kept all 48 seeds within 5 s, but took the idle t
 Asking once more, 12 s after such word, left seeds 3 and 22 as they were.
 
 ## Test
-`TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.
+The checksum has `TestARoundTripThatIsJunkIsMeasuredAgain`. The rest has `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.

@@ -14,6 +14,16 @@ There were 213 violations. None was a wrong gateway or an unexcused denial, and 
 | Trouble | 115 refusals, and 8 commands with two agents that got no answer |
 | Mixed links | 49 refusals, all of one feeder. 30 s after the last fault, 12 watches were stale or marked, and 28 times a running gateway was `suspect`, 23 times one of that feeder |
 
+A second run of that seed, at aa52e5b and alone, was worse: 355 violations, again with no wrong gateway or unexcused denial. It is not traced.
+
+| Kind | Violations |
+|---|---|
+| Refusals, nearly all in the phase of trouble | 280, and 21 with two agents |
+| Answers past their deadline | 16 |
+| Mixed links | 1 refusal. 6 times a synced watch had a gateway up 5 s after it went, and 31 times one was wrong or stale 30 s after the last fault |
+
+The check judged the machine too loaded for the timing of 6 of them. The benchmark's `mixed-storm` also [breaks P9 in each of three runs](../results-0.5.md).
+
 On other seeds, 0.4.0 had [26 and 339](../results-0.4.md#the-independent-check), of which 14 and none were in the phase of trouble.
 
 ## Cause

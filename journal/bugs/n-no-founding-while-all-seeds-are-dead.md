@@ -21,4 +21,4 @@ While the word lasts, each gateway of that fleet probes its neighbors every 3.75
 Founding after 45 s without that word (the commit "Try founding after 45 s without a seed", reverted). 23 of a site of 24 then denied the real fleet unmarked.
 
 ## Test
-`TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet`, and `TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal` with 3, 24 and 200 gateways. The latter replaces a test that demanded waiting for good.
+`TestNewcomersWhoseSeedsHaveAllMovedFoundAFleet`, and `TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal` with 3, 24 and 200 gateways. With `TestNewcomersThatRestartBeforeFoundingStillWaitForASilentSeed`, the latter replaces a test that demanded waiting for good.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -113,5 +114,23 @@ func TestAllOfASiteThatLacksTheSeedOfOneAreMarkedAlsoAfterARestart(t *testing.T)
 				t.Errorf("%d are still warned after the heal", warned(world.Nodes()))
 			}
 		})
+	}
+}
+
+func TestNewcomersThatRestartBeforeFoundingStillWaitForASilentSeed(t *testing.T) {
+	world, grid := converged(t, 2)
+	site := newSite(world, 3)
+	world.Block(site, grid)
+	for run := range 3 {
+		site[0].Start(grid[0].Address())
+		for _, n := range site[1:] {
+			n.Start(site[0].Address())
+		}
+		if world.RunFor(safety.StrandedAtMost - time.Second); joined(site) > 0 {
+			t.Fatalf("after %d restarts, %d have joined", run, joined(site))
+		}
+		for _, n := range site {
+			n.PowerCut()
+		}
 	}
 }
