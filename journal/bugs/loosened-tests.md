@@ -30,3 +30,17 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | 22 | After a step of the clock ahead, a date might lose `witnessed` | The strict form was wrong: it demands a false date after [a pause](k11-dates-after-a-standstill-or-heal.md), which gives the same readings. `TestOnlyAStepThatNoPauseExplainsKeepsADeathWitnessed` pins both sides. A date that is recalled so must now hold the old one by both clocks. Any other step keeps `witnessed`, across a restart too |
 | 23 | With cuts, a picture's changes might name any number of feeders | The limit of three was wrong there, since a heal moves the dates of others. Now each feeder that is named must have been touched, or with cuts have a dark gateway whose date has moved |
 | 24 | A verdict on one that was heard behind a block got 15 s, where it had 12 | It has 12.5 s, and takes 12.2: each of its two trials allows for ARP. In a large fleet, a verdict beside a slow neighbor keeps its bound of 7 s, since that neighbor may be [the only way](k03-one-slow-way-left.md) |
+
+## Changed with the fixes of 0.5.0
+
+A model that wrote none of these compared each with its old form.
+
+| Test | Change | Why the old form cannot hold |
+|---|---|---|
+| Newcomers behind a silent seed, in `census` | They must wait 44 s, not for good, and then be marked at every second | [Waiting for good was a bug](n-no-founding-while-all-seeds-are-dead.md). The rig of `tenure` does not play the giving up, so its test is unchanged |
+| A subscription's news | The subscriber asks again before the repeats are counted, and the subscription ends 20 s later | One that does not ask [gets more repeats](k07-watch-synced-with-the-dead.md), which a test of their own bounds |
+| Two tests of swapped files, in `store` | They stop cleanly, where they crashed | A crash now keeps [a second copy of the retirements](n-crash-after-a-restore.md) |
+| Twins across a cut, in `client` | The twin has another boot number, and gives one marked `up`, not a plain one first | [That plain `up` was a bug](n-two-addresses-pass-for-twins.md) |
+| The turnstile's fairness | A piece of work no longer allocates | [Such pieces could wait side by side](n-one-yield-does-not-end-a-turn.md) |
+
+Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

@@ -14,4 +14,4 @@ Status: open. It is fixed for a handful of gateways, and not for a district.
 
 **Tried in vain.** Having every trusted roster that is two generations behind keep only its neighbors, and gossip those as signs. That dropped the id for rows of 4, 12 and 40, but with 40 a trusted roster lacked a running gateway for 0.4 s. By reading, it would also cost a young fleet its dead when it meets an old one, and the whole fleet its dead after one junk generation. Too many ids only put a gateway that is off into a list of the silent, while too few can hide the living.
 
-**Test.** `TestAnIslandThatSeesAllOfItselfBringsNoExpiredIDBack` and `TestAYoungFleetThatMeetsAnOldOneKeepsItsDead` in protocol/roster. `TestALargeIslandBringsNoExpiredIDBack` is expected to fail.
+**Test.** `TestAnIslandThatSeesAllOfItselfBringsNoExpiredIDBack` and `TestAYoungFleetThatMeetsAnOldOneKeepsItsDead` in protocol/roster. `TestALargeIslandBringsNoExpiredIDBack` is expected to fail, and so is `TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack`, whose three gateways do not know that they are cut off.

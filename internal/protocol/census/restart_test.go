@@ -60,12 +60,12 @@ func mustStayMarked(t *testing.T, world *sim.World, site []*sim.Node, period tim
 }
 
 func TestASiteThatGivesUpASeedIsMarkedThroughoutUntilTheHeal(t *testing.T) {
-	for _, size := range []int{3, 24, 200} {
+	for size, second := range map[int]time.Duration{3: 70 * time.Minute, 24: 2 * time.Minute, 200: 2 * time.Minute} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			world, grid := converged(t, 8)
 			site := newSite(world, skipplus.ID(size))
 			heal := world.Block(site, grid)
-			for run, lasts := range []time.Duration{80 * time.Second, 2 * time.Minute, time.Minute} {
+			for run, lasts := range []time.Duration{80 * time.Second, second, time.Minute} {
 				for _, n := range site {
 					n.PowerCut()
 				}

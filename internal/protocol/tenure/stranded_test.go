@@ -37,7 +37,7 @@ func TestANewcomerThatHasReachedNoSeedFoundsNoFleet(t *testing.T) {
 	} {
 		r := novices(t, near)
 		r.seed(c.seeds...)
-		r.pass(safety.StrandedAtMost - moment)
+		r.pass(3 * long)
 		r.mustBeJoined(name, c.founds)
 		if r.tellsToWait() == c.founds || r.tenure.HeldBySeed() == c.founds {
 			t.Errorf("%s: it tells others to wait: %v, and is held: %v", name, r.tellsToWait(), r.tenure.HeldBySeed())

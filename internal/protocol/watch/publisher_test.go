@@ -100,9 +100,6 @@ func TestThePublisherRecoversFromAnyState(t *testing.T) {
 		r.subscribe(7, 0)
 		coretest.Scrambler(seed, r.Self.Now).Scramble(&r.publisher)
 		r.run(45 * time.Second)
-		for i := range r.publisher.subscribers {
-			r.publisher.subscribers[i].behind = false // as if those that junk has made up had asked too
-		}
 		r.subscribe(7, 0)
 		if sent := r.run(10 * time.Second); len(sent) != 1 || sent[0].to != coretest.Peer(7).Address {
 			t.Errorf("seed %d: sent %v", seed, sent)

@@ -93,7 +93,7 @@ func TestEachDamagedRecordIsKeptUnderANameOfItsOwn(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{"outage.damaged", "outage.damaged.2", "outage.damaged.3"} {
 		put(t, dir, outageName, name)
-		startRun(t, dir, "net").expect(true).save().stop()
+		startRun(t, dir, "net").expect(true).save().crash()
 	}
 	for _, name := range []string{"outage.damaged", "outage.damaged.2", "outage.damaged.3"} {
 		if got := content(t, dir, name); got != name {
@@ -107,7 +107,7 @@ func TestARecordThatCanBeNeitherReadNorLinkedIsMovedAside(t *testing.T) {
 	dir := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(dir, outageName), 0o700))
 	put(t, dir, "outage/inside", "precious")
-	startRun(t, dir, "net").retire(1).stop()
+	startRun(t, dir, "net").retire(1).crash()
 	startRun(t, dir, "net").expect(true, 1)
 	if got := content(t, dir, "outage.damaged/inside"); got != "precious" {
 		t.Errorf("got %q", got)
@@ -117,14 +117,14 @@ func TestARecordThatCanBeNeitherReadNorLinkedIsMovedAside(t *testing.T) {
 func TestAFolderThatIsMountedLateKeepsItsRecordAndIsLocked(t *testing.T) {
 	root := t.TempDir()
 	dir, card := filepath.Join(root, "data"), filepath.Join(root, "card")
-	startRun(t, card, "net").retire(1).stop()
+	startRun(t, card, "net").retire(1).crash()
 	r := startRun(t, dir, "net").retire(2)
 	must(t, errors.Join(os.Rename(dir, filepath.Join(root, "below")), os.Rename(card, dir)))
 	r.retire(3).expect(false, 1, 2, 3)
 	if _, err := Open(dir); !errors.Is(err, ErrLocked) || !r.folder.Moved() || r.folder.Moved() {
 		t.Errorf("the move was not noticed once: %v", err)
 	}
-	r.stop()
+	r.crash()
 	startRun(t, dir, "net").expect(false, 1, 2, 3)
 }
 
@@ -135,7 +135,7 @@ func TestABackupThatIsCopiedBackUndoesNothingThatWasConfirmed(t *testing.T) {
 	r.Unretire(skipplus.Only(1))
 	r.retire(3)
 	put(t, dir, outageName, backup)
-	r.save().stop()
+	r.save().crash()
 	startRun(t, dir, "net").expect(false, 2, 3)
 }
 
@@ -151,11 +151,11 @@ func TestAFileThatHasNotBeenReadIsNeverWritten(t *testing.T) {
 
 func TestAnotherNetworksRecordWaitsUntilTheGatewayReturnsThere(t *testing.T) {
 	dir := t.TempDir()
-	startRun(t, dir, "bench").retire(1).stop()
-	startRun(t, dir, "fleet").expect(false).stop()
-	startRun(t, dir, "fleet").expect(false).retire(2).stop()
-	startRun(t, dir, "bench").expect(false, 1).save().stop()
-	startRun(t, dir, "fleet").expect(false, 2).save().stop()
+	startRun(t, dir, "bench").retire(1).crash()
+	startRun(t, dir, "fleet").expect(false).crash()
+	startRun(t, dir, "fleet").expect(false).retire(2).crash()
+	startRun(t, dir, "bench").expect(false, 1).save().crash()
+	startRun(t, dir, "fleet").expect(false, 2).save().crash()
 	startRun(t, dir, "fleet").expect(false, 2)
 }
 
@@ -175,7 +175,7 @@ func TestWhatARollbackDropsIsBackAfterTheNextUpgrade(t *testing.T) {
 	r := startRun(t, dir, "net").retire(1).retire(2)
 	before := slices.Collect(r.Deaths(ledger.Retired, 0, nil))
 	gaps := r.Trust([]skipplus.Range{skipplus.Only(1)}, r.now).Gaps
-	r.stop()
+	r.crash()
 
 	// Release 0.3.0 keeps the lines, drops the seals, notes a loss, and replaces the file. There gateway 2 is no longer retired.
 	older := "fernmoor outage 1 0\n"
@@ -193,7 +193,7 @@ func TestWhatARollbackDropsIsBackAfterTheNextUpgrade(t *testing.T) {
 		if got := r.Trust([]skipplus.Range{skipplus.Only(1)}, r.now).Gaps; len(after) != 1 || after[0].History != before[0].History || !slices.Equal(got, gaps) {
 			t.Errorf("got %+v and %v, want %+v and %v", after, got, before[0], gaps)
 		}
-		r.stop()
+		r.crash()
 	}
 }
 
@@ -212,9 +212,9 @@ func TestTheFleetsSizeIsBackAfterARollback(t *testing.T) {
 
 func TestARecordThatWasDeletedIsToldOfAndTakenFromItsSecondName(t *testing.T) {
 	dir := t.TempDir()
-	startRun(t, dir, "net").retire(1).stop()
+	startRun(t, dir, "net").retire(1).crash()
 	must(t, os.Remove(filepath.Join(dir, outageName)))
-	startRun(t, dir, "net").save().stop()
+	startRun(t, dir, "net").save().crash()
 	startRun(t, dir, "net").expect(true, 1)
 }
 
@@ -233,13 +233,13 @@ func TestTheRecordOfTheLastReleaseOpensWhole(t *testing.T) {
 		if want := []int64{1799246689194, 1799246691519, 1799246691093}; !slices.Equal(got, want) || dark[0].First.Reason != watch.ReasonPower {
 			t.Errorf("got %v, want %v", got, want)
 		}
-		r.stop()
+		r.crash()
 	}
 }
 
 func TestABackupIsLeftAloneWhileItIsCopiedBack(t *testing.T) {
 	dir, elsewhere := t.TempDir(), t.TempDir()
-	startRun(t, elsewhere, "net").retire(1).retire(2).stop()
+	startRun(t, elsewhere, "net").retire(1).retire(2).crash()
 	backup, r := content(t, elsewhere, outageName), startRun(t, dir, "net").retire(3)
 	copyUpTo := func(length int) {
 		put(t, dir, outageName, backup[:length])
@@ -261,7 +261,7 @@ func TestABackupIsLeftAloneWhileItIsCopiedBack(t *testing.T) {
 	r.save().expect(true, 1, 2, 3)
 	copyUpTo(101)
 	must(t, r.outage.Save(r.now, true))
-	r.stop()
+	r.crash()
 	startRun(t, dir, "net").expect(true, 1, 2, 3)
 	if content(t, dir, "outage.damaged") != backup[:100] || content(t, dir, "outage.damaged.2") != backup[:101] {
 		t.Error("the unfinished copies are not kept")
