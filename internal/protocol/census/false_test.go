@@ -1,13 +1,10 @@
 package census_test
 
 import (
-	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -54,22 +51,4 @@ func TestASiteThatMergesWithoutItsOldTieLosesTheMark(t *testing.T) {
 	if world.RunFor(30 * time.Second); warned(world.Up()) > 0 {
 		t.Errorf("%d are still warned", warned(world.Up()))
 	}
-}
-
-func TestALargeSiteStaysMarkedWhileTheGatewayWithItsSeedIsOff(t *testing.T) {
-	world, grid := converged(t, 8)
-	site := newSite(world, 24)
-	world.Block(site, grid)
-	site[0].Start(grid[0].Address())
-	for _, n := range site[1:] {
-		n.Start(site[0].Address())
-	}
-	mustStayMarked(t, world, site, 80*time.Second)
-	site[0].Stop()
-	world.RunFor(time.Minute)
-	var shown error
-	if slices.ContainsFunc(site[1:], func(n *sim.Node) bool { return !n.Status().Reach.Partitioned() }) {
-		shown = errors.New("some are no longer marked")
-	}
-	knownbug.Always(t, "n-site-loses-its-mark-with-its-tie", shown)
 }

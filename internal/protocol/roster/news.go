@@ -51,7 +51,7 @@ func (r *Roster) announce(ids []skipplus.ID, sign bool) {
 // fallShort silences this roster, and has an id that it lacked do the same to every other that lacks it.
 // A sign dies out among those that have its id, so one roster that is merely behind silences no other.
 func (r *Roster) fallShort(lacked ...skipplus.ID) {
-	if !r.short() {
+	if !r.Short() {
 		// The first sign must outrun the repair of the overlay, so it waits for no round.
 		r.postToSome(newsFanOut*newsRounds, &wire.Enlist{IDs: lacked, Sign: true})
 	}

@@ -37,7 +37,7 @@ func (w *word) spread(t *Tenure, source bool) {
 func (f *founding) reviewStranded(t *Tenure) {
 	now, stranded := t.Self.Now, t.Contacts.Knocks.Stranded()
 	f.beganAt = min(f.beganAt, now)
-	if stranded && now >= f.givesUpAt() {
+	if stranded && now >= f.givesUpAt() || f.overruled(t) {
 		f.gaveUpAt = f.givesUpAt()
 	}
 	if awaitsFounding(t) {
@@ -45,17 +45,35 @@ func (f *founding) reviewStranded(t *Tenure) {
 	}
 }
 
+// overruled reports whether those whom this gateway has told to wait for its seeds have founded a fleet all the same.
+func (f *founding) overruled(t *Tenure) bool {
+	knocks := &t.Contacts.Knocks
+	return !t.Self.Joined && t.Self.Now < f.stranded.until && !f.metFleet && t.Table.Anchored() && knocks.Novice() && knocks.ReachedNoSeed()
+}
+
 func (f *founding) givesUpAt() base.Time { return f.beganAt + safety.StrandedAtMost }
 
-func awaitsFounding(t *Tenure) bool { return !t.Self.Joined && !t.Table.Anchored() && !t.Adrift() }
+func (f *founding) gaveUp() bool { return f.gaveUpAt == f.givesUpAt() }
+
+// waitsNoLonger reports whether this gateway, or another that it waited with, has given up its seeds.
+func waitsNoLonger(t *Tenure) bool {
+	f := &t.founding
+	return f.drift.marks(t.Self.Now) || f.drift.Turn >= wire.LastTurn && f.gaveUp()
+}
+
+func awaitsFounding(t *Tenure) bool {
+	return !t.Self.Joined && !t.Table.Anchored() && !waitsNoLonger(t)
+}
 
 // DescribeFounding fills in what a neighbor is told of silent seeds.
 func (t *Tenure) DescribeFounding(n *overlay.Neighbor, m *wire.Standing) {
-	switch m.Apart, m.NearApart = t.founding.apart.own, t.founding.apart.near; {
-	case t.Adrift():
-		m.Adrift, m.Stranded = true, wire.SpanOf(t.founding.adrift.left(t.Self.Now))
-	case n.Joining && awaitsFounding(t):
-		m.Stranded = wire.SpanOf(t.founding.stranded.left(t.Self.Now))
+	f := &t.founding
+	m.Apart, m.NearApart = f.apart.own, f.apart.near
+	if f.drift.concerns(n) {
+		m.Drift = f.drift.Drift
+	}
+	if n.Joining && awaitsFounding(t) {
+		m.Stranded = wire.SpanOf(f.stranded.left(t.Self.Now))
 	}
 }
 
@@ -64,26 +82,12 @@ func (t *Tenure) HeldBySeed() bool {
 	return awaitsFounding(t) && t.Self.Now < t.founding.stranded.until && t.Contacts.Knocks.Novice() && !t.Contacts.Knocks.MayBeFirst()
 }
 
-// Adrift reports whether some gateway of this fleet has given up all its seeds. Nobody waits for them then, but all mark their answers.
-func (t *Tenure) Adrift() bool { return !t.founding.counted && t.Self.Now < t.founding.adrift.until }
-
-// isAdrift reports whether this gateway is that one.
-// An acknowledged neighbor that does not repeat the word has counted its fleet, so this is no second one.
-func (f *founding) isAdrift(t *Tenure) bool {
-	knowsBetter := func(n *overlay.Neighbor) bool { return !n.Joining && !n.Adrift }
-	return f.gaveUpAt == f.givesUpAt() && len(t.Table.Neighbors) > 0 && t.Contacts.Knocks.ReachedNoSeed() && !slices.ContainsFunc(t.Table.Neighbors, knowsBetter)
-}
-
 // ReviewApart notes whether this gateway's fleet was founded without a seed, behind which the real one may run.
 func (t *Tenure) ReviewApart(counted bool, reached func() int) {
 	f := &t.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
-	if f.counted = counted && (t.Self.Joined || !t.Contacts.Knocks.Novice()); !f.counted {
-		source := f.isAdrift(t)
-		if f.adrift.spread(t, source); source {
-			t.Contacts.Knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
-		}
-	}
+	f.counted = counted && (t.Self.Joined || !t.Contacts.Knocks.Novice())
+	f.drift.review(t, f.gaveUp())
 	f.apart.review(t, reached)
 }
 

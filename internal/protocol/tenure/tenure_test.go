@@ -26,6 +26,7 @@ const (
 type rig struct {
 	*repairtest.Rig
 	tenure tenure.Tenure
+	fleet  fleet
 	t      *testing.T
 	// says is each neighbor's standing, if it is not that of a calm one.
 	says map[skipplus.ID]wire.Standing
@@ -35,7 +36,7 @@ type rig struct {
 func newRig(t *testing.T, joined bool, neighbors ...skipplus.ID) *rig {
 	r := &rig{Rig: repairtest.NewRig(own), t: t, says: map[skipplus.ID]wire.Standing{}}
 	r.Self.Joined = joined
-	r.tenure = tenure.New(tenure.Parts{Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts})
+	r.tenure = tenure.New(tenure.Parts{Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts, Fleet: &r.fleet})
 	for _, id := range neighbors {
 		r.meet(id)
 	}

@@ -1,0 +1,110 @@
+package tenure
+
+import (
+	"cmp"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Fleet is what a gateway knows of its fleet, but for its seeds.
+type Fleet interface {
+	// Whole reports whether it has counted its fleet, and reaches most of that.
+	Whole() bool
+	// Short reports whether its roster has just had a sign of many ids that it lacks.
+	Short() bool
+}
+
+// drift is word that a fleet was founded although one of its gateways, the source, had reached none of its seeds.
+//
+// It holds until it is taken back, so it outlasts the source's run. All keep the latest turn that they have heard.
+// The source takes it back once a seed answers, and any other that has still reached none then raises it again.
+// A gateway that knows better than all seeds ends it for good.
+type drift struct {
+	wire.Drift
+	// endedAt is when it last ceased to hold.
+	endedAt base.Time
+	// check is the seal of those. Junk in them would mark a whole fleet for a day.
+	check skipplus.ID
+}
+
+func (d *drift) seal() skipplus.ID {
+	return seal(seal(seal(d.Source)+skipplus.ID(d.Turn)) + skipplus.ID(d.endedAt))
+}
+
+func (d *drift) forgetJunk() {
+	if d.check != d.seal() {
+		*d = drift{endedAt: base.LongAgo}
+		d.check = d.seal()
+	}
+}
+
+// marks outlasts the word, or some would count their fleet before another source had raised it again.
+func (d *drift) marks(now base.Time) bool {
+	return d.check == d.seal() && (d.Holds() || now < d.endedAt+safety.StrandedLasts)
+}
+
+// take keeps the later of two words, and passes a change on.
+func (d *drift) take(t *Tenure, word wire.Drift) {
+	if d.forgetJunk(); cmp.Or(cmp.Compare(word.Turn, d.Turn), cmp.Compare(word.Source, d.Source)) <= 0 {
+		return
+	}
+	if d.Holds() {
+		d.endedAt = t.Self.Now
+	}
+	d.Drift = word
+	d.check = d.seal()
+	for _, n := range t.Table.Neighbors {
+		if d.concerns(n) {
+			t.Detector.Probe(n)
+		}
+	}
+}
+
+// concerns reports whether a neighbor is told the word. Its end goes only to those who have yet to hear of that.
+func (d *drift) concerns(n *overlay.Neighbor) bool {
+	return d.check == d.seal() && (d.Holds() || n.Adrift)
+}
+
+// hear takes in a neighbor's word. A fleet of 0.4.0 has none, and shows only by the ids that it brings.
+func (d *drift) hear(t *Tenure, n *overlay.Neighbor, word wire.Drift) {
+	n.Adrift = word.Holds()
+	if d.take(t, word); d.Holds() && word.Turn == 0 && ofAnotherFleet(n) && t.Fleet.Short() {
+		d.take(t, wire.Drift{Turn: wire.LastTurn})
+	}
+}
+
+// ofAnotherFleet reports whether a neighbor has been acknowledged without this gateway, and has not said that it is adrift.
+func ofAnotherFleet(n *overlay.Neighbor) bool { return !n.Joining && !n.Fellow && !n.Adrift }
+
+// review raises the word, or takes it back. gaveUp says that this gateway has ceased to wait for its seeds.
+func (d *drift) review(t *Tenure, gaveUp bool) {
+	d.forgetJunk()
+	knocks, own := &t.Contacts.Knocks, t.Self.ID
+	silent := (gaveUp || d.Holds() && d.Source == own) && knocks.ReachedNoSeed()
+	switch {
+	case d.Turn >= wire.LastTurn || len(t.Table.Neighbors) == 0:
+		return
+	case d.Holds() && t.Self.Joined && t.Fleet.Whole():
+		d.take(t, wire.Drift{Turn: wire.LastTurn})
+	case d.Holds() && d.Source == own && !silent:
+		d.take(t, wire.Drift{Turn: d.Turn + 1})
+	case !d.Holds() && silent && !t.founding.counted && (d.Turn > 0 || !slices.ContainsFunc(t.Table.Neighbors, ofAnotherFleet)):
+		d.take(t, wire.Drift{Turn: d.Turn + 1, Source: own})
+	}
+	if d.Holds() && silent {
+		knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
+	}
+}
+
+// Adrift reports whether some gateway of this fleet has given up all its seeds. Nobody waits for them then, but all mark their answers.
+// Those who did not wait, as one of 0.4.0 does not, may have founded the fleet before that gateway has said so.
+func (t *Tenure) Adrift() bool {
+	f, now := &t.founding, t.Self.Now
+	left := f.stranded.until - now
+	return f.drift.marks(now) || t.Self.Joined && !f.metFleet && left > 0 && left <= safety.StrandedLasts
+}
