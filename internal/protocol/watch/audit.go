@@ -35,7 +35,7 @@ func (w *Watcher) Audit() {
 	for _, m := range w.members {
 		m.question.Audit(now)
 		m.askAt = min(m.askAt, latest)
-		if (m.owed || m.run == 0 || m.suspect) && m.askAt > now {
+		if (m.owed || m.run == 0 || m.missed || m.suspect) && m.askAt > now {
 			w.schedule(m, sampleEvery+m.spread)
 		}
 	}

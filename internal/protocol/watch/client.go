@@ -22,6 +22,7 @@ type client struct {
 	// doubtedAt is when its list came into doubt, or never.
 	doubtedAt     base.Time
 	synced, stale bool
+	last          lastCall
 }
 
 // Open starts a watch. Members that other watches know of are asked again, since they may have just died.
@@ -129,8 +130,8 @@ func (w *Watcher) vouch(c *client, unsettled memberList, lapsed idSet) {
 	}) {
 		c.doubtedAt = base.Never
 		// A list made while a cut heals is about to be made again.
-		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) {
-			c.synced, c.stale = true, false
+		if !c.synced && !w.Healing() && !has(func(m *member) bool { return m.provedAt < c.since }) && c.last.done(w, c.ranges) {
+			c.synced, c.stale, c.last = true, false, lastCall{}
 			c.emit(Event{Kind: Synced, Partitioned: w.partitioned})
 		}
 		return

@@ -48,6 +48,8 @@ type rig struct {
 	// marked: searches come back marked as partitioned.
 	marked bool
 	spread wire.Span
+	// narrow is what the members say of their links.
+	narrow bool
 
 	asked    []search.RangeRequest
 	searches int
@@ -92,7 +94,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	probes := detector.New(&self, port, &lanes, &table)
 	r.Parts = &Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes, Tenure: new(tenure.New(tenure.Parts{Self: &self, Port: port, Pacer: &lanes, Table: &table, Detector: &probes})), Searcher: r}
 	r.Partitioned = func() bool { return false }
-	r.Healing = r.Partitioned
+	r.Healing, r.CutOff = r.Partitioned, r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
 	r.start(members...)
 	return r
@@ -164,7 +166,7 @@ func (r *rig) news(from skipplus.ID) {
 }
 
 func (r *rig) tell(from skipplus.ID, seen wire.Surroundings) {
-	r.watcher.OnUpdate(&wire.Update{From: from, Surroundings: seen})
+	r.watcher.OnUpdate(&wire.Update{From: from, Surroundings: seen, Narrow: r.narrow})
 }
 
 // run lets time pass, and returns what was sent meanwhile.
@@ -198,7 +200,7 @@ func (r *rig) answerQuestion(l letter) {
 	ip := l.to.Addr().As4()
 	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
 	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf && (r.lose == 0 || r.Self.Random.Float64() >= r.lose) {
-		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread}
+		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread, Narrow: r.narrow}
 		if slices.Contains(r.listed, id) {
 			word.Surroundings = r.surroundings(id)
 		}

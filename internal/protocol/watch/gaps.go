@@ -38,7 +38,7 @@ func (w *Watcher) looksAcross(place int, gap skipplus.Range, poll bool) bool {
 		if poll && m.ID != w.Self.ID && w.Table.Neighbors.Find(m.ID) == nil {
 			continue
 		}
-		if m.run == 0 && !m.question.Open() || m.suspect || m.run != 0 && m.sides[base.Left].end <= gap.From && gap.To <= m.sides[base.Right].end {
+		if m.run == 0 && !m.question.Open() || m.missed || m.run != 0 && m.sides[base.Left].end <= gap.From && gap.To <= m.sides[base.Right].end {
 			return true
 		}
 	}

@@ -34,6 +34,7 @@ type member struct {
 	boot                       uint64
 	roundTrip, heardAt, spread base.Time
 	sides                      [2]sight
+	narrow                     bool
 	// checkedAt is when it, or the gateway on each side, last bore out what is listed of that side.
 	checkedAt [2]base.Time
 
@@ -44,6 +45,8 @@ type member struct {
 	doubtedAt base.Time
 	// owed: the list cannot be vouched for until it has answered. again: it is due only for a list that is being made, and inBulk: as one of thousands.
 	owed, again, inBulk bool
+	// missed: it has been up, and has missed the quick tries. The clients may not have been told yet.
+	missed bool
 }
 
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
@@ -59,7 +62,9 @@ func newMember(l listing) *member {
 
 func (m *member) silent() bool  { return m.question.Tries > quickTries }
 func (m *member) doubted() bool { return m.doubtedAt != base.Never }
-func (m *member) settled() bool { return m.run != 0 && !m.owed && !m.suspect && !m.doubted() }
+func (m *member) settled() bool {
+	return m.run != 0 && !m.owed && !m.missed && !m.suspect && !m.doubted()
+}
 
 const ranks = 3
 

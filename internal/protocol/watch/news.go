@@ -18,7 +18,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 		return
 	}
 	first, onGoodbye := m.run == 0, w.OnGoodbye
-	m.heardAt, m.spread = w.Self.Now, update.Spread.Duration()
+	m.heardAt, m.spread, m.narrow = w.Self.Now, update.Spread.Duration(), update.Narrow
 	m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
 	w.crowd = max(w.crowd, m.spread)
 	switch {
@@ -126,7 +126,7 @@ func (w *Watcher) doubt(m *member) {
 func (w *Watcher) doubtAll(row memberList) {
 	added := 0
 	for _, m := range row {
-		if !m.doubted() {
+		if !m.doubted() && w.covered.contains(m.ID) {
 			added++
 		}
 		w.doubt(m)

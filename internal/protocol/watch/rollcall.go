@@ -49,7 +49,7 @@ func (rc rollCall) advance() (lapsed idSet) {
 			m := w.members[place]
 			for _, side := range base.BothSides {
 				beside := w.members[min(max(place+side.Step(), 0), len(w.members)-1)]
-				if !m.suspect && m.spread <= longestCalledSpread && rc.call(m, beside, m.checkedAt[side]) {
+				if !m.missed && m.spread <= longestCalledSpread && rc.call(m, beside, m.checkedAt[side]) {
 					lapsed.add(skipplus.Only(m.ID))
 				}
 			}

@@ -163,11 +163,15 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 	return planned, ids
 }
 
+func timeoutOf(p *Parts) base.Time {
+	return max(searchTimeout, searchTimeout/time.Second*p.Pacer.RoundTrip())
+}
+
 // start may be answered before it returns.
 func (w *Watcher) start(s openSearch) {
 	s.tag, s.began = w.Self.Random.Uint64()|TagBit, w.Self.Now
 	w.searches.open = append(w.searches.open, s)
-	timeout := max(searchTimeout, searchTimeout/time.Second*w.Pacer.RoundTrip())
+	timeout := timeoutOf(w.Parts)
 	if s.lookup {
 		w.Searcher.Lookup(search.LookupRequest{Tag: s.tag, ID: s.ids.From, Timeout: timeout})
 	} else {
@@ -180,9 +184,11 @@ func (w *Watcher) start(s openSearch) {
 func (w *Watcher) OnAnswer(answer search.Answer) {
 	i := slices.IndexFunc(w.searches.open, func(s openSearch) bool { return s.tag == answer.Tag })
 	if i < 0 {
+		w.hearsay.onAnswer(w, &answer)
 		return
 	}
 	s, found := w.searches.open[i], answer.Members
+	w.hearsay.note(w, s.ids, &answer)
 	w.searches.open = slices.Delete(w.searches.open, i, i+1)
 	w.wake()
 	switch m := w.members.find(s.ids.From); {
@@ -198,12 +204,16 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 		}
 		w.onAbsent(s, found, answer.Partitioned)
 	case !s.lookup:
+		for _, m := range w.members.within(s.ids) {
+			suspicion{w}.notFound(m)
+		}
 		w.listLater(s.ids, string(answer.Reason))
 	case m != nil && m.doubted():
 		// One whose lookup is refused, or keeps failing, is asked instead, and looked up again with the slow tries.
 		if w.Self.Now-s.began < searchTimeout || w.Self.Now-m.doubtedAt > slowestTry {
 			m.doubtedAt = base.Never
 		}
+		suspicion{w}.notFound(m)
 		w.goStale(s.ids, string(answer.Reason))
 		w.require(m)
 	}
@@ -230,6 +240,7 @@ func (w *Watcher) onAbsent(s openSearch, found []wire.Pointer, partitioned bool)
 			w.require(m)
 			w.doubt(m)
 		default:
+			suspicion{w}.notFound(m)
 			if w.remove(m, ReasonSilent, partitioned); s.lookup {
 				w.list(w.members.gap(m.ID)) // while it was a suspect, nobody looked for joiners beside it
 			}

@@ -108,8 +108,8 @@ type Parts struct {
 	Tenure   *tenure.Tenure
 	Searcher Searcher
 	// Partitioned reports whether this gateway reaches less than half of the fleet that it knew, or has yet to recover from that.
-	// Healing reports whether it was only the latter.
-	Partitioned, Healing func() bool
+	// Healing reports whether it was only the latter, and CutOff whether it is so by this gateway's own count.
+	Partitioned, Healing, CutOff func() bool
 }
 
 // limiter holds a stream of datagrams to half of the budget and of the link. Up to a round may be saved.

@@ -39,6 +39,7 @@ type Watcher struct {
 	cutOff bool
 	// partitioned is what the clients were last told of that.
 	partitioned bool
+	hearsay     hearsay
 	// dueAt is when there is work, and passedAt when the members were last gone through.
 	dueAt, passedAt, sampleAt base.Time
 }
@@ -131,7 +132,7 @@ func (w *Watcher) catchUp() {
 		w.address, w.cutOff = w.Port.Address(), false
 		w.relist(skipplus.WholeLine)
 	}
-	if w.Partitioned() != w.partitioned {
+	if marked := w.Partitioned() || w.hearsay.holds(w); marked != w.partitioned {
 		w.partitioned = !w.partitioned
 		w.goStale(skipplus.WholeLine, ReasonReach)
 		if !w.partitioned {

@@ -31,6 +31,8 @@ type Update struct {
 	Surroundings
 	// Spread is the time over which its subscribers should spread their questions, since they are many or it is slow.
 	Spread Span
+	// Narrow: its link is narrow or full, so a burst can silence it for seconds.
+	Narrow bool
 	// Others are more subscribers, to whom the receiver is to pass it on.
 	Others []Recipient
 
@@ -57,7 +59,7 @@ func (r Recipient) Bytes() int { return 3 + r.Address.Addr().BitLen()/8 + 4*int(
 func (m *Update) fields(c *codec) {
 	c.id(&m.From)
 	answers := m.Nonce != 0
-	c.flags(&answers, &m.Full)
+	c.flags(&answers, &m.Full, &m.Narrow)
 	m.Surroundings.fields(c)
 	integer(c, &m.Spread, 1)
 	for i := range count(c, &m.Others) {
