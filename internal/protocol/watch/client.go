@@ -72,6 +72,7 @@ func (w *Watcher) cover() {
 		}
 	}
 	w.prune()
+	w.searches.keepTo(w.covered, w.Searcher)
 	if len(w.clients) == 0 {
 		w.searches = searches{}
 	}

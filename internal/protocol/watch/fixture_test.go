@@ -120,6 +120,10 @@ func (r *rig) Lookup(request search.LookupRequest) {
 
 func (r *rig) Range(request search.RangeRequest) { r.asked = append(r.asked, request) }
 
+func (r *rig) Cancel(chosen func(tag uint64) bool) {
+	r.asked = slices.DeleteFunc(r.asked, func(request search.RangeRequest) bool { return chosen(request.Tag) })
+}
+
 func (r *rig) answerSearch(request search.RangeRequest) {
 	answer := search.Answer{Tag: request.Tag, Outcome: search.Complete, Partitioned: r.marked}
 	for _, id := range r.listed {

@@ -28,6 +28,19 @@ func (s idSet) overlaps(r skipplus.Range) bool {
 
 func (s idSet) contains(id skipplus.ID) bool { return s.overlaps(skipplus.Only(id)) }
 
+// shared returns the ids that are in both sets.
+func (s idSet) shared(other idSet) (both idSet) {
+	for _, r := range s {
+		from, to := other.meeting(r)
+		for _, o := range other[from:to] {
+			if from, to := max(r.From, o.From), min(r.To, o.To); from <= to {
+				both.add(skipplus.Range{From: from, To: to})
+			}
+		}
+	}
+	return both
+}
+
 func (s *idSet) add(r skipplus.Range) {
 	from, to := s.meeting(widened(r))
 	if from < to {

@@ -130,3 +130,21 @@ func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
 	}
 	knownbug.Always(t, "k07-watch-synced-with-the-dead", wrong)
 }
+
+func TestAWatchThatEndsLeavesNoSearchBehind(t *testing.T) {
+	r := synced(t)
+	var ids []skipplus.Range
+	for id := range skipplus.ID(200) {
+		ids = append(ids, skipplus.Only(1000+2*id))
+	}
+	_ = r.watch(2, ids...)
+	r.Self.Now += tick
+	if r.watcher.Advance(); len(r.asked) == 0 {
+		t.Fatal("no search has begun")
+	}
+	r.watcher.Close(2)
+	r.searched = nil
+	if r.run(time.Second); len(r.searched) > 0 {
+		t.Errorf("searched %q", r.searched)
+	}
+}

@@ -62,6 +62,21 @@ func (s openSearch) lists(r skipplus.Range) bool {
 	return !s.lookup && s.ids.From <= r.To && r.From <= s.ids.To
 }
 
+// keepTo gives up the searches, wanted or under way, for what is no longer watched.
+func (s *searches) keepTo(covered idSet, searcher Searcher) {
+	s.wanted, s.failed = s.wanted.shared(covered), s.failed.shared(covered)
+	var needless []uint64
+	s.open = slices.DeleteFunc(s.open, func(open openSearch) bool {
+		if !covered.overlaps(open.ids) {
+			needless = append(needless, open.tag)
+		}
+		return !covered.overlaps(open.ids)
+	})
+	if len(needless) > 0 {
+		searcher.Cancel(func(tag uint64) bool { return tag&TagBit != 0 && slices.Contains(needless, tag) })
+	}
+}
+
 // list has the watched parts of a range searched. A crowd asks for whole ranges, since only equal ones share a collector.
 func (w *Watcher) list(r skipplus.Range) {
 	if len(w.searches.wanted) >= maxWanted {
