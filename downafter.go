@@ -3,9 +3,11 @@ package fernmoor
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/relook"
 )
 
 // MaxDownAfter is the longest that [DownAfter] holds an event back.
@@ -14,6 +16,7 @@ const MaxDownAfter = 24 * time.Hour
 // DownAfter holds back each down event of a watch, a gateway's or a client's, so that a fade or a restart raises no alarm.
 // The gateway is a suspect meanwhile. If it has not answered after the delay, and the watch is not stale, the event
 // follows within a second, with its own Time, and marked partitioned as any synced event since then is.
+// It is looked up once more first, so a slow or fading link may add up to 4 s.
 // The delay goes by the events' Steady, or else their Time, so a slow reader gets no other events than a quick one.
 // A delay outside 0 to [MaxDownAfter] ends the watch with [ErrInvalid].
 func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Event, error] {
@@ -25,106 +28,148 @@ func DownAfter(delay time.Duration, events iter.Seq2[Event, error]) iter.Seq2[Ev
 			yield(Event{}, invalid.Errorf("down may be held back from 0s to %gh, not %s", MaxDownAfter.Hours(), delay))
 			return
 		}
-		h := holder{delay: delay, suspects: map[ID]int{}}
+		h := &holder{delay: delay}
+		defer func() { h.held.clear() }()
 		for event, err := range events {
 			if err != nil {
 				yield(event, err)
 				return
 			}
-			now := h.since(cmp.Or(event.Steady, event.Time, time.Now()))
-			if event = h.take(event, now); !h.release(now, yield) || !yield(event, nil) {
+			now, extra := cmp.Or(event.Steady, event.Time, time.Now()), event.Kind == EventHeartbeat && event.source != nil
+			h.source, event.source = cmp.Or(event.source, h.source), nil
+			if event = h.take(event, now); !h.release(now, yield) || !extra && !yield(event, nil) {
 				return
 			}
+			h.setAlarm()
 		}
 	}
+}
+
+// reviewEvery is the least time between two passes over the downs of a watch that can be woken.
+const reviewEvery = 100 * time.Millisecond
+
+var processBegan = time.Now()
+
+// heldSince rounds up the time that was made up for an event with none, so that watches can share their copy.
+func heldSince(event Event, now time.Time) time.Time {
+	const step = HeartbeatEvery / 4
+	if !cmp.Or(event.Steady, event.Time).IsZero() {
+		return now
+	}
+	return processBegan.Add(now.Sub(processBegan).Truncate(step) + step)
 }
 
 // holder is the state of one [DownAfter].
 type holder struct {
 	delay time.Duration
-	began time.Time
-	// suspects are those that the reader takes for such, each with the number of its down event, or noDown until that has come.
-	suspects map[ID]int
-	// queue is in the order of arrival, and numbered from first on. An event that suspects no longer has is void.
-	queue []heldDown
-	first int
-	stale bool
-}
-
-const noDown = -1
-
-func (h *holder) since(at time.Time) time.Duration {
-	h.began = cmp.Or(h.began, at)
-	return at.Sub(h.began)
+	// held has those that the reader takes for suspects.
+	held heldSet
+	// reviewAt is when a down may be due. It is zero if none is held.
+	reviewAt time.Time
+	stale    bool
+	// A list has denied these afresh, from the side that the watcher is on now, so they take its mark.
+	relisted    heldSet
+	partitioned bool
+	// source is nil unless the events come from a gateway or a client.
+	source *relook.Source
 }
 
 // take returns what the reader is to get in place of an event. Heartbeats keep the time going.
-func (h *holder) take(event Event, now time.Duration) Event {
-	id := event.Gateway.ID
-	number, suspected := h.suspects[id]
-	switch event.Kind {
+func (h *holder) take(event Event, now time.Time) Event {
+	switch held := h.held.find(event.Gateway.ID); event.Kind {
 	case EventUp:
-		delete(h.suspects, id)
+		if held != nil {
+			h.drop(held)
+		}
 	case EventSuspect:
-		if !suspected {
-			h.suspects[id] = noDown
+		if held == nil {
+			h.held.add(heldDown{gateway: Peer{ID: event.Gateway.ID}})
 		}
 	case EventDown:
-		if !suspected || number == noDown {
-			h.hold(heldDown{packDown(event), now + h.delay})
+		if held != nil && !held.down {
+			h.drop(held)
+		}
+		if held == nil || !held.down {
+			since := heldSince(event, now)
+			h.held.add(packDown(event, since))
+			h.reviewBy(since.Add(h.delay))
 		}
 		event.Kind = EventSuspect
-		if suspected {
+		if held != nil {
 			// A stream that says nothing for long is taken to have hung.
 			event = Event{Kind: EventHeartbeat, Time: event.Time, Steady: event.Steady}
 		}
 	case EventStale:
 		h.stale = true
 	case EventSynced:
-		// The list denies them afresh, from the side that the watcher is on now.
-		h.stale = false
-		for i := range h.queue {
-			h.queue[i].mark(event.Partitioned)
-		}
+		h.stale, h.relisted, h.partitioned = false, slices.Clone(h.held), event.Partitioned
 	default:
 	}
 	return event
 }
 
-func (h *holder) hold(down heldDown) {
-	h.suspects[down.id()] = h.first + len(h.queue)
-	h.queue = append(h.queue, down)
+func (h *holder) drop(held *shelved) {
+	h.relisted.unset(held.number)
+	h.held.remove(held)
+}
+
+func (h *holder) reviewBy(at time.Time) {
+	if h.reviewAt.IsZero() || at.Before(h.reviewAt) {
+		h.reviewAt = at
+	}
 }
 
 // release yields the events that are due one by one, and reports whether the reader wants more.
 // A stale watch might have missed a return, so it waits.
-func (h *holder) release(now time.Duration, yield func(Event, error) bool) bool {
-	if len(h.queue) > 2*len(h.suspects) {
-		h.dropVoid()
+func (h *holder) release(now time.Time, yield func(Event, error) bool) bool {
+	if h.stale || h.reviewAt.IsZero() || now.Before(h.reviewAt) {
+		return true
 	}
-	for ; !h.stale && len(h.queue) > 0 && now >= h.queue[0].dueAt; h.queue, h.first = h.queue[1:], h.first+1 {
-		if down := h.queue[0]; h.holds(down, h.first) {
-			delete(h.suspects, down.id())
-			if !yield(down.event(), nil) {
-				return false
-			}
+	for _, down := range h.due(now) {
+		if h.source != nil && !h.source.Gone(uint64(down.gateway.ID), down.since.Add(h.delay)) {
+			h.reviewBy(now)
+			continue
 		}
+		event := down.event()
+		if h.relisted.has(down.number) {
+			event.Partitioned = h.partitioned
+		}
+		if h.drop(down); !yield(event, nil) {
+			return false
+		}
+	}
+	if soonest := now.Add(reviewEvery); h.source != nil && !h.reviewAt.IsZero() && h.reviewAt.Before(soonest) {
+		h.reviewAt = soonest
 	}
 	return true
 }
 
-// dropVoid gives the rest new numbers, above all the old.
-func (h *holder) dropVoid() {
-	queue, first := h.queue, h.first
-	h.queue, h.first = nil, first+len(queue)
-	for i, down := range queue {
-		if h.holds(down, first+i) {
-			h.hold(down)
+// due returns the oldest first, and notes when the rest will be.
+func (h *holder) due(now time.Time) (due []*shelved) {
+	h.reviewAt = time.Time{}
+	for held := range h.held.all() {
+		switch dueAt := held.since.Add(h.delay); {
+		case !held.down:
+		case now.Before(dueAt):
+			h.reviewBy(dueAt)
+		default:
+			due = append(due, held)
 		}
 	}
+	slices.SortFunc(due, func(a, b *shelved) int {
+		return cmp.Or(a.since.Compare(b.since), cmp.Compare(a.arrival, b.arrival))
+	})
+	return due
 }
 
-func (h *holder) holds(down heldDown, number int) bool {
-	current, suspected := h.suspects[down.id()]
-	return suspected && current == number
+// setAlarm leaves time for a lookup within the second, which the next heartbeat might not.
+func (h *holder) setAlarm() {
+	if h.source == nil || h.stale || h.reviewAt.IsZero() {
+		return
+	}
+	wait := h.reviewAt.Sub(h.source.Now())
+	if wait <= 0 {
+		wait = reviewEvery // The events are behind.
+	}
+	h.source.WakeIn(wait)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 func liveBytes() int64 {
@@ -24,13 +23,17 @@ func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
 }
 
 func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
-	knownbug.Always(t, "k61-clients-pass-64-mib", holdDowns(t, 400, 1000))
+	for _, dark := range []fernmoor.ID{1000, 4000} {
+		if err := holdDowns(t, 400, dark); err != nil {
+			t.Error(err)
+		}
+	}
 }
 
 // holdDowns does what an agent does for each watch that has down_after.
 func holdDowns(t *testing.T, watches int, dark fernmoor.ID) error {
 	const allowed = 12 << 20
-	before, held := liveBytes(), int64(0)
+	before, held, now := liveBytes(), int64(0), time.Now()
 	// Each watch stays open while it opens the next.
 	var open func(more int)
 	open = func(more int) {
@@ -39,7 +42,7 @@ func holdDowns(t *testing.T, watches int, dark fernmoor.ID) error {
 			return
 		}
 		for _, err := range fernmoor.DownAfter(time.Hour, func(yield func(fernmoor.Event, error) bool) {
-			down := fernmoor.Event{Kind: fernmoor.EventDown}
+			down := fernmoor.Event{Kind: fernmoor.EventDown, Steady: now}
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
 			}

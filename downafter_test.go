@@ -123,7 +123,7 @@ func TestAHeldDownComesOutWholeAmongManyThatAreVoid(t *testing.T) {
 		Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: peer, Profile: profile}, Boot: 7}, Conflict: []fernmoor.Peer{peer, {ID: 1}},
 	}
 	for fields, i := reflect.ValueOf(down), 0; i < fields.NumField(); i++ {
-		if fields.Field(i).IsZero() {
+		if fields.Type().Field(i).IsExported() && fields.Field(i).IsZero() {
 			t.Errorf("this test leaves out %s", fields.Type().Field(i).Name)
 		}
 	}

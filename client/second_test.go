@@ -47,6 +47,8 @@ func TestAFrozenAgentDelaysNoHeldDown(t *testing.T) {
 				}
 			}()
 			wait(time.Second)
+			first.Remove(1)
+			second.Remove(1)
 			first.say("down 1")
 			second.say("down 1")
 			began := time.Now()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/relook"
 )
 
 const (
@@ -39,7 +40,7 @@ func (c *Client) Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[
 		run := newWatchRun(ctx, c, ranges)
 		for {
 			err := run.step(ctx)
-			if !run.roll.drain(func(event fernmoor.Event) bool { return yield(event, nil) }) {
+			if !run.drain(func(event fernmoor.Event) bool { return yield(event, nil) }) {
 				return
 			}
 			if err != nil {
@@ -64,6 +65,9 @@ type watchRun struct {
 	checks <-chan fernmoor.Result
 	// lists brings what the agents reach whose streams vouch for nothing.
 	lists chan list
+	// source serves [fernmoor.DownAfter]. woken: that wants a heartbeat.
+	source *relook.Source
+	woken  bool
 }
 
 // list is all that one agent reaches of the ranges, if it is whole.
@@ -103,6 +107,7 @@ func (s *source) place(event *arrival) {
 
 func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
 	r := &watchRun{client: c, ranges: ranges, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery), lists: make(chan list, len(c.agents))}
+	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: c.finds}
 	beginBy := time.Now().Add(c.patience())
 	r.panel = convene(ctx, c.agents, errand[*arrival]{
 		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },
@@ -161,6 +166,9 @@ func (r *watchRun) step(ctx context.Context) error {
 		}
 	case l := <-r.lists:
 		r.roll.listed(l)
+	case <-r.source.Alarm():
+		r.roll.advance(len(r.panel.reports) == 0)
+		r.woken = true
 	case <-r.reviews:
 		if r.roll.review(len(r.panel.reports) == 0); r.checks == nil {
 			r.check(ctx, r.roll.toCheck())

@@ -41,6 +41,9 @@ func (e *Event) Overdue() bool { return Clock()-e.queuedAt > MaxUnread }
 // Steady returns when the event was queued, by a clock that nobody sets.
 func (e *Event) Steady() time.Time { return steadyAt(e.queuedAt) }
 
+// SteadyNow reads that clock.
+func SteadyNow() time.Time { return steadyNow() }
+
 // Feed hands a watch's events from under the node's mutex to a reader.
 type Feed struct {
 	node *Node

@@ -1,0 +1,69 @@
+package relook
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// goneAfter returns how long it takes until all of so many downs that are due now may come out, up to a minute.
+func goneAfter(sources []*Source, ids uint64) time.Duration {
+	dueAt, out := time.Now(), map[[2]uint64]bool{}
+	for ; time.Since(dueAt) < time.Minute; time.Sleep(100 * time.Millisecond) {
+		synctest.Wait()
+		for i, s := range sources {
+			for id := range ids {
+				if key := [2]uint64{uint64(i), id}; !out[key] && s.Gone(id, dueAt) {
+					out[key] = true
+				}
+			}
+		}
+		if len(out) == len(sources)*int(ids) {
+			break
+		}
+	}
+	took := time.Since(dueAt)
+	time.Sleep(Patience)
+	return took
+}
+
+func TestADownWaitsForItsLookup(t *testing.T) {
+	const quick = 150 * time.Millisecond
+	for name, test := range map[string]struct {
+		ids             uint64
+		takes, foundFor time.Duration
+		least, most     time.Duration
+		mostLookups     int64
+	}{
+		"gone":             {ids: 3, takes: quick, least: quick, most: 2 * quick, mostLookups: 3},
+		"in a fade":        {ids: 3, takes: 2 * time.Second, least: 2 * time.Second, most: 2*time.Second + quick, mostLookups: 3},
+		"never answered":   {ids: 3, takes: time.Hour, least: Patience, most: Patience + quick, mostLookups: 3},
+		"back for a while": {ids: 1, takes: quick, foundFor: 20 * time.Second, least: 20 * time.Second, most: 22 * time.Second, mostLookups: 20},
+		"a whole district": {ids: 2000, takes: quick, least: longestTurn, most: time.Second, mostLookups: 5 * maxUnderWay},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var lookups atomic.Int64
+			began, looks := time.Now(), new(Looks)
+			finds := func(ctx context.Context, _ uint64) bool {
+				lookups.Add(1)
+				select {
+				case <-ctx.Done():
+				case <-time.After(test.takes):
+				}
+				return time.Since(began) < test.foundFor
+			}
+			sources := []*Source{{Looks: looks, Now: time.Now, Finds: finds}, {Looks: looks, Now: time.Now, Finds: finds}}
+			if took := goneAfter(sources, test.ids); took < test.least || took > test.most || lookups.Load() > test.mostLookups {
+				t.Errorf("%s: after %s and %d lookups", name, took, lookups.Load())
+			}
+		})
+	}
+}
+
+func TestAReaderThatIsBehindGetsNoLookup(t *testing.T) {
+	if s := (Source{Looks: new(Looks), Now: time.Now}); !s.Gone(1, time.Now().Add(-2*tooLate)) {
+		t.Error("it is held back")
+	}
+}
