@@ -168,7 +168,7 @@ Some came from the fixes above, and were in no release.
 | [Clients denied gateways that an `isolated` agent found](n-isolated-agent-still-finds.md) | fixed |
 | [A browser's EventSource gave up on an agent at a limit](n-eventsource-gives-up.md) | fixed |
 | [With the manual's recipe, unbound lost slow answers](n-unbound-drops-slow-answers.md) | fixed |
-| [A held `down` comes out though the gateway returned while its watcher was blind](n-held-down-in-a-blind-spell.md) | open |
+| [A held `down` came out though the gateway returned while its watcher was blind](n-held-down-in-a-blind-spell.md) | fixed |
 | [A client that could not dial took the agent for gone](n-own-trouble-passes-for-a-gone-agent.md) | fixed |
 | [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
 | [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | fixed |

@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage and idle connections are each fixed. Downs that are held back take a fifth of what they did, but have no bound. 60,000 long profiles are not fixed. All limits at once have reached 60 and 65 MiB.
+Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. 60,000 long profiles are not fixed. All limits at once have reached 60 and 65 MiB.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -19,7 +19,7 @@ Each of these passed 64 MiB: 400 watchers that read 5,000 bytes a second while g
 | Watchers | An event is held once for all watches, and a reader takes 8 at a time | 50 MiB |
 | Batch | Each result is made when it is read | 52 MiB |
 | Connections | All addresses share them | 36 MiB |
-| Held downs | Watches share one copy, and each is made whole when it is read | In a test, 11 MiB for 400 watches of 500 dark, from 57 |
+| Held downs | Watches share one copy, which is made whole when it is read. Each watch keeps a bit for it | In a test, 0.2 MiB for 400 watches of 500 dark, from 57 |
 
 The shares of requests add up to 43 MiB, and connections to 20 more, which cannot fit beside 20 MiB of program and runtime. So while they hold over 36 MiB together, idle plain connections are closed.
 
@@ -41,7 +41,6 @@ A second run of 20 minutes, on 9914fce5, had a fleet of 24, 256 TLS connections,
 All 2,141 lookups outside an outage and the 30 s after found the agent. None of 19,772 requests with TLS found its connection closed. With 290 TLS clients, 275 did in 50 s, as newcomers replace the longest idle. Idle workers now end after 10 s, so descriptors and goroutines were back where they began, but for one of the collector's.
 
 ## What is left
-- A watch with `down_after` still keeps about 55 bytes of its own for each down that it holds back, charged to nothing: 20 MiB for 400 watches of 1,000 dark. Ending such watches would lose their alarms in the very outage that they are for, so they would have to share their queues too.
 - 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.
 
 ## Cost
@@ -51,5 +50,4 @@ A reader takes the node's mutex for every 8 events. Clients whose idle connectio
 A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in 50 s. What is live sets the peak, and the collector would run as hard for every large fleet.
 
 ## Test
-`TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`.
-Expected to fail: `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
+`TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`, `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
