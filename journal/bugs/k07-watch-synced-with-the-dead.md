@@ -19,11 +19,16 @@ Those that go through others prefer far neighbors, and the first goes through tw
 
 **Its cost.** With each of 128 simulated gateways watching its own 32, a gateway sends 331 bytes a second, not 142.
 
+**Wider lists** are swept with range searches (`watch/sweep.go`), 240 members at a time, in another tenth of the budget. Neighbors do the calling, so a page costs the watcher about 40 datagrams.
+That shows a death, join or move within 30 s in a list of 4,000, and by the same pace within 5 minutes in one of 60,000, not 30. A simulated watcher of 1,600 sent 14 datagrams a second more, and the others 11 bytes each.
+A sweep sees no restart. It rests while its gateway is busy, and a refused page makes no list stale, since a busy gateway's would be so for good.
+
 **What is left.** There is no roll call for over 1,200 members on the default budget, nor of a member that asks for a spread of over 4 s, which is 1,400 watchers.
-For 60,000 it would take 1,600 questions a second, against a budget of 320, and calling such a watch stale would be for good. It rests on the notices: ten in about 25 s, and 18 in all.
+For 60,000 it would take 1,600 questions a second, against a budget of 320, and calling such a watch stale would be for good. Beyond the sweep, it rests on the notices: ten in about 25 s, and 18 in all.
 A digest that members pass along the line could close that, and was not built. A conflict is told only by its own gateway, so the roll call sees it for half of the members.
 
 **Tried in vain.** Asking whichever of two members had answered longer ago asked them all. Letting a roll call stand in for a sample made a mute watcher stale after over 4 s.
+A sweep on 64 kbit/s took a quarter of the link, and its one run went stale once more, so narrow links have none.
 
 **Test.** `TestOneOfACrowdDoesNotVouchLongForARangeThatHasDiedWhole`, `TestAChangeShowsInTimeThoughAllNewsOfItIsLost` and `TestNewsIsRepeatedForMinutesUntilItsSubscriberAsks`.
-`TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost` is expected to fail.
+The sweep has `TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost`. `TestAWideWatchShowsARestartThoughAllNewsOfItIsLost` is expected to fail.

@@ -122,11 +122,28 @@ func TestAFeederHasItsRollCallBesideAWatchThatIsTooWideForOne(t *testing.T) {
 }
 
 func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
+	for _, members := range []int{2000, 4000} {
+		r := watchMany(t, members, 0)
+		r.stop(4000)
+		r.start(2001)
+		r.expectInAnyOrder(30*time.Second, "down 4000.1 silent", "up 2001.1")
+	}
+}
+
+func TestASweepThatIsRefusedLeavesTheListSynced(t *testing.T) {
 	r := watchMany(t, 2000, 0)
-	r.stop(4000)
+	r.refusal, r.searches = search.ReasonBusy, 0
+	if r.expect(time.Minute); r.searches == 0 || r.searches > 30 {
+		t.Errorf("%d searches", r.searches)
+	}
+}
+
+func TestAWideWatchShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
+	r := watchMany(t, 2000, 0)
+	r.start(4000)
 	var wrong error
-	if r.run(30 * time.Second); r.watcher.clients[0].synced && r.watcher.members.find(4000) != nil {
-		wrong = errors.New("a list is synced 30 s after one of its members died")
+	if r.run(30 * time.Second); r.watcher.clients[0].synced && !slices.Contains(r.events, "up 4000.2") {
+		wrong = errors.New("a list is synced 30 s after one of its members restarted unseen")
 	}
 	knownbug.Always(t, "k07-watch-synced-with-the-dead", wrong)
 }

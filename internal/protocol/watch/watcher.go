@@ -26,6 +26,7 @@ type Watcher struct {
 	covered, called idSet
 	members         memberList
 	searches        searches
+	sweep           sweep
 
 	// crowd is the longest spread that any member has lately asked for.
 	crowd   base.Time
@@ -101,6 +102,7 @@ func (w *Watcher) Advance() {
 	lapsed := rollCall{w}.advance()
 	w.askAll()
 	w.startSearches()
+	w.sweep.advance(w)
 	var unsettled memberList
 	for _, m := range w.members {
 		if !m.settled() || m.question.Open() && now-m.question.FirstAt > sampleEvery+2*m.roundTrip {
