@@ -58,3 +58,20 @@ func TestRadiosThatNarrowUnderACrowdLearnTheirRate(t *testing.T) {
 		}
 	}
 }
+
+// While all start at once, the budget has room for only a few cars, which any queue holds. That passed for a fast link.
+func TestRadiosThatStartTogetherLearnTheirRate(t *testing.T) {
+	t.Parallel()
+	const size, kbit = 200, 128
+	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	for _, n := range nodes {
+		setLink(n, link.Profile{DelayMs: 30, JitterMs: 8, Loss: 0.005, KbitS: kbit})
+	}
+	f.must(f.Converge(nodes))
+	f.RunFor(40 * time.Second)
+	for _, n := range nodes {
+		if believed := n.Status().Link; believed.Rate > 2*kbit*1000/8 {
+			t.Errorf("%v: %+v", n.ID(), believed)
+		}
+	}
+}

@@ -79,6 +79,16 @@ func (c *capacity) adopt(reading float64) bool {
 	return true
 }
 
+// borneOut reports whether the last train was long enough for its reading. One that the budget has cut short fits even a narrow link's queue.
+func (c *capacity) borneOut(reading float64) bool {
+	fast := fastShare * c.most
+	if reading < fast && reading <= c.rate() {
+		return true
+	}
+	claimed := min(reading, fast, overfill*c.rate())
+	return c.train.passed() >= sameShare*min(claimed*queueDepth.Seconds(), fullTrainBytes)
+}
+
 // loseTrain takes in a train that was lost on a link that works, while lag blinds the jam rule. Repair may fill a narrow link so that
 // hardly a car gets on, and nothing would then relieve it. The neighbors may also have just died, so it takes two to give a reading.
 func (c *capacity) loseTrain() (reading float64, ok bool) {

@@ -155,7 +155,7 @@ func (g Gauge) readTrain() {
 	} else {
 		c.lostOne = false
 	}
-	ok = ok && c.train.lag < base.LongPause
+	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
 	if ok && c.adopt(reading) {
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
 	}

@@ -14,6 +14,8 @@ const (
 	queueDepth = 200 * time.Millisecond
 	// maxCars make a train of nearly a round's bytes on the default budget. Fewer than fewestCars that return tell nothing.
 	maxCars, fewestCars = 23, 3
+	// fullTrainBytes is about what they come to.
+	fullTrainBytes = 8000
 	// Each car is carShare of those ahead of it, which is the precision of a reading, and at least smallestCar bytes.
 	carShare, smallestCar = 0.15, 120
 	// A tail is taken for dropped if loss at random would have taken it with less than this chance.
@@ -70,6 +72,15 @@ func (t *train) echoed(now, held base.Time, echo uint32) {
 		t.cars[i].back, t.cars[i].late = true, now-held-t.leftAt-t.cars[i].usual
 		t.dueAt = max(t.dueAt, now+straggleFor+t.lag)
 	}
+}
+
+// passed is the bytes up to the end of the last car that is back.
+func (t *train) passed() float64 {
+	end := t.bytes
+	for i := len(t.cars) - 1; i >= 0 && !t.cars[i].back; i-- {
+		end = t.cars[i].ahead
+	}
+	return end
 }
 
 // read returns the rate that the train shows, in bytes a second. That is infinite if it met no limit.
