@@ -35,3 +35,20 @@ func TestAFeederOnPoorRadiosIsListedToAnotherSuch(t *testing.T) {
 		}
 	}
 }
+
+// A collector rested so long between its rounds of calls that most attempts of 3 s ended just before their answer.
+func TestACrowdOnRadiosListsALargeFeederWithinAnAttempt(t *testing.T) {
+	t.Parallel()
+	f, nodes := newFleet(t, Settings{Seed: 1}, 200)
+	for _, n := range nodes {
+		setLink(n, link.Profile{DelayMs: 30, JitterMs: 8, Loss: 0.005, KbitS: 128})
+	}
+	f.must(f.Converge(nodes))
+	f.RunFor(40 * time.Second)
+	feeder := nodes[100:164]
+	calls := f.finish(f.schedule(40*time.Second, 12, except(nodes, feeder...), *RangeCall(skipplus.Range{From: feeder[0].ID(), To: feeder[len(feeder)-1].ID()})))
+	asked := len(calls)
+	if refused := slices.DeleteFunc(calls, func(c *Call) bool { return c.Answer.Outcome == search.Complete }); len(refused) > asked/50 {
+		t.Errorf("%d of %d attempts were refused", len(refused), asked)
+	}
+}

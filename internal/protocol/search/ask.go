@@ -37,7 +37,7 @@ func (ss *Searches) pursue(s *search) base.Time {
 		return next
 	}
 	if !s.behind {
-		next = min(next, ss.nextRound(s, max(ss.waits.callTakes(s)/2, ss.Pacer.Takes(3*len(s.entries)))))
+		next = min(next, ss.nextRound(s, ss.waits.betweenRounds(s)))
 	} else {
 		next = min(next, now+ss.Self.Round)
 	}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -59,6 +60,17 @@ func (w waits) rest(id skipplus.ID) base.Time {
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
 	return w.Table.Rest(id)
+}
+
+// betweenRounds is the least time from one round of calls to the next. The calls take a third of the link,
+// or up to two thirds if a waiter would otherwise run out of time, as it then would at each attempt.
+func (w waits) betweenRounds(s *search) base.Time {
+	calls := w.Pacer.Takes(len(s.entries))
+	rest := 3 * calls
+	if i := slices.IndexFunc(s.waiters, func(next waiter) bool { return next.since > s.roundAt }); i >= 0 {
+		rest = min(rest, s.waiters[i].deadline-calls-base.BriefTries*w.callTakes(s)-s.roundAt)
+	}
+	return max(rest, 3*calls/2, w.callTakes(s)/2)
 }
 
 // helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.
