@@ -33,8 +33,15 @@ func (f fleet) scan(period time.Duration, origins, members []*Node, feederSize i
 }
 
 func TestAPauseBesideAStormDoesNotHoldUpTheDeadFeeders(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		pauseBesideAStorm(newFleet(t, Settings{Seed: seed}, 140))
+	}
+}
+
+func pauseBesideAStorm(f fleet, nodes []*Node) {
 	const feederSize = 10
-	f, nodes := convergedFleet(t, 140)
+	f.must(f.Converge(nodes))
 	dead, paused := nodes[10:40], nodes[40:50]
 	f.RunFor(20 * time.Second)
 	for _, n := range paused {
@@ -48,7 +55,7 @@ func TestAPauseBesideAStormDoesNotHoldUpTheDeadFeeders(t *testing.T) {
 	for _, n := range paused {
 		n.Resume()
 	}
-	knownbug.Sometimes(t, "k23-starved-machines-hold-up-answers", f.refusals(f.scan(3*time.Second, nodes[55:75], dead, feederSize)))
+	f.must(f.refusals(f.scan(3*time.Second, nodes[55:75], dead, feederSize)))
 }
 
 func TestADeadFeederIsListedBesideJammedChannels(t *testing.T) {

@@ -85,8 +85,7 @@ func (c *capacity) borneOut(reading float64) bool {
 	if reading < fast && reading <= c.rate() {
 		return true
 	}
-	claimed := min(reading, fast, overfill*c.rate())
-	return c.train.passed() >= sameShare*min(claimed*queueDepth.Seconds(), fullTrainBytes)
+	return c.train.passed() >= sameShare*min(min(fast, c.rate())*queueDepth.Seconds(), fullTrainBytes)
 }
 
 // loseTrain takes in a train that was lost on a link that works, while lag blinds the jam rule. Repair may fill a narrow link so that

@@ -143,10 +143,12 @@ func (t Trial) silentSince() base.Time {
 // a process that gets less time than its work needs falls further behind with each turn, until it cannot even say so.
 func (t Trial) stall() base.Time {
 	lag, longest := max(t.c.Lag, period(t.w.said.lag)), safety.LongestStall
-	switch {
-	case t.w.challenge.FirstAt < t.c.StarvingUntil:
-		lag = max(lag, base.MaxLag/2) // it may share a machine with those that could still say so
-	case t.c.Laggards <= 1 && t.c.Lag < NotableLag:
+	others := t.c.Laggards > 1
+	if t.w.challenge.FirstAt < t.c.StarvingUntil {
+		// It may share a machine with those that could still say so. Once they have all recovered, it is as if it lagged alone.
+		lag, others = max(lag, base.MaxLag/2), t.c.Laggards > 0
+	}
+	if !others && t.c.Lag < NotableLag {
 		longest = safety.LoneStall
 	}
 	return min(base.Time(8*lag.Seconds()*float64(lag)), longest)
