@@ -19,7 +19,7 @@ The driver reports how long datagrams and timers have waited. The *lag* is the r
 
 Lag has its own field. Stated as slack it would slow hedges, and every verdict on the starved gateway's neighbors.
 
-A suspect's silence starts to count after eight times the square of the lag, in seconds, up to 20 s. If two neighbors have just begun to lag, every suspect gets 8 s, since it may share their machine and be unable to say so.
+A suspect's silence starts to count after eight times the square of the lag, in seconds, up to 20 s. If two neighbors have just begun to lag, every suspect gets 8 s, since it may share their machine and be unable to say so. Once no neighbor lags, that is 3 s.
 
 ## Options
 
@@ -50,7 +50,7 @@ The second and third rows also wrote a trace to a file, and the third was not co
 ## The price
 
 A gateway that dies while its machine is starved is denied up to 30 s later, and its place stays empty as long. In no run of the chosen rules was the fleet exact again 34 s after the processor came back, where 8ef3dc8's rules took 23 s from the last death.
-Ending the wait when its machine's other gateways recover has not been tried.
+The wait [now ends](bugs/k23-starved-machines-hold-up-answers.md) when its machine's other gateways recover.
 
 480 agents on one core, with nothing else starving them, denied and evicted nobody, and were exact 18 and 13 s after the storm (c25e540 and d51a6d4). Of about 17,000 requests, 572 and 424 gave up.
 ## The onset

@@ -31,7 +31,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K20 | [A popular gateway on a narrow link was refused](k20-popular-gateway-on-a-narrow-link.md) | fixed |
 | K21 | [A watch stays stale for over 30 s after junk](k21-watch-stale-after-junk.md) | open |
 | K22 | [Requests outlasted their timeout where they should have been refused](k22-requests-outlast-their-timeout.md) | fixed |
-| K23 | [Starved machines hold up answers about others](k23-starved-machines-hold-up-answers.md) | open |
+| K23 | [Starved machines hold up answers about others](k23-starved-machines-hold-up-answers.md) | fixed |
 | K24 | [The mass rejoin has not been shown at 60,000](k24-mass-rejoin-at-full-size.md) | open |
 | K25 | [A lookup passed a gateway twice, and a settled fleet kept knocking](k25-loops-knocks-and-unnamed-causes.md) | fixed |
 | K26 | [A snapshot that is resumed twice reuses nonces, and replays count again](k26-nonces-of-a-resumed-snapshot.md) | open |
@@ -139,6 +139,8 @@ Some came from the fixes above, and were in no release.
 | [A member that is bound to loopback gets its feeder refused on other machines](n-member-at-loopback-holds-its-feeder.md) | fixed |
 | [New watches kept an old one from ever asking](n-new-watches-starve-an-old-one.md) | fixed |
 | [A link that narrowed under load never learned its rate](n-narrowed-link-keeps-its-rate.md) | fixed |
+| [One radio in six took its link for fast, for good](n-short-train-passes-for-a-fast-link.md) | fixed |
+| [A collector on a radio rested for longer than an attempt lasts](n-collector-rests-past-an-attempt.md) | fixed |
 | [Newcomers whose seeds were all dead never founded a fleet](n-no-founding-while-all-seeds-are-dead.md) | fixed |
 | [After one freeze of an agent, a client waited twice as long for the next](n-one-freeze-lengthens-the-next-wait.md) | fixed |
 | [One lost datagram over a slow way got a gateway denied](n-one-lost-word-over-a-slow-way.md) | fixed |

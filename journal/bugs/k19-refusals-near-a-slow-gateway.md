@@ -10,7 +10,7 @@ Status: open. One cause is fixed.
 |---|---|
 | With under seven neighbors a link is never measured. Loss from its own queue then doubled every datagram, which kept it full. Even the origin's own id was refused | Fixed: no copies on a busy, lossy link that has no known rate. Seeds 58, 240, 346 and 492 pass |
 | Those who could deny an absent id have no tenure for it, since they have just joined, paused or lost neighbors. That is six of the seven, judging by their requests and faults. The seventh is a range beside gateways that are joining | Open. A denial rests on that wait |
-| [A pause beside a storm](k23-starved-machines-hold-up-answers.md) puts off all verdicts | Open, likewise |
+| [A pause beside a storm](k23-starved-machines-hold-up-answers.md) put off all verdicts | Fixed |
 
 **Cost.** In real bad weather, a fleet too small for trains sends no copies under load.
 
