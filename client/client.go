@@ -155,9 +155,13 @@ func (c *Client) Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, err
 }
 
 func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (fernmoor.Found, error) {
-	found, err := askDirectory(ctx, c, aboutGateway("v1/gateways/"+id.String(), query,
-		func(f *fernmoor.Found) (fernmoor.Peer, *fernmoor.Caveats) { return f.Gateway.Peer, &f.Caveats }))
+	found, err := askDirectory(ctx, c, lookupOf(id, query))
 	return found, cmp.Or(err, found.Contested())
+}
+
+func lookupOf(id fernmoor.ID, query url.Values) question[fernmoor.Found] {
+	return aboutGateway("v1/gateways/"+id.String(), query,
+		func(f *fernmoor.Found) (fernmoor.Peer, *fernmoor.Caveats) { return f.Gateway.Peer, &f.Caveats })
 }
 
 // Range returns the first page of a range: at most limit gateways, or

@@ -40,6 +40,8 @@ type site struct {
 	// barred has the token rejected, and roundTrip makes the status late too.
 	barred    bool
 	roundTrip time.Duration
+	// pagesHang leaves only ranges unanswered.
+	pagesHang bool
 
 	conns   chan net.Conn
 	closing sync.Once
@@ -65,7 +67,7 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 			defer waits.Load() // The test may have changed things meanwhile.
 			return pause == 0 || sleep(t.Context(), pause)
 		}
-		if !lateBy(s.roundTrip) {
+		if !lateBy(s.roundTrip) || s.pagesHang && r.URL.Path == "/v1/gateways" && !lateBy(never) {
 			return
 		}
 		if s.barred {

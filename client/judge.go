@@ -28,7 +28,7 @@ func (r *roll) judge(id fernmoor.ID) {
 	case !awaited && time.Since(denial.at) < denialLasts:
 		r.tellDown(m, *denial.Event)
 	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && denial.at.After(r.doubts[id].foundAt):
-		r.doubts[id] = &doubt{}
+		r.doubts[id] = &doubt{since: time.Now()}
 	}
 	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != fernmoor.EventDown }) {
 		delete(r.members, id)
@@ -154,10 +154,10 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 		}
 	case d == nil || !d.asked: // An agent has spoken since.
 	case d.twins && !isRetry(result.Err):
-		*d, m.twins = doubt{twins: true, foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}, result.Conflict
+		*d, m.twins = doubt{twins: true, foundAt: time.Now(), checkAt: time.Now().Add(min(r.patience, findLasts))}, result.Conflict
 		r.judge(result.ID)
 	case result.Err == nil:
-		*d, m.goodbye = doubt{foundAt: time.Now(), checkAt: time.Now().Add(r.patience)}, nil
+		*d, m.goodbye = doubt{since: time.Now().Add(findLasts), foundAt: time.Now(), checkAt: time.Now().Add(min(r.patience, findLasts))}, nil
 		found := fernmoor.Member{Record: result.Gateway}
 		if found.Peer == m.told.Gateway.Peer {
 			found.Boot = m.told.Gateway.Boot

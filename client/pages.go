@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"net/url"
 	"slices"
 	"strconv"
 
@@ -16,6 +17,7 @@ type pageRequest[Member fernmoor.Peer | fernmoor.Record] struct {
 	profiles bool
 	tag      string
 	peerOf   func(Member) fernmoor.Peer
+	memberOf func(fernmoor.Record) Member
 }
 
 func (r pageRequest[Member]) idOf(member Member) fernmoor.ID { return r.peerOf(member).ID }
@@ -39,7 +41,20 @@ func (r pageRequest[Member]) question() question[fernmoor.PageOf[Member]] {
 	}
 	return question[fernmoor.PageOf[Member]]{
 		try: try, merge: r.merge, caveats: func(page *fernmoor.PageOf[Member]) *fernmoor.Caveats { return &page.Caveats },
+		ofIsolated: r.ofIsolated,
 	}
+}
+
+// ofIsolated is the part of a page that an isolated agent can confirm, which is its own gateway.
+func (r pageRequest[Member]) ofIsolated(ctx context.Context, a *agent, own fernmoor.ID) (page reply[fernmoor.PageOf[Member]]) {
+	if !r.Contains(own) {
+		return page
+	}
+	if found := lookupOf(own, url.Values{}).try(ctx, a); found.worth == final {
+		page.value.Gateways, page.value.Conflict = []Member{r.memberOf(found.value.Gateway)}, found.value.Conflict
+		page.worth = unsure
+	}
+	return page
 }
 
 // merge lists each gateway that any agent has reached, up to where the shortest complete page ends.
@@ -59,6 +74,7 @@ func (r pageRequest[Member]) merge(replies []reply[fernmoor.PageOf[Member]]) fer
 	page.Conflict = r.conflicts(page.Gateways, page.Conflict)
 	page.Gateways, page.Silent = distinct(page.Gateways, r.idOf), distinct(page.Silent, idOfPeer)
 	page.Silent = slices.DeleteFunc(page.Silent, func(p fernmoor.Peer) bool { return r.reached(p.ID, replies) })
+	page.Gateways = slices.DeleteFunc(page.Gateways, r.lacksTag)
 
 	if limit := cmp.Or(r.limit, fernmoor.DefaultLimit); len(page.Gateways) > limit {
 		if next := r.idOf(page.Gateways[limit]); replies[0].err == nil && (page.Next == nil || next < *page.Next) {
@@ -71,6 +87,12 @@ func (r pageRequest[Member]) merge(replies []reply[fernmoor.PageOf[Member]]) fer
 		page.Silent, page.Conflict = before(*page.Next, page.Silent, idOfPeer), before(*page.Next, page.Conflict, idOfPeer)
 	}
 	return page
+}
+
+// lacksTag holds only for an isolated agent's own gateway, since agents leave all others out.
+func (r pageRequest[Member]) lacksTag(member Member) bool {
+	record, _ := any(member).(fernmoor.Record)
+	return r.tag != "" && !slices.Contains(record.Tags, r.tag)
 }
 
 // conflicts returns the ids that have several addresses among those listed and named, each with its first listed.
@@ -101,14 +123,18 @@ func (r pageRequest[Member]) reached(id fernmoor.ID, replies []reply[fernmoor.Pa
 
 func idOfPeer(p fernmoor.Peer) fernmoor.ID { return p.ID }
 
+func itself[Value any](v Value) Value { return v }
+
 func peerOfRecord(record fernmoor.Record) fernmoor.Peer { return record.Peer }
 
 func peersOf(r fernmoor.Range, limit int) question[fernmoor.Page] {
-	return pageRequest[fernmoor.Peer]{Range: r, limit: limit, peerOf: func(p fernmoor.Peer) fernmoor.Peer { return p }}.question()
+	return pageRequest[fernmoor.Peer]{Range: r, limit: limit, peerOf: itself[fernmoor.Peer], memberOf: peerOfRecord}.question()
 }
 
 func recordsOf(r fernmoor.Range, limit int, tag string) question[fernmoor.PageOf[fernmoor.Record]] {
-	return pageRequest[fernmoor.Record]{Range: r, limit: limit, profiles: true, tag: tag, peerOf: peerOfRecord}.question()
+	return pageRequest[fernmoor.Record]{
+		Range: r, limit: limit, profiles: true, tag: tag, peerOf: peerOfRecord, memberOf: itself[fernmoor.Record],
+	}.question()
 }
 
 // distinct sorts by id, and keeps the first of each.

@@ -138,7 +138,8 @@ func (p *panel[News]) excused(i int, cutOff bool) bool {
 		return true // It has given no sign of being back.
 	}
 	// An isolated agent still finds itself, and may find gateways that were never its neighbors.
-	return health == silent || health == adrift && !cutOff && time.Since(p.began) > grace
+	_, patience := p.agents[i].pulse.ownGateway()
+	return health == silent || health == adrift && !cutOff && time.Since(p.began) > patience
 }
 
 func (s seat) barred() bool { return s.stage != trying && isBarred(s.err) }
@@ -176,6 +177,9 @@ func (p *panel[News]) dissent(agreed func(agent int) bool, cutOff bool) error {
 			cause = retry.Reason
 		} else if s.err != nil {
 			cause = s.err.Error()
+		}
+		if pulse := &p.agents[i].pulse; pulse.distant && pulse.isUnheard(p.began) && (s.err == nil || errors.As(s.err, new(silenceError))) {
+			cause = "it is silent, and only a timeout of 4 s or more tells a distant agent from one that is off"
 		}
 		return &fernmoor.RetryError{Reason: unheard(p.agents[i].base.Host, cause), After: maxBackoff}
 	}

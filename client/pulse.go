@@ -58,6 +58,8 @@ type pulse struct {
 	took, roundTrip time.Duration
 	// cutOff says that its latest status had it on the small side of a split.
 	cutOff bool
+	// id is that of its own gateway.
+	id fernmoor.ID
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
 	connecting time.Duration
@@ -112,6 +114,20 @@ func (p *pulse) worthATwinWait(since time.Time, split bool) bool {
 func (p *pulse) isAdrift() bool {
 	health, _ := p.health()
 	return health == adrift
+}
+
+// ownGateway returns its id, and how long the agent may take to find that while it is isolated.
+func (p *pulse) ownGateway() (fernmoor.ID, time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.id, grace + p.roundTrip + 2*p.connecting
+}
+
+// isUnheard reports whether it has given no sign of life since some time.
+func (p *pulse) isUnheard(since time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.heardAt.Before(since)
 }
 
 func (p *pulse) isCutOff() bool {
@@ -215,7 +231,7 @@ func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Du
 	warns := func(code string) bool {
 		return slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == code })
 	}
-	p.cutOff = warns("partitioned")
+	p.cutOff, p.id = warns("partitioned"), status.ID
 	mark(&p.isolatedSince, warns("isolated"))
 	mark(&p.unjoinedSince, err == nil && !status.Joined && len(status.Neighbors) == 0)
 	if !p.isolatedSince.IsZero() || !p.unjoinedSince.IsZero() {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor"
@@ -65,6 +66,8 @@ type question[Value any] struct {
 	caveats func(*Value) *fernmoor.Caveats
 	// thorough has any answer need every agent's word.
 	thorough bool
+	// ofIsolated, if set, asks an isolated agent that was passed over for the part that it can answer.
+	ofIsolated func(ctx context.Context, a *agent, own fernmoor.ID) reply[Value]
 }
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
@@ -88,6 +91,7 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 		questionDenials(p, replies, q.thorough)
 	}
 	if err == nil && len(c.agents) > 1 {
+		replies = append(replies, askIsolated(ctx, c.agents, replies, q)...)
 		time.AfterFunc(loserLingers, hangUp)
 	} else {
 		hangUp()
@@ -115,6 +119,28 @@ func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value], 
 			replies[i].err = retry
 		}
 	}
+}
+
+// askIsolated returns what the agents that a negative answer has passed over know of their own gateways, which a lookup would find.
+func askIsolated[Value any](ctx context.Context, agents []*agent, replies []reply[Value], q question[Value]) []reply[Value] {
+	stands := func(r reply[Value]) bool { return r.worth >= cutOff && r.err == nil }
+	if q.ofIsolated == nil || !slices.ContainsFunc(replies, stands) {
+		return nil
+	}
+	parts := make([]reply[Value], len(agents))
+	var asking sync.WaitGroup
+	for i, a := range agents {
+		if replies[i].worth < cutOff && a.pulse.isAdrift() {
+			asking.Go(func() {
+				own, patience := a.pulse.ownGateway()
+				ctx, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				parts[i] = q.ofIsolated(ctx, a, own)
+			})
+		}
+	}
+	asking.Wait()
+	return parts
 }
 
 // gather returns each agent's best reply. Its error is the caller's own doing.

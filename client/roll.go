@@ -16,6 +16,8 @@ const (
 	thawTakes = 2 * time.Second
 	// recheckAfter follows a lookup that has settled nothing.
 	recheckAfter = time.Second
+	// A gateway that only lookups reach is looked up again after findLasts. A doubt that is open for doubtLasts makes the list stale.
+	findLasts, doubtLasts = 10 * time.Second, 10 * time.Second
 	// heartbeatIsLate is how long a stream may be quiet before its agent is asked whether it runs.
 	heartbeatIsLate = fernmoor.HeartbeatEvery + reviewEvery
 )
@@ -33,6 +35,8 @@ type roll struct {
 	doubts   map[fernmoor.ID]*doubt
 	// disputedAt is when an agent last missed a gateway for which another vouched.
 	disputedAt time.Time
+	// overdue says that some doubt was so at the last review.
+	overdue bool
 
 	// What the caller has been told of the list: synced, stale or neither, and when it last was given anything.
 	told   fernmoor.Event
@@ -96,8 +100,11 @@ type doubt struct {
 	// asked: a lookup is under way. failed: one has settled nothing.
 	asked, failed bool
 	// foundAt is when a lookup has reached it, or zero.
-	foundAt time.Time
+	// since is when the doubt began, or opens again after that.
+	foundAt, since time.Time
 }
+
+func (d *doubt) overdue() bool { return !d.twins && time.Since(d.since) > doubtLasts }
 
 func newRoll(agents []*agent, patience time.Duration, excused func(int, bool) bool) *roll {
 	return &roll{
@@ -221,6 +228,9 @@ func (r *roll) lose(from int, cause string) {
 		for _, m := range r.members {
 			m.words[from] = word{}
 		}
+		for _, d := range r.doubts {
+			d.checkAt = time.Time{} // This agent may be the one that found it.
+		}
 		r.judgeAll()
 	}
 	r.conclude()
@@ -249,6 +259,10 @@ func (v *view) setLapsed(lapsed bool) bool {
 // review keeps the time going. It must be called several times a second. Idle says that no event waits.
 func (r *roll) review(idle bool) {
 	r.advance(idle)
+	r.overdue = false
+	for _, d := range r.doubts {
+		r.overdue = r.overdue || d.overdue()
+	}
 	changed := false
 	for i := range r.views {
 		v := &r.views[i]

@@ -88,6 +88,9 @@ func (r *roll) withdraw() {
 	mark(&r.vouchedSince, vouched)
 	synced := r.told.Kind == fernmoor.EventSynced
 	causes := r.absentees()
+	if len(causes) == 0 && r.overdue && synced {
+		causes = []string{"no agent vouches for a gateway, and lookups of it settle nothing"}
+	}
 	if !vouched || synced && partitioned != r.told.Partitioned {
 		causes = r.upsets(partitioned)
 	}
@@ -135,7 +138,7 @@ func (r *roll) conclude() {
 	if !vouched || r.told.Kind == fernmoor.EventSynced {
 		return
 	}
-	if slices.ContainsFunc(r.views, func(v view) bool { return v.missing() }) {
+	if r.overdue || slices.ContainsFunc(r.views, func(v view) bool { return v.missing() }) {
 		return
 	}
 	for _, d := range r.doubts {

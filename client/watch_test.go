@@ -26,7 +26,11 @@ type viewer struct {
 }
 
 func watchThrough(t *testing.T, sites ...*site) *viewer {
-	v, client := &viewer{t: t}, clientOf(t, sites...)
+	return watchWith(t, clientOf(t, sites...))
+}
+
+func watchWith(t *testing.T, client *Client) *viewer {
+	v := &viewer{t: t}
 	go func() {
 		for event, err := range client.Watch(t.Context(), fernmoor.Prefix(0, 0)) {
 			v.mu.Lock()
