@@ -14,12 +14,14 @@ type recordReader struct {
 	text          string
 	csv           *csv.Reader
 	breaksInCells int
+	// broken has the last record's cells that hold a line break, untrimmed and by column.
+	broken map[int]string
 }
 
 func newRecordReader(text string, separator rune) *recordReader {
 	reader := newCSVReader(text, separator)
 	reader.LazyQuotes = true // for ="0101" and 12" masts
-	return &recordReader{text: text, csv: reader}
+	return &recordReader{text: text, csv: reader, broken: map[int]string{}}
 }
 
 func newCSVReader(text string, separator rune) *csv.Reader {
@@ -40,8 +42,11 @@ func (r *recordReader) next() (number int, cells []string, err error) {
 	line, _ := r.csv.FieldPos(0)
 	number = line - r.breaksInCells
 	breaks := 0
+	clear(r.broken)
 	for i, cell := range cells {
-		breaks += strings.Count(cell, "\n")
+		if count := strings.Count(cell, "\n"); count > 0 {
+			breaks, r.broken[i] = breaks+count, cell
+		}
 		cells[i] = unguard(strings.TrimFunc(cell, isPadding))
 	}
 	r.breaksInCells += breaks

@@ -41,10 +41,15 @@ func (r row) holdsFullID() bool {
 // fieldsOf splits text at every separator, and drops its quotes.
 func fieldsOf(text string) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for field := range strings.FieldsFuncSeq(text, func(r rune) bool { return slices.Contains(separators, r) }) {
-			if !yield(strings.Trim(field, "\"'= \n")) {
+		for rest := text; ; {
+			end := strings.IndexFunc(rest, func(r rune) bool { return slices.Contains(separators, r) })
+			if end < 0 {
+				end = len(rest)
+			}
+			if !yield(strings.Trim(rest[:end], "\"'= \n")) || end == len(rest) {
 				return
 			}
+			rest = rest[end+1:]
 		}
 	}
 }
@@ -144,7 +149,8 @@ func (r row) label() string {
 // ambiguity says why a row cannot be taken for one gateway, or for none.
 func (v *Inventory) ambiguity(r row) error {
 	for column, cell := range r.cells {
-		if id := v.swallowed(column, cell); id != "" {
+		// A break before or after the row's own id hides nothing.
+		if id := v.swallowed(column, r.broken[column]); id != "" && (column != v.idColumn || id != cell) {
 			return fmt.Errorf("a quoted cell holds %.40q on one of its lines, which may be rows of their own: close the quote, or join the lines", id)
 		}
 	}
@@ -153,7 +159,9 @@ func (v *Inventory) ambiguity(r row) error {
 	}
 	if v.headerRow > 0 && len(r.cells) > len(v.names) {
 		for column, cell := range r.cells {
-			if column != v.idColumn && (column >= len(v.holds) || v.holds[column] != fullIDs) && (fullID.MatchString(cell) || v.hasLostZeros(cell)) {
+			// Two stray quotes can join rows with nothing but the line's end between them.
+			isID := fullID.MatchString(cell) || v.hasLostZeros(cell) || len(r.broken) > 0 && v.looksLikeID(cell)
+			if column != v.idColumn && (column >= len(v.holds) || v.holds[column] != fullIDs) && isID {
 				return errors.New("the row has more cells than the header, and a second id: put each gateway on its own line")
 			}
 		}
@@ -163,9 +171,6 @@ func (v *Inventory) ambiguity(r row) error {
 
 // swallowed returns an id that a cell of several lines would give if its quotes were stray ones.
 func (v *Inventory) swallowed(column int, cell string) string {
-	if !strings.Contains(cell, "\n") {
-		return ""
-	}
 	for line := range strings.Lines(cell) {
 		for field := range fieldsOf(line) {
 			if contentOf(field) == fullIDs || v.hasLostZeros(field) || column == v.idColumn && v.looksLikeID(field) {

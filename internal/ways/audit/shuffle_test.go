@@ -126,6 +126,13 @@ func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 		"Site,id,note\nAsh,00020001000000a2,\"gate\nMill,2000100000009,12\"\n":                                     "row 2: a quoted cell",
 		"id,Partner\n00020001000000a2,2000100000009\n":                                                             `or in "Partner"`,
 		"Site,Uplink,id,note\nA,00020001000000a1,00020001000000a1,\nB, north,00020001000000a1,00020001000000a2,\n": "row 3: the row has more",
+		"id,feeder\n0101000000000001,Mill\n0101000000000002,\"\n0101000000000003,\"\n":                             "row 3: a quoted cell",
+		"feeder\tid\nMill\ta1\n\"\ta2\n\"\ta3\n":                                                                   `row 3: a quoted cell holds "a2"`,
+		"id,Feeder,Feeder Gateway ID\n0101000000000001,Mill,0101000000000012\n":                                    `or in "Feeder Gateway ID"`,
+		"id,Partner\n0101000000000001,02010000000000a2 (spare)\n":                                                  `which has 02010000000000a2`,
+		"id,Partner\n0101000000000001,spare: 0101 0000 0000 0002\n":                                                `or in "Partner"`,
+		"id,Partners\n0101000000000001,0101000000000001 / 0101000000000002\n":                                      `which has 0101000000000002`,
+		"id,note\n0101000000000001,0x0101000000000002 too\n":                                                       `or in "note"`,
 		"id,note\na1,\na2 (spare),Sum\n":                                                                           "row 3: ",
 		"id,feeder\n0101000000000001,Ash\nTotal,0101000000000002\n":                                                `row 3: id "Total"`,
 	} {
@@ -136,7 +143,8 @@ func TestRowsThatCouldHideAGatewayAreReported(t *testing.T) {
 }
 
 func TestOtherColumnsStopNoAuditIfTheyHideNoGateway(t *testing.T) {
-	const file = "id,Relay,IMEI,Feeder prefix\n0101000000000001,0101000000000002,356938035643809,0101000000000000\n0101000000000002,,,\n"
+	const file = "id,Relay,IMEI,Feeder prefix\n0101000000000001,0101000000000002,356938035643809,0101000000000000\n" +
+		"\"0101000000000002\n\",under 0102000000000000/16,SIM 8944100012345678,123e4567-e89b-12d3-a456-426614174000\n"
 	if entries, err := read(file); err != nil || len(entries) != 2 {
 		t.Errorf("got %s, %v", summary(entries), err)
 	}
@@ -144,10 +152,35 @@ func TestOtherColumnsStopNoAuditIfTheyHideNoGateway(t *testing.T) {
 	if err != nil || len(v.Entries) != 1 || !strings.Contains(strings.Join(v.Notes, " "), `"Partner" is not audited`) {
 		t.Errorf("with the column chosen: got %+v, %v", v, err)
 	}
+	v, err = Read(strings.NewReader("id,Remarks\n0101000000000001,was 0101000000000009 till May\n"), ReadOptions{})
+	if err != nil || !strings.Contains(strings.Join(v.Notes, " "), `"Remarks" is not audited`) {
+		t.Errorf("with an id that a remark mentions: got %+v, %v", v, err)
+	}
 }
 
 func TestAnIDThatHasLostItsZerosIsNoTitle(t *testing.T) {
 	if entries, err := read("Ash,2000100000009\nFeeder,id\nMill,00020001000000a2\n"); err != nil || len(entries) != 2 {
 		t.Errorf("got %s, %v", summary(entries), err)
+	}
+}
+
+func TestDittoMarksLoseNoIDWithoutAWord(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		separator, order := string(separators[random.IntN(len(separators))]), random.Perm(3)
+		line := func(cells ...string) string {
+			return strings.Join([]string{cells[order[0]], cells[order[1]], cells[order[2]]}, separator) + "\n"
+		}
+		text, count, first := line("id", "feeder", "type"), 2+random.IntN(6), []skipplus.ID{0xa1, 0x01010000000000a1}[random.IntN(2)]
+		for i := range count {
+			cells := []string{fmt.Sprintf("%x", uint64(first)+uint64(i)), "Mill", "recloser"}
+			if column := random.IntN(len(cells)); column > 0 && i > 0 {
+				cells[column] = `"`
+			}
+			text += line(cells...)
+		}
+		if entries, err := read(text); err == nil && len(entries) != count {
+			t.Fatalf("seed %d: only %s, with no error or bad row, from\n%s", seed, summary(entries), text)
+		}
 	}
 }

@@ -36,6 +36,8 @@ type table struct {
 type row struct {
 	number int
 	cells  []string
+	// broken has those that run over several lines, as they were written.
+	broken map[int]string
 }
 
 // rows yields those that hold anything, the header and its titles too.
@@ -51,8 +53,8 @@ func (t *table) rows() iter.Seq[row] {
 				t.failure = err
 				return
 			case filled(cells) == 0:
-			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && !strings.Contains(strings.Join(cells, ""), "\n"):
-			case !yield(row{number, cells}):
+			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && len(records.broken) == 0:
+			case !yield(row{number, cells, records.broken}):
 				return
 			}
 		}

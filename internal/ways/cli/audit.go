@@ -59,8 +59,11 @@ func (f *auditFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 	progress, clearProgress := newProgress(cmd.ErrOrStderr())
 	report, err := audit.Run(ctx, agent, inventory, progress)
 	clearProgress()
-	if err != nil && report.Total.Undecided == report.Total.All() && !errors.As(err, new(*fernmoor.RetryError)) {
-		return err // The agent never answered, so there is nothing to report.
+	if err != nil && !errors.As(err, new(*fernmoor.RetryError)) {
+		if report.Total.Undecided == report.Total.All() {
+			return err // The agent never answered, so there is nothing to report.
+		}
+		err = &fernmoor.RetryError{Reason: "the audit ended early: " + err.Error()}
 	}
 	return cmp.Or(f.print(cmd, inventory, report), err, auditVerdict(report))
 }
