@@ -20,7 +20,7 @@ A dark gateway's entry keeps the date of the retirement that was undone, negated
 
 ## Cost
 
-0d917d4 does not record an undoing, and drops the date at a reboot. Two retirements are put in order by the time of day.
+0d917d4 does not record an undoing, and drops the date at a reboot. Two retirements are put in order by [their ranks](n-retirements-ordered-by-the-clock.md).
 
 ## Test
 

@@ -20,7 +20,7 @@ A return ends a retirement [as an undoing does](n-late-mount-brings-a-retirement
 
 ## Cost
 
-The copy keeps each gateway that was ever retired. A return now adds a record to it, and no longer rewrites it. As with an undoing, two retirements are put in order by the time of day, and 0.4.0 records no such end.
+The copy keeps each gateway that was ever retired. A return now adds a record to it, and no longer rewrites it. 0.4.0 records no such end.
 
 ## Test
 

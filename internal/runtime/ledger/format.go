@@ -29,8 +29,9 @@ import (
 // A record is a line and its seal, which ends with the CRC-32 of all of the record before that. One space parts
 // the fields, which may be empty. Times are Unix milliseconds, or 0 if unknown. One with a sign is of
 // the seal's boot, and less the offset gives the steady clock. The low 32 bits of BOOT tell boots apart.
-// The others are the network's tag, or 0 if it is not known. Release 0.4.0 ignores them.
-// Unless a gateway is retired, its RETIRED_AT is minus that of its last retirement, if any. Release 0.4.0 takes it for unknown.
+// The others are the network's tag, which is odd, or 0 if it is not known. For a retired gateway they are its rank in seconds,
+// which is even. Release 0.4.0 ignores them.
+// Unless a gateway is retired, its RETIRED_AT is minus the rank of its last retirement, if any. Release 0.4.0 takes it for unknown.
 // What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.
@@ -38,8 +39,9 @@ const (
 	headerFormat, firstHeaderFormat = "fernmoor outage 2 %010d ", "fernmoor outage 1 %d\n"
 	sealPrefix                      = "+ "
 	// sumBytes is the length of a CRC and the newline after it.
-	sumBytes = 2*crc32.Size + 1
-	bootBits = 32
+	sumBytes    = 2*crc32.Size + 1
+	bootBits    = 32
+	msPerSecond = 1000
 )
 
 func header(records int) []byte { return appendSum(fmt.Appendf(nil, headerFormat, records), 0) }
@@ -82,10 +84,10 @@ func (e *encoder) instants(instants ...instant) {
 
 func (e *encoder) begin(kind string) { e.start, e.text = len(e.text), append(e.text, kind...) }
 
-func (e *encoder) seal(instants ...instant) {
+func (e *encoder) seal(tag uint32, instants ...instant) {
 	e.records++
 	e.text = strconv.AppendInt(append(e.text, "\n"+sealPrefix...), int64(e.records), 10)
-	e.number(int64(e.network)<<bootBits | int64(e.clock.boot))
+	e.number(int64(tag)<<bootBits | int64(e.clock.boot))
 	e.number(e.clock.offsetMs)
 	e.instants(instants...)
 	e.text = appendSum(append(e.text, ' '), e.start)
@@ -94,10 +96,10 @@ func (e *encoder) seal(instants ...instant) {
 func (e *encoder) times(lostAt, cutAt instant) {
 	e.begin("times")
 	e.instants(lostAt, cutAt)
-	e.seal()
+	e.seal(e.network)
 }
 
-func (e *encoder) member(m *member) {
+func (e *encoder) member(m *member, rank int64) {
 	e.begin("gateway")
 	e.id(m.ID)
 	e.word(string(states[m.phase]))
@@ -107,7 +109,11 @@ func (e *encoder) member(m *member) {
 	e.text, _ = m.Address.AppendText(append(e.text, ' ')) // It never fails.
 	e.number(int64(m.run))
 	e.text = hex.AppendEncode(append(e.text, ' '), m.profile)
-	e.seal(max(m.recheckedAt, m.unsettledUntil), m.retiredAt)
+	tag := e.network
+	if m.phase == retired && tag != 0 {
+		tag = uint32(rank / msPerSecond)
+	}
+	e.seal(tag, max(m.recheckedAt, m.unsettledUntil), m.retiredAt)
 }
 
 func (e *encoder) span(r skipplus.Range, s span) {
@@ -119,7 +125,7 @@ func (e *encoder) span(r skipplus.Range, s span) {
 	for _, g := range s.gaps {
 		ends = append(ends, g.from, g.to)
 	}
-	e.seal(ends...)
+	e.seal(e.network, ends...)
 }
 
 // decoder takes the fields of a line in turn. One that is missing or malformed sets bad.
@@ -128,6 +134,8 @@ type decoder struct {
 	bad    bool
 	// written is the clock of the record, if that is of this boot.
 	written *clock
+	// rank is that in its seal, or zero.
+	rank int64
 }
 
 func (d *decoder) word() (word string) {

@@ -29,6 +29,8 @@ type Ledger struct {
 	// members are in id order.
 	members []*member
 	spans   map[skipplus.Range]*span
+	// ranks put the retirements that stand in order with those of other records.
+	ranks map[skipplus.ID]int64
 	// openSpans counts those that a watch holds.
 	openSpans int
 	// newcomers are in id order.
@@ -55,7 +57,10 @@ type Ledger struct {
 
 // New returns a ledger that knows nothing.
 func New() *Ledger {
-	return &Ledger{spans: map[skipplus.Range]*span{}, epoch: rand.Uint32(), file: file{rewrite: true}, retirements: file{due: true}}
+	return &Ledger{
+		spans: map[skipplus.Range]*span{}, ranks: map[skipplus.ID]int64{},
+		epoch: rand.Uint32(), file: file{rewrite: true}, retirements: file{due: true},
+	}
 }
 
 func (l *Ledger) search(id skipplus.ID) (int, bool) {
@@ -96,7 +101,11 @@ func (l *Ledger) dropOldest(now instant) {
 		return min(m.at, now-1)
 	}
 	slices.SortFunc(l.members, func(a, b *member) int { return cmp.Compare(rank(a), rank(b)) })
-	l.members = slices.Delete(l.members, 0, len(l.members)/8)
+	oldest := l.members[:len(l.members)/8]
+	for _, m := range oldest {
+		delete(l.ranks, m.ID)
+	}
+	l.members = slices.Delete(l.members, 0, len(oldest))
 	slices.SortFunc(l.members, byID)
 	l.epoch++
 	l.noteLoss(now)
@@ -136,7 +145,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	}
 	if returned {
 		if m.phase == retired {
-			m.retiredAt, l.retirements.due = ended(l.clock.unixMilli(m.retiredAt)), true
+			l.endRetirement(m)
 		}
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
 		m.cause, m.recheckedAt, m.unsettledUntil, m.decided = noCause, 0, 0, false
@@ -191,23 +200,20 @@ func (l *Ledger) recheck(m *member, now instant) {
 
 // Retire stops counting the gateways of a range that are dark, and returns how many they are.
 func (l *Ledger) Retire(r skipplus.Range, now time.Time) int {
-	return l.move(r, dark, retired, instantOf(now))
+	return l.decide(r, dark, func(m *member) { l.retire(m, instantOf(now)) })
 }
 
 // Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.
-func (l *Ledger) Unretire(r skipplus.Range) int { return l.move(r, retired, dark, 0) }
+func (l *Ledger) Unretire(r skipplus.Range) int { return l.decide(r, retired, l.endRetirement) }
 
-func (l *Ledger) move(r skipplus.Range, from, to phase, retiredAt instant) (count int) {
+func (l *Ledger) decide(r skipplus.Range, from phase, change func(*member)) (count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, m := range l.within(r) {
 		if m.phase == from {
-			if to == dark {
-				retiredAt = ended(l.clock.unixMilli(m.retiredAt))
-			}
-			m.phase, m.retiredAt, m.decided = to, retiredAt, true
+			change(m)
 			l.touch(m)
-			l.retirements.due = true
+			m.decided, l.retirements.due = true, true
 			count++
 		}
 	}

@@ -98,7 +98,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		l.merge(r.ledger, now)
 		return err
 	}
-	l.members, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
+	l.members, l.ranks, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.ranks, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
@@ -151,8 +151,10 @@ func (r *loader) restore(content io.Reader, network uint32, sound bool) {
 	l, left := r.ledger, before.ledger.latest()
 	// If it had noted anything before the loss, that was not at its first start.
 	noted := false
+	// A file that does not end after the sealed one is an earlier backup, and has no say over later decisions.
+	stayed := l.latest() > left
 	for _, m := range l.members {
-		m.decided, noted = true, noted || m.at > left && m.at < l.lostAt
+		m.decided, noted = stayed, noted || m.at > left && m.at < l.lostAt
 	}
 	if sound && !noted {
 		l.lostAt = 0
@@ -244,7 +246,12 @@ func (r *loader) readLine(line string) bool {
 	if written.boot != 0 && written.boot == r.boot {
 		d.written, r.written = &written, &written
 	}
-	r.records, r.end, r.ledger.network = number, r.bytes, uint32(origin>>bootBits)
+	r.records, r.end = number, r.bytes
+	if tag := uint32(origin >> bootBits); tag != 0 && tag%2 == 0 {
+		d.rank = int64(tag) * msPerSecond
+	} else {
+		r.ledger.network = tag
+	}
 	return r.apply(&d) && follows
 }
 
@@ -257,6 +264,9 @@ func (r *loader) apply(d *decoder) bool {
 	case "gateway":
 		if m := d.member(); d.sound() {
 			*l.member(m.ID, r.now) = m
+			if l.ranks[m.ID] = d.rank; d.rank == 0 {
+				delete(l.ranks, m.ID)
+			}
 		}
 	case "range":
 		if ids, s := d.span(); d.sound() {

@@ -58,7 +58,7 @@ type member struct {
 	recheckedAt instant
 	// unsettledUntil is how far that goes on moving after a heal. The file has it in that place.
 	unsettledUntil instant
-	// retiredAt is minus the Unix time of the last retirement, once an undoing or a return has ended that. A full ledger has no room for another field.
+	// retiredAt is minus the rank of the last retirement, once an undoing or a return has ended that. A full ledger has no room for another field.
 	retiredAt instant
 	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
 	changed, listed uint64
@@ -74,9 +74,6 @@ type member struct {
 }
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }
-
-// ended returns the retiredAt of a gateway whose retirement, of a Unix time or of none, is over.
-func ended(retiredMs int64) instant { return -instant(max(retiredMs, 1)) }
 
 func (m *member) everRetired() bool { return m.phase == retired || m.retiredAt != 0 }
 

@@ -16,14 +16,14 @@ type account struct {
 	until instant
 	// current: a watch vouches for the id now.
 	current bool
-	// retiredMs is the Unix time of its retirement.
-	retiredMs int64
+	// rank is that of its last retirement, which may have ended.
+	rank int64
 }
 
 func (l *Ledger) account(id skipplus.ID, vouched rangeSet, now instant) account {
 	a := account{until: l.watchedUntil(id), current: vouched.has(id)}
 	if i, found := l.search(id); found {
-		a.member, a.retiredMs = l.members[i], l.clock.unixMilli(l.members[i].retiredAt)
+		a.member, a.rank = l.members[i], l.rank(l.members[i])
 	}
 	if a.current {
 		a.until = now
@@ -43,17 +43,17 @@ func (a account) ranAt() instant {
 	}
 }
 
-// asEnded is the retiredAt that it leaves to a gateway which is no longer retired.
-func (a account) asEnded() instant {
-	if a.member != nil && a.phase == retired {
-		return ended(a.retiredMs)
-	}
-	return instant(min(a.retiredMs, 0))
-}
-
 // undoes reports whether an entry is from after the end of another's retirement.
 func (m *member) undoes(other account) bool {
-	return m.retiredAt < 0 && other.phase == retired && other.retiredMs < int64(-m.retiredAt)+minStep.Milliseconds()
+	return m.retiredAt < 0 && other.phase == retired && other.rank <= int64(-m.retiredAt)
+}
+
+// standing is the least rank of a retirement that is to stand beside this account.
+func (a account) standing() int64 {
+	if a.member != nil && a.retiredAt < 0 {
+		return a.rank + rankStep
+	}
+	return a.rank
 }
 
 // merge takes in another ledger, which is used up.
@@ -68,8 +68,9 @@ func (l *Ledger) merge(other *Ledger, now instant) {
 	for _, id := range slices.Compact(ids) {
 		own, theirs := l.account(id, vouched, now), other.account(id, nil, now)
 		m := joinAccounts(own, theirs)
-		if m.phase != retired {
-			m.retiredAt = min(own.asEnded(), theirs.asEnded())
+		if l.ranks[id] = max(own.standing(), theirs.standing()); m.phase != retired {
+			m.retiredAt = -instant(max(own.rank, theirs.rank))
+			delete(l.ranks, id)
 		}
 		members = append(members, m)
 	}
@@ -123,11 +124,20 @@ func joinAccounts(own, other account) *member {
 		// The other's watching must not pass for a sign of its life.
 		m.phase, m.at, m.witnessed = suspect, later.ranAt().add(NoticeWithin), false
 	}
-	// A retirement ends only with a return that came after it.
-	if earlier.member != nil && earlier.phase == retired && m.phase == dark && !m.decided && !m.undoes(earlier) && earlier.retiredAt > later.ranAt() {
+	switch {
+	case earlier.member == nil || m.decided:
+	case m.phase == dark && earlier.phase == retired && !m.undoes(earlier) && !later.returnedAfter(earlier):
 		m.phase, m.retiredAt = retired, earlier.retiredAt
+	case m.phase == retired && earlier.undoes(later):
+		m.phase = dark // One death has two dates, if a backup has missed a correction of the clock.
 	}
 	return &m
+}
+
+// returnedAfter reports whether the gateway ran after another account's retirement.
+// The clocks of earlier boots may have been wrong, so their dates show that only of another run.
+func (a account) returnedAfter(other account) bool {
+	return a.ranAt() >= other.retiredAt && (a.run != other.run || a.ranAt().ofThisBoot())
 }
 
 // outdates reports whether one account is to be gone by rather than another. Of one outage, that is the first to have seen it.
@@ -166,9 +176,8 @@ func sameOutage(own, other account) member {
 		decider = other
 	}
 	if m.phase, m.retiredAt, m.decided = decider.phase, decider.retiredAt, own.decided; m.phase == retired {
-		m.retiredAt = cmp.Or(m.retiredAt, max(other.retiredAt, 0))
-		if !own.decided {
-			m.retiredAt = max(own.retiredAt, other.retiredAt)
+		if other.phase == retired && (m.retiredAt == 0 || !own.decided && other.rank > own.rank) {
+			m.retiredAt = other.retiredAt
 		}
 	}
 	return m

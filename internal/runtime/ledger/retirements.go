@@ -58,7 +58,15 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 	overtaken := l.untaggedUntil > copied.clock.fixed(copied.latest())
 	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {
 		i, found := l.search(m.ID)
-		return overtaken && m.phase == retired || (m.phase == retired) == (found && l.members[i].phase == retired)
+		if overtaken && m.phase == retired {
+			return true
+		}
+		agrees := found && (m.phase == retired) == (l.members[i].phase == retired)
+		// Both may be retired, or not, and yet the file lack a later retirement, which another backup could have.
+		if agrees && copied.rank(m) > l.rank(l.members[i]) {
+			l.adoptRank(l.members[i], m.retiredAt, copied.rank(m))
+		}
+		return agrees
 	})
 	if len(copied.members) > 0 {
 		l.merge(copied, now)

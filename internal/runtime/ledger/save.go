@@ -226,7 +226,7 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 		}
 		// One that has died since the dark were written must not fall between the two passes.
 		if (m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo) && s.wanted(m) {
-			s.member(m)
+			s.member(m, s.ledger.rank(m))
 		}
 	}
 	return 0, false
