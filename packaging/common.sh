@@ -10,12 +10,39 @@ ask_fleet() {
 	fernmoor-next upgrade "$1" --skip-off="${FERNMOOR_SKIP_OFF:-0}" --force="${FERNMOOR_FORCE:-0}" 2>&1
 }
 
-# remove_folder FOLDER leaves an empty one if it is a mount point.
-remove_folder() {
-	[ -d "$1" ] || return 0
-	find "$1" -mindepth 1 -delete
-	[ ! -L "$1" ] || rm "$1"
-	rmdir "$1" 2>/dev/null || true
+# follow PATH prints where its symbolic links lead, as the gateway would see them. An absolute one stays within DPKG_ROOT.
+follow() {
+	path=$1
+	for _ in 1 2 3 4 5 6 7 8; do
+		[ -L "$path" ] || break
+		target=$(readlink "$path")
+		case $target in
+		/*) path=$DPKG_ROOT${target%/} ;;
+		*) path=${path%/*}/${target%/} ;;
+		esac
+	done
+	echo "$path"
+}
+
+# remove_data FOLDER leaves an empty one if it is a mount point. A link may lead to a folder that holds more, so only the agent's files go there.
+remove_data() {
+	if [ -L "$1" ]; then
+		folder=$(follow "$1")
+		for name in fleet link lock outage peers roster runs; do
+			rm -f "$folder/$name" "$folder/$name".v2-* "$folder/.$name"[0-9]* || true
+		done
+		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* || true
+		rm "$1"
+	elif [ -d "$1" ]; then
+		find "$1" -mindepth 1 -delete
+		rmdir "$1" 2>/dev/null || true
+	fi
+}
+
+data=$DPKG_ROOT/var/lib/fernmoor
+
+remove_next_data() {
+	remove_data "$(follow "$data")/next"
 }
 
 next_drop_ins=$DPKG_ROOT/etc/systemd/system/fernmoor-next.service.d

@@ -34,6 +34,24 @@ for file in passwd group; do
 	umount /image/var/lib/fernmoor
 done
 
+# The data folder may be a link to a card that holds more. In an image, that is the image's own path.
+rmdir /image/var/lib/fernmoor
+for target in /card ../../card/; do
+	$image --install "$deb" "$next"
+	mkdir -p /image/card/next /card/next
+	ln -sT $target /image/var/lib/fernmoor
+	for card in /card /image/card; do
+		(cd $card && touch peers roster outage outage.v2-AB outage.damaged .peers123 next/peers photos)
+	done
+	$image --purge fernmoor-next
+	[ ! -e /image/card/next ]
+	$image --purge fernmoor
+	[ "$(ls -A /image/card)" = photos ]
+	[ ! -L /image/var/lib/fernmoor ]
+	[ -e /card/outage ]
+	[ -e /card/next/peers ]
+done
+
 # policy-rc.d holds back each start and stop, and the last step of an upgrade.
 printf '#!/bin/sh\nexit 101\n' >/usr/sbin/policy-rc.d
 chmod +x /usr/sbin/policy-rc.d
@@ -78,6 +96,13 @@ touch /etc/fernmoor/switched
 dpkg --purge fernmoor
 grep -q 'stop fernmoor-next.service' /calls
 dpkg --purge fernmoor-next
+
+# A second agent that is enabled, and does not run, cannot show that its fleet may do without it.
+dpkg --install "$deb" "$next"
+touch /next-is-enabled
+dpkg --purge fernmoor-next 2>&1 | grep -q 'Refusing to remove'
+rm /next-is-enabled
+dpkg --purge fernmoor-next fernmoor
 
 # The second agent gets the operator's drop-ins for the service, and keeps its own program.
 mkdir /etc/systemd/system/fernmoor.service.d

@@ -16,7 +16,8 @@ cat >"$root/usr/bin/systemctl" <<'END'
 #!/bin/sh
 echo "$*" >>/calls
 case $* in
-*is-enabled*next* | *is-active*next*) exit 1 ;;
+*is-enabled*next*) [ -e /next-is-enabled ] ;;
+*is-active*next*) exit 1 ;;
 *is-enabled*) echo enabled ;;
 esac
 END

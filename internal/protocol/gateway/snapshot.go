@@ -21,7 +21,7 @@ func (g *Gateway) MeasuredRate() int { return g.pacer.Gauge().Measured() }
 func (g *Gateway) Status(now base.Time) Status {
 	status := Status{
 		ID: g.self.ID, Network: g.self.Network, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
-		Temporary: g.contacts.Len(), Lost: g.contacts.Knocks.LostCount(), Hints: len(g.table.Hints.Entries),
+		Temporary: g.contacts.Len(), Lost: g.lostPeers(), Hints: len(g.table.Hints.Entries),
 		RosterIDs: g.Roster().Known.Len(), RosterTrusted: g.roster.Trusted(),
 		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Lag: g.self.LagAt(now), Peak: g.pacer.Peak(),
 		Counters: g.self.Counters, Warnings: g.currentWarnings(now), Reach: g.census.Reach(),
@@ -34,6 +34,17 @@ func (g *Gateway) Status(now base.Time) Status {
 		status.Neighbors = append(status.Neighbors, Neighbor{Pointer: n.Pointer, Level: skipplus.Level(g.self.Bits, n.Bits), RoundTrip: n.RoundTrip()})
 	}
 	return status
+}
+
+// lostPeers counts each once, and none that is a neighbor at another address.
+func (g *Gateway) lostPeers() int {
+	lost := map[skipplus.ID]bool{}
+	for _, peer := range g.contacts.Knocks.LostWithin(skipplus.Range{To: skipplus.MaxID}) {
+		if g.table.Neighbors.Find(peer.ID) == nil {
+			lost[peer.ID] = true
+		}
+	}
+	return len(lost)
 }
 
 // stable reports whether nothing that this gateway knows would change its neighbors.

@@ -88,9 +88,13 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 			return nil, err
 		}
 		if r.ends && !othersLeft {
-			othersLeft = r.toNew && c.AnyFinished || !r.toNew && !c.New.Whole() && !c.New.Deserted && c.New.heardLeave && g.manyRemoved(ctx, c.oldAddresses)
+			othersLeft = r.toNew && c.AnyFinished || !r.toNew && c.New.heardLeave
 		}
-		return r.stragglers(c, othersLeft, g.SkipOff)
+		all, err := r.stragglers(c, othersLeft, g.SkipOff)
+		if err == nil && r.ends && !r.toNew {
+			all = append(all, g.notShownRemoved(ctx, c)...)
+		}
+		return all, err
 	}
 	var stragglers []straggler
 	err = persist(ctx, func() (err error) {
@@ -130,7 +134,7 @@ func (r rule) stragglers(c Comparison, othersLeft, skipOff bool) (all []straggle
 		}
 	}
 	// A fleet that is ending dwindles, so its last gateways see few or none of it.
-	dwindled := r.ends && (giving.Deserted || othersLeft)
+	dwindled := r.ends && (giving.Deserted && !giving.evicted || othersLeft)
 	switch {
 	case !taking.Listed:
 		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody", name)
@@ -139,14 +143,14 @@ func (r rule) stragglers(c Comparison, othersLeft, skipOff bool) (all []straggle
 	case !giving.Whole() && !dwindled:
 		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody or under half of its fleet, so there is nothing to compare with (%s goes on)", other, force)
 	}
-	running, off := taking.Lacks(giving)
-	add(running, "is missing from the "+name+" fleet")
-	why := "is off and unknown to the " + name + " fleet"
+	add(taking.Lacks(giving), "is missing from the "+name+" fleet")
+	// A fleet expects a gateway for days after its agent was removed, so that shows nothing of one that is off.
+	off, why := c.Off(), "is off, and may lack the "+name+" agent"
 	// A gateway that returns while a fleet is ending, and serves its clients from it, denies all that have left it.
 	switch {
 	case r.ends && r.toNew:
 		add(c.Standby, "has not switched")
-		off, why = c.Off(), "is off, and may not have switched"
+		why = "is off, and may not have switched"
 	case r.ends:
 		add(c.Serving, "serves its clients from the new fleet")
 		off, why = without(c.New.Off, c.Old.Running), "is off, and may not have gone back"

@@ -74,7 +74,7 @@ func gatewayWith(t *testing.T, switched bool, serving, other api.Directory) *Gat
 		t.Cleanup(server.Close)
 	}
 	g, _ := newGateway(t, `api = "`+host+`:7471"`)
-	g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return false }
+	g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return true }
 	if switched {
 		must(t, g.markSwitched())
 	}
@@ -103,7 +103,9 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 		"switch, one off and behind":      {maySwitch, false, farIsOff, lacksFar, "0102000000000003 is off"},
 		"switch, skipping that one":       {skippingOff, false, farIsOff, lacksFar, ""},
 		"switch, skipping none that runs": {skippingOff, false, whole, lacksFar, "is missing from the new fleet"},
-		"switch, one off and ready":       {maySwitch, false, farIsOff, farIsOff, ""},
+		"switch, one off in both fleets":  {maySwitch, false, farIsOff, farIsOff, "0102000000000003 is off, and may lack the new agent"},
+		"switch, skipping that too":       {skippingOff, false, farIsOff, farIsOff, ""},
+		"back, one off in both fleets":    {mayGoBack, true, farIsOff, farIsOff, "0102000000000003 is off, and may lack the old agent"},
 		"switch, cut off":                 {maySwitch, false, cutOff, cutOff, "cut off"},
 		"switch, no new agent":            {maySwitch, false, whole, nil, "install fernmoor-next"},
 		"switch, no old agent":            {maySwitch, false, nil, standby, "the old agent is stopped"},
@@ -208,6 +210,28 @@ func TestTheLastGatewaysMayRemoveTheNewAgentOnceOthersHave(t *testing.T) {
 			}))
 			g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return address.Port() == 7480 }
 			if err := g.MayRemove(t.Context()); (err == nil) != c.may {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestTheNewAgentStaysOnEitherSideOfAFirewall(t *testing.T) {
+	for name, c := range map[string]struct {
+		partitioned, rejects bool
+		refusal              string
+	}{
+		"on the large side":              {false, false, "0102000000000003 is out of the new fleet's reach"},
+		"in the district":                {true, false, "under half of its fleet"},
+		"in the district, if it rejects": {true, true, "under half of its fleet"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := gatewayWith(t, false, fleetIn(whole), fleetIn(func(f *directorytest.Fake) {
+				standbyButFarIsOff(f)
+				f.Partitioned, f.Self.Lost, f.Self.Evictions = c.partitioned, 1, 1
+			}))
+			g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return c.rejects }
+			if err := g.MayRemove(t.Context()); err == nil || !strings.Contains(err.Error(), c.refusal) {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,8 +23,8 @@ type Fleet struct {
 	// Deserted says that the agent runs, and has more neighbors left than have fallen silent, or none of either.
 	// If it reaches few or none, the rest have then said goodbye, and are not merely out of reach.
 	Deserted bool
-	// heardLeave: most of the peers that it has lost said goodbye to it.
-	heardLeave bool
+	// heardLeave: most of the peers that it has lost said goodbye to it. evicted: it has given some up for silence.
+	heardLeave, evicted bool
 	// Off are expected, and do not answer.
 	Running, Off []fernmoor.ID
 	// forgotten were in this fleet when the upgrade began. They may be off, or have left it.
@@ -37,10 +36,8 @@ type Fleet struct {
 // Whole reports whether the agent can be taken to see all of its fleet.
 func (f Fleet) Whole() bool { return f.Listed && !f.Partitioned }
 
-// Lacks returns the gateways that run in another fleet and not in this one, and those that are off and that only the other knows.
-func (f Fleet) Lacks(other Fleet) (running, off []fernmoor.ID) {
-	return without(other.Running, f.Running), without(without(union(other.Off, other.forgotten), f.Running), f.Off)
-}
+// Lacks returns the gateways that run in another fleet and not in this one.
+func (f Fleet) Lacks(other Fleet) []fernmoor.ID { return without(other.Running, f.Running) }
 
 // Comparison is how far the upgrade has come. Its lists are in order.
 type Comparison struct {
@@ -51,8 +48,8 @@ type Comparison struct {
 	Standby, Serving []fernmoor.ID
 	// AnyFinished says that some gateway has the new agent at the old one's port.
 	AnyFinished bool
-	// oldAddresses are those of Old.Running.
-	oldAddresses []netip.AddrPort
+	// oldPeers are Old.Running with their addresses.
+	oldPeers []fernmoor.Peer
 	// Beside still have the new agent at its port for the upgrade. It is filled in only if Finished.
 	Beside []fernmoor.ID
 }
@@ -110,7 +107,7 @@ func releaseOf(version string) string {
 }
 
 func (a Agents) compare(ctx context.Context, ids fernmoor.Range, withRoles bool) (c Comparison, err error) {
-	if c.Old, err = list(ctx, a.Old, ids, func(peer fernmoor.Peer) { c.oldAddresses = append(c.oldAddresses, peer.Address) }); err != nil {
+	if c.Old, err = list(ctx, a.Old, ids, func(peer fernmoor.Peer) { c.oldPeers = append(c.oldPeers, peer) }); err != nil {
 		return c, fmt.Errorf("the old fleet: %w", err)
 	}
 	noted := slices.DeleteFunc(slices.Clone(a.noted), func(id fernmoor.ID) bool { return !ids.Contains(id) })
@@ -151,6 +148,7 @@ func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit f
 	status, err := agent.Status(ctx)
 	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), port: status.Address.Port()}
 	fleet.heardLeave = 2*status.Goodbyes >= uint64(status.Lost) && 2*status.Evictions < uint64(status.Lost)
+	fleet.evicted = status.Evictions > 0
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return Fleet{}, nil

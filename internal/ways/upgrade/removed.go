@@ -5,35 +5,40 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"fernmoor.example/fernmoor"
 )
 
 const (
-	// sampled gateways are tried, and one in removedShare must lack the new agent. Fewer could be restarting.
-	sampled, removedShare = 32, 4
+	// sampled gateways, evenly spread, are tried at each listing.
+	sampled = 32
 	// refusalTakes is the longest round trip that is promised.
 	refusalTakes = 3 * time.Second
 )
 
-// manyRemoved reports whether the new fleet may be ending, given the old one's addresses. A machine that refuses a datagram
-// is in reach, and runs no such agent. But a firewall can refuse in its place, so this counts only beside goodbyes.
-func (g *Gateway) manyRemoved(ctx context.Context, old []netip.AddrPort) bool {
+// notShownRemoved tries the gateways that run in the old fleet alone, and returns those that may have a new agent out of its reach.
+// A machine that refuses a datagram runs none. But a firewall can refuse in its place, so a fleet that has dwindled needs goodbyes too.
+func (g *Gateway) notShownRemoved(ctx context.Context, c Comparison) []straggler {
+	missing := slices.DeleteFunc(slices.Clone(c.oldPeers), func(peer fernmoor.Peer) bool {
+		_, found := slices.BinarySearch(c.New.Running, peer.ID)
+		return found
+	})
 	var tries sync.WaitGroup
-	var closed atomic.Int32
-	count := min(len(old), sampled)
-	for i := range count {
-		address := old[i*len(old)/count]
+	open := make([]straggler, min(len(missing), sampled))
+	for i := range open {
+		peer := missing[i*len(missing)/len(open)]
 		tries.Go(func() {
-			if g.PortIsClosed(ctx, netip.AddrPortFrom(address.Addr(), address.Port()+PortShift)) {
-				closed.Add(1)
+			if !g.PortIsClosed(ctx, netip.AddrPortFrom(peer.Address.Addr(), peer.Address.Port()+PortShift)) {
+				open[i] = straggler{peer.ID, "is out of the new fleet's reach, and may not have gone back (FERNMOOR_FORCE=1 goes on)"}
 			}
 		})
 	}
 	tries.Wait()
-	return count > 0 && int(closed.Load())*removedShare >= count
+	return slices.DeleteFunc(open, func(s straggler) bool { return s.why == "" })
 }
 
 // PortIsClosed is [Gateway.PortIsClosed] on a real network. An agent drops the empty datagram that it sends.
