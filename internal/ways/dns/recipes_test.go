@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,7 +83,8 @@ func testRecipe(t *testing.T, preamble, program string, args ...string) {
 		t.Fatal(err)
 	}
 	defer claim.Close()
-	config := Config{Address: net.JoinHostPort(block.Block.Addr().Next().String(), "7453"), Directory: slowToFind{testFleet()}}
+	slow := slowToFind{testFleet(), new(atomic.Int32)}
+	config := Config{Address: net.JoinHostPort(block.Block.Addr().Next().String(), "7453"), Directory: slow}
 	agent, err := Listen(config)
 	if err != nil {
 		t.Fatal(err)
@@ -94,7 +96,7 @@ func testRecipe(t *testing.T, preamble, program string, args ...string) {
 	}
 	nodetest.Eventually(t, program+" answers", resolves)
 	checkAnswers(t, address)
-	checkSlowAnswer(t, address, resolves)
+	checkSlowAnswer(t, address, slow.lookups, resolves)
 
 	// Each query that fails may lengthen the resolver's back-off.
 	const away, askEvery, mostFailuresAfter = 15 * time.Second, time.Second / 4, 20
@@ -137,17 +139,22 @@ func checkAnswers(t *testing.T, address netip.AddrPort) {
 // slowID takes longer to find than unbound lets a reply take by default.
 const slowID, slowLookup = 0x0101000000000003, 2200 * time.Millisecond
 
-type slowToFind struct{ Directory }
+type slowToFind struct {
+	Directory
+
+	lookups *atomic.Int32
+}
 
 func (s slowToFind) Lookup(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error) {
 	if id == slowID {
+		s.lookups.Add(1)
 		time.Sleep(slowLookup)
 	}
 	return s.Directory.Lookup(ctx, id)
 }
 
 // checkSlowAnswer asks amid quick answers, from which a resolver learns to wait less.
-func checkSlowAnswer(t *testing.T, address netip.AddrPort, askQuickly func() bool) {
+func checkSlowAnswer(t *testing.T, address netip.AddrPort, slowLookups *atomic.Int32, askQuickly func() bool) {
 	ctx, stop := context.WithCancel(t.Context())
 	var others sync.WaitGroup
 	defer others.Wait()
@@ -160,5 +167,10 @@ func checkSlowAnswer(t *testing.T, address netip.AddrPort, askQuickly func() boo
 	time.Sleep(time.Second / 2)
 	if reply := ask(t, address, "udp", question(fernmoor.ID(slowID).String(), dns.TypeA)); len(reply.Answer) != 1 {
 		t.Errorf("for a slow gateway, got\n%s", reply)
+	}
+	before := slowLookups.Load()
+	ask(t, address, "udp", question("_dnp3._tcp."+fernmoor.ID(slowID).String(), dns.TypeSRV))
+	if count := slowLookups.Load() - before; count != 1 {
+		t.Errorf("one query for a service took %d lookups", count)
 	}
 }
