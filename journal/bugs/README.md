@@ -176,6 +176,15 @@ Some came from the fixes above, and were in no release.
 | [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | fixed |
 | [A fleet that was never counted did not rejoin without a seed](n-uncounted-fleet-never-rejoins.md) | fixed |
 | [Records that were read beyond the counted ones could be lost without notice](n-uncounted-records-lost-without-notice.md) | fixed |
+| [A range left out an isolated agent's gateway, which a lookup found](n-range-omits-an-isolated-agent.md) | fixed |
+| [A watch of several agents stayed synced with a dead gateway up](n-merged-watch-keeps-the-dead.md) | fixed |
+| [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
+| [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |
+| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | impossible |
+| [Three more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
+| [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
+| [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
+| [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |

@@ -2,23 +2,18 @@
 
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- With an isolated agent and a healthy one, `lookup` found the isolated one, and `range` left it out as silent with exit 0.
-- A retired gateway that returns and dies while the picture's agent is down stays retired, in a complete list.
-- The audit ignores an id in a second column if its cell has a remark.
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - With `--vary links,pairs,watchers --shapes merges,cold-starts,heals`, seeds 91000182, 91000225 and 91000234 deny within 1 s of a restart with a new seed. They may be [the merged pair](n-pair-merged-by-a-restart.md).
-- A retirement made after the clock was set back may be overruled by an older one's end, if a backup from between the two is restored.
 - Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
-- A second agent that is switched off makes every negative answer a retry at timeouts under 4 s.
 - `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
 - On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Seeds 39001433 and 91001284 stay over the bound on idle traffic, to which the roll call of watches adds.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
-- `fernmoor_requests_total` counts a watch's own searches. A purge leaves the data if its folder is a symbolic link. The agent's SERVFAIL takes 5.9 s through dnsmasq.
+- The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

@@ -40,6 +40,8 @@ type Counters struct {
 	Unknown uint64
 	// Requests of this gateway's own clients, by outcome.
 	Found, NotFound, Complete, Retry uint64
+	// GivenUp counts the searches that ended in retry, those of watches too.
+	GivenUp uint64
 	// Forwarded counts requests passed on, Hedged the repeats of requests along
 	// other paths, and Shed the messages dropped for want of budget.
 	Forwarded, Hedged, Shed uint64

@@ -36,7 +36,7 @@ func (f *Firewall) audit(helpers *Helpers, calm bool) {
 	if closed {
 		f.self.Warn(base.WarnRepliesOnly, netip.AddrPort{})
 	}
-	retries := f.self.Counters.Retry + f.self.Counters.Unheard
+	retries := f.self.Counters.GivenUp + f.self.Counters.Unheard
 	failing := retries != f.retries && calm && (f.self.Now-f.checkedAt).Abs() >= checkEvery
 	f.retries, f.direct, f.relayed = retries, 0, 0
 	hints := f.table.Hints.Entries

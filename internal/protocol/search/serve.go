@@ -207,7 +207,8 @@ func (ss *Searches) giveUp(s *search, w waiter, reason Reason) {
 }
 
 func (ss *Searches) deliver(answer Answer) {
-	c := &ss.Self.Counters
-	*[...]*uint64{Retry: &c.Retry, Found: &c.Found, NotFound: &c.NotFound, Complete: &c.Complete}[answer.Outcome]++
+	if answer.Outcome == Retry {
+		ss.Self.Counters.GivenUp++
+	}
 	ss.answer(answer)
 }
