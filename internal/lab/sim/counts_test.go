@@ -11,7 +11,7 @@ import (
 
 func TestAWatchsOwnSearchesAreNoRequestsOfClients(t *testing.T) {
 	f, nodes := convergedFleet(t, 12)
-	watcher, synced := nodes[0], false
+	watcher, synced := nodes[1], false
 	watcher.Watch(Watch{Ranges: []skipplus.Range{{To: skipplus.MaxID}}, Told: func(_ time.Duration, e watch.Event) { synced = synced || e.Kind == watch.Synced }})
 	f.RunFor(10 * time.Second)
 	nodes[5].PowerCut()
