@@ -185,6 +185,7 @@ Some came from the fixes above, and were in no release.
 | [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
 | [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
+| [A start misjudged the second copy of the retirements](n-second-copy-misjudged.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |

@@ -77,6 +77,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		return ErrArriving
 	}
 	corrected := r.setClock(present)
+	lastDate := r.ledger.clock.fixed(r.ledger.latest()) // Only what was read can show that an earlier release has run.
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}
@@ -89,7 +90,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.untaggedUntil = 0; r.ledger.network != network {
-		l.untaggedUntil = r.ledger.clock.fixed(r.ledger.latest())
+		l.untaggedUntil = lastDate
 	}
 	if !l.empty() {
 		if r.widened {

@@ -58,7 +58,7 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 	overtaken := l.untaggedUntil > copied.clock.fixed(copied.latest())
 	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {
 		i, found := l.search(m.ID)
-		if overtaken && m.phase == retired {
+		if found && (overtaken && m.phase == retired || l.rank(l.members[i]) > copied.rank(m)) {
 			return true
 		}
 		agrees := found && (m.phase == retired) == (l.members[i].phase == retired)

@@ -199,3 +199,34 @@ func TestAReturnThatOnlyAMergeShowsOutlastsARestoreAndACrash(t *testing.T) {
 	r.crash()
 	r.restartLater(dir).expect(false)
 }
+
+func TestTheSecondCopyMakesUpForARestoreThatAPowerCutHasLeftUnreadable(t *testing.T) {
+	for name, spoil := range map[string]func(whole string) string{
+		"empty":  func(string) string { return "" },
+		"zeroed": func(whole string) string { return strings.Repeat("\x00", len(whole)) },
+		"cut":    func(whole string) string { return whole[:40] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, dir, _ := changeAfterBackup(t)
+			put(t, dir, outageName, spoil(content(t, dir, outageName)))
+			r.crash()
+			c := &clockedRun{dir: dir}
+			c.start(t, r.now.Add(time.Minute))
+			c.expect(true, 2, 3).save().stop()
+			r.restartLater(dir).expect(true, 2, 3)
+		})
+	}
+}
+
+func TestTheSecondCopyUndoesNoRetirementFromALaterRollback(t *testing.T) {
+	c := &clockedRun{dir: t.TempDir(), boot: 1}
+	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
+	c.retire(1).Unretire(skipplus.Only(1))
+	c.save().crash()
+	// Release 0.3.0 notes a loss at its start, and dates no retirement.
+	moveIn(t, c.dir, "fernmoor outage 1 2\ntimes 1799150500000 0\ngateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n")
+	for range 2 {
+		c.start(t, c.now.Add(time.Hour))
+		c.expect(false, 1).save().stop()
+	}
+}
