@@ -2,6 +2,7 @@ GATEWAYS ?= 1000
 SEED ?= 1
 RELEASE_0_2 := out/releases/8ef3dc8
 RELEASE_0_3 := out/releases/56ad384
+RELEASE_0_4 := out/releases/0d917d4
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
@@ -39,8 +40,9 @@ rollout: build $(RELEASE_0_3)/fernmoor ## Upgrade 200 processes from 0.3.0 under
 rollout-beside: build $(RELEASE_0_2)/fernmoor ## The same from 0.2.0, whose fleet must run beside the new one
 	bin/fernlab rollout --old $(RELEASE_0_2)/fernmoor --seed $(SEED) --out out/rollout-beside
 
-old-manual: build $(RELEASE_0_3)/fernmoor ## Run the programs and commands in the manual of 0.3.0 against this build
+old-manual: build $(RELEASE_0_3)/fernmoor $(RELEASE_0_4)/fernmoor ## Run the programs and commands in the manuals of 0.3.0 and 0.4.0 against this build
 	scripts/old-manual.sh $(RELEASE_0_3)
+	scripts/old-manual.sh $(RELEASE_0_4)
 
 failover: build ## A client with two agents follows 200 processes through a storm, a cut and restarts
 	bin/fernlab failover --seed $(SEED) --out out/failover

@@ -181,11 +181,12 @@ Some came from the fixes above, and were in no release.
 | [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
 | [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |
 | [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | impossible |
-| [Three more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
+| [Two more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
 | [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
 | [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
 | [A start misjudged the second copy of the retirements](n-second-copy-misjudged.md) | fixed |
+| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | open |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |

@@ -1,4 +1,4 @@
-# Three more ways past the upgrade's guards, and one needless refusal
+# Two more ways past the upgrade's guards, and one needless refusal
 
 Status: fixed.
 
@@ -8,24 +8,23 @@ A tester of the operator's tools, and `TestRealRuns`, which failed now and then.
 
 ## How it showed
 
-- The purge of `fernmoor-next` passed on 4 of 9 gateways of a district behind a firewall, and wherever that agent was stopped or had just crashed.
-- `switch` passed over a gateway that had purged `fernmoor-next` and was off. In each case switched gateways then denied the living.
+- The purge of `fernmoor-next` passed on 4 of 9 gateways of a district behind a firewall, and wherever that agent was stopped or had just crashed. Switched gateways then denied the living.
 - The purge was refused to one of the last gateways of a rollback, in 3 rehearsals of 18 that shared two cores.
 
 ## Cause
 
-A district keeps most of its neighbors, which passed for a fleet that is ending. The package asked only if the unit was active. A roster keeps an id for days after its agent has gone.
+A district keeps most of its neighbors, which passed for a fleet that is ending. The package asked only if the unit was active.
 The refusal compared goodbyes with lost peers, and those counted each neighbor's address at the other port too: 4 goodbyes against 9, of which 5 were there from the start.
 
 ## Fix
 
 Of the gateways that run in the old fleet alone, up to 32 are tried, and each must refuse the new port. A fleet has not dwindled by itself if neighbors fell silent. The package also asks if the unit is enabled.
-`switch` and `back` wait for every gateway that is off. The status counts a lost peer once, and not at all while it is a neighbor.
+The status counts a lost peer once, and not at all while it is a neighbor.
 
 ## Cost
 
-`--skip-off` is needed while any gateway is off. Where ICMP is blocked, all but the first purges need `FERNMOOR_FORCE=1`. A district of under a thirty-second of those that are missing can escape the sample.
+Where ICMP is blocked, all but the first purges need `FERNMOOR_FORCE=1`. A district of under a thirty-second of those that are missing can escape the sample.
 
 ## Test
 
-`TestTheNewAgentStaysOnEitherSideOfAFirewall`, `TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore`, `TestPackages`, and `TestANeighborsEarlierAddressIsNoLostPeer` in lab/sim.
+`TestTheNewAgentStaysOnEitherSideOfAFirewall`, `TestPackages`, and `TestANeighborsEarlierAddressIsNoLostPeer` in lab/sim.

@@ -23,9 +23,9 @@ type upgradeReport struct {
 
 func printComparison(w io.Writer, c upgrade.Comparison, asJSON bool) error {
 	r := upgradeReport{Old: len(c.Old.Running), New: len(c.New.Running), NotSwitched: c.Standby, NotFinished: c.Beside, Off: c.Off()}
-	r.WithoutNew = c.New.Lacks(c.Old)
+	r.WithoutNew, _ = c.New.Lacks(c.Old)
 	if c.Old.Listed {
-		r.WithoutOld = c.Old.Lacks(c.New)
+		r.WithoutOld, _ = c.Old.Lacks(c.New)
 	}
 	var whole bool
 	var err error
@@ -53,15 +53,16 @@ func printComparison(w io.Writer, c upgrade.Comparison, asJSON bool) error {
 
 // nextStep also reports whether the new fleet is known to lack nobody.
 func nextStep(c upgrade.Comparison) (step string, whole bool) {
+	running, off := c.New.Lacks(c.Old)
 	switch {
 	case !c.New.Whole():
 		return "check on another gateway, since this one's new agent is stopped or cut off", false
 	case !c.Old.Whole() && !c.Finished && (len(c.Standby) > 0 || !c.AnyFinished && !c.Old.Deserted):
 		return "check on another gateway, since this one's old agent is stopped or cut off", false
-	case len(c.New.Lacks(c.Old)) > 0:
+	case len(running) > 0:
 		return "install fernmoor-next where it is missing", false
-	case len(c.Off()) > 0 && len(c.Standby) > 0:
-		return "start the gateways that are off, which may lack fernmoor-next, or switch with --skip-off", false
+	case len(off) > 0 && len(c.Standby) > 0:
+		return "install fernmoor-next on the gateways that are off, or switch with --skip-off", false
 	case len(c.Standby) > 0:
 		return "run 'fernmoor-next upgrade switch' on each gateway that has not switched", true
 	case c.Finished && len(c.Beside) == 0:

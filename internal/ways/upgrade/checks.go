@@ -143,14 +143,14 @@ func (r rule) stragglers(c Comparison, othersLeft, skipOff bool) (all []straggle
 	case !giving.Whole() && !dwindled:
 		return nil, fmt.Errorf("the %s agent is stopped, or reaches nobody or under half of its fleet, so there is nothing to compare with (%s goes on)", other, force)
 	}
-	add(taking.Lacks(giving), "is missing from the "+name+" fleet")
-	// A fleet expects a gateway for days after its agent was removed, so that shows nothing of one that is off.
-	off, why := c.Off(), "is off, and may lack the "+name+" agent"
+	running, off := taking.Lacks(giving)
+	add(running, "is missing from the "+name+" fleet")
+	why := "is off and unknown to the " + name + " fleet"
 	// A gateway that returns while a fleet is ending, and serves its clients from it, denies all that have left it.
 	switch {
 	case r.ends && r.toNew:
 		add(c.Standby, "has not switched")
-		why = "is off, and may not have switched"
+		off, why = c.Off(), "is off, and may not have switched"
 	case r.ends:
 		add(c.Serving, "serves its clients from the new fleet")
 		off, why = without(c.New.Off, c.Old.Running), "is off, and may not have gone back"

@@ -36,8 +36,10 @@ type Fleet struct {
 // Whole reports whether the agent can be taken to see all of its fleet.
 func (f Fleet) Whole() bool { return f.Listed && !f.Partitioned }
 
-// Lacks returns the gateways that run in another fleet and not in this one.
-func (f Fleet) Lacks(other Fleet) []fernmoor.ID { return without(other.Running, f.Running) }
+// Lacks returns the gateways that run in another fleet and not in this one, and those that are off and that only the other knows.
+func (f Fleet) Lacks(other Fleet) (running, off []fernmoor.ID) {
+	return without(other.Running, f.Running), without(without(union(other.Off, other.forgotten), f.Running), f.Off)
+}
 
 // Comparison is how far the upgrade has come. Its lists are in order.
 type Comparison struct {
