@@ -126,6 +126,8 @@ func joinAccounts(own, other account) *member {
 	}
 	switch {
 	case earlier.member == nil || m.decided:
+	case m.living() && earlier.phase == retired && !m.undoes(earlier) && max(later.ranAt(), later.at) < min(earlier.retiredAt, earlier.darkBy()):
+		m = *earlier.member // It was found dark, and retired, after the last that the other saw of it.
 	case m.phase == dark && earlier.phase == retired && !m.undoes(earlier) && !later.returnedAfter(earlier):
 		m.phase, m.retiredAt = retired, earlier.retiredAt
 	case m.phase == retired && earlier.undoes(later):

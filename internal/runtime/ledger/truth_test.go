@@ -31,7 +31,7 @@ func TestNorAmidCutsStandstillsAndFilesThatFailOrAreSwapped(t *testing.T) {
 
 func TestNorAfterCrashesThatFollowRestores(t *testing.T) {
 	t.Parallel()
-	play(t, true, (*world).crashingStep)
+	play(t, true, (*world).crashingStep, 12700786)
 }
 
 func play(t *testing.T, rough bool, step func(*world) error, seeds ...uint64) {
