@@ -111,17 +111,15 @@ func (l *Ledger) allowForStandstill(before clock, now instant) {
 		for i := range s.gaps {
 			s.gaps[i].from = before.fixed(s.gaps[i].from)
 		}
-		if s.vouching == 0 {
-			s.until = before.fixed(s.until)
-			continue
-		}
-		// The watch may have stood still too, at any time since the clock was last checked.
+		// The watch may have stood still too, at any time since the clock was last checked, even if it has ended since.
 		s.until = before.fixed(min(s.until, now.add(-setWithin)))
 		for len(s.gaps) > 1 && s.gaps[len(s.gaps)-2].to > now.add(-setWithin) {
 			s.gaps = s.gaps[:len(s.gaps)-1]
 		}
-		s.resume(l.clock, now)
-		l.sleep.wokeAt = now
+		if s.vouching > 0 {
+			s.resume(l.clock, now)
+			l.sleep.wokeAt = now
+		}
 	}
 }
 

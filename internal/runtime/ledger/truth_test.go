@@ -26,7 +26,7 @@ func TestNoDateOrReasonIsFalseAndNothingIsLostWithoutNotice(t *testing.T) {
 
 func TestNorAmidCutsStandstillsAndFilesThatFailOrAreSwapped(t *testing.T) {
 	t.Parallel()
-	play(t, true, (*world).roughStep, 7002732, 7011898, 91002155)
+	play(t, true, (*world).roughStep, 7002732, 7011898, 91002155, 13700865)
 }
 
 func TestNorAfterCrashesThatFollowRestores(t *testing.T) {
