@@ -13,6 +13,9 @@ func (g *Gateway) audit() {
 	damaged := g.table.Audit()
 	if g.detector.Audit(); damaged {
 		g.detector.RaiseAlarm()
+		for _, n := range g.table.Neighbors {
+			n.ForgetWays()
+		}
 	}
 	g.table.Reselect()
 	g.census.Audit()

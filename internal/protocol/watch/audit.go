@@ -26,6 +26,7 @@ func (w *Watcher) Audit() {
 	if max(w.link.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
 		slices.ContainsFunc(s.open, func(open openSearch) bool { return open.began > now || open.began < now-search.MaxTimeout }) {
 		w.link.heardAt, w.passedAt, w.searches, w.crowd = min(w.link.heardAt, now), base.LongAgo, searches{}, 0
+		w.hearsay = hearsay{}
 		for i, m := range w.members {
 			w.members[i] = newMember(m.listing)
 		}

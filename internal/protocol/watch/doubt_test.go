@@ -93,3 +93,18 @@ func TestAMarkFromAnothersDenialLastsAsLongAsTheDenial(t *testing.T) {
 	r.marked = false
 	r.expect(20*time.Second, "stale "+ReasonReach, "synced")
 }
+
+func TestWordOfAVerdictEndsTheRestOfARangeThatWasRefused(t *testing.T) {
+	r := synced(t)
+	r.refusal = search.ReasonRepairing
+	r.silence30()
+	r.watcher.list(feeder)
+	r.run(time.Minute)
+	for searches := r.searches; r.searches == searches; {
+		r.run(tick)
+	}
+	r.refusal, r.frozen, r.events = "", nil, nil
+	r.stop(30)
+	r.news(20)
+	r.expect(time.Second, "down 30.1 silent", "synced")
+}

@@ -332,22 +332,12 @@ func TestACrashSoonAfterJunkShowsInTime(t *testing.T) {
 	}
 }
 
-// The last word of the member that dies may be junk that asks for the longest of trials.
-func TestWatchesAreTrueSoonAfterJunkOrElseStale(t *testing.T) {
+// Junk near the member that dies may ask for the longest of trials.
+func TestWatchesAreTrueSoonAfterJunk(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			f := newSeededFleet(t, 4, seed+1)
-			views := f.watchThroughJunk()
-			var late error
-			for _, v := range views {
-				if flaw := f.flaw(v); flaw != "" && v.synced {
-					t.Error(flaw)
-				} else if flaw != "" {
-					late = errors.New(flaw)
-				}
-			}
-			knownbug.Sometimes(t, "k21-watch-stale-after-junk", late)
-			f.mustBeTrueIn(30*time.Second, views...)
+			f.mustBeTrueIn(0, f.watchThroughJunk()...)
 		})
 	}
 }

@@ -12,23 +12,26 @@ import (
 type hearsay struct {
 	held bool
 	ids  skipplus.Range
-	// tag is that of the last such search, and the next is due at dueAt.
-	tag   uint64
-	dueAt base.Time
+	// tag is that of the last such search. The first is due as this gateway's own mark ends, and the next ones ever later.
+	tag          uint64
+	since, dueAt base.Time
 }
 
 // note takes in the answer to a search of the list.
 func (h *hearsay) note(w *Watcher, ids skipplus.Range, answer *search.Answer) {
 	if answer.Partitioned && !w.CutOff() {
-		*h = hearsay{held: true, ids: ids, dueAt: w.Self.Now + timeoutOf(w.Parts)}
+		*h = hearsay{held: true, ids: ids, since: w.Self.Now, dueAt: w.Self.Now}
 	}
 }
 
 // onAnswer takes in the answer to its own.
 func (h *hearsay) onAnswer(w *Watcher, answer *search.Answer) {
-	if answer.Tag == h.tag && answer.Outcome != search.Retry {
-		h.held = answer.Partitioned && !w.CutOff()
-		w.wake()
+	if answer.Tag != h.tag {
+		return
+	}
+	h.dueAt = w.Self.Now + sampleEvery
+	if w.wake(); answer.Outcome != search.Retry {
+		h.held, h.dueAt = answer.Partitioned && !w.CutOff(), w.Self.Now+min(w.Self.Now-h.since, 2*timeoutOf(w.Parts))
 	}
 }
 

@@ -101,6 +101,11 @@ func (w *Watcher) checkSkipped(teller *member, side base.Side, next *wire.Adjace
 		if next.Vouched {
 			w.doubt(m)
 		}
+		// Searches that failed for want of its verdict can now succeed.
+		if next.Vouched && m.missed && w.crowd == 0 {
+			w.searches.restUntil = min(w.searches.restUntil, w.Self.Now)
+			w.wake()
+		}
 	}
 }
 
