@@ -29,7 +29,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K18 | [Shared channels jam after a storm, and slow fleets refuse](k18-shared-channels-jam-after-a-storm.md) | open |
 | K19 | [Requests near a slow gateway are refused for over 10 s](k19-refusals-near-a-slow-gateway.md) | open |
 | K20 | [A popular gateway on a narrow link was refused](k20-popular-gateway-on-a-narrow-link.md) | fixed |
-| K21 | [A watch stays stale for over 30 s after junk](k21-watch-stale-after-junk.md) | open |
+| K21 | [A watch stayed stale for over 30 s after junk](k21-watch-stale-after-junk.md) | fixed |
 | K22 | [Requests outlasted their timeout where they should have been refused](k22-requests-outlast-their-timeout.md) | fixed |
 | K23 | [Starved machines hold up answers about others](k23-starved-machines-hold-up-answers.md) | fixed |
 | K24 | [The mass rejoin has not been shown at 60,000](k24-mass-rejoin-at-full-size.md) | open |
@@ -171,6 +171,9 @@ Some came from the fixes above, and were in no release.
 | [A browser's EventSource gave up on an agent at a limit](n-eventsource-gives-up.md) | fixed |
 | [With the manual's recipe, unbound lost slow answers](n-unbound-drops-slow-answers.md) | fixed |
 | [A held `down` came out though the gateway returned while its watcher was blind](n-held-down-in-a-blind-spell.md) | fixed |
+| [On mixed links, a watch suspected the living, and said `synced` with the dead](n-watch-suspects-the-living.md) | fixed |
+| [A watch went `stale` every few seconds beside a gateway that is cut off](n-marked-watch-flaps.md) | fixed |
+| [A watch that had ended left its searches behind](n-closed-watch-leaves-its-searches.md) | fixed |
 | [A client that could not dial took the agent for gone](n-own-trouble-passes-for-a-gone-agent.md) | fixed |
 | [With handshakes taking turns, a crowd of TLS clients was hardly served](n-tls-crowd-collapses.md) | fixed |
 | [A twin that runs 0d917d4 still takes an acknowledged gateway's id](n-twin-of-0.4-takes-the-id.md) | fixed |

@@ -1,6 +1,6 @@
-# A watch stays stale for over 30 s after junk
+# A watch stayed stale for over 30 s after junk
 
-Status: open. It is left in 4 seeds of 200, for at most 2 s more.
+Status: fixed.
 
 **Found by** the fault search, and a model that restored a loosened test.
 
@@ -13,9 +13,12 @@ Status: open. It is left in 4 seeds of 200, for at most 2 s more.
 That left 20 of 200 seeds stale at 30 s, for up to 18 s more. Shortening the trial could deny a gateway that really is starved, so the junk is now kept from being stated:
 the lag has a check value, and the link's delay is checked before each Sync.
 
-**What is left.** 4 of 200 seeds are stale at 30 s, for 0.3 to 1.8 s more. No neighbor holds the dead member by then, and they were not traced further.
-The watch says `stale` throughout, and is never wrong. A watcher on a slow link whose roster is still being paged was not worked on.
+That left 4 of 200, for up to 2 s. Their trials had taken a junk detour of 3 s or a junk block, which stays with a trial, and earns a second one: 27 s in all.
+So an audit that finds a damaged view now has every trial forget its ways. No audit found one in 200 clean runs of the fault search. And a watch ends its rest as soon as a neighbor vouches for the gap.
+None of 400 seeds is then stale or wrong at 30 s. About 1 in 40 is still marked `partitioned`, which is [a lead](leads.md). A watcher on a slow link whose roster is still being paged was not worked on.
 
-**Tried in vain.** Calling no member a suspect before a fade has passed was not taken: it delays every `suspect` by a second. A member with no measured round trip now takes a bound from any answer instead.
+**Cost.** In the 30 s after junk, a trial behind a real block may be a short one. In 200 runs with garbage, the same one failed before and after.
 
-**Test.** `TestJunkIsNoLag` and `TestARangeThatKeepsFailingIsSoonTriedAgainAndHoldsNoOtherUp`. `TestWatchesAreTrueSoonAfterJunkOrElseStale` reports the seeds that are late.
+**Tried in vain.** Forgetting only the ways of a neighbor whose own check values fail left 3 of 200: the detour comes from junk in other neighbors.
+
+**Test.** `TestJunkIsNoLag` and `TestARangeThatKeepsFailingIsSoonTriedAgainAndHoldsNoOtherUp`. `TestWordOfAVerdictEndsTheRestOfARangeThatWasRefused`, and `TestWatchesAreTrueSoonAfterJunk` on 24 seeds.

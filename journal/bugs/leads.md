@@ -8,9 +8,8 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
-- `fernlab chaos --mode clean --vary links,budgets,pairs,watchers --shapes faults --seed 39000329`: a marked watch of a gateway with a round of 1 s goes `stale` every 6 s in a settled fleet, in a third to a half of its replays. Not traced.
-- On mixed links, a watch can still call a running gateway on a narrow link `suspect` in the calm, for up to 4 s. The independent check showed it once at 300 gateways, on seed 2498108.
-- With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Seeds 39001433 and 91001284 stay over the bound on idle traffic, to which the roll call of watches adds.
+- 30 s after junk in a simulated fleet of 64, about 1 seed in 40 has a watch marked `partitioned`, for up to 16 s more. In the three of six that showed why, its gateway took its seeds for silent.
+- With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.

@@ -7,7 +7,7 @@ Status: fixed. Each is strict again, or as strict as the promises. The bugs that
 | | What was loose | What became of it |
 |---|---|---|
 | 1 | The search on slow links stopped at seed 39, short of its failures | It plays 160 seeds, and 16 `lifelines`. The failing runs are saved as cases. Past seed 39, [refusals](k19-refusals-near-a-slow-gateway.md) are expected: 8 runs of 500 have one. All 500 would take two minutes |
-| 2 | Watches had 45 s after junk, on one seed | 24 seeds are judged at 30 s. None may be wrong, and [late ones](k21-watch-stale-after-junk.md) are expected |
+| 2 | Watches had 45 s after junk, on one seed | 24 seeds are judged at 30 s. None may be wrong or [late](k21-watch-stale-after-junk.md) |
 | 3 | In a rollback, the earlier release might log any damage | Only two warnings are allowed, and it must keep every peer. See [the rollback](k14-rollback-drops-part-of-the-record.md) |
 | 4 | Both checkers wait 20 s for a starved gateway if any other is starved | Kept: those are P9's words. The core asks for lag among a judge's neighbors, so it waits in fewer cases. [The wait](k23-starved-machines-hold-up-answers.md) is a known issue |
 | 5 | A stretch of watching might be forgotten | Restored, and [the bug](k15-forgotten-stretch-of-watching.md) is fixed |

@@ -18,6 +18,9 @@ A gateway that is watched keeps its two adjacent probes 0.4 s apart.
 The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22), and in 4 of 36 a few commits later (3, 7, 22 and 28).
 In three of those, one far neighbor still had the dead gateway's word of heavy loss or of a slow witness. Why that was never taken back is not traced.
 
+On 400 later seeds the watch was late in 17. Eight of those took 5.0 to 5.9 s, and nine 7.1 to 9.4 s. Of seven slow ones that were traced, five had a gateway that still took its link for narrow:
+four by a jam's ceiling, which lasts for minutes, and one by a low reading of its rate. Its neighbors name it as a slow witness, which gives every trial within two hops a detour.
+
 ## Cost
 A few more probes for a gateway that is watched.
 
@@ -25,6 +28,7 @@ A few more probes for a gateway that is watched.
 [Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
 Probing out of step everywhere kept all 48 seeds within 5 s, but took the idle traffic past its test's limit.
 Asking once more, 12 s after such word, left seeds 3 and 22 as they were.
+Dropping a jam's ceiling at an audit that finds junk left 5 of 200 seeds over 7 s, against 6.
 
 ## Test
 The checksum has `TestARoundTripThatIsJunkIsMeasuredAgain`. The rest has `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.
