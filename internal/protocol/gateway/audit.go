@@ -1,6 +1,9 @@
 package gateway
 
-import "fernmoor.example/fernmoor/internal/protocol/safety"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
 
 // audit derives again all that can be derived, and pulls every timer back into
 // its range. It is what lets repair start from any state, not only from any pointers.
@@ -14,7 +17,7 @@ func (g *Gateway) audit() {
 	if g.detector.Audit(); damaged {
 		g.detector.RaiseAlarm()
 		for _, n := range g.table.Neighbors {
-			n.ForgetWays()
+			peer.ForgetWays(&n.Watch)
 		}
 	}
 	g.table.Reselect()
