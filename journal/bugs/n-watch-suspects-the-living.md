@@ -19,7 +19,7 @@ The four tries still start the search, so `down` comes no later. Clients hear of
 If the watcher, the member or one beside it has a narrow link, it takes 8 s. An Update says so with a new flag.
 Before it says `synced`, a watch asks the members that it has not heard for 4 s, up to twice. That is left out where it would take over 2 s, as for 320 members, or about 50 on 64 kbit/s.
 
-MEASURED
+The same four fleets then had no such `suspect`, nor had two with a popular gateway on a narrow link. The simulator never showed the false `synced`, only lists that were whole with a gateway dead for 5 to 6 s.
 
 ## Cost
 On a narrow link, a dead gateway stays `up` until its `down`, or for 8 s. A stale list needs a question to each member, and a round trip more, to be `synced` again.
