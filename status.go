@@ -91,7 +91,7 @@ func (g *Gateway) Status() Status {
 		Profile: Profile(published),
 		Joined:  core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
-		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach(core.Reach),
+		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach{Now: core.Reach.Now, Before: core.Reach.Before, SeedsSilent: core.Reach.SeedsSilent},
 		Evictions: core.Counters.Evictions, Goodbyes: core.Counters.Goodbyes,
 		Roster:   Roster{core.RosterIDs, core.RosterTrusted},
 		Budget:   Budget{RoundMs: milliseconds(core.Round), Datagrams: core.Budget, Peak: core.Peak},

@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. Within a twentieth of half the fleet, an estimate cannot tell the sides apart. The lag of the first denials is fixed.
+Status: open. Within a twentieth of half the fleet, about one denial in 5,000 still lacks the mark, where one in 15 did. The lag of the first denials is fixed.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -25,7 +25,7 @@ Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least 
 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
-**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for one and two fifths of 8 fleets. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` is expected to fail.
+**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for one and two fifths of 8 fleets. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` allows one in 50 at 49%, and is expected to show one now and then.
 
 **The lag.** The script still failed now and then, 3.3 s after the cut. Views list suspects for a moment after the first verdicts, so origin and denier both still counted them.
 Now an origin also counts without all suspects, while a neighbor is presumed dead and for 1.5 s after a verdict. If a quarter is missing by that count, an answer that leaves somebody out waits until it can tell, for 2 s at most.
@@ -34,3 +34,17 @@ Of 24 simulated fleets of 100, those with an unmarked denial went from 7 to none
 Requests came 100 a second. With few, an origin and its denier that both overestimate their side still give no mark.
 
 **Also tried in vain.** Ending that wait with the last trial, or before the request's deadline, left 5 fleets of 30 with unmarked denials.
+
+**The vote.** One count near half is off by up to a third, and the middle one of the neighbors' counts by under a fifth. So a gateway that counts under three fifths says so in Standing, and an origin marks its answers while most neighbors do.
+Both sides looked each other up for 20 s, in 20 simulated fleets of 30, 16 of 100 and 2 of 400, half of them cut as a district:
+
+| Gateways | Unmarked with 49% cut off: no vote | Vote at 4/7 | **Vote at 3/5** | Marked on the large side with 33% cut off, after 10 s: no vote | 4/7 | **3/5** |
+|---|---|---|---|---|---|---|
+| 30 | 40 of 2,756 | 3 | 0 | 2.9% | 4.9% | 7.5% |
+| 100 | 583 of 7,419 | 48 | 2 | 1.9% | 2.2% | 4.8% |
+| 400 | 201 of 3,697 | 5 | 0 | 4.6% | 5.4% | 12.6% |
+
+The lower threshold lost, since a missing mark is a wrong answer. It was tried before votes were also taken during a trial, which took 3/5 from 11 to 2. With 45% of 100 cut off, 1 of 7,571 was unmarked.
+The cost is the right half of the table, and that with 40% cut off, 37 to 76% of the large side's denials are marked, where 10 to 29% were. The warning still goes by the gateway's own count.
+
+Only an exact count would end the rest. That needs a sum over the whole overlay, which cannot be had before repair has ended, and the first denials come sooner.

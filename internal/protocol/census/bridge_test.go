@@ -1,6 +1,7 @@
 package census_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -31,8 +32,8 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	for _, size := range []int{20, 40} {
 		for fleet := range uint64(fleets) {
 			t.Run(fmt.Sprint(size, " of fleet ", fleet), func(t *testing.T) {
-				if err := unmarkedInACutOf(t, size, *seed+fleet); err != nil {
-					t.Error(err)
+				if unmarked, _ := unmarkedInACutOf(t, size, *seed+fleet); len(unmarked) > 0 {
+					t.Error(unmarked[0])
 				}
 			})
 		}
@@ -40,11 +41,20 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 }
 
 func TestTheDenialsOfJustUnderHalfAFleetAreMarked(t *testing.T) {
-	knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", unmarkedInACutOf(t, 49, *seed))
+	const fleets = 4
+	for fleet := range uint64(fleets) {
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+			unmarked, denials := unmarkedInACutOf(t, 49, *seed+fleet)
+			if len(unmarked) > denials/50 {
+				t.Errorf("%d of %d denials lack the mark", len(unmarked), denials)
+			}
+			knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", errors.Join(unmarked...))
+		})
+	}
 }
 
-// unmarkedInACutOf cuts so many of 100 off, and returns their first denial of the rest that lacks the mark.
-func unmarkedInACutOf(t *testing.T, size int, seed uint64) error {
+// unmarkedInACutOf cuts so many of 100 off, and returns those of their denials of the rest that lack the mark.
+func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error, denials int) {
 	world, nodes := convergedFrom(t, 100, seed)
 	world.RunFor(counted)
 	e := &exile{World: world, random: rand.New(rand.NewPCG(seed, 0))}
@@ -60,13 +70,18 @@ func unmarkedInACutOf(t *testing.T, size int, seed uint64) error {
 		world.RunFor(10 * time.Millisecond)
 	}
 	e.Await(e.calls...)
-	if !slices.ContainsFunc(e.calls, denies) {
+	for _, c := range e.calls {
+		if !denies(c) {
+			continue
+		}
+		if denials++; !c.Answer.Partitioned {
+			unmarked = append(unmarked, fmt.Errorf("%v asked at %v: %+v", c.Origin.ID(), c.Began, c.Answer))
+		}
+	}
+	if denials == 0 {
 		t.Fatal("nobody was denied")
 	}
-	if i := slices.IndexFunc(e.calls, func(c *sim.Call) bool { return denies(c) && !c.Answer.Partitioned }); i >= 0 {
-		return fmt.Errorf("%v asked at %v: %+v", e.calls[i].Origin.ID(), e.calls[i].Began, e.calls[i].Answer)
-	}
-	return nil
+	return unmarked, denials
 }
 
 func TestOneGatewayWithAWrongSizeMarksNobodyElsesAnswers(t *testing.T) {

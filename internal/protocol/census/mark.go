@@ -20,7 +20,7 @@ type Mark struct {
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
 	markedAt base.Time
-	// toldAt is when the denial of another gateway that is cut off was last taken.
+	// toldAt is when the denial of another gateway that is cut off was last taken, or most neighbors last said that they are near half.
 	toldAt base.Time
 	// reviewedAt is when the count was last taken, and changes how many changes of neighbors there had been by then.
 	reviewedAt base.Time
@@ -62,8 +62,7 @@ func (m *Mark) CutOff() bool {
 
 // Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
 func (m *Mark) Nearly() bool {
-	reach := m.reach()
-	return 5*reach.Now < 3*reach.Before
+	return m.reach().nearly()
 }
 
 // Told marks the gateway for a moment, since it has taken the denial of one that is cut off.
@@ -111,6 +110,9 @@ func (m *Mark) review(asked bool) {
 	}
 	if m.toldAt > now {
 		m.toldAt = base.LongAgo
+	}
+	if reach.NearHalf && m.self.Joined {
+		m.Told()
 	}
 	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {
 		m.markedAt = now

@@ -58,6 +58,7 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.table.DescribePaces(n, &m)
 	h.tenure.Describe(n, &m)
 	h.tenure.DescribeFounding(n, &m)
+	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
 }

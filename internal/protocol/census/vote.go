@@ -1,0 +1,137 @@
+package census
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+)
+
+// A gateway that counts about half of its fleet, or less, tells its neighbors how large that was.
+//
+// One count can be a third too high, so a side of just under half may take itself for the large one.
+// The middle one of the neighbors' counts is within a fifth, and it is near half if most of them speak.
+// And a newcomer to a side that is cut off has only their word for the rest of the fleet.
+
+const (
+	// voteEvery is the least time between two counts for a vote.
+	voteEvery = time.Second / 2
+	// voteFor is how long views may go on changing after a verdict.
+	voteFor = safety.Settling
+	// stepsToDouble fits any size into a byte, to within 3%.
+	stepsToDouble = 12
+)
+
+// vote is what the neighbors are told: the size in steps, or zero. It is junk unless check is its seal, and newcomers would keep that for a day.
+type vote struct {
+	steps     uint8
+	check     uint16
+	countedAt base.Time
+}
+
+// nearly reports whether the count is so near to half that others' word of a cut tips it.
+func (r Reach) nearly() bool { return 5*r.Now < 3*r.Before }
+
+// Vote returns what the neighbors are told.
+func (c *Census) Vote() uint8 {
+	if c.vote.check != sealVote(c.vote.steps) {
+		return 0
+	}
+	return c.vote.steps
+}
+
+// HearVote takes in a neighbor's.
+func HearVote(n *overlay.Neighbor, steps uint8) { n.Vote, n.VoteCheck = steps, sealVote(steps) }
+
+func sealVote(steps uint8) uint16 { return (uint16(steps) + 1) * 0x9e37 }
+
+// Revote counts again while the count may be changing, and reports whether the neighbors must be told.
+func (c *Census) Revote() (changed bool) {
+	v, now := &c.vote, c.self.Now
+	if (now - v.countedAt).Abs() < voteEvery {
+		return false
+	}
+	if v.countedAt = now; !c.changing() {
+		return false
+	}
+	reach, voted := c.withoutSuspects(), v.steps > 0
+	if reach == (Reach{}) {
+		reach = c.Reach()
+	}
+	v.steps, reach.Before = 0, c.knownSize()
+	if reach.nearly() && (c.self.Joined || c.saidSize() > 0) {
+		v.steps = uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8))
+	}
+	v.check = sealVote(v.steps)
+	return voted != (v.steps > 0)
+}
+
+// knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
+func (c *Census) knownSize() int {
+	switch {
+	case c.expected.size > 0:
+		return c.expected.size
+	case c.counted && c.intact():
+		return c.size
+	}
+	return c.saidSize()
+}
+
+// changing reports whether a count is worth its cost. A fall by goodbyes, or before a restart, shows in the audits and the neighbors' votes.
+func (c *Census) changing() bool {
+	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
+	dying := (c.self.Now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, (*overlay.Neighbor).PresumedDead)
+	return c.vote.steps > 0 || dying || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+}
+
+// votes returns those of the acknowledged neighbors that answer, and how many of them have none.
+func (c *Census) votes() (steps []uint8, without int) {
+	for _, n := range c.table.Neighbors {
+		switch {
+		case n.Joining || n.Doubted():
+		case n.Vote > 0 && n.VoteCheck == sealVote(n.Vote):
+			steps = append(steps, n.Vote)
+		default:
+			without++
+		}
+	}
+	return steps, without
+}
+
+// saidSize returns the fleet's size by the word of most neighbors, or zero. One with a wrong size is outvoted.
+func (c *Census) saidSize() int {
+	steps, without := c.votes()
+	if len(steps) <= without {
+		return 0
+	}
+	slices.Sort(steps)
+	return int(math.Round(math.Exp2(float64(steps[(len(steps)-1)/2]) / stepsToDouble)))
+}
+
+// inherit takes their word for the size, if this gateway has none. One that has would never see its day run out, where all restart in turn.
+func (c *Census) inherit() {
+	if c.counted || !c.self.Joined || !c.intact() {
+		return
+	}
+	if said := c.saidSize(); said > c.size {
+		c.counted = true
+		c.remember(said, c.self.Now)
+	}
+}
+
+// outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
+// A handful count one another exactly.
+func (c *Census) outvoted(r Reach) bool {
+	agrees := c.Vote() > 0 || r.nearly()
+	if r.Before <= safety.SiteSize || !agrees && 6*r.Now >= 5*r.Before {
+		return false
+	}
+	steps, without := c.votes()
+	if agrees {
+		return len(steps)+1 >= without
+	}
+	return len(steps) > without
+}

@@ -1,0 +1,52 @@
+package census_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/search"
+)
+
+func TestNewcomersToADistrictThatIsCutOffSaySoAlsoAfterARestart(t *testing.T) {
+	for _, replaced := range []int{1, 6} {
+		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
+			world, nodes := converged(t, 40)
+			world.RunFor(counted)
+			district, rest := nodes[:8], nodes[8:]
+			seeds, fresh := addresses(district[0], district[1], rest[0]), district[8-replaced:]
+			heal := world.Partition(district)
+			world.RunFor(12 * time.Second)
+			for _, n := range fresh {
+				n.Stop()
+				world.RunFor(time.Second / 4)
+				n.SetDisk(nil)
+			}
+			for range 2 {
+				for _, n := range fresh {
+					n.Start(seeds...)
+				}
+				mustStayMarked(t, world, district, time.Minute)
+				if denial := district[7].Lookup(rest[0].ID()); denial.Outcome != search.NotFound || !denial.Partitioned {
+					t.Fatalf("got %+v", denial)
+				}
+			}
+			heal()
+			if settle(t, world, nodes); warned(nodes) > 0 {
+				t.Errorf("%d are still warned after the heal", warned(nodes))
+			}
+		})
+	}
+}
+
+func TestANewcomerDoesNotTakeOneNeighborsWrongSize(t *testing.T) {
+	world, nodes := converged(t, 12)
+	nodes[5].Config.ExpectGateways = 1000
+	nodes[5].Start()
+	world.RunFor(counted)
+	nodes[6].SetDisk(nil)
+	nodes[6].Start(nodes[5].Address())
+	if world.RunFor(counted); warned(nodes) != 1 {
+		t.Errorf("%d are warned", warned(nodes))
+	}
+}
