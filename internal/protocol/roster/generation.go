@@ -60,8 +60,8 @@ func (r *Roster) enter(generation uint64) {
 	if generation <= r.saved.Generation {
 		return
 	}
-	if r.trusted && generation > r.saved.Generation+1 && r.onIsland() {
-		r.leaveIsland(generation)
+	if r.trusted && generation > r.saved.Generation+1 && r.island.expires(r) {
+		r.island.expire(r, generation)
 		return
 	}
 	kept := r.saved.Renewed
@@ -95,6 +95,10 @@ func (r *Roster) keepOwnID() {
 // It waits for the join, by which they have all been found.
 func (r *Roster) judgeDisk() {
 	if r.disk == nil || !r.self.Joined || len(r.table.Neighbors) == 0 {
+		return
+	}
+	if r.trusted {
+		r.island.judge(r)
 		return
 	}
 	known := 0

@@ -5,33 +5,101 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Gateways that start together and apart from their fleet come to trust one another's disks, however old those are.
-// If they then turn out to be generations behind, their other ids have expired. But only one that sees all of its island can tell
-// which those are. A young fleet that meets an old one makes the same jump, and is no island: it reaches its whole size.
+// Gateways that start together and apart from their fleet come to trust one another's disks, however old those are, or wherever they are from.
+// So they judge their rosters again when they meet it. If they are generations behind, or know few of its gateways, they keep only those who run.
+// A young fleet that meets an old one sees the same, and is no island: it has reached its whole size.
 
-// islandLasts outlasts the time from the first contact with the fleet to the first comparison of rosters.
-const islandLasts = 30 * time.Second
+const (
+	// islandLasts outlasts the time from the first contact with the fleet to the first comparison of rosters.
+	islandLasts = 30 * time.Second
+	// noteEvery is the least time between two counts for an island.
+	noteEvery = time.Second
+)
 
 type island struct {
-	// possible: this run began with a disk, and has not reached its fleet since.
-	possible bool
-	// ids were all that it reached at seenAt.
-	ids    Set
-	seenAt base.Time
+	// possible: this run has not had a trusted roster in a whole fleet. fromDisk: it began with a roster.
+	possible, fromDisk bool
+	// notedAt is when it last counted, cutOffAt when that last showed a cut, and trustedAt when it did so with a trusted roster.
+	notedAt, cutOffAt, trustedAt base.Time
+	// heldAt is when the roster was last held back from strangers.
+	heldAt base.Time
 }
 
-// MayBeIsland reports whether NoteReach is worth a call.
-func (r *Roster) MayBeIsland() bool { return r.island.possible }
+func newIsland(fromDisk bool) island {
+	return island{possible: true, fromDisk: fromDisk, notedAt: base.LongAgo, cutOffAt: base.LongAgo, trustedAt: base.LongAgo, heldAt: base.LongAgo}
+}
 
-// NoteReach takes in how many gateways this one reaches, and whether that is under half of its fleet.
-func (r *Roster) NoteReach(count int, cutOff bool) {
-	if !cutOff {
-		r.island.possible = !r.trusted
+func (r *Roster) lately(at, period base.Time) bool { return (r.self.Now - at).Abs() < period }
+
+// MayBeIsland reports whether NoteReach is worth a call.
+func (r *Roster) MayBeIsland() bool {
+	return r.island.possible && !r.lately(r.island.notedAt, noteEvery)
+}
+
+// NoteReach takes in whether this gateway is cut off from its fleet.
+func (r *Roster) NoteReach(cutOff bool) {
+	i, now := &r.island, r.self.Now
+	switch i.notedAt = now; {
+	case !cutOff:
+		i.possible = !r.trusted
+	case r.trusted:
+		i.cutOffAt, i.trustedAt = now, now
+	default:
+		i.cutOffAt = now
+	}
+}
+
+func (i *island) expires(r *Roster) bool {
+	return i.possible && i.fromDisk || r.lately(i.cutOffAt, islandLasts)
+}
+
+// meet follows a sign of an acknowledged gateway. If an island's roster lacks that, it is held back like a disk until repair has shown who else is there.
+// The sign silences it for that long in any case.
+func (i *island) meet(r *Roster, id skipplus.ID) {
+	if r.trusted && r.disk == nil && r.lately(i.trustedAt, islandLasts) && !r.lately(i.heldAt, 2*islandLasts) && !r.saved.Known.Has(id) {
+		r.disk, i.heldAt = new(r.saved), r.self.Now
+		r.announce(inSight(r), true) // the others cannot pull them meanwhile
+	}
+}
+
+// judge ends that. A roster that lacks most of those in sight is another fleet's, as a bench's is.
+func (i *island) judge(r *Roster) {
+	if r.lately(i.heldAt, safety.SignLasts(r.SpreadTakes())) {
 		return
 	}
+	seen, held := sight(r), r.disk.Known
+	r.disk = nil
+	if known := len(slices.DeleteFunc(slices.Clone(seen), func(id skipplus.ID) bool { return !held.Has(id) })); 2*known < len(seen) {
+		r.foreignIDs = held.Len()
+		i.leave(r, 0)
+	}
+}
+
+// leave keeps only those who are seen to run. The roster then lacks most of the fleet, and the fleet's may lack these.
+func (i *island) leave(r *Roster, generation uint64) {
+	running, _ := Set{}.With(inSight(r)...)
+	r.trusted, r.news, r.disk = false, nil, nil
+	*i = newIsland(false)
+	r.replace(Saved{Generation: generation, Known: running, Renewed: running})
+	r.announce(slices.Collect(running.Within(skipplus.WholeLine)), true)
+}
+
+// expire leaves for a far later generation. The neighbors are told at once, so that the signs of the whole island follow without a gap.
+func (i *island) expire(r *Roster, generation uint64) {
+	i.leave(r, generation)
+	for _, n := range r.table.Neighbors {
+		r.pacer.Post(pacer.Notices, n.Address, &wire.Page{RosterPlace: wire.RosterPlace{Generation: generation, From: 1}})
+	}
+}
+
+// sight returns the ids of this gateway, its neighbors and theirs, in order.
+func sight(r *Roster) []skipplus.ID {
 	ids := []skipplus.ID{r.self.ID}
 	for _, n := range r.table.Neighbors {
 		ids = append(ids, n.ID)
@@ -40,24 +108,10 @@ func (r *Roster) NoteReach(count int, cutOff bool) {
 		ids = append(ids, h.ID)
 	}
 	slices.Sort(ids)
-	if ids = slices.Compact(ids); len(ids) < count {
-		return
-	}
-	if !r.onIsland() {
-		r.island.ids = Set{}
-	}
-	r.island.ids, _ = r.island.ids.With(ids...)
-	r.island.seenAt = r.self.Now
+	return slices.Compact(ids)
 }
 
-func (r *Roster) onIsland() bool {
-	return r.island.ids.Len() > 0 && (r.self.Now-r.island.seenAt).Abs() < islandLasts
-}
-
-// leaveIsland keeps only those who run. The roster then lacks most of the fleet, and the fleet's may lack these.
-func (r *Roster) leaveIsland(generation uint64) {
-	running := r.island.ids
-	r.trusted, r.island = false, island{}
-	r.replace(Saved{Generation: generation, Known: running, Renewed: running})
-	r.announce(slices.Collect(running.Within(skipplus.WholeLine)), true)
+// inSight returns those of them that the roster has, which leaves out junk.
+func inSight(r *Roster) []skipplus.ID {
+	return slices.DeleteFunc(sight(r), func(id skipplus.ID) bool { return !r.saved.Known.Has(id) })
 }

@@ -1,11 +1,9 @@
 package roster_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -19,7 +17,7 @@ func returnAfterWeeks(t *testing.T, size int, cutOff bool) (back bool) {
 	f := settledFleet(t, len(running), saved(0, append(slices.Clone(running), off)...))
 	copy(f.members, settledFleet(t, mainland, saved(3, running[:mainland]...)).members)
 	for _, m := range f.members[mainland:] {
-		m.NoteReach(size, cutOff)
+		m.NoteReach(cutOff)
 	}
 	f.members[mainland-1].Befriend(mainland + 1)
 	f.run(base.AdjacentEvery + f.members[0].SpreadTakes())
@@ -51,9 +49,7 @@ func TestAYoungFleetThatMeetsAnOldOneKeepsItsDead(t *testing.T) {
 }
 
 func TestALargeIslandBringsNoExpiredIDBack(t *testing.T) {
-	var shown error
 	if returnAfterWeeks(t, 40, true) {
-		shown = errors.New("an id that is three generations old is back")
+		t.Error("an id that is three generations old is back")
 	}
-	knownbug.Always(t, "n-island-brings-expired-ids-back", shown)
 }

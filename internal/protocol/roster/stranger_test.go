@@ -1,10 +1,8 @@
 package roster_test
 
 import (
-	"errors"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -36,9 +34,7 @@ func TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack(t *testing.T) {
 	const expired = 70
 	island := settledFleet(t, 3, saved(0, expired)).members[0]
 	island.OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
-	var shown error
 	if island.Saved().Known.Has(expired) {
-		shown = errors.New("an id that is three generations old is kept")
+		t.Error("an id that is three generations old is kept")
 	}
-	knownbug.Always(t, "n-island-brings-expired-ids-back", shown)
 }
