@@ -66,7 +66,7 @@ func (c *Census) Revote() (changed bool) {
 		v.steps = uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8))
 	}
 	v.check = sealVote(v.steps)
-	return voted != (v.steps > 0)
+	return voted != (v.steps > 0) && reach.Before > safety.SiteSize // in a handful only newcomers listen, and they ask
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
