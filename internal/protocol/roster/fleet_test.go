@@ -154,3 +154,69 @@ func (g grid) mustListAsTheyReturn(r skipplus.Range, late []*sim.Node) {
 		g.t.Errorf("only %d ranges were complete once it was acknowledged", complete)
 	}
 }
+
+// silentAt counts the running gateways that name an id as silent.
+func silentAt(world *sim.World, id skipplus.ID) (count int) {
+	for _, n := range world.Up() {
+		if slices.ContainsFunc(n.Range(skipplus.Only(id)).Silent, func(p wire.Pointer) bool { return p.ID == id }) {
+			count++
+		}
+	}
+	return count
+}
+
+// smallFleet returns one that has run for a while, with ids from first on.
+func smallFleet(t *testing.T, world *sim.World, first, size skipplus.ID) (nodes []*sim.Node) {
+	for id := range size {
+		nodes = append(nodes, world.Add(first+100*id, sim.FieldLink))
+	}
+	if err := world.Converge(nodes); err != nil {
+		t.Fatal(err)
+	}
+	world.RunFor(time.Minute)
+	return nodes
+}
+
+func TestASmallFleetThatReturnsAmongManyNewcomersKeepsItsDead(t *testing.T) {
+	for _, gap := range []time.Duration{25 * time.Second, 70 * time.Second} {
+		world := sim.NewWorld(sim.Settings{Seed: 1})
+		old := smallFleet(t, world, 1000, 6)
+		for _, n := range old {
+			n.Save()
+			n.PowerCut()
+		}
+		for id := range skipplus.ID(16) {
+			world.Add(1001+30*id, sim.FieldLink).Start(old[0].Address(), old[1].Address(), world.Address(6))
+		}
+		world.RunFor(gap)
+		for _, n := range old[:5] {
+			n.Start(old[0].Address(), old[1].Address())
+		}
+		world.RunFor(2 * time.Minute)
+		if count := silentAt(world, old[5].ID()); count != len(world.Up()) {
+			t.Errorf("after a gap of %v, %d of %d name it", gap, count, len(world.Up()))
+		}
+	}
+}
+
+func TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench(t *testing.T) {
+	for _, size := range []skipplus.ID{3, 8} {
+		world := sim.NewWorld(sim.Settings{Seed: 1})
+		fleet, bench := smallFleet(t, world, 1000, 30), smallFleet(t, world, 9000, size)
+		for _, n := range bench {
+			n.Save()
+			n.PowerCut()
+		}
+		fleet[5].PowerCut()
+		heal := world.Partition(bench)
+		for _, n := range bench[:2] {
+			n.Start(fleet[0].Address(), fleet[1].Address())
+		}
+		world.RunFor(time.Minute)
+		heal()
+		world.RunFor(2 * time.Minute)
+		if ghosts, dead := silentAt(world, bench[2].ID()), silentAt(world, fleet[5].ID()); ghosts > 0 || dead != len(world.Up()) {
+			t.Errorf("with a bench of %d, %d name one of those, and %d of %d the fleet's own", size, ghosts, dead, len(world.Up()))
+		}
+	}
+}

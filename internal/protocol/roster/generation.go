@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"net/netip"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -107,11 +108,36 @@ func (r *Roster) judgeDisk() {
 			known++
 		}
 	}
-	if 2*known < len(r.table.Neighbors) {
+	if 2*known < len(r.table.Neighbors) && !r.knowsSeeds(r.disk.Known) {
 		r.trusted, r.foreignIDs = false, r.disk.Known.Len()
 		r.replace(Saved{})
 	}
 	r.disk = nil
+}
+
+// knowsSeeds reports whether a roster has most of the seeds that are in sight. It is then of the fleet that the gateway was told to join,
+// however many newcomers that has had.
+func (r *Roster) knowsSeeds(known Set) bool {
+	if r.Seeds == nil {
+		return false
+	}
+	at := map[netip.AddrPort]skipplus.ID{}
+	for _, h := range r.table.Hints.Entries {
+		at[r.table.Hints.Pointer(h).Address] = h.ID
+	}
+	for _, n := range r.table.Neighbors {
+		at[n.Address] = n.ID
+	}
+	lead := 0
+	for seed := range r.Seeds {
+		switch id, seen := at[seed]; {
+		case seen && known.Has(id):
+			lead++
+		case seen:
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // ForeignDisk returns the size of a saved roster that came from another gateway or fleet. It does so once, after the join, and else returns zero.

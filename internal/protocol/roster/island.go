@@ -75,7 +75,7 @@ func (i *island) judge(r *Roster) {
 	}
 	seen, held := sight(r), r.disk.Known
 	r.disk = nil
-	if known := len(slices.DeleteFunc(slices.Clone(seen), func(id skipplus.ID) bool { return !held.Has(id) })); 2*known < len(seen) {
+	if known := len(slices.DeleteFunc(slices.Clone(seen), func(id skipplus.ID) bool { return !held.Has(id) })); 2*known < len(seen) && !r.knowsSeeds(held) {
 		r.foreignIDs = held.Len()
 		i.leave(r, 0)
 	}
