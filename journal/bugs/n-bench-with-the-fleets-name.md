@@ -8,7 +8,7 @@ A model testing the fixes of the outage record.
 
 ## How it showed
 
-A spare from a bench with the fleet's network name listed the bench's ids as dark, with exit 0. Two spares that started at one site before their backhaul brought those ids to the whole fleet. Release 0.4.0 does the same.
+A spare from a bench with the fleet's network name listed the bench's ids as dark, with exit 0. Release 0.4.0 does the same. That two spares brought those ids to the whole fleet [is fixed](n-spares-spread-their-bench.md).
 
 ## Cause
 
@@ -22,4 +22,4 @@ That was undone, since it [lost the fleet's own record](n-rotation-costs-the-rec
 
 ## Test
 
-`TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node is expected to fail. No test has the two spares.
+`TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node is expected to fail.

@@ -14,8 +14,8 @@ Apart from junk, a verdict takes 3.2 s, and the first try came up to 2 s after a
 
 ## Fix
 In part. A round trip is measured again if its checksum fails, or if it is slow and neither end knows why. Word of lag is taken back, and [a silent stranger's relay](n-relayed-warning-outlasts-its-peer.md) shows no block.
-A gateway that is watched keeps its two adjacent probes 0.4 s apart.
-The watch is then late in 1 seed of 48, at 5.2 s. The storm still has a refusal in 2 seeds of 54 (3 and 22), and in 4 of 36 a few commits later (3, 7, 22 and 28).
+A gateway that is watched keeps its two adjacent probes 0.7 s apart. With 0.4 s, 3 to 7 of 40 seeds took over 5 s, and with 0.7 s the slowest took 5.0.
+The storm still has a refusal in 2 seeds of 54 (3 and 22), and in 4 of 36 a few commits later (3, 7, 22 and 28).
 In three of those, one far neighbor still had the dead gateway's word of heavy loss or of a slow witness. Why that was never taken back is not traced.
 
 On 400 later seeds the watch was late in 17. Eight of those took 5.0 to 5.9 s, and nine 7.1 to 9.4 s. Of seven slow ones that were traced, five had a gateway that still took its link for narrow:
