@@ -43,6 +43,8 @@ type Report struct {
 	Recent bool
 	// CutOff: the sender, or one whose word it passes on, reaches too little of the fleet to speak for the rest.
 	CutOff bool
+	// Heeds: the roster of an Expected falls silent in a merge. Those of 0.4.0 do too, but do not say so.
+	Heeds bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
 	Profile    []byte
@@ -56,7 +58,7 @@ func (m *Report) fields(c *codec) {
 	integer(c, &m.Finding, 1)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.RoundTrip, 1)
-	c.flags(&m.Recent, &m.CutOff)
+	c.flags(&m.Recent, &m.CutOff, &m.Heeds)
 	last := c.pointerList(&m.Living, beforeFirst)
 	c.rangeNear(&m.Range, skipplus.ID(last.id))
 	c.failed = c.failed || m.Finding >= findings || m.Finding == OwnWord && len(m.Living) != 1
