@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -47,6 +48,17 @@ func TestALastLinkOutlastsHundredsOfOtherLosses(t *testing.T) {
 func TestALastLinkAmongHundredsOutlastsARestart(t *testing.T) {
 	if !keepsLastLink(t, 100, 100, true, 2*time.Minute) {
 		t.Error("the link was forgotten")
+	}
+}
+
+func TestALoneGatewayFindsItsLastLinkAmongOverAThousandWithinTheBoundOnRepair(t *testing.T) {
+	const silent = 1500
+	for _, before := range []int{300, 700, 1100} {
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			if !keepsLastLink(t, before, silent-before, false, repairLimit) {
+				t.Error("it is not back in time")
+			}
+		})
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // One is knocked on every reserveKnock, or every isolatedReserveKnock by a gateway that has no neighbor.
 const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisecond
 
+// isolatedPass is the longest that such a gateway takes over its whole reserve, so that it is back within the bound on repair.
+const isolatedPass = time.Minute
+
 // putInReserve adds a peer, which waits for all the others.
 func (t *table) putInReserve(peer wire.Pointer) {
 	t.takeFromReserve(peer.Address)
@@ -45,7 +48,7 @@ func (ks *Knocks) KnockOnReserve(share pacer.Share) {
 	ks.knockOnBacklog(share)
 	t, every := ks.candidates, reserveKnock
 	if len(ks.table.Neighbors) == 0 {
-		every = isolatedReserveKnock
+		every = min(isolatedReserveKnock, isolatedPass/time.Duration(1+len(t.reserve)))
 	}
 	t.reserveKnockedAt = min(t.reserveKnockedAt, ks.self.Now)
 	if len(t.reserve) == 0 || !ks.pacer.MaySend(t.reserveKnockedAt+every, share) {
