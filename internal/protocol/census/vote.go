@@ -62,11 +62,13 @@ func (c *Census) Revote() (changed bool) {
 		reach = c.Reach()
 	}
 	v.steps, reach.Before = 0, c.knownSize()
-	if reach.nearly() && (c.self.Joined || c.saidSize() > 0) {
+	// A handful count one another exactly. There only newcomers listen, and they ask.
+	handful := reach.Before <= safety.SiteSize
+	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
 		v.steps = uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8))
 	}
 	v.check = sealVote(v.steps)
-	return voted != (v.steps > 0) && reach.Before > safety.SiteSize // in a handful only newcomers listen, and they ask
+	return voted != (v.steps > 0) && !handful
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
@@ -123,7 +125,6 @@ func (c *Census) inherit() {
 }
 
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
-// A handful count one another exactly.
 func (c *Census) outvoted(r Reach) bool {
 	agrees := c.Vote() > 0 || r.nearly()
 	if r.Before <= safety.SiteSize || !agrees && 6*r.Now >= 5*r.Before {
