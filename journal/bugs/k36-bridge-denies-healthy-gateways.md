@@ -16,6 +16,8 @@ A report also says if its sender is cut off: see [K8](k08-first-denials-of-a-cut
 **Cost.** While a bridge is overloaded, and for about 15 s more, [requests near it about a gateway that dies meanwhile get retry](n-deaths-near-a-wall-are-refused.md). See also [the measured costs](../denial-costs.md).
 The bridge itself refuses about 85% of its own requests in the simulator, as it did before.
 
+**Beside 0.4.0.** Its agents do not pass the word on. In three blocks on 120 real agents, the bridge denied in 70 of 1,708 requests on 0.4.0 alone, and in 6 and 47 of about 1,720 with either half on 0.4.0.
+
 **Tried in vain.** These took storms and plain cuts for walls. Only the last was committed.
 
 | Sign of a bridge | What went wrong |

@@ -12,4 +12,6 @@ Status: fixed.
 
 **Cost.** A gateway that listens only on loopback can no longer join a fleet of several machines. It warns `unreachable_address`.
 
+**Beside 0.4.0.** Its agents can still settle on loopback, and no others did. Of 18 machines with two gateways, 8 gateways did so in 2 fleets of 0.4.0 alone, and 7 in 4 fleets that were half 0.4.0.
+
 **Test.** `contact/loopback_test.go`, and `TestLoopbackIsAnAddressOnlyUntilThereIsAnother`.

@@ -3,8 +3,6 @@
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
-- With `--vary links,pairs,watchers --shapes merges,cold-starts,heals`, seeds 91000182, 91000225 and 91000234 deny within 1 s of a restart with a new seed. They may be [the merged pair](n-pair-merged-by-a-restart.md).
-- Fleets that mix in 0.4.0 deny for about the first 4 s of a district's block, and an old agent can still settle on loopback. Neither was compared with 0.4.0 alone.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.

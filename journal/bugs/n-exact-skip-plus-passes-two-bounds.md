@@ -20,5 +20,11 @@ None.
 ## Tried in vain
 Nothing. Trimming neighbors breaks exactness, and drawing new bits breaks the rule that they never change.
 
+## A second reader
+Another model confirmed the first. Whatever bits are drawn, any subset of the gateways may be the one that runs, and in some subsets a long row shares its first bit. The gateway beside that row has all of it for neighbors.
+
+It confirmed the second only for large numbers. One try for each pointer, with the whole budget, fills 90 s at 28,800 pointers, and no protocol does with fewer where only one address is alive.
+The 10,000 of the test drain in 140 s. That rests on choices: repair keeps to half the budget, and a pointer gets more than one try, since loss would otherwise cost a last link. Two tries with half the budget take 125 s.
+
 ## Test
 `TestExactSkipPlusKeepsToTheBoundOnNeighbors` in `internal/lab/oracle` is expected to fail. `internal/lab/sim/deadhub_test.go` holds a hub of 10,000 pointers to 90 s plus its budget's time.

@@ -28,6 +28,8 @@ type fixture struct {
 	// asked and offered hold the last nonce of a Sync and of a Handoff to each address.
 	asked, offered map[netip.AddrPort]uint32
 	counter        uint32
+	// relayed counts the datagrams that left through a relay.
+	relayed int
 }
 
 func newFixture() *fixture {
@@ -56,6 +58,7 @@ func (f *fixture) deliver(to netip.AddrPort, payload []byte) {
 		}
 		switch m := message.(type) {
 		case *wire.Relay:
+			f.relayed++
 			f.deliver(m.To, m.Messages)
 			continue
 		case *wire.Sync:

@@ -63,6 +63,9 @@ func (c *Contacts) dropConfined() {
 // answerConfined answers a call from a confined address. The echo states this gateway's own address, and a caller that
 // tries that one sends from its machine's address too. One that does not is bound to loopback, and is told that it cannot be reached.
 func (c *Contacts) answerConfined(from *session.Sender, m *wire.Sync) {
+	if !from.Via.IsValid() {
+		c.port.DropPath(from.Address) // it leads to an agent of 0.4.0 that has this address on another machine
+	}
 	// An echo would let a gateway that has fallen back to a link-local address keep neighbors that no longer hold it.
 	if base.Routable(m.At) || m.Neighbor && !from.Address.Addr().IsLoopback() {
 		c.pacer.Post(pacer.Chores, from.Address, &wire.Heard{})

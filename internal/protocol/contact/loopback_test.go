@@ -98,3 +98,20 @@ func TestNobodyIsHeldAtLoopbackOnceAQueryComesFromAnotherMachine(t *testing.T) {
 		}
 	}
 }
+
+// An agent of 0.4.0 on another machine may have settled on the same loopback address, and be reached through a relay.
+func TestACallerAtLoopbackIsAnsweredOnThisMachine(t *testing.T) {
+	f, local := newFixture(), wire.Pointer{ID: 20, Address: netip.MustParseAddrPort("127.0.0.1:7480")}
+	f.befriend(coretest.Peer(30))
+	f.Port.LearnPath(wire.Pointer{ID: 77, Address: local.Address}, coretest.Peer(30).Address)
+	answered := false
+	f.sent = func(to netip.AddrPort, message wire.Message) {
+		if m, ok := message.(*wire.Sync); ok && m.Echo != 0 && to == local.Address {
+			answered = true
+		}
+	}
+	f.hear(local, wire.Sync{Nonce: base.TryMask + 1, Knock: true})
+	if f.run(50 * time.Millisecond); !answered || f.relayed > 0 {
+		t.Errorf("answered: %v, with %d datagrams through the other machine", answered, f.relayed)
+	}
+}
