@@ -1,7 +1,9 @@
 package census_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,5 +52,22 @@ func TestASiteThatMergesWithoutItsOldTieLosesTheMark(t *testing.T) {
 	settle(t, world, world.Up())
 	if world.RunFor(30 * time.Second); warned(world.Up()) > 0 {
 		t.Errorf("%d are still warned", warned(world.Up()))
+	}
+}
+
+func TestJunkPassesForWordOfASilentSeedOnlyForAMoment(t *testing.T) {
+	for fleet := range uint64(3) {
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+			world, nodes := convergedFrom(t, 64, *seed+fleet)
+			for _, n := range nodes {
+				n.Scramble([]wire.Pointer{nodes[1].Pointer()})
+			}
+			world.RunFor(30 * time.Second)
+			for end := world.Now() + time.Minute; world.Now() < end; world.RunFor(time.Second) {
+				if i := slices.IndexFunc(nodes, func(n *sim.Node) bool { return n.Status().Reach.SeedsSilent }); i >= 0 {
+					t.Fatalf("at %v, %v is marked", world.Now(), nodes[i].ID())
+				}
+			}
+		})
 	}
 }

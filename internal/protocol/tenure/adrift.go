@@ -105,6 +105,5 @@ func (d *drift) review(t *Tenure, gaveUp bool) {
 // Those who did not wait, as one of 0.4.0 does not, may have founded the fleet before that gateway has said so.
 func (t *Tenure) Adrift() bool {
 	f, now := &t.founding, t.Self.Now
-	left := f.stranded.until - now
-	return f.drift.marks(now) || t.Self.Joined && !f.metFleet && left > 0 && left <= safety.StrandedLasts
+	return f.drift.marks(now) || t.Self.Joined && !f.metFleet && now < f.stranded.until
 }

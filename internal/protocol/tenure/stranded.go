@@ -87,6 +87,7 @@ func (t *Tenure) ReviewApart(counted bool, reached func() int) {
 	f := &t.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
 	f.counted = counted && (t.Self.Joined || !t.Contacts.Knocks.Novice())
+	f.stranded.until = min(f.stranded.until, t.Self.Now+safety.StrandedLasts)
 	f.drift.review(t, f.gaveUp())
 	f.apart.review(t, reached)
 }
