@@ -208,7 +208,9 @@ func TestTheLastGatewaysMayRemoveTheNewAgentOnceOthersHave(t *testing.T) {
 				lostAll(f)
 				f.Self.Goodbyes, f.Self.Evictions = c.goodbyes, c.evictions
 			}))
-			g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return address.Port() == 7480 }
+			g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool {
+				return address.Port() == 7480 && address.Addr() != directorytest.NewFake(2, 3).Self.Address.Addr() // Its own still runs.
+			}
 			if err := g.MayRemove(t.Context()); (err == nil) != c.may {
 				t.Errorf("got %v", err)
 			}

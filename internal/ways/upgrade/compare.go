@@ -29,7 +29,8 @@ type Fleet struct {
 	Running, Off []fernmoor.ID
 	// forgotten were in this fleet when the upgrade began. They may be off, or have left it.
 	forgotten []fernmoor.ID
-	// port is the agent's own.
+	// id and port are the agent's own.
+	id   fernmoor.ID
 	port uint16
 }
 
@@ -148,7 +149,7 @@ func (c *Comparison) askWhoServes(ctx context.Context, agent *client.Client, ids
 
 func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit func(fernmoor.Peer)) (Fleet, error) {
 	status, err := agent.Status(ctx)
-	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), port: status.Address.Port()}
+	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), id: status.ID, port: status.Address.Port()}
 	fleet.heardLeave = 2*status.Goodbyes >= uint64(status.Lost) && 2*status.Evictions < uint64(status.Lost)
 	fleet.evicted = status.Evictions > 0
 	switch {

@@ -25,7 +25,7 @@ const (
 func (g *Gateway) notShownRemoved(ctx context.Context, c Comparison) []straggler {
 	missing := slices.DeleteFunc(slices.Clone(c.oldPeers), func(peer fernmoor.Peer) bool {
 		_, found := slices.BinarySearch(c.New.Running, peer.ID)
-		return found
+		return found || peer.ID == c.Old.id // The last one lists nobody, not even itself.
 	})
 	var tries sync.WaitGroup
 	open := make([]straggler, min(len(missing), sampled))
