@@ -39,3 +39,15 @@ func TestAHeldDownIsLookedUpOnceMore(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgentThatVouchesForNothingIsNotAskedAboutAHeldDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		run := newWatchRun(t.Context(), clientOf(t, newSite(t, 1)), []fernmoor.Range{fernmoor.Prefix(0, 0)})
+		for _, synced := range []bool{true, false} {
+			run.roll.views[0].synced = synced
+			if run.drain(func(fernmoor.Event) bool { return true }); run.finds(t.Context(), 1) != synced {
+				t.Errorf("synced %t: found %t", synced, !synced)
+			}
+		}
+	})
+}

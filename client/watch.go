@@ -68,6 +68,8 @@ type watchRun struct {
 	// source serves [fernmoor.DownAfter]. woken: that wants a heartbeat.
 	source *relook.Source
 	woken  bool
+	// vouching says for the source's lookups which agents' streams do.
+	vouching []atomic.Bool
 }
 
 // list is all that one agent reaches of the ranges, if it is whole.
@@ -107,7 +109,8 @@ func (s *source) place(event *arrival) {
 
 func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watchRun {
 	r := &watchRun{client: c, ranges: ranges, query: rangesQuery(ranges...), reviews: time.Tick(4 * reviewEvery), lists: make(chan list, len(c.agents))}
-	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: c.finds}
+	r.source = &relook.Source{Looks: new(relook.Looks), Now: time.Now, Finds: r.finds}
+	r.vouching = make([]atomic.Bool, len(c.agents))
 	beginBy := time.Now().Add(c.patience())
 	r.panel = convene(ctx, c.agents, errand[*arrival]{
 		try: func(a *agent, tell func(*arrival) bool) error { return r.try(ctx, a, tell) },
