@@ -29,6 +29,8 @@ Nor does a datagram name its receiver or its time, and a stranger's first must b
 
 ## Tried in vain
 Only on paper. A new boot number after every stall of a few seconds would have neighbors ignore a starved gateway just while they wait for it. A random jump of the counter must stay under 2²³ for brief headers, so the copies would overlap days later.
+Random steps of the counter for each datagram can have about 7 bits, for the same reason, so two copies would still share one nonce in 64.
+A longer nonce only for peers that state a newer revision leaves every datagram to a stranger, whose revision is not known.
 
 ## Test
 `TestANodeThatHasMissedTimeSealsWithNewNonces`, `TestCopiesThatAreRenewedShareNoNonceOrChallenge`, `TestARenewedGatewayKeepsItsPlace`, `TestADatagramCountsOnlyOnceFromOneSource`, `TestReplaysDoNotKeepADeadGatewayFromBeingDenied`.

@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. 60,000 long profiles are not fixed. All limits at once have reached 60 and 65 MiB.
+Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. 60,000 long profiles are not fixed. All limits at once have reached 55, 60 and 65 MiB.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -39,6 +39,10 @@ Of goroutines, only the capped pools for DNS and lookups had grown, by 64 and 16
 
 A second run of 20 minutes, on 9914fce5, had a fleet of 24, 256 TLS connections, half of the watches with `down_after`, 1,258 restarts and 10 outages, on two busy cores. It peaked at 60.0 MiB, with no change since that should explain the difference.
 All 2,141 lookups outside an outage and the 30 s after found the agent. None of 19,772 requests with TLS found its connection closed. With 290 TLS clients, 275 did in 50 s, as newcomers replace the longest idle. Idle workers now end after 10 s, so descriptors and goroutines were back where they began, but for one of the collector's.
+
+A third, with held downs shared, had a fleet of 24 with long names, 1,294 restarts and 10 outages, on two busy cores. It peaked at 55 MiB. Its script was written anew, and its lookups and ranges came in bursts, every 3 and 4 s.
+All 1,963 lookups found the agent but for 182 in or just after an outage, which were not-found. Afterwards no request was under way and 400 watches were admitted. It had 16 descriptors, against 15 before, which was not traced. Goroutines were not counted.
+Each of the ten fuzz targets then ran for five minutes with no failure, on less than a core each. The race detector found nothing in the root package, the client, the runtime and the ways in.
 
 ## What is left
 - 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.

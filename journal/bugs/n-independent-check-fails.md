@@ -35,7 +35,7 @@ The phase of trouble was traced at 300 gateways, by logging the parts of each ve
 | Such a gateway was within two hops of an accuser, as it is of most. A second suspect added a fade | 10.7 to 13.3 s |
 | Word that the dead gateway needed a relay begins the trials anew | Up to 15 s, and 26 s with a second trial |
 
-The phase of mixed links had [a cause of its own](n-narrowed-link-keeps-its-rate.md).
+The phase of mixed links had [a cause of its own](n-narrowed-link-keeps-its-rate.md), and [its watches had others](n-watch-suspects-the-living.md).
 
 ## Fix
 In part, for the second row. Another's slow neighbor counts as a round trip of 1 s once the suspect has spoken 15 s after that word came, since the suspect would have named it too.

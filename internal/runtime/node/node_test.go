@@ -177,7 +177,8 @@ func testUnwritableDataFolder(t *testing.T) {
 	nodetest.Eventually(t, "it saves", func() bool { return n.Save() == nil && !warns(n, node.WarnCannotSave) })
 
 	nodetest.AwaitFound(t, n, nodetest.Start(t, node.Config{ID: 3, Seeds: nodetest.Seeds(seed)}))
-	must(t, errors.Join(os.RemoveAll(obstacle), os.WriteFile(obstacle, nil, 0o600)))
+	// A save may make the folder again between the two steps.
+	nodetest.Eventually(t, "the file is back in the way", func() bool { return errors.Join(os.RemoveAll(obstacle), os.WriteFile(obstacle, nil, 0o600)) == nil })
 	must(t, n.Close())
 }
 
