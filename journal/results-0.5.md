@@ -70,3 +70,20 @@ Each mixed storm of 30eb136 refused one request for 10 s with no recent fault at
 ## The fault searches
 
 [Benchmarks](../docs/benchmarks.md#what-passes) has the counts. In the wide search, seeds 71000240 and 71000476 deny a running gateway after a merge by a restart, and 71000756 misses its repair. None of the three is traced further.
+
+## The outage record, the clients and the upgrade
+
+All ran on two cores, several at a time.
+
+| Check | Code | Result |
+|---|---|---|
+| The 16 scripts of the record's bugs, with and without their triggers | 301af24a | All 32 exit 0 |
+| The record's three random plays, 3,000 seeds from 14700000 | d54699f0, whose ledger is the same | None fails |
+| The same from 12700000 and 13700000 | Earlier | One seed each, of [a lost retirement](bugs/n-retirements-ordered-by-the-clock.md) and [a false gap](bugs/n-standstill-in-an-ended-watch.md). Both are fixed |
+| 100 clean stops and 100 kills of a real agent, amid retiring and undoing | 301af24a | None of 2,291 confirmed changes is lost |
+| That record under 0.4.0 and back, and under 0.3.0 and back | 301af24a | Retirements, first sightings and the last gap are the same, with no notice of a loss |
+| What f33c28b, 68a61b5, 8ef3dc8 and 56ad384 stored | After 301af24a | Opens whole |
+| `make old-manual`, for 0.3.0 and 0.4.0 | After 301af24a | 34 commands in each pass, and no line differs |
+| The 34 scripts of the clients' and tools' bugs, packages and upgrades included, with and without their triggers | 97ae47c8, then b63e4edf | 66 of 68 exit 0. Two could not take their steps, because of [a stricter guard](bugs/n-switch-passes-a-purged-gateway.md). They exit 0 since that was undone |
+
+In an earlier run of the rollback, 0.4.0 joined a stretch of under a second to the gaps around it. The later runs waited 6 s first.

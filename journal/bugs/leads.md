@@ -11,6 +11,7 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
+- With ten rehearsals from 0.2.0 on two cores, about 240 agents, 6 of 30 had up to three requests unanswered after 10 s, always as step 3 was undone. In the one that was traced they were about a gateway that had just moved its port, and took 9.6 s to join while short of CPU. None of 8 had that with eight at once. It can fail `TestRealRuns` on such a machine.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

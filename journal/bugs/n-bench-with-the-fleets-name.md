@@ -20,6 +20,9 @@ A file `outage.key` had the fingerprint of the key in use. If no key of a start 
 
 That was undone, since it [lost the fleet's own record](n-rotation-costs-the-record.md). An island trusts its roster too, so the proof failed both ways: a new neighbor disproved a true record, and two spares proved each other's bench.
 
+A second model weighed a rule for each entry, and did not build it: one that ran within five days, and that a trusted roster lacks, was never in this fleet. But a tester showed an unmarked fleet whose rosters had all lost a gateway that died 90 s before.
+Wherever that happens the record is the only memory of the death, so the rule would trade a false dark gateway, which can be retired, for a hidden one.
+
 ## Test
 
 `TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node is expected to fail.

@@ -25,6 +25,7 @@ None.
 ## Tried in vain
 
 By reading: a hard link stays with the file that 0.4.0 replaces, and a symbolic one follows the name to the file of 0.3.0.
+A second model confirmed on real agents that 0.4.0 replaces the file within seconds of its start, so not even what it appends reaches the link. Only a hook that the package left behind, to run under those releases, could keep a copy.
 
 ## Test
 

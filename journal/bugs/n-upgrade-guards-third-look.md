@@ -25,6 +25,10 @@ The status counts a lost peer once, and not at all while it is a neighbor.
 
 Where ICMP is blocked, all but the first purges need `FERNMOOR_FORCE=1`. A district of under a thirty-second of those that are missing can escape the sample.
 
+## Tried in vain
+
+A first version also tried the gateway's own port once its new agent listed nobody, which refused the last purge in 10 rehearsals of 10. Without that, none of 10 was refused.
+
 ## Test
 
 `TestTheNewAgentStaysOnEitherSideOfAFirewall`, `TestPackages`, and `TestANeighborsEarlierAddressIsNoLostPeer` in lab/sim.
