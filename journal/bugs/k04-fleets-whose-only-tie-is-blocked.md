@@ -29,7 +29,7 @@ Another model confirmed that on the mended core, with four seeds of luck for eac
 To excuse that would also excuse [a fleet founded behind a blocked seed](k01-second-fleet-behind-a-blocked-seed.md), so it still counts. So does 91618538 where the holder has yet to evict its neighbor: 2 replays in 20.
 
 **A second reader,** another model, confirmed that the denials cannot be avoided: a gateway that refused them would refuse for good where the others are off, which breaks P4. It also asked whether they could at least be marked.
-In 80058150 they are. In 91618538 the deniers have no silent seed, no lost peer and no size, so nothing could prompt a mark.
+Wide seed 320001151 is of this kind too, with a planted pointer for the tie. In 80058150 they are marked. In 91618538 the deniers have no silent seed, no lost peer and no size, so nothing could prompt a mark.
 One case is a choice and no impossibility: a site of over 16 in which a gateway has one silent seed and one that answers. To mark that would mark every large fleet that first starts with one seed down, for a day.
 A site of any size is now marked if a gateway [had reached none of its seeds](n-site-loses-its-mark-with-its-tie.md), even where another founded it without waiting.
 

@@ -14,7 +14,7 @@ Apart from junk, a verdict takes 3.2 s, and the first try came up to 2 s after a
 
 ## Fix
 In part. A round trip is measured again if its checksum fails, or if it is slow and neither end knows why. Word of lag is taken back, and [a silent stranger's relay](n-relayed-warning-outlasts-its-peer.md) shows no block.
-A gateway that is watched keeps its two adjacent probes 0.7 s apart. With 0.4 s, 3 to 7 of 40 seeds took over 5 s, and with 0.7 s the slowest took 5.0.
+A gateway that is watched keeps its two adjacent probes 0.55 s apart. With 0.4 s, 3 to 7 of 40 seeds took over 5 s. With 0.7 s the slowest took 5.0, but wide seed 320000021 then passed the bound on idle traffic by up to 2%, in 14 replays of 20.
 The storm still has a refusal in 2 seeds of 54 (3 and 22), and in 4 of 36 a few commits later (3, 7, 22 and 28).
 In three of those, one far neighbor still had the dead gateway's word of heavy loss or of a slow witness. Why that was never taken back is not traced.
 

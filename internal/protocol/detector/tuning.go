@@ -13,7 +13,7 @@ const (
 	// swampedToldFor is how long Syncs name a swamped neighbor, and lagOverToldIn how soon they say that a lag is over.
 	swampedToldFor, lagOverToldIn = 2 * time.Second, 2 * time.Second
 	// probesApart is the least time between the routine probes of the two adjacent neighbors.
-	probesApart = 700 * time.Millisecond
+	probesApart = 550 * time.Millisecond
 	// alarmEvery is the least time between two probes of the whole stable set.
 	alarmEvery = 2 * time.Second
 	// stormSuspects at once are a sign that a whole area has failed.
