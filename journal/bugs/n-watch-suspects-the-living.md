@@ -20,6 +20,8 @@ If the watcher, the member or one beside it has a narrow link, it takes 8 s. An 
 Before it says `synced`, a watch asks the members that it has not heard for 4 s, up to twice. That is left out where it would take over 2 s, as for 320 members, or about 50 on 64 kbit/s.
 
 The same four fleets then had no such `suspect`, nor had two with a popular gateway on a narrow link. The simulator never showed the false `synced`, only lists that were whole with a gateway dead for 5 to 6 s.
+That phase of the independent check, at 200 gateways on four cores, had one violation by a watch before and none after, in one run each. Both runs filled the cores at times, with 10 and 49 late answers.
+A run that shared its cores with browser tests had 20 watches stale or marked 30 s after its cold start. It was not run at 1,000.
 
 ## Cost
 On a narrow link, a dead gateway stays `up` until its `down`, or for 8 s. A stale list needs a question to each member, and a round trip more, to be `synced` again.
