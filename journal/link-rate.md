@@ -21,7 +21,7 @@ Each is 15% of the bytes ahead of it, which is the precision of a reading. The p
 - **A shallow queue drops the tail.** What passed, over 200 ms, is the rate. Jitter cannot hide that. The tail counts only if the loss among the others would take it less than once in 100 times.
 - **A deep queue delays each by the bytes ahead.** A line is fitted to that, and three standard errors come off its slope. Weather moves all alike, and so has no slope.
 
-A fast link is measured once. A slow one is measured again until two trains confirm the rate, and then every 6 hours. On an idle link those can only raise it, since other traffic can only lower a reading. Any link is measured when it has held the gateway back, or has been in trouble under load, for 2 s.
+A train that the budget cut short [proves no link fast](bugs/n-short-train-passes-for-a-fast-link.md). A fast link is measured once. A slow one is measured again until two trains confirm the rate, and then every 6 hours. On an idle link those can only raise it, since other traffic can only lower a reading. Any link is measured when it has held the gateway back, or has been in trouble under load, for 2 s.
 The rate is saved, and `link_kbit` replaces it.
 
 Packet pairs and CapProbe time two packets to one peer, which measures the narrower of two links, and 250 ms of jitter drowns it. BBR's delivery rate and LEDBAT's delay both need a flow that fills the link, and a gateway has none until the storm.

@@ -87,3 +87,20 @@ All ran on two cores, several at a time.
 | The 34 scripts of the clients' and tools' bugs, packages and upgrades included, with and without their triggers | 97ae47c8, then b63e4edf | 66 of 68 exit 0. Two could not take their steps, because of [a stricter guard](bugs/n-switch-passes-a-purged-gateway.md). They exit 0 since that was undone |
 
 In an earlier run of the rollback, 0.4.0 joined a stretch of under a second to the gaps around it. The later runs waited 6 s first.
+
+## Slow links at 1,000
+
+`fernlab sweep` on 5fbade75, seeds 39101 and 39102, with attempts of 3 s. That is two seeds and one kind of client, for want of cores. Nobody was denied.
+
+| Scenario | Gave up | Violations of P4; of P9 | Slowest repair, s |
+|---|---|---|---|
+| `mixed-storm` | 285, 295 | 0; 0 | 4.6 |
+| `links-random` | 23, 0 | 0; 0 | 2.0 |
+| `popular-on-narrow` | 0, 0 | 0; 0 | 0 |
+| `slow-radio` | 280, 282 | 13; 81 | 21 |
+| `shared-channel`, which evicted 5 of the living | 4,141, 7,027 | 177; 2,975 | Not within 40 |
+| `storm-random` | 18, 764 | 0; 13 | 3.7 |
+| `starved` | 556, 1,506 | 0; 0 | 31 |
+
+`slow-radio` then kept every promise on both seeds, and gave up 66 with the fixes to [trains](bugs/n-short-train-passes-for-a-fast-link.md) and [collectors](bugs/n-collector-rests-past-an-attempt.md), and 132 with the first alone.
+On efee9bc4, `fernlab chaos --mode clean --shapes faults --vary links` from seed 0 had refusals in 8 of 454 runs, and no other failure.

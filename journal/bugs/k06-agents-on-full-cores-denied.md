@@ -9,4 +9,14 @@ Status: open. It did not show again, and nothing was changed for it.
 **What was tried.** One storm on 300 real agents, half of them on a core with two busy loops of higher priority. It denied nobody and evicted none of the living.
 But 2,763 of 10,859 requests gave up, and the fleet was not repaired 39 s after the storm. Virtual machines were not available.
 
+Three more storms on real agents, with the allowance that [ends with the lag](k23-starved-machines-hold-up-answers.md), also denied and evicted nobody who lived. The busy loops ran for 35 s.
+
+| Agents | Gave up | Exact after the storm | Violations of P1, and of P9 |
+|---|---|---|---|
+| 150 beside the loops, 150 on another core | 4,355 of 10,824 | Not within 39 s | 1,550, 1,844 |
+| 60 and 60, likewise | 1,691 of 4,223 | Not within 39 s | 507, 669 |
+| 480 on one core, with no loops | 1,373 of 17,175 | 26 s | 131, 17 |
+
+The violations of P1 were not read. They may be answers that came late from agents that had no turn, which the lab does not know of here. No run went on for P2's 90 s.
+
 **Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. No test shows the bug, since it could not be repeated.

@@ -22,6 +22,8 @@ While any neighbor lags, or the judge does, the wait is as before.
 
 **Tried in vain.** Taking the lag back by a probe, and forgetting relays that were learned on waking. Neither shortened the wait.
 
+Real agents gave 0 refusals in 177, and the slowest took 8.7 s. Those that get almost no processor for half a minute are [still slow to repair](k06-agents-on-full-cores-denied.md).
+
 The checkers grant P9's exception of 20 s for any second starved gateway, as P9 words it. The core grants it only for a neighbor.
 
 **Test.** `TestAPauseBesideAStormDoesNotHoldUpTheDeadFeeders`.

@@ -21,4 +21,6 @@ A busy gateway whose round trip suddenly grows by over 2 s holds back for about 
 
 **Later.** Under steady load the queue still filled, from [its own clients](n-own-lookups-jam-a-deep-queue.md) or [a crowd](n-crowd-keeps-a-deep-queue-full.md). Both are fixed.
 
+A tester saw two idle starts of seven behind a queue of 5 s not settle. On 5f1c9889, eight of eight on real agents were acknowledged within 8 s, and their queues stayed empty.
+
 **Test.** `TestAGatewayDoesNotKeepADeepQueueFull`, of whose 32 cases 7 fail without the fix. Its two kinds of start collapse only on real links.

@@ -5,9 +5,9 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
-- Two idle starts of seven behind a queue of 5 s had not settled after 120 s. A narrow downlink alone, with a deep queue, kept jamming under 15 requests a second.
+- A narrow downlink alone, with a deep queue, kept a real agent jamming under 15 requests a second. In 15 simulated runs it did not.
 - 30 s after junk in a simulated fleet of 64, about 1 seed in 40 has a watch marked `partitioned`, for up to 16 s more. In the three of six that showed why, its gateway took its seeds for silent.
-- With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in a third of its replays, and 83000364 is refused in a settled fleet in half. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
+- With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in 6 replays of 10, and 83000364 is refused in a settled fleet in 3. Both have gateways that may send 8 or 16 datagrams a second, and pass all 10 on default budgets. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
