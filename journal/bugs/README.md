@@ -199,3 +199,8 @@ Some came from the fixes above, and were in no release.
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |
+| [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | open |
+| [A gateway that is only glimpsed holds up its feeder](n-glimpsed-gateway-holds-its-feeder.md) | open |
+| [After a rollback, an older decision on a retirement can win](n-rollbacks-overrule-retirements.md) | open |
+| [The audit refuses files with IPv6 addresses or SIM numbers](n-audit-takes-parts-of-words-for-ids.md) | open |
+| [A relayed datagram can pass an MTU of 576](n-relayed-datagram-passes-the-mtu.md) | open |

@@ -36,3 +36,5 @@ A link that narrowed could also [keep its old rate](n-narrowed-link-keeps-its-ra
 What is left to try is a limit on what outsiders send to one feeder.
 
 **Test.** `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.
+
+[A patch](k18-unmerged.patch) cut P4's violations from 130 to 1 at 1,000 gateways, on one seed and before its last edit. It is not merged: its tests were not finished, and it thins the introductions of jammed neighbors, for which no search for denials was run.

@@ -2,6 +2,14 @@
 
 Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
+- If 0.4.0 saw the return that ended a retirement, a later restore with a crash retired the gateway again, four times. A stay with 0.3.0 while the clock is behind may lose its decisions.
+- Garbage seed 74000159, and the bridge seeds 310002699 (clean) and 310003248 (garbage), deny a running gateway. None is traced.
+- With several agents, `outage` once listed the isolated agents' own gateways as dark, while `range` found them.
+- The audit passes over `#N/A` lines in a list, an id with thousands marks above the header, and a column named for feeders whose ids end in 16 zero bits.
+- With one gateway at 75% loss, a flapping picture kept both `GatewaysDark` and `PictureIncomplete` from firing for 26 minutes.
+- Opening 90 watches a second of 200 ids each kept another watch stale for 60 s.
+- A gateway whose source address changed marked its answers for seconds. A clone with the original's `--advertise` address was never reported as a conflict.
+- Datagrams that wait for ARP might fill a stock send buffer in a storm.
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
@@ -11,7 +19,6 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
-- With ten rehearsals from 0.2.0 on two cores, about 240 agents, 6 of 30 had up to three requests unanswered after 10 s, always as step 3 was undone. In the one that was traced they were about a gateway that had just moved its port, and took 9.6 s to join while short of CPU. None of 8 had that with eight at once. It can fail `TestRealRuns` on such a machine.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

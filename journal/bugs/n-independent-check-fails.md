@@ -48,5 +48,17 @@ None so far.
 ## Tried in vain
 Ending word of a relayed suspect after a fade of silence took one simulated crash of 16 from 10.2 to 7.7 s. It was reverted: that is too little to shorten a wait for.
 
+The simulator plays the phase of trouble too, and shows the first row to be the main cause: half of the dead are denied after 11.1 s, since they had a neighbor with a round trip of 3 s. The rest mostly take 7.3 s, which holds a feeder with several deaths for over 10 s.
+[A patch](n-independent-check-fails.patch) has two ways to shorten that, behind switches. Both denied a living gateway, so neither is merged.
+
+| | Late lookups and ranges, of 5,953 in 7 seeds at 500 | Median wait for the dead | Denials in 150 replays of `wait-covers-one-call-through-a-very-slow-way` |
+|---|---|---|---|
+| As it is | 468, 232 | 11.1 s | 0 |
+| Wait for a fade and one call through a witness of over 1 s (`d`) | 497, 245 | 9.3 s | 2 |
+| And count only the suspect's own slow witnesses (`abcd`) | 155, 142 | 9.2 s | 3 |
+
+With the patch, one relay between three pairs of singly blocked gateways raised word of a wall that reached 487 of the 500, and held every denial. Without it, none did in those seeds.
+Not tried: the slow witness could report that its own tries have failed, so that the wait ends on evidence after about 9 s.
+
 ## Test
-That command, which is expected to fail. No test of `make test` shows it. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
+That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.

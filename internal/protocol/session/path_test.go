@@ -1,9 +1,12 @@
 package session
 
 import (
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -98,4 +101,25 @@ func TestPathsAreCapped(t *testing.T) {
 	if len(a.paths) != maxPaths || a.pathTo(coretest.Peer(10).Address) != nil || a.pathTo(coretest.Peer(2*maxPaths+9).Address) == nil {
 		t.Errorf("%d paths", len(a.paths))
 	}
+}
+
+func TestAFullDatagramFitsEveryPathThroughARelayThatAdvertises(t *testing.T) {
+	a, b := twoEnds()
+	relay := newEnd(3, coretest.Peer(4).Address)
+	a.Begin()
+	a.Via(relay.listen)
+	a.PutPadded(&wire.Taken{Nonce: 7}, wire.MaxDatagramBytes)
+	a.payload[len(a.payload)-1] = 1 // or the padding would be cut off
+	a.Emit(b.listen, true)
+
+	from, m := relay.next(t, a)
+	next, _ := relay.PassOn(&from, m.(*wire.Relay))
+	passed := slices.Clone(relay.Encode(m))
+	relay.Begin()
+	relay.PutEncoded(passed)
+	var shown error
+	if size := relay.Emit(next, true); size > wire.PackedBytes {
+		shown = fmt.Errorf("it is passed on in %d bytes", size)
+	}
+	knownbug.Always(t, "n-relayed-datagram-passes-the-mtu", shown)
 }
