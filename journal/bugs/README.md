@@ -199,8 +199,11 @@ Some came from the fixes above, and were in no release.
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |
+| [A crash loop gets its feeder refused for as long as it lasts](n-crash-loop-holds-its-feeder.md) | open |
+| [A flapping link gets its feeder refused for 12 to 40 s](n-flapping-link-holds-its-feeder.md) | open |
+| [A relay that advertises passes an MTU of 576](n-advertising-relay-passes-the-mtu.md) | open |
+| [A backup brings back a retirement that was undone under 0.4.0](n-backup-revives-what-0.4-undid.md) | open |
+| [After a stay with 0.3.0, a backup of the same boot undoes retirements](n-restore-after-a-stay-with-0.3.md) | open |
+| [A retirement made under 0.3.0 is lost if the way back leads through 0.4.0](n-upgrade-through-0.4-loses-a-retirement.md) | open |
+| [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | open |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | open |
-| [A gateway that is only glimpsed holds up its feeder](n-glimpsed-gateway-holds-its-feeder.md) | open |
-| [After a rollback, an older decision on a retirement can win](n-rollbacks-overrule-retirements.md) | open |
-| [The audit refuses files with IPv6 addresses or SIM numbers](n-audit-takes-parts-of-words-for-ids.md) | open |
-| [A relayed datagram can pass an MTU of 576](n-relayed-datagram-passes-the-mtu.md) | open |

@@ -55,3 +55,5 @@ A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in
 
 ## Test
 `TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`, `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
+
+Those cover what is fixed. No test that is expected to fail shows the rest, which was seen only in the peak memory of whole processes.

@@ -1,15 +1,12 @@
 # Leads
 
-Testers, all of them models, saw these once or found them by reading. None has been repeated, so none has a page or a test. Those that could lose data or answer wrongly come first.
+Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- If 0.4.0 saw the return that ended a retirement, a later restore with a crash retired the gateway again, four times. A stay with 0.3.0 while the clock is behind may lose its decisions.
-- Garbage seed 74000159, and the bridge seeds 310002699 (clean) and 310003248 (garbage), deny a running gateway. None is traced.
-- With several agents, `outage` once listed the isolated agents' own gateways as dark, while `range` found them.
-- The audit passes over `#N/A` lines in a list, an id with thousands marks above the header, and a column named for feeders whose ids end in 16 zero bits.
+- Garbage chaos seed 74000159 gives a forbidden denial, which was not traced. Bridge seeds 310002699 (clean) and 310003248 (garbage) deny.
+- If 0.4.0 saw the return that ended a retirement, a later restore with a crash retires the gateway again. That was seen 4 times.
+- The audit silently drops `#N/A` lines in a list, and an id with thousands marks above the header.
+- A clone with the original's `--advertise` address was never reported as a conflict.
 - With one gateway at 75% loss, a flapping picture kept both `GatewaysDark` and `PictureIncomplete` from firing for 26 minutes.
-- Opening 90 watches a second of 200 ids each kept another watch stale for 60 s.
-- A gateway whose source address changed marked its answers for seconds. A clone with the original's `--advertise` address was never reported as a conflict.
-- Datagrams that wait for ARP might fill a stock send buffer in a storm.
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
@@ -18,7 +15,10 @@ Testers, all of them models, saw these once or found them by reading. None has b
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in 6 replays of 10, and 83000364 is refused in a settled fleet in 3. Both have gateways that may send 8 or 16 datagrams a second, and pass all 10 on default budgets. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
-- With `--advertise` and relays, a few datagrams passed an MTU of 576. One dual-stack restart of 32 held its feeder for 14 s.
+- One dual-stack restart of 32 held its feeder for 14 s.
+- Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
+- A gateway whose source address changed marked answers for seconds.
+- Datagrams that wait for ARP might fill a stock send buffer in a storm. That is untested.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

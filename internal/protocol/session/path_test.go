@@ -121,5 +121,5 @@ func TestAFullDatagramFitsEveryPathThroughARelayThatAdvertises(t *testing.T) {
 	if size := relay.Emit(next, true); size > wire.PackedBytes {
 		shown = fmt.Errorf("it is passed on in %d bytes", size)
 	}
-	knownbug.Always(t, "n-relayed-datagram-passes-the-mtu", shown)
+	knownbug.Always(t, "n-advertising-relay-passes-the-mtu", shown)
 }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+func startClocked(t *testing.T) *clockedRun {
+	c := &clockedRun{dir: t.TempDir(), boot: 1}
+	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
+	return c
+}
+
+// wantRetired returns an error unless so many gateways are retired.
+func (r *run) wantRetired(want int) error {
+	if got := len(slices.Collect(r.Deaths(ledger.Retired, 0, nil))); got != want {
+		return fmt.Errorf("%d are retired, not %d", got, want)
+	}
+	return nil
+}
+
+// stayWithTheLastRelease replaces the record as 0.4.0 does, with one that has the content and names no network.
+func (c *clockedRun) stayWithTheLastRelease(content string) {
+	older := ledger.New()
+	must(c.t, older.Load(ledger.Source{Content: strings.NewReader(content)}, c.now))
+	older.Rewrite()
+	must(c.t, older.Save(c.now, true, func(_ bool, write func(ledger.File) error) error {
+		return replaceFile(filepath.Join(c.dir, outageName), func(file *os.File) error { return write(file) })
+	}))
+}
+
+func TestABackupBringsBackNothingThatTheLastReleaseUndid(t *testing.T) {
+	c := startClocked(t)
+	c.retire(1).stop()
+	backup := content(t, c.dir, outageName)
+	c.stayWithTheLastRelease("fernmoor outage 1 1\ngateway 0000000000000001 dark 1799150400000 1799150400000 true power  1 \n")
+	c.start(t, c.now.Add(time.Hour))
+	must(t, c.save().wantRetired(0))
+	put(t, c.dir, outageName, backup)
+	knownbug.Always(t, "n-backup-revives-what-0.4-undid", c.save().wantRetired(0))
+}
+
+func TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat(t *testing.T) {
+	c := startClocked(t)
+	c.see(1, watch.Up, watch.Synced, watch.Down)
+	backup := content(t, c.dir, outageName)
+	c.now = c.now.Add(time.Minute)
+	c.Retire(skipplus.Only(1), c.now)
+	c.save().stop()
+
+	// Release 0.3.0 keeps the lines, with plain dates, and notes a loss at its start.
+	older := "fernmoor outage 1 0\n"
+	for line := range strings.Lines(content(t, c.dir, outageName)) {
+		if strings.HasPrefix(line, "gateway") || strings.HasPrefix(line, "range") {
+			older += strings.ReplaceAll(line, "+", "")
+		}
+	}
+	moveIn(t, c.dir, older+fmt.Sprintf("times %d 0\n", c.now.Add(time.Minute).UnixMilli()))
+	c.start(t, c.now.Add(time.Hour))
+	must(t, c.save().wantRetired(1))
+	put(t, c.dir, outageName, backup)
+	knownbug.Always(t, "n-restore-after-a-stay-with-0.3", c.save().wantRetired(1))
+}
+
+func TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease(t *testing.T) {
+	after := func(end func(*run)) error {
+		c := startClocked(t)
+		c.retire(1).Unretire(skipplus.Only(1))
+		end(c.save())
+		c.stayWithTheLastRelease("fernmoor outage 1 2\ntimes 1799150500000 0\ngateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n")
+		c.start(t, c.now.Add(time.Hour))
+		return c.wantRetired(1)
+	}
+	must(t, after((*run).stop))
+	knownbug.Always(t, "n-upgrade-through-0.4-loses-a-retirement", after((*run).crash))
+}

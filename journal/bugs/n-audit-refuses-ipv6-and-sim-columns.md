@@ -1,0 +1,31 @@
+# The audit refuses inventories with a column of IPv6 addresses or SIM numbers
+
+Status: open.
+
+## Found by
+
+A tester of the outage record and the audit, on real agents.
+
+## How it showed
+
+It exits 2 and asks for `--column`, for cells such as `8944 1000 3012 3450 789` or `2.4.1 (build 9f3c2ab17e44d0c1)`, and for IPv6 addresses. 0.4.0 audits the same files.
+
+## Cause
+
+It came with [the search for ids among words](n-audit-ditto-marks-and-remarks.md). `idWord` takes four groups out of a longer run, and a word with spaces does not count as decimal.
+
+## Fix
+
+None was tried.
+
+## Cost
+
+None yet.
+
+## Tried in vain
+
+Nothing.
+
+## Test
+
+`TestAColumnOfAddressesOrSIMNumbersStopsNoAudit` in ways/audit, which is expected to fail.

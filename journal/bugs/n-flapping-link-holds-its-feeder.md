@@ -1,0 +1,32 @@
+# A flapping link gets its feeder refused for 12 to 40 s
+
+Status: open.
+
+## Found by
+
+A tester of the core, on real agents.
+
+## How it showed
+
+Among 32 agents on field links, one's link passed traffic for 0.2 s in every 3 s. In two runs, 7 and 9 of 94 ranges over its feeder waited over 10 s, and the longest 28 and 41 s. That breaks P9.
+It showed in 5 runs of 5, and on 0.4.0 too. It did not with the link up for 0.5 s or more at a time. With the link just off, the longest wait was 3.8 s.
+
+## Cause
+
+By reading: each glimpse starts the verdict anew, and the loss that the gateway states stretches it to 15 s, so it is never denied. Nor is its word fetched in a glimpse, as in [a crash loop](n-crash-loop-holds-its-feeder.md).
+
+## Fix
+
+None was tried.
+
+## Cost
+
+None yet.
+
+## Tried in vain
+
+Nothing.
+
+## Test
+
+`TestAFlappingLinkDoesNotHoldUpItsFeeder` in lab/sim is expected to fail: 75 of 175 ranges are refused for 10 s.
