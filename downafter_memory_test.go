@@ -17,23 +17,29 @@ func liveBytes() int64 {
 }
 
 func TestDownsThatAreHeldBackFitTheMemoryOfWatches(t *testing.T) {
-	if err := holdDowns(t, 400, 500); err != nil {
+	if err := holdDowns(t, 400, 500, time.Time{}); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestDownsOfAWholeDistrictFitTheMemoryOfWatches(t *testing.T) {
 	for _, dark := range []fernmoor.ID{1000, 4000} {
-		if err := holdDowns(t, 400, dark); err != nil {
+		if err := holdDowns(t, 400, dark, time.Now()); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
+func TestDownsWithNoTimeFitTheMemoryOfWatches(t *testing.T) {
+	if err := holdDowns(t, 400, 1000, time.Time{}); err != nil {
+		t.Error(err)
+	}
+}
+
 // holdDowns does what an agent does for each watch that has down_after.
-func holdDowns(t *testing.T, watches int, dark fernmoor.ID) error {
+func holdDowns(t *testing.T, watches int, dark fernmoor.ID, steady time.Time) error {
 	const allowed = 12 << 20
-	before, held, now := liveBytes(), int64(0), time.Now()
+	before, held := liveBytes(), int64(0)
 	// Each watch stays open while it opens the next.
 	var open func(more int)
 	open = func(more int) {
@@ -42,7 +48,7 @@ func holdDowns(t *testing.T, watches int, dark fernmoor.ID) error {
 			return
 		}
 		for _, err := range fernmoor.DownAfter(time.Hour, func(yield func(fernmoor.Event, error) bool) {
-			down := fernmoor.Event{Kind: fernmoor.EventDown, Steady: now}
+			down := fernmoor.Event{Kind: fernmoor.EventDown, Steady: steady}
 			for down.Gateway.ID = range dark {
 				yield(down, nil)
 			}

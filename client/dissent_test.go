@@ -289,6 +289,7 @@ func TestEventsThatHaveWaitedRaiseNoAlarm(t *testing.T) {
 			}
 			say(fernmoor.EventDown, 1, 0)
 			synctest.Wait()
+			only.Remove(1) // A lookup that found it would hide a false alarm.
 			only.Remove(2)
 			if only.frozen.Store(!slowReader); !slowReader {
 				time.AfterFunc(delay+time.Second, func() { only.frozen.Store(false) })

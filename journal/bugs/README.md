@@ -207,3 +207,4 @@ Some came from the fixes above, and were in no release.
 | [A retirement made under 0.3.0 is lost if the way back leads through 0.4.0](n-upgrade-through-0.4-loses-a-retirement.md) | open |
 | [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | open |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | open |
+| [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |

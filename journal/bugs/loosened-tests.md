@@ -43,4 +43,20 @@ A model that wrote none of these compared each with its old form.
 | Twins across a cut, in `client` | The twin has another boot number, and gives one marked `up`, not a plain one first | [That plain `up` was a bug](n-two-addresses-pass-for-twins.md) |
 | The turnstile's fairness | A piece of work no longer allocates | [Such pieces could wait side by side](n-one-yield-does-not-end-a-turn.md) |
 
-Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.
+A model that did not write the changes judged these later ones.
+
+| Test | Verdict |
+|---|---|
+| The upgrade's fixture, with every port closed | Loosened. The table of steps now runs both ways, and [two cases](n-purge-refused-without-icmp.md) are expected to fail |
+| The memory of held `down`s | Loosened, since its events got a time. The old workload passes, and is back beside the new |
+| A watch in a fade | Removed, with only mocks in its place. The old form still fails, but it demanded `stale` after less silence than an idle link has. Its fleet is back, and [the lookup](n-held-down-in-a-blind-spell.md) must find the gateway |
+| Rosters of 0.3.0 | Stricter, but the case with no page was lost, and is back. The expected failure is now that of a collector |
+| The client's mocks that remove the dead | As strict: a lookup must agree with the stream. One now denies the returning gateway too, so that no lookup can hide a false alarm |
+| The watch's `feeder` script | As strict, with the same events. It records five more searches |
+| `Heeds` in the tests of holes, `GivenUp` in the detector's, the fields of `Event`, the unwritable folder | As strict. They follow a new flag, a split counter and a private field, and the retry is only in the setup |
+| Wide watches, half a fleet cut off, watches after junk, a pause beside a storm, islands, a large site's mark | Stricter. Expected failures became plain tests or got a hard limit, and the old seeds stay. A wide watch's expected failure is now a restart |
+| The last gateways' purge, the ledger's seeds, the audit, the resolvers | Stricter: the own port stays open, and cases were added |
+| The rehearsal from 0.2.0 | Loosened, and marked: retries in one of its steps are now [an expected failure](n-gateways-that-move-together.md). Judged by reading only |
+| The fixtures of `client`, `watch`, `tenure` and the packages, and the list of layers | As strict: wiring only |
+
+The root package's tests pass if a gateway's own lookup before a held `down` never finds anything. Two more gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

@@ -152,6 +152,17 @@ func TestRostersThatMissedAMergeDoNotHideAGateway(t *testing.T) {
 	}
 }
 
+func TestRostersThatShowNoPageDoNotHideAGateway(t *testing.T) {
+	hole := skipplus.Range{From: 301, To: 309}
+	a := listing(t, hole, 10)
+	for _, n := range a.Table.Neighbors[:2] {
+		a.hear(n.ID, wire.Report{Finding: wire.Expected, Range: hole})
+	}
+	if a.f.run(time.Second); len(a.answers) > 0 {
+		t.Errorf("their word alone gave %+v", a.answers[0])
+	}
+}
+
 // Nothing tells the list of a collector of 0.3.0, which rests on such rosters, from one of 0.4.0.
 func TestACollectorThatMissedAMergeDoesNotHideAGateway(t *testing.T) {
 	hole := skipplus.Range{From: 301, To: 309}

@@ -137,12 +137,18 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 		"remove, switched elsewhere":      {mayRemove, false, whole, whole, "serves its clients from the new fleet"},
 		"remove":                          {mayRemove, false, whole, standby, ""},
 	} {
-		t.Run(name, func(t *testing.T) {
-			err := c.may(gatewayWith(t, c.switched, fleetIn(c.serving), fleetIn(c.other)), t.Context())
-			if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
-				t.Errorf("got %v, want %q", err, c.refusal)
-			}
-		})
+		for _, icmp := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", ICMP ", icmp), func(t *testing.T) {
+				g := gatewayWith(t, c.switched, fleetIn(c.serving), fleetIn(c.other))
+				g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return icmp }
+				err := c.may(g, t.Context())
+				if !icmp && (name == "remove, the last" || name == "remove, one has removed") {
+					knownbug.Always(t, "n-purge-refused-without-icmp", err)
+				} else if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+					t.Errorf("got %v, want %q", err, c.refusal)
+				}
+			})
+		}
 	}
 }
 
