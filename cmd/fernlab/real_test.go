@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/lab/report"
@@ -217,24 +216,5 @@ func testUpgrade(t *testing.T, p programs) {
 	if output, err := exec.Command("sh", "-c", script, "sh", release, dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	rehearsal := p.start(t, "rollout", "--old", filepath.Join(dir, "old"), "--gateways", "12", "--at-once", "4", "--rest", "0s", "--out", t.TempDir())
-	err := rehearsal.Wait()
-	output := rehearsal.output.String()
-	if err != nil && !onlyRefusedWhileMoving(output) {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	knownbug.Sometimes(t, "n-gateways-that-move-together", err)
-}
-
-// onlyRefusedWhileMoving reports whether a rehearsal ran to its end, and its only flaws were retries as the new agents moved back to their side ports.
-func onlyRefusedWhileMoving(output string) bool {
-	flawed := regexp.MustCompile(`(?m)^(\S.*?)  +\d+ +(\d+ +\d+ +\d+) +\d+ +\d+ +\d+$`)
-	var flaws []string
-	for _, row := range flawed.FindAllStringSubmatch(output, -1) {
-		if counts := strings.Join(strings.Fields(row[2]), " "); counts != "0 0 0" {
-			flaws = append(flaws, row[1]+": "+counts)
-		}
-	}
-	return len(flaws) == 1 && strings.HasPrefix(flaws[0], "The old package is installed again: 0 0 ") &&
-		strings.Count(output, "FAILED:") == strings.Count(output, "no definite answer: retry") && strings.HasSuffix(output, "fernlab: a promise broke\n")
+	p.start(t, "rollout", "--old", filepath.Join(dir, "old"), "--gateways", "12", "--at-once", "4", "--rest", "0s", "--out", t.TempDir()).succeed(t)
 }

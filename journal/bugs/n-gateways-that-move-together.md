@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestGatewaysThatMoveTogetherJoinWithinARequest` is expected to fail. The rehearsal marks retries in that one step as this bug, and still fails on any other flaw. Nobody else has checked that change yet.
+`TestGatewaysThatMoveTogetherJoinWithinARequest` is expected to fail. The rehearsal has no excuse for it, and so fails now and then.
