@@ -59,4 +59,4 @@ A model that did not write the changes judged these later ones.
 | The rehearsal from 0.2.0 | Loosened by an excuse for retries in one step. That is undone, so [the bug](n-gateways-that-move-together.md) fails it now and then |
 | The fixtures of `client`, `watch`, `tenure` and the packages, and the list of layers | As strict: wiring only |
 
-The root package's tests pass if a gateway's own lookup before a held `down` never finds anything. Two more gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.
+Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

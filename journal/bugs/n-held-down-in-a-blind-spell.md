@@ -28,4 +28,4 @@ A lookup for each `down`. On a slow or fading link it comes up to 4 s late. A re
 Only on paper: a heartbeat that vouches only up to the last datagram heard. An idle link is quiet for 2 s, and the news that a fade swallows is repeated up to 3 s later.
 
 ## Test
-`TestAHeldDownIsLookedUpOnceMore`, `TestAnAgentThatVouchesForNothingIsNotAskedAboutAHeldDown`, `TestADownWaitsForItsLookup` and `TestAHeartbeatAfterAPauseReleasesNoHeldDown`.
+`TestAHeldDownIsLookedUpOnceMore`, `TestAGatewayLooksAHeldDownUpOnceMore`, `TestAnAgentThatVouchesForNothingIsNotAskedAboutAHeldDown`, `TestADownWaitsForItsLookup` and `TestAHeartbeatAfterAPauseReleasesNoHeldDown`.

@@ -69,13 +69,13 @@ func (s *Source) Gone(id uint64, dueAt time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	last, known := l.byID[id]
-	found := known && !last.foundAt.Before(dueAt) && now.Sub(last.foundAt) < foundEvery+Patience
+	found := known && !last.foundAt.Before(dueAt)
 	if found {
 		dueAt = last.foundAt.Add(foundEvery)
 	}
 	switch late := now.Sub(dueAt); {
 	case known && !last.began.Before(dueAt):
-		return last.ended && (found || last.foundAt.Before(dueAt))
+		return last.ended
 	case late < 0:
 		return false
 	case late > tooLate:

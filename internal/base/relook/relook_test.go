@@ -67,3 +67,21 @@ func TestAReaderThatIsBehindGetsNoLookup(t *testing.T) {
 		t.Error("it is held back")
 	}
 }
+
+// A watch that is stale, or whose reader is behind, does not ask meanwhile.
+func TestADownComesHoweverLongAfterItsGatewayWasLastFound(t *testing.T) {
+	for pause := time.Duration(0); pause < 4*Patience; pause += time.Second / 2 {
+		synctest.Test(t, func(t *testing.T) {
+			dueAt := time.Now()
+			s := Source{Looks: new(Looks), Now: time.Now, Finds: func(context.Context, uint64) bool { return time.Since(dueAt) == 0 }}
+			s.Gone(1, dueAt)
+			synctest.Wait()
+			time.Sleep(pause)
+			for ; !s.Gone(1, dueAt); time.Sleep(100 * time.Millisecond) {
+				if time.Since(dueAt) > pause+2*foundEvery {
+					t.Fatalf("after a pause of %s, it is held back", pause)
+				}
+			}
+		})
+	}
+}
