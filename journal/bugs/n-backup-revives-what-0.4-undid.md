@@ -1,6 +1,6 @@
 # A backup brings back a retirement that was undone under 0.4.0
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -12,20 +12,23 @@ Retire, back up, roll back to 0.4.0, undo, upgrade, and copy the backup over the
 
 ## Cause
 
-By reading: `restoreUndoings` carries over only [the undoings that the sealed file had](n-rollback-forgets-an-undoing.md). A gateway that is retired there, and not in 0.4.0's file, gets no mark.
+Releases 0.3.0 and 0.4.0 keep no rank and no trace of an undoing. Each earlier fix guessed at one thing that a stay could have done.
 
 ## Fix
 
-None was tried.
+One rule replaces those guesses: a file of an earlier release is one decision on every gateway in it, ranked at its last date. Who is not retired there gets the end of a presumed retirement.
+A range record that those releases carry on has the highest rank, so a stay ranks after all before it even if its clock was behind.
+A gateway that no watch ever saw, and that was first missed after the retirement, belongs to a record that began afresh, so its presumed end undoes nothing.
 
 ## Cost
 
-None yet.
+The second copy also has those that were dark at the upgrade, or died after it, so it may be as large as the dark part of the record.
+If an earlier release lost a retirement to a bug or an older backup, that counts as an undoing, and only a restore to a stopped agent brings it back.
 
 ## Tried in vain
 
-Nothing.
+Ranks from dates that had followed a correction of the clock failed 62 of 3,000 histories with wrong clocks, against 33 with the dates as written. [One case is left](n-backup-of-a-stay-whose-clock-ran-back.md).
 
 ## Test
 
-`TestABackupBringsBackNothingThatTheLastReleaseUndid` in runtime/store, which is expected to fail.
+`TestABackupBringsBackNothingThatTheLastReleaseUndid` and `TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores` in runtime/store. The second plays stays with all three releases, crashes, reboots, backups and restores. Before the fix it failed 73 of 500 seeds with right clocks, and 119 of 500 with wrong ones.

@@ -1,6 +1,6 @@
 # After a stay with 0.3.0, a backup of the same boot undoes retirements
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -17,11 +17,11 @@ By reading: 0.3.0 rewrites dates of this boot as plain ones, which sort before a
 
 ## Fix
 
-None was tried.
+[The stay is ranked](n-backup-revives-what-0.4-undid.md) after the backup. An entry of lower rank that is no later by the time of day is compared by that, and not by its signs.
 
 ## Cost
 
-None yet.
+None of its own.
 
 ## Tried in vain
 
@@ -29,4 +29,4 @@ Nothing.
 
 ## Test
 
-`TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat` in runtime/store, which is expected to fail.
+`TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat` and `TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores` in runtime/store.

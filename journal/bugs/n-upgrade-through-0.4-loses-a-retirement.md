@@ -1,6 +1,6 @@
 # A retirement made under 0.3.0 is lost if the way back leads through 0.4.0
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,11 +16,11 @@ By reading: the retirement has no date, and so the least rank. [The second copy]
 
 ## Fix
 
-None was tried.
+[The stay is ranked](n-backup-revives-what-0.4-undid.md) after the second copy, whichever release wrote the file last.
 
 ## Cost
 
-None yet.
+None of its own.
 
 ## Tried in vain
 
@@ -28,4 +28,4 @@ Nothing.
 
 ## Test
 
-`TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease` in runtime/store, which is expected to fail.
+`TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease` and `TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores` in runtime/store.

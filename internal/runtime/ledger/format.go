@@ -32,6 +32,7 @@ import (
 // The others are the network's tag, which is odd, or 0 if it is not known. For a retired gateway they are its rank in seconds,
 // which is even. Release 0.4.0 ignores them.
 // Unless a gateway is retired, its RETIRED_AT is minus the rank of its last retirement, if any. Release 0.4.0 takes it for unknown.
+// The range fffffffffffffffd to fffffffffffffffe has the highest rank, in steps of 2 s, for its WATCHED_UNTIL.
 // What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.

@@ -49,8 +49,12 @@ type Ledger struct {
 	sleep         sleep
 	// network is the tag of the network that the record is of, or zero.
 	network uint32
-	// untaggedUntil is the last date in the file that was last loaded, if an earlier release wrote that.
-	untaggedUntil instant
+	// loadedRank is the highest in any file that has been loaded.
+	loadedRank int64
+	// copies is how the ledger is related to the second copies beside the last of those.
+	copies kinship
+	// stayKnew is the highest rank that that file can have known of, if an earlier release wrote it, and the ledger has no more.
+	stayKnew int64
 	// file has all that is known, and retirements a second copy of those.
 	file, retirements file
 }
@@ -178,6 +182,7 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	m.aliveAt = max(m.aliveAt, until.add(-NoticeWithin))
 	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
 	m.twin, m.listed = nil, 0
+	l.retirements.due = l.retirements.due || presumed(l.rank(m))
 	l.touch(m)
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
 	for r, s := range l.spans {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"time"
 )
@@ -29,6 +30,9 @@ type loader struct {
 	written *clock
 	// widened: it is not known when by the present clock they were written.
 	widened bool
+	// topRank is the highest that the file has had, and lastRetiredAt the latest date of a retirement in it, even of one that has ended.
+	topRank       int64
+	lastRetiredAt instant
 	// bytes have been read, and the last sound record ends at end.
 	bytes, end int64
 }
@@ -60,6 +64,15 @@ type Source struct {
 	Sealed io.Reader
 	// Arriving: the content may still be being written, so nothing is added if it seems damaged.
 	Arriving bool
+	// CopiedIn: the content has appeared in the folder that the ledger is kept in, and not with another folder.
+	CopiedIn bool
+}
+
+func (s Source) kinship() kinship {
+	if s.CopiedIn {
+		return copiedIn
+	}
+	return strangers
 }
 
 // Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
@@ -76,30 +89,35 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	if err != nil && source.Arriving {
 		return ErrArriving
 	}
+	var known int64
+	if r.ledger.network == 0 && network != 0 {
+		known = r.rankStay(present, err == nil)
+	}
 	corrected := r.setClock(present)
-	lastDate := r.ledger.clock.fixed(r.ledger.latest()) // Only what was read can show that an earlier release has run.
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}
-	if !r.sealed && source.Sealed != nil {
-		r.restore(source.Sealed, network, err == nil)
-	} else if r.ledger.network != network && source.Sealed != nil {
-		r.restoreUndoings(source.Sealed, network)
+	if (known != 0 || !r.sealed) && source.Sealed != nil {
+		r.restore(source.Sealed, network, known, err == nil)
 	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.untaggedUntil = 0; r.ledger.network != network {
-		l.untaggedUntil = lastDate
-	}
-	if !l.empty() {
+	l.loadedRank = max(l.loadedRank, r.topRank, r.ledger.loadedRank)
+	if l.stayKnew, l.copies = 0, akin; !l.empty() {
+		l.copies = source.kinship()
+		// No stay has come between a running gateway and its own decisions, so only what it presumes can be older than the file.
+		r.ledger.yieldDecisions(l, func(rank int64) bool {
+			return known != 0 && (rankAt(rank) > known || !presumed(rank) && rank > r.topRank)
+		})
 		if r.widened {
 			r.ledger.yieldTo(l)
 		}
-		l.merge(r.ledger, now)
+		l.merge(r.ledger, source.kinship(), now)
 		return err
 	}
 	l.members, l.ranks, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.ranks, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
+	l.stayKnew = known
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
@@ -111,6 +129,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		l.file.tidy()
 	}
 	l.file.extendable, l.file.records, l.file.bytes, l.file.torn = r.sealed, r.records, r.end, true
+	l.file.topRank = r.topRank
 	return err
 }
 
@@ -143,40 +162,26 @@ func (r *loader) setClock(present clock) (corrected bool) {
 	return l.step(present.offsetMs, r.now)
 }
 
-// restore undoes a stay with release 0.3.0. That drops gaps and the dates of retirements, and takes the seals for damage.
-func (r *loader) restore(content io.Reader, network uint32, sound bool) {
+// restore brings back what a stay with an earlier release has dropped. Release 0.3.0 drops gaps too, and takes the seals for damage.
+func (r *loader) restore(content io.Reader, network uint32, known int64, sound bool) {
 	before := loader{ledger: New(), now: r.now}
-	if before.read(bufio.NewReader(content)) != nil || !before.sealed || cmp.Or(before.ledger.network, network) != network {
+	err := before.read(bufio.NewReader(content))
+	if !before.sealed || cmp.Or(before.ledger.network, network) != network {
 		return
 	}
 	l, left := r.ledger, before.ledger.latest()
-	// If it had noted anything before the loss, that was not at its first start.
-	noted := false
-	// A file that does not end after the sealed one is an earlier backup, and has no say over later decisions.
-	stayed := l.latest() > left
-	for _, m := range l.members {
-		m.decided, noted = stayed, noted || m.at > left && m.at < l.lostAt
+	if r.sealed || err != nil {
+		l.recall(before.ledger) // Each record that is sound is true.
+		return
 	}
-	if sound && !noted {
+	// If it had noted anything before the loss, that was not at its first start.
+	if sound && !slices.ContainsFunc(l.members, func(m *member) bool { return m.at > left && m.at < l.lostAt }) {
 		l.lostAt = 0
 	}
 	cutAt := l.cutAt
-	l.merge(before.ledger, r.now)
+	l.yieldDecisions(before.ledger, above(known))
+	l.merge(before.ledger, akin, r.now)
 	l.cutAt = cutAt
-}
-
-// restoreUndoings follows a stay with release 0.4.0. That forgets which retirements were undone, so a backup would bring them back.
-func (r *loader) restoreUndoings(content io.Reader, network uint32) {
-	before := loader{ledger: New(), now: r.now}
-	if _ = before.read(bufio.NewReader(content)); before.ledger.network != network { // Each record that is sound is true.
-		return
-	}
-	for _, was := range before.ledger.members {
-		if i, found := r.ledger.search(was.ID); found && was.retiredAt < 0 && r.ledger.members[i].phase != retired {
-			r.ledger.members[i].retiredAt = was.retiredAt
-			r.ledger.file.renew()
-		}
-	}
 }
 
 func (r *loader) read(content *bufio.Reader) error {
@@ -264,13 +269,15 @@ func (r *loader) apply(d *decoder) bool {
 	switch d.word() {
 	case "gateway":
 		if m := d.member(); d.sound() {
-			*l.member(m.ID, r.now) = m
+			*l.member(m.ID, r.now), r.lastRetiredAt = m, max(r.lastRetiredAt, m.retiredAt)
 			if l.ranks[m.ID] = d.rank; d.rank == 0 {
 				delete(l.ranks, m.ID)
 			}
 		}
 	case "range":
-		if ids, s := d.span(); d.sound() {
+		if ids, s := d.span(); d.sound() && ids == rankRange && s.until < maxStayRank/msPerSecond {
+			r.topRank = int64(s.until) * rankStep
+		} else if d.sound() {
 			s.savedAt, s.savedKeptUntil = r.now, s.keptUntil
 			*l.span(ids) = s
 		}

@@ -51,13 +51,28 @@ func (m *member) undoes(other account) bool {
 // standing is the least rank of a retirement that is to stand beside this account.
 func (a account) standing() int64 {
 	if a.member != nil && a.retiredAt < 0 {
-		return a.rank + rankStep
+		return rankAt(a.rank + rankStep)
 	}
 	return a.rank
 }
 
+// outranks reports whether it has a retirement that stands, and is later than any that another account knows of.
+func (a account) outranks(other account) bool { return a.rank > other.rank && a.phase == retired }
+
+// kinship is what is known of how two records are related.
+type kinship uint8
+
+const (
+	// strangers may have been kept apart, as on a card and below its mount point.
+	strangers kinship = iota
+	// copiedIn: the other was put in this one's folder, so it is hardly a later record.
+	copiedIn
+	// akin: one has come of the other.
+	akin
+)
+
 // merge takes in another ledger, which is used up.
-func (l *Ledger) merge(other *Ledger, now instant) {
+func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
 	vouched := l.vouched()
 	var ids []skipplus.ID
 	for _, m := range slices.Concat(l.members, other.members) {
@@ -67,9 +82,18 @@ func (l *Ledger) merge(other *Ledger, now instant) {
 	var members []*member
 	for _, id := range slices.Compact(ids) {
 		own, theirs := l.account(id, vouched, now), other.account(id, nil, now)
+		own, theirs = own.beside(theirs, related, l.clock, now), theirs.beside(own, related, l.clock, now)
 		m := joinAccounts(own, theirs)
+		// Kin that had seen the gateway return would have ended the retirement, whatever the dates say. No date before a rank shows a return.
+		switch {
+		case m.phase == retired:
+		case own.outranks(theirs) && (related != strangers || theirs.member != nil && l.clock.unixMilli(theirs.ranAt()) < own.rank-rankStep):
+			m = own.member
+		case theirs.outranks(own) && related == akin:
+			m = theirs.member
+		}
 		if l.ranks[id] = max(own.standing(), theirs.standing()); m.phase != retired {
-			m.retiredAt = -instant(max(own.rank, theirs.rank))
+			m.retiredAt = -instant(laterRank(own.rank, theirs.rank))
 			delete(l.ranks, id)
 		}
 		members = append(members, m)

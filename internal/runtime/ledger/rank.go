@@ -9,7 +9,7 @@ const rankStep = 2 * msPerSecond
 
 func rankAt(unixMilli int64) int64 { return max(unixMilli-unixMilli%rankStep, rankStep) }
 
-// rank returns that of a gateway's last retirement, or zero. One that an earlier release has stored goes by its date.
+// rank returns that of a gateway's last retirement, or zero. One that was stored with none goes by its date.
 func (l *Ledger) rank(m *member) int64 {
 	switch rank, known := l.ranks[m.ID]; {
 	case m.phase != retired:
@@ -20,9 +20,9 @@ func (l *Ledger) rank(m *member) int64 {
 	return rankAt(l.clock.unixMilli(m.retiredAt))
 }
 
-// retire puts a dark gateway's retirement after any that has ended.
+// retire puts a dark gateway's retirement after any that has ended, even in a file that has since been written over.
 func (l *Ledger) retire(m *member, now instant) {
-	l.ranks[m.ID] = max(rankAt(l.clock.unixMilli(now)), l.rank(m)+rankStep)
+	l.ranks[m.ID] = rankAt(max(l.clock.unixMilli(now), max(l.rank(m), l.loadedRank)+rankStep))
 	m.phase, m.retiredAt = retired, now
 }
 

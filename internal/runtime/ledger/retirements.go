@@ -54,11 +54,13 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 	if copied.network != l.network {
 		return
 	}
-	// An earlier release may have run since, and undone a retirement without a trace. The end of one bears its date, and holds all the same.
-	overtaken := l.untaggedUntil > copied.clock.fixed(copied.latest())
+	if l.loadedRank = max(l.loadedRank, r.topRank); l.stayKnew != 0 {
+		l.yieldDecisions(copied, above(l.stayKnew))
+		l.recall(copied)
+	}
 	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {
 		i, found := l.search(m.ID)
-		if found && (overtaken && m.phase == retired || l.rank(l.members[i]) > copied.rank(m)) {
+		if found && l.rank(l.members[i]) > copied.rank(m) {
 			return true
 		}
 		agrees := found && (m.phase == retired) == (l.members[i].phase == retired)
@@ -69,7 +71,7 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 		return agrees
 	})
 	if len(copied.members) > 0 {
-		l.merge(copied, now)
+		l.merge(copied, l.copies, now)
 		l.retirements.renew()
 	}
 }

@@ -46,6 +46,8 @@ type file struct {
 	records int
 	bytes   int64
 	torn    bool
+	// topRank is the highest that it has.
+	topRank int64
 }
 
 // renew has the next save replace the file, since no record could say what has changed.
@@ -76,6 +78,8 @@ type save struct {
 	// bytes are in the file so far.
 	bytes int64
 	torn  bool
+	// topRank is the highest in the file so far, and loadedRank the ledger's.
+	topRank, loadedRank int64
 	// before is the file's state at the start.
 	before file
 	// counted: the first line may have been written, or the file replaced, though the save has failed.
@@ -143,11 +147,11 @@ func (l *Ledger) outgrown(f *file) bool {
 
 func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
 	s := &save{ledger: l, file: f, whole: whole, wanted: wanted, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.network = l.clock, l.network
+	s.clock, s.network, s.loadedRank = l.clock, l.network, l.loadedRank
 	if whole {
 		s.text = header(0)
 	} else {
-		s.records, s.bytes, s.torn = f.records, f.bytes, f.torn
+		s.records, s.bytes, s.torn, s.topRank = f.records, f.bytes, f.torn, f.topRank
 	}
 	if whole || f.rewrite {
 		s.times(l.lostAt, l.cutAt)
@@ -164,7 +168,7 @@ func (s *save) run(disk Disk) error {
 	defer s.ledger.mu.Unlock()
 	f := s.file
 	if err == nil {
-		if f.records, f.bytes, f.torn = s.records, s.bytes, false; s.whole {
+		if f.records, f.bytes, f.torn, f.topRank = s.records, s.bytes, false, s.topRank; s.whole {
 			f.retryAt = 0
 			s.ledger.followRewrite(f)
 		}
@@ -198,6 +202,8 @@ func (s *save) write(file File) error {
 
 // writeRecords puts the dark first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
 func (s *save) writeRecords(file File) error {
+	rankBefore := s.topRank
+	s.topRank = max(s.topRank, s.loadedRank)
 	for _, living := range []bool{false, true} {
 		for next, more := skipplus.ID(0), true; more; {
 			next, more = s.members(next, living)
@@ -205,6 +211,9 @@ func (s *save) writeRecords(file File) error {
 				return err
 			}
 		}
+	}
+	if s.topRank > rankBefore && s.network != 0 {
+		s.span(rankRange, span{until: instant(s.topRank / rankStep)})
 	}
 	for r, watched := range s.spans {
 		s.span(r, watched)
@@ -226,7 +235,9 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 		}
 		// One that has died since the dark were written must not fall between the two passes.
 		if (m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo) && s.wanted(m) {
-			s.member(m, s.ledger.rank(m))
+			rank := s.ledger.rank(m)
+			s.member(m, rank)
+			s.topRank = max(s.topRank, rank)
 		}
 	}
 	return 0, false

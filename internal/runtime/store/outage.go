@@ -37,6 +37,8 @@ type Outage struct {
 	network uint32
 	// known is the file as it was last read or written, or nil if there was none.
 	known fs.FileInfo
+	// home is the folder that it was in.
+	home fs.FileInfo
 	// damaged: that file holds what could not be read.
 	damaged bool
 	// arriving is a file that has appeared and is not whole, as it has been since arrivingSince.
@@ -58,6 +60,7 @@ func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, n
 
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {
+	o.home, _ = os.Stat(o.folder.dir) // Without it, any file may be of another folder.
 	_, begunErr := os.Stat(o.path(begunOutageName))
 	_, err := os.Stat(o.path(outageName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
@@ -102,14 +105,15 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	if o.known != nil || !o.ledger.Empty() {
 		o.ledger.Rewrite()
 	}
+	home, _ := os.Stat(o.folder.dir) // If there is none, it is no longer the same.
 	if o.arriving = nil; found != nil {
-		err = o.readCurrent(now, mayWait)
+		err = o.readCurrent(home, now, mayWait)
 	}
 	if errors.Is(err, ledger.ErrArriving) {
 		o.arriving, o.arrivingSince = found, now
 		return false, nil
 	}
-	o.known, o.damaged = found, false
+	o.known, o.home, o.damaged = found, home, false
 	if foreign, is := errors.AsType[*ledger.ForeignError](err); is {
 		return true, errors.Join(err, o.putAway(fmt.Sprintf(foreignOutageName, foreign.Network)))
 	}
@@ -117,8 +121,8 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	return true, err
 }
 
-func (o *Outage) readCurrent(now time.Time, arriving bool) error {
-	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving}
+func (o *Outage) readCurrent(home fs.FileInfo, now time.Time, arriving bool) error {
+	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving, CopiedIn: os.SameFile(home, o.home)}
 	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
 		defer sealed.Close()
 		source.Sealed = sealed

@@ -47,7 +47,7 @@ func TestABackupBringsBackNothingThatTheLastReleaseUndid(t *testing.T) {
 	c.start(t, c.now.Add(time.Hour))
 	must(t, c.save().wantRetired(0))
 	put(t, c.dir, outageName, backup)
-	knownbug.Always(t, "n-backup-revives-what-0.4-undid", c.save().wantRetired(0))
+	must(t, c.save().wantRetired(0))
 }
 
 func TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat(t *testing.T) {
@@ -69,7 +69,7 @@ func TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat(t *testing.T) {
 	c.start(t, c.now.Add(time.Hour))
 	must(t, c.save().wantRetired(1))
 	put(t, c.dir, outageName, backup)
-	knownbug.Always(t, "n-restore-after-a-stay-with-0.3", c.save().wantRetired(1))
+	must(t, c.save().wantRetired(1))
 }
 
 func TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease(t *testing.T) {
@@ -82,5 +82,16 @@ func TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease(t *te
 		return c.wantRetired(1)
 	}
 	must(t, after((*run).stop))
-	knownbug.Always(t, "n-upgrade-through-0.4-loses-a-retirement", after((*run).crash))
+	must(t, after((*run).crash))
+}
+
+func TestABackupOfAStayWhoseClockRanBackOverrulesNothing(t *testing.T) {
+	const line = "fernmoor outage 1 0\ngateway 0000000000000001 %s 1799000000000 1799000000000 true power  1 \nrange 0000000000000001 0000000000000001 %d 0\n"
+	c := &clockedRun{dir: t.TempDir(), boot: 1}
+	// After the backup the clock was set back by an hour, and the retirement undone.
+	put(t, c.dir, outageName, fmt.Sprintf(line, "dark", 1799140000000))
+	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
+	c.save()
+	moveIn(t, c.dir, fmt.Sprintf(line, "retired", 1799143600000))
+	knownbug.Always(t, "n-backup-of-a-stay-whose-clock-ran-back", c.save().wantRetired(0))
 }

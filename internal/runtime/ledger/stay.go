@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Releases 0.3.0 and 0.4.0 keep no ranks, and no trace of a retirement that has ended. So a file of theirs counts as one decision
+// on every gateway in it, made at its last date: who is retired was retired then, and who is not was unretired.
+// That puts a stay with them after all that came before it, and their backups before all that came later.
+
+// rankRange is in the file only to carry its highest rank through a stay, so that a wrong clock cannot put the stay before that.
+// It has the number of steps for the end of its watching, which those releases take for a day in 1970.
+var rankRange = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
+
+const (
+	// presumedEnd is added to the rank of a retirement that may never have been made.
+	presumedEnd = 1
+	// maxDrift is how far two clocks may differ and both pass for right.
+	maxDrift = 5 * time.Minute
+	// maxStayRank leaves room for later ranks in the file's 32 bits, whatever a clock has said.
+	maxStayRank = math.MaxUint32 / 8 * 7 * msPerSecond
+)
+
+func presumed(rank int64) bool { return rank%rankStep == presumedEnd }
+
+// laterRank returns the rank for the end of two retirements. It is presumed only if neither is known to have been made.
+func laterRank(a, b int64) int64 {
+	if min(a, b) == 0 || presumed(a) && presumed(b) {
+		return max(a, b)
+	}
+	return rankAt(max(a, b))
+}
+
+// rankStay ranks all entries of an earlier release's file. It returns the highest rank that the file can have known of.
+// If it is not sound, a retirement may be missing from it.
+func (r *loader) rankStay(present clock, sound bool) (known int64) {
+	l := r.ledger
+	// A rank follows no correction of the clock, so it goes by the dates as they were written.
+	lastDate := cmp.Or(r.written, &present).fixed(max(l.latest(), r.lastRetiredAt))
+	known = max(r.topRank, rankAt(min(int64(lastDate), maxStayRank)))
+	l.loadedRank = known + rankStep
+	for _, m := range l.members {
+		if m.phase == retired {
+			l.ranks[m.ID] = l.loadedRank
+		} else if sound {
+			m.retiredAt = -instant(l.loadedRank + presumedEnd)
+		}
+	}
+	if lastDate > present.fixed(r.now.add(maxDrift)) {
+		return max(r.topRank, rankStep) // One of the clocks is wrong, so the date shows nothing.
+	}
+	return known
+}
+
+// above picks the ranks that a stay cannot have known of. With no stay it picks none.
+func above(known int64) func(rank int64) bool {
+	return func(rank int64) bool { return known != 0 && rankAt(rank) > known }
+}
+
+// yieldDecisions takes the ranks of a stay back where another record has one that came later. So the file is a backup.
+func (l *Ledger) yieldDecisions(other *Ledger, later func(rank int64) bool) {
+	for _, theirs := range other.members {
+		i, found := l.search(theirs.ID)
+		if rank := other.rank(theirs); !found || rank == 0 || !later(rank) {
+			continue
+		}
+		if m := l.members[i]; m.phase == retired {
+			l.ranks[m.ID] = rankStep
+		} else {
+			m.retiredAt = 0
+		}
+	}
+}
+
+// recall takes from the record before a stay what that has dropped of its retirements.
+func (l *Ledger) recall(before *Ledger) {
+	for _, was := range before.members {
+		i, found := l.search(was.ID)
+		if !found || !was.everRetired() {
+			continue
+		}
+		switch m := l.members[i]; {
+		case m.phase == retired && m.retiredAt == 0 && was.phase == retired && m.run == was.run:
+			m.retiredAt = was.retiredAt
+		case m.phase != retired && (was.phase != retired || before.rank(was) <= l.rank(m)):
+			m.retiredAt = -instant(laterRank(l.rank(m), before.rank(was)))
+		}
+	}
+}
+
+// beside returns an account as it is to be compared with another of the same gateway.
+func (a account) beside(other account, related kinship, c clock, now instant) account {
+	if a.member == nil || other.member == nil {
+		return a
+	}
+	m := *a.member
+	switch seenAt := max(other.at, other.ranAt()); {
+	case related != akin && presumed(a.rank) && a.run == 0 && other.phase == retired && c.fixed(a.at) > max(c.fixed(other.at).add(minStep), instant(other.rank-rankStep)):
+		// It was first missed by a record that had begun afresh, and never had the retirement.
+		m.retiredAt, a.rank = 0, 0
+	case other.rank > a.rank && !a.current && !seenAt.ofThisBoot() && c.fixed(a.ranAt()) <= seenAt.add(minStep) && (seenAt <= c.fixed(now) || a.run == other.run):
+		// Release 0.3.0 drops the signs of this boot's dates. Those that a backup has kept are no later for that.
+		for _, i := range [...]*instant{&m.at, &m.aliveAt, &m.recheckedAt, &a.until} {
+			*i = c.fixed(*i)
+		}
+		if m.phase == retired {
+			m.retiredAt = c.fixed(m.retiredAt)
+		}
+	default:
+		return a
+	}
+	a.member = &m
+	return a
+}
