@@ -210,5 +210,5 @@ Some came from the fixes above, and were in no release.
 | [A restore and a crash brought back a retirement whose end 0.4.0 had seen](n-return-under-0.4-forgotten.md) | fixed |
 | [A restore undid retirements that were made while the clock was behind](n-restore-after-a-clock-that-was-behind.md) | fixed |
 | [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
-| [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | open |
+| [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |

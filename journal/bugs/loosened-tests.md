@@ -56,7 +56,7 @@ A model that did not write the changes judged these later ones.
 | `Heeds` in the tests of holes, `GivenUp` in the detector's, the fields of `Event`, the unwritable folder | As strict. They follow a new flag, a split counter and a private field, and the retry is only in the setup |
 | Wide watches, half a fleet cut off, watches after junk, a pause beside a storm, islands, a large site's mark | Stricter. Expected failures became plain tests or got a hard limit, and the old seeds stay. A wide watch's expected failure is now a restart |
 | The last gateways' purge, the ledger's seeds, the audit, the resolvers | Stricter: the own port stays open, and cases were added |
-| The rehearsal from 0.2.0 | Loosened by an excuse for retries in one step. That is undone, so [the bug](n-gateways-that-move-together.md) fails it now and then |
+| The rehearsal from 0.2.0 | Loosened by an excuse for retries in one step. That is undone, and [the bug](n-gateways-that-move-together.md) is fixed |
 | The fixtures of `client`, `watch`, `tenure` and the packages, and the list of layers | As strict: wiring only |
 
 Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

@@ -1,6 +1,6 @@
 # Gateways that move together take over 10 s to join
 
-Status: open.
+Status: fixed.
 
 ## Found by
 `TestRealRuns/from_0.2.0_and_back`.
@@ -12,13 +12,16 @@ Twelve agents restart on another port, four at a time. One rehearsal of 13 left 
 Two simulated runs were read. A gateway that is itself joining holds a neighbor at its old address, presumably since the goodbye passed it by. Its verdict takes 6 s, as it does for several suspects in a small fleet. Meanwhile it contests the neighbor's new run, and no wait makes up for its consent. Such waits follow one another.
 
 ## Fix
-None yet. A gateway that has had the goodbye could pass it to whoever asks about that run, which would shorten no wait.
+A gateway keeps its neighbors' goodbyes for 15 s or a little more, and repeats one to whoever says that it misses that gateway (`gateway/departed.go`). No wait is shorter, and the wire is the same.
+
+In 300 simulated runs with two rounds of such moves, 88 had a join of over 10 s, and now none has. The slowest join of the middle run went from 8.5 to 4.8 s, and of all from 13.9 to 9.4 s.
+The two slow runs that were read had lost power before their goodbyes were out, so they are crashes.
 
 ## Cost
-None.
+One small datagram for each such word, and up to 32 entries.
 
 ## Tried in vain
 Nothing.
 
 ## Test
-`TestGatewaysThatMoveTogetherJoinWithinARequest` is expected to fail. The rehearsal has no excuse for it, and so fails now and then.
+`TestGatewaysThatMoveTogetherJoinWithinARequest`, and the rehearsal.

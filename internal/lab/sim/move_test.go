@@ -1,14 +1,11 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 // moveInTurn restarts all but the seed at new addresses, four at a time, and reports a join that outlasts a request.
@@ -44,9 +41,9 @@ func moveInTurn(t *testing.T, seed uint64) error {
 
 func TestGatewaysThatMoveTogetherJoinWithinARequest(t *testing.T) {
 	t.Parallel()
-	var slow error
 	for seed := range uint64(20) {
-		slow = cmp.Or(slow, moveInTurn(t, seed))
+		if err := moveInTurn(t, seed); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.Always(t, "n-gateways-that-move-together", slow)
 }

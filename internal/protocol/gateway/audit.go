@@ -10,6 +10,7 @@ import (
 func (g *Gateway) audit() {
 	g.self.AuditAt = g.self.Now + g.self.Jitter(auditEvery)
 	g.answeredUntil = min(g.answeredUntil, g.self.Now+safety.LongestRoundTrip)
+	g.departures.audit(g.self.Now)
 	g.self.Audit()
 	g.port.Audit()
 	g.pacer.Audit()

@@ -133,6 +133,7 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 		}
 	}
 	g.self.Counters.Goodbyes++
+	g.departures.add(departure{n.Pointer, m.Boot, m.Power, g.self.Now})
 	g.publisher.Departing(n, m)
 	g.table.Remove(n, overlay.Departed)
 }
