@@ -206,9 +206,10 @@ Some came from the fixes above, and were in no release.
 | [A backup brings back a retirement that was undone under 0.4.0](n-backup-revives-what-0.4-undid.md) | fixed |
 | [After a stay with 0.3.0, a backup of the same boot undoes retirements](n-restore-after-a-stay-with-0.3.md) | fixed |
 | [A retirement made under 0.3.0 is lost if the way back leads through 0.4.0](n-upgrade-through-0.4-loses-a-retirement.md) | fixed |
-| [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | open |
+| [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | fixed |
 | [A restore and a crash brought back a retirement whose end 0.4.0 had seen](n-return-under-0.4-forgotten.md) | fixed |
 | [A restore undid retirements that were made while the clock was behind](n-restore-after-a-clock-that-was-behind.md) | fixed |
 | [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
+| [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |

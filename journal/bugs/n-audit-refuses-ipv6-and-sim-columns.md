@@ -1,6 +1,6 @@
 # The audit refuses inventories with a column of IPv6 addresses or SIM numbers
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,11 +16,11 @@ It came with [the search for ids among words](n-audit-ditto-marks-and-remarks.md
 
 ## Fix
 
-None was tried.
+Four groups out of a longer run are no id, unless they nearly match an audited one. Digits in groups count as decimal. An id after other words asks for `--column` only if it nearly matches one, or has five zeros in a row. Otherwise it gives a note.
 
 ## Cost
 
-None yet.
+In a fleet with random ids, one that follows other words in another column gives only a note.
 
 ## Tried in vain
 
@@ -28,4 +28,4 @@ Nothing.
 
 ## Test
 
-`TestAColumnOfAddressesOrSIMNumbersStopsNoAudit` in ways/audit, which is expected to fail.
+`TestAColumnOfAddressesOrSIMNumbersStopsNoAudit` in ways/audit.

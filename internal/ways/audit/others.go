@@ -12,13 +12,21 @@ import (
 
 // This file looks for gateways outside the column of ids.
 
-// leastFeederBits are left for its gateways at the end of a feeder's own id.
-const leastFeederBits = 16
+const (
+	// leastFeederBits are left for its gateways at the end of a feeder's own id.
+	leastFeederBits = 16
+	districtBits    = 8
+	// A random number seldom shares bitsBeyondChance more with an audited id than their count explains, or has unusedDigits.
+	bitsBeyondChance, unusedDigits = 16, "00000"
+)
 
 var (
 	// idWord finds what may be an id among words, in groups too. It takes a prefix's length along, so that a prefix is none.
 	idWord     = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
 	remarkName = regexp.MustCompile(`note|remark|comment|descr|history`)
+	groupMark  = regexp.MustCompile(`[:_ -]`)
+	// The group beside a word may be the empty one of an IPv6 address.
+	startsWithGroup, endsWithGroup = regexp.MustCompile(`(?i)^(:|[0-9a-f]{1,4}\b)`), regexp.MustCompile(`(?i)(:|\b[0-9a-f]{1,4})$`)
 )
 
 // checkOtherColumns looks for full ids that are not audited. The file is then ambiguous, unless the column was chosen or a remark only mentions them.
@@ -37,9 +45,9 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 			if i == v.idColumn || cell == cellAt(row.cells, v.feederColumn) || chosen && noted[i] {
 				continue
 			}
-			switch id := v.gatewayIn(cell, i, audited); {
+			switch id, likely := v.gatewayIn(cell, i, audited); {
 			case id == "":
-			case !chosen && (strings.HasPrefix(cell, id) || !remarkName.MatchString(columnKey(v.names[i]))):
+			case !chosen && likely && (strings.HasPrefix(cell, id) || !remarkName.MatchString(columnKey(v.names[i]))):
 				return fmt.Errorf("the ids could be in column %.40q or in %.40q, which has %s in row %d: say which with --column",
 					v.names[v.idColumn], v.names[i], id, row.number)
 			case !noted[i]:
@@ -52,31 +60,49 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 }
 
 // gatewayIn returns a full id in a cell, other than the audited ones, which are in order.
-func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) string {
+// After other words it is likely to be one only if it is built like an id, which a checksum is not.
+func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (found string, likely bool) {
 	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) || !strings.ContainsAny(cell, "0123456789") && contentOf(cell) != fullIDs {
-		return ""
+		return "", false
 	}
-	candidates := []string{cell}
+	candidates := [][]int{{0, len(cell)}}
 	if contentOf(cell) == words {
-		candidates = idWord.FindAllString(cell, -1)
+		candidates = idWord.FindAllStringIndex(cell, -1)
 	}
-	for _, word := range candidates {
+	for _, at := range candidates {
+		word := cell[at[0]:at[1]]
 		id, err := skipplus.ParseID(word)
-		if _, found := slices.BinarySearch(audited, id); found || err != nil || len(word) < idDigits-1 && !v.hasLostZeros(word) {
+		if _, known := slices.BinarySearch(audited, id); known || err != nil || len(word) < idDigits-1 && !v.hasLostZeros(word) {
 			continue
 		}
+		near := sharesPrefix(id, bits.Len(uint(len(audited)))+bitsBeyondChance, audited)
 		// Decimal digits are more often a modem's number, unless they are all of a cell and 16, or lie in an audited district.
-		plausible := !isDecimal(word) || word == cell && len(word) >= idDigits || sharesADistrict(id, audited)
-		if isFeeder := bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column]); plausible && !isFeeder {
-			return word
+		plausible := !isDecimal(groupMark.ReplaceAllString(word, "")) || word == cell && len(word) >= idDigits || sharesPrefix(id, districtBits, audited)
+		isFeeder := bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column])
+		switch {
+		case !plausible || isFeeder || !near && hasMoreGroups(cell[:at[0]], word, cell[at[1]:]):
+		case at[0] == 0 || near || strings.Contains(id.String(), unusedDigits):
+			return word, true
+		case found == "":
+			found = word
 		}
 	}
-	return ""
+	return found, false
 }
 
-func sharesADistrict(id skipplus.ID, sorted []skipplus.ID) bool {
-	const districtBits = 8
-	district := skipplus.Prefix(id, districtBits)
-	i, _ := slices.BinarySearch(sorted, district.From)
-	return i < len(sorted) && district.Contains(sorted[i])
+// hasMoreGroups reports whether a word in groups is part of a longer run, as of an IPv6 address or a SIM's number.
+func hasMoreGroups(before, word, after string) bool {
+	mark := groupMark.FindString(word)
+	if mark == "" {
+		return false
+	}
+	next, goesOn := strings.CutPrefix(after, mark)
+	last, goesBack := strings.CutSuffix(before, mark)
+	return goesOn && startsWithGroup.MatchString(next) || goesBack && endsWithGroup.MatchString(last)
+}
+
+func sharesPrefix(id skipplus.ID, length int, sorted []skipplus.ID) bool {
+	prefix := skipplus.Prefix(id, length)
+	i, _ := slices.BinarySearch(sorted, prefix.From)
+	return i < len(sorted) && prefix.Contains(sorted[i])
 }

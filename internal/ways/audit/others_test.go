@@ -1,18 +1,39 @@
 package audit
 
 import (
+	"strings"
 	"testing"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 func TestAColumnOfAddressesOrSIMNumbersStopsNoAudit(t *testing.T) {
-	const start = "Gateway ID,Address\n0101000000000001,"
-	if _, err := read(start + "10.0.0.2\n"); err != nil {
-		t.Fatal(err)
+	for _, cell := range []string{
+		"10.0.0.2", "fd12:3456:789a:1001::2", "[2001:0db8:0000:0000:0000:ff00:0042:8329]:7470", "fe80::1a2b:3c4d:5e6f:7a8b", "fd12:3456:789a:1001::/64",
+		"8944 1000 3012 3450 789", "8944-1000-3012-3450-789F", "8944 1000 3012 3450 (spare)", "2.4.1 (build 9f3c2ab17e44d0c1)",
+	} {
+		// The last ids lie in the districts that those cells begin with.
+		for _, more := range []string{"", "fd01000000000001,\n2002000000000001,\n9f01000000000001,\n"} {
+			if _, err := read("Gateway ID,Address\n0101000000000001," + cell + "\n" + more); err != nil {
+				t.Errorf("%s: %v", cell, err)
+			}
+		}
 	}
-	for _, cell := range []string{"fd12:3456:789a:1001::2", "8944 1000 3012 3450 789"} {
-		_, err := read(start + cell + "\n")
-		knownbug.Always(t, "n-audit-refuses-ipv6-and-sim-columns", err)
+}
+
+func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
+	for text, want := range map[string]string{
+		"0101000000000001\n#N/A\n# end\n":                               `row 2: id "#N/A"`,
+		"#REF!;;\n0101000000000001;;\n":                                 `row 1: id "#REF!"`,
+		"Ash,#N/A\nfeeder,id\nMill,0101000000000002\n":                  `row 1: id "#N/A"`,
+		"Ash,\"101,000,000,000,001\"\nfeeder,id\nMill,0101000000000002": "row 1: ",
+		"Ash;2.000.100.000.009\nfeeder;id\nMill;00020001000000a2\n":     "row 1: ",
+	} {
+		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
+		}
+	}
+	for _, text := range []string{"#N/A means none\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
+		if entries, err := read(text); err != nil || len(entries) != 1 {
+			t.Errorf("%q: got %s, %v", text, summary(entries), err)
+		}
 	}
 }

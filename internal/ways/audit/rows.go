@@ -94,7 +94,17 @@ func (v *Inventory) isTitle(r row) bool {
 func (v *Inventory) namesGateway(r row) bool {
 	cell := cellAt(r.cells, v.idColumn)
 	short := contentOf(cell) != words && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(cell, "0x"))
-	return short || v.hasLostZeros(cell) || isSlippedID(cell) || r.holdsFullID()
+	return short || v.hasLostZeros(cell) || v.isSpoiledID(cell) || failedFormula.MatchString(cell) || r.holdsFullID()
+}
+
+// isSpoiledID reports whether a cell is what a typist or a number format has left of an id.
+func (v *Inventory) isSpoiledID(cell string) bool {
+	if formatted.MatchString(cell) {
+		if digits := notHex.ReplaceAllString(cell, ""); len(digits) >= idDigits-1 || v.hasLostZeros(digits) {
+			return true
+		}
+	}
+	return isSlippedID(cell)
 }
 
 // isSlippedID reports whether a cell begins with a word that is all but a full id.
@@ -135,7 +145,7 @@ func (v *Inventory) isSummary(r row) bool {
 func (v *Inventory) hasIDAmongWords(cell string) bool {
 	first := firstWord.FindString(cell)
 	short := contentOf(first) == shortIDs && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(first, "0x"))
-	return short || isLongNumber(first) || isSlippedID(cell) || fullID.MatchString(cell)
+	return short || isLongNumber(first) || v.isSpoiledID(cell) || fullID.MatchString(cell)
 }
 
 func (r row) mayBeTotal() bool {

@@ -53,7 +53,7 @@ func (t *table) rows() iter.Seq[row] {
 				t.failure = err
 				return
 			case filled(cells) == 0:
-			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && len(records.broken) == 0:
+			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && !failedFormula.MatchString(cells[0]) && len(records.broken) == 0:
 			case !yield(row{number, cells, records.broken}):
 				return
 			}
@@ -96,7 +96,7 @@ func findTable(text string, keys []string) *table {
 		}
 	}
 	// A quote in a comment opens no cell.
-	text = comment.ReplaceAllLiteralString(text, "")
+	text = comment.ReplaceAllStringFunc(text, failedFormula.FindString)
 	// A spreadsheet may follow each id of a list with empty cells.
 	if i := strings.IndexAny(text, ";\t"); i >= 0 {
 		return &table{text: text, separator: rune(text[i])}
