@@ -87,8 +87,19 @@ func watchMany(t *testing.T, members int, spread time.Duration) *rig {
 	return r
 }
 
+// watchTooMany returns a rig whose budget has no roll call for its 2,000 members.
+func watchTooMany(t *testing.T) *rig {
+	t.Helper()
+	r := watchMany(t, 2000, 0)
+	r.Self.Budget = 20
+	if r.expect(5 * time.Second); len(r.watcher.called) > 0 {
+		t.Fatal("it has a roll call")
+	}
+	return r
+}
+
 func TestAChangeShowsInTimeThoughAllNewsOfItIsLost(t *testing.T) {
-	for _, members := range []int{60, 1000} {
+	for _, members := range []int{60, 1000, 2000, 3000} {
 		for _, spread := range []time.Duration{0, 3 * time.Second} {
 			r := watchMany(t, members, spread)
 			r.stop(1010)
@@ -112,7 +123,7 @@ func TestARollCallAsksAboutEverySecondMember(t *testing.T) {
 }
 
 func TestAFeederHasItsRollCallBesideAWatchThatIsTooWideForOne(t *testing.T) {
-	r := watchMany(t, 2000, 0)
+	r := watchTooMany(t)
 	_ = r.watch(2, skipplus.Range{From: 1000, To: 1099})
 	r.run(5 * time.Second)
 	r.stop(1010)
@@ -122,8 +133,7 @@ func TestAFeederHasItsRollCallBesideAWatchThatIsTooWideForOne(t *testing.T) {
 }
 
 func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
-	for _, members := range []int{2000, 4000} {
-		r := watchMany(t, members, 0)
+	for _, r := range []*rig{watchTooMany(t), watchMany(t, 4000, 0)} {
 		r.stop(4000)
 		r.start(2001)
 		r.expectInAnyOrder(30*time.Second, "down 4000.1 silent", "up 2001.1")
@@ -131,7 +141,7 @@ func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
 }
 
 func TestASweepThatIsRefusedLeavesTheListSynced(t *testing.T) {
-	r := watchMany(t, 2000, 0)
+	r := watchTooMany(t)
 	r.refusal, r.searches = search.ReasonBusy, 0
 	if r.expect(time.Minute); r.searches == 0 || r.searches > 30 {
 		t.Errorf("%d searches", r.searches)
@@ -140,6 +150,12 @@ func TestASweepThatIsRefusedLeavesTheListSynced(t *testing.T) {
 
 func TestAWideWatchShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
 	r := watchMany(t, 2000, 0)
+	r.start(4000)
+	r.expect(30*time.Second, "up 4000.2")
+}
+
+func TestAWatchThatIsTooWideForARollCallShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
+	r := watchTooMany(t)
 	r.start(4000)
 	var wrong error
 	if r.run(30 * time.Second); r.watcher.clients[0].synced && !slices.Contains(r.events, "up 4000.2") {

@@ -17,12 +17,14 @@ const (
 	callAfter, insistAfter, lapseAfter = 19 * time.Second, 22 * time.Second, 25 * time.Second
 	// A member that asks for a longer spread has too many watchers for their roll calls.
 	longestCalledSpread = 4 * time.Second
+	// Roll calls take at most one part in callShare of the budget. That leaves as much again for further tries and for changes.
+	callShare = 4
 )
 
 // rollCall is that part of a watcher.
 type rollCall struct{ watcher *Watcher }
 
-// choose picks the watches, smallest first, whose roll calls fit into the share of renewals.
+// choose picks the watches, smallest first, whose roll calls fit into their share.
 func (rc rollCall) choose() {
 	w := rc.watcher
 	sizes := make(map[*client]int, len(w.clients))
@@ -35,7 +37,7 @@ func (rc rollCall) choose() {
 		for _, r := range c.ranges {
 			more.add(r)
 		}
-		if !slices.Equal(more, w.called) && w.Pacer.Takes(renewalShare*w.members.count(more)/2) <= callAfter {
+		if !slices.Equal(more, w.called) && w.Pacer.Takes(callShare*w.members.count(more)/2) <= callAfter {
 			w.called = more
 		}
 	}
