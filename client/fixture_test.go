@@ -42,6 +42,8 @@ type site struct {
 	roundTrip time.Duration
 	// pagesHang leaves only ranges unanswered.
 	pagesHang bool
+	// seesNothing has its watches and outage vouch for nothing, and name nobody.
+	seesNothing bool
 
 	conns   chan net.Conn
 	closing sync.Once
@@ -70,6 +72,10 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		if !lateBy(s.roundTrip) || s.pagesHang && r.URL.Path == "/v1/gateways" && !lateBy(never) {
 			return
 		}
+		if s.seesNothing && strings.HasPrefix(r.URL.Path, "/v1/watch") {
+			serveNothing(w, r)
+			return
+		}
 		if s.barred {
 			respond(401, "", `{"status":"error"}`)(w, r)
 			return
@@ -88,6 +94,17 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 		_ = server.Close()
 	})
 	return s
+}
+
+func serveNothing(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/v1/watch/outage" {
+		respond(200, "", `{"dark":[]}`)(w, r)
+		return
+	}
+	_, _ = fmt.Fprintln(w, `{"event":"stale","reason":"no neighbors"}`)
+	for http.NewResponseController(w).Flush() == nil && sleep(r.Context(), fernmoor.HeartbeatEvery) {
+		_, _ = fmt.Fprintln(w, `{"event":"heartbeat"}`)
+	}
 }
 
 func (s *site) Accept() (net.Conn, error) {

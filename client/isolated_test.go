@@ -131,3 +131,32 @@ func TestShortAttemptsAddUpBesideAnAgentThatIsOff(t *testing.T) {
 		}
 	})
 }
+
+func TestANewWatchAndTheOutageHaveAnIsolatedAgentsOwnGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3, 4), newSite(t)
+		a.Silence(2)
+		a.Silence(4)
+		b.isolate(2)
+		b.seesNothing = true
+		client := clientOf(t, a, b)
+		if outage, err := client.Outage(t.Context()); err != nil || len(outage.Dark) != 1 || outage.Dark[0].Gateway.ID != 4 {
+			t.Errorf("got %+v, %v", outage, err)
+		}
+		v := watchWith(t, client)
+		v.expect(time.Minute, "up 1, up 3, up 2, synced")
+		b.stop()
+		v.expect(3*time.Second, "down 2")
+		b.off.Store(false)
+		v.expect(time.Minute, "up 2")
+
+		for event, err := range client.Watch(t.Context(), fernmoor.Range{From: 3, To: 9}) {
+			if err != nil || event.Gateway.ID == 2 {
+				t.Errorf("beside it: got %+v, %v", event, err)
+			}
+			if event.Kind == fernmoor.EventSynced {
+				break
+			}
+		}
+	})
+}

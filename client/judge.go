@@ -23,6 +23,8 @@ func (r *roll) judge(id fernmoor.ID) {
 		delete(r.doubts, id)
 		m.twins = nil
 		r.tellAlive(m, life.Event)
+	case m.told == nil && r.doubts[id] != nil && r.doubts[id].sought:
+		return
 	case m.told == nil, denial.Event == nil:
 		delete(r.doubts, id)
 	case !awaited && time.Since(denial.at) < denialLasts:
@@ -127,6 +129,18 @@ func (r *roll) tellDown(m *member, event fernmoor.Event) {
 	r.tell(event)
 }
 
+// seekOwn has the gateway of an agent that is adrift looked up, if the caller lacks it. That agent's stream lists nothing, but it still finds itself.
+func (r *roll) seekOwn(agent int) {
+	v := &r.views[agent]
+	own, _ := r.agents[agent].pulse.ownGateway()
+	if time.Since(v.soughtAt) < findLasts || !slices.ContainsFunc(r.ranges, func(ids fernmoor.Range) bool { return ids.Contains(own) }) {
+		return
+	}
+	if r.member(own).told == nil && r.doubts[own] == nil {
+		r.doubts[own], v.soughtAt = &doubt{sought: true, since: time.Now()}, time.Now()
+	}
+}
+
 // toCheck returns the ids to look up now. Their results go to checked.
 func (r *roll) toCheck() (ids []fernmoor.ID) {
 	if slices.ContainsFunc(r.views, func(v view) bool { return v.restarting() }) {
@@ -159,10 +173,13 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 	case result.Err == nil:
 		*d, m.goodbye = doubt{since: time.Now().Add(findLasts), foundAt: time.Now(), checkAt: time.Now().Add(min(r.patience, findLasts))}, nil
 		found := fernmoor.Member{Record: result.Gateway}
-		if found.Peer == m.told.Gateway.Peer {
+		if m.told != nil && found.Peer == m.told.Gateway.Peer {
 			found.Boot = m.told.Gateway.Boot
 		}
 		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: found, Conflict: result.Conflict})
+	case errors.Is(result.Err, fernmoor.ErrNotFound) && m.told == nil:
+		delete(r.doubts, result.ID)
+		r.judge(result.ID)
 	case errors.Is(result.Err, fernmoor.ErrNotFound):
 		r.tellDown(m, fernmoor.Event{Partitioned: result.Partitioned})
 		r.judge(result.ID)

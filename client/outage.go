@@ -210,7 +210,7 @@ func widenTo(d, latest fernmoor.Dark) fernmoor.Dark {
 	return d
 }
 
-// disputed returns those of the dark that some agent may reach: it is at work, and does not vouch that they are dark.
+// disputed returns those of the dark that some agent may reach: it does not vouch that they are dark, and is at work or is that gateway.
 func (c *Client) disputed(ctx context.Context, dark []fernmoor.Dark, records []record) (ids []fernmoor.ID) {
 	for _, a := range c.agents {
 		var denied []fernmoor.Dark
@@ -228,6 +228,8 @@ func (c *Client) disputed(ctx context.Context, dark []fernmoor.Dark, records []r
 		}
 		if len(undenied) > 0 && (vouches || a.atWork(ctx)) {
 			ids = append(ids, undenied...)
+		} else if own, _ := a.pulse.ownGateway(); has(undenied, own) && a.pulse.isAdrift() {
+			ids = append(ids, own)
 		}
 	}
 	slices.Sort(ids)

@@ -28,6 +28,7 @@ const (
 // awaited denies it too. Anything between is a doubt, which a lookup settles.
 type roll struct {
 	agents   []*agent
+	ranges   []fernmoor.Range
 	excused  func(agent int, cutOff bool) bool
 	patience time.Duration
 	views    []view
@@ -59,6 +60,8 @@ type view struct {
 	// adrift: it is lapsed but runs, so a lookup may yet find what its stream cannot vouch for.
 	lapsed, adrift bool
 	lapsedAt       time.Time
+	// soughtAt is when its own gateway was last sought for that reason.
+	soughtAt time.Time
 	// open says that its stream is, and lostAt when that ended.
 	open   bool
 	lostAt time.Time
@@ -95,8 +98,9 @@ type word struct {
 
 // doubt is about a gateway that the caller has as up, and that no agent vouches for, or that two do at different addresses.
 type doubt struct {
-	twins   bool
-	checkAt time.Time
+	// sought: it is rather about the gateway of an agent that is adrift, which the caller lacks.
+	twins, sought bool
+	checkAt       time.Time
 	// asked: a lookup is under way. failed: one has settled nothing.
 	asked, failed bool
 	// foundAt is when a lookup has reached it, or zero.
@@ -106,9 +110,9 @@ type doubt struct {
 
 func (d *doubt) overdue() bool { return !d.twins && time.Since(d.since) > doubtLasts }
 
-func newRoll(agents []*agent, patience time.Duration, excused func(int, bool) bool) *roll {
+func newRoll(agents []*agent, ranges []fernmoor.Range, patience time.Duration, excused func(int, bool) bool) *roll {
 	return &roll{
-		agents: agents, excused: excused, patience: patience, views: make([]view, len(agents)), steady: time.Now(),
+		agents: agents, ranges: ranges, excused: excused, patience: patience, views: make([]view, len(agents)), steady: time.Now(),
 		members: map[fernmoor.ID]*member{}, doubts: map[fernmoor.ID]*doubt{},
 	}
 }
@@ -172,10 +176,7 @@ func (r *roll) hear(from int, event *fernmoor.Event) {
 	switch event.Kind {
 	case fernmoor.EventUp, fernmoor.EventSuspect, fernmoor.EventDown:
 		id := event.Gateway.ID
-		if r.members[id] == nil {
-			r.members[id] = &member{words: make([]word, len(r.views))}
-		}
-		r.members[id].hear(from, event)
+		r.member(id).hear(from, event)
 		if r.judge(id); event.Kind != fernmoor.EventUp && r.members[id] != nil && r.members[id].told != nil {
 			r.disputedAt = time.Now()
 		}
@@ -194,6 +195,14 @@ func (r *roll) hear(from int, event *fernmoor.Event) {
 		v.heardAt = event.Time
 	}
 	r.conclude()
+}
+
+// member returns a gateway's entry, which may be new.
+func (r *roll) member(id fernmoor.ID) *member {
+	if r.members[id] == nil {
+		r.members[id] = &member{words: make([]word, len(r.views))}
+	}
+	return r.members[id]
 }
 
 func (m *member) hear(from int, event *fernmoor.Event) {
@@ -269,7 +278,11 @@ func (r *roll) review(idle bool) {
 		// A synced agent says stale by itself when it hears nobody, so only its silence counts, and only when it matters.
 		matters := !v.vouches() || time.Since(r.disputedAt) < denialLasts
 		changed = v.setLapsed(len(r.views) > 1 && matters && r.excused(i, v.synced) && !v.restarting()) || changed
-		v.adrift = v.lapsed && r.agents[i].pulse.isAdrift()
+		if v.adrift = v.lapsed && r.agents[i].pulse.isAdrift(); v.adrift {
+			r.seekOwn(i)
+		} else {
+			v.soughtAt = time.Time{}
+		}
 	}
 	if changed {
 		r.judgeAll()

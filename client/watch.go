@@ -122,7 +122,7 @@ func newWatchRun(ctx context.Context, c *Client, ranges []fernmoor.Range) *watch
 		},
 		queue: maxUnread,
 	})
-	r.roll = newRoll(c.agents, c.patience(), r.panel.excused)
+	r.roll = newRoll(c.agents, ranges, c.patience(), r.panel.excused)
 	return r
 }
 
