@@ -1,6 +1,6 @@
 # Agents on full cores were evicted and denied
 
-Status: open. It did not show again, and nothing was changed for it.
+Status: open. It shows in the simulator, where gateways wait for longer than the 1.5 s that the promises cover.
 
 **Found by** runs of 0.3.0 on virtual machines, with 30 to 60 agents to a core.
 
@@ -19,4 +19,16 @@ Three more storms on real agents, with the allowance that [ends with the lag](k2
 
 The violations of P1 were not read. They may be answers that came late from agents that had no turn, which the lab does not know of here. No run went on for P2's 90 s.
 
-**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. No test shows the bug, since it could not be repeated.
+**In the simulator.** These runs are `starved` with 100 gateways, and more of each starved core stolen than its 96%:
+
+| Stolen | Seeds | Longest wait for a turn | Denials | Refusals that break P9 | Late answers |
+|---|---|---|---|---|---|
+| 97.5% | 1, 2 | 0.8 to 1.5 s | 0 | 0 | 0 |
+| 98% | 1 to 4 | 1.7 to 2.1 s | 0 | 0 | 0 |
+| 98.5% | 2; 1 | 2.4; 3.0 s | 0 | 0; 8 | 0; 55 |
+| 99% | 1 | 6.0 s | 2 | 59 | 427 |
+| 99.5%; 99.8% | 1 | Not read | 59; 266 | 2; 10 | 759; 838 |
+
+So the promises held as far as they go for the starved themselves. Beyond that a starved gateway looks like a dead one: waiting for it breaks P9, and not waiting denies it. [Longer waits](../short-of-cpu.md#processes-that-stop-for-many-seconds) were tried and removed.
+
+**Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.

@@ -45,7 +45,8 @@ All 1,963 lookups found the agent but for 182 in or just after an outage, which 
 Each of the ten fuzz targets then ran for five minutes with no failure, on less than a core each. The race detector found nothing in the root package, the client, the runtime and the ways in.
 
 ## What is left
-- 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. This was not measured again, and has no test.
+- 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. With the longest, the ledger and the profiles take 23 MiB, and the core's list 14.5 more.
+  Clients may hold 36 MiB beside that, so no tuning of the collector fits it into 64. It takes lower limits for clients beside such a watch, which would refuse a full batch for as long as a standing picture lasts, or profiles that are read from disk. Neither was built.
 
 ## Cost
 A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, 39% of their health checks got 503.
@@ -56,4 +57,4 @@ A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in
 ## Test
 `TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`, `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
 
-Those cover what is fixed. No test that is expected to fail shows the rest, which was seen only in the peak memory of whole processes.
+`TestAFleetOfLongProfilesLeavesClientsTheirMemory` is expected to fail.

@@ -1,0 +1,44 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/lab/check"
+	"fernmoor.example/fernmoor/internal/lab/generate"
+	judged "fernmoor.example/fernmoor/internal/lab/report"
+	"fernmoor.example/fernmoor/internal/lab/scenario"
+)
+
+// Two dozen gateways share a hundredth of a core, so they wait for seconds, as real agents beside a runaway process did.
+func TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp(t *testing.T) {
+	t.Parallel()
+	const stolen = 0.99
+	s, err := generate.New("starved", 100, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range s.Faults {
+		if s.Faults[i].Op == scenario.OpSteal {
+			s.Faults[i].Share = stolen
+		}
+	}
+	part, summary, err := RunInMemory(t.Context(), s, Options{Settings: Settings{Seed: 1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := check.Run(s, part)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.ViolationKinds[judged.Wrong] > 0 {
+		t.Error(r.Summary())
+	}
+	var shown error
+	if denied, refused := r.ViolationKinds[judged.Denial], r.ViolationKinds[judged.Refusal]; denied+refused > 0 {
+		shown = fmt.Errorf("%d denials and %d refusals, with waits of up to %s for a turn", denied, refused, summary.Load.LongestStall.Round(time.Millisecond))
+	}
+	knownbug.Always(t, "k06-agents-on-full-cores-denied", shown)
+}
