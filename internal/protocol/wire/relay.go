@@ -72,11 +72,13 @@ func (m *Seek) fields(c *codec) {
 type Sought struct {
 	By        Pointer
 	Answering bool
+	// Stray: By seeks the receiver as a seed that has never answered it. So it may not be the run that the receiver holds.
+	Stray bool
 }
 
 func (m *Sought) fields(c *codec) {
 	c.pointer(&m.By)
-	c.flags(&m.Answering)
+	c.flags(&m.Answering, &m.Stray)
 }
 
 // Dial comes through a relay, and asks for a Dial with Back both by that way and directly.

@@ -52,6 +52,7 @@ func samples() []Message {
 		&Dial{Back: true},
 		&Seek{Answering: true, Pointers: []Pointer{four, six}},
 		&Sought{By: four, Answering: true},
+		&Sought{By: four, Stray: true},
 		&Query{
 			To: four, Origin: six.Address, Ticket: Ticket{1, 2}, Purpose: List, Way: Help, Subject: 2, Range: skipplus.WholeLine, Limit: 3,
 			Left: 4, Hops: 5, Copy: 6, Weight: 7, Receipt: 8, Careful: true, Trace: true, Path: []skipplus.ID{9},
