@@ -214,3 +214,5 @@ Some came from the fixes above, and were in no release.
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |
+| [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
+| [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | open |
