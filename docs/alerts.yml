@@ -49,7 +49,8 @@ groups:
 
       # These two need an agent with the setting "picture". The count is absent while it may be wrong, hence the second.
       - alert: FernmoorGatewaysDark
-        expr: last_over_time(fernmoor_dark_gateways[10m]) > 0
+        # The count is absent while the picture is incomplete. The last one must stand until the next rule would fire.
+        expr: last_over_time(fernmoor_dark_gateways[20m]) > 0
         for: 15m
         labels: {severity: ticket}
         annotations:

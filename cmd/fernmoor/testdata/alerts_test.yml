@@ -59,6 +59,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="FernmoorGatewaysDark",instance="storm"}', value: 1}
           - {labels: '{alertname="FernmoorPictureIncomplete",instance="cut off"}', value: 1}
+  - name: a picture is complete only once in 14 minutes
+    interval: 2m
+    input_series:
+      - {series: 'fernmoor_dark_gateways{instance="flapping"}', values: 1 stale _x5 1 stale _x5 1 stale _x5}
+      - {series: 'fernmoor_picture_complete{instance="flapping"}', values: 1 0x5 1 0x5 1 0x5}
+    promql_expr_test:
+      - {eval_time: 16m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorGatewaysDark"}', value: 1}]}
+      - {eval_time: 41m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="FernmoorGatewaysDark"}', value: 1}]}
   - name: a gateway in a crash loop misses most scrapes
     interval: 2m
     input_series:
