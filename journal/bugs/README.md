@@ -216,3 +216,4 @@ Some came from the fixes above, and were in no release.
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
 | [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | open |
+| [No alert fired while a picture was seldom complete](n-no-alert-while-a-picture-flaps.md) | fixed |
