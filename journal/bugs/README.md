@@ -217,3 +217,4 @@ Some came from the fixes above, and were in no release.
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
 | [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | open |
 | [No alert fired while a picture was seldom complete](n-no-alert-while-a-picture-flaps.md) | fixed |
+| [The manual's way to end a mark worked only if every gateway took it](n-expect-gateways-needs-every-gateway.md) | fixed |
