@@ -1,6 +1,6 @@
 # The manual's way to end a mark worked only if every gateway took it
 
-Status: fixed, in the manual only. The behavior is a cost of [K8's fix](k08-first-denials-of-a-cut-unmarked.md).
+Status: fixed. Only the manual changed. The behavior is a cost of [K8's fix](k08-first-denials-of-a-cut-unmarked.md).
 
 **Found by** a tester of the core, on real agents.
 
