@@ -1,0 +1,27 @@
+package detector
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+)
+
+// So many neighbors are probed after a try of this gateway's own was lost, and after one of a neighbor's.
+// One lost try must lead to less than one more on a link that loses under peer.HeavyLoss, or the probes would never end.
+const afterOwnLoss, afterOthersLoss = 3, 1
+
+// checkLoss takes more samples after a lost try, until the neighbors have been told of heavy loss.
+// Only then do their verdicts allow for ARP that fails, and the routine probes of an idle gateway would take half a minute to show it.
+func (o *Own) checkLoss(samples int) {
+	if o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss || o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.self.Lag > 0 {
+		return
+	}
+	free := func(n *overlay.Neighbor) bool {
+		return n.ProbeAt() > o.self.Now && !n.Probing() && !n.Slowed && o.prompt(n) && o.hasRoom(n)
+	}
+	for range samples {
+		if n := o.anyNeighbor(free); n != nil {
+			o.ProbeNow(n)
+		}
+	}
+}
