@@ -23,6 +23,7 @@ type accusation struct {
 // vouch tells an accuser that a neighbor lives: at once if that has echoed since the accuser missed it, or else when it next does.
 // The suspect's own answer is not enough, since it may never learn of this accuser.
 func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
+	h.Wall.onAccused(n, accuser)
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
 		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
 	}
@@ -48,7 +49,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
-			h.Wall.onRefuted(a.by, n.Address)
+			h.Wall.onRefuted(n, a.by)
 		}
 		return a.suspect == n.ID
 	})

@@ -14,7 +14,7 @@ const (
 	wallLoad = 0.25
 	// It takes so many pairs, with no gateway in two, to tell a wall from one or two blocked gateways.
 	// Accusations come before any relay is set up, but also by chance.
-	relayedPairs, accusedPairs = 3, 5
+	relayedPairs, accusedPairs, unheededPairs = 3, 5, 4
 	// All within wallNear hops of a bridge are told. From there up to wallReach, only those who have lost a neighbor pass the word on.
 	wallNear, wallReach = 3, 8
 )
@@ -27,6 +27,9 @@ type Wall struct {
 	bridged base.Rate
 	// relayed are the pairs that it has lately done that for, and accused the accusers and suspects that it has heard both of.
 	relayed, accused pairs
+	// unheeded are those whose accuser went on after one of these answers.
+	unheeded pairs
+	answers  answers
 	// The word last came at heardAt, from so many hops off a bridge. It has stood since began, and was last passed on at toldAt.
 	heardAt       [wallReach + 1]base.Time
 	began, toldAt base.Time
@@ -69,16 +72,27 @@ func (w *Wall) OnBridged(from, to netip.AddrPort) {
 }
 
 // onRefuted notes that this gateway hears both an accuser and its suspect.
-func (w *Wall) onRefuted(accuser, suspect netip.AddrPort) {
-	if w.calm() && w.accused.add(accuser, suspect, w.self.Now, safety.LongestFade, accusedPairs) {
+func (w *Wall) onRefuted(n *overlay.Neighbor, accuser netip.AddrPort) {
+	w.answers.add(accusation{n.ID, accuser}, w.self.Now)
+	if w.calm() && w.accused.add(accuser, n.Address, w.self.Now, safety.LongestFade, accusedPairs) {
 		w.hear(0)
 	}
 }
 
-// calm reports whether only a block would get the living accused. Near slow links verdicts take long enough for the relays to tell.
-func (w *Wall) calm() bool {
-	busy := func(n *overlay.Neighbor) bool { return n.Lagging() || n.Joining }
-	return w.self.Joined && w.self.Lag == 0 && !w.pacer.Lossy() && w.Ways().slowestLink() == 0 && !slices.ContainsFunc(w.table.Neighbors, busy)
+// onAccused notes an accusation. If several outlast their answers, those are not getting through, or lead to no relay.
+func (w *Wall) onAccused(n *overlay.Neighbor, accuser netip.AddrPort) {
+	again := !n.Doubted() && w.answers.unheeded(accusation{n.ID, accuser}, w.self.Now)
+	if again && !w.busy() && w.unheeded.add(accuser, n.Address, w.self.Now, safety.WallEvery, unheededPairs) {
+		w.hear(0)
+	}
+}
+
+// calm reports whether only a block would get the living accused.
+func (w *Wall) calm() bool { return !w.busy() && !w.pacer.Lossy() && w.Ways().slowestLink() == 0 }
+
+// busy reports a join or a want of CPU nearby, either of which can keep answers waiting for long.
+func (w *Wall) busy() bool {
+	return !w.self.Joined || w.self.Lag != 0 || slices.ContainsFunc(w.table.Neighbors, func(n *overlay.Neighbor) bool { return n.Lagging() || n.Joining })
 }
 
 // hear takes in the word, and passes it on if that is due.
