@@ -20,7 +20,9 @@ const (
 	WaitForPlace
 	// WaitForReferrals: that includes those whom a neighbor named before it made room for the joiner.
 	WaitForReferrals
-	// WaitAmongJoiners: it waits as long as a tenure needs if a neighbor is joining too.
+	// WaitAfterSilence: if it gives one of those up, it waits as long as a tenure needs.
+	WaitAfterSilence
+	// WaitAmongJoiners: so it does if a neighbor is joining too.
 	WaitAmongJoiners
 	// WaitAfterLoss: or if a neighbor has lately lost one of its own.
 	WaitAfterLoss

@@ -21,6 +21,11 @@ type check struct {
 	run  func(without Clause) Result
 }
 
+// less leaves a clause out of every run of the search.
+func (c check) less(clause Clause) check {
+	return check{c.name, func(without Clause) Result { return c.run(without | clause) }}
+}
+
 func ofTenure(f Fleet) check {
 	return check{fmt.Sprintf("%+v", f), func(without Clause) Result { return CheckTenure(f, without) }}
 }
@@ -40,8 +45,9 @@ var (
 	blockJoin  = ofTenure(Fleet{Roles: "aAJ", Block: true, Fades: 1})
 	blockCrash = ofTenure(Fleet{Roles: "aAAA", Block: true, Crashes: 1})
 	displaced  = ofTenure(Fleet{Roles: "aAAJ", Block: true})
+	givenUp    = ofTenure(Fleet{Roles: "aAAJ", Block: true, Fades: 1})
 	crash      = ofTenure(Fleet{Roles: "aAAJ", Crashes: 1})
-	crashFade  = ofTenure(Fleet{Roles: "aAAJ", Crashes: 1, Fades: 1})
+	crashFade  = ofTenure(Fleet{Roles: "aAAJ", Crashes: 1, Fades: 1}).less(WaitAfterSilence) // either wait covers it
 	joiners    = ofTenure(Fleet{Roles: "aAJJ"})
 	restart    = ofRosters(Rosters{Gateways: 4, Neighbors: 2, Crashes: 2})
 	blackout   = ofRosters(Rosters{Gateways: 4, Neighbors: 1, Blackout: true})
@@ -51,7 +57,7 @@ var (
 
 func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 	checks := []check{
-		fade, deafness, block, blockJoin, blockCrash, displaced, crash, crashFade, joiners, restart, blackout, merge, crowd,
+		fade, deafness, block, blockJoin, blockCrash, displaced, givenUp, crash, crashFade, joiners, restart, blackout, merge, crowd,
 		ofTenure(Fleet{Roles: "aAJ", Crashes: 1, Returns: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "jAJ", Crashes: 1, Returns: 1}),
 		ofTenure(Fleet{Roles: "jAAJ"}),
@@ -92,7 +98,8 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	needs := map[Clause]check{
 		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, FormerNeighbors: crash, RestartAfterDeafness: deafness,
-		WaitForPlace: fade, WaitForReferrals: displaced, WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crashFade,
+		WaitForPlace: fade, WaitForReferrals: displaced, WaitAfterSilence: givenUp,
+		WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crashFade,
 		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, WaitAgainAfterLoss: restart, DistrustDisk: blackout,
 		StrangerIsASign: merge, NameJoiners: crowd, SignsWhilePulling: merge, SeekWhileShort: merge, PullsGoOn: merge,
 		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, SpreadInTime: restart,
@@ -106,9 +113,9 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	}
 }
 
-// Both need a block that no relay bridges, a fade, and so few neighbors that one view is the last.
+// Both need a block that no relay bridges, a second fault, and so few neighbors that one view is the last.
 func TestABlockAndAFadeTogetherDenyNobody(t *testing.T) {
-	for _, result := range []Result{block.run(OneTroubleAtATime), CheckTenure(Fleet{Roles: "aAAJ", Block: true, Fades: 1}, 0)} {
+	for _, result := range []Result{block.run(OneTroubleAtATime), CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1}, 0)} {
 		var shown error
 		if result.Counterexample != nil {
 			shown = errors.New(strings.Join(result.Counterexample, "; "))

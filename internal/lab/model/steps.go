@@ -115,7 +115,10 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 		return
 	}
 	for n := range (t.referred & s.faded).all() {
-		try(step{"X gives Y up", g, n}, func(s *world) { s.tables[g].referred.put(n, false) })
+		try(step{"X gives Y up", g, n}, func(s *world) {
+			s.tables[g].referred.put(n, false)
+			s.tables[g].unsure = s.tables[g].unsure || m.with(WaitAfterSilence)
+		})
 	}
 	held := t.holds&^t.heldBy|(t.hints()|t.referred)&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
 	sure := t.anchors != 0 && held && !t.unsure && (!t.bereaved || !m.with(WaitAfterOwnLoss))

@@ -40,6 +40,13 @@ func (c *Contacts) Wanting() bool {
 	return slices.ContainsFunc(c.candidates.active, func(k *candidate) bool { return c.promising(k) && c.table.Rule().Wants(k.ID, k.bits) })
 }
 
+// Despairing reports whether a gateway that was referred, and belongs among the neighbors, has been silent for so long that it is no longer waited for.
+func (c *Contacts) Despairing() bool {
+	return slices.ContainsFunc(c.candidates.active, func(k *candidate) bool {
+		return k.duty == hearsay && k.challenged() && !c.promising(k) && c.table.Rule().Wants(k.ID, k.bits)
+	})
+}
+
 // forsaken candidates are unlikely, and in no neighbor's view.
 func (c *Contacts) forsaken(k *candidate) bool {
 	return c.unlikely(k) && len(c.table.Hints.WithID(k.ID)) == 0

@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -57,4 +58,20 @@ func TestAJoinIsNotQuickWhileAGatewayThatWasReferredHasYetToAnswer(t *testing.T)
 	r.Contacts.Audit()
 	r.pass(moment)
 	r.mustBeJoined("once it has", true)
+}
+
+func TestAJoinIsNotQuickOnceAGatewayThatWasReferredIsGivenUp(t *testing.T) {
+	r := newRig(t, false, near, edge)
+	r.Contacts.OnRefer(&wire.Refer{Pointers: repairtest.Peers(inside)})
+	for end := r.Self.Now + safety.LongestSilence; r.Self.Now < end; {
+		r.Contacts.Review()
+		r.Contacts.Contact(pacer.SpareRepair)
+		r.pass(peer.TryGap)
+	}
+	if r.Contacts.Wanting() {
+		t.Fatal("it is still waited for")
+	}
+	r.mustBeJoined("while it may be in a fade", false)
+	r.pass(long)
+	r.mustBeJoined("after a tenure's wait", true)
 }
