@@ -40,6 +40,16 @@ func TestNobodyIsDeniedOnAFullLink(t *testing.T) {
 	})
 }
 
+// In these the bridge cannot carry what is asked of it, so requests are refused.
+func TestNobodyIsDeniedBehindAWeakBridge(t *testing.T) {
+	const seeds = 3
+	eachCase(t, "walled", func(t *testing.T, script *Script) {
+		if err := denialIn(script, seeds); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 // In these the deniers receive just what they would if the others were off. The one gateway that knows better is heard by nobody.
 func TestFleetsWhoseOnlyTieIsMuteAreJudgedApart(t *testing.T) {
 	eachCase(t, "unseen", func(t *testing.T, script *Script) {
@@ -56,6 +66,7 @@ func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
 func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
+	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
 }
 
 // Each of these fails on some seeds, and which they are moves with every change to the gateways.
@@ -67,7 +78,6 @@ func TestTheHardestCasesKeepThePromises(t *testing.T) {
 		"fade-then-one-lossy-way":             {"k03-one-slow-way-left", 100},
 		"only-tie-is-deaf-and-loses-its-disk": {"k04-fleets-whose-only-tie-is-blocked", 20},
 		"narrow-bridge-is-never-found":        {"k36-bridge-denies-healthy-gateways", 3},
-		"bridge-with-a-small-budget":          {"k36-bridge-denies-healthy-gateways", 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -41,7 +41,7 @@ func (c *Contacts) Wanting() bool {
 }
 
 // Despairing reports whether a gateway that was referred, and belongs among the neighbors, has been silent for so long that it is no longer waited for.
-func (c *Contacts) Despairing() bool {
+func Despairing(c *Contacts) bool {
 	return slices.ContainsFunc(c.candidates.active, func(k *candidate) bool {
 		return k.duty == hearsay && k.challenged() && !c.promising(k) && c.table.Rule().Wants(k.ID, k.bits)
 	})

@@ -1,6 +1,8 @@
 package detector
 
 import (
+	"slices"
+
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
@@ -13,11 +15,14 @@ const afterOwnLoss, afterOthersLoss = 3, 1
 // checkLoss takes more samples after a lost try, until the neighbors have been told of heavy loss.
 // Only then do their verdicts allow for ARP that fails, and the routine probes of an idle gateway would take half a minute to show it.
 func (o *Own) checkLoss(samples int) {
-	if o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss || o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.self.Lag > 0 {
+	if !o.self.Joined || o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}
+	if o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.self.Lag > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {
+		return // a full link or processor explains it, and probes would add to that
+	}
 	free := func(n *overlay.Neighbor) bool {
-		return n.ProbeAt() > o.self.Now && !n.Probing() && !n.Slowed && o.prompt(n) && o.hasRoom(n)
+		return n.ProbeAt() > o.self.Now && !n.Probing() && n.Echo == 0 && !n.Slowed && o.prompt(n) && o.hasRoom(n)
 	}
 	for range samples {
 		if n := o.anyNeighbor(free); n != nil {
