@@ -59,10 +59,10 @@ func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 	}
 }
 
+// No datagram has been lost before the silence, so nothing tells it from a crash.
 func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing.T) {
 	f, nodes := convergedFleet(t, 40)
 	f.Degrade(nodes[20:21], link.Profile{Loss: 0.3})
-	f.RunFor(2 * time.Second)
 	var shown error
 	if slices.ContainsFunc(f.finish(f.unresolved(nodes[20], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
 		shown = errors.New("it was denied")

@@ -18,8 +18,8 @@ func (o *Own) checkLoss(samples int) {
 	if !o.self.Joined || o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}
-	if o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.self.Lag > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {
-		return // a full link or processor explains it, and probes would add to that
+	if o.pacer.State() != pacer.Clear || o.pacer.Slowed() || o.statedDelay() > 0 || o.self.Lag > 0 || slices.ContainsFunc(o.table.Neighbors, (*overlay.Neighbor).Lagging) {
+		return // a slow link or a full processor explains it, and probes would add to that
 	}
 	free := func(n *overlay.Neighbor) bool {
 		return n.ProbeAt() > o.self.Now && !n.Probing() && n.Echo == 0 && !n.Slowed && o.prompt(n) && o.hasRoom(n)
