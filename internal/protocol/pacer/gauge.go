@@ -155,6 +155,9 @@ func (g Gauge) readTrain() {
 	} else {
 		c.lostOne = false
 	}
+	if q := &g.pacer.queue; ok && q.unmeasured && q.usual() >= fillingDelay && reading >= c.most && c.train.passed() >= sameShare*fullTrainBytes {
+		c.keep(0) // a whole train has met no limit on a long path, so that had passed for a queue
+	}
 	ok = ok && c.train.lag < base.LongPause && c.borneOut(reading)
 	if ok && c.adopt(reading) {
 		g.self.Notice(base.Event{Kind: base.EventRateChanged})
