@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. A bridge so narrow that it is never found gives no word. The lapse of the word is fixed.
+Status: open for a bridge so narrow that it loses most accusations. Bridges with small budgets, or near slow links, are fixed.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -10,6 +10,7 @@ Status: open. A bridge so narrow that it is never found gives no word. The lapse
 So both sides reached false verdicts and gained tenure by them, and the origin took anybody's denial.
 
 **Fix.** A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block, for three pairs or more.
+Or four accusers still name their suspects 2 s after it has vouched for them. Slow links get the living accused too, but that ends with the first answer, so this sign holds on any links.
 It tells those within three hops, in a new byte of Suspect, and those who have lost a neighbor pass it on up to eight. While that word stands their tenure does not grow by silence, and the bridge takes no denial of an id in its roster.
 A report also says if its sender is cut off: see [K8](k08-first-denials-of-a-cut-unmarked.md).
 
@@ -27,15 +28,20 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 | Vouching, also near slow links | Mixed links gave up 3,285 requests in a storm, against 78 |
 | Flagged relays as a share of the budget alone, to peers that may have died | 711 against 98 |
 | At least 50 such relays a second, whatever the pairs (e6cdc71) | One blocked gateway made a wall, and at least 4 in 2,500 wide runs refused for it. A narrow bridge made none |
+| Vouching near slow links, for pairs that state no trouble themselves | It mended the three cases below, and took the narrow bridge from 5 replays of 12 to 1. But `mixed-storm` at 400 gave up 1,304 requests, against 124 |
+| Two verdicts on gateways that then answer | Too late: 11 of 36 replays of those cases still denied, and the narrow bridge's as before |
+| One verdict on a gateway that was vouched for | The narrow bridge: 9 replays of 30, against 10 |
+| Three unheeded pairs, or suspects whoever accuses them | Signs in plain runs of the fault search, and the second in every mixed storm |
 
-**What is left.** A bridge on 64 kbit/s among slow links may never be found as a relay, and then gives no word: see the case `rare/narrow-bridge-is-never-found`.
-Seed 39000161 of the shape `bridges` denies a walled gateway 8 s into the block, in 6 replays of 8 (8 before). Its bridge has a good link, and a budget of 80 datagrams a second.
-In the whole run it relayed 19 datagrams across a block, too few for that sign. It vouched 360 times, but always knew of a delay nearby, in which case vouching is no sign. So it gave no word.
-Shrunk to `rare/bridge-with-a-small-budget`, that denies in 3 replays of 11, and in none with the default budget at the bridge. To count vouching near slow links was tried, as the table says.
+**Weak bridges.** In seeds 39000161, 310002699 and 310003248 of the shape `bridges`, the bridge had too small a budget to be found as a relay, and a delay nearby made its vouching no sign.
+They denied in 5, 5 and 12 replays of 12. With the sign of unheeded answers, none does.
+
+**What is left.** In the case `rare/narrow-bridge-is-never-found`, 42 gateways are tied to 67 by one link of 64 kbit/s, and 10 replays of 30 deny.
+The first accusations fill that link, and from then on about seven a second get through, seldom the same twice. Its word comes 3 s after the first verdicts.
 
 **A wider wall.** On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
 The word reached the third hop only on Syncs that went anyway, and so lapsed there after 10 s. When it came back, it no longer covered the earlier losses.
 Now the third hop is told too, word from farther off renews it before it lapses, and a wall that returns within 15 s is the same wall. In the simulator 3 seeds of 8 had denials, and now none.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, `detector/unheeded_test.go`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.

@@ -2,7 +2,6 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- Garbage chaos seed 74000159 gives a forbidden denial, which was not traced. Bridge seeds 310002699 (clean) and 310003248 (garbage) deny.
 - A clone with the original's `--advertise` address was never reported as a conflict.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
 - The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.

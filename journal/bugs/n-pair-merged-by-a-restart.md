@@ -10,11 +10,11 @@ Status: impossible. The fleet cannot tell the pair from one that is off.
 With three or more the checker excuses that as a merge. It does not for one that was left alone, since that would excuse a whole fleet whenever a lone gateway returns.
 
 **The evidence.** With lookups from 1 ms after the start, the case has ten denials. The first comes after 95 ms, and the pair's first datagram takes 220. With the pair never started, the fleet gives the same ten answers at the same milliseconds.
-There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. The checker still counts them.
+There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141 and 410000018 shrink to it too, with requests sent within 0.15 s. The checker still counts them.
 
 **Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
 
-**A second reader,** another model, confirmed it. In those last five, the request was sent within 0.2 s of the start.
+**A second reader,** another model, confirmed it. In the five from 91000182, the request was sent within 0.2 s of the start.
 The one way out would be a mark or a retry, but nothing in the fleet differs from a calm one, whose answers P4 owes. The pair's members could refuse for themselves, yet they are not the ones who deny.
 
-**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its two cases fail on 40 seeds of 40, and 30 of 30.
+**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first two cases fail on 40 seeds of 40, and 30 of 30.
