@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open for a bridge so narrow that it loses most accusations. Bridges with small budgets, or near slow links, are fixed.
+Status: open. A bridge so narrow that it loses most accusations gives its word too late. Bridges with small budgets, or near slow links, are fixed.
 
 **Found by** a model checking the recorded history of real agents.
 

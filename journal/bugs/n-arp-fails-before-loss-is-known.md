@@ -1,6 +1,6 @@
 # A gateway is denied if ARP fails before it has told of loss
 
-Status: open for the first seconds of the loss, in which nothing tells the silence from a crash. The rest of the spell is fixed.
+Status: open. In the first seconds of the loss nothing tells the silence from a crash. The rest of the spell is fixed.
 
 ## Found by
 A model that ran the test of [that silence](n-loss-hits-arp-too.md) on 40 seeds of the simulator, and one that calculated the odds.

@@ -40,7 +40,7 @@ func TestOneLostTryCostsOnlyAFewProbes(t *testing.T) {
 	o.run(300 * ms)
 	probed := 0
 	for _, n := range o.Table.Neighbors {
-		if n.EchoedAt() > began && !adjacent(o, n) {
+		if n.EchoedAt() > began && !adjacent(n) {
 			probed++
 		}
 	}
@@ -49,4 +49,4 @@ func TestOneLostTryCostsOnlyAFewProbes(t *testing.T) {
 	}
 }
 
-func adjacent(o *observer, n *overlay.Neighbor) bool { return n.ID == ownID-1 || n.ID == ownID+1 }
+func adjacent(n *overlay.Neighbor) bool { return n.ID == ownID-1 || n.ID == ownID+1 }
