@@ -219,3 +219,4 @@ Some came from the fixes above, and were in no release.
 | [No alert fired while a picture was seldom complete](n-no-alert-while-a-picture-flaps.md) | fixed |
 | [The manual's way to end a mark worked only if every gateway took it](n-expect-gateways-needs-every-gateway.md) | fixed |
 | [A crash loop holds up a neighbor that has moved](n-crash-loop-holds-anothers-move.md) | open |
+| [The audit passed over ids in groups in a second column](n-audit-passes-grouped-ids.md) | fixed |

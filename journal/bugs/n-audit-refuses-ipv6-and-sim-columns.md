@@ -16,7 +16,7 @@ It came with [the search for ids among words](n-audit-ditto-marks-and-remarks.md
 
 ## Fix
 
-Four groups out of a longer run are no id, unless they nearly match an audited one. Digits in groups count as decimal. An id after other words asks for `--column` only if it nearly matches one, or has five zeros in a row. Otherwise it gives a note.
+An IP address is no id, and four groups out of a longer run [give only a note](n-audit-passes-grouped-ids.md), unless they nearly match an audited one. Digits in groups count as decimal. An id after other words asks for `--column` only if it nearly matches one, or has five zeros in a row. Otherwise it gives a note.
 
 ## Cost
 

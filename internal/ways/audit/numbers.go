@@ -21,9 +21,9 @@ var (
 	// scientific needs a sign or a decimal mark, as spreadsheets write it: 1e10 is a hex id.
 	scientific = regexp.MustCompile(`^\d+([.,]\d+[eE][+-]?|[eE]\+)\d+$`)
 	// formatted is a number with decimals or thousands marks, or too long for an id.
-	formatted = regexp.MustCompile(`^(\d{1,3}([.,' \x{a0}\x{202f}]\d{3})+|\d+[.,]\d+|\d{17,})$`)
+	formatted = regexp.MustCompile(`^(\d{1,3}([.,'’ \x{a0}\x{202f}]\d{3})+([.,]\d\d?)?|\d+[.,]\d+|\d{17,})$`)
 	// failedFormula is what stands for an id that a formula could not give, in English and in other common languages.
-	failedFormula = regexp.MustCompile(`^[ \t]*#(N/[ABD]|NV|SAKNAS!|[¡¿]?(REF|VALUE|VALEUR|VALOR|VALORE|WERT|BEZUG|RIF|NAME|NOM|NOMBRE|NOME|NUM|NULL|ZAHL|DIV/0|SPILL|CALC|ERROR)[!?])[ \t,;|]*$`)
+	failedFormula = regexp.MustCompile(`^[ \t]*#(N/[ABD]|NV|[¡¿]?[A-Z/0]{3,}[!?]) *([\t,;|].*)?$`)
 )
 
 func isDecimal(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }

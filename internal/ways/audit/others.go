@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"math/bits"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,8 +26,9 @@ var (
 	idWord     = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
 	remarkName = regexp.MustCompile(`note|remark|comment|descr|history`)
 	groupMark  = regexp.MustCompile(`[:_ -]`)
-	// The group beside a word may be the empty one of an IPv6 address.
-	startsWithGroup, endsWithGroup = regexp.MustCompile(`(?i)^(:|[0-9a-f]{1,4}\b)`), regexp.MustCompile(`(?i)(:|\b[0-9a-f]{1,4})$`)
+
+	addressWord                    = regexp.MustCompile(`(?i)[0-9a-f]*(:[0-9a-f]*){2,}`)
+	startsWithGroup, endsWithGroup = regexp.MustCompile(`(?i)^[0-9a-f]{1,4}\b`), regexp.MustCompile(`(?i)\b[0-9a-f]{1,4}$`)
 )
 
 // checkOtherColumns looks for full ids that are not audited. The file is then ambiguous, unless the column was chosen or a remark only mentions them.
@@ -60,13 +62,14 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 }
 
 // gatewayIn returns a full id in a cell, other than the audited ones, which are in order.
-// After other words it is likely to be one only if it is built like an id, which a checksum is not.
+// Among other words it is likely to be one only if it is built like an id, which a checksum or a SIM's number is not.
 func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (found string, likely bool) {
 	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) || !strings.ContainsAny(cell, "0123456789") && contentOf(cell) != fullIDs {
 		return "", false
 	}
 	candidates := [][]int{{0, len(cell)}}
 	if contentOf(cell) == words {
+		cell = addressWord.ReplaceAllStringFunc(cell, withoutAddress)
 		candidates = idWord.FindAllStringIndex(cell, -1)
 	}
 	for _, at := range candidates {
@@ -80,8 +83,8 @@ func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (f
 		plausible := !isDecimal(groupMark.ReplaceAllString(word, "")) || word == cell && len(word) >= idDigits || sharesPrefix(id, districtBits, audited)
 		isFeeder := bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column])
 		switch {
-		case !plausible || isFeeder || !near && hasMoreGroups(cell[:at[0]], word, cell[at[1]:]):
-		case at[0] == 0 || near || strings.Contains(id.String(), unusedDigits):
+		case isFeeder || !plausible && isDecimal(word):
+		case near || plausible && !hasMoreGroups(cell[:at[0]], word, cell[at[1]:]) && (at[0] == 0 || strings.Contains(id.String(), unusedDigits)):
 			return word, true
 		case found == "":
 			found = word
@@ -90,7 +93,15 @@ func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (f
 	return found, false
 }
 
-// hasMoreGroups reports whether a word in groups is part of a longer run, as of an IPv6 address or a SIM's number.
+// withoutAddress drops a word that is an IPv6 address and no id.
+func withoutAddress(word string) string {
+	if _, err := netip.ParseAddr(word); err == nil && idWord.FindString(word) != word {
+		return ""
+	}
+	return word
+}
+
+// hasMoreGroups reports whether a word in groups is part of a longer run, as of a SIM's number.
 func hasMoreGroups(before, word, after string) bool {
 	mark := groupMark.FindString(word)
 	if mark == "" {

@@ -21,11 +21,15 @@ func TestAColumnOfAddressesOrSIMNumbersStopsNoAudit(t *testing.T) {
 
 func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
 	for text, want := range map[string]string{
-		"0101000000000001\n#N/A\n# end\n":                               `row 2: id "#N/A"`,
-		"#REF!;;\n0101000000000001;;\n":                                 `row 1: id "#REF!"`,
-		"Ash,#N/A\nfeeder,id\nMill,0101000000000002\n":                  `row 1: id "#N/A"`,
-		"Ash,\"101,000,000,000,001\"\nfeeder,id\nMill,0101000000000002": "row 1: ",
-		"Ash;2.000.100.000.009\nfeeder;id\nMill;00020001000000a2\n":     "row 1: ",
+		"0101000000000001\n#N/A\n# end\n":                                  `row 2: id "#N/A"`,
+		"#REF!;;\n0101000000000001;;\n":                                    `row 1: id "#REF!"`,
+		"0101000000000001\n#N/A;Mill\n":                                    "row 2 has several cells",
+		"0101000000000001\n#BLOCKED!\n":                                    `row 2: id "#BLOCKED!"`,
+		"Ash,\"101,000,000,000,001.00\"\nfeeder,id\nMill,0101000000000002": "row 1: ",
+		"Ash;101’000’000’000’001\nfeeder;id\nMill;0101000000000002":        "row 1: ",
+		"Ash,#N/A\nfeeder,id\nMill,0101000000000002\n":                     `row 1: id "#N/A"`,
+		"Ash,\"101,000,000,000,001\"\nfeeder,id\nMill,0101000000000002":    "row 1: ",
+		"Ash;2.000.100.000.009\nfeeder;id\nMill;00020001000000a2\n":        "row 1: ",
 	} {
 		if entries, err := read(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
@@ -34,6 +38,19 @@ func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
 	for _, text := range []string{"#N/A means none\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
 		if entries, err := read(text); err != nil || len(entries) != 1 {
 			t.Errorf("%q: got %s, %v", text, summary(entries), err)
+		}
+	}
+}
+
+func TestAnIDInGroupsInAnotherColumnIsNeverPassedInSilence(t *testing.T) {
+	for cell, told := range map[string]bool{
+		"0102-0000-0000-0009-A": true, "Bay 3 0102 0000 0000 0009": true, "0102 0000 0000 0009 0102 0000 0000 000a": true,
+		"0201:0000:0000:0009 (spare)": true, "GW-0201-0000-0000-0009": true, "77c1-93ab-5d02-e417-B": true, "was 02:01:00:00:00:00:00:09": true,
+		"fd12:3456:789a:1001::2": false, "[2001:0db8:0000:0000:0000:ff00:0042:8329]:7470": false, "fd12:3456:789a:1001::/64": false,
+	} {
+		v, err := readInventory("Gateway ID,Standby\n0101000000000001," + cell + "\n")
+		if got := err != nil || strings.Contains(strings.Join(v.Notes, ""), "Standby"); got != told {
+			t.Errorf("%s: the audit mentions the column: %v", cell, got)
 		}
 	}
 }
