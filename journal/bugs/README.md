@@ -203,7 +203,7 @@ Some came from the fixes above, and were in no release.
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |
 | [A crash loop gets its feeder refused for as long as it lasts](n-crash-loop-holds-its-feeder.md) | open |
 | [A flapping link gets its feeder refused for 12 to 40 s](n-flapping-link-holds-its-feeder.md) | open |
-| [A relay that advertises passes an MTU of 576](n-advertising-relay-passes-the-mtu.md) | open |
+| [A relay that advertises passed an MTU of 576](n-advertising-relay-passes-the-mtu.md) | fixed |
 | [A backup brings back a retirement that was undone under 0.4.0](n-backup-revives-what-0.4-undid.md) | fixed |
 | [After a stay with 0.3.0, a backup of the same boot undoes retirements](n-restore-after-a-stay-with-0.3.md) | fixed |
 | [A retirement made under 0.3.0 is lost if the way back leads through 0.4.0](n-upgrade-through-0.4-loses-a-retirement.md) | fixed |

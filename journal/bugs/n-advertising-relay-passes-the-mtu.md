@@ -1,6 +1,6 @@
-# A relay that advertises passes an MTU of 576
+# A relay that advertises passed an MTU of 576
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -8,24 +8,26 @@ A tester of the core, on real agents.
 
 ## How it showed
 
-A full datagram leaves such a relay with 557 bytes, where 548 fit, and so vanishes on such a path.
+A full datagram left such a relay with 557 bytes, where 548 fit, and so vanished on such a path.
 
 ## Cause
 
-Each datagram keeps room for a `Relay` or a `From`. A relay with `--advertise` adds both.
+Each datagram kept room for a `Relay` or a `From`. A relay with `--advertise` adds both.
+A `Relay` between two relays also names both ends, which took 6 bytes too many even without that setting.
 
 ## Fix
 
-None is merged. The change to `wrappingBytes` in [this patch](k18-send-less-into-a-jam.patch) keeps 9 bytes more, and is separate from the rest of it. The core has not been tested with that change alone.
+`wrappingBytes` covers the longest `Relay` and a `From` together. In 30 clean chaos runs, no datagram on IPv4 then passed 548 bytes. Only junk in a bundle's memory made larger ones.
+A full datagram of 0.4.0 is still too long once it is relayed so.
 
 ## Cost
 
-None yet.
+A list, or a datagram for a relayed peer, holds 15 bytes less, which is 3%. Short messages for a direct peer are packed as before, so a full datagram that waits just as its peer comes to need such a relay can be lost, and is tried again.
 
 ## Tried in vain
 
-Nothing.
+Packing less for direct peers too. That changes the luck of every run on a full link, and `links` seed 18 of the fault search then has [a refusal](k19-refusals-near-a-slow-gateway.md). Its script has that in 19 of 60 replays without any of this.
 
 ## Test
 
-`TestAFullDatagramFitsEveryPathThroughARelayThatAdvertises` in protocol/session, which is expected to fail.
+`TestAFullDatagramFitsEveryPathThroughRelaysThatAdvertise` in protocol/session.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -58,7 +57,7 @@ func (p *Pacer) Post(l Lane, to netip.AddrPort, message wire.Message) bool {
 	}
 	o, encoded := &p.lanes[l], p.port.Encode(message)
 	for i := len(o.parcels) - 1; i >= max(0, len(o.parcels)-packingReach); i-- {
-		if waiting := &o.parcels[i]; waiting.to == to && len(waiting.payload)+len(encoded) <= session.MaxMessageBytes {
+		if waiting := &o.parcels[i]; waiting.to == to && len(waiting.payload)+len(encoded) <= p.port.RoomTo(to) {
 			waiting.payload = append(waiting.payload, encoded...)
 			return true
 		}

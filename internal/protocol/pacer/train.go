@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/session"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -18,6 +16,8 @@ const (
 	fullTrainBytes = 8000
 	// Each car is carShare of those ahead of it, which is the precision of a reading, and at least smallestCar bytes.
 	carShare, smallestCar = 0.15, 120
+	// largestCar fits an MTU of 576 with a wire.From. A car is never relayed.
+	largestCar = 544
 	// A tail is taken for dropped if loss at random would have taken it with less than this chance.
 	tailChance = 0.01
 	// A slope may be off by slopeErrors standard errors. leastScatter is the square of the error that wire.HeldUnit alone brings.
@@ -55,10 +55,9 @@ func (t *train) nextNonce() uint32 { return t.nonce + uint32(len(t.cars))*(base.
 
 // couple adds a car, and returns its size on the link.
 func (t *train) couple(usual base.Time) (bytes int) {
-	const largest = session.MaxMessageBytes + wire.SealBytes + packetOverhead
-	bytes = min(max(int(t.bytes*carShare), smallestCar), largest)
+	bytes = min(max(int(t.bytes*carShare), smallestCar), largestCar)
 	if len(t.cars) == 0 {
-		bytes = largest // no link queues less
+		bytes = largestCar // no link queues less
 	}
 	t.cars = append(t.cars, car{ahead: t.bytes, usual: usual})
 	t.bytes += float64(bytes)

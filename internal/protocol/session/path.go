@@ -95,6 +95,14 @@ func (p *Port) nextHop(to netip.AddrPort) netip.AddrPort {
 	return to
 }
 
+// RoomTo returns how far messages may be packed for an address. A direct one keeps room for a plain relay, which it may need by the time that they leave.
+func (p *Port) RoomTo(address netip.AddrPort) int {
+	if w := p.pathTo(address); w != nil && w.via.IsValid() {
+		return MaxMessageBytes
+	}
+	return MaxMessageBytes + rarerBytes
+}
+
 // Via sends the datagram under way through this gateway, or through that one's relay. If that is its receiver, it goes directly.
 func (p *Port) Via(address netip.AddrPort) { p.via = address }
 

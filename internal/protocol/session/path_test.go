@@ -1,12 +1,10 @@
 package session
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -103,23 +101,35 @@ func TestPathsAreCapped(t *testing.T) {
 	}
 }
 
-func TestAFullDatagramFitsEveryPathThroughARelayThatAdvertises(t *testing.T) {
-	a, b := twoEnds()
-	relay := newEnd(3, coretest.Peer(4).Address)
+func TestAFullDatagramFitsEveryPathThroughRelaysThatAdvertise(t *testing.T) {
+	advertising := func(id skipplus.ID) *end { return newEnd(id, coretest.Peer(id).Address) }
+	a, b, first, second := advertising(1), advertising(2), advertising(3), advertising(4)
+	first.LearnPath(coretest.Peer(2), second.listen)
+	a.LearnPath(coretest.Peer(2), first.listen)
 	a.Begin()
-	a.Via(relay.listen)
-	a.PutPadded(&wire.Taken{Nonce: 7}, wire.MaxDatagramBytes)
+	a.PutPadded(&wire.Taken{Nonce: 7}, max(a.Room(), a.RoomTo(b.listen))+wire.SealBytes)
 	a.payload[len(a.payload)-1] = 1 // or the padding would be cut off
 	a.Emit(b.listen, true)
 
-	from, m := relay.next(t, a)
-	next, _ := relay.PassOn(&from, m.(*wire.Relay))
-	passed := slices.Clone(relay.Encode(m))
-	relay.Begin()
-	relay.PutEncoded(passed)
-	var shown error
-	if size := relay.Emit(next, true); size > wire.PackedBytes {
-		shown = fmt.Errorf("it is passed on in %d bytes", size)
+	sender := a
+	for _, relay := range []*end{first, second} {
+		from, m := relay.next(t, sender)
+		if m == nil { // that was its From
+			m, _ = relay.Next(&from)
+		}
+		next, _ := relay.PassOn(&from, m.(*wire.Relay))
+		passed := slices.Clone(relay.Encode(m))
+		relay.Begin()
+		relay.PutEncoded(passed)
+		relay.Emit(next, true)
+		sender = relay
 	}
-	knownbug.Always(t, "n-advertising-relay-passes-the-mtu", shown)
+	for _, e := range []*end{a, first, second} {
+		if len(e.datagram) > wire.PackedBytes {
+			t.Errorf("%v sent %d bytes", e.listen, len(e.datagram))
+		}
+	}
+	if second.hop != b.listen {
+		t.Errorf("it ended at %v", second.hop)
+	}
 }

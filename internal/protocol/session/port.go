@@ -14,8 +14,10 @@ import (
 const (
 	// fromBytes is the room that every datagram leaves at its start for a wire.From.
 	fromBytes = 21
-	// wrappingBytes is what a Relay adds on IPv4, or a From on any. IPv6 paths have room for their longer addresses.
-	wrappingBytes = 32
+	// On IPv4 a Relay adds relayBytes. It takes up to rarerBytes more: 6 between two relays, and 9 for the From of one that states its address.
+	relayBytes, rarerBytes = 32, 6 + 9
+	// wrappingBytes is room for all that. Links that carry IPv6 have room for its longer addresses.
+	wrappingBytes = relayBytes + rarerBytes
 	// MaxMessageBytes is the room for messages in a datagram.
 	MaxMessageBytes = wire.PackedBytes - wire.SealBytes - wrappingBytes
 	// protestEvery limits the replies to datagrams that cannot be opened.
@@ -189,9 +191,9 @@ func (p *Port) Put(message wire.Message) {
 	}
 }
 
-// PutPadded makes a message the only one of a datagram that is about so long.
+// PutPadded makes a message the only one of a datagram that is about so long. It keeps no room for a relay.
 func (p *Port) PutPadded(message wire.Message, bytes int) {
-	p.payload = p.work.encoder.AppendPadded(p.payload, message, min(bytes-wire.SealBytes, MaxMessageBytes))
+	p.payload = p.work.encoder.AppendPadded(p.payload, message, min(bytes, wire.PackedBytes-fromBytes)-wire.SealBytes)
 }
 
 // Room returns how many bytes the datagram can still take.
