@@ -1,6 +1,6 @@
 # Shared channels jam after a storm, and slow fleets refuse
 
-Status: open. No cause of the jam is removed.
+Status: open. The jam is shorter, and still refuses for over 10 s at times.
 
 **Found by** the lab's sweeps.
 
@@ -33,30 +33,29 @@ About two thirds come from other feeders, whose own links are well, so the membe
 
 A link that narrowed could also [keep its old rate](n-narrowed-link-keeps-its-rate.md). Fixing that, and calling narrow members less, left the jam as it was: 10 seeds at 300 gave up 5,383 before and 5,726 after.
 
-**An attempt that is not merged.** [This patch](k18-send-less-into-a-jam.patch) to 602199aa shortens the jam, but its test of the jam is still expected to fail. The figures are its author's, and were not repeated. It takes on four things that keep a jam up:
+**Fix, in part.** Three things that kept a jam up are cut back. No wait that a denial rests on is changed.
 
-- All holders of a jammed neighbor introduced it every second, which was up to 30% of the downlink. In the patch they take turns.
-- Trains took up to a fifth. A gateway with a ceiling sends none while it is in trouble among jammed neighbors.
+- Trains took up to a fifth of a channel. A gateway with a ceiling sends none while it is in trouble among jammed neighbors.
 - Among jammed neighbors a gateway cuts its ceiling sooner, and in a large fleet waits 1 to 3 s between a search's tries.
 - A returning feeder offered its channel four times its rate. A joiner that must repeat its tries cuts sooner too. It then challenges six candidates at a time, and repeats a try after 1 to 2 s.
 
-| 300 gateways on channels of 700 kbit/s, seeds 2 and 3 | Gave up | Violations of P4 |
-|---|---|---|
-| Before | 7,174 | 249 |
-| Each member is told its share of the rate, as a bound | 11,611 | 791 |
-| Turns at introducing, alone | 6,432 | 179 |
-| And no trains, no copies and slower searches | 4,187 | 74 |
-| And the quicker cuts, and slower repeats | 3,609 | 5 |
-| And six candidates at a time | 3,469 | 0 |
+| `shared-channel` at 300, seeds 4101 to 4104, attempts of 3 s | Gave up | Violations of P9 | Slowest join, s |
+|---|---|---|---|
+| Before | 3,315 | 165 | 31 |
+| With the fix | 1,228 | 2 | 23 |
+| And turns at introducing, which are not merged | 1,254 | 1 | 21 |
+| The fix, with [fewer calls to the jammed](n-crowd-keeps-a-deep-queue-full.md) | 1,362 | 4 | 25 |
 
-The last rows cut sooner and hold back in more cases than the patch, which is narrower so that `mixed-storm` does not suffer. At 1,000, on seed 39101, that took the requests given up from 4,141 to 2,510, and the violations of P4 from 130 to 1. It still sent no copies then.
+Nobody was denied or evicted. On those seeds `slow-radio` gave up 55 before and 72 with the fix. `mixed-storm` gave up 214 before, with no violation, and 232 in the end, with one of P9.
 
-Its cost: a jammed survivor is introduced about once a second by all its holders together. A search among jammed neighbors takes a second more for each lost datagram.
+**Cost.** A search among jammed neighbors takes a second more for each lost datagram.
 
-Fewer relays among the jammed changed nothing. Sending no copies among them was dropped, since lookups of a lone gateway behind a deep queue were then refused.
+**Also tried in vain.**
 
-The patch also fits [a relay's address in the MTU](n-advertising-relay-passes-the-mtu.md), and keeps a gateway's own slow spell from lengthening its verdicts for a minute.
+- All holders of a jammed neighbor introduce it every second, which is up to 30% of the downlink. Having them take turns does not keep P8. Each counts the holders that its views show, but those may have died unnoticed, have lost no neighbor, or be as slow themselves, and then say nothing. The one holder that does speak was silent for 9 seconds of 10, while a new tenure needs under 3. `TestAJammedNeighborIsIntroducedEverySecondWhoeverElseHoldsIt` guards that.
+- Telling each member its share of the rate, as a bound: 11,611 gave up against 7,174, on two seeds with channels of 700 kbit/s.
+- Fewer relays among the jammed changed nothing. Sending no copies among them had lookups of a lone gateway behind a deep queue refused.
 
 What is left to try is a limit on what outsiders send to one feeder.
 
-**Test.** `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.
+**Test.** `TestAFeederThatReturnsToASharedChannelHoldsBack`, and `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.

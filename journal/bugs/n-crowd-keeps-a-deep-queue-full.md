@@ -14,6 +14,7 @@ After the drain the gateway [took its link for fast again](n-own-lookups-jam-a-d
 
 ## Fix
 It keeps the rate, so its neighbors go on shielding it. An origin calls a narrow member twice at most, with no copies, and then leaves it to its keepers.
+A neighbor that has said that it is jammed is called once by an origin, and every 3 s by a keeper. In 24 simulated seeds the queue then drained within 28 s and no later lookup was refused. Without that it took up to 30 s, and 3 seeds had one refused.
 
 On real agents, in one run each, 31 of 40 lookups were refused before and none after. Where the link had narrowed while idle, it was 38 and 14, the last of them 34 s after the crowd came.
 
@@ -21,7 +22,7 @@ On real agents, in one run each, 31 of 40 lookups were refused before and none a
 A range that loses two calls to a narrow member waits for a keeper, which calls every 1.5 s at the least.
 
 ## Tried in vain
-Nothing.
+Calling every narrow member only once. A feeder of 64 on lossy radios was then refused in over a tenth of its attempts.
 
 ## Test
 `TestASteadyLoadIsAnsweredBehindADeepQueue`.

@@ -57,3 +57,35 @@ func TestAStormOnSharedChannelsEvictsNobodyWhoLives(t *testing.T) {
 	})
 	f.mustSettle(living)
 }
+
+// Each has 20 kbit/s. The joiners' challenges, and the trains and introductions of all, kept their channel full, with 9 MB in all.
+func TestAFeederThatReturnsToASharedChannelHoldsBack(t *testing.T) {
+	const channels, members, limit, mostBytes = 4, 40, 30 * time.Second, 7_500_000
+	t.Parallel()
+	f, radio := fleet{NewWorld(Settings{Seed: 1}), t}, FieldLink
+	radio.KbitS = 20 * members
+	for c := range channels {
+		channel := new(Channel)
+		for i := range members {
+			f.AddOn(channel, skipplus.ID((c*members+i+1)*idSpacing), radio)
+		}
+	}
+	nodes := slices.Clone(f.Nodes())
+	f.must(f.Converge(nodes))
+	dark := nodes[members : 2*members]
+	for _, n := range dark {
+		n.PowerCut()
+	}
+	f.mustSettle(f.Up())
+	for _, n := range dark {
+		n.Start(nodes[0].Address())
+	}
+	before := f.Meter().PacketBytes
+	joining := func(n *Node) bool { return !n.Status().Joined }
+	if !f.RunUntil(limit, func() bool { return !slices.ContainsFunc(dark, joining) }) {
+		t.Errorf("not all have joined after %v", limit)
+	}
+	if sent := f.Meter().PacketBytes - before; sent > mostBytes {
+		t.Errorf("the joins took %d bytes", sent)
+	}
+}

@@ -38,10 +38,14 @@ func (c *Contacts) ChallengeUnlikely(share pacer.Share) {
 // others unwanted. Later tries take turns.
 func (c *Contacts) challenge(share pacer.Share, turn odds) {
 	active, room := c.candidates.active, glut{c}.roomToOpen()
+	firstTries := jammed{c}.roomToOpen()
 	try := func(i int, again bool) bool {
-		due := i >= 0 && i < len(active) && active[i].challenged() && active[i].challenge.Open() == again &&
+		due := (again || firstTries > 0) && i >= 0 && i < len(active) && active[i].challenged() && active[i].challenge.Open() == again &&
 			c.oddsOf(active[i]) == turn && (again || room > 0 || active[i].duty != held) && c.pacer.MaySend(active[i].dueAt, share)
 		if due {
+			if !again {
+				firstTries--
+			}
 			if !again && active[i].duty == held {
 				room--
 			}
@@ -75,6 +79,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 			}
 			c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
 			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
+			k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
 			if k.challenge.Tries == 2 {
 				glut{c}.lookFor(k)
 				c.reconsider()

@@ -40,6 +40,8 @@ func (g Gauge) wantsTrain() bool {
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
 	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now):
 		return false
+	case g.pacer.Narrow() && g.AmongJams() && g.troubled() && !g.pacer.queue.unmeasured:
+		return false // the trains of all who share a channel would take a fifth of it
 	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
 	case strained:
@@ -57,6 +59,9 @@ func (g Gauge) ObserveTries(try uint32) {
 func (g Gauge) troubled() bool {
 	return g.pacer.Lossy() || g.self.Lag > 0 && g.pacer.retried >= weatherLoss || g.pacer.RoundTrip() > g.capacity.roundTrip+queueDepth/2
 }
+
+// AmongJams reports whether many neighbors have been jammed, so that each datagram to them may cost another its place.
+func (g Gauge) AmongJams() bool { return g.pacer.jam.amongFragile() }
 
 // narrowAndBusy reports whether as much arrives as a narrow link of one's own can bring. A part of a jammed channel brings less.
 func (g Gauge) narrowAndBusy() bool {

@@ -246,6 +246,29 @@ func TestASlowNeighborIsIntroducedToItsKinWhileOthersDie(t *testing.T) {
 	}
 }
 
+// The other holders that its views show may have died unnoticed, or see no reason to speak. So holders cannot take turns.
+func TestAJammedNeighborIsIntroducedEverySecondWhoeverElseHoldsIt(t *testing.T) {
+	const seconds = 10
+	r := routetest.InFleet(1000, fleet)
+	for range 20 {
+		r.Neighbor(990).Echoed(r.Self.Now, 3*time.Second)
+	}
+	r.Detector.OnSync(r.Neighbor(990), &wire.Sync{Neighbor: true, Wanted: true, Joined: true, Fragile: true})
+	r.Lose(1010, overlay.Silent)
+	for second := range seconds {
+		r.Router.Advance()
+		first := func(s repairtest.Sent[*wire.Query]) bool { return s.Message.Subject == 990 && s.Message.Careful }
+		sent := repairtest.Only[*wire.Query](r.Take())
+		if !slices.ContainsFunc(sent, first) {
+			t.Errorf("no word of it in second %d", second)
+		}
+		for _, s := range sent {
+			r.Router.OnReceipt(&wire.Receipt{Number: s.Message.Receipt})
+		}
+		r.Pass(time.Second)
+	}
+}
+
 func TestWordOfAMissingGatewayIsPassedOnOnceAndHoldsItsQueries(t *testing.T) {
 	r, introduction := routetest.InFleet(1000, fleet), query(wire.Introduce, 1001)
 	introduction.Way = wire.Last

@@ -114,7 +114,7 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	// A narrow one's answer is likelier to be queued than lost. Its keepers call it in their own time, for all who wait.
 	narrow := e.tries > 0 && e.ID != ss.Self.ID && ss.Table.PaceOf(e.ID) == overlay.Narrow
-	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && (!narrow || e.tries == 1) {
+	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && (!narrow || e.tries == 1 && !ss.waits.jammed(e.ID)) {
 		q.Twice = e.tries > 0 && !s.dark && !narrow
 		ss.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.

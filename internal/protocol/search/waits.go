@@ -18,6 +18,8 @@ const (
 	viewTakes, laggedVerdictTakes, longestPromise = slowRetry / 4, 4 * slowRetry, 2 * slowRetry
 	// longestRest leaves a waiter several calls.
 	longestRest = 3 * slowRetry / 2
+	// jammedRest lets a full queue drain, in which a call would only wait.
+	jammedRest = 3 * slowRetry
 )
 
 // ask is the one schedule on which anything is asked for again. Its zero value is due at once.
@@ -41,6 +43,9 @@ func (w waits) tried(a *ask, takes base.Time) {
 	if a.tries >= base.BriefTries || w.Pacer.State() >= pacer.Full || w.Self.Lagging() {
 		takes = max(takes, w.Self.Jitter(min(takes*base.Time(max(a.tries, 2))*2/3, slowRetry)), 2*base.Time(a.tries)*w.Self.SteadyLag())
 	}
+	if w.Pacer.Gauge().AmongJams() && !w.Detector.Ways().Few() {
+		takes = max(takes, w.Self.Jitter(slowRetry*base.Time(min(a.tries+1, base.BriefTries)))) // only the askers can relieve a jam, if they are many
+	}
 	a.tries, a.dueAt = a.tries%math.MaxInt8+1, w.Self.Now+takes+w.Pacer.Backlog()
 }
 
@@ -56,6 +61,9 @@ func (w waits) routeTakes(s *search) base.Time {
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
+	if w.jammed(id) && w.Table.Shielded(id) {
+		return max(w.Table.Rest(id), jammedRest)
+	}
 	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
@@ -82,3 +90,11 @@ func (w waits) collectorTurn() base.Time { return 5*slowRetry + 4*w.Pacer.RoundT
 // handOverTakes is how long a delegate gets before it is first asked again, and handOverRest once it has said that it is at work.
 func (w waits) handOverTakes(s *search) base.Time { return slowRetry/2 + w.routeTakes(s) }
 func (w waits) handOverRest(s *search) base.Time  { return slowRetry + w.routeTakes(s) }
+
+// jammed reports whether a neighbor has said that its link stays full, however little it sends.
+func (w waits) jammed(id skipplus.ID) (jammed bool) {
+	if n := w.Table.Neighbors.Find(id); n != nil {
+		_, jammed = n.Jam()
+	}
+	return jammed
+}
