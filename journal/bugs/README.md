@@ -196,7 +196,7 @@ Some came from the fixes above, and were in no release.
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
 | [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
 | [A start misjudged the second copy of the retirements](n-second-copy-misjudged.md) | fixed |
-| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | open |
+| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | fixed |
 | [A virtual machine's pause passed for watching, if the watch ended before the clock was set](n-standstill-in-an-ended-watch.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
@@ -213,10 +213,10 @@ Some came from the fixes above, and were in no release.
 | [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
-| [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | open |
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
 | [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | open |
 | [No alert fired while a picture was seldom complete](n-no-alert-while-a-picture-flaps.md) | fixed |
 | [The manual's way to end a mark worked only if every gateway took it](n-expect-gateways-needs-every-gateway.md) | fixed |
 | [A crash loop holds up a neighbor that has moved](n-crash-loop-holds-anothers-move.md) | open |
 | [The audit passed over ids in groups in a second column](n-audit-passes-grouped-ids.md) | fixed |
+| [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | fixed |

@@ -1,6 +1,6 @@
 # Where ICMP is blocked, the later purges of a rollback are refused
 
-Status: open.
+Status: fixed.
 
 ## Found by
 A model that compared the changed tests with their old forms.
@@ -12,13 +12,18 @@ With no word of closed ports, `fernmoor-next` cannot be purged once another gate
 [The guard](n-upgrade-guards-third-look.md) takes only a closed port as proof that a gateway runs no new agent. Silence could be a firewall with a switched gateway behind it.
 
 ## Fix
-None. `FERNMOOR_FORCE=1` goes on.
+
+[A purge leaves a trace](n-switch-passes-a-purged-gateway.md) with its neighbors. Whoever has purged found nobody switched, and none can have switched without it since. So once the new fleet has such a trace, no port is tried.
+With real packages and ICMP dropped, all 10 purges of a rollback passed.
 
 ## Cost
-None.
+
+Without ICMP, a gateway still needs `FERNMOOR_FORCE=1` if all that heard of a purge have restarted.
 
 ## Tried in vain
-Nothing.
+
+By reading: an agent that has given up no neighbor for silence cannot rule a firewall out, since `back` restarts it.
 
 ## Test
-`TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore`, whose two cases are expected to fail without ICMP.
+
+`TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore`. The fleets of its two cases now have the trace that a real purge leaves. Their old forms, which cannot be told from a firewall, are in `TestIfNobodyHasHeardOfARemovalOnlyAClosedPortShowsIt`.

@@ -1,6 +1,6 @@
 # `switch` passes over a gateway that has undone step 1 and is off
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,11 +14,19 @@ One gateway purged `fernmoor-next`, which is allowed. While it was off, `upgrade
 
 The new fleet's roster keeps an id for days after its agent was removed. So that gateway looks like one that has both agents and is off.
 
+## Fix
+
+The purge leaves a trace. The agent's goodbyes say that it is being removed, and its neighbors warn `peer_removed` with its address until it is their neighbor again.
+If any gateway is off, `switch` and `upgrade check` ask the new fleet for its health. One that was removed then counts as lacking the new agent.
+
+## Cost
+
+A flag in the goodbye, which 0.4.0 ignores, and a warning. The trace is kept in memory, so there is none if the agent was not running at the purge, as with a gateway that is imaged anew, or once all its neighbors have restarted.
+
 ## Tried in vain
 
-`switch` and `back` waited for every gateway that is off. That closed the gap on real packages, but was undone: the manual lets a gateway that has both agents be off, and `upgrade-ends-old-fleet-while-one-is-off` relies on that.
-A large fleet would also always need `--skip-off`, which passes over the known laggards too. To tell the two apart, the purge would have to leave a trace in the new fleet, and a roster can only grow.
+`switch` and `back` waited for every gateway that is off. That was undone: the manual lets a gateway that has both agents be off, and a large fleet would always need `--skip-off`.
 
 ## Test
 
-`TestAGatewayThatHasUndoneStepOneAndIsOffHoldsUpTheSwitch` in ways/upgrade is expected to fail.
+`TestAGatewayThatHasUndoneStepOneAndIsOffHoldsUpTheSwitch` in ways/upgrade, and `TestANeighborWarnsOfARemovedAgentUntilItIsBack` in runtime/node.

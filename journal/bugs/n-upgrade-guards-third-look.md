@@ -23,7 +23,7 @@ The status counts a lost peer once, and not at all while it is a neighbor.
 
 ## Cost
 
-Where ICMP is blocked, all but the first purges need `FERNMOOR_FORCE=1`. A district of under a thirty-second of those that are missing can escape the sample.
+[Without ICMP, later purges were refused](n-purge-refused-without-icmp.md). A district of under a thirty-second of those that are missing can escape the sample.
 
 ## Tried in vain
 

@@ -67,6 +67,9 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")
+	if upgrade.BeingRemoved(settings) {
+		a.node.NoteRemoval()
+	}
 	return a.close()
 }
 

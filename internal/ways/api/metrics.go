@@ -24,7 +24,7 @@ var (
 	warningCodes = []base.WarningCode{
 		base.WarnIsolated, base.WarnPartitioned, base.WarnSilentSeed, base.WarnWrongKey, base.WarnRetiredKey, base.WarnOtherVersion, base.WarnDuplicateID,
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnStandby, node.WarnAddressGone,
-		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
+		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop, node.WarnPeerRemoved,
 	}
 )
 

@@ -18,6 +18,8 @@ import (
 
 // Fake answers as a gateway would. Set its fields before the first request.
 type Fake struct {
+	// OthersWarn is what far gateways add to a report of health.
+	OthersWarn []fernmoor.Group
 	// Members are the fleet, in id order.
 	Members  []fernmoor.Peer
 	Profiles map[fernmoor.ID]fernmoor.Profile

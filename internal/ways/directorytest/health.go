@@ -2,6 +2,7 @@ package directorytest
 
 import (
 	"context"
+	"slices"
 
 	"fernmoor.example/fernmoor"
 )
@@ -22,6 +23,11 @@ func (f *Fake) Health(_ context.Context, r fernmoor.Range, _ func(int)) (fernmoo
 	}
 	for _, warning := range f.Self.Warnings {
 		report.Warnings = append(report.Warnings, fernmoor.Group{Value: warning.Code, Count: len(ids), IDs: ids})
+	}
+	for _, group := range f.OthersWarn {
+		if slices.ContainsFunc(group.IDs, r.Contains) {
+			report.Warnings = append(report.Warnings, group)
+		}
 	}
 	report.Answered = len(ids)
 	report.Versions, report.Keys = []fernmoor.Group{{Value: f.Self.Version, Count: len(ids)}}, []fernmoor.Group{{Value: "0badcafe", Count: len(ids)}}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
@@ -19,6 +20,8 @@ type Agents struct {
 	Old, New *client.Client
 	// noted were in the old fleet when the upgrade began.
 	noted []fernmoor.ID
+	// removedAt are the addresses of new agents that an earlier listing has heard to be removed.
+	removedAt []netip.AddrPort
 }
 
 // Agents finds the two as they are now, with the token and the certificate that their settings name. Close them after use.

@@ -87,11 +87,15 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 		if err != nil {
 			return nil, err
 		}
+		if agents.removedAt == nil {
+			agents.removedAt = c.New.removedAt // A gateway that is asked about again has its neighbors outside that range.
+		}
 		if r.ends && !othersLeft {
 			othersLeft = r.toNew && c.AnyFinished || !r.toNew && c.New.heardLeave
 		}
 		all, err := r.stragglers(c, othersLeft, g.SkipOff)
-		if err == nil && r.ends && !r.toNew {
+		// Whoever has removed its new agent found nobody switched, and none can have switched without it since.
+		if err == nil && r.ends && !r.toNew && len(c.New.removedAt) == 0 {
 			all = append(all, g.notShownRemoved(ctx, c)...)
 		}
 		return all, err

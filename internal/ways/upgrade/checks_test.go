@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http/httptest"
@@ -16,7 +15,6 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
@@ -40,6 +38,16 @@ func lostAll(f *directorytest.Fake) { f.Self.Neighbors, f.Self.Lost = nil, 5 }
 func standbyButFarIsOff(f *directorytest.Fake) {
 	standby(f)
 	farIsOff(f)
+}
+
+// farHasRemoved is what a real removal leaves: the gateway is off, and a neighbor has heard why.
+func farHasRemoved(f *directorytest.Fake) {
+	standbyButFarIsOff(f)
+	f.OthersWarn = []fernmoor.Group{{Value: "peer_removed", Count: 1, IDs: []fernmoor.ID{far - 1}, Peers: []netip.AddrPort{f.Silent[0].Address}}}
+}
+
+func othersHaveRemoved(f *directorytest.Fake) {
+	f.Self.Neighbors, f.Self.Warnings = nil, []fernmoor.Warning{{Code: "peer_removed", Peer: f.Members[5].Address}}
 }
 
 func farHasFinished(f *directorytest.Fake) {
@@ -128,11 +136,11 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 		"back, no new agent":              {mayGoBack, true, nil, whole, "the new agent is stopped"},
 		"back, new agent cut off":         {mayGoBack, true, cutOff, whole, "under half of its fleet"},
 		"switch, old agent cut off":       {maySwitch, false, cutOff, standby, "under half of its fleet"},
-		"remove, the last":                {mayRemove, false, whole, alone, ""},
+		"remove, the last":                {mayRemove, false, whole, othersHaveRemoved, ""},
 		"remove, new agent's link out":    {mayRemove, false, whole, lostAll, "reaches nobody"},
 		"remove, whole link out":          {mayRemove, false, lostAll, lostAll, "reaches nobody"},
 		"remove, one off":                 {mayRemove, false, lacksFar, standbyButFarIsOff, "0102000000000003 is off, and may not have gone back"},
-		"remove, one has removed":         {mayRemove, false, whole, standbyButFarIsOff, ""},
+		"remove, one has removed":         {mayRemove, false, whole, farHasRemoved, ""},
 		"remove, switched here":           {mayRemove, true, whole, whole, "upgrade back"},
 		"remove, switched elsewhere":      {mayRemove, false, whole, whole, "serves its clients from the new fleet"},
 		"remove":                          {mayRemove, false, whole, standby, ""},
@@ -142,9 +150,7 @@ func TestAStepIsRefusedUntilTheWholeFleetHasTakenTheOneBefore(t *testing.T) {
 				g := gatewayWith(t, c.switched, fleetIn(c.serving), fleetIn(c.other))
 				g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return icmp }
 				err := c.may(g, t.Context())
-				if !icmp && (name == "remove, the last" || name == "remove, one has removed") {
-					knownbug.Always(t, "n-purge-refused-without-icmp", err)
-				} else if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+				if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 					t.Errorf("got %v, want %q", err, c.refusal)
 				}
 			})
@@ -229,11 +235,28 @@ func TestAGatewayThatHasUndoneStepOneAndIsOffHoldsUpTheSwitch(t *testing.T) {
 	if gatewayWith(t, false, fleetIn(whole), fleetIn(farIsOff)).MaySwitch(t.Context()) == nil {
 		t.Error("the switch passed while it ran")
 	}
-	var shown error
-	if gatewayWith(t, false, fleetIn(farIsOff), fleetIn(farIsOff)).MaySwitch(t.Context()) == nil {
-		shown = errors.New("the switch passed")
+	g := gatewayWith(t, false, fleetIn(farIsOff), fleetIn(farHasRemoved))
+	if err := g.MaySwitch(t.Context()); err == nil || !strings.Contains(err.Error(), "0102000000000003 is off") {
+		t.Errorf("got %v", err)
 	}
-	knownbug.Always(t, "n-switch-passes-a-purged-gateway", shown)
+	g.SkipOff = true
+	must(t, g.MaySwitch(t.Context()))
+}
+
+func TestIfNobodyHasHeardOfARemovalOnlyAClosedPortShowsIt(t *testing.T) {
+	installedAgain := func(f *directorytest.Fake) {
+		farHasRemoved(f)
+		f.OthersWarn[0].Peers[0] = f.Members[3].Address
+	}
+	for _, state := range []fleetState{alone, standbyButFarIsOff, installedAgain} {
+		for _, icmp := range []bool{true, false} {
+			g := gatewayWith(t, false, fleetIn(whole), fleetIn(state))
+			g.PortIsClosed = func(context.Context, netip.AddrPort) bool { return icmp }
+			if err := g.MayRemove(t.Context()); (err == nil) != icmp {
+				t.Errorf("with ICMP %t: got %v", icmp, err)
+			}
+		}
+	}
 }
 
 func TestTheNewAgentStaysOnEitherSideOfAFirewall(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"syscall"
@@ -29,6 +30,10 @@ type Fleet struct {
 	Running, Off []fernmoor.ID
 	// forgotten were in this fleet when the upgrade began. They may be off, or have left it.
 	forgotten []fernmoor.ID
+	// silent are Off with their last addresses, if those are known.
+	silent []fernmoor.Peer
+	// removedAt are the addresses at which an agent has told its neighbors that it was being removed, and none runs now.
+	removedAt []netip.AddrPort
 	// id and port are the agent's own.
 	id   fernmoor.ID
 	port uint16
@@ -39,7 +44,17 @@ func (f Fleet) Whole() bool { return f.Listed && !f.Partitioned }
 
 // Lacks returns the gateways that run in another fleet and not in this one, and those that are off and that only the other knows.
 func (f Fleet) Lacks(other Fleet) (running, off []fernmoor.ID) {
-	return without(other.Running, f.Running), without(without(union(other.Off, other.forgotten), f.Running), f.Off)
+	return without(other.Running, f.Running), without(without(union(other.Off, other.forgotten), f.Running), without(f.Off, f.removed()))
+}
+
+// removed returns those of Off that are expected only because the roster cannot forget them.
+func (f Fleet) removed() (ids []fernmoor.ID) {
+	for _, peer := range f.silent {
+		if slices.Contains(f.removedAt, peer.Address) || len(f.removedAt) > 0 && !peer.Address.IsValid() {
+			ids = append(ids, peer.ID)
+		}
+	}
+	return union(ids)
 }
 
 // Comparison is how far the upgrade has come. Its lists are in order.
@@ -117,12 +132,14 @@ func (a Agents) compare(ctx context.Context, ids fernmoor.Range, withRoles bool)
 	if c.Old.Listed {
 		c.Old.forgotten = without(noted, c.Old.Running)
 	}
-	ports := map[uint16]bool{}
-	c.New, err = list(ctx, a.New, ids, func(peer fernmoor.Peer) { ports[peer.Address.Port()] = true })
+	ports, addresses := map[uint16]bool{}, map[netip.AddrPort]bool{}
+	c.New, err = list(ctx, a.New, ids, func(peer fernmoor.Peer) { ports[peer.Address.Port()], addresses[peer.Address] = true, true })
 	c.AnyFinished = ports[c.New.port-PortShift]
-	if err == nil && withRoles {
+	// Only their neighbors know which of those that are off have no new agent.
+	if err == nil && (withRoles || len(c.New.Off) > 0) {
 		err = c.askWhoServes(ctx, a.New, ids)
 	}
+	c.New.removedAt = slices.DeleteFunc(append(c.New.removedAt, a.removedAt...), func(at netip.AddrPort) bool { return addresses[at] })
 	if err != nil {
 		return c, fmt.Errorf("the new fleet: %w", err)
 	}
@@ -139,8 +156,11 @@ func (c *Comparison) askWhoServes(ctx context.Context, agent *client.Client, ids
 	}
 	var standby []fernmoor.ID
 	for _, group := range health.Warnings {
-		if group.Value == string(node.WarnStandby) {
+		switch group.Value {
+		case string(node.WarnStandby):
 			standby = group.IDs
+		case string(node.WarnPeerRemoved):
+			c.New.removedAt = append(c.New.removedAt, group.Peers...)
 		}
 	}
 	c.Standby, c.Serving = union(standby, health.Unanswered), without(c.New.Running, standby)
@@ -152,6 +172,11 @@ func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit f
 	fleet := Fleet{Listed: len(status.Neighbors) > 0, Deserted: status.Lost <= len(status.Neighbors), id: status.ID, port: status.Address.Port()}
 	fleet.heardLeave = 2*status.Goodbyes >= uint64(status.Lost) && 2*status.Evictions < uint64(status.Lost)
 	fleet.evicted = status.Evictions > 0
+	for _, warning := range status.Warnings {
+		if warning.Code == string(node.WarnPeerRemoved) {
+			fleet.removedAt = append(fleet.removedAt, warning.Peer)
+		}
+	}
 	switch {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		return Fleet{}, nil
@@ -173,6 +198,7 @@ func list(ctx context.Context, agent *client.Client, ids fernmoor.Range, visit f
 		for _, peer := range page.Silent {
 			fleet.Off = append(fleet.Off, peer.ID)
 		}
+		fleet.silent = append(fleet.silent, page.Silent...)
 		fleet.Partitioned = fleet.Partitioned || page.Partitioned
 	}
 	fleet.Off = union(fleet.Off)

@@ -13,6 +13,14 @@ import (
 // The files that state the stage. The units in packaging/ name them too.
 const switchedFile, finishedFile = "switched", "finished"
 
+// removingFile exists while the package stops the new agent for good.
+const removingFile = "removing"
+
+// BeingRemoved reports whether an agent that is stopping is the new one, and will not be back.
+func BeingRemoved(s *config.Settings) bool {
+	return s.Beside && exists(stageFile(s.File, removingFile))
+}
+
 // SwitchedFile exists while the new agent serves the clients. It is the environment that puts the old one on standby.
 func SwitchedFile(configFile string) string { return stageFile(configFile, switchedFile) }
 
