@@ -116,7 +116,7 @@ Some came from the fixes above, and were in no release.
 | [A late mount or a restore brought back a retirement that had been undone](n-late-mount-brings-a-retirement-back.md) | fixed |
 | [A crash just after a restore lost later retirements](n-crash-after-a-restore.md) | fixed |
 | [After a full disk, a little room did not resume saving](n-full-disk-needs-a-whole-rewrite.md) | fixed |
-| [A bench's outage record is believed if only its key differs](n-bench-with-the-fleets-name.md) | open |
+| [A bench's outage record is believed if only its key differs](n-bench-with-the-fleets-name.md) | fixed |
 | [A key rotation could cost the fleet's own outage record](n-rotation-costs-the-record.md) | fixed |
 | [An undoing was lost after a restore of a backup of 0.4.0 and a crash](n-old-backup-and-a-crash-lose-an-undoing.md) | fixed |
 | [A restore and a crash brought back a retirement that a return had ended](n-restore-and-a-crash-forget-a-return.md) | fixed |

@@ -21,7 +21,7 @@ A foreign file is moved to `outage.network-TAG`, and taken in again if the gatew
 
 ## Cost
 
-Nine more bytes in each record. [A bench with the same network name and another key](n-bench-with-the-fleets-name.md) is not told apart.
+Nine more bytes in each record. [A bench with the same network name and another key](n-bench-with-the-fleets-name.md) needs other signs.
 
 ## Test
 

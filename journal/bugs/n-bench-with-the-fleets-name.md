@@ -1,6 +1,6 @@
 # A bench's outage record is believed if only its key differs
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -14,9 +14,19 @@ A spare from a bench with the fleet's network name listed the bench's ids as dar
 
 The record and the roster name only their network. A start with another key cannot tell a bench from a missed rotation.
 
+## Fix
+
+The record is believed until two signs meet. It was kept under a key that the gateway no longer has. And the roster that lay beside it, and the trusted one of a fleet that is not cut off, each lack about half of the other.
+Its gateways that the fleet does not expect then move to a file of their own, with that roster. Whenever most of that roster's gateways are expected again, the file is merged back, so a wrong guess loses nothing.
+
+## Cost
+
+The file `outage.key`. After a start under another key, lists are complete up to a second later.
+A bench is still believed if it has the fleet's key too, or mostly its ids, or if an earlier release wrote the record.
+
 ## Tried in vain
 
-A file `outage.key` had the fingerprint of the key in use. If no key of a start matched, the record was held back until the roster was trusted. It was taken in if the roster had half of the gateways that it last saw running, and otherwise set aside.
+In a first attempt, a file `outage.key` had the fingerprint of the key in use. If no key of a start matched, the record was held back until the roster was trusted. It was taken in if the roster had half of the gateways that it last saw running, and otherwise set aside.
 
 That was undone, since it [lost the fleet's own record](n-rotation-costs-the-record.md). An island trusts its roster too, so the proof failed both ways: a new neighbor disproved a true record, and two spares proved each other's bench.
 
@@ -25,4 +35,4 @@ Wherever that happens the record is the only memory of the death, so the rule wo
 
 ## Test
 
-`TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node is expected to fail.
+`TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved` in runtime/node, and `TestARecordIsSetAsideOnlyForAnotherKeyAndOtherGatewaysTogether` and `TestEachFleetGetsItsOwnRecordBack` in runtime/store.

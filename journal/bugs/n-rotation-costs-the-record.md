@@ -18,11 +18,11 @@ An attempt to tell [a bench's record](n-bench-with-the-fleets-name.md) from the 
 
 ## Fix
 
-The attempt is undone. Keys have no bearing on the record, as in 0.4.0.
+The attempt was undone. The second one believes the record until it is disproved, and takes it back later.
 
 ## Cost
 
-A bench's record with the fleet's network name is believed again.
+None.
 
 ## Test
 

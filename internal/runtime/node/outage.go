@@ -29,6 +29,8 @@ type memory struct {
 	scribe  scribe
 	saving  atomic.Bool
 	reading sync.Mutex
+	// doubting: the record may be another fleet's, so no list of it is complete.
+	doubting atomic.Bool
 	// standing are the ranges that the settings keep watched.
 	standing  []skipplus.Range
 	timeOfDay func() time.Time
@@ -147,7 +149,7 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	if n.planTending(); n.paused || n.rejoin != nil || n.closing {
 		return false
 	}
-	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted()
+	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted() && !n.memory.doubting.Load()
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {
@@ -214,12 +216,16 @@ func (n *Node) saveOutage(last bool, change func()) error {
 				n.planTending()
 			})
 		}
+		n.weighRecord()
 		if change != nil {
 			change()
 		}
 		failing := d.failing.Load()&outageFile != 0
 		if err = d.note(outageFile, d.outage.Save(n.setClock(), last)); err != nil && !failing {
 			n.log.Warn("cannot save the outage picture", "error", err)
+		}
+		if err == nil {
+			d.outage.NoteKey(n.KeyFingerprints()[0])
 		}
 		return err
 	})

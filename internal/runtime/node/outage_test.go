@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
@@ -127,9 +125,7 @@ func TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved(t *testing.T) {
 	nodetest.AwaitFound(t, nodetest.Start(t, node.Config{ID: 0x2000, Keys: config.Keys, Seeds: config.Seeds}), seed)
 	g := (*fernmoor.Gateway)(nodetest.Start(t, config))
 	nodetest.Eventually(t, "the picture is complete again", func() bool { return g.Outage().Complete })
-	var shown error
 	if retired, dark := len(g.Retired()), len(g.Outage().Dark); retired+dark > 0 {
-		shown = fmt.Errorf("%d of the bench's gateways are listed as dark, and %d as retired", dark, retired)
+		t.Errorf("%d of the bench's gateways are listed as dark, and %d as retired", dark, retired)
 	}
-	knownbug.Always(t, "n-bench-with-the-fleets-name", shown)
 }

@@ -47,11 +47,13 @@ type Outage struct {
 	// returned are files that had been set aside. They go once the outage file has what they hold.
 	returned    []string
 	retirements retirements
+	origin      origin
 }
 
 // Outage ties a new ledger to the folder. Only one of its methods may run at a time.
 func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
 	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network), retirements: retirements{folder: f, ledger: l}}
+	o.origin.network = network
 	l.SetNetwork(o.network)
 	return o
 }
@@ -167,12 +169,11 @@ func (o *Outage) putAway(name string) error {
 // takeBack reads what a run in another network has put away.
 func (o *Outage) takeBack(now time.Time) (failures error) {
 	for _, name := range o.folder.namesWith(fmt.Sprintf(foreignOutageName, o.network)) {
-		if err := o.read(name, ledger.Source{}, now); err != nil {
+		if err := o.readAside(name, now); err != nil {
 			failures = errors.Join(failures, err, os.Rename(o.path(name), o.freeName(damagedOutageName)))
 		} else {
 			o.returned = append(o.returned, name)
 		}
-		o.ledger.Rewrite()
 	}
 	return failures
 }
