@@ -16,7 +16,7 @@ Only their dates put two files of one stay in order.
 
 ## Fix
 
-In part. A file whose last date is still in the future yields to all that the agent knows. So does one that is copied over a running agent, except to an undoing or return that only the earlier release saw.
+In part. A file whose last date is still in the future yields to what was decided by the present clock.
 
 ## Cost
 
@@ -24,7 +24,7 @@ None.
 
 ## Tried in vain
 
-By reading: if the running agent always won, a stale record that was upgraded would undo the retirements of a newer backup, with every clock right.
+A running agent kept all its retirements against any such file. A tester then restored two backups in order, with every clock right, and [the older won](n-stay-undoes-what-it-never-had.md).
 
 ## Test
 

@@ -18,12 +18,12 @@ Releases 0.3.0 and 0.4.0 keep no rank and no trace of an undoing. Each earlier f
 
 One rule replaces those guesses: a file of an earlier release is one decision on every gateway in it, ranked at its last date. Who is not retired there gets the end of a presumed retirement.
 A range record that those releases carry on has the highest rank, so a stay ranks after all before it even if its clock was behind.
-A gateway that no watch ever saw, and that was first missed after the retirement, belongs to a record that began afresh, so its presumed end undoes nothing.
+A presumed end undoes nothing [where the record shows that it never had the retirement](n-stay-undoes-what-it-never-had.md).
 
 ## Cost
 
-The second copy also has those that were dark at the upgrade, or died after it, so it may be as large as the dark part of the record.
-If an earlier release lost a retirement to a bug or an older backup, that counts as an undoing, and only a restore to a stopped agent brings it back.
+The second copy also has every gateway that was known at the upgrade, so a start or a rewrite stores up to twice as much.
+If 0.3.0 or 0.4.0 made a retirement and then lost it, to a bug or an older backup, that counts as an undoing. Only a restore to a stopped agent brings it back.
 
 ## Tried in vain
 

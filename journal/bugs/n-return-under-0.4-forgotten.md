@@ -16,16 +16,16 @@ Release 0.4.0 keeps no trace of the retirement, so the second copy had no entry 
 
 ## Fix
 
-[Each gateway of a stay gets a rank](n-backup-revives-what-0.4-undid.md), and enters the second copy when it dies.
+[Each gateway of a stay gets a rank](n-backup-revives-what-0.4-undid.md), and so enters the second copy.
 
 ## Cost
 
-After an upgrade, deaths are written twice.
+The second copy of an upgraded record is as large as the record.
 
 ## Tried in vain
 
-Nothing.
+Leaving the living out of the second copy kept it small. But a tester then had the gateway lose power together with the agent, and it was retired again.
 
 ## Test
 
-`TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores` in runtime/store.
+`TestAReturnUnderAnEarlierReleaseOutlastsARestoreAndACrash` and `TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores` in runtime/store.

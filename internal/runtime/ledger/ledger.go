@@ -53,8 +53,12 @@ type Ledger struct {
 	loadedRank int64
 	// copies is how the ledger is related to the second copies beside the last of those.
 	copies kinship
-	// stayKnew is the highest rank that that file can have known of, if an earlier release wrote it, and the ledger has no more.
-	stayKnew int64
+	// stay is that file's, if the ledger has no more.
+	stay stay
+	// carriedRank is the highest that went into the last stay with an earlier release.
+	carriedRank int64
+	// ranked: it has just been read from a file of this release, and is to be merged.
+	ranked bool
 	// file has all that is known, and retirements a second copy of those.
 	file, retirements file
 }
@@ -182,7 +186,6 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	m.aliveAt = max(m.aliveAt, until.add(-NoticeWithin))
 	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
 	m.twin, m.listed = nil, 0
-	l.retirements.due = l.retirements.due || presumed(l.rank(m))
 	l.touch(m)
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
 	for r, s := range l.spans {

@@ -89,27 +89,24 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	if err != nil && source.Arriving {
 		return ErrArriving
 	}
-	var known int64
-	if r.ledger.network == 0 && network != 0 {
-		known = r.rankStay(present, err == nil)
+	var earlier stay
+	if r.ledger.ranked = r.ledger.network != 0; !r.ledger.ranked && network != 0 {
+		earlier = r.rankStay(present, err == nil)
 	}
 	corrected := r.setClock(present)
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}
-	if (known != 0 || !r.sealed) && source.Sealed != nil {
-		r.restore(source.Sealed, network, known, err == nil)
+	if (earlier != stay{} || !r.sealed) && source.Sealed != nil {
+		r.restore(source.Sealed, network, earlier, err == nil)
 	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.loadedRank = max(l.loadedRank, r.topRank, r.ledger.loadedRank)
-	if l.stayKnew, l.copies = 0, akin; !l.empty() {
+	if l.stay, l.copies = (stay{}), akin; !l.empty() {
 		l.copies = source.kinship()
-		// No stay has come between a running gateway and its own decisions, so only what it presumes can be older than the file.
-		r.ledger.yieldDecisions(l, func(rank int64) bool {
-			return known != 0 && (rankAt(rank) > known || !presumed(rank) && rank > r.topRank)
-		})
+		r.ledger.yieldDecisions(l, earlier)
 		if r.widened {
 			r.ledger.yieldTo(l)
 		}
@@ -117,7 +114,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		return err
 	}
 	l.members, l.ranks, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.ranks, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
-	l.stayKnew = known
+	l.stay, l.carriedRank = earlier, r.ledger.carriedRank
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
@@ -163,7 +160,7 @@ func (r *loader) setClock(present clock) (corrected bool) {
 }
 
 // restore brings back what a stay with an earlier release has dropped. Release 0.3.0 drops gaps too, and takes the seals for damage.
-func (r *loader) restore(content io.Reader, network uint32, known int64, sound bool) {
+func (r *loader) restore(content io.Reader, network uint32, earlier stay, sound bool) {
 	before := loader{ledger: New(), now: r.now}
 	err := before.read(bufio.NewReader(content))
 	if !before.sealed || cmp.Or(before.ledger.network, network) != network {
@@ -179,8 +176,8 @@ func (r *loader) restore(content io.Reader, network uint32, known int64, sound b
 		l.lostAt = 0
 	}
 	cutAt := l.cutAt
-	l.yieldDecisions(before.ledger, above(known))
-	l.merge(before.ledger, akin, r.now)
+	l.yieldDecisions(before.ledger, earlier)
+	l.merge(before.ledger, sameFile, r.now)
 	l.cutAt = cutAt
 }
 
@@ -275,9 +272,13 @@ func (r *loader) apply(d *decoder) bool {
 			}
 		}
 	case "range":
-		if ids, s := d.span(); d.sound() && ids == rankRange && s.until < maxStayRank/msPerSecond {
+		switch ids, s := d.span(); {
+		case !d.sound():
+		case ids == rankRange && s.until < maxStayRank/msPerSecond:
 			r.topRank = int64(s.until) * rankStep
-		} else if d.sound() {
+		case ids == carriedRange && s.until < maxStayRank/msPerSecond:
+			l.carriedRank = int64(s.until) * rankStep
+		default:
 			s.savedAt, s.savedKeptUntil = r.now, s.keptUntil
 			*l.span(ids) = s
 		}

@@ -75,10 +75,7 @@ type member struct {
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }
 
-// everRetired leaves out the living whose retirement is only presumed, who may be a whole fleet.
-func (m *member) everRetired() bool {
-	return m.phase == retired || m.retiredAt != 0 && (!m.living() || !presumed(int64(-m.retiredAt)))
-}
+func (m *member) everRetired() bool { return m.phase == retired || m.retiredAt != 0 }
 
 func (m *member) twinAddress() netip.AddrPort {
 	if m.twin == nil {

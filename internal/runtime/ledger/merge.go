@@ -18,10 +18,13 @@ type account struct {
 	current bool
 	// rank is that of its last retirement, which may have ended.
 	rank int64
+	// ranked: this release has stored the record. Carried is the highest rank that it had before its last stay with another.
+	ranked  bool
+	carried int64
 }
 
 func (l *Ledger) account(id skipplus.ID, vouched rangeSet, now instant) account {
-	a := account{until: l.watchedUntil(id), current: vouched.has(id)}
+	a := account{until: l.watchedUntil(id), current: vouched.has(id), ranked: l.ranked, carried: l.carriedRank}
 	if i, found := l.search(id); found {
 		a.member, a.rank = l.members[i], l.rank(l.members[i])
 	}
@@ -69,6 +72,8 @@ const (
 	copiedIn
 	// akin: one has come of the other.
 	akin
+	// sameFile: one is what release 0.3.0 has made of the other, or a backup in its place.
+	sameFile
 )
 
 // merge takes in another ledger, which is used up.
@@ -89,7 +94,7 @@ func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
 		case m.phase == retired:
 		case own.outranks(theirs) && (related != strangers || theirs.member != nil && l.clock.unixMilli(theirs.ranAt()) < own.rank-rankStep):
 			m = own.member
-		case theirs.outranks(own) && related == akin:
+		case theirs.outranks(own) && related >= akin:
 			m = theirs.member
 		}
 		if l.ranks[id] = max(own.standing(), theirs.standing()); m.phase != retired {
@@ -98,7 +103,7 @@ func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
 		}
 		members = append(members, m)
 	}
-	l.members = members
+	l.members, l.carriedRank = members, max(l.carriedRank, other.carriedRank)
 	for r, s := range other.spans {
 		l.span(r).join(s)
 	}

@@ -54,8 +54,9 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 	if copied.network != l.network {
 		return
 	}
-	if l.loadedRank = max(l.loadedRank, r.topRank); l.stayKnew != 0 {
-		l.yieldDecisions(copied, above(l.stayKnew))
+	l.loadedRank, l.carriedRank = max(l.loadedRank, r.topRank), max(l.carriedRank, copied.carriedRank)
+	if l.stay != (stay{}) {
+		l.yieldDecisions(copied, l.stay)
 		l.recall(copied)
 	}
 	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {

@@ -156,6 +156,9 @@ func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
 	if whole || f.rewrite {
 		s.times(l.lostAt, l.cutAt)
 	}
+	if whole && l.carriedRank != 0 && l.network != 0 {
+		s.span(carriedRange, span{until: instant(l.carriedRank / rankStep)})
+	}
 	s.before = *f
 	f.serial, f.due, f.rewrite, f.extendable = l.serial, false, false, true
 	return s

@@ -14,7 +14,11 @@ import (
 
 // rankRange is in the file only to carry its highest rank through a stay, so that a wrong clock cannot put the stay before that.
 // It has the number of steps for the end of its watching, which those releases take for a day in 1970.
-var rankRange = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
+// CarriedRange likewise has what the last stay did carry.
+var (
+	rankRange    = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
+	carriedRange = skipplus.Range{From: skipplus.MaxID - 4, To: skipplus.MaxID - 3}
+)
 
 const (
 	// presumedEnd is added to the rank of a retirement that may never have been made.
@@ -35,14 +39,26 @@ func laterRank(a, b int64) int64 {
 	return rankAt(max(a, b))
 }
 
-// rankStay ranks all entries of an earlier release's file. It returns the highest rank that the file can have known of.
-// If it is not sound, a retirement may be missing from it.
-func (r *loader) rankStay(present clock, sound bool) (known int64) {
+// stay tells which ranks came after a file of an earlier release, which is then a backup. The zero value is for any other file.
+type stay struct {
+	// lastRank is the highest that the file can have known of by its dates, and carried the highest that it has from this release.
+	lastRank, carried int64
+	// present is the highest that the present clock could give.
+	present int64
+}
+
+// precedes does not go by a last date in the future, unless the rank is there too, and so the present clock is wrong.
+func (s stay) precedes(rank int64) bool {
+	return s.lastRank != 0 && (rankAt(rank) > s.lastRank || s.lastRank > s.present && rank <= s.present && rankAt(rank) > s.carried)
+}
+
+// rankStay ranks all entries of an earlier release's file. If it is not sound, a retirement may be missing from it.
+func (r *loader) rankStay(present clock, sound bool) stay {
 	l := r.ledger
 	// A rank follows no correction of the clock, so it goes by the dates as they were written.
 	lastDate := cmp.Or(r.written, &present).fixed(max(l.latest(), r.lastRetiredAt))
-	known = max(r.topRank, rankAt(min(int64(lastDate), maxStayRank)))
-	l.loadedRank = known + rankStep
+	s := stay{max(r.topRank, rankAt(min(int64(lastDate), maxStayRank))), r.topRank, present.unixMilli(r.now.add(maxDrift))}
+	l.loadedRank, l.carriedRank = s.lastRank+rankStep, s.carried
 	for _, m := range l.members {
 		if m.phase == retired {
 			l.ranks[m.ID] = l.loadedRank
@@ -50,22 +66,14 @@ func (r *loader) rankStay(present clock, sound bool) (known int64) {
 			m.retiredAt = -instant(l.loadedRank + presumedEnd)
 		}
 	}
-	if lastDate > present.fixed(r.now.add(maxDrift)) {
-		return max(r.topRank, rankStep) // One of the clocks is wrong, so the date shows nothing.
-	}
-	return known
+	return s
 }
 
-// above picks the ranks that a stay cannot have known of. With no stay it picks none.
-func above(known int64) func(rank int64) bool {
-	return func(rank int64) bool { return known != 0 && rankAt(rank) > known }
-}
-
-// yieldDecisions takes the ranks of a stay back where another record has one that came later. So the file is a backup.
-func (l *Ledger) yieldDecisions(other *Ledger, later func(rank int64) bool) {
+// yieldDecisions takes the ranks of a stay back where another record has one that came later, and yet is no higher.
+func (l *Ledger) yieldDecisions(other *Ledger, s stay) {
 	for _, theirs := range other.members {
 		i, found := l.search(theirs.ID)
-		if rank := other.rank(theirs); !found || rank == 0 || !later(rank) {
+		if rank := other.rank(theirs); !found || rank == 0 || !s.precedes(rank) || rankAt(rank) > l.rank(l.members[i]) {
 			continue
 		}
 		if m := l.members[i]; m.phase == retired {
@@ -74,6 +82,21 @@ func (l *Ledger) yieldDecisions(other *Ledger, later func(rank int64) bool) {
 			m.retiredAt = 0
 		}
 	}
+}
+
+// missed reports whether an account that presumes the end of a retirement shows that its record never had another's.
+func (a account) missed(other account, related kinship, c clock) bool {
+	after := c.fixed(a.at).since(c.fixed(other.at))
+	switch {
+	case related == sameFile:
+		return false
+	case other.ranked && other.rank > a.carried:
+		return true // The stay began from an older file.
+	case related == strangers:
+		return a.living() || after.Abs() > minStep // Only one record has come of the other if they have one sighting of the death.
+	}
+	// It was first missed by a record that had begun afresh.
+	return a.run == 0 && after > minStep && c.unixMilli(a.at) > other.rank-rankStep
 }
 
 // recall takes from the record before a stay what that has dropped of its retirements.
@@ -87,7 +110,11 @@ func (l *Ledger) recall(before *Ledger) {
 		case m.phase == retired && m.retiredAt == 0 && was.phase == retired && m.run == was.run:
 			m.retiredAt = was.retiredAt
 		case m.phase != retired && (was.phase != retired || before.rank(was) <= l.rank(m)):
-			m.retiredAt = -instant(laterRank(l.rank(m), before.rank(was)))
+			rank := laterRank(l.rank(m), before.rank(was))
+			if m.run == 0 && was.run != 0 {
+				rank = rankAt(rank) // It has been seen to run, which this entry does not show.
+			}
+			m.retiredAt = -instant(rank)
 		}
 	}
 }
@@ -99,8 +126,7 @@ func (a account) beside(other account, related kinship, c clock, now instant) ac
 	}
 	m := *a.member
 	switch seenAt := max(other.at, other.ranAt()); {
-	case related != akin && presumed(a.rank) && a.run == 0 && other.phase == retired && c.fixed(a.at) > max(c.fixed(other.at).add(minStep), instant(other.rank-rankStep)):
-		// It was first missed by a record that had begun afresh, and never had the retirement.
+	case presumed(a.rank) && other.phase == retired && a.missed(other, related, c):
 		m.retiredAt, a.rank = 0, 0
 	case other.rank > a.rank && !a.current && !seenAt.ofThisBoot() && c.fixed(a.ranAt()) <= seenAt.add(minStep) && (seenAt <= c.fixed(now) || a.run == other.run):
 		// Release 0.3.0 drops the signs of this boot's dates. Those that a backup has kept are no later for that.

@@ -95,3 +95,64 @@ func TestABackupOfAStayWhoseClockRanBackOverrulesNothing(t *testing.T) {
 	moveIn(t, c.dir, fmt.Sprintf(line, "retired", 1799143600000))
 	knownbug.Always(t, "n-backup-of-a-stay-whose-clock-ran-back", c.save().wantRetired(0))
 }
+
+// firstFormatWith is a file of 0.3.0 whose gateway was first seen dark, and last watched, so many minutes before the test's start.
+func firstFormatWith(state string, run int, seenAgo, watchedAgo int64) string {
+	const start, minute = 1799150400000, 60_000
+	return fmt.Sprintf("fernmoor outage 1 0\ngateway 0000000000000001 %s %d 0 false silent  %d \nrange 0000000000000001 0000000000000001 %d 0\n",
+		state, start-seenAgo*minute, run, start-watchedAgo*minute)
+}
+
+func startOn(t *testing.T, record string, skew time.Duration) *clockedRun {
+	c := &clockedRun{dir: t.TempDir(), boot: 1, skew: skew}
+	put(t, c.dir, outageName, record)
+	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
+	c.save()
+	return c
+}
+
+func TestAStayUndoesNoRetirementThatItNeverHad(t *testing.T) {
+	retired := firstFormatWith("retired", 1, 30, 20)
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		t.Run(fmt.Sprint("below a mount point, with the clock wrong by ", skew), func(t *testing.T) {
+			c, card := startOn(t, firstFormatWith("dark", 1, 10, 5), skew), t.TempDir()
+			put(t, card, outageName, retired)
+			must(t, os.Rename(c.dir, filepath.Join(t.TempDir(), "below")))
+			must(t, os.Rename(card, c.dir))
+			c.save().expect(false, 1)
+		})
+	}
+	t.Run("on a new disk, with a crash before the restore", func(t *testing.T) {
+		c := startOn(t, firstFormatWith("dark", 0, 10, 5), 0)
+		c.crash()
+		put(t, c.dir, outageName, retired)
+		c.start(t, c.now)
+		c.expect(false, 1)
+	})
+	t.Run("rolled back with an older backup", func(t *testing.T) {
+		c := startOn(t, firstFormatWith("dark", 1, 30, 20), 0)
+		c.Retire(skipplus.Only(1), c.now)
+		c.save().stop()
+		backup := content(t, c.dir, outageName)
+		put(t, c.dir, outageName, firstFormatWith("dark", 1, 30, -10))
+		c.start(t, c.now.Add(time.Hour))
+		c.save().stop()
+		c.start(t, c.now)
+		put(t, c.dir, outageName, backup)
+		c.save().expect(false, 1)
+	})
+}
+
+func TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands(t *testing.T) {
+	c := startOn(t, firstFormatWith("retired", 1, 30, 20), 0)
+	moveIn(t, c.dir, firstFormatWith("dark", 1, 30, 10))
+	c.save().expect(false)
+}
+
+func TestAReturnUnderAnEarlierReleaseOutlastsARestoreAndACrash(t *testing.T) {
+	c := startOn(t, firstFormatWith("up", 2, 10, 5), 0)
+	put(t, c.dir, outageName, firstFormatWith("retired", 1, 30, 20))
+	c.crash()
+	c.start(t, c.now)
+	c.expect(false)
+}
