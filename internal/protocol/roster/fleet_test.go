@@ -220,3 +220,24 @@ func TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
+	world := sim.NewWorld(sim.Settings{Seed: 1})
+	fleet := smallFleet(t, world, 1000, 24)
+	var site []*sim.Node
+	for id := range skipplus.ID(8) {
+		site = append(site, world.Add(2001+id, sim.FieldLink))
+	}
+	heal := world.Partition(site)
+	for _, n := range site {
+		n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), site[0].Address())
+	}
+	world.RunFor(time.Minute)
+	site[4].PowerCut()
+	world.RunFor(time.Minute)
+	heal()
+	world.RunFor(2 * time.Minute)
+	if count := silentAt(world, site[4].ID()); count != len(world.Up()) {
+		t.Errorf("%d of %d name it", count, len(world.Up()))
+	}
+}

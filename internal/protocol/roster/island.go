@@ -12,7 +12,7 @@ import (
 )
 
 // Gateways that start together and apart from their fleet come to trust one another's disks, however old those are, or wherever they are from.
-// So they judge their rosters again when they meet it. If they are generations behind, or know few of its gateways, they keep only those who run.
+// So they judge their rosters again when they meet it. If they are generations behind, or know few of its gateways, they keep only those whom they have seen run.
 // A young fleet that meets an old one sees the same, and is no island: it has reached its whole size.
 
 const (
@@ -29,6 +29,8 @@ type island struct {
 	notedAt, cutOffAt, trustedAt base.Time
 	// heldAt is when the roster was last held back from strangers.
 	heldAt base.Time
+	// met are those that have been in sight during the cut, in order. They are no bench's, though they may have died since.
+	met []skipplus.ID
 }
 
 func newIsland(fromDisk bool) island {
@@ -52,6 +54,9 @@ func (r *Roster) NoteReach(cutOff bool) {
 		i.cutOffAt, i.trustedAt = now, now
 	default:
 		i.cutOffAt = now
+	}
+	if cutOff {
+		i.met = seenToRun(r)
 	}
 }
 
@@ -81,9 +86,9 @@ func (i *island) judge(r *Roster) {
 	}
 }
 
-// leave keeps only those who are seen to run. The roster then lacks most of the fleet, and the fleet's may lack these.
+// leave keeps only those who have been seen to run. The roster then lacks most of the fleet, and the fleet's may lack these.
 func (i *island) leave(r *Roster, generation uint64) {
-	running, _ := Set{}.With(inSight(r)...)
+	running, _ := Set{}.With(seenToRun(r)...)
 	r.trusted, r.news, r.disk = false, nil, nil
 	*i = newIsland(false)
 	r.replace(Saved{Generation: generation, Known: running, Renewed: running})
@@ -114,4 +119,11 @@ func sight(r *Roster) []skipplus.ID {
 // inSight returns those of them that the roster has, which leaves out junk.
 func inSight(r *Roster) []skipplus.ID {
 	return slices.DeleteFunc(sight(r), func(id skipplus.ID) bool { return !r.saved.Known.Has(id) })
+}
+
+// seenToRun adds those that were in sight earlier in the cut.
+func seenToRun(r *Roster) []skipplus.ID {
+	ids := append(sight(r), r.island.met...)
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id skipplus.ID) bool { return !r.saved.Known.Has(id) })
 }
