@@ -22,6 +22,8 @@ type Mark struct {
 	markedAt base.Time
 	// toldAt is when the denial of another gateway that is cut off was last taken, or most neighbors last said that they are near half.
 	toldAt base.Time
+	// tipped: such word still holds, as the count has not since spoken against it.
+	tipped bool
 	// reviewedAt is when the count was last taken, and changes how many changes of neighbors there had been by then.
 	reviewedAt base.Time
 	changes    uint64
@@ -65,8 +67,20 @@ func (m *Mark) Nearly() bool {
 	return m.reach().nearly()
 }
 
-// Told marks the gateway for a moment, since it has taken the denial of one that is cut off.
-func (m *Mark) Told() { m.toldAt = m.self.Now }
+// Told marks the gateway, since it has taken the denial of one that is cut off.
+func (m *Mark) Told() { m.toldAt, m.tipped = m.self.Now, true }
+
+// reviewWord renews the word of others while the count may be too high: near half, or in mid-fall. The gateway's own denials rest on the same cut.
+func (m *Mark) reviewWord(reach Reach) {
+	switch now := m.self.Now; {
+	case reach.NearHalf && m.self.Joined, m.tipped && (reach.nearly() || reach.fallen() && !m.repair.Stable()):
+		m.Told()
+	case m.toldAt > now: // junk
+		m.toldAt, m.tipped = base.LongAgo, false
+	case now > m.toldAt+m.repair.Link().Repair():
+		m.tipped = false
+	}
+}
 
 // Healing reports whether the last review found the count back, and the mark still on.
 func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.reviewedAt }
@@ -108,12 +122,7 @@ func (m *Mark) review(asked bool) {
 	if m.markedAt > now {
 		m.markedAt = base.LongAgo // junk
 	}
-	if m.toldAt > now {
-		m.toldAt = base.LongAgo
-	}
-	if reach.NearHalf && m.self.Joined {
-		m.Told()
-	}
+	m.reviewWord(reach)
 	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {
 		m.markedAt = now
 	}

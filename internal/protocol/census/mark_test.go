@@ -75,3 +75,20 @@ func TestAScrambledMarkClears(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkOnAnothersWordLastsWhileTheCountStaysNearHalf(t *testing.T) {
+	m := healed(false)
+	if m.reached = 55; m.after(time.Minute) {
+		t.Error("it is marked before any word")
+	}
+	if m.Told(); !m.after(time.Minute) || m.CutOff() {
+		t.Error("it has lost the mark, or passes it on")
+	}
+	m.reached = 70
+	if m.after(time.Second); m.after(time.Minute) {
+		t.Error("it is marked though its count is back")
+	}
+	if m.reached = 55; m.after(time.Minute) {
+		t.Error("the word holds for a later fall")
+	}
+}

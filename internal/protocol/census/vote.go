@@ -62,13 +62,13 @@ func (c *Census) Revote() (changed bool) {
 		reach = c.Reach()
 	}
 	v.steps, reach.Before = 0, c.knownSize()
-	// A handful count one another exactly. There only newcomers listen, and they ask.
+	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
 		v.steps = uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8))
 	}
 	v.check = sealVote(v.steps)
-	return voted != (v.steps > 0) && !handful
+	return voted != (v.steps > 0) && (!handful || c.returning())
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
@@ -82,11 +82,16 @@ func (c *Census) knownSize() int {
 	return c.saidSize()
 }
 
-// changing reports whether a count is worth its cost. A fall by goodbyes, or before a restart, shows in the audits and the neighbors' votes.
+// returning reports whether this gateway has rejoined a fleet of known size so lately that the audits have too few counts.
+func (c *Census) returning() bool {
+	return c.self.Joined && max(c.expected.saved, c.expected.size) > 0 && c.counts[len(c.counts)-1] == 0
+}
+
+// changing reports whether a count is worth its cost. A fall by goodbyes shows in the audits and the neighbors' votes.
 func (c *Census) changing() bool {
 	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
 	dying := (c.self.Now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, (*overlay.Neighbor).PresumedDead)
-	return c.vote.steps > 0 || dying || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+	return c.vote.steps > 0 || dying || c.returning() && c.counts[0] == 0 || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
 }
 
 // votes returns those of the acknowledged neighbors that answer, and how many of them have none.
@@ -113,13 +118,22 @@ func (c *Census) saidSize() int {
 	return int(math.Round(math.Exp2(float64(steps[(len(steps)-1)/2]) / stepsToDouble)))
 }
 
-// inherit takes their word for the size, if this gateway has none. One that has would never see its day run out, where all restart in turn.
-func (c *Census) inherit() {
-	if c.counted || !c.self.Joined || !c.intact() {
-		return
+// heededSize is their word if this gateway has no size, or has only ever counted a part of that, as when it started together with them.
+// Any other keeps its own, or it would never see its day run out, where all restart in turn.
+func (c *Census) heededSize() int {
+	if c.counted && !c.expected.newcomer {
+		return 0
 	}
-	if said := c.saidSize(); said > c.size {
-		c.counted = true
+	if said := c.saidSize(); !c.counted || (Reach{Now: c.size, Before: said}).nearly() {
+		return said
+	}
+	return 0
+}
+
+// inherit remembers that word.
+func (c *Census) inherit() {
+	if said := c.heededSize(); said > c.size && c.self.Joined && c.intact() {
+		c.counted, c.glanced, c.expected.newcomer = true, false, false
 		c.remember(said, c.self.Now)
 	}
 }

@@ -50,3 +50,27 @@ func TestANewcomerDoesNotTakeOneNeighborsWrongSize(t *testing.T) {
 		t.Errorf("%d are warned", warned(nodes))
 	}
 }
+
+func TestANewcomerThatStartsTogetherWithItsCutOffDistrictSaysSo(t *testing.T) {
+	for size, cutOff := range map[int]int{16: 7, 40: 8, 60: 18} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprint(size, "/", seed), func(t *testing.T) {
+				world, nodes := convergedFrom(t, size, seed)
+				world.RunFor(counted)
+				district, newcomer := nodes[:cutOff], nodes[cutOff-1]
+				world.Partition(district)
+				world.RunFor(8 * time.Second)
+				for _, n := range district {
+					n.PowerCut()
+				}
+				newcomer.SetDisk(nil)
+				for _, n := range district {
+					n.Start(addresses(district[0], district[1])...)
+				}
+				world.RunUntil(time.Minute, func() bool { return newcomer.Status().Joined })
+				world.RunFor(2 * time.Second) // it has no tenure yet
+				mustStayMarked(t, world, district, time.Minute)
+			})
+		}
+	}
+}
