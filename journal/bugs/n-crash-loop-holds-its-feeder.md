@@ -1,6 +1,6 @@
 # A crash loop gets its feeder refused for as long as it lasts
 
-Status: open.
+Status: open. It is fixed at a steady address, but for short attempts on slow paths.
 
 ## Found by
 
@@ -24,20 +24,36 @@ With a new address at each start, up for 2 s and down for 0.5 s, the feeder wait
 
 ## Cause
 
-By reading: each run echoes its neighbors, which ends their trial, so it is never denied. Its word is seldom fetched in that time, since a keeper calls no doubted neighbor, and the origin calls about every 2 s. [A flapping link](n-flapping-link-holds-its-feeder.md) probably has the same cause.
+By reading: each run echoes its neighbors, which ends their trial, so it is never denied. Its word is seldom fetched in that time, since a keeper called no doubted neighbor, and the origin calls about every 2 s. [A flapping link](n-flapping-link-holds-its-feeder.md) probably has the same cause.
 
 ## Fix
 
-None was tried.
+A keeper calls a neighbor that misses its tries once a round, or four times a round trip if that is longer. It does so only with budget to spare and at most three neighbors missing, and not if that one is jammed or lags.
+On real agents at 80 ms, no range of 72 now waits over 2.7 s. In the simulator, of 1,050 attempts of 10 s, so many were refused:
+
+| Fault, round trip | Up, down | Before | A call with each of the detector's tries | **Once a round** |
+|---|---|---|---|---|
+| Crashes, 80 ms | 0.2 s, 2.5 s | 435 | 0 | 0 |
+| Crashes, 0.6 s | 1 s, 5 s | 311 | 0 | 0 |
+| Crashes, 1.2 s | 2 s, 5 s | 44 | 7 | 6 |
+| Flaps, 80 ms | 0.2 s, 2.8 s | 331 | 23 | 0 |
+| Flaps, 80 ms | 0.1 s, 2.9 s | 800 | 348 | 0 |
+| Flaps, 0.6 s | 0.5 s, 4 s | 765 | 254 | 11 |
+
+Two forms are left:
+
+- At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 22 of 74 ranges still waited over 10 s.
+- With a new address at each start, real feeders still wait 20 s. By reading, each run is contested until the last one's verdict, so it does not speak, and it is then held, so it is not denied. A fix would have to let such a run say that it is not acknowledged.
 
 ## Cost
 
-None yet.
+Up to ten small datagrams a second from each keeper, for the length of a trial.
 
 ## Tried in vain
 
-Nothing.
+Sparing a neighbor that says that its link is narrow or fragile: those that flap say so too, and 29 to 59 attempts were refused.
+Having a retry call at once the member that the last attempt had waited for: 163 of 360 clients with attempts of 3 s waited over 10 s, against 119.
 
 ## Test
 
-`TestACrashLoopDoesNotHoldUpItsFeeder` in lab/sim is expected to fail: 80 of 175 ranges are refused for 10 s. `TestOneCrashDoesNotHoldUpItsFeeder` is its control.
+`TestACrashLoopDoesNotHoldUpItsFeeder` in lab/sim. `TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder` is expected to fail.

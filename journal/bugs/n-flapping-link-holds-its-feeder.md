@@ -1,6 +1,6 @@
 # A flapping link gets its feeder refused for 12 to 40 s
 
-Status: open.
+Status: open. It is fixed but for short attempts that are in step with the flaps.
 
 ## Found by
 
@@ -17,16 +17,17 @@ By reading: each glimpse starts the verdict anew, and the loss that the gateway 
 
 ## Fix
 
-None was tried.
+That of the crash loop, whose page has the figures. On real agents, none of 47 ranges with attempts of 10 s now waits over 4.2 s.
+Of 47 with attempts of 3 s, one waited 44 s. An attempt can use only word that was given during it, and is deaf until its query has reached a keeper. If the link's period is the client's, each glimpse can fall in that time.
 
 ## Cost
 
-None yet.
+The same.
 
 ## Tried in vain
 
-Nothing.
+The same.
 
 ## Test
 
-`TestAFlappingLinkDoesNotHoldUpItsFeeder` in lab/sim is expected to fail: 75 of 175 ranges are refused for 10 s.
+`TestAFlappingLinkDoesNotHoldUpItsFeeder` in lab/sim. `TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp` is expected to fail.

@@ -17,6 +17,8 @@ A gateway keeps its neighbors' goodbyes for 15 s or a little more, and repeats o
 In 300 simulated runs with two rounds of such moves, 88 had a join of over 10 s, and now none has. The slowest join of the middle run went from 8.5 to 4.8 s, and of all from 13.9 to 9.4 s.
 The two slow runs that were read had lost power before their goodbyes were out, so they are crashes.
 
+Real rehearsals, 16 of each build, four at a time on four cores, all passed. The p99 of the two steps that move ports was over 5.4 s in 5 steps of 32 before, with 7.6 s at most, and in none after.
+
 ## Cost
 One small datagram for each such word, and up to 32 entries.
 

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // glimpse is how long the member is heard in each cycle: a few round trips.
@@ -36,20 +39,65 @@ func TestOneCrashDoesNotHoldUpItsFeeder(t *testing.T) {
 
 func TestACrashLoopDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "n-crash-loop-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
+	if err := refusalsBeside(t, func(f fleet, member *Node) {
 		member.PowerCut()
 		f.RunFor(2500 * time.Millisecond)
 		member.Start()
 		f.RunFor(glimpse)
-	}))
+	}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAFlappingLinkDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "n-flapping-link-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
+	if err := refusalsBeside(t, func(f fleet, member *Node) {
 		heal := f.Partition([]*Node{member})
 		f.RunFor(2800 * time.Millisecond)
 		heal()
 		f.RunFor(glimpse)
+	}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder(t *testing.T) {
+	t.Parallel()
+	slot := 100
+	knownbug.Always(t, "n-crash-loop-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
+		member.PowerCut()
+		f.RunFor(2500 * time.Millisecond)
+		slot++
+		member.Readdress(f.Address(slot))
+		member.Start()
+		f.RunFor(time.Second)
 	}))
+}
+
+func TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp(t *testing.T) {
+	const attempt, attempts = 3 * time.Second, 4
+	f, nodes := convergedFleet(t, 32)
+	f.RunFor(20 * time.Second)
+	var clients [][]*Call
+	for i, origin := range nodes[8:] {
+		var calls []*Call
+		for turn := range attempts {
+			calls = append(calls, RangeCall(skipplus.Range{From: nodes[4].ID(), To: nodes[7].ID()}))
+			origin.Ask(f.Now()+time.Duration(1+turn)*attempt-time.Duration(i)*glimpse/8, calls[turn])
+		}
+		clients = append(clients, calls)
+	}
+	for range attempts + 2 {
+		heal := f.Partition(nodes[5:6])
+		f.RunFor(attempt - glimpse)
+		heal()
+		f.RunFor(glimpse)
+	}
+	var refused error
+	for _, calls := range clients {
+		if !slices.ContainsFunc(f.finish(calls), func(c *Call) bool { return c.Answer.Outcome != search.Retry }) {
+			refused = f.refusals(calls)
+		}
+	}
+	knownbug.Sometimes(t, "n-flapping-link-holds-its-feeder", refused)
 }
