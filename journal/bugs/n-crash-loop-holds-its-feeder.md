@@ -28,17 +28,17 @@ By reading: each run echoes its neighbors, which ends their trial, so it is neve
 
 ## Fix
 
-A keeper calls a neighbor that misses its tries once a round, or four times a round trip if that is longer. It does so only with budget to spare and at most three neighbors missing, and not if that one is jammed or lags.
+Once a keeper has heard a neighbor come back from a second's silence, it calls that one whenever it misses its tries: once a round, or four times a round trip if that is longer. It does so only with budget to spare and at most three neighbors missing, and not if that one is jammed, lags or answers late.
 On real agents at 80 ms, no range of 72 now waits over 2.7 s. In the simulator, of 1,050 attempts of 10 s, so many were refused:
 
 | Fault, round trip | Up, down | Before | A call with each of the detector's tries | **Once a round** |
 |---|---|---|---|---|
 | Crashes, 80 ms | 0.2 s, 2.5 s | 435 | 0 | 0 |
-| Crashes, 0.6 s | 1 s, 5 s | 311 | 0 | 0 |
+| Crashes, 0.6 s | 1 s, 5 s | 311 | 0 | 1 |
 | Crashes, 1.2 s | 2 s, 5 s | 44 | 7 | 6 |
 | Flaps, 80 ms | 0.2 s, 2.8 s | 331 | 23 | 0 |
-| Flaps, 80 ms | 0.1 s, 2.9 s | 800 | 348 | 0 |
-| Flaps, 0.6 s | 0.5 s, 4 s | 765 | 254 | 11 |
+| Flaps, 80 ms | 0.1 s, 2.9 s | 800 | 348 | 1 |
+| Flaps, 0.6 s | 0.5 s, 4 s | 765 | 254 | 6 |
 
 Two forms are left:
 
@@ -47,10 +47,11 @@ Two forms are left:
 
 ## Cost
 
-Up to ten small datagrams a second from each keeper, for the length of a trial.
+Up to ten small datagrams a second from each keeper, while such a neighbor is missing. A single crash costs nothing.
 
 ## Tried in vain
 
+Calling every neighbor that misses its tries, without that sign, saved the wait for a second glimpse. But it fed a deep queue, and tests of a storm and of a slow neighbor had refusals.
 Sparing a neighbor that says that its link is narrow or fragile: those that flap say so too, and 29 to 59 attempts were refused.
 Having a retry call at once the member that the last attempt had waited for: 163 of 360 clients with attempts of 3 s waited over 10 s, against 119.
 
