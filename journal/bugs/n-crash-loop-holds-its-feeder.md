@@ -29,7 +29,7 @@ By reading: each run echoes its neighbors, which ends their trial, so it is neve
 ## Fix
 
 Once a keeper has heard a neighbor come back from a second's silence, it calls that one whenever it misses its tries: once a round, or four times a round trip if that is longer. It does so only with budget to spare and at most three neighbors missing, and not if that one is jammed, lags or answers late.
-On real agents at 80 ms, no range of 72 now waits over 2.7 s. In the simulator, of 1,050 attempts of 10 s, so many were refused:
+On real agents at 80 ms, no range of 72 now waits over 5.4 s. In the simulator, of 1,050 attempts of 10 s, so many were refused:
 
 | Fault, round trip | Up, down | Before | A call with each of the detector's tries | **Once a round** |
 |---|---|---|---|---|
@@ -42,7 +42,7 @@ On real agents at 80 ms, no range of 72 now waits over 2.7 s. In the simulator, 
 
 Two forms are left:
 
-- At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 22 of 74 ranges still waited over 10 s.
+- At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 17 of 74 ranges still waited over 10 s.
 - With a new address at each start, real feeders still wait 20 s. By reading, each run is contested until the last one's verdict, so it does not speak, and it is then held, so it is not denied. A fix would have to let such a run say that it is not acknowledged.
 
 ## Cost

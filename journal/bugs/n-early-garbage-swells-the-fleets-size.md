@@ -12,7 +12,7 @@ In the first 30 s of their run, neighbors of a gateway that held garbage saved a
 In that time a single count is taken if the gateway is stable. Junk in a neighbor's view swells the count, and need not disturb that.
 
 ## Fix
-A size from such a count is taken back if four audits fall well short of it, while no neighbor has been given up and few have left. The size that was saved before stays.
+A size from such a count is taken back if four audits fall well short of it, while no neighbor has been given up and few have left. The size that was saved before stays. That is repeated if the junk drains in steps.
 
 ## Cost
 A restart within about 40 s of the garbage, or a neighbor's crash before then, still keeps the false size.

@@ -17,8 +17,8 @@ By reading: each glimpse starts the verdict anew, and the loss that the gateway 
 
 ## Fix
 
-That of the crash loop, whose page has the figures. On real agents, none of 47 ranges with attempts of 10 s now waits over 4.2 s.
-Of 47 with attempts of 3 s, one waited 44 s. An attempt can use only word that was given during it, and is deaf until its query has reached a keeper. If the link's period is the client's, each glimpse can fall in that time.
+That of the crash loop, whose page has the figures. On real agents, none of 47 ranges with attempts of 10 s now waits over 5.7 s.
+Of 47 with attempts of 3 s, two waited over 10 s, and up to 40 s. An attempt can use only word that was given during it, and is deaf until its query has reached a keeper. If the link's period is the client's, each glimpse can fall in that time.
 
 ## Cost
 
