@@ -12,7 +12,7 @@ Twelve agents restart on another port, four at a time. One rehearsal of 13 left 
 Two simulated runs were read. A gateway that is itself joining holds a neighbor at its old address, presumably since the goodbye passed it by. Its verdict takes 6 s, as it does for several suspects in a small fleet. Meanwhile it contests the neighbor's new run, and no wait makes up for its consent. Such waits follow one another.
 
 ## Fix
-A gateway keeps its neighbors' goodbyes for 15 s or a little more, and repeats one to whoever says that it misses that gateway (`gateway/departed.go`). No wait is shorter, and the wire is the same.
+A gateway keeps its neighbors' goodbyes for 15 s or a little more, and repeats one to whoever says that it misses that gateway (`gateway/departed.go`). No wait is shorter. [Watches ignore such a goodbye](n-repeated-goodbye-downs-the-living.md).
 
 In 300 simulated runs with two rounds of such moves, 88 had a join of over 10 s, and now none has. The slowest join of the middle run went from 8.5 to 4.8 s, and of all from 13.9 to 9.4 s.
 The two slow runs that were read had lost power before their goodbyes were out, so they are crashes.

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 // moveInTurn restarts all but the seed at new addresses, four at a time, and reports a join that outlasts a request.
@@ -45,5 +48,29 @@ func TestGatewaysThatMoveTogetherJoinWithinARequest(t *testing.T) {
 		if err := moveInTurn(t, seed); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestAGoodbyeThatIsRepeatedLateDownsNoRunningGateway(t *testing.T) {
+	t.Parallel()
+	const size, dark = 12, 9 * time.Second
+	for seed := range uint64(12) {
+		f, nodes := newFleet(t, Settings{Seed: seed}, size)
+		f.must(f.Converge(nodes))
+		watcher, mover := nodes[5], nodes[6]
+		watcher.Watch(Watch{Ranges: []skipplus.Range{skipplus.Only(mover.ID())}, Told: func(at time.Duration, e watch.Event) {
+			if e.Kind == watch.Down && mover.Status().Joined {
+				t.Errorf("with seed %d, it was reported down at %v", seed, at)
+			}
+		}})
+		f.RunFor(20 * time.Second)
+		heal := f.Partition([]*Node{watcher})
+		mover.Stop()
+		f.RunFor(time.Second / 2)
+		mover.Readdress(f.Address(size))
+		mover.Start(nodes[0].Address())
+		f.RunFor(dark)
+		heal()
+		f.RunFor(20 * time.Second)
 	}
 }

@@ -34,12 +34,12 @@ func (d *departures) audit(now base.Time) {
 }
 
 // repeatGoodbyes tells a gateway that misses another of the runs that have left. The missed one's address is not valid if it was not named.
-// One that is back at its address is vouched for instead.
+// One that is back at its address is vouched for instead. Once it is acknowledged elsewhere, nothing waits for the old run's end.
 func repeatGoodbyes(g *Gateway, to netip.AddrPort, missed wire.Pointer) {
 	for _, gone := range g.departures {
 		meant := gone.Pointer == missed || gone.ID == missed.ID && !missed.Address.IsValid()
-		if meant && g.table.Neighbors.At(gone.Pointer) == nil {
-			g.pacer.Post(pacer.Chores, to, &wire.Goodbye{ID: gone.ID, Boot: gone.boot, Power: gone.power})
+		if next := g.table.Neighbors.Find(gone.ID); meant && (next == nil || next.Joining && next.Address != gone.Address) {
+			g.pacer.Post(pacer.Chores, to, &wire.Goodbye{ID: gone.ID, Boot: gone.boot, Power: gone.power, Repeated: true})
 		}
 	}
 }

@@ -118,9 +118,15 @@ func (g *Gateway) sendGoodbyes() base.Time {
 
 // onGoodbye drops a neighbor at once, if the goodbye is of the run that is held.
 func (g *Gateway) onGoodbye(m *wire.Goodbye) {
-	g.watcher.OnGoodbye(m)
+	if !m.Repeated {
+		g.watcher.OnGoodbye(m)
+	}
 	n := g.table.Neighbors.Find(m.ID)
 	if n == nil || n.Boot != m.Boot {
+		return
+	}
+	if m.Repeated {
+		g.table.Remove(n, overlay.Departed) // it is no news, so nobody is told
 		return
 	}
 	if m.Power {

@@ -23,7 +23,9 @@ var (
 	// formatted is a number with decimals or thousands marks, or too long for an id.
 	formatted = regexp.MustCompile(`^(\d{1,3}([.,'’ \x{a0}\x{202f}]\d{3})+([.,]\d\d?)?|\d+[.,]\d+|\d{17,})$`)
 	// failedFormula is what stands for an id that a formula could not give, in English and in other common languages.
-	failedFormula = regexp.MustCompile(`^[ \t]*#(N/[ABD]|NV|[¡¿]?[A-Z/0]{3,}[!?]) *([\t,;|].*)?$`)
+	failedFormula = regexp.MustCompile(`^[ \t]*#(N/[ABD]|NV|[¡¿]?(` +
+		`REF|VALUE|NAME|NUM|NULL|DIV/0|SPILL|CALC|ERROR|FIELD|BLOCKED|BUSY|CONNECT|UNKNOWN|EXTERNAL|PYTHON|` +
+		`SAKNAS|VALEUR|VALOR|VALORE|WERT|BEZUG|RIF|NOM|NOMBRE|NOME|ZAHL)[!?]) *([\t,;|].*)?$`)
 )
 
 func isDecimal(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }

@@ -35,7 +35,7 @@ func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
 		}
 	}
-	for _, text := range []string{"#N/A means none\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
+	for _, text := range []string{"#N/A means none\n0101000000000001\n", "#TODO!\n#NOTE!, keep sorted\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
 		if entries, err := read(text); err != nil || len(entries) != 1 {
 			t.Errorf("%q: got %s, %v", text, summary(entries), err)
 		}

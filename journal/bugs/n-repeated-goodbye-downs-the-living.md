@@ -1,0 +1,17 @@
+# A repeated goodbye had a watch report a running gateway down
+
+Status: fixed.
+
+**Found by** a tester of the core's fixes, on real agents.
+
+**How it showed.** A watcher's link was out for 9 s. Meanwhile a neighbor stopped, and was acknowledged at a new address. The watch then said `down`, and `up` under a second later, in 6 trials of 7.
+
+**Cause.** [The fix for gateways that move together](n-gateways-that-move-together.md) repeats a goodbye for 15 s, and the watch took it for news.
+
+**Fix.** A repeated goodbye has a flag, and only ends the trial of the old run. It is not sent once the id is acknowledged elsewhere, which also covers agents of 0.4.0.
+
+**Cost.** One flag, which 0.4.0 skips. A watcher that missed the goodbye gives the reason `silent`, as it did before.
+
+**Tried in vain.** Nothing.
+
+**Test.** `TestAGoodbyeThatIsRepeatedLateDownsNoRunningGateway` failed on all its 12 seeds.
