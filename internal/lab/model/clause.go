@@ -11,6 +11,8 @@ const (
 	VetoOutlastsViews
 	// VetoOutlastsListers: or after that view itself has been dropped.
 	VetoOutlastsListers
+	// VetoOutlastsVerdicts: that holds even just after the judge's own verdict on it, where there are few ways, as in these fleets.
+	VetoOutlastsVerdicts
 	// FormerNeighbors go on ending ranges for a while.
 	FormerNeighbors
 	// RestartAfterDeafness: a gateway that has heard nobody for long gives up its tenure.
@@ -53,8 +55,6 @@ const (
 	RepairInTime
 	// FadesEndInTime assumes that a fade ends before any verdict on it, and before a wait that began in it.
 	FadesEndInTime
-	// OneTroubleAtATime assumes that no view that is kept drops a blocked gateway in the seconds after the judge's own verdict on it.
-	OneTroubleAtATime
 	// PullsGoOn assumes that a roster that has a neighbor to pull from gets a page in each wait.
 	PullsGoOn
 	// SpreadInTime assumes that by the end of a wait, what one running roster had, all have.

@@ -97,12 +97,13 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 // Each of these searches is safe with every clause, as the test above shows.
 func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	needs := map[Clause]check{
-		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, FormerNeighbors: crash, RestartAfterDeafness: deafness,
+		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, VetoOutlastsVerdicts: block,
+		FormerNeighbors: crash, RestartAfterDeafness: deafness,
 		WaitForPlace: fade, WaitForReferrals: displaced, WaitAfterSilence: givenUp,
 		WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crashFade,
 		WaitForSpread: restart, WaitWithoutRoster: blackout, WaitAfterPull: blackout, WaitAgainAfterLoss: restart, DistrustDisk: blackout,
 		StrangerIsASign: merge, NameJoiners: crowd, SignsWhilePulling: merge, SeekWhileShort: merge, PullsGoOn: merge,
-		RepairInTime: crash, FadesEndInTime: fade, OneTroubleAtATime: block, SpreadInTime: restart,
+		RepairInTime: crash, FadesEndInTime: fade, SpreadInTime: restart,
 	}
 	for clause := Clause(1); clause <= SpreadInTime; clause <<= 1 {
 		if run := needs[clause].run(clause).Counterexample; run == nil {
@@ -113,15 +114,13 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	}
 }
 
-// Both need a block that no relay bridges, a second fault, and so few neighbors that one view is the last.
-func TestABlockAndAFadeTogetherDenyNobody(t *testing.T) {
-	for _, result := range []Result{block.run(OneTroubleAtATime), CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1}, 0)} {
-		var shown error
-		if result.Counterexample != nil {
-			shown = errors.New(strings.Join(result.Counterexample, "; "))
-		}
-		knownbug.Always(t, "k05-block-and-then-the-last-view", shown)
+// This needs a block that no relay bridges, and the crash of the only one whose view lists the joiner.
+func TestABlockAndACrashDuringAJoinDenyNobody(t *testing.T) {
+	var shown error
+	if run := CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1, WaitsInPlace: true}, 0).Counterexample; run != nil {
+		shown = errors.New(strings.Join(run, "; "))
 	}
+	knownbug.Always(t, "k05-block-and-then-the-last-view", shown)
 }
 
 func TestThePatternsHaveTheRangesOfAnyBits(t *testing.T) {

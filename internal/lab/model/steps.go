@@ -124,7 +124,10 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 	sure := t.anchors != 0 && held && !t.unsure && (!t.bereaved || !m.with(WaitAfterOwnLoss))
 	switch {
 	case !s.placed.has(g) && t.heldBy != 0 && (held || t.unsure || s.waited.has(g)):
-		try(step{text: "X is placed", x: g}, func(s *world) { s.placed.put(g, true) })
+		try(step{text: "X is placed", x: g}, func(s *world) {
+			s.placed.put(g, true)
+			s.waited.put(g, s.waited.has(g) && !m.WaitsInPlace)
+		})
 	case s.placed.has(g) && (sure || s.waited.has(g)):
 		try(step{text: "X is acknowledged", x: g}, func(s *world) { s.joined.put(g, true) })
 	}
@@ -181,8 +184,8 @@ func (m *tenureModel) hear(s *world, g, n int) {
 		return
 	}
 	justTried := s.former
-	if m.with(OneTroubleAtATime) {
-		justTried &^= s.blocked
+	if m.with(VetoOutlastsVerdicts) {
+		justTried = 0
 	}
 	m.setView(s, g, n, s.tables[n].view()&^only(g), justTried)
 }

@@ -16,6 +16,8 @@ type Fleet struct {
 	Fades, Deafness uint8
 	// Block: the judge and one other may lose each other for good, with no relay.
 	Block bool
+	// WaitsInPlace: a joiner's wait begins once it is placed, as in the code. Otherwise any wait since its start will do, which is laxer.
+	WaitsInPlace bool
 }
 
 // CheckTenure searches a fleet in every order of its roles and with every pattern of bits, less some clauses.

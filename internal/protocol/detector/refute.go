@@ -58,7 +58,10 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray {
-		n.HeardBy(h.self.Now, from.Address)
+		known := n.FoundBehindBlock()
+		if n.HeardBy(h.self.Now, from.Address); !known && n.FoundBehindBlock() {
+			h.spreadWord(n)
+		}
 	}
 	if m.Answering {
 		return
@@ -72,6 +75,14 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	}
 	h.accusedAt = h.self.Now
 	h.self.RepairSoon()
+}
+
+// spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
+// some accusers get no word in time, and nothing else goes between far neighbors.
+func (h *Helpers) spreadWord(n *overlay.Neighbor) {
+	if h.pacer.State() == pacer.Clear && !h.pacer.Lossy() {
+		h.tellWitnesses(n, &peer.Conditions{}, false, &wire.Suspect{Indirect: []skipplus.ID{n.ID}})
+	}
 }
 
 // OnAccused takes in a Sync from a neighbor that suspects this gateway, or has heard that another does.

@@ -75,3 +75,15 @@ func TestAJoinIsNotQuickOnceAGatewayThatWasReferredIsGivenUp(t *testing.T) {
 	r.pass(long)
 	r.mustBeJoined("after a tenure's wait", true)
 }
+
+func TestInASmallFleetTheLastViewToDropAGatewayVetoesItEvenAfterItsVerdict(t *testing.T) {
+	r := tenured(t, lower, near, inside)
+	r.Show(lower, inside)
+	r.Neighbor(inside).Apply(peer.Lingered)
+	r.lose(inside, overlay.Silent)
+	r.Show(lower)
+	r.tenure.Unlisted(inside)
+	r.mustJudge("while it may be in a fade", inside, tenure.Vetoed)
+	r.pass(safety.UnlistedVeto)
+	r.mustJudge("once no view has named it again", inside, tenure.Absent)
+}
