@@ -30,6 +30,17 @@ These are the lasting word of a wall, the wait for the count, and the claimant's
 | Mixed links, before | 10.00 | 10.00 | 18.17 | 416 |
 | After | 10.00 | 10.00 | 17.23 | 428 |
 
+## Weak bridges, the onset of loss and the last view
+
+These are at 400 gateways, and the worse of seeds 1 and 2. The two pairs have different other changes.
+
+| | Storm | Damaged | Join | Given up, on mixed links | Runs with a refusal, of clean ones from 410000000 |
+|---|---|---|---|---|---|
+| Before | 3.54 | 3.91 | 4.74 | 140 | 4 of 200 |
+| Unheeded answers, samples after a lost try, and the joiner's wait | 3.61 | 3.87 | 4.74 | 131 | 4 of 200 |
+| Before | 3.61 | 3.87 | 4.74 | 127 | 11 of 300 |
+| The veto where ways are few, and first-hand word passed on | 3.61 | 3.87 | 4.74 | 138 | 10 of 300 |
+
 ## Searches on fresh seeds
 
 | Search | Core | Runs | Denials | Refusals |

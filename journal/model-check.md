@@ -25,7 +25,6 @@ Junk, relays, goodbyes, generations and queries' routes are in none.
 |---|---|
 | At some moment of each wait, all hold those whom they want and can reach, and the judge has their views. So too before a verdict on one that runs | A wait is 2.5 s and three round trips. An acknowledged stranger within a tenure restarts it |
 | A fade ends before a verdict, and before a wait that began in it | A fade is at most 1.5 s. A verdict and the shortest veto take 2 s |
-| No view drops a blocked gateway in the seconds after the judge's verdict on it | Nothing. It is the price of denying the dead at their verdict. Such a verdict needs every relay to fail |
 | After the wait for the spread, what one running roster had, all have | News is pushed, and each Sync carries a digest |
 | A roster that has a neighbor to pull from gets a page in each wait | A sign lasts two waits. Links or processors that stay full for longer, at every gateway that has more ids, would break it |
 
@@ -70,13 +69,11 @@ A is acknowledged at the start, J joins, and the judge is in lower case. All of 
 | Rosters (`-deep`) | a blackout and a crash | 775,830 |
 | Merge of 4 rosters with 8 ids (`-deep`) | founded; not yet | 3,451,791; 2,601,605 |
 
-`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each of 18 clauses and
-5 assumptions in turn, and wants a denial each time. `-v` prints those runs.
+`go test ./internal/lab/model` takes a few seconds, and with `-deep` about a minute on four cores. The test also takes away each clause and
+assumption in turn, and wants a denial each time. `-v` prints those runs.
 
 ## What is left
 
-- **A block and a join together.** b is blocked from the judge, with no relay, and has dropped it. A joiner between them displaces the judge from the only other view, and so never hears of it.
-  The joiner now waits for those that it was referred to, which leaves only a run with a fade: see [K5](bugs/k05-block-and-then-the-last-view.md).
-- **A block and, within seconds of its verdict, a fade or a join** that takes the blocked gateway out of the last view that is kept. That is the third assumption.
+- **A block and a crash during a join.** See [K5](bugs/k05-block-and-then-the-last-view.md), which also has the runs with a block that are mended.
 - A merge has one bridge and one direction. With several, a sign from a roster that lags may be no news to one that is further on.
 - With five gateways, nearly all are neighbors. A chain of joiners that hide one another needs six or more, which the search cannot finish.

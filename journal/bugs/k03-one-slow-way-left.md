@@ -1,6 +1,6 @@
 # A blocked gateway with one slow way left was denied
 
-Status: open. Five causes are fixed, and two cases each still denied in 1 replay of 200, at fc63052.
+Status: open. Six causes are fixed. One that was traced is left, and shows in about 1 replay of 200.
 
 **Found by** the fault search (`--vary lifelines`, 10 to 13 runs in 2,000). A model traced it, and wrote the first form of the fix.
 
@@ -13,6 +13,9 @@ Status: open. Five causes are fixed, and two cases each still denied in 1 replay
 | A witness on 64 kbit/s with a short round trip counted as quick | It counts as slow |
 | Other accusers' word that the suspect runs lengthened a trial only once | It begins the trial anew, while patience lasts |
 | A neighbor that was heard throughout, on a full link, was given up after 15 s | One that states loss gets the patience of a flooded one |
+| One accuser got no word from the only way, though others had it at first hand. Their word went only on Syncs that were due anyway | Each tells four of the suspect's other neighbors, once in a trial, unless its link is busy or lossy |
+
+The last was traced in seed 29500152 of `wait-covers-one-call-through-a-very-slow-way`, and that run no longer denies with it. The case is too rare for a rate: 300 replays denied nobody with the fix or without.
 
 **Cost.** None on field links. On mixed links a storm's p99 grows by about 3 s: see [the measured costs](../denial-costs.md).
 The longer trials kept pointers passing through a gateway after a heal, which held its `partitioned` mark. Only candidates that could become its neighbors do so now.
@@ -21,7 +24,6 @@ The longer trials kept pointers passing through a gateway after a heal, which he
 Letting an origin veto whom it had heard changed nothing.
 
 **What is left.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
-In one of `second-hand-word-*`, an accuser got no word at all, though others had it at first hand. They could tell a few of the suspect's other neighbors, which was not tried.
-In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter.
+In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter. That denied in none of 400 later replays.
 
 **Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # A block, and soon after it the loss of the last view, got a gateway denied
 
-Status: open. A join or a crash after the block is fixed. With a fade of the blocked gateway or the judge as well, the model still denies.
+Status: open. A join, a crash or a fade after the block is fixed. With a block and a crash during a join, the model still denies.
 
 **Found by** the model check. It has not been seen in the simulator or on real agents.
 
@@ -8,12 +8,16 @@ Status: open. A join or a crash after the block is fixed. With a fade of the blo
 |---|---|---|
 | A joiner displaced the judge from the only view that listed it, was acknowledged, and was denied | The joiner waited only for those in views. The displaced is named only in a referral | A join is not quick while a referred gateway in range has yet to answer |
 | The judge condemned a blocked gateway, and then lost the only neighbor that listed it | A fresh verdict of its own skipped the veto that a dropped view leaves | A view that is dropped whole always leaves it |
+| The judge faded while a joiner tried it, and came back with its tenure | The joiner gave the referral up, and was acknowledged at once | It then waits as long as a tenure needs |
+| The blocked gateway faded just after the judge's verdict, and its last holder dropped it from a view that was kept | The fresh verdict skipped the veto there too | It does not in a small fleet, or near a slow link or a relay |
 
 **Cost.** See [the measured costs](../denial-costs.md).
 
-**What is left.** Both runs need a pair that no relay connects, and so few neighbors that one view is the last.
+**Tried in vain.** That veto in all fleets. Storms at 400 were no slower, since views mostly drop the dead before their verdict. But with hundreds of watchers of one feeder a view lagged, and a crash took over 7 s to show, against 6.0.
 
-- The blocked gateway fades just after the judge's verdict, and its last holder drops it from a view that is kept. A dead gateway leaves the views in just that way, so a veto there would add 2 s to denials in a storm. That was not tried.
-- The judge fades while the joiner tries it, and the joiner gives the referral up.
+**What is left.** Both need a pair that no relay connects, and one view that is the last.
 
-**Test.** `WaitForReferrals` in the model, and two tests in `tenure/wall_test.go`. `TestABlockAndAFadeTogetherDenyNobody` is expected to fail.
+- The fade after a verdict, in a large fleet on quick links. There all the holders and helpers must first have failed to vouch.
+- A joiner is held by the judge and by one other. That one crashes, the judge is blocked from the joiner and condemns it, and the joiner is acknowledged on their old consent. A wider search of the model found this last, and no fix was tried.
+
+**Test.** `WaitForReferrals`, `WaitAfterSilence` and `VetoOutlastsVerdicts` in the model, and four tests in `tenure/wall_test.go`. `TestABlockAndACrashDuringAJoinDenyNobody` is expected to fail.

@@ -4,7 +4,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 - A clone with the original's `--advertise` address was never reported as a conflict.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
-- The case `wait-covers-one-call-through-a-very-slow-way` denied in 1 replay of 150.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7. `storm-random` at 300 on seed 4101 breaks P9.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - A narrow downlink alone, with a deep queue, kept a real agent jamming under 15 requests a second. In 15 simulated runs it did not.
