@@ -21,14 +21,17 @@ In three of those, one far neighbor still had the dead gateway's word of heavy l
 On 400 later seeds the watch was late in 17. Eight of those took 5.0 to 5.9 s, and nine 7.1 to 9.4 s. Of seven slow ones that were traced, five had a gateway that still took its link for narrow:
 four by a jam's ceiling, which lasts for minutes, and one by a low reading of its rate. Its neighbors name it as a slow witness, which gives every trial within two hops a detour.
 
+Such a ceiling is junk itself, or comes within a second from junk in what the pacer knows of jams and queues. So an audit that finds a damaged view now drops all of that.
+On the same 249 seeds, 3 runs then still had such a gateway after 45 s, against 13. The watch was late in 2 (5.2 and 6.8 s), against 6 (5.1 to 7.9 s). Those counts are small, and the storm was not measured again.
+
 ## Cost
-A few more probes for a gateway that is watched.
+A few more probes for a gateway that is watched. After junk, a real jam has to be found again, as after a restart.
 
 ## Tried in vain
 [Taking the word back](n-word-of-a-slow-witness-stays.md) mends only the word that has lost its cause.
 Probing out of step everywhere kept all 48 seeds within 5 s, but took the idle traffic past its test's limit.
 Asking once more, 12 s after such word, left seeds 3 and 22 as they were.
-Dropping a jam's ceiling at an audit that finds junk left 5 of 200 seeds over 7 s, against 6.
+Dropping only a jam's ceiling at an audit that finds junk left 5 of 200 seeds over 7 s, against 6.
 
 ## Test
-The checksum has `TestARoundTripThatIsJunkIsMeasuredAgain`. The rest has `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.
+The checksum has `TestARoundTripThatIsJunkIsMeasuredAgain`, and the ceiling `TestAnAuditThatFindsJunkForgetsJams`. The rest has `TestACrashSoonAfterJunkShowsInTime`, which is expected to fail now and then.
