@@ -49,7 +49,7 @@ A model that did not write the changes judged these later ones.
 |---|---|
 | The upgrade's fixture, with every port closed | Loosened. The table of steps now runs both ways, and [two cases](n-purge-refused-without-icmp.md) are expected to fail |
 | The memory of held `down`s | Loosened, since its events got a time. The old workload passes, and is back beside the new |
-| A watch in a fade | Removed, with only mocks in its place. The old form still fails, but it demanded `stale` after less silence than an idle link has. Its fleet is back, and [the lookup](n-held-down-in-a-blind-spell.md) must find the gateway |
+| A watch in a fade | Removed, with only mocks in its place. The old form still fails, but it demanded `stale` after less silence than an idle link has. Its fleet is back, and [the lookup](n-held-down-in-a-blind-spell.md) must find the gateway. A second reader agreed: no promise has a watch stale within 1.5 s. The new form said nothing of the watch itself, which must now be true 5 s later |
 | Rosters of 0.3.0 | Stricter, but the case with no page was lost, and is back. The expected failure is now that of a collector |
 | The client's mocks that remove the dead | As strict: a lookup must agree with the stream. One now denies the returning gateway too, so that no lookup can hide a false alarm |
 | The watch's `feeder` script | As strict, with the same events. It records five more searches |

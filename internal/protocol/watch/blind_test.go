@@ -29,4 +29,5 @@ func TestALookupInAFadeFindsOneThatHasReturnedUnseen(t *testing.T) {
 	if f.Await(call); call.Answer.Outcome != search.Found {
 		t.Errorf("got %+v", call.Answer)
 	}
+	f.mustBeTrueIn(5*time.Second, v)
 }
