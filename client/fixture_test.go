@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -36,6 +37,7 @@ type site struct {
 	off, frozen atomic.Bool
 	// busyUntil has all but the status refused, and delay makes the same late.
 	busyUntil time.Time
+	busyWith  string
 	delay     time.Duration
 	// barred has the token rejected, and roundTrip makes the status late too.
 	barred    bool
@@ -81,7 +83,7 @@ func newSite(t *testing.T, ids ...fernmoor.ID) *site {
 			return
 		}
 		if r.URL.Path != "/v1/status" && time.Now().Before(s.busyUntil) {
-			respond(503, "1", `{"status":"retry","reason":"busy"}`)(w, r)
+			respond(503, "1", `{"status":"retry","reason":"`+cmp.Or(s.busyWith, "busy")+`"}`)(w, r)
 		} else if r.URL.Path == "/v1/status" || lateBy(s.delay) {
 			handler.ServeHTTP(w, r)
 		}

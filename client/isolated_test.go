@@ -160,3 +160,24 @@ func TestANewWatchAndTheOutageHaveAnIsolatedAgentsOwnGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeIsARetryWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3), newSite(t)
+		a.Silence(2)
+		b.isolate(2)
+		b.busyUntil, b.pagesHang = time.Now().Add(time.Minute), false
+		client := clientOf(t, a, b)
+		if page, err := client.Range(t.Context(), fernmoor.Prefix(0, 0), 0); !isRetry(err) {
+			t.Errorf("got %+v, %v", page, err)
+		}
+		if _, err := client.Range(t.Context(), fernmoor.Range{From: 3, To: 9}, 0); err != nil {
+			t.Errorf("beside it: got %v", err)
+		}
+		// One that has no address to be found at would hold its feeder up for good.
+		b.busyWith = "this gateway has no neighbors"
+		if page, err := client.Range(t.Context(), fernmoor.Prefix(0, 0), 0); err != nil || len(page.Gateways) != 2 {
+			t.Errorf("once it does not find itself: got %+v, %v", page, err)
+		}
+	})
+}

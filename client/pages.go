@@ -3,11 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/url"
 	"slices"
 	"strconv"
 
 	"fernmoor.example/fernmoor"
+	searches "fernmoor.example/fernmoor/internal/protocol/search"
 )
 
 // pageRequest asks for the first page of a range.
@@ -50,11 +52,20 @@ func (r pageRequest[Member]) ofIsolated(ctx context.Context, a *agent, own fernm
 	if !r.Contains(own) {
 		return page
 	}
-	if found := lookupOf(own, url.Values{}).try(ctx, a); found.worth == final {
+	found := lookupOf(own, url.Values{}).try(ctx, a)
+	if retry, refused := errors.AsType[*fernmoor.RetryError](found.err); refused && !cannotFindItself(retry) {
+		page.err = &fernmoor.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
+	}
+	if found.worth == final {
 		page.value.Gateways, page.value.Conflict = []Member{r.memberOf(found.value.Gateway)}, found.value.Conflict
 		page.worth = unsure
 	}
 	return page
+}
+
+// cannotFindItself tells the retry of an agent that has no address, which lasts as long as it is isolated, from that of one that is busy.
+func cannotFindItself(retry *fernmoor.RetryError) bool {
+	return retry.Reason == string(searches.ReasonIsolated) || retry.Reason == string(searches.ReasonNotJoined)
 }
 
 // merge lists each gateway that any agent has reached, up to where the shortest complete page ends.

@@ -122,6 +122,7 @@ func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value], 
 }
 
 // askIsolated returns what the agents that a negative answer has passed over know of their own gateways, which a lookup would find.
+// If one is too busy to say, the replies become retries.
 func askIsolated[Value any](ctx context.Context, agents []*agent, replies []reply[Value], q question[Value]) []reply[Value] {
 	stands := func(r reply[Value]) bool { return r.worth >= cutOff && r.err == nil }
 	if q.ofIsolated == nil || !slices.ContainsFunc(replies, stands) {
@@ -140,6 +141,11 @@ func askIsolated[Value any](ctx context.Context, agents []*agent, replies []repl
 		}
 	}
 	asking.Wait()
+	for _, part := range parts {
+		for i := range replies {
+			replies[i].err = cmp.Or(replies[i].err, part.err)
+		}
+	}
 	return parts
 }
 

@@ -190,6 +190,7 @@ Some came from the fixes above, and were in no release.
 | [Records that were read beyond the counted ones could be lost without notice](n-uncounted-records-lost-without-notice.md) | fixed |
 | [A range left out an isolated agent's gateway, which a lookup found](n-range-omits-an-isolated-agent.md) | fixed |
 | [A new watch and the outage list denied an isolated agent's gateway](n-watch-omits-an-isolated-agent.md) | fixed |
+| [A client denied an isolated agent's gateway after 12 s](n-isolated-agent-forgets-its-address.md) | fixed |
 | [A watch of several agents stayed synced with a dead gateway up](n-merged-watch-keeps-the-dead.md) | fixed |
 | [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
 | [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |

@@ -39,7 +39,7 @@ func (d *disk) planSave(now time.Duration, random *rand.Rand) {
 func (n *Node) Save() {
 	n.disk.saveAt = never
 	if n.core != nil {
-		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.MeasuredRate()
+		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers

@@ -17,7 +17,7 @@ func (g *Gateway) audit() {
 	damaged := g.table.Audit()
 	if g.detector.Audit(); damaged {
 		g.detector.RaiseAlarm()
-		g.pacer.ForgetJams()
+		g.pacer.Gauge().ForgetJams()
 		for _, n := range g.table.Neighbors {
 			peer.ForgetWays(&n.Watch)
 		}

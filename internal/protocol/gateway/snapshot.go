@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -14,8 +15,16 @@ func (g *Gateway) TableSize() (stable, temporary int) {
 	return len(g.table.Neighbors), g.contacts.Len()
 }
 
-// MeasuredRate returns the link's rate for a later run's Config, or zero if it is not known.
-func (g *Gateway) MeasuredRate() int { return g.pacer.Gauge().Measured() }
+// OwnLink is what a gateway has learned of its own link.
+type OwnLink struct {
+	// Address is where peers reach it, as far as it knows.
+	Address netip.AddrPort
+	// MeasuredRate is for a later run's Config, and zero if it is not known.
+	MeasuredRate int
+}
+
+// OwnLink returns that, at no cost.
+func (g *Gateway) OwnLink() OwnLink { return OwnLink{g.port.Address(), g.pacer.Gauge().Measured()} }
 
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now base.Time) Status {

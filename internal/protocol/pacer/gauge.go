@@ -17,6 +17,9 @@ type Gauge struct {
 // Gauge returns the part of the pacer that measures the link.
 func (p *Pacer) Gauge() Gauge { return Gauge{p, p.self, &p.capacity} }
 
+// ForgetJams drops what is known of jams and queues, when junk has shown elsewhere. Nothing tells theirs from the truth, and a ceiling lasts for minutes.
+func (g Gauge) ForgetJams() { g.pacer.jam, g.pacer.queue = newJam(g.self.Now), newQueue(g.self.Now) }
+
 // SetRate gives the link's rate by the operator's word and as an earlier run measured it. Either may be zero.
 func (g Gauge) SetRate(stated, remembered int) {
 	g.capacity.stated = float64(stated)

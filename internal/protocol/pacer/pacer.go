@@ -66,9 +66,6 @@ func (p *Pacer) Crowded() bool { return p.gate.crowded(p.self.Now) }
 // Peak returns the most datagrams sent in any one round.
 func (p *Pacer) Peak() int { return p.gate.peak }
 
-// ForgetJams drops what is known of jams and queues, when junk has shown elsewhere. Nothing tells theirs from the truth, and a ceiling lasts for minutes.
-func (p *Pacer) ForgetJams() { p.jam, p.queue = newJam(p.self.Now), newQueue(p.self.Now) }
-
 // Audit recounts the gate, and lets each estimate drift toward what it would be afresh.
 func (p *Pacer) Audit() {
 	p.gate.audit(p.self.Now)

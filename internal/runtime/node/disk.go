@@ -87,7 +87,7 @@ type keepsake struct {
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
-	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.MeasuredRate(), n.closing || n.rejoin != nil}
+	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.OwnLink().MeasuredRate, n.closing || n.rejoin != nil}
 }
 
 // openDisk puts what an earlier run has left into the core's settings.

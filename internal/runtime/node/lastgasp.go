@@ -55,7 +55,7 @@ func (n *Node) startAgain() {
 	}
 	config := n.coreConfig
 	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
-	config.MeasuredRate = n.core.MeasuredRate()
+	config.MeasuredRate = n.core.OwnLink().MeasuredRate
 	n.startCore(config)
 }
 

@@ -60,6 +60,8 @@ type seen struct {
 	joinedAt          time.Time
 	stable, temporary int
 	peaks             transport.Peaks
+	// address is the last that the core knew as its own.
+	address netip.AddrPort
 }
 
 // Observe calls observe with each change until stop is called. It first
