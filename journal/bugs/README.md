@@ -180,6 +180,7 @@ Some came from the fixes above, and were in no release.
 | [With the manual's recipe, unbound lost slow answers](n-unbound-drops-slow-answers.md) | fixed |
 | [A held `down` came out though the gateway returned while its watcher was blind](n-held-down-in-a-blind-spell.md) | fixed |
 | [A held `down` never came after a brief return](n-held-down-never-comes.md) | fixed |
+| [After junk, a goodbye of no run had a member reported `down`](n-junk-goodbye-downs-a-member.md) | fixed |
 | [On mixed links, a watch suspected the living, and said `synced` with the dead](n-watch-suspects-the-living.md) | fixed |
 | [A watch went `stale` every few seconds beside a gateway that is cut off](n-marked-watch-flaps.md) | fixed |
 | [A watch that had ended left its searches behind](n-closed-watch-leaves-its-searches.md) | fixed |

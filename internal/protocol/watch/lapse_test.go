@@ -181,3 +181,11 @@ func TestAWatchThatEndsLeavesNoSearchBehind(t *testing.T) {
 		t.Errorf("searched %q", r.searched)
 	}
 }
+
+func TestAGoodbyeOfNoRunDownsNobodyAfterJunk(t *testing.T) {
+	r := synced(t)
+	r.watcher.passedAt = r.Self.Now + time.Hour
+	r.watcher.Audit()
+	r.watcher.OnGoodbye(&wire.Goodbye{ID: 30})
+	r.expect(time.Second, "stale "+ReasonMute, "synced")
+}
