@@ -15,7 +15,7 @@ After an upgrade, a retirement was lost in four ways:
 - The record began on a new disk, and the agent was killed before the backup was copied in.
 - The rollback had begun from an older backup.
 
-And of two backups of 0.4.0 that were restored in order, the older won.
+And of two backups of 0.4.0 that were restored in order, the older won. The first fix in turn brought a retirement back that 0.4.0 had undone after a rollback by backup.
 
 ## Cause
 
@@ -24,11 +24,13 @@ And of two backups of 0.4.0 that were restored in order, the older won.
 ## Fix
 
 The presumption falls wherever the record shows that it never had the retirement. That is so if this release ranked that above what the stay carried, which the file now keeps.
-It is so if a record from another folder has another sighting of the death, or if a record first missed the gateway afterwards. Two files of earlier releases go by their dates alone.
+It is so if a record from another folder has another sighting of the death, or if a record first missed the gateway afterwards. A retirement that another stay ranked is excepted, if the record was watching when it was made. Two files of earlier releases go by their dates alone.
+Likewise, a stay keeps no retirement whose end it never had. For that, each decision ranks above all that has been stored.
 
 ## Cost
 
-One more record in the file.
+One more record in the file. Ranks run ahead of the clock by 2 s for each save, while decisions come faster than that.
+If a rollback begins from an older backup, nothing tells a retirement of 0.3.0 in that from one that is made again.
 
 ## Tried in vain
 
@@ -36,4 +38,4 @@ Nothing.
 
 ## Test
 
-`TestAStayUndoesNoRetirementThatItNeverHad` and `TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands` in runtime/store.
+`TestAStayUndoesNoRetirementThatItNeverHad`, `TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement` and `TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands` in runtime/store. The random histories there also stray to an empty folder or an older backup.

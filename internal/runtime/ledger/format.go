@@ -33,7 +33,7 @@ import (
 // which is even. Release 0.4.0 ignores them.
 // Unless a gateway is retired, its RETIRED_AT is minus the rank of its last retirement, if any. Release 0.4.0 takes it for unknown.
 // The range fffffffffffffffd to fffffffffffffffe has the highest rank, in steps of 2 s, for its WATCHED_UNTIL.
-// The two ids before those likewise have the highest from before the last stay with an earlier release.
+// The two ids before those likewise have the highest from before the last stay with an earlier release, and that stay's for a GAP_TO.
 // What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.

@@ -49,14 +49,14 @@ type Ledger struct {
 	sleep         sleep
 	// network is the tag of the network that the record is of, or zero.
 	network uint32
-	// loadedRank is the highest in any file that has been loaded.
-	loadedRank int64
+	// storedRank is the highest in any file that has been loaded or saved. Each decision gets a higher one, so a file shows whether it has had that.
+	storedRank int64
 	// copies is how the ledger is related to the second copies beside the last of those.
 	copies kinship
 	// stay is that file's, if the ledger has no more.
 	stay stay
-	// carriedRank is the highest that went into the last stay with an earlier release.
-	carriedRank int64
+	// carriedRank is the highest that went into the last stay with an earlier release, and stayRank what that stay was given.
+	carriedRank, stayRank int64
 	// ranked: it has just been read from a file of this release, and is to be merged.
 	ranked bool
 	// file has all that is known, and retirements a second copy of those.

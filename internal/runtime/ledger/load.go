@@ -28,6 +28,8 @@ type loader struct {
 	// boot is the present one, and written the clock of the records that claim to be of it.
 	boot    uint32
 	written *clock
+	// first: the ledger has not been kept in the file's folder so far.
+	first bool
 	// widened: it is not known when by the present clock they were written.
 	widened bool
 	// topRank is the highest that the file has had, and lastRetiredAt the latest date of a retirement in it, even of one that has ended.
@@ -78,10 +80,10 @@ func (s Source) kinship() kinship {
 // Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
 func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
-	present, network, now := l.clock, l.network, instantOf(t)
+	present, network, now, first := l.clock, l.network, instantOf(t), l.empty()
 	l.mu.Unlock()
 
-	r := loader{ledger: New(), now: now, boot: present.boot}
+	r := loader{ledger: New(), now: now, boot: present.boot, first: first || !source.CopiedIn}
 	err := r.read(bufio.NewReader(source.Content))
 	if tag := cmp.Or(r.ledger.network, source.Network); tag != 0 && network != 0 && tag != network {
 		return &ForeignError{tag}
@@ -103,7 +105,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.loadedRank = max(l.loadedRank, r.topRank, r.ledger.loadedRank)
+	l.storedRank = max(l.storedRank, r.topRank, r.ledger.storedRank)
 	if l.stay, l.copies = (stay{}), akin; !l.empty() {
 		l.copies = source.kinship()
 		r.ledger.yieldDecisions(l, earlier)
@@ -114,7 +116,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		return err
 	}
 	l.members, l.ranks, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.ranks, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
-	l.stay, l.carriedRank = earlier, r.ledger.carriedRank
+	l.stay, l.carriedRank, l.stayRank = earlier, r.ledger.carriedRank, r.ledger.stayRank
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
@@ -167,6 +169,8 @@ func (r *loader) restore(content io.Reader, network uint32, earlier stay, sound 
 		return
 	}
 	l, left := r.ledger, before.ledger.latest()
+	// A file with no ranges at all does not show what it carried.
+	before.ledger.ranked = r.first && before.ledger.network != 0 && len(l.spans) > 0
 	if r.sealed || err != nil {
 		l.recall(before.ledger) // Each record that is sound is true.
 		return
@@ -277,7 +281,9 @@ func (r *loader) apply(d *decoder) bool {
 		case ids == rankRange && s.until < maxStayRank/msPerSecond:
 			r.topRank = int64(s.until) * rankStep
 		case ids == carriedRange && s.until < maxStayRank/msPerSecond:
-			l.carriedRank = int64(s.until) * rankStep
+			if l.carriedRank = int64(s.until) * rankStep; len(s.gaps) > 0 {
+				l.stayRank = int64(s.gaps[0].to) * rankStep
+			}
 		default:
 			s.savedAt, s.savedKeptUntil = r.now, s.keptUntil
 			*l.span(ids) = s

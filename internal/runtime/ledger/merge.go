@@ -17,14 +17,12 @@ type account struct {
 	// current: a watch vouches for the id now.
 	current bool
 	// rank is that of its last retirement, which may have ended.
-	rank int64
-	// ranked: this release has stored the record. Carried is the highest rank that it had before its last stay with another.
-	ranked  bool
-	carried int64
+	rank   int64
+	record *Ledger
 }
 
 func (l *Ledger) account(id skipplus.ID, vouched rangeSet, now instant) account {
-	a := account{until: l.watchedUntil(id), current: vouched.has(id), ranked: l.ranked, carried: l.carriedRank}
+	a := account{until: l.watchedUntil(id), current: vouched.has(id), record: l}
 	if i, found := l.search(id); found {
 		a.member, a.rank = l.members[i], l.rank(l.members[i])
 	}

@@ -22,13 +22,13 @@ func (l *Ledger) rank(m *member) int64 {
 
 // retire puts a dark gateway's retirement after any that has ended, even in a file that has since been written over.
 func (l *Ledger) retire(m *member, now instant) {
-	l.ranks[m.ID] = rankAt(max(l.clock.unixMilli(now), max(l.rank(m), l.loadedRank)+rankStep))
+	l.ranks[m.ID] = rankAt(max(l.clock.unixMilli(now), max(l.rank(m), l.storedRank)+rankStep))
 	m.phase, m.retiredAt = retired, now
 }
 
-// endRetirement leaves a gateway dark. The end covers the date too, which is all that an earlier release would have stored.
+// endRetirement leaves a gateway dark. The end has a rank of its own. That covers the date too, which is all that an earlier release would have stored.
 func (l *Ledger) endRetirement(m *member) {
-	m.phase, m.retiredAt = dark, -instant(max(l.rank(m), rankAt(l.clock.unixMilli(m.retiredAt))))
+	m.phase, m.retiredAt = dark, -instant(max(max(l.rank(m), l.storedRank)+rankStep, rankAt(l.clock.unixMilli(m.retiredAt))))
 	delete(l.ranks, m.ID)
 	l.retirements.due = true
 }

@@ -54,7 +54,7 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 	if copied.network != l.network {
 		return
 	}
-	l.loadedRank, l.carriedRank = max(l.loadedRank, r.topRank), max(l.carriedRank, copied.carriedRank)
+	l.storedRank, l.carriedRank = max(l.storedRank, r.topRank), max(l.carriedRank, copied.carriedRank)
 	if l.stay != (stay{}) {
 		l.yieldDecisions(copied, l.stay)
 		l.recall(copied)
@@ -66,7 +66,7 @@ func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
 		}
 		agrees := found && (m.phase == retired) == (l.members[i].phase == retired)
 		// Both may be retired, or not, and yet the file lack a later retirement, which another backup could have.
-		if agrees && copied.rank(m) > l.rank(l.members[i]) {
+		if agrees && rankAt(copied.rank(m)) > l.rank(l.members[i]) {
 			l.adoptRank(l.members[i], m.retiredAt, copied.rank(m))
 		}
 		return agrees

@@ -78,8 +78,8 @@ type save struct {
 	// bytes are in the file so far.
 	bytes int64
 	torn  bool
-	// topRank is the highest in the file so far, and loadedRank the ledger's.
-	topRank, loadedRank int64
+	// topRank is the highest in the file so far, and storedRank the ledger's.
+	topRank, storedRank int64
 	// before is the file's state at the start.
 	before file
 	// counted: the first line may have been written, or the file replaced, though the save has failed.
@@ -147,7 +147,7 @@ func (l *Ledger) outgrown(f *file) bool {
 
 func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
 	s := &save{ledger: l, file: f, whole: whole, wanted: wanted, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.network, s.loadedRank = l.clock, l.network, l.loadedRank
+	s.clock, s.network, s.storedRank = l.clock, l.network, l.storedRank
 	if whole {
 		s.text = header(0)
 	} else {
@@ -156,8 +156,8 @@ func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
 	if whole || f.rewrite {
 		s.times(l.lostAt, l.cutAt)
 	}
-	if whole && l.carriedRank != 0 && l.network != 0 {
-		s.span(carriedRange, span{until: instant(l.carriedRank / rankStep)})
+	if whole && l.carriedRank+l.stayRank != 0 && l.network != 0 {
+		s.span(carriedRange, span{until: instant(l.carriedRank / rankStep), gaps: []gap{{to: instant(l.stayRank / rankStep)}}})
 	}
 	s.before = *f
 	f.serial, f.due, f.rewrite, f.extendable = l.serial, false, false, true
@@ -171,6 +171,7 @@ func (s *save) run(disk Disk) error {
 	defer s.ledger.mu.Unlock()
 	f := s.file
 	if err == nil {
+		s.ledger.storedRank = max(s.ledger.storedRank, s.topRank)
 		if f.records, f.bytes, f.torn, f.topRank = s.records, s.bytes, false, s.topRank; s.whole {
 			f.retryAt = 0
 			s.ledger.followRewrite(f)
@@ -206,7 +207,7 @@ func (s *save) write(file File) error {
 // writeRecords puts the dark first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
 func (s *save) writeRecords(file File) error {
 	rankBefore := s.topRank
-	s.topRank = max(s.topRank, s.loadedRank)
+	s.topRank = max(s.topRank, s.storedRank)
 	for _, living := range []bool{false, true} {
 		for next, more := skipplus.ID(0), true; more; {
 			next, more = s.members(next, living)
@@ -240,7 +241,7 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 		if (m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo) && s.wanted(m) {
 			rank := s.ledger.rank(m)
 			s.member(m, rank)
-			s.topRank = max(s.topRank, rank)
+			s.topRank = max(s.topRank, rank-rank%rankStep)
 		}
 	}
 	return 0, false

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -14,7 +15,7 @@ import (
 
 // rankRange is in the file only to carry its highest rank through a stay, so that a wrong clock cannot put the stay before that.
 // It has the number of steps for the end of its watching, which those releases take for a day in 1970.
-// CarriedRange likewise has what the last stay did carry.
+// CarriedRange likewise has what the last stay did carry, and its gap ends at the rank of that stay.
 var (
 	rankRange    = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
 	carriedRange = skipplus.Range{From: skipplus.MaxID - 4, To: skipplus.MaxID - 3}
@@ -58,12 +59,12 @@ func (r *loader) rankStay(present clock, sound bool) stay {
 	// A rank follows no correction of the clock, so it goes by the dates as they were written.
 	lastDate := cmp.Or(r.written, &present).fixed(max(l.latest(), r.lastRetiredAt))
 	s := stay{max(r.topRank, rankAt(min(int64(lastDate), maxStayRank))), r.topRank, present.unixMilli(r.now.add(maxDrift))}
-	l.loadedRank, l.carriedRank = s.lastRank+rankStep, s.carried
+	l.storedRank, l.stayRank, l.carriedRank = s.lastRank+rankStep, s.lastRank+rankStep, s.carried
 	for _, m := range l.members {
 		if m.phase == retired {
-			l.ranks[m.ID] = l.loadedRank
+			l.ranks[m.ID] = l.storedRank
 		} else if sound {
-			m.retiredAt = -instant(l.loadedRank + presumedEnd)
+			m.retiredAt = -instant(l.storedRank + presumedEnd)
 		}
 	}
 	return s
@@ -87,16 +88,40 @@ func (l *Ledger) yieldDecisions(other *Ledger, s stay) {
 // missed reports whether an account that presumes the end of a retirement shows that its record never had another's.
 func (a account) missed(other account, related kinship, c clock) bool {
 	after := c.fixed(a.at).since(c.fixed(other.at))
-	switch {
-	case related == sameFile:
+	if related == sameFile {
 		return false
-	case other.ranked && other.rank > a.carried:
-		return true // The stay began from an older file.
-	case related == strangers:
+	}
+	if related == strangers {
 		return a.living() || after.Abs() > minStep // Only one record has come of the other if they have one sighting of the death.
 	}
 	// It was first missed by a record that had begun afresh.
-	return a.run == 0 && after > minStep && c.unixMilli(a.at) > other.rank-rankStep
+	return a.run == 0 && after > minStep && c.unixMilli(a.at) > other.rank-rankStep && c.unixMilli(a.at) < a.rank
+}
+
+// overtakenBy reports whether an account has a stay's rank only because that began from an older file than another.
+func (a account) overtakenBy(other account, c clock) bool {
+	switch {
+	case !other.record.ranked || rankAt(other.rank) <= a.record.carriedRank || other.rank == 0:
+		return false
+	case presumed(a.rank) && other.phase == retired:
+		// One that the other has from a stay too was in both files, if this record was being kept when it was made.
+		return other.rank != other.record.stayRank || !a.record.watchedAt(a.ID, c.fixed(other.retiredAt), c)
+	case presumed(a.rank):
+		return rankAt(other.rank) < a.record.stayRank
+	case a.phase != retired || a.rank != a.record.stayRank || c.unixMilli(a.retiredAt) >= other.rank+rankStep:
+		return false
+	}
+	// A retirement with no date may be later than an end that is only presumed.
+	return !presumed(other.rank) || a.retiredAt != 0 || c.fixed(other.ranAt()) > c.fixed(a.darkBy())
+}
+
+func (l *Ledger) watchedAt(id skipplus.ID, date instant, c clock) bool {
+	for r, s := range l.spans {
+		if r.Contains(id) && slices.ContainsFunc(s.stretches(), func(g gap) bool { return c.fixed(g.from) <= date && date <= c.fixed(g.to) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // recall takes from the record before a stay what that has dropped of its retirements.
@@ -109,6 +134,8 @@ func (l *Ledger) recall(before *Ledger) {
 		switch m := l.members[i]; {
 		case m.phase == retired && m.retiredAt == 0 && was.phase == retired && m.run == was.run:
 			m.retiredAt = was.retiredAt
+		case before.ranked && was.phase == retired && before.rank(was) > l.carriedRank:
+			// The stay began from an older file, and has ended nothing.
 		case m.phase != retired && (was.phase != retired || before.rank(was) <= l.rank(m)):
 			rank := laterRank(l.rank(m), before.rank(was))
 			if m.run == 0 && was.run != 0 {
@@ -126,8 +153,10 @@ func (a account) beside(other account, related kinship, c clock, now instant) ac
 	}
 	m := *a.member
 	switch seenAt := max(other.at, other.ranAt()); {
-	case presumed(a.rank) && other.phase == retired && a.missed(other, related, c):
+	case presumed(a.rank) && (a.overtakenBy(other, c) || other.phase == retired && a.missed(other, related, c)):
 		m.retiredAt, a.rank = 0, 0
+	case a.overtakenBy(other, c):
+		a.rank = rankStep
 	case other.rank > a.rank && !a.current && !seenAt.ofThisBoot() && c.fixed(a.ranAt()) <= seenAt.add(minStep) && (seenAt <= c.fixed(now) || a.run == other.run):
 		// Release 0.3.0 drops the signs of this boot's dates. Those that a backup has kept are no later for that.
 		for _, i := range [...]*instant{&m.at, &m.aliveAt, &m.recheckedAt, &a.until} {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -57,9 +58,13 @@ type history struct {
 	stay int
 	// rankRecord and lostAt are what an earlier release found at its start.
 	rankRecord, lostAt string
-	steps              []string
-	maxSkew            time.Duration
-	wrongClocks        bool
+	// written are the lines of its run so far.
+	written []string
+	// undated: release 0.3.0 has run.
+	undated     bool
+	steps       []string
+	maxSkew     time.Duration
+	wrongClocks bool
 }
 
 func TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores(t *testing.T) {
@@ -103,6 +108,8 @@ func (h *history) step() {
 		h.begin(h.anyRelease())
 	case kind < 8 || len(h.backups) == 0 || h.release != thisRelease:
 		h.backUp()
+	case !h.wrongClocks && h.oneIn(4):
+		h.stray()
 	default:
 		h.restore()
 	}
@@ -186,9 +193,10 @@ func (h *history) begin(r release) {
 // startEarlier has a ledger with no network stand in for an earlier release. What that would not store is taken out at each save.
 func (h *history) startEarlier() {
 	h.run = &run{Ledger: ledger.New(), t: h.t, now: h.now}
+	h.undated = h.undated || h.release == firstRelease
 	h.setClock()
 	found, err := os.ReadFile(filepath.Join(h.dir, outageName))
-	if h.rankRecord, h.lostAt = "", ""; err != nil {
+	if h.rankRecord, h.lostAt, h.written = "", "", nil; err != nil {
 		return
 	}
 	must(h.t, h.Load(ledger.Source{Content: strings.NewReader(string(found))}, h.now))
@@ -215,6 +223,9 @@ func (h *history) store(last bool) {
 	if h.rankRecord != "" {
 		lines = append(lines, h.rankRecord, "+ 0 0 0 crc\n")
 	}
+	// Within a run they only add to the file.
+	lines = slices.Concat(h.written, lines)
+	h.written = lines
 	if h.release == firstRelease {
 		moveIn(h.t, h.dir, asFirstFormat(lines)+h.lostAt)
 	} else {
@@ -284,6 +295,32 @@ func (h *history) restore() {
 	if h.oneIn(2) {
 		h.end(false)
 		h.begin(thisRelease)
+	}
+}
+
+// stray has an earlier release run on another folder, which is empty or has an older backup, and decide nothing.
+// After the upgrade the right folder is mounted over that one, or copied into it.
+func (h *history) stray() {
+	h.end(true)
+	card, mounted := filepath.Join(h.t.TempDir(), "card"), h.oneIn(2)
+	must(h.t, errors.Join(os.Rename(h.dir, card), os.Mkdir(h.dir, 0o700)))
+	number := h.random.IntN(len(h.backups))
+	// Nothing tells a retirement with no date, in an older file, from one that is made again.
+	earlier := []release{firstRelease, lastRelease}[h.random.IntN(2)]
+	if older := h.backups[number].files[outageName]; h.oneIn(2) && earlier == lastRelease && !h.undated {
+		h.log("strays to backup %d", number)
+		put(h.t, h.dir, outageName, older)
+	}
+	for _, r := range []release{earlier, thisRelease} {
+		h.now = h.now.Add(time.Minute)
+		if h.begin(r); r != thisRelease {
+			h.end(true)
+		}
+	}
+	if h.log("the card is back, mounted: %t", mounted); mounted {
+		must(h.t, errors.Join(os.Rename(h.dir, card+".below"), os.Rename(card, h.dir)))
+	} else {
+		moveIn(h.t, h.dir, content(h.t, card, outageName))
 	}
 }
 

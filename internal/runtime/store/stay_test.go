@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -129,18 +130,25 @@ func TestAStayUndoesNoRetirementThatItNeverHad(t *testing.T) {
 		c.start(t, c.now)
 		c.expect(false, 1)
 	})
-	t.Run("rolled back with an older backup", func(t *testing.T) {
-		c := startOn(t, firstFormatWith("dark", 1, 30, 20), 0)
-		c.Retire(skipplus.Only(1), c.now)
-		c.save().stop()
-		backup := content(t, c.dir, outageName)
-		put(t, c.dir, outageName, firstFormatWith("dark", 1, 30, -10))
-		c.start(t, c.now.Add(time.Hour))
-		c.save().stop()
-		c.start(t, c.now)
-		put(t, c.dir, outageName, backup)
-		c.save().expect(false, 1)
-	})
+	older := firstFormatWith("dark", 1, 30, -10)
+	for name, rollBack := range map[string]func(*clockedRun){
+		"over the second name": func(c *clockedRun) { put(t, c.dir, outageName, older) },
+		"to 0.3.0":             func(c *clockedRun) { moveIn(t, c.dir, older) },
+		"to 0.4.0":             func(c *clockedRun) { c.stayWithTheLastRelease(older) },
+	} {
+		t.Run("rolled back with an older backup, "+name, func(t *testing.T) {
+			c := startOn(t, firstFormatWith("dark", 1, 30, 20), 0)
+			c.Retire(skipplus.Only(1), c.now)
+			c.save().stop()
+			backup := content(t, c.dir, outageName)
+			rollBack(c)
+			c.start(t, c.now.Add(time.Hour))
+			c.save().stop()
+			c.start(t, c.now)
+			put(t, c.dir, outageName, backup)
+			c.save().expect(false, 1)
+		})
+	}
 }
 
 func TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands(t *testing.T) {
@@ -155,4 +163,34 @@ func TestAReturnUnderAnEarlierReleaseOutlastsARestoreAndACrash(t *testing.T) {
 	c.crash()
 	c.start(t, c.now)
 	c.expect(false)
+}
+
+func TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement(t *testing.T) {
+	c := &clockedRun{run: &run{Ledger: ledger.New(), t: t, now: time.Date(2027, 1, 5, 11, 0, 0, 0, time.UTC)}, dir: t.TempDir(), boot: 1}
+	// A ledger with no network stands in for 0.4.0, and goes on from its own last file.
+	earlier := c.Ledger
+	store := func() {
+		earlier.Rewrite()
+		must(t, earlier.Save(c.now, true, func(_ bool, write func(ledger.File) error) error {
+			return replaceFile(filepath.Join(c.dir, outageName), func(file *os.File) error { return write(file) })
+		}))
+	}
+	watchOnce := func(change func(), kinds ...watch.Kind) {
+		w := earlier.Open([]skipplus.Range{skipplus.Only(1)})
+		for _, kind := range kinds {
+			w.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: 1}, Run: 1}, c.now)
+		}
+		change()
+		w.Close(c.now.Add(time.Second))
+		store()
+		c.start(t, c.now.Add(time.Minute))
+	}
+	watchOnce(func() { earlier.Retire(skipplus.Only(1), c.now) }, watch.Up, watch.Synced, watch.Down)
+	c.save().expect(false, 1).stop()
+	backup := content(t, c.dir, outageName)
+	c.now = c.now.Add(time.Minute)
+	watchOnce(func() { earlier.Unretire(skipplus.Only(1)) }, watch.Synced)
+	c.save().expect(false)
+	put(t, c.dir, outageName, backup)
+	c.save().expect(false)
 }
