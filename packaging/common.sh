@@ -28,7 +28,7 @@ follow() {
 remove_data() {
 	if [ -L "$1" ]; then
 		folder=$(follow "$1")
-		for name in fleet link lock outage peers roster runs; do
+		for name in fleet link lock outage peers removed roster runs; do
 			rm -f "$folder/$name" "$folder/$name".v2-* "$folder/.$name"[0-9]* || true
 		done
 		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* || true

@@ -18,7 +18,7 @@ With real packages and ICMP dropped, all 10 purges of a rollback passed.
 
 ## Cost
 
-Without ICMP, a gateway still needs `FERNMOOR_FORCE=1` if all that heard of a purge have restarted.
+A purge that was forced leaves the same trace, so after one a firewall can hide a switched gateway from the later purges.
 
 ## Tried in vain
 

@@ -22,8 +22,18 @@ type removal struct {
 
 func (r *removal) isOwn() bool { return r.own }
 
-func (r *removal) note(peer wire.Pointer) {
-	r.peers = append(r.peers[max(len(r.peers)+1-maxRemovedPeers, 0):], peer)
+func (n *Node) notePeerRemoved(peer wire.Pointer) {
+	r := &n.removal
+	if r.peers = append(r.peers[max(len(r.peers)+1-maxRemovedPeers, 0):], peer); n.disk != nil && !n.stopped {
+		n.saveSoon()
+	}
+}
+
+// recallRemovals forgets them once the gateway has switched, which it could not have without those peers.
+func (n *Node) recallRemovals(standby bool) {
+	if n.disk.savedRemoved = n.disk.folder.LoadRemoved(); standby {
+		n.removal.peers = slices.Clone(n.disk.savedRemoved)
+	}
 }
 
 func (r *removal) forget(id skipplus.ID) {

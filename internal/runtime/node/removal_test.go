@@ -15,16 +15,14 @@ func TestANeighborWarnsOfARemovedAgentUntilItIsBack(t *testing.T) {
 	config := node.Config{Keys: []wire.Key{nodetest.Key(t)}}
 	nodes := nodetest.Fleet(t, 4, config)
 	g := (*fernmoor.Gateway)(nodes[0])
-	warns := func() bool {
-		return slices.ContainsFunc(g.Status().Warnings, func(w fernmoor.Warning) bool { return w.Code == string(node.WarnPeerRemoved) })
-	}
+	warned := func() bool { return warns(nodes[0], node.WarnPeerRemoved) }
 	leave := func(n *node.Node, goodbyes uint64) {
 		if err := n.Close(); err != nil {
 			t.Fatal(err)
 		}
 		nodetest.Eventually(t, "its goodbye is heard", func() bool { return g.Status().Goodbyes == goodbyes })
 	}
-	if leave(nodes[1], 1); warns() {
+	if leave(nodes[1], 1); warned() {
 		t.Error("a plain stop passes for a removal")
 	}
 	config.ID, config.Seeds = nodes[2].Status().ID, nodetest.Seeds(nodes[0])
@@ -32,9 +30,27 @@ func TestANeighborWarnsOfARemovedAgentUntilItIsBack(t *testing.T) {
 		return slices.ContainsFunc(g.Status().Neighbors, func(n fernmoor.Neighbor) bool { return n.ID == config.ID })
 	})
 	nodes[2].NoteRemoval()
-	if leave(nodes[2], 2); !warns() {
+	if leave(nodes[2], 2); !warned() {
 		t.Error("a removal leaves no trace")
 	}
 	nodetest.Start(t, config)
-	nodetest.Eventually(t, "the warning ends", func() bool { return !warns() })
+	nodetest.Eventually(t, "the warning ends", func() bool { return !warned() })
+}
+
+func TestWordOfARemovedAgentOutlastsRestartsUntilTheSwitch(t *testing.T) {
+	t.Parallel()
+	config := node.Config{ID: 1, Keys: []wire.Key{nodetest.Key(t)}, DataDir: t.TempDir(), Standby: true}
+	n := nodetest.Start(t, config)
+	leaving := nodetest.Start(t, node.Config{ID: 2, Keys: config.Keys, Seeds: nodetest.Seeds(n)})
+	nodetest.AwaitStable(t, []*node.Node{n, leaving})
+	leaving.NoteRemoval()
+	must(t, leaving.Close())
+	nodetest.Eventually(t, "it warns", func() bool { return warns(n, node.WarnPeerRemoved) })
+	for start, standby := range []bool{true, true, false, true} {
+		must(t, n.Close())
+		config.Standby = standby
+		if n = nodetest.Start(t, config); warns(n, node.WarnPeerRemoved) != (start < 2) {
+			t.Errorf("start %d is wrong", start)
+		}
+	}
 }

@@ -86,7 +86,7 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
-	if standby {
+	if nodeConfig.Standby = standby; standby {
 		nodeConfig.Troubles = func() []base.Warning { return append(a.secrets.troubles(), base.Warning{Code: node.WarnStandby}) }
 	}
 	if a.node, err = node.Start(nodeConfig); err != nil {
