@@ -130,6 +130,7 @@ Some came from the fixes above, and were in no release.
 | [The audit missed ids without their zeros, and took a list's comment for a header](n-audit-misses-stripped-ids.md) | fixed |
 | [The page for retries never fired if two scrapes in three were missed](n-retry-alert-lost-to-missed-scrapes.md) | fixed |
 | [A newcomer to a district that is cut off denied the fleet with no mark](n-newcomer-in-a-cut-unmarked.md) | fixed |
+| [Junk in a watcher's state crashed its gateway](n-junk-period-panics.md) | fixed |
 | [A mark that rested on another's word lapsed during the cut](n-mark-on-anothers-word-lapses.md) | fixed |
 | [A newcomer that started together with its cut-off district denied with no mark](n-newcomer-in-a-restarted-district.md) | fixed |
 | [A site that started before its backhaul forgot its own dead](n-new-site-forgets-its-dead.md) | fixed |

@@ -10,6 +10,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - 30 s after junk in a simulated fleet of 64, about 1 seed in 40 has a watch marked `partitioned`, for up to 16 s more. In the three of six that showed why, its gateway took its seeds for silent.
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in 6 replays of 10, and 83000364 is refused in a settled fleet in 3. Both have gateways that may send 8 or 16 datagrams a second, and pass all 10 on default budgets. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
+- Two tests pass only by their seeds. `TestACrowdWithALargeLimitSparesAFeedersNarrowMember` has up to 25 retries in 2,400 on 5 seeds of 16. The crowd of `TestASteadyLoadIsAnsweredBehindADeepQueue` has one in 60 on 4 seeds of 40.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - One dual-stack restart of 32 held its feeder for 14 s.
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.

@@ -18,6 +18,7 @@ In 300 simulated runs with two rounds of such moves, 88 had a join of over 10 s,
 The two slow runs that were read had lost power before their goodbyes were out, so they are crashes.
 
 Real rehearsals, 16 of each build, four at a time on four cores, all passed. The p99 of the two steps that move ports was over 5.4 s in 5 steps of 32 before, with 7.6 s at most, and in none after.
+Twelve more, on a later build and beside the test suite, all passed, with one step of 24 over that, at 6.2 s.
 
 ## Cost
 One small datagram for each such word, and up to 32 entries.

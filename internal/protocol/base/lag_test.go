@@ -30,3 +30,10 @@ func TestLagRisesAtOnceAndIsRememberedAndWarnedOfWhenItRecurs(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeriodFromJunkIsJitteredToNothing(t *testing.T) {
+	s := NewSelf(0, 1, "", DefaultRound, DefaultBudget, rand.NewPCG(1, 2), nil)
+	if got := s.Jitter(LongAgo); got != 0 {
+		t.Errorf("got %v", got)
+	}
+}

@@ -59,6 +59,7 @@ func (s *Self) RepairSoon() { s.RepairBy(s.Now) }
 
 // Jitter spreads a period over a quarter either way, so that gateways do not act in step.
 func (s *Self) Jitter(period Time) Time {
+	period = max(period, 0) // it may be derived from junk
 	return period*3/4 + Time(s.Random.Int64N(int64(period/2)+1))
 }
 
