@@ -43,8 +43,6 @@ func (g Gauge) wantsTrain() bool {
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
 	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now):
 		return false
-	case g.pacer.Narrow() && g.AmongJams() && g.troubled() && !g.pacer.queue.unmeasured:
-		return false // the trains of all who share a channel would take a fifth of it
 	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
 	case strained:

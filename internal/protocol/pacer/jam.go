@@ -129,8 +129,10 @@ func (p *Pacer) ObserveEcho(c *base.Challenge, try uint8, roundTrip, quickest ba
 // lossPoints is what a lost try adds to a jam. The points mount once a try in lossPoints+1 is lost.
 func (p *Pacer) lossPoints() float64 {
 	switch {
-	case p.jam.amongFragile() || !p.self.Joined && p.retried >= weatherLoss && p.self.Listed > feederSize:
-		return 5 // weather is unlikely, or a whole channel may be starting, if the fleet is large enough for one
+	case p.Narrow() && p.jam.amongFragile():
+		return 3 // so weather is unlikely, and it is paced already
+	case !p.self.Joined && p.retried >= weatherLoss && p.self.Listed > feederSize:
+		return 5 // a whole channel may be starting, if the fleet is large enough for one
 	case !p.self.Joined:
 		return 2 // those who share a channel tend to start together
 	}
