@@ -51,5 +51,11 @@ These are at 400 gateways, and the worse of seeds 1 and 2. The two pairs have di
 | `walls`, from 56000000 | fc63052 | 2,000 | 0 | 0 |
 | `lifelines`, from 54000000 and 57000000 | e461e6c, fc63052 | 800 | 0 | 0 |
 | `bridges` in mode garbage, from 53000000 | e461e6c | 400 | 1 | Not judged |
+| Wide, from 453000000 | c8cf47dc | 2,400 | 1, of [a merged pair](bugs/n-pair-merged-by-a-restart.md) | 44, of which 11 are `bridges` |
+| `walls`, from 451000000 | c8cf47dc | 6,000 | 0 | 0 |
+| `lifelines`, from 452000000 | c8cf47dc | 1,800 | 0 | 0 |
+
+In that wide search, garbage seed 453000448 was not repaired, as at 2ef33c8c. Seeds 453000560, 453000704 and 453001796, all with many watches, idled at 408 to 493 bytes a second, against a bound of 400.
+They fail in 15 of 36 replays, and in 11 without the samples after a lost try.
 
 On 0d917d4, 3,000 wide runs without `bridges` had 7 refusals.

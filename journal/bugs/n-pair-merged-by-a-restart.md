@@ -10,7 +10,7 @@ Status: impossible. The fleet cannot tell the pair from one that is off.
 With three or more the checker excuses that as a merge. It does not for one that was left alone, since that would excuse a whole fleet whenever a lone gateway returns.
 
 **The evidence.** With lookups from 1 ms after the start, the case has ten denials. The first comes after 95 ms, and the pair's first datagram takes 220. With the pair never started, the fleet gives the same ten answers at the same milliseconds.
-There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141 and 410000018 shrink to it too, with requests sent within 0.15 s. The checker still counts them.
+There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141, 410000018, 410000281 and 453002079 shrink to it too, with requests from within 0.15 s of the start. The checker still counts them.
 
 **Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
 
