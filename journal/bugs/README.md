@@ -228,3 +228,4 @@ Some came from the fixes above, and were in no release.
 | [The audit passed over ids in groups in a second column](n-audit-passes-grouped-ids.md) | fixed |
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | fixed |
 | [A repeated goodbye had a watch report a running gateway down](n-repeated-goodbye-downs-the-living.md) | fixed |
+| [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |

@@ -58,11 +58,7 @@ func TestAGoodbyeThatIsRepeatedLateDownsNoRunningGateway(t *testing.T) {
 		f, nodes := newFleet(t, Settings{Seed: seed}, size)
 		f.must(f.Converge(nodes))
 		watcher, mover := nodes[5], nodes[6]
-		watcher.Watch(Watch{Ranges: []skipplus.Range{skipplus.Only(mover.ID())}, Told: func(at time.Duration, e watch.Event) {
-			if e.Kind == watch.Down && mover.Status().Joined {
-				t.Errorf("with seed %d, it was reported down at %v", seed, at)
-			}
-		}})
+		forbidDown(t, watcher, mover)
 		f.RunFor(20 * time.Second)
 		heal := f.Partition([]*Node{watcher})
 		mover.Stop()
@@ -73,4 +69,39 @@ func TestAGoodbyeThatIsRepeatedLateDownsNoRunningGateway(t *testing.T) {
 		heal()
 		f.RunFor(20 * time.Second)
 	}
+}
+
+func TestGatewaysThatThawTogetherPassOnNoOldGoodbye(t *testing.T) {
+	t.Parallel()
+	const size, frozenFor = 8, 8 * time.Second
+	for seed := range uint64(12) {
+		f, nodes := newFleet(t, Settings{Seed: seed}, size)
+		f.must(f.Converge(nodes))
+		frozen, restarted := []*Node{nodes[2], nodes[3], nodes[5]}, nodes[4]
+		for _, n := range frozen {
+			forbidDown(t, n, restarted)
+		}
+		f.RunFor(20 * time.Second)
+		for _, n := range frozen {
+			n.Pause()
+		}
+		restarted.Stop()
+		f.RunFor(time.Second / 2)
+		restarted.Start(nodes[0].Address())
+		f.RunFor(frozenFor)
+		f.mustJoin(restarted)
+		for _, n := range frozen {
+			n.Resume()
+		}
+		f.RunFor(20 * time.Second)
+	}
+}
+
+// forbidDown has a gateway watch the fleet, and never report another down while that is acknowledged.
+func forbidDown(t *testing.T, watcher, subject *Node) {
+	watcher.Watch(Watch{Ranges: []skipplus.Range{skipplus.WholeLine}, Told: func(at time.Duration, e watch.Event) {
+		if e.Kind == watch.Down && e.Gateway.ID == subject.ID() && subject.Up() && subject.Status().Joined {
+			t.Errorf("it was reported down at %v", at)
+		}
+	}})
 }

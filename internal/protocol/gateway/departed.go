@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -19,9 +20,8 @@ type departures []departure
 
 type departure struct {
 	wire.Pointer
-	boot  uint64
-	power bool
-	at    base.Time
+	boot uint64
+	at   base.Time
 }
 
 func (d *departures) add(gone departure) {
@@ -39,7 +39,14 @@ func repeatGoodbyes(g *Gateway, to netip.AddrPort, missed wire.Pointer) {
 	for _, gone := range g.departures {
 		meant := gone.Pointer == missed || gone.ID == missed.ID && !missed.Address.IsValid()
 		if next := g.table.Neighbors.Find(gone.ID); meant && (next == nil || next.Joining && next.Address != gone.Address) {
-			g.pacer.Post(pacer.Chores, to, &wire.Goodbye{ID: gone.ID, Boot: gone.boot, Power: gone.power, Repeated: true})
+			g.pacer.Post(pacer.Chores, to, &wire.Gone{ID: gone.ID, Boot: gone.boot})
 		}
+	}
+}
+
+// onGone drops a neighbor whose goodbye this gateway has missed.
+func onGone(g *Gateway, m *wire.Gone) {
+	if n := g.table.Neighbors.Find(m.ID); n != nil && n.Boot == m.Boot {
+		g.table.Remove(n, overlay.Departed)
 	}
 }

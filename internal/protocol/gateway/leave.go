@@ -8,6 +8,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -118,21 +119,17 @@ func (g *Gateway) sendGoodbyes() base.Time {
 
 // onGoodbye drops a neighbor at once, if the goodbye is of the run that is held.
 func (g *Gateway) onGoodbye(m *wire.Goodbye) {
-	if !m.Repeated {
-		g.watcher.OnGoodbye(m)
-	}
+	g.watcher.OnGoodbye(m)
 	n := g.table.Neighbors.Find(m.ID)
 	if n == nil || n.Boot != m.Boot {
 		return
 	}
-	if m.Repeated {
-		g.table.Remove(n, overlay.Departed) // it is no news, so nobody is told
-		return
-	}
+	// One that has lain in the socket during a stall is no news, since the id may have a new run by now.
+	news := !watch.JustWoke(&g.watcher)
 	if m.Power {
 		g.pacer.Brace()
 	}
-	if m.Onward {
+	if m.Onward && news {
 		for _, other := range g.table.ViewOf(n) {
 			if other.ID != g.self.ID {
 				g.pacer.Post(pacer.Chores, other.Address, &wire.Goodbye{ID: m.ID, Boot: m.Boot, Power: m.Power, Removed: m.Removed})
@@ -143,7 +140,9 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 		g.config.PeerRemoved(n.Pointer)
 	}
 	g.self.Counters.Goodbyes++
-	g.departures.add(departure{n.Pointer, m.Boot, m.Power, g.self.Now})
-	g.publisher.Departing(n, m)
+	g.departures.add(departure{n.Pointer, m.Boot, g.self.Now})
+	if news {
+		g.publisher.Departing(n, m)
+	}
 	g.table.Remove(n, overlay.Departed)
 }

@@ -62,6 +62,11 @@ func (w *Watcher) Heard() {
 	}
 }
 
+// JustWoke reports whether what is read now may have lain in the socket during a stall.
+func JustWoke(w *Watcher) bool {
+	return w.link.wokeAt <= w.Self.Now && w.Self.Now < w.link.wokeAt+base.Soon
+}
+
 // Stalled notes that the process has been deaf for a while.
 func (w *Watcher) Stalled() {
 	w.goStale(skipplus.WholeLine, ReasonStalled)

@@ -60,6 +60,8 @@ func (c *codec) message(message Message) {
 		m.fields(c.begin(20))
 	case *Verdict:
 		m.fields(c.begin(21))
+	case *Gone:
+		m.fields(c.begin(22))
 	case *Sought:
 		m.fields(c.begin(19))
 	case *Enlist:
@@ -93,6 +95,7 @@ var blanks = byKind(
 	blank[Seek],
 	blank[Sought],
 	blank[Verdict],
+	blank[Gone],
 	blank[Dial],
 	blank[Query],
 	blank[Report],

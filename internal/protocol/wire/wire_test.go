@@ -33,7 +33,7 @@ func samples() []Message {
 		&Handoff{To: 1, Nonce: 2, Pointers: []Pointer{four}},
 		&Taken{Nonce: 2},
 		&Goodbye{ID: 1, Boot: 2, Power: true, Onward: true},
-		&Goodbye{ID: 1, Boot: 2, Repeated: true},
+		&Gone{ID: 1, Boot: 2},
 		&Twin{Address: four.Address, Boot: 5, Witnessed: true},
 		&Heard{},
 		&Subscribe{Nonce: 1, At: six.Address, Seconds: 2, Run: 3},
