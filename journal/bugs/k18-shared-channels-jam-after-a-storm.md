@@ -33,29 +33,31 @@ About two thirds come from other feeders, whose own links are well, so the membe
 
 A link that narrowed could also [keep its old rate](n-narrowed-link-keeps-its-rate.md). Fixing that, and calling narrow members less, left the jam as it was: 10 seeds at 300 gave up 5,383 before and 5,726 after.
 
-**Fix, in part.** Three things that kept a jam up are cut back. No wait that a denial rests on is changed.
+**Fix, in part.** Two things that kept a jam up are cut back. No wait that a denial rests on is changed.
 
-- Trains took up to a fifth of a channel. A gateway with a ceiling sends none while it is in trouble among jammed neighbors.
-- Among jammed neighbors a gateway cuts its ceiling sooner, and in a large fleet waits 1 to 3 s between a search's tries.
-- A returning feeder offered its channel four times its rate. A joiner that must repeat its tries cuts sooner too. It then challenges six candidates at a time, and repeats a try after 1 to 2 s.
+- Among jammed neighbors, a gateway in a large fleet waits 1 to 3 s between a search's tries. It also [calls them less](n-crowd-keeps-a-deep-queue-full.md).
+- A returning feeder offered its channel four times its rate. A joiner that must repeat its tries cuts its ceiling sooner. It then challenges six candidates at a time, and repeats a try after 1 to 2 s.
 
-| `shared-channel` at 300, seeds 4101 to 4104, attempts of 3 s | Gave up | Violations of P9 | Slowest join, s |
-|---|---|---|---|
-| Before | 3,315 | 165 | 31 |
-| With the fix | 1,228 | 2 | 23 |
-| And turns at introducing, which are not merged | 1,254 | 1 | 21 |
-| The fix, with [fewer calls to the jammed](n-crowd-keeps-a-deep-queue-full.md) | 1,362 | 4 | 25 |
+These are at 300 gateways. `shared-channel` has seeds 4101 to 4104 and attempts of 3 s. `storm-random` has seed 4101, where 90 gateways have 64 kbit/s and 130 lose 10%. Nobody was denied or evicted.
 
-Nobody was denied or evicted. On those seeds `slow-radio` gave up 55 before and 72 with the fix. `mixed-storm` gave up 214 before, with no violation, and 232 in the end, with one of P9.
+| | `shared-channel`: gave up; violations of P9 | `storm-random`: the same |
+|---|---|---|
+| Before | 3,315; 165 | 5,543; 1 |
+| The fix | 2,759; 33 | 5,570; 0 |
+| The fix without the joiner's quicker cut, and with no trains in a jam | 3,247; 114, and 2 of P4 | 5,524; 1 |
+| The fix with no trains in a jam, and a quicker cut for all who have jammed neighbors (89a64364) | 1,362; 4 | 10,743; 360 |
+
+The last row was taken back for its cost in bad weather, where the slowest join also went from 50 to 92 s. With the fix that join takes 68 s.
+At 1,000, on seeds 52001 to 52003, even that row had 19 to 547 violations of P9 in `shared-channel`, none of P4, and repaired in 25 to 37 s. `slow-radio` then kept every promise, and `mixed-storm` broke P9 twice on one seed. The requests were for one radio feeder's ids from satellite links, and were not traced.
 
 **Cost.** A search among jammed neighbors takes a second more for each lost datagram.
 
 **Also tried in vain.**
 
-- All holders of a jammed neighbor introduce it every second, which is up to 30% of the downlink. Having them take turns does not keep P8. Each counts the holders that its views show, but those may have died unnoticed, have lost no neighbor, or be as slow themselves, and then say nothing. The one holder that does speak was silent for 9 seconds of 10, while a new tenure needs under 3. `TestAJammedNeighborIsIntroducedEverySecondWhoeverElseHoldsIt` guards that.
+- All holders of a jammed neighbor introduce it every second, which is up to 30% of the downlink. Having them take turns gained nothing beside the rest (1,254 gave up, against 1,228), and does not keep P8. Each counts the holders that its views show, but those may have died unnoticed, have lost no neighbor, or be as slow themselves, and then say nothing. The one holder that does speak was silent for 9 seconds of 10, while a new tenure needs under 3. `TestAJammedNeighborIsIntroducedEverySecondWhoeverElseHoldsIt` guards that.
 - Telling each member its share of the rate, as a bound: 11,611 gave up against 7,174, on two seeds with channels of 700 kbit/s.
 - Fewer relays among the jammed changed nothing. Sending no copies among them had lookups of a lone gateway behind a deep queue refused.
 
-What is left to try is a limit on what outsiders send to one feeder.
+What is left to try is a limit on what outsiders send to one feeder, and the quicker cut only on links that trains have shown to be fast.
 
 **Test.** `TestAFeederThatReturnsToASharedChannelHoldsBack`, and `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.
