@@ -44,6 +44,10 @@ A third, with held downs shared, had a fleet of 24 with long names, 1,294 restar
 All 1,963 lookups found the agent but for 182 in or just after an outage, which were not-found. Afterwards no request was under way and 400 watches were admitted. It had 16 descriptors, against 15 before, which was not traced. Goroutines were not counted.
 Each of the ten fuzz targets then ran for five minutes with no failure, on less than a core each. The race detector found nothing in the root package, the client, the runtime and the ways in.
 
+A fourth, with the third's script on a later build, had 1,307 restarts and 10 outages, on three cores that tests shared. It peaked at 55 MiB. All 2,007 lookups found the agent, and 182 more in or just after an outage were not-found.
+Before and after, it had 20 goroutines and 15 descriptors, no request was under way, and 432 watches were admitted. A count of 16 came just after the script's own request, which may explain the third run's.
+Its 1,450 idle clients found their connection closed 119,025 times, and those with ranges about once for each range.
+
 ## What is left
 - 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. With the longest, the ledger and the profiles take 23 MiB, and the core's list 14.5 more.
   Clients may hold 36 MiB beside that, so no tuning of the collector fits it into 64. It takes lower limits for clients beside such a watch, which would refuse a full batch for as long as a standing picture lasts, or profiles that are read from disk. Neither was built.
