@@ -229,3 +229,4 @@ Some came from the fixes above, and were in no release.
 | [Where ICMP is blocked, the later purges of a rollback are refused](n-purge-refused-without-icmp.md) | fixed |
 | [A repeated goodbye had a watch report a running gateway down](n-repeated-goodbye-downs-the-living.md) | fixed |
 | [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |
+| [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |

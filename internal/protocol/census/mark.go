@@ -70,10 +70,10 @@ func (m *Mark) Nearly() bool {
 // Told marks the gateway, since it has taken the denial of one that is cut off.
 func (m *Mark) Told() { m.toldAt, m.tipped = m.self.Now, true }
 
-// reviewWord renews the word of others while the count may be too high: near half, or in mid-fall. The gateway's own denials rest on the same cut.
+// reviewWord renews the word of others while the count is in mid-fall, and may be too high. The gateway's own denials rest on the same cut.
 func (m *Mark) reviewWord(reach Reach) {
 	switch now := m.self.Now; {
-	case reach.NearHalf && m.self.Joined, m.tipped && (reach.nearly() || reach.fallen() && !m.repair.Stable()):
+	case reach.NearHalf && m.self.Joined, m.tipped && reach.fallen() && !m.repair.Stable():
 		m.Told()
 	case m.toldAt > now: // junk
 		m.toldAt, m.tipped = base.LongAgo, false

@@ -76,19 +76,28 @@ func TestAScrambledMarkClears(t *testing.T) {
 	}
 }
 
-func TestAMarkOnAnothersWordLastsWhileTheCountStaysNearHalf(t *testing.T) {
+func TestAMarkOnAnothersWordEndsOnceRepairRests(t *testing.T) {
 	m := healed(false)
+	m.reached = 55
+	if m.Told(); m.after(10 * time.Second) {
+		t.Error("a majority keeps the mark for good")
+	}
+}
+
+func TestAMarkOnAnothersWordLastsWhileTheCountMayStillFall(t *testing.T) {
+	m := healed(false)
+	m.unstable = true
 	if m.reached = 55; m.after(time.Minute) {
 		t.Error("it is marked before any word")
 	}
 	if m.Told(); !m.after(time.Minute) || m.CutOff() {
 		t.Error("it has lost the mark, or passes it on")
 	}
-	m.reached = 70
+	m.reached, m.unstable = 70, false
 	if m.after(time.Second); m.after(time.Minute) {
 		t.Error("it is marked though its count is back")
 	}
-	if m.reached = 55; m.after(time.Minute) {
+	if m.reached, m.unstable = 55, true; m.after(time.Minute) {
 		t.Error("the word holds for a later fall")
 	}
 }
