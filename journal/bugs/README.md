@@ -202,7 +202,7 @@ Some came from the fixes above, and were in no release.
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
 | [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
 | [A start misjudged the second copy of the retirements](n-second-copy-misjudged.md) | fixed |
-| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | fixed |
+| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | open |
 | [A virtual machine's pause passed for watching, if the watch ended before the clock was set](n-standstill-in-an-ended-watch.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |

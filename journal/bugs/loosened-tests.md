@@ -47,7 +47,7 @@ A model that did not write the changes judged these later ones.
 
 | Test | Verdict |
 |---|---|
-| The upgrade's fixture, with every port closed | Loosened. The table of steps now runs both ways, and [two cases](n-purge-refused-without-icmp.md) are expected to fail |
+| The upgrade's fixture, with every port closed | Loosened. The table of steps now runs both ways, and [two cases](n-purge-refused-without-icmp.md) showed a bug |
 | The memory of held `down`s | Loosened, since its events got a time. The old workload passes, and is back beside the new |
 | A watch in a fade | Removed, with only mocks in its place. The old form still fails, but it demanded `stale` after less silence than an idle link has. Its fleet is back, and [the lookup](n-held-down-in-a-blind-spell.md) must find the gateway. A second reader agreed: no promise has a watch stale within 1.5 s. The new form said nothing of the watch itself, which must now be true 5 s later |
 | Rosters of 0.3.0 | Stricter, but the case with no page was lost, and is back. The expected failure is now that of a collector |
@@ -58,5 +58,17 @@ A model that did not write the changes judged these later ones.
 | The last gateways' purge, the ledger's seeds, the audit, the resolvers | Stricter: the own port stays open, and cases were added |
 | The rehearsal from 0.2.0 | Loosened by an excuse for retries in one step. That is undone, and [the bug](n-gateways-that-move-together.md) is fixed |
 | The fixtures of `client`, `watch`, `tenure` and the packages, and the list of layers | As strict: wiring only |
+
+Another that wrote none of the last fixes judged their tests.
+
+| Test | Verdict |
+|---|---|
+| [ARP that fails](n-arp-fails-before-loss-is-known.md) | The case of 2 s after the loss began was dropped. Its one gateway passes by luck, since most still fail, so it is back as an expected failure with up to 20 |
+| The model | The search with a crash and a fade lacked a clause, and now runs both ways. The new veto holds only where ways are few, so [the run without it](k05-block-and-then-the-last-view.md) is an expected failure again |
+| [A switch past a purged gateway](n-switch-passes-a-purged-gateway.md) | Its fleet got the trace that the fix needs. The form without one is back as an expected failure, and the bug is open |
+| [Later purges without ICMP](n-purge-refused-without-icmp.md) | The old form was wrong: with no trace, the fleets look as they do across a firewall, where a purge must be refused |
+| Wide watches | Three got a small budget, so that they still lack a roll call. Two run on the default budget too, where a roll call adds a true `suspect`. The third needs a sweep, and makes 28 of its 30 searches |
+| A full datagram through a relay | Stricter, with two relays. The case of one that is picked for the datagram is back |
+| Crash loops, flapping links, moves, stays, a bench's record, the audit's columns, a weak bridge | Stricter. Expected failures became plain tests, with the same workloads and seeds |
 
 Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

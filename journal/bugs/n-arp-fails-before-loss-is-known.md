@@ -30,4 +30,4 @@ About four more probes for each lost try, which on a field link is one try in 50
 Samples beside gateways that lack CPU had a good link warn of loss.
 
 ## Test
-`detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` is expected to fail.
+`detector/onset_test.go`. `TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied` and `TestALinkThatLosesItsRouterSoonAfterLossBeganGetsNobodyDenied` are expected to fail.

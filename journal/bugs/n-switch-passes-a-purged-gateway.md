@@ -1,6 +1,6 @@
 # `switch` passes over a gateway that has undone step 1 and is off
 
-Status: fixed.
+Status: open. It is left only where no neighbor has heard of the purge.
 
 ## Found by
 
@@ -31,3 +31,4 @@ The trace was first kept only in memory, and a tester lost it by restarting the 
 ## Test
 
 `TestAGatewayThatHasUndoneStepOneAndIsOffHoldsUpTheSwitch` in ways/upgrade, and `TestANeighborWarnsOfARemovedAgentUntilItIsBack` and `TestWordOfARemovedAgentOutlastsRestartsUntilTheSwitch` in runtime/node.
+`TestAGatewayThatHasUndoneStepOneUnheardAndIsOffHoldsUpTheSwitch` is expected to fail.

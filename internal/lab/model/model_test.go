@@ -23,7 +23,7 @@ type check struct {
 
 // less leaves a clause out of every run of the search.
 func (c check) less(clause Clause) check {
-	return check{c.name, func(without Clause) Result { return c.run(without | clause) }}
+	return check{fmt.Sprintf("%s less %#x", c.name, clause), func(without Clause) Result { return c.run(without | clause) }}
 }
 
 func ofTenure(f Fleet) check {
@@ -58,6 +58,7 @@ var (
 func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 	checks := []check{
 		fade, deafness, block, blockJoin, blockCrash, displaced, givenUp, crash, crashFade, joiners, restart, blackout, merge, crowd,
+		ofTenure(Fleet{Roles: "aAAJ", Crashes: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "aAJ", Crashes: 1, Returns: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "jAJ", Crashes: 1, Returns: 1}),
 		ofTenure(Fleet{Roles: "jAAJ"}),
@@ -114,13 +115,22 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	}
 }
 
+func denialIn(result Result) error {
+	if result.Counterexample == nil {
+		return nil
+	}
+	return errors.New(strings.Join(result.Counterexample, "; "))
+}
+
+// A large fleet on quick links does without VetoOutlastsVerdicts.
+func TestABlockAndAFadeTogetherDenyNobodyWhereWaysAreMany(t *testing.T) {
+	knownbug.Always(t, "k05-block-and-then-the-last-view", denialIn(block.run(VetoOutlastsVerdicts)))
+}
+
 // This needs a block that no relay bridges, and the crash of the only one whose view lists the joiner.
 func TestABlockAndACrashDuringAJoinDenyNobody(t *testing.T) {
-	var shown error
-	if run := CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1, WaitsInPlace: true}, 0).Counterexample; run != nil {
-		shown = errors.New(strings.Join(run, "; "))
-	}
-	knownbug.Always(t, "k05-block-and-then-the-last-view", shown)
+	result := CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1, WaitsInPlace: true}, 0)
+	knownbug.Always(t, "k05-block-and-then-the-last-view", denialIn(result))
 }
 
 func TestThePatternsHaveTheRangesOfAnyBits(t *testing.T) {

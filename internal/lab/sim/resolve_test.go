@@ -59,13 +59,30 @@ func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 	}
 }
 
+// denialAfterLossFor has a gateway lose its router once its link has been lossy for a period.
+func denialAfterLossFor(t *testing.T, gateway int, period time.Duration) error {
+	f, nodes := newFleet(t, Settings{Seed: 1}, 40)
+	f.must(f.Converge(nodes))
+	f.Degrade(nodes[gateway:gateway+1], link.Profile{Loss: 0.3})
+	f.RunFor(period)
+	if slices.ContainsFunc(f.finish(f.unresolved(nodes[gateway], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
+		return errors.New("it was denied")
+	}
+	return nil
+}
+
 // No datagram has been lost before the silence, so nothing tells it from a crash.
 func TestALinkThatLosesItsRouterBeforeItHasToldOfLossGetsNobodyDenied(t *testing.T) {
-	f, nodes := convergedFleet(t, 40)
-	f.Degrade(nodes[20:21], link.Profile{Loss: 0.3})
+	t.Parallel()
+	knownbug.Always(t, "n-arp-fails-before-loss-is-known", denialAfterLossFor(t, 20, 0))
+}
+
+// Word of the loss has gone out by then for only some of them, by chance.
+func TestALinkThatLosesItsRouterSoonAfterLossBeganGetsNobodyDenied(t *testing.T) {
+	t.Parallel()
 	var shown error
-	if slices.ContainsFunc(f.finish(f.unresolved(nodes[20], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {
-		shown = errors.New("it was denied")
+	for gateway := 20; gateway < 40 && shown == nil; gateway++ {
+		shown = denialAfterLossFor(t, gateway, 2*time.Second)
 	}
 	knownbug.Always(t, "n-arp-fails-before-loss-is-known", shown)
 }

@@ -101,6 +101,25 @@ func TestPathsAreCapped(t *testing.T) {
 	}
 }
 
+func TestAFullDatagramFitsThroughARelayThatIsPickedForIt(t *testing.T) {
+	a, b := twoEnds()
+	relay := newEnd(3, coretest.Peer(4).Address)
+	a.Begin()
+	a.Via(relay.listen)
+	a.PutPadded(&wire.Taken{Nonce: 7}, a.Room()+wire.SealBytes)
+	a.payload[len(a.payload)-1] = 1 // or the padding would be cut off
+	a.Emit(b.listen, true)
+
+	from, m := relay.next(t, a)
+	next, _ := relay.PassOn(&from, m.(*wire.Relay))
+	passed := slices.Clone(relay.Encode(m))
+	relay.Begin()
+	relay.PutEncoded(passed)
+	if size := relay.Emit(next, true); size > wire.PackedBytes {
+		t.Errorf("it is passed on in %d bytes", size)
+	}
+}
+
 func TestAFullDatagramFitsEveryPathThroughRelaysThatAdvertise(t *testing.T) {
 	advertising := func(id skipplus.ID) *end { return newEnd(id, coretest.Peer(id).Address) }
 	a, b, first, second := advertising(1), advertising(2), advertising(3), advertising(4)

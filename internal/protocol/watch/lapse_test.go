@@ -123,12 +123,13 @@ func TestARollCallAsksAboutEverySecondMember(t *testing.T) {
 }
 
 func TestAFeederHasItsRollCallBesideAWatchThatIsTooWideForOne(t *testing.T) {
-	r := watchTooMany(t)
-	_ = r.watch(2, skipplus.Range{From: 1000, To: 1099})
-	r.run(5 * time.Second)
-	r.stop(1010)
-	if r.run(30 * time.Second); !slices.Contains(r.events, "down 1010.1 silent") {
-		t.Errorf("got %q", r.events)
+	for _, r := range []*rig{watchMany(t, 2000, 0), watchTooMany(t), watchMany(t, 4000, 0)} {
+		_ = r.watch(2, skipplus.Range{From: 1000, To: 1099})
+		r.run(5 * time.Second)
+		r.stop(1010)
+		if r.run(30 * time.Second); !slices.Contains(r.events, "down 1010.1 silent") {
+			t.Errorf("got %q", r.events)
+		}
 	}
 }
 
@@ -138,6 +139,10 @@ func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
 		r.start(2001)
 		r.expectInAnyOrder(30*time.Second, "down 4000.1 silent", "up 2001.1")
 	}
+	r := watchMany(t, 2000, 0) // its roll call misses the dead one first
+	r.stop(4000)
+	r.start(2001)
+	r.expectInAnyOrder(30*time.Second, "down 4000.1 silent", "suspect 4000.1", "up 2001.1")
 }
 
 func TestASweepThatIsRefusedLeavesTheListSynced(t *testing.T) {

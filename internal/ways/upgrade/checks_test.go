@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
@@ -241,6 +243,15 @@ func TestAGatewayThatHasUndoneStepOneAndIsOffHoldsUpTheSwitch(t *testing.T) {
 	}
 	g.SkipOff = true
 	must(t, g.MaySwitch(t.Context()))
+}
+
+// An agent that is not running at its purge tells nobody. The fleets then look as if its gateway had both agents.
+func TestAGatewayThatHasUndoneStepOneUnheardAndIsOffHoldsUpTheSwitch(t *testing.T) {
+	var shown error
+	if gatewayWith(t, false, fleetIn(farIsOff), fleetIn(farIsOff)).MaySwitch(t.Context()) == nil {
+		shown = errors.New("the switch passed")
+	}
+	knownbug.Always(t, "n-switch-passes-a-purged-gateway", shown)
 }
 
 func TestIfNobodyHasHeardOfARemovalOnlyAClosedPortShowsIt(t *testing.T) {
