@@ -80,15 +80,17 @@ func TestASuspectThatWasHeardGetsManyMoreTries(t *testing.T) {
 
 // The tries before the first call may have been lost to chance or a block.
 func TestAFadeThatBeginsWithTheFirstCallToOthersEndsInNoVerdict(t *testing.T) {
-	for callAt := 500 * ms; callAt < 3*time.Second; callAt += 20 * ms {
-		trial := field(between(0, callAt+safety.LongestFade), never)
-		trial.each = func(w *Watch, c *Conditions) {
-			if c.Suspects = 30; w.Accused() && c.Now <= began+callAt {
-				w.evidence.calls = 0
+	for _, silence := range []base.Time{safety.LongestFade, safety.LongestSilence} {
+		for callAt := 500 * ms; callAt < 3*time.Second; callAt += 20 * ms {
+			trial := field(between(0, callAt+silence), never)
+			trial.each = func(w *Watch, c *Conditions) {
+				if c.Suspects = 30; w.Accused() && c.Now <= began+callAt {
+					w.evidence.calls = 0
+				}
 			}
-		}
-		if got, at := trial.run(); got != Alive {
-			t.Errorf("with the call at %v: state %d after %v", callAt, got, at)
+			if got, at := trial.run(); got != Alive {
+				t.Errorf("with the call at %v and %v of silence: state %d after %v", callAt, silence, got, at)
+			}
 		}
 	}
 }
