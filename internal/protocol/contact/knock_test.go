@@ -75,6 +75,18 @@ func TestKnocksStopGoingThroughARelayThatIsSilent(t *testing.T) {
 	}
 }
 
+func TestASeedThatHasNeverAnsweredIsKnockedOnBothWays(t *testing.T) {
+	r, seed := repairtest.NewRig(own, 20), coretest.Peer(900)
+	r.Contacts.Knocks.SetSeeds([]netip.AddrPort{seed.Address})
+	for end := r.Self.Now + time.Minute; r.Self.Now < end; r.Self.Now += base.DefaultRound {
+		r.Contacts.Knocks.Knock(pacer.SpareRepair)
+	}
+	sent := r.Take()
+	if relayed, direct := len(repairtest.Only[*wire.Relay](sent)), len(repairtest.Only[*wire.Sync](sent)); relayed == 0 || direct == 0 {
+		t.Errorf("%d knocks are relayed, and %d direct", relayed, direct)
+	}
+}
+
 func TestALoneGatewayForgetsALossThatNobodyCanCorrect(t *testing.T) {
 	for _, neighbors := range [...][]skipplus.ID{nil, {20}} {
 		r := repairtest.NewRig(own, neighbors...)
