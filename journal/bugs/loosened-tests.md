@@ -71,4 +71,6 @@ Another that wrote none of the last fixes judged their tests.
 | A full datagram through a relay | Stricter, with two relays. The case of one that is picked for the datagram is back |
 | Crash loops, flapping links, moves, stays, a bench's record, the audit's columns, a weak bridge | Stricter. Expected failures became plain tests, with the same workloads and seeds |
 
+Of the 199 mutations, 18 no longer applied, and nine passed their tests, most of them since verdicts grew longer. Those have direct tests now.
+
 Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.

@@ -50,10 +50,12 @@ func TestAVerdictComesNoSoonerThanItsEvidence(t *testing.T) {
 }
 
 func TestNoVerdictComesAfterTheObserversOwnLinkHasFailed(t *testing.T) {
-	trial := field(always, between(2500*ms, base.Never))
-	trial.watch.said.slowest = uint8(safety.LongestRoundTrip / wire.SlackUnit) // so that it waits long past the closing tries
-	if got, at := trial.run(); got != Abandoned {
-		t.Errorf("state %d after %v", got, at)
+	for _, failsAt := range []base.Time{2500 * ms, 3500 * ms} {
+		trial := field(always, between(failsAt, base.Never))
+		trial.watch.said.slowest = uint8(safety.LongestRoundTrip / wire.SlackUnit) // so that it waits long past the closing tries
+		if got, at := trial.run(); got != Abandoned {
+			t.Errorf("with the failure at %v: state %d after %v", failsAt, got, at)
+		}
 	}
 }
 
@@ -106,5 +108,45 @@ func TestAWayThatTurnsOutSlowerDuringATrialIsWaitedFor(t *testing.T) {
 	}
 	if got, at := trial.run(); got != Dead || at < safety.LongestFade+2*slow {
 		t.Errorf("state %d after %v", got, at)
+	}
+}
+
+// calm returns a neighbor's trial by an observer that has no trouble of its own.
+func calm(w Watch) Trial {
+	link := NewOwnLink(0)
+	link.Measured(began, fieldTrip)
+	c := Conditions{Now: began, Link: &link, Typical: fieldTrip, Suspects: 1}
+	return c.Trial(&w)
+}
+
+func TestAPeerThatIsLossyOrMayBeJammedIsOwedMoreTries(t *testing.T) {
+	usual := calm(Watch{}).triesLeft()
+	for _, said := range []statement{{loss: 50}, {fragile: true}} {
+		if tries := calm(Watch{said: said}).triesLeft(); tries <= usual {
+			t.Errorf("%+v: %d tries, where any gets %d", said, tries, usual)
+		}
+	}
+}
+
+func TestAnUnmeasuredPeerGetsTheLongestRoundTripWithinItsTrial(t *testing.T) {
+	if last := calm(Watch{}).lastWait(); safety.Fade+last < safety.LongestRoundTrip {
+		t.Errorf("the last try is waited for %v", last)
+	}
+}
+
+func TestWordOfDeafnessCountsOnlyFromOneThatWasHeardAllAlong(t *testing.T) {
+	for silence, believed := range map[base.Time]bool{TryGap: true, safety.LongestSilence: false} {
+		w := Watch{heardAt: began - silence}
+		if w.Synced(began, &wire.Sync{Deaf: true}); w.said.deaf != believed {
+			t.Errorf("after %v of silence it is believed: %t", silence, w.said.deaf)
+		}
+	}
+}
+
+func TestATrialDoesNotExpireOnTriesThatAreStillOnTheirWay(t *testing.T) {
+	trial := calm(Watch{roundTrip: safety.LongestRoundTrip})
+	trial.w.challenge.FirstAt, trial.w.challenge.Tries = began, VerdictTries(0)
+	if at := trial.expiresAt() - began; at < longestTrial {
+		t.Errorf("it expires after %v", at)
 	}
 }
