@@ -230,3 +230,5 @@ Some came from the fixes above, and were in no release.
 | [A repeated goodbye had a watch report a running gateway down](n-repeated-goodbye-downs-the-living.md) | fixed |
 | [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |
 | [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |
+| [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | open |
+| [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |

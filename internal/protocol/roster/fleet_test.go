@@ -2,11 +2,14 @@ package roster_test
 
 import (
 	"flag"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -222,6 +225,16 @@ func TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench(t *testing.T) {
 }
 
 func TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
+	if err := errors.Join(siteKeepsItsDead(t, 1, false), siteKeepsItsDead(t, 3, false), siteKeepsItsDead(t, 1, true)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASiteThatLosesManyAndRestartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
+	knownbug.Always(t, "n-restarted-site-forgets-its-dead", siteKeepsItsDead(t, 3, true))
+}
+
+func siteKeepsItsDead(t *testing.T, dead int, restarts bool) error {
 	world := sim.NewWorld(sim.Settings{Seed: 1})
 	fleet := smallFleet(t, world, 1000, 24)
 	var site []*sim.Node
@@ -233,11 +246,20 @@ func TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
 		n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), site[0].Address())
 	}
 	world.RunFor(time.Minute)
-	site[4].PowerCut()
+	for _, n := range site[4 : 4+dead] {
+		n.PowerCut()
+	}
 	world.RunFor(time.Minute)
+	if restarts {
+		for _, n := range slices.Concat(site[:4], site[4+dead:]) {
+			n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), site[0].Address())
+		}
+		world.RunFor(time.Minute)
+	}
 	heal()
 	world.RunFor(2 * time.Minute)
 	if count := silentAt(world, site[4].ID()); count != len(world.Up()) {
-		t.Errorf("%d of %d name it", count, len(world.Up()))
+		return fmt.Errorf("%d of %d name it", count, len(world.Up()))
 	}
+	return nil
 }

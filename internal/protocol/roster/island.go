@@ -74,13 +74,15 @@ func (i *island) meet(r *Roster, id skipplus.ID) {
 }
 
 // judge ends that. A roster that lacks most of those in sight is another fleet's, as a bench's is.
+// But if three quarters of its ids run here, it is taken for the site's own, whose dead must not be forgotten.
 func (i *island) judge(r *Roster) {
 	if r.lately(i.heldAt, safety.SignLasts(r.SpreadTakes())) {
 		return
 	}
 	seen, held := sight(r), r.disk.Known
 	r.disk = nil
-	if known := len(slices.DeleteFunc(slices.Clone(seen), func(id skipplus.ID) bool { return !held.Has(id) })); 2*known < len(seen) && !r.knowsSeeds(held) {
+	known := len(slices.DeleteFunc(slices.Clone(seen), func(id skipplus.ID) bool { return !held.Has(id) }))
+	if 2*known < len(seen) && 4*known < 3*held.Len() && !r.knowsSeeds(held) {
 		r.foreignIDs = held.Len()
 		i.leave(r, 0)
 	}

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+)
+
+func TestAWatcherWithTwoWaysOutIsSynced(t *testing.T) {
+	t.Parallel()
+	var late error
+	for seed := range uint64(3) {
+		f, nodes := newFleet(t, Settings{Seed: seed}, 32)
+		f.must(f.Converge(nodes))
+		watcher, synced := nodes[10+seed], false
+		f.cut([]*Node{watcher}, except(nodes, append(neighborsOf(watcher, nodes)[:2], watcher)...))
+		f.RunFor(30 * time.Second)
+		watcher.Watch(Watch{Ranges: []skipplus.Range{skipplus.WholeLine}, Told: func(_ time.Duration, e watch.Event) {
+			synced = synced || e.Kind == watch.Synced
+		}})
+		if f.RunFor(time.Minute); !synced {
+			late = errors.New("the watch was not synced in a minute")
+		}
+	}
+	knownbug.Always(t, "n-blocked-watcher-never-syncs", late)
+}
