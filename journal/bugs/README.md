@@ -218,6 +218,9 @@ Some came from the fixes above, and were in no release.
 | [A restore undid retirements that were made while the clock was behind](n-restore-after-a-clock-that-was-behind.md) | fixed |
 | [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
 | [A record of 0.4.0 undid retirements that it never had](n-stay-undoes-what-it-never-had.md) | fixed |
+| [After a visit to a bench, the fleet's own record was set aside for good](n-fleets-record-set-aside-for-good.md) | fixed |
+| [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | open |
+| [`peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway](n-word-of-a-removal-outlasts-a-reinstall.md) | open |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |

@@ -17,12 +17,12 @@ The record and the roster name only their network. A start with another key cann
 ## Fix
 
 The record is believed until two signs meet. It was kept under a key that the gateway no longer has. And the roster that lay beside it, and the trusted one of a fleet that is not cut off, each lack about half of the other.
-Its gateways that the fleet does not expect then move to a file of their own, with that roster. Whenever most of that roster's gateways are expected again, the file is merged back, so a wrong guess loses nothing.
+The gateways of that roster which the fleet does not expect then move to a file of their own, with that roster. Whenever most of that roster's gateways are expected again, the file is merged back.
 
 ## Cost
 
 The file `outage.key`. After a start under another key, lists are complete up to a second later.
-A bench is still believed if it has the fleet's key too, or mostly its ids, or if an earlier release wrote the record.
+A bench is still believed if it has the fleet's key too, or mostly its ids, or if an earlier release wrote the record, or [after a run that was marked](n-bench-believed-after-a-marked-run.md). Its stretches of watching stay.
 
 ## Tried in vain
 

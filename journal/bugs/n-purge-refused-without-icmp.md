@@ -13,7 +13,7 @@ With no word of closed ports, `fernmoor-next` cannot be purged once another gate
 
 ## Fix
 
-[A purge leaves a trace](n-switch-passes-a-purged-gateway.md) with its neighbors. Whoever has purged found nobody switched, and none can have switched without it since. So once the new fleet has such a trace, no port is tried.
+[A purge leaves a trace](n-switch-passes-a-purged-gateway.md) with its neighbors. Whoever has purged found nobody switched, and none can have switched without it since. So once the new fleet has such a trace, a gateway whose unused ports are silent too holds nothing up.
 With real packages and ICMP dropped, all 10 purges of a rollback passed.
 
 ## Cost

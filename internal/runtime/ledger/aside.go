@@ -7,24 +7,15 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// SetAside moves what was known of another fleet to a file: the gateways that are not expected here, and the watching before this run began.
-// If that cannot be stored, nothing is changed.
-func (l *Ledger) SetAside(expected func(skipplus.ID) bool, began, now time.Time, disk Disk) error {
-	aside, runBegan := New(), instantOf(began)
-	ofThisRun := func(g gap) bool { return g.to >= runBegan }
+// SetAside moves the gateways of another fleet to a file, except any that a watch has up. If that cannot be stored, nothing is changed.
+func (l *Ledger) SetAside(foreign func(skipplus.ID) bool, now time.Time, disk Disk) error {
+	aside := New()
 	l.mu.Lock()
-	aside.clock, aside.network, aside.lostAt = l.clock, l.network, l.lostAt
+	aside.clock, aside.network = l.clock, l.network
 	for _, m := range l.members {
-		if m.listed == 0 && !expected(m.ID) {
+		if m.listed == 0 && foreign(m.ID) {
 			aside.members, aside.ranks[m.ID] = append(aside.members, new(*m)), l.rank(m)
 		}
-	}
-	for r, s := range l.spans {
-		before := &span{until: s.until, gaps: slices.Clone(s.gaps)}
-		if i := slices.IndexFunc(s.gaps, ofThisRun); i >= 0 {
-			before.until, before.gaps = s.gaps[i].from, before.gaps[:i]
-		}
-		aside.spans[r] = before
 	}
 	l.mu.Unlock()
 	aside.Rewrite()
@@ -38,14 +29,6 @@ func (l *Ledger) SetAside(expected func(skipplus.ID) bool, began, now time.Time,
 		_, stored := aside.search(m.ID)
 		return stored && m.listed == 0
 	})
-	for _, s := range l.spans {
-		if i := slices.IndexFunc(s.gaps, ofThisRun); i >= 0 {
-			s.gaps = s.gaps[i:]
-			s.gaps[0].from = 0
-		} else {
-			s.until, s.gaps = 0, nil
-		}
-	}
 	l.epoch++
 	l.file.renew()
 	return nil

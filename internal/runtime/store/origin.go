@@ -112,7 +112,9 @@ func (g *origin) shared(earlier, fleet gateway.Roster) (common, all int) {
 
 func (o *Outage) setAside(fleet gateway.Roster, now time.Time) error {
 	g, word := &o.origin, rand.Text()[:secondWordBytes]
-	err := o.ledger.SetAside(fleet.Known.Has, g.began, now, func(_ bool, write func(ledger.File) error) error {
+	// The roster may be of another fleet than the record, so it takes only its own gateways along.
+	foreign := func(id skipplus.ID) bool { return g.doubted.Known.Has(id) && !fleet.Known.Has(id) }
+	err := o.ledger.SetAside(foreign, now, func(_ bool, write func(ledger.File) error) error {
 		if err := replaceFile(o.path(asideName+word), func(file *os.File) error { return write(file) }); err != nil {
 			return err
 		}

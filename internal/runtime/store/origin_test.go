@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -26,14 +27,14 @@ func visit(t *testing.T, dir, key string, stored, fleet gateway.Roster) *run {
 }
 
 func TestARecordIsSetAsideOnlyForAnotherKeyAndOtherGatewaysTogether(t *testing.T) {
-	home, strangers := rosterWith(2, 3, 4), rosterWith(11, 12, 13)
+	home, strangers := rosterWith(1, 2, 3, 4), rosterWith(11, 12, 13)
 	for name, c := range map[string]struct {
 		key     string
 		fleet   gateway.Roster
 		retired []skipplus.ID
 	}{
 		"a missed rotation":      {"new", home, []skipplus.ID{1}},
-		"one, and a grown fleet": {"new", rosterWith(2, 3, 11, 12, 13, 14, 15), []skipplus.ID{1}},
+		"one, and a grown fleet": {"new", rosterWith(2, 3, 4, 11, 12, 13, 14, 15), []skipplus.ID{1}},
 		"one, and a shrunk one":  {"new", rosterWith(2), []skipplus.ID{1}},
 		"all have been replaced": {"old", strangers, []skipplus.ID{1}},
 		"a bench":                {"new", strangers, nil},
@@ -50,7 +51,7 @@ func TestARecordIsSetAsideOnlyForAnotherKeyAndOtherGatewaysTogether(t *testing.T
 }
 
 func TestEachFleetGetsItsOwnRecordBack(t *testing.T) {
-	dir, home, bench := t.TempDir(), rosterWith(2, 3, 4), rosterWith(11, 12, 13)
+	dir, home, bench := t.TempDir(), rosterWith(1, 2, 3, 4), rosterWith(11, 12, 13)
 	r := startRun(t, dir, "net").retire(1)
 	r.outage.NoteKey("home")
 	r.stop()
@@ -67,4 +68,25 @@ func TestEachFleetGetsItsOwnRecordBack(t *testing.T) {
 	if left, _ := filepath.Glob(filepath.Join(dir, asideName+"*")); len(left) != 1 {
 		t.Errorf("only the bench's record should be aside: %v", left)
 	}
+}
+
+// A run on the bench that is marked replaces the roster, and weighs nothing.
+func TestABenchsRosterTakesNoneOfTheFleetsGatewaysAside(t *testing.T) {
+	dir, bench := t.TempDir(), rosterWith(11, 12, 13)
+	r := startRun(t, dir, "net").retire(1)
+	r.outage.NoteKey("bench")
+	r.stop()
+	visit(t, dir, "home", bench, rosterWith(2, 3, 4)).expect(false, 1).stop()
+	startRun(t, dir, "net").expect(false, 1)
+}
+
+func TestABenchsRecordIsSetAsideAfterARunThatWasCutOff(t *testing.T) {
+	dir, home := t.TempDir(), rosterWith(2, 3, 4)
+	r := startRun(t, dir, "net").retire(11)
+	r.outage.NoteKey("bench")
+	r.stop()
+	r = startRun(t, dir, "net")
+	r.outage.NoteStart(ownID, []string{"home"}, rosterWith(11, 12, 13), r.now)
+	r.stop()
+	knownbug.Always(t, "n-bench-believed-after-a-marked-run", visit(t, dir, "home", home, home).wantRetired(0))
 }

@@ -94,8 +94,7 @@ func (g *Gateway) require(ctx context.Context, r rule) error {
 			othersLeft = r.toNew && c.AnyFinished || !r.toNew && c.New.heardLeave
 		}
 		all, err := r.stragglers(c, othersLeft, g.SkipOff)
-		// Whoever has removed its new agent found nobody switched, and none can have switched without it since.
-		if err == nil && r.ends && !r.toNew && len(c.New.removedAt) == 0 {
+		if err == nil && r.ends && !r.toNew {
 			all = append(all, g.notShownRemoved(ctx, c)...)
 		}
 		return all, err

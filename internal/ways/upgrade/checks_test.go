@@ -270,6 +270,23 @@ func TestIfNobodyHasHeardOfARemovalOnlyAClosedPortShowsIt(t *testing.T) {
 	}
 }
 
+// The gateway has installed the new agent again, and switched, but a neighbor of the moment has missed that.
+func TestOutdatedWordOfARemovalHidesNoGatewayBehindAFirewall(t *testing.T) {
+	refused := func(icmp bool) error {
+		g := gatewayWith(t, false, fleetIn(whole), fleetIn(func(f *directorytest.Fake) {
+			farHasRemoved(f)
+			f.Self.Lost, f.Self.Evictions = 1, 1
+		}))
+		g.PortIsClosed = func(_ context.Context, address netip.AddrPort) bool { return icmp && address.Port() != 7480 }
+		if g.MayRemove(t.Context()) == nil {
+			return errors.New("the removal passed")
+		}
+		return nil
+	}
+	must(t, refused(true))
+	knownbug.Always(t, "n-word-of-a-removal-outlasts-a-reinstall", refused(false))
+}
+
 func TestTheNewAgentStaysOnEitherSideOfAFirewall(t *testing.T) {
 	for name, c := range map[string]struct {
 		partitioned, rejects bool

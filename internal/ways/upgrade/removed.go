@@ -16,6 +16,8 @@ import (
 const (
 	// sampled gateways, evenly spread, are tried at each listing.
 	sampled = 32
+	// unusedShift leads from the old agent's port to one that neither agent has.
+	unusedShift = 2 * PortShift
 	// refusalTakes is the longest round trip that is promised.
 	refusalTakes = 3 * time.Second
 )
@@ -32,7 +34,11 @@ func (g *Gateway) notShownRemoved(ctx context.Context, c Comparison) []straggler
 	for i := range open {
 		peer := missing[i*len(missing)/len(open)]
 		tries.Go(func() {
-			if !g.PortIsClosed(ctx, netip.AddrPortFrom(peer.Address.Addr(), peer.Address.Port()+PortShift)) {
+			closed := func(shift uint16) bool {
+				return g.PortIsClosed(ctx, netip.AddrPortFrom(peer.Address.Addr(), peer.Address.Port()+shift))
+			}
+			// If a port that nothing uses is silent too, ICMP is blocked. Then word of a removal must do: that gateway found nobody switched.
+			if !closed(PortShift) && (len(c.New.removedAt) == 0 || closed(unusedShift)) {
 				open[i] = straggler{peer.ID, "is out of the new fleet's reach, and may not have gone back (FERNMOOR_FORCE=1 goes on)"}
 			}
 		})
