@@ -67,6 +67,7 @@ Another that wrote none of the last fixes judged their tests.
 | The model | The search with a crash and a fade lacked a clause, and now runs both ways. The new veto holds only where ways are few, so [the run without it](k05-block-and-then-the-last-view.md) is an expected failure again |
 | [A switch past a purged gateway](n-switch-passes-a-purged-gateway.md) | Its fleet got the trace that the fix needs. The form without one is back as an expected failure, and the bug is open |
 | [Later purges without ICMP](n-purge-refused-without-icmp.md) | The old form was wrong: with no trace, the fleets look as they do across a firewall, where a purge must be refused |
+| [A bench's record](n-bench-believed-after-a-marked-run.md) | The stored roster got the retired gateway, without which it is no longer set aside. The old form is back as an expected failure |
 | Wide watches | Three got a small budget, so that they still lack a roll call. Two run on the default budget too, where a roll call adds a true `suspect`. The third needs a sweep, and makes 28 of its 30 searches |
 | A full datagram through a relay | Stricter, with two relays. The case of one that is picked for the datagram is back |
 | Crash loops, flapping links, moves, stays, a bench's record, the audit's columns, a weak bridge | Stricter. Expected failures became plain tests, with the same workloads and seeds |

@@ -13,6 +13,7 @@ A spare from a bench joined a district that was cut off, and restarted before th
 ## Cause
 
 A marked run [compares no rosters](n-bench-with-the-fleets-name.md), and yet replaces the stored one.
+Only the stored roster's gateways are set aside, so one that the record has and that roster lacks stays too, with no marked run.
 
 ## Fix
 
@@ -28,4 +29,4 @@ Nothing.
 
 ## Test
 
-`TestABenchsRecordIsSetAsideAfterARunThatWasCutOff` in runtime/store is expected to fail.
+`TestABenchsRecordIsSetAsideAfterARunThatWasCutOff` and `TestARecordsGatewayThatItsRosterLacksGoesWithItsFleet` in runtime/store are expected to fail.

@@ -1,8 +1,8 @@
 package roster_test
 
 import (
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"

@@ -90,3 +90,19 @@ func TestABenchsRecordIsSetAsideAfterARunThatWasCutOff(t *testing.T) {
 	r.stop()
 	knownbug.Always(t, "n-bench-believed-after-a-marked-run", visit(t, dir, "home", home, home).wantRetired(0))
 }
+
+// The record keeps a gateway for longer than the roster does.
+func TestARecordsGatewayThatItsRosterLacksGoesWithItsFleet(t *testing.T) {
+	meet := func(key string, fleet gateway.Roster) *run {
+		dir := t.TempDir()
+		r := startRun(t, dir, "net").retire(1)
+		r.outage.NoteKey("old")
+		r.stop()
+		return visit(t, dir, key, rosterWith(2, 3, 4), fleet)
+	}
+	for _, fleet := range []gateway.Roster{rosterWith(2, 3, 4), rosterWith(2, 3, 11, 12, 13, 14, 15), rosterWith(2)} {
+		meet("new", fleet).expect(false, 1)
+	}
+	meet("old", rosterWith(11, 12, 13)).expect(false, 1)
+	knownbug.Always(t, "n-bench-believed-after-a-marked-run", meet("new", rosterWith(11, 12, 13)).wantRetired(0))
+}
