@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 // isolate leaves an agent able to find only its own gateway.
@@ -179,5 +180,19 @@ func TestARangeIsARetryWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T) {
 		if page, err := client.Range(t.Context(), fernmoor.Prefix(0, 0), 0); err != nil || len(page.Gateways) != 2 {
 			t.Errorf("once it does not find itself: got %+v, %v", page, err)
 		}
+	})
+}
+
+func TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3), newSite(t)
+		a.Silence(2)
+		b.isolate(2)
+		b.busyUntil = time.Now().Add(time.Minute)
+		var denial error
+		if _, err := clientOf(t, a, b).Lookup(t.Context(), 2); errors.Is(err, fernmoor.ErrNotFound) {
+			denial = err
+		}
+		knownbug.Always(t, "n-busy-isolated-agent-is-denied", denial)
 	})
 }

@@ -105,3 +105,31 @@ func forbidDown(t *testing.T, watcher, subject *Node) {
 		}
 	}})
 }
+
+func TestAGoodbyeThatWasHeardBeforeAnOutageIsNotPassedOnAfterIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		f, nodes := newFleet(t, Settings{Seed: seed}, 8)
+		f.must(f.Converge(nodes))
+		watcher, restarted, beside := nodes[2], nodes[4], nodes[5]
+		begin := func(n *Node) (end func()) {
+			if seed%2 == 0 {
+				return f.Partition([]*Node{n})
+			}
+			n.Pause()
+			return n.Resume
+		}
+		forbidDown(t, watcher, restarted)
+		f.RunFor(20 * time.Second)
+		endWatchers := begin(watcher)
+		restarted.Stop()
+		f.RunFor(time.Second / 2)
+		endNeighbors := begin(beside)
+		restarted.Start(nodes[0].Address())
+		f.mustJoin(restarted)
+		f.RunFor(2 * time.Second)
+		endWatchers()
+		endNeighbors()
+		f.RunFor(20 * time.Second)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -158,7 +159,8 @@ func (p *Publisher) look() wire.Surroundings {
 	seen := wire.Surroundings{Twin: p.Self.TwinAt()}
 	for _, side := range base.BothSides {
 		a := &seen.Sides[side]
-		if gone := &p.departed[side]; gone.Boot != 0 && p.Table.Neighbors.Find(gone.ID) != nil {
+		// Without tenure, as after a stall or a fade, this gateway may have missed the next run.
+		if gone := &p.departed[side]; gone.Boot != 0 && (p.Table.Neighbors.Find(gone.ID) != nil || !p.Tenure.Holds(tenure.Recent)) {
 			*gone = wire.Departure{}
 		}
 		a.Vouched, a.Departed = p.Tenure.Vouches(side), p.departed[side]

@@ -1,0 +1,13 @@
+# A lookup denies the gateway of an isolated agent that is busy
+
+Status: open.
+
+**Found by** the tester that checked a record of requests on the last fixes, on real agents.
+
+**How it shows.** An agent has no link, and its other clients ask it 120 lookups a second. A lookup of its own id, through it and a healthy agent, was not found in 16 tries of 24. With no other clients it always is found. No other gateway reaches it.
+
+**Cause.** By reading: the client passes over an isolated agent after 0.7 s, and a refusal for overload puts the next attempt later than that. Only ranges then ask it about its own gateway (`askIsolated`).
+
+**Tried in vain.** Nothing was tried. Lookups could ask the same way, if a denial were turned into that agent's retry.
+
+**Test.** `TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself` is expected to fail.
