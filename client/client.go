@@ -160,7 +160,7 @@ func (c *Client) lookup(ctx context.Context, id fernmoor.ID, query url.Values) (
 }
 
 func lookupOf(id fernmoor.ID, query url.Values) question[fernmoor.Found] {
-	return aboutGateway("v1/gateways/"+id.String(), query,
+	return aboutGateway(id, "", query,
 		func(f *fernmoor.Found) (fernmoor.Peer, *fernmoor.Caveats) { return f.Gateway.Peer, &f.Caveats })
 }
 

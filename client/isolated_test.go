@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 // isolate leaves an agent able to find only its own gateway.
@@ -189,10 +188,16 @@ func TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T
 		a.Silence(2)
 		b.isolate(2)
 		b.busyUntil = time.Now().Add(time.Minute)
-		var denial error
-		if _, err := clientOf(t, a, b).Lookup(t.Context(), 2); errors.Is(err, fernmoor.ErrNotFound) {
-			denial = err
+		client := clientOf(t, a, b)
+		if _, err := client.Lookup(t.Context(), 2); !isRetry(err) {
+			t.Errorf("got %v", err)
 		}
-		knownbug.Always(t, "n-busy-isolated-agent-is-denied", denial)
+		if _, err := client.Lookup(t.Context(), 9); !errors.Is(err, fernmoor.ErrNotFound) {
+			t.Errorf("for another id: got %v", err)
+		}
+		b.busyWith = "this gateway has no neighbors"
+		if _, err := client.Lookup(t.Context(), 2); !errors.Is(err, fernmoor.ErrNotFound) {
+			t.Errorf("once it does not find itself: got %v", err)
+		}
 	})
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/url"
 	"slices"
 	"strconv"
@@ -52,11 +51,8 @@ func (r pageRequest[Member]) ofIsolated(ctx context.Context, a *agent, own fernm
 	if !r.Contains(own) {
 		return page
 	}
-	found := lookupOf(own, url.Values{}).try(ctx, a)
-	if retry, refused := errors.AsType[*fernmoor.RetryError](found.err); refused && !cannotFindItself(retry) {
-		page.err = &fernmoor.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
-	}
-	if found.worth == final {
+	found := lookupOf(own, url.Values{}).ofIsolated(ctx, a, own)
+	if page.err = found.err; found.worth == final {
 		page.value.Gateways, page.value.Conflict = []Member{r.memberOf(found.value.Gateway)}, found.value.Conflict
 		page.worth = unsure
 	}

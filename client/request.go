@@ -124,8 +124,9 @@ func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value], 
 // askIsolated returns what the agents that a negative answer has passed over know of their own gateways, which a lookup would find.
 // If one is too busy to say, the replies become retries.
 func askIsolated[Value any](ctx context.Context, agents []*agent, replies []reply[Value], q question[Value]) []reply[Value] {
-	stands := func(r reply[Value]) bool { return r.worth >= cutOff && r.err == nil }
-	if q.ofIsolated == nil || !slices.ContainsFunc(replies, stands) {
+	stands := func(r reply[Value]) bool { return r.worth >= cutOff && !isRetry(r.err) }
+	found := func(r reply[Value]) bool { return q.caveats != nil && r.worth == final }
+	if q.ofIsolated == nil || !slices.ContainsFunc(replies, stands) || slices.ContainsFunc(replies, found) {
 		return nil
 	}
 	parts := make([]reply[Value], len(agents))
@@ -143,7 +144,9 @@ func askIsolated[Value any](ctx context.Context, agents []*agent, replies []repl
 	asking.Wait()
 	for _, part := range parts {
 		for i := range replies {
-			replies[i].err = cmp.Or(replies[i].err, part.err)
+			if stands(replies[i]) || replies[i].err == nil {
+				replies[i].err = cmp.Or(part.err, replies[i].err)
+			}
 		}
 	}
 	return parts
@@ -198,16 +201,30 @@ func silenceAsRetry(err error) error {
 	return err
 }
 
-// aboutGateway is the question for a path whose positive answer is found. Parts returns the gateway and the caveats of such an answer.
-func aboutGateway[Value any](path string, query url.Values, parts func(*Value) (fernmoor.Peer, *fernmoor.Caveats)) question[Value] {
+// aboutGateway is the question for a path below a gateway's, whose positive answer is found. Parts returns the gateway and the caveats of such an answer.
+func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, parts func(*Value) (fernmoor.Peer, *fernmoor.Caveats)) question[Value] {
+	try := func(ctx context.Context, a *agent) (r reply[Value]) {
+		partitioned, err := a.ask(ctx, "v1/gateways/"+id.String()+path, query, "found", &r.value)
+		if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway, *caveats) {
+			err = nil
+		}
+		r.err, r.worth = err, worthOf(err, partitioned)
+		return r
+	}
 	return question[Value]{
-		try: func(ctx context.Context, a *agent) (r reply[Value]) {
-			partitioned, err := a.ask(ctx, path, query, "found", &r.value)
-			if gateway, caveats := parts(&r.value); isRetry(err) && isTwinned(gateway, *caveats) {
-				err = nil
+		try: try,
+		ofIsolated: func(ctx context.Context, a *agent, own fernmoor.ID) (part reply[Value]) {
+			if own != id {
+				return part
 			}
-			r.err, r.worth = err, worthOf(err, partitioned)
-			return r
+			r := try(ctx, a)
+			if retry, refused := errors.AsType[*fernmoor.RetryError](r.err); refused && !cannotFindItself(retry) {
+				part.err = &fernmoor.RetryError{Reason: unheard(a.base.Host, retry.Reason), After: retry.After}
+			}
+			if r.worth == final {
+				return r
+			}
+			return part
 		},
 		merge: func(replies []reply[Value]) Value {
 			value := replies[0].value

@@ -99,7 +99,7 @@ func (c *Client) compareRuns(ctx context.Context, a, b fernmoor.Peer) finding {
 
 // conditionOf is the question for a gateway's status. One run that answers at two addresses is no conflict.
 func conditionOf(id fernmoor.ID) question[fernmoor.Condition] {
-	q := aboutGateway("v1/gateways/"+id.String()+"/status", url.Values{},
+	q := aboutGateway(id, "/status", url.Values{},
 		func(c *fernmoor.Condition) (fernmoor.Peer, *fernmoor.Caveats) { return c.Gateway.Peer, &c.Caveats })
 	merge := q.merge
 	q.merge = func(replies []reply[fernmoor.Condition]) fernmoor.Condition {

@@ -235,4 +235,4 @@ Some came from the fixes above, and were in no release.
 | [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |
 | [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | open |
 | [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
-| [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | open |
+| [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |

@@ -1,6 +1,6 @@
 # A lookup denies the gateway of an isolated agent that is busy
 
-Status: open.
+Status: fixed.
 
 **Found by** the tester that checked a record of requests on the last fixes, on real agents.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** By reading: the client passes over an isolated agent after 0.7 s, and a refusal for overload puts the next attempt later than that. Only ranges then ask it about its own gateway (`askIsolated`).
 
-**Tried in vain.** Nothing was tried. Lookups could ask the same way, if a denial were turned into that agent's retry.
+**Fix.** Lookups and far statuses do so too, and a denial becomes that agent's retry.
 
-**Test.** `TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself` is expected to fail.
+**Cost.** One more request to that agent, for its own id only.
+
+**Tried in vain.** Nothing.
+
+**Test.** `TestALookupIsNoDenialWhileAnIsolatedAgentIsTooBusyToFindItself`.
