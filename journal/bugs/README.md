@@ -236,3 +236,4 @@ Some came from the fixes above, and were in no release.
 | [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | open |
 | [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
 | [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |
+| [The fleet's record stayed aside if the fleet had halved meanwhile](n-record-stays-aside-after-a-shrink.md) | fixed |

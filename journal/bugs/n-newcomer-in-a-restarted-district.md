@@ -17,6 +17,8 @@ A gateway that began with no size takes its neighbors' once, even after it has c
 ## Cost
 A returning gateway counts twice a second until its first audit.
 
+The quick votes had the first to be acknowledged pass for a majority, so that a newcomer beside two with a wrong size marked its answers for a moment. `TestAnAgentThatMayBeCutOffMarksItsDenials` failed 66 times of 120 on a busy machine. An acknowledged gateway now counts joiners without a vote against the majority, and it passed 96 times of 96.
+
 ## Tried in vain
 Nothing.
 

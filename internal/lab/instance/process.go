@@ -119,7 +119,8 @@ func (p *process) attach(ctx context.Context, observe func(node.Observation)) er
 			return fmt.Errorf("the agent's API did not come up: %w", ctx.Err())
 		case <-time.After(pause):
 		}
-		if err := p.greet(ctx, observe); !errors.Is(err, syscall.ECONNREFUSED) {
+		// A reset can come from the port's last owner, if that is still dying.
+		if err := p.greet(ctx, observe); !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, syscall.ECONNRESET) {
 			return err
 		}
 	}

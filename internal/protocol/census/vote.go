@@ -111,6 +111,11 @@ func (c *Census) votes() (steps []uint8, without int) {
 // saidSize returns the fleet's size by the word of most neighbors, or zero. One with a wrong size is outvoted.
 func (c *Census) saidSize() int {
 	steps, without := c.votes()
+	for _, n := range c.table.Neighbors {
+		if c.self.Joined && n.Joining && n.Vote == 0 && !n.Doubted() {
+			without++ // of several that start together, the first to be acknowledged are no majority
+		}
+	}
 	if len(steps) <= without {
 		return 0
 	}

@@ -155,12 +155,16 @@ func (p *Publisher) Advance() base.Time {
 	return p.repeatAt
 }
 
+// outOfTouch reports whether this gateway may have missed a neighbor's next run, as after a stall or a fade.
+func (p *Publisher) outOfTouch() bool {
+	return len(p.Table.Neighbors) > 0 && !p.Tenure.Holds(tenure.Recent)
+}
+
 func (p *Publisher) look() wire.Surroundings {
 	seen := wire.Surroundings{Twin: p.Self.TwinAt()}
 	for _, side := range base.BothSides {
 		a := &seen.Sides[side]
-		// Without tenure, as after a stall or a fade, this gateway may have missed the next run.
-		if gone := &p.departed[side]; gone.Boot != 0 && (p.Table.Neighbors.Find(gone.ID) != nil || !p.Tenure.Holds(tenure.Recent)) {
+		if gone := &p.departed[side]; gone.Boot != 0 && (p.Table.Neighbors.Find(gone.ID) != nil || p.outOfTouch()) {
 			*gone = wire.Departure{}
 		}
 		a.Vouched, a.Departed = p.Tenure.Vouches(side), p.departed[side]

@@ -80,12 +80,12 @@ func (o *Outage) Weigh(fleet gateway.Roster, now time.Time) (setAside bool, err 
 		return false, nil
 	}
 	g.weighed = fleet.Known.Len()
-	if common, before := g.shared(g.doubted, fleet); before > 0 && 2*common <= before && 2*common < fleet.Known.Len()-1 {
+	if common, before := g.shared(g.doubted, fleet); before > 0 && areStrangers(common, before, fleet) {
 		err = o.setAside(fleet, now)
 		setAside = err == nil
 	}
 	for word, roster := range g.asides {
-		if common, before := g.shared(roster, fleet); 2*common <= before {
+		if common, before := g.shared(roster, fleet); common == 0 || areStrangers(common, before, fleet) {
 			continue
 		}
 		delete(g.asides, word)
@@ -95,6 +95,11 @@ func (o *Outage) Weigh(fleet gateway.Roster, now time.Time) (setAside bool, err 
 		}
 	}
 	return setAside, err
+}
+
+// areStrangers reports whether an earlier roster is another fleet's. One that has most of this fleet is not, however many have gone.
+func areStrangers(common, before int, fleet gateway.Roster) bool {
+	return 2*common <= before && 2*common < fleet.Known.Len()-1
 }
 
 // shared counts the other gateways of an earlier roster that the fleet expects, and all of them.

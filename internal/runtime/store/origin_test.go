@@ -106,3 +106,12 @@ func TestARecordsGatewayThatItsRosterLacksGoesWithItsFleet(t *testing.T) {
 	meet("old", rosterWith(11, 12, 13)).expect(false, 1)
 	knownbug.Always(t, "n-bench-believed-after-a-marked-run", meet("new", rosterWith(11, 12, 13)).wantRetired(0))
 }
+
+func TestAFleetThatHasShrunkMeanwhileGetsItsRecordBack(t *testing.T) {
+	dir, home, bench := t.TempDir(), rosterWith(1, 2, 3, 4, 5, 6), rosterWith(11, 12, 13)
+	r := startRun(t, dir, "net").retire(1)
+	r.outage.NoteKey("home")
+	r.stop()
+	visit(t, dir, "bench", home, bench).expect(false).stop()
+	visit(t, dir, "home", bench, rosterWith(5, 6)).expect(false, 1).stop()
+}
