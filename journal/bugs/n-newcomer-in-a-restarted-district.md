@@ -17,7 +17,8 @@ A gateway that began with no size takes its neighbors' once, even after it has c
 ## Cost
 A returning gateway counts twice a second until its first audit.
 
-The quick votes had the first to be acknowledged pass for a majority, so that a newcomer beside two with a wrong size marked its answers for a moment. `TestAnAgentThatMayBeCutOffMarksItsDenials` failed 66 times of 120 on a busy machine. An acknowledged gateway now counts joiners without a vote against the majority, and it passed 96 times of 96.
+The quick votes had the first to be acknowledged pass for a majority, so that a newcomer beside two with a wrong size marked its answers for a moment. `TestAnAgentThatMayBeCutOffMarksItsDenials` failed 66 times of 120 on a busy machine. So a gateway now casts no quick vote where most acknowledged neighbors see no cut, unless all have only just joined. The test then passed 64 times of 64.
+Five other rules failed either that test or one of the newcomers' tests: no quick votes, none beside a joiner, a least number of voters, and two ways of counting joiners against the majority.
 
 ## Tried in vain
 Nothing.

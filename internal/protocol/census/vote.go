@@ -87,11 +87,18 @@ func (c *Census) returning() bool {
 	return c.self.Joined && max(c.expected.saved, c.expected.size) > 0 && c.counts[len(c.counts)-1] == 0
 }
 
+// gainsaid reports whether most acknowledged neighbors see no cut, and not all have only just joined. A quick vote could then pass for a majority among those who join with this gateway.
+func (c *Census) gainsaid() bool {
+	ranBefore := func(n *overlay.Neighbor) bool { return !n.Joining && !n.Fellow && !n.Doubted() }
+	steps, without := c.votes()
+	return without > len(steps) && slices.ContainsFunc(c.table.Neighbors, ranBefore)
+}
+
 // changing reports whether a count is worth its cost. A fall by goodbyes shows in the audits and the neighbors' votes.
 func (c *Census) changing() bool {
 	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
 	dying := (c.self.Now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, (*overlay.Neighbor).PresumedDead)
-	return c.vote.steps > 0 || dying || c.returning() && c.counts[0] == 0 || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+	return c.vote.steps > 0 || dying || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
 }
 
 // votes returns those of the acknowledged neighbors that answer, and how many of them have none.
@@ -111,11 +118,6 @@ func (c *Census) votes() (steps []uint8, without int) {
 // saidSize returns the fleet's size by the word of most neighbors, or zero. One with a wrong size is outvoted.
 func (c *Census) saidSize() int {
 	steps, without := c.votes()
-	for _, n := range c.table.Neighbors {
-		if c.self.Joined && n.Joining && n.Vote == 0 && !n.Doubted() {
-			without++ // of several that start together, the first to be acknowledged are no majority
-		}
-	}
 	if len(steps) <= without {
 		return 0
 	}
