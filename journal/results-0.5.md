@@ -36,7 +36,7 @@ In these runs the mixed storm kept P9 only because the checker excuses refusals 
 
 ## After the fix to plain storms
 
-`fernlab bench --gateways 1000 --seed 27301` on an otherwise idle 32-core AMD EPYC VM. 0d917d4 and 30eb136 took turns, three runs each, listed in order. A few more fixes came after 30eb136. Times are in seconds.
+`fernlab bench --gateways 1000 --seed 27301` on an otherwise idle 32-core AMD EPYC VM. 0d917d4 and 30eb136 took turns, three runs each, listed in order. More fixes came after 30eb136: [later runs](#after-the-later-fixes) are below. Times are in seconds.
 
 | A district dies among 1,000 | 0d917d4 | 30eb136 |
 |---|---|---|
@@ -66,6 +66,39 @@ The host held the runs of 30eb136 up for 51, 46 and 53 s of CPU time, and those 
 At the median, storm p99 is 1.1 s longer than in 0.4.0, dead ids 2.4 s and the repair 3.7 s. Damaged p99 is 1.2 s longer, but inside the range of 0.4.0. The host's CPU time is 23% higher.
 All three runs were slower than the single run that followed the fix, with its damaged p99 of 4.2 s and repair of 4.5 s. They do not show why dead ids and the repair lose more than the longer verdict's second.
 Each mixed storm of 30eb136 refused one request for 10 s with no recent fault at either end, which breaks P9. The checker excused 306, 570 and 361 more refusals.
+
+## After the later fixes
+
+`fernlab bench --gateways 1000 --seed 27301 --out out/bench` on an otherwise idle 32-core AMD EPYC VM. 0d917d4 and 4e0f5294 took turns, three runs each, listed in order. A few more fixes came after 4e0f5294. Times are in seconds.
+
+| A district dies among 1,000 | 0d917d4 | 4e0f5294 |
+|---|---|---|
+| Storm p99 | 2.44, 2.37, 2.32 | 3.54, 3.61, 3.55 |
+| Dead ids, p99 | 2.80, 2.78, 2.70 | 5.26, 5.38, 5.34 |
+| Damaged p99 | 3.17, 3.23, 3.17 | 4.69, 4.48, 4.41 |
+| Whole feeders, p99 | 0.83, 0.81, 0.77 | 0.81, 0.82, 0.80 |
+| Live p99 | 0.187, 0.189, 0.188 | 0.189, 0.191, 0.189 |
+| Join p99 | 4.76, 4.84, 4.96 | 5.01, 5.10, 5.01 |
+| Repair | 3.69, 3.60, 3.48 | 7.27, 7.47, 4.71 |
+| Given up; denied | 0; 0 | 0; 0 |
+| Idle bytes a second | 94, 94, 94 | 132, 95, 95 |
+| Lookups per CPU-second | 10,514, 10,291, 12,501 | 8,951, 10,315, 11,391 |
+
+| Then `mixed-storm` | 0d917d4 | 4e0f5294 |
+|---|---|---|
+| Promises | P9 broken once, P9 broken once, held | Held, held, P9 broken once |
+| Storm p99 | 9.3, 9.5, 9.8 | 10, 10, 10 |
+| Live p99 | 3.3, 3.0, 3.0 | 3.5, 3.9, 4.2 |
+| Given up | 73, 90, 77 | 425, 560, 409 |
+| Denied | 0 | 0 |
+| Join p99 | 21.9, 24.4, 23.3 | 23.5, 24.6, 24.0 |
+| The host's CPU time, both parts | 1,744, 1,687, 1,718 | 2,153, 2,187, 2,254 |
+
+The host held the runs of 4e0f5294 up for 288, 26 and 98 s of CPU time, and those of 0d917d4 for 49, 45 and 27 s. The run that was held up most also had the 132 idle bytes, which are not traced.
+
+At the median, storm p99 is 1.2 s longer than in 0.4.0, dead ids 2.6 s, damaged p99 1.3 s and the repair 3.7 s. The host's CPU time is 27% higher.
+The mixed storm gives up 5.5 times as many requests as in 0.4.0. Its live p99 of 3.9 s is above every run of 0.4.0 and of 30eb136.
+The third mixed storm of 4e0f5294 refused one range for 10 s with no excuse, which breaks P9. The checker excused 431, 563 and 414 refusals, against 76, 90 and 85 in 0.4.0.
 
 ## The fault searches
 
