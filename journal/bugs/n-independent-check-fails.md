@@ -24,6 +24,9 @@ A second run of that seed, at aa52e5b and alone, was worse: 355 violations, agai
 
 The check judged the machine too loaded for the timing of 6 of them. The benchmark's `mixed-storm` also [breaks P9 in each of three runs](../results-0.5.md).
 
+A fresh seed, 8288720, was run once and alone at 7ecb731. It had 365 violations, with no wrong gateway or unexcused denial: 320 refusals, 15 more with two agents, 13 late answers (12 on a loaded machine), and 17 watches that were stale or marked after 30 calm seconds.
+306 of the refusals began between 160 and 200 s. They include lookups of running gateways all over the fleet, which the causes below do not explain. That run is not traced.
+
 On other seeds, 0.4.0 had [26 and 339](../results-0.4.md#the-independent-check), of which 14 and none were in the phase of trouble.
 
 ## Cause
