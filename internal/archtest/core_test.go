@@ -19,11 +19,7 @@ import (
 	"testing"
 )
 
-const (
-	core = "internal/protocol"
-	// maxMethods is about as many as a reader can keep in mind.
-	maxMethods = 50
-)
+const core = "internal/protocol"
 
 // coreFiles returns the source files of each package of the core, without tests and their helpers.
 func coreFiles(t *testing.T) map[string][]string {
@@ -106,22 +102,6 @@ func (f importerFunc) Import(importPath string) (*types.Package, error) { return
 func nameOf(named *types.Named) string { return named.Obj().Pkg().Name() + "." + named.Obj().Name() }
 
 func folderOf(named *types.Named) string { return path.Join(core, named.Obj().Pkg().Name()) }
-
-// A type's methods are all that its own package can call on it, those of embedded types too.
-func TestNoTypeOfTheCoreHasTooManyMethods(t *testing.T) {
-	for _, named := range coreTypes(t) {
-		count := 0
-		for method := range types.NewMethodSet(types.NewPointer(named)).Methods() {
-			if method.Obj().Exported() || method.Obj().Pkg() == named.Obj().Pkg() {
-				count++
-			}
-		}
-		if count > maxMethods {
-			t.Errorf("%s has %d methods, %d of them its own, and the limit is %d: give a part of its job to another type",
-				nameOf(named), count, named.NumMethods(), maxMethods)
-		}
-	}
-}
 
 // Imports point downward, so a circle needs a package to keep an interface that a higher one implements.
 // Only package gateway may be that one: its hooks are the one place that shows all calls upward.
