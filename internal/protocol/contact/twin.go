@@ -59,7 +59,7 @@ func (tw *Twin) witness(n *overlay.Neighbor, boot uint64, askedAt base.Time) {
 // succeed follows the echo of a neighbor's probe by a new run, from another address. That run has the old one's port,
 // so it is no twin, and moves the id once its other address is proved.
 func (tw *Twin) succeed(n *overlay.Neighbor, from *session.Sender) {
-	n.Boot, n.Counter = from.Boot, from.Counter
+	n.Boot, n.Counter, n.Revision = from.Boot, from.Counter, from.Revision
 	if k := tw.candidates.find(from.Pointer); k != nil && k.state == rival {
 		k.on(contested)
 		k.dueAt, tw.candidates.changed = tw.self.Now, true

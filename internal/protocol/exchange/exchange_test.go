@@ -149,6 +149,18 @@ func TestScenarios(t *testing.T) {
 	})
 }
 
+func TestANeighborsRevisionIsLearnedAndJunkInItDoesNotLast(t *testing.T) {
+	p := newPair()
+	n := p.stacks[10].Table.Neighbors.Find(20)
+	for _, junk := range []uint8{0, wire.Revision + 1} {
+		n.Revision = junk
+		p.wait(time.Minute)
+		if p.talk(); n.Revision != wire.Revision {
+			t.Errorf("revision %d became %d", junk, n.Revision)
+		}
+	}
+}
+
 func TestTheAuditTakesTheOwnAddressFromTheViews(t *testing.T) {
 	p := newPair()
 	p.talk()

@@ -46,7 +46,7 @@ func relayed(t *testing.T) (a, b, relay *end) {
 		origin = s
 		inner, _ = b.Next(&s)
 	})
-	if taken, ok := inner.(*wire.Taken); !ok || taken.Nonce != 7 || origin.Pointer != coretest.Peer(1) || origin.Boot != a.Boot() || origin.Via != relay.listen {
+	if taken, ok := inner.(*wire.Taken); !ok || taken.Nonce != 7 || origin.Pointer != coretest.Peer(1) || origin.Boot != a.Boot() || origin.Revision != wire.Revision || origin.Via != relay.listen {
 		t.Fatalf("%+v from %+v", inner, origin)
 	}
 	return a, b, relay

@@ -72,14 +72,18 @@ func optional[T ~uint8 | ~uint16 | ~uint32](c *codec, present bool, value *T, si
 func (c *codec) id(id *skipplus.ID) { integer(c, id, 8) }
 
 // flags moves up to eight booleans as one byte, the first in the lowest bit.
-func (c *codec) flags(flags ...*bool) {
-	var packed uint8
+func (c *codec) flags(flags ...*bool) { c.flagsBelow(new(uint8), flags...) }
+
+// flagsBelow is like flags, with a number in the bits that they leave free.
+func (c *codec) flagsBelow(number *uint8, flags ...*bool) {
+	packed := *number << len(flags)
 	for i, flag := range flags {
 		if *flag {
 			packed |= 1 << i
 		}
 	}
 	integer(c, &packed, 1)
+	*number = packed >> len(flags)
 	for i, flag := range flags {
 		*flag = packed>>i&1 != 0
 	}

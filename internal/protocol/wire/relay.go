@@ -13,10 +13,12 @@ const relayKind = 16
 // On its way to a relay it has To, and on its way from one it has From.
 type Relay struct {
 	To netip.AddrPort
-	// From, Boot and Counter stand in for the header and the source of the datagram that the messages began in.
+	// From, Boot, Counter and Revision stand in for the header and the source of the datagram that the messages began in.
 	From    Pointer
 	Boot    uint64
 	Counter uint32
+	// Revision is zero after a relay of revision 0, whatever the origin's.
+	Revision uint8
 	// Repair: the messages must not wait behind lookups.
 	Repair bool
 	// Blocked: the direct way to the receiver has failed a test, and it has been heard since.
@@ -29,7 +31,7 @@ const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
 
 func (m *Relay) fields(c *codec) {
 	passed := m.From.Address.IsValid()
-	c.flags(&m.Repair, &passed, &m.Blocked)
+	c.flagsBelow(&m.Revision, &m.Repair, &passed, &m.Blocked)
 	c.address(&m.To)
 	if passed {
 		c.pointer(&m.From)
