@@ -1,12 +1,10 @@
 GATEWAYS ?= 1000
 SEED ?= 1
-RELEASE_0_2 := out/releases/8ef3dc8
-RELEASE_0_3 := out/releases/56ad384
-RELEASE_0_4 := out/releases/0d917d4
+PREVIOUS := out/releases/006bf82
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench floors acceptance rollout old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -32,17 +30,13 @@ out/releases/%/fernmoor:
 	git archive $* | tar -x -C $(@D)
 	cd $(@D) && go build -buildvcs=false -o fernmoor ./cmd/fernmoor
 
-rollout: build $(RELEASE_0_3)/fernmoor ## Upgrade 200 processes from 0.3.0 under load, roll a later build out and back, and return to 0.3.0
+rollout: build $(PREVIOUS)/fernmoor ## Upgrade 200 processes from 0.5.0 under load, roll a later build out and back, and return to 0.5.0
 	rm -rf out/rollout && mkdir -p out/rollout
 	scripts/build-next.sh out/rollout/next
-	bin/fernlab rollout --previous $(RELEASE_0_3)/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
+	bin/fernlab rollout --previous $(PREVIOUS)/fernmoor --next out/rollout/next --seed $(SEED) --out out/rollout
 
-rollout-beside: build $(RELEASE_0_2)/fernmoor ## The same from 0.2.0, whose fleet must run beside the new one
-	bin/fernlab rollout --old $(RELEASE_0_2)/fernmoor --seed $(SEED) --out out/rollout-beside
-
-old-manual: build $(RELEASE_0_3)/fernmoor $(RELEASE_0_4)/fernmoor ## Run the programs and commands in the manuals of 0.3.0 and 0.4.0 against this build
-	scripts/old-manual.sh $(RELEASE_0_3)
-	scripts/old-manual.sh $(RELEASE_0_4)
+old-manual: build $(PREVIOUS)/fernmoor ## Run the programs and commands in the manual of 0.5.0 against this build
+	scripts/old-manual.sh $(PREVIOUS)
 
 failover: build ## A client with two agents follows 200 processes through a storm, a cut and restarts
 	bin/fernlab failover --seed $(SEED) --out out/failover

@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, standby, peer_removed or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret or address_gone.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -112,12 +112,6 @@ func explainMachine(w base.Warning) Warning {
 	case node.WarnExposedSecret:
 		warning.Explanation = "Every user of this gateway's machine can read its fleet key, API token or TLS key."
 		warning.NextStep = "Run 'chmod o= FILE' on the file that the log names. If others use the machine, replace the secret too."
-	case node.WarnStandby:
-		warning.Explanation = "This agent runs beside an older one, which still serves the gateway's clients."
-		warning.NextStep = "Once every gateway has both, run 'fernmoor-next upgrade switch'."
-	case node.WarnPeerRemoved:
-		warning.Explanation = "The package fernmoor-next was removed from the gateway at " + w.Peer.String() + "."
-		warning.NextStep = "To go on with the upgrade, install it there again. To roll back, remove it from the others too."
 	case node.WarnAddressGone:
 		warning.Explanation = "This gateway listens on " + w.Peer.Addr().String() + ", which its machine no longer has."
 		warning.NextStep = "Bring that address back, or restart with another. With only a port in the listen setting, a gateway follows such changes by itself."

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Builds a static binary and Debian packages for each kind of gateway, in dist/. The package
-# fernmoor-next runs the same program beside a release of another wire version.
+# Builds a static binary and a Debian package for each kind of gateway, in dist/.
 # Needs Go and dpkg-deb. The same commit and Go release give the same bytes.
 #
 #   VERSION=1.2.0    overrides the version that the source states
@@ -13,8 +12,9 @@ umask 022
 command -v dpkg-deb >/dev/null || { echo "dist.sh: dpkg-deb is missing: install the dpkg package" >&2; exit 1; }
 
 export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
-first_of_wire=0.3.0 # The earliest release that this one talks to.
+previous=0.5.0 # The earliest release that this one runs beside.
 dist=${DIST:-dist} stage=$(mktemp -d)
+root=$stage/fernmoor
 trap 'rm -rf "$stage"' EXIT
 
 # The version names the commit wherever git can tell it, whatever GOFLAGS says.
@@ -37,19 +37,18 @@ notices() {
 	done
 }
 
-# stage_docs PACKAGE installs the manual. A link to what is only in the source becomes that file's name.
+# stage_docs installs the manual. A link to what is only in the source becomes that file's name.
 stage_docs() {
-	local docs=$stage/$1/usr/share/doc/$1
+	local docs=$root/usr/share/doc/fernmoor
 	install -Dm644 -t "$docs" docs/*.* CHANGELOG.md
 	sed -Ei 's|\]\(\.\./CHANGELOG|](CHANGELOG|g; s|\]\(docs/|](|g; s,\]\((README\.md|journal/),](../\1,g; s|\[([^]]*)\]\(\.\./([^)#]*)[^)]*\)|\1 (`\2` in the source)|g' "$docs"/*.md
 	cp "$stage/notices" "$docs/copyright"
 	gzip -9n <CHANGELOG.md >"$docs/changelog.gz"
 }
 
-# These two lay out all of a package but its binary and what is in DEBIAN.
-stage_fernmoor() {
-	local root=$stage/fernmoor
-	stage_docs fernmoor
+# stage_files lays out all of the package but its binary and its scripts.
+stage_files() {
+	stage_docs
 	install -Dm644 packaging/fernmoor.service "$root/lib/systemd/system/fernmoor.service"
 	install -Dm644 packaging/agent.toml "$root/etc/fernmoor/agent.toml"
 	"$stage/program" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
@@ -58,30 +57,20 @@ stage_fernmoor() {
 	echo /etc/fernmoor/agent.toml | install -Dm644 /dev/stdin "$root/DEBIAN/conffiles"
 }
 
-stage_next() {
-	local units=$stage/fernmoor-next/lib/systemd/system
-	stage_docs fernmoor-next
-	sed -E -e 's|^Description=.*|&, beside an older version|; s|doc/fernmoor/deploying|doc/fernmoor-next/upgrading|; s|^(ExecStart=/usr/bin/fernmoor)(.*)|\1-next\2 --beside|' \
-		-e '/^\[Unit\]/r packaging/next-conditions.conf' packaging/fernmoor.service | install -Dm644 /dev/stdin "$units/fernmoor-next.service"
-	{ cat packaging/own-program.conf && grep ^ExecStart= "$units/fernmoor-next.service"; } |
-		install -Dm644 /dev/stdin "$units/fernmoor-next.service.d/zz-own-program.conf"
-	install -Dm644 packaging/switched.conf "$units/fernmoor.service.d/switched.conf"
-}
-
-# package NAME SCRIPTS BINARY ARCHITECTURE
+# package BINARY ARCHITECTURE
 package() {
-	local name=$1 root=$stage/$1 size file
-	install -Dm755 "$3" "$root/usr/bin/$name"
+	local size file
+	install -Dm755 "$1" "$root/usr/bin/fernmoor"
 	# As Debian's policy counts it. A folder's own size would depend on the file system.
 	size=$(find "$root" -name DEBIAN -prune -o -printf '%y %s\n' | awk '{ kib += $1 == "d" ? 1 : int(($2 + 1023) / 1024) } END { print kib }')
-	for file in "$2"/*; do
+	for file in packaging/deb/*; do
 		sed -e '/^#COMMON#$/{r packaging/common.sh' -e 'd}' "$file" |
-			sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@FIRST_OF_WIRE@/$first_of_wire/; s/@ARCHITECTURE@/$4/; s/@SIZE@/$size/" |
+			sed "s/@VERSION@/$version/g; s/@WIRE@/$wire/g; s/@PREVIOUS@/$previous/g; s/@ARCHITECTURE@/$2/; s/@SIZE@/$size/" |
 			install -Dm755 /dev/stdin "$root/DEBIAN/${file##*/}"
 	done
-	find "$root/DEBIAN" \( -name control -o -name triggers \) -exec chmod 644 {} +
+	chmod 644 "$root/DEBIAN/control"
 	(cd "$root" && find lib usr -type f | LC_ALL=C sort | xargs md5sum >DEBIAN/md5sums)
-	dpkg-deb --root-owner-group -Z"${DPKG_DEB_COMPRESSOR_TYPE:-xz}" --build "$root" "$dist/${name}_${version}_$4.deb" >/dev/null
+	dpkg-deb --root-owner-group -Z"${DPKG_DEB_COMPRESSOR_TYPE:-xz}" --build "$root" "$dist/fernmoor_${version}_$2.deb" >/dev/null
 }
 
 [ -n "${DIST:-}" ] || rm -rf dist
@@ -90,8 +79,7 @@ build "$stage/program"
 version=$("$stage/program" --version | awk '{print $NF}')
 wire=$("$stage/program" upgrade wire)
 notices >"$stage/notices"
-stage_fernmoor
-stage_next
+stage_files
 for target in ${TARGETS:-amd64 arm64 armv7}; do
 	case $target in
 	amd64 | arm64) go_arch=$target deb_arch=$target ;;
@@ -100,8 +88,7 @@ for target in ${TARGETS:-amd64 arm64 armv7}; do
 	esac
 	echo "Building fernmoor $version for linux $target" >&2
 	GOOS=linux GOARCH=$go_arch GOARM=7 build "$dist/fernmoor-linux-$target"
-	package fernmoor packaging/deb "$dist/fernmoor-linux-$target" "$deb_arch"
-	package fernmoor-next packaging/deb-next "$dist/fernmoor-linux-$target" "$deb_arch"
+	package "$dist/fernmoor-linux-$target" "$deb_arch"
 done
 cp "$stage/notices" "$dist/NOTICES"
 cd "$dist"

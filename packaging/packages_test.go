@@ -35,18 +35,18 @@ func TestPackages(t *testing.T) {
 	dist := filepath.Join(t.TempDir(), "dist")
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // dpkg wants to find ldconfig.
 	run(t, "env", "DIST="+dist, "TARGETS="+runtime.GOARCH, "VERSION=9.0", "DPKG_DEB_COMPRESSOR_TYPE=none", "./dist.sh")
-	deb := func(name string) string { return filepath.Join(dist, name+"_9.0_"+runtime.GOARCH+".deb") }
+	deb := filepath.Join(dist, "fernmoor_9.0_"+runtime.GOARCH+".deb")
 
-	t.Run("refuse an upgrade that would split the fleet", func(t *testing.T) { testRefusals(t, deb("fernmoor"), deb("fernmoor-next")) })
-	t.Run("replace a damaged program", func(t *testing.T) { testReinstalling(t, deb("fernmoor")) })
+	t.Run("refuse an upgrade that skips a release", func(t *testing.T) { testRefusals(t, deb) })
+	t.Run("replace a damaged program", func(t *testing.T) { testReinstalling(t, deb) })
 	t.Run("keep to the conventions", func(t *testing.T) { testConventions(t, dist) })
 	t.Run("state a size that does not depend on the file system", func(t *testing.T) {
 		const sum = `dpkg-deb -c "$0" | awk '{ kib += /^d/ ? 1 : int(($3 + 1023) / 1024) } END { print kib }'`
-		run(t, "sh", "-c", `[ "$(`+sum+`)" = "$(dpkg-deb -f "$0" Installed-Size)" ]`, deb("fernmoor"))
+		run(t, "sh", "-c", `[ "$(`+sum+`)" = "$(dpkg-deb -f "$0" Installed-Size)" ]`, deb)
 	})
 	t.Run("have no dead link", func(t *testing.T) {
 		root := t.TempDir()
-		run(t, "dpkg-deb", "-x", deb("fernmoor"), root)
+		run(t, "dpkg-deb", "-x", deb, root)
 		testLinks(t, filepath.Join(root, "usr/share/doc/fernmoor"))
 		testLinks(t, "../docs")
 	})
@@ -96,29 +96,39 @@ func testConventions(t *testing.T, dist string) {
 	run(t, "unshare", "--mount", "--net", "testdata/scratch-machine.sh", layer, dist, string(script))
 }
 
-func testRefusals(t *testing.T, current, next string) {
-	earlier := t.TempDir()
-	write(t, earlier+"/p/DEBIAN/control", "Package: fernmoor\nVersion: 0.2.0\nArchitecture: all\nMaintainer: none\nDescription: knows no 'upgrade'\n")
-	write(t, earlier+"/p/usr/bin/fernmoor", "#!/bin/sh\nexit 2\n")
-	write(t, earlier+"/p/etc/fernmoor/agent.toml", "")
-	run(t, "dpkg-deb", "--root-owner-group", "-b", earlier+"/p", earlier+"/p.deb")
+// earlierPackage has a program that states its version, and a wire version unless that is empty.
+func earlierPackage(t *testing.T, version, wire string) string {
+	dir := t.TempDir()
+	write(t, dir+"/p/DEBIAN/control", "Package: fernmoor\nVersion: "+version+"\nArchitecture: all\nMaintainer: none\nDescription: earlier\n")
+	write(t, dir+"/p/usr/bin/fernmoor", "#!/bin/sh\n[ $1 = --version ] && echo fernmoor version "+version+" || echo "+wire+"\n")
+	write(t, dir+"/p/etc/fernmoor/agent.toml", "")
+	run(t, "dpkg-deb", "--root-owner-group", "-b", dir+"/p", dir+"/p.deb")
+	return dir + "/p.deb"
+}
+
+func testRefusals(t *testing.T, current string) {
+	const throughPrevious = "Next step: upgrade every gateway to 0.5.0 first"
 	for _, c := range []struct {
-		installed []string
-		refusal   string
+		version, wire string
+		unfinished    bool
+		refusal       string
 	}{
-		{nil, ""},
-		{[]string{current}, ""},
-		{[]string{earlier + "/p.deb"}, "split the fleet.\nNext step: install the package fernmoor-next"},
-		{[]string{earlier + "/p.deb", next}, "run 'fernmoor-next upgrade switch'"},
+		{version: "0.5.0", wire: "4"},
+		{version: "0.5.0+20270108.120000.g006bf82", wire: "4"},
+		{version: "0.5.0", wire: "4", unfinished: true, refusal: "fernmoor upgrade finish"},
+		{version: "0.4.0", wire: "4", refusal: throughPrevious},
+		{version: "0.2.0", refusal: throughPrevious},
+		{version: "7.0", refusal: throughPrevious},
 	} {
 		root, unpack := emptyRoot(t)
-		for _, deb := range c.installed {
-			run(t, append(unpack, deb)...)
+		run(t, append(unpack, earlierPackage(t, c.version, c.wire))...)
+		if c.unfinished {
+			write(t, root+"/etc/fernmoor/switched", "")
 		}
 		said, err := exec.CommandContext(t.Context(), unpack[0], append(unpack[1:], current)...).CombinedOutput()
 		program, _ := os.ReadFile(root + "/usr/bin/fernmoor")
 		if refused := c.refusal != ""; (err != nil) != refused || !strings.Contains(string(said), c.refusal) || strings.HasPrefix(string(program), "#!") != refused {
-			t.Errorf("over %v: %v\n%s", c.installed, err, said)
+			t.Errorf("%+v: %v\n%s", c, err, said)
 		}
 	}
 }

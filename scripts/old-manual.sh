@@ -65,8 +65,7 @@ play() {
 	for path in status 'picture?prefix=0/0' 'watch/outage?prefix=0/0' 'health?prefix=0/0' gateways/0101000000000003/status; do
 		fields "localhost:7471/v1/$path"
 	done
-	# Since 0.4.0 a retirement must prove its right, which an earlier program cannot.
-	AGENT=$agent run '"$AGENT" outage --retire 0101000000000005 >/dev/null && fernmoor outage 0/0'
+	run 'fernmoor outage --retire 0101000000000005 >/dev/null && fernmoor outage 0/0'
 
 	mkdir trial && cd trial
 	block deploying.md sh >trial.sh

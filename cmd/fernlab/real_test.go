@@ -35,7 +35,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
-		"from 0.2.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
+		"from 0.5.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },
 		"what agents cost":          func(t *testing.T) { testCost(t, p) },
 		"how long clients wait":     func(t *testing.T) { testWaits(t, p) },
@@ -207,7 +207,7 @@ func testFailover(t *testing.T, p programs) {
 }
 
 func testUpgrade(t *testing.T, p programs) {
-	const release = "8ef3dc8"
+	const release = "006bf82"
 	if exec.Command("git", "cat-file", "-e", release).Run() != nil {
 		t.Skip("this copy lacks the history")
 	}
@@ -216,5 +216,5 @@ func testUpgrade(t *testing.T, p programs) {
 	if output, err := exec.Command("sh", "-c", script, "sh", release, dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	p.start(t, "rollout", "--old", filepath.Join(dir, "old"), "--gateways", "12", "--at-once", "4", "--rest", "0s", "--out", t.TempDir()).succeed(t)
+	p.start(t, "rollout", "--previous", filepath.Join(dir, "old"), "--gateways", "12", "--at-once", "4", "--rest", "0s", "--out", t.TempDir()).succeed(t)
 }

@@ -12,7 +12,7 @@ import (
 func newRolloutCommand() *cobra.Command {
 	var plan rollout.Plan
 	command := &cobra.Command{
-		Use:   "rollout [--previous PROGRAM | --old PROGRAM] [--next PROGRAM] --out OUT",
+		Use:   "rollout [--previous PROGRAM] [--next PROGRAM] --out OUT",
 		Short: "Rehearse upgrades and a rollback on real processes under load, and judge every answer",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
@@ -27,8 +27,7 @@ func newRolloutCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&plan.Previous, "previous", "", "a fernmoor `program` of this wire version, to upgrade from and go back to")
-	flags.StringVar(&plan.Old, "old", "", "a fernmoor `program` of another wire version, to upgrade from and go back to")
+	flags.StringVar(&plan.Previous, "previous", "", "the fernmoor `program` of the release before, to upgrade from and go back to")
 	flags.StringVar(&plan.Next, "next", "", "a later fernmoor `program`, to roll out and back")
 	flags.IntVar(&plan.AtOnce, "at-once", 8, "how many gateways restart at the same time")
 	flags.DurationVar(&plan.Rest, "rest", 10*time.Second, "how long the load goes on after each step")

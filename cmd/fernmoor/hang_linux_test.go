@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -43,30 +41,4 @@ func (p *process) hasLogged(text string) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return bytes.Contains(p.log.Bytes(), []byte(text))
-}
-
-func TestASwitchOutlastsItsTerminalWhileItChecks(t *testing.T) {
-	t.Parallel()
-	block, claim, err := layout.ClaimLoopback()
-	must(t, err)
-	t.Cleanup(func() { _ = claim.Close() })
-	host := block.Block.Addr().Next().String()
-	u := newUpgradable(t, fernmoor.NewKey(), 1, host, host)
-	// This stands where the new agent would, and answers nothing.
-	standby, err := net.Listen("tcp", net.JoinHostPort(host, "7481"))
-	must(t, err)
-	step := program(t, u.environment(), "upgrade", "--config", u.path("agent.toml"), "switch")
-	must(t, step.Start())
-	go func() {
-		_ = step.Wait()
-		_ = standby.Close()
-	}()
-	for range 3 {
-		asking, err := standby.Accept()
-		if err != nil {
-			t.Fatalf("the step has ended: %v", err)
-		}
-		must(t, step.Process.Signal(syscall.SIGHUP))
-		must(t, asking.Close())
-	}
 }

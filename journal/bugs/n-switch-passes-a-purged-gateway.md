@@ -1,6 +1,6 @@
 # `switch` passes over a gateway that has undone step 1 and is off
 
-Status: open. It is left only where no neighbor has heard of the purge.
+Status: fixed. The side-by-side upgrade is gone.
 
 ## Found by
 

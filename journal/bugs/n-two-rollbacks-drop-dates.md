@@ -1,6 +1,6 @@
 # A rollback to 0.4.0 and then to 0.3.0 drops what 0.4.0 recorded of gaps and dates
 
-Status: impossible.
+Status: fixed. A rollback goes back one release, to 0.5.0.
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # `peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway
 
-Status: open.
+Status: fixed. The side-by-side upgrade is gone.
 
 ## Found by
 

@@ -16,8 +16,6 @@ cat >"$root/usr/bin/systemctl" <<'END'
 #!/bin/sh
 echo "$*" >>/calls
 case $* in
-*is-enabled*next*) [ -e /next-is-enabled ] ;;
-*is-active*next*) exit 1 ;;
 *is-enabled*) echo enabled ;;
 esac
 END

@@ -11,13 +11,12 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
-	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // askEvery is how often each gateway's client asks, as under field load.
 const askEvery = 3 * time.Second
 
-// load is a client on each gateway. It asks one agent at a time, so that one fleet's answer cannot cover for the other's.
+// load is a client on each gateway. It asks one agent at a time, so that one's answer cannot cover for another's.
 type load struct {
 	sites  []*site
 	cancel func()
@@ -118,24 +117,21 @@ func ask(ctx context.Context, c *client.Client, ids fernmoor.Range) ([]fernmoor.
 type truth []member
 
 type member struct {
-	site   *site
-	turns  uint32
-	beside bool
+	site  *site
+	turns uint32
 }
 
 func truthOf(sites []*site, ids fernmoor.Range) (t truth) {
 	for _, s := range sites {
 		if ids.Contains(s.ID) {
-			t = append(t, member{s, s.turns.Load(), s.beside.Load()})
+			t = append(t, member{s, s.turns.Load()})
 		}
 	}
 	return t
 }
 
-// is reports whether an agent of this gateway may have run at a peer's address while the request was open.
 func (m member) is(peer fernmoor.Peer) bool {
-	beside := m.beside || m.site.beside.Load()
-	return peer.ID == m.site.ID && (peer.Address == m.site.at(listenPort) || beside && peer.Address == m.site.at(listenPort+upgrade.PortShift))
+	return peer.ID == m.site.ID && peer.Address == m.site.at(listenPort)
 }
 
 // judge excuses only the absence of a gateway that was restarting while the request was open.

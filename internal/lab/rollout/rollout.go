@@ -1,7 +1,7 @@
 // Package rollout rehearses upgrades on agent processes under load, and judges every answer.
 //
-// It rolls this build over a previous release, or takes the manual's steps from one with another wire
-// version. It rolls a later build over the fleet, and rolls that back. Then it goes back to the first.
+// It rolls this build over the previous release. It rolls a later build over the fleet, and rolls that back.
+// Then it goes back to the first.
 package rollout
 
 import (
@@ -20,14 +20,13 @@ import (
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/lab/fleet"
 	"fernmoor.example/fernmoor/internal/lab/generate"
-	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // Plan is what to rehearse.
 type Plan struct {
-	// Current is the fernmoor program of this build. The fleet starts from Previous, which has the same wire version,
-	// or from Old, which has another. Next is a later build. The parts for those that are empty are left out.
-	Old, Previous, Current, Next string
+	// Current is the fernmoor program of this build. The fleet starts from Previous, and Next is a later build.
+	// The steps for one that is empty are left out.
+	Previous, Current, Next string
 
 	Gateways int
 	// AtOnce is how many gateways restart at the same time.
@@ -57,11 +56,8 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	if err != nil {
 		return nil, invalid.Mark(err)
 	}
-	switch {
-	case plan.AtOnce < 1 || cmp.Or(plan.Old, plan.Previous, plan.Next) == "":
-		return nil, invalid.Errorf("a rehearsal needs --previous, --old or --next, and at least 1 for --at-once")
-	case plan.Old != "" && plan.Previous != "":
-		return nil, invalid.Errorf("a fleet starts from one release: give --previous or --old")
+	if plan.AtOnce < 1 || cmp.Or(plan.Previous, plan.Next) == "" {
+		return nil, invalid.Errorf("a rehearsal needs --previous or --next, and at least 1 for --at-once")
 	}
 	if plan.Out, err = freshFolder(plan.Out); err != nil {
 		return nil, err
@@ -74,7 +70,7 @@ func Run(ctx context.Context, plan Plan, screen io.Writer) (tallies []*Tally, er
 	r := &rehearsal{Plan: plan, sites: sites, random: rand.New(rand.NewPCG(plan.Seed, 0)), screen: screen}
 	defer func() { err = errors.Join(err, r.stopAll()) }()
 	fmt.Fprintf(screen, "Starting %d gateways, with their logs in %s\n", len(sites), plan.Out)
-	if err := r.startAll(ctx, cmp.Or(plan.Old, plan.Previous, plan.Current)); err != nil {
+	if err := r.startAll(ctx, cmp.Or(plan.Previous, plan.Current)); err != nil {
 		return nil, err
 	}
 	r.load = startLoad(ctx, sites, plan.Seed)
@@ -101,27 +97,22 @@ func freshFolder(under string) (string, error) {
 // startAll starts each gateway's service, and waits until all are acknowledged.
 func (r *rehearsal) startAll(ctx context.Context, program string) error {
 	for _, s := range r.sites {
-		s.programs[upgrade.Service], s.earlier = program, cmp.Or(r.Old, r.Previous)
-		if err := s.start(upgrade.Service); err != nil {
+		if err := s.start(program); err != nil {
 			return err
 		}
 	}
-	return r.roll(ctx, len(r.sites), func(ctx context.Context, s *site) error { return s.awaitJoins(ctx, false) })
+	return r.roll(ctx, len(r.sites), func(ctx context.Context, s *site) error { return s.awaitJoin(ctx) })
 }
 
 func (r *rehearsal) stopAll() error {
 	return r.roll(context.Background(), len(r.sites), func(_ context.Context, s *site) error {
 		s.client.Close()
-		return errors.Join(s.stop(upgrade.Service), s.stop(upgrade.Next))
+		return s.stop()
 	})
 }
 
 func (r *rehearsal) take(ctx context.Context, next step) error {
-	err := r.roll(ctx, r.AtOnce, next.take)
-	if err == nil && next.wanted != nil {
-		err = r.awaitComparison(ctx, next.wanted)
-	}
-	return cmp.Or(err, fleet.Sleep(ctx, r.Rest))
+	return cmp.Or(r.roll(ctx, r.AtOnce, next.take), fleet.Sleep(ctx, r.Rest))
 }
 
 // roll does something to each gateway, in random order.

@@ -63,9 +63,6 @@ type Config struct {
 	Troubles func() []base.Warning
 	// Commissioned, if set, takes requests for findings, to be answered by Gateway.Fulfill. Nor may it call the gateway.
 	Commissioned func(Commission)
-	// BeingRemoved, if set, says whether its goodbyes are for good, and PeerRemoved is told of a neighbor's that is. Nor may they call the gateway.
-	BeingRemoved func() bool
-	PeerRemoved  func(wire.Pointer)
 	// Repeated, if set, is shown each datagram that opens, and reports whether to drop it as a replay. Nor may it call the gateway.
 	Repeated func(source netip.AddrPort, datagram []byte) bool
 	// Trace, if set, is shown the steps of searches and joins. Nor may it call the gateway.

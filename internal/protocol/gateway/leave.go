@@ -107,7 +107,6 @@ func (g *Gateway) sendGoodbyes() base.Time {
 		g.port.Begin()
 		onward := slices.ContainsFunc(f.messengers, func(n *overlay.Neighbor) bool { return n.Address == f.remaining[0] })
 		goodbye := &wire.Goodbye{ID: g.self.ID, Boot: g.port.Boot(), Power: f.power, Onward: onward}
-		goodbye.Removed = g.config.BeingRemoved != nil && g.config.BeingRemoved()
 		news := g.publisher.FarewellNews(goodbye, f.number(g.table.Neighbors, g.self.ID))
 		if g.port.Put(goodbye); news != nil {
 			g.port.Put(news)
@@ -132,12 +131,9 @@ func (g *Gateway) onGoodbye(m *wire.Goodbye) {
 	if m.Onward && news {
 		for _, other := range g.table.ViewOf(n) {
 			if other.ID != g.self.ID {
-				g.pacer.Post(pacer.Chores, other.Address, &wire.Goodbye{ID: m.ID, Boot: m.Boot, Power: m.Power, Removed: m.Removed})
+				g.pacer.Post(pacer.Chores, other.Address, &wire.Goodbye{ID: m.ID, Boot: m.Boot, Power: m.Power})
 			}
 		}
-	}
-	if m.Removed && g.config.PeerRemoved != nil {
-		g.config.PeerRemoved(n.Pointer)
 	}
 	g.self.Counters.Goodbyes++
 	g.departures.add(departure{n.Pointer, m.Boot, g.self.Now})

@@ -53,8 +53,6 @@ type Config struct {
 	LinkKbit       int
 	Picture        []skipplus.Range
 
-	// Standby says that another agent serves the clients. Only then does [WarnPeerRemoved] outlast a restart.
-	Standby bool
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
 	Troubles func() []base.Warning
 	// SkipLock saves a file descriptor, for a caller that keeps others out of DataDir itself.

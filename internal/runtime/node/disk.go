@@ -43,7 +43,6 @@ const (
 	runsFile
 	outageFile
 	linkFile
-	removedFile
 )
 
 // disk is a node's data folder.
@@ -68,29 +67,27 @@ type disk struct {
 	newcomers   newcomers
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu           sync.Mutex
-	folder       *store.Folder // Nil once closed.
-	outage       *store.Outage
-	saved        []wire.Pointer
-	savedFleet   gateway.FleetMemory
-	savedRoster  gateway.Roster
-	savedRate    int
-	savedRemoved []wire.Pointer
+	mu          sync.Mutex
+	folder      *store.Folder // Nil once closed.
+	outage      *store.Outage
+	saved       []wire.Pointer
+	savedFleet  gateway.FleetMemory
+	savedRoster gateway.Roster
+	savedRate   int
 }
 
 // keepsake is what a core leaves for the next run.
 type keepsake struct {
-	peers   []wire.Pointer
-	roster  gateway.Roster
-	rate    int
-	removed []wire.Pointer
+	peers  []wire.Pointer
+	roster gateway.Roster
+	rate   int
 	// last: the core has said goodbye.
 	last bool
 }
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
-	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.OwnLink().MeasuredRate, slices.Clone(n.removal.peers), n.closing || n.rejoin != nil}
+	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.OwnLink().MeasuredRate, n.closing || n.rejoin != nil}
 }
 
 // openDisk puts what an earlier run has left into the core's settings.
@@ -257,9 +254,6 @@ func (d *disk) save(network string, k keepsake) error {
 			d.saved, d.savedFleet, d.savedRoster, d.savedRate = nil, gateway.FleetMemory{}, gateway.Roster{}, 0
 		}
 		try(runsFile, false, d.saveRuns)
-		if try(removedFile, !slices.Equal(k.removed, d.savedRemoved), func() error { return folder.SaveRemoved(k.removed) }) {
-			d.savedRemoved = k.removed
-		}
 		if len(k.peers) == 0 {
 			return failures
 		}

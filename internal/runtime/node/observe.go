@@ -125,7 +125,6 @@ func (n *Node) notice(event base.Event) {
 	case base.EventNeighborAdded:
 		n.logPeer(slog.LevelDebug, "neighbor added", event.Peer)
 		n.noticeNeighbor(event.Peer.ID)
-		n.removal.forget(event.Peer.ID)
 	case base.EventNeighborRemoved:
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
 	case base.EventPeerLost:

@@ -13,10 +13,6 @@ const (
 	WarnCrashLoop base.WarningCode = "crash_loop"
 	// WarnExposedSecret: every user of the machine can read a key or the token. It is raised through Config.Troubles.
 	WarnExposedSecret base.WarningCode = "exposed_secret"
-	// WarnStandby: an agent of another wire version serves this gateway's clients. It is raised likewise.
-	WarnStandby base.WarningCode = "standby"
-	// WarnPeerRemoved: the neighbor at Peer has undone the first step of an upgrade.
-	WarnPeerRemoved base.WarningCode = "peer_removed"
 	// WarnAddressGone: the socket is bound to an IP address, given as Peer, that this machine no longer has.
 	WarnAddressGone base.WarningCode = "address_gone"
 )
@@ -36,9 +32,6 @@ func (n *Node) troubles() (warnings []base.Warning) {
 	}
 	if address := n.socket.Address(); n.sendFailing && !isLocal(address.Addr()) {
 		warnings = append(warnings, base.Warning{Code: WarnAddressGone, Peer: address})
-	}
-	if peers := n.removal.peers; len(peers) > 0 {
-		warnings = append(warnings, base.Warning{Code: WarnPeerRemoved, Peer: peers[len(peers)-1].Address})
 	}
 	return warnings
 }

@@ -99,7 +99,7 @@ func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
-		if strings.HasPrefix(stem, permitPrefix) || strings.HasPrefix(stem, "."+outageName+".") || slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName, "." + removedName}, stem) {
+		if strings.HasPrefix(stem, permitPrefix) || strings.HasPrefix(stem, "."+outageName+".") || slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}

@@ -19,13 +19,11 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/logqueue"
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
 	"fernmoor.example/fernmoor/internal/ways/dns"
 	"fernmoor.example/fernmoor/internal/ways/door"
-	"fernmoor.example/fernmoor/internal/ways/upgrade"
 )
 
 // agent is a running gateway and its ways in.
@@ -67,18 +65,14 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")
-	if upgrade.BeingRemoved(settings) {
-		a.node.NoteRemoval()
-	}
 	return a.close()
 }
 
 func (a *agent) start(settings *config.Settings) error {
-	standby, besideErr := upgrade.Adapt(settings)
 	nodeConfig, nodeErr := settings.Node()
 	listeners, apiErr := settings.Listeners()
 	dnsConfig, dnsErr := settings.DNSServer()
-	err := cmp.Or(besideErr, nodeErr, apiErr, dnsErr)
+	err := cmp.Or(nodeErr, apiErr, dnsErr)
 	if err != nil {
 		return err
 	}
@@ -86,9 +80,6 @@ func (a *agent) start(settings *config.Settings) error {
 		return err
 	}
 	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
-	if nodeConfig.Standby = standby; standby {
-		nodeConfig.Troubles = func() []base.Warning { return append(a.secrets.troubles(), base.Warning{Code: node.WarnStandby}) }
-	}
 	if a.node, err = node.Start(nodeConfig); err != nil {
 		return err
 	}

@@ -73,8 +73,7 @@ func (f *statusFlags) showFar(cmd *cobra.Command, agent *client.Client, typed st
 func printCondition(table io.Writer, c fernmoor.Condition) {
 	fmt.Fprintf(table, "id\t%s\naddress\t%s\n", c.Gateway.ID, c.Gateway.Address)
 	printProfile(table, c.Gateway.Profile)
-	// An agent from before 0.2.0, as met during the upgrade, gives neither its version nor its reach.
-	fmt.Fprintf(table, "version\t%s\nstate\t%s\n", printable(cmp.Or(c.Version, "before 0.2.0")), describeState(c))
+	fmt.Fprintf(table, "version\t%s\nstate\t%s\n", printable(c.Version), describeState(c))
 	if c.Reach.Now > 0 {
 		fmt.Fprintf(table, "reaches\tabout %d gateways, of the %d that it expects\n", c.Reach.Now, c.Reach.Before)
 	}

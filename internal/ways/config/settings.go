@@ -46,7 +46,6 @@ type Settings struct {
 
 	LogLevel, LogFormat string
 
-	Beside      bool
 	AllowFaults bool
 	FaultsFile  string
 
@@ -92,7 +91,6 @@ func Declare(flags *pflag.FlagSet) *Settings {
 
 	flags.StringVar(&s.LogLevel, "log-level", "info", "`LEVEL`: debug, info, warn or error")
 	flags.StringVar(&s.LogFormat, "log-format", "text", "`FORMAT`: text or json")
-	flags.BoolVar(&s.Beside, "beside", false, "run beside an agent of another wire version that has the same config file: see 'fernmoor upgrade'")
 	flags.BoolVar(&s.AllowFaults, "allow-faults", false, "serve the fault hooks under /v1/debug, for tests only")
 	path(&s.FaultsFile, "faults", "", "JSON `FILE` of link faults to start with (needs --allow-faults)")
 	return s

@@ -23,13 +23,6 @@ const envPrefix = "FERNMOOR_"
 // clientVariables belong to the commands that call an agent, which may share its environment.
 var clientVariables = []string{"FERNMOOR_TOKEN", "FERNMOOR_CA_FILE"}
 
-// Load returns the settings of an agent that is given just a config file.
-func Load(file string) (*Settings, error) {
-	s := Declare(pflag.NewFlagSet("agent", pflag.ContinueOnError))
-	s.File = file
-	return s, s.Resolve(nil)
-}
-
 // Resolve fills in what the flags left unset from the environment, and what is
 // still unset from the file. A list comes whole from one of the three.
 func (s *Settings) Resolve(environ []string) error {
