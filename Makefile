@@ -1,12 +1,15 @@
 GATEWAYS ?= 1000
 SEED ?= 1
+BASE ?= 006bf82
+BASE_COMMIT := $(shell git rev-parse --short=12 $(BASE) 2>/dev/null)
+SCORES ?= out/scores
 RELEASE_0_2 := out/releases/8ef3dc8
 RELEASE_0_3 := out/releases/56ad384
 RELEASE_0_4 := out/releases/0d917d4
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench scoreboard floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -16,6 +19,16 @@ demo: build ## Show 100 gateways finding one another, a watch following a storm,
 
 bench: build ## Time a storm on real processes; commits are compared by the last five lines
 	@bin/fernlab bench --gateways $(GATEWAYS) --seed $(SEED) --out out/bench
+
+# BASE is a commit, and SCORE holds flags such as --gateways 300 or --seeds 5.
+scoreboard: build out/builds/$(BASE_COMMIT)/fernlab ## Simulate storms and search for denials, on this build and on BASE
+	@bin/fernlab scoreboard --base out/builds/$(BASE_COMMIT)/fernlab --keep $(SCORES) $(SCORE)
+
+out/builds/%/fernlab:
+	mkdir -p $(@D)/source
+	git archive $* | tar -x -C $(@D)/source
+	cd $(@D)/source && CGO_ENABLED=0 go build -trimpath -buildvcs=false -o .. ./cmd/fernlab
+	rm -r $(@D)/source
 
 floors: build ## Measure this machine's floors of CPU, and print the agent's own figures beside them
 	@mkdir -p out

@@ -18,6 +18,7 @@ func commands() []*cobra.Command {
 		newRolloutCommand(),
 		newFailoverCommand(),
 		newSweepCommand(),
+		newScoreboardCommand(),
 		newScalingCommand(),
 		newChaosCommand(),
 		newGraphsCommand(),

@@ -139,6 +139,11 @@ func (l LeftOut) Count() int {
 	return l.OriginNotReady.Count + l.WideRanges.Count + l.TargetNotReady.Count
 }
 
+// ExcusedDenials returns how many of them had one.
+func (l LeftOut) ExcusedDenials() int {
+	return l.OriginNotReady.ExcusedDenials + l.WideRanges.ExcusedDenials + l.TargetNotReady.ExcusedDenials
+}
+
 // Waits describes the waits for a right and definite answer.
 type Waits struct {
 	Count int `json:"count"`
