@@ -9,6 +9,14 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// asker sends the queries of a search that is not a keeper's.
+type asker struct {
+	parts
+	delegator delegator
+	// expired is oldest first.
+	expired []expiry
+}
+
 // stamp dates a ticket. It rounds up, or word that was asked for as a round began would be too old for it.
 func (s *search) stamp(at base.Time) uint32 {
 	return uint32((at - s.began + time.Microsecond - 1) / time.Microsecond)
@@ -18,8 +26,8 @@ func (s *search) stamp(at base.Time) uint32 {
 func surely(elapsed base.Time) base.Time { return elapsed * 15 / 16 }
 
 // query returns a query of a search, dated now.
-func (ss *Searches) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
-	now := ss.Self.Now
+func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query {
+	now := p.Self.Now
 	return &wire.Query{
 		Ticket: wire.Ticket{Search: s.number, Stamp: s.stamp(now)}, Purpose: purpose, Way: way,
 		Subject: s.want.From, Range: s.want, Left: wire.SpanOf(s.waiters[len(s.waiters)-1].deadline - now), Careful: s.lavish, Trace: s.trace,
@@ -27,32 +35,32 @@ func (ss *Searches) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Q
 }
 
 // pursue sends the queries that are due, as far as there is room, and returns when it is next needed.
-func (ss *Searches) pursue(s *search) base.Time {
-	now := ss.Self.Now
-	if len(ss.Table.Neighbors) == 0 && s.want.From != ss.Self.ID {
-		return now + ss.Self.Round
+func (a *asker) pursue(s *search) base.Time {
+	now := a.Self.Now
+	if len(a.Table.Neighbors) == 0 && s.want.From != a.Self.ID {
+		return now + a.Self.Round
 	}
-	next := ss.handOver(s)
+	next := a.delegator.handOver(s)
 	if s.delegate.handedOver() {
 		return next
 	}
 	if !s.behind {
-		next = min(next, ss.nextRound(s, ss.waits.betweenRounds(s)))
+		next = min(next, a.nextRound(s, a.waits.betweenRounds(s)))
 	} else {
-		next = min(next, now+ss.Self.Round)
+		next = min(next, now+a.Self.Round)
 	}
 	s.behind = false
 	since := s.roundAt
 	// A search may always send a little, or others' queries could shut it out.
-	room, end, waiting := ss.Pacer.Room()-ss.Pacer.Waiting(pacer.Queries)-ss.Pacer.Waiting(pacer.Notices), s.want.To, false
+	room, end, waiting := a.Pacer.Room()-a.Pacer.Waiting(pacer.Queries)-a.Pacer.Waiting(pacer.Notices), s.want.To, false
 	if room < 1 && now >= s.pushAt {
-		room, s.pushAt = 1, now+ss.Pacer.Takes(base.MinBudget)
+		room, s.pushAt = 1, now+a.Pacer.Takes(base.MinBudget)
 	}
-	count, hopeful := 0, now < since+ss.waits.routeTakes(s)
+	count, hopeful := 0, now < since+a.waits.routeTakes(s)
 	if hopeful && s.role != origin {
-		next = min(next, since+ss.waits.routeTakes(s))
+		next = min(next, since+a.waits.routeTakes(s))
 	}
-	for e, settled := range s.pageAndBeyond(ss.Self.ID, hopeful) {
+	for e, settled := range s.pageAndBeyond(a.Self.ID, hopeful) {
 		if count++; count == s.limit {
 			end = e.ID
 		}
@@ -65,32 +73,32 @@ func (ss *Searches) pursue(s *search) base.Time {
 			next = min(next, e.dueAt)
 		case room <= 0:
 			s.behind, s.behindAt = true, now
-			next = min(next, now+max(ss.Pacer.Takes(base.MinBudget), ss.Pacer.Backlog()))
+			next = min(next, now+max(a.Pacer.Takes(base.MinBudget), a.Pacer.Backlog()))
 		default:
-			room -= ss.askAbout(s, e)
+			room -= a.askAbout(s, e)
 			next = min(next, e.dueAt)
 		}
 		waiting = waiting || e.tries <= 1 && (e.likely() || now < s.rosterAt)
 	}
-	if count < s.limit && s.planMore(ss) > 0 {
-		s.awaitOpeners(ss)
+	if count < s.limit && a.planMore(s) > 0 {
+		a.awaitOpeners(s)
 		return now
 	}
 	if s.purpose == wire.List && !waiting {
-		next = min(next, ss.askAboutHoles(s, end, since))
+		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
 }
 
 // nextRound begins a round for the waiters that came after the last one began, unless that was less than a rest ago.
 // It returns when the next is due.
-func (ss *Searches) nextRound(s *search, rest base.Time) base.Time {
+func (p parts) nextRound(s *search, rest base.Time) base.Time {
 	switch {
 	case s.waiters[len(s.waiters)-1].since <= s.roundAt:
-	case ss.Self.Now < s.roundAt+rest:
+	case p.Self.Now < s.roundAt+rest:
 		return s.roundAt + rest
 	default:
-		s.roundAt, s.weight = ss.Self.Now, s.arrivals
+		s.roundAt, s.weight = p.Self.Now, s.arrivals
 		s.arrivals = 0
 	}
 	return base.Never
@@ -98,28 +106,28 @@ func (ss *Searches) nextRound(s *search, rest base.Time) base.Time {
 
 // askAbout makes one try for a gateway's word or denial, and returns how many datagrams that takes.
 // One whose address is known is called. Its kin are asked if it is not, or if a call has gone unanswered.
-func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
-	purpose, takes := min(s.purpose, wire.Call), ss.waits.routeTakes(s)
+func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
+	purpose, takes := min(s.purpose, wire.Call), a.waits.routeTakes(s)
 	if e.opens {
 		purpose = wire.Open
 	}
-	q := ss.query(s, purpose, wire.ByKin)
+	q := a.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
 	called := e.likely()
-	if purpose == wire.Locate && e.ID != ss.Self.ID && (s.indirect || ss.Table.Shielded(e.ID)) {
+	if purpose == wire.Locate && e.ID != a.Self.ID && (s.indirect || a.Table.Shielded(e.ID)) {
 		called = false // all who have once had its word would call it, and those are as many as its crowd
 	}
 	if purpose == wire.Locate && s.role == helper {
 		q.Weight = 1
 	}
 	// A narrow one's answer is likelier to be queued than lost. Its keepers call it in their own time, for all who wait.
-	narrow := e.tries > 0 && e.ID != ss.Self.ID && ss.Table.PaceOf(e.ID) == overlay.Narrow
-	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && (!narrow || e.tries == 1 && !ss.waits.jammed(e.ID)) {
+	narrow := e.tries > 0 && e.ID != a.Self.ID && a.Table.PaceOf(e.ID) == overlay.Narrow
+	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && (!narrow || e.tries == 1 && !a.waits.jammed(e.ID)) {
 		q.Twice = e.tries > 0 && !s.dark && !narrow
-		ss.Forward(q, e.Pointer)
+		a.Forward(q, e.Pointer)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
-			ss.waits.tried(&e.ask, ss.waits.callTakes(s))
+			a.waits.tried(&e.ask, a.waits.callTakes(s))
 			return datagrams
 		}
 	}
@@ -128,18 +136,18 @@ func (ss *Searches) askAbout(s *search, e *entry) (datagrams int) {
 	switch {
 	case e.denier.Address.IsValid():
 		q.Way = wire.Last
-		ss.Forward(q, e.denier)
+		a.Forward(q, e.denier)
 		e.denier = wire.Pointer{} // until it has answered again
 	case q.Doubt:
 		q.Copy++ // the first way leads past the subject's own area, which is likely in trouble too
-		ss.Launch(q)
-		ss.Self.Counters.Hedged += uint64(min(e.tries, 1))
+		a.Launch(q)
+		a.Self.Counters.Hedged += uint64(min(e.tries, 1))
 	default:
-		ss.Launch(q)
+		a.Launch(q)
 		if q.Copy++; s.lavish && purpose == wire.Locate {
-			ss.Launch(q)
+			a.Launch(q)
 		}
 	}
-	ss.waits.tried(&e.ask, takes)
+	a.waits.tried(&e.ask, takes)
 	return datagrams + 1
 }

@@ -24,6 +24,9 @@ const (
 	earlyCovers = 2
 )
 
+// delegator decides when another gateway does a search, and asks that one.
+type delegator struct{ parts }
+
 // collectable reports whether a collector could do this search. A feeder's page is short whatever its client's limit.
 func (s *search) collectable() bool {
 	short := s.limit <= maxCollected || !s.hasUnplanned && len(s.entries) < maxCollected
@@ -37,8 +40,8 @@ func (s *search) collectorName(number skipplus.ID) skipplus.ID {
 
 // handOver has another gateway do the search, and returns when it is next needed. A crowded range goes to a collector, and
 // a feeder of a gateway that is badly placed to a neighbor. So does a search that hears nothing, in case only neighbors reach this gateway.
-func (ss *Searches) handOver(s *search) base.Time {
-	now, d := ss.Self.Now, &s.delegate
+func (dg delegator) handOver(s *search) base.Time {
+	now, d := dg.Self.Now, &s.delegate
 	if !s.collectable() {
 		d.on(pageIsTooLong)
 	}
@@ -47,62 +50,62 @@ func (ss *Searches) handOver(s *search) base.Time {
 	if unanswered && s.collectable() && d.tries == 0 && d.on(noMemberAnswers) {
 		d.collectors = 1
 	}
-	if d.handedOver() && ss.Pacer.Crowded() && ss.Self.Warns(base.WarnOverBudget) {
+	if d.handedOver() && dg.Pacer.Crowded() && dg.Self.Warns(base.WarnOverBudget) {
 		s.behindAt = now // its queries wait for the budget too, though there may be a lull just when it ends
 	}
-	next := ss.askDelegate(s)
-	if d.charge != helped || ss.Pacer.Slowed() {
+	next := dg.askDelegate(s)
+	if d.charge != helped || dg.Pacer.Slowed() {
 		return next
 	}
-	aloneAt := s.began + ss.waits.helperTakes()
+	aloneAt := s.began + dg.waits.helperTakes()
 	if now >= aloneAt {
 		d.on(helperIsLate)
 		return next
 	}
-	s.rosterAt = aloneAt + 2*ss.waits.routeTakes(s)
+	s.rosterAt = aloneAt + 2*dg.waits.routeTakes(s)
 	return min(next, aloneAt)
 }
 
 // askDelegate sends the hand-over if that is due, and returns when it next is.
-func (ss *Searches) askDelegate(s *search) base.Time {
-	now, d := ss.Self.Now, &s.delegate
-	switch helpAt := s.heardAt + base.BriefTries*ss.waits.routeTakes(s) + s.promised; {
-	case len(ss.Table.Neighbors) == 0 || s.role != origin && !d.handedOver():
+func (dg delegator) askDelegate(s *search) base.Time {
+	now, d := dg.Self.Now, &s.delegate
+	switch helpAt := s.heardAt + base.BriefTries*dg.waits.routeTakes(s) + s.promised; {
+	case len(dg.Table.Neighbors) == 0 || s.role != origin && !d.handedOver():
 		return base.Never
 	case !d.handedOver() && now < helpAt:
 		return helpAt
 	case !d.due(now):
 		return d.dueAt
 	}
-	q := ss.query(s, s.purpose, wire.Help)
+	q := dg.query(s, s.purpose, wire.Help)
 	q.Limit, q.Copy, q.Doubt = uint16(s.limit), d.tries, d.unanswered()
 	// Any word since the last waiter came will do, so a collector may already have it.
 	since := max(s.waiters[len(s.waiters)-1].since, s.began)
 	q.Ticket.Stamp, q.Age = s.stamp(since), max(wire.SpanOf(surely(now-since)), 1)-1
-	turn := (now - s.waiters[0].since) / ss.waits.collectorTurn()
-	switch better := ss.BetterPlaced(); {
+	turn := (now - s.waiters[0].since) / dg.waits.collectorTurn()
+	switch better := dg.BetterPlaced(); {
 	case d.byCollector() && (d.tries%neighborEvery != neighborEvery-1 || s.role == helper):
 		name := skipplus.ID(turn) + skipplus.ID(s.number%uint32(d.collectors))
 		q.Way, q.Subject, q.Careful = wire.ByKin, s.collectorName(name), d.collectors == 1
-		ss.Launch(q)
+		dg.Launch(q)
 	case better != nil && d.tries < base.BriefTries && turn == 0:
 		q.Twice = true // a second try would come too late on a path that needs a helper
-		ss.Forward(q, better.Pointer)
+		dg.Forward(q, better.Pointer)
 	default:
-		ss.Forward(q, ss.Table.Draw().Pointer)
+		dg.Forward(q, dg.Table.Draw().Pointer)
 		d.on(nothingIsHeard)
-		ss.Self.Counters.Unheard++
+		dg.Self.Counters.Unheard++
 	}
-	ss.waits.tried(&d.ask, ss.waits.handOverTakes(s))
+	dg.waits.tried(&d.ask, dg.waits.handOverTakes(s))
 	return d.dueAt
 }
 
 // reviewCharge follows a member's word, which says whether it is crowded.
-func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
+func (dg delegator) reviewCharge(s *search, m *wire.Report) {
 	d := &s.delegate
 	if m.Collectors == 0 {
-		asQuick := m.RoundTrip.Duration() < ss.Pacer.RoundTrip()*3/2+wire.Span(1).Duration()
-		if !s.dark && (asQuick || ss.Pacer.Lossy() || s.role == helper) {
+		asQuick := m.RoundTrip.Duration() < dg.Pacer.RoundTrip()*3/2+wire.Span(1).Duration()
+		if !s.dark && (asQuick || dg.Pacer.Lossy() || s.role == helper) {
 			d.on(firstWordWasLate)
 		}
 		return
@@ -111,7 +114,7 @@ func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
 		d.collectors = m.Collectors // the members were only far, and one collector cannot serve their crowd
 	}
 	// An origin that is well on its way goes on alone, unless the crowd is holding it up.
-	late := ss.Self.Now-s.began > ss.waits.routeTakes(s)
+	late := dg.Self.Now-s.began > dg.waits.routeTakes(s)
 	if s.collectable() && (len(s.covers) <= earlyCovers || s.role == helper || late) && d.on(memberIsCrowded) {
 		d.collectors, d.ask = m.Collectors, ask{}
 	}
@@ -119,17 +122,17 @@ func (ss *Searches) reviewCharge(s *search, m *wire.Report) {
 
 // shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
 // Whatever they have not accounted for in good time is searched for as usual. It reports whether there are neighbors enough.
-func (ss *Searches) shareOut(s *search, count int) bool {
-	now := ss.Self.Now
-	helpers := slices.DeleteFunc(slices.Clone(ss.Table.Neighbors), func(n *overlay.Neighbor) bool {
+func (dg delegator) shareOut(s *search, count int) bool {
+	now := dg.Self.Now
+	helpers := slices.DeleteFunc(slices.Clone(dg.Table.Neighbors), func(n *overlay.Neighbor) bool {
 		return n.Suspect(now) || n.Joining || n.Cost() > base.UsualCost
 	})
 	share := max(leastShare, (count-1)/max(len(helpers), 1)+1)
 	if share > maxCollected || len(helpers) < 2 {
 		return false
 	}
-	ss.Self.Random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
-	q := ss.query(s, wire.List, wire.Help)
+	dg.Self.Random.Shuffle(len(helpers), func(i, j int) { helpers[i], helpers[j] = helpers[j], helpers[i] })
+	q := dg.query(s, wire.List, wire.Help)
 	q.Limit, q.Twice = maxCollected, true
 	for i := 0; i*share < count; i++ {
 		q.Subject, q.Range.To = q.Range.From, s.want.To
@@ -138,11 +141,11 @@ func (ss *Searches) shareOut(s *search, count int) bool {
 		} else if count < len(s.entries) {
 			q.Limit = uint16(share) // the last goes on past any dead
 		}
-		ss.Forward(q, helpers[i].Pointer)
+		dg.Forward(q, helpers[i].Pointer)
 		q.Range.From = q.Range.To + 1
 	}
-	s.promised = 3*ss.waits.routeTakes(s) + base.Time(share)*base.UsualCost/32
-	s.rosterAt, s.holes = now+s.promised+ss.waits.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
+	s.promised = 3*dg.waits.routeTakes(s) + base.Time(share)*base.UsualCost/32
+	s.rosterAt, s.holes = now+s.promised+dg.waits.routeTakes(s), ask{tries: 1, askedAt: now, dueAt: now + s.promised}
 	for i := range s.entries[:count] {
 		if e := &s.entries[i]; e.opens {
 			e.ask = s.holes

@@ -25,10 +25,10 @@ type opinion struct {
 // A bridge over a wall hears from both sides, and each may have given the other up. Any other origin asks by other ways
 // before it takes the word of one that is cut off, unless its own count bears that out. Its answer is then marked.
 // A search for others leaves the choice to them.
-func (s *search) believes(ss *Searches, m *wire.Report) bool {
-	o, now := &s.opinion, ss.Self.Now
+func (h hearer) believes(s *search, m *wire.Report) bool {
+	o, now := &s.opinion, h.Self.Now
 	switch {
-	case ss.Detector.Helpers.Wall.Bridging() && ss.View.LeavesOut(m):
+	case h.Detector.Helpers.Wall.Bridging() && h.View.LeavesOut(m):
 		return false
 	case !m.CutOff:
 		return true
@@ -37,20 +37,20 @@ func (s *search) believes(ss *Searches, m *wire.Report) bool {
 		return true
 	}
 	o.dueAt = min(o.dueAt, now+min(safety.SecondOpinion, (s.waiters[0].deadline-now)*2/3))
-	if now < o.dueAt && !ss.View.CutOff() && !ss.View.Nearly() {
+	if now < o.dueAt && !h.View.CutOff() && !h.View.Nearly() {
 		if len(o.doubted) < maxDoubted {
 			o.doubted = append(o.doubted, m.Clone())
 		}
 		return false
 	}
-	ss.View.Told()
+	h.View.Told()
 	return true
 }
 
 // awaitsCount reports whether an answer that leaves gateways out must wait, since this gateway cannot yet tell whether to mark it.
-func (s *search) awaitsCount(ss *Searches, answer *wire.Report) bool {
-	o, now := &s.opinion, ss.Self.Now
-	if s.role != origin || now >= o.heldUntil || !ss.View.LeavesOut(answer) || !ss.View.Falling() || ss.View.CutOff() {
+func (sv server) awaitsCount(s *search, answer *wire.Report) bool {
+	o, now := &s.opinion, sv.Self.Now
+	if s.role != origin || now >= o.heldUntil || !sv.View.LeavesOut(answer) || !sv.View.Falling() || sv.View.CutOff() {
 		return false
 	}
 	o.heldUntil = min(o.heldUntil, now+safety.SecondOpinion)
@@ -58,15 +58,15 @@ func (s *search) awaitsCount(ss *Searches, answer *wire.Report) bool {
 }
 
 // recountAt is when such an answer is next looked at.
-func (s *search) recountAt(ss *Searches) base.Time {
-	if until := s.opinion.heldUntil; until != base.Never && ss.Self.Now < until {
-		return min(until, ss.Self.Now+ss.Self.Round/2)
+func (sv server) recountAt(s *search) base.Time {
+	if until := s.opinion.heldUntil; until != base.Never && sv.Self.Now < until {
+		return min(until, sv.Self.Now+sv.Self.Round/2)
 	}
 	return base.Never
 }
 
 // takeDoubted takes the reports that were kept, once their time is up, and returns when that is.
-func (s *search) takeDoubted(ss *Searches) base.Time {
+func (ss *Searches) takeDoubted(s *search) base.Time {
 	doubted := s.opinion.doubted
 	if len(doubted) > 0 && ss.Self.Now < s.opinion.dueAt {
 		return s.opinion.dueAt

@@ -11,20 +11,20 @@ import (
 
 // planMore enters the next ids that the roster expects, and picks a few at random to open the range. It returns how many there were.
 // Their lookups go by kin, so the crowd for a dead district is spread over the fleet and spares its flanks.
-func (s *search) planMore(ss *Searches) int {
+func (a *asker) planMore(s *search) int {
 	if !s.hasUnplanned {
 		return 0
 	}
 	s.dropRuledOut()
-	ids := s.nextExpected(ss.Roster, min(s.limit+spareEntries/2, s.room()))
+	ids := s.nextExpected(a.Roster, min(s.limit+spareEntries/2, s.room()))
 	for _, id := range ids {
 		s.enter(id)
 	}
 	for stretch := range slices.Chunk(ids, min(max((min(len(ids), s.limit)+1)/2, 1), openEvery)) {
-		s.enter(stretch[ss.Self.Random.IntN(len(stretch))]).opens = true
+		s.enter(stretch[a.Self.Random.IntN(len(stretch))]).opens = true
 	}
 	if len(ids) > longStretch && len(s.waiters) > 0 {
-		s.askAlongLine(ss, ids[0]) // if they begin in a dead district, its flank rules all of that out
+		a.askAlongLine(s, ids[0]) // if they begin in a dead district, its flank rules all of that out
 	}
 	return len(ids)
 }
@@ -46,18 +46,18 @@ func (s *search) nextExpected(known *roster.Roster, most int) (ids []skipplus.ID
 }
 
 // awaitOpeners puts off the lookups of those whom only the roster names, since the openers' words may name them.
-func (s *search) awaitOpeners(ss *Searches) {
-	s.rosterAt = ss.Self.Now + ss.waits.routeTakes(s)
-	if ss.Pacer.Lossy() {
-		s.rosterAt += 2 * ss.waits.routeTakes(s) // silence says little
+func (a *asker) awaitOpeners(s *search) {
+	s.rosterAt = a.Self.Now + a.waits.routeTakes(s)
+	if a.Pacer.Lossy() {
+		s.rosterAt += 2 * a.waits.routeTakes(s) // silence says little
 	}
 }
 
 // askAlongLine asks for the word of a gateway, or if that is dead, of the nearest that runs.
-func (s *search) askAlongLine(ss *Searches, id skipplus.ID) {
-	q := ss.query(s, wire.Open, wire.ByID)
+func (a *asker) askAlongLine(s *search, id skipplus.ID) {
+	q := a.query(s, wire.Open, wire.ByID)
 	q.Subject, q.Range = id, skipplus.Only(id)
-	ss.Launch(q)
+	a.Launch(q)
 }
 
 // pageAndBeyond yields a round's page. Where a roster's ids fill that, the other living beyond it follow,

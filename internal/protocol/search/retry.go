@@ -37,35 +37,35 @@ type expiry struct {
 }
 
 // noteExpiry remembers a range whose client may ask again.
-func (s *search) noteExpiry(ss *Searches) {
+func (a *asker) noteExpiry(s *search) {
 	if !s.collectable() {
 		return
 	}
-	ss.expired = slices.DeleteFunc(ss.expired, func(e expiry) bool { return e.want == s.want })
-	last := expiry{s.want, ss.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
-	ss.expired = append(ss.expired[max(len(ss.expired)-maxExpired+1, 0):], last)
+	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })
+	last := expiry{s.want, a.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
+	a.expired = append(a.expired[max(len(a.expired)-maxExpired+1, 0):], last)
 }
 
 // planRetry has collectors search at once for a retry, which would otherwise take the same steps as the last attempt, and run out
 // of time again. It reports whether they do all the work. Members that have said that they are crowded are not called once more.
-func (s *search) planRetry(ss *Searches) (handedOver bool) {
-	i := slices.IndexFunc(ss.expired, func(e expiry) bool { return e.want == s.want && (ss.Self.Now-e.at).Abs() < retryWithin })
+func (a *asker) planRetry(s *search) (handedOver bool) {
+	i := slices.IndexFunc(a.expired, func(e expiry) bool { return e.want == s.want && (a.Self.Now-e.at).Abs() < retryWithin })
 	if i < 0 || s.role != origin || !s.collectable() {
 		return false
 	}
-	s.earlier = ss.expired[i].attempts
-	names, q := max(s.earlier.crowd, retryNames), ss.query(s, wire.List, wire.ByKin)
+	s.earlier = a.expired[i].attempts
+	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
 	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop
 	s.earlier.name = cmp.Or(s.earlier.name, uint8(s.number)) + retryCollectors
 	for turn := range uint32(retryCollectors) {
 		q.Subject = s.collectorName(skipplus.ID((uint32(s.earlier.name) + turn) % uint32(names)))
-		ss.Launch(q)
+		a.Launch(q)
 	}
 	if s.earlier.crowd == 0 || s.earlier.failed%aloneEvery == 0 {
 		return false
 	}
 	s.delegate.on(memberIsCrowded)
 	s.delegate.collectors = names
-	ss.waits.tried(&s.delegate.ask, ss.waits.handOverTakes(s))
+	a.waits.tried(&s.delegate.ask, a.waits.handOverTakes(s))
 	return true
 }

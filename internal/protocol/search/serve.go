@@ -14,6 +14,13 @@ import (
 // maxSilent bounds the silent gateways that one answer names.
 const maxSilent = MaxLimit
 
+// server turns a proof into answers for clients, and into reports for other gateways.
+type server struct {
+	parts
+	// answer ends a request. It must not start another.
+	answer func(Answer)
+}
+
 // serve ends the waits that the proof has caught up with, and those that have run out.
 func (ss *Searches) serve(s *search) {
 	now, served, waiting := ss.Self.Now, 0, len(s.waiters)
@@ -26,19 +33,19 @@ func (ss *Searches) serve(s *search) {
 		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
 			break
 		}
-		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || s.awaitsCount(ss, &wire.Report{Range: part, Living: living}) {
+		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || ss.server.awaitsCount(s, &wire.Report{Range: part, Living: living}) {
 			break
 		}
 		if served++; s.role == origin {
-			ss.deliver(ss.answerOf(s, w, living, part))
+			ss.server.deliver(ss.server.answerOf(s, w, living, part))
 		} else {
-			ss.tell(s, w, living, part)
+			ss.server.tell(s, w, living, part)
 		}
 	}
 	s.waiters = slices.DeleteFunc(s.waiters[served:], func(w waiter) bool {
 		if w.deadline <= now && s.role == origin {
-			s.noteExpiry(ss)
-			ss.giveUp(s, w, ss.whyUnanswered(s))
+			ss.asker.noteExpiry(s)
+			ss.server.giveUp(s, w, ss.server.whyUnanswered(s))
 		}
 		return w.deadline <= now
 	})
@@ -48,17 +55,17 @@ func (ss *Searches) serve(s *search) {
 }
 
 // tell sends another gateway what it has waited for, in as few reports as that takes.
-func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skipplus.Range) {
-	to, waited := w.asker, ss.Self.Now-w.since
+func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.Range) {
+	to, waited := w.asker, sv.Self.Now-w.since
 	to.Twice = to.Twice || waited > slowRetry/2 // a second try would come late
 	if s.purpose != wire.List && len(living) > 0 {
-		if living[0].ID != ss.Self.ID {
+		if living[0].ID != sv.Self.ID {
 			to.Hops++
 		}
-		if len(to.Path) > 0 && living[0].ID != ss.Self.ID {
+		if len(to.Path) > 0 && living[0].ID != sv.Self.ID {
 			to.Path = append(to.Path, living[0].ID)
 		}
-		ss.Replier.Reply(&s.word, to)
+		sv.Replier.Reply(&s.word, to)
 		return
 	}
 	if s.role == keeper {
@@ -77,17 +84,17 @@ func (ss *Searches) tell(s *search, w waiter, living []wire.Pointer, part skippl
 		}
 		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
 		m.CutOff = s.cutOff
-		if ss.Replier.Reply(ss.View.Qualify(&m), to); len(living) == 0 {
+		if sv.Replier.Reply(sv.View.Qualify(&m), to); len(living) == 0 {
 			return
 		}
 	}
 }
 
-func (ss *Searches) answerOf(s *search, w waiter, living []wire.Pointer, part skipplus.Range) Answer {
+func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipplus.Range) Answer {
 	answer := Answer{Tag: w.tag, Outcome: Complete, Began: w.since, Conflict: s.conflicts(living), Path: s.word.Path}
 	switch {
 	case s.purpose == wire.List:
-		answer.Members, answer.Silent = living, ss.silentIn(s, part)
+		answer.Members, answer.Silent = living, sv.silentIn(s, part)
 		if answer.More = part.To < s.want.To && !s.endsAt(part.To); answer.More {
 			answer.Next = part.To + 1
 		}
@@ -95,10 +102,10 @@ func (ss *Searches) answerOf(s *search, w waiter, living []wire.Pointer, part sk
 			answer.Flanks = s.flanks()
 		}
 	case len(living) == 0:
-		answer.Outcome, answer.Silent = NotFound, s.lastAddresses(ss)
+		answer.Outcome, answer.Silent = NotFound, sv.lastAddresses(s)
 	default:
 		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
-		if answer.Gateway.ID != ss.Self.ID {
+		if answer.Gateway.ID != sv.Self.ID {
 			answer.Hops, answer.Path = int(s.word.Hops), s.word.Path
 			if s.trace && len(answer.Path) == 0 {
 				answer.Path = []skipplus.ID{answer.Gateway.ID} // the query had come back, and was kept here
@@ -138,9 +145,9 @@ func (s *search) flanks() (flanks []wire.Pointer) {
 }
 
 // silentIn lists the gateways of a range that were expected and have not spoken, each with its last address if that was given.
-func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Pointer) {
+func (sv server) silentIn(s *search, part skipplus.Range) (silent []wire.Pointer) {
 	var expected proof
-	for id := range ss.Roster.Within(part) {
+	for id := range sv.Roster.Within(part) {
 		if len(expected.entries) == maxSilent+s.limit {
 			break
 		}
@@ -153,7 +160,7 @@ func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Poin
 			expected.enter(e.ID) // another roster has it
 		}
 	}
-	for _, gateway := range s.lastAddresses(ss) {
+	for _, gateway := range sv.lastAddresses(s) {
 		expected.enter(gateway.ID).Address = gateway.Address
 	}
 	for _, e := range expected.within(part) {
@@ -166,20 +173,20 @@ func (ss *Searches) silentIn(s *search, part skipplus.Range) (silent []wire.Poin
 
 // lastAddresses returns where the silent were last heard. Their neighbors knock on lost peers for ever,
 // so those that have left the roster are left out, with those that were never in it, as from a bench.
-func (s *search) lastAddresses(ss *Searches) []wire.Pointer {
-	return slices.DeleteFunc(slices.Clone(s.word.Silent), func(p wire.Pointer) bool { return ss.Roster.Lacks(p.ID) })
+func (sv server) lastAddresses(s *search) []wire.Pointer {
+	return slices.DeleteFunc(slices.Clone(s.word.Silent), func(p wire.Pointer) bool { return sv.Roster.Lacks(p.ID) })
 }
 
-func (ss *Searches) whyUnanswered(s *search) Reason {
+func (sv server) whyUnanswered(s *search) Reason {
 	switch {
-	case len(ss.Table.Neighbors) == 0:
+	case len(sv.Table.Neighbors) == 0:
 		return ReasonIsolated
-	case !ss.Self.Joined:
+	case !sv.Self.Joined:
 		return ReasonNotJoined
-	case ss.Self.Warns(base.WarnRepliesOnly):
+	case sv.Self.Warns(base.WarnRepliesOnly):
 		return ReasonFirewall
-	case ss.overloaded(s):
-		ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+	case sv.overloaded(s):
+		sv.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
 		return ReasonOverloaded
 	case s.heardAt > s.began:
 		return ReasonRepairing
@@ -190,25 +197,25 @@ func (ss *Searches) whyUnanswered(s *search) Reason {
 
 // overloaded reports whether the budget is what held a search up: it lacked room to ask, or left its work to another for that.
 // One that has met the dead had them to wait for, so only the later half of its time counts.
-func (ss *Searches) overloaded(s *search) bool {
+func (sv server) overloaded(s *search) bool {
 	if s.dark {
-		return s.behindAt > s.began+(ss.Self.Now-s.began)/2
+		return s.behindAt > s.began+(sv.Self.Now-s.began)/2
 	}
-	return s.behindAt >= s.began || ss.Pacer.Backlog() > ss.Self.Round || s.delegate.handedOver() && ss.Pacer.Crowded()
+	return s.behindAt >= s.began || sv.Pacer.Backlog() > sv.Self.Round || s.delegate.handedOver() && sv.Pacer.Crowded()
 }
 
-func (ss *Searches) giveUp(s *search, w waiter, reason Reason) {
+func (sv server) giveUp(s *search, w waiter, reason Reason) {
 	answer := Answer{Tag: w.tag, Reason: reason, Path: s.word.Path}
 	if s.purpose == wire.List {
 		answer.Members = s.living(s.want, s.limit, s.began)
 		answer.Conflict = s.conflicts(answer.Members)
 	}
-	ss.deliver(answer)
+	sv.deliver(answer)
 }
 
-func (ss *Searches) deliver(answer Answer) {
+func (sv server) deliver(answer Answer) {
 	if answer.Outcome == Retry {
-		ss.Self.Counters.GivenUp++
+		sv.Self.Counters.GivenUp++
 	}
-	ss.answer(answer)
+	sv.answer(answer)
 }

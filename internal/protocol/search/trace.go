@@ -23,7 +23,7 @@ func (s *search) traceAdopted(self *base.Self, q *wire.Query) {
 	}
 }
 
-func (s *search) traceHold(ss *Searches) {
+func (ss *Searches) traceHold(s *search) {
 	if ss.Self.Trace == nil {
 		return
 	}

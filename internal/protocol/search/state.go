@@ -1,0 +1,105 @@
+package search
+
+import (
+	"math"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/reply"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// role says for whom a search runs.
+type role uint8
+
+const (
+	// origin: for one client of this gateway.
+	origin role = iota
+	// helper: for neighbors that are worse placed.
+	helper
+	// collector: for all who ask about a crowded range.
+	collector
+	// keeper: for the queries about one id that have ended here. It calls that gateway, and denies it when tenure allows.
+	keeper
+)
+
+// topic is what makes two searches the same.
+type topic struct {
+	role    role
+	purpose wire.Purpose
+	want    skipplus.Range
+	limit   int
+	// age is how old a keeper's tenure must be.
+	age tenure.Age
+}
+
+type waiter struct {
+	since, deadline base.Time
+	// tag is a client's, and asker another gateway.
+	tag   uint64
+	asker reply.Asker
+}
+
+type search struct {
+	topic
+	number uint32
+	began  base.Time
+	// waiters are in order of the time since which they need word.
+	waiters []waiter
+	proof
+	// word is the latest of a single id.
+	word wire.Report
+	// lavish: it may send copies and ask for receipts. trace: its client wants the path. shared: later lookups of this origin's may join it.
+	lavish, trace, shared bool
+	// indirect: the last word of its one id came through another gateway, so that id may be too popular to call.
+	indirect bool
+	// roundTrip is the longest that its members have stated or shown.
+	roundTrip base.Time
+	// heardAt is when a report last came. From rosterAt, ids that only the roster names are looked up.
+	heardAt, rosterAt base.Time
+	// promised is how soon that report said that another would follow.
+	promised base.Time
+	// All are asked for word that is no older than roundAt. weight waiters had come for that round, and arrivals have since.
+	roundAt          base.Time
+	weight, arrivals uint8
+	calling
+	// holes asks about the stretches for which nobody has vouched.
+	holes    ask
+	delegate delegate
+	// Until flanksBy, an empty range waits for word of a gateway beside it.
+	flanksBy base.Time
+	// earlier are the client's attempts that ran out of time just before.
+	earlier attempts
+	// dark: it has met the dead.
+	dark    bool
+	opinion opinion
+	// cutOff: what the present waiters are told may rest on the word of a gateway that is cut off.
+	cutOff bool
+
+	// From pushAt it may send one query although there is no room.
+	pushAt base.Time
+	// behind: it has had no room for some query. A new round would start again with the first, and might never reach the last.
+	behind bool
+	// behindAt is when that was last so.
+	behindAt base.Time
+
+	dueAt base.Time
+	index int
+}
+
+// join adds a waiter. An origin that asks again keeps its place.
+func (s *search) join(w waiter) {
+	for i := range s.waiters {
+		if old := &s.waiters[i]; old.asker.Origin == w.asker.Origin && old.asker.Ticket.Search == w.asker.Ticket.Search {
+			old.deadline = max(old.deadline, w.deadline)
+			return
+		}
+	}
+	i := len(s.waiters)
+	for i > 0 && s.waiters[i-1].since > w.since {
+		i--
+	}
+	s.waiters, s.arrivals = slices.Insert(s.waiters, i, w), min(s.arrivals, math.MaxUint8-1)+1
+}
