@@ -26,7 +26,7 @@ func coreFiles(t *testing.T) map[string][]string {
 	t.Helper()
 	files := map[string][]string{}
 	for folder := range imports(t) {
-		if !under(folder, core) || under(folder, core+"/coretest", core+"/repairtest", core+"/route/routetest") {
+		if !under(folder, core) || under(folder, core+"/coretest", core+"/repairtest", core+"/route/routetest", core+"/tenure/tenuretest") {
 			continue
 		}
 		found, err := build.ImportDir(filepath.Join(root, folder), 0)

@@ -33,6 +33,7 @@ var layers = [][]string{
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},
 	{"internal/protocol/search"},
 	{"internal/protocol/route"},
+	{"internal/protocol/join"},
 	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/reply", "internal/protocol/known"},
 	{"internal/protocol/repairtest"},
 	{"internal/protocol/exchange"},
@@ -107,7 +108,7 @@ func TestForbiddenDependencies(t *testing.T) {
 		forbidden      func(path string) bool
 	}{
 		{"the gateway's program links no lab or test code", "cmd/fernmoor", func(path string) bool {
-			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "internal/base/knownbug", "testing")
+			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "internal/protocol/tenure/tenuretest", "internal/base/knownbug", "testing")
 		}},
 		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)

@@ -27,6 +27,7 @@ func (g *Gateway) audit() {
 	g.inquiries.Audit()
 	g.exchange.Audit()
 	g.contacts.Audit()
+	g.join.Audit()
 	g.tenure.Audit()
 	g.roster.Audit()
 	g.publisher.Audit()

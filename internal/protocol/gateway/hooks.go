@@ -13,6 +13,7 @@ type hooks Gateway
 func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
 	h.tenure.Added(n)
+	h.join.Added(n)
 	(*Gateway)(h).seekLost(n)
 }
 
@@ -22,12 +23,14 @@ func (h *hooks) Removed(n *overlay.Neighbor, why overlay.Removal) {
 	}
 	h.contacts.KeepLink(n, why)
 	h.tenure.Removed(n, why)
+	h.join.Removed(n, why)
 }
 
 func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
 	h.tenure.PresumedDead(n)
+	h.join.PresumedDead()
 }
 
 func (h *hooks) Reinstated(*overlay.Neighbor) { h.contacts.StableSetChanged() }
@@ -56,8 +59,8 @@ func (h *hooks) Link() safety.Link { return h.tenure.Link() }
 func (h *hooks) Accompany(n *overlay.Neighbor) {
 	var m wire.Standing
 	h.table.DescribePaces(n, &m)
-	h.tenure.Describe(n, &m)
-	h.tenure.DescribeFounding(n, &m)
+	h.tenure.Describe(&m)
+	h.join.Describe(n, &m)
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)

@@ -71,7 +71,7 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	if isolated && now >= g.answeredUntil && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
 	}
-	if !isolated && (g.tenure.HeldBySeed() || g.tenure.Adrift() && !g.census.Counted()) {
+	if !isolated && (g.join.HeldBySeed() || g.join.Adrift() && !g.census.Counted()) {
 		warnings = append(warnings, base.Warning{Code: base.WarnSilentSeed, Peer: g.contacts.Knocks.UnreachedSeed()})
 	}
 	for _, warning := range g.self.RaisedWarnings(now) {

@@ -24,20 +24,3 @@ func (t *Tenure) Hold(id skipplus.ID, age Age) base.Hold {
 		return "keeper: last call to a lost peer"
 	}
 }
-
-// trace tells the lab what keeps a join from being acknowledged.
-func (j *join) trace(t *Tenure) {
-	if t.Self.Trace == nil || t.Self.Joined {
-		return
-	}
-	hold := base.Hold("tenure's timer, as views are in doubt")
-	switch {
-	case t.since == base.Never:
-		hold = "until all in range hold it"
-	case t.Self.Now < j.listedAt:
-		hold = "until rosters have it"
-	case !j.vouched:
-		hold = "tenure's timer, as no roster vouches"
-	}
-	t.Self.Trace(base.Trace{Kind: base.TraceJoining, Hold: hold})
-}

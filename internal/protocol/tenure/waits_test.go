@@ -11,6 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/tenure/tenuretest"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -18,8 +19,8 @@ import (
 func (r *rig) untilAbsent(id skipplus.ID) time.Duration {
 	r.t.Helper()
 	began := r.Self.Now
-	for r.tenure.Judge(id, tenure.Recent) != tenure.Absent {
-		if r.pass(r.Self.Round); r.Self.Now-began > 2*long {
+	for r.Tenure.Judge(id, tenure.Recent) != tenure.Absent {
+		if r.Pass(r.Self.Round); r.Self.Now-began > 2*long {
 			r.t.Fatalf("%d is never absent", id)
 		}
 	}
@@ -33,37 +34,27 @@ func TestANewTenureAllowsForThreeOfThisGatewaysExchanges(t *testing.T) {
 		"a lag":             func(r *rig) { r.Self.Lag = exchange },
 		"a small budget":    func(r *rig) { r.Self.Round, r.Self.Budget = exchange/2, base.MinBudget },
 	} {
-		r := newRig(t, true, near, edge)
+		r := newRig(t, near, edge)
 		if slow(r); r.untilAbsent(inside) < fade+3*exchange {
 			t.Errorf("%s does not count", name)
 		}
 	}
 }
 
-func TestAJoinerHasNoTenure(t *testing.T) {
-	r := newRig(t, false, near, edge)
-	for _, id := range []skipplus.ID{near, edge} {
-		r.says[id] = wire.Standing{Roster: 1, Unlisted: wire.SpanOf(spread)}
-	}
-	r.pass(spread - time.Second)
-	r.mustBeJoined("while the rosters lack it", false)
-	r.mustJudge("while it is placed and not acknowledged", inside, tenure.Outside)
-}
-
 func TestAGatewayThatOnlyAViewListsEndsTheRange(t *testing.T) {
 	r := tenured(t, near)
-	r.mustJudge("with nobody between", beyond, tenure.Absent)
+	r.MustJudge("with nobody between", beyond, tenure.Absent)
 	r.Show(near, edge)
-	r.mustJudge("with word of one between", beyond, tenure.Outside)
+	r.MustJudge("with word of one between", beyond, tenure.Outside)
 }
 
 func TestAVetoThatJunkHasTouchedIsNotDroppedUnseen(t *testing.T) {
 	r := tenured(t, near, edge)
-	r.pass(4 * long)
-	r.lose(edge, overlay.Abandoned)
+	r.Pass(4 * long)
+	r.Lose(edge, overlay.Abandoned)
 	r.Self.Now -= 2 * long // so that only the time of the loss is out of range
-	r.pass(r.Self.Round)
-	if r.tenure.Judge(edge, tenure.Recent) == tenure.Absent {
+	r.Pass(r.Self.Round)
+	if r.Tenure.Judge(edge, tenure.Recent) == tenure.Absent {
 		t.Error("it would deny a neighbor that had no verdict")
 	}
 }
@@ -74,7 +65,7 @@ func TestGainedTenureWaitsForTheSlowestNeighborOfTheDead(t *testing.T) {
 	gains := func(slack time.Duration) time.Duration {
 		r := tenured(t, near, edge)
 		r.Neighbor(edge).Synced(r.Self.Now, &wire.Sync{Slowest: uint8(slack / wire.SlackUnit)})
-		r.lose(edge, overlay.Departed)
+		r.Lose(edge, overlay.Departed)
 		return r.untilAbsent(beyond)
 	}
 	if usual, slowed := gains(0), gains(slowest); slowed < usual+slowest {
@@ -85,7 +76,7 @@ func TestGainedTenureWaitsForTheSlowestNeighborOfTheDead(t *testing.T) {
 func TestWordOfASlowGatewayVetoesForLonger(t *testing.T) {
 	vetoes := func(slack time.Duration) time.Duration {
 		r := tenured(t, near, edge)
-		r.tenure.Lives(inside, slack)
+		r.Tenure.Lives(inside, slack)
 		return r.untilAbsent(inside)
 	}
 	if usual, slowed := vetoes(0), vetoes(slowest); slowed < usual+slowest {
@@ -97,7 +88,7 @@ func TestAGatewayThatNeedsARelayTellsItsNeighbors(t *testing.T) {
 	r := tenured(t, near, edge)
 	blocked := func() bool {
 		var m wire.Standing
-		r.tenure.Describe(r.Neighbor(near), &m)
+		r.Tenure.Describe(&m)
 		return m.Blocked
 	}
 	if blocked() {
@@ -107,7 +98,7 @@ func TestAGatewayThatNeedsARelayTellsItsNeighbors(t *testing.T) {
 	for range 10 {
 		r.Port.Unwrap(repairtest.From(near), &wire.Relay{From: coretest.Peer(edge)}, func(session.Sender) {})
 		r.Port.BeginTest(func(at base.Time) bool { return at <= r.Self.Now })
-		r.pass(moment)
+		r.Pass(moment)
 	}
 	if !blocked() {
 		t.Error("it does not say so")
@@ -116,22 +107,11 @@ func TestAGatewayThatNeedsARelayTellsItsNeighbors(t *testing.T) {
 
 func TestASurvivorThatRepairFindsLateRestartsTheGainedStretch(t *testing.T) {
 	r := tenured(t, near, edge)
-	r.lose(edge, overlay.Departed)
+	r.Lose(edge, overlay.Departed)
 	r.untilAbsent(beyond)
-	survivor := after(beyond, false)
-	r.meet(survivor)
-	r.tenure.OnStanding(r.Neighbor(survivor), &wire.Standing{})
-	r.mustJudge("after the survivor", beyond, tenure.Outside)
-	r.mustJudge("after the survivor", inside, tenure.Absent)
-}
-
-func TestNoFleetIsFoundedWhileACandidateIsUntried(t *testing.T) {
-	for _, candidates := range [][]wire.Pointer{nil, repairtest.Peers(inside)} {
-		r := newRig(t, false, near)
-		r.Neighbor(near).Joining, r.says[near] = true, wire.Standing{}
-		r.Contacts.OnRefer(&wire.Refer{Pointers: candidates})
-		r.Contacts.Review()
-		r.pass(long)
-		r.mustBeJoined("with "+coretest.Names(candidates)+" to try", candidates == nil)
-	}
+	survivor := tenuretest.After(beyond, false)
+	r.Meet(survivor)
+	r.Tenure.OnStanding(r.Neighbor(survivor), &wire.Standing{})
+	r.MustJudge("after the survivor", beyond, tenure.Outside)
+	r.MustJudge("after the survivor", inside, tenure.Absent)
 }

@@ -81,7 +81,7 @@ func (r *Rig) Pass(period time.Duration) {
 	for end := r.Self.Now + period; r.Self.Now < end; {
 		r.Self.Now = min(r.Self.Now+time.Second, end)
 		r.Tenure.OnStanding(r.Table.Neighbors[0], &r.Standing)
-		r.Tenure.Review(0)
+		r.Tenure.Review()
 	}
 }
 

@@ -1,4 +1,4 @@
-package tenure
+package join
 
 import (
 	"slices"
@@ -46,33 +46,33 @@ func (a *apartness) forget(id skipplus.ID) {
 }
 
 // review tells the neighbors of any change. A founder speaks before it is acknowledged, since the others count as soon as they are.
-func (a *apartness) review(t *Tenure, reached func() int) {
-	f, knocks := &t.founding, &t.Contacts.Knocks
+func (a *apartness) review(j *Join, reached func() int) {
+	f, knocks := &j.founding, &j.Contacts.Knocks
 	switch {
 	case f.counted || a.check != seal(a.source):
-	case t.Table.Neighbors.Find(a.source) != nil:
+	case j.Table.Neighbors.Find(a.source) != nil:
 		a.site = max(a.site, reached())
 	case reached() >= 2*a.site:
 		a.forget(a.source) // the site has met its fleet, and the source may never return to say so
 	}
-	founder := !f.metFleet && t.Self.Now >= f.beganAt+safety.StrandedAfter
-	member := t.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
+	founder := !f.metFleet && j.Self.Now >= f.beganAt+safety.StrandedAfter
+	member := j.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
 	own := !f.counted && (founder || member) && knocks.AnySeedSilent()
-	near := !f.counted && (a.check == seal(a.source) || slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
-	if (own != a.own || near != a.near) && len(t.Table.Neighbors) < safety.SiteSize {
-		t.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
+	near := !f.counted && (a.check == seal(a.source) || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
+	if (own != a.own || near != a.near) && len(j.Table.Neighbors) < safety.SiteSize {
+		j.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
 	}
 	a.own, a.near = own, near
 }
 
 // auditApart asks again those whose word marks this gateway. A far neighbor is seldom heard, and what is held of it may be junk.
-func auditApart(t *Tenure) {
-	if t.founding.counted || len(t.Table.Neighbors) >= safety.SiteSize {
+func auditApart(j *Join) {
+	if j.founding.counted || len(j.Table.Neighbors) >= safety.SiteSize {
 		return
 	}
-	for _, n := range t.Table.Neighbors {
+	for _, n := range j.Table.Neighbors {
 		if n.Apart || n.NearApart {
-			t.Detector.Probe(n)
+			j.Detector.Probe(n)
 		}
 	}
 }

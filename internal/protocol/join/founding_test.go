@@ -1,4 +1,4 @@
-package tenure_test
+package join_test
 
 import (
 	"testing"
@@ -22,13 +22,13 @@ func novices(t *testing.T, neighbors ...skipplus.ID) *rig {
 }
 
 func (r *rig) meetNovice(id skipplus.ID) {
-	r.meet(id)
-	r.Neighbor(id).Joining, r.says[id] = true, wire.Standing{Rested: true}
+	r.Meet(id)
+	r.Neighbor(id).Joining, r.Says[id] = true, wire.Standing{Rested: true}
 }
 
 func (r *rig) reportsRest(to skipplus.ID) bool {
 	var m wire.Standing
-	r.tenure.Describe(r.Neighbor(to), &m)
+	r.join.Describe(r.Neighbor(to), &m)
 	return m.Rested
 }
 
@@ -38,51 +38,51 @@ func TestOnlyTheLowestGatewayFoundsAFleetAndOnlyOnceAllAreAtRest(t *testing.T) {
 		founds  bool
 	}{
 		"all are at rest":                 {func(*rig) {}, true},
-		"one is not":                      {func(r *rig) { r.says[edge] = wire.Standing{} }, false},
+		"one is not":                      {func(r *rig) { r.Says[edge] = wire.Standing{} }, false},
 		"there is a lower one":            {func(r *rig) { r.meetNovice(lower) }, false},
 		"it has a link to hand on":        {func(r *rig) { r.Contacts.Introduce([]wire.Pointer{coretest.Peer(beyond)}) }, false},
-		"one is not, but it has a memory": {func(r *rig) { r.says[edge] = wire.Standing{}; r.Contacts.Knocks.RecallFleet() }, true},
+		"one is not, but it has a memory": {func(r *rig) { r.Says[edge] = wire.Standing{}; r.Contacts.Knocks.RecallFleet() }, true},
 	} {
 		r := novices(t, near, edge)
 		c.arrange(r)
-		r.pass(spread + time.Second)
+		r.Pass(spread + time.Second)
 		r.mustBeJoined(name, c.founds)
-		r.pass(long)
+		r.Pass(long)
 		r.mustBeJoined(name+", in the end", true)
 	}
 }
 
 func TestRestIsReportedToTheParentAndWaitsOnlyForChildren(t *testing.T) {
 	r := novices(t, lower, near)
-	r.says[near] = wire.Standing{}
-	if r.pass(moment); r.reportsRest(lower) {
+	r.Says[near] = wire.Standing{}
+	if r.Pass(moment); r.reportsRest(lower) {
 		t.Error("it does not wait for its child")
 	}
 	r.Show(near, lower)
 	r.Neighbor(near).Joining = true
-	if r.pass(moment); !r.reportsRest(lower) || r.reportsRest(near) {
+	if r.Pass(moment); !r.reportsRest(lower) || r.reportsRest(near) {
 		t.Errorf("with no child, it reports to its parent: %v, and to the other: %v", r.reportsRest(lower), r.reportsRest(near))
 	}
 }
 
 func TestAFounderWaitsForUnrestThatMayBeOnItsWay(t *testing.T) {
 	r := novices(t, near)
-	r.says[near] = wire.Standing{}
-	r.pass(spread)
-	r.says[near] = wire.Standing{Rested: true}
-	r.pass(safety.LongestFade)
+	r.Says[near] = wire.Standing{}
+	r.Pass(spread)
+	r.Says[near] = wire.Standing{Rested: true}
+	r.Pass(safety.LongestFade)
 	r.mustBeJoined("at once", false)
-	r.pass(spread / 2)
+	r.Pass(spread / 2)
 	r.mustBeJoined("later", true)
 }
 
 func TestWhileGatewaysLagEveryNewNeighborPutsOffAFoundingWithoutWord(t *testing.T) {
 	for _, lag := range []time.Duration{0, 200 * time.Millisecond} {
 		r := novices(t, lower, near)
-		r.pass(safety.Patience)
+		r.Pass(safety.Patience)
 		r.Self.Lag = lag
 		r.meetNovice(edge)
-		r.pass(safety.Patience)
+		r.Pass(safety.Patience)
 		r.mustBeJoined("with a lag of "+lag.String(), lag == 0)
 	}
 }
@@ -90,14 +90,14 @@ func TestWhileGatewaysLagEveryNewNeighborPutsOffAFoundingWithoutWord(t *testing.
 func TestAPlaceAmongFoundersDoesNotCountInAFleetThatTurnsUp(t *testing.T) {
 	for _, stranger := range []bool{false, true} {
 		r := novices(t, lower, near)
-		r.pass(spread + time.Second)
+		r.Pass(spread + time.Second)
 		if stranger {
-			r.meet(edge)
-			r.says[edge] = wire.Standing{}
+			r.Meet(edge)
+			r.Says[edge] = wire.Standing{}
 		} else {
 			r.Show(lower)
 		}
-		r.pass(moment)
+		r.Pass(moment)
 		r.mustBeJoined("beside an acknowledged gateway", !stranger)
 	}
 }
@@ -105,25 +105,25 @@ func TestAPlaceAmongFoundersDoesNotCountInAFleetThatTurnsUp(t *testing.T) {
 func TestThoseWhoWaitedTogetherAllStartAgainWhenOneMeetsAFleet(t *testing.T) {
 	passesOn := func(r *rig) bool {
 		var m wire.Standing
-		r.tenure.Describe(r.Neighbor(near), &m)
+		r.join.Describe(r.Neighbor(near), &m)
 		return m.Merged
 	}
 	for name, meet := range map[string]func(*rig){
-		"it meets the fleet":     func(r *rig) { r.meet(edge); r.says[edge] = wire.Standing{} },
-		"a neighbor has met one": func(r *rig) { r.Show(lower); r.says[lower] = wire.Standing{Merged: true} },
+		"it meets the fleet":     func(r *rig) { r.Meet(edge); r.Says[edge] = wire.Standing{} },
+		"a neighbor has met one": func(r *rig) { r.Show(lower); r.Says[lower] = wire.Standing{Merged: true} },
 	} {
 		r := novices(t, lower, near)
-		r.pass(spread + time.Second)
+		r.Pass(spread + time.Second)
 		meet(r)
-		r.pass(spread - time.Second)
+		r.Pass(spread - time.Second)
 		r.mustBeJoined(name, false)
-		r.pass(2 * time.Second)
+		r.Pass(2 * time.Second)
 		if r.mustBeJoined(name+", later", true); !passesOn(r) {
 			t.Errorf("%s, and tells nobody", name)
 		}
 	}
 	r := newRig(t, false, near, edge)
-	r.pass(moment)
+	r.Pass(moment)
 	if r.Neighbor(near).Joining = true; passesOn(r) {
 		t.Error("an ordinary join holds others up")
 	}

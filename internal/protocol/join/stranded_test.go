@@ -1,4 +1,4 @@
-package tenure_test
+package join_test
 
 import (
 	"net/netip"
@@ -22,7 +22,7 @@ func (r *rig) seed(ids ...skipplus.ID) {
 
 func (r *rig) tellsToWait() bool {
 	var m wire.Standing
-	r.tenure.DescribeFounding(r.Neighbor(near), &m)
+	r.join.Describe(r.Neighbor(near), &m)
 	return m.Stranded > 0
 }
 
@@ -37,10 +37,10 @@ func TestANewcomerThatHasReachedNoSeedFoundsNoFleet(t *testing.T) {
 	} {
 		r := novices(t, near)
 		r.seed(c.seeds...)
-		r.pass(3 * long)
+		r.Pass(3 * long)
 		r.mustBeJoined(name, c.founds)
-		if r.tellsToWait() == c.founds || r.tenure.HeldBySeed() == c.founds {
-			t.Errorf("%s: it tells others to wait: %v, and is held: %v", name, r.tellsToWait(), r.tenure.HeldBySeed())
+		if r.tellsToWait() == c.founds || r.join.HeldBySeed() == c.founds {
+			t.Errorf("%s: it tells others to wait: %v, and is held: %v", name, r.tellsToWait(), r.join.HeldBySeed())
 		}
 	}
 }
@@ -48,12 +48,12 @@ func TestANewcomerThatHasReachedNoSeedFoundsNoFleet(t *testing.T) {
 func TestWordOfASilentSeedHoldsOthersOnlyWhileItIsRenewed(t *testing.T) {
 	r := novices(t, near, edge)
 	r.seed(edge)
-	r.says[edge] = wire.Standing{Rested: true, Stranded: wire.SpanOf(safety.StrandedLasts - safety.StrandedToll)}
-	r.pass(3 * long)
+	r.Says[edge] = wire.Standing{Rested: true, Stranded: wire.SpanOf(safety.StrandedLasts - safety.StrandedToll)}
+	r.Pass(3 * long)
 	if r.mustBeJoined("while the word comes", false); !r.tellsToWait() {
 		t.Error("the word is not passed on")
 	}
-	r.says[edge] = wire.Standing{Rested: true}
-	r.pass(safety.StrandedLasts)
+	r.Says[edge] = wire.Standing{Rested: true}
+	r.Pass(safety.StrandedLasts)
 	r.mustBeJoined("once it has lapsed", true)
 }

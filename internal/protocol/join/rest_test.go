@@ -1,4 +1,4 @@
-package tenure_test
+package join_test
 
 import (
 	"net/netip"
@@ -24,13 +24,13 @@ func TestTheParentIsToldAtOnceOfWhateverEndsRest(t *testing.T) {
 			r.Befriend(id)
 			r.meetNovice(id)
 		}
-		if r.pass(moment); !r.reportsRest(lower) {
+		if r.Pass(moment); !r.reportsRest(lower) {
 			t.Fatal("it is not at rest to begin with")
 		}
 		r.Show(lower)
 		stir(r)
 		r.Neighbor(lower).Joining, r.Neighbor(near).Joining = true, true
-		if r.pass(moment); !r.Probed(lower) || r.reportsRest(lower) {
+		if r.Pass(moment); !r.Probed(lower) || r.reportsRest(lower) {
 			t.Errorf("after %s, it calls its parent: %v, and reports rest: %v", name, r.Probed(lower), r.reportsRest(lower))
 		}
 	}

@@ -1,4 +1,4 @@
-package tenure
+package join
 
 import (
 	"slices"
@@ -38,80 +38,81 @@ type founding struct {
 
 // stir follows a new neighbor of a gateway that knows of no fleet. Where work waits for the processor,
 // a still line beside this gateway says little of the rest, so every change counts.
-func (t *Tenure) stir(n *overlay.Neighbor) {
-	if n == t.Table.Adjacent(base.SideOf(t.Self.ID, n.ID)) {
-		t.since = base.Never // no fleet is founded where the line is still sorting itself
+func (j *Join) stir(n *overlay.Neighbor) {
+	if n == j.Table.Adjacent(base.SideOf(j.Self.ID, n.ID)) {
+		j.Tenure.Unplace() // no fleet is founded where the line is still sorting itself
 	}
-	if t.Self.Lag > 0 || slices.ContainsFunc(t.Table.Neighbors, (*overlay.Neighbor).Lagging) {
-		t.founding.stirredAt = t.Self.Now
+	if j.Self.Lag > 0 || slices.ContainsFunc(j.Table.Neighbors, (*overlay.Neighbor).Lagging) {
+		j.founding.stirredAt = j.Self.Now
 	}
 }
 
 // hearFounder takes in a neighbor's word. If that is of another fleet, the place found so far was among the wrong gateways.
 // The time spent there has brought no id to that fleet's rosters, so those who waited with this one must start again too.
-func (t *Tenure) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
-	f := &t.founding
+func (j *Join) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
+	f := &j.founding
 	n.Rested, n.Fellow = m.Rested, n.Fellow || n.Joining
-	f.stranded.hear(t.Self.Now, m.Stranded)
-	f.drift.hear(t, n, m.Drift)
+	f.stranded.hear(j.Self.Now, m.Stranded)
+	f.drift.hear(j, n, m.Drift)
 	f.apart.hear(n, m)
-	if !t.Self.Joined && !f.metFleet && (!n.Fellow || m.Merged) {
-		f.merged = m.Merged && n.Fellow || t.Self.Now >= t.since+t.needs(Recent)/2
-		t.since, f.metFleet = base.Never, true
+	if !j.Self.Joined && !f.metFleet && (!n.Fellow || m.Merged) {
+		f.merged = m.Merged && n.Fellow || j.Self.Now >= j.Tenure.PlacedAt()+j.Tenure.Repair()/2
+		f.metFleet = true
+		j.Tenure.Unplace()
 	}
 }
 
 // parent returns nil for the lowest gateway. There must be a neighbor.
-func (t *Tenure) parent() *overlay.Neighbor {
-	if lowest := t.Table.Neighbors[0]; lowest.ID < t.Self.ID {
+func (j *Join) parent() *overlay.Neighbor {
+	if lowest := j.Table.Neighbors[0]; lowest.ID < j.Self.ID {
 		return lowest
 	}
 	return nil
 }
 
 // reportRest returns what a neighbor is told.
-func (t *Tenure) reportRest(n *overlay.Neighbor) bool {
-	if t.Self.Joined || n != t.parent() {
+func (j *Join) reportRest(n *overlay.Neighbor) bool {
+	if j.Self.Joined || n != j.parent() {
 		return false
 	}
-	f := &t.founding
-	f.told, f.toldAt = f.restedAt != base.Never, t.Self.Now
+	f := &j.founding
+	f.told, f.toldAt = f.restedAt != base.Never, j.Self.Now
 	return f.told
 }
 
 // reviewRest keeps the parent up to date. It repeats itself, since a report may be lost and a parent may be new.
-func (t *Tenure) reviewRest() {
-	f, now := &t.founding, t.Self.Now
+func (j *Join) reviewRest() {
+	f, now := &j.founding, j.Self.Now
 	f.stirredAt = min(f.stirredAt, now)
-	f.reviewStranded(t)
-	rested := !t.Table.Anchored() && t.atRest() && t.childrenRested()
+	f.reviewStranded(j)
+	rested := !j.Table.Anchored() && j.atRest() && j.childrenRested()
 	if rested {
 		f.restedAt = min(f.restedAt, now)
 	} else {
 		f.restedAt = base.Never
 	}
 	repeat := rested && (now-f.toldAt).Abs() >= base.AdjacentEvery
-	if parent := t.parent(); parent != nil && (rested != f.told || repeat) {
-		t.Detector.Probe(parent)
+	if parent := j.parent(); parent != nil && (rested != f.told || repeat) {
+		j.Detector.Probe(parent)
 	}
 }
 
 // atRest reports whether nothing that this gateway holds or awaits could still change the line.
 // Its edges need be in order only once after each change of neighbors, since a large fleet always has a late echo somewhere.
-func (t *Tenure) atRest() bool {
-	f, changes := &t.founding, t.Self.Counters.NeighborChanges
-	if !slices.ContainsFunc(t.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() }) {
+func (j *Join) atRest() bool {
+	f, changes := &j.founding, j.Self.Counters.NeighborChanges
+	if !slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return !n.InOrder() }) {
 		f.orderedAfter = changes
 	}
-	placed := t.since != base.Never && len(t.join.obstacles) == 0 && f.orderedAfter == changes
-	return placed && !t.Contacts.Courier.HoldsLinks() && t.hasTriedOthers()
+	placed := j.Tenure.PlacedAt() != base.Never && !j.Tenure.Obstructed() && f.orderedAfter == changes
+	return placed && !j.Contacts.Courier.HoldsLinks() && j.hasTriedOthers()
 }
 
 // childrenRested reports whether all neighbors whose views have nobody lower than this gateway have reported rest.
-func (t *Tenure) childrenRested() bool {
-	hints := &t.Table.Hints
-	lower := hints.Entries[:hints.Search(t.Self.ID)]
-	for n := range t.Table.Neighbors.Outward(t.Self.ID, base.Right) {
+func (j *Join) childrenRested() bool {
+	hints := &j.Table.Hints
+	lower := hints.Entries[:hints.Search(j.Self.ID)]
+	for n := range j.Table.Neighbors.Outward(j.Self.ID, base.Right) {
 		if !n.Rested && !slices.ContainsFunc(lower, func(h overlay.Hint) bool { return h.Holder == n.Slot }) {
 			return false
 		}
@@ -120,34 +121,34 @@ func (t *Tenure) childrenRested() bool {
 }
 
 // hasTriedOthers reports whether this gateway, and the few that it may be alone with, have nobody left to try.
-func (t *Tenure) hasTriedOthers() bool {
-	now := t.Self.Now
-	awaitsSeed := t.Contacts.Knocks.AwaitsSeed() && now < t.since+safety.Patience
-	return !awaitsSeed && now >= t.join.foundAt && t.triesOthersFor() == 0 && !t.Contacts.Unsettled()
+func (j *Join) hasTriedOthers() bool {
+	now := j.Self.Now
+	awaitsSeed := j.Contacts.Knocks.AwaitsSeed() && now < j.Tenure.PlacedAt()+safety.Patience
+	return !awaitsSeed && now >= j.waits.foundAt && j.triesOthersFor() == 0 && !j.Contacts.Unsettled()
 }
 
 // mayFound reports whether a gateway that has found its place, and no acknowledged neighbor, may acknowledge itself.
 // One that remembers its fleet need not wait for the rest, which may be dark for hours: the census marks what it denies meanwhile.
-func (t *Tenure) mayFound() bool {
-	now := t.Self.Now
+func (j *Join) mayFound() bool {
+	now := j.Self.Now
 	switch {
-	case !t.hasTriedOthers():
+	case !j.hasTriedOthers():
 		return false
-	case !t.Contacts.Knocks.Novice():
+	case !j.Contacts.Knocks.Novice():
 		return true
-	case t.Contacts.Knocks.Stranded() && !waitsNoLonger(t), t.HeldBySeed():
+	case j.Contacts.Knocks.Stranded() && !waitsNoLonger(j), j.HeldBySeed():
 		return false
-	case t.parent() == nil && now >= t.founding.restedAt+t.needs(Recent):
+	case j.parent() == nil && now >= j.founding.restedAt+j.Tenure.Repair():
 		return true // a report of unrest that was on its way has had time to come
 	}
-	return now >= max(t.since, t.founding.stirredAt)+safety.Unfounded(t.needs(Recent))
+	return now >= max(j.Tenure.PlacedAt(), j.founding.stirredAt)+safety.Unfounded(j.Tenure.Repair())
 }
 
 // tellChildren passes an acknowledgement down the tree.
-func (t *Tenure) tellChildren() {
-	for _, n := range t.Table.Neighbors {
+func (j *Join) tellChildren() {
+	for _, n := range j.Table.Neighbors {
 		if n.Rested {
-			t.Detector.Probe(n)
+			j.Detector.Probe(n)
 		}
 	}
 }

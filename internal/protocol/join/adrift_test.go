@@ -1,4 +1,4 @@
-package tenure_test
+package join_test
 
 import (
 	"testing"
@@ -16,11 +16,11 @@ func (f *fleet) Short() bool { return f.short }
 func TestAFleetThatKnowsNothingOfTheWordEndsItByItsIDs(t *testing.T) {
 	for _, short := range []bool{false, true} {
 		r := tenured(t, near, edge)
-		r.says[near] = wire.Standing{Drift: wire.Drift{Turn: 1, Source: silentSeed}}
-		r.pass(long)
+		r.Says[near] = wire.Standing{Drift: wire.Drift{Turn: 1, Source: silentSeed}}
+		r.Pass(long)
 		r.fleet.short = short
-		if r.pass(long); r.tenure.Adrift() == short {
-			t.Errorf("with a sign of other ids (%v), it is adrift: %v", short, r.tenure.Adrift())
+		if r.Pass(long); r.join.Adrift() == short {
+			t.Errorf("with a sign of other ids (%v), it is adrift: %v", short, r.join.Adrift())
 		}
 	}
 }

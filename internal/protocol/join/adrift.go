@@ -1,4 +1,4 @@
-package tenure
+package join
 
 import (
 	"cmp"
@@ -49,18 +49,18 @@ func (d *drift) marks(now base.Time) bool {
 }
 
 // take keeps the later of two words, and passes a change on.
-func (d *drift) take(t *Tenure, word wire.Drift) {
+func (d *drift) take(j *Join, word wire.Drift) {
 	if d.forgetJunk(); cmp.Or(cmp.Compare(word.Turn, d.Turn), cmp.Compare(word.Source, d.Source)) <= 0 {
 		return
 	}
 	if d.Holds() {
-		d.endedAt = t.Self.Now
+		d.endedAt = j.Self.Now
 	}
 	d.Drift = word
 	d.check = d.seal()
-	for _, n := range t.Table.Neighbors {
+	for _, n := range j.Table.Neighbors {
 		if d.concerns(n) {
-			t.Detector.Probe(n)
+			j.Detector.Probe(n)
 		}
 	}
 }
@@ -71,10 +71,10 @@ func (d *drift) concerns(n *overlay.Neighbor) bool {
 }
 
 // hear takes in a neighbor's word. A fleet of 0.4.0 has none, and shows only by the ids that it brings.
-func (d *drift) hear(t *Tenure, n *overlay.Neighbor, word wire.Drift) {
+func (d *drift) hear(j *Join, n *overlay.Neighbor, word wire.Drift) {
 	n.Adrift = word.Holds()
-	if d.take(t, word); d.Holds() && word.Turn == 0 && ofAnotherFleet(n) && t.Fleet.Short() {
-		d.take(t, wire.Drift{Turn: wire.LastTurn})
+	if d.take(j, word); d.Holds() && word.Turn == 0 && ofAnotherFleet(n) && j.Fleet.Short() {
+		d.take(j, wire.Drift{Turn: wire.LastTurn})
 	}
 }
 
@@ -82,19 +82,19 @@ func (d *drift) hear(t *Tenure, n *overlay.Neighbor, word wire.Drift) {
 func ofAnotherFleet(n *overlay.Neighbor) bool { return !n.Joining && !n.Fellow && !n.Adrift }
 
 // review raises the word, or takes it back. gaveUp says that this gateway has ceased to wait for its seeds.
-func (d *drift) review(t *Tenure, gaveUp bool) {
+func (d *drift) review(j *Join, gaveUp bool) {
 	d.forgetJunk()
-	knocks, own := &t.Contacts.Knocks, t.Self.ID
+	knocks, own := &j.Contacts.Knocks, j.Self.ID
 	silent := (gaveUp || d.Holds() && d.Source == own) && knocks.ReachedNoSeed()
 	switch {
-	case d.Turn >= wire.LastTurn || len(t.Table.Neighbors) == 0:
+	case d.Turn >= wire.LastTurn || len(j.Table.Neighbors) == 0:
 		return
-	case d.Holds() && t.Self.Joined && t.Fleet.Whole():
-		d.take(t, wire.Drift{Turn: wire.LastTurn})
+	case d.Holds() && j.Self.Joined && j.Fleet.Whole():
+		d.take(j, wire.Drift{Turn: wire.LastTurn})
 	case d.Holds() && d.Source == own && !silent:
-		d.take(t, wire.Drift{Turn: d.Turn + 1})
-	case !d.Holds() && silent && !t.founding.counted && (d.Turn > 0 || !slices.ContainsFunc(t.Table.Neighbors, ofAnotherFleet)):
-		d.take(t, wire.Drift{Turn: d.Turn + 1, Source: own})
+		d.take(j, wire.Drift{Turn: d.Turn + 1})
+	case !d.Holds() && silent && !j.founding.counted && (d.Turn > 0 || !slices.ContainsFunc(j.Table.Neighbors, ofAnotherFleet)):
+		d.take(j, wire.Drift{Turn: d.Turn + 1, Source: own})
 	}
 	if d.Holds() && silent {
 		knocks.RetrySilentSeeds(safety.StrandedEvery) // the whole fleet's mark waits for that
@@ -103,7 +103,7 @@ func (d *drift) review(t *Tenure, gaveUp bool) {
 
 // Adrift reports whether some gateway of this fleet has given up all its seeds. Nobody waits for them then, but all mark their answers.
 // Those who did not wait, as one of 0.4.0 does not, may have founded the fleet before that gateway has said so.
-func (t *Tenure) Adrift() bool {
-	f, now := &t.founding, t.Self.Now
-	return f.drift.marks(now) || t.Self.Joined && !f.metFleet && now < f.stranded.until
+func (j *Join) Adrift() bool {
+	f, now := &j.founding, j.Self.Now
+	return f.drift.marks(now) || j.Self.Joined && !f.metFleet && now < f.stranded.until
 }
