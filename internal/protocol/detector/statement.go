@@ -1,0 +1,49 @@
+package detector
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// OnSync takes in what a neighbor's newest Sync says of it. One whose link is busy and far slower than this one is spared, and the
+// other neighbors are asked to spare it too. They know it from this gateway's view, and all who do are too many for it to tell.
+func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
+	lagged, took, slowest := n.Lagging(), asWitness(n), n.Slowest()
+	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
+		n.SlowestNewsAt = d.self.Now
+	}
+	if m.Neighbor {
+		n.Slowed = m.Slowed
+	}
+	d.tellOfSlowWitness(n)
+	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() {
+		d.Own.checkLoss(afterOthersLoss)
+	}
+	if took >= notableDelay && asWitness(n) < notableDelay {
+		takeBackSlowWitness(d)
+	}
+	if n.Lagging() != lagged {
+		followLag(d, n)
+	}
+	if !m.Flooded && !m.Busy || n.Slack() < d.pacer.RoundTrip()+slowLink/2 || d.pacer.Narrow() {
+		return
+	}
+	d.table.Spare(n.ID, 0)
+	if d.swamped.add(n.ID, d.self.Now, overlay.SpareFor/2) {
+		d.tell(d.self.Now, d.hasRoom)
+	}
+}
+
+// tellOfSlowWitness brings the others up to date if a neighbor is slower than they were told.
+// A far one would not hear of it for a sweep, and its early verdict would be adopted by those who know better.
+func (d *Detector) tellOfSlowWitness(n *overlay.Neighbor) {
+	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
+	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
+	if takes > 0 && slices.ContainsFunc(d.table.Neighbors, stale) {
+		d.TellAll(stale)
+	}
+}

@@ -1,0 +1,118 @@
+package detector
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Suspicions returns what a Sync to a neighbor is sent with: the alarm, and whom this gateway cannot reach.
+func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
+	m := d.Alarm()
+	for _, n := range d.table.Neighbors {
+		if d.Ways().indirect(n) && len(m.Indirect) < maxIndirect {
+			m.Indirect = append(m.Indirect, n.ID)
+		}
+		switch {
+		case !n.Doubted() || n.Helper().IsValid() || len(m.IDs)+len(m.Unsure) == maxSuspects:
+		case n.PresumedDead() && told.ViewCurrent() && !d.table.Hints.Holds(told.Slot, n.ID):
+			// That one is no witness, or has dropped the suspect too. This gateway's view tells it enough.
+		case n.Accused():
+			m.IDs = append(m.IDs, n.ID)
+		default:
+			m.Unsure = append(m.Unsure, n.ID)
+		}
+	}
+	m.Unsure = d.questioned.appendSince(m.Unsure, d.self.Now-d.pacer.Timeout(0), maxSuspects-len(m.IDs))
+	m.Swamped = d.swamped.appendSince(nil, d.self.Now-swampedToldFor, maxSwamped)
+	return m
+}
+
+// Put adds suspicions to the datagram, if there are any.
+func (d *Detector) Put(m wire.Suspect) {
+	if m.Reach > 0 || m.Wall > 0 || len(m.IDs)+len(m.Unsure)+len(m.Swamped)+len(m.Indirect) > 0 {
+		d.port.Put(&m)
+	}
+}
+
+// OnSuspect takes another gateway's suspects as a reason to probe.
+func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
+	if m.Wall > 0 {
+		d.Helpers.Wall.hear(m.Wall)
+	}
+	for _, id := range m.Swamped {
+		d.table.Spare(id, 0)
+	}
+	for _, id := range m.Indirect {
+		if n := d.table.Neighbors.Find(id); n != nil && n.Probing() {
+			c := d.conditions()
+			c.Trial(&n.Watch).SaidToRun()
+		}
+	}
+	for _, id := range m.IDs {
+		n := d.table.Neighbors.Find(id)
+		if n != nil {
+			d.Helpers.vouch(n, from.Address)
+		}
+		if d.check(id, n) {
+			n.Report(d.self.Now, false)
+		}
+	}
+	for _, id := range m.Unsure {
+		// Every gateway that routes through a slow one misses its receipt.
+		if n := d.table.Neighbors.Find(id); n == nil || d.Overdue(n) {
+			d.check(id, n)
+		}
+	}
+	if m.Reach > 0 && d.self.Now >= d.lastAlarm+d.alarmGap() {
+		d.alarmBy(d.self.Now)
+		d.spreadAlarm(min(m.Reach, maxReach)-1, 2*d.pacer.Timeout(0)) // it rides on the probes
+	}
+}
+
+// Overdue reports whether a neighbor has been unheard for long enough to be probed on another's mere doubt.
+// A slow one is left for longer, or its neighbors together would fill its link.
+func (d *Detector) Overdue(n *overlay.Neighbor) bool {
+	return d.self.Now-n.HeardAt() > 8*max(n.EchoTakes()-d.pacer.Timeout(0), 0)
+}
+
+// check shuns an id that does not answer another gateway, and reports whether it is a neighbor that is now probed.
+func (d *Detector) check(id skipplus.ID, n *overlay.Neighbor) bool {
+	d.table.Shun(id)
+	if n == nil || d.self.Now-n.HeardAt() <= d.pacer.Timeout(n.EchoTakes()) {
+		return false
+	}
+	d.Shun(n)
+	return true
+}
+
+// Canvass asks the neighbors whose views list an id to check it, and probes them, as they may be dead too.
+// It may be called as often as the answer is wanted.
+func (d *Detector) Canvass(id skipplus.ID) {
+	if !d.questioned.add(id, d.self.Now, 4*d.pacer.Timeout(0)) {
+		return
+	}
+	lists := func(n *overlay.Neighbor) bool { return d.table.Hints.Holds(n.Slot, id) }
+	d.tell(d.self.Now, lists)
+	for _, n := range d.table.Neighbors {
+		if d.self.Now-n.HeardAt() > 2*d.pacer.Timeout(n.EchoTakes()) && lists(n) {
+			d.Probe(n)
+		}
+	}
+}
+
+// Disprove shuns a pointer that failed its challenge, and asks those who may hold it to check.
+func (d *Detector) Disprove(pointer wire.Pointer) {
+	d.table.ShunPointer(pointer)
+	entries := d.table.Hints.WithID(pointer.ID)
+	mayHold := func(n *overlay.Neighbor) bool {
+		return !n.Mutual() || slices.ContainsFunc(entries, func(h overlay.Hint) bool { return h.Holder == n.Slot && d.table.Hints.Pointer(h) == pointer })
+	}
+	if slices.ContainsFunc(d.table.Neighbors, mayHold) {
+		d.questioned.add(pointer.ID, d.self.Now, d.pacer.Timeout(0))
+		d.tell(d.self.Now, mayHold)
+	}
+}
