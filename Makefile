@@ -1,6 +1,7 @@
 GATEWAYS ?= 1000
 SEED ?= 1
-BASE ?= 006bf82
+RELEASED := 006bf82
+BASE ?= $(RELEASED)
 BASE_COMMIT := $(shell git rev-parse --short=12 $(BASE) 2>/dev/null)
 SCORES ?= out/scores
 RELEASE_0_2 := out/releases/8ef3dc8
@@ -9,7 +10,7 @@ RELEASE_0_4 := out/releases/0d917d4
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench scoreboard floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench scoreboard mixed floors acceptance rollout rollout-beside old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -23,6 +24,9 @@ bench: build ## Time a storm on real processes; commits are compared by the last
 # BASE is a commit, and SCORE holds flags such as --gateways 300 or --seeds 5.
 scoreboard: build out/builds/$(BASE_COMMIT)/fernlab ## Simulate storms and search for denials, on this build and on BASE
 	@bin/fernlab scoreboard --base out/builds/$(BASE_COMMIT)/fernlab --keep $(SCORES) $(SCORE)
+
+mixed: ## Build fernlab programs in out/_mixed whose simulated fleets run the last release on a share of their gateways
+	scripts/build-mixed.sh $(RELEASED) 10 50 90 100
 
 out/builds/%/fernlab:
 	mkdir -p $(@D)/source

@@ -13,7 +13,6 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
-	"fernmoor.example/fernmoor/internal/protocol/coretest/scramble"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -33,7 +32,7 @@ type Node struct {
 	team        *team
 	process     process
 	// core is nil while the gateway is off.
-	core            *gateway.Gateway
+	core            core
 	slot            int32
 	paused, leaving bool
 	index, place    int
@@ -106,7 +105,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	n.restartMeter()
 	n.meter.Follow(&previous)
 	n.disk.boot()
-	n.core = gateway.New(n.clock(), config, driver{n})
+	n.core = n.newCore(config)
 	n.openWatches()
 	n.advance()
 }
@@ -240,7 +239,7 @@ func (n *Node) Plant(pointers []contact.Planted, replace bool) {
 func (n *Node) Scramble(junk []wire.Pointer) {
 	n.control(func() {
 		n.core.Lagged(n.clock(), 0) // only so that its clock is the present
-		scramble.Scrambler{Rand: n.random, Now: n.clock(), Junk: append(slices.Clone(junk), n.Pointer())}.Scramble(n.core)
+		n.scramble(append(slices.Clone(junk), n.Pointer()))
 	})
 }
 
