@@ -140,7 +140,7 @@ Some came from the fixes above, and were in no release.
 | [With two agents, a complete outage list had an outdated date, or lacked a gateway](n-two-agents-outage-stale-or-short.md) | fixed |
 | [After a stay with 0.4.0, a restore brought back a retirement that had been undone](n-rollback-forgets-an-undoing.md) | fixed |
 | [After a blackout of the whole fleet, a complete outage list lacked a recent newcomer](n-blackout-forgets-a-newcomer.md) | fixed |
-| [A rollback to 0.4.0 and then to 0.3.0 drops what 0.4.0 recorded of gaps and dates](n-two-rollbacks-drop-dates.md) | impossible |
+| [A rollback to 0.4.0 and then to 0.3.0 drops what 0.4.0 recorded of gaps and dates](n-two-rollbacks-drop-dates.md) | fixed |
 | [An agent that watched nothing never looked at a folder that was mounted late](n-late-mount-unnoticed.md) | fixed |
 | [A gateway that fell back to 169.254 had its feeder refused again and again](n-link-local-fallback-holds-the-feeder.md) | fixed |
 | [The fleet gave a link-local address after an IPv6 address change](n-link-local-given-after-an-address-change.md) | fixed |
@@ -202,7 +202,7 @@ Some came from the fixes above, and were in no release.
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
 | [`fernmoor_requests_total` counted a watch's own searches](n-watch-counted-as-requests.md) | fixed |
 | [A start misjudged the second copy of the retirements](n-second-copy-misjudged.md) | fixed |
-| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | open |
+| [`switch` passes over a gateway that has undone step 1 and is off](n-switch-passes-a-purged-gateway.md) | fixed |
 | [A virtual machine's pause passed for watching, if the watch ended before the clock was set](n-standstill-in-an-ended-watch.md) | fixed |
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
@@ -220,7 +220,7 @@ Some came from the fixes above, and were in no release.
 | [A record of 0.4.0 undid retirements that it never had](n-stay-undoes-what-it-never-had.md) | fixed |
 | [After a visit to a bench, the fleet's own record was set aside for good](n-fleets-record-set-aside-for-good.md) | fixed |
 | [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | open |
-| [`peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway](n-word-of-a-removal-outlasts-a-reinstall.md) | open |
+| [`peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway](n-word-of-a-removal-outlasts-a-reinstall.md) | fixed |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
