@@ -57,8 +57,8 @@ func explain(w base.Warning) Warning {
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
 		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key."
 	case base.WarnUnreachableAddress:
-		warning.Explanation = "Other gateways hear this one but cannot reach the address that it advertises, so its join is not acknowledged."
-		warning.NextStep = "Correct the advertise setting or leave it out, and let UDP in to that port."
+		warning.Explanation = "Other gateways hear this one but cannot reach it at its address, or that address holds only on its own machine or LAN. So it is kept out of the fleet."
+		warning.NextStep = "Give the machine an address that all gateways reach, and let UDP in to that port. Check the listen and advertise settings: behind a port forward, advertise the outer address."
 	case base.WarnShortOfCPU:
 		warning.Explanation = "This gateway keeps waiting for the processor, so its answers are slow and others route around it."
 		warning.NextStep = "See what else is running on the machine. The promises hold while it runs at least every 1.5 s."

@@ -91,10 +91,15 @@ func (p *process) run(t *testing.T, env []string, args ...string) *process {
 	p.Cmd = program(t, env, args...)
 	p.Stderr = p
 	must(t, p.Start())
+	return p.follow(t)
+}
+
+// follow waits for an agent that has been started to say where it listens.
+func (p *process) follow(t *testing.T) *process {
 	t.Cleanup(func() {
 		_ = p.Wait()
 		if t.Failed() {
-			t.Logf("log of %s:\n%s", args, &p.log)
+			t.Logf("log of %s:\n%s", p.Args[1:], &p.log)
 		}
 	})
 	must(t, json.Unmarshal([]byte(p.awaitLog(t, `"msg":"started"`)), &struct{ Listen, API *string }{&p.Listen, &p.API}))

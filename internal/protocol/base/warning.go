@@ -61,7 +61,7 @@ const (
 	WarnOtherVersion WarningCode = "other_version"
 	// WarnDuplicateID: a gateway with this id runs at Peer too.
 	WarnDuplicateID WarningCode = "duplicate_id"
-	// WarnUnreachableAddress: peers hear this gateway but cannot reach its advertised address.
+	// WarnUnreachableAddress: peers hear this gateway but cannot reach it at its address, or that holds only on one link.
 	WarnUnreachableAddress WarningCode = "unreachable_address"
 	// WarnRelayed: Peer and this gateway reach each other only through a third.
 	WarnRelayed WarningCode = "relayed"

@@ -27,10 +27,6 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	if m.Nonce == 0 {
 		return
 	}
-	if c.candidates.confined(from.Address) {
-		c.answerConfined(from, m)
-		return
-	}
 	if m.Knock && !m.Joined {
 		c.Knocks.rise(host)
 	}

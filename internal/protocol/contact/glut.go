@@ -3,6 +3,7 @@ package contact
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -44,7 +45,7 @@ func (g glut) roomToOpen() int {
 // that has been sent its last try. That one's echo still counts if it comes.
 func (g glut) admit(pointer wire.Pointer, owed duty) *candidate {
 	c, t := g.contacts, g.contacts.candidates
-	if k := t.add(pointer, owed); k != nil || !t.usable(pointer.Address) || !c.isNews(pointer, c.self.BitsOf(pointer.ID)) {
+	if k := t.add(pointer, owed); k != nil || !base.Usable(pointer.Address) || !c.isNews(pointer, c.self.BitsOf(pointer.ID)) {
 		return k
 	}
 	i := slices.IndexFunc(t.active, func(k *candidate) bool {

@@ -133,7 +133,7 @@ func (co *Courier) OnHandoff(from *session.Sender, m *wire.Handoff) {
 			if m.Nonce == 0 && m.Hub.IsValid() {
 				k.via = m.Hub
 			}
-		} else if co.table.Neighbors.At(pointer) == nil && co.candidates.usable(pointer.Address) {
+		} else if co.table.Neighbors.At(pointer) == nil && base.Usable(pointer.Address) {
 			all = false
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 // Review gives up the silent, takes what the hints offer, and decides whom to challenge.
 func (c *Contacts) Review() {
-	c.dropConfined()
 	c.giveUpSilent()
 	if c.rescanAt <= c.self.Now {
 		c.rescanAt, c.blocked, c.gapBlocked = base.Never, false, false

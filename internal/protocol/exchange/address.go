@@ -6,8 +6,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 )
 
-// lastingSplit is how many audits outlast the views that are only behind a move.
-const lastingSplit = 4
+const (
+	// lastingSplit is how many audits outlast the views that are only behind a move.
+	lastingSplit = 4
+	// fleetsLink: so many neighbors on one link take some hundreds of gateways there, which is no site's LAN.
+	fleetsLink = 20
+)
 
 // Audit checks the address against the neighbors' views.
 func (e *Exchange) Audit() {
@@ -15,6 +19,7 @@ func (e *Exchange) Audit() {
 		e.port.ForgetAddress()
 		return
 	}
+	e.trustCrowdedLink()
 	own := e.table.Hints.WithID(e.self.ID)
 	agrees := slices.ContainsFunc(own, func(h overlay.Hint) bool { return e.table.Hints.Pointer(h).Address == e.port.Address() })
 	differs := slices.ContainsFunc(own, func(h overlay.Hint) bool { return e.table.Hints.Pointer(h).Address != e.port.Address() })
@@ -40,5 +45,18 @@ func (e *Exchange) settle(split bool) {
 		for _, n := range e.table.Neighbors {
 			e.detector.Probe(n)
 		}
+	}
+}
+
+// trustCrowdedLink keeps a stray gateway on another link from making a side link of the one that the fleet is on.
+func (e *Exchange) trustCrowdedLink() {
+	beside := 0
+	for _, n := range e.table.Neighbors {
+		if e.port.SameLink(e.port.Address(), n.Address) {
+			beside++
+		}
+	}
+	if beside >= fleetsLink {
+		e.port.TrustLinkOf(e.port.Address())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	Address netip.AddrPort
 	// Advertise, if valid, is the only address that peers may use.
 	Advertise netip.AddrPort
+	// Machine, if set, says which addresses may be the gateway's. Without it, any peer is believed.
+	Machine session.Machine
 	// Keys are all accepted, and the first one seals. There must be at least one.
 	Keys []wire.Key
 	// Seeds are tried until the gateway is in, and slowly ever after.

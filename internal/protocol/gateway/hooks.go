@@ -39,6 +39,7 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	if pointer.ID == h.self.ID {
 		h.detector.LearnAddress(pointer.Address) // the very address that the view came to
 	}
+	h.port.NoteGateway(pointer.Address)
 	h.contacts.Sighted(pointer, bits)
 }
 

@@ -66,7 +66,7 @@ func (g *Gateway) edgesInOrder() bool {
 }
 
 func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
-	isolated := !slices.ContainsFunc(g.table.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
+	isolated := g.Isolated()
 	// Clients pass over an agent that warns so. One whose searches are answered reaches others than its neighbors.
 	if isolated && now >= g.answeredUntil && !g.contacts.Twin.Yielded() {
 		warnings = append(warnings, base.Warning{Code: base.WarnIsolated})
@@ -76,7 +76,7 @@ func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
 	}
 	for _, warning := range g.self.RaisedWarnings(now) {
 		// Every advertising gateway is told that it was heard. That is trouble only if nothing else arrives.
-		if warning.Code != base.WarnUnreachableAddress || isolated {
+		if warning.Code != base.WarnUnreachableAddress || isolated || g.port.TurnedAway() {
 			warnings = append(warnings, warning)
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	reachedWithin = 8 * time.Second
 )
 
-// ownAddress is where peers reach this gateway. It is learned from them, since it can change unannounced.
+// ownAddress is where peers reach this gateway. They choose it among the machine's, since it can change unannounced.
 type ownAddress struct {
 	current, previous netip.AddrPort
 	changedAt         base.Time
@@ -22,18 +22,6 @@ type ownAddress struct {
 	pinned bool
 	// reachedAt is when a datagram last came over the IP version of current.
 	reachedAt base.Time
-}
-
-// mustBeStated reports whether a datagram to this peer would seem to come from another address.
-// An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
-func (own *ownAddress) mustBeStated(now base.Time, to netip.AddrPort) bool {
-	if base.Local(to) && base.Routable(own.current) {
-		return true
-	}
-	if base.Local(own.current) && !base.Local(to) {
-		return false // the answer would never leave the peer's machine
-	}
-	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (now-own.reachedAt).Abs() < reachedWithin
 }
 
 func (own *ownAddress) sameVersion(other netip.AddrPort) bool {
@@ -51,15 +39,30 @@ func (p *Port) Address() netip.AddrPort { return p.address.current }
 
 // Disowns reports whether an address that reaches this gateway must not be given as its own.
 func (p *Port) Disowns(address netip.AddrPort) bool {
-	return base.Local(address) && base.Routable(p.address.current)
+	if p.advertise.IsValid() {
+		return address != p.advertise
+	}
+	return !p.machine.Owns(address) || p.onSideLink(address)
+}
+
+// Corrects reports whether an address at which a mere caller has reached this gateway must be taken in. The caller may be
+// unable to use the present one, or know this gateway by a translation, and so never be proved.
+func (p *Port) Corrects(address netip.AddrPort) bool {
+	own := p.address.current
+	return base.Usable(address) && (!p.machine.Owns(address) || base.Usable(own) && p.wider(address, own))
 }
 
 // LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
 func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own := &p.address
-	// Every machine has loopback as a second address, and any other is better.
-	better := base.Local(own.current) && base.Routable(address) && !p.advertise.IsValid()
-	if address == own.current || own.pinned && !better || p.Disowns(address) || !base.Usable(address) {
+	if address == own.current || !base.Usable(address) || p.advertise.IsValid() {
+		return false
+	}
+	if !p.machine.Owns(address) {
+		return address != own.previous && p.insist()
+	}
+	better := p.wider(address, own.current) || base.Usable(own.current) && !p.machine.Owns(own.current)
+	if !better && (own.pinned || p.onSideLink(address)) {
 		return false
 	}
 	// Reached at two addresses in turn, it has both, and its peers must agree on one.
@@ -68,9 +71,40 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	return true
 }
 
+// insist has all peers told the machine's own address, since one sees it through a translation that holds for no other.
+func (p *Port) insist() (news bool) {
+	own := &p.address
+	if !base.Routable(own.current) || !p.machine.Owns(own.current) {
+		source := p.machine.SourceFor(p.source)
+		if !base.Routable(source) {
+			return false
+		}
+		*own = ownAddress{current: source, changedAt: p.self.Now}
+	}
+	p.self.Warn(base.WarnUnreachableAddress, p.source)
+	news, own.pinned = !own.pinned, true
+	return news
+}
+
 // StatesAddress reports whether a datagram to this peer says where it is from, which may be wrong.
+// An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
 func (p *Port) StatesAddress(to netip.AddrPort) bool {
-	return p.advertise.IsValid() || p.address.mustBeStated(p.self.Now, to)
+	own := &p.address
+	switch {
+	case p.advertise.IsValid() || p.onSideLink(to):
+		return true
+	case own.pinned:
+		return !base.Local(own.current) || base.Local(to) // or the answer would never leave the peer's machine
+	}
+	inUse := base.Routable(own.current) || base.Local(own.current) && base.Local(to)
+	return inUse && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
+}
+
+// ReviewAddress gives up an address that the machine no longer has.
+func (p *Port) ReviewAddress() {
+	if gone := p.address.current; base.Usable(gone) && !p.advertise.IsValid() && !p.machine.Owns(gone) {
+		p.address = ownAddress{current: p.listen, previous: gone, changedAt: base.LongAgo}
+	}
 }
 
 // PinAddress has peers use the present address, whatever address a datagram leaves from.
@@ -84,15 +118,17 @@ func (p *Port) UnpinAddress() {
 	}
 }
 
-// ForgetAddress goes back to the address of the start.
+// ForgetAddress goes back to the address of the start, and to the peers' own.
 func (p *Port) ForgetAddress() {
-	p.address = ownAddress{current: p.listen}
+	p.address, p.aliases = ownAddress{current: p.listen}, nil
 	p.UnpinAddress()
 }
 
 // Audit restores the advertised address, and pulls the timers back into their range.
 func (p *Port) Audit() {
 	p.auditPaths()
+	p.auditAliases()
+	p.ReviewAddress()
 	p.mayProtestAt = min(p.mayProtestAt, p.self.Now+protestEvery)
 	if p.advertise.IsValid() {
 		p.UnpinAddress()

@@ -4,6 +4,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
@@ -34,15 +35,18 @@ type Socket struct {
 }
 
 // Listen binds a socket. The address [::] takes both IPv6 and IPv4.
-func Listen(address netip.AddrPort) (*Socket, error) {
+func Listen(address netip.AddrPort) (*Socket, error) { return listen(address, net.ListenConfig{}) }
+
+func listen(address netip.AddrPort, config net.ListenConfig) (*Socket, error) {
 	network := "udp"
 	if address.Addr().Is4() {
 		network = "udp4"
 	}
-	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(address))
+	opened, err := config.ListenPacket(context.Background(), network, address.String())
 	if err != nil {
 		return nil, err
 	}
+	conn := opened.(*net.UDPConn)
 	// The system's own limit applies if it is lower.
 	_, _ = conn.SetReadBuffer(kernelBufferBytes), conn.SetWriteBuffer(kernelBufferBytes)
 	s := &Socket{address: Canonical(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
@@ -69,8 +73,25 @@ func Canonical(address netip.AddrPort) netip.AddrPort {
 // Address returns the address that the socket is bound to.
 func (s *Socket) Address() netip.AddrPort { return s.address }
 
-// Send transmits one datagram. On Linux it fails rather than wait for room.
-func (s *Socket) Send(to netip.AddrPort, datagram []byte) error { return s.calls.send(to, datagram) }
+// Send transmits one datagram. On Linux it fails with [ErrFull] rather than wait for room.
+func (s *Socket) Send(to netip.AddrPort, datagram []byte) error {
+	return s.SendWith(to, datagram, Options{})
+}
+
+// Options are for one datagram. Only Linux heeds them.
+type Options struct {
+	Way Way
+	// Confirm says that the next hop has just been seen to work, which spares it a recheck by ARP or neighbor discovery.
+	Confirm bool
+}
+
+// ErrFull says that datagrams which have yet to leave the machine take up all of a socket's room.
+var ErrFull error = syscall.EAGAIN
+
+// SendWith is Send with options.
+func (s *Socket) SendWith(to netip.AddrPort, datagram []byte, options Options) error {
+	return s.calls.send(to, datagram, options)
+}
 
 // Receive passes on some of the datagrams that have arrived. It does not wait.
 func (s *Socket) Receive(deliver Receiver) { s.calls.receive(deliver) }

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
 	"net/netip"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -45,19 +47,56 @@ func (c *systemCalls) takeOver(conn *net.UDPConn, address netip.AddrPort) error 
 // Descriptor is for a caller that does its own waiting. The socket still owns it.
 func (s *Socket) Descriptor() int { return s.calls.fd }
 
-func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
+// Successor returns an empty socket at the same address, which gets all that arrives from now on.
+// The port is never free in between, and is open to others only for the moment of the binding.
+func (s *Socket) Successor() (next *Socket, err error) {
+	share := func(fd, on int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, on) } // If not, the binding fails.
+	share(s.calls.fd, 1)
+	defer share(s.calls.fd, 0)
+	next, err = listen(s.address, net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { share(int(fd), 1) })
+	}})
+	if err == nil {
+		share(next.calls.fd, 0)
+	}
+	return next, err
+}
+
+func (c *systemCalls) send(to netip.AddrPort, datagram []byte, options Options) error {
 	if !to.IsValid() || c.ipv4 && !to.Addr().Unmap().Is4() {
 		return unix.EAFNOSUPPORT
+	}
+	flags := unix.MSG_DONTWAIT
+	if options.Confirm {
+		flags |= unix.MSG_CONFIRM
+	}
+	if options.Way != (Way{}) {
+		return c.sendBy(options.Way, to, datagram, flags)
 	}
 	var address socketAddress
 	addressBytes := address.set(to, c.ipv4)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(c.fd),
 		uintptr(unsafe.Pointer(unsafe.SliceData(datagram))), uintptr(len(datagram)),
-		unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&address)), addressBytes)
+		uintptr(flags), uintptr(unsafe.Pointer(&address)), addressBytes)
 	if errno != 0 {
 		return errno
 	}
 	return nil
+}
+
+// sendBy names the interface, which takes no privilege. The kernel then goes by that one's routes.
+func (c *systemCalls) sendBy(way Way, to netip.AddrPort, datagram []byte, flags int) error {
+	var control []byte
+	if to.Addr().Is4() {
+		control = unix.PktInfo4(&unix.Inet4Pktinfo{Ifindex: int32(way.Index), Spec_dst: cmp.Or(way.Source, netip.IPv4Unspecified()).As4()})
+	} else {
+		control = unix.PktInfo6(&unix.Inet6Pktinfo{Ifindex: uint32(way.Index), Addr: way.Source.As16()})
+	}
+	var address unix.Sockaddr = &unix.SockaddrInet6{Port: int(to.Port()), Addr: to.Addr().As16()}
+	if c.ipv4 {
+		address = &unix.SockaddrInet4{Port: int(to.Port()), Addr: to.Addr().As4()}
+	}
+	return unix.Sendmsg(c.fd, datagram, control, address, flags)
 }
 
 func (c *systemCalls) receive(deliver Receiver) {

@@ -63,7 +63,7 @@ func (c *systemCalls) fillInbox() {
 	}
 }
 
-func (c *systemCalls) send(to netip.AddrPort, datagram []byte) error {
+func (c *systemCalls) send(to netip.AddrPort, datagram []byte, _ Options) error {
 	_, err := c.conn.WriteToUDPAddrPort(datagram, to)
 	return err
 }
@@ -76,3 +76,6 @@ func (c *systemCalls) receive(deliver Receiver) {
 }
 
 func (c *systemCalls) close() error { return c.conn.Close() }
+
+// Successor is only for Linux, as elsewhere a full socket waits.
+func (*Socket) Successor() (*Socket, error) { return nil, errors.ErrUnsupported }

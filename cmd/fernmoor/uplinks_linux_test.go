@@ -1,0 +1,54 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor"
+)
+
+// withBackup adds a gateway with two uplinks, on the subnets 50 and 60.
+func withBackup(t *testing.T, listen, seed string) (router, m *machine, others machines) {
+	key := fernmoor.NewKey()
+	router, others = routedFleet(t, key, 3, "--seed", seed)
+	m = newMachine(t)
+	m.uplink(router, 50)
+	m.uplink(router, 60)
+	m.start(0x280, key, "--listen", listen, "--seed", seed)
+	append(others, m).awaitJoins()
+	return router, m, others
+}
+
+func TestAGatewayWhoseUplinkLeadsNowhereUsesItsOther(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ listen, seed, fault, backup string }{
+		"both ways":       {":7470", "10.1.0.2:7470", "ip rule add iif p50 blackhole; ip route add blackhole 10.50.0.2", "10.60.0.2:7470"},
+		"outward":         {":7470", "10.1.0.2:7470", "ip rule add iif p50 blackhole", "10.60.0.2:7470"},
+		"inward":          {":7470", "10.1.0.2:7470", "ip route add blackhole 10.50.0.2", "10.60.0.2:7470"},
+		"with no carrier": {"0.0.0.0:7470", "10.1.0.2:7470", "ip link set p50 down", "10.60.0.2:7470"},
+		"on IPv6":         {":7470", "[fd00:1::2]:7470", "ip -6 rule add iif p50 blackhole; ip route add blackhole fd00:50::2", "[fd00:60::2]:7470"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			router, m, others := withBackup(t, c.listen, c.seed)
+			router.sh("%s", c.fault)
+			others.awaitAt(30*time.Second, m.id, c.backup)
+			m.agent.awaitLog(t, `"interface":"wan60"`)
+		})
+	}
+}
+
+func TestAGatewayThatLosesOneIPVersionUsesTheOther(t *testing.T) {
+	t.Parallel()
+	key := fernmoor.NewKey()
+	router, others := routedFleet(t, key, 5, firstAsSeed...)
+	m := newMachine(t)
+	m.uplink(router, 50)
+	m.start(0x280, key, "--seed", "10.1.0.2:7470", "--seed", "[fd00:1::2]:7470")
+	append(others, m).awaitJoins()
+	router.sh("sysctl -qw net.ipv4.conf.p50.forwarding=0; ip route add blackhole 10.50.0.2")
+	others.awaitAt(30*time.Second, m.id, "[fd00:50::2]:7470")
+	for _, other := range others {
+		within(t, 30*time.Second, "a lookup by the gateway", func() bool { return m.find(other.id) == other.find(other.id) })
+	}
+}

@@ -1,0 +1,48 @@
+package session
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+// maxAliases has room for the neighbors, and for as many strangers several times over.
+const maxAliases = 256
+
+// alias is where a peer's datagrams come from, if the address that it states is of the other IP version.
+// A gateway that has lost that version could not answer it otherwise.
+type alias struct {
+	stated, source netip.AddrPort
+	at             base.Time
+}
+
+// noteAlias takes in a sender whose address is known. The newest alias comes last.
+func (p *Port) noteAlias(from *Sender) {
+	if from.Via.IsValid() || from.Address.Addr().Is4() == from.Source.Addr().Is4() || !base.Routable(from.Source) {
+		return
+	}
+	p.aliases = slices.DeleteFunc(p.aliases, func(a alias) bool { return a.stated == from.Address })
+	p.aliases = append(p.aliases[max(len(p.aliases)+1-maxAliases, 0):], alias{from.Address, from.Source, p.self.Now})
+}
+
+// aliasOf returns where to send what is for an address: by the IP version at which this gateway is reached, if it can.
+func (p *Port) aliasOf(to netip.AddrPort) netip.AddrPort {
+	if len(p.aliases) == 0 || base.Usable(p.address.current) && p.address.sameVersion(to) {
+		return to
+	}
+	if i := slices.IndexFunc(p.aliases, func(a alias) bool { return a.stated == to }); i >= 0 {
+		return p.aliases[i].source
+	}
+	return to
+}
+
+// auditAliases also drops those that could not have been noted.
+func (p *Port) auditAliases() {
+	p.aliases = slices.DeleteFunc(p.aliases, func(a alias) bool {
+		return a.at > p.self.Now || a.at < p.self.Now-pathLife || a.stated.Addr().Is4() == a.source.Addr().Is4()
+	})
+	if len(p.aliases) == 0 {
+		p.aliases = nil
+	}
+}

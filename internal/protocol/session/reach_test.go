@@ -1,0 +1,172 @@
+package session
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+var at = netip.MustParseAddrPort
+
+// The addresses of a machine with an uplink and a LAN, and of some others.
+var (
+	onUplink, onLAN, onLoopback = at("10.1.0.2:7470"), at("192.168.1.10:7470"), at("127.0.0.1:7470")
+	onUplinkToo, mate, far      = at("10.1.0.3:7470"), at("192.168.1.11:7470"), at("10.2.0.2:7470")
+	translated                  = at("172.17.0.1:7470")
+)
+
+func twoLinks() (*end, *coretest.Machine) {
+	e, machine := newEnd(1, netip.AddrPort{}), coretest.NewMachine("10.1.0.2/24", "192.168.1.10/24")
+	e.listen = at("[::]:7470")
+	e.RunOn(machine)
+	e.ForgetAddress()
+	return e, machine
+}
+
+func direct(address netip.AddrPort) *Sender {
+	return &Sender{Pointer: wire.Pointer{ID: 2, Address: address}, Source: address}
+}
+
+func TestAGatewayTakesTheWidestAddressThatItsMachineHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		told         []netip.AddrPort
+		want         netip.AddrPort
+		stated, mute []netip.AddrPort
+	}{
+		"on one machine":      {[]netip.AddrPort{onLoopback}, onLoopback, nil, []netip.AddrPort{mate, far}},
+		"on one LAN":          {[]netip.AddrPort{onLoopback, onLAN, onLoopback}, onLAN, []netip.AddrPort{onLoopback}, []netip.AddrPort{mate, far}},
+		"in turn":             {[]netip.AddrPort{onLAN, onUplink, onLAN, onUplink, onLAN}, onUplink, []netip.AddrPort{mate}, []netip.AddrPort{onUplinkToo, far}},
+		"translated at first": {[]netip.AddrPort{translated}, onUplink, []netip.AddrPort{far}, nil},
+		"translated later":    {[]netip.AddrPort{onUplink, translated, onUplink, translated}, onUplink, []netip.AddrPort{far}, nil},
+		"at another port":     {[]netip.AddrPort{at("10.1.0.2:1024")}, onUplink, []netip.AddrPort{far}, nil},
+	} {
+		e, _ := twoLinks()
+		for _, address := range c.told {
+			e.LearnAddress(address)
+		}
+		silent := func(to netip.AddrPort) bool { return !e.StatesAddress(to) }
+		if e.Address() != c.want || slices.ContainsFunc(c.stated, silent) || slices.ContainsFunc(c.mute, e.StatesAddress) {
+			t.Errorf("%s: %+v", name, e.address)
+		}
+		for _, address := range c.told {
+			if e.Disowns(address) == (address == c.want) {
+				t.Errorf("%s: is %v disowned? %v", name, address, e.Disowns(address))
+			}
+		}
+	}
+}
+
+func TestAnAddressIsGivenUpWithTheMachines(t *testing.T) {
+	e, machine := twoLinks()
+	e.LearnAddress(onUplink)
+	*machine = *coretest.NewMachine("10.1.0.3/24")
+	if e.ReviewAddress(); e.Address() != e.listen || !e.Disowns(onUplink) {
+		t.Fatalf("it keeps %v", e.Address())
+	}
+	if e.LearnAddress(onUplink) || !e.LearnAddress(onUplinkToo) || e.StatesAddress(far) {
+		t.Errorf("a view that is behind the move leads to %+v", e.address)
+	}
+}
+
+func TestASideLinkConfinesOnlyWhileTheFleetReachesBeyondIt(t *testing.T) {
+	for _, side := range []netip.AddrPort{mate, at("127.0.0.1:7480"), at("169.254.1.1:7470")} {
+		e, _ := twoLinks()
+		e.LearnAddress(onUplink)
+		for _, near := range []netip.AddrPort{side, mate, at("10.1.0.2:7480")} {
+			e.NoteGateway(near)
+		}
+		if e.Confined(direct(side)) {
+			t.Errorf("%v is confined in a fleet that ends here", side)
+		}
+		if e.noteReach(direct(side), &wire.Query{Origin: far}); !e.Confined(direct(side)) || e.Confined(direct(onUplinkToo)) || e.Confined(direct(far)) {
+			t.Errorf("%v is not the one that is confined", side)
+		}
+		if stating := (&Sender{Pointer: wire.Pointer{Address: far}, Source: side}); e.Confined(stating) {
+			t.Errorf("one that calls from %v is confined though it has a wider address", side)
+		}
+		if e.self.Now += beyondLasts; e.Confined(direct(side)) {
+			t.Errorf("%v stays confined", side)
+		}
+	}
+}
+
+func TestALinkThatIsReachedFromBeyondIsNoSideLink(t *testing.T) {
+	relayedBy := func(via netip.AddrPort) *Sender {
+		return &Sender{Pointer: wire.Pointer{Address: mate}, Source: mate, Via: via}
+	}
+	for name, c := range map[string]struct {
+		from   *Sender
+		m      wire.Sync
+		routed bool
+	}{
+		"an echo through a far neighbor": {relayedBy(far), wire.Sync{Echo: 32}, true},
+		"a far gateway's call":           {direct(far), wire.Sync{Nonce: 32, At: onLAN}, true},
+		"a call that only gets out":      {relayedBy(far), wire.Sync{Nonce: 32}, false},
+		"an echo through the link":       {relayedBy(at("192.168.1.12:7470")), wire.Sync{Echo: 32}, false},
+		"a call on the link":             {direct(mate), wire.Sync{Nonce: 32, At: onLAN}, false},
+	} {
+		e, _ := twoLinks()
+		e.LearnAddress(onUplink)
+		e.NoteGateway(far)
+		if e.noteReach(c.from, &c.m); e.Confined(direct(mate)) == c.routed || e.Disowns(onLAN) == c.routed {
+			t.Errorf("%s: %+v", name, e.reach)
+		}
+	}
+}
+
+func TestCallersThatAPortForwardPutsOnTheLinkAreHeard(t *testing.T) {
+	e := newEnd(1, far)
+	e.RunOn(coretest.NewMachine("172.17.0.2/16"))
+	if e.NoteGateway(onUplink); e.Confined(direct(translated)) || e.Disowns(far) || !e.Disowns(at("172.17.0.2:7470")) {
+		t.Errorf("%+v", e.reach)
+	}
+}
+
+func TestAGatewayIsNoRelayForItsOwnAddresses(t *testing.T) {
+	e, _ := twoLinks()
+	for to, want := range map[netip.AddrPort]bool{onUplink: false, onLAN: false, mate: true, at("10.1.0.2:7480"): true} {
+		if _, ok := e.PassOn(direct(far), &wire.Relay{To: to}); ok != want {
+			t.Errorf("is a relay to %v passed on? %v", to, ok)
+		}
+	}
+}
+
+func TestOnlyAnswersShowTheMachineThatAPeerIsReached(t *testing.T) {
+	for name, c := range map[string]struct {
+		m       wire.Sync
+		via     netip.AddrPort
+		reached bool
+	}{
+		"an echo":             {m: wire.Sync{Echo: 32}, reached: true},
+		"a neighbor's probe":  {m: wire.Sync{Nonce: 32, Neighbor: true}, reached: true},
+		"its second try":      {m: wire.Sync{Nonce: 33, Neighbor: true}},
+		"a stranger's call":   {m: wire.Sync{Nonce: 32}},
+		"an echo by a detour": {m: wire.Sync{Echo: 32}, via: mate},
+	} {
+		e, machine := twoLinks()
+		from := direct(far)
+		from.Via = c.via
+		if e.noteReach(from, &c.m); slices.Contains(machine.Reachable, far) != c.reached {
+			t.Errorf("%s: %v", name, machine.Reachable)
+		}
+	}
+}
+
+func TestAPeerIsAnsweredByTheIPVersionAtWhichThisGatewayIsReached(t *testing.T) {
+	e, six := newEnd(1, netip.AddrPort{}), at("[fd00::2]:7470")
+	e.noteAlias(&Sender{Pointer: wire.Pointer{Address: far}, Source: six})
+	if e.aliasOf(far) != far {
+		t.Error("one on IPv4 has no need of IPv6")
+	}
+	if e.LearnAddress(at("[fd00::1]:7470")); e.aliasOf(far) != six || e.aliasOf(mate) != mate {
+		t.Errorf("one on IPv6 sends to %v and %v", e.aliasOf(far), e.aliasOf(mate))
+	}
+	e.self.Now += pathLife + time.Second
+	if e.Audit(); e.aliases != nil {
+		t.Errorf("it keeps %v", e.aliases)
+	}
+}
