@@ -1,11 +1,5 @@
 package chaos
 
-import (
-	"slices"
-
-	"fernmoor.example/fernmoor/internal/lab/scenario"
-)
-
 const mostBridges = 3
 
 // planBridge blocks a district from the rest, but for a few of its gateways. Those ask about both sides, and the sides about each other.
@@ -15,17 +9,12 @@ func (p *plan) planBridge() {
 	t := p.newTroublemaker()
 	size := mostBridges + 2 + t.random.IntN(len(t.machines)/pick(t.random, []int{4, 4, 2}))
 	district := t.nearest(pick(t.random, t.machines), t.machines)[:size]
-	without := func(all, some []*machine) []*machine {
-		return slices.DeleteFunc(slices.Clone(all), func(m *machine) bool { return slices.Contains(some, m) })
-	}
 	bridges := t.anyOf(district, 1+t.random.IntN(mostBridges))
 	behind, rest := without(district, bridges), without(t.machines, district)
 
 	t.wait(0, verdictTakes)
 	length := t.between(verdictTakes, 6*verdictTakes)
-	inside, outside := t.group(behind), t.group(rest)
-	out, in := scenario.Fault{Op: scenario.OpBlock, Group: inside, To: outside}, scenario.Fault{Op: scenario.OpBlock, Group: outside, To: inside}
-	t.lasting(length, pick(t.random, [][]scenario.Fault{{out, in}, {out, in}, {out}, {in}})...)
+	t.blockBetween(behind, rest, length)
 	t.scan(bridges, t.anyOf(t.machines, 16), length+afterHeal)
 	t.scan(t.anyOf(behind, 4), t.anyOf(rest, 8), length+afterHeal)
 	t.scan(t.anyOf(rest, 4), t.anyOf(behind, 8), length+afterHeal)

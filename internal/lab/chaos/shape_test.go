@@ -25,6 +25,18 @@ func TestSeedsKeepTheirRuns(t *testing.T) {
 	}
 }
 
+// A search that passes because the checker excuses all that it asks about would vouch for nothing.
+func TestWeakWaysAreWithinThePromises(t *testing.T) {
+	for seed := range uint64(300) {
+		s := Generate(Clean, seed, Walls).scenario
+		for name, link := range s.Links {
+			if narrow := link.KbitPerSecond > 0 && link.KbitPerSecond < 64; narrow || link.Delay+link.Jitter > longestOneWay {
+				t.Errorf("seed %d: no promise covers the link %s, %+v", seed, name, link)
+			}
+		}
+	}
+}
+
 func TestEachShapeGetsItsShare(t *testing.T) {
 	counts := map[Shape]int{}
 	for seed := range uint64(1000) {
