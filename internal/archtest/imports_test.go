@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"internal/protocol/search"},
 	{"internal/protocol/route"},
 	{"internal/protocol/join"},
-	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/reply", "internal/protocol/known"},
+	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/register", "internal/protocol/reply", "internal/protocol/known"},
 	{"internal/protocol/repairtest"},
 	{"internal/protocol/exchange"},
 	{"internal/protocol/contact"},

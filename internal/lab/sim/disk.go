@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -22,6 +23,7 @@ type disk struct {
 	peers         []wire.Pointer
 	fleet         gateway.FleetMemory
 	roster        gateway.Roster
+	retirements   register.Table
 	rate          int
 	saveAt, pause time.Duration
 }
@@ -41,6 +43,9 @@ func (n *Node) Save() {
 	if n.core != nil {
 		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}
+	if g := n.current(); g != nil {
+		n.disk.retirements = g.Retirements()
+	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers
 	}
@@ -52,6 +57,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
+	n.disk.retirements = register.Table{}
 }
 
 // SetRoster replaces the saved roster by these ids, which are in order.

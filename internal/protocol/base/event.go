@@ -21,6 +21,8 @@ const (
 	EventRosterChanged
 	// EventRateChanged: so is the link's measured rate.
 	EventRateChanged
+	// EventRegisterChanged: so is a register.
+	EventRegisterChanged
 )
 
 // Event is a change in a gateway's state.

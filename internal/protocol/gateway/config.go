@@ -6,6 +6,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -53,6 +54,8 @@ type Config struct {
 	ExpectGateways int
 	// Roster is what Gateway.Roster returned then.
 	Roster Roster
+	// Retirements is what Gateway.Retirements returned then.
+	Retirements register.Table
 	// MeasuredRate is what Gateway.MeasuredRate returned then. StatedRate, unless zero, states the link's rate instead, in bytes a second.
 	MeasuredRate, StatedRate int
 	// Profile is returned, unread, with each found answer about this gateway.

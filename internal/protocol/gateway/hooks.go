@@ -64,4 +64,5 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
+	h.retirements.Accompany(n)
 }

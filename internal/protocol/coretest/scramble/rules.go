@@ -66,12 +66,13 @@ var spared = map[string]string{
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,
 
-	"census.Census.expected":  setting,
-	"inquiry.inquiry.request": clients,
-	"reply.bundle.encoded":    "it follows from the report, and ends with the bundle",
-	"route.Parts.Profile":     setting,
-	"search.Searches.table":   clients,
-	"search.Searches.stopped": "it is the driver's order",
+	"census.Census.expected":   setting,
+	"inquiry.inquiry.request":  clients,
+	"reply.bundle.encoded":     "it follows from the report, and ends with the bundle",
+	"register.Register.config": setting,
+	"route.Parts.Profile":      setting,
+	"search.Searches.table":    clients,
+	"search.Searches.stopped":  "it is the driver's order",
 
 	"watch.Publisher.Parts":   wiring,
 	"watch.Publisher.run":     "it is fixed at the start",
@@ -104,6 +105,7 @@ func init() {
 		}),
 		"base.Self":  self,
 		"roster.Set": idSet,
+		"wire.Note":  drawn(func(s Scrambler) wire.Note { return wire.Note(make([]byte, s.IntN(8))) }),
 		"peer.State": below(3), // a neighbor leaves the table as it enters a later one
 	}
 	fieldRules = map[string]rule{

@@ -1,0 +1,24 @@
+package sim
+
+import "fernmoor.example/fernmoor/internal/protocol/register"
+
+// Retirements returns the gateway's copy of that register. It is empty if the gateway is off, or of a release that has none.
+func (n *Node) Retirements() register.Table {
+	if g := n.current(); g != nil {
+		return g.Retirements()
+	}
+	return register.Table{}
+}
+
+// WriteRetirements has the gateway make decisions, and save them.
+func (n *Node) WriteRetirements(entries ...register.Entry) {
+	if g := n.current(); g != nil {
+		n.control(func() {
+			g.WriteRetirements(n.clock(), entries...)
+			n.disk.retirements = g.Retirements()
+		})
+	}
+}
+
+// SetRetirements replaces the saved register, as a restore does.
+func (n *Node) SetRetirements(saved register.Table) { n.disk.retirements = saved }

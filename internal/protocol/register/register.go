@@ -1,0 +1,127 @@
+// Package register keeps a table that every gateway has a copy of. Any may write it, and copies merge with no clock:
+// of two entries for a key, the one with the higher version stands. So an old copy, as from a backup, overrules nothing.
+//
+// A change spreads as news, which is told to a few neighbors a few times. Behind that, neighbors now and then show
+// their digests, and the lighter of two copies fetches what it lacks. An empty register sends nothing.
+//
+// Each instance has its own topic, table and rule of admission, so one cannot crowd out or undo another.
+package register
+
+import (
+	"iter"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// since is the first revision of the wire that has registers.
+const since = 1
+
+// Parts are the layers below.
+type Parts struct {
+	Self    *base.Self
+	Port    *session.Port
+	Pacer   *pacer.Pacer
+	Overlay *overlay.Table
+}
+
+// Config makes one instance.
+type Config struct {
+	Topic wire.Topic
+	// Admits is asked about each entry from outside that would change the table. Its answer must be the same on every gateway.
+	Admits func(Entry) bool
+}
+
+// Register is one gateway's copy.
+type Register struct {
+	Parts
+	config Config
+	table  Table
+	// changedAt is when the table last changed.
+	changedAt base.Time
+	// caughtUp: in this run it has had all that its neighbors showed.
+	caughtUp bool
+
+	gossip gossip
+	// offer is the heaviest copy that has been shown, until its pull begins.
+	offer offer
+	pull  pull
+}
+
+// New returns a register that begins with what the disk held.
+func New(parts Parts, config Config, saved Table) Register {
+	return Register{Parts: parts, config: config, table: saved, changedAt: base.LongAgo, gossip: newGossip()}
+}
+
+// Table returns the content, at no cost.
+func (r *Register) Table() Table { return r.table }
+
+// CaughtUp reports whether this copy has, once in this run, had all that its neighbors have. Until then it may be a backup's.
+func (r *Register) CaughtUp() bool { return r.caughtUp }
+
+// Fetching reports whether it is known to lack something.
+func (r *Register) Fetching() bool { return r.offer.source.IsValid() || r.pull.source.IsValid() }
+
+// Write merges entries of this gateway's own making, or from its disk, and spreads those that are new.
+func (r *Register) Write(entries ...Entry) { r.spread(r.merge(slices.Values(entries))) }
+
+// hear merges entries from another gateway, and returns those that were new.
+func (r *Register) hear(entries []Entry) []Entry {
+	return r.merge(func(yield func(Entry) bool) {
+		for _, e := range entries {
+			if outranks(e, r.table.Get(e.Key)) && r.config.Admits(e) && !yield(e) {
+				return
+			}
+		}
+	})
+}
+
+func (r *Register) merge(entries iter.Seq[Entry]) (news []Entry) {
+	if r.table, news = r.table.With(entries); len(news) > 0 {
+		r.changedAt = r.Self.Now
+		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+	}
+	return news
+}
+
+// Hear takes in a message of any register, and ignores it unless it is for this one.
+func (r *Register) Hear(from *session.Sender, message wire.Message) {
+	switch m := message.(type) {
+	case *wire.Digest:
+		if m.Topic == r.config.Topic {
+			r.onDigest(from.Address, m)
+		}
+	case *wire.Fetch:
+		if m.Topic == r.config.Topic {
+			r.onFetch(from.Address, m)
+		}
+	case *wire.Excerpt:
+		if m.Topic == r.config.Topic {
+			r.onExcerpt(from.Address, m)
+		}
+	}
+}
+
+// Advance sends what is due, and returns when it is next needed.
+func (r *Register) Advance() base.Time {
+	next := min(r.tell(), r.advancePull())
+	// Every neighbor shows its digest to a gateway that is joining.
+	r.caughtUp = r.caughtUp || r.Self.Joined && !r.Fetching()
+	return next
+}
+
+// Audit drops junk, and pulls the timers back into their range. What junk has replaced is fetched again, since the copy is then lighter.
+func (r *Register) Audit() {
+	now, before := r.Self.Now, r.table.summary
+	if r.table = r.table.mended(); r.table.summary != before {
+		r.changedAt = now
+		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
+	}
+	r.changedAt = min(r.changedAt, now)
+	r.offer.dueAt, r.pull.dueAt = min(r.offer.dueAt, now+newsTakes), min(r.pull.dueAt, now+r.patience())
+	r.auditGossip()
+}

@@ -1,0 +1,76 @@
+package register
+
+import (
+	"encoding/binary"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// In the register of retirements, a key is a gateway's id, and an odd version says that it is retired.
+// The high half of a version counts the decisions that led to it. So a decision outranks all that its maker knew of,
+// and yields only to a later one, or to one who has made the same decision and then reversed it.
+// The low half orders what earlier releases decided in between.
+
+const (
+	retirementTopic wire.Topic = 0
+
+	decisionStep = 1 << 32
+	dateBytes    = 6
+)
+
+// IsRetired reports whether a version is that of a retirement that stands.
+func IsRetired(version uint64) bool { return version%2 == 1 }
+
+// Reversed returns the version that retires a gateway which is not retired, or undoes its retirement.
+func Reversed(version uint64) uint64 {
+	return version - version%decisionStep + decisionStep + 1 + version%2
+}
+
+// Retirement returns a gateway's entry. The date, in Unix milliseconds or zero, is only ever shown, and only while it is retired.
+func Retirement(id skipplus.ID, version uint64, date int64) Entry {
+	e := Entry{Key: id, Version: version}
+	if IsRetired(version) && date > 0 {
+		e.Note = wire.Note(binary.BigEndian.AppendUint64(nil, uint64(date))[8-dateBytes:])
+	}
+	return e
+}
+
+// DateOf returns the date that [Retirement] was given.
+func DateOf(e Entry) (date int64) {
+	for _, next := range []byte(e.Note) {
+		date = date<<8 | int64(next)
+	}
+	return date
+}
+
+// Retirements is the register of the gateways that are dark on purpose.
+type Retirements struct{ Register }
+
+// NewRetirements is [New] for that register.
+func NewRetirements(parts Parts, saved Table) Retirements {
+	return Retirements{New(parts, Config{Topic: retirementTopic, Admits: func(e Entry) bool { return len(e.Note) <= dateBytes }}, saved)}
+}
+
+// Sighted undoes the retirement of a gateway that has just been heard.
+func (r *Retirements) Sighted(id skipplus.ID) {
+	if version := r.table.Get(id).Version; IsRetired(version) {
+		r.Write(Entry{Key: id, Version: Reversed(version)})
+	}
+}
+
+// Found is Sighted for the gateways in an answer. If the register has changed since the request began, one may have stopped and been retired meanwhile.
+func (r *Retirements) Found(began base.Time, gateways ...wire.Pointer) {
+	if len(r.table.pieces) > 0 && began > r.changedAt {
+		for _, g := range gateways {
+			r.Sighted(g.ID)
+		}
+	}
+}
+
+// Advance also undoes this gateway's own retirement, since it runs.
+func (r *Retirements) Advance() base.Time {
+	r.Sighted(r.Self.ID)
+	return r.Register.Advance()
+}

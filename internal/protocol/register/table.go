@@ -1,0 +1,221 @@
+package register
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// MaxEntries caps a table. Beyond it the highest keys go, on which all copies agree.
+	MaxEntries = 1 << 17
+	// MaxWritten is where writers stop adding keys, so that what two sides of a cut have added still fits.
+	MaxWritten = MaxEntries / 4 * 3
+
+	// maxPiece bounds what a change has to copy.
+	maxPiece = 128
+)
+
+// Entry is what a register has for one key.
+type Entry = wire.Entry
+
+// Table is the content of a register. It never changes, so another goroutine may read it. Its zero value is empty.
+type Table struct {
+	// pieces are in the order of their keys.
+	pieces  [][]item
+	summary Summary
+}
+
+// Summary differs between two tables that do.
+type Summary struct {
+	Len int
+	Sum uint32
+	// Weight is the sum of the versions.
+	Weight uint64
+}
+
+// item is an entry with its hash, which tells it from junk. A junk version would otherwise outrank the truth for good.
+type item struct {
+	Entry
+	hash uint32
+}
+
+func hashOf(e Entry) uint32 {
+	const golden = 0x9e3779b97f4a7c15
+	mix := func(state, word uint64) uint64 {
+		state = (state ^ word) * golden
+		return state ^ state>>29
+	}
+	state := mix(mix(golden, uint64(e.Key)), e.Version)
+	for _, next := range []byte(e.Note) {
+		state = mix(state, uint64(next)+1)
+	}
+	return uint32(state * golden >> 32)
+}
+
+func (i item) sound() bool { return i.Version != 0 && i.hash == hashOf(i.Entry) }
+
+func (s *Summary) add(i item) { s.Len, s.Sum, s.Weight = s.Len+1, s.Sum+i.hash, s.Weight+i.Version }
+
+func (s *Summary) remove(i item) { s.Len, s.Sum, s.Weight = s.Len-1, s.Sum-i.hash, s.Weight-i.Version }
+
+// outranks is the one rule of merging.
+func outranks(a, b Entry) bool {
+	return a.Version > b.Version || a.Version == b.Version && a.Note < b.Note
+}
+
+// Summary takes no time.
+func (t Table) Summary() Summary { return t.summary }
+
+// find returns where a key is, or would be. The table must have a piece.
+func (t Table) find(key skipplus.ID) (piece, at int, found bool) {
+	piece = sort.Search(len(t.pieces)-1, func(i int) bool {
+		p := t.pieces[i]
+		return len(p) > 0 && p[len(p)-1].Key >= key
+	})
+	at, found = slices.BinarySearchFunc(t.pieces[piece], key, func(i item, key skipplus.ID) int { return cmp.Compare(i.Key, key) })
+	return piece, at, found
+}
+
+// Get returns a key's entry, whose version is zero if there is none.
+func (t Table) Get(key skipplus.ID) Entry {
+	if len(t.pieces) > 0 {
+		if piece, at, found := t.find(key); found && t.pieces[piece][at].sound() {
+			return t.pieces[piece][at].Entry
+		}
+	}
+	return Entry{Key: key}
+}
+
+// Within yields the entries of a range, in order.
+func (t Table) Within(keys skipplus.Range) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for i := range t.items(keys) {
+			if i.sound() && !yield(i.Entry) {
+				return
+			}
+		}
+	}
+}
+
+// All yields every entry, in order.
+func (t Table) All() iter.Seq[Entry] { return t.Within(skipplus.WholeLine) }
+
+// items keeps to the order even if junk has upset it.
+func (t Table) items(keys skipplus.Range) iter.Seq[item] {
+	return func(yield func(item) bool) {
+		if len(t.pieces) == 0 {
+			return
+		}
+		first, at, _ := t.find(keys.From)
+		next := keys.From
+		for _, piece := range t.pieces[first:] {
+			for _, i := range piece[at:] {
+				if i.Key < next {
+					continue
+				}
+				if i.Key > keys.To || !yield(i) || i.Key == keys.To {
+					return
+				}
+				next = i.Key + 1
+			}
+			at = 0
+		}
+	}
+}
+
+func (t Table) sumOf(keys skipplus.Range) (sum uint32) {
+	for i := range t.items(keys) {
+		sum += i.hash
+	}
+	return sum
+}
+
+// With returns the table that also has some entries, and those of them that were news to it. It is quickest if they are in order.
+func (t Table) With(entries iter.Seq[Entry]) (merged Table, news []Entry) {
+	var copied []item
+	for e := range entries {
+		if e.Version == 0 || !outranks(e, t.Get(e.Key)) {
+			continue
+		}
+		if news == nil {
+			t.pieces = slices.Clone(t.pieces)
+		}
+		if copied = t.put(item{e, hashOf(e)}, copied); t.summary.Len > MaxEntries && t.dropLast() == e.Key {
+			continue
+		}
+		news = append(news, e)
+	}
+	return t, news
+}
+
+// put copies the piece that it changes, unless that is the one that it last returned.
+func (t *Table) put(i item, copied []item) []item {
+	if len(t.pieces) == 0 {
+		t.pieces = [][]item{nil}
+	}
+	index, at, found := t.find(i.Key)
+	piece := t.pieces[index]
+	if len(piece) == 0 || len(copied) == 0 || &piece[0] != &copied[0] {
+		piece = slices.Clone(piece)
+	}
+	if t.summary.add(i); found {
+		t.summary.remove(piece[at])
+		piece[at] = i
+	} else {
+		piece = slices.Insert(piece, at, i)
+	}
+	if len(piece) > maxPiece {
+		t.pieces = slices.Insert(t.pieces, index, slices.Clone(piece[:maxPiece/2]))
+		index, piece = index+1, slices.Clone(piece[maxPiece/2:])
+	}
+	t.pieces[index] = piece
+	return piece
+}
+
+// dropLast returns the key that it has dropped. A count that is junk costs nothing: it is only set right.
+func (t *Table) dropLast() (key skipplus.ID) {
+	t.summary.Len = 0
+	for _, piece := range t.pieces {
+		t.summary.Len += len(piece)
+	}
+	last := len(t.pieces) - 1
+	piece := t.pieces[last]
+	if t.summary.Len <= MaxEntries || len(piece) == 0 {
+		return 0
+	}
+	t.summary.remove(piece[len(piece)-1])
+	if t.pieces[last] = piece[:len(piece)-1]; len(piece) == 1 {
+		t.pieces = t.pieces[:last]
+	}
+	return piece[len(piece)-1].Key
+}
+
+// mended returns the table without its junk, in order, and with its true summary.
+func (t Table) mended() Table {
+	var seen Summary
+	for i := range t.items(skipplus.WholeLine) {
+		if i.sound() {
+			seen.add(i)
+		}
+	}
+	held := 0
+	for _, piece := range t.pieces {
+		held += max(len(piece), 1)
+	}
+	if held == seen.Len {
+		return Table{t.pieces, seen}
+	}
+	mended, _ := Table{}.With(func(yield func(Entry) bool) {
+		for _, i := range slices.Concat(t.pieces...) {
+			if i.sound() && !yield(i.Entry) {
+				return
+			}
+		}
+	})
+	return mended
+}

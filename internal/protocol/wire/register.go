@@ -1,0 +1,137 @@
+package wire
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Topic tells one register from another.
+type Topic uint8
+
+// MaxNoteBytes leaves room for a signature.
+const MaxNoteBytes = 255
+
+// Note is what an entry carries besides its version. Its register says what the bytes mean.
+type Note string
+
+// Entry is what a register has for one key. Of two, the one with the higher version stands.
+type Entry struct {
+	Key skipplus.ID
+	// Version is never zero.
+	Version uint64
+	Note    Note
+}
+
+// Digest sums up the sender's copy of a register, and has what it learned lately.
+type Digest struct {
+	Topic Topic
+	Sum   uint32
+	// Weight grows with each change, so a copy that has all of another and more is the heavier.
+	Weight uint64
+	// Bulk: it has just learned more than news could carry.
+	Bulk bool
+	News []Entry
+}
+
+func (m *Digest) fields(c *codec) {
+	integer(c, &m.Topic, 1)
+	integer(c, &m.Sum, 4)
+	c.varying(&m.Weight)
+	c.flags(&m.Bulk)
+	c.entries(&m.News, 0)
+}
+
+// Fetch describes the sender's copy from a key on, and asks for up to so many Excerpts from the first piece that differs.
+type Fetch struct {
+	Topic    Topic
+	From     skipplus.ID
+	Excerpts uint8
+	// Piece i ends with the key Ends[i], and has the digest Sums[i].
+	Ends []skipplus.ID
+	Sums []uint32
+}
+
+func (m *Fetch) fields(c *codec) {
+	integer(c, &m.Topic, 1)
+	c.id(&m.From)
+	integer(c, &m.Excerpts, 1)
+	c.ascending(&m.Ends, m.From)
+	if c.reading {
+		resize(&m.Sums, len(m.Ends))
+	}
+	for i := range m.Sums {
+		integer(c, &m.Sums[i], 4)
+	}
+}
+
+// Excerpt answers a Fetch. Among Keys, the sender has nothing that the receiver lacks but these entries.
+type Excerpt struct {
+	Topic Topic
+	Keys  skipplus.Range
+	// More: another follows in answer to the same Fetch.
+	More    bool
+	Entries []Entry
+}
+
+func (m *Excerpt) fields(c *codec) {
+	integer(c, &m.Topic, 1)
+	c.rangeNear(&m.Keys, 0)
+	c.flags(&m.More)
+	c.entries(&m.Entries, m.Keys.From)
+}
+
+// varying moves a number in as few bytes as it takes.
+func (c *codec) varying(number *uint64) {
+	id := skipplus.ID(*number)
+	c.idNear(&id, 0)
+	*number = uint64(id)
+}
+
+// entries moves some that are in order. A version of zero stands for the version and note of the one before, as those of one decision are alike.
+func (c *codec) entries(entries *[]Entry, from skipplus.ID) {
+	last := Entry{Key: from}
+	for i := range count(c, entries) {
+		e := (*entries)[i]
+		c.idNear(&e.Key, last.Key)
+		if !c.reading && e.repeats(last) {
+			e.Version = 0
+		}
+		if c.varying(&e.Version); e.Version == 0 {
+			e.Version, e.Note = last.Version, last.Note
+		} else {
+			c.note(&e.Note)
+		}
+		c.failed = c.failed || e.Version == 0 || e.Key < last.Key || i > 0 && e.Key == last.Key
+		(*entries)[i], last = e, e
+	}
+}
+
+func (c *codec) note(note *Note) {
+	bytes := []byte(*note)
+	count(c, &bytes)
+	c.raw(bytes)
+	if c.reading {
+		*note = Note(bytes)
+	}
+}
+
+func (e Entry) repeats(last Entry) bool { return e.Version == last.Version && e.Note == last.Note }
+
+// FittingEntries is [FittingIDs] for entries.
+func FittingEntries(entries iter.Seq[Entry], within skipplus.Range, room int) (fitting []Entry, part skipplus.Range) {
+	var number [binary.MaxVarintLen64]byte
+	last := Entry{Key: within.From}
+	for e := range entries {
+		if room -= binary.PutVarint(number[:], int64(e.Key-last.Key)) + 1; !e.repeats(last) {
+			room -= binary.PutVarint(number[:], int64(e.Version)) + len(e.Note)
+		}
+		if len(fitting) > 0 && (room < 0 || len(fitting) == math.MaxUint8) {
+			return fitting, skipplus.Range{From: within.From, To: e.Key - 1}
+		}
+		fitting, last = append(fitting, e), e
+	}
+	return fitting, within
+}
