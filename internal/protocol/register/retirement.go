@@ -9,24 +9,22 @@ import (
 )
 
 // In the register of retirements, a key is a gateway's id, and an odd version says that it is retired.
-// The high half of a version counts the decisions that led to it. So a decision outranks all that its maker knew of,
-// and yields only to a later one, or to one who has made the same decision and then reversed it.
-// The low half orders what earlier releases decided in between.
+// Each decision adds one. So it outranks all that its maker knew of, and yields only to one who has made the same decision and then reversed it.
 
 const (
 	retirementTopic wire.Topic = 0
+	dateBytes                  = 6
 
-	decisionStep = 1 << 32
-	dateBytes    = 6
+	// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time.
+	// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
+	firstDecision = 0xf000_0000
 )
 
 // IsRetired reports whether a version is that of a retirement that stands.
 func IsRetired(version uint64) bool { return version%2 == 1 }
 
 // Reversed returns the version that retires a gateway which is not retired, or undoes its retirement.
-func Reversed(version uint64) uint64 {
-	return version - version%decisionStep + decisionStep + 1 + version%2
-}
+func Reversed(version uint64) uint64 { return max(version, firstDecision+version%2) + 1 }
 
 // Retirement returns a gateway's entry. The date, in Unix milliseconds or zero, is only ever shown, and only while it is retired.
 func Retirement(id skipplus.ID, version uint64, date int64) Entry {

@@ -78,8 +78,8 @@ func TestJunkIsNeverGivenOutAndCostsOnlyWhatItTouches(t *testing.T) {
 }
 
 func TestADecisionOutranksAllThatItsMakerKnew(t *testing.T) {
-	for _, version := range []uint64{0, 1, 2, decisionStep - 1, decisionStep + 1, decisionStep + 2} {
-		if next := Reversed(version); next <= version || IsRetired(next) == IsRetired(version) || next/decisionStep != version/decisionStep+1 {
+	for _, version := range []uint64{0, 1, 2, firstDecision - 1, firstDecision + 1, firstDecision + 2} {
+		if next := Reversed(version); next <= version || IsRetired(next) == IsRetired(version) || next <= firstDecision {
 			t.Errorf("%#x is followed by %#x", version, next)
 		}
 	}
