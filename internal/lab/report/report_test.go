@@ -124,3 +124,11 @@ func TestAPromiseThatWasNotTriedSaysWhy(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictShowsTheRequestsThatGaveUpWithAnExcuse(t *testing.T) {
+	r := report.Report{OK: true}
+	r.Answers.Count, r.Answers.GaveUp = 900, 7
+	if got, want := r.Verdict(), "all promises held; 7 of 900 requests gave up"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}

@@ -92,16 +92,20 @@ func (r *Report) Subject() string {
 	return text
 }
 
-// Verdict says in one line which promises broke, and how often.
+// Verdict says in one line which promises broke, and how often. It adds the requests that gave up, which an excuse would otherwise hide.
 func (r *Report) Verdict() string {
+	gaveUp := ""
+	if r.Answers.GaveUp > 0 {
+		gaveUp = fmt.Sprintf("; %d of %d requests gave up", r.Answers.GaveUp, r.Answers.Count)
+	}
 	if r.OK {
-		return "all promises held"
+		return "all promises held" + gaveUp
 	}
 	var broken []string
 	for _, promise := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
 		broken = append(broken, fmt.Sprintf("%s (%d)", promise, r.ViolationCounts[promise]))
 	}
-	return "broken: " + strings.Join(broken, ", ")
+	return "broken: " + strings.Join(broken, ", ") + gaveUp
 }
 
 func (w Waits) summary() string {
