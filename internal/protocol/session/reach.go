@@ -50,12 +50,16 @@ func (unknownMachine) Reached(netip.AddrPort)                  {}
 
 // reach is what has been seen of how far the machine's links are reached from.
 type reach struct {
-	// routed are the links that are no side links, the newest first.
-	routed [maxRouted]netip.Prefix
+	// routed has the marks of the links that are no side links, the newest first. Junk is no link's mark.
+	routed [maxRouted]uint32
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt base.Time
 	// turnedAway is this gateway's address, if a peer has taken that to be on a side link, and nothing has come from beyond since.
 	turnedAway netip.AddrPort
+}
+
+func markOf(link netip.Prefix) uint32 {
+	return base.Fingerprint(wire.Pointer{Address: netip.AddrPortFrom(link.Addr(), uint16(link.Bits()))}) | 1
 }
 
 // RunOn tells the port of its machine. Nil is one of which nothing is known.
@@ -76,7 +80,7 @@ func (p *Port) linkOf(address netip.AddrPort) (link netip.Prefix, width int) {
 		if !link.Contains(address.Addr()) {
 			continue
 		}
-		if slices.Contains(p.reach.routed[:], link) {
+		if slices.Contains(p.reach.routed[:], markOf(link)) {
 			return link, widest
 		}
 		return link, len(links) - i
@@ -149,7 +153,7 @@ func (p *Port) MayTest(from *Sender) bool {
 func (p *Port) TrustLinkOf(address netip.AddrPort) {
 	if link, width := p.linkOf(address); link.IsValid() && width != widest {
 		copy(p.reach.routed[1:], p.reach.routed[:])
-		p.reach.routed[0] = link
+		p.reach.routed[0] = markOf(link)
 	}
 }
 

@@ -35,9 +35,9 @@ type Socket struct {
 }
 
 // Listen binds a socket. The address [::] takes both IPv6 and IPv4.
-func Listen(address netip.AddrPort) (*Socket, error) { return listen(address, net.ListenConfig{}) }
+func Listen(address netip.AddrPort) (*Socket, error) { return listenWith(address, net.ListenConfig{}) }
 
-func listen(address netip.AddrPort, config net.ListenConfig) (*Socket, error) {
+func listenWith(address netip.AddrPort, config net.ListenConfig) (*Socket, error) {
 	network := "udp"
 	if address.Addr().Is4() {
 		network = "udp4"

@@ -53,7 +53,7 @@ func (s *Socket) Successor() (next *Socket, err error) {
 	share := func(fd, on int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, on) } // If not, the binding fails.
 	share(s.calls.fd, 1)
 	defer share(s.calls.fd, 0)
-	next, err = listen(s.address, net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+	next, err = listenWith(s.address, net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { share(int(fd), 1) })
 	}})
 	if err == nil {

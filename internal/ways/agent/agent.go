@@ -6,12 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -20,9 +18,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/logqueue"
 	"fernmoor.example/fernmoor/internal/runtime/node"
-	"fernmoor.example/fernmoor/internal/ways/api"
 	"fernmoor.example/fernmoor/internal/ways/config"
-	"fernmoor.example/fernmoor/internal/ways/dns"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
@@ -35,10 +31,7 @@ type agent struct {
 	turnstile *door.Turnstile
 	// dnsRefused counts for the metrics, which the API serves.
 	dnsRefused atomic.Uint64
-	// servers are closed after the node, which ends their requests.
-	servers []io.Closer
-	// apiAddress is the first of the API's.
-	apiAddress string
+	doors      doors
 	warned     []fernmoor.Warning
 }
 
@@ -56,7 +49,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log)}
+	a := &agent{log: logqueue.Wrap(log), doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err
@@ -86,10 +79,7 @@ func (a *agent) start(settings *config.Settings) error {
 	a.turnstile = &door.Turnstile{Gateway: a.node}
 	a.secrets.followKeys(settings.KeyFile, a.node)
 	a.secrets.checkModes(a.log)
-	if err = a.serveAPI(listeners, settings); err == nil {
-		err = a.serveDNS(dnsConfig)
-	}
-	if err != nil {
+	if err = a.openDoors(listeners, dnsConfig, settings); err != nil {
 		return errors.Join(err, a.close())
 	}
 	return nil
@@ -97,7 +87,7 @@ func (a *agent) start(settings *config.Settings) error {
 
 func (a *agent) logStart(settings *config.Settings) {
 	a.log.Info("started", "id", a.node.Status().ID, "version", build.Version(), "network", settings.Network,
-		"listen", a.node.Address(), "api", a.apiAddress, "keys", a.node.KeyFingerprints())
+		"listen", a.node.Address(), "api", a.doors.apiAddress(), "keys", a.node.KeyFingerprints())
 	for _, name := range settings.Ignored {
 		a.log.Warn("ignoring an environment variable that is no setting", "name", name)
 	}
@@ -108,56 +98,8 @@ func (a *agent) logStart(settings *config.Settings) {
 
 func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
 
-func (a *agent) serveAPI(listeners []config.Listener, settings *config.Settings) error {
-	dataDir, err := filepath.Abs(settings.DataDir)
-	if err != nil {
-		return fmt.Errorf("data folder: %w", err)
-	}
-	handler := api.Handler(api.Config{
-		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
-		DataDir: dataDir, Log: a.log, RefusedElsewhere: a.dnsRefused.Load,
-	})
-	var server *door.Server
-	for _, wanted := range listeners {
-		listener, err := door.Listen(wanted.Address, a.log)
-		if err != nil {
-			return fmt.Errorf("cannot open the API's port: %w", err)
-		}
-		served := door.Config{Handler: handler, Gateway: a.turnstile, Scale: scaleOf(settings), Beside: server, Log: a.log}
-		if wanted.TLS {
-			served.Certificate = a.secrets.certificate
-		}
-		if !wanted.Token {
-			served.Handler = api.WithoutToken(handler)
-		}
-		server = api.Serve(listener, served)
-		a.servers, a.apiAddress = append(a.servers, server), cmp.Or(a.apiAddress, listener.Addr().String())
-		a.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
-	}
-	return nil
-}
-
-func (a *agent) serveDNS(settings dns.Config) error {
-	if settings.Address == "" {
-		return nil
-	}
-	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = a.gateway(), a.turnstile, &a.dnsRefused, a.log
-	server, err := dns.Listen(settings)
-	if err != nil {
-		return err
-	}
-	a.servers = append(a.servers, server)
-	a.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
-	return nil
-}
-
-func (a *agent) close() error {
-	err := a.node.Close()
-	for _, server := range a.servers {
-		err = errors.Join(err, server.Close())
-	}
-	return err
-}
+// close stops the node first, which ends the servers' requests.
+func (a *agent) close() error { return errors.Join(a.node.Close(), a.doors.close()) }
 
 // logWarnings logs each kind of trouble when it begins and when it ends.
 func (a *agent) logWarnings() {

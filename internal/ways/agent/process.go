@@ -20,8 +20,9 @@ func scaleOf(settings *config.Settings) int {
 	return min(max(settings.Budget/gateway.DefaultBudget, 1), maxScale)
 }
 
-// FitProcess sets Go's runtime up for one gateway, except where the environment says otherwise.
+// FitProcess sets the process and Go's runtime up for one gateway, except where the environment says otherwise.
 func FitProcess(settings *config.Settings) {
+	claimPriority()
 	// The core runs under one mutex anyway, and each idle thread that Go wakes costs CPU time.
 	if os.Getenv("GOMAXPROCS") == "" && settings.Budget <= gateway.DefaultBudget {
 		runtime.GOMAXPROCS(1)

@@ -6,17 +6,24 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/loopback"
 )
 
-// maxListeners bounds the memory of their connections.
-const maxListeners = 4
+const (
+	// maxListeners bounds the memory of their connections.
+	maxListeners = 4
+	// namePatience is plenty for a name in the hosts file, or a name server that runs.
+	namePatience = 500 * time.Millisecond
+)
 
 // Listener is one address of the API.
 type Listener struct {
-	Address *net.TCPAddr
+	// Address is nil while its name has not been resolved. See [Settings.Resolve].
+	Address        *net.TCPAddr
+	text, hostPort string
 	// TLS and Token say what callers need there.
 	TLS, Token bool
 }
@@ -34,14 +41,18 @@ func (s *Settings) Listeners() ([]Listener, error) {
 	}
 	listeners, resolved := make([]Listener, len(s.API)), make([]string, len(s.API))
 	for i, text := range s.API {
-		scheme, err := resolveListener(text, &listeners[i])
+		l := &listeners[i]
+		scheme, err := l.parse(text)
 		if err != nil {
+			return nil, err
+		}
+		if err = l.resolve(namePatience); err != nil && !errors.As(err, new(*net.DNSError)) {
 			return nil, err
 		}
 		// An empty host is loopback to dial, but every address to listen on.
 		resolved[i] = scheme + "0.0.0.0:0"
-		if listeners[i].Address.IP.IsLoopback() {
-			resolved[i] = scheme + listeners[i].Address.String()
+		if s.isLocal(*l) {
+			resolved[i] = scheme + "127.0.0.1:0"
 		}
 	}
 	schemes := loopback.Schemes(resolved, s.TLSCert != "")
@@ -49,33 +60,77 @@ func (s *Settings) Listeners() ([]Listener, error) {
 		l := &listeners[i]
 		l.TLS = schemes[i] == "https"
 		l.Token = s.TokenFile != "" && (l.TLS || !slices.Contains(schemes, "https"))
-		if err := s.checkProtection(s.API[i], *l); err != nil {
+		if err := s.checkProtection(*l); err != nil {
 			return nil, err
 		}
 	}
 	return listeners, nil
 }
 
-// resolveListener sets the address, and returns the "http://" or "https://" in front of it, if any.
-func resolveListener(text string, l *Listener) (scheme string, err error) {
-	hostPort := text
+// Resolve gives a listener its address, unless it has one.
+func (s *Settings) Resolve(l *Listener) error {
+	if l.Address != nil {
+		return nil
+	}
+	resolved := *l
+	if err := resolved.resolve(time.Minute); err != nil {
+		return err
+	}
+	if err := s.checkProtection(resolved); err != nil {
+		return err
+	}
+	*l = resolved
+	return nil
+}
+
+// isLocal takes a name that is not resolved yet for loopback only if nothing else could be served.
+func (s *Settings) isLocal(l Listener) bool {
+	if l.Address == nil {
+		return s.TLSCert == ""
+	}
+	return l.Address.IP.IsLoopback()
+}
+
+// parse returns the "http://" or "https://" in front of the address, if any.
+func (l *Listener) parse(text string) (scheme string, err error) {
+	l.text, l.hostPort = text, text
 	if name, rest, found := strings.Cut(text, "://"); found {
-		scheme, hostPort = strings.ToLower(name)+"://", strings.TrimSuffix(rest, "/")
+		scheme, l.hostPort = strings.ToLower(name)+"://", strings.TrimSuffix(rest, "/")
 	}
 	if !slices.Contains([]string{"", "http://", "https://"}, scheme) {
 		return "", invalid.Errorf("API address %.80q may begin only with http:// or https://", text)
 	}
-	switch l.Address, err = net.ResolveTCPAddr("tcp", hostPort); {
-	case errors.As(err, new(*net.DNSError)):
-		return "", fmt.Errorf("API address %.80q: %w", text, err)
-	case err != nil:
-		return "", invalid.Errorf("API address %.80q is not a usable HOST:PORT: %w", text, err)
-	}
 	return scheme, nil
 }
 
-func (s *Settings) checkProtection(text string, l Listener) error {
-	switch local := l.Address.IP.IsLoopback(); {
+// resolve stops waiting for a name after a time. The net package has no way to interrupt that for a TCP address.
+func (l *Listener) resolve(limit time.Duration) (err error) {
+	type outcome struct {
+		address *net.TCPAddr
+		err     error
+	}
+	done := make(chan outcome, 1)
+	go func(hostPort string) {
+		address, err := net.ResolveTCPAddr("tcp", hostPort)
+		done <- outcome{address, err}
+	}(l.hostPort)
+	select {
+	case o := <-done:
+		l.Address, err = o.address, o.err
+	case <-time.After(limit):
+		err = &net.DNSError{Err: "no answer yet", Name: l.hostPort, IsTimeout: true}
+	}
+	switch {
+	case errors.As(err, new(*net.DNSError)):
+		return fmt.Errorf("API address %.80q: %w", l.text, err)
+	case err != nil:
+		return invalid.Errorf("API address %.80q is not a usable HOST:PORT: %w", l.text, err)
+	}
+	return nil
+}
+
+func (s *Settings) checkProtection(l Listener) error {
+	switch text, local := l.text, s.isLocal(l); {
 	case !local && s.TokenFile == "":
 		return invalid.Errorf("API address %s is not loopback, so it needs a token and TLS: give --token-file, --tls-cert and --tls-key", text)
 	case !local && !l.TLS:

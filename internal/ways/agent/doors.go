@@ -1,0 +1,165 @@
+package agent
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/ways/api"
+	"fernmoor.example/fernmoor/internal/ways/config"
+	"fernmoor.example/fernmoor/internal/ways/dns"
+	"fernmoor.example/fernmoor/internal/ways/door"
+)
+
+const (
+	// doorPatience is how long the start waits for the addresses of clients, as their names may be slow to resolve.
+	doorPatience = time.Second
+	// One that cannot be opened is tried again with a growing pause.
+	firstDoorPause, lastDoorPause = time.Second, 10 * time.Second
+)
+
+// doors are the agent's servers for clients. The gateway needs none of them, so any may open late.
+type doors struct {
+	// closed ends the tries.
+	closed chan struct{}
+
+	mu      sync.Mutex
+	servers []io.Closer
+	// api is the last of the API's servers, and apiAddresses has a place for each.
+	api          *door.Server
+	apiAddresses []string
+}
+
+// openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
+func (a *agent) openDoors(listeners []config.Listener, dnsConfig dns.Config, settings *config.Settings) error {
+	openings, err := a.apiOpenings(listeners, settings)
+	if err != nil {
+		return err
+	}
+	if dnsConfig.Address != "" {
+		openings = append(openings, func() error { return a.serveDNS(dnsConfig) })
+	}
+	outcomes := make(chan error, len(openings))
+	for _, open := range openings {
+		go a.keepOpening(open, outcomes)
+	}
+	patience := time.After(doorPatience)
+	for range openings {
+		select {
+		case err := <-outcomes:
+			if err != nil && !errors.As(err, new(*net.DNSError)) && (errors.Is(err, invalid.Err) || !a.node.Remembers()) {
+				return err
+			}
+		case <-patience:
+			a.log.Warn("going on while an address for clients is being opened")
+			return nil
+		}
+	}
+	return nil
+}
+
+// keepOpening reports how its first try went.
+func (a *agent) keepOpening(open func() error, first chan<- error) {
+	err := open()
+	first <- err
+	for pause := firstDoorPause; err != nil; pause = min(2*pause, lastDoorPause) {
+		select {
+		case <-a.doors.closed:
+			return
+		case <-time.After(pause):
+		}
+		if pause == firstDoorPause {
+			a.log.Error("going on without an address for clients, and will keep trying", "error", err)
+		}
+		err = open()
+	}
+}
+
+func (a *agent) apiOpenings(listeners []config.Listener, settings *config.Settings) (openings []func() error, err error) {
+	dataDir, err := filepath.Abs(settings.DataDir)
+	if err != nil {
+		return nil, fmt.Errorf("data folder: %w", err)
+	}
+	handler := api.Handler(api.Config{
+		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
+		DataDir: dataDir, Log: a.log, RefusedElsewhere: a.dnsRefused.Load,
+	})
+	a.doors.apiAddresses = make([]string, len(listeners))
+	for i, wanted := range listeners {
+		served := door.Config{Handler: handler, Gateway: a.turnstile, Scale: scaleOf(settings), Log: a.log}
+		if wanted.TLS {
+			served.Certificate = a.secrets.certificate
+		}
+		if !wanted.Token {
+			served.Handler = api.WithoutToken(handler)
+		}
+		openings = append(openings, func() error {
+			if err := settings.Resolve(&wanted); err != nil {
+				return err
+			}
+			return a.serveAPI(i, wanted, served)
+		})
+	}
+	return openings, nil
+}
+
+func (a *agent) serveAPI(place int, wanted config.Listener, served door.Config) error {
+	listener, err := door.Listen(wanted.Address, a.log)
+	if err != nil {
+		return fmt.Errorf("cannot open the API's port: %w", err)
+	}
+	a.doors.add(func(d *doors) io.Closer {
+		served.Beside = d.api
+		d.api, d.apiAddresses[place] = api.Serve(listener, served), listener.Addr().String()
+		return d.api
+	})
+	a.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
+	return nil
+}
+
+func (a *agent) serveDNS(settings dns.Config) error {
+	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = a.gateway(), a.turnstile, &a.dnsRefused, a.log
+	server, err := dns.Listen(settings)
+	if err != nil {
+		return err
+	}
+	a.doors.add(func(*doors) io.Closer { return server })
+	a.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
+	return nil
+}
+
+// add starts a server under the mutex. One that comes after the close is closed at once.
+func (d *doors) add(start func(*doors) io.Closer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	server := start(d)
+	select {
+	case <-d.closed:
+		_ = server.Close() // It has served nobody.
+	default:
+		d.servers = append(d.servers, server)
+	}
+}
+
+// apiAddress returns the first of the API's that is open.
+func (d *doors) apiAddress() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return cmp.Or(d.apiAddresses...)
+}
+
+func (d *doors) close() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	close(d.closed)
+	for _, server := range d.servers {
+		err = errors.Join(err, server.Close())
+	}
+	return err
+}
