@@ -3,7 +3,7 @@
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - Garbage seed 61000091 (`--shapes bridges`) denies behind a block, and passes on default budgets. It was not traced. Nor was 420000076, which denied on one build and passes now.
-- A site of well over 32 may forget its dead after a restart before its backhaul, since only those in sight are counted. Files that wait as `outage.aside-WORD` are read only at a start.
+- Files that wait as `outage.aside-WORD` are read only at a start.
 - The audit passes `GW-0201000000000009` in another column, and `TBD,Mill` above a header, with no note.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run.
 - A client's watch can miss the restart of an isolated agent's gateway until the heal.

@@ -1,6 +1,6 @@
 # A new site that restarts before its backhaul forgets its dead
 
-Status: open. It is the price of [the fix for spares](n-spares-spread-their-bench.md).
+Status: fixed. [The fix for spares](n-spares-spread-their-bench.md), whose price it was, is undone.
 
 **Found by** a tester of the rosters' fixes, on real agents.
 
@@ -8,10 +8,15 @@ Status: open. It is the price of [the fix for spares](n-spares-spread-their-benc
 
 **Cause.** Seven disks that name an eighth gateway, and know nobody of the fleet, are just what seven spares from a bench of eight bring. Those must not add the eighth to the fleet's outage list.
 
-**Fix, in part.** A roster is kept if three quarters of its ids are in sight. A site that has lost more still forgets them.
+**Fix.** No roster is dropped for looking like a bench's. One that lacks most of its gateway's neighbors only loses its generation, which another fleet counted.
+The same loss had three more forms, which the test has too: a site of 60, one whose survivors return after the backhaul, and one that meets a fleet over two weeks old, where its generation 0 passed for an expired disk.
+So a roster that is generations behind is now set aside, and stays on the disk, until the fleet's is trusted. It is dropped only if it has three quarters of the fleet's ids, and so was a copy.
 
-**Cost.** If three quarters of a bench are deployed together before their backhaul, the rest are listed as dark, as on 0.4.0. That can be retired, where a forgotten gateway goes unseen.
+**Cost.** A spare that was tried on a bench under the fleet's network name, and whose data folder was kept, has the bench's ids listed as dark. They can be retired, and expire in two weeks.
+An old disk of a fleet that has since grown by a third brings its expired ids back likewise.
 
-**Tried in vain.** Nothing else was run. With half in place of three quarters, two spares of a bench of three would spread its id again. Storing who was seen during the cut needs a new file, and a bench whose seeds are the fleet's would look the same.
+**Left open.** A site that has over three times the fleet's size, is two weeks younger, and restarted while apart, still passes for an old copy.
 
-**Test.** `TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead` has the part that is fixed. `TestASiteThatLosesManyAndRestartsBeforeItsBackhaulKeepsItsOwnDead` is expected to fail.
+**Tried in vain.** Keeping a roster if three quarters of its ids are in sight: a site that had lost more, or had well over 32, still forgot them.
+
+**Test.** `TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead`.

@@ -1,6 +1,6 @@
 # Two spares brought their bench's ids to the whole fleet
 
-Status: fixed. Their own outage record is [another matter](n-bench-with-the-fleets-name.md).
+Status: fixed, and undone on purpose, since the fix [lost a site's dead](n-restarted-site-forgets-its-dead.md). A bench's ids are listed as dark again.
 
 ## Found by
 A model testing the fixes of the outage record.
@@ -23,4 +23,4 @@ Such a roster answers no pull for those seconds, in most of which a sign would h
 Nothing.
 
 ## Test
-`TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench` in protocol/roster.
+`TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll` in protocol/roster has the present rule.

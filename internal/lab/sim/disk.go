@@ -54,6 +54,9 @@ func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
 }
 
+// SetGeneration dates the saved roster, as if its fleet had run for so many weeks.
+func (n *Node) SetGeneration(generation uint64) { n.disk.roster.Generation = generation }
+
 // SetRoster replaces the saved roster by these ids, which are in order.
 func (n *Node) SetRoster(ids []skipplus.ID) { n.disk.roster = rosterOf(ids) }
 

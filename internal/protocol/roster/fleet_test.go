@@ -1,7 +1,6 @@
 package roster_test
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -202,7 +200,8 @@ func TestASmallFleetThatReturnsAmongManyNewcomersKeepsItsDead(t *testing.T) {
 	}
 }
 
-func TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench(t *testing.T) {
+// Their disks are just those of a site that has lost the others.
+func TestSparesThatStartBeforeTheirBackhaulHaveTheirBenchListedByAll(t *testing.T) {
 	for _, size := range []skipplus.ID{3, 8} {
 		world := sim.NewWorld(sim.Settings{Seed: 1})
 		fleet, bench := smallFleet(t, world, 1000, 30), smallFleet(t, world, 9000, size)
@@ -218,48 +217,79 @@ func TestSparesThatStartBeforeTheirBackhaulBringNoIDOfTheirBench(t *testing.T) {
 		world.RunFor(time.Minute)
 		heal()
 		world.RunFor(2 * time.Minute)
-		if ghosts, dead := silentAt(world, bench[2].ID()), silentAt(world, fleet[5].ID()); ghosts > 0 || dead != len(world.Up()) {
+		if ghosts, dead := silentAt(world, bench[2].ID()), silentAt(world, fleet[5].ID()); ghosts != len(world.Up()) || dead != len(world.Up()) {
 			t.Errorf("with a bench of %d, %d name one of those, and %d of %d the fleet's own", size, ghosts, dead, len(world.Up()))
 		}
 	}
 }
 
 func TestASiteThatStartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
-	if err := errors.Join(siteKeepsItsDead(t, 1, false), siteKeepsItsDead(t, 3, false), siteKeepsItsDead(t, 1, true)); err != nil {
-		t.Error(err)
+	for _, s := range []site{
+		{size: 8, dead: 1},
+		{size: 8, dead: 3},
+		{size: 8, dead: 1, restarts: true},
+		{size: 8, dead: 3, restarts: true},
+		{size: 8, dead: 7, restarts: true},
+		{size: 60, dead: 20, restarts: true},
+		{size: 8, dead: 3, restarts: true, offAtHeal: true},
+		{size: 8, dead: 3, fleetGeneration: 60},
+		{size: 8, dead: 3, restarts: true, fleetGeneration: 60},
+		{size: 8, dead: 3, restarts: true, offAtHeal: true, fleetGeneration: 60},
+	} {
+		t.Run(fmt.Sprintf("%+v", s), s.keepsItsDead)
 	}
 }
 
-func TestASiteThatLosesManyAndRestartsBeforeItsBackhaulKeepsItsOwnDead(t *testing.T) {
-	knownbug.Always(t, "n-restarted-site-forgets-its-dead", siteKeepsItsDead(t, 3, true))
+// site is new gateways that found a fleet before their backhaul is up, and lose some.
+type site struct {
+	size, dead int
+	// restarts: the others restart before the backhaul is up, or just after if they are offAtHeal.
+	restarts, offAtHeal bool
+	fleetGeneration     uint64
 }
 
-func siteKeepsItsDead(t *testing.T, dead int, restarts bool) error {
+func (s site) keepsItsDead(t *testing.T) {
+	t.Parallel()
 	world := sim.NewWorld(sim.Settings{Seed: 1})
 	fleet := smallFleet(t, world, 1000, 24)
-	var site []*sim.Node
-	for id := range skipplus.ID(8) {
-		site = append(site, world.Add(2001+id, sim.FieldLink))
-	}
-	heal := world.Partition(site)
-	for _, n := range site {
-		n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), site[0].Address())
-	}
-	world.RunFor(time.Minute)
-	for _, n := range site[4 : 4+dead] {
+	for _, n := range fleet {
+		n.Save()
 		n.PowerCut()
+		n.SetGeneration(s.fleetGeneration)
+		n.Start()
 	}
-	world.RunFor(time.Minute)
-	if restarts {
-		for _, n := range slices.Concat(site[:4], site[4+dead:]) {
-			n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), site[0].Address())
+	var members []*sim.Node
+	for id := range skipplus.ID(s.size) {
+		members = append(members, world.Add(2001+id, sim.FieldLink))
+	}
+	start := func(nodes []*sim.Node) {
+		for _, n := range nodes {
+			n.Start(fleet[0].Address(), fleet[1].Address(), fleet[23].Address(), members[0].Address())
 		}
 		world.RunFor(time.Minute)
 	}
+	heal := world.Partition(members)
+	start(members)
+	living, dead := members[:s.size-s.dead], members[s.size-s.dead:]
+	for _, n := range dead {
+		n.PowerCut()
+	}
+	world.RunFor(time.Minute)
+	if s.offAtHeal {
+		heal()
+	}
+	if s.restarts {
+		for _, n := range living {
+			n.Stop()
+		}
+		world.RunFor(time.Second)
+		start(living)
+	}
 	heal()
 	world.RunFor(2 * time.Minute)
-	if count := silentAt(world, site[4].ID()); count != len(world.Up()) {
-		return fmt.Errorf("%d of %d name it", count, len(world.Up()))
+	for _, n := range dead {
+		if count := silentAt(world, n.ID()); count != len(world.Up()) {
+			t.Errorf("%d of %d name %v", count, len(world.Up()), n.ID())
+		}
 	}
-	return nil
 }

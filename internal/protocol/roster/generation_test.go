@@ -11,17 +11,21 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-func TestASparesExpiredOrForeignIDsStayOut(t *testing.T) {
-	for name, disk := range map[string]roster.Saved{
-		"a year old":                     saved(8, 1, 2, 3, 60),
-		"from a bench":                   saved(60, 3, 61, 62),
-		"from a bench that is older":     saved(90, 3, 61, 62),
-		"from a bench that is brand new": saved(0, 3, 61, 62),
+func TestASpareBringsNoGenerationNorAnIDThatHasExpiredOrIsOnAnothersDisk(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk roster.Saved
+		kept []skipplus.ID
+	}{
+		"a year old":                     {disk: saved(8, 1, 2, 3, 60)},
+		"cloned on a bench":              {disk: saved(60, 61, 62)},
+		"from a bench":                   {saved(60, 3, 61, 62), []skipplus.ID{61, 62}},
+		"from a bench that is older":     {saved(90, 3, 61, 62), []skipplus.ID{61, 62}},
+		"from a bench that is brand new": {saved(0, 3, 61, 62), []skipplus.ID{61, 62}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := settledFleet(t, 3, saved(60, 70))
 			spare := f.members[2]
-			spare.restart(disk)
+			spare.restart(c.disk)
 			spare.Self.Joined = false
 			f.run(base.AdjacentEvery)
 			spare.restart(spare.Saved()) // its power fails during the join
@@ -31,7 +35,7 @@ func TestASparesExpiredOrForeignIDsStayOut(t *testing.T) {
 			}
 			spare.Self.Joined = true
 			f.run(soon)
-			if f.mustAllTrust([]skipplus.ID{1, 2, 3, 70}); f.members[0].Saved().Generation != 60 {
+			if f.mustAllTrust(append(c.kept, 1, 2, 3, 70)); f.members[0].Saved().Generation != 60 {
 				t.Errorf("the fleet is in generation %d", f.members[0].Saved().Generation)
 			}
 		})

@@ -32,9 +32,8 @@ func TestARosterIsNotTrustedUntilItHasSeenThatOfANewNeighborWhichShowsNoDigest(t
 
 func TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack(t *testing.T) {
 	const expired = 70
-	island := settledFleet(t, 3, saved(0, expired)).members[0]
-	island.OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
-	if island.Saved().Known.Has(expired) {
-		t.Error("an id that is three generations old is kept")
-	}
+	f := settledFleet(t, 3, saved(0, expired))
+	f.members[0].OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
+	f.run(2 * soon)
+	f.mustAllTrust([]skipplus.ID{1, 2, 3})
 }
