@@ -108,7 +108,7 @@ Some came from the fixes above, and were in no release.
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | fixed |
-| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | fixed |
+| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | fixed, and undone on purpose, since the fix [lost a site's dead](n-restarted-site-forgets-its-dead |
 | [A small fleet that returned among many newcomers dropped its rosters](n-new-site-erases-the-roster.md) | fixed |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
 | [Junk kept a small fleet marked for over a minute](n-junk-word-of-a-seed-lingers.md) | fixed |
@@ -233,7 +233,7 @@ Some came from the fixes above, and were in no release.
 | [A repeated goodbye had a watch report a running gateway down](n-repeated-goodbye-downs-the-living.md) | fixed |
 | [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |
 | [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |
-| [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | open |
+| [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | fixed |
 | [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
 | [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |
 | [The fleet's record stayed aside if the fleet had halved meanwhile](n-record-stays-aside-after-a-shrink.md) | fixed |
