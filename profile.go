@@ -1,6 +1,10 @@
 package fernmoor
 
-import "fernmoor.example/fernmoor/internal/protocol/wire"
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
 
 // MaxProfileBytes bounds a [Profile]. It takes one byte, plus the text of the
 // name, of each tag and of each port as "service=number", plus two bytes for each.
@@ -14,4 +18,9 @@ type Profile struct {
 	// A service name is up to 15 lowercase letters, digits and inner hyphens, as in DNS.
 	Ports map[string]uint16 `json:"ports,omitempty"`
 	Tags  []string          `json:"tags,omitempty"`
+}
+
+// HasTags reports whether the profile has every one of the tags. An empty tag asks for nothing.
+func (p Profile) HasTags(tags ...string) bool {
+	return !slices.ContainsFunc(tags, func(tag string) bool { return tag != "" && !slices.Contains(p.Tags, tag) })
 }

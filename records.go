@@ -11,11 +11,11 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
 
-// Records is like [Gateway.Range], with each gateway's profile. If tag is not
-// empty, it leaves out the gateways without it. It looks up each member, and
+// Records is like [Gateway.Range], with each gateway's profile. It leaves out
+// the gateways that lack any of the tags. It looks up each member, and
 // ends the page where time runs out, so a page may be short or empty and still have a Next.
 // A page that has begun ends after two thirds of its time, but not before [DefaultTimeout], which leaves the rest for its way to a distant client.
-func (g *Gateway) Records(ctx context.Context, r Range, limit int, tag string) (PageOf[Record], error) {
+func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...string) (PageOf[Record], error) {
 	ctx, cancel := context.WithTimeout(ctx, timeoutOf(ctx))
 	defer cancel()
 	enoughAt := time.Now().Add(max(timeoutOf(ctx)*2/3, DefaultTimeout))
@@ -31,7 +31,7 @@ func (g *Gateway) Records(ctx context.Context, r Range, limit int, tag string) (
 	results, err := collect(ctx, ids, enoughAt, func(ctx context.Context) iter.Seq2[Result, error] {
 		return g.lookups(ctx, Batch{IDs: ids, Profiles: true}, batch.InOrder)
 	})
-	return recordsOf(members, results, tag, err)
+	return recordsOf(members, results, tags, err)
 }
 
 // collect returns the results of some lookups. It stops them at enoughAt, or as soon after that as the first id has its result.
@@ -53,7 +53,7 @@ func collect(ctx context.Context, ids []ID, enoughAt time.Time, lookups func(con
 }
 
 // recordsOf makes a page of the members' lookups, with the marks of them all. Ending is why some have no result.
-func recordsOf(members Page, results map[ID]Result, tag string, ending error) (PageOf[Record], error) {
+func recordsOf(members Page, results map[ID]Result, tags []string, ending error) (PageOf[Record], error) {
 	page := PageOf[Record]{Gateways: []Record{}, Caveats: members.Caveats}
 	if errors.Is(ending, context.Canceled) {
 		return page, ending
@@ -77,7 +77,7 @@ func recordsOf(members Page, results map[ID]Result, tag string, ending error) (P
 		}
 		if gone {
 			page.Silent = append(page.Silent, member)
-		} else if tag == "" || slices.Contains(result.Gateway.Tags, tag) {
+		} else if result.Gateway.HasTags(tags...) {
 			page.Gateways = append(page.Gateways, result.Gateway)
 		}
 	}

@@ -172,11 +172,16 @@ func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmo
 }
 
 // Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
-func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
+func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (page fernmoor.PageOf[fernmoor.Record], err error) {
+	// The agent is sent one tag, which any release takes. It looks up every member anyway.
+	tag := cmp.Or(tags...)
 	if tag == "" || len(c.agents) == 1 {
-		return askDirectory(ctx, c, recordsOf(r, limit, tag))
+		page, err = askDirectory(ctx, c, recordsOf(r, limit, tag))
+	} else {
+		page, err = c.tagged(ctx, recordsOf(r, limit, tag))
 	}
-	return c.tagged(ctx, recordsOf(r, limit, tag))
+	page.Gateways = slices.DeleteFunc(page.Gateways, func(record fernmoor.Record) bool { return !record.HasTags(tags...) })
+	return page, err
 }
 
 // All yields every gateway of a range in id order. See [fernmoor.Members].

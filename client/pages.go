@@ -99,7 +99,7 @@ func (r pageRequest[Member]) merge(replies []reply[fernmoor.PageOf[Member]]) fer
 // lacksTag holds only for an isolated agent's own gateway, since agents leave all others out.
 func (r pageRequest[Member]) lacksTag(member Member) bool {
 	record, _ := any(member).(fernmoor.Record)
-	return r.tag != "" && !slices.Contains(record.Tags, r.tag)
+	return !record.HasTags(r.tag)
 }
 
 // conflicts returns the ids that have several addresses among those listed and named, each with its first listed.

@@ -13,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/directorytest"
 )
 
 var onePeer = fernmoor.Peer{ID: 0x1a, Address: netip.MustParseAddrPort("[fd00::1]:7470")}
@@ -134,6 +135,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		"?prefix=100/56&from=200":  "outside prefix",
 		"?prefix=100/56&to=180":    "cannot go together",
 		"?prefix=0/0&include=name": "must be profile",
+		"?prefix=0/0&tag=a&tag=":   "tag is empty",
 		"?prefix=0/0&tag=":         "tag is empty",
 		"?prefix=0/0&limit=0":      "from 1 to 4096",
 		"?prefix=0/0&limit=100000": "from 1 to 4096",
@@ -209,4 +211,15 @@ func TestBadFaultBodiesNameTheCause(t *testing.T) {
 		wantRefusal(t, call(h, "PUT /v1/debug/"+c.path, c.body), 400, c.reason)
 	}
 	wantRefusal(t, call(h, "PUT /v1/debug/pointers", strings.Repeat(" ", maxBodyBytes+1)), 413, "limit")
+}
+
+func TestEveryTagOfARangeApplies(t *testing.T) {
+	fleet := directorytest.NewFake(1, 3)
+	for i, tags := range [][]string{{"a"}, {"b", "a"}, {"b"}} {
+		fleet.Profiles[fleet.Members[i].ID] = fernmoor.Profile{Tags: tags}
+	}
+	body := call(Handler(Config{Directory: fleet}), "GET /v1/gateways?prefix=0/0&tag=a&tag=b", "").Body.String()
+	if strings.Count(body, `"id"`) != 1 || !strings.Contains(body, fleet.Members[1].ID.String()) {
+		t.Errorf("got %s", body)
+	}
 }

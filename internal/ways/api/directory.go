@@ -80,7 +80,7 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 			return errTooMany
 		}
 		if profiles {
-			records, err = h.Directory.Records(ctx, ids, limit, q.Get("tag"))
+			records, err = h.Directory.Records(ctx, ids, limit, q.Values["tag"]...)
 		} else {
 			page, err = h.Directory.Range(ctx, ids, limit)
 		}

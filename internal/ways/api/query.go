@@ -16,11 +16,11 @@ import (
 // query is a request's parameters.
 type query struct{ url.Values }
 
-// parseQuery is parseRepeatable for parameters that may be given only once.
+// parseQuery is parseRepeatable for parameters that may be given only once, which is all but tag.
 func parseQuery(r *http.Request, known ...string) (query, error) {
 	q, err := parseRepeatable(r, known...)
 	for _, name := range known {
-		if len(q.Values[name]) > 1 {
+		if len(q.Values[name]) > 1 && name != "tag" {
 			return query{}, invalid.Errorf("parameter %s is given more than once", name)
 		}
 	}
@@ -81,7 +81,7 @@ func (q query) profiles() (bool, error) {
 	switch {
 	case q.Has("include") && q.Get("include") != "profile":
 		return false, invalid.Errorf("include %.40q must be profile", q.Get("include"))
-	case q.Has("tag") && q.Get("tag") == "":
+	case slices.Contains(q.Values["tag"], ""):
 		return false, invalid.Errorf("tag is empty: leave it out to list every gateway")
 	}
 	return q.Has("include") || q.Has("tag"), nil

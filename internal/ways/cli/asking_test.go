@@ -21,6 +21,9 @@ func stormyFleet() *directorytest.Fake {
 		Name: "<b>=1+1", Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"\u202eevil"},
 	}
 	fleet.Profiles[directorytest.FeederID(1, 299)] = fernmoor.Profile{Tags: []string{"recloser"}}
+	fleet.Profiles[directorytest.FeederID(1, 20)] = fernmoor.Profile{Tags: []string{"solar"}}
+	fleet.Profiles[directorytest.FeederID(1, 21)] = fernmoor.Profile{Tags: []string{"solar", "pole"}}
+	fleet.Profiles[directorytest.FeederID(1, 22)] = fernmoor.Profile{Tags: []string{"pole"}}
 	fleet.Silent = []fernmoor.Peer{{ID: directorytest.FeederID(1, 0x200), Address: fleet.Members[0].Address}, {ID: directorytest.FeederID(1, 0x201)}}
 	fleet.Self.Warnings = []fernmoor.Warning{{Code: "wrong_key", Explanation: "Another key.", NextStep: "Compare them."}}
 	return fleet
@@ -81,6 +84,9 @@ func TestAskingCommands(t *testing.T) {
 		{"range 0101", exitUsage, "did you mean 0101000000000000/16"},
 		{"range 0101000000000000/16 --profile", exitOK, `10.0.0.7:7470 <b>=1+1 dnp3=20000 #"\u202eevil" 0101000000000008`},
 		{"range 0101000000000000/16 --tag recloser --json", exitOK, `"gateways":[{"id":"010100000000012b","address":"10.0.1.43:7470","tags":["recloser"]}]`},
+		{"range 0101000000000000/16 --tag solar --tag pole --json", exitOK, `"gateways":[{"id":"0101000000000015","address":"10.0.0.21:7470","tags":["solar","pole"]}]`},
+		{"range 0101000000000000/16 --tag solar --tag recloser", exitOK, `There is no gateway with tag "solar" and tag "recloser" from`},
+		{"range 0/0 --tag solar --tag pole", exitRetry, "ffffffffffffffff --tag 'solar' --tag 'pole'"},
 		{"range 0/0 --tag recloser", exitRetry, "ffffffffffffffff --tag 'recloser'"},
 		{"range 0 00000000000000ff --json", exitOK, `{"status":"complete","gateways":[],"next":null}`},
 		{"range 0 ff", exitOK, "There is no gateway"},

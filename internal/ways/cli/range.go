@@ -22,7 +22,7 @@ type recordPage = fernmoor.PageOf[fernmoor.Record]
 type rangeFlags struct {
 	connection
 	profiles bool
-	tag      string
+	tags     []string
 }
 
 func newRangeCommand() *cobra.Command {
@@ -38,7 +38,7 @@ func newRangeCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, f.run)
 	command.Flags().BoolVar(&f.profiles, "profile", false, "show each gateway's name, ports and tags")
-	command.Flags().StringVar(&f.tag, "tag", "", "list only the gateways with this `TAG`, with their profiles")
+	command.Flags().StringArrayVar(&f.tags, "tag", nil, "list only the gateways with this `TAG`, with their profiles (repeatable: all must match)")
 	return command
 }
 
@@ -47,12 +47,12 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 	if err != nil {
 		return err
 	}
-	if f.tag == "" && cmd.Flags().Changed("tag") {
+	if slices.Contains(f.tags, "") {
 		return usageError(errors.New("--tag is empty: leave it out to list every gateway"))
 	}
 	pages := fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) {
-		if f.profiles || f.tag != "" {
-			return agent.Records(cmd.Context(), rest, 0, f.tag)
+		if f.profiles || len(f.tags) > 0 {
+			return agent.Records(cmd.Context(), rest, 0, f.tags...)
 		}
 		page, err := agent.Range(cmd.Context(), rest, 0)
 		records := recordPage{Next: page.Next, Caveats: page.Caveats}
@@ -113,9 +113,9 @@ func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error
 	}
 	var advice answer.Advice
 	if count == 0 {
-		tagged := ""
-		if f.tag != "" {
-			tagged = fmt.Sprintf(" with tag %q", f.tag)
+		tagged, link := "", "with"
+		for _, tag := range f.tags {
+			tagged, link = fmt.Sprintf("%s %s tag %q", tagged, link, tag), "and"
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "There is no gateway%s from %s to %s in this part of the network.\n", tagged, r.From, r.To)
 		advice = answer.ForAbsent(typed...)
@@ -125,14 +125,14 @@ func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error
 }
 
 // filter returns the flags that ask the same of another range.
-func (f *rangeFlags) filter() string {
-	switch {
-	case f.tag != "":
-		return " --tag '" + strings.ReplaceAll(f.tag, "'", `'\''`) + "'"
-	case f.profiles:
+func (f *rangeFlags) filter() (flags string) {
+	for _, tag := range f.tags {
+		flags += " --tag '" + strings.ReplaceAll(tag, "'", `'\''`) + "'"
+	}
+	if flags == "" && f.profiles {
 		return " --profile"
 	}
-	return ""
+	return flags
 }
 
 func recordLine(record fernmoor.Record) string {

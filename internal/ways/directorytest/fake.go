@@ -153,11 +153,11 @@ func (f *Fake) Range(_ context.Context, r fernmoor.Range, limit int) (fernmoor.P
 }
 
 // Records is Range with profiles.
-func (f *Fake) Records(ctx context.Context, r fernmoor.Range, limit int, tag string) (fernmoor.PageOf[fernmoor.Record], error) {
+func (f *Fake) Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (fernmoor.PageOf[fernmoor.Record], error) {
 	page, err := f.Range(ctx, r, limit)
 	records := fernmoor.PageOf[fernmoor.Record]{Next: page.Next, Caveats: page.Caveats}
 	for _, member := range page.Gateways {
-		if profile := f.Profiles[member.ID]; tag == "" || slices.Contains(profile.Tags, tag) {
+		if profile := f.Profiles[member.ID]; profile.HasTags(tags...) {
 			records.Gateways = append(records.Gateways, fernmoor.Record{Peer: member, Profile: profile})
 		}
 	}
