@@ -46,3 +46,13 @@ Content alone would take a serial number for the id. So a column needs a known n
 audit stops when the two disagree. An empty feeder cell is a merged one or a missing one: it takes the name above only if
 that name is written once. One `TBD` used to refuse the whole file, which is no help in a storm. Now each guess and each
 bad row is listed, and the rest is audited.
+
+## No list of languages
+
+A list's comments begin with `#`, and so do a spreadsheet's error values. A list of those in some languages let `#WAARDE!`, `#Error` and `########` pass as comments, with exit 0.
+Nothing tells `#Error` from `#north`, so the rule now goes by shape: `#` and one word, or a first word with `/`, `!` or `?`, is a bad row that says to add a space.
+The price is that a comment such as `#north` now gives exit 2. Demanding a space in every comment would be simpler, but would refuse commented-out ids and prose.
+
+A database client's last line is told by its number, which must be that of the rows before it, and not by its words.
+Each title now gets a note with its text, since `TBD,Mill` above a header cannot be told from `Revision,B`.
+Every full id in another column gets a note at least. That removed two guesses, about districts and about SIM numbers in groups, and a column of IMEIs now gets a note too.

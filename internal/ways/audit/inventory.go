@@ -127,15 +127,21 @@ func (v *Inventory) inspect() (evidence columnEvidence, err error) {
 func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 	feeders := feederNamer{prefixBits: v.feederBits, spellings: map[string]string{}}
 	var summaries []int
+	counted := 0 // by the last row that gave their number
 	for row := range v.rows() {
 		ambiguity := v.ambiguity(row)
 		if ambiguity == nil && v.isTitle(row) {
-			if cell := cellAt(row.cells, v.idColumn); contentOf(cell) != words && row.number != v.headerRow {
-				v.note("Row %d was taken for a title. If %s is an id, write it with 0x.", row.number, cell)
+			if row.number != v.headerRow && !row.isRule() {
+				v.note("Row %d was taken for a title, and is not audited: %.60q.", row.number, strings.Join(row.cells, string(v.separator)))
 			}
 			continue
 		}
-		if ambiguity == nil && v.isSummary(row) {
+		read := len(v.Entries) + len(v.BadRows)
+		isCount := row.counts(read - counted)
+		if isCount {
+			counted = read
+		}
+		if ambiguity == nil && (isCount || v.isSummary(row)) {
 			summaries = append(summaries, row.number)
 			feeders.endBlock()
 			continue
@@ -155,7 +161,7 @@ func (v *Inventory) readEntries(evidence columnEvidence, trustIDs bool) {
 		v.note("Rows with an empty feeder took the one above, as merged cells do: %d in all.", feeders.inherited)
 	}
 	if len(summaries) > 0 {
-		v.note("Totals and repeated headers were left out: %d in all, the first in row %d.", len(summaries), summaries[0])
+		v.note("Totals, rules and repeated headers were left out: %d in all, the first in row %d.", len(summaries), summaries[0])
 	}
 }
 

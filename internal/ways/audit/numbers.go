@@ -22,13 +22,20 @@ var (
 	scientific = regexp.MustCompile(`^\d+([.,]\d+[eE][+-]?|[eE]\+)\d+$`)
 	// formatted is a number with decimals or thousands marks, or too long for an id.
 	formatted = regexp.MustCompile(`^(\d{1,3}([.,'’ \x{a0}\x{202f}]\d{3})+([.,]\d\d?)?|\d+[.,]\d+|\d{17,})$`)
-	// failedFormula is what stands for an id that a formula could not give, in English and in other common languages.
-	failedFormula = regexp.MustCompile(`^[ \t]*#(N/[ABD]|NV|[¡¿]?(` +
-		`REF|VALUE|NAME|NUM|NULL|DIV/0|SPILL|CALC|ERROR|FIELD|BLOCKED|BUSY|CONNECT|UNKNOWN|EXTERNAL|PYTHON|` +
-		`SAKNAS|VALEUR|VALOR|VALORE|WERT|BEZUG|RIF|NOM|NOMBRE|NOME|ZAHL)[!?]) *([\t,;|].*)?$`)
+	// fraction is a measurement, whose last digits can look like an id.
+	fraction = regexp.MustCompile(`^[+-]?\d{1,9}[.,]\d+([eE][+-]?\d+)?$`)
+	// errorValue is # and one word, or a first word with / ! or ?. That is how a failed formula or a narrow column shows, in any language.
+	errorValue = regexp.MustCompile(`^#([^\s,;|]+ *($|\t|[,;|]($|\S))|[^\s,;|]*[/!?])`)
 )
 
 func isDecimal(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
+
+// isErrorValue reports whether a cell or line that begins with # may stand for an id. An id behind the # has been commented out.
+func isErrorValue(text string) bool {
+	text = strings.TrimLeft(text, " \t")
+	word := firstWord.FindString(strings.TrimLeft(text, "#"))
+	return errorValue.MatchString(text) && contentOf(word) != fullIDs && !strings.HasPrefix(word, "0x") && !isDecimal(word)
+}
 
 // checkNotNumber refuses a cell that was certainly saved as a number.
 func checkNotNumber(what, cell string) error {
@@ -61,6 +68,9 @@ func (c *columnEvidence) add(cell string) {
 func (c *columnEvidence) parse(cell string, trusted bool) (skipplus.ID, error) {
 	if cell == "" {
 		return 0, errors.New("the id is empty, though other cells are filled")
+	}
+	if isErrorValue(cell) {
+		return 0, fmt.Errorf("id %.40q may be a spreadsheet's error value: mend its cell or, in a list, put a space after # to make it a comment", cell)
 	}
 	err := checkNotNumber("id", cell)
 	if err == nil && !trusted {

@@ -16,19 +16,16 @@ import (
 const (
 	// leastFeederBits are left for its gateways at the end of a feeder's own id.
 	leastFeederBits = 16
-	districtBits    = 8
 	// A random number seldom shares bitsBeyondChance more with an audited id than their count explains, or has unusedDigits.
 	bitsBeyondChance, unusedDigits = 16, "00000"
 )
 
 var (
 	// idWord finds what may be an id among words, in groups too. It takes a prefix's length along, so that a prefix is none.
-	idWord     = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
-	remarkName = regexp.MustCompile(`note|remark|comment|descr|history`)
-	groupMark  = regexp.MustCompile(`[:_ -]`)
-
-	addressWord                    = regexp.MustCompile(`(?i)[0-9a-f]*(:[0-9a-f]*){2,}`)
-	startsWithGroup, endsWithGroup = regexp.MustCompile(`(?i)^[0-9a-f]{1,4}\b`), regexp.MustCompile(`(?i)\b[0-9a-f]{1,4}$`)
+	idWord      = regexp.MustCompile(`(?i)\b([0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|(0x)?[0-9a-f]{8,16})\b(/\d\d?\b)?`)
+	remarkName  = regexp.MustCompile(`note|remark|comment|descr|history`)
+	groupMark   = regexp.MustCompile(`[:_ -]`)
+	addressWord = regexp.MustCompile(`(?i)[0-9a-f]*(:[0-9a-f]*){2,}`)
 )
 
 // checkOtherColumns looks for full ids that are not audited. The file is then ambiguous, unless the column was chosen or a remark only mentions them.
@@ -62,9 +59,9 @@ func (v *Inventory) checkOtherColumns(chosen bool) error {
 }
 
 // gatewayIn returns a full id in a cell, other than the audited ones, which are in order.
-// Among other words it is likely to be one only if it is built like an id, which a checksum or a SIM's number is not.
+// It is likely to be a gateway if it fills the cell, lies near the audited ones, or is built like an id, which a checksum or a SIM's number is not.
 func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (found string, likely bool) {
-	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) || !strings.ContainsAny(cell, "0123456789") && contentOf(cell) != fullIDs {
+	if len(cell) < idDigits-1 && !v.hasLostZeros(cell) || !strings.ContainsAny(cell, "0123456789") && contentOf(cell) != fullIDs || fraction.MatchString(cell) {
 		return "", false
 	}
 	candidates := [][]int{{0, len(cell)}}
@@ -79,12 +76,10 @@ func (v *Inventory) gatewayIn(cell string, column int, audited []skipplus.ID) (f
 			continue
 		}
 		near := sharesPrefix(id, bits.Len(uint(len(audited)))+bitsBeyondChance, audited)
-		// Decimal digits are more often a modem's number, unless they are all of a cell and 16, or lie in an audited district.
-		plausible := !isDecimal(groupMark.ReplaceAllString(word, "")) || word == cell && len(word) >= idDigits || sharesPrefix(id, districtBits, audited)
-		isFeeder := bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column])
+		builtLikeID := !isDecimal(groupMark.ReplaceAllString(word, "")) && (at[0] == 0 || strings.Contains(id.String(), unusedDigits))
 		switch {
-		case isFeeder || !plausible && isDecimal(word):
-		case near || plausible && !hasMoreGroups(cell[:at[0]], word, cell[at[1]:]) && (at[0] == 0 || strings.Contains(id.String(), unusedDigits)):
+		case bits.TrailingZeros64(uint64(id)) >= leastFeederBits && isAboutFeeders(v.names[column]):
+		case near || builtLikeID || word == cell && len(word) >= idDigits:
 			return word, true
 		case found == "":
 			found = word
@@ -99,17 +94,6 @@ func withoutAddress(word string) string {
 		return ""
 	}
 	return word
-}
-
-// hasMoreGroups reports whether a word in groups is part of a longer run, as of a SIM's number.
-func hasMoreGroups(before, word, after string) bool {
-	mark := groupMark.FindString(word)
-	if mark == "" {
-		return false
-	}
-	next, goesOn := strings.CutPrefix(after, mark)
-	last, goesBack := strings.CutSuffix(before, mark)
-	return goesOn && startsWithGroup.MatchString(next) || goesBack && endsWithGroup.MatchString(last)
 }
 
 func sharesPrefix(id skipplus.ID, length int, sorted []skipplus.ID) bool {

@@ -35,9 +35,19 @@ func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
 			t.Errorf("%q: got %s, %v; want an error with %q", text, summary(entries), err, want)
 		}
 	}
-	for _, text := range []string{"#N/A means none\n0101000000000001\n", "#TODO!\n#NOTE!, keep sorted\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
+	for _, text := range []string{"# N/A means none\n#\n0101000000000001\n", "#0101000000000009\n#0xa1\n#north, then south\n#keep sorted!\n0101000000000001\n", "Version,2.5\nfeeder,id\nMill,0101000000000002\n", "feeder,id\nMill,0101000000000002\nTotal,#REF!\n"} {
 		if entries, err := read(text); err != nil || len(entries) != 1 {
 			t.Errorf("%q: got %s, %v", text, summary(entries), err)
+		}
+	}
+}
+
+func TestAnErrorValueIsABadRowInAnyLanguage(t *testing.T) {
+	for _, value := range []string{"#WAARDE!", "#N/D!", "#I/T", "#Н/Д", "#¡VALOR!", "#NENÍ_K_DISPOZICI", "#YOK", "#Error", "#Error;;", "#N/A Invalid", "########", `"#NV"`, "#DEAD"} {
+		for _, text := range []string{"0101000000000001\n" + value + "\n", value + "\nid\n0101000000000001\n"} {
+			if v, err := readInventory(text); err != nil || len(v.Entries) != 1 || len(v.BadRows) != 1 {
+				t.Errorf("%q: got %+v, %v", text, v, err)
+			}
 		}
 	}
 }
@@ -45,7 +55,7 @@ func TestWhatASpreadsheetHasLeftOfAnIDIsABadRow(t *testing.T) {
 func TestAnIDInGroupsInAnotherColumnIsNeverPassedInSilence(t *testing.T) {
 	for cell, told := range map[string]bool{
 		"0102-0000-0000-0009-A": true, "Bay 3 0102 0000 0000 0009": true, "0102 0000 0000 0009 0102 0000 0000 000a": true,
-		"0201:0000:0000:0009 (spare)": true, "GW-0201-0000-0000-0009": true, "77c1-93ab-5d02-e417-B": true, "was 02:01:00:00:00:00:00:09": true,
+		"0201:0000:0000:0009 (spare)": true, "GW-0201-0000-0000-0009": true, "GW-0201000000000009": true, "201000000000009": true, "3.0100000000000002": false, "77c1-93ab-5d02-e417-B": true, "was 02:01:00:00:00:00:00:09": true,
 		"fd12:3456:789a:1001::2": false, "[2001:0db8:0000:0000:0000:ff00:0042:8329]:7470": false, "fd12:3456:789a:1001::/64": false,
 	} {
 		v, err := readInventory("Gateway ID,Standby\n0101000000000001," + cell + "\n")

@@ -18,6 +18,9 @@ var (
 	// What staff and spreadsheets call a row of sums: the word alone in any cell, or among others in the first.
 	totalWord   = regexp.MustCompile(`(?i)^(((grand|sub)[ -]?)?(totals?|sum|count)|result):?$`)
 	totalPhrase = regexp.MustCompile(`(?i)^((grand|sub)[ -]?)?totals?\b|\s((sub)?total|sum|count|result):?$`)
+	// A database's client draws rules, and ends with the number of rows and some words in its own language.
+	rule     = regexp.MustCompile(`^[-=+|: ]*[-=]{3}[-=+|: ]*$`)
+	rowCount = regexp.MustCompile(`^\(?(\d+) \pL`)
 	// fullID finds one among other text, in groups or as a rounded number too. A prefix is none.
 	fullID    = regexp.MustCompile(`(?i)([0-9a-f]{15}|[0-9a-f]{4}([:_ -][0-9a-f]{4}){3}|[0-9a-f]{2}([:_ -][0-9a-f]{2}){7}|\de\+\d\d)[0-9a-f]*($|[^/0-9a-f])`)
 	notHex    = regexp.MustCompile(`(?i)[^0-9a-f]`)
@@ -94,7 +97,7 @@ func (v *Inventory) isTitle(r row) bool {
 func (v *Inventory) namesGateway(r row) bool {
 	cell := cellAt(r.cells, v.idColumn)
 	short := contentOf(cell) != words && (v.holds[v.idColumn] != fullIDs || strings.HasPrefix(cell, "0x"))
-	return short || v.hasLostZeros(cell) || v.isSpoiledID(cell) || failedFormula.MatchString(cell) || r.holdsFullID()
+	return short || v.hasLostZeros(cell) || v.isSpoiledID(cell) || isErrorValue(cell) || r.holdsFullID()
 }
 
 // isSpoiledID reports whether a cell is what a typist or a number format has left of an id.
@@ -130,7 +133,15 @@ func (v *Inventory) findGatewayAboveHeader() (number int) {
 	return 0
 }
 
-// isSummary reports whether a row is a total, or a header again. A total may have its count where an id would be.
+func (r row) isRule() bool { return rule.MatchString(strings.Join(r.cells, "|")) }
+
+// counts reports whether a row says only that so many rows came before it.
+func (r row) counts(rows int) bool {
+	match := rowCount.FindStringSubmatch(r.label())
+	return filled(r.cells) == 1 && match != nil && match[1] == strconv.Itoa(rows) && !fullID.MatchString(r.label())
+}
+
+// isSummary reports whether a row is a total, a rule, or a header again. A total may have its count where an id would be.
 func (v *Inventory) isSummary(r row) bool {
 	id := cellAt(r.cells, v.idColumn)
 	if contentOf(id) >= shortIDs || v.hasIDAmongWords(id) {
@@ -138,7 +149,7 @@ func (v *Inventory) isSummary(r row) bool {
 	}
 	header := v.headerRow > 0 && (id == v.names[v.idColumn] || slices.Contains(idKeys, columnKey(id)))
 	total := totalWord.MatchString(r.label()) || r.mayBeTotal() && !v.looksLikeID(id)
-	return (header || total) && !r.holdsFullID()
+	return (header || total || r.isRule()) && !r.holdsFullID()
 }
 
 // hasIDAmongWords is for a cell in the column of ids.

@@ -53,7 +53,7 @@ func (t *table) rows() iter.Seq[row] {
 				t.failure = err
 				return
 			case filled(cells) == 0:
-			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && !failedFormula.MatchString(cells[0]) && len(records.broken) == 0:
+			case t.headerRow == 0 && strings.HasPrefix(cells[0], "#") && !isErrorValue(cells[0]) && len(records.broken) == 0: // a comment in quotes
 			case !yield(row{number, cells, records.broken}):
 				return
 			}
@@ -96,7 +96,12 @@ func findTable(text string, keys []string) *table {
 		}
 	}
 	// A quote in a comment opens no cell.
-	text = comment.ReplaceAllStringFunc(text, failedFormula.FindString)
+	text = comment.ReplaceAllStringFunc(text, func(line string) string {
+		if isErrorValue(line) {
+			return line
+		}
+		return ""
+	})
 	// A spreadsheet may follow each id of a list with empty cells.
 	if i := strings.IndexAny(text, ";\t"); i >= 0 {
 		return &table{text: text, separator: rune(text[i])}
