@@ -160,7 +160,7 @@ func TestThePictureOutlivesBackAReloadAndARestart(t *testing.T) {
 	p.await("!" + green)
 	g.must(g.feeders[3][1].Close())
 	g.startAgent()
-	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". Not watched all the time since"
+	firstSeen := strings.Replace(witnessed, "The last went", "Went silent", 1) + ". It may have run unseen since"
 	for _, want := range []string{"4 gateways dark", "Not watched from", "It went between", "The last went between", firstSeen} {
 		p.sees("real-restart", "result", want)
 	}

@@ -80,6 +80,45 @@ func TestANameThatThePictureShowsComesBeforeAnyOtherReading(t *testing.T) {
 	p.sees("", "result", "5 of 18 feeders dark")
 }
 
+func TestANameIsMatchedAgainstTheWholeFleetAfterAReload(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(namedFleet("Feeder 03"))
+	fleet.tell(watch.Down, fleet.Members[:2]...)
+	p.find("Feeder 03", "2 gateways dark")
+	p.find("Feeder 02 03", "No gateway is dark")
+	p.do(chromedp.Reload())
+	p.sees("", "result", "No gateway is dark")
+	p.find("Feeder 03", "2 gateways dark")
+}
+
+// unwatching draws pictures, and watches no range of its own accord.
+type unwatching struct{ scripted }
+
+func (unwatching) OutagePage(fernmoor.ID, int, ...fernmoor.Range) fernmoor.Outage {
+	return fernmoor.Outage{Watched: []fernmoor.Span{}}
+}
+
+func TestANameOpensNothingByItselfWherePartOfTheFleetIsKnown(t *testing.T) {
+	p, a := openPage(t)
+	a.handler.Store(new(api.Handler(api.Config{Directory: unwatching{a.script(namedFleet("Feeder 03", "F13"))}})))
+	p.find("F13", "No feeder called F13")
+	p.sees("short-name", "result", "Nor is a gateway with that id")
+	p.await(`!document.querySelector("#result .bad")`)
+	p.find("watch 0200000000000000/8", "No gateway is dark")
+	p.find("Feeder 03", "Check that this is the place")
+	p.shoot("partly-known")
+}
+
+func TestADeadFeedersListKeepsItsLastAddresses(t *testing.T) {
+	p, a := openPage(t)
+	fleet := a.script(namedFleet("Mill"))
+	fleet.tell(watch.Down, fleet.Members[:2]...)
+	for _, query := range []string{"0101000000000000/16", "watch 0101000000000000/16"} {
+		p.find(query, "Mill switch")
+		p.sees("last-addresses", "result", "Last at "+fleet.Members[1].Address.String())
+	}
+}
+
 func TestANameThatIsOnlySpelledLeavesTheLayoutAlone(t *testing.T) {
 	p, _ := openPage(t)
 	for _, name := range []string{"Feeder 01 01", "District 010"} {
@@ -181,6 +220,13 @@ func TestARetirementSaysWhatHappened(t *testing.T) {
 	p.sees("retire-open", "change-outcome", "may still be made")
 	release()
 	p.sees("", "change-outcome", dark.ID.String()+" is retired")
+
+	// A dialog that was left open must not go on saying that the outcome is not known.
+	release = retire(1, nil, "/v1/")
+	p.sees("", "change-problem", "may still be made")
+	release()
+	p.sees("", "change-outcome", dark.ID.String()+" is retired")
+	p.await(`!document.body.innerText.includes("may still be made")`)
 }
 
 // recorded has its first silent gateway retired, and the others stopped.

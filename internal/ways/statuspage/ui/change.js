@@ -69,6 +69,7 @@ async function followUp(change, problem, changed) {
     if (!retired) continue;
     if (left-- === checks) changed();
     change.open = false;
+    if (pending === change.asked && problem === mayStillHappen) dismiss();
     const standing = change.from === change.to ? `${change.from} is ${retired.length ? "" : "not "}retired`
       : `${rangeWords(change)} has ${next ? "over " : ""}${count(retired.length, "retired gateway")}`;
     tell(change, standing, problem === mayStillHappen ? "The gateway that serves this page answers again." : problem);
@@ -99,8 +100,9 @@ export function watchChanges(changed) {
   byId("change-form").addEventListener("submit", async (event) => {
     event.preventDefault();
     const asked = pending;
-    const sent = latest = { ...asked };
+    const sent = latest = { ...asked, asked };
     tell(sent);
+    byId("change-problem").textContent = "";
     byId("change-confirm").disabled = sending = true;
     const { done, problem, open } = await send(sent, byId("change-token").value.trim() || undefined);
     byId("change-confirm").disabled = sending = false;

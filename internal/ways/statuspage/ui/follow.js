@@ -37,7 +37,10 @@ export class Follower {
   }
 
   async tick() {
-    if (this.asking || this.refusal?.status === "error" || ageOf(this.askedAt) < (document.hidden ? hiddenPollMs : pollMs)) return;
+    if (!this.asking && this.refusal?.status !== "error" && ageOf(this.askedAt) >= (document.hidden ? hiddenPollMs : pollMs)) await this.ask();
+  }
+
+  async ask() {
     this.asking = true;
     this.askedAt = Date.now();
     const answer = await get("v1/picture", { ...this.parameters, cursor: this.picture?.cursor ?? "" }).catch(() => undefined);

@@ -31,16 +31,23 @@ export function rememberFeeders(feeders, layout) {
 // mayBeName leaves out what the page's own links hold: a whole id, or the whole fleet.
 export const mayBeName = (text) => !/[0-9a-f]{16}|(^| )0\/0$/i.test(text);
 
-// shownPlaces returns those that a picture calls by a text. A cell has only a feeder's own digits, so those come last.
+// knowOnly replaces what has been drawn with the whole fleet's feeders.
+export function knowOnly(feeders, layout) {
+  shown.clear();
+  rememberFeeders(feeders, layout);
+}
+
+// shownPlaces returns those that a picture calls by a text. One is unique if the text has all its digits.
+// A cell has only a feeder's own digits, so those come last.
 export function shownPlaces(text) {
   const typed = plain(text);
   const [named, numbered] = [new Map(), []];
   for (const { id, name, layout } of shown.values()) {
     const [code, district] = [feederName(id, layout), districtName(id, layout)];
-    const feeder = () => place(id, layout.feeder, layout, `Feeder ${code}`, name);
+    const feeder = () => ({ ...place(id, layout.feeder, layout, `Feeder ${code}`, name), unique: code.includes(" ") && typed.replace(/^feeder /, "").startsWith(code) });
     if ([code, `${code} ${name}`, name].some((words) => words && [plain(words), plain(`feeder ${words}`)].includes(typed))) named.set(id, feeder());
     else if ([feederDigits(id, layout), code.replace(" ", "")].some((digits) => typed === `feeder ${digits}`)) numbered.push(feeder());
-    if (typed === `district ${district}`) named.set(district, place(id, layout.district, layout, `District ${district}`));
+    if (typed === `district ${district}`) named.set(district, { ...place(id, layout.district, layout, `District ${district}`), unique: true });
   }
   return named.size ? [...named.values()] : numbered;
 }
@@ -61,11 +68,11 @@ export function readName(text, layout) {
 
   const [, kind, name] = plain(text).match(/^(?:(feeder|district) )?(.*)$/);
   const onlyDigits = /^[0-9a-f ]*$/.test(name);
-  if (!kind && onlyDigits && (!name.includes(" ") || name.replaceAll(" ", "").length >= idDigits)) return undefined;
+  if (!kind && onlyDigits && name.replaceAll(" ", "").length >= idDigits) return undefined;
   const [, first, second = ""] = name.match(/^([0-9a-f]+)(?: ([0-9a-f]+)(?: \S*[g-z].*)?)?$/) ?? [];
   // A district has one group of digits, and a feeder two.
   if (first && first.length + second.length <= idDigits && (kind === "district") !== Boolean(second)) {
-    return { places: [spelledPlace(first, second, layout)], guess: !kind };
+    return { places: [{ ...spelledPlace(first, second, layout), unique: true }], guess: !kind };
   }
-  return kind || /^\p{L}[^/]*$/u.test(name) ? { places: [] } : undefined;
+  return kind || onlyDigits || /^\p{L}[^/]*$/u.test(name) ? { places: [] } : undefined;
 }

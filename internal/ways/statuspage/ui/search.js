@@ -6,15 +6,16 @@ import { offerChange, watchChanges } from "./change.js";
 import { byId, html, notice, queryLink, redrawIfChanged, showTitle } from "./dom.js";
 import { Follower } from "./follow.js";
 import { linkTo, readLink } from "./link.js";
-import { mayBeName, readName, rememberFeeders, shownPlaces } from "./names.js";
+import { knowOnly, mayBeName, readName, shownPlaces } from "./names.js";
 import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
 import { recall } from "./recall.js";
 import { retiredView } from "./retired.js";
-import { conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
+import { absentNameView, conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
 
 const refreshMs = 5000;
 const retryMs = 1000;
+const noAnswer = "The gateway that serves this page did not answer.";
 // A result that has missed its refresh no longer looks sure.
 const staleMs = refreshMs + 3000;
 
@@ -109,37 +110,41 @@ async function ask(s, path, parameters) {
     s.failure = undefined;
     return answer;
   } catch (error) {
-    s.failure = error instanceof Unauthorized ? "Sign in first." : "The gateway that serves this page did not answer.";
+    s.failure = error instanceof Unauthorized ? "Sign in first." : noAnswer;
     return undefined;
   }
 }
 
 const rangeOf = ({ id, prefix, from, to }) => (prefix ? { prefix } : { from: id ?? from, to: id ?? to });
 
-let fleetNamed = false;
+// fleet is kept from one search to the next, so that only its changes cross the link.
+let fleet;
 
-// learnNames takes them from the fleet's picture, but only if the agent watches that anyway.
+// learnNames takes them from the fleet's picture, but only if the agent watches that anyway. It returns whether all are known.
 async function learnNames(s) {
   const { watched = [] } = await ask(s, "v1/watch/outage", { from: 0, to: 0 }) ?? {};
-  if (!watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return;
-  const { feeders, layout, status } = await ask(s, "v1/picture", { prefix: "0/0", ...s.layout }) ?? {};
-  if (feeders) rememberFeeders(feeders, layout);
-  fleetNamed = status === "live";
+  if (!watched.some(({ from, to }) => /^0+ f+$/.test(`${from} ${to}`))) return false;
+  const parameters = { prefix: "0/0", ...s.layout };
+  if (JSON.stringify(fleet?.parameters) !== JSON.stringify(parameters) || fleet.asking) fleet = new Follower(parameters);
+  const follower = fleet;
+  await follower.ask();
+  if (follower.failed) s.failure = noAnswer;
+  if (follower.failed || follower.refusal) return false;
+  knowOnly(follower.feeders.values(), follower.picture.layout);
+  return follower.picture.status === "live";
 }
 
 // followName goes to the picture that the text names. It returns undefined if the text is to be read as ids.
 async function followName(s) {
   if (!mayBeName(s.query)) return undefined;
-  if (!fleetNamed && !shownPlaces(s.query).length) {
-    await learnNames(s);
-    if (s.failure) return {};
-  }
+  const whole = await learnNames(s);
+  if (s.failure) return {};
   // A name may begin with a word that is also a verb.
   const shown = shownPlaces(s.query);
   const name = shown.length ? { places: shown } : s.verb && s.verb !== "watch" ? undefined : readName(s.text, s.layout);
   if (!name) return undefined;
   const { places, guess } = name;
-  if (places.length > 1) return { answer: { places } };
+  if (places.length > 1 || !whole && places.some(({ unique }) => !unique)) return { answer: { places, whole } };
   let found = places.length === 1;
   if (guess) {
     const answer = await ask(s, "v1/gateways", { prefix: places[0].prefix, limit: 1 });
@@ -222,11 +227,13 @@ function resultView(s) {
   const { verb, question, answer, follower } = s;
   if (verb === "watch" && follower) return pictureView(follower, question.range, s.expanded);
   if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
-  if (answer.places) return namesView(answer.places);
+  if (answer.places) return namesView(answer);
   if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer);
   if (verb === "status") return conditionView(answer);
   if (verb === "retired" && question) return retiredView(answer, question.range);
-  if (!question || question.id) return lookupView(answer, follower?.inState("dark", "retired")[0], verb ? `${verb} ` : "");
+  const [dark] = follower?.inState("dark", "retired") ?? [];
+  if (s.unknownName && answer.status === "not_found" && !dark) return absentNameView(s.text, answer);
+  if (!question || question.id) return lookupView(answer, dark, verb ? `${verb} ` : "");
   // Once the picture is lost, its last list stays, grayed, until there is a newer answer.
   const list = s.followedAt ? followedView(follower, answer) : rangeView(answer, vanished(s), follower?.gateways ?? s.recalled);
   return s.unknownName && !answer.gateways?.length ? [unknownName(s.text), html("h3", {}, "Read as two ids"), ...list] : list;

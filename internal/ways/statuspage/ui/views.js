@@ -15,10 +15,10 @@ const deaths = { left: "Stopped", power: "Lost power", silent: "Went silent" };
 
 const deathWords = (death) => `${deaths[death.reason] ?? "Went dark"} ${dateOf(death)}`;
 
-// first is what was seen before a gap in the watching.
+// first is what was seen before a gap in the watching, or before a cut that may have hidden the gateway.
 function darkWords({ first, ...death }) {
   if (!first) return deathWords(death);
-  return `${deathWords(first)}. Not watched all the time since: it may have returned, and gone again before ${clock(death.time)}.`;
+  return `${deathWords(first)}. It may have run unseen since then, and gone dark as late as ${clock(death.time)}.`;
 }
 
 const retiredWords = ({ retired_at: at }) => (at ? `Retired at ${clock(at)}` : "Retired");
@@ -31,9 +31,13 @@ export function stateWords(gateway) {
 
 // stateTable lists gateways of a picture.
 export const stateTable = (gateways) => table(["Gateway", gateways[0].state === "up" ? "Address" : "State"], gateways.map((gateway) => [
-  html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? (gateway.state === "up" ? "" : gateway.address ?? ""))),
+  html("span", {}, idLink(gateway.id), html("div", { class: "name" }, gateway.name ?? ""),
+    ...gateway.state !== "up" && gateway.address ? [html("div", { class: "name muted" }, `Last at ${gateway.address}`)] : []),
   html("span", { class: gateway.state === "up" ? "" : "words" }, stateWords(gateway)),
 ]));
+
+// A picture has no address for a gateway that was dark before the watching began, but its neighbors may.
+const withAddress = (gateway, silent = []) => ({ ...gateway, address: gateway.address || silent.find(({ id }) => id === gateway.id)?.address });
 
 export const twinNotice = () => notice("bad", "Two gateways use one id", "Either may be the copy.");
 
@@ -101,7 +105,7 @@ export function lookupView(answer, dark, verb) {
   if (answer.status === "not_found" && dark) {
     const change = dark.state === "retired" ? undoButton(dark.id, "Undo its retirement…")
       : changeButton("retire", { from: dark.id, to: dark.id }, `Retire ${dark.id}?`, "Retire it from the picture…");
-    return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([dark]), change];
+    return [refusal(answer), ...remarks({ ...answer, silent: [] }), stateTable([withAddress(dark, answer.silent)]), change];
   }
   if (answer.conflict) return remarks(answer);
   if (answer.status !== "found") return [refusal(answer), ...remarks(answer, [], verb)];
@@ -129,7 +133,8 @@ export function rangeView(answer, vanished, known = new Map()) {
     return [refusal(answer), ...remarks(answer),
       ...list.length ? [html("p", {}, `${total} confirmed so far. There may be more.`)] : [], ...list];
   }
-  const dark = inOrder(known).filter(({ id, state }) => ["suspect", "dark"].includes(state) && !gateways.some((listed) => listed.id === id));
+  const dark = inOrder(known).filter(({ id, state }) => ["suspect", "dark"].includes(state) && !gateways.some((listed) => listed.id === id))
+    .map((gateway) => withAddress(gateway, [...answer.silent ?? [], ...vanished]));
   const undated = (lacking = []) => lacking.filter(({ id }) => (known.get(id)?.state ?? "up") === "up");
   const [silent, gone] = [undated(answer.silent), undated(vanished)];
   const lacking = dark.length + silent.length + gone.length > 0 || answer.conflict;
@@ -147,15 +152,20 @@ export function followedView(follower, { silent = [], hint, suggestion }) {
   const conflict = conflictOf(gateways);
   return rangeView({
     status: "complete", next: null, gateways, conflict: conflict.length ? conflict : undefined, hint, suggestion,
-    partitioned: follower.picture.partitioned, silent: silent.filter(({ id }) => !follower.gateways?.has(id)),
+    partitioned: follower.picture.partitioned, silent: silent.filter(({ id }) => follower.gateways?.get(id)?.state !== "up"),
   }, [], follower.gateways);
 }
 
 export const moreProblem = (text) => notice("bad", "Could not get the next page", text);
 
-// namesView lists the places that a name may mean.
-export const namesView = (places) => [notice("warn", `${count(places.length, "place")} have that name`),
-  ...places.map(({ title, words, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, `${title} `, apart(words))))];
+const lookInPicture = () => html("p", { class: "suggestion" }, queryLink("watch 0/0", {}, "Look in the outage picture"));
+
+// namesView lists the places that a name may mean. Unless the whole fleet was searched, there may be more.
+export const namesView = ({ places, whole }) => [
+  whole ? notice("warn", `${count(places.length, "place")} have that name`)
+    : notice("warn", "Check that this is the place that you mean", "Only part of the fleet is known here, so another may have the same name."),
+  ...places.map(({ title, words, link }) => html("p", { class: "suggestion" }, html("a", { href: link }, `${title} `, apart(words)))),
+  ...whole ? [] : [lookInPicture()]];
 
 // halvesView goes with an id in two groups, which may have been meant as the ends of a range.
 export function halvesView(id = "", verb = "") {
@@ -168,6 +178,9 @@ export function halvesView(id = "", verb = "") {
 export const unknownName = (text) =>
   notice("warn", `No feeder called ${text} is known here`, "A feeder is found by its digits, or by its name once the outage picture has shown it.");
 
-export const unreadableView = (text, { reason }) => [unknownName(text),
-  html("p", { class: "suggestion" }, queryLink("watch 0/0", {}, "Look in the outage picture")),
+export const unreadableView = (text, { reason }) => [unknownName(text), lookInPicture(),
   html("p", { class: "muted" }, `Nor is it an id or a range: ${reason}.`)];
+
+// absentNameView is for a text such as F13, which is a short id too. The lack of that id says nothing of the feeder.
+export const absentNameView = (text, answer) => [unknownName(text),
+  html("p", { class: "muted" }, "Nor is a gateway with that id reachable from here."), ...remarks(answer), lookInPicture()];
