@@ -18,6 +18,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -117,6 +118,9 @@ func (c *Client) timeFor(ctx context.Context) time.Duration {
 	return c.patience()
 }
 
+// zoneMark finds the % of [fe80::1%eth0], which a URL must spell as %25.
+var zoneMark = regexp.MustCompile(`(\[[^]%]*)%(25)?`)
+
 func baseURLs(config Config) (bases []*url.URL, err error) {
 	addresses := append([]string{cmp.Or(config.Address, DefaultAddress)}, config.Fallbacks...)
 	hasTLS, hasToken := config.TLS != nil || config.CAFile != "", config.Token != "" || config.TokenFile != ""
@@ -126,7 +130,7 @@ func baseURLs(config Config) (bases []*url.URL, err error) {
 		if bare {
 			text = schemes[i] + "://" + address
 		}
-		switch base, err := url.Parse(text); {
+		switch base, err := url.Parse(zoneMark.ReplaceAllString(text, "${1}%25")); {
 		case err != nil || base.Host == "" || (bare && base.Port() == "") || (base.Scheme != "http" && base.Scheme != "https"):
 			return nil, invalid.Errorf("agent address %.80q is neither HOST:PORT nor an http or https URL", address)
 		case hasTLS && !slices.Contains(schemes, "https"):

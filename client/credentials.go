@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 
@@ -39,16 +40,16 @@ func (t *token) reload() error {
 	return nil
 }
 
-// trusting returns the TLS settings, with the certificates that the CA file holds now.
+// trusting returns a copy of the TLS settings, with the certificates that the CA file holds now.
 func trusting(config Config) (*tls.Config, error) {
+	settings := cmp.Or(config.TLS.Clone(), &tls.Config{})
 	if config.CAFile == "" {
-		return config.TLS, nil
+		return settings, nil
 	}
 	text, err := textfile.Read(config.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("certificate file: %w", err)
 	}
-	settings := cmp.Or(config.TLS.Clone(), &tls.Config{})
 	settings.RootCAs = x509.NewCertPool()
 	if !settings.RootCAs.AppendCertsFromPEM([]byte(text)) {
 		return nil, fmt.Errorf("certificate file %s holds no PEM certificate", config.CAFile)
@@ -62,6 +63,10 @@ func dialTLS(config Config) func(context.Context, string, string) (net.Conn, err
 		settings, err := trusting(config)
 		if err != nil {
 			return nil, err
+		}
+		// A certificate names a link-local address without its zone, which is this machine's own.
+		if at, err := netip.ParseAddrPort(address); err == nil && settings.ServerName == "" {
+			settings.ServerName = at.Addr().WithZone("").String()
 		}
 		return (&tls.Dialer{NetDialer: dialer, Config: settings}).DialContext(ctx, network, address)
 	}

@@ -2,10 +2,13 @@ package client
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -105,6 +108,32 @@ func TestBatchGoesOnAtTheNextAgent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkLocalAgentIsNamedInAnySpelling(t *testing.T) {
+	for _, address := range []string{"[fe80::9%usb0]:7471", "https://[fe80::9%usb0]:7471", "https://[fe80::9%25usb0]:7471/"} {
+		if bases, err := baseURLs(Config{Address: address}); err != nil || bases[0].Scheme != "https" || bases[0].Host != "[fe80::9%usb0]:7471" {
+			t.Errorf("%s: got %v, %v", address, bases, err)
+		}
+	}
+}
+
+func TestACertificateNeedNotNameTheZone(t *testing.T) {
+	listener, err := net.Listen("tcp", "[::1]:0")
+	if err != nil {
+		t.Skip("this machine has no IPv6")
+	}
+	server := &httptest.Server{Listener: listener, Config: &http.Server{}}
+	server.StartTLS()
+	defer server.Close()
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	address := strings.Replace(listener.Addr().String(), "]", "%1]", 1)
+	connection, err := dialTLS(Config{TLS: &tls.Config{RootCAs: roots}})(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = connection.Close()
 }
 
 func TestLoopbackStaysPlainBesideARemoteAgent(t *testing.T) {

@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
+	"net"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +29,16 @@ func newAgentCommand() *cobra.Command {
 			return err
 		}
 		agent.FitProcess(settings)
-		return agent.Run(cmd.Context(), settings, cmd.ErrOrStderr())
+		return withCauseInEnvironment(agent.Run(cmd.Context(), settings, cmd.ErrOrStderr()), settings.API)
 	}
 	return command
+}
+
+// withCauseInEnvironment explains the failure to listen at an address that may have been exported for the other commands.
+func withCauseInEnvironment(err error, api []string) error {
+	var failure *net.OpError
+	if errors.As(err, &failure) && failure.Op == "listen" && strings.HasPrefix(failure.Net, "tcp") && strings.Join(api, ",") == os.Getenv("FERNMOOR_API") {
+		return fmt.Errorf("%w\nThe API's address is from FERNMOOR_API. To tell only the other commands which agent to ask, set FERNMOOR_AGENT instead", err)
+	}
+	return err
 }

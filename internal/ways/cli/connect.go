@@ -27,8 +27,10 @@ type connection struct {
 // askingCommand gives a command those flags, and a client made from them.
 func askingCommand(command *cobra.Command, c *connection, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	flags := command.Flags()
-	flags.StringSliceVar(&c.addresses, "api", strings.Split(cmp.Or(os.Getenv("FERNMOOR_API"), client.DefaultAddress), ","),
-		"the agent's `HOST:PORT` or URL; repeat it to ask several [$FERNMOOR_API]")
+	// FERNMOOR_API is where an agent listens, which is also where to ask it.
+	usual := cmp.Or(os.Getenv("FERNMOOR_AGENT"), os.Getenv("FERNMOOR_API"), client.DefaultAddress)
+	flags.StringSliceVar(&c.addresses, "api", strings.Split(usual, ","),
+		"the agent's `HOST:PORT` or URL; repeat it to ask several [$FERNMOOR_AGENT]")
 	flags.StringVar(&c.tokenFile, "token-file", os.Getenv("FERNMOOR_TOKEN_FILE"),
 		"`FILE` that holds the agent's token [$FERNMOOR_TOKEN_FILE, or the token itself in $FERNMOOR_TOKEN]")
 	flags.StringVar(&c.caFile, "ca-file", os.Getenv("FERNMOOR_CA_FILE"),

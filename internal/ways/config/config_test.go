@@ -109,7 +109,7 @@ func TestEnvironmentSlipsAreRefusedAndStrangersIgnored(t *testing.T) {
 	wantInvalid(t, err, "did you mean FERNMOOR_KEY_FILE?")
 	_, err = resolve(t, "", []string{"FERNMOOR_BUDGET=lots"})
 	wantInvalid(t, err, "FERNMOOR_BUDGET")
-	s, err := resolve(t, "", []string{"FERNMOOR_BUILD_DIR=x", "FERNMOOR_TOKEN=y"})
+	s, err := resolve(t, "", []string{"FERNMOOR_BUILD_DIR=x", "FERNMOOR_TOKEN=y", "FERNMOOR_AGENT=z"})
 	if err != nil || !slices.Equal(s.Ignored, []string{"FERNMOOR_BUILD_DIR"}) {
 		t.Errorf("got %v, %v", s.Ignored, err)
 	}

@@ -21,7 +21,7 @@ import (
 const envPrefix = "FERNMOOR_"
 
 // clientVariables belong to the commands that call an agent, which may share its environment.
-var clientVariables = []string{"FERNMOOR_TOKEN", "FERNMOOR_CA_FILE"}
+var clientVariables = []string{"FERNMOOR_AGENT", "FERNMOOR_TOKEN", "FERNMOOR_CA_FILE"}
 
 // Resolve fills in what the flags left unset from the environment, and what is
 // still unset from the file. A list comes whole from one of the three.
