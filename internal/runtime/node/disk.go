@@ -90,49 +90,6 @@ func (n *Node) keepsake() keepsake {
 	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.OwnLink().MeasuredRate, n.closing || n.rejoin != nil}
 }
 
-// openDisk puts what an earlier run has left into the core's settings.
-func (n *Node) openDisk(dir string, skipLock bool, core *gateway.Config) error {
-	open := store.Open
-	if skipLock {
-		open = store.OpenUnlocked
-	}
-	folder, err := open(dir)
-	if folder == nil {
-		return err
-	}
-	n.disk = &disk{folder: folder, pause: firstSavePause}
-	if err != nil {
-		n.disk.failing.Or(peersFile)
-		n.log.Warn("cannot write the data folder: going on without", "error", err)
-	}
-	peers, err := folder.Load()
-	if err != nil {
-		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(peers))
-	} else {
-		n.disk.saved = slices.Clone(peers)
-	}
-	fleet, err := folder.LoadFleet()
-	if err != nil {
-		n.log.Warn("the fleet's size is lost: going by the seeds until it has been counted again", "error", err)
-	}
-	n.disk.savedFleet = fleet
-	n.disk.fleet.Store(&fleet)
-	if n.disk.savedRoster, err = folder.LoadRoster(n.network); err != nil {
-		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
-	}
-	if errors.Is(err, store.ErrForeignRoster) {
-		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
-		n.disk.fleet.Store(new(gateway.FleetMemory))
-	}
-	if err = n.disk.countRun(); err != nil {
-		n.log.Warn("cannot count this run", "error", err)
-	}
-	n.disk.newcomers.stored = n.disk.savedRoster
-	n.disk.savedRate = folder.LoadRate()
-	core.Remembered, core.Roster, core.MeasuredRate = peers, n.disk.savedRoster, n.disk.savedRate
-	return nil
-}
-
 // planSave notes, under the node's mutex, that the peers or the roster may have changed.
 func (n *Node) planSave() {
 	d := n.disk
@@ -331,13 +288,16 @@ func (d *disk) close() error {
 	if d == nil {
 		return nil
 	}
-	d.loop.stop()
 	if d.timer != nil {
 		d.timer.Stop()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	folder := d.folder
+	if folder == nil {
+		return nil
+	}
+	d.loop.stop()
 	d.folder = nil
 	return folder.Close()
 }

@@ -49,13 +49,18 @@ func (n *Node) saveAfterLastGasp() {
 func (n *Node) startAgain() {
 	n.log.Info("the power has held: joining again")
 	n.rejoin, n.afterGoodbyes = nil, nil
+	config := n.coreConfig
+	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
+	config.MeasuredRate = n.core.OwnLink().MeasuredRate
+	n.replaceCore(config)
+}
+
+// replaceCore needs all requests to have ended.
+func (n *Node) replaceCore(config gateway.Config) {
 	n.feeds.endAll()
 	for _, neighbor := range n.core.Status(n.now).Neighbors {
 		n.publish(Observation{Kind: NeighborRemoved, ID: neighbor.ID, Address: neighbor.Address})
 	}
-	config := n.coreConfig
-	config.Remembered, config.Fleet, config.Roster = n.core.Remembered(), n.core.Fleet(), n.core.Roster()
-	config.MeasuredRate = n.core.OwnLink().MeasuredRate
 	n.startCore(config)
 }
 

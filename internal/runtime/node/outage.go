@@ -31,6 +31,8 @@ type memory struct {
 	reading sync.Mutex
 	// doubting: the record may be another fleet's, so no list of it is complete.
 	doubting atomic.Bool
+	// recalling: the stored record has yet to be read, so no list of the dark is complete.
+	recalling atomic.Bool
 	// standing are the ranges that the settings keep watched.
 	standing  []skipplus.Range
 	timeOfDay func() time.Time
@@ -121,11 +123,10 @@ func (n *Node) change(what string, r skipplus.Range, apply func() int) (int, err
 	return count, err
 }
 
-// recall reads the outage file, and takes up the ranges that the last run was keeping.
+// recall reads the outage file. It has the disk's turn, and may run beside the core.
 func (n *Node) recall() {
 	n.disk.outage = n.disk.folder.Outage(n.network, n.memory.ledger)
 	n.logUnread(n.disk.outage.Load(n.setClock()))
-	n.takeUpKept(n.memory.ledger.Kept())
 }
 
 func (n *Node) logUnread(err error) {
@@ -149,7 +150,7 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	if n.planTending(); n.paused || n.rejoin != nil || n.closing {
 		return false
 	}
-	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted() && !n.memory.doubting.Load()
+	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted() && !n.memory.doubting.Load() && !n.memory.recalling.Load()
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {

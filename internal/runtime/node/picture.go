@@ -93,10 +93,9 @@ func (n *Node) keepStanding(ranges []skipplus.Range) {
 	m := &n.memory
 	m.standing = slices.Clone(ranges)
 	for _, r := range ranges {
-		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 {
-			n.dropKept(m.kept[i])
+		if !slices.ContainsFunc(m.kept, func(k *keptRange) bool { return k.ids == r }) {
+			m.kept = append(m.kept, &keptRange{ids: r, standing: true})
 		}
-		m.kept = append(m.kept, &keptRange{ids: r, standing: true})
 	}
 }
 
@@ -188,7 +187,9 @@ func (n *Node) takeUpKept(kept map[skipplus.Range]time.Time) {
 	for r, date := range kept {
 		// The time of day may be wrong after a boot.
 		until := now + min(date.Sub(m.ledger.TimeOfDay(steadyAt(now))), longestKeep)
-		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 {
+		if i := slices.IndexFunc(m.kept, func(k *keptRange) bool { return k.ids == r }); i >= 0 && m.kept[i].standing {
+			m.noteKept(r, time.Time{})
+		} else if i >= 0 {
 			m.kept[i].until = max(m.kept[i].until, until)
 		} else {
 			m.kept = append(m.kept, &keptRange{ids: r, until: until})

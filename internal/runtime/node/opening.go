@@ -1,0 +1,184 @@
+package node
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/store"
+)
+
+// startPatience is how long a start waits for the data folder. The gateway then runs without, and takes it in once it answers.
+const startPatience = 2 * time.Second
+
+// legacy is what an earlier run has left for the core.
+type legacy struct {
+	peers  []wire.Pointer
+	fleet  gateway.FleetMemory
+	roster gateway.Roster
+	rate   int
+	// read: all those files have been. Refused is why the folder may not be used.
+	read    bool
+	refused error
+
+	// These come from the outage record.
+	kept     map[skipplus.Range]time.Time
+	recalled bool
+	recorded bool
+}
+
+// openDisk returns what it has found by the end of its patience. Unless that is all, the rest comes through later.
+func (n *Node) openDisk(dir string, skipLock bool) (found legacy, later <-chan legacy) {
+	d := &disk{pause: firstSavePause}
+	d.fleet.Store(new(gateway.FleetMemory))
+	n.disk = d
+	n.memory.recalling.Store(true)
+
+	const steps = 3
+	progress := make(chan legacy, steps)
+	d.mu.Lock()
+	d.busySince.Store(int64(max(Clock(), 1)))
+	go func() {
+		defer close(progress)
+		defer d.mu.Unlock()
+		defer d.busySince.Store(0)
+		n.readFolder(dir, skipLock, progress)
+	}()
+	for patience := time.After(startPatience); ; {
+		select {
+		case more, open := <-progress:
+			if !open {
+				return found, nil
+			}
+			found = more
+		case <-patience:
+			n.log.Warn("the data folder is slow to answer: starting without waiting for it", "folder", dir)
+			return found, progress
+		}
+	}
+}
+
+// readFolder has the disk's turn. It reads what matters most first, and writes last.
+func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
+	d, open := n.disk, store.Open
+	if skipLock {
+		open = store.OpenUnlocked
+	}
+	var l legacy
+	var err error
+	if d.folder, err = open(dir); d.folder == nil {
+		progress <- legacy{refused: err}
+		return
+	} else if err != nil {
+		d.failing.Or(peersFile)
+		n.log.Warn("cannot write the data folder: going on without", "error", err)
+	}
+	if l.peers, err = d.folder.Load(); err != nil {
+		n.log.Warn("the peers file is damaged: going on with what is left", "error", err, "peers", len(l.peers))
+	} else {
+		d.saved = slices.Clone(l.peers)
+	}
+	progress <- l
+
+	if l.fleet, err = d.folder.LoadFleet(); err != nil {
+		n.log.Warn("the fleet's size is lost: going by the seeds until it has been counted again", "error", err)
+	}
+	if l.roster, err = d.folder.LoadRoster(n.network); err != nil {
+		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
+	}
+	l.rate, l.read = d.folder.LoadRate(), true
+	d.savedFleet, d.savedRoster, d.savedRate = l.fleet, l.roster, l.rate
+	if errors.Is(err, store.ErrForeignRoster) {
+		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
+		l.fleet = gateway.FleetMemory{}
+	}
+	progress <- l
+
+	n.recall()
+	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
+	progress <- l
+
+	if err = d.countRun(); err != nil {
+		n.log.Warn("cannot count this run", "error", err)
+	}
+}
+
+// inherit puts a legacy into the settings of a core that is about to start.
+func (n *Node) inherit(core *gateway.Config, l legacy) {
+	if n.disk == nil {
+		return
+	}
+	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
+	n.disk.fleet.Store(new(l.fleet))
+	n.disk.newcomers.stored = l.roster
+	n.remembers = len(l.peers) > 0 || !l.read
+	// With no seed, it would take itself for a new fleet, and deny all the one that its disk knows of.
+	if !l.read && len(core.Seeds) == 0 {
+		core.Seeds = []netip.AddrPort{{}}
+	}
+}
+
+// Remembers reports whether the gateway's data folder shows, or may show, that it has been in a fleet.
+func (n *Node) Remembers() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.remembers
+}
+
+// takeUpRecord goes on from the outage record once that has been read, and has the standing ranges watched in any case.
+func (n *Node) takeUpRecord(l legacy) {
+	if l.recalled {
+		n.memory.recalling.Store(false)
+		n.takeUpKept(l.kept)
+	}
+	if len(n.memory.kept) > 0 || l.recorded {
+		n.tendKept()
+		n.planTending()
+	}
+}
+
+// awaitLegacy takes in what a slow data folder yields after the start.
+func (n *Node) awaitLegacy(later <-chan legacy, seedless bool) {
+	for l := range later {
+		n.call(func() {
+			switch {
+			case n.closing:
+			case l.refused != nil:
+				n.disk.failing.Or(peersFile)
+				n.log.Error("going on without the data folder", "error", l.refused)
+			case l.recalled:
+				n.takeUpRecord(l)
+			case !l.read:
+				n.core.Introduce(n.now, l.peers)
+			default:
+				n.takeInLate(l, seedless)
+			}
+		})
+	}
+}
+
+// takeInLate starts the core anew if its disk knows of a larger fleet than it has found. Only a start can take that in.
+func (n *Node) takeInLate(l legacy, seedless bool) {
+	if seedless {
+		n.coreConfig.Seeds = nil
+		n.core.SetSeeds(n.now, nil)
+	}
+	if n.rejoin != nil || l.roster.Known.Len() <= 2*n.core.Roster().Known.Len() {
+		return
+	}
+	n.log.Info("the data folder has answered: joining again with what it knows")
+	n.waiting.dismissAll(search.ReasonStopping)
+	if n.seen.joined {
+		n.seen.joined = false
+		n.publish(Observation{Kind: Unjoined})
+	}
+	config := n.coreConfig
+	l.peers = append(l.peers, n.core.Remembered()...)
+	n.inherit(&config, l)
+	n.replaceCore(config)
+}
