@@ -1,8 +1,13 @@
 package main
 
 import (
+	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"fernmoor.example/fernmoor"
 )
@@ -50,5 +55,36 @@ func TestAGatewayThatLosesOneIPVersionUsesTheOther(t *testing.T) {
 	others.awaitAt(30*time.Second, m.id, "[fd00:50::2]:7470")
 	for _, other := range others {
 		within(t, 30*time.Second, "a lookup by the gateway", func() bool { return m.find(other.id) == other.find(other.id) })
+	}
+}
+
+// shrinkSocket gives the agent's socket a send buffer of this size. The system's limit on that is the same in all namespaces.
+func (m *machine) shrinkSocket(bytes int) {
+	process, err := unix.PidfdOpen(m.agent.Process.Pid, 0)
+	if err != nil {
+		m.t.Skip(err)
+	}
+	defer func() { must(m.t, unix.Close(process)) }()
+	files, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", m.agent.Process.Pid))
+	must(m.t, err)
+	for number := range 2 * len(files) {
+		if fd, err := unix.PidfdGetfd(process, number, 0); err == nil {
+			if protocol, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); protocol == unix.IPPROTO_UDP {
+				must(m.t, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes))
+			}
+			must(m.t, unix.Close(fd))
+		}
+	}
+}
+
+func TestDatagramsInAHungModemDoNotMuteTheBackup(t *testing.T) {
+	t.Parallel()
+	needs(t, "tc")
+	_, m, others := withBackup(t, ":7470", "10.1.0.2:7470")
+	m.shrinkSocket(4096)
+	m.sh("tc qdisc add dev wan50 root handle 1: tbf rate 8bit burst 1600 mpu 1500 limit 1500000; tc qdisc add dev wan50 parent 1:1 pfifo limit 1000")
+	others.awaitAt(30*time.Second, m.id, "10.60.0.2:7470")
+	if metrics := m.get("/metrics"); strings.Contains(metrics, "fernmoor_send_errors_total 0\n") {
+		t.Error("the socket was never full")
 	}
 }

@@ -100,6 +100,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	progress <- l
 
 	n.recall()
+	n.memory.doubting.Store(d.outage.NoteStart(n.id, n.KeyFingerprints(), l.roster, n.setClock()))
 	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
 	progress <- l
 
@@ -167,6 +168,9 @@ func (n *Node) takeInLate(l legacy, seedless bool) {
 	if seedless {
 		n.coreConfig.Seeds = nil
 		n.core.SetSeeds(n.now, nil)
+	}
+	if n.disk.fleetMemory() == (gateway.FleetMemory{}) {
+		n.disk.fleet.Store(new(l.fleet))
 	}
 	if n.rejoin != nil || l.roster.Known.Len() <= 2*n.core.Roster().Known.Len() {
 		return

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -20,4 +21,25 @@ func TestStampsTellHowLongADatagramWaited(t *testing.T) {
 		}
 	}
 	t.Error("no datagram showed its wait")
+}
+
+func TestASuccessorTakesOverAPortThatStaysClosedToOthers(t *testing.T) {
+	old, sender := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	next, err := old.Successor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer next.Close()
+	if third, err := Listen(old.Address()); err == nil {
+		_ = third.Close()
+		t.Error("another can bind the port")
+	}
+	if err = sender.Send(old.Address(), []byte("x")); err != nil {
+		t.Fatal(err)
+	}
+	for arrived, end := false, time.Now().Add(10*time.Second); !arrived; time.Sleep(time.Millisecond) {
+		if next.Receive(func(netip.AddrPort, []byte, time.Duration) { arrived = true }); time.Now().After(end) {
+			t.Fatal("the successor gets nothing")
+		}
+	}
 }

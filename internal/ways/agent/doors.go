@@ -100,7 +100,7 @@ func (a *agent) apiOpenings(listeners []config.Listener, settings *config.Settin
 			served.Handler = api.WithoutToken(handler)
 		}
 		openings = append(openings, func() error {
-			if err := settings.Resolve(&wanted); err != nil {
+			if err := settings.ResolveName(&wanted); err != nil {
 				return err
 			}
 			return a.serveAPI(i, wanted, served)

@@ -21,7 +21,7 @@ const (
 
 // Listener is one address of the API.
 type Listener struct {
-	// Address is nil while its name has not been resolved. See [Settings.Resolve].
+	// Address is nil while its name has not been resolved. See [Settings.ResolveName].
 	Address        *net.TCPAddr
 	text, hostPort string
 	// TLS and Token say what callers need there.
@@ -67,8 +67,8 @@ func (s *Settings) Listeners() ([]Listener, error) {
 	return listeners, nil
 }
 
-// Resolve gives a listener its address, unless it has one.
-func (s *Settings) Resolve(l *Listener) error {
+// ResolveName gives a listener its address, unless it has one.
+func (s *Settings) ResolveName(l *Listener) error {
 	if l.Address != nil {
 		return nil
 	}
