@@ -1,14 +1,12 @@
 package census_test
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -29,10 +27,10 @@ func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T
 
 func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	const fleets = 8
-	for _, size := range []int{20, 40} {
+	for _, size := range []int{20, 40, 49} {
 		for fleet := range uint64(fleets) {
 			t.Run(fmt.Sprint(size, " of fleet ", fleet), func(t *testing.T) {
-				if unmarked, _ := unmarkedInACutOf(t, size, *seed+fleet); len(unmarked) > 0 {
+				if unmarked := unmarkedInACutOf(t, size, *seed+fleet); len(unmarked) > 0 {
 					t.Error(unmarked[0])
 				}
 			})
@@ -40,21 +38,8 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	}
 }
 
-func TestTheDenialsOfJustUnderHalfAFleetAreMarked(t *testing.T) {
-	const fleets = 4
-	for fleet := range uint64(fleets) {
-		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
-			unmarked, denials := unmarkedInACutOf(t, 49, *seed+fleet)
-			if len(unmarked) > denials/50 {
-				t.Errorf("%d of %d denials lack the mark", len(unmarked), denials)
-			}
-			knownbug.Sometimes(t, "k08-first-denials-of-a-cut-unmarked", errors.Join(unmarked...))
-		})
-	}
-}
-
 // unmarkedInACutOf cuts so many of 100 off, and returns those of their denials of the rest that lack the mark.
-func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error, denials int) {
+func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error) {
 	world, nodes := convergedFrom(t, 100, seed)
 	world.RunFor(counted)
 	e := &exile{World: world, random: rand.New(rand.NewPCG(seed, 0))}
@@ -70,6 +55,7 @@ func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error, de
 		world.RunFor(10 * time.Millisecond)
 	}
 	e.Await(e.calls...)
+	denials := 0
 	for _, c := range e.calls {
 		if !denies(c) {
 			continue
@@ -81,7 +67,7 @@ func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error, de
 	if denials == 0 {
 		t.Fatal("nobody was denied")
 	}
-	return unmarked, denials
+	return unmarked
 }
 
 func TestOneGatewayWithAWrongSizeMarksNobodyElsesAnswers(t *testing.T) {

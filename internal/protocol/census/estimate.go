@@ -1,123 +1,169 @@
 package census
 
 import (
+	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 const (
-	// mates is how many gateways share a neighbor's cell at the depth that is counted.
-	// With fewer the count is noisy, and with more the views begin to miss some.
-	mates = 4
-	// overlooked makes up for those that the views miss even so, as measured in the simulator.
-	overlooked = 1.14
-	// maxDepth is the length of a hint's top bits. Beyond 260,000 gateways the count grows noisy.
-	maxDepth = 16
+	// allTops is how many values a hint's top bits can have. Beyond 260,000 gateways they are too few, and the count grows noisy.
+	allTops = 1 << 16
+	// maxLookouts bounds the work where junk has swollen the table.
+	maxLookouts = 96
 )
 
-// count estimates how many gateways the overlay has, this one included.
+// latest is the last count. It holds while seal is its sum with the table's fingerprint.
+type latest struct {
+	count int
+	seal  uint64
+}
+
+// count counts again only if the table has changed, since every answer may ask.
+func (c *Census) count() int {
+	if sum := fingerprint(c.table); c.latest.seal != sum+uint64(c.latest.count) {
+		c.latest.count = count(c.self, c.table)
+		c.latest.seal = sum + uint64(c.latest.count)
+	}
+	return c.latest.count
+}
+
+// fingerprint covers all that a count reads.
+func fingerprint(table *overlay.Table) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	sum := uint64(odd)
+	for i := range table.Hints.Entries {
+		sum += uint64(table.Hints.Entries[i].ID) ^ uint64(table.Hints.Entries[i].TopBits)*odd
+	}
+	for _, n := range table.Neighbors {
+		if sum = sum*odd + uint64(n.Bits); n.PresumedDead() {
+			sum++
+		} else if n.ViewCurrent() {
+			sum--
+		}
+	}
+	return sum
+}
+
+// count estimates how many gateways the overlay has, this one included. It costs no message.
 //
-// Bits are hashes, so the first d of them sort the fleet evenly into 2^d cells.
-// A gateway's top levels link it to all of its own cell, if that is small enough,
-// wherever their ids lie. So the neighbors' views are a head count of a few dozen
-// cells from all over the fleet, and cost no message.
-func count(table *overlay.Table) int {
-	// One that is presumed dead has no view any more, and others may have given their verdicts on it.
-	living := slices.DeleteFunc(slices.Clone(table.Neighbors), (*overlay.Neighbor).PresumedDead)
-	return countAmong(living, table.Hints.Entries)
-}
-
-func countAmong(living overlay.Neighbors, hints []overlay.Hint) int {
-	if len(living) == 0 {
-		return 1
-	}
-	s := sampleOf(living, hints)
-	depth := 0
-	for depth < maxDepth && s.matesAt(depth+1) >= mates {
-		depth++
-	}
-	estimate := s.fleetAt(depth)
-	if above := s.matesAt(depth); above >= mates && depth < maxDepth {
-		// Blending two depths keeps the estimate from jumping where the choice does.
-		deeper := (above - mates) / (above - s.matesAt(depth+1))
-		estimate += deeper * (s.fleetAt(depth+1) - estimate)
-	}
-	return max(int(math.Round(estimate)), 1+len(living))
-}
-
-// sample holds, for each depth, the cells that have a neighbor and the gateways known in them.
-type sample struct {
-	cells, known [maxDepth + 1]int
-	// quarters says which cells at depth 2 have any gateway. The views name one in each that has.
-	quarters [4]bool
-}
-
-func sampleOf(neighbors overlay.Neighbors, hints []overlay.Hint) (s sample) {
-	tops := make([]uint16, len(neighbors))
-	for i, n := range neighbors {
-		tops[i] = overlay.TopBits(n.Bits)
-		s.quarters[tops[i]>>(maxDepth-2)] = true
-	}
-	slices.Sort(tops)
-	s.cells[0] = 1
-	for i := 1; i < len(tops); i++ {
-		if parted := shared(tops[i-1], tops[i]) + 1; parted <= maxDepth {
-			s.cells[parted]++
+// This gateway and its neighbors are lookouts: at each place on the line, each would know of a gateway whose bits begin as its own do,
+// and the farther off, the more bits that takes. Bits are hashes, so the share of all bits that some lookout would notice there is the chance
+// of being in sight. Each gateway in sight stands for one over that chance. So a small fleet is counted exactly, and any to within about 8%.
+func count(self *base.Self, table *overlay.Table) int {
+	sight, own := inSight(self, table)
+	living := 0
+	for _, g := range sight {
+		if !g.gone {
+			living++
 		}
 	}
-	s.known[maxDepth] = len(tops)
-	for i, hint := range hints {
-		for len(neighbors) > 0 && neighbors[0].ID < hint.ID {
-			neighbors = neighbors[1:]
+	right := countBeyond(sight, own)
+	slices.Reverse(sight)
+	return max(living, int(math.Round(1+right+countBeyond(sight, len(sight)-1-own))))
+}
+
+// sighted is a gateway that this one knows of.
+type sighted struct {
+	top uint16
+	// gone: it is presumed dead here, so others may have given their verdicts. looks: all its neighbors are in sight too.
+	gone, looks bool
+}
+
+// inSight lists this gateway, its neighbors and theirs in id order, and says where this one is.
+func inSight(self *base.Self, table *overlay.Table) (sight []sighted, own int) {
+	hints := table.Hints.Entries
+	sight = make([]sighted, 0, len(hints)+len(table.Neighbors)+1)
+	addHintsBefore := func(id skipplus.ID) {
+		for ; len(hints) > 0 && hints[0].ID <= id; hints = hints[1:] {
+			if h := hints[0]; h.ID != id && (len(hints) == 1 || hints[1].ID != h.ID) {
+				sight = append(sight, sighted{top: h.TopBits})
+			}
 		}
-		if i > 0 && hints[i-1].ID == hint.ID || len(neighbors) > 0 && neighbors[0].ID == hint.ID {
+	}
+	addNeighbors := func(neighbors overlay.Neighbors) {
+		for _, n := range neighbors {
+			addHintsBefore(n.ID)
+			sight = append(sight, sighted{overlay.TopBits(n.Bits), n.PresumedDead(), n.ViewCurrent() && !n.PresumedDead()})
+		}
+	}
+	lower, _ := slices.BinarySearchFunc(table.Neighbors, self.ID, func(n *overlay.Neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })
+	addNeighbors(table.Neighbors[:lower])
+	addHintsBefore(self.ID)
+	sight, own = append(sight, sighted{top: overlay.TopBits(self.Bits), looks: true}), len(sight)
+	addNeighbors(table.Neighbors[lower:])
+	for i, h := range hints {
+		if i == 0 || hints[i-1].ID != h.ID {
+			sight = append(sight, sighted{top: h.TopBits})
+		}
+	}
+	return sight, own
+}
+
+// countBeyond estimates how many gateways lie past the one at a place in a list.
+func countBeyond(sight []sighted, own int) (sum float64) {
+	watching := make(lookouts, 0, maxLookouts)
+	for i, g := range sight {
+		chance := uint32(0)
+		if i > own && !g.gone {
+			chance = watching.covered()
+		}
+		if watching.pass(g.top) && chance > 0 {
+			sum += allTops / float64(chance)
+		}
+		if g.looks && (len(watching) < maxLookouts || i == own) {
+			watching = watching.with(g.top)
+		}
+	}
+	return sum
+}
+
+// lookout is one gateway's SKIP+ walk. It would notice, next, the span of top bits that has its own.
+type lookout struct {
+	top, span uint32
+	walk      skipplus.Walk
+}
+
+// lookouts are in the order of their bits.
+type lookouts []lookout
+
+func bitsOf(top uint16) skipplus.Bits { return skipplus.Bits(top) << 48 }
+
+func (ls lookouts) with(top uint16) lookouts {
+	at, _ := slices.BinarySearchFunc(ls, uint32(top), func(l lookout, top uint32) int { return cmp.Compare(l.top, top) })
+	return slices.Insert(ls, at, lookout{uint32(top), allTops, skipplus.NewWalk(bitsOf(top))})
+}
+
+// pass moves all walks past a gateway, and reports whether any has noticed it.
+func (ls lookouts) pass(top uint16) (noticed bool) {
+	for i := range ls {
+		if l := &ls[i]; l.top^uint32(top) < l.span {
+			l.walk.Pass(bitsOf(top))
+			l.span, noticed = uint32(overlay.TopBits(l.walk.Spread()))+1, true
+		}
+	}
+	return noticed
+}
+
+// covered is how many top bits some lookout would notice. Of two spans, either one holds the other or they do not overlap.
+func (ls lookouts) covered() (sum uint32) {
+	type span struct{ from, sumBefore uint32 }
+	var room [maxLookouts + 1]span
+	outer, end := room[:0], uint32(0)
+	for i := range ls {
+		from := ls[i].top &^ (ls[i].span - 1)
+		if from+ls[i].span <= end && from >= outer[len(outer)-1].from {
 			continue
 		}
-		s.quarters[hint.TopBits>>(maxDepth-2)] = true
-		s.known[mostShared(tops, hint.TopBits)]++
-	}
-	for depth := range maxDepth {
-		s.cells[depth+1] += s.cells[depth]
-		s.known[maxDepth-1-depth] += s.known[maxDepth-depth]
-	}
-	return s
-}
-
-// mostShared returns the most leading bits that any of the sorted tops shares with another.
-// Bits are random, so it bisects by arithmetic: the processor would guess half of any branches wrong.
-func mostShared(tops []uint16, other uint16) int {
-	at := 0
-	for left := len(tops); left > 1; left -= left / 2 {
-		below := (int(tops[at+left/2]) - int(other)) >> (bits.UintSize - 1)
-		at += left / 2 & below
-	}
-	return max(shared(tops[at], other), shared(tops[min(at+1, len(tops)-1)], other))
-}
-
-func shared(a, b uint16) int { return bits.LeadingZeros16(a ^ b) }
-
-// matesAt leaves out one gateway a cell, since the cells were chosen for having one.
-func (s *sample) matesAt(depth int) float64 {
-	return float64(s.known[depth]-s.cells[depth]) / float64(s.cells[depth])
-}
-
-func (s *sample) fleetAt(depth int) float64 {
-	return float64(s.known[depth]) + overlooked*s.matesAt(depth)*float64(s.cellsAt(depth)-s.cells[depth])
-}
-
-// cellsAt leaves out those that are known to be empty. A handful whose bits begin alike would otherwise count as dozens.
-func (s *sample) cellsAt(depth int) int {
-	if depth < 2 {
-		return s.cells[depth] // there is a neighbor in each half that has anyone else
-	}
-	cells := 0
-	for _, occupied := range s.quarters {
-		if occupied {
-			cells += 1 << (depth - 2)
+		for ; len(outer) > 0 && outer[len(outer)-1].from >= from; outer = outer[:len(outer)-1] {
+			sum = outer[len(outer)-1].sumBefore
 		}
+		outer, end = append(outer, span{from, sum}), from+ls[i].span
+		sum += ls[i].span
 	}
-	return cells
+	return sum
 }

@@ -9,6 +9,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -66,6 +67,28 @@ func TestJunkPassesForWordOfASilentSeedOnlyForAMoment(t *testing.T) {
 			for end := world.Now() + time.Minute; world.Now() < end; world.RunFor(time.Second) {
 				if i := slices.IndexFunc(nodes, func(n *sim.Node) bool { return n.Status().Reach.SeedsSilent }); i >= 0 {
 					t.Fatalf("at %v, %v is marked", world.Now(), nodes[i].ID())
+				}
+			}
+		})
+	}
+}
+
+func TestTheDeathOfAFifthNeitherMarksNorHoldsAnswers(t *testing.T) {
+	const verdictAndRoute = 4500 * time.Millisecond
+	for fleet := range uint64(6) {
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+			world, nodes := convergedFrom(t, 100, *seed+fleet)
+			world.RunFor(counted)
+			first := 16 * int(fleet)
+			e := &exile{World: world, inside: slices.Concat(nodes[:first], nodes[first+20:]), rest: nodes[first : first+20], random: rand.New(rand.NewPCG(fleet, 0))}
+			for _, n := range e.rest {
+				n.PowerCut()
+			}
+			e.ask(6 * time.Second)
+			e.Await(e.calls...)
+			for _, c := range e.calls {
+				if c.Answer.Partitioned || c.Answer.Outcome == search.NotFound && c.Ended-c.Began > verdictAndRoute {
+					t.Fatalf("asked for %v from %v to %v: %+v", c.Range, c.Began, c.Ended, c.Answer)
 				}
 			}
 		})

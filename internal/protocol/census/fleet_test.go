@@ -67,7 +67,7 @@ func TestOnlyTheSmallSideOfASplitIsWarned(t *testing.T) {
 	}
 	slices.Sort(counts)
 	low, median, high := counts[len(counts)/100], counts[len(counts)/2], counts[len(counts)*99/100]
-	if low < len(nodes)*2/3 || high > len(nodes)*3/2 {
+	if low < len(nodes)*3/4 || high > len(nodes)*5/4 {
 		t.Errorf("estimates of %d run from %d to %d", len(nodes), low, high)
 	}
 

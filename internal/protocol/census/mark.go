@@ -20,7 +20,7 @@ type Mark struct {
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
 	markedAt base.Time
-	// toldAt is when the denial of another gateway that is cut off was last taken, or most neighbors last said that they are near half.
+	// toldAt is when the denial of another gateway that is cut off was last taken.
 	toldAt base.Time
 	// tipped: such word still holds, as the count has not since spoken against it.
 	tipped bool
@@ -56,7 +56,7 @@ func (m *Mark) Since(began base.Time) bool {
 	return began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
 }
 
-// CutOff reports whether the gateway is marked by its own count. That goes into its reports, so the word of others cannot go round in a circle.
+// CutOff reports whether the gateway is marked by its own count or its neighbors'. Only that goes into its reports, so marks cannot go round in a circle.
 func (m *Mark) CutOff() bool {
 	m.review(true)
 	return m.markedAt == m.self.Now
@@ -73,7 +73,7 @@ func (m *Mark) Told() { m.toldAt, m.tipped = m.self.Now, true }
 // reviewWord renews the word of others while the count is in mid-fall, and may be too high. The gateway's own denials rest on the same cut.
 func (m *Mark) reviewWord(reach Reach) {
 	switch now := m.self.Now; {
-	case reach.NearHalf && m.self.Joined, m.tipped && reach.fallen() && !m.repair.Stable():
+	case m.tipped && reach.fallen() && !m.repair.Stable():
 		m.Told()
 	case m.toldAt > now: // junk
 		m.toldAt, m.tipped = base.LongAgo, false
@@ -109,7 +109,7 @@ func (m *Mark) review(asked bool) {
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
 	believed := asked || m.stage != whole || 3*reach.Now < reach.Before
 	switch {
-	case reach.Partitioned() && believed && m.self.Joined: // every start begins alone
+	case reach.marked() && believed && m.self.Joined: // every start begins alone
 		m.stage = cut
 	case m.stage == whole:
 	case m.stage != healing || max(m.healedAt, m.stirredAt) > now:

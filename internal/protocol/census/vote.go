@@ -12,9 +12,9 @@ import (
 
 // A gateway that counts about half of its fleet, or less, tells its neighbors how large that was.
 //
-// One count can be a third too high, so a side of just under half may take itself for the large one.
-// The middle one of the neighbors' counts is within a fifth, and it is near half if most of them speak.
-// And a newcomer to a side that is cut off has only their word for the rest of the fleet.
+// One count can be a quarter too high, so a side of just under half may take itself for the large one.
+// The middle one of the neighbors' counts is within an eighth, and it is near half if most of them speak.
+// And a newcomer to a side that is cut off, or one with an old disk, has only their word for the rest of the fleet.
 
 const (
 	// voteEvery is the least time between two counts for a vote.
@@ -23,6 +23,8 @@ const (
 	voteFor = safety.Settling
 	// stepsToDouble fits any size into a byte, to within 3%.
 	stepsToDouble = 12
+	// fewVoters are more than one with a wrong setting.
+	fewVoters = 2
 )
 
 // vote is what the neighbors are told: the size in steps, or zero. It is junk unless check is its seal, and newcomers would keep that for a day.
@@ -34,6 +36,9 @@ type vote struct {
 
 // nearly reports whether the count is so near to half that others' word of a cut tips it.
 func (r Reach) nearly() bool { return 5*r.Now < 3*r.Before }
+
+// NoteVerdict follows a neighbor's verdict.
+func (c *Census) NoteVerdict() { c.verdictAt = c.self.Now }
 
 // Vote returns what the neighbors are told.
 func (c *Census) Vote() uint8 {
@@ -57,10 +62,7 @@ func (c *Census) Revote() (changed bool) {
 	if v.countedAt = now; !c.changing() {
 		return false
 	}
-	reach, voted := c.withoutSuspects(), v.steps > 0
-	if reach == (Reach{}) {
-		reach = c.Reach()
-	}
+	reach, voted := c.Reach(), v.steps > 0
 	v.steps, reach.Before = 0, c.knownSize()
 	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
@@ -117,29 +119,38 @@ func (c *Census) votes() (steps []uint8, without int) {
 
 // saidSize returns the fleet's size by the word of most neighbors, or zero. One with a wrong size is outvoted.
 func (c *Census) saidSize() int {
-	steps, without := c.votes()
-	if len(steps) <= without {
+	if steps, without := c.votes(); len(steps) > without {
+		return middleSize(steps)
+	}
+	return 0
+}
+
+// middleSize returns the size that the middle vote stands for, or zero if there is none.
+func middleSize(steps []uint8) int {
+	if len(steps) == 0 {
 		return 0
 	}
 	slices.Sort(steps)
 	return int(math.Round(math.Exp2(float64(steps[(len(steps)-1)/2]) / stepsToDouble)))
 }
 
-// heededSize is their word if this gateway has no size, or has only ever counted a part of that, as when it started together with them.
-// Any other keeps its own, or it would never see its day run out, where all restart in turn.
+// heededSize is the neighbors' word if this gateway has no size, or has only ever counted a part of that: it is new, or was off while the fleet grew.
+// The word of most is enough. So is that of a few, if the roster has as many ids.
 func (c *Census) heededSize() int {
-	if c.counted && !c.expected.newcomer {
-		return 0
-	}
-	if said := c.saidSize(); !c.counted || (Reach{Now: c.size, Before: said}).nearly() {
+	steps, without := c.votes()
+	said := middleSize(steps)
+	believed := len(steps) > without || len(steps) >= fewVoters && !(Reach{Now: c.self.Listed, Before: said}).fallen()
+	if believed && !c.expected.resigned && (!c.counted || (Reach{Now: c.size, Before: said}).nearly()) {
 		return said
 	}
 	return 0
 }
 
-// inherit remembers that word.
+// inherit has a newcomer remember the word of most. Any other only heeds it while it is said.
+// If all kept and repeated it, a fleet that had shrunk would hand its old size round for ever.
 func (c *Census) inherit() {
-	if said := c.heededSize(); said > c.size && c.self.Joined && c.intact() {
+	newcomer := !c.counted || c.expected.newcomer
+	if said := min(c.saidSize(), c.heededSize()); newcomer && said > c.size && c.self.Joined && c.intact() {
 		c.counted, c.glanced, c.expected.newcomer = true, false, false
 		c.remember(said, c.self.Now)
 	}

@@ -74,3 +74,52 @@ func TestANewcomerThatStartsTogetherWithItsCutOffDistrictSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewaysThatWereOffWhileTheFleetGrewAreMarkedInACut(t *testing.T) {
+	for _, off := range []int{1, 12} {
+		t.Run(fmt.Sprint(off), func(t *testing.T) {
+			world, pilot := converged(t, 20)
+			world.RunFor(counted)
+			for _, n := range pilot[20-off:] {
+				n.Stop()
+			}
+			grown := newSite(world, 80)
+			for _, n := range grown {
+				n.Start(pilot[0].Address())
+			}
+			settle(t, world, world.Up())
+			world.RunFor(counted)
+			world.Partition(pilot)
+			world.RunFor(15 * time.Second)
+			for _, n := range pilot[20-off:] {
+				n.Start(pilot[0].Address())
+			}
+			settle(t, world, pilot)
+			world.RunFor(counted)
+			for _, n := range pilot {
+				if denial := n.Lookup(grown[5].ID()); denial.Outcome != search.NotFound || !denial.Partitioned {
+					t.Errorf("%v got %+v", n.ID(), denial)
+				}
+			}
+		})
+	}
+}
+
+func TestAFleetThatHasShrunkHandsItsOldSizeRoundForADayAtMost(t *testing.T) {
+	world, nodes := converged(t, 40)
+	world.RunFor(counted)
+	left := nodes[:8]
+	for _, n := range nodes[8:] {
+		n.PowerCut()
+	}
+	world.RunFor(counted)
+	for _, n := range left {
+		n.JumpClock(25 * time.Hour)
+		world.RunFor(counted)
+		n.Start(left[0].Address())
+		world.RunFor(counted)
+	}
+	if warned(left) > 0 {
+		t.Errorf("%d are still warned", warned(left))
+	}
+}

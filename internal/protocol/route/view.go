@@ -8,14 +8,11 @@ import (
 
 // Mark is the gateway's knowledge that it is cut off from most of its fleet.
 type Mark interface {
-	// CutOff reports whether it is so by its own count, and Nearly whether that count is close to it.
+	// CutOff reports whether it is so by its own count or its neighbors', and Nearly whether its own is close to it.
 	CutOff() bool
 	Nearly() bool
 	// Told notes that it has taken the denial of another gateway that is cut off.
 	Told()
-	// Falling reports whether so many are on trial that it cannot tell yet, and Halving whether they are over half.
-	Falling() bool
-	Halving() bool
 }
 
 // View weighs reports by how much of the fleet their sender sees.
@@ -39,8 +36,8 @@ func (v View) LeavesOut(m *wire.Report) bool {
 	return !v.Roster.CaughtUp() && (len(m.Living) == 0 || m.Range != skipplus.Only(m.Living[0].ID))
 }
 
-// Qualify has a report say if it rests on the view of a gateway that is cut off, or about to find that it is.
+// Qualify has a report say if it rests on the view of a gateway that is cut off.
 func (v View) Qualify(m *wire.Report) *wire.Report {
-	m.CutOff = m.CutOff || v.LeavesOut(m) && (v.CutOff() || v.Halving())
+	m.CutOff = m.CutOff || v.LeavesOut(m) && v.CutOff()
 	return m
 }

@@ -16,6 +16,3 @@ const (
 
 // SecondOpinion is how long an origin asks by other ways before it takes the denial of a gateway that is cut off, and marks its answer.
 const SecondOpinion = 2 * time.Second
-
-// ViewsLag is how long after a gateway's own verdicts its neighbors' views may still list many who were lost at the same moment.
-const ViewsLag = 1500 * time.Millisecond

@@ -16,8 +16,6 @@ type opinion struct {
 	dueAt   base.Time
 	// takenAt is when such word was last taken.
 	takenAt base.Time
-	// heldUntil ends the wait for this gateway's own count. It is never, until that begins.
-	heldUntil base.Time
 }
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
@@ -45,24 +43,6 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 	}
 	h.View.Told()
 	return true
-}
-
-// awaitsCount reports whether an answer that leaves gateways out must wait, since this gateway cannot yet tell whether to mark it.
-func (sv server) awaitsCount(s *search, answer *wire.Report) bool {
-	o, now := &s.opinion, sv.Self.Now
-	if s.role != origin || now >= o.heldUntil || !sv.View.LeavesOut(answer) || !sv.View.Falling() || sv.View.CutOff() {
-		return false
-	}
-	o.heldUntil = min(o.heldUntil, now+safety.SecondOpinion)
-	return true
-}
-
-// recountAt is when such an answer is next looked at.
-func (sv server) recountAt(s *search) base.Time {
-	if until := s.opinion.heldUntil; until != base.Never && sv.Self.Now < until {
-		return min(until, sv.Self.Now+sv.Self.Round/2)
-	}
-	return base.Never
 }
 
 // takeDoubted takes the reports that were kept, once their time is up, and returns when that is.

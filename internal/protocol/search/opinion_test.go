@@ -44,24 +44,6 @@ func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testin
 	}
 }
 
-func TestADenialWaitsWhileItsOriginCannotTellWhetherItIsCutOff(t *testing.T) {
-	for _, clears := range []bool{true, false} {
-		a := lookingUp(t, stranger())
-		a.Mark.IsFalling = true
-		a.hearDenied(stranger())
-		if a.f.run(safety.SecondOpinion / 4); len(a.answers) > 0 {
-			t.Fatalf("got %+v at once", a.answers)
-		}
-		a.Mark.IsFalling = !clears
-		if a.f.run(safety.SecondOpinion / 4); (len(a.answers) > 0) != clears {
-			t.Errorf("the count has settled (%v), and there is %+v", clears, a.answers)
-		}
-		if a.f.run(safety.SecondOpinion); len(a.answers) != 1 || a.answers[0].Outcome != search.NotFound {
-			t.Errorf("in the end, got %+v", a.answers)
-		}
-	}
-}
-
 func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 	for id, taken := range map[skipplus.ID]bool{stranger(): false, stranger() + 1: true} {
 		a := lookingUp(t, id)
@@ -76,7 +58,7 @@ func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 }
 
 func TestADenialSaysThatItsSenderIsCutOff(t *testing.T) {
-	for mark, cutOff := range map[routetest.Mark]bool{{}: false, {IsCutOff: true}: true, {IsHalving: true}: true} {
+	for mark, cutOff := range map[routetest.Mark]bool{{}: false, {IsCutOff: true}: true} {
 		f, dead := newFleet(t), stranger()
 		f.crash(dead)
 		f.bury()

@@ -95,7 +95,7 @@ func (r *Rig) Lose(id skipplus.ID, why overlay.Removal) {
 
 // Mark is a census whose findings the test sets.
 type Mark struct {
-	IsCutOff, IsNearly, IsFalling, IsHalving, WasTold bool
+	IsCutOff, IsNearly, WasTold bool
 }
 
 // CutOff returns IsCutOff.
@@ -103,12 +103,6 @@ func (m *Mark) CutOff() bool { return m.IsCutOff }
 
 // Nearly returns IsNearly.
 func (m *Mark) Nearly() bool { return m.IsNearly }
-
-// Falling returns IsFalling.
-func (m *Mark) Falling() bool { return m.IsFalling }
-
-// Halving returns IsHalving.
-func (m *Mark) Halving() bool { return m.IsHalving }
 
 // Told sets WasTold.
 func (m *Mark) Told() { m.WasTold = true }
