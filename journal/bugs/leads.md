@@ -9,14 +9,12 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - A client's watch can miss the restart of an isolated agent's gateway until the heal.
 - After a clean stop, restoring a backup undid later retirements, with a bench in that history and no control.
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
-- A fleet of 16 that counts as 18 marks answers with 7 off. 0.4.0 marks none.
 - A conflict outlasted its twin's clean stop by 36 s.
 - A clone with the original's `--advertise` address was never reported as a conflict.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.
 - A narrow downlink alone, with a deep queue, kept a real agent jamming under 15 requests a second. In 15 simulated runs it did not.
-- 30 s after junk in a simulated fleet of 64, about 1 seed in 40 has a watch marked `partitioned`, for up to 16 s more. In the three of six that showed why, its gateway took its seeds for silent.
 - With `--mode garbage --vary links,budgets,pairs,watchers --shapes faults`, seed 83000228 misses its repair in 6 replays of 10, and 83000364 is refused in a settled fleet in 3. Both have gateways that may send 8 or 16 datagrams a second, and pass all 10 on default budgets. Clean seed 39001433, where all watch one another over slow links and IPv6, passes the bound of 400 bytes a second for idling in 17 replays of 40, with up to 590. Without its watches it takes 150, and sampling half as often changed nothing.
 - Garbage seed 520336 (`--shapes faults`), with budgets down to 8 datagrams a second, misses its repair in every replay: two pointers have not drained after 90 s.
 - A storm among 1,000 repairs in 4.7 s in the simulator, against 3.6 s on 0.4.0. That is about the second which verdicts now allow for ARP. The rest of the 7.3 s on real processes is not traced.

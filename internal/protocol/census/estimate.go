@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -28,6 +29,10 @@ func (c *Census) count() int {
 	if sum := fingerprint(c.table); c.latest.seal != sum+uint64(c.latest.count) {
 		c.latest.count = count(c.self, c.table)
 		c.latest.seal = sum + uint64(c.latest.count)
+	}
+	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.
+	if listed := c.self.Listed; listed <= safety.SiteSize && 2*c.latest.count <= 3*listed {
+		return min(c.latest.count, listed)
 	}
 	return c.latest.count
 }
@@ -53,7 +58,7 @@ func fingerprint(table *overlay.Table) uint64 {
 //
 // This gateway and its neighbors are lookouts: at each place on the line, each would know of a gateway whose bits begin as its own do,
 // and the farther off, the more bits that takes. Bits are hashes, so the share of all bits that some lookout would notice there is the chance
-// of being in sight. Each gateway in sight stands for one over that chance. So a small fleet is counted exactly, and any to within about 8%.
+// of being in sight. Each gateway in sight stands for one over that chance. So a few dozen are mostly counted exactly, and any fleet with a standard error of about 8%.
 func count(self *base.Self, table *overlay.Table) int {
 	sight, own := inSight(self, table)
 	living := 0

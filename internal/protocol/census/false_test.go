@@ -63,8 +63,8 @@ func TestJunkPassesForWordOfASilentSeedOnlyForAMoment(t *testing.T) {
 			for _, n := range nodes {
 				n.Scramble([]wire.Pointer{nodes[1].Pointer()})
 			}
-			world.RunFor(30 * time.Second)
-			for end := world.Now() + time.Minute; world.Now() < end; world.RunFor(time.Second) {
+			world.RunFor(10 * time.Second)
+			for end := world.Now() + 80*time.Second; world.Now() < end; world.RunFor(time.Second) {
 				if i := slices.IndexFunc(nodes, func(n *sim.Node) bool { return n.Status().Reach.SeedsSilent }); i >= 0 {
 					t.Fatalf("at %v, %v is marked", world.Now(), nodes[i].ID())
 				}
@@ -89,6 +89,20 @@ func TestTheDeathOfAFifthNeitherMarksNorHoldsAnswers(t *testing.T) {
 			for _, c := range e.calls {
 				if c.Answer.Partitioned || c.Answer.Outcome == search.NotFound && c.Ended-c.Began > verdictAndRoute {
 					t.Fatalf("asked for %v from %v to %v: %+v", c.Range, c.Began, c.Ended, c.Answer)
+				}
+			}
+		})
+	}
+}
+
+func TestAHandfulNeverRememberMoreThanTheyAre(t *testing.T) {
+	for fleet := range uint64(30) {
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+			world, nodes := convergedFrom(t, 16, *seed+fleet)
+			world.RunFor(counted)
+			for _, n := range nodes {
+				if reach := n.Status().Reach; reach.Before > len(nodes) {
+					t.Errorf("%v has %+v", n.ID(), reach)
 				}
 			}
 		})

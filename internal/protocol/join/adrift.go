@@ -15,8 +15,6 @@ import (
 type Fleet interface {
 	// Whole reports whether it has counted its fleet, and reaches most of that.
 	Whole() bool
-	// Short reports whether its roster has just had a sign of many ids that it lacks.
-	Short() bool
 }
 
 // drift is word that a fleet was founded although one of its gateways, the source, had reached none of its seeds.
@@ -70,12 +68,10 @@ func (d *drift) concerns(n *overlay.Neighbor) bool {
 	return d.check == d.seal() && (d.Holds() || n.Adrift)
 }
 
-// hear takes in a neighbor's word. A fleet of 0.4.0 has none, and shows only by the ids that it brings.
+// hear takes in a neighbor's word.
 func (d *drift) hear(j *Join, n *overlay.Neighbor, word wire.Drift) {
 	n.Adrift = word.Holds()
-	if d.take(j, word); d.Holds() && word.Turn == 0 && ofAnotherFleet(n) && j.Fleet.Short() {
-		d.take(j, wire.Drift{Turn: wire.LastTurn})
-	}
+	d.take(j, word)
 }
 
 // ofAnotherFleet reports whether a neighbor has been acknowledged without this gateway, and has not said that it is adrift.
@@ -102,8 +98,8 @@ func (d *drift) review(j *Join, gaveUp bool) {
 }
 
 // Adrift reports whether some gateway of this fleet has given up all its seeds. Nobody waits for them then, but all mark their answers.
-// Those who did not wait, as one of 0.4.0 does not, may have founded the fleet before that gateway has said so.
+// Those who did not wait, as one without seeds does not, may have founded the fleet before that gateway has said so.
 func (j *Join) Adrift() bool {
 	f, now := &j.founding, j.Self.Now
-	return f.drift.marks(now) || j.Self.Joined && !f.metFleet && now < f.stranded.until
+	return f.drift.marks(now) || j.Self.Joined && !f.metFleet && f.stranded.left(now) > 0
 }

@@ -19,10 +19,14 @@ var near, inside, edge, beyond = tenuretest.Near, tenuretest.Inside, tenuretest.
 
 type rig struct {
 	*tenuretest.Rig
-	join  join.Join
-	fleet fleet
-	t     *testing.T
+	join join.Join
+	t    *testing.T
 }
+
+// uncounted is a fleet that has never been counted.
+type uncounted struct{}
+
+func (uncounted) Whole() bool { return false }
 
 // reviewed is a join as the rig calls it.
 type reviewed struct{ *join.Join }
@@ -33,7 +37,7 @@ func (j reviewed) Looked() { j.Review(spread) }
 func newRig(t *testing.T, joined bool, neighbors ...skipplus.ID) *rig {
 	r := &rig{Rig: tenuretest.NewRig(t), t: t}
 	r.Self.Joined = joined
-	r.join = join.New(join.Parts{Self: &r.Self, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts, Tenure: &r.Tenure, Fleet: &r.fleet})
+	r.join = join.New(join.Parts{Self: &r.Self, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts, Tenure: &r.Tenure, Fleet: uncounted{}})
 	r.Above = append(r.Above, reviewed{&r.join})
 	r.Meet(neighbors...)
 	return r

@@ -52,7 +52,7 @@ func (j *Join) stir(n *overlay.Neighbor) {
 func (j *Join) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
 	f := &j.founding
 	n.Rested, n.Fellow = m.Rested, n.Fellow || n.Joining
-	f.stranded.hear(j.Self.Now, m.Stranded)
+	f.stranded.renew(j.Self.Now, m.Stranded.Duration())
 	f.drift.hear(j, n, m.Drift)
 	f.apart.hear(n, m)
 	if !j.Self.Joined && !f.metFleet && (!n.Fellow || m.Merged) {

@@ -50,7 +50,7 @@ type waits struct {
 // New returns the join of a gateway that has just started.
 func New(parts Parts) Join {
 	now := parts.Self.Now
-	waiting := founding{restedAt: base.Never, stirredAt: base.LongAgo, stranded: word{now, now}, beganAt: now}
+	waiting := founding{restedAt: base.Never, stirredAt: base.LongAgo, stranded: word{told: now}, beganAt: now}
 	if parts.Uncounted {
 		waiting.gaveUpAt = waiting.givesUpAt()
 	}

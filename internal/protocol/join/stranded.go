@@ -6,25 +6,40 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // word spreads through a whole fleet, and lapses unless its source renews it.
-// It holds until a time. The neighbors were last told when that was told.
-type word struct{ until, told base.Time }
+// It holds until a time, if check is the seal of that. The neighbors were last told when that was told.
+type word struct {
+	until, told base.Time
+	check       skipplus.ID
+}
 
-func (w *word) hear(now base.Time, lasts wire.Span) { w.until = max(w.until, now+lasts.Duration()) }
+// left is how long it holds here.
+func (w *word) left(now base.Time) base.Time {
+	if w.check != seal(skipplus.ID(w.until)) {
+		return 0
+	}
+	return max(w.until-now, 0)
+}
 
-// left is how long it holds for a neighbor.
-func (w *word) left(now base.Time) base.Time { return max(w.until-now-safety.StrandedToll, 0) }
+// leftAfterHop is how long it holds for a neighbor.
+func (w *word) leftAfterHop(now base.Time) base.Time { return max(w.left(now)-safety.StrandedToll, 0) }
+
+func (w *word) renew(now, lasts base.Time) {
+	w.until = now + min(max(w.left(now), lasts), safety.StrandedLasts)
+	w.check = seal(skipplus.ID(w.until))
+}
 
 // spread renews the word if this gateway is a source, and passes it on when that is due.
 func (w *word) spread(j *Join, source bool) {
 	now := j.Self.Now
-	if w.until = min(w.until, now+safety.StrandedLasts); source {
-		w.until = now + safety.StrandedLasts
+	if source {
+		w.renew(now, safety.StrandedLasts)
 	}
-	if w.left(now) > 0 && (w.until-w.told).Abs() >= safety.StrandedEvery {
+	if w.leftAfterHop(now) > 0 && (w.until-w.told).Abs() >= safety.StrandedEvery {
 		w.told = w.until
 		for _, n := range j.Table.Neighbors {
 			j.Detector.Probe(n)
@@ -48,7 +63,7 @@ func (f *founding) reviewStranded(j *Join) {
 // overruled reports whether those whom this gateway has told to wait for its seeds have founded a fleet all the same.
 func (f *founding) overruled(j *Join) bool {
 	knocks := &j.Contacts.Knocks
-	return !j.Self.Joined && j.Self.Now < f.stranded.until && !f.metFleet && j.Table.Anchored() && knocks.Novice() && knocks.ReachedNoSeed()
+	return !j.Self.Joined && f.stranded.left(j.Self.Now) > 0 && !f.metFleet && j.Table.Anchored() && knocks.Novice() && knocks.ReachedNoSeed()
 }
 
 func (f *founding) givesUpAt() base.Time { return f.beganAt + safety.StrandedAtMost }
@@ -73,13 +88,13 @@ func (j *Join) describeFounding(n *overlay.Neighbor, m *wire.Standing) {
 		m.Drift = f.drift.Drift
 	}
 	if n.Joining && awaitsFounding(j) {
-		m.Stranded = wire.SpanOf(f.stranded.left(j.Self.Now))
+		m.Stranded = wire.SpanOf(f.stranded.leftAfterHop(j.Self.Now))
 	}
 }
 
 // HeldBySeed reports whether such word, its own or another's, keeps this gateway from founding a fleet.
 func (j *Join) HeldBySeed() bool {
-	return awaitsFounding(j) && j.Self.Now < j.founding.stranded.until && j.Contacts.Knocks.Novice() && !j.Contacts.Knocks.MayBeFirst()
+	return awaitsFounding(j) && j.founding.stranded.left(j.Self.Now) > 0 && j.Contacts.Knocks.Novice() && !j.Contacts.Knocks.MayBeFirst()
 }
 
 // ReviewApart notes whether this gateway's fleet was founded without a seed, behind which the real one may run.
@@ -87,7 +102,6 @@ func (j *Join) ReviewApart(counted bool, reached func() int) {
 	f := &j.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
 	f.counted = counted && (j.Self.Joined || !j.Contacts.Knocks.Novice())
-	f.stranded.until = min(f.stranded.until, j.Self.Now+safety.StrandedLasts)
 	f.drift.review(j, f.gaveUp())
 	f.apart.review(j, reached)
 }

@@ -1,6 +1,6 @@
 package overlay
 
-// FleetNotes are what a neighbor has said of how its fleet was founded, and of its size. Packages tenure and census keep them.
+// FleetNotes are what a neighbor has said of how its fleet was founded, and of its size. Packages join and census keep them.
 type FleetNotes struct {
 	// Rested: it has said that it and all who report to it are ready to found a fleet.
 	// Fellow: it has been Joining at some time since it became a neighbor.
