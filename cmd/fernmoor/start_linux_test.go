@@ -21,7 +21,7 @@ func stoppedMember(t *testing.T) (p *process, seed string) {
 	fleet := nodetest.Fleet(t, 3, node.Config{})
 	seed = fleet[0].Address().String()
 	p = newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--seed", seed, "--picture", "0/0")
-	p.await(t, "GET /v1/watch/outage?prefix=0/0", "", `"status":"complete"`)
+	p.awaitDark(t, "0")
 	must(t, p.Process.Signal(syscall.SIGTERM))
 	must(t, p.Wait())
 	p.log.Reset()
@@ -54,11 +54,11 @@ func TestNoFileOfTheDataFolderHoldsUpTheStart(t *testing.T) {
 			p.awaitLog(t, "slow to answer")
 			p.await(t, "GET /readyz", "", "")
 			p.await(t, "GET /v1/status", "", "cannot_save")
-			if _, list := send(plainClient, p.request(t, "GET /v1/watch/outage?prefix=0/0&timeout=1s", "")); name != "runs" && strings.Contains(list, `"status":"complete"`) {
-				t.Errorf("it vouches for a record that it has not read: %s", list)
+			if list := p.outage(t); name != "runs" && list.Complete {
+				t.Errorf("it vouches for a record that it has not read: %+v", list)
 			}
 			release()
-			p.await(t, "GET /v1/watch/outage?prefix=0/0", "", `"status":"complete"`)
+			p.awaitDark(t, "0")
 			within(t, time.Minute, "the end of the warning", func() bool {
 				_, status := send(plainClient, p.request(t, "GET /v1/status", ""))
 				return !strings.Contains(status, "cannot_save")
@@ -98,7 +98,9 @@ func TestAnAgentRunsThoughTheNamesOfItsAddressesForClientsDoNotResolve(t *testin
 	m := newMachine(t)
 	m.start(1, fernmoor.NewKey(), "--api", "gateway.invalid:7471", "--dns", "gateway.invalid:53")
 	m.agent.awaitLog(t, "will keep trying")
-	machines{m}.awaitJoins()
+	if status := m.get("/v1/status"); !strings.Contains(status, `"id"`) {
+		t.Errorf("its other address gives %s", status)
+	}
 }
 
 func TestAnAgentTakesPriorityWhereItMay(t *testing.T) {

@@ -27,19 +27,25 @@ func (f fleet) unresolved(n *Node, atRouter bool, period time.Duration) []*Call 
 	return calls
 }
 
+// The silences after a fade are the longest that real agents showed. An agent sends nothing without carrier, and speaks when that returns.
+// But if another program has sent, or the router is not ready yet, the machine has just asked in vain, and waits until it may ask again.
 func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
-	const fade = 1500 * time.Millisecond
-	f, nodes := convergedFleet(t, 100)
-	f.forbidEvictions()
-	for i, n := range everyNth(nodes[20:], 8) {
-		calls := f.schedule(fade, 20, nodes[:10], *LookupCall(n.ID()))
-		heal := f.Partition([]*Node{n})
-		f.RunFor(fade)
-		heal()
-		// It last asked just before the carrier came back.
-		calls = append(calls, f.unresolved(n, i%2 == 1, resolveEvery)...)
-		f.mustNeverGet(search.NotFound, f.finish(calls))
-		f.RunFor(5 * time.Second)
+	const fade, promptly = 1500 * time.Millisecond, 50 * time.Millisecond
+	for name, silence := range map[string]time.Duration{"answered at once": promptly, "asked in vain": resolveEvery + promptly} {
+		t.Run(name, func(t *testing.T) {
+			f, nodes := convergedFleet(t, 100)
+			f.forbidEvictions()
+			for i, n := range everyNth(nodes[20:], 8) {
+				calls := f.schedule(fade, 20, nodes[:10], *LookupCall(n.ID()))
+				heal := f.Partition([]*Node{n})
+				f.RunFor(fade)
+				heal()
+				// What it says at once is held, and the simulator cannot hold it. So it is left out.
+				calls = append(calls, f.unresolved(n, i%2 == 1, silence)...)
+				f.mustNeverGet(search.NotFound, f.finish(calls))
+				f.RunFor(5 * time.Second)
+			}
+		})
 	}
 }
 
