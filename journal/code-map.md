@@ -36,7 +36,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `overlay` | Neighbors, hints, and the rule as a pure function |
 | `peer` | One neighbor's health and timeout |
 | `pacer` | The budget, and estimates of the link |
-| `session` | Keys, datagrams, relays and the gateway's own address |
+| `session` | Keys, datagrams, relays, the gateway's own address, and how far addresses reach |
 | `base` | Time, sides, challenges, counters and warnings |
 | `safety` | Every wait that a denial rests on |
 | `wire`, `skipplus` | The format of datagrams; ids, bits and the SKIP+ walk |
@@ -100,4 +100,5 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Shattered | Said of a gateway with a quarter of its neighbors silent |
 | Stable set | All of a gateway's neighbors |
 | Standing | The message that follows each Sync to a neighbor. It is not `tenure.Standing`, the result of judging an id |
+| Side link, confined | A network of this machine that is narrower than the one with its gateway's address; said of a gateway that has no address but there |
 | Twin | Another running gateway with the same id |
