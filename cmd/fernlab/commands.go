@@ -20,6 +20,7 @@ func commands() []*cobra.Command {
 		newSweepCommand(),
 		newScalingCommand(),
 		newChaosCommand(),
+		newJamsCommand(),
 		newGraphsCommand(),
 		newWorkerCommand(),
 	}
