@@ -20,6 +20,7 @@ type Pacer struct {
 	capacity capacity
 	jam      jam
 	queue    queue
+	strain   strain
 	// sent and received count bytes, with headers.
 	sent, received base.Rate
 	// unanswered counts the Syncs since anything came, and fadedAt is when the last fade ended.

@@ -65,7 +65,7 @@ func (p *Pacer) Afford(datagrams int) bool {
 	if p.Lossy() && !p.Slowed() {
 		return p.State() < Full && p.Backlog() < p.RoundTrip()/3 // a retry would hold things up for longer
 	}
-	return p.State() == Clear && !p.Narrow() && p.Waiting(Notices)+p.Waiting(Queries)+datagrams <= p.Room()
+	return p.State() == Clear && p.Strain() < slightStrain && !p.Narrow() && p.Waiting(Notices)+p.Waiting(Queries)+datagrams <= p.Room()
 }
 
 // Cost is how long this gateway would take to ask each member of a feeder for its word. That one figure

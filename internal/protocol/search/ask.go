@@ -15,6 +15,13 @@ type asker struct {
 	delegator delegator
 	// expired is oldest first.
 	expired []expiry
+	// behindAt is when a search last had no room for a query.
+	behindAt base.Time
+}
+
+// behind reports whether some search is waiting for room.
+func (a *asker) behind() bool {
+	return (a.Self.Now - a.behindAt).Abs() < 2*a.Pacer.Takes(base.MinBudget)
 }
 
 // stamp dates a ticket. It rounds up, or word that was asked for as a round began would be too old for it.
@@ -72,7 +79,7 @@ func (a *asker) pursue(s *search) base.Time {
 		case !e.due(now):
 			next = min(next, e.dueAt)
 		case room <= 0:
-			s.behind, s.behindAt = true, now
+			s.behind, s.behindAt, a.behindAt = true, now, now
 			next = min(next, now+max(a.Pacer.Takes(base.MinBudget), a.Pacer.Backlog()))
 		default:
 			room -= a.askAbout(s, e)

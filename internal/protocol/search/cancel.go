@@ -7,6 +7,7 @@ import (
 
 // Cancel ends the requests with the chosen tags, with no answer, and the searches that nobody else waits for.
 func (ss *Searches) Cancel(chosen func(tag uint64) bool) {
+	ss.lobby.guests.dismiss(func(w waiter) bool { return chosen(w.tag) })
 	var unwanted []*search
 	for _, s := range ss.table.byTime {
 		if s.role != origin {
@@ -16,9 +17,7 @@ func (ss *Searches) Cancel(chosen func(tag uint64) bool) {
 		if s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool { return chosen(w.tag) }); len(s.waiters) == 0 {
 			unwanted = append(unwanted, s)
 		}
-		if s.shared {
-			ss.table.riders -= max(waiting, 1) - max(len(s.waiters), 1)
-		}
+		ss.table.riders -= max(waiting, 1) - max(len(s.waiters), 1)
 	}
 	for _, s := range unwanted {
 		heap.Remove(&ss.table, s.index)

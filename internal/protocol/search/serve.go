@@ -49,7 +49,7 @@ func (ss *Searches) serve(s *search) {
 		}
 		return w.deadline <= now
 	})
-	if s.shared {
+	if s.role == origin {
 		ss.table.riders -= waiting - max(len(s.waiters), 1)
 	}
 }

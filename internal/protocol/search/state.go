@@ -33,6 +33,8 @@ type topic struct {
 	limit   int
 	// age is how old a keeper's tenure must be.
 	age tenure.Age
+	// trace: its client wants the path. flanked: it wants the gateways beside an empty range.
+	trace, flanked bool
 }
 
 type waiter struct {
@@ -51,8 +53,8 @@ type search struct {
 	proof
 	// word is the latest of a single id.
 	word wire.Report
-	// lavish: it may send copies and ask for receipts. trace: its client wants the path. shared: later lookups of this origin's may join it.
-	lavish, trace, shared bool
+	// lavish: it may send copies and ask for receipts. shared: later lookups of this origin's may join it.
+	lavish, shared bool
 	// indirect: the last word of its one id came through another gateway, so that id may be too popular to call.
 	indirect bool
 	// roundTrip is the longest that its members have stated or shown.

@@ -5,7 +5,7 @@ type table struct {
 	byTime   []*search
 	byNumber map[uint32]*search
 	byTopic  map[topic]*search
-	// riders counts the waiters of shared searches, but for the first of each.
+	// riders counts the waiters of origins, but for the first of each.
 	riders int
 }
 

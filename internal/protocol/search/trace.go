@@ -6,15 +6,18 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-func (s *search) traceBegan(self *base.Self) {
+func (s *search) traceBegan(self *base.Self, clients ...waiter) {
 	if self.Trace == nil {
 		return
 	}
 	began := base.Trace{Kind: base.TraceBegan, Search: s.number, Purpose: s.purpose, Range: s.want}
-	if s.role == origin {
-		began.Tag = s.waiters[len(s.waiters)-1].tag
+	if s.role != origin {
+		self.Trace(began)
 	}
-	self.Trace(began)
+	for _, w := range clients {
+		began.Tag = w.tag
+		self.Trace(began)
+	}
 }
 
 func (s *search) traceAdopted(self *base.Self, q *wire.Query) {

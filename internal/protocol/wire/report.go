@@ -45,6 +45,8 @@ type Report struct {
 	CutOff bool
 	// Heeds: the roster of an Expected falls silent in a merge. Those of 0.4.0 do too, but do not say so.
 	Heeds bool
+	// Busy: the sender's reports wait for its budget. 0.5.0 never says so.
+	Busy bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
 	Profile    []byte
@@ -58,7 +60,7 @@ func (m *Report) fields(c *codec) {
 	integer(c, &m.Finding, 1)
 	integer(c, &m.Hops, 1)
 	integer(c, &m.RoundTrip, 1)
-	c.flags(&m.Recent, &m.CutOff, &m.Heeds)
+	c.flags(&m.Recent, &m.CutOff, &m.Heeds, &m.Busy)
 	last := c.pointerList(&m.Living, beforeFirst)
 	c.rangeNear(&m.Range, skipplus.ID(last.id))
 	c.failed = c.failed || m.Finding >= findings || m.Finding == OwnWord && len(m.Living) != 1

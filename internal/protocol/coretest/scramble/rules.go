@@ -71,6 +71,7 @@ var spared = map[string]string{
 	"reply.bundle.encoded":    "it follows from the report, and ends with the bundle",
 	"route.Parts.Profile":     setting,
 	"search.Searches.table":   clients,
+	"search.lobby.guests":     clients,
 	"search.Searches.stopped": "it is the driver's order",
 
 	"watch.Publisher.Parts":   wiring,

@@ -1,0 +1,41 @@
+package pacer
+
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
+const (
+	// Reports count for strainMemories times a rate's memory, and beside calmReports that were not busy, so that a lone one says little.
+	strainMemories, calmReports = 2, 8
+	// Below slightStrain, the fleet has room for copies.
+	slightStrain = 0.05
+	// A gateway is busy once a report would wait for one part in busyParts of a round.
+	busyParts = 4
+)
+
+// strain counts the reports that this gateway has lately heard, and those of them whose senders were busy.
+type strain struct{ all, busy base.Rate }
+
+// Busy reports whether what is posted now would have to wait for the budget.
+func (p *Pacer) Busy() bool {
+	return p.Waiting(Notices)+p.Waiting(Queries) > p.Room()+p.Budget()/busyParts
+}
+
+// HearReport counts a report, which says whether its sender was Busy.
+func (p *Pacer) HearReport(busy bool) {
+	now := p.self.Now / strainMemories
+	if p.strain.all.Add(now, 1); busy {
+		p.strain.busy.Add(now, 1)
+	}
+}
+
+// Strain is the share of those who answer this gateway that are short of budget, from 0 to 1.
+func (p *Pacer) Strain() float64 {
+	now := p.self.Now / strainMemories
+	busy := p.strain.busy.LevelAt(now)
+	if busy == 0 {
+		return 0
+	}
+	return min(busy/(p.strain.all.LevelAt(now)+calmReports), 1)
+}
+
+// Queueing is how long a query and its report may wait in the lanes of a fleet under that strain.
+func (p *Pacer) Queueing() base.Time { return base.Time(p.Strain() * float64(2*longestWait)) }

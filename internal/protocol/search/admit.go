@@ -1,0 +1,110 @@
+package search
+
+import (
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// Up to lavishLoad of the budget, requests are sent twice and with receipts.
+	lavishLoad = 0.15
+	// Copies and receipts take the budgets of others too, so they end at lavishRate requests a second, whatever this one is.
+	lavishRate = 600
+	// The lobby is looked at looksPerRound times a round.
+	looksPerRound = 4
+)
+
+// Lookup starts a lookup. The answer may be given before it returns.
+func (ss *Searches) Lookup(request LookupRequest) {
+	ss.admit(topic{purpose: wire.Locate, want: skipplus.Only(request.ID), limit: 1, trace: request.Trace}, request.Tag, request.Timeout)
+}
+
+// Range starts a range request. The answer may be given before it returns.
+func (ss *Searches) Range(request RangeRequest) {
+	ss.admit(topic{purpose: wire.List, want: request.Range, limit: min(max(request.Limit, 1), MaxLimit), flanked: request.Flanks}, request.Tag, request.Timeout)
+}
+
+// admit begins a request, or has it wait in the lobby. Work that is under way comes first.
+func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
+	now, l := ss.Self.Now, &ss.lobby
+	ss.requests.Add(now, 1)
+	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
+	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
+	switch {
+	case ss.stopped:
+		ss.server.deliver(Answer{Tag: tag, Reason: ReasonStopping})
+	case ss.table.Len()+ss.table.riders+l.guests.waiters >= perDatagram*ss.Self.Budget:
+		ss.refuse(w, ReasonBusy)
+	case s.shared && ss.ride(t, w):
+	case l.guests.waiters == 0 && l.open(ss.asker.behind()):
+		s.waiters = []waiter{w}
+		ss.begin(s)
+	case timeout <= ss.Self.Round/looksPerRound:
+		ss.refuse(w, ReasonOverloaded)
+	default:
+		l.hold(s, w)
+	}
+}
+
+func (ss *Searches) refuse(w waiter, reason Reason) {
+	ss.Self.Counters.Shed++
+	ss.Self.Warn(base.WarnOverBudget, netip.AddrPort{})
+	ss.server.deliver(Answer{Tag: w.tag, Reason: reason})
+}
+
+// letIn begins the requests that there is room for, and refuses those that could no longer end in time. It returns when it is next needed.
+func (ss *Searches) letIn() base.Time {
+	now, l, rest := ss.Self.Now, &ss.lobby, ss.Self.Round/looksPerRound
+	if l.guests.waiters == 0 {
+		return base.Never
+	}
+	if now >= l.lookAt || l.lookAt > now+rest {
+		l.lookAt = now + rest
+		needs := ss.ReplyTakes()
+		l.guests.dismiss(func(w waiter) bool {
+			late := w.deadline-now <= max(min(needs, (w.deadline-w.since)/2), rest)
+			if late {
+				ss.refuse(w, ReasonOverloaded)
+			}
+			return late
+		})
+	}
+	for l.guests.waiters > 0 && l.open(ss.asker.behind()) {
+		ss.begin(l.next())
+	}
+	return l.lookAt
+}
+
+// begin starts the search for some requests.
+func (ss *Searches) begin(s *search) {
+	now, link := ss.Self.Now, ss.Pacer
+	// On a local network a retry costs a busy client less than copies and receipts do.
+	local := link.RoundTrip() < ss.Self.Round/10 && ss.requests.Level > 2
+	light := (ss.requests.Share(now, link.Takes(1)) <= lavishLoad || ss.requests.Level < 2) && ss.requests.Share(now, time.Second) < lavishRate
+	s.lavish = light && !local && link.Afford(2)
+	if s.flanked {
+		s.flanksBy = now + 2*ss.waits.routeTakes(s)
+	}
+	ss.table.riders += len(s.waiters) - 1
+	ss.start(s)
+	ss.lobby.charge(s)
+	ss.step(s)
+}
+
+// ride adds a lookup to a shared search for the same id, and reports whether there is one.
+// It waits for the next round, whose word serves all who came before it was asked for.
+func (ss *Searches) ride(t topic, w waiter) bool {
+	s := ss.table.byTopic[t]
+	if s == nil || w.since-s.began > longestLife {
+		return false
+	}
+	s.waiters = append(s.waiters, w)
+	ss.table.riders++
+	s.traceBegan(ss.Self, w)
+	ss.wake(s, w.since)
+	return true
+}
