@@ -22,6 +22,7 @@ func commands() []*cobra.Command {
 		newScalingCommand(),
 		newChaosCommand(),
 		newJamsCommand(),
+		newOverloadCommand(),
 		newGraphsCommand(),
 		newWorkerCommand(),
 	}

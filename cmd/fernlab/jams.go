@@ -41,8 +41,6 @@ func newJamsCommand() *cobra.Command {
 				return badInput(errors.New("--runs must be at least 1"))
 			case f.runs > 1 && (f.dir != "" || f.capacity != 0):
 				return badInput(errors.New("--write and --capacity need --runs 1"))
-			case !(f.capacity >= 0 && f.capacity <= jam.MaxCapacity):
-				return badInput(fmt.Errorf("--capacity must be from 0 to %d", jam.MaxCapacity))
 			}
 			return f.search(command.Context(), command.OutOrStdout())
 		},
@@ -50,11 +48,26 @@ func newJamsCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&f.seed, "seed", 1, "the first seed")
 	flags.IntVar(&f.runs, "runs", 50, "how many seeds to try")
-	flags.Float64Var(&f.capacity, "capacity", 0, "take the fleet to carry so many requests a second, to replay another build's load (default: measured)")
+	registerCapacity(command, &f.capacity)
 	flags.BoolVar(&f.each, "each", false, "also show the seeds that pass")
 	flags.BoolVar(&f.course, "course", false, "also show each second of the runs")
 	flags.StringVar(&f.dir, "write", "", "save the run as a scenario in this `folder`")
 	return command
+}
+
+func registerCapacity(command *cobra.Command, capacity *float64) {
+	command.Flags().Float64Var(capacity, "capacity", 0, "take the fleet to carry so many requests a second, to replay another build's load (default: measured)")
+}
+
+// capacityOf measures a case's fleet, unless its capacity is given.
+func capacityOf(ctx context.Context, c jam.Case, given float64) (float64, error) {
+	switch {
+	case given == 0:
+		return jam.Capacity(ctx, c)
+	case given >= 1 && given <= jam.MaxCapacity:
+		return given, nil
+	}
+	return 0, badInput(fmt.Errorf("--capacity must be from 1 to %d, not %g", jam.MaxCapacity, given))
 }
 
 func (f *jamsFlags) search(ctx context.Context, out io.Writer) error {
@@ -86,10 +99,7 @@ func (f *jamsFlags) search(ctx context.Context, out io.Writer) error {
 }
 
 func (f *jamsFlags) run(ctx context.Context, c jam.Case) (o jam.Outcome, err error) {
-	capacity := f.capacity
-	if capacity == 0 {
-		capacity, err = jam.Capacity(ctx, c)
-	}
+	capacity, err := capacityOf(ctx, c, f.capacity)
 	if err == nil && f.dir != "" {
 		err = c.Scenario(capacity).Save(f.dir)
 	}

@@ -12,6 +12,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
+// The sizes of a case's fleet.
+const MinGateways, MaxGateways = 30, 150
+
 // Fault is what befalls a case's district.
 type Fault string
 
@@ -63,7 +66,7 @@ func Draw(seed uint64) Case {
 	between := func(low, high int) int { return low + random.IntN(high-low+1) }
 	percent := func(low, high int) float64 { return float64(between(low, high)) / 100 }
 	c := Case{
-		Seed: seed, Gateways: between(30, 150), FeederSize: between(8, 32), Delay: time.Duration(between(5, 30)) * time.Millisecond,
+		Seed: seed, Gateways: between(MinGateways, MaxGateways), FeederSize: between(8, 32), Delay: time.Duration(between(5, 30)) * time.Millisecond,
 		District: percent(10, 30), Scattered: random.IntN(4) == 0, Lasts: time.Duration(between(6, 20)) * time.Second,
 		Fault:  []Fault{Storm, Outage, Cut, Flap, Surge}[random.IntN(5)],
 		Ranges: percent(5, 60), Drawn: percent(0, 50), Watchers: max(percent(-50, 100), 0), Load: percent(50, 80), Surge: 1,
