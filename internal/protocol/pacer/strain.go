@@ -19,7 +19,7 @@ func (p *Pacer) Busy() bool {
 	return p.Waiting(Notices)+p.Waiting(Queries) > p.Room()+p.Budget()/busyParts
 }
 
-// HearReport counts a report, which says whether its sender was Busy.
+// HearReport counts a report or a relayed datagram, which says whether its sender was Busy.
 func (p *Pacer) HearReport(busy bool) {
 	now := p.self.Now / strainMemories
 	if p.strain.all.Add(now, 1); busy {

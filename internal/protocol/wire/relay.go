@@ -22,7 +22,9 @@ type Relay struct {
 	// Repair: the messages must not wait behind lookups.
 	Repair bool
 	// Blocked: the direct way to the receiver has failed a test, and it has been heard since.
-	Blocked  bool
+	Blocked bool
+	// Busy: the messages have waited for the relay's budget. 0.5.0 never says so.
+	Busy bool
 	Messages []byte
 }
 
@@ -31,7 +33,7 @@ const MaxRelayBytes = MaxFrameBytes + 1 + 1 + 8 + 19 + BootBytes + 4 + 2
 
 func (m *Relay) fields(c *codec) {
 	passed := m.From.Address.IsValid()
-	c.flagsBelow(&m.Revision, &m.Repair, &passed, &m.Blocked)
+	c.flagsBelow(&m.Revision, &m.Repair, &passed, &m.Blocked, &m.Busy)
 	c.address(&m.To)
 	if passed {
 		c.pointer(&m.From)
