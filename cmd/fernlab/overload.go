@@ -19,10 +19,10 @@ const curvesFile, plotFile = "overload.json", "overload.svg"
 
 // overloadFlags are the options of overload.
 type overloadFlags struct {
-	gateways     int
-	seed         uint64
-	capacity     float64
-	dir, baseDir string
+	gateways         int
+	seed             uint64
+	capacity, absent float64
+	dir, baseDir     string
 }
 
 func newOverloadCommand() *cobra.Command {
@@ -39,6 +39,8 @@ func newOverloadCommand() *cobra.Command {
 				return badInput(errors.New("--out is needed"))
 			case f.gateways < jam.MinGateways || f.gateways > jam.MaxGateways:
 				return badInput(fmt.Errorf("--gateways must be from %d to %d, not %d", jam.MinGateways, jam.MaxGateways, f.gateways))
+			case !(f.absent >= 0 && f.absent <= 1):
+				return badInput(fmt.Errorf("--absent must be from 0 to 1, not %g", f.absent))
 			}
 			return f.measure(command.Context(), command.OutOrStdout())
 		},
@@ -46,6 +48,7 @@ func newOverloadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&f.gateways, "gateways", 60, "the fleet's size")
 	flags.Uint64Var(&f.seed, "seed", 1, "decides the ids and the requests")
+	flags.Float64Var(&f.absent, "absent", 0.05, "the `share` of lookups for ids that nobody has; those all differ, so none can share another's search")
 	registerCapacity(command, &f.capacity)
 	flags.StringVar(&f.dir, "out", "", "the `folder` to write")
 	flags.StringVar(&f.baseDir, "base", "", "also plot what another build wrote into this `folder`")
@@ -69,6 +72,7 @@ func (f *overloadFlags) measure(ctx context.Context, out io.Writer) error {
 		return badInput(err)
 	}
 	c := jam.FieldCase(f.gateways, f.seed)
+	c.Absent = f.absent
 	capacity, err := capacityOf(ctx, c, f.capacity)
 	if err != nil {
 		return err

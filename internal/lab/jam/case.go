@@ -36,7 +36,9 @@ const (
 	// calmLength comes before a fault, and recoveryLength after its end.
 	calmLength, recoveryLength = 10 * time.Second, 40 * time.Second
 	prefixBits                 = 16
-	linkName, districtName     = "link", "district"
+	// Gateways' ids are multiples of spacing.
+	spacing                = 1 << 24
+	linkName, districtName = "link", "district"
 	// Separate random streams keep the fleet the same under any load.
 	caseStream, fleetStream, faultStream, traceStream = 0, 1, 2, 3
 )
@@ -54,6 +56,8 @@ type Case struct {
 	Lasts     time.Duration
 	// Ranges is the share of requests that list a feeder, and Drawn the share that is about the district on top of its due.
 	Ranges, Drawn float64
+	// Absent is the share of lookups for ids that nobody has. No two are the same, so they cannot share a search.
+	Absent float64
 	// Watchers is the share of gateways that watch a feeder. They choose it as a request does.
 	Watchers float64
 	// Load is the share of the fleet's capacity that clients ask, and Surge multiplies that while the fault lasts.
@@ -70,6 +74,7 @@ func Draw(seed uint64) Case {
 		District: percent(10, 30), Scattered: random.IntN(4) == 0, Lasts: time.Duration(between(6, 20)) * time.Second,
 		Fault:  []Fault{Storm, Outage, Cut, Flap, Surge}[random.IntN(5)],
 		Ranges: percent(5, 60), Drawn: percent(0, 50), Watchers: max(percent(-50, 100), 0), Load: percent(50, 80), Surge: 1,
+		Absent: max(percent(-50, 100), 0),
 	}
 	switch c.Fault {
 	case Storm:
@@ -90,8 +95,8 @@ func (c Case) String() string {
 	if c.Scattered {
 		shape = "scattered"
 	}
-	return fmt.Sprintf("seed %d: %s of %v, %d gateways in feeders of %d, %.0f%% %s, %.0f%% ranges, %.0f%% drawn, %.0f%% watch, load %.2f×%g",
-		c.Seed, c.Fault, c.Lasts, c.Gateways, c.FeederSize, 100*c.District, shape, 100*c.Ranges, 100*c.Drawn, 100*c.Watchers, c.Load, c.Surge)
+	return fmt.Sprintf("seed %d: %s of %v, %d gateways in feeders of %d, %.0f%% %s, %.0f%% ranges, %.0f%% absent, %.0f%% drawn, %.0f%% watch, load %.2f×%g",
+		c.Seed, c.Fault, c.Lasts, c.Gateways, c.FeederSize, 100*c.District, shape, 100*c.Ranges, 100*c.Absent, 100*c.Drawn, 100*c.Watchers, c.Load, c.Surge)
 }
 
 // over is when the fault ends.
@@ -115,7 +120,7 @@ func newFleet(c Case) fleet {
 	var id skipplus.ID
 	for i := range c.Gateways {
 		feeder := skipplus.ID(1+i/c.FeederSize) << (64 - prefixBits)
-		id = max(id, feeder) + skipplus.ID(1+random.IntN(64))
+		id = max(id, feeder) + skipplus.ID(1+random.IntN(64))*spacing
 		f.Fleet = append(f.Fleet, scenario.Gateway{ID: id, District: "1", Feeder: feeder, PrefixBits: prefixBits, Link: linkName, Slot: scenario.Slot(i), Up: true})
 	}
 	count := max(int(c.District*float64(c.Gateways)), 1)
@@ -208,6 +213,8 @@ func (f fleet) addLoad(rate func(at time.Duration) float64) {
 			r := scenario.Request{Row: row, At: at.Truncate(time.Millisecond), Origin: f.Fleet[random.IntN(len(f.Fleet))].ID, Tag: "lookup"}
 			if r.Range = skipplus.Only(f.subject(random)); random.Float64() < f.Ranges {
 				r.IsRange, r.Range, r.Tag = true, feederOf(r.Range.From), "feeder"
+			} else if random.Float64() < f.Absent {
+				r.Range, r.Tag = skipplus.Only(r.Range.From+skipplus.ID(1+random.Uint64N(spacing-1))), "absent"
 			}
 			if f.dark(r.At) && f.inDistrict(r.Origin) {
 				continue
