@@ -47,7 +47,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 
 | Step | Code |
 |---|---|
-| The origin starts a search, and sends a query | `search/search.go` `Lookup`, `search/ask.go` `askAbout`, `route/launch.go` `Launch` |
+| The origin starts a search, and sends a query | `search/admit.go` `Lookup`, `search/ask.go` `askAbout`, `route/launch.go` `Launch` |
 | It climbs through kin. One that knows the address sends it there, and nothing comes back | `route/route.go` `seek`, `climb` |
 | The origin asks again, *in doubt*, so the query ends at a neighbor of the subject | `askAbout`, `route/route.go` `refer`, `end` |
 | That holds the subject, which is a veto. It keeps the query, and tries the subject | `tenure/tenure.go` `Judge`, `search/search.go` `adopt`, `search/keeper.go` `tellPending` |

@@ -24,7 +24,7 @@ type Relay struct {
 	// Blocked: the direct way to the receiver has failed a test, and it has been heard since.
 	Blocked bool
 	// Busy: the messages have waited for the relay's budget. 0.5.0 never says so.
-	Busy bool
+	Busy     bool
 	Messages []byte
 }
 

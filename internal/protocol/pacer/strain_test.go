@@ -1,0 +1,22 @@
+package pacer
+
+import (
+	"math"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func TestStrainIsTheShareOfBusyReportsAndFadesWithoutAny(t *testing.T) {
+	p := newPacer(1, func(netip.AddrPort, []byte) {})
+	for i := range 1000 {
+		p.self.SetClock(p.self.Now + 2*ms)
+		p.HearReport(i%2 == 0)
+	}
+	if math.Abs(p.Strain()-0.5) > 0.05 || p.Afford(1) {
+		t.Errorf("half were busy: the strain is %.2f, and copies are afforded: %t", p.Strain(), p.Afford(1))
+	}
+	if p.self.SetClock(p.self.Now + 5*time.Second); p.Queueing() > ms || !p.Afford(1) {
+		t.Errorf("5 s later, answers get %v more", p.Queueing())
+	}
+}
