@@ -1,6 +1,9 @@
 package pacer
 
-import "fernmoor.example/fernmoor/internal/protocol/base"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
 const (
 	// Reports count for strainMemories times a rate's memory, and beside calmReports that were not busy, so that a lone one says little.
@@ -12,7 +15,11 @@ const (
 )
 
 // strain counts the reports that this gateway has lately heard, and those of them whose senders were busy.
-type strain struct{ all, busy base.Rate }
+type strain struct {
+	all, busy base.Rate
+	// lastBusy is the gateway that the last of those was about.
+	lastBusy skipplus.ID
+}
 
 // Busy reports whether what is posted now would have to wait for the budget.
 func (p *Pacer) Busy() bool {
@@ -20,10 +27,12 @@ func (p *Pacer) Busy() bool {
 }
 
 // HearReport counts a report or a relayed datagram, which says whether its sender was Busy.
-func (p *Pacer) HearReport(busy bool) {
-	now := p.self.Now / strainMemories
-	if p.strain.all.Add(now, 1); busy {
-		p.strain.busy.Add(now, 1)
+// A run of them about one gateway counts once, since a popular id's crowd says nothing of the fleet.
+func (p *Pacer) HearReport(about skipplus.ID, busy bool) {
+	s, now := &p.strain, p.self.Now/strainMemories
+	if s.all.Add(now, 1); busy && about != s.lastBusy {
+		s.busy.Add(now, 1)
+		s.lastBusy = about
 	}
 }
 
