@@ -13,7 +13,10 @@ import (
 )
 
 // The sizes of a case's fleet.
-const MinGateways, MaxGateways = 30, 150
+const (
+	MinGateways = 30
+	MaxGateways = 150
+)
 
 // Fault is what befalls a case's district.
 type Fault string
