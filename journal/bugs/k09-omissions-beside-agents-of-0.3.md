@@ -1,6 +1,6 @@
 # While a fleet is half 0.3.0, new agents too leave out the living after a merge
 
-Status: open. Two ways in are closed. What agents of 0.3.0 say themselves cannot be mended.
+Status: fixed. No fleet has agents of 0.3.0 any more, so the allowances and tests below are gone: see [one release back](../one-release-back.md).
 
 **Found by** the independent check, with `verify --gateways 120 --seed 27002 --other` and a program of 0.3.0.
 

@@ -4,6 +4,4 @@ package overlay
 type RosterNotes struct {
 	// Compared: its roster has matched this gateway's, or been pulled, or it was joining. Foreign: none of that, and it has shown no digest.
 	Compared, Foreign bool
-	// Dated: a page of its roster has had an age, which none of 0.3.0 has.
-	Dated bool
 }

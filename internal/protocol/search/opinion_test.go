@@ -1,11 +1,9 @@
 package search_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
@@ -135,44 +133,6 @@ func TestAShortRequestAmongGatewaysThatAreAllCutOffIsAnsweredInTime(t *testing.T
 	if f.run(timeout); len(origin.answers) != 1 || origin.answers[0].Outcome != search.Complete || !origin.Mark.WasTold {
 		t.Errorf("got %+v, with %+v", origin.answers, origin.Mark)
 	}
-}
-
-// A roster of 0.3.0 stays trusted through a merge. Its pages have no age, which those of 0.4.0 have.
-func TestRostersThatMissedAMergeDoNotHideAGateway(t *testing.T) {
-	hole := skipplus.Range{From: 301, To: 309}
-	for _, age := range []uint32{0, 60} {
-		a := listing(t, hole, 10)
-		for _, n := range a.Table.Neighbors[:2] {
-			a.hear(n.ID, wire.Report{Finding: wire.Expected, Range: hole})
-			a.Roster.OnPage(repairtest.From(n.ID), &wire.Page{RosterPlace: wire.RosterPlace{From: skipplus.MaxID}, Trusted: true, AgeSeconds: age})
-		}
-		if a.f.run(time.Second); (len(a.answers) > 0) != (age > 0) {
-			t.Errorf("with an age of %d, their word gave %+v", age, a.answers)
-		}
-	}
-}
-
-func TestRostersThatShowNoPageDoNotHideAGateway(t *testing.T) {
-	hole := skipplus.Range{From: 301, To: 309}
-	a := listing(t, hole, 10)
-	for _, n := range a.Table.Neighbors[:2] {
-		a.hear(n.ID, wire.Report{Finding: wire.Expected, Range: hole})
-	}
-	if a.f.run(time.Second); len(a.answers) > 0 {
-		t.Errorf("their word alone gave %+v", a.answers[0])
-	}
-}
-
-// Nothing tells the list of a collector of 0.3.0, which rests on such rosters, from one of 0.4.0.
-func TestACollectorThatMissedAMergeDoesNotHideAGateway(t *testing.T) {
-	hole := skipplus.Range{From: 301, To: 309}
-	a := listing(t, hole, 10)
-	a.hear(stranger(), wire.Report{Finding: wire.Result, Range: hole})
-	var shown error
-	if a.f.run(time.Second); len(a.answers) > 0 {
-		shown = fmt.Errorf("its word alone gave %+v", a.answers[0])
-	}
-	knownbug.Always(t, "k09-omissions-beside-agents-of-0.3", shown)
 }
 
 func TestAnIDThatWasOnlyDeniedIsNotNamedSilent(t *testing.T) {

@@ -20,8 +20,6 @@ type proof struct {
 	covers  []cover
 	// expected is the last word of a roster, until another has said the same.
 	expected cover
-	// undated are the words of rosters that may be of 0.3.0.
-	undated []cover
 	// The roster's ids from unplanned on have yet to be entered, if hasUnplanned.
 	unplanned    skipplus.ID
 	hasUnplanned bool
@@ -104,7 +102,6 @@ func (p *proof) dropRuledOut() {
 	p.entries = slices.DeleteFunc(p.entries, func(e entry) bool { return !e.Address.IsValid() && ruledOut(e.ID) })
 	if len(p.entries) < before {
 		p.covers, p.expected = slices.DeleteFunc(p.covers, func(c cover) bool { return !c.firm }), cover{}
-		p.undated = nil
 	}
 }
 

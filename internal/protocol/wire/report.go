@@ -43,7 +43,7 @@ type Report struct {
 	Recent bool
 	// CutOff: the sender, or one whose word it passes on, reaches too little of the fleet to speak for the rest.
 	CutOff bool
-	// Heeds: the roster of an Expected falls silent in a merge. Those of 0.4.0 do too, but do not say so.
+	// Heeds is set in every Expected, since release 0.5.0 takes no roster's word at once without it.
 	Heeds bool
 	// Collectors, unless zero, says that many ranges call the sender, and among how many collectors they had better be shared.
 	Collectors uint8
