@@ -9,7 +9,7 @@ import (
 // TurnAway takes the first message from a sender that is confined to a side link, in place of all else.
 //
 // The answer states this gateway's own address, and a caller that has a wider one will send from that when it tries there.
-// One that has none is told so. Its link may be routed after all, so a neighbor beyond passes it a knock, whose echo ends the matter.
+// One that has none is told so. Its link may be routed after all, so that is tested.
 func (c *Contacts) TurnAway(from *session.Sender, message wire.Message) {
 	m, ok := message.(*wire.Sync)
 	if !ok || m.Nonce == 0 || from.Via.IsValid() {
@@ -20,10 +20,10 @@ func (c *Contacts) TurnAway(from *session.Sender, message wire.Message) {
 		reply := c.NewSync(m.Nonce)
 		c.pacer.Post(pacer.Chores, from.Address, &reply)
 	}
-	c.pacer.Post(pacer.Chores, from.Address, &wire.Heard{})
-	if n := c.table.Draw(); n != nil && c.port.Beyond(n.Address) && c.port.MayTest(from) {
-		knock := c.NewSync(0)
-		knock.Nonce, knock.At, knock.Knock = c.cookies.challenge(from.Address).Nonce, from.Address, true
-		c.pacer.Post(pacer.Chores, n.Address, c.port.Wrap(from.Address, &knock))
+	c.pacer.Post(pacer.Chores, from.Source, &wire.Heard{Confined: true})
+	if n := c.table.Draw(); n != nil && c.port.Beyond(n.Address) {
+		if test := c.port.TestOf(from); test != nil {
+			c.pacer.Post(pacer.Chores, n.Address, test)
+		}
 	}
 }

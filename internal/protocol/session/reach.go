@@ -13,8 +13,8 @@ import (
 // An address holds only as far as it is reached from. Loopback, a link-local subnet and a site's LAN exist again
 // at every other machine or site, where the same address means somebody else. So one rule covers them all:
 //
-// A link of this machine that is narrower than the one with its own address is a side link, until an address on it has been
-// reached from beyond. A gateway gives no address on a side link as its own, and hears no gateway that has only such a one.
+// A link of this machine that is narrower than the one with its own address is a side link, until the machine has been
+// reached on it from beyond. A gateway gives no address on a side link as its own, and hears no gateway that has only such a one.
 
 const (
 	// beyondLasts is how long word of another machine shows that the fleet is wider than the side links.
@@ -25,12 +25,25 @@ const (
 	testEvery = time.Second
 )
 
-// How wide a link is. Between these two come the machine's other links, in its own order.
+// How wide a link is. Between these two come the guesses of widthOf.
 const narrowest, widest = 0, math.MaxInt
+
+// reused are the ranges that are numbered alike at site after site, the likeliest first.
+var reused = []netip.Prefix{netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("172.16.0.0/12")}
+
+// widthOf guesses how far a link reaches. It goes by nothing but the subnet, so that machines which share two links agree.
+func widthOf(link netip.Prefix) int {
+	const perRange = 129 // over the size of any subnet
+	class := slices.IndexFunc(reused, func(r netip.Prefix) bool { return r.Contains(link.Addr()) })
+	if class < 0 {
+		class = len(reused)
+	}
+	return class*perRange + link.Addr().BitLen() - link.Bits()
+}
 
 // Machine is what the operating system knows of a gateway's addresses. It must not call the gateway.
 type Machine interface {
-	// Links returns the subnets that the machine is on, the likeliest to reach a whole fleet first.
+	// Links returns the subnets that the machine shares with others, the smallest first.
 	Links() []netip.Prefix
 	// Owns reports whether an address is the socket's, with no translation on the way.
 	Owns(netip.AddrPort) bool
@@ -54,7 +67,7 @@ type reach struct {
 	routed [maxRouted]uint32
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt base.Time
-	// turnedAway is this gateway's address, if a peer has taken that to be on a side link, and nothing has come from beyond since.
+	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }
 
@@ -75,15 +88,14 @@ func (p *Port) linkOf(address netip.AddrPort) (link netip.Prefix, width int) {
 	if base.Local(address) {
 		return link, narrowest
 	}
-	links := p.machine.Links()
-	for i, link := range links {
+	for _, link := range p.machine.Links() {
 		if !link.Contains(address.Addr()) {
 			continue
 		}
 		if slices.Contains(p.reach.routed[:], markOf(link)) {
 			return link, widest
 		}
-		return link, len(links) - i
+		return link, widthOf(link)
 	}
 	return link, widest
 }
@@ -98,17 +110,14 @@ func (p *Port) wider(a, b netip.AddrPort) bool {
 // onSideLink reports whether an address lies on a link that is narrower than that of this gateway's own.
 func (p *Port) onSideLink(address netip.AddrPort) bool {
 	own := p.address.current
-	link, width := p.linkOf(address)
-	switch {
+	switch _, width := p.linkOf(address); {
 	case width == widest || !base.Routable(own):
 		return false
 	case width == narrowest:
 		return true
-	case link.Contains(own.Addr()) || !p.machine.Owns(own):
-		return false // behind a port forward, every caller may seem to be on the link
 	}
-	chosen := p.advertise.IsValid() || base.Usable(p.listen)
-	return chosen && link.Addr().Is4() == own.Addr().Is4() || p.wider(own, address)
+	// Behind a port forward, every caller may seem to be on the link.
+	return p.wider(own, address) && p.machine.Owns(own)
 }
 
 // Beyond reports whether an address is another machine's, and on no side link.
@@ -127,9 +136,10 @@ func (p *Port) confines(address netip.AddrPort) bool {
 	return p.onSideLink(address) && (p.self.Now-p.reach.beyondAt).Abs() < beyondLasts
 }
 
-// Confined reports whether a sender has no address but on a side link, in a fleet that reaches beyond that.
+// Confined reports whether a sender's address is on a side link, in a fleet that reaches beyond that.
+// A relay that hears it has judged that for itself, and may know the link to be routed.
 func (p *Port) Confined(from *Sender) bool {
-	return p.confines(from.Address) && (base.Local(from.Address) || p.onSideLink(from.Source))
+	return (!from.Via.IsValid() || base.Local(from.Address)) && p.confines(from.Address)
 }
 
 // Misleads reports whether another gateway's word of an address would send this gateway's clients to their own machine or link.
@@ -140,13 +150,17 @@ func (p *Port) Misleads(gateway wire.Pointer) bool {
 // CalledOnSideLink reports whether a call was sent to an address that this gateway does not use, so its sender may yet do better.
 func (p *Port) CalledOnSideLink(m *wire.Sync) bool { return p.onSideLink(m.At) }
 
-// MayTest reports whether a sender's side link is due a try from beyond it, and counts that as made.
-func (p *Port) MayTest(from *Sender) bool {
+// TestOf returns a message for a neighbor beyond to pass to this machine's own address on a sender's side link, or nil if none is due.
+// If it arrives from off that link, the link is routed.
+func (p *Port) TestOf(from *Sender) *wire.Relay {
 	if base.Local(from.Address) || (p.self.Now-p.reach.testedAt).Abs() < testEvery {
-		return false
+		return nil
 	}
 	p.reach.testedAt = p.self.Now
-	return true
+	if own := p.machine.SourceFor(from.Address); base.Routable(own) {
+		return p.Wrap(own, &wire.Sync{At: own})
+	}
+	return nil
 }
 
 // TrustLinkOf makes the link of an address no side link, for the rest of this run.
@@ -165,14 +179,9 @@ func (p *Port) SameLink(a, b netip.AddrPort) bool {
 
 // TurnedAway reports whether a peer has said that this gateway's address holds only on their common link.
 func (p *Port) TurnedAway() bool {
-	return p.reach.turnedAway.IsValid() && p.reach.turnedAway == p.address.current
-}
-
-// noteSource takes in where a datagram has come from.
-func (p *Port) noteSource() {
-	if p.NoteGateway(p.source); p.TurnedAway() && !p.SameLink(p.source, p.address.current) {
-		p.reach.turnedAway = netip.AddrPort{}
-	}
+	own := p.address.current
+	_, width := p.linkOf(own)
+	return width != widest && p.reach.turnedAway == own
 }
 
 // noteReach takes in what a message shows of how far addresses are reached from.
@@ -182,14 +191,13 @@ func (p *Port) noteReach(from *Sender, message wire.Message) {
 	case *wire.Query:
 		p.NoteGateway(m.Origin)
 	case *wire.Heard:
-		if from.Source != from.Address && p.SameLink(from.Source, p.address.current) {
+		if m.Confined {
 			p.reach.turnedAway = p.address.current
 		}
 	case *wire.Sync:
-		switch {
-		case relayed && m.Echo != 0 && p.Beyond(from.Via) && !p.SameLink(from.Via, from.Address):
-			p.TrustLinkOf(from.Address)
-		case !relayed && m.At.IsValid() && p.wider(from.Source, m.At) && !p.SameLink(from.Source, m.At) && p.machine.Owns(m.At):
+		// Another's relayed call does not say where its last hop was sent.
+		sentHere := m.At.IsValid() && (!relayed || from.ID == p.self.ID) && p.machine.Owns(m.At)
+		if sentHere && p.wider(p.source, m.At) && p.source.Addr().Is4() == m.At.Addr().Is4() {
 			p.TrustLinkOf(m.At)
 		}
 		// A neighbor begins a new probe only once its last has been echoed.

@@ -95,24 +95,23 @@ func TestASideLinkConfinesOnlyWhileTheFleetReachesBeyondIt(t *testing.T) {
 }
 
 func TestALinkThatIsReachedFromBeyondIsNoSideLink(t *testing.T) {
-	relayedBy := func(via netip.AddrPort) *Sender {
-		return &Sender{Pointer: wire.Pointer{Address: mate}, Source: mate, Via: via}
-	}
+	own, relayed := &Sender{Pointer: wire.Pointer{ID: 1, Address: onUplink}, Via: far}, &Sender{Pointer: direct(far).Pointer, Via: far}
 	for name, c := range map[string]struct {
 		from   *Sender
-		m      wire.Sync
+		source netip.AddrPort
 		routed bool
 	}{
-		"an echo through a far neighbor": {relayedBy(far), wire.Sync{Echo: 32}, true},
-		"a far gateway's call":           {direct(far), wire.Sync{Nonce: 32, At: onLAN}, true},
-		"a call that only gets out":      {relayedBy(far), wire.Sync{Nonce: 32}, false},
-		"an echo through the link":       {relayedBy(at("192.168.1.12:7470")), wire.Sync{Echo: 32}, false},
-		"a call on the link":             {direct(mate), wire.Sync{Nonce: 32, At: onLAN}, false},
+		"its own test, from afar":           {own, far, true},
+		"a far gateway's call":              {direct(far), far, true},
+		"its own test, through a site mate": {own, mate, false},
+		"a call through a relay":            {relayed, far, false},
+		"a call on the link":                {direct(mate), mate, false},
 	} {
 		e, _ := twoLinks()
 		e.LearnAddress(onUplink)
 		e.NoteGateway(far)
-		if e.noteReach(c.from, &c.m); e.Confined(direct(mate)) == c.routed || e.Disowns(onLAN) == c.routed {
+		e.source = c.source
+		if e.noteReach(c.from, &wire.Sync{At: onLAN}); e.Confined(direct(mate)) == c.routed || e.Disowns(onLAN) == c.routed {
 			t.Errorf("%s: %+v", name, e.reach)
 		}
 	}
@@ -126,9 +125,11 @@ func TestCallersThatAPortForwardPutsOnTheLinkAreHeard(t *testing.T) {
 	}
 }
 
-func TestAGatewayIsNoRelayForItsOwnAddresses(t *testing.T) {
+func TestAGatewayIsNoRelayForItsOwnAddressesOrASideLink(t *testing.T) {
 	e, _ := twoLinks()
-	for to, want := range map[netip.AddrPort]bool{onUplink: false, onLAN: false, mate: true, at("10.1.0.2:7480"): true} {
+	e.LearnAddress(onUplink)
+	e.NoteGateway(far)
+	for to, want := range map[netip.AddrPort]bool{onUplink: false, onLAN: false, mate: false, onUplinkToo: true, at("10.1.0.2:7480"): true} {
 		if _, ok := e.PassOn(direct(far), &wire.Relay{To: to}); ok != want {
 			t.Errorf("is a relay to %v passed on? %v", to, ok)
 		}

@@ -189,6 +189,9 @@ func (m *Twin) fields(c *codec) {
 
 // Heard goes to the source address of a stranger that advertises another, so
 // that it can tell an unusable advertised address from a dead network.
-type Heard struct{}
+type Heard struct {
+	// Confined: its address holds only on a link that the two share, so nothing else that it sends is heard.
+	Confined bool
+}
 
-func (*Heard) fields(*codec) {}
+func (m *Heard) fields(c *codec) { c.flags(&m.Confined) }

@@ -50,11 +50,6 @@ func (a *announcements) wait() bool {
 
 func (a *announcements) close() { _ = a.file.Close() } // It holds no data.
 
-// defaultInterfaces asks for the routes to addresses that are set aside for documentation. Nothing is sent there.
-func defaultInterfaces() []int {
-	return []int{Route(netip.MustParseAddr("192.0.2.1"), Way{}), Route(netip.MustParseAddr("2001:db8::1"), Way{})}
-}
-
 // Route returns the index of the interface that leads to a peer, or zero if there is none, or none by the given way.
 func Route(peer netip.Addr, way Way) int {
 	fd, err := openNetlink()

@@ -6,7 +6,5 @@ import "net/netip"
 
 func listenForChanges() changes { return make(polling) }
 
-func defaultInterfaces() []int { return nil }
-
 // Route returns the index of the interface that leads to a peer, or zero if that is not known.
 func Route(netip.Addr, Way) int { return 0 }

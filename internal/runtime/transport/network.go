@@ -10,14 +10,11 @@ import (
 // maxLinks bounds the work for each datagram on a machine with many containers.
 const maxLinks = 16
 
-// householdRange is where LANs are numbered alike at site after site.
-var householdRange = netip.MustParsePrefix("192.168.0.0/16")
-
 // Network is the machine's interfaces at one moment. It never changes. The zero value says that they cannot be listed.
 type Network struct {
 	// Interfaces leaves out loopback, and those that are switched off or have no address.
 	Interfaces []Interface
-	// Links are the subnets that hold other machines, the likeliest to reach a whole fleet first.
+	// Links are the subnets that hold other machines, the smallest first.
 	Links []netip.Prefix
 
 	addresses map[netip.Addr]bool
@@ -25,11 +22,9 @@ type Network struct {
 
 // Interface is one way out of the machine.
 type Interface struct {
-	Index   int
-	Name    string
-	Carrier bool
-	// Default says that a default route leads through it.
-	Default   bool
+	Index     int
+	Name      string
+	Carrier   bool
 	Addresses []netip.Prefix
 }
 
@@ -40,9 +35,8 @@ func ReadNetwork() *Network {
 		return new(Network)
 	}
 	n := &Network{addresses: map[netip.Addr]bool{}}
-	defaults := defaultInterfaces()
 	for _, found := range all {
-		i := Interface{Index: found.Index, Name: found.Name, Carrier: found.Flags&net.FlagRunning != 0, Default: slices.Contains(defaults, found.Index)}
+		i := Interface{Index: found.Index, Name: found.Name, Carrier: found.Flags&net.FlagRunning != 0}
 		addresses, err := found.Addrs()
 		if err != nil {
 			return new(Network)
@@ -61,27 +55,16 @@ func ReadNetwork() *Network {
 	return n
 }
 
-// linksOf only guesses at the order, which decides nothing about a link that has been reached from beyond.
 func linksOf(interfaces []Interface) (links []netip.Prefix) {
-	doubt := map[netip.Prefix]int{}
 	for _, i := range interfaces {
 		for _, address := range i.Addresses {
-			link := address.Masked()
-			if _, known := doubt[link]; known || link.IsSingleIP() || !address.Addr().IsGlobalUnicast() {
-				continue
-			}
-			links, doubt[link] = append(links, link), 0
-			if householdRange.Contains(link.Addr()) {
-				doubt[link] += 2
-			}
-			if !i.Default {
-				doubt[link]++
+			if address.Addr().IsGlobalUnicast() && !address.IsSingleIP() {
+				links = append(links, address.Masked())
 			}
 		}
 	}
-	slices.SortFunc(links, func(a, b netip.Prefix) int {
-		return cmp.Or(doubt[a]-doubt[b], a.Bits()-b.Bits(), a.Addr().Compare(b.Addr()))
-	})
+	slices.SortFunc(links, func(a, b netip.Prefix) int { return cmp.Or(b.Bits()-a.Bits(), a.Addr().Compare(b.Addr())) })
+	links = slices.Compact(links)
 	return links[:min(len(links), maxLinks)]
 }
 
@@ -104,7 +87,7 @@ func (n *Network) Same(other *Network) bool {
 }
 
 func (i Interface) same(other Interface) bool {
-	return i.Index == other.Index && i.Carrier == other.Carrier && i.Default == other.Default && slices.Equal(i.Addresses, other.Addresses)
+	return i.Index == other.Index && i.Carrier == other.Carrier && slices.Equal(i.Addresses, other.Addresses)
 }
 
 // addressFor returns one of a peer's IP version, if there is any.

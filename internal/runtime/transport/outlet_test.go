@@ -16,7 +16,7 @@ func threeWays(dark ...int) *Network {
 	n := &Network{addresses: map[netip.Addr]bool{}}
 	for i, text := range []string{"10.1.0.2/30", "192.168.1.10/24", "10.2.0.2/24"} {
 		address, index := netip.MustParsePrefix(text), modem+i
-		n.Interfaces = append(n.Interfaces, Interface{Index: index, Carrier: !slices.Contains(dark, index), Default: index == modem, Addresses: []netip.Prefix{address}})
+		n.Interfaces = append(n.Interfaces, Interface{Index: index, Carrier: !slices.Contains(dark, index), Addresses: []netip.Prefix{address}})
 		n.addresses[address.Addr()] = true
 	}
 	return n
@@ -88,15 +88,15 @@ func TestUplinksAreTriedInTurn(t *testing.T) {
 	}
 }
 
-func TestLinksAreInOrderOfTheirLikelyReach(t *testing.T) {
+func TestLinksAreTheSubnetsThatHoldOtherMachines(t *testing.T) {
 	at := netip.MustParsePrefix
 	got := linksOf([]Interface{
-		{Default: true, Addresses: []netip.Prefix{at("192.168.1.10/24"), at("169.254.3.3/16")}},
+		{Addresses: []netip.Prefix{at("192.168.1.10/24"), at("169.254.3.3/16")}},
 		{Addresses: []netip.Prefix{at("10.8.0.2/24"), at("10.8.0.3/24"), at("10.7.0.1/32")}},
 		{Addresses: []netip.Prefix{at("172.17.0.1/16")}},
-		{Default: true, Addresses: []netip.Prefix{at("10.1.0.2/30")}},
+		{Addresses: []netip.Prefix{at("10.1.0.2/30")}},
 	})
-	if want := []netip.Prefix{at("10.1.0.0/30"), at("172.17.0.0/16"), at("10.8.0.0/24"), at("192.168.1.0/24")}; !slices.Equal(got, want) {
+	if want := []netip.Prefix{at("10.1.0.0/30"), at("10.8.0.0/24"), at("192.168.1.0/24"), at("172.17.0.0/16")}; !slices.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
 }
