@@ -12,6 +12,8 @@ const (
 	pinWithin = time.Minute
 	// reachedWithin is several times the period at which the adjacent neighbors are heard.
 	reachedWithin = 8 * time.Second
+	// translationLasts is long, as a peer that is told the true address shows no more of the translation.
+	translationLasts = 24 * time.Hour
 )
 
 // ownAddress is where peers reach this gateway. They choose it among the machine's, since it can change unannounced.
@@ -59,7 +61,7 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 		return false
 	}
 	if !p.machine.Owns(address) {
-		return address != own.previous && p.insist()
+		return address != own.previous && p.noteTranslation()
 	}
 	better := p.wider(address, own.current) || base.Usable(own.current) && !p.machine.Owns(own.current)
 	if !better && (own.pinned || p.onSideLink(address)) {
@@ -71,33 +73,42 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	return true
 }
 
-// insist has all peers told the machine's own address, since one sees it through a translation that holds for no other.
-func (p *Port) insist() (news bool) {
-	own := &p.address
-	if !base.Routable(own.current) || !p.machine.Owns(own.current) {
-		source := p.machine.SourceFor(p.source)
-		if !base.Routable(source) {
-			return false
-		}
-		*own = ownAddress{current: source, changedAt: p.self.Now}
+// noteTranslation has peers told where datagrams are really from, since one sees them through a translation that holds for no other.
+func (p *Port) noteTranslation() (news bool) {
+	if source := p.machine.SourceFor(p.source); base.Routable(source) && !base.Routable(p.address.current) {
+		p.address = ownAddress{current: source, changedAt: p.self.Now}
 	}
 	p.self.Warn(base.WarnUnreachableAddress, p.source)
-	news, own.pinned = !own.pinned, true
+	news, p.reach.translatedAt = !p.translated(), p.self.Now
 	return news
 }
 
-// StatesAddress reports whether a datagram to this peer says where it is from, which may be wrong.
+func (p *Port) translated() bool { return (p.self.Now - p.reach.translatedAt).Abs() < translationLasts }
+
+// StatesAddress reports whether a datagram to this peer says that it is from this gateway's address, which may be wrong.
 // An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
 func (p *Port) StatesAddress(to netip.AddrPort) bool {
 	own := &p.address
 	switch {
 	case p.advertise.IsValid() || p.onSideLink(to):
 		return true
-	case own.pinned:
-		return !base.Local(own.current) || base.Local(to) // or the answer would never leave the peer's machine
+	case base.Local(own.current) && !base.Local(to):
+		return false // the answer would never leave the peer's machine
 	}
-	inUse := base.Routable(own.current) || base.Local(own.current) && base.Local(to)
-	return inUse && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
+	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
+}
+
+// stated returns where a datagram to this peer says that it is from. That is not valid if it does not say.
+func (p *Port) stated(to netip.AddrPort) netip.AddrPort {
+	if p.StatesAddress(to) {
+		return p.address.current
+	}
+	if p.translated() {
+		if source := p.machine.SourceFor(to); base.Usable(source) {
+			return source
+		}
+	}
+	return netip.AddrPort{}
 }
 
 // ReviewAddress gives up an address that the machine no longer has.

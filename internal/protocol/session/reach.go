@@ -67,6 +67,8 @@ type reach struct {
 	routed [maxRouted]uint32
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt base.Time
+	// translatedAt is when a peer last named an address that the machine does not have.
+	translatedAt base.Time
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }

@@ -48,8 +48,9 @@ func TestAGatewayTakesTheWidestAddressThatItsMachineHas(t *testing.T) {
 		for _, address := range c.told {
 			e.LearnAddress(address)
 		}
-		silent := func(to netip.AddrPort) bool { return !e.StatesAddress(to) }
-		if e.Address() != c.want || slices.ContainsFunc(c.stated, silent) || slices.ContainsFunc(c.mute, e.StatesAddress) {
+		untold := func(to netip.AddrPort) bool { return e.stated(to) != c.want }
+		told := func(to netip.AddrPort) bool { return e.stated(to).IsValid() }
+		if e.Address() != c.want || slices.ContainsFunc(c.stated, untold) || slices.ContainsFunc(c.mute, told) {
 			t.Errorf("%s: %+v", name, e.address)
 		}
 		for _, address := range c.told {
@@ -60,6 +61,15 @@ func TestAGatewayTakesTheWidestAddressThatItsMachineHas(t *testing.T) {
 	}
 }
 
+// As a relay it would otherwise be a way to its site, through the translation.
+func TestAGatewayBehindATranslationStatesItsSourceThoughItHasForgottenItsAddress(t *testing.T) {
+	e, _ := twoLinks()
+	e.LearnAddress(translated)
+	if e.ForgetAddress(); e.stated(far) != onUplink || e.stated(mate) != onLAN {
+		t.Errorf("it states %v and %v", e.stated(far), e.stated(mate))
+	}
+}
+
 func TestAnAddressIsGivenUpWithTheMachines(t *testing.T) {
 	e, machine := twoLinks()
 	e.LearnAddress(onUplink)
@@ -67,7 +77,7 @@ func TestAnAddressIsGivenUpWithTheMachines(t *testing.T) {
 	if e.ReviewAddress(); e.Address() != e.listen || !e.Disowns(onUplink) {
 		t.Fatalf("it keeps %v", e.Address())
 	}
-	if e.LearnAddress(onUplink) || !e.LearnAddress(onUplinkToo) || e.StatesAddress(far) {
+	if e.LearnAddress(onUplink) || !e.LearnAddress(onUplinkToo) || e.stated(far).IsValid() {
 		t.Errorf("a view that is behind the move leads to %+v", e.address)
 	}
 }

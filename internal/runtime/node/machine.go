@@ -53,7 +53,7 @@ func (m *machine) Owns(address netip.AddrPort) bool {
 func (m *machine) SourceFor(peer netip.AddrPort) netip.AddrPort {
 	bound := m.socket.Address()
 	if bound.Addr().IsUnspecified() {
-		return netip.AddrPortFrom(m.outlet.SourceFor(peer), bound.Port())
+		return netip.AddrPortFrom(m.outlet.SourceFor(m.now, peer), bound.Port())
 	}
 	return bound
 }
@@ -163,7 +163,7 @@ func (n *Node) chooseUplink(peer netip.AddrPort) bool {
 		o.NextUplink(peer.Addr())
 	case tried >= returnEvery && before != 0:
 		o.SetUplink(0)
-		o.backup, o.usual = before, o.SourceFor(peer)
+		o.backup, o.usual = before, o.SourceFor(n.now, peer)
 	default:
 		return false
 	}

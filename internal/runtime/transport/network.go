@@ -106,8 +106,8 @@ type Way struct {
 	Source netip.Addr
 }
 
-// SourceFor returns the address that the routing table would send from. It is not valid if there is no route. Nothing is sent.
-func SourceFor(peer netip.AddrPort) netip.Addr {
+// sourceFor returns the address that the routing table would send from. It is not valid if there is no route. Nothing is sent.
+func sourceFor(peer netip.AddrPort) netip.Addr {
 	probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(peer))
 	if err != nil {
 		return netip.Addr{}

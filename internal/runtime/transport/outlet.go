@@ -39,10 +39,11 @@ type sign struct {
 	until time.Duration
 }
 
-// route is a way, and the interface that it comes to.
+// route is a way, the interface that it comes to, and the routing table's source address if that has been asked for.
 type route struct {
-	way   Way
-	index int
+	way    Way
+	index  int
+	source netip.Addr
 }
 
 // NewOutlet returns one that follows the routing table.
@@ -115,7 +116,7 @@ func (o *Outlet) through(i Interface, peer netip.Addr) route {
 	// Rules of routing go by the source. But IPv6 keeps to the interface only if none is given.
 	for _, way := range [...]Way{{i.Index, source}, {Index: i.Index}} {
 		if o.lookUp(peer, way) == i.Index {
-			return route{way, i.Index}
+			return route{way: way, index: i.Index}
 		}
 	}
 	return route{}
@@ -139,9 +140,14 @@ func (o *Outlet) NextUplink(peer netip.Addr) {
 }
 
 // SourceFor returns the address that a datagram to a peer leaves from. It is not valid if there is no route.
-func (o *Outlet) SourceFor(peer netip.AddrPort) netip.Addr {
-	if r := o.through(o.Uplink(), peer.Addr()); r.index != 0 {
+func (o *Outlet) SourceFor(now time.Duration, peer netip.AddrPort) netip.Addr {
+	r := o.routeTo(now, peer.Addr())
+	if r.way != (Way{}) {
 		return o.Uplink().addressFor(peer.Addr())
 	}
-	return SourceFor(peer)
+	if !r.source.IsValid() {
+		r.source = sourceFor(peer)
+		o.routes[peer.Addr()] = r
+	}
+	return r.source
 }
