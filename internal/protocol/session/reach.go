@@ -69,6 +69,8 @@ type reach struct {
 	beyondAt, testedAt base.Time
 	// translatedAt is when a peer last named an address that the machine does not have.
 	translatedAt base.Time
+	// relayedAt is when it last passed on another's datagram.
+	relayedAt base.Time
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }
@@ -186,6 +188,12 @@ func (p *Port) TurnedAway() bool {
 	return width != widest && p.reach.turnedAway == own
 }
 
+// cameFromBeyond reports whether the datagram being taken in, which was sent to this address, is from another machine on a wider link.
+func (p *Port) cameFromBeyond(at netip.AddrPort) bool {
+	source := netip.AddrPortFrom(p.source.Addr(), at.Port())
+	return p.wider(source, at) && p.machine.Owns(at) && !p.machine.Owns(source)
+}
+
 // noteReach takes in what a message shows of how far addresses are reached from.
 func (p *Port) noteReach(from *Sender, message wire.Message) {
 	relayed := from.Via.IsValid()
@@ -193,13 +201,12 @@ func (p *Port) noteReach(from *Sender, message wire.Message) {
 	case *wire.Query:
 		p.NoteGateway(m.Origin)
 	case *wire.Heard:
-		if m.Confined {
+		if m.Confined && !p.onSideLink(from.Source) {
 			p.reach.turnedAway = p.address.current
 		}
 	case *wire.Sync:
 		// Another's relayed call does not say where its last hop was sent.
-		sentHere := m.At.IsValid() && (!relayed || from.ID == p.self.ID) && p.machine.Owns(m.At)
-		if sentHere && p.wider(p.source, m.At) && p.source.Addr().Is4() == m.At.Addr().Is4() {
+		if m.At.IsValid() && (!relayed || from.ID == p.self.ID) && p.cameFromBeyond(m.At) {
 			p.TrustLinkOf(m.At)
 		}
 		// A neighbor begins a new probe only once its last has been echoed.

@@ -114,6 +114,7 @@ func TestALinkThatIsReachedFromBeyondIsNoSideLink(t *testing.T) {
 		"its own test, from afar":           {own, far, true},
 		"a far gateway's call":              {direct(far), far, true},
 		"its own test, through a site mate": {own, mate, false},
+		"a call from this machine":          {direct(far), at("10.1.0.2:7480"), false},
 		"a call through a relay":            {relayed, far, false},
 		"a call on the link":                {direct(mate), mate, false},
 	} {
