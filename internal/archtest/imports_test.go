@@ -33,7 +33,7 @@ var layers = [][]string{
 	{"internal/protocol/census", "internal/protocol/inquiry", "internal/protocol/watch"},
 	{"internal/protocol/search"},
 	{"internal/protocol/route"},
-	{"internal/protocol/join"},
+	{"internal/protocol/join", "internal/protocol/merge"},
 	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/register", "internal/protocol/reply", "internal/protocol/known"},
 	{"internal/protocol/repairtest"},
 	{"internal/protocol/exchange"},

@@ -94,6 +94,9 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Begin()
 	c.port.Put(&m)
 	c.Twin.contest(k)
+	if k.duty == held && !k.owed {
+		c.hooks.Greet(k.ID, false)
+	}
 	c.detector.Put(c.detector.Alarm())
 	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
 	early := k.member || c.self.Joined

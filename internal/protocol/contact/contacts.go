@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ import (
 type Hooks interface {
 	// Yielded is called when this gateway has given its id up to a twin.
 	Yielded()
+	// Greet may put further messages into the datagram of a call that could be the first between two fleets.
+	Greet(id skipplus.ID, seed bool)
 }
 
 // parts are what the types of this package work with.

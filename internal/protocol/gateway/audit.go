@@ -30,6 +30,7 @@ func (g *Gateway) audit() {
 	g.join.Audit()
 	g.tenure.Audit()
 	g.roster.Audit()
+	g.merge.Audit()
 	g.retirements.Audit()
 	g.publisher.Audit()
 	g.detector.Watched = g.publisher.HasSubscribers()

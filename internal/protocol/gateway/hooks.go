@@ -14,6 +14,7 @@ func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
 	h.tenure.Added(n)
 	h.join.Added(n)
+	h.merge.Added(n)
 	(*Gateway)(h).seekLost(n)
 }
 
@@ -48,6 +49,8 @@ func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
 	h.tenure.Unlisted(id)
 }
+
+func (h *hooks) Greet(id skipplus.ID, seed bool) { h.merge.Greet(id, seed) }
 
 func (h *hooks) Yielded() { h.tenure.Restart() }
 

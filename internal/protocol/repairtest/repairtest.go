@@ -54,5 +54,6 @@ func (h hooks) Reinstated(*overlay.Neighbor)                          { h.Stable
 func (h hooks) Removed(n *overlay.Neighbor, why overlay.Removal)      { h.KeepLink(n, why) }
 func (h hooks) PresumedDead(_ *overlay.Neighbor, last []wire.Pointer) { h.Inherit(last) }
 func (hooks) Forgot([]wire.Pointer)                                   {}
+func (hooks) Greet(skipplus.ID, bool)                                 {}
 func (hooks) Yielded()                                                {}
 func (hooks) Accompany(*overlay.Neighbor)                             {}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/roster"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -19,6 +20,7 @@ type Mark interface {
 type View struct {
 	Mark
 	Roster *roster.Roster
+	Merge  *merge.Merge
 }
 
 // LeavesOut reports whether a report calls a gateway absent that this one's roster expects, or might expect.

@@ -1,13 +1,20 @@
 package search
 
 import (
+	"time"
+
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// maxDoubted caps the reports that a search keeps. Any more are asked for again.
-const maxDoubted = 32
+const (
+	// maxDoubted caps the reports that a search keeps. Any more are asked for again.
+	maxDoubted = 32
+	// mergePause leaves the links to repair between two searches for the gateways of another fleet.
+	mergePause = 500 * time.Millisecond
+)
 
 // opinion is what a search has been told by gateways that are cut off.
 type opinion struct {
@@ -16,6 +23,8 @@ type opinion struct {
 	dueAt   base.Time
 	// takenAt is when such word was last taken.
 	takenAt base.Time
+	// againAt is when the search begins anew, since its answer left out gateways of a fleet that has just been met. It is never otherwise.
+	againAt base.Time
 }
 
 // believes reports whether to take a report's word that gateways are absent. That is only as good as its sender's view.
@@ -43,6 +52,25 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 	}
 	h.View.Told()
 	return true
+}
+
+// awaitsMerge reports whether an answer must wait for such gateways.
+func (sv server) awaitsMerge(s *search, part skipplus.Range, living []wire.Pointer) bool {
+	if o := &s.opinion; s.role == origin && o.againAt == base.Never && sv.View.Merge.LeftOut(part, living) {
+		o.againAt = sv.Self.Now + mergePause
+	}
+	return s.opinion.againAt != base.Never
+}
+
+// beginAnew ends that wait when it is due. All that was said before then counts for nothing.
+func (s *search) beginAnew(now base.Time) {
+	if now < s.opinion.againAt {
+		return
+	}
+	s.opinion.againAt = base.Never
+	for i := range s.waiters {
+		s.waiters[i].since = now
+	}
 }
 
 // takeDoubted takes the reports that were kept, once their time is up, and returns when that is.

@@ -33,7 +33,7 @@ func (ss *Searches) serve(s *search) {
 		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
 			break
 		}
-		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 {
+		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || ss.server.awaitsMerge(s, part, living) {
 			break
 		}
 		if served++; s.role == origin {

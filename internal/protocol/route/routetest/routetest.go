@@ -7,6 +7,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/merge"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/reply"
@@ -41,7 +42,7 @@ func InFleet(own skipplus.ID, fleet []skipplus.ID) *Rig {
 	r.Replier = reply.New(&r.Self, &r.Port, &r.Pacer)
 	r.Router = route.New(route.Parts{
 		Self: &r.Self, Port: &r.Port, Pacer: &r.Pacer, Table: &r.Table, Detector: &r.Detector, Contacts: &r.Contacts,
-		Tenure: &r.Tenure, Roster: &r.Roster, Replier: &r.Replier, View: route.View{Mark: &r.Mark, Roster: &r.Roster}, Profile: []byte(Profile),
+		Tenure: &r.Tenure, Roster: &r.Roster, Replier: &r.Replier, View: route.View{Mark: &r.Mark, Merge: new(merge.Merge), Roster: &r.Roster}, Profile: []byte(Profile),
 	})
 	for _, id := range r.neighborsOf(own, fleet) {
 		r.Table.Add(coretest.Peer(id), r.Self.BitsOf(id)).Echoed(r.Self.Now, 0)

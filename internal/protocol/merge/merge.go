@@ -1,0 +1,209 @@
+// Package merge keeps two fleets that have just met from denying each other's members.
+//
+// Their tenures know nothing of the other fleet, and repair takes seconds to show it to all. So a member names its fleet
+// in its first datagram to a gateway that may be of another. Whoever hears of members that its roster lacks doubts those ids,
+// and tells its neighbors. An origin then searches again, and gives no answer that leaves them out, until the meetings have ceased.
+// The word dies out among those whose rosters have the ids, so a restart or a join holds nothing up.
+package merge
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/roster"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A fleet of up to maxNamed is named in full, and a larger one by a sample.
+	maxNamed, sampled = 32, 8
+	maxDoubts         = 8
+	// fanOut is how many neighbors are told, besides the two adjacent ones, who see to it that nobody is missed.
+	fanOut = 6
+	// sinceRevision is the first wire revision that knows the word.
+	sinceRevision = 1
+)
+
+// Parts are the layers that a merge works with.
+type Parts struct {
+	Self   *base.Self
+	Port   *session.Port
+	Pacer  *pacer.Pacer
+	Table  *overlay.Table
+	Roster *roster.Roster
+	// Link returns what the gateway has measured of itself.
+	Link func() safety.Link
+	// Novice reports whether it started with no memory of a fleet.
+	Novice func() bool
+}
+
+// Merge is what a gateway has heard of other fleets.
+type Merge struct {
+	Parts
+	doubts []doubt
+}
+
+// doubt is word of one other fleet.
+type doubt struct {
+	// word is passed on as it came, since others' rosters may lack more of it.
+	word wire.Fleet
+	// wide: any id between the first and the last may be of that fleet, and not only those named.
+	wide bool
+	// known says which ids the roster had before. Those are of this fleet, and are answered for as ever.
+	known func(skipplus.ID) bool
+	// The doubt ends at until. It ended at toldUntil when the neighbors were last told.
+	began, until, toldUntil base.Time
+}
+
+// leftOut reports whether a range may have a gateway of that fleet, other than those who are listed.
+func (d *doubt) leftOut(ids skipplus.Range, listed []wire.Pointer) bool {
+	missing := func(id skipplus.ID) bool {
+		return ids.Contains(id) && !slices.ContainsFunc(listed, func(p wire.Pointer) bool { return p.ID == id }) && !d.known(id)
+	}
+	if named := d.word.IDs; d.wide && len(named) > 0 {
+		return ids.From <= named[len(named)-1] && named[0] <= ids.To && (ids.From < ids.To || missing(ids.From))
+	}
+	return slices.ContainsFunc(d.word.IDs, missing)
+}
+
+// LeftOut reports whether an answer that lists only these gateways for a range may be leaving out one of another fleet.
+func (m *Merge) LeftOut(ids skipplus.Range, listed []wire.Pointer) bool {
+	return m.find(ids, listed) != nil
+}
+
+func (m *Merge) find(ids skipplus.Range, listed []wire.Pointer) *doubt {
+	for i := range m.doubts {
+		if d := &m.doubts[i]; m.holds(d) && d.leftOut(ids, listed) {
+			return d
+		}
+	}
+	return nil
+}
+
+func (m *Merge) holds(d *doubt) bool {
+	now := m.Self.Now
+	return d.known != nil && d.began <= now && now < min(d.until, d.began+safety.LongestMerge)
+}
+
+// lacks reports whether an id is not of this gateway's fleet. One that is on its way back goes by its disk, and a newcomer cannot tell.
+func (m *Merge) lacks(id skipplus.ID) bool {
+	return m.Roster.Lacks(id) || !m.Self.Joined && !m.Novice() && !m.Roster.Saved().Known.Has(id)
+}
+
+// Greet names this gateway's fleet in the datagram that is being built, if its receiver may be of another. The id of a seed is not known.
+func (m *Merge) Greet(id skipplus.ID, seed bool) {
+	if (m.Self.Joined || !m.Novice()) && (seed || m.Roster.Lacks(id)) {
+		m.Port.Put(m.ownFleet(true))
+	}
+}
+
+func (m *Merge) ownFleet(ask bool) *wire.Fleet {
+	known := m.Roster.Saved().Known
+	word := &wire.Fleet{More: known.Len() > maxNamed, Ask: ask}
+	if !word.More {
+		word.IDs = slices.Collect(known.Within(skipplus.WholeLine))
+		return word
+	}
+	for i := range sampled {
+		word.IDs = append(word.IDs, known.At(i*(known.Len()-1)/(sampled-1)))
+	}
+	return word
+}
+
+// OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
+func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
+	lasts := word.Lasts.Duration()
+	if lasts == 0 {
+		lasts = m.Link().Merge()
+	}
+	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, lasts, from.Address)
+	if word.Ask && m.Self.Joined && m.LeftOut(skipplus.Only(from.ID), nil) {
+		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
+	}
+}
+
+// OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet shows that the merge is still going on.
+func (m *Merge) OnStranger(from *session.Sender) {
+	if d := m.find(skipplus.Only(from.ID), nil); d != nil {
+		m.renew(d, m.Link().Merge(), from.Address)
+	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
+		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, m.Link().Merge(), from.Address)
+		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))
+	}
+}
+
+// Added tells a new neighbor, which may have been alone, or have been this gateway's only way to the rest.
+func (m *Merge) Added(n *overlay.Neighbor) {
+	for i := range m.doubts {
+		if d := &m.doubts[i]; m.holds(d) && len(m.Table.Neighbors) <= fanOut && d.known(n.ID) {
+			m.tell(n, d)
+		}
+	}
+}
+
+// hear begins a doubt if the word names gateways that are news, and renews the one that it has begun before.
+func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
+	i := slices.IndexFunc(m.doubts, func(d doubt) bool {
+		return d.known != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
+	})
+	if i >= 0 {
+		m.renew(&m.doubts[i], lasts, from)
+		return
+	}
+	lacked := slices.DeleteFunc(slices.Clone(word.IDs), func(id skipplus.ID) bool { return !m.lacks(id) })
+	if !slices.ContainsFunc(lacked, func(id skipplus.ID) bool { return !m.LeftOut(skipplus.Only(id), nil) }) {
+		return
+	}
+	if len(m.doubts) >= maxDoubts {
+		slices.SortStableFunc(m.doubts, func(a, b doubt) int { return int(b.until - a.until) })
+		m.doubts = m.doubts[:maxDoubts-1]
+	}
+	word.IDs = slices.Clone(word.IDs)
+	m.doubts = append(m.doubts, doubt{
+		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), known: m.Roster.Saved().Known.Has,
+		began: m.Self.Now, until: base.LongAgo, toldUntil: base.LongAgo,
+	})
+	m.renew(&m.doubts[len(m.doubts)-1], lasts, from)
+}
+
+// renew has a doubt last for a time at least, and passes that on if it has gained much since it last was.
+func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
+	d.until = max(d.until, m.Self.Now+lasts)
+	if !m.holds(d) || d.until < d.toldUntil+m.Link().Merge()/3 {
+		return
+	}
+	d.toldUntil = d.until
+	neighbors, told := m.Table.Neighbors, 0
+	for _, i := range m.Self.Random.Perm(len(neighbors)) {
+		n := neighbors[i]
+		adjacent := n == m.Table.Adjacent(base.Left) || n == m.Table.Adjacent(base.Right)
+		if n.Address == from || n.Revision < sinceRevision && n.Boot != 0 || !d.known(n.ID) || !adjacent && (told >= fanOut || n.Doubted()) {
+			continue
+		}
+		if m.tell(n, d); !adjacent {
+			told++
+		}
+	}
+}
+
+// tell takes the time of the way off the word, which could otherwise keep itself alive in a circle.
+func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
+	word := d.word
+	if word.Lasts = wire.SpanOf(d.until - m.Self.Now - n.RoundTrip()); word.Lasts > 0 {
+		m.Pacer.Post(pacer.Notices, n.Address, &word)
+	}
+}
+
+// Audit drops the doubts that have lapsed, and junk. One that has had its whole time stays while word of it is about, so that it does not begin anew.
+func (m *Merge) Audit() {
+	now := m.Self.Now
+	m.doubts = append([]doubt(nil), slices.DeleteFunc(m.doubts, func(d doubt) bool {
+		return d.known == nil || d.began > now || d.until <= now || max(d.until, d.toldUntil) > now+safety.LongestMerge
+	})...)
+}

@@ -1,0 +1,20 @@
+package wire
+
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
+// Fleet names members of a fleet, for those who may never have heard of it.
+type Fleet struct {
+	// IDs are in order. With More, they are a sample of many, which begins with the first and ends with the last.
+	IDs  []skipplus.ID
+	More bool
+	// Ask: the receiver should name its own fleet in turn, if that is another.
+	Ask bool
+	// Lasts is how long they must not be denied. It is zero if the sender is one of them.
+	Lasts Span
+}
+
+func (m *Fleet) fields(c *codec) {
+	c.ascending(&m.IDs, 0)
+	c.flags(&m.More, &m.Ask)
+	integer(c, &m.Lasts, 1)
+}
