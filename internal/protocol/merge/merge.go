@@ -7,6 +7,7 @@
 package merge
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -91,6 +92,14 @@ func (m *Merge) holds(d *doubt) bool {
 	return d.known != nil && d.began <= now && now < min(d.until, d.began+safety.LongestMerge)
 }
 
+// lasts is how long a doubt outlasts a meeting. One that names all its gateways holds up no answer once they are found, so it allows for a fade too.
+func (m *Merge) lasts(sample bool) base.Time {
+	if sample {
+		return m.Link().NextMeeting()
+	}
+	return m.Link().Repair()
+}
+
 // lacks reports whether an id is not of this gateway's fleet. One that is on its way back goes by its disk, and a newcomer cannot tell.
 func (m *Merge) lacks(id skipplus.ID) bool {
 	return m.Roster.Lacks(id) || !m.Self.Joined && !m.Novice() && !m.Roster.Saved().Known.Has(id)
@@ -118,11 +127,7 @@ func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 
 // OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
 func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
-	lasts := word.Lasts.Duration()
-	if lasts == 0 {
-		lasts = m.Link().Merge()
-	}
-	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, lasts, from.Address)
+	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, cmp.Or(word.Lasts.Duration(), m.lasts(word.More)), from.Address)
 	if word.Ask && m.Self.Joined && m.LeftOut(skipplus.Only(from.ID), nil) {
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
 	}
@@ -131,9 +136,9 @@ func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
 // OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet shows that the merge is still going on.
 func (m *Merge) OnStranger(from *session.Sender) {
 	if d := m.find(skipplus.Only(from.ID), nil); d != nil {
-		m.renew(d, m.Link().Merge(), from.Address)
+		m.renew(d, m.lasts(d.word.More), from.Address)
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
-		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, m.Link().Merge(), from.Address)
+		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, m.lasts(false), from.Address)
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))
 	}
 }
@@ -161,7 +166,7 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 		return
 	}
 	if len(m.doubts) >= maxDoubts {
-		slices.SortStableFunc(m.doubts, func(a, b doubt) int { return int(b.until - a.until) })
+		slices.SortStableFunc(m.doubts, func(a, b doubt) int { return cmp.Compare(b.until, a.until) })
 		m.doubts = m.doubts[:maxDoubts-1]
 	}
 	word.IDs = slices.Clone(word.IDs)
@@ -175,7 +180,7 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 // renew has a doubt last for a time at least, and passes that on if it has gained much since it last was.
 func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	d.until = max(d.until, m.Self.Now+lasts)
-	if !m.holds(d) || d.until < d.toldUntil+m.Link().Merge()/3 {
+	if !m.holds(d) || d.until < d.toldUntil+m.lasts(d.word.More)/3 {
 		return
 	}
 	d.toldUntil = d.until

@@ -5,5 +5,5 @@ import "time"
 // LongestMerge is how long another fleet's ids may be in doubt, however long strangers go on meeting. A calm fleet owes its answers after 30 s.
 const LongestMerge = 25 * time.Second
 
-// Merge is how long they are in doubt after a meeting: until repair has led to the next one, or none is left to be made.
-func (l Link) Merge() time.Duration { return l.Repair() }
+// NextMeeting is how long repair takes from one meeting of two strangers to the next, if there is one to come. It has time for a few lost tries.
+func (l Link) NextMeeting() time.Duration { return time.Second + repairExchanges*l.exchange() }
