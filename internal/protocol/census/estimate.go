@@ -18,23 +18,24 @@ const (
 	maxLookouts = 96
 )
 
-// latest is the last count. It holds while seal is its sum with the table's fingerprint.
+// latest is the last count, and the fingerprint that the table had then.
 type latest struct {
 	count int
-	seal  uint64
+	table uint64
 }
 
 // count counts again only if the table has changed, since every answer may ask.
 func (c *Census) count() int {
-	if sum := fingerprint(c.table); c.latest.seal != sum+uint64(c.latest.count) {
-		c.latest.count = count(c.self, c.table)
-		c.latest.seal = sum + uint64(c.latest.count)
+	last := c.latest.Get()
+	if table := fingerprint(c.table); table != last.table {
+		last = latest{count(c.self, c.table), table}
+		c.latest.Set(last)
 	}
 	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.
-	if listed := c.self.Listed; listed <= safety.SiteSize && 2*c.latest.count <= 3*listed {
-		return min(c.latest.count, listed)
+	if listed := c.self.Listed; listed <= safety.SiteSize && 2*last.count <= 3*listed {
+		return min(last.count, listed)
 	}
-	return c.latest.count
+	return last.count
 }
 
 // fingerprint covers all that a count reads.

@@ -27,10 +27,9 @@ const (
 	fewVoters = 2
 )
 
-// vote is what the neighbors are told: the size in steps, or zero. It is junk unless check is its seal, and newcomers would keep that for a day.
+// vote is what the neighbors are told: the size in steps, or zero. Newcomers would keep junk in it for a day.
 type vote struct {
-	steps     uint8
-	check     uint16
+	steps     base.Checked[uint8]
 	countedAt base.Time
 }
 
@@ -41,17 +40,10 @@ func (r Reach) nearly() bool { return 5*r.Now < 3*r.Before }
 func (c *Census) NoteVerdict() { c.verdictAt = c.self.Now }
 
 // Vote returns what the neighbors are told.
-func (c *Census) Vote() uint8 {
-	if c.vote.check != sealVote(c.vote.steps) {
-		return 0
-	}
-	return c.vote.steps
-}
+func (c *Census) Vote() uint8 { return c.vote.steps.Get() }
 
 // HearVote takes in a neighbor's.
-func HearVote(n *overlay.Neighbor, steps uint8) { n.Vote, n.VoteCheck = steps, sealVote(steps) }
-
-func sealVote(steps uint8) uint16 { return (uint16(steps) + 1) * 0x9e37 }
+func HearVote(n *overlay.Neighbor, steps uint8) { n.Vote.Set(steps) }
 
 // Revote counts again while the count may be changing, and reports whether the neighbors must be told.
 func (c *Census) Revote() (changed bool) {
@@ -62,15 +54,14 @@ func (c *Census) Revote() (changed bool) {
 	if v.countedAt = now; !c.changing() {
 		return false
 	}
-	reach, voted := c.Reach(), v.steps > 0
-	v.steps, reach.Before = 0, c.knownSize()
+	reach, voted := c.Reach(), c.Vote() > 0
+	v.steps, reach.Before = base.Checked[uint8]{}, c.knownSize()
 	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
-		v.steps = uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8))
+		v.steps.Set(uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8)))
 	}
-	v.check = sealVote(v.steps)
-	return voted != (v.steps > 0) && (!handful || c.returning())
+	return voted != (c.Vote() > 0) && (!handful || c.returning())
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
@@ -100,7 +91,7 @@ func (c *Census) gainsaid() bool {
 func (c *Census) changing() bool {
 	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
 	dying := (c.self.Now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, (*overlay.Neighbor).PresumedDead)
-	return c.vote.steps > 0 || dying || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+	return c.Vote() > 0 || dying || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
 }
 
 // votes returns those of the acknowledged neighbors that answer, and how many of them have none.
@@ -108,8 +99,8 @@ func (c *Census) votes() (steps []uint8, without int) {
 	for _, n := range c.table.Neighbors {
 		switch {
 		case n.Joining || n.Doubted():
-		case n.Vote > 0 && n.VoteCheck == sealVote(n.Vote):
-			steps = append(steps, n.Vote)
+		case n.Vote.Get() > 0:
+			steps = append(steps, n.Vote.Get())
 		default:
 			without++
 		}

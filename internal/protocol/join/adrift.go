@@ -7,7 +7,6 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -23,27 +22,29 @@ type Fleet interface {
 // The source takes it back once a seed answers, and any other that has still reached none then raises it again.
 // A gateway that knows better than all seeds ends it for good.
 type drift struct {
-	wire.Drift
-	// endedAt is when it last ceased to hold.
-	endedAt base.Time
-	// check is the seal of those. Junk in them would mark a whole fleet for a day.
-	check skipplus.ID
+	// Junk in the turns would mark a whole fleet for a day.
+	turns
+	check base.Check
 }
 
-func (d *drift) seal() skipplus.ID {
-	return seal(seal(seal(d.Source)+skipplus.ID(d.Turn)) + skipplus.ID(d.endedAt))
+// turns is the latest word, and when it last ceased to hold.
+type turns struct {
+	wire.Drift
+	endedAt base.Time
 }
+
+func (d *drift) intact() bool { return d.check == base.CheckOf(d.turns) }
 
 func (d *drift) forgetJunk() {
-	if d.check != d.seal() {
-		*d = drift{endedAt: base.LongAgo}
-		d.check = d.seal()
+	if !d.intact() {
+		d.turns = turns{endedAt: base.LongAgo}
+		d.check = base.CheckOf(d.turns)
 	}
 }
 
 // marks outlasts the word, or some would count their fleet before another source had raised it again.
 func (d *drift) marks(now base.Time) bool {
-	return d.check == d.seal() && (d.Holds() || now < d.endedAt+safety.StrandedLasts)
+	return d.intact() && (d.Holds() || now < d.endedAt+safety.StrandedLasts)
 }
 
 // take keeps the later of two words, and passes a change on.
@@ -55,7 +56,7 @@ func (d *drift) take(j *Join, word wire.Drift) {
 		d.endedAt = j.Self.Now
 	}
 	d.Drift = word
-	d.check = d.seal()
+	d.check = base.CheckOf(d.turns)
 	for _, n := range j.Table.Neighbors {
 		if d.concerns(n) {
 			j.Detector.Probe(n)
@@ -65,7 +66,7 @@ func (d *drift) take(j *Join, word wire.Drift) {
 
 // concerns reports whether a neighbor is told the word. Its end goes only to those who have yet to hear of that.
 func (d *drift) concerns(n *overlay.Neighbor) bool {
-	return d.check == d.seal() && (d.Holds() || n.Adrift)
+	return d.intact() && (d.Holds() || n.Adrift)
 }
 
 // hear takes in a neighbor's word.

@@ -3,6 +3,7 @@ package join
 import (
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -17,15 +18,9 @@ type apartness struct {
 	// heard: a neighbor has said it of itself in this run.
 	heard bool
 	// source is the last of those. Its word outlasts its run, or the others would meanwhile take the site for the whole fleet.
-	// It is none, or junk, unless check is its seal.
-	source, check skipplus.ID
+	source base.Checked[skipplus.ID]
 	// site is how many this gateway reached when the source was last a neighbor.
 	site int
-}
-
-func seal(id skipplus.ID) skipplus.ID {
-	const odd = 0x9e3779b97f4a7c15
-	return (id + odd) * odd
 }
 
 // hear takes in a neighbor's word. One that is joining cannot yet tell that it no longer holds.
@@ -33,15 +28,16 @@ func (a *apartness) hear(n *overlay.Neighbor, m *wire.Standing) {
 	n.Apart, n.NearApart = m.Apart, m.NearApart
 	switch {
 	case m.Apart:
-		a.heard, a.source, a.check = true, n.ID, seal(n.ID)
+		a.heard = true
+		a.source.Set(n.ID)
 	case !n.Joining:
 		a.forget(n.ID)
 	}
 }
 
 func (a *apartness) forget(id skipplus.ID) {
-	if id == a.source {
-		a.check = seal(id) + 1
+	if id == a.source.Get() {
+		a.source = base.Checked[skipplus.ID]{}
 	}
 }
 
@@ -49,16 +45,16 @@ func (a *apartness) forget(id skipplus.ID) {
 func (a *apartness) review(j *Join, reached func() int) {
 	f, knocks := &j.founding, &j.Contacts.Knocks
 	switch {
-	case f.counted || a.check != seal(a.source):
-	case j.Table.Neighbors.Find(a.source) != nil:
+	case f.counted || !a.source.Held():
+	case j.Table.Neighbors.Find(a.source.Get()) != nil:
 		a.site = max(a.site, reached())
 	case reached() >= 2*a.site:
-		a.forget(a.source) // the site has met its fleet, and the source may never return to say so
+		a.forget(a.source.Get()) // the site has met its fleet, and the source may never return to say so
 	}
 	founder := !f.metFleet && j.Self.Now >= f.beganAt+safety.StrandedAfter
 	member := j.Self.Joined && (!f.metFleet || a.heard || !knocks.Novice())
 	own := !f.counted && (founder || member) && knocks.AnySeedSilent()
-	near := !f.counted && (a.check == seal(a.source) || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
+	near := !f.counted && (a.source.Held() || slices.ContainsFunc(j.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Apart }))
 	if (own != a.own || near != a.near) && len(j.Table.Neighbors) < safety.SiteSize {
 		j.Detector.TellAll(func(*overlay.Neighbor) bool { return true })
 	}

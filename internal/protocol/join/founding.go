@@ -32,8 +32,9 @@ type founding struct {
 	// stranded is word of a gateway that waits for its seeds, and drift of one that has given them up.
 	stranded word
 	drift    drift
-	// beganAt is the start of this run. gaveUpAt is StrandedAtMost later, if it has given up its seeds. Any other value is none, or junk.
-	beganAt, gaveUpAt base.Time
+	// beganAt is the start of this run. gaveUp: it has ceased to wait for its seeds.
+	beganAt base.Time
+	gaveUp  base.Checked[bool]
 }
 
 // stir follows a new neighbor of a gateway that knows of no fleet. Where work waits for the processor,

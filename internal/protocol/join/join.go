@@ -51,9 +51,7 @@ type waits struct {
 func New(parts Parts) Join {
 	now := parts.Self.Now
 	waiting := founding{restedAt: base.Never, stirredAt: base.LongAgo, stranded: word{told: now}, beganAt: now}
-	if parts.Uncounted {
-		waiting.gaveUpAt = waiting.givesUpAt()
-	}
+	waiting.gaveUp.Set(parts.Uncounted)
 	return Join{Parts: parts, founding: waiting}
 }
 

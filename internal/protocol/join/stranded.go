@@ -6,31 +6,29 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // word spreads through a whole fleet, and lapses unless its source renews it.
-// It holds until a time, if check is the seal of that. The neighbors were last told when that was told.
+// It holds until a time. The neighbors were last told when that was told.
 type word struct {
-	until, told base.Time
-	check       skipplus.ID
+	until base.Checked[base.Time]
+	told  base.Time
 }
 
 // left is how long it holds here.
 func (w *word) left(now base.Time) base.Time {
-	if w.check != seal(skipplus.ID(w.until)) {
+	if !w.until.Held() {
 		return 0
 	}
-	return max(w.until-now, 0)
+	return max(w.until.Get()-now, 0)
 }
 
 // leftAfterHop is how long it holds for a neighbor.
 func (w *word) leftAfterHop(now base.Time) base.Time { return max(w.left(now)-safety.StrandedToll, 0) }
 
 func (w *word) renew(now, lasts base.Time) {
-	w.until = now + min(max(w.left(now), lasts), safety.StrandedLasts)
-	w.check = seal(skipplus.ID(w.until))
+	w.until.Set(now + min(max(w.left(now), lasts), safety.StrandedLasts))
 }
 
 // spread renews the word if this gateway is a source, and passes it on when that is due.
@@ -39,8 +37,8 @@ func (w *word) spread(j *Join, source bool) {
 	if source {
 		w.renew(now, safety.StrandedLasts)
 	}
-	if w.leftAfterHop(now) > 0 && (w.until-w.told).Abs() >= safety.StrandedEvery {
-		w.told = w.until
+	if w.leftAfterHop(now) > 0 && (w.until.Get()-w.told).Abs() >= safety.StrandedEvery {
+		w.told = w.until.Get()
 		for _, n := range j.Table.Neighbors {
 			j.Detector.Probe(n)
 		}
@@ -52,8 +50,8 @@ func (w *word) spread(j *Join, source bool) {
 func (f *founding) reviewStranded(j *Join) {
 	now, stranded := j.Self.Now, j.Contacts.Knocks.Stranded()
 	f.beganAt = min(f.beganAt, now)
-	if stranded && now >= f.givesUpAt() || f.overruled(j) {
-		f.gaveUpAt = f.givesUpAt()
+	if stranded && now >= f.beganAt+safety.StrandedAtMost || f.overruled(j) {
+		f.gaveUp.Set(true)
 	}
 	if awaitsFounding(j) {
 		f.stranded.spread(j, stranded && now >= f.beganAt+safety.StrandedAfter)
@@ -66,14 +64,10 @@ func (f *founding) overruled(j *Join) bool {
 	return !j.Self.Joined && f.stranded.left(j.Self.Now) > 0 && !f.metFleet && j.Table.Anchored() && knocks.Novice() && knocks.ReachedNoSeed()
 }
 
-func (f *founding) givesUpAt() base.Time { return f.beganAt + safety.StrandedAtMost }
-
-func (f *founding) gaveUp() bool { return f.gaveUpAt == f.givesUpAt() }
-
 // waitsNoLonger reports whether this gateway, or another that it waited with, has given up its seeds.
 func waitsNoLonger(j *Join) bool {
 	f := &j.founding
-	return f.drift.marks(j.Self.Now) || f.drift.Turn >= wire.LastTurn && f.gaveUp()
+	return f.drift.marks(j.Self.Now) || f.drift.Turn >= wire.LastTurn && f.gaveUp.Get()
 }
 
 func awaitsFounding(j *Join) bool {
@@ -102,7 +96,7 @@ func (j *Join) ReviewApart(counted bool, reached func() int) {
 	f := &j.founding
 	// A newcomer's size, stated or from another's disk, must not keep it from giving its seeds up.
 	f.counted = counted && (j.Self.Joined || !j.Contacts.Knocks.Novice())
-	f.drift.review(j, f.gaveUp())
+	f.drift.review(j, f.gaveUp.Get())
 	f.apart.review(j, reached)
 }
 

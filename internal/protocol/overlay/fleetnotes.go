@@ -1,5 +1,7 @@
 package overlay
 
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
 // FleetNotes are what a neighbor has said of how its fleet was founded, and of its size. Packages join and census keep them.
 type FleetNotes struct {
 	// Rested: it has said that it and all who report to it are ready to found a fleet.
@@ -8,7 +10,6 @@ type FleetNotes struct {
 	// Apart: it has said that its fleet was founded without one of its seeds. Adrift: or without all of some gateway's.
 	// NearApart: it has said that of a neighbor.
 	Apart, NearApart, Adrift bool
-	// Vote is its word on the size of a fleet of which it reaches about half, or less. It is junk unless VoteCheck is its seal.
-	Vote      uint8
-	VoteCheck uint16
+	// Vote is its word on the size of a fleet of which it reaches about half, or less.
+	Vote base.Checked[uint8]
 }
