@@ -69,3 +69,25 @@ func TestALastLinkOutlastsMoreLossesThanATableHolds(t *testing.T) {
 	}
 	knownbug.Sometimes(t, "k16-last-link-forgotten", forgotten)
 }
+
+func TestAPairThatIsCutOffFindsItsLastLinkAmongHundredsWithinTheBoundOnRepair(t *testing.T) {
+	const silent = 600
+	f, nodes := convergedFleet(t, 12)
+	pair, link := nodes[:2], f.Add(nodes[1].ID()+silent, FieldLink)
+	f.RunFor(time.Minute)
+	for _, n := range nodes[2:] {
+		n.PowerCut()
+	}
+	for number := range silent {
+		if number == silent/2 {
+			pair[1].Introduce(link.Pointer())
+		}
+		pair[1].Introduce(wire.Pointer{ID: link.ID() + 1 + skipplus.ID(number), Address: f.Address(spareSlot + number)})
+		f.RunFor(100 * time.Millisecond)
+	}
+	f.RunFor(5 * time.Minute)
+	link.Start()
+	if !f.RunUntil(repairLimit, func() bool { return link.Status().Joined }) {
+		t.Error("it is not found in time")
+	}
+}

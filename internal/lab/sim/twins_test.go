@@ -200,3 +200,21 @@ func TestAStolenGatewayIsMarkedUntilItIsShutOut(t *testing.T) {
 		s.mustFind(s.others[0], s.twin)
 	})
 }
+
+func TestAConflictEndsWithEitherTwinsCleanStop(t *testing.T) {
+	const takesOver = 10 * time.Second
+	eachTwinStory(t, func(s twinStory) {
+		s.twin.Start(s.others[0].Address())
+		s.RunFor(15 * time.Second)
+		s.mustMark(s.ask(time.Second))
+		stops, stays := s.twin, s.original
+		if s.random.IntN(2) == 0 {
+			stops, stays = stays, stops
+		}
+		stops.Stop()
+		s.RunFor(takesOver)
+		if answer := s.others[0].Lookup(stays.ID()); answer.Gateway != stays.Pointer() || answer.Conflict != nil || !stays.Status().Joined {
+			s.t.Errorf("got %+v, and joined is %v", answer, stays.Status().Joined)
+		}
+	})
+}

@@ -15,6 +15,9 @@ type raised struct {
 // Warn raises a warning, or renews it.
 func (s *Self) Warn(code WarningCode, peer netip.AddrPort) { s.warnings[code] = raised{s.Now, peer} }
 
+// Unwarn ends a warning whose cause is known to have gone.
+func (s *Self) Unwarn(code WarningCode) { delete(s.warnings, code) }
+
 // Warned reports whether a warning has had a cause within this time.
 func (s *Self) Warned(code WarningCode, within Time) bool {
 	cause, ok := s.warnings[code]

@@ -14,7 +14,7 @@ import (
 // One is knocked on every reserveKnock, or every isolatedReserveKnock by a gateway that has no neighbor.
 const reserveKnock, isolatedReserveKnock = 10 * time.Second, 500 * time.Millisecond
 
-// isolatedPass is the longest that such a gateway takes over its whole reserve, so that it is back within the bound on repair.
+// isolatedPass is the longest that such a gateway, or one that is cut off from its fleet, takes over its whole reserve, so that it is back within the bound on repair.
 const isolatedPass = time.Minute
 
 // putInReserve adds a peer, which waits for all the others.
@@ -43,12 +43,15 @@ func (t *table) trimReserve() {
 	t.reserve = t.reserve[:min(len(t.reserve), max(t.room()-len(b.retrials), 0))]
 }
 
-// KnockOnReserve tries the next address of the reserve, if that is due, and those of the backlog.
-func (ks *Knocks) KnockOnReserve(share pacer.Share) {
+// KnockOnReserve tries the next address of the reserve, if that is due, and those of the backlog. cutOff reports whether the gateway lacks most of its fleet.
+func (ks *Knocks) KnockOnReserve(share pacer.Share, cutOff func() bool) {
 	ks.knockOnBacklog(share)
 	t, every := ks.candidates, reserveKnock
-	if len(ks.table.Neighbors) == 0 {
-		every = min(isolatedReserveKnock, isolatedPass/time.Duration(1+len(t.reserve)))
+	switch quick := isolatedPass / time.Duration(1+len(t.reserve)); {
+	case len(ks.table.Neighbors) == 0:
+		every = min(isolatedReserveKnock, quick)
+	case quick < every && cutOff():
+		every = quick
 	}
 	t.reserveKnockedAt = min(t.reserveKnockedAt, ks.self.Now)
 	if len(t.reserve) == 0 || !ks.pacer.MaySend(t.reserveKnockedAt+every, share) {

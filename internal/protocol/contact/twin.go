@@ -187,6 +187,14 @@ func (tw *Twin) meetTwin(from *session.Sender, m *wire.Sync) {
 	}
 }
 
+// OnGoodbye ends the conflict if it is the twin that has stopped. A gateway that had yielded starts afresh.
+func (tw *Twin) OnGoodbye(from *session.Sender, m *wire.Goodbye) {
+	if m.ID == tw.self.ID && from.Pointer == (wire.Pointer{ID: m.ID, Address: tw.self.TwinAt()}) {
+		tw.self.Unwarn(base.WarnDuplicateID)
+		tw.yielding = yielding{}
+	}
+}
+
 // Await is all the repair that a gateway does once it has yielded. With each
 // probe it passes some of its pointers on, as they may be the twin's only way to their part.
 func (tw *Twin) Await(share pacer.Share) {

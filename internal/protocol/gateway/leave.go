@@ -68,6 +68,9 @@ func (g *Gateway) farewellOrder() (order []netip.AddrPort) {
 	for _, watcher := range g.publisher.Farewells() {
 		add(watcher)
 	}
+	if twin := g.self.TwinAt(); twin.IsValid() {
+		add(twin)
+	}
 	kin, early := min(neighbors, g.self.Budget/2), min(len(order), neighbors+g.self.Budget/4)
 	// The adjacent neighbors hear it twice, as a lost goodbye costs them a verdict.
 	return slices.Concat(order[:kin], order[neighbors:early], order[kin:neighbors], adjacent, order[early:])
