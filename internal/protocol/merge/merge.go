@@ -97,7 +97,7 @@ func (m *Merge) lasts(sample bool) base.Time {
 	if sample {
 		return m.Link().NextMeeting()
 	}
-	return m.Link().Repair()
+	return m.Link().NextMeeting() + safety.LongestFade
 }
 
 // lacks reports whether an id is not of this gateway's fleet. One that is on its way back goes by its disk, and a newcomer cannot tell.
@@ -133,10 +133,12 @@ func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
 	}
 }
 
-// OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet shows that the merge is still going on.
+// OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet that is to become one shows that the merge is still going on.
 func (m *Merge) OnStranger(from *session.Sender) {
 	if d := m.find(skipplus.Only(from.ID), nil); d != nil {
-		m.renew(d, m.lasts(d.word.More), from.Address)
+		if m.Table.Rule().Wants(from.ID, m.Self.BitsOf(from.ID)) {
+			m.renew(d, m.lasts(d.word.More), from.Address)
+		}
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
 		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, m.lasts(false), from.Address)
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))

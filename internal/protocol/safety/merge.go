@@ -6,4 +6,7 @@ import "time"
 const LongestMerge = 25 * time.Second
 
 // NextMeeting is how long repair takes from one meeting of two strangers to the next, if there is one to come. It has time for a few lost tries.
-func (l Link) NextMeeting() time.Duration { return time.Second + repairExchanges*l.exchange() }
+// One gateway's word holds for its whole fleet, so a small budget may not draw it out.
+func (l Link) NextMeeting() time.Duration {
+	return min(time.Second+repairExchanges*l.exchange(), LongestRoundTrip)
+}

@@ -13,7 +13,7 @@ const (
 	// maxDoubted caps the reports that a search keeps. Any more are asked for again.
 	maxDoubted = 32
 	// mergePause leaves the links to repair between two searches for the gateways of another fleet.
-	mergePause = 500 * time.Millisecond
+	mergePause, longestMergePause = 500 * time.Millisecond, 2 * time.Second
 )
 
 // opinion is what a search has been told by gateways that are cut off.
@@ -57,7 +57,7 @@ func (h hearer) believes(s *search, m *wire.Report) bool {
 // awaitsMerge reports whether an answer must wait for such gateways.
 func (sv server) awaitsMerge(s *search, part skipplus.Range, living []wire.Pointer) bool {
 	if o := &s.opinion; s.role == origin && o.againAt == base.Never && sv.View.Merge.LeftOut(part, living) {
-		o.againAt = sv.Self.Now + mergePause
+		o.againAt = sv.Self.Now + min(max(mergePause, sv.Pacer.Takes(base.DefaultBudget)), longestMergePause)
 	}
 	return s.opinion.againAt != base.Never
 }
