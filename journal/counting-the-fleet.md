@@ -52,7 +52,7 @@ It neither keeps nor repeats that size. If it did, the gateways of a fleet that 
 
 - "Leave out the views of neighbors that are joining." A far neighbor is heard so seldom that it seems to be joining for minutes. Counts rested on a few views, the memory kept the highest, and it was twice the truth.
 - "The origin's vote is enough without the hold." Far from a district's edge, an origin had not yet missed its far neighbors when the first denials came: 5 of 880 at 49%. Their deniers had, so a denial now carries its sender's vote too.
-- "Take the roster's size for the fleet's." It has the dead of two weeks, benches and junk, and the mark must end after a day. It only caps the count of a handful, where 17 for 16 marked a fleet with 7 off.
+- "Take the roster's size for the fleet's." It has the dead of two weeks, benches and junk, and the mark must end after a day. It only caps the count of a handful, where 17 for 16 marked a fleet with 7 off. One gateway in 270 still counted those 9 as 7, and marked its own answers.
 
 ## Junk
 

@@ -43,3 +43,17 @@ When 260 join 40 at once, the last takes 9.0 s on average, against 8.7 s. Tellin
 - "Start again whenever the first acknowledged neighbor was not a founder's" also caught the inner members of an ordinary crowd, and took their mean to 10.3 s.
 
 **Left open.** Two gateways that know only each other, and whom no datagram of the fleet reaches, see just what a cold start of two sees. They found a fleet, and no protocol could tell.
+
+## Thousands behind three seeds
+
+**Problem.** When 4,000 started through the same three seeds, the seeds dropped every knock of a handful, which others had found all the same. Those had "reached none of their seeds", and held everybody for 45 s.
+Their word was renewed to every neighbor, and each of the competing sources of the mark that followed was flooded too.
+
+**Change.** Such a gateway already lends its seeds to its neighbors. One that a seed has answered now says so, in place of a knock, and the lender takes that for the seed's answer. Another source of the same turn is no longer passed on at once.
+
+| 4,000 on field links, one seed of luck | All acknowledged | At rest | Datagrams of Syncs for each gateway |
+|---|---|---|---|
+| Before | 47 s | 57 s | 2,771 |
+| After | 25 s | 31 s | 777 |
+
+**Not built.** "A newcomer that anybody calls must have been heard by a seed." Its site may remember its address from before it lost its disk, and would then found a fleet with no mark.

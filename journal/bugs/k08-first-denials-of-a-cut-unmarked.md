@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. Within a twentieth of half the fleet, about one denial in 5,000 still lacks the mark, where one in 15 did. The lag of the first denials is fixed.
+Status: impossible. With just under half of the fleet cut off, about one denial in 20,000 comes before the count has fallen, where one in 15 once lacked the mark. The last section has the argument.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -25,7 +25,7 @@ Those figures are from ten fleets. Of 30 others with 40 cut off, 7 had at least 
 
 **Tried in vain.** Taking such word at once after any fall of a quarter marked 4.5% of the large side's denials when 30 were gone, and 36% when 40 were.
 
-**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for one and two fifths of 8 fleets. `TestTheDenialsOfJustUnderHalfAFleetAreMarked` allows one in 50 at 49%, and is expected to show one now and then.
+**Test.** `search/opinion_test.go`, and `TestTheFirstDenialsOfACutAreMarked` for one and two fifths of 8 fleets. It now has 49% too, and allows no unmarked denial.
 
 **The lag.** The script still failed now and then, 3.3 s after the cut. Views list suspects for a moment after the first verdicts, so origin and denier both still counted them.
 Now an origin also counts without all suspects, while a neighbor is presumed dead and for 1.5 s after a verdict. If a quarter is missing by that count, an answer that leaves somebody out waits until it can tell, for 2 s at most.
@@ -48,3 +48,24 @@ The lower threshold lost, since a missing mark is a wrong answer. It was tried b
 The cost is the right half of the table, and that with 40% cut off, 37 to 76% of the large side's denials are marked, where 10 to 29% were. The warning still goes by the gateway's own count.
 
 Only an exact count would end the rest. That needs a sum over the whole overlay, which cannot be had before repair has ended, and the first denials come sooner.
+
+## With a better count
+
+[A new count](../counting-the-fleet.md) has half the noise, and replaced the second count and the wait described above. In 416 simulated fleets of 30, 100 and 400 for each row, half of them cut as a district:
+
+| Cut off | The small side's denials with no mark | The large side's with one |
+|---|---|---|
+| 20% | 0 of 91,506 | 0 of 91,520 |
+| 33% | 0 of 91,515 | 205 |
+| 40 to 42% | 0 of 91,520 | 53,906 |
+| 47 to 49% | 4 of 91,520 | 91,468 |
+
+The four were in one fleet of 30, 3.3 and 3.4 s after a cut of 14. None came later, so none was due to the count's noise.
+
+**Why that is a limit.** A denial waits for the silence of one gateway. The mark needs that of half the fleet, and in a quiet fleet most of those are first called only when the alarm for the first death arrives.
+Take two runs of a quiet fleet of 30, in which the origin is among 14. In the first, the other 16 are cut off at 0 s. The subject and a few beside the cut are called at once, and the rest from 2 s on.
+In the second, only those few die, and the links of the rest fade from just before they are called, for 1.5 s. Until 3.5 s the 14 receive the same datagrams in both, and the denial is due at 3.1 s. In the second run a mark is false.
+Only a wait tells the runs apart, and it would hold up denials whenever many are slow to answer. This argument has had no second reader yet, and the four were not replayed.
+The wait that did so cost dead ids 1.6 s, and still left 3 of 11,440.
+
+The count's noise is no such limit. It could leave a gateway of a side of 49% unmarked for good, if most of its neighbors counted over 60%. Their middle count was under 56% for 99 gateways in 100, and that has not been seen.

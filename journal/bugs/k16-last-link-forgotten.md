@@ -12,12 +12,12 @@ Status: impossible. No gateway with bounded memory can keep every address. Up to
 The reserve is saved at the end of the peers file. Release 0.4.0 tries only the first 128 lines of that.
 
 **What is left.** Given one more silent address than it can hold, a gateway must drop one, and that may be the living one.
-On real agents with 200 dead addresses, a lone gateway found its link again in 18 and 72 s. With a neighbor, one pass over that reserve takes 25 minutes.
+On real agents with 200 dead addresses, a lone gateway found its link again in 18 and 72 s. With a neighbor, one pass over that reserve took 25 minutes. It now takes a minute for any gateway that warns `partitioned`.
 
-**Cost.** About 9 bytes/s for a gateway that has a reserve, and from 180 to about 2,900 for a full one while it has no neighbor. The peers file can reach about 120 KB.
+**Cost.** About 9 bytes/s for a gateway that has a reserve, and from 180 to about 2,900 for a full one while it is alone or cut off. The peers file can reach about 120 KB.
 
 **A second reader,** another model, confirmed the loss: P5 caps every table, a lone gateway has nobody to hand addresses to, and the disk would only move the cap.
 The wait did not follow from that. A lone gateway took 16 minutes over a full reserve, within a budget that allows it in seconds. It now finds its link among 1,500 within 90 s.
-The slow pass of a gateway with a neighbor is a choice too: it cannot tell that it is apart, and junk would raise a whole fleet's idle traffic for good.
+The slow pass is kept for a gateway that has a neighbor and misses nobody, as in a fleet that was always this small, or on the large side of a cut. It cannot tell that it is apart, and junk would raise a whole fleet's idle traffic for good.
 
-**Test.** `sim/lastlink_test.go`, whose last test is expected to fail.
+**Test.** `sim/lastlink_test.go`, where `TestALastLinkOutlastsMoreLossesThanATableHolds` is expected to fail.

@@ -9,8 +9,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - A client's watch can miss the restart of an isolated agent's gateway until the heal.
 - After a clean stop, restoring a backup undid later retirements, with a bench in that history and no control.
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
-- A conflict outlasted its twin's clean stop by 36 s.
-- A clone with the original's `--advertise` address was never reported as a conflict.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7.
 - A crash with a restart elsewhere, at round trips of 1 s, is acknowledged after 17 to 28 s, against 7 to 12.

@@ -104,3 +104,21 @@ func TestNewcomersThatExpectASizeFoundAFleetWithoutTheirSeeds(t *testing.T) {
 		t.Errorf("of %d, %d have joined and %d are warned", len(site), joined(site), warned(site))
 	}
 }
+
+func TestANewcomerWaitsForNoSeedThatItsNeighborsHaveReached(t *testing.T) {
+	world, _ := converged(t, 2)
+	site := newSite(world, 24)
+	seed, unheard := site[0], site[23]
+	// Relays would get its knocks through, so the seed leaves once the others have heard it.
+	for _, n := range site[:23] {
+		n.Start(seed.Address())
+	}
+	world.RunFor(2 * time.Second)
+	seed.Stop()
+	world.RunFor(time.Second / 2)
+	unheard.Start(seed.Address())
+	unheard.Introduce(site[22].Pointer())
+	if world.RunFor(safety.StrandedAtMost - 5*time.Second); joined(site[1:]) != len(site)-1 || warned(site[1:]) > 0 {
+		t.Errorf("%d have joined, and %d are warned", joined(site[1:]), warned(site[1:]))
+	}
+}

@@ -47,7 +47,7 @@ func (d *drift) marks(now base.Time) bool {
 	return d.intact() && (d.Holds() || now < d.endedAt+safety.StrandedLasts)
 }
 
-// take keeps the later of two words, and passes a change on.
+// take keeps the later of two words, and passes a new turn on at once. Another source is no hurry, and there may be thousands.
 func (d *drift) take(j *Join, word wire.Drift) {
 	if d.forgetJunk(); cmp.Or(cmp.Compare(word.Turn, d.Turn), cmp.Compare(word.Source, d.Source)) <= 0 {
 		return
@@ -55,10 +55,11 @@ func (d *drift) take(j *Join, word wire.Drift) {
 	if d.Holds() {
 		d.endedAt = j.Self.Now
 	}
+	turned := word.Turn != d.Turn
 	d.Drift = word
 	d.check = base.CheckOf(d.turns)
 	for _, n := range j.Table.Neighbors {
-		if d.concerns(n) {
+		if turned && d.concerns(n) {
 			j.Detector.Probe(n)
 		}
 	}
