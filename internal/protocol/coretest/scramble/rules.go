@@ -72,6 +72,7 @@ var spared = map[string]string{
 	"register.Register.config": setting,
 	"route.Parts.Profile":      setting,
 	"search.Searches.table":    clients,
+	"search.lobby.guests":      clients,
 	"search.Searches.stopped":  "it is the driver's order",
 
 	"watch.Publisher.Parts":   wiring,
