@@ -25,6 +25,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
 | `search` | The searches of origins, keepers, collectors, and neighbors that search for another |
 | `route` | Each query's next step |
+| `merge` | Word of another fleet that has just been met |
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
 | `roster` | The fleet's ids |
