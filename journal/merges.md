@@ -32,7 +32,7 @@ With a planted pointer for the tie, denials fell by half or more too. With a new
 What is left is the time that the first datagram, its answer and a few hops take. The saved pair's case has 1 denial where it had 11.
 
 In 600 runs of `chaos --shapes merges`, 5 had a forbidden denial against 8, and 13 a refusal against 12. The refusals are nearly all the same seeds, with budgets of 8 to 32 datagrams a second.
-In ten seeds that still deny, the first denial came at most 0.18 s after the first datagram could have arrived, and in four of them before it. 300 heals and 300 cold starts failed as before: 2 and none.
+In ten seeds that still deny, the first denial came at most 0.18 s after the first datagram could have arrived, and in three of them before it. 300 heals and 300 cold starts failed as before: 2 and none.
 
 **Cost.** Where both fleets have over 32 ids, ranges in the other's stretch wait about 2 s, once. A member's knock on a seed that has yet to answer carries up to 32 ids.
 It is one more mechanism, of about 250 lines, for a gain of under a second on field links. It was not measured at thousands, where repair takes longer and the gain should be larger.

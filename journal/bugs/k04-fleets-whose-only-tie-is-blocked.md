@@ -1,6 +1,6 @@
 # Two fleets whose only tie is blocked deny each other
 
-Status: open. The cases that leave evidence are fixed. The rest look impossible.
+Status: impossible. The cases that leave evidence are fixed. In the rest, no datagram of either fleet reaches the other.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -32,5 +32,8 @@ To excuse that would also excuse [a fleet founded behind a blocked seed](k01-sec
 Wide seed 320001151 is of this kind too, with a planted pointer for the tie. In 80058150 they are marked. In 91618538 the deniers have no silent seed, no lost peer and no size, so nothing could prompt a mark.
 One case is a choice and no impossibility: a site of over 16 in which a gateway has one silent seed and one that answers. To mark that would mark every large fleet that first starts with one seed down, for a day.
 A site of any size is now marked if a gateway [had reached none of its seeds](n-site-loses-its-mark-with-its-tie.md), even where another founded it without waiting.
+
+**The two runs** for what is left. In the first, fleet A runs, and every datagram between it and fleet B is lost. In the second, A is off. B receives the same in both, and in the second it owes not-found.
+Where datagrams cross one way only, those that hear them now [doubt the other fleet's ids](../merges.md) after each.
 
 **Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder` bounds the checker's rule. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

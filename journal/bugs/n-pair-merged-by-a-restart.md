@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: impossible. The fleet cannot tell the pair from one that is off.
+Status: impossible. Until its first datagram has arrived, the fleet cannot tell the pair from one that is off. The denials after that are fixed.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -16,5 +16,11 @@ There they are right, and owed. Any wait before a denial is outlasted by a later
 
 **A second reader,** another model, confirmed it. In the five from 91000182, the request was sent within 0.2 s of the start.
 The one way out would be a mark or a retry, but nothing in the fleet differs from a calm one, whose answers P4 owes. The pair's members could refuse for themselves, yet they are not the ones who deny.
+
+**After the first datagram.** The fleet went on denying the pair for over a second, until repair had placed it. That datagram now [names the pair](../merges.md), and its word spreads in a few hops. The saved case has 1 denial where it had 11.
+
+**The two runs** for what is left. In the first, one of the pair starts at time t with a seed in the fleet, a path of delay d away. In the second, both are off for good.
+Up to t + d no gateway of the fleet has received anything from either, so all are in the same state in both runs. One that is h hops from the seed stays so for those hops too. In the second run P4 owes its client a not-found, so it gives one in the first.
+Only a wait before every denial could cover d, and a start can always come later than that wait.
 
 **Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first two cases fail on 40 seeds of 40, and 30 of 30.
