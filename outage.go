@@ -137,8 +137,8 @@ func (g *Gateway) Picture(request PictureRequest) (Picture, error) {
 	return picture, watchError(err)
 }
 
-// Retire takes the dark gateways of a range out of this gateway's outage and pictures, unless they return.
-// It is for those that were removed on purpose, and returns how many they are. The change is logged, and saved before it returns.
+// Retire takes the gateways of a range that this one has as dark out of the outage and pictures of the whole fleet, unless they return.
+// It is for those that were removed on purpose, and returns how many they are. The change is logged and saved before it returns, and spreads within seconds.
 // A gateway that is stopping changes nothing, and gives a [*RetryError].
 func (g *Gateway) Retire(r Range) (int, error) {
 	if err := checkRange(r); err != nil {

@@ -28,6 +28,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
 | `roster` | The fleet's ids |
+| `register` | Tables that every gateway has a copy of: the retirements |
 | `reply` | Reports on their way to origins |
 | `known` | Neighbors and hints as one list |
 | `exchange` | The Sync message, which carries probes, echoes and views |

@@ -8,7 +8,6 @@ import (
 // Watch opens a watch, unless the gateway is at a limit. Events may come before it returns.
 func (g *Gateway) Watch(now base.Time, request watch.Request) error {
 	g.setClock(now)
-	request.Emit = g.sighting(request.Emit)
 	return g.watcher.Open(request)
 }
 

@@ -41,8 +41,8 @@ type Register struct {
 	Parts
 	config Config
 	table  Table
-	// changedAt is when the table last changed.
-	changedAt base.Time
+	// changedAt is when the table last changed, and oddAt when that last brought an odd version.
+	changedAt, oddAt base.Time
 	// caughtUp: in this run it has had all that its neighbors showed.
 	caughtUp bool
 
@@ -54,7 +54,7 @@ type Register struct {
 
 // New returns a register that begins with what the disk held.
 func New(parts Parts, config Config, saved Table) Register {
-	return Register{Parts: parts, config: config, table: saved, changedAt: base.LongAgo, gossip: newGossip()}
+	return Register{Parts: parts, config: config, table: saved, changedAt: base.LongAgo, oddAt: base.LongAgo, gossip: newGossip()}
 }
 
 // Table returns the content, at no cost.
@@ -82,7 +82,9 @@ func (r *Register) hear(entries []Entry) []Entry {
 
 func (r *Register) merge(entries iter.Seq[Entry]) (news []Entry) {
 	if r.table, news = r.table.With(entries); len(news) > 0 {
-		r.changedAt = r.Self.Now
+		if r.changedAt = r.Self.Now; slices.ContainsFunc(news, func(e Entry) bool { return e.Version%2 == 1 }) {
+			r.oddAt = r.Self.Now
+		}
 		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	}
 	return news
@@ -117,11 +119,11 @@ func (r *Register) Advance() base.Time {
 // Audit drops junk, and pulls the timers back into their range. What junk has replaced is fetched again, since the copy is then lighter.
 func (r *Register) Audit() {
 	now, before := r.Self.Now, r.table.summary
-	if r.table = r.table.mended(); r.table.summary != before {
+	if r.table = r.table.Mended(); r.table.summary != before {
 		r.changedAt = now
 		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	}
-	r.changedAt = min(r.changedAt, now)
+	r.changedAt, r.oddAt = min(r.changedAt, now), min(r.oddAt, now)
 	r.offer.dueAt, r.pull.dueAt = min(r.offer.dueAt, now+newsTakes), min(r.pull.dueAt, now+r.patience())
 	r.auditGossip()
 }

@@ -11,9 +11,10 @@ import (
 // In the register of retirements, a key is a gateway's id, and an odd version says that it is retired.
 // Each decision adds one. So it outranks all that its maker knew of, and yields only to one who has made the same decision and then reversed it.
 
+const retirementTopic wire.Topic = 0
+
 const (
-	retirementTopic wire.Topic = 0
-	dateBytes                  = 6
+	dateBytes = 6
 
 	// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time.
 	// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
@@ -25,6 +26,9 @@ func IsRetired(version uint64) bool { return version%2 == 1 }
 
 // Reversed returns the version that retires a gateway which is not retired, or undoes its retirement.
 func Reversed(version uint64) uint64 { return max(version, firstDecision+version%2) + 1 }
+
+// Overruling is Reversed for a copy that may be far behind, as a backup's is. It also outranks the last thousand decisions that the copy has missed.
+func Overruling(version uint64) uint64 { return Reversed(version) + 1000 }
 
 // Retirement returns a gateway's entry. The date, in Unix milliseconds or zero, is only ever shown, and only while it is retired.
 func Retirement(id skipplus.ID, version uint64, date int64) Entry {
@@ -51,24 +55,24 @@ func NewRetirements(parts Parts, saved Table) Retirements {
 	return Retirements{New(parts, Config{Topic: retirementTopic, Admits: func(e Entry) bool { return len(e.Note) <= dateBytes }}, saved)}
 }
 
-// Sighted undoes the retirement of a gateway that has just been heard.
-func (r *Retirements) Sighted(id skipplus.ID) {
+// Sighted undoes the retirement of gateways that are known to have run since a time, unless they may have stopped and been retired since.
+// It cannot tell which retirement came when. That only leaves more to the next sighting, or to the gateway itself.
+func (r *Retirements) Sighted(since base.Time, gateways ...wire.Pointer) {
+	if len(r.table.pieces) > 0 && since > r.oddAt {
+		for _, g := range gateways {
+			r.undo(g.ID)
+		}
+	}
+}
+
+func (r *Retirements) undo(id skipplus.ID) {
 	if version := r.table.Get(id).Version; IsRetired(version) {
 		r.Write(Entry{Key: id, Version: Reversed(version)})
 	}
 }
 
-// Found is Sighted for the gateways in an answer. If the register has changed since the request began, one may have stopped and been retired meanwhile.
-func (r *Retirements) Found(began base.Time, gateways ...wire.Pointer) {
-	if len(r.table.pieces) > 0 && began > r.changedAt {
-		for _, g := range gateways {
-			r.Sighted(g.ID)
-		}
-	}
-}
-
 // Advance also undoes this gateway's own retirement, since it runs.
 func (r *Retirements) Advance() base.Time {
-	r.Sighted(r.Self.ID)
+	r.undo(r.Self.ID)
 	return r.Register.Advance()
 }

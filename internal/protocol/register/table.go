@@ -105,6 +105,30 @@ func (t Table) Within(keys skipplus.Range) iter.Seq[Entry] {
 // All yields every entry, in order.
 func (t Table) All() iter.Seq[Entry] { return t.Within(skipplus.WholeLine) }
 
+// Since yields, in order, the entries that an older table lacks. It takes little time if this one has come of that.
+func (t Table) Since(older Table) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for _, piece := range t.pieces {
+			if older.shares(piece) {
+				continue
+			}
+			for _, i := range piece {
+				if i.sound() && i.Entry != older.Get(i.Key) && !yield(i.Entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t Table) shares(piece []item) bool {
+	if len(piece) == 0 || len(t.pieces) == 0 {
+		return false
+	}
+	index, _, found := t.find(piece[0].Key)
+	return found && &t.pieces[index][0] == &piece[0] && len(t.pieces[index]) == len(piece)
+}
+
 // items keeps to the order even if junk has upset it.
 func (t Table) items(keys skipplus.Range) iter.Seq[item] {
 	return func(yield func(item) bool) {
@@ -195,8 +219,8 @@ func (t *Table) dropLast() (key skipplus.ID) {
 	return piece[len(piece)-1].Key
 }
 
-// mended returns the table without its junk, in order, and with its true summary.
-func (t Table) mended() Table {
+// Mended returns the table without its junk, in order, and with its true summary.
+func (t Table) Mended() Table {
 	var seen Summary
 	for i := range t.items(skipplus.WholeLine) {
 		if i.sound() {

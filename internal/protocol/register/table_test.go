@@ -38,8 +38,11 @@ func TestTablesMergeAlikeInAnyOrderAndNeverChange(t *testing.T) {
 		before := slices.Collect(half.All())
 		whole, _ := half.With(slices.Values(entries[1500:]))
 		slices.Reverse(entries)
-		if got := slices.Collect(whole.All()); !slices.Equal(got, want) || whole.Summary() != tableOf(entries...).Summary() || whole.mended().Summary() != whole.Summary() {
+		if got := slices.Collect(whole.All()); !slices.Equal(got, want) || whole.Summary() != tableOf(entries...).Summary() || whole.Mended().Summary() != whole.Summary() {
 			t.Fatalf("seed %d: %d entries, want %d", seed, len(got), len(want))
+		}
+		if again, _ := half.With(whole.Since(half)); again.Summary() != whole.Summary() || len(slices.Collect(whole.Since(whole))) > 0 {
+			t.Fatalf("seed %d: the changes do not add up", seed)
 		}
 		if _, news := whole.With(half.All()); len(news) > 0 || !slices.Equal(slices.Collect(half.All()), before) || half.Summary().Weight >= whole.Summary().Weight {
 			t.Fatalf("seed %d: the older table has changed, has news, or is not lighter", seed)
@@ -54,7 +57,7 @@ func TestFullTablesAgreeOnWhatTheyKeep(t *testing.T) {
 	}
 	rising := tableOf(entries...)
 	late, _ := tableOf(entries[300:]...).With(slices.Values(entries[:300]))
-	if s := rising.Summary(); s.Len != MaxEntries || s != late.Summary() || s != late.mended().Summary() {
+	if s := rising.Summary(); s.Len != MaxEntries || s != late.Summary() || s != late.Mended().Summary() {
 		t.Errorf("got %+v and %+v", s, late.Summary())
 	}
 	if _, news := rising.With(slices.Values(entries)); len(news) > 0 {
@@ -72,7 +75,7 @@ func TestJunkIsNeverGivenOutAndCostsOnlyWhatItTouches(t *testing.T) {
 	if e := table.Get(first[0].Key); e.Version != 0 {
 		t.Errorf("got %+v", e)
 	}
-	if mended := table.mended(); !slices.Equal(slices.Collect(mended.All()), want) || mended.Summary() != tableOf(want...).Summary() {
+	if mended := table.Mended(); !slices.Equal(slices.Collect(mended.All()), want) || mended.Summary() != tableOf(want...).Summary() {
 		t.Errorf("got %+v, want %d entries", mended.Summary(), len(want))
 	}
 }

@@ -63,7 +63,7 @@ func TestALittleRoomOnAFullDiskIsEnoughToGoOnSaving(t *testing.T) {
 		b.note(watch.Down, 2)
 		b.run(1)
 		before(b)
-		b.Retire(all, b.now)
+		_, _ = b.Retire(all, b.now)
 		saveWith := func(room int) error {
 			return b.Save(b.now, false, func(whole bool, write func(File) error) error {
 				if whole {

@@ -107,7 +107,7 @@ func (l *Ledger) allowForStandstill(before clock, now instant) {
 	// As beyond a cut, any of the dark may have run meanwhile.
 	l.noteHeal(0, now, now)
 	l.widenAcrossHeals(now)
-	for _, s := range l.spans {
+	for r, s := range l.spans {
 		for i := range s.gaps {
 			s.gaps[i].from = before.fixed(s.gaps[i].from)
 		}
@@ -117,7 +117,7 @@ func (l *Ledger) allowForStandstill(before clock, now instant) {
 			s.gaps = s.gaps[:len(s.gaps)-1]
 		}
 		if s.vouching > 0 {
-			s.resume(l.clock, now)
+			l.resume(r, s, now)
 			l.sleep.wokeAt = now
 		}
 	}
@@ -139,11 +139,9 @@ func (l *Ledger) eachPastInstant(visit func(*instant)) {
 	visit(&l.lostAt)
 	visit(&l.cutAt)
 	for _, m := range l.members {
-		for _, i := range [...]*instant{&m.at, &m.aliveAt, &m.retiredAt} {
-			if *i >= 0 {
-				visit(i)
-			}
-		}
+		visit(&m.at)
+		visit(&m.aliveAt)
+		visit(&m.retiredAt)
 	}
 	for _, s := range l.spans {
 		visit(&s.until)

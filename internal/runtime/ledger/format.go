@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -29,11 +30,9 @@ import (
 // A record is a line and its seal, which ends with the CRC-32 of all of the record before that. One space parts
 // the fields, which may be empty. Times are Unix milliseconds, or 0 if unknown. One with a sign is of
 // the seal's boot, and less the offset gives the steady clock. The low 32 bits of BOOT tell boots apart.
-// The others are the network's tag, which is odd, or 0 if it is not known. For a retired gateway they are its rank in seconds,
-// which is even. Release 0.4.0 ignores them.
-// Unless a gateway is retired, its RETIRED_AT is minus the rank of its last retirement, if any. Release 0.4.0 takes it for unknown.
-// The range fffffffffffffffd to fffffffffffffffe has the highest rank, in steps of 2 s, for its WATCHED_UNTIL.
-// The two ids before those likewise have the highest from before the last stay with an earlier release, and that stay's for a GAP_TO.
+// The others are the network's tag, which is odd, or 0 if it is not known. For a retired gateway they are its version in the
+// register less one, which is even. For any other, RETIRED_AT is 0, or else minus a thousand times its version less two.
+// Release 0.5.0 calls those numbers ranks, and raises them with each decision. So a rollback loses none, either way.
 // What follows the counted records may be torn: it was never confirmed.
 //
 // Version 1 has the same lines with no seals, and counts only the snapshot. So its readers lose no gateway of this one.
@@ -74,6 +73,12 @@ func (e *encoder) id(id skipplus.ID) {
 	e.text = hex.AppendEncode(append(e.text, ' '), bytes[:])
 }
 
+func (e *encoder) address(address netip.AddrPort) {
+	e.text, _ = address.AppendText(append(e.text, ' ')) // It never fails.
+}
+
+func (e *encoder) bytes(bytes []byte) { e.text = hex.AppendEncode(append(e.text, ' '), bytes) }
+
 func (e *encoder) instants(instants ...instant) {
 	for _, i := range instants {
 		unixMilli := e.clock.unixMilli(i)
@@ -101,21 +106,24 @@ func (e *encoder) times(lostAt, cutAt instant) {
 	e.seal(e.network)
 }
 
-func (e *encoder) member(m *member, rank int64) {
+func (e *encoder) member(m *member) {
 	e.begin("gateway")
 	e.id(m.ID)
 	e.word(string(states[m.phase]))
 	e.instants(m.at, m.aliveAt)
 	e.word(strconv.FormatBool(m.witnessed))
 	e.word(reasons[m.cause])
-	e.text, _ = m.Address.AppendText(append(e.text, ' ')) // It never fails.
+	e.address(m.Address)
 	e.number(int64(m.run))
-	e.text = hex.AppendEncode(append(e.text, ' '), m.profile)
-	tag := e.network
-	if m.phase == retired && tag != 0 {
-		tag = uint32(rank / msPerSecond)
+	e.bytes(m.profile)
+	tag, retiredAt := e.network, instant(0)
+	switch {
+	case m.phase == retired:
+		tag, retiredAt = uint32(m.version-1), m.retiredAt
+	case m.version != 0 && !register.IsRetired(m.version):
+		retiredAt = -instant(m.version-2) * msPerSecond
 	}
-	e.seal(tag, max(m.recheckedAt, m.unsettledUntil), m.retiredAt)
+	e.seal(tag, max(m.recheckedAt, m.unsettledUntil), retiredAt)
 }
 
 func (e *encoder) span(r skipplus.Range, s span) {
@@ -137,7 +145,7 @@ type decoder struct {
 	// written is the clock of the record, if that is of this boot.
 	written *clock
 	// rank is that in its seal, or zero.
-	rank int64
+	rank uint32
 }
 
 func (d *decoder) word() (word string) {
@@ -169,6 +177,13 @@ func (d *decoder) instant() instant {
 	return instant(max(unixMilli, 0))
 }
 
+func (d *decoder) address() netip.AddrPort {
+	return parsed(d, func(text string) (address netip.AddrPort, err error) {
+		err = address.UnmarshalText([]byte(text))
+		return address, err
+	})
+}
+
 func (d *decoder) sound() bool { return !d.bad && len(d.fields) == 0 }
 
 // member takes what follows the kind: the fields of the line, and then any of the seal.
@@ -178,24 +193,29 @@ func (d *decoder) member() (m member) {
 	m.at, m.aliveAt = d.instant(), d.instant()
 	m.witnessed = parsed(d, strconv.ParseBool)
 	reason := slices.Index(reasons[:], d.word())
-	m.Address = parsed(d, func(text string) (address netip.AddrPort, err error) {
-		err = address.UnmarshalText([]byte(text))
-		return address, err
-	})
+	m.Address = d.address()
 	m.run = uint32(d.number())
 	m.profile = parsed(d, hex.DecodeString)
 	m.phase, m.cause = phase(state), cause(reason)
 	d.bad = d.bad || state <= int(unknown) || reason < 0
 	if len(d.fields) > 0 {
 		if m.recheckedAt = d.instant(); m.phase != retired {
-			m.retiredAt = instant(min(d.number(), 0))
-		} else {
-			m.retiredAt = d.instant()
+			m.version = endedVersion(-d.number())
+		} else if m.retiredAt = d.instant(); d.rank != 0 {
+			m.version = uint64(d.rank) + 1
 		}
 	} else if m.living() {
 		m.witnessed = false // Version 1 has it only for deaths.
 	}
 	return m
+}
+
+// endedVersion takes a rank in milliseconds. Release 0.5.0 added one to that of an end which it only presumed, and which is no decision.
+func endedVersion(rank int64) uint64 {
+	if rank <= 0 || rank%(2*msPerSecond) != 0 {
+		return 0
+	}
+	return uint64(rank/msPerSecond) + 2
 }
 
 func (d *decoder) span() (r skipplus.Range, s span) {

@@ -13,8 +13,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -29,8 +29,6 @@ type Ledger struct {
 	// members are in id order.
 	members []*member
 	spans   map[skipplus.Range]*span
-	// ranks put the retirements that stand in order with those of other records.
-	ranks map[skipplus.ID]int64
 	// openSpans counts those that a watch holds.
 	openSpans int
 	// newcomers are in id order.
@@ -49,26 +47,21 @@ type Ledger struct {
 	sleep         sleep
 	// network is the tag of the network that the record is of, or zero.
 	network uint32
-	// storedRank is the highest in any file that has been loaded or saved. Each decision gets a higher one, so a file shows whether it has had that.
-	storedRank int64
-	// copies is how the ledger is related to the second copies beside the last of those.
-	copies kinship
-	// stay is that file's, if the ledger has no more.
-	stay stay
-	// carriedRank is the highest that went into the last stay with an earlier release, and stayRank what that stay was given.
-	carriedRank, stayRank int64
-	// ranked: it has just been read from a file of this release, and is to be merged.
-	ranked bool
-	// file has all that is known, and retirements a second copy of those.
-	file, retirements file
+	// register is the gateway's copy, as it has been since followedAt. Unshared says that members may have higher versions.
+	register   register.Table
+	followedAt instant
+	unshared   bool
+	// behind: that copy may lack some of the fleet's decisions.
+	behind bool
+	// inventory is in order, and empty if there is none.
+	inventory []skipplus.ID
+	chronicle chronicle
+	file      file
 }
 
 // New returns a ledger that knows nothing.
 func New() *Ledger {
-	return &Ledger{
-		spans: map[skipplus.Range]*span{}, ranks: map[skipplus.ID]int64{},
-		epoch: rand.Uint32(), file: file{rewrite: true}, retirements: file{due: true},
-	}
+	return &Ledger{spans: map[skipplus.Range]*span{}, epoch: rand.Uint32(), file: file{rewrite: true}}
 }
 
 func (l *Ledger) search(id skipplus.ID) (int, bool) {
@@ -109,11 +102,7 @@ func (l *Ledger) dropOldest(now instant) {
 		return min(m.at, now-1)
 	}
 	slices.SortFunc(l.members, func(a, b *member) int { return cmp.Compare(rank(a), rank(b)) })
-	oldest := l.members[:len(l.members)/8]
-	for _, m := range oldest {
-		delete(l.ranks, m.ID)
-	}
-	l.members = slices.Delete(l.members, 0, len(oldest))
+	l.members = slices.Delete(l.members, 0, len(l.members)/8)
 	slices.SortFunc(l.members, byID)
 	l.epoch++
 	l.noteLoss(now)
@@ -143,7 +132,7 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	returned := m.phase != up || m.run != event.Run
 	changed := returned || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
-	m.listed, m.profile = max(m.listed, w.opened), event.Profile
+	m.listed, m.profile, m.sighted = max(m.listed, w.opened), event.Profile, true
 	if !changed {
 		return
 	}
@@ -151,18 +140,24 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if m.cause == silent && (m.run == event.Run || m.run == 0) {
 		l.noteSurvivor(m, now)
 	}
+	if m.phase == unknown {
+		l.follow(m, l.register.Get(m.ID), now)
+	}
+	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
 	if returned {
-		if m.phase == retired {
-			l.endRetirement(m)
-		}
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
-		m.cause, m.recheckedAt, m.unsettledUntil, m.decided = noCause, 0, 0, false
+		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
+		if register.IsRetired(m.version) {
+			l.undo(m, now)
+		}
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {
 		m.twin = new(event.Twin)
 	}
-	l.touch(m)
+	if l.touch(m); isNews {
+		l.enter(KindUp, m, now)
+	}
 }
 
 func (w *Watch) noteSuspect(id skipplus.ID, now instant) {
@@ -187,6 +182,10 @@ func (l *Ledger) darken(m *member, why cause, witnessed bool, now instant) {
 	m.phase, m.cause, m.at, m.witnessed = dark, why, now, witnessed
 	m.twin, m.listed = nil, 0
 	l.touch(m)
+	l.enter(KindDown, m, now)
+	if l.applyVersion(m, now); !l.shows(m) {
+		l.epoch++
+	}
 	// The file learns that the range was still watched, or after a crash this death would seem to lie in a gap.
 	for r, s := range l.spans {
 		if witnessed && s.vouching > 0 && r.Contains(m.ID) {
@@ -204,28 +203,6 @@ func (l *Ledger) recheck(m *member, now instant) {
 		m.recheckedAt = now
 		l.touch(m)
 	}
-}
-
-// Retire stops counting the gateways of a range that are dark, and returns how many they are.
-func (l *Ledger) Retire(r skipplus.Range, now time.Time) int {
-	return l.decide(r, dark, func(m *member) { l.retire(m, instantOf(now)) })
-}
-
-// Unretire counts the retired gateways of a range as dark again, with the dates that they had, and returns how many they are.
-func (l *Ledger) Unretire(r skipplus.Range) int { return l.decide(r, retired, l.endRetirement) }
-
-func (l *Ledger) decide(r skipplus.Range, from phase, change func(*member)) (count int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, m := range l.within(r) {
-		if m.phase == from {
-			change(m)
-			l.touch(m)
-			m.decided, l.retirements.due = true, true
-			count++
-		}
-	}
-	return count
 }
 
 // Empty reports whether the ledger has nothing that bears a date.

@@ -164,7 +164,7 @@ func TestOnlyAWitnessedDeathHasOneTime(t *testing.T) {
 		}, "3 before 109"},
 		"retired": {func(b *bench) {
 			b.note(watch.Down, 2)
-			b.Retire(all, b.now)
+			_, _ = b.Retire(all, b.now)
 			b.run(1)
 			_ = b.crash(0)
 			b.open(1)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 	"strings"
 	"time"
 )
@@ -28,13 +27,10 @@ type loader struct {
 	// boot is the present one, and written the clock of the records that claim to be of it.
 	boot    uint32
 	written *clock
-	// first: the ledger has not been kept in the file's folder so far.
-	first bool
 	// widened: it is not known when by the present clock they were written.
 	widened bool
-	// topRank is the highest that the file has had, and lastRetiredAt the latest date of a retirement in it, even of one that has ended.
-	topRank       int64
-	lastRetiredAt instant
+	// topRank is the highest that release 0.5.0 had given when it last wrote the file, or zero.
+	topRank uint64
 	// bytes have been read, and the last sound record ends at end.
 	bytes, end int64
 }
@@ -62,28 +58,21 @@ type Source struct {
 	Content io.Reader
 	// Network, unless it is zero, stands in for a tag that the content lacks.
 	Network uint32
-	// Sealed, unless it is nil, is the last file of version 2. It has what is missing from one that an earlier release has replaced it with.
+	// Sealed, unless it is nil, is the file's second name. It has what is missing from one that release 0.3.0 has replaced it with.
 	Sealed io.Reader
 	// Arriving: the content may still be being written, so nothing is added if it seems damaged.
 	Arriving bool
-	// CopiedIn: the content has appeared in the folder that the ledger is kept in, and not with another folder.
-	CopiedIn bool
-}
-
-func (s Source) kinship() kinship {
-	if s.CopiedIn {
-		return copiedIn
-	}
-	return strangers
+	// Restored: this release has kept a record in the content's folder, so one of an earlier release is a backup.
+	Restored bool
 }
 
 // Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
 func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
-	present, network, now, first := l.clock, l.network, instantOf(t), l.empty()
+	present, network, now := l.clock, l.network, instantOf(t)
 	l.mu.Unlock()
 
-	r := loader{ledger: New(), now: now, boot: present.boot, first: first || !source.CopiedIn}
+	r := loader{ledger: New(), now: now, boot: present.boot}
 	err := r.read(bufio.NewReader(source.Content))
 	if tag := cmp.Or(r.ledger.network, source.Network); tag != 0 && network != 0 && tag != network {
 		return &ForeignError{tag}
@@ -91,32 +80,26 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	if err != nil && source.Arriving {
 		return ErrArriving
 	}
-	var earlier stay
-	if r.ledger.ranked = r.ledger.network != 0; !r.ledger.ranked && network != 0 {
-		earlier = r.rankStay(present, err == nil)
-	}
+	r.numberDecisions(err == nil && (!source.Restored || r.topRank != 0))
 	corrected := r.setClock(present)
 	if err != nil {
 		r.ledger.noteDamage(now)
 	}
-	if (earlier != stay{} || !r.sealed) && source.Sealed != nil {
-		r.restore(source.Sealed, network, earlier, err == nil)
+	if !r.sealed && source.Sealed != nil {
+		r.restore(source.Sealed, network, err == nil)
 	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.storedRank = max(l.storedRank, r.topRank, r.ledger.storedRank)
-	if l.stay, l.copies = (stay{}), akin; !l.empty() {
-		l.copies = source.kinship()
-		r.ledger.yieldDecisions(l, earlier)
+	defer l.followLoad(now)
+	if !l.empty() {
 		if r.widened {
 			r.ledger.yieldTo(l)
 		}
-		l.merge(r.ledger, source.kinship(), now)
+		l.merge(r.ledger, now)
 		return err
 	}
-	l.members, l.ranks, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.ranks, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
-	l.stay, l.carriedRank, l.stayRank = earlier, r.ledger.carriedRank, r.ledger.stayRank
+	l.members, l.spans, l.lostAt, l.cutAt = r.ledger.members, r.ledger.spans, r.ledger.lostAt, r.ledger.cutAt
 	// Noise in reading the clocks must not move dates at a restart.
 	l.setOffset(r.ledger.clock.offsetMs)
 	// The next boot could not work a correction out, nor the network, nor miss a record that is not counted.
@@ -128,8 +111,15 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 		l.file.tidy()
 	}
 	l.file.extendable, l.file.records, l.file.bytes, l.file.torn = r.sealed, r.records, r.end, true
-	l.file.topRank = r.topRank
 	return err
+}
+
+// followLoad sees to it that the register and the history learn what a file has brought, and the other way round.
+func (l *Ledger) followLoad(now instant) {
+	l.unshared, l.chronicle.astray = true, true
+	for _, m := range l.members {
+		l.follow(m, l.register.Get(m.ID), now)
+	}
 }
 
 func (l *Ledger) noteDamage(now instant) {
@@ -159,30 +149,6 @@ func (r *loader) setClock(present clock) (corrected bool) {
 		m.recheckedAt = min(m.recheckedAt, r.now)
 	}
 	return l.step(present.offsetMs, r.now)
-}
-
-// restore brings back what a stay with an earlier release has dropped. Release 0.3.0 drops gaps too, and takes the seals for damage.
-func (r *loader) restore(content io.Reader, network uint32, earlier stay, sound bool) {
-	before := loader{ledger: New(), now: r.now}
-	err := before.read(bufio.NewReader(content))
-	if !before.sealed || cmp.Or(before.ledger.network, network) != network {
-		return
-	}
-	l, left := r.ledger, before.ledger.latest()
-	// A file with no ranges at all does not show what it carried.
-	before.ledger.ranked = r.first && before.ledger.network != 0 && len(l.spans) > 0
-	if r.sealed || err != nil {
-		l.recall(before.ledger) // Each record that is sound is true.
-		return
-	}
-	// If it had noted anything before the loss, that was not at its first start.
-	if sound && !slices.ContainsFunc(l.members, func(m *member) bool { return m.at > left && m.at < l.lostAt }) {
-		l.lostAt = 0
-	}
-	cutAt := l.cutAt
-	l.yieldDecisions(before.ledger, earlier)
-	l.merge(before.ledger, sameFile, r.now)
-	l.cutAt = cutAt
 }
 
 func (r *loader) read(content *bufio.Reader) error {
@@ -255,7 +221,7 @@ func (r *loader) readLine(line string) bool {
 	}
 	r.records, r.end = number, r.bytes
 	if tag := uint32(origin >> bootBits); tag != 0 && tag%2 == 0 {
-		d.rank = int64(tag) * msPerSecond
+		d.rank = tag
 	} else {
 		r.ledger.network = tag
 	}
@@ -270,20 +236,12 @@ func (r *loader) apply(d *decoder) bool {
 	switch d.word() {
 	case "gateway":
 		if m := d.member(); d.sound() {
-			*l.member(m.ID, r.now), r.lastRetiredAt = m, max(r.lastRetiredAt, m.retiredAt)
-			if l.ranks[m.ID] = d.rank; d.rank == 0 {
-				delete(l.ranks, m.ID)
-			}
+			*l.member(m.ID, r.now) = m
 		}
 	case "range":
 		switch ids, s := d.span(); {
 		case !d.sound():
-		case ids == rankRange && s.until < maxStayRank/msPerSecond:
-			r.topRank = int64(s.until) * rankStep
-		case ids == carriedRange && s.until < maxStayRank/msPerSecond:
-			if l.carriedRank = int64(s.until) * rankStep; len(s.gaps) > 0 {
-				l.stayRank = int64(s.gaps[0].to) * rankStep
-			}
+		case r.readRanks(ids, s):
 		default:
 			s.savedAt, s.savedKeptUntil = r.now, s.keptUntil
 			*l.span(ids) = s

@@ -58,7 +58,8 @@ type member struct {
 	recheckedAt instant
 	// unsettledUntil is how far that goes on moving after a heal. The file has it in that place.
 	unsettledUntil instant
-	// retiredAt is minus the rank of the last retirement, once an undoing or a return has ended that. A full ledger has no room for another field.
+	// version is that of its entry in the register of retirements, or zero. RetiredAt is the date of a retirement that stands.
+	version   uint64
 	retiredAt instant
 	// changed is the ledger's serial at its last change, and listed that at the opening of the newest watch to call it up.
 	changed, listed uint64
@@ -69,13 +70,11 @@ type member struct {
 	cause cause
 	// witnessed: a watch was vouching for it when it entered its state.
 	witnessed bool
-	// decided: this process has retired it, or undone that, which no file overrules.
-	decided bool
+	// sighted: this process has seen it run.
+	sighted bool
 }
 
 func (m *member) living() bool { return m.phase == up || m.phase == suspect }
-
-func (m *member) everRetired() bool { return m.phase == retired || m.retiredAt != 0 }
 
 func (m *member) twinAddress() netip.AddrPort {
 	if m.twin == nil {
@@ -129,7 +128,10 @@ func (c clock) seen(m *member) Date {
 }
 
 func (c clock) history(m *member) History {
-	h := History{Reason: reasons[m.cause], Date: c.seen(m), RetiredAt: c.time(m.retiredAt)}
+	h := History{Reason: reasons[m.cause], Date: c.seen(m)}
+	if m.phase == retired {
+		h.RetiredAt = c.time(m.retiredAt)
+	}
 	if m.recheckedAt == 0 {
 		return h
 	}

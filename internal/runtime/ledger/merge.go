@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -16,15 +17,12 @@ type account struct {
 	until instant
 	// current: a watch vouches for the id now.
 	current bool
-	// rank is that of its last retirement, which may have ended.
-	rank   int64
-	record *Ledger
 }
 
 func (l *Ledger) account(id skipplus.ID, vouched rangeSet, now instant) account {
-	a := account{until: l.watchedUntil(id), current: vouched.has(id), record: l}
+	a := account{until: l.watchedUntil(id), current: vouched.has(id)}
 	if i, found := l.search(id); found {
-		a.member, a.rank = l.members[i], l.rank(l.members[i])
+		a.member = l.members[i]
 	}
 	if a.current {
 		a.until = now
@@ -44,38 +42,8 @@ func (a account) ranAt() instant {
 	}
 }
 
-// undoes reports whether an entry is from after the end of another's retirement.
-func (m *member) undoes(other account) bool {
-	return m.retiredAt < 0 && other.phase == retired && other.rank <= int64(-m.retiredAt)
-}
-
-// standing is the least rank of a retirement that is to stand beside this account.
-func (a account) standing() int64 {
-	if a.member != nil && a.retiredAt < 0 {
-		return rankAt(a.rank + rankStep)
-	}
-	return a.rank
-}
-
-// outranks reports whether it has a retirement that stands, and is later than any that another account knows of.
-func (a account) outranks(other account) bool { return a.rank > other.rank && a.phase == retired }
-
-// kinship is what is known of how two records are related.
-type kinship uint8
-
-const (
-	// strangers may have been kept apart, as on a card and below its mount point.
-	strangers kinship = iota
-	// copiedIn: the other was put in this one's folder, so it is hardly a later record.
-	copiedIn
-	// akin: one has come of the other.
-	akin
-	// sameFile: one is what release 0.3.0 has made of the other, or a backup in its place.
-	sameFile
-)
-
 // merge takes in another ledger, which is used up.
-func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
+func (l *Ledger) merge(other *Ledger, now instant) {
 	vouched := l.vouched()
 	var ids []skipplus.ID
 	for _, m := range slices.Concat(l.members, other.members) {
@@ -85,23 +53,16 @@ func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
 	var members []*member
 	for _, id := range slices.Compact(ids) {
 		own, theirs := l.account(id, vouched, now), other.account(id, nil, now)
-		own, theirs = own.beside(theirs, related, l.clock, now), theirs.beside(own, related, l.clock, now)
+		version, retiredAt := laterDecision(own.member, theirs.member)
 		m := joinAccounts(own, theirs)
-		// Kin that had seen the gateway return would have ended the retirement, whatever the dates say. No date before a rank shows a return.
-		switch {
-		case m.phase == retired:
-		case own.outranks(theirs) && (related != strangers || theirs.member != nil && l.clock.unixMilli(theirs.ranAt()) < own.rank-rankStep):
-			m = own.member
-		case theirs.outranks(own) && related >= akin:
-			m = theirs.member
-		}
-		if l.ranks[id] = max(own.standing(), theirs.standing()); m.phase != retired {
-			m.retiredAt = -instant(laterRank(own.rank, theirs.rank))
-			delete(l.ranks, id)
+		if m.version, m.retiredAt, m.sighted = version, retiredAt, own.member != nil && own.sighted; !m.living() {
+			if m.phase = dark; register.IsRetired(version) {
+				m.phase = retired
+			}
 		}
 		members = append(members, m)
 	}
-	l.members, l.carriedRank = members, max(l.carriedRank, other.carriedRank)
+	l.members = members
 	for r, s := range other.spans {
 		l.span(r).join(s)
 	}
@@ -115,11 +76,34 @@ func (l *Ledger) merge(other *Ledger, related kinship, now instant) {
 	l.file.renew()
 }
 
-// yieldTo drops what cannot be put in order with another ledger's entries.
+// laterDecision goes by the versions alone. But a file was written before this process came to read it,
+// so its retirement has been undone if the process has seen another run.
+func laterDecision(own, theirs *member) (version uint64, retiredAt instant) {
+	switch {
+	case theirs == nil:
+		return own.version, own.retiredAt
+	case own == nil:
+		return theirs.version, theirs.retiredAt
+	case own.version >= theirs.version && own.run == theirs.run && own.retiredAt == 0 && register.IsRetired(own.version):
+		return own.version, theirs.retiredAt // Release 0.3.0 kept no date.
+	case own.version >= theirs.version:
+		return own.version, own.retiredAt
+	case own.sighted && own.run != theirs.run && register.IsRetired(theirs.version):
+		return theirs.version + 1, 0
+	}
+	return theirs.version, theirs.retiredAt
+}
+
+// yieldTo drops the dates that cannot be put in order with those of a ledger into which it is about to be merged.
 func (l *Ledger) yieldTo(other *Ledger) {
 	l.members = slices.DeleteFunc(l.members, func(m *member) bool {
 		i, found := other.search(m.ID)
-		return found && (other.members[i].run != 0 || m.living())
+		if !found || other.members[i].run == 0 && !m.living() {
+			return false
+		}
+		kept := other.members[i]
+		kept.version, kept.retiredAt = laterDecision(kept, m)
+		return true
 	})
 	for _, s := range l.spans {
 		s.until, s.gaps = 0, nil
@@ -151,22 +135,7 @@ func joinAccounts(own, other account) *member {
 		// The other's watching must not pass for a sign of its life.
 		m.phase, m.at, m.witnessed = suspect, later.ranAt().add(NoticeWithin), false
 	}
-	switch {
-	case earlier.member == nil || m.decided:
-	case m.living() && earlier.phase == retired && !m.undoes(earlier) && max(later.ranAt(), later.at) < min(earlier.retiredAt, earlier.darkBy()):
-		m = *earlier.member // It was found dark, and retired, after the last that the other saw of it.
-	case m.phase == dark && earlier.phase == retired && !m.undoes(earlier) && !later.returnedAfter(earlier):
-		m.phase, m.retiredAt = retired, earlier.retiredAt
-	case m.phase == retired && earlier.undoes(later):
-		m.phase = dark // One death has two dates, if a backup has missed a correction of the clock.
-	}
 	return &m
-}
-
-// returnedAfter reports whether the gateway ran after another account's retirement.
-// The clocks of earlier boots may have been wrong, so their dates show that only of another run.
-func (a account) returnedAfter(other account) bool {
-	return a.ranAt() >= other.retiredAt && (a.run != other.run || a.ranAt().ofThisBoot())
 }
 
 // outdates reports whether one account is to be gone by rather than another. Of one outage, that is the first to have seen it.
@@ -198,16 +167,6 @@ func sameOutage(own, other account) member {
 	}
 	if m.darkBy() < second.darkBy() {
 		m.recheckedAt = second.darkBy()
-	}
-	// A retirement stands unless it is known to have been undone.
-	decider := own
-	if !own.decided && (own.phase != retired && !own.undoes(other) || other.undoes(own)) {
-		decider = other
-	}
-	if m.phase, m.retiredAt, m.decided = decider.phase, decider.retiredAt, own.decided; m.phase == retired {
-		if other.phase == retired && (m.retiredAt == 0 || !own.decided && other.rank > own.rank) {
-			m.retiredAt = other.retiredAt
-		}
 	}
 	return m
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
@@ -137,8 +138,12 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		asked := unionOf(ranges)
-		for _, m := range l.within(skipplus.Range{From: start, To: skipplus.MaxID}) {
-			if states[m.phase] != state || len(ranges) > 0 && !asked.has(m.ID) {
+		members := slices.Values(l.within(skipplus.Range{From: start, To: skipplus.MaxID}))
+		if state == Retired {
+			members = l.withRetiredUnseen(start)
+		}
+		for m := range members {
+			if states[m.phase] != state || !l.shows(m) || len(ranges) > 0 && !asked.has(m.ID) {
 				continue
 			}
 			event := watch.Event{Kind: watch.Down, Gateway: m.Pointer, Run: m.run, Profile: m.profile}
@@ -149,13 +154,35 @@ func (l *Ledger) Deaths(state State, start skipplus.ID, ranges []skipplus.Range)
 	}
 }
 
+// withRetiredUnseen yields the members from an id on, and among them the retired that only the register has.
+func (l *Ledger) withRetiredUnseen(start skipplus.ID) iter.Seq[*member] {
+	return func(yield func(*member) bool) {
+		rest := skipplus.Range{From: start, To: skipplus.MaxID}
+		members := l.within(rest)
+		for e := range l.register.Within(rest) {
+			seen := false
+			for ; len(members) > 0 && members[0].ID <= e.Key; members = members[1:] {
+				// One that only an older file has as living has gone since.
+				m := members[0]
+				if seen = m.ID == e.Key && (!m.living() || m.sighted); !yield(m) {
+					return
+				}
+			}
+			if !seen && register.IsRetired(e.Version) && !yield(l.retiredUnseen(e)) {
+				return
+			}
+		}
+		slices.Values(members)(yield)
+	}
+}
+
 // CountDark counts the dark gateways that lie in any of some ranges.
 func (l *Ledger) CountDark(ranges []skipplus.Range) (count int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	asked := unionOf(ranges)
 	for _, m := range l.members {
-		if m.phase == dark && asked.has(m.ID) {
+		if m.phase == dark && asked.has(m.ID) && l.shows(m) {
 			count++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -108,7 +109,7 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	l := w.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	members := l.within(request.Range)
+	members := l.shown(request.Range)
 	shape := shapeOf(members)
 	at := l.advance(now)
 	p := Picture{Status: w.status(), Reason: w.cause, Time: l.clock.time(at), Trust: l.trust(request.Range, at)}
@@ -137,7 +138,7 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 	}
 	for len(members) > 0 {
 		prefix := skipplus.Prefix(members[0].ID, p.Layout.Feeder)
-		feeder := l.within(skipplus.Range{From: members[0].ID, To: min(prefix.To, request.Range.To)})
+		feeder := members[:sort.Search(len(members), func(i int) bool { return members[i].ID > prefix.To })]
 		if slices.ContainsFunc(feeder, changed) {
 			p.Feeders = append(p.Feeders, l.feederOf(prefix.From, feeder))
 		}

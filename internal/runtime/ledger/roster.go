@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -47,7 +48,7 @@ func (l *Ledger) Await(roster Roster, trusted bool, t time.Time) {
 		if i, found := l.searchNewcomers(id); found {
 			n = l.newcomers[i]
 		}
-		if trusted && now.since(n.learnedAt) >= NoticeWithin {
+		if trusted && now.since(n.learnedAt) >= NoticeWithin || register.IsRetired(l.register.Get(id).Version) {
 			overdue = append(overdue, id)
 		} else {
 			waiting = append(waiting, n)
@@ -80,7 +81,7 @@ func (l *Ledger) awaits(r skipplus.Range) bool {
 // unseen returns the ids of the roster that have no entry, as far as there is room for them.
 func (l *Ledger) unseen(roster Roster, ranges rangeSet, now instant) (ids []skipplus.ID) {
 	for _, r := range ranges {
-		for id := range roster(r) {
+		for id := range l.expected(roster, r) {
 			if _, found := l.search(id); found {
 				continue
 			}
@@ -100,6 +101,8 @@ func (l *Ledger) expect(ids []skipplus.ID, now instant) {
 		m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
 		l.touch(m)
 		l.members = append(l.members, m)
+		l.enter(KindDown, m, now)
+		l.follow(m, l.register.Get(id), now)
 	}
 	if len(ids) > 0 {
 		slices.SortFunc(l.members, byID)

@@ -49,7 +49,7 @@ func (w *world) roughStep() error {
 	case 6:
 		return w.mountLate()
 	case 7:
-		w.ledger.Retire(all, w.steady())
+		_, _ = w.ledger.Retire(all, w.steady())
 		return w.restartAndRecall()
 	}
 	return w.step()

@@ -46,8 +46,6 @@ type file struct {
 	records int
 	bytes   int64
 	torn    bool
-	// topRank is the highest that it has.
-	topRank int64
 }
 
 // renew has the next save replace the file, since no record could say what has changed.
@@ -67,10 +65,7 @@ func (s *span) saveDue(now instant, last bool) bool {
 type save struct {
 	encoder
 	ledger *Ledger
-	file   *file
 	whole  bool
-	// wanted picks the gateways that the file is for.
-	wanted func(*member) bool
 	// It is for the changes with serials above from, up to upTo.
 	from, upTo uint64
 	// spans are as they were at the start, so they vouch for nothing that the gateways lack.
@@ -78,8 +73,6 @@ type save struct {
 	// bytes are in the file so far.
 	bytes int64
 	torn  bool
-	// topRank is the highest in the file so far, and storedRank the ledger's.
-	topRank, storedRank int64
 	// before is the file's state at the start.
 	before file
 	// counted: the first line may have been written, or the file replaced, though the save has failed.
@@ -119,7 +112,7 @@ func (l *Ledger) beginSave(now instant, last, again bool) *save {
 	for _, s := range l.spans {
 		due = due || s.saveDue(now, last)
 	}
-	whole := !f.extendable || now >= f.retryAt && (f.rewrite || l.outgrown(f))
+	whole := !f.extendable || now >= f.retryAt && (f.rewrite || l.outgrown())
 	if again {
 		whole = !f.triedWhole
 	}
@@ -129,7 +122,7 @@ func (l *Ledger) beginSave(now instant, last, again bool) *save {
 	if f.triedWhole = whole; whole {
 		f.retryAt = now.add(rewritePause)
 	}
-	s := l.newSave(f, whole, func(*member) bool { return true })
+	s := l.newSave(whole)
 	for r, watched := range l.spans {
 		if s.whole || watched.saveDue(now, last) {
 			if watched.savedAt, watched.savedKeptUntil = now, watched.keptUntil; watched.keptUntil != 0 && !last {
@@ -141,23 +134,21 @@ func (l *Ledger) beginSave(now instant, last, again bool) *save {
 	return s
 }
 
-func (l *Ledger) outgrown(f *file) bool {
-	return f.records > 2*len(l.members)+len(l.spans)+spareRecords
+func (l *Ledger) outgrown() bool {
+	return l.file.records > 2*len(l.members)+len(l.spans)+spareRecords
 }
 
-func (l *Ledger) newSave(f *file, whole bool, wanted func(*member) bool) *save {
-	s := &save{ledger: l, file: f, whole: whole, wanted: wanted, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
-	s.clock, s.network, s.storedRank = l.clock, l.network, l.storedRank
+func (l *Ledger) newSave(whole bool) *save {
+	f := &l.file
+	s := &save{ledger: l, whole: whole, from: f.serial, upTo: l.serial, spans: map[skipplus.Range]span{}}
+	s.clock, s.network = l.clock, l.network
 	if whole {
 		s.text = header(0)
 	} else {
-		s.records, s.bytes, s.torn, s.topRank = f.records, f.bytes, f.torn, f.topRank
+		s.records, s.bytes, s.torn = f.records, f.bytes, f.torn
 	}
 	if whole || f.rewrite {
 		s.times(l.lostAt, l.cutAt)
-	}
-	if whole && l.carriedRank+l.stayRank != 0 && l.network != 0 {
-		s.span(carriedRange, span{until: instant(l.carriedRank / rankStep), gaps: []gap{{to: instant(l.stayRank / rankStep)}}})
 	}
 	s.before = *f
 	f.serial, f.due, f.rewrite, f.extendable = l.serial, false, false, true
@@ -169,12 +160,10 @@ func (s *save) run(disk Disk) error {
 	err := disk(s.whole, s.write)
 	s.ledger.mu.Lock()
 	defer s.ledger.mu.Unlock()
-	f := s.file
+	f := &s.ledger.file
 	if err == nil {
-		s.ledger.storedRank = max(s.ledger.storedRank, s.topRank)
-		if f.records, f.bytes, f.torn, f.topRank = s.records, s.bytes, false, s.topRank; s.whole {
+		if f.records, f.bytes, f.torn = s.records, s.bytes, false; s.whole {
 			f.retryAt = 0
-			s.ledger.followRewrite(f)
 		}
 		return nil
 	}
@@ -206,8 +195,6 @@ func (s *save) write(file File) error {
 
 // writeRecords puts the dark first, so that a file that is cut short keeps them. Ranges come last, as they vouch for the rest.
 func (s *save) writeRecords(file File) error {
-	rankBefore := s.topRank
-	s.topRank = max(s.topRank, s.storedRank)
 	for _, living := range []bool{false, true} {
 		for next, more := skipplus.ID(0), true; more; {
 			next, more = s.members(next, living)
@@ -215,9 +202,6 @@ func (s *save) writeRecords(file File) error {
 				return err
 			}
 		}
-	}
-	if s.topRank > rankBefore && s.network != 0 {
-		s.span(rankRange, span{until: instant(s.topRank / rankStep)})
 	}
 	for r, watched := range s.spans {
 		s.span(r, watched)
@@ -238,10 +222,8 @@ func (s *save) members(start skipplus.ID, living bool) (next skipplus.ID, more b
 			return m.ID, true
 		}
 		// One that has died since the dark were written must not fall between the two passes.
-		if (m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo) && s.wanted(m) {
-			rank := s.ledger.rank(m)
-			s.member(m, rank)
-			s.topRank = max(s.topRank, rank-rank%rankStep)
+		if m.living() == living && (s.whole || m.due > s.from) || living && m.due > s.upTo {
+			s.member(m)
 		}
 	}
 	return 0, false

@@ -40,9 +40,10 @@ type span struct {
 type gap struct{ from, to instant }
 
 // resume notes the end of a break.
-func (s *span) resume(c clock, now instant) {
+func (l *Ledger) resume(r skipplus.Range, s *span, now instant) {
+	l.enterGap(r, s.until, now)
 	s.since, s.savedAt = now, 0
-	if last := len(s.gaps) - 1; last >= 0 && c.unixMilli(s.until) < c.unixMilli(s.gaps[last].to) {
+	if last := len(s.gaps) - 1; last >= 0 && l.clock.unixMilli(s.until) < l.clock.unixMilli(s.gaps[last].to) {
 		s.gaps[last].to = now
 	} else {
 		s.addGap(gap{s.until, now})
@@ -74,10 +75,10 @@ func (l *Ledger) advance(t time.Time) instant {
 		return now
 	}
 	slept := now > c.now.add(minPause)
-	for _, s := range l.spans {
+	for r, s := range l.spans {
 		if slept && s.vouching > 0 {
 			c.wokeAt = now
-			s.resume(l.clock, now)
+			l.resume(r, s, now)
 		}
 	}
 	c.now = now

@@ -72,9 +72,9 @@ func (w *world) step() error {
 	case 7:
 		w.stepClock()
 	case 8:
-		w.ledger.Retire(skipplus.Only(fleetIDs[w.random.IntN(len(fleetIDs))]), w.steady())
+		_, _ = w.ledger.Retire(skipplus.Only(fleetIDs[w.random.IntN(len(fleetIDs))]), w.steady())
 	case 9:
-		w.ledger.Unretire(feederOne)
+		w.ledger.Unretire(feederOne, w.steady())
 	case 10, 11, 12, 13, 14, 15:
 		if w.skew = 0; w.watches[all] == nil {
 			w.toggle(all)

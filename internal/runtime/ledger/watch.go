@@ -105,7 +105,7 @@ func (w *Watch) setSynced(synced bool, now instant) {
 			s.vouching--
 		case s.vouching == 0:
 			s.vouching = 1
-			if s.resume(w.ledger.clock, now); w.ledger.cutAt == 0 {
+			if w.ledger.resume(r, s, now); w.ledger.cutAt == 0 {
 				s.until = now
 			}
 		default:

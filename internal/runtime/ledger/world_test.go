@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -62,8 +63,8 @@ type world struct {
 	bootedAt time.Time
 	skew     time.Duration
 	file     memoryFile
-	// retirements is the second copy of those.
-	retirements memoryFile
+	// retirements is the register's file.
+	retirements register.Table
 	// saved is what the ledger held at its last save, and savedRight whether its clock has been right since.
 	saved      []Death
 	savedRight bool
@@ -234,14 +235,11 @@ func (w *world) save(last bool) {
 	if err == nil {
 		w.confirm()
 	}
-	if err == nil && last {
-		w.retirements = nil
-		w.ledger.RewriteRetirements()
-	}
 }
 
 func (w *world) confirm() {
-	_ = w.ledger.SaveRetirements(w.retirements.open) // It never fails.
+	w.retirements, _ = w.retirements.With(slices.Values(w.ledger.Decisions()))
+	w.ledger.Follow(w.retirements, w.steady())
 	w.saved, w.savedRight, w.unconfirmed = w.deaths(), w.skew == 0, nil
 	w.savedClock = w.ledger.clock
 }
@@ -311,9 +309,7 @@ func (w *world) restart() {
 
 func (w *world) load() {
 	_ = w.ledger.Load(Source{Content: bytes.NewReader(w.file)}, w.steady()) // The picture must tell of it.
-	w.ledger.LoadRetirements(bytes.NewReader(w.retirements), w.steady())
-	w.retirements = nil
-	_ = w.ledger.SaveRetirements(w.retirements.open) // It never fails.
+	w.ledger.Follow(w.retirements, w.steady())
 }
 
 func (w *world) damage() {

@@ -52,6 +52,7 @@ type Config struct {
 	ExpectGateways int
 	LinkKbit       int
 	Picture        []skipplus.Range
+	Inventory      []skipplus.ID
 
 	// Troubles, if set, returns the warnings that only the caller can know. It runs under the node's mutex.
 	Troubles func() []base.Warning

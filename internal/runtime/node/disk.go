@@ -67,13 +67,15 @@ type disk struct {
 	newcomers   newcomers
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu          sync.Mutex
-	folder      *store.Folder // Nil once closed.
-	outage      *store.Outage
-	saved       []wire.Pointer
-	savedFleet  gateway.FleetMemory
-	savedRoster gateway.Roster
-	savedRate   int
+	mu     sync.Mutex
+	folder *store.Folder // Nil once closed.
+	record *store.Record
+	// historyGrown is nil unless a reader may be waiting.
+	historyGrown chan struct{}
+	saved        []wire.Pointer
+	savedFleet   gateway.FleetMemory
+	savedRoster  gateway.Roster
+	savedRate    int
 }
 
 // keepsake is what a core leaves for the next run.

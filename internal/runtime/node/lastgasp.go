@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 )
 
 // rejoinAfter is how long a gateway must outlast a warning of failing power for that to count as a false alarm.
@@ -68,7 +69,11 @@ func (n *Node) replaceCore(config gateway.Config) {
 func (n *Node) startCore(config gateway.Config) {
 	config.Entropy = freshEntropy()
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
+	if n.core != nil {
+		config.Retirements = n.core.Retirements()
+	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil
+	config.Retirements = register.Table{}
 	n.coreConfig = config
 }

@@ -132,6 +132,9 @@ func (n *Node) notice(event base.Event) {
 	case base.EventRateChanged:
 		n.noticeRate()
 		return
+	case base.EventRegisterChanged:
+		n.noticeRegister()
+		return
 	case base.EventRosterChanged:
 		n.saveNewcomers()
 		n.planSave()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -27,9 +28,10 @@ type legacy struct {
 	refused error
 
 	// These come from the outage record.
-	kept     map[skipplus.Range]time.Time
-	recalled bool
-	recorded bool
+	kept        map[skipplus.Range]time.Time
+	retirements register.Table
+	recalled    bool
+	recorded    bool
 }
 
 // openDisk returns what it has found by the end of its patience. Unless that is all, the rest comes through later.
@@ -99,8 +101,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	}
 	progress <- l
 
-	n.recall()
-	n.memory.doubting.Store(d.outage.NoteStart(n.id, n.KeyFingerprints(), l.roster, n.setClock()))
+	l.retirements = n.recall()
 	l.kept, l.recalled, l.recorded = n.memory.ledger.Kept(), true, !n.memory.ledger.Empty()
 	progress <- l
 
@@ -115,6 +116,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 		return
 	}
 	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
+	core.Retirements = l.retirements
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored = l.roster
 	n.remembers = len(l.peers) > 0 || !l.read

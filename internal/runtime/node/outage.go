@@ -2,11 +2,11 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/store"
@@ -29,8 +29,6 @@ type memory struct {
 	scribe  scribe
 	saving  atomic.Bool
 	reading sync.Mutex
-	// doubting: the record may be another fleet's, so no list of it is complete.
-	doubting atomic.Bool
 	// recalling: the stored record has yet to be read, so no list of the dark is complete.
 	recalling atomic.Bool
 	// standing are the ranges that the settings keep watched.
@@ -44,12 +42,15 @@ type memory struct {
 	idle *time.Timer
 	// compared tells the roster that the ledger last got from any other.
 	compared rosterMark
+	// inventoried: there is an inventory, which stands in for the roster.
+	inventoried bool
 }
 
-// rosterMark differs between two rosters of a run, since within a generation one only grows.
+// rosterMark differs between two rosters of a run, since within a generation one only grows. The register's ids are expected too.
 type rosterMark struct {
 	generation uint64
 	ids        int
+	register   register.Summary
 }
 
 // setClock tells the ledger the time of day, and returns the time that it goes by.
@@ -78,60 +79,19 @@ func (n *Node) ReadLedger(read func(known *ledger.Ledger, now time.Time)) {
 
 func restAfterRead(took time.Duration) time.Duration { return min(restPerRead*took, maxRest) }
 
-// Retire is [ledger.Ledger.Retire], logged and saved. It fails with [ErrStopping] if nothing was changed.
-func (n *Node) Retire(r skipplus.Range) (int, error) {
-	return n.change("retired dark gateways", r, func() int { return n.memory.ledger.Retire(r, n.setClock()) })
-}
-
-// Unretire is like Retire, for [ledger.Ledger.Unretire].
-func (n *Node) Unretire(r skipplus.Range) (int, error) {
-	return n.change("undid the retirement of gateways", r, func() int { return n.memory.ledger.Unretire(r) })
-}
-
-// change succeeds only once the next start would find what it has done.
-func (n *Node) change(what string, r skipplus.Range, apply func() int) (int, error) {
-	running := false
-	if n.turn(func() { running = !n.closing; n.planTending() }); !running {
-		return 0, ErrStopping
-	}
-	// Either the change is made or it is given up. Made later, it would take in gateways that have died since.
-	var decide sync.Once
-	count, made := 0, false
-	logged := func() {
-		decide.Do(func() {
-			count, made = apply(), true
-			n.log.Warn(what, "from", r.From, "to", r.To, "count", count)
-		})
-	}
-	if n.disk == nil {
-		n.memory.scribe.flush()
-		logged()
-		return count, nil
-	}
-	if n.disk.hung() {
-		return 0, fmt.Errorf("nothing is changed: %w", errHung)
-	}
-	err := awaitDisk(hungAfter, func() error { return n.saveOutage(false, logged) })
-	decide.Do(func() {})
-	switch {
-	case err == nil || errors.Is(err, ErrStopping):
-	case made:
-		err = fmt.Errorf("the change is made, but a restart may undo it: %w", err)
-	default:
-		err = fmt.Errorf("nothing is changed: %w", err)
-	}
-	return count, err
-}
-
-// recall reads the outage file. It has the disk's turn, and may run beside the core.
-func (n *Node) recall() {
-	n.disk.outage = n.disk.folder.Outage(n.network, n.memory.ledger)
-	n.logUnread(n.disk.outage.Load(n.setClock()))
+// recall reads the outage record, and returns its register. It has the disk's turn, and may run beside the core.
+func (n *Node) recall() register.Table {
+	n.disk.record = n.disk.folder.Record(n.network, n.memory.ledger, n.writeRetirements)
+	retirements, err := n.disk.record.Load(n.setClock())
+	n.logUnread(err)
+	return retirements
 }
 
 func (n *Node) logUnread(err error) {
 	if _, foreign := errors.AsType[*ledger.ForeignError](err); foreign {
 		n.log.Warn("the outage file is set aside", "error", err)
+	} else if errors.Is(err, store.ErrRegisterDamaged) {
+		n.log.Warn("a file of retirements is damaged: taking what is left, and the rest from the neighbors", "error", err)
 	} else if err != nil {
 		n.log.Warn("the outage file is damaged or gone: going on with what is left", "error", err)
 	}
@@ -150,19 +110,22 @@ func (n *Node) updateLedger(tick bool) (awake bool) {
 	if n.planTending(); n.paused || n.rejoin != nil || n.closing {
 		return false
 	}
-	m, now, roster, trusted := &n.memory, steadyNow(), n.core.Roster(), n.core.RosterTrusted() && !n.memory.doubting.Load() && !n.memory.recalling.Load()
+	m, now, roster, retirements := &n.memory, steadyNow(), n.core.Roster(), n.core.Retirements()
+	// With an old or empty disk, it would list some who are retired, or leave out some who no longer are.
+	trusted := n.core.RetirementsCaughtUp() && !m.recalling.Load() && (m.inventoried || n.core.RosterTrusted())
 	var unsearched []*Feed
 	for f := range n.feeds.open {
 		if trusted && f.synced && !f.searched {
 			f.searched, unsearched = true, append(unsearched, f)
 		}
 	}
-	mark := rosterMark{roster.Generation, roster.Known.Len()}
+	mark := rosterMark{roster.Generation, roster.Known.Len(), retirements.Summary()}
 	changed := mark != m.compared
 	m.compared = mark
 	m.scribe.post(func() {
 		n.setClock()
 		m.ledger.Tick(now)
+		m.ledger.Follow(retirements, now)
 		for _, f := range unsearched {
 			f.notes.Search(roster.Known.Within, now)
 		}
@@ -184,14 +147,16 @@ func (n *Node) tend() {
 	empty := m.ledger.Empty()
 	n.turn(func() {
 		// With no watch open, dates must still follow the clock.
-		if m.tending = false; len(n.feeds.open)+len(m.kept) > 0 || !empty {
+		if m.tending = false; len(n.feeds.open)+len(m.kept) > 0 || !empty || n.disk != nil && n.disk.failing.Load()&outageFile != 0 {
 			n.planTending()
 		} else if m.idle != nil {
 			m.idle.Reset(idlePause)
 		}
 	})
 	// The next tick does not wait for a slow disk.
-	if awake && n.disk != nil && m.saving.CompareAndSwap(false, true) {
+	if awake && n.disk == nil {
+		n.shareUnsaved()
+	} else if awake && m.saving.CompareAndSwap(false, true) {
 		if start := time.Now(); n.saveOutage(false, nil) != nil {
 			time.Sleep(min(restPerFailure*time.Since(start), maxFailureRest))
 		}
@@ -207,7 +172,7 @@ func (n *Node) saveOutage(last bool, change func()) error {
 	}
 	return d.write(func(*store.Folder) error {
 		m.scribe.flush()
-		replaced, err := d.outage.Refresh(n.setClock())
+		replaced, err := d.record.Refresh(n.setClock())
 		if n.logUnread(err); replaced {
 			n.log.Warn("the outage file has been changed from outside: keeping both what it has and what this run knows")
 			kept := m.ledger.Kept()
@@ -217,16 +182,16 @@ func (n *Node) saveOutage(last bool, change func()) error {
 				n.planTending()
 			})
 		}
-		n.weighRecord()
 		if change != nil {
 			change()
 		}
-		failing := d.failing.Load()&outageFile != 0
-		if err = d.note(outageFile, d.outage.Save(n.setClock(), last)); err != nil && !failing {
-			n.log.Warn("cannot save the outage picture", "error", err)
+		// A history that fails catches up later, and so holds up no decision.
+		if err = d.record.Save(n.setClock(), last); d.record.Pending() {
+			n.turn(n.planTending)
 		}
-		if err == nil {
-			d.outage.NoteKey(n.KeyFingerprints()[0])
+		failing := d.failing.Load()&outageFile != 0
+		if failure := d.note(outageFile, errors.Join(err, n.saveHistory(last))); failure != nil && !failing {
+			n.log.Warn("cannot save the outage picture", "error", failure)
 		}
 		return err
 	})

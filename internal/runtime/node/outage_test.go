@@ -2,17 +2,22 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/runtime/store"
 )
 
 func TestDatesFollowACorrectionOfTheClock(t *testing.T) {
@@ -117,15 +122,141 @@ func TestARecordOutlastsAMissedKeyRotation(t *testing.T) {
 	}
 }
 
-func TestABenchsRecordWithTheFleetsNetworkNameIsNotBelieved(t *testing.T) {
+// A bench with the fleet's network name looks like a site that missed a key, and has lost gateways.
+func TestWhatMayBeABenchsIsListedAsDarkUnlessThereIsAnInventory(t *testing.T) {
 	t.Parallel()
 	config := retireUnderOneKey(t)
 	seed := nodetest.Start(t, node.Config{ID: 0x1000, Keys: config.Keys})
-	config.Seeds = nodetest.Seeds(seed)
+	config.Seeds, config.ExpectGateways = nodetest.Seeds(seed), 3 // The dark are more than the living, which would pass for a cut.
 	nodetest.AwaitFound(t, nodetest.Start(t, node.Config{ID: 0x2000, Keys: config.Keys, Seeds: config.Seeds}), seed)
-	g := (*fernmoor.Gateway)(nodetest.Start(t, config))
-	nodetest.Eventually(t, "the picture is complete again", func() bool { return g.Outage().Complete })
-	if retired, dark := len(g.Retired()), len(g.Outage().Dark); retired+dark > 0 {
-		t.Errorf("%d of the bench's gateways are listed as dark, and %d as retired", dark, retired)
+	mustList := func(want ...fernmoor.ID) {
+		t.Helper()
+		g := (*fernmoor.Gateway)(nodetest.Start(t, config))
+		nodetest.Eventually(t, "the picture is complete again", func() bool { return g.Outage().Complete })
+		picture, err := g.Picture(fernmoor.PictureRequest{Range: fernmoor.Prefix(0, 0)})
+		if got := idsOf(g.Outage().Dark); !slices.Equal(got, want) || err != nil || picture.Dark != len(want) || picture.Up != 3 {
+			t.Errorf("dark: %v, want %v; the picture has %+v, %v", got, want, picture.Counts, err)
+		}
+		must(t, g.Close())
+	}
+	mustList(0x10, 0x20, 0x30)
+	// It has one that runs, one that is retired, one that has died and one that never ran.
+	config.Picture, config.Inventory = nil, []fernmoor.ID{0x2000, 0x99, 0x20, 0x3000}
+	mustList(0x20, 0x3000)
+}
+
+func idsOf(dark []fernmoor.Dark) (ids []fernmoor.ID) {
+	for _, d := range dark {
+		ids = append(ids, d.Gateway.ID)
+	}
+	return ids
+}
+
+// centers are two agents with a picture, in a small fleet of which one has stopped.
+type centers struct {
+	t       *testing.T
+	fleet   []*node.Node
+	configs [2]node.Config
+	agents  [2]*fernmoor.Gateway
+}
+
+const stopped fernmoor.ID = 0x30
+
+func startCenters(t *testing.T) *centers {
+	c := &centers{t: t, fleet: nodetest.Fleet(t, 5, node.Config{})}
+	for i := range c.agents {
+		c.configs[i] = node.Config{ID: fernmoor.ID(1 + i), Seeds: nodetest.Seeds(c.fleet[0]), DataDir: t.TempDir(), Picture: []fernmoor.Range{fernmoor.Prefix(0, 0)}}
+		c.start(i)
+	}
+	c.await("both watch", func(g *fernmoor.Gateway) bool { return g.Outage().Complete })
+	must(t, c.fleet[2].Close())
+	c.awaitRetired(false)
+	return c
+}
+
+func (c *centers) start(i int) { c.agents[i] = (*fernmoor.Gateway)(nodetest.Start(c.t, c.configs[i])) }
+
+func (c *centers) await(what string, holds func(*fernmoor.Gateway) bool) {
+	c.t.Helper()
+	nodetest.Eventually(c.t, what, func() bool { return holds(c.agents[0]) && holds(c.agents[1]) })
+}
+
+func (c *centers) awaitRetired(want bool) {
+	c.t.Helper()
+	c.await(fmt.Sprint("it is retired: ", want), func(g *fernmoor.Gateway) bool {
+		outage := g.Outage()
+		return outage.Complete && slices.Contains(idsOf(outage.Dark), stopped) != want && slices.Contains(idsOf(g.Retired()), stopped) == want
+	})
+}
+
+func (c *centers) mustChange(change func(fernmoor.Range) (int, error)) {
+	c.t.Helper()
+	if count, err := change(fernmoor.Prefix(stopped, 64)); count != 1 || err != nil {
+		c.t.Fatalf("changed %d: %v", count, err)
+	}
+}
+
+func TestTwoCentersAgreeAndWhatARestoredOneDecidesStands(t *testing.T) {
+	t.Parallel()
+	c, backup := startCenters(t), filepath.Join(t.TempDir(), "backup")
+	must(t, c.agents[1].Close())
+	must(t, os.CopyFS(backup, os.DirFS(c.configs[1].DataDir)))
+	c.start(1)
+	c.mustChange(c.agents[0].Retire)
+	c.awaitRetired(true)
+	c.mustChange((*fernmoor.Gateway)(c.fleet[4]).Unretire) // which watches nothing
+	c.awaitRetired(false)
+
+	// The backup has the gateway as dark, and knows nothing of those two decisions. Nor can its agent hear of them.
+	must(t, c.agents[1].Close())
+	c.configs[1].DataDir, c.configs[1].Faults = backup, node.Faults{Link: link.Profile{Loss: 1}}
+	c.start(1)
+	c.mustChange(c.agents[1].Retire)
+	must(t, (*node.Node)(c.agents[1]).Kill())
+	c.configs[1].Faults = node.Faults{}
+	c.start(1)
+	c.awaitRetired(true)
+}
+
+func TestAReturnThatNobodyWatchedEndsARetirement(t *testing.T) {
+	t.Parallel()
+	c := startCenters(t)
+	c.mustChange(c.agents[0].Retire)
+	c.awaitRetired(true)
+	must(t, errors.Join(c.agents[0].Close(), c.agents[1].Close()))
+	back := nodetest.Start(t, node.Config{ID: stopped, Seeds: nodetest.Seeds(c.fleet[0])})
+	nodetest.AwaitFound(t, c.fleet[0], back)
+	must(t, back.Kill())
+	c.start(0)
+	c.start(1)
+	c.awaitRetired(false)
+}
+
+func TestAReaderOfTheHistoryIsWokenByEachEvent(t *testing.T) {
+	t.Parallel()
+	c := startCenters(t)
+	if _, err := c.fleet[0].History(store.Cursor{}, 1); !errors.Is(err, node.ErrNoHistory) {
+		t.Errorf("one that watches nothing: %v", err)
+	}
+	c.mustChange(c.agents[0].Retire)
+	var kinds []ledger.Kind
+	for after := (store.Cursor{}); len(kinds) < 3; {
+		page, err := (*node.Node)(c.agents[1]).History(after, 2)
+		must(t, err)
+		for _, e := range page.Events {
+			if after = e.Cursor; e.IDs == fernmoor.Prefix(stopped, 64) {
+				kinds = append(kinds, e.Kind)
+			}
+		}
+		if len(page.Events) == 0 {
+			select {
+			case <-page.Grown:
+			case <-time.After(time.Minute):
+				t.Fatalf("nothing follows %v", kinds)
+			}
+		}
+	}
+	if !slices.Equal(kinds, []ledger.Kind{ledger.KindUp, ledger.KindDown, ledger.KindRetired}) {
+		t.Errorf("got %v", kinds)
 	}
 }

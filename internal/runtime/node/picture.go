@@ -89,9 +89,14 @@ func checkStanding(ranges []skipplus.Range) error {
 }
 
 // keepStanding has some ranges watched for as long as the node runs. The file does not list them, so they end with the setting.
-func (n *Node) keepStanding(ranges []skipplus.Range) {
+// An inventory with no such ranges has all ids watched.
+func (n *Node) keepStanding(ranges []skipplus.Range, inventory []skipplus.ID) {
 	m := &n.memory
+	if m.inventoried = len(inventory) > 0; m.inventoried && len(ranges) == 0 {
+		ranges = []skipplus.Range{skipplus.WholeLine}
+	}
 	m.standing = slices.Clone(ranges)
+	m.ledger.SetInventory(inventory)
 	for _, r := range ranges {
 		if !slices.ContainsFunc(m.kept, func(k *keptRange) bool { return k.ids == r }) {
 			m.kept = append(m.kept, &keptRange{ids: r, standing: true})

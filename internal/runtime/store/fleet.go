@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
@@ -19,12 +20,7 @@ const (
 // LoadFleet returns what an earlier run knew of the fleet's size. A missing file is no error, and a damaged one gives nothing.
 func (f *Folder) LoadFleet() (gateway.FleetMemory, error) {
 	memory, sealed, err := f.readFleet(fleetName)
-	switch {
-	case err != nil || memory == (gateway.FleetMemory{}):
-	case sealed:
-		second, _ := f.secondNames(fleetName)
-		f.keepSealed(fleetName, second)
-	default:
+	if err == nil && memory != (gateway.FleetMemory{}) && !sealed {
 		// Release 0.3.0 cannot read a sealed file, and counts only what it reaches.
 		if before, _, _ := f.readFleet(f.lastSealed(fleetName)); before.Size > memory.Size {
 			memory = before
@@ -53,10 +49,11 @@ func (f *Folder) readFleet(name string) (memory gateway.FleetMemory, sealed bool
 
 // SaveFleet replaces what is known of the fleet's size, atomically and durably.
 func (f *Folder) SaveFleet(memory gateway.FleetMemory) error {
-	second, _ := f.secondNames(fleetName)
 	err := f.replace(fleetName, seal(fmt.Sprintf(fleetFormat, memory.Size, memory.Hours)))
 	if err == nil {
-		f.keepSealed(fleetName, second)
+		for _, name := range f.namesWith(fleetName + secondInfix) {
+			_ = os.Remove(filepath.Join(f.dir, name)) // If it stays, it is only passed over.
+		}
 	}
 	return err
 }

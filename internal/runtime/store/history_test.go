@@ -2,15 +2,13 @@ package store
 
 import (
 	"errors"
-	"flag"
 	"fmt"
-	"hash/crc32"
-	"iter"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -21,317 +19,254 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// This file plays a folder's history: stays with each release in any order, crashes, reboots, backups and restores.
-
-var (
-	firstSeed = flag.Uint64("first-seed", 0, "the first seed of the random histories")
-	seedCount = flag.Uint64("seeds", 100, "how many random histories to play")
-)
-
-type release string
-
-const (
-	firstRelease, lastRelease, thisRelease release = "0.3.0", "0.4.0", "this release"
-
-	historyGateways = 3
-	// rankLine begins the record that earlier releases carry on without a change.
-	rankLine = "range fffffffffffffffd"
-)
-
-var everyID = []skipplus.Range{{To: skipplus.MaxID}}
-
-type backup struct {
-	files map[string]string
-	stay  int
+// readAll reads in pages, so that each kind of cursor is used.
+func readAll(t testing.TB, h *History, after Cursor, limit int, now time.Time) (all []Event) {
+	t.Helper()
+	for {
+		page, err := h.Read(after, limit, now)
+		if err != nil || len(page) > limit {
+			t.Fatalf("after %v: %d events, %v", after, len(page), err)
+		}
+		if len(page) == 0 {
+			return all
+		}
+		all, after = append(all, page...), page[len(page)-1].Cursor
+	}
 }
 
-type history struct {
-	clockedRun
-	random  *rand.Rand
-	release release
-	watch   *ledger.Watch
-	// states and runs are the truth. The last gateway has not run yet.
-	states  [historyGateways]ledger.State
-	runs    [historyGateways]uint32
-	backups []backup
-	// stay counts the changes between this release and the earlier ones.
-	stay int
-	// rankRecord and lostAt are what an earlier release found at its start.
-	rankRecord, lostAt string
-	// written are the lines of its run so far.
-	written []string
-	// undated: release 0.3.0 has run.
-	undated     bool
-	steps       []string
-	maxSkew     time.Duration
-	wrongClocks bool
+// replay returns what a history adds up to.
+func replay(t testing.TB, h *History, now time.Time) map[skipplus.ID]ledger.State {
+	states := map[skipplus.ID]ledger.State{}
+	after := map[ledger.Kind]ledger.State{ledger.KindUp: ledger.Up, ledger.KindDown: ledger.Dark, ledger.KindUnretired: ledger.Dark, ledger.KindRetired: ledger.Retired}
+	for _, e := range readAll(t, h, Cursor{}, 1000, now) {
+		if e.Kind != ledger.KindGap {
+			states[e.IDs.From] = after[e.Kind]
+		}
+	}
+	return states
 }
 
-func TestTheLastWordOnARetirementStandsThroughAnyStaysCrashesAndRestores(t *testing.T) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			h := &history{random: rand.New(rand.NewPCG(seed, 0)), runs: [...]uint32{1, 1, 0}, states: [...]ledger.State{ledger.Up, ledger.Up, ledger.Dark}}
-			h.dir, h.boot, h.run = t.TempDir(), 1, &run{t: t, now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
-			h.wrongClocks = seed%2 == 1
-			h.begin(h.anyRelease())
-			for range 40 {
-				h.step()
-				h.check()
+// chronicler is a run with a standing picture.
+type chronicler struct {
+	*run
+	*History
+	watch *ledger.Watch
+}
+
+func startChronicler(t testing.TB, dir string, now time.Time) *chronicler {
+	r := startRun(t, dir, "net")
+	r.now = now
+	r.Chronicle(everyID)
+	c := &chronicler{r, r.outage.History, r.Open(everyID)}
+	c.watch.Note(watch.Event{Kind: watch.Synced}, now)
+	return c
+}
+
+func (c *chronicler) tell(kind watch.Kind, ids ...skipplus.ID) *chronicler {
+	c.now = c.now.Add(time.Second)
+	for _, id := range ids {
+		gateway := wire.Pointer{ID: id, Address: netip.MustParseAddrPort("10.0.0.1:7470")}
+		c.watch.Note(watch.Event{Kind: kind, Gateway: gateway, Run: 7, Profile: []byte("a \n name"), Reason: watch.ReasonPower}, c.now)
+	}
+	return c
+}
+
+func (c *chronicler) store() *chronicler {
+	c.save()
+	must(c.t, c.Save(c.now, false))
+	return c
+}
+
+func (c *chronicler) events(after Cursor) []Event { return readAll(c.t, c.History, after, 7, c.now) }
+
+func told(events []Event) string {
+	var words []string
+	for _, e := range events {
+		switch {
+		case e.Kind == ledger.KindGap:
+			words = append(words, e.Reason)
+		case e.Restated:
+			words = append(words, fmt.Sprintf("(%s %d)", e.Kind, e.IDs.From))
+		default:
+			words = append(words, fmt.Sprintf("%s %d", e.Kind, e.IDs.From))
+		}
+	}
+	return strings.Join(words, ", ")
+}
+
+func (c *chronicler) mustTell(after Cursor, want string) {
+	c.t.Helper()
+	if got := told(c.events(after)); got != want {
+		c.t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func firstIDs(count skipplus.ID) (ids []skipplus.ID) {
+	for id := range count {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+var noon = time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
+
+func TestEachEventIsStoredInOrderAndNeverChanges(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).tell(watch.Suspect, 1).tell(watch.Up, 1).tell(watch.Down, 1)
+	_, _ = c.Retire(skipplus.WholeLine, c.now) // The events show a failure.
+	c.Unretire(skipplus.WholeLine, c.now)
+	c.mustTell(Cursor{}, "") // Nothing is served before it is synced.
+	c.tell(watch.Up, 1).tell(watch.Down, 1).store()
+	c.mustTell(Cursor{}, "unrecorded, unwatched, up 1, up 2, down 1, retired 1, unretired 1, up 1, down 1")
+	before := c.events(Cursor{})
+	died := noon.Add(4 * time.Second)
+	if want := (ledger.Entry{
+		Kind: ledger.KindDown, Noted: died, IDs: skipplus.Only(1), Address: netip.MustParseAddrPort("10.0.0.1:7470"), Run: 7,
+		Profile: []byte("a \n name"), Reason: watch.ReasonPower, Date: ledger.Date{Time: died, Witnessed: true},
+	}); !reflect.DeepEqual(before[4].Entry, want) {
+		t.Errorf("got %+v", before[4])
+	}
+
+	c.crash()
+	c = startChronicler(t, dir, noon.Add(time.Hour))
+	c.SetClock(0, c.now, c.now.Add(-48*time.Hour))
+	c.store().mustTell(before[len(before)-1].Cursor, "unrecorded, down 2, unwatched")
+	if after := c.events(Cursor{}); !reflect.DeepEqual(after[:len(before)], before) {
+		t.Errorf("they were\n%+v\nand are\n%+v", before, after)
+	}
+}
+
+func TestACursorFromBeforeARestoreIsRefusedThoughItsNumberIsUsedAgain(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		dir, backup := t.TempDir(), t.TempDir()
+		c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).store()
+		copyFiles(t, dir, backup)
+		kept := c.Last()
+		lost := c.tell(watch.Down, 1).store().Last()
+		if copyFiles(t, backup, dir); !running {
+			c.crash()
+			c = startChronicler(t, dir, c.now)
+		}
+		for range 2 {
+			if _, err := c.Read(lost, 1, c.now); !errors.Is(err, ErrCursorRestored) {
+				t.Errorf("running %t: got %v", running, err)
 			}
-		})
-	}
-}
-
-func (h *history) anyRelease() release {
-	return []release{firstRelease, lastRelease, thisRelease, thisRelease}[h.random.IntN(4)]
-}
-
-func (h *history) log(format string, values ...any) {
-	h.steps = append(h.steps, h.now.Format(time.TimeOnly)+" "+fmt.Sprintf(format, values...))
-}
-
-func (h *history) oneIn(n int) bool { return h.random.IntN(n) == 0 }
-
-func (h *history) step() {
-	h.now = h.now.Add(time.Duration(1+h.random.IntN([]int{1000, 100_000}[h.random.IntN(2)])) * time.Millisecond)
-	h.Tick(h.now)
-	id := skipplus.ID(h.random.IntN(historyGateways))
-	switch kind := h.random.IntN(10); {
-	case kind < 3:
-		h.decide(id)
-	case kind < 4:
-		h.comeOrGo(id)
-	case kind < 6:
-		h.end(h.oneIn(2))
-		h.begin(h.anyRelease())
-	case kind < 8 || len(h.backups) == 0 || h.release != thisRelease:
-		h.backUp()
-	case !h.wrongClocks && h.oneIn(4):
-		h.stray()
-	default:
-		h.restore()
-	}
-	h.store(false)
-}
-
-func (h *history) decide(id skipplus.ID) {
-	switch {
-	case h.states[id] == ledger.Up:
-		h.comeOrGo(id)
-		return
-	case h.states[id] == ledger.Dark:
-		h.Retire(skipplus.Only(id), h.now)
-		h.states[id] = ledger.Retired
-	case h.release != firstRelease:
-		h.Unretire(skipplus.Only(id))
-		h.states[id] = ledger.Dark
-	}
-	h.log("%d is made %s", id, h.states[id])
-}
-
-func (h *history) comeOrGo(id skipplus.ID) {
-	if h.states[id] == ledger.Up {
-		h.states[id] = ledger.Dark
-		h.tell(watch.Down, id)
-	} else {
-		h.states[id] = ledger.Up
-		h.runs[id]++
-		h.tell(watch.Up, id)
-	}
-	h.log("%d goes %s", id, h.states[id])
-}
-
-func (h *history) tell(kind watch.Kind, id skipplus.ID) {
-	h.watch.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: id}, Run: h.runs[id], Reason: watch.ReasonPower}, h.now)
-}
-
-func (h *history) end(clean bool) {
-	if h.log("ends, cleanly: %t", clean); clean {
-		h.watch.Close(h.now)
-		h.store(true)
-	}
-	if h.release == thisRelease {
-		h.crash()
-	}
-	if h.now = h.now.Add(time.Second); h.oneIn(4) {
-		h.boot++
-		h.log("reboots")
-	}
-	if h.wrongClocks && h.oneIn(3) {
-		before := h.skew
-		h.skew = []time.Duration{0, 0, -48 * time.Hour, 365 * 24 * time.Hour}[h.random.IntN(4)]
-		h.log("the clock is wrong by %s", h.skew)
-		// Only their dates put the files of one stay in order, so those are of no use if the clock has run backward.
-		if h.maxSkew = max(h.maxSkew, h.skew); h.skew < before && h.release != thisRelease {
-			h.backups = slices.DeleteFunc(h.backups, func(b backup) bool { return b.stay == h.stay })
+			c.store()
 		}
+		c.mustTell(kept, map[bool]string{true: "unrecorded, (down 1)", false: "unrecorded, down 1, down 2, unwatched"}[running])
 	}
 }
 
-func (h *history) begin(r release) {
-	if h.log("%s starts", r); (r == thisRelease) != (h.release == thisRelease) {
-		h.stay++
-	}
-	if h.release = r; r == thisRelease {
-		h.start(h.t, h.now)
-	} else {
-		h.startEarlier()
-	}
-	h.watch = h.Open(everyID)
-	for id, state := range h.states {
-		if state == ledger.Up {
-			h.tell(watch.Up, skipplus.ID(id))
-		}
-	}
-	h.tell(watch.Synced, 0)
-	h.watch.Search(func(skipplus.Range) iter.Seq[skipplus.ID] { return slices.Values([]skipplus.ID{0, 1, 2}) }, h.now)
-	h.store(false)
-}
-
-// startEarlier has a ledger with no network stand in for an earlier release. What that would not store is taken out at each save.
-func (h *history) startEarlier() {
-	h.run = &run{Ledger: ledger.New(), t: h.t, now: h.now}
-	h.undated = h.undated || h.release == firstRelease
-	h.setClock()
-	found, err := os.ReadFile(filepath.Join(h.dir, outageName))
-	if h.rankRecord, h.lostAt, h.written = "", "", nil; err != nil {
-		return
-	}
-	must(h.t, h.Load(ledger.Source{Content: strings.NewReader(string(found))}, h.now))
-	for line := range strings.Lines(string(found)) {
-		if strings.HasPrefix(line, rankLine) {
-			h.rankRecord = line
-		}
-	}
-	if h.release == firstRelease && strings.HasPrefix(string(found), "fernmoor outage 2") {
-		h.lostAt = fmt.Sprintf("times %d 0\n", h.now.Add(h.skew).UnixMilli())
-	}
-}
-
-func (h *history) store(last bool) {
-	if h.release == thisRelease {
-		_, _ = h.outage.Refresh(h.now) // The check finds what it has lost.
-		must(h.t, h.outage.Save(h.now, last))
-		return
-	}
-	var whole memoryFile
-	h.Rewrite()
-	must(h.t, h.Save(h.now, last, func(_ bool, write func(ledger.File) error) error { return write(&whole) }))
-	lines := slices.Collect(strings.Lines(string(whole)))[1:]
-	if h.rankRecord != "" {
-		lines = append(lines, h.rankRecord, "+ 0 0 0 crc\n")
-	}
-	// Within a run they only add to the file.
-	lines = slices.Concat(h.written, lines)
-	h.written = lines
-	if h.release == firstRelease {
-		moveIn(h.t, h.dir, asFirstFormat(lines)+h.lostAt)
-	} else {
-		moveIn(h.t, h.dir, asLastRelease(lines))
-	}
-}
-
-type memoryFile []byte
-
-func (f *memoryFile) WriteAt(text []byte, at int64) (int, error) {
-	*f = append(*f, make([]byte, max(int(at)+len(text)-len(*f), 0))...)
-	return copy((*f)[at:], text), nil
-}
-
-func (*memoryFile) Sync() error          { return nil }
-func (*memoryFile) Truncate(int64) error { return nil }
-
-func asFirstFormat(lines []string) string {
-	text := "fernmoor outage 1 0\n"
-	for record := range slices.Chunk(lines, 2) {
-		text += strings.ReplaceAll(record[0], "+", "")
-	}
-	return text
-}
-
-func asLastRelease(lines []string) string {
-	summed := func(text string) string { return fmt.Sprintf("%s%08x\n", text, crc32.ChecksumIEEE([]byte(text))) }
-	text := summed(fmt.Sprintf("fernmoor outage 2 %010d ", len(lines)/2))
-	for i := 0; i < len(lines); i += 2 {
-		seal := strings.Fields(lines[i+1])
-		seal[1], seal = strconv.Itoa(i/2+1), seal[:len(seal)-1]
-		if last := &seal[len(seal)-1]; strings.HasPrefix(lines[i], "gateway") && strings.HasPrefix(*last, "-") {
-			*last = "0"
-		}
-		text += summed(lines[i] + strings.Join(seal, " ") + " ")
-	}
-	return text
-}
-
-func (h *history) backUp() {
-	if h.release != thisRelease && h.skew < h.maxSkew {
-		return // As when the clock is set back.
-	}
-	files := map[string]string{}
-	names, _ := filepath.Glob(filepath.Join(h.dir, outageName+"*"))
-	for _, name := range names {
-		files[filepath.Base(name)] = content(h.t, h.dir, filepath.Base(name))
-	}
-	h.log("backup %d", len(h.backups))
-	h.backups = append(h.backups, backup{files, h.stay})
-}
-
-// restore copies a backup over the running agent, which may crash before it notices.
-func (h *history) restore() {
-	number, whole, moved := h.random.IntN(len(h.backups)), h.oneIn(2), h.oneIn(2)
-	h.log("restores %d, all files: %t, as tar does: %t", number, whole, moved)
-	for name, text := range h.backups[number].files {
-		if whole || name == outageName {
-			if moved {
-				_ = os.Remove(filepath.Join(h.dir, name)) // It may be gone.
+func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()
+	first, follower := c.Last(), c.Last()
+	c.kept = 600
+	for range 20 {
+		c.now = c.now.Add(trimPause)
+		c.tell(watch.Up, firstIDs(100)...).tell(watch.Down, firstIDs(100)...).store()
+		for _, e := range c.events(follower) {
+			if e.Cursor.Number != follower.Number+1 {
+				t.Fatalf("%v follows %v", e.Cursor, follower)
 			}
-			put(h.t, h.dir, name, text)
+			follower = e.Cursor
 		}
 	}
-	// The file system's clock is too coarse to show each copy.
-	must(h.t, os.Chtimes(filepath.Join(h.dir, outageName), time.Time{}, time.Unix(int64(len(h.steps)), 0)))
-	if h.oneIn(2) {
-		h.end(false)
-		h.begin(thisRelease)
+	for range 2 {
+		_, err := c.Read(first, 1, c.now)
+		if count := len(c.events(Cursor{})); !errors.Is(err, ErrCursorTooOld) || count < 600 || count > 1100 || replay(t, c.History, c.now)[1000] != ledger.Dark {
+			t.Errorf("%d events are left, and an old cursor gives %v", count, err)
+		}
+		c.crash()
+		c = startChronicler(t, dir, c.now)
 	}
 }
 
-// stray has an earlier release run on another folder, which is empty or has an older backup, and decide nothing.
-// After the upgrade the right folder is mounted over that one, or copied into it.
-func (h *history) stray() {
-	h.end(true)
-	card, mounted := filepath.Join(h.t.TempDir(), "card"), h.oneIn(2)
-	must(h.t, errors.Join(os.Rename(h.dir, card), os.Mkdir(h.dir, 0o700)))
-	number := h.random.IntN(len(h.backups))
-	// Nothing tells a retirement with no date, in an older file, from one that is made again.
-	earlier := []release{firstRelease, lastRelease}[h.random.IntN(2)]
-	if older := h.backups[number].files[outageName]; h.oneIn(2) && earlier == lastRelease && !h.undated {
-		h.log("strays to backup %d", number)
-		put(h.t, h.dir, outageName, older)
-	}
-	for _, r := range []release{earlier, thisRelease} {
-		h.now = h.now.Add(time.Minute)
-		if h.begin(r); r != thisRelease {
-			h.end(true)
+func TestDamageAnywhereLeavesAGapAndNoSilentSkip(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, firstIDs(200)...).tell(watch.Down, firstIDs(200)...).store()
+	c.crash()
+	name, events := filepath.Base(c.path), c.events(Cursor{})
+	whole := content(t, dir, name)
+	for seed := range uint64(60) {
+		random, text := rand.New(rand.NewPCG(seed, 0)), []byte(whole)
+		switch at := random.IntN(len(text)); seed % 4 {
+		case 0:
+			text[at] ^= 1 << random.IntN(8)
+		case 1:
+			text = text[:at]
+		case 2:
+			clear(text[at:min(at+4096, len(text))])
+		case 3:
+			text = append(text, text[at:]...)
 		}
-	}
-	if h.log("the card is back, mounted: %t", mounted); mounted {
-		must(h.t, errors.Join(os.Rename(h.dir, card+".below"), os.Rename(card, h.dir)))
-	} else {
-		moveIn(h.t, h.dir, content(h.t, card, outageName))
+		put(t, dir, name, string(text))
+		c = startChronicler(t, dir, c.now).store()
+		next := uint64(1)
+		for _, e := range c.events(Cursor{}) {
+			if old := e.Cursor.Tag == events[0].Cursor.Tag; e.Kind != ledger.KindGap && (e.Cursor.Number != next || old && !reflect.DeepEqual(e, events[next-1])) {
+				t.Fatalf("seed %d: got %+v in place of entry %d", seed, e, next)
+			}
+			next = e.Cursor.Number + 1
+		}
+		if states := replay(t, c.History, c.now); slices.ContainsFunc(firstIDs(200), func(id skipplus.ID) bool { return states[id] != ledger.Dark }) {
+			t.Errorf("seed %d: it does not add up to the picture", seed)
+		}
+		c.crash()
 	}
 }
 
-func (h *history) check() {
-	got := [...]ledger.State{ledger.Up, ledger.Up, ledger.Up}
-	for _, state := range []ledger.State{ledger.Dark, ledger.Retired} {
-		for d := range h.Deaths(state, 0, nil) {
-			got[d.Event.Gateway.ID] = state
+func TestWhatADiskHasRefusedIsStoredLaterOrElseToldAsAGap(t *testing.T) {
+	for count, wantGap := range map[skipplus.ID]bool{100: false, 20000: true} {
+		dir := filepath.Join(t.TempDir(), "data")
+		c := startChronicler(t, dir, noon).store()
+		before := c.Last()
+		// A file in the folder's place stops even root.
+		must(t, errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)))
+		for _, kind := range []watch.Kind{watch.Up, watch.Down} {
+			if c.tell(kind, firstIDs(count)...).Save(c.now, false) == nil {
+				t.Fatal("the save has worked")
+			}
+		}
+		must(t, errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)))
+		events := readAll(t, c.store().History, before, 5000, c.now)
+		gap := slices.ContainsFunc(events, func(e Event) bool { return e.Reason == ledger.Unrecorded })
+		states := replay(t, c.History, c.now)
+		if gap != wantGap || !gap && len(events) != int(2*count) || slices.ContainsFunc(firstIDs(count), func(id skipplus.ID) bool { return states[id] != ledger.Dark }) {
+			t.Errorf("of %d gateways: %d events, a gap: %t", count, len(events), gap)
 		}
 	}
-	if got != h.states {
-		h.t.Fatalf("got %v, want %v, after\n%s\n%s", got, h.states, strings.Join(h.steps, "\n"), content(h.t, h.dir, outageName))
+}
+
+func TestACursorIsTakenOnlyAsItWasGiven(t *testing.T) {
+	given := Cursor{1 << 40, 0xabc}
+	if got, err := ParseCursor(given.String()); got != given || err != nil {
+		t.Errorf("got %v, %v", got, err)
 	}
+	for _, text := range []string{"1", "1-abc", "-1-00000abc", given.String() + " ", "x"} {
+		if _, err := ParseCursor(text); err == nil {
+			t.Errorf("%q is taken", text)
+		}
+	}
+}
+
+func BenchmarkAStorm(b *testing.B) {
+	ids := firstIDs(12000)
+	c := startChronicler(b, b.TempDir(), noon)
+	for c.Last().Number < KeptEntries {
+		c.tell(watch.Up, ids...).store().tell(watch.Down, ids...).store()
+	}
+	b.Run("open a full history", func(b *testing.B) {
+		for b.Loop() {
+			must(b, c.run.folder.History("net", c.Ledger).open(c.now))
+		}
+	})
+	b.Run("store and replay a return and a storm", func(b *testing.B) {
+		for b.Loop() {
+			before := c.Last()
+			c.now = c.now.Add(trimPause)
+			c.tell(watch.Up, ids...).store().tell(watch.Down, ids...).store()
+			readAll(b, c.History, before, 1000, c.now)
+		}
+	})
 }

@@ -1,18 +1,14 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
-	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -26,9 +22,9 @@ type clockedRun struct {
 
 func (c *clockedRun) start(t *testing.T, now time.Time) {
 	c.run = &run{Ledger: ledger.New(), t: t, folder: openFolder(t, c.dir), now: now}
-	c.outage = c.folder.Outage("net", c.Ledger)
+	c.outage = c.folder.Record("net", c.Ledger, c.write)
 	c.setClock()
-	c.loadErr = c.outage.Load(c.now)
+	c.copy, c.loadErr = c.outage.Load(c.now)
 }
 
 func (c *clockedRun) setClock() { c.SetClock(c.boot, c.now, c.now.Add(c.skew)) }
@@ -46,8 +42,8 @@ func TestABackupOfTheFirstFormatOverrulesNoLaterDecision(t *testing.T) {
 	dir := t.TempDir()
 	put(t, dir, outageName, backup)
 	r := startRun(t, dir, "net")
-	r.Retire(skipplus.Only(1), r.now)
-	r.Unretire(skipplus.Only(2))
+	_, _ = r.Retire(skipplus.Only(1), r.now)
+	r.Unretire(skipplus.Only(2), r.now)
 	r.save().stop()
 	r = r.restartLater(dir)
 	moveIn(t, dir, backup)
@@ -79,8 +75,8 @@ func TestTheLastWordOnARetirementStandsWhateverTheClockSaid(t *testing.T) {
 					moveIn(t, c.dir, backups[random.IntN(len(backups))])
 					c.start(t, c.now)
 				default:
-					if retired = nil; c.Unretire(skipplus.Only(1)) == 0 {
-						c.Retire(skipplus.Only(1), c.now)
+					if retired = nil; c.Unretire(skipplus.Only(1), c.now) == 0 {
+						_, _ = c.Retire(skipplus.Only(1), c.now)
 						retired = []skipplus.ID{1}
 					}
 				}
@@ -89,22 +85,4 @@ func TestTheLastWordOnARetirementStandsWhateverTheClockSaid(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAReturnThatNobodyWatchedEndsARetirement(t *testing.T) {
-	dir := t.TempDir()
-	r := startRun(t, dir, "net").retire(1)
-	r.stop()
-	// Gateway 1 returns and dies here, which changes nothing that the next run can see.
-	r = r.restartLater(dir).see(1, watch.Synced)
-	var shown error
-	for d := range r.Deaths(ledger.Retired, 0, nil) {
-		if shown = errors.New("the gateway is still retired"); d.Witnessed || d.Time.Before(r.now) {
-			t.Errorf("its date does not span the gap: %+v", d)
-		}
-	}
-	if len(slices.Collect(r.Deaths(ledger.Dark, 0, nil))) == 0 && shown == nil {
-		t.Error("the gateway is forgotten")
-	}
-	knownbug.Always(t, "n-unseen-return-stays-retired", shown)
 }

@@ -37,23 +37,20 @@ type Outage struct {
 	network uint32
 	// known is the file as it was last read or written, or nil if there was none.
 	known fs.FileInfo
-	// home is the folder that it was in.
-	home fs.FileInfo
+	// upgraded: the folder has a register, so this release has run in it.
+	upgraded bool
 	// damaged: that file holds what could not be read.
 	damaged bool
 	// arriving is a file that has appeared and is not whole, as it has been since arrivingSince.
 	arriving      fs.FileInfo
 	arrivingSince time.Time
-	// returned are files that had been set aside. They go once the outage file has what they hold.
-	returned    []string
-	retirements retirements
-	origin      origin
+	// outdated are the other files that have been read. They go once the outage file has what they hold.
+	outdated []string
 }
 
 // Outage ties a new ledger to the folder. Only one of its methods may run at a time.
 func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
-	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network), retirements: retirements{folder: f, ledger: l}}
-	o.origin.network = network
+	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network)}
 	l.SetNetwork(o.network)
 	return o
 }
@@ -62,31 +59,23 @@ func (o *Outage) path(name string) string { return filepath.Join(o.folder.dir, n
 
 // Load reads what earlier runs have left. An error says what is missing from the ledger.
 func (o *Outage) Load(now time.Time) error {
-	o.home, _ = os.Stat(o.folder.dir) // Without it, any file may be of another folder.
 	_, begunErr := os.Stat(o.path(begunOutageName))
 	_, err := os.Stat(o.path(outageName))
 	if err == nil || errors.Is(err, fs.ErrNotExist) && begunErr != nil {
 		_, err = o.takeIn(now, false)
 	} else {
-		// The second name may still lead to the file, or to an older one. If not, the loss is noted all the same.
+		// An earlier release's second name may still lead to the file, or to an older one. If not, the loss is noted all the same.
 		_ = o.read(o.folder.lastSealed(outageName), ledger.Source{}, now)
 		_ = o.ledger.Load(ledger.Source{Content: io.MultiReader()}, now)
 	}
-	err = errors.Join(err, o.takeBack(now))
-	o.retirements.load(now)
-	_ = o.retirements.save() // The first save tries again.
-	return err
+	return errors.Join(err, o.takeBack(fmt.Sprintf(foreignOutageName, o.network), now), o.takeEarlier(now))
 }
 
 // Refresh takes in the file, if it is not the one that was last read or written, and reports whether that was so.
 // One that is not whole is left alone for as long as it changes, and saves fail meanwhile.
 func (o *Outage) Refresh(now time.Time) (changed bool, err error) {
-	// A restore may have deleted the second copy, and a merge takes long.
-	if o.retirements.lost() {
-		_ = o.retirements.save() // The save tries again.
-	}
 	if changed, err = o.takeIn(now, true); changed {
-		o.retirements.load(now)
+		err = errors.Join(err, o.takeEarlier(now))
 	}
 	return changed, err
 }
@@ -107,15 +96,14 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	if o.known != nil || !o.ledger.Empty() {
 		o.ledger.Rewrite()
 	}
-	home, _ := os.Stat(o.folder.dir) // If there is none, it is no longer the same.
 	if o.arriving = nil; found != nil {
-		err = o.readCurrent(home, now, mayWait)
+		err = o.readCurrent(now, mayWait)
 	}
 	if errors.Is(err, ledger.ErrArriving) {
 		o.arriving, o.arrivingSince = found, now
 		return false, nil
 	}
-	o.known, o.home, o.damaged = found, home, false
+	o.known, o.damaged = found, false
 	if foreign, is := errors.AsType[*ledger.ForeignError](err); is {
 		return true, errors.Join(err, o.putAway(fmt.Sprintf(foreignOutageName, foreign.Network)))
 	}
@@ -123,8 +111,8 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 	return true, err
 }
 
-func (o *Outage) readCurrent(home fs.FileInfo, now time.Time, arriving bool) error {
-	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving, CopiedIn: os.SameFile(home, o.home)}
+func (o *Outage) readCurrent(now time.Time, arriving bool) error {
+	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving, Restored: o.upgraded}
 	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
 		defer sealed.Close()
 		source.Sealed = sealed
@@ -158,7 +146,7 @@ func (f *Folder) rosterNetwork() uint32 {
 // putAway moves another network's file at once, since the roster that may be the only sign of that is about to be replaced.
 func (o *Outage) putAway(name string) error {
 	_ = os.Remove(o.path(begunOutageName)) // At worst a loss is told of.
-	if err := os.Rename(o.path(outageName), o.freeName(name)); err != nil {
+	if err := os.Rename(o.path(outageName), o.folder.freeName(name)); err != nil {
 		o.damaged = true
 		return err
 	}
@@ -166,32 +154,22 @@ func (o *Outage) putAway(name string) error {
 	return nil
 }
 
-// takeBack reads what a run in another network has put away.
-func (o *Outage) takeBack(now time.Time) (failures error) {
-	for _, name := range o.folder.namesWith(fmt.Sprintf(foreignOutageName, o.network)) {
-		if err := o.readAside(name, now); err != nil {
-			failures = errors.Join(failures, err, os.Rename(o.path(name), o.freeName(damagedOutageName)))
-		} else {
-			o.returned = append(o.returned, name)
-		}
-	}
-	return failures
-}
-
 // freeName returns a path that begins with a name, and is not in use.
-func (o *Outage) freeName(name string) string {
-	path := o.path(name)
+func (f *Folder) freeName(name string) string {
+	path := filepath.Join(f.dir, name)
 	for number := 2; ; number++ {
 		if _, err := os.Lstat(path); err != nil {
 			return path
 		}
-		path = o.path(fmt.Sprintf("%s.%d", name, number))
+		path = filepath.Join(f.dir, fmt.Sprintf("%s.%d", name, number))
 	}
 }
 
-// stat returns nil if there is no file.
-func (o *Outage) stat() (fs.FileInfo, error) {
-	info, err := os.Stat(o.path(outageName))
+func (o *Outage) stat() (fs.FileInfo, error) { return statIfAny(o.path(outageName)) }
+
+// statIfAny returns nil if there is no file.
+func statIfAny(path string) (fs.FileInfo, error) {
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -213,7 +191,7 @@ func (o *Outage) Save(now time.Time, last bool) error {
 		}
 		_, _ = o.takeIn(now, false) // The ledger tells of the loss.
 	}
-	err := o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
+	return o.ledger.Save(now, last, func(whole bool, write func(ledger.File) error) error {
 		if err := o.folder.claim(); err != nil {
 			return err
 		}
@@ -222,14 +200,6 @@ func (o *Outage) Save(now time.Time, last bool) error {
 		}
 		return o.add(write)
 	})
-	switch {
-	case err != nil:
-		return err
-	case last:
-		o.retirements.remove()
-		return nil
-	}
-	return o.retirements.save()
 }
 
 // adopt fails unless the name leads to a file that has just been written. Some file systems date that only when it is closed.
@@ -261,7 +231,6 @@ func (o *Outage) add(write func(ledger.File) error) error {
 
 func (o *Outage) replace(write func(ledger.File) error) error {
 	var written fs.FileInfo
-	second, _ := o.folder.secondNames(outageName)
 	err := replaceFile(o.path(outageName), func(file *os.File) (err error) {
 		if err = write(file); err != nil {
 			return err
@@ -277,11 +246,10 @@ func (o *Outage) replace(write func(ledger.File) error) error {
 	if err = o.adopt(written); err != nil {
 		return err
 	}
-	for _, name := range o.returned {
+	for _, name := range o.outdated {
 		_ = os.Remove(o.path(name)) // If it stays, it is only read again.
 	}
-	o.returned = nil
-	o.folder.keepSealed(outageName, second)
+	o.outdated = nil
 	return createEmpty(o.path(begunOutageName))
 }
 
@@ -294,7 +262,7 @@ func (o *Outage) makeWay() error {
 		return nil
 	}
 	// A link leaves no moment without a file. But not every file system has them, and one to another user's file is refused.
-	if kept := o.freeName(damagedOutageName); os.Link(o.path(outageName), kept) != nil {
+	if kept := o.folder.freeName(damagedOutageName); os.Link(o.path(outageName), kept) != nil {
 		if err := os.Rename(o.path(outageName), kept); err != nil {
 			return err
 		}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -19,21 +21,28 @@ import (
 // run is one of a gateway, with its record.
 type run struct {
 	*ledger.Ledger
-	t       *testing.T
-	folder  *Folder
-	outage  *Outage
+	t      testing.TB
+	folder *Folder
+	outage *Record
+	// copy stands in for the core's copy of the register.
+	copy    register.Table
 	now     time.Time
 	loadErr error
 }
 
-func startRun(t *testing.T, dir, network string) *run {
+func startRun(t testing.TB, dir, network string) *run {
 	r := &run{Ledger: ledger.New(), t: t, folder: openFolder(t, dir), now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)}
-	r.outage = r.folder.Outage(network, r.Ledger)
-	r.loadErr = r.outage.Load(r.now)
+	r.outage = r.folder.Record(network, r.Ledger, r.write)
+	r.copy, r.loadErr = r.outage.Load(r.now)
 	return r
 }
 
-func must(t *testing.T, err error) {
+func (r *run) write(entries []register.Entry) register.Table {
+	r.copy, _ = r.copy.With(slices.Values(entries))
+	return r.copy
+}
+
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -47,7 +56,7 @@ func (r *run) retire(id skipplus.ID) *run {
 		w.Note(watch.Event{Kind: kind, Gateway: wire.Pointer{ID: id}, Run: 1, Reason: watch.ReasonPower}, r.now)
 	}
 	w.Close(r.now)
-	r.Retire(skipplus.Only(id), r.now)
+	_, _ = r.Retire(skipplus.Only(id), r.now)
 	return r.save()
 }
 
@@ -132,7 +141,7 @@ func TestABackupThatIsCopiedBackUndoesNothingThatWasConfirmed(t *testing.T) {
 	dir := t.TempDir()
 	r := startRun(t, dir, "net").retire(1).retire(2)
 	backup := content(t, dir, outageName)
-	r.Unretire(skipplus.Only(1))
+	r.Unretire(skipplus.Only(1), r.now)
 	r.retire(3)
 	put(t, dir, outageName, backup)
 	r.save().crash()
@@ -142,7 +151,7 @@ func TestABackupThatIsCopiedBackUndoesNothingThatWasConfirmed(t *testing.T) {
 func TestAFileThatHasNotBeenReadIsNeverWritten(t *testing.T) {
 	dir := t.TempDir()
 	r := startRun(t, dir, "net").retire(1)
-	r.Unretire(skipplus.Only(1))
+	r.Unretire(skipplus.Only(1), r.now)
 	put(t, dir, outageName, "another")
 	if err := r.outage.Save(r.now, false); err == nil || content(t, dir, outageName) != "another" {
 		t.Errorf("got %v, and the file holds %q", err, content(t, dir, outageName))
@@ -184,7 +193,10 @@ func TestWhatARollbackDropsIsBackAfterTheNextUpgrade(t *testing.T) {
 			older += strings.Replace(line, "2 retired", "2 dark", 1)
 		}
 	}
-	must(t, os.Remove(filepath.Join(dir, outageName)))
+	// That follows release 0.5.0, which had no register, gave the file a second name, and stored its highest rank.
+	must(t, os.Rename(filepath.Join(dir, outageName), filepath.Join(dir, outageName+secondInfix+"WORD")))
+	must(t, os.Remove(filepath.Join(dir, r.outage.retirements.current)))
+	older += fmt.Sprintf("range fffffffffffffffd fffffffffffffffe %d 0\n", r.copy.Get(2).Version/2)
 	put(t, dir, outageName, older+"times 1799150400001 0\n")
 
 	for range 2 {
@@ -201,8 +213,8 @@ func TestTheFleetsSizeIsBackAfterARollback(t *testing.T) {
 	dir, memory := t.TempDir(), gateway.FleetMemory{Size: 60000, Hours: 3}
 	folder := openFolder(t, dir)
 	must(t, folder.SaveFleet(memory))
+	must(t, os.Rename(filepath.Join(dir, fleetName), filepath.Join(dir, fleetName+secondInfix+"WORD")))
 	for counted, want := range map[string]gateway.FleetMemory{"40 0": memory, "70000 0": {Size: 70000}} {
-		must(t, os.Remove(filepath.Join(dir, fleetName)))
 		put(t, dir, fleetName, "fernmoor fleet 1 "+counted+"\n")
 		if got, err := folder.LoadFleet(); got != want || err != nil {
 			t.Errorf("after 0.3.0 has counted %s: got %v, %v", counted, got, err)
@@ -210,7 +222,7 @@ func TestTheFleetsSizeIsBackAfterARollback(t *testing.T) {
 	}
 }
 
-func TestARecordThatWasDeletedIsToldOfAndTakenFromItsSecondName(t *testing.T) {
+func TestARecordThatWasDeletedIsToldOfAndCostsNoRetirement(t *testing.T) {
 	dir := t.TempDir()
 	startRun(t, dir, "net").retire(1).crash()
 	must(t, os.Remove(filepath.Join(dir, outageName)))
@@ -277,41 +289,24 @@ func copyFiles(t *testing.T, from, to string) {
 	}
 }
 
-func TestAnOutdatedSecondNameIsNeverRestoredOverTheRecord(t *testing.T) {
-	dir, elsewhere, backup := t.TempDir(), t.TempDir(), t.TempDir()
-	startRun(t, dir, "net").retire(1).stop()
-	// Release 0.4.0 replaces the file, and leaves the second name as it is.
-	startRun(t, elsewhere, "net").retire(1).retire(2).stop()
-	must(t, os.Rename(filepath.Join(elsewhere, outageName), filepath.Join(dir, outageName)))
-	copyFiles(t, dir, backup)
-	startRun(t, dir, "net").retire(3).stop()
-	copyFiles(t, backup, dir)
-	startRun(t, dir, "net").expect(false, 1, 2).retire(4).stop()
-
-	before, _ := filepath.Glob(filepath.Join(dir, "outage.v2*"))
-	startRun(t, dir, "net").retire(5).stop()
-	if after, _ := filepath.Glob(filepath.Join(dir, "outage.v2*")); len(after) != 1 || !slices.Equal(before, after) {
-		t.Errorf("second names would pile up in a backup: %v, then %v", before, after)
-	}
-}
-
 func TestOfARetirementAndItsUndoingTheLaterStandsInWhicheverFile(t *testing.T) {
 	dir := t.TempDir()
 	r := startRun(t, dir, "net").retire(1)
 	files := []string{content(t, dir, outageName)}
 	for range 2 {
-		r.Unretire(skipplus.Only(1))
+		r.Unretire(skipplus.Only(1), r.now)
 		r.save()
 		files = append(files, content(t, dir, outageName))
 		r.now = r.now.Add(time.Second)
-		r.Retire(skipplus.Only(1), r.now)
+		_, _ = r.Retire(skipplus.Only(1), r.now)
 		r.save()
 		files = append(files, content(t, dir, outageName))
 	}
 	for i, first := range files {
 		for j, second := range files {
-			put(t, dir, outageName, first)
 			r.stop()
+			dir = t.TempDir()
+			put(t, dir, outageName, first)
 			r = startRun(t, dir, "net")
 			put(t, dir, "copy", second)
 			must(t, os.Rename(filepath.Join(dir, "copy"), filepath.Join(dir, outageName)))

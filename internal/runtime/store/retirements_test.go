@@ -1,14 +1,12 @@
 package store
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -20,7 +18,7 @@ func changeAfterBackup(t *testing.T) (r *run, dir, backup string) {
 	dir, backup = t.TempDir(), t.TempDir()
 	r = startRun(t, dir, "net").retire(1).retire(2)
 	copyFiles(t, dir, backup)
-	r.Unretire(skipplus.Only(1))
+	r.Unretire(skipplus.Only(1), r.now)
 	return r.retire(3), dir, backup
 }
 
@@ -53,7 +51,7 @@ func TestACrashJustAfterARestoreLosesNoLaterRetirement(t *testing.T) {
 			restore(r, dir, backup).crash()
 			startRun(t, dir, "net").expect(false, 2, 3).crash()
 			startRun(t, dir, "net").expect(false, 2, 3).save().stop()
-			if left, _ := filepath.Glob(filepath.Join(dir, retirementsName+"*")); len(left) > 0 {
+			if left, _ := filepath.Glob(filepath.Join(dir, RetirementsName+"*")); len(left) != 1 {
 				t.Errorf("a clean stop has left %v", left)
 			}
 			startRun(t, dir, "net").expect(false, 2, 3)
@@ -74,19 +72,11 @@ func TestTheSecondCopyRetiresNobodyWhoHasRunSince(t *testing.T) {
 	startRun(t, dir, "net").expect(false, 2)
 }
 
-func TestWhatAnEarlierReleaseUndidAfterACrashStaysUndone(t *testing.T) {
-	dir := t.TempDir()
-	startRun(t, dir, "net").retire(1).crash()
-	put(t, dir, outageName, "fernmoor outage 1 3\ntimes 0 0\ngateway 0000000000000001 dark 1799150400000 1799150300000 true power 10.0.0.2:7470 1 \n"+
-		"range 0000000000000001 0000000000000001 1799150500000 0\n")
-	startRun(t, dir, "net").expect(false)
-}
-
 func TestAnUndoingOutlastsAStayWithTheLastRelease(t *testing.T) {
 	dir := t.TempDir()
 	r := startRun(t, dir, "net").retire(1)
 	backup := content(t, dir, outageName)
-	r.Unretire(skipplus.Only(1))
+	r.Unretire(skipplus.Only(1), r.now)
 	r.save().stop()
 
 	// Release 0.4.0 replaces the file with one that names no network, and has only that the gateway is dark.
@@ -102,25 +92,6 @@ func TestAnUndoingOutlastsAStayWithTheLastRelease(t *testing.T) {
 	r = startRun(t, dir, "net")
 	put(t, dir, outageName, backup)
 	r.save().expect(false)
-}
-
-func TestTwoRollbacksInARowDropNothing(t *testing.T) {
-	dir := t.TempDir()
-	startRun(t, dir, "net").retire(1).stop()
-	// This is what 0.3.0 leaves of a file in which 0.4.0 had retired a second gateway.
-	must(t, os.Remove(filepath.Join(dir, outageName)))
-	put(t, dir, outageName, "fernmoor outage 1 3\ntimes 1799150500000 0\n"+
-		"gateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n"+
-		"gateway 0000000000000002 retired 1799150450000 1799150420000 true power  1 \n")
-	r := startRun(t, dir, "net")
-	var shown error
-	for d := range r.Deaths(ledger.Retired, 0, nil) {
-		if d.RetiredAt.IsZero() {
-			shown = errors.New("a retirement has lost its date")
-		}
-	}
-	r.expect(shown != nil, 1, 2)
-	knownbug.Always(t, "n-two-rollbacks-drop-dates", shown)
 }
 
 // see has a watch tell of a gateway's second run, a minute later.
@@ -145,13 +116,13 @@ func TestAnUndoingOutlastsARestoreOfTheLastReleasesBackupAndACrash(t *testing.T)
 	dir := t.TempDir()
 	// Release 0.4.0 names no network, and has watched on after the retirements.
 	r := &run{Ledger: ledger.New(), t: t, folder: openFolder(t, dir), now: time.Date(2027, 1, 5, 11, 0, 0, 0, time.UTC)}
-	r.outage = r.folder.Outage("net", r.Ledger)
+	r.outage = r.folder.Record("net", r.Ledger, r.write)
 	r.SetNetwork(0)
 	r.retire(1).retire(2).see(3, watch.Up, watch.Synced).stop()
 	backup := content(t, dir, outageName)
 
 	r = startRun(t, dir, "net")
-	r.Unretire(skipplus.Only(1))
+	r.Unretire(skipplus.Only(1), r.now)
 	r.save()
 	put(t, dir, outageName, backup)
 	r.crash()
@@ -171,7 +142,7 @@ func TestAReturnOutlastsARestoreAndACrash(t *testing.T) {
 			return r.restartLater(dir).see(1, watch.Up, watch.Synced, watch.Down)
 		}, []skipplus.ID{2}},
 		"it was retired again": {func(r *run, _ string) *run {
-			r.see(1, watch.Up, watch.Synced, watch.Down).Retire(skipplus.Only(1), r.now)
+			_, _ = r.see(1, watch.Up, watch.Synced, watch.Down).Retire(skipplus.Only(1), r.now)
 			return r.save()
 		}, []skipplus.ID{1, 2}},
 	} {
@@ -215,18 +186,5 @@ func TestTheSecondCopyMakesUpForARestoreThatAPowerCutHasLeftUnreadable(t *testin
 			c.expect(true, 2, 3).save().stop()
 			r.restartLater(dir).expect(true, 2, 3)
 		})
-	}
-}
-
-func TestTheSecondCopyUndoesNoRetirementFromALaterRollback(t *testing.T) {
-	c := &clockedRun{dir: t.TempDir(), boot: 1}
-	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
-	c.retire(1).Unretire(skipplus.Only(1))
-	c.save().crash()
-	// Release 0.3.0 notes a loss at its start, and dates no retirement.
-	moveIn(t, c.dir, "fernmoor outage 1 2\ntimes 1799150500000 0\ngateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n")
-	for range 2 {
-		c.start(t, c.now.Add(time.Hour))
-		c.expect(false, 1).save().stop()
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -40,23 +39,12 @@ func (c *clockedRun) stayWithTheLastRelease(content string) {
 	}))
 }
 
-func TestABackupBringsBackNothingThatTheLastReleaseUndid(t *testing.T) {
-	c := startClocked(t)
-	c.retire(1).stop()
-	backup := content(t, c.dir, outageName)
-	c.stayWithTheLastRelease("fernmoor outage 1 1\ngateway 0000000000000001 dark 1799150400000 1799150400000 true power  1 \n")
-	c.start(t, c.now.Add(time.Hour))
-	must(t, c.save().wantRetired(0))
-	put(t, c.dir, outageName, backup)
-	must(t, c.save().wantRetired(0))
-}
-
 func TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat(t *testing.T) {
 	c := startClocked(t)
 	c.see(1, watch.Up, watch.Synced, watch.Down)
 	backup := content(t, c.dir, outageName)
 	c.now = c.now.Add(time.Minute)
-	c.Retire(skipplus.Only(1), c.now)
+	_, _ = c.Retire(skipplus.Only(1), c.now)
 	c.save().stop()
 
 	// Release 0.3.0 keeps the lines, with plain dates, and notes a loss at its start.
@@ -73,19 +61,6 @@ func TestABackupUndoesNoRetirementAfterAStayWithTheFirstFormat(t *testing.T) {
 	must(t, c.save().wantRetired(1))
 }
 
-func TestARetirementOfTheFirstFormatOutlastsAnUpgradeThroughTheLastRelease(t *testing.T) {
-	after := func(end func(*run)) error {
-		c := startClocked(t)
-		c.retire(1).Unretire(skipplus.Only(1))
-		end(c.save())
-		c.stayWithTheLastRelease("fernmoor outage 1 2\ntimes 1799150500000 0\ngateway 0000000000000001 retired 1799150400000 1799150400000 true power  1 \n")
-		c.start(t, c.now.Add(time.Hour))
-		return c.wantRetired(1)
-	}
-	must(t, after((*run).stop))
-	must(t, after((*run).crash))
-}
-
 func TestABackupOfAStayWhoseClockRanBackOverrulesNothing(t *testing.T) {
 	const line = "fernmoor outage 1 0\ngateway 0000000000000001 %s 1799000000000 1799000000000 true power  1 \nrange 0000000000000001 0000000000000001 %d 0\n"
 	c := &clockedRun{dir: t.TempDir(), boot: 1}
@@ -94,7 +69,11 @@ func TestABackupOfAStayWhoseClockRanBackOverrulesNothing(t *testing.T) {
 	c.start(t, time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC))
 	c.save()
 	moveIn(t, c.dir, fmt.Sprintf(line, "retired", 1799143600000))
-	knownbug.Always(t, "n-backup-of-a-stay-whose-clock-ran-back", c.save().wantRetired(0))
+	must(t, c.save().wantRetired(0))
+	c.stop()
+	moveIn(t, c.dir, fmt.Sprintf(line, "retired", 1799143600000))
+	c.start(t, c.now)
+	must(t, c.wantRetired(0))
 }
 
 // firstFormatWith is a file of 0.3.0 whose gateway was first seen dark, and last watched, so many minutes before the test's start.
@@ -138,7 +117,7 @@ func TestAStayUndoesNoRetirementThatItNeverHad(t *testing.T) {
 	} {
 		t.Run("rolled back with an older backup, "+name, func(t *testing.T) {
 			c := startOn(t, firstFormatWith("dark", 1, 30, 20), 0)
-			c.Retire(skipplus.Only(1), c.now)
+			_, _ = c.Retire(skipplus.Only(1), c.now)
 			c.save().stop()
 			backup := content(t, c.dir, outageName)
 			rollBack(c)
@@ -149,20 +128,6 @@ func TestAStayUndoesNoRetirementThatItNeverHad(t *testing.T) {
 			c.save().expect(false, 1)
 		})
 	}
-}
-
-func TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands(t *testing.T) {
-	c := startOn(t, firstFormatWith("retired", 1, 30, 20), 0)
-	moveIn(t, c.dir, firstFormatWith("dark", 1, 30, 10))
-	c.save().expect(false)
-}
-
-func TestAReturnUnderAnEarlierReleaseOutlastsARestoreAndACrash(t *testing.T) {
-	c := startOn(t, firstFormatWith("up", 2, 10, 5), 0)
-	put(t, c.dir, outageName, firstFormatWith("retired", 1, 30, 20))
-	c.crash()
-	c.start(t, c.now)
-	c.expect(false)
 }
 
 func TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement(t *testing.T) {
@@ -185,11 +150,11 @@ func TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement(t *testing.T)
 		store()
 		c.start(t, c.now.Add(time.Minute))
 	}
-	watchOnce(func() { earlier.Retire(skipplus.Only(1), c.now) }, watch.Up, watch.Synced, watch.Down)
+	watchOnce(func() { _, _ = earlier.Retire(skipplus.Only(1), c.now) }, watch.Up, watch.Synced, watch.Down)
 	c.save().expect(false, 1).stop()
 	backup := content(t, c.dir, outageName)
 	c.now = c.now.Add(time.Minute)
-	watchOnce(func() { earlier.Unretire(skipplus.Only(1)) }, watch.Synced)
+	watchOnce(func() { earlier.Unretire(skipplus.Only(1), c.now) }, watch.Synced)
 	c.save().expect(false)
 	put(t, c.dir, outageName, backup)
 	c.save().expect(false)

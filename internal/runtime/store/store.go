@@ -1,5 +1,5 @@
 // Package store keeps a gateway's data folder: a lock, a file of peers to rejoin
-// through, the fleet's size and roster, the outage record, and a count of runs. A gateway works without any of it.
+// through, the fleet's size and roster, the outage record with its history, the register of retirements, and a count of runs. A gateway works without any of it.
 // Each file has checksums, so damage is never taken for the truth.
 package store
 
@@ -99,7 +99,9 @@ func (f *Folder) removeUnfinishedSaves() {
 	entries, _ := os.ReadDir(f.dir)
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
-		if strings.HasPrefix(stem, permitPrefix) || strings.HasPrefix(stem, "."+outageName+".") || slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName}, stem) {
+		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
+		if slices.ContainsFunc([]string{permitPrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-"}, begins) ||
+			slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
 	}

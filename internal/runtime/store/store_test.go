@@ -19,7 +19,7 @@ var somePeers = []wire.Pointer{
 	{ID: 0, Address: netip.MustParseAddrPort("10.0.0.3:12345")},
 }
 
-func openFolder(t *testing.T, dir string) *Folder {
+func openFolder(t testing.TB, dir string) *Folder {
 	t.Helper()
 	folder, err := Open(dir)
 	if err != nil {

@@ -46,6 +46,9 @@ func (s *Settings) Node() (config node.Config, err error) {
 		}
 		config.Picture = append(config.Picture, ids)
 	}
+	if config.Inventory, err = readInventory(s.Inventory); err != nil {
+		return config, err
+	}
 	if config.Faults, err = s.faults(); err != nil {
 		return config, err
 	}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
+const maxUnsaved = 1 << 14
+
+// chronicle holds the entries of the history until they are stored.
+type chronicle struct {
+	ranges  []skipplus.Range
+	ids     rangeSet
+	unsaved []Entry
+	// droppedAt is when the first entry was dropped for want of room, or zero.
+	droppedAt instant
+	// astray: members have changed with no entry to say so, as by a merge.
+	astray bool
+}
+
+// Chronicle has the ledger make an entry for each event in some ranges. The caller must [Ledger.TakeEntries].
+func (l *Ledger) Chronicle(ranges []skipplus.Range) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.chronicle.ranges, l.chronicle.ids = ranges, unionOf(ranges)
+}
+
+// Chronicled reports whether there are such ranges.
+func (l *Ledger) Chronicled() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.chronicle.ids) > 0
+}
+
+func (l *Ledger) chronicles(id skipplus.ID) bool { return l.chronicle.ids.has(id) && l.inventoried(id) }
+
+func (c *chronicle) add(e Entry, now instant) {
+	if len(c.unsaved) < maxUnsaved && c.droppedAt == 0 {
+		c.unsaved = append(c.unsaved, e)
+	} else if c.droppedAt == 0 {
+		c.droppedAt = now
+	}
+}
+
+func (l *Ledger) enter(kind Kind, m *member, now instant) {
+	if l.chronicles(m.ID) {
+		l.chronicle.add(l.entryOf(kind, m, now), now)
+	}
+}
+
+func (l *Ledger) entryOf(kind Kind, m *member, now instant) Entry {
+	h := l.clock.history(m)
+	return Entry{
+		Kind: kind, Noted: l.clock.time(now), IDs: skipplus.Only(m.ID), Address: m.Address, Run: m.run, Profile: m.profile,
+		Reason: h.Reason, Date: h.Date, Partitioned: l.cutAt != 0,
+	}
+}
+
+// enterGap follows the end of a break in the watching of a range.
+func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
+	for _, chronicled := range l.chronicle.ranges {
+		if chronicled == r {
+			l.chronicle.add(l.gapOf(Unwatched, r, from, now), now)
+			return
+		}
+	}
+}
+
+func (l *Ledger) gapOf(reason string, r skipplus.Range, from, now instant) Entry {
+	return Entry{Kind: KindGap, Noted: l.clock.time(now), IDs: r, Reason: reason, Date: l.clock.between(from, now), Partitioned: l.cutAt != 0}
+}
+
+// Told is what the entries so far add up to: the state of each gateway that they leave dark or retired.
+type Told map[skipplus.ID]toldState
+
+type toldState struct {
+	run     uint32
+	retired bool
+}
+
+// Add takes in the next entry.
+func (t Told) Add(e *Entry) {
+	switch e.Kind {
+	case KindUp:
+		delete(t, e.IDs.From)
+	case KindDown, KindRetired, KindUnretired:
+		t[e.IDs.From] = toldState{e.Run, e.Kind == KindRetired}
+	case KindGap:
+	}
+}
+
+// TakeEntries returns the entries that have been made since the last call, in order, and adds them to told.
+// With check, or if any are missing, it also restates each gateway that told has wrong. More says that it is to be called again, with check.
+func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entry, more bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c, now := &l.chronicle, instantOf(t)
+	if entries = c.unsaved; c.droppedAt != 0 {
+		entries = append(entries, l.gapOf(Unrecorded, skipplus.WholeLine, c.droppedAt, now))
+	}
+	check = check || c.astray || c.droppedAt != 0
+	c.unsaved, c.droppedAt, c.astray = nil, 0, false
+	for i := range entries {
+		told.Add(&entries[i])
+	}
+	for i := 0; check && i < len(l.members); i++ {
+		m := l.members[i]
+		was, wasDark := told[m.ID]
+		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) {
+			continue
+		}
+		if len(entries) >= maxUnsaved {
+			return entries, true
+		}
+		e := l.entryOf([...]Kind{up: KindUp, suspect: KindUp, dark: KindDown, retired: KindRetired}[m.phase], m, now)
+		e.Restated = true
+		told.Add(&e)
+		entries = append(entries, e)
+	}
+	return entries, false
+}

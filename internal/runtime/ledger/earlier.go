@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"bufio"
+	"cmp"
+	"io"
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// This file reads what only earlier releases wrote.
+
+// Release 0.5.0 stored ranks as ranges, which it alone knew to be none. The end of rankRange's watching is half the highest rank.
+var (
+	rankRange    = skipplus.Range{From: skipplus.MaxID - 2, To: skipplus.MaxID - 1}
+	carriedRange = skipplus.Range{From: skipplus.MaxID - 4, To: skipplus.MaxID - 3}
+)
+
+// readRanks reports whether a range is one of those. A true one was not watched in 1970.
+func (r *loader) readRanks(ids skipplus.Range, s span) bool {
+	if ids != rankRange && ids != carriedRange || s.until >= 1<<31 {
+		return false
+	}
+	if ids == rankRange {
+		r.topRank = 2 * uint64(s.until)
+	}
+	return true
+}
+
+// Releases 0.3.0 and 0.4.0 did not number their decisions, and kept no trace of a retirement that had ended.
+// These versions put such a file after all the ranks that it has carried along, and before all that is decided from now on.
+const (
+	retiredInABackup = 3
+	darkAtUpgrade    = 4
+	retiredAtUpgrade = 5
+)
+
+// numberDecisions gives versions to those that have none. The last word of a release says who is not retired too, so that none of its backups overrules it.
+func (r *loader) numberDecisions(lastWord bool) {
+	lastWord = lastWord && r.ledger.network == 0
+	for _, m := range r.ledger.members {
+		switch {
+		case m.version != 0 || m.living():
+		case m.phase == retired && lastWord:
+			m.version = r.topRank + retiredAtUpgrade
+		case m.phase == retired:
+			m.version = retiredInABackup
+		case lastWord && m.run != 0: // A record that never saw it run may have begun after its retirement.
+			m.version = r.topRank + darkAtUpgrade
+		}
+	}
+}
+
+// restore brings back what a stay with release 0.3.0 has dropped. That keeps no gaps or dates of retirements, and takes the seals for damage.
+func (r *loader) restore(content io.Reader, network uint32, sound bool) {
+	before := loader{ledger: New(), now: r.now}
+	if err := before.read(bufio.NewReader(content)); err != nil || !before.sealed || cmp.Or(before.ledger.network, network) != network {
+		return
+	}
+	before.numberDecisions(false)
+	l, left := r.ledger, before.ledger.latest()
+	// If it had noted anything before the loss, that was not at its first start.
+	if sound && !slices.ContainsFunc(l.members, func(m *member) bool { return m.at > left && m.at < l.lostAt }) {
+		l.lostAt = 0
+	}
+	cutAt := l.cutAt
+	l.merge(before.ledger, r.now)
+	l.cutAt = cutAt
+}
+
+// LoadRetirements follows [Ledger.Load]. It takes in a second copy of the retirements, as a crash of release 0.5.0 leaves. Damage to that is no loss.
+func (l *Ledger) LoadRetirements(content io.Reader, t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := loader{ledger: New(), now: instantOf(t), boot: l.clock.boot}
+	_ = r.read(bufio.NewReader(content))
+	r.setClock(l.clock)
+	copied := r.ledger
+	copied.lostAt, copied.cutAt = 0, 0
+	copied.members = slices.DeleteFunc(copied.members, func(m *member) bool {
+		i, found := l.search(m.ID)
+		return m.version == 0 || found && l.members[i].version >= m.version
+	})
+	if copied.network == l.network && len(copied.members) > 0 {
+		l.merge(copied, r.now)
+		l.followLoad(r.now)
+	}
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// SetInventory states which gateways there should be, in place of the roster. Only those then count as dark.
+// What is known of others is kept, and counts again with an inventory that has them, or with none.
+func (l *Ledger) SetInventory(ids []skipplus.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.inventory = slices.Compact(slices.Sorted(slices.Values(ids)))
+	l.epoch++
+}
+
+// inventoried is true of every id if there is no inventory.
+func (l *Ledger) inventoried(id skipplus.ID) bool {
+	_, found := slices.BinarySearch(l.inventory, id)
+	return found || len(l.inventory) == 0
+}
+
+// shows reports whether a member belongs in pictures and lists.
+func (l *Ledger) shows(m *member) bool { return m.phase != dark || l.inventoried(m.ID) }
+
+// shown is within, for those members.
+func (l *Ledger) shown(r skipplus.Range) []*member {
+	if len(l.inventory) == 0 {
+		return l.within(r)
+	}
+	return slices.DeleteFunc(slices.Clone(l.within(r)), func(m *member) bool { return !l.shows(m) })
+}
+
+// expected yields, each once, the ids of a range that there should be.
+// The register's are among them, so that an agent which is new lists those whom the roster has since let expire.
+func (l *Ledger) expected(roster Roster, r skipplus.Range) iter.Seq[skipplus.ID] {
+	var ids []skipplus.ID
+	if len(l.inventory) == 0 {
+		ids = slices.Collect(roster(r))
+	}
+	for i, _ := slices.BinarySearch(l.inventory, r.From); i < len(l.inventory) && l.inventory[i] <= r.To; i++ {
+		ids = append(ids, l.inventory[i])
+	}
+	for e := range l.register.Within(r) {
+		ids = append(ids, e.Key)
+	}
+	slices.Sort(ids)
+	return slices.Values(slices.Compact(ids))
+}

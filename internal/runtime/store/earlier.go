@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// Release 0.5.0 kept these files beside the outage file. They are read, and go once that has been replaced with all that they hold.
+const (
+	// NAME.v2-WORD was a second name of a sealed file, which outlasted release 0.3.0.
+	secondInfix = ".v2-"
+	// A crash left a second copy of the retirements.
+	secondCopyName = "outage.retired-"
+	// Gateways that it took for a bench's were set aside, with their roster, by a key's fingerprint. That was a guess, so they count again.
+	asideName, asideRosterName, keyName = "outage.aside-", "outage.roster-", "outage.key"
+)
+
+// takeEarlier reads those files.
+func (o *Outage) takeEarlier(now time.Time) (failures error) {
+	for _, name := range o.folder.namesWith(secondCopyName) {
+		if file, err := os.Open(o.path(name)); err == nil {
+			o.ledger.LoadRetirements(file, now)
+			o.retire(name)
+			_ = file.Close() // It was only read.
+		}
+	}
+	failures = o.takeBack(asideName, now)
+	for _, prefix := range [...]string{outageName + secondInfix, asideRosterName, keyName} {
+		for _, name := range o.folder.namesWith(prefix) {
+			o.retire(name)
+		}
+	}
+	return failures
+}
+
+// retire has a file removed after the next save, which replaces the outage file.
+func (o *Outage) retire(name string) {
+	o.outdated = append(o.outdated, name)
+	o.ledger.Rewrite()
+}
+
+// takeBack reads the records that have been put away under a prefix.
+func (o *Outage) takeBack(prefix string, now time.Time) (failures error) {
+	for _, name := range o.folder.namesWith(prefix) {
+		err := o.read(name, ledger.Source{}, now)
+		if _, foreign := errors.AsType[*ledger.ForeignError](err); err == nil {
+			o.retire(name)
+		} else if !foreign {
+			failures = errors.Join(failures, err, os.Rename(o.path(name), o.folder.freeName(damagedOutageName)))
+		}
+	}
+	return failures
+}
+
+// lastSealed returns the newest second name that a file has left behind, or else one that leads nowhere.
+func (f *Folder) lastSealed(name string) string {
+	file, _ := os.Stat(filepath.Join(f.dir, name))
+	newest, at := name+secondInfix, time.Time{}
+	for _, other := range f.namesWith(name + secondInfix) {
+		if second, err := os.Stat(filepath.Join(f.dir, other)); err == nil && !os.SameFile(file, second) && second.ModTime().After(at) {
+			newest, at = other, second.ModTime()
+		}
+	}
+	return newest
+}

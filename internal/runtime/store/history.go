@@ -1,0 +1,236 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// The history is the outage record's third format: numbered entries that are only ever added. The outage file is its checkpoint.
+//
+//	fernmoor history 3 TRIMMED_NUMBER TRIMMED_TAG CRC
+//	NUMBER TAG ENTRY... CRC
+//	until TIME CRC
+//
+// The first line names the last entry that has been trimmed away. [ledger.Entry.Append] gives an entry's fields.
+// The last kind of line says that nothing else had happened by a Unix time in milliseconds.
+const (
+	// historyName is followed by the network's tag, so a folder that has been on a bench has two.
+	historyName   = "history-"
+	historyHeader = "fernmoor history 3 %d %08x"
+	untilWord     = "until"
+
+	// KeptEntries is how many of the newest are always kept. The file is trimmed to that when it has half as many again.
+	KeptEntries = 1 << 18
+	// untilEvery spares the flash. After a crash, the gap begins up to that much early.
+	untilEvery = 10 * time.Minute
+	// trimPause follows each trimming, which may fail for want of room.
+	trimPause = time.Minute
+)
+
+var errHistoryChanged = errors.New("something else has changed the history's file meanwhile")
+
+// Event is an entry as it was stored.
+type Event struct {
+	Cursor Cursor
+	ledger.Entry
+}
+
+// History stores a ledger's entries. Only one of its methods may run at a time.
+type History struct {
+	folder *Folder
+	ledger *ledger.Ledger
+	path   string
+	// kept is KeptEntries, but for tests.
+	kept uint64
+
+	// opened: the file has been read. Known is how it was then, or at the last write, or nil if there was none.
+	opened bool
+	known  fs.FileInfo
+	index
+	// tag is for the entries that are added from now on.
+	tag uint32
+	// unsaved have been taken from the ledger, and added to told. Check says that told is yet to be compared with the ledger.
+	unsaved []ledger.Entry
+	check   bool
+	// untilAt and trimAt are by the steady clock.
+	untilAt, trimAt time.Time
+}
+
+// History has read nothing yet.
+func (f *Folder) History(network string, l *ledger.Ledger) *History {
+	return &History{folder: f, ledger: l, path: filepath.Join(f.dir, fmt.Sprintf("%s%08x", historyName, ledger.NetworkTag(network))), kept: KeptEntries}
+}
+
+// Last returns the cursor of the newest entry that is stored.
+func (h *History) Last() Cursor { return h.last }
+
+func (h *History) stat() (fs.FileInfo, error) { return statIfAny(h.path) }
+
+// open reads the file unless it is as it was left. It cannot know what happened since the file's last line, so it enters a gap.
+func (h *History) open(now time.Time) error {
+	found, err := h.stat()
+	if err != nil || h.opened && unchanged(h.known, found) {
+		return err
+	}
+	if err = h.scan(found); err != nil {
+		return err
+	}
+	date := h.ledger.TimeOfDay(now)
+	gap := ledger.Entry{Kind: ledger.KindGap, Noted: date, IDs: skipplus.WholeLine, Reason: ledger.Unrecorded, Date: ledger.Date{Time: date}}
+	if !h.until.After(date) {
+		gap.After = h.until
+	}
+	h.opened, h.tag, h.unsaved, h.check = true, rand.Uint32(), []ledger.Entry{gap}, true
+	return nil
+}
+
+// scan syncs the file too, since what a crash left unsynced is about to be served.
+func (h *History) scan(found fs.FileInfo) error {
+	fresh := newIndex()
+	if found != nil {
+		file, err := os.OpenFile(h.path, os.O_RDWR, 0)
+		if err != nil {
+			return err
+		}
+		if err = errors.Join(fresh.read(io.LimitReader(file, found.Size())), file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	h.index, h.known = fresh, found
+	return nil
+}
+
+// Save stores the ledger's new entries, and syncs them. Last says that the agent stops watching.
+func (h *History) Save(now time.Time, last bool) error {
+	if err := h.open(now); err != nil {
+		return err
+	}
+	for taken := false; !taken || h.check; taken = true {
+		if err := h.flush(time.Time{}); err != nil {
+			return err
+		}
+		h.unsaved, h.check = h.ledger.TakeEntries(h.told, h.check, now)
+	}
+	var until time.Time
+	if last || now.Sub(h.untilAt) >= untilEvery {
+		until, h.untilAt = h.ledger.TimeOfDay(now), now
+	}
+	if err := h.flush(until); err != nil || h.last.Number-h.trimmed.Number < h.kept+h.kept/2 || now.Before(h.trimAt) {
+		return err
+	}
+	h.trimAt = now.Add(trimPause)
+	if err := h.trim(); err != nil {
+		return err
+	}
+	return h.Save(now, last)
+}
+
+// flush adds the entries that wait, and a line for the time unless that is zero. After a failure they wait on.
+func (h *History) flush(until time.Time) error {
+	if len(h.unsaved) == 0 && until.IsZero() {
+		return nil
+	}
+	if err := h.create(); err != nil {
+		return err
+	}
+	var text []byte
+	if h.torn {
+		text = append(text, '\n')
+	}
+	starts := make([]int64, len(h.unsaved))
+	for i := range h.unsaved {
+		start := len(text)
+		text = endLine(h.unsaved[i].Append(fmt.Appendf(text, "%d %08x", h.last.Number+1+uint64(i), h.tag)), start)
+		starts[i] = h.known.Size() + int64(start)
+	}
+	if !until.IsZero() {
+		text = endLine(fmt.Appendf(text, "%s %d", untilWord, until.UnixMilli()), len(text))
+	}
+	if err := h.add(text); err != nil {
+		return err
+	}
+	for _, start := range starts {
+		h.note(Cursor{h.last.Number + 1, h.tag}, start)
+	}
+	h.unsaved, h.torn = nil, false
+	return nil
+}
+
+func (h *History) create() error {
+	if err := h.folder.claim(); err != nil || h.known != nil {
+		return err
+	}
+	return h.replace(Cursor{}, io.MultiReader())
+}
+
+// add leaves the file as it was if it fails. If it cannot even do that, the file is read again.
+func (h *History) add(text []byte) error {
+	return writeFile(h.path, 0, func(file *os.File) error {
+		if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
+			return cmp.Or(err, errHistoryChanged)
+		}
+		size := h.known.Size()
+		_, err := file.WriteAt(text, size)
+		if err = cmp.Or(err, file.Sync()); err == nil {
+			size += int64(len(text))
+		} else {
+			_ = file.Truncate(size) // The size shows whether it has worked.
+		}
+		written, statErr := h.stat()
+		if written == nil || !os.SameFile(written, h.known) || written.Size() != size {
+			h.opened = false
+			return cmp.Or(err, statErr, errHistoryChanged)
+		}
+		h.known = written
+		return err
+	})
+}
+
+// replace writes a file that has a first line, and then some others.
+func (h *History) replace(trimmed Cursor, lines io.Reader) error {
+	err := replaceFile(h.path, func(file *os.File) error {
+		_, err := file.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag), 0))
+		if err == nil {
+			_, err = io.Copy(file, lines)
+		}
+		if found, statErr := h.stat(); err == nil && (statErr != nil || !unchanged(h.known, found)) {
+			return cmp.Or(statErr, errHistoryChanged)
+		}
+		return err
+	})
+	if err == nil {
+		h.known, err = h.stat()
+	}
+	if err == nil && h.known == nil {
+		return errHistoryChanged
+	}
+	return err
+}
+
+// trim drops the oldest entries. Those who are dark and have none left are then restated, so the rest still add up to the picture.
+func (h *History) trim() error {
+	file, err := os.Open(h.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	first := h.marks[h.markOf(h.last.Number-h.kept+1)]
+	if err = h.replace(first.previous, io.NewSectionReader(file, first.offset, h.known.Size()-first.offset)); err != nil {
+		return err
+	}
+	if err = h.scan(h.known); err != nil {
+		h.opened = false
+	}
+	h.check = true
+	return err
+}

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sort"
+	"strconv"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+)
+
+// markEvery bounds how many entries a read passes over.
+const markEvery = 128
+
+// index is what is known of a history's file.
+type index struct {
+	// The entries come after trimmed, and end with last.
+	trimmed, last Cursor
+	marks         []mark
+	told          ledger.Told
+	// until is the time of the last sound line, as it was when the file was read.
+	until time.Time
+	// torn: it ends with a line that is not sound, and may lack its newline.
+	torn bool
+}
+
+// mark says where an entry is. Those up to the next mark have the same tag, and no number is missing among them.
+type mark struct {
+	Cursor
+	// previous is the entry before it in the file.
+	previous Cursor
+	offset   int64
+}
+
+func newIndex() index { return index{told: ledger.Told{}} }
+
+func (x *index) note(c Cursor, offset int64) {
+	if len(x.marks) == 0 || c.Tag != x.last.Tag || c.Number != x.last.Number+1 || c.Number-x.marks[len(x.marks)-1].Number >= markEvery {
+		x.marks = append(x.marks, mark{c, x.last, offset})
+	}
+	x.last = c
+}
+
+// markOf returns the last mark up to a number, or else the first.
+func (x *index) markOf(number uint64) int {
+	return max(sort.Search(len(x.marks), func(i int) bool { return x.marks[i].Number > number })-1, 0)
+}
+
+var errLaterHistory = errors.New("the history's file is of a later release")
+
+// read passes over what is damaged or out of order, which then shows as missing numbers.
+func (x *index) read(content io.Reader) (failure error) {
+	err := readLines(content, 0, func(l line) bool {
+		x.torn = l.fields == nil
+		if e, sound := parseEvent(l.fields); sound && e.Cursor.Number > x.last.Number {
+			x.note(e.Cursor, l.start)
+			x.told.Add(&e.Entry)
+			x.until = e.Noted
+		} else if len(l.fields) == 2 && l.fields[0] == untilWord {
+			unixMilli, _ := strconv.ParseInt(l.fields[1], 10, 64) // Zero only widens a gap.
+			x.until = time.UnixMilli(unixMilli).UTC()
+		} else if l.start == 0 && len(l.fields) > 2 && l.fields[0] == "fernmoor" {
+			if x.trimmed, sound = parseCursor(l.fields[3:]); !sound || l.fields[2] != "3" {
+				failure = errLaterHistory
+			}
+			x.last = x.trimmed
+		}
+		return failure == nil
+	})
+	return cmp.Or(failure, err)
+}
+
+func parseCursor(fields []string) (Cursor, bool) {
+	if len(fields) < 2 {
+		return Cursor{}, false
+	}
+	number, numberErr := strconv.ParseUint(fields[0], 10, 64)
+	tag, tagErr := strconv.ParseUint(fields[1], 16, 32)
+	return Cursor{number, uint32(tag)}, numberErr == nil && tagErr == nil
+}
+
+func parseEvent(fields []string) (e Event, sound bool) {
+	if e.Cursor, sound = parseCursor(fields); sound {
+		e.Entry, sound = ledger.ParseEntry(fields[2:])
+	}
+	return e, sound
+}
+
+// admit fails unless the history has, or has just trimmed, the very entry that a cursor names.
+func (x *index) admit(c Cursor) error {
+	if c == (Cursor{}) || c == x.trimmed {
+		return nil
+	}
+	if c.Number < x.trimmed.Number {
+		return ErrCursorTooOld
+	}
+	if len(x.marks) == 0 {
+		return ErrCursorRestored
+	}
+	i, end := x.markOf(c.Number), x.last
+	if i+1 < len(x.marks) {
+		end = x.marks[i+1].previous
+	}
+	has := x.marks[i].Number <= c.Number && c.Number <= end.Number && c.Tag == x.marks[i].Tag
+	// A gap that stands for lost entries has the cursor of the last of those, with the tag of the next.
+	next := x.marks[x.markOf(c.Number+1)]
+	if has || next.Cursor == (Cursor{c.Number + 1, c.Tag}) && next.previous.Number < c.Number {
+		return nil
+	}
+	return ErrCursorRestored
+}
+
+// Read returns up to limit events after a cursor, oldest first. All are synced. Where damage has taken some, a gap stands in for them.
+// It fails with [ErrCursorTooOld] or [ErrCursorRestored] rather than skip any.
+func (h *History) Read(after Cursor, limit int, now time.Time) (events []Event, err error) {
+	if err = h.open(now); err != nil {
+		return nil, err
+	}
+	if err = h.admit(after); err != nil {
+		return nil, err
+	}
+	if after = cmp.Or(after, h.trimmed); after.Number >= h.last.Number {
+		return nil, nil
+	}
+	file, err := os.Open(h.path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	offset, before := h.marks[h.markOf(after.Number)].offset, time.Time{}
+	err = readLines(io.NewSectionReader(file, offset, h.known.Size()-offset), offset, func(l line) bool {
+		e, sound := parseEvent(l.fields)
+		if !sound {
+			return true
+		}
+		if e.Cursor.Number > after.Number+1 {
+			events = append(events, lostBefore(e, before))
+		}
+		if before = e.Noted; e.Cursor.Number > after.Number {
+			events, after = append(events, e), e.Cursor
+		}
+		return len(events) < limit
+	})
+	return h.confirm(events[:min(len(events), limit)], err)
+}
+
+// confirm follows a read. The file may have been replaced meanwhile, or have decayed since it was indexed.
+func (h *History) confirm(events []Event, err error) ([]Event, error) {
+	found, statErr := h.stat()
+	if err = cmp.Or(err, statErr); err != nil {
+		return nil, err
+	}
+	sound := len(events) > 0 && unchanged(h.known, found)
+	for i := 0; sound && i < len(events); i++ {
+		sound = h.admit(events[i].Cursor) == nil
+	}
+	if !sound {
+		h.opened = false
+		return nil, fmt.Errorf("try again: %w", errHistoryChanged)
+	}
+	return events, nil
+}
+
+// lostBefore returns a gap for the entries that are missing before an event.
+func lostBefore(next Event, since time.Time) Event {
+	gap := ledger.Entry{Kind: ledger.KindGap, Noted: next.Noted, IDs: skipplus.WholeLine, Reason: ledger.Unrecorded, Date: ledger.Date{Time: next.Noted}}
+	if !since.After(next.Noted) {
+		gap.After = since
+	}
+	return Event{Cursor{next.Cursor.Number - 1, next.Cursor.Tag}, gap}
+}

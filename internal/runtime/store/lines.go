@@ -1,0 +1,51 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+)
+
+// The history and the registers are lines of fields. Each line ends with its own CRC-32, so damage costs only those that it touches.
+
+// sumBytes is the length of a space, a CRC in hex and a newline.
+const sumBytes = 2*crc32.Size + 2
+
+// endLine ends the line that starts at an index.
+func endLine(text []byte, start int) []byte {
+	return fmt.Appendf(text, " %08x\n", crc32.ChecksumIEEE(text[start:]))
+}
+
+// line is one as it was read. It has no fields if it is not sound.
+type line struct {
+	fields []string
+	// It lies between these offsets.
+	start, end int64
+}
+
+// readLines calls visit with each line until that returns false. The first is at the given offset.
+func readLines(content io.Reader, offset int64, visit func(line) bool) error {
+	reader := bufio.NewReaderSize(content, 64<<10)
+	var sum []byte
+	for {
+		text, err := reader.ReadSlice('\n')
+		if err != nil && !errors.Is(err, bufio.ErrBufferFull) && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if len(text) == 0 {
+			return nil
+		}
+		l := line{start: offset, end: offset + int64(len(text))}
+		body := text[:max(len(text)-sumBytes, 0)]
+		if sum = endLine(append(sum[:0], body...), 0); bytes.Equal(sum, text) {
+			l.fields = strings.Split(string(body), " ")
+		}
+		if offset = l.end; !visit(l) {
+			return nil
+		}
+	}
+}
