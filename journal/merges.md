@@ -22,19 +22,19 @@ Both fleets looked up and listed each other for 10 s from the tie, in 4 or 8 sim
 | Fleets | Denials, before | After | The last, before | After | A fleet's ranges of its own ids, p99, before | After |
 |---|---|---|---|---|---|---|
 | 40 and 2 | 66 | 39 | 0.54 s | 0.29 s | 0.4 s | 0.4 s |
-| 40 and 12 | 88 | 47 | 0.75 s | 0.34 s | 0.2 s | 0.4 s |
-| The same, a quarter 300 ms away | 170 | 91 | 2.40 s | 1.85 s | 1.9 s | 1.5 s |
-| 200 and 10 | 49 | 33 | 0.60 s | 0.44 s | 0.4 s | 0.4 s |
+| 40 and 12 | 88 | 48 | 0.75 s | 0.34 s | 0.2 s | 0.4 s |
+| The same, a quarter 300 ms away | 170 | 91 | 2.40 s | 1.85 s | 1.9 s | 2.4 s |
+| 200 and 10 | 49 | 30 | 0.60 s | 0.40 s | 0.4 s | 0.4 s |
 | 60 and 60 | 157 | 76 | 0.84 s | 0.49 s | 0.4 s | 1.9 s |
-| 150 and 150 | 111 | 54 | 1.15 s | 0.50 s | 0.5 s | 2.5 s |
+| 150 and 150 | 111 | 65 | 1.15 s | 0.89 s | 0.5 s | 2.5 s |
 
-With a planted pointer for the tie, denials fell by half or more too. With a newcomer that has a seed in each, they fell by only a tenth to a fifth: it knows neither fleet, so the first datagram between two members comes late.
+With a planted pointer for the tie, denials fell by two fifths to two thirds. With a newcomer that has a seed in each, they fell by only a tenth to a fifth: it knows neither fleet, so the first datagram between two members comes late.
 What is left is the time that the first datagram, its answer and a few hops take. The saved pair's case has 1 denial where it had 11.
 
 In 600 runs of `chaos --shapes merges`, 5 had a forbidden denial against 8, and 13 a refusal against 12. The refusals are nearly all the same seeds, with budgets of 8 to 32 datagrams a second.
 In ten seeds that still deny, the first denial came at most 0.18 s after the first datagram could have arrived, and in three of them before it. 300 heals and 300 cold starts failed as before: 2 and none.
 
-**Cost.** Where both fleets have over 32 ids, ranges in the other's stretch wait about 2 s, once. A member's knock on a seed that has yet to answer carries up to 32 ids.
+**Cost.** Where both fleets have over 32 ids, ranges in the other's stretch wait about 2 s, once. So do a small site's ranges in a large fleet, and up to 8 s on slow links, against 4. A member's knock on a seed that has yet to answer carries up to 32 ids.
 It is one more mechanism, of about 250 lines, for a gain of under a second on field links. It was not measured at thousands, where repair takes longer and the gain should be larger.
 
 ## Wrong guesses

@@ -74,16 +74,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	// A reply repeats the challenge, since the first may have been lost.
 	if k.challenged() {
 		if k.dueAt <= c.self.Now || !k.challenge.Open() {
-			if !k.challenge.Open() {
-				k.challenge = c.cookies.challenge(k.Address)
-			}
-			c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
-			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
-			k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
-			if k.challenge.Tries == 2 {
-				glut{c}.lookFor(k)
-				c.reconsider()
-			}
+			c.countTry(k)
 		}
 		m.Nonce = k.challenge.Nonce | uint32(k.challenge.Tries-1)
 		c.self.RepairBy(min(k.dueAt, c.rescanAt))
@@ -115,6 +106,20 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	}
 	k.echo, k.owed = 0, false
 	c.pacer.Send(k.Address, share)
+}
+
+// countTry notes one more try of a candidate, and when the next is due.
+func (c *Contacts) countTry(k *candidate) {
+	if !k.challenge.Open() {
+		k.challenge = c.cookies.challenge(k.Address)
+	}
+	c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
+	k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
+	k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
+	if k.challenge.Tries == 2 {
+		glut{c}.lookFor(k)
+		c.reconsider()
+	}
 }
 
 // giveUpSilent gives up on the candidates that have had their tries.
