@@ -12,11 +12,11 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K1 | [Newcomers behind a blocked seed founded a second fleet](k01-second-fleet-behind-a-blocked-seed.md) | fixed |
 | K2 | [After a merge, a complete range left out a running gateway](k02-roster-trusted-after-a-merge.md) | fixed |
 | K3 | [A blocked gateway with one slow way left was denied](k03-one-slow-way-left.md) | open |
-| K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | open |
+| K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | impossible |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
 | K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | open |
-| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | open |
+| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | impossible |
 | K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | fixed |
 | K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
 | K11 | [Dates were false after a virtual machine's pause, and just after a heal](k11-dates-after-a-standstill-or-heal.md) | fixed |
