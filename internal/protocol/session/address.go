@@ -103,8 +103,7 @@ func (p *Port) stated(to netip.AddrPort) netip.AddrPort {
 	if p.StatesAddress(to) {
 		return p.address.current
 	}
-	// A relay that is behind a translation, and does not know it, would be a way to all of its LAN.
-	if p.translated() || (p.self.Now-p.reach.relayedAt).Abs() < straggleFor {
+	if p.translated() {
 		if source := p.machine.SourceFor(to); base.Usable(source) {
 			return source
 		}

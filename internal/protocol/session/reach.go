@@ -69,8 +69,6 @@ type reach struct {
 	beyondAt, testedAt base.Time
 	// translatedAt is when a peer last named an address that the machine does not have.
 	translatedAt base.Time
-	// relayedAt is when it last passed on another's datagram.
-	relayedAt base.Time
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }
