@@ -18,13 +18,13 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
-// wholeFleetsRecord is an outage file of version 1 in which every fifth is dark.
-func wholeFleetsRecord(t *testing.T, gateways int) string {
+// wholeFleetsRecord is an outage file of version 1 in which every fifth is dark. Names have about 40 bytes, and the padding.
+func wholeFleetsRecord(t *testing.T, gateways, padding int) string {
 	then := time.Now().Add(-time.Hour).UnixMilli()
 	text := fmt.Appendf(nil, "fernmoor outage 1 %d\ntimes 0 0\n", gateways+2)
 	for i := range gateways {
 		published, err := profile.Profile{
-			Name: fmt.Sprintf("Coldwater substation, feeder %d, bay %d", i/35, i%35), Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"recloser"},
+			Name: fmt.Sprintf("Coldwater substation, feeder %d, bay %d", i/35, i%35) + strings.Repeat(".", padding), Ports: map[string]uint16{"dnp3": 20000}, Tags: []string{"recloser"},
 		}.Encode()
 		must(t, err)
 		state, reason := "up", ""
@@ -42,7 +42,7 @@ func TestAWholeFleetsRecordIsServedBesideABatchInLittleMemory(t *testing.T) {
 	const gateways = 60000
 	fleet, p := nodetest.Fleet(t, 2, node.Config{}), newProcess(t, nodetest.Key(t))
 	must(t, os.Mkdir(p.path("data"), 0o700))
-	p.write(t, "data/outage", wholeFleetsRecord(t, gateways))
+	p.write(t, "data/outage", wholeFleetsRecord(t, gateways, 0))
 	p.start(t, 1, nil, "--seed", fleet[0].Address().String(), "--picture", "0/0")
 	p.awaitDark(t, fmt.Sprint(gateways))
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -33,12 +34,23 @@ func stall(t *testing.T, address string, connections int, text string) {
 }
 
 func TestClientsCannotSwellTheAgent(t *testing.T) {
+	newProcess(t, nodetest.Key(t)).useEveryLimit(t)
+}
+
+func TestClientsCannotSwellAnAgentThatKnowsAWholeFleetOfLongNames(t *testing.T) {
+	p := newProcess(t, nodetest.Key(t))
+	must(t, os.Mkdir(p.path("data"), 0o700))
+	p.write(t, "data/outage", wholeFleetsRecord(t, 60000, 190))
+	p.useEveryLimit(t)
+}
+
+func (p *process) useEveryLimit(t *testing.T) {
 	const host = " HTTP/1.1\r\nHost: localhost\r\n"
 	// A seed that never answers keeps every question waiting.
 	silent, err := net.ListenPacket("udp", "127.0.0.1:0")
 	must(t, err)
 	defer silent.Close()
-	p := newProcess(t, nodetest.Key(t)).start(t, 1, nil, "--dns", "127.0.0.1:0", "--seed", silent.LocalAddr().String())
+	p.start(t, 1, nil, "--dns", "127.0.0.1:0", "--seed", silent.LocalAddr().String())
 	var served struct{ Address string }
 	must(t, json.Unmarshal([]byte(p.awaitLog(t, "serving DNS")), &served))
 

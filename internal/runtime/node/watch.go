@@ -1,7 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +27,7 @@ const (
 // The ends of a Feed.
 var (
 	ErrSlowReader = errors.New("the watch was cut off, as its events were not read in time")
+	errNoMemory   = fmt.Errorf("%w: what it watches leaves no memory for more", watch.ErrTooMany)
 	ErrStopping   = errors.New(string(search.ReasonStopping))
 )
 
@@ -146,6 +150,21 @@ func (f *Feed) end(err error) {
 		now := steadyNow()
 		f.node.memory.scribe.post(func() { f.notes.Close(now) })
 		f.signal()
+	}
+}
+
+// KeepWatches ends watches that have readers, until so many are left. The oldest go first: the newest may be the wide one
+// that has made memory short, and whose list the whole fleet would have to give again.
+func (n *Node) KeepWatches(count int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if len(n.feeds.open) <= count {
+		return
+	}
+	read := slices.DeleteFunc(slices.Collect(maps.Keys(n.feeds.open)), func(f *Feed) bool { return f.Filled == nil })
+	slices.SortFunc(read, func(a, b *Feed) int { return cmp.Compare(a.tag, b.tag) })
+	for _, f := range read[:max(len(read)-count, 0)] {
+		f.end(errNoMemory)
 	}
 }
 

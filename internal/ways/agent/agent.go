@@ -55,6 +55,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 		return err
 	}
 	a.logStart(settings)
+	go a.shareMemory()
 	go a.awaitPowerFailures(ctx, powerFailures)
 	a.supervise(ctx, hangups)
 	a.log.Info("stopping")

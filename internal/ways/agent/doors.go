@@ -147,6 +147,13 @@ func (d *doors) add(start func(*doors) io.Closer) {
 	}
 }
 
+// anyAPI returns one of the API's servers, which share their memory, or nil.
+func (d *doors) anyAPI() *door.Server {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.api
+}
+
 // apiAddress returns the first of the API's that is open.
 func (d *doors) apiAddress() string {
 	d.mu.Lock()

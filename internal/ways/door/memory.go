@@ -40,18 +40,21 @@ const (
 	plainBytes, sealedBytes = 7 << 10, 24 << 10
 )
 
-// shedIdle closes idle connections while memory is short. Those with TLS stay, since they are few and cost much to make again.
+// shedIdle closes idle connections while memory is short. Those with TLS cost much to make again, so they stay unless the allowance is reduced.
 func (l *ledger) shedIdle() {
-	left := l.spareBytes - sealedBytes*int64(len(l.sealed.places.taken))
-	for class := range l.accounts {
-		left += l.accounts[class].free.Load()
+	allowed, reduced := l.reduced()
+	left := allowed - l.requestsHold()
+	if reduced {
+		left = min(left, allowed/connectionShare)
 	}
-	guests := int(left / plainBytes)
-	if len(l.plain.places.taken) <= guests {
+	if l.connectionsHold() <= left {
 		return
 	}
 	if now, last := int64(time.Since(opening)), l.shedAt.Load(); now-last >= int64(roomPause) && l.shedAt.CompareAndSwap(last, now) {
-		l.plain.places.shrink(guests)
+		if reduced {
+			l.sealed.places.shrink(int(left / sealedBytes))
+		}
+		l.plain.places.shrink(int((left - sealedBytes*int64(len(l.sealed.places.taken))) / plainBytes))
 	}
 }
 
@@ -90,7 +93,7 @@ func (s *Server) fitsPipeline(class Class, bytes int) bool {
 
 // reserve charges for a new request.
 func (s *Server) reserve(class Class, bytes int) bool {
-	fits := s.accounts[class].charge(bytes)
+	fits := s.accounts[class].charge(bytes) && !s.overdrawn(class)
 	for _, places := range s.placesOf(class) {
 		fits = places.charge(1) && fits
 	}
@@ -117,6 +120,11 @@ func Reserve(ctx context.Context, bytes int) bool {
 		return true
 	}
 	if s := e.caller.server; e.pipelined && !s.fitsPipeline(e.class, bytes) || !s.accounts[e.class].reserve(bytes) {
+		s.refused.Add(1)
+		return false
+	}
+	if s := e.caller.server; s.overdrawn(e.class) {
+		s.accounts[e.class].release(bytes)
 		s.refused.Add(1)
 		return false
 	}

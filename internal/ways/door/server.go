@@ -77,6 +77,9 @@ type ledger struct {
 	desks chan struct{}
 	// spareBytes is what connections may hold once all accounts are used up. It may be negative.
 	spareBytes int64
+	// usualBytes is for requests and connections together, less what is withheld for the gateway.
+	usualBytes int64
+	withheld   atomic.Int64
 	// shedAt is when idle connections were last looked through, as Guest.idleSince is.
 	shedAt atomic.Int64
 }
@@ -104,7 +107,8 @@ func newLedger(scale int) *ledger {
 		l.accounts[class].free.Store(bytes)
 	}
 	l.accounts[Question].free.Store(classBytes[Question] * int64(max(1, scale)))
-	l.spareBytes = allBytes * int64(max(1, scale))
+	l.usualBytes = allBytes * int64(max(1, scale))
+	l.spareBytes = l.usualBytes
 	for class := range l.accounts {
 		l.spareBytes -= l.accounts[class].free.Load()
 	}

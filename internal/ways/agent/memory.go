@@ -1,0 +1,50 @@
+package agent
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// collectorsRoom is the part of Go's soft limit that is left for garbage, and for the runtime's own tables.
+	collectorsRoom = 6 << 20
+	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
+	idleClients, shrinkPerSecond = 2 << 20, 256 << 10
+)
+
+// ownMemory estimates what the gateway holds apart from its clients: a wide watch, its record and its roster.
+type ownMemory struct {
+	bytes int64
+	at    time.Time
+}
+
+// update takes in what the process uses, and what its clients are charged with.
+func (o *ownMemory) update(now time.Time, used, charged int64) {
+	least := int64(0)
+	if charged > idleClients {
+		least = o.bytes - int64(now.Sub(o.at).Seconds()*shrinkPerSecond)
+	}
+	o.bytes, o.at = max(used-charged, least, 0), now
+}
+
+// shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
+func (a *agent) shareMemory() {
+	var own ownMemory
+	collected := make(chan struct{}, 1)
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	for {
+		runtime.AddCleanup(new(*byte), func(struct{}) { collected <- struct{}{} }, struct{}{})
+		select {
+		case <-a.doors.closed:
+			return
+		case <-collected:
+		}
+		if server := a.doors.anyAPI(); server != nil {
+			metrics.Read(samples)
+			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
+			a.node.KeepWatches(server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes))
+		}
+	}
+}
