@@ -1,16 +1,18 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// The manual lets clients hold 36 MiB beside any watch. This counts only the ledger and the profiles, and neither the core's list nor garbage.
+// Clients keep 4 MiB beside any watch. This counts the ledger and the profiles. The program, Go's runtime and the core's list are as measured.
 func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
-	const fleet, limit, idleAgent, clients = 60_000, 64 << 20, 12 << 20, 36 << 20
+	const fleet, limit, idleAgent, clients = 60_000, 64 << 20, (11 + 12 + 15) << 20, 4 << 20
 	n, open := idleFeeds(1)
 	open[0].Filled = nil // as for a standing picture
 	before := liveBytes(n)
@@ -24,4 +26,18 @@ func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
 		shown = fmt.Errorf("the fleet takes %d MiB, and %d are left for it", held>>20, (limit-idleAgent-clients)>>20)
 	}
 	knownbug.Always(t, "k61-clients-pass-64-mib", shown)
+}
+
+func TestTheOldestWatchesMakeWayForMemory(t *testing.T) {
+	n, open := idleFeeds(4)
+	for i, f := range open {
+		f.tag = uint64(i)
+	}
+	open[0].Filled = nil // as for a standing picture
+	n.KeepWatches(2)
+	for i, f := range open {
+		if ended := errors.Is(f.err, watch.ErrTooMany); ended != (i == 1) {
+			t.Errorf("watch %d has ended with %v", i, f.err)
+		}
+	}
 }

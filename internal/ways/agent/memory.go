@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -9,7 +10,9 @@ import (
 
 const (
 	// collectorsRoom is the part of Go's soft limit that is left for garbage, and for the runtime's own tables.
-	collectorsRoom = 6 << 20
+	collectorsRoom = 8 << 20
+	// recheckEvery is the longest that clients are kept short for memory that is only garbage.
+	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
 	idleClients, shrinkPerSecond = 2 << 20, 256 << 10
 )
@@ -35,16 +38,23 @@ func (a *agent) shareMemory() {
 	collected := make(chan struct{}, 1)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	for {
+		var recheck <-chan time.Time
+		if server := a.doors.anyAPI(); server != nil {
+			metrics.Read(samples)
+			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
+			if watches := server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes); watches < math.MaxInt {
+				a.node.KeepWatches(watches)
+				recheck = time.After(recheckEvery)
+			}
+		}
 		runtime.AddCleanup(new(*byte), func(struct{}) { collected <- struct{}{} }, struct{}{})
 		select {
 		case <-a.doors.closed:
 			return
+		case <-recheck:
+			runtime.GC()
+			<-collected
 		case <-collected:
-		}
-		if server := a.doors.anyAPI(); server != nil {
-			metrics.Read(samples)
-			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
-			a.node.KeepWatches(server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes))
 		}
 	}
 }

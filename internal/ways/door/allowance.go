@@ -4,7 +4,9 @@ import "math"
 
 const (
 	// leastAllowance keeps lookups, small batches and a few watches going, whatever the gateway holds.
-	leastAllowance = 6 << 20
+	leastAllowance = 4 << 20
+	// slack is what any gateway may hold, for which the usual limits leave room.
+	slack = 4 << 20
 	// Watches last, so they get only one part in watchShare of a reduced allowance. So do connections.
 	watchShare, connectionShare = 3, 3
 )
@@ -12,17 +14,22 @@ const (
 // Held returns the memory that the clients of this Server, and of those beside it, are charged with.
 func (s *Server) Held() int64 { return s.requestsHold() + s.connectionsHold() }
 
-// Allow lowers the memory for those clients, or raises it again as far as the usual. It returns how many watches fit.
+// Allow lowers the memory for those clients, or raises it again as far as the usual. It returns how many watches fit, or [math.MaxInt].
 func (s *Server) Allow(bytes int64) (watches int) {
 	bytes = max(bytes, leastAllowance)
-	if s.withheld.Store(max(s.usualBytes-bytes, 0)); bytes >= s.usualBytes {
+	if bytes >= s.usualBytes-slack {
+		s.withheld.Store(0)
 		return math.MaxInt
 	}
+	s.withheld.Store(s.usualBytes - bytes)
 	s.shedIdle()
 	return int(bytes / watchShare / exchangeBytes)
 }
 
-func (l *ledger) requestsHold() int64 {
+// requestsHold counts half of what bulk requests are charged. The rest is for the garbage of decoding, which a collector that is short of room does not keep.
+func (l *ledger) requestsHold() int64 { return l.charged() - l.classHolds(Bulk)/2 }
+
+func (l *ledger) charged() int64 {
 	held := l.usualBytes - l.spareBytes
 	for class := range l.accounts {
 		held -= l.accounts[class].free.Load()
@@ -30,7 +37,7 @@ func (l *ledger) requestsHold() int64 {
 	return held
 }
 
-func (l *ledger) watchesHold() int64 { return classBytes[Watch] - l.accounts[Watch].free.Load() }
+func (l *ledger) classHolds(class Class) int64 { return classBytes[class] - l.accounts[class].free.Load() }
 
 func (l *ledger) connectionsHold() int64 {
 	return plainBytes*int64(len(l.plain.places.taken)) + sealedBytes*int64(len(l.sealed.places.taken))
@@ -45,11 +52,23 @@ func (l *ledger) reduced() (bytes int64, ok bool) {
 // overdrawn reports whether a request of a class that has just been charged is too much for a reduced allowance.
 func (l *ledger) overdrawn(class Class) bool {
 	bytes, ok := l.reduced()
-	return ok && class != Local && (l.requestsHold() > bytes || class == Watch && l.watchesHold() > bytes/watchShare)
+	if !ok || class == Local {
+		return false
+	}
+	return l.requestsHold()+min(l.connectionsHold(), bytes/connectionShare) > bytes || class == Watch && l.classHolds(Watch) > bytes/watchShare
 }
 
-// overcrowded is like overdrawn, for a connection.
+// roomForConnections is what the requests leave them.
+func (l *ledger) roomForConnections() (bytes int64, reduced bool) {
+	allowed, reduced := l.reduced()
+	if !reduced {
+		return allowed - l.charged(), false
+	}
+	return min(allowed-l.requestsHold(), allowed/connectionShare), true
+}
+
+// overcrowded is like overdrawn, for a connection. The last few idle ones are never closed, and must not keep others out.
 func (l *ledger) overcrowded() bool {
-	bytes, ok := l.reduced()
-	return ok && l.connectionsHold() > bytes/connectionShare+keptIdle*sealedBytes
+	bytes, reduced := l.roomForConnections()
+	return reduced && l.connectionsHold() > max(bytes, 0)+keptIdle*(plainBytes+sealedBytes+plainBytes)
 }

@@ -42,11 +42,7 @@ const (
 
 // shedIdle closes idle connections while memory is short. Those with TLS cost much to make again, so they stay unless the allowance is reduced.
 func (l *ledger) shedIdle() {
-	allowed, reduced := l.reduced()
-	left := allowed - l.requestsHold()
-	if reduced {
-		left = min(left, allowed/connectionShare)
-	}
+	left, reduced := l.roomForConnections()
 	if l.connectionsHold() <= left {
 		return
 	}

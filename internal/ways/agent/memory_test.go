@@ -1,0 +1,19 @@
+package agent
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAChargeThatIsNotUsedYetHidesNoneOfTheGatewaysMemory(t *testing.T) {
+	const gateway, batch = 30 << 20, 11 << 20
+	var own ownMemory
+	now := time.Now()
+	own.update(now, gateway, 0)
+	if own.update(now.Add(time.Second), gateway, batch); own.bytes != gateway-shrinkPerSecond {
+		t.Errorf("beside a batch, it holds %d", own.bytes)
+	}
+	if own.update(now.Add(2*time.Second), 1<<20, 0); own.bytes != 1<<20 {
+		t.Errorf("once its watch has ended, it holds %d", own.bytes)
+	}
+}
