@@ -37,7 +37,31 @@ These are eight cases at one and a half times their drawn load, which is 75 to 1
 
 **Relays say it too.** Where 18 gateways reach only two hubs, those are the only ones that are busy, and they send few reports. With the bit on reports alone, real agents still refused 289 of 603 requests after two minutes. With it on relayed datagrams they refused none.
 
+## Four lines in the lobby
+
+With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a line and a debt.
+Lines in debt share the time equally, so one that asks little never waits. That p90 is now 0.19 s.
+
+## Retries
+
+We expected attempts of 3 s to be dear. In `mixed-storm` at 200 gateways (means of five seeds), they cost 9% more than one long attempt.
+
+| | Gave up | Datagrams of requests, thousands |
+|---|---|---|
+| One attempt of 10 s | 54 | 199 |
+| A retry starts afresh, and asks two collectors too (0.5.0) | 57 | 217 |
+| It resumes, and asks collectors only if it had met no member (kept, in a simpler form) | 63 | 215 |
+| It resumes, and always asks them | 69 | 222 |
+| It resumes, and never asks them | 93 | 207 |
+
+So resuming gains next to nothing in a storm, where the wait is for verdicts. A retry must also call the living again, since its word has to be newer than its request.
+It is kept because it calls a flapping member at once, where a fresh attempt is deaf until its query has reached a keeper.
+
 ## Tried and dropped
+
+- **Sleeping until the verdict** ([the patch](jams-sleep.patch)). A search that has a keeper's promise asks another keeper a second later. We let it do so only with half its budget to spare, and else after 3 s.
+  At twice the drawn load, 92 requests gave up against 33, and in `shared-channel` 533 against 218. Keepers reach their verdicts seconds apart, so that poll is what finds the first. Under strain it already comes a second later.
+- **A retry budget of tokens** was not built. The strain bounds retries to about one a second for each gateway asked about, and no search has needed more.
 
 - **Counting a gateway's own busy reports as strain.** A collector then held back its own clients, and 542 requests gave up where 2 do now. Its rounds can wait at no cost, since each serves all who came.
 - **Giving back the lobby's charge** when a range is handed to a collector: 2 gave up, against 3 without.

@@ -32,6 +32,8 @@ func (ss *Searches) Range(request RangeRequest) {
 func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	now, l := ss.Self.Now, &ss.lobby
 	ss.requests.Add(now, 1)
+	l.pay(ss.asker.behind())
+	t.line = ss.lineOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
 	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
 	switch {
@@ -40,14 +42,26 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	case ss.table.Len()+ss.table.riders+l.guests.waiters >= perDatagram*ss.Self.Budget:
 		ss.refuse(w, ReasonBusy)
 	case s.shared && ss.ride(t, w):
-	case l.guests.waiters == 0 && l.open(ss.asker.behind()):
+	case !l.guests.any(t.line) && l.open(t.line):
 		s.waiters = []waiter{w}
 		ss.begin(s)
 	case timeout <= ss.Self.Round/looksPerRound:
 		ss.refuse(w, ReasonOverloaded)
 	default:
-		l.hold(s, w)
+		l.guests.hold(s, w)
 	}
+}
+
+func (ss *Searches) lineOf(t topic, tag uint64) line {
+	switch {
+	case tag&WatchTag != 0:
+		return watches
+	case t.purpose != wire.List:
+		return lookups
+	case ss.asker.lastExpiry(t.want) != nil:
+		return holes
+	}
+	return ranges
 }
 
 func (ss *Searches) refuse(w waiter, reason Reason) {
@@ -73,8 +87,11 @@ func (ss *Searches) letIn() base.Time {
 			return late
 		})
 	}
-	for l.guests.waiters > 0 && l.open(ss.asker.behind()) {
-		ss.begin(l.next())
+	l.pay(ss.asker.behind())
+	for in := range lines {
+		for l.guests.any(in) && l.open(in) {
+			ss.begin(l.guests.next(in, now))
+		}
 	}
 	return l.lookAt
 }

@@ -19,13 +19,26 @@ const (
 	standing = 500 * time.Millisecond
 )
 
+// line is a kind of request that must not wait behind the others.
+type line uint8
+
+const (
+	lookups line = iota
+	ranges
+	// holes are the ranges that have just run out of time.
+	holes
+	// watches are the searches that this gateway makes for those.
+	watches
+	lines
+)
+
 // lobby is the one place where new work waits. A request costs the fleet nothing until it is let in, and that is no faster
 // than the fleet can finish it. Those that are the same leave as one search, so a longer queue makes each of them cheaper.
 type lobby struct {
 	parts
 	guests guests
-	// debt is the queries that were let in and are not yet paid for, as of paidAt.
-	debt   float64
+	// debts are each line's queries that were let in and are not yet paid for, as of paidAt.
+	debts  [lines]float64
 	paidAt base.Time
 	// lookAt is when the guests are next looked at.
 	lookAt base.Time
@@ -33,58 +46,72 @@ type lobby struct {
 
 // guests are the searches that have not begun.
 type guests struct {
-	// queue holds each as a *search, in order of began, which is when it took its place.
-	queue   list.List
+	// queues hold each as a *search, in order of began, which is when it took its place.
+	queues  [lines]list.List
 	byTopic map[topic]*list.Element
 	waiters int
 }
 
-// hold adds a request to the guests. One for the same topic that has been passed over becomes the newest again.
-func (l *lobby) hold(s *search, w waiter) {
-	g := &l.guests
+// pay has the lines in debt share the time that has passed. behind says that some searches are short of room.
+func (l *lobby) pay(behind bool) {
+	now, toll, debtors := l.Self.Now, max(l.Pacer.Strain()*strainToll, leastToll), 0.0
+	if behind || l.Pacer.Room() <= l.Pacer.Waiting(pacer.Queries)+l.Pacer.Waiting(pacer.Notices) {
+		toll = max(toll, fullToll)
+	}
+	for _, debt := range l.debts {
+		if debt > 0 {
+			debtors++
+		}
+	}
+	paid := float64(now-l.paidAt) / (toll * max(debtors, 1) * float64(l.Pacer.Takes(1)))
+	for i, debt := range l.debts {
+		if l.debts[i] = debt - paid; !(l.debts[i] > 0 && l.debts[i] < float64(l.Self.Budget+2*mostCharged)) {
+			l.debts[i] = 0 // paid, or junk
+		}
+	}
+	l.paidAt = now
+}
+
+// open reports whether a line's next search may begin.
+func (l *lobby) open(in line) bool { return l.debts[in] < float64(l.Pacer.Budget()) }
+
+// charge counts a search that has begun, with a query for each gateway that it expects.
+func (l *lobby) charge(s *search) {
+	l.debts[s.line] += float64(min(max(len(s.entries), 1), mostCharged))
+}
+
+// hold adds a request. One for the same topic that has been passed over becomes the newest again.
+func (g *guests) hold(s *search, w waiter) {
 	if g.byTopic == nil {
 		g.byTopic = map[topic]*list.Element{}
 	}
-	place := g.byTopic[s.topic]
+	queue, place := &g.queues[s.line], g.byTopic[s.topic]
 	if place == nil {
-		place = g.queue.PushBack(s)
+		place = queue.PushBack(s)
 		g.byTopic[s.topic], s.began = place, w.since
 	}
 	if s = place.Value.(*search); w.since-s.began > standing {
-		g.queue.MoveToBack(place)
+		queue.MoveToBack(place)
 		s.began = w.since
 	}
 	s.waiters = append(s.waiters, w)
 	g.waiters++
 }
 
-// open reports whether a search may begin. behind says that some which have are short of room.
-func (l *lobby) open(behind bool) bool {
-	now, toll := l.Self.Now, max(l.Pacer.Strain()*strainToll, leastToll)
-	if behind || l.Pacer.Room() <= l.Pacer.Waiting(pacer.Queries)+l.Pacer.Waiting(pacer.Notices) {
-		toll = max(toll, fullToll)
-	}
-	l.debt -= float64(now-l.paidAt) / (toll * float64(l.Pacer.Takes(1)))
-	if l.paidAt = now; !(l.debt > 0 && l.debt < float64(l.Self.Budget+2*mostCharged)) {
-		l.debt = 0 // paid, or junk
-	}
-	return l.debt < float64(l.Pacer.Budget())
-}
+func (g *guests) any(in line) bool { return g.queues[in].Len() > 0 }
 
-// charge counts a search that has begun, with a query for each gateway that it expects.
-func (l *lobby) charge(s *search) { l.debt += float64(min(max(len(s.entries), 1), mostCharged)) }
-
-// next removes the guest whose turn it is. There must be one.
-func (l *lobby) next() *search {
-	place := l.guests.queue.Front()
-	if l.Self.Now-place.Value.(*search).began > standing {
-		place = l.guests.queue.Back()
+// next removes the guest of a line whose turn it is. There must be one.
+func (g *guests) next(in line, now base.Time) *search {
+	place := g.queues[in].Front()
+	if now-place.Value.(*search).began > standing {
+		place = g.queues[in].Back()
 	}
-	return l.guests.remove(place)
+	return g.remove(place)
 }
 
 func (g *guests) remove(place *list.Element) *search {
-	s := g.queue.Remove(place).(*search)
+	s := place.Value.(*search)
+	g.queues[s.line].Remove(place)
 	delete(g.byTopic, s.topic)
 	g.waiters -= len(s.waiters)
 	return s
@@ -92,13 +119,15 @@ func (g *guests) remove(place *list.Element) *search {
 
 // dismiss removes the waiters that are chosen, and the guests that are left with none.
 func (g *guests) dismiss(chosen func(waiter) bool) {
-	for place := g.queue.Front(); place != nil; {
-		s, this := place.Value.(*search), place
-		place = place.Next()
-		g.waiters -= len(s.waiters)
-		s.waiters = slices.DeleteFunc(s.waiters, chosen)
-		if g.waiters += len(s.waiters); len(s.waiters) == 0 {
-			g.remove(this)
+	for in := range lines {
+		for place := g.queues[in].Front(); place != nil; {
+			s, this := place.Value.(*search), place
+			place = place.Next()
+			g.waiters -= len(s.waiters)
+			s.waiters = slices.DeleteFunc(s.waiters, chosen)
+			if g.waiters += len(s.waiters); len(s.waiters) == 0 {
+				g.remove(this)
+			}
 		}
 	}
 }

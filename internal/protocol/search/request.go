@@ -7,9 +7,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// WatchTag is set in the tags of the searches that watches make, and in no client's.
+const WatchTag = 1 << 63
+
 // LookupRequest asks where one gateway is.
 type LookupRequest struct {
-	// Tag is the caller's own, and comes back in the Answer. A driver leaves its highest bit clear.
+	// Tag is the caller's own, and comes back in the Answer. A driver leaves WatchTag clear.
 	Tag     uint64
 	ID      skipplus.ID
 	Timeout time.Duration

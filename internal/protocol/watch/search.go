@@ -14,7 +14,7 @@ import (
 
 const (
 	// TagBit is set in the tag of each search that a watcher starts, and in no other.
-	TagBit = 1 << 63
+	TagBit = search.WatchTag
 
 	// searchTimeout grows with this gateway's round trip, from a second up.
 	searchTimeout = 8 * time.Second
