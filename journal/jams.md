@@ -37,10 +37,10 @@ These are eight cases at one and a half times their drawn load, which is 75 to 1
 
 **Relays say it too.** Where 18 gateways reach only two hubs, those are the only ones that are busy, and they send few reports. With the bit on reports alone, real agents still refused 289 of 603 requests after two minutes. With it on relayed datagrams they refused none.
 
-## Four lines in the lobby
+## Four queues in the lobby
 
-With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a line and a debt.
-Lines in debt share the time equally, so one that asks little never waits. That p90 is now 0.19 s.
+With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a queue and a debt.
+Those in debt share the time equally, so one that asks little never waits. That p90 is now 0.19 s.
 
 ## Retries
 

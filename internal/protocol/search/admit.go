@@ -33,7 +33,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	now, l := ss.Self.Now, &ss.lobby
 	ss.requests.Add(now, 1)
 	l.pay(ss.asker.behind())
-	t.line = ss.lineOf(t, tag)
+	t.class = ss.classOf(t, tag)
 	s, w := &search{topic: t}, waiter{since: now, deadline: now + min(timeout, MaxTimeout), tag: tag}
 	s.shared = s.purpose == wire.Locate && !s.trace && ss.Center()
 	switch {
@@ -42,7 +42,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	case ss.table.Len()+ss.table.riders+l.guests.waiters >= perDatagram*ss.Self.Budget:
 		ss.refuse(w, ReasonBusy)
 	case s.shared && ss.ride(t, w):
-	case !l.guests.any(t.line) && l.open(t.line):
+	case !l.guests.any(t.class) && l.open(t.class):
 		s.waiters = []waiter{w}
 		ss.begin(s)
 	case timeout <= ss.Self.Round/looksPerRound:
@@ -52,7 +52,7 @@ func (ss *Searches) admit(t topic, tag uint64, timeout base.Time) {
 	}
 }
 
-func (ss *Searches) lineOf(t topic, tag uint64) line {
+func (ss *Searches) classOf(t topic, tag uint64) class {
 	switch {
 	case tag&WatchTag != 0:
 		return watches
@@ -88,7 +88,7 @@ func (ss *Searches) letIn() base.Time {
 		})
 	}
 	l.pay(ss.asker.behind())
-	for in := range lines {
+	for in := range classes {
 		for l.guests.any(in) && l.open(in) {
 			ss.begin(l.guests.next(in, now))
 		}

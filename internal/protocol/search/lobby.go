@@ -19,17 +19,17 @@ const (
 	standing = 500 * time.Millisecond
 )
 
-// line is a kind of request that must not wait behind the others.
-type line uint8
+// class is a kind of request that must not wait behind the others.
+type class uint8
 
 const (
-	lookups line = iota
+	lookups class = iota
 	ranges
 	// holes are the ranges that have just run out of time.
 	holes
 	// watches are the searches that this gateway makes for those.
 	watches
-	lines
+	classes
 )
 
 // lobby is the one place where new work waits. A request costs the fleet nothing until it is let in, and that is no faster
@@ -37,8 +37,8 @@ const (
 type lobby struct {
 	parts
 	guests guests
-	// debts are each line's queries that were let in and are not yet paid for, as of paidAt.
-	debts  [lines]float64
+	// debts are each class's queries that were let in and are not yet paid for, as of paidAt.
+	debts  [classes]float64
 	paidAt base.Time
 	// lookAt is when the guests are next looked at.
 	lookAt base.Time
@@ -47,12 +47,12 @@ type lobby struct {
 // guests are the searches that have not begun.
 type guests struct {
 	// queues hold each as a *search, in order of began, which is when it took its place.
-	queues  [lines]list.List
+	queues  [classes]list.List
 	byTopic map[topic]*list.Element
 	waiters int
 }
 
-// pay has the lines in debt share the time that has passed. behind says that some searches are short of room.
+// pay has the classes in debt share the time that has passed. behind says that some searches are short of room.
 func (l *lobby) pay(behind bool) {
 	now, toll, debtors := l.Self.Now, max(l.Pacer.Strain()*strainToll, leastToll), 0.0
 	if behind || l.Pacer.Room() <= l.Pacer.Waiting(pacer.Queries)+l.Pacer.Waiting(pacer.Notices) {
@@ -72,12 +72,12 @@ func (l *lobby) pay(behind bool) {
 	l.paidAt = now
 }
 
-// open reports whether a line's next search may begin.
-func (l *lobby) open(in line) bool { return l.debts[in] < float64(l.Pacer.Budget()) }
+// open reports whether a class's next search may begin.
+func (l *lobby) open(in class) bool { return l.debts[in] < float64(l.Pacer.Budget()) }
 
 // charge counts a search that has begun, with a query for each gateway that it expects.
 func (l *lobby) charge(s *search) {
-	l.debts[s.line] += float64(min(max(len(s.entries), 1), mostCharged))
+	l.debts[s.class] += float64(min(max(len(s.entries), 1), mostCharged))
 }
 
 // hold adds a request. One for the same topic that has been passed over becomes the newest again.
@@ -85,7 +85,7 @@ func (g *guests) hold(s *search, w waiter) {
 	if g.byTopic == nil {
 		g.byTopic = map[topic]*list.Element{}
 	}
-	queue, place := &g.queues[s.line], g.byTopic[s.topic]
+	queue, place := &g.queues[s.class], g.byTopic[s.topic]
 	if place == nil {
 		place = queue.PushBack(s)
 		g.byTopic[s.topic], s.began = place, w.since
@@ -98,10 +98,10 @@ func (g *guests) hold(s *search, w waiter) {
 	g.waiters++
 }
 
-func (g *guests) any(in line) bool { return g.queues[in].Len() > 0 }
+func (g *guests) any(in class) bool { return g.queues[in].Len() > 0 }
 
-// next removes the guest of a line whose turn it is. There must be one.
-func (g *guests) next(in line, now base.Time) *search {
+// next removes the guest of a class whose turn it is. There must be one.
+func (g *guests) next(in class, now base.Time) *search {
 	place := g.queues[in].Front()
 	if now-place.Value.(*search).began > standing {
 		place = g.queues[in].Back()
@@ -111,7 +111,7 @@ func (g *guests) next(in line, now base.Time) *search {
 
 func (g *guests) remove(place *list.Element) *search {
 	s := place.Value.(*search)
-	g.queues[s.line].Remove(place)
+	g.queues[s.class].Remove(place)
 	delete(g.byTopic, s.topic)
 	g.waiters -= len(s.waiters)
 	return s
@@ -119,7 +119,7 @@ func (g *guests) remove(place *list.Element) *search {
 
 // dismiss removes the waiters that are chosen, and the guests that are left with none.
 func (g *guests) dismiss(chosen func(waiter) bool) {
-	for in := range lines {
+	for in := range classes {
 		for place := g.queues[in].Front(); place != nil; {
 			s, this := place.Value.(*search), place
 			place = place.Next()

@@ -35,8 +35,8 @@ type topic struct {
 	age tenure.Age
 	// trace: its client wants the path. flanked: it wants the gateways beside an empty range.
 	trace, flanked bool
-	// line is where an origin's requests wait.
-	line line
+	// class is that of an origin's requests.
+	class class
 }
 
 type waiter struct {
