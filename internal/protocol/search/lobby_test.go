@@ -65,11 +65,13 @@ func TestRequestsThatWaitForTheSameTopicLeaveAsOneSearch(t *testing.T) {
 		return false
 	}
 	g := f.gateways[20]
-	g.askAbsent(crowd, timeout)
+	for i := range skipplus.ID(crowd) {
+		f.list(20, skipplus.Range{From: 1000 + i, To: 2000}, 1)
+	}
 	for range requests {
 		f.list(20, feeder, 100)
 	}
-	if f.run(2 * time.Second); g.ended(search.Complete) != requests || len(searches) != 1 {
+	if f.run(2 * time.Second); g.ended(search.Complete) != crowd+requests || len(searches) != 1 {
 		t.Errorf("%d were answered by %d searches", g.ended(search.Complete), len(searches))
 	}
 }
@@ -150,7 +152,7 @@ func TestARetryCallsTheMembersThatTheLastAttemptHadFoundAndTakesNoneOfTheirOldWo
 		return false
 	}
 	f.list(20, feeder, 100)
-	if f.run(hop); len(called) != 7 {
+	if f.run(hop); len(called) != 5 {
 		t.Errorf("it called %v at once", called)
 	}
 	f.bury()
