@@ -49,13 +49,14 @@ We expected attempts of 3 s to be dear. In `mixed-storm` at 200 gateways (means 
 | | Gave up | Datagrams of requests, thousands |
 |---|---|---|
 | One attempt of 10 s | 54 | 199 |
-| A retry starts afresh, and asks two collectors too (0.5.0) | 57 | 217 |
-| It resumes, and asks collectors only if it had met no member (kept, in a simpler form) | 63 | 215 |
+| A retry starts afresh, and asks two collectors too (0.5.0, kept) | 57 | 217 |
+| It resumes, and asks collectors only if it had met no member | 63 | 215 |
 | It resumes, and always asks them | 69 | 222 |
 | It resumes, and never asks them | 93 | 207 |
 
 So resuming gains next to nothing in a storm, where the wait is for verdicts. A retry must also call the living again, since its word has to be newer than its request.
-It is kept because it calls a flapping member at once, where a fresh attempt is deaf until its query has reached a keeper.
+On one seed of the scoreboard it gave up more in four rows of seven (`storm-random` 4,779 against 3,933, `mixed-storm` 82 against 53), and it did not reliably catch a link that flaps in step with the attempts.
+So it is out, and [the patch](jams-resume.patch) is here.
 
 ## Tried and dropped
 

@@ -137,24 +137,3 @@ func TestAWatchsSearchesHoldUpNoClient(t *testing.T) {
 		t.Errorf("%d of the first %d answers are the client's", g.ended(search.Found), len(g.answers))
 	}
 }
-
-func TestARetryCallsTheMembersThatTheLastAttemptHadFoundAndTakesNoneOfTheirOldWords(t *testing.T) {
-	f := newFleet(t)
-	f.crash(330)
-	f.list(20, feeder, 100)
-	f.answer(20, search.Retry)
-	f.crash(340)
-	called := map[skipplus.ID]bool{}
-	f.lost = func(from, to skipplus.ID, m wire.Message) bool {
-		if q, ok := m.(*wire.Query); ok && from == 20 && q.Subject == to {
-			called[to] = true
-		}
-		return false
-	}
-	f.list(20, feeder, 100)
-	if f.run(hop); len(called) != 5 {
-		t.Errorf("it called %v at once", called)
-	}
-	f.bury()
-	f.mustList(20, 300, 310, 320, 350, 360)
-}

@@ -34,14 +34,6 @@ type expiry struct {
 	want skipplus.Range
 	at   base.Time
 	attempts
-	// leads are the gateways that it had heard of or was waiting for, unless another did the work.
-	leads []lead
-}
-
-// lead is where a gateway was said to be, if anywhere. doubted: it had been asked for again, or denied.
-type lead struct {
-	wire.Pointer
-	doubted bool
 }
 
 // noteExpiry remembers a range whose client may ask again.
@@ -51,12 +43,6 @@ func (a *asker) noteExpiry(s *search) {
 	}
 	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })
 	last := expiry{want: s.want, at: a.Self.Now, attempts: attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
-	for _, e := range s.within(s.want) {
-		spoke := e.aliveAt >= s.began
-		if !s.delegate.handedOver() && len(last.leads) < maxCollected && (e.likely() || e.tries > 0 || e.absentAt >= s.began) {
-			last.leads = append(last.leads, lead{e.Pointer, !spoke && (e.tries > 1 || !e.likely())})
-		}
-	}
 	a.expired = append(a.expired[max(len(a.expired)-maxExpired+1, 0):], last)
 }
 
@@ -68,36 +54,14 @@ func (a *asker) lastExpiry(want skipplus.Range) *expiry {
 	return nil
 }
 
-// resume has a retry call the living at once, and ask the keepers of the rest. It reports whether any were living.
-// None of it is taken for word: that must be newer than the request.
-func (s *search) resume(leads []lead, now base.Time) (living bool) {
-	for _, l := range leads {
-		_, known := s.search(l.ID)
-		if !s.want.Contains(l.ID) || s.full() {
-			continue
-		}
-		e := s.enter(l.ID)
-		if e.unexpected = !known; base.Usable(l.Address) {
-			s.name(l.Pointer, base.LongAgo+1)
-			living = living || !l.doubted
-		}
-		if l.doubted {
-			e.ask, e.opens, s.dark = ask{tries: 2, askedAt: now, dueAt: now}, true, true
-		}
-	}
-	return living
-}
-
-// planRetry keeps a retry from taking the same steps as the last attempt, and running out of time again. It resumes that one, or if
-// that had met no member has collectors search at once. It reports whether the plan is made. Members that have said that they are crowded are not called once more.
-func (a *asker) planRetry(s *search) (planned bool) {
+// planRetry has collectors search at once for a retry, which would otherwise take the same steps as the last attempt, and run out
+// of time again. It reports whether they do all the work. Members that have said that they are crowded are not called once more.
+func (a *asker) planRetry(s *search) (handedOver bool) {
 	last := a.lastExpiry(s.want)
 	if last == nil || s.role != origin || !s.collectable() {
 		return false
 	}
-	if s.earlier = last.attempts; s.resume(last.leads, a.Self.Now) {
-		return true
-	}
+	s.earlier = last.attempts
 	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
 	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop
 	s.earlier.name = cmp.Or(s.earlier.name, uint8(s.number)) + retryCollectors
