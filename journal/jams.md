@@ -67,3 +67,8 @@ So it is out, and [the patch](jams-resume.patch) is here.
 - **Counting a gateway's own busy reports as strain.** A collector then held back its own clients, and 542 requests gave up where 2 do now. Its rounds can wait at no cost, since each serves all who came.
 - **Giving back the lobby's charge** when a range is handed to a collector: 2 gave up, against 3 without.
 - **Only shunning a silent stranger under strain,** without telling its neighbors: no change among hubs.
+
+## A narrow member of a crowded feeder
+
+Up to 16 collectors each called every member five times a second, which is more than 64 kbit/s carries. A member that says it is crowded and is on a slow link now also says how long to rest between rounds: the time that it needs for 16 answers.
+With 200 ranges a second on ten seeds, 109 of 24,000 attempts were refused before and 3 after. With twice that rest it was 14.

@@ -43,18 +43,13 @@ func TestTheJudgeFailsAFleetThatStaysBusyOrRefuses(t *testing.T) {
 	}
 }
 
-func TestCapacityIsLowerForDearerRequests(t *testing.T) {
+func TestCapacityIsNearWhatTheBudgetsAllow(t *testing.T) {
 	t.Parallel()
-	capacity := func(feederSize int) float64 {
-		c := small
-		c.FeederSize, c.Absent, c.Ranges = feederSize, 1, 0.02*float64(feederSize)
-		capacity, err := Capacity(t.Context(), c)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return capacity
-	}
-	if cheap, dear := capacity(1), capacity(15); dear >= cheap {
-		t.Errorf("it carries %.0f cheap requests a second, and %.0f dear ones", cheap, dear)
+	c := small
+	c.Absent, c.Ranges, c.Drawn = 1, 0, 0
+	// Each of these takes a query and a report, and some are routed. Lookups may have 280 datagrams a second.
+	const most = MinGateways * 280 / 2
+	if capacity, err := Capacity(t.Context(), c); err != nil || capacity < most/4 || capacity > 2*most {
+		t.Errorf("it carries %.0f requests a second, where the budgets allow about %d: %v", capacity, most, err)
 	}
 }

@@ -43,7 +43,9 @@ func (r *Router) speak(q *wire.Query) {
 		}
 	}
 	m.Silent = wire.Fitting(r.Contacts.Knocks.LostWithin(m.Range), ListBytes/8)
-	m.Collectors = r.collectors(q, len(m.Near))
+	if m.Collectors = r.collectors(q, len(m.Near)); m.Collectors > 0 && r.Pacer.Slowed() {
+		m.Due = wire.SpanOf(r.Pacer.Takes(maxCollectors)) // so that its link carries the calls of as many as there can be
+	}
 	r.Replier.Reply(r.View.Qualify(&m), reply.AskerOf(q))
 }
 

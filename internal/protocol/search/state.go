@@ -59,8 +59,8 @@ type search struct {
 	lavish, shared bool
 	// indirect: the last word of its one id came through another gateway, so that id may be too popular to call.
 	indirect bool
-	// roundTrip is the longest that its members have stated or shown.
-	roundTrip base.Time
+	// roundTrip is the longest that its members have stated or shown, and memberRest that they have asked for between two calls.
+	roundTrip, memberRest base.Time
 	// heardAt is when a report last came. From rosterAt, ids that only the roster names are looked up.
 	heardAt, rosterAt base.Time
 	// promised is how soon that report said that another would follow.

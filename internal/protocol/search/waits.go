@@ -78,7 +78,7 @@ func (w waits) betweenRounds(s *search) base.Time {
 	if i := slices.IndexFunc(s.waiters, func(next waiter) bool { return next.since > s.roundAt }); i >= 0 {
 		rest = min(rest, s.waiters[i].deadline-calls-base.BriefTries*w.callTakes(s)-s.roundAt)
 	}
-	return max(rest, 3*calls/2, w.callTakes(s)/2)
+	return max(rest, 3*calls/2, w.callTakes(s)/2, s.memberRest)
 }
 
 // helperTakes is how long a neighbor has the work to itself. It may be busy for others, and a link that is only long can do the work too.

@@ -37,7 +37,7 @@ type Report struct {
 	Near, Silent []Pointer
 	Roster       []skipplus.ID
 	Hops         uint8
-	// RoundTrip is the sender's usual one, and Due how long until it expects to say more.
+	// RoundTrip is the sender's usual one, and Due how long until it expects to say more. With Collectors, that is how long they are to leave it alone.
 	RoundTrip, Due Span
 	// Recent: part of the tenure is only seconds old, so the roster's ids in Range need denials of their own.
 	Recent bool
