@@ -17,7 +17,7 @@ type Relay struct {
 	From    Pointer
 	Boot    uint64
 	Counter uint32
-	// Revision is zero after a relay of revision 0, whatever the origin's.
+	// Revision is zero after a relay of revision 0, whatever the origin's. It has room for up to 15.
 	Revision uint8
 	// Repair: the messages must not wait behind lookups.
 	Repair bool
