@@ -28,6 +28,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `merge` | Word of another fleet that has just been met |
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
+| `veto` | Vetoes by name, on gateways that some hear and others do not |
 | `roster` | The fleet's ids |
 | `register` | Tables that every gateway has a copy of: the retirements |
 | `reply` | Reports on their way to origins |
@@ -86,6 +87,7 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Courier | The part of `contact` that hands candidates off |
 | Cover | A stretch of a range in which only known ids can run |
 | Delegate | The collector or neighbor to which an origin has handed its search. `search` calls the neighbor's role `helper` |
+| Dispute | A neighbor that this gateway holds and another misses. It is *upheld* if that outlasts word from the neighbor |
 | Duty | What is owed to a candidate, from least to most: rumor, caller, passing, hearsay, held |
 | Edge | How far a neighbor has got in holding this gateway in turn |
 | Flank | The living gateway on one side of a hole |
@@ -103,4 +105,5 @@ Besides the terms that [How it works](../docs/design.md) sets in italics, the co
 | Stable set | All of a gateway's neighbors |
 | Standing | The message that follows each Sync to a neighbor. It is not `tenure.Standing`, the result of judging an id |
 | Side link, confined | A network of this machine that is narrower than the one with its gateway's address; said of a gateway that has no address but there |
+| Swamped, weak | Said of a gateway that cannot try all its neighbors in time; that, or has a slow link |
 | Twin | Another running gateway with the same id |

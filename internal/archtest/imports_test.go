@@ -35,6 +35,7 @@ var layers = [][]string{
 	{"internal/protocol/route"},
 	{"internal/protocol/join", "internal/protocol/merge"},
 	{"internal/protocol/tenure", "internal/protocol/roster", "internal/protocol/register", "internal/protocol/reply", "internal/protocol/known"},
+	{"internal/protocol/veto"},
 	{"internal/protocol/repairtest"},
 	{"internal/protocol/exchange"},
 	{"internal/protocol/contact"},

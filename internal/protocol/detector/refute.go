@@ -23,7 +23,6 @@ type accusation struct {
 // vouch tells an accuser that a neighbor lives: at once if that has echoed since the accuser missed it, or else when it next does.
 // The suspect's own answer is not enough, since it may never learn of this accuser.
 func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
-	h.Wall.onAccused(n, accuser)
 	if a := (accusation{n.ID, accuser}); !slices.Contains(h.accusations, a) {
 		h.accusations = append(h.accusations[max(len(h.accusations)+1-maxAccusations, 0):], a)
 	}
@@ -49,7 +48,6 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
 			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
-			h.Wall.onRefuted(n, a.by)
 		}
 		return a.suspect == n.ID
 	})
@@ -80,7 +78,7 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 // spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
 // some accusers get no word in time, and nothing else goes between far neighbors.
 func (h *Helpers) spreadWord(n *overlay.Neighbor) {
-	if h.pacer.State() == pacer.Clear && !h.pacer.Lossy() {
+	if h.pacer.State() == pacer.Clear && !h.pacer.Lossy() && h.table.BesideOlder() {
 		h.tellWitnesses(n, &peer.Conditions{}, false, &wire.Suspect{Indirect: []skipplus.ID{n.ID}})
 	}
 }

@@ -49,6 +49,7 @@ func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
 	h.tenure.Unlisted(id)
+	h.tenure.Vetoes.OnDoubted(id)
 }
 
 func (h *hooks) Greet(id skipplus.ID, seed bool) { h.merge.Greet(id, seed) }
@@ -68,5 +69,6 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
+	h.tenure.Vetoes.Accompany(n)
 	h.retirements.Accompany(n)
 }

@@ -2,7 +2,7 @@ package safety
 
 import "time"
 
-// Word of a wall, which is a block that has only overloaded relays across it.
+// The last release's word of a wall, which is a block that has only overloaded relays across it.
 const (
 	// WallLasts is how long the word holds.
 	WallLasts = 10 * time.Second

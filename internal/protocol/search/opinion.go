@@ -35,7 +35,7 @@ type opinion struct {
 func (h hearer) believes(s *search, m *wire.Report) bool {
 	o, now := &s.opinion, h.Self.Now
 	switch {
-	case h.Detector.Helpers.Wall.Bridging() && h.View.LeavesOut(m):
+	case h.Tenure.Vetoes.Bridging() && h.View.LeavesOut(m), h.Tenure.Vetoes.Contradicts(m):
 		return false
 	case !m.CutOff:
 		return true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/route/routetest"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
@@ -45,8 +46,15 @@ func TestTheDenialOfAGatewayThatIsCutOffWaitsForAnotherAndIsThenMarked(t *testin
 func TestABridgeTakesNoDenialOfAGatewayThatItsRosterExpects(t *testing.T) {
 	for id, taken := range map[skipplus.ID]bool{stranger(): false, stranger() + 1: true} {
 		a := lookingUp(t, id)
-		for i := range skipplus.ID(100) {
-			a.Detector.Helpers.Wall.OnBridged(coretest.Peer(i).Address, coretest.Peer(1000+i).Address)
+		// Others go on accusing three of its neighbors, which it hears.
+		for range 10 {
+			for i, n := range a.Table.Neighbors[:3] {
+				a.Tenure.Vetoes.OnAccused(n.ID, coretest.Peer(skipplus.ID(1<<20+i)))
+				a.Tenure.Vetoes.HeardFrom(n.ID)
+				n.Synced(a.Self.Now, &wire.Sync{})
+			}
+			a.Tenure.Vetoes.Review(pacer.ReservedRepair)
+			a.f.run(100 * time.Millisecond)
 		}
 		a.hearDenied(id)
 		if a.f.run(time.Second); (len(a.answers) > 0) != taken {

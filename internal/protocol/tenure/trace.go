@@ -18,6 +18,8 @@ func (t *Tenure) Hold(id skipplus.ID, age Age) base.Hold {
 		return "keeper: tenure too young"
 	case len(t.Table.Hints.WithID(id)) > 0:
 		return "keeper: a view still lists it"
+	case t.Vetoes.Names(id):
+		return "keeper: another says that it runs"
 	case standing == Vetoed:
 		return "keeper: veto after the last view"
 	default:

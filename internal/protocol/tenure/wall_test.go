@@ -1,10 +1,8 @@
 package tenure_test
 
 import (
-	"errors"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
@@ -13,7 +11,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-func TestTenureDoesNotGrowByVerdictsWhileAWallStands(t *testing.T) {
+func TestTenureDoesNotGrowByVerdictsWhileTheLastReleaseTellsOfAWall(t *testing.T) {
 	r := tenured(t, near, edge)
 	hearOfWall := func() { r.Detector.OnSuspect(repairtest.From(near), &wire.Suspect{Wall: 1}) }
 	hearOfWall()
@@ -24,11 +22,6 @@ func TestTenureDoesNotGrowByVerdictsWhileAWallStands(t *testing.T) {
 		r.Pass(safety.WallEvery)
 	}
 	r.MustJudge("behind a wall", edge, tenure.Vetoed)
-	var refused error
-	if r.Tenure.Judge(edge, tenure.Recent) != tenure.Absent {
-		refused = errors.New("if it had died instead, it could not be denied either")
-	}
-	knownbug.Always(t, "n-deaths-near-a-wall-are-refused", refused)
 	r.MustJudge("behind a wall", beyond, tenure.Outside)
 	r.MustJudge("before it", inside, tenure.Absent)
 	r.Pass(safety.WallLasts)

@@ -132,6 +132,7 @@ type Suspect struct {
 	IDs, Unsure []skipplus.ID
 	// Swamped do answer, but on links far slower than the sender's, which are busy.
 	Swamped []skipplus.ID
+	// Indirect and Wall are sent only beside release 0.5.0, which knows no Veto.
 	// Indirect run, but have reached the sender only through another gateway.
 	Indirect []skipplus.ID
 	// Wall, unless zero, is how many hops the receiver lies from a gateway that is overloaded with relaying across a block.

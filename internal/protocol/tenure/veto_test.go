@@ -1,0 +1,44 @@
+package tenure_test
+
+import (
+	"testing"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/tenure"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestAVetoHoldsUpOnlyTheGatewayThatItNames(t *testing.T) {
+	r := tenured(t, lower, near, inside)
+	r.Lose(near, overlay.Silent)
+	r.Lose(inside, overlay.Silent)
+	for range long / safety.VetoEvery {
+		r.Tenure.Vetoes.OnVeto(repairtest.From(lower), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: inside}}})
+		r.Pass(safety.VetoEvery)
+		r.MustJudge("behind a bridge", inside, tenure.Vetoed)
+		r.MustJudge("dead beside it", near, tenure.Absent)
+	}
+	if end, _ := r.Tenure.Gap(base.Right, tenure.Settled); end != inside-1 {
+		t.Errorf("a range is vouched for up to %d, want %d", end, inside-1)
+	}
+	r.Pass(safety.VetoLasts)
+	r.MustJudge("once the veto has lapsed", inside, tenure.Absent)
+}
+
+func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
+	r := tenured(t, lower, near, edge)
+	r.Lose(edge, overlay.Silent)
+	lasts := safety.Witness(safety.LongestRoundTrip)
+	r.Tenure.OnAwaited(&wire.Veto{Lasts: wire.SpanOf(lasts), Awaited: true, Named: []wire.Named{{ID: inside}, {ID: edge}}})
+	r.MustJudge("after its own verdict here", edge, tenure.Absent)
+	r.Pass(lasts - safety.Fade - moment)
+	r.MustJudge("before the witness could have spoken", beyond, tenure.Outside)
+	r.Pass(2 * moment)
+	r.MustJudge("after that", beyond, tenure.Absent)
+	r.MustJudge("while the trial lasts", inside, tenure.Vetoed)
+	r.Pass(safety.Fade)
+	r.MustJudge("after the trial", inside, tenure.Absent)
+}

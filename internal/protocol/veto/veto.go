@@ -1,0 +1,216 @@
+// Package veto keeps a gateway from being denied while another still reaches it.
+//
+// A verdict rests on helpers that would have reached the suspect. Where only a bridge can, and has more asked of it than it can carry,
+// the verdict shows no death. So whoever hears a gateway that others have given up lodges a veto on its id. That spreads among those who
+// could deny the id, and lapses unless it is renewed. It names only gateways that were just heard, so a needless one holds up no answer.
+package veto
+
+import (
+	"cmp"
+	"iter"
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/detector"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// maxLeases caps the vetoes that are kept, and maxNamed the ids of one message.
+	maxLeases, maxNamed = 512, 96
+	// closerKin is how many ways a veto takes toward those who could deny its id.
+	closerKin = 2
+	// maxHops is enough to climb to an id's kin in the largest fleet, and to go round its neighbors.
+	maxHops = 12
+)
+
+// Parts are the layers that vetoes work with.
+type Parts struct {
+	Self     *base.Self
+	Port     *session.Port
+	Pacer    *pacer.Pacer
+	Table    *overlay.Table
+	Detector *detector.Detector
+}
+
+// Vetoes are those that have been lodged with this gateway, and those that it has cause to lodge.
+type Vetoes struct {
+	Parts
+	leases   []lease
+	disputes []dispute
+	bridge
+	// word is the veto that this gateway last lodged, and untold are still to be handed it.
+	word   wire.Veto
+	untold []netip.AddrPort
+	// reviewedAt, lodgedAt and maydayAt are when each was last done.
+	reviewedAt, lodgedAt, maydayAt base.Time
+}
+
+// New returns no vetoes.
+func New(parts Parts) Vetoes {
+	return Vetoes{Parts: parts, bridge: bridge{swampedUntil: base.LongAgo, apartUntil: base.LongAgo, bridgingUntil: base.LongAgo}, reviewedAt: base.LongAgo, lodgedAt: base.LongAgo, maydayAt: base.LongAgo}
+}
+
+type lease struct {
+	id skipplus.ID
+	// The veto holds here until a time. The last one that was passed on ends at passedUntil.
+	until, passedUntil base.Time
+}
+
+// Names reports whether an id must not be denied.
+func (v *Vetoes) Names(id skipplus.ID) bool {
+	l := v.find(id)
+	return l != nil && v.Self.Now < l.until
+}
+
+// All yields the ids that must not be denied.
+func (v *Vetoes) All() iter.Seq[skipplus.ID] {
+	return func(yield func(skipplus.ID) bool) {
+		for _, l := range v.leases {
+			if v.Self.Now < l.until && !yield(l.id) {
+				return
+			}
+		}
+	}
+}
+
+// Lift ends the veto on a gateway that has answered this one, or said goodbye.
+func (v *Vetoes) Lift(id skipplus.ID) {
+	v.leases = slices.DeleteFunc(v.leases, func(l lease) bool { return l.id == id })
+}
+
+func (v *Vetoes) find(id skipplus.ID) *lease {
+	if i := slices.IndexFunc(v.leases, func(l lease) bool { return l.id == id }); i >= 0 {
+		return &v.leases[i]
+	}
+	return nil
+}
+
+// renew returns the lease of an id, which now lasts until a time at least. A full table gives up the one that is nearest its end.
+func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
+	l := v.find(id)
+	if l == nil {
+		if len(v.leases) >= maxLeases {
+			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.until, b.until) }).id)
+		}
+		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo})
+		l = &v.leases[len(v.leases)-1]
+	}
+	l.until = max(l.until, until)
+	return l
+}
+
+// OnVeto takes in a veto, and passes on what is news.
+func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto) {
+	if slices.ContainsFunc(m.Named, func(named wire.Named) bool { return named.ID == from.ID }) {
+		v.onMayday(from.ID)
+	}
+	transit := v.Pacer.RoundTrip() / 2
+	if n := v.Table.Neighbors.Find(from.ID); n != nil {
+		transit = max(transit, min(n.EchoTakes(), safety.LongestRoundTrip)/2)
+	}
+	m.Named, m.Lasts = m.Named[:min(len(m.Named), maxNamed)], min(m.Lasts, wire.SpanOf(safety.LongestVeto))
+	v.spread(m, from.ID, transit)
+}
+
+// OnVouched lodges a veto for a suspect that a helper has just heard.
+func (v *Vetoes) OnVouched(id skipplus.ID) {
+	v.spread(only(id), v.Self.ID, 0)
+}
+
+// spread renews the vetoes on some ids, and passes them on to others than the gateway that they came from.
+func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID, transit base.Time) {
+	now, lasts, told := v.Self.Now, m.Lasts.Duration(), map[*overlay.Neighbor][]wire.Named{}
+	// Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
+	passes := m.Hops < maxHops && (m.Hops == 0 || !v.weak())
+	for _, named := range m.Named {
+		id, heardAt := named.ID, now-transit-named.Ago.Duration()
+		if id == v.Self.ID || heardAt+lasts <= now || id != from && !v.isNews(id, heardAt) {
+			continue
+		}
+		bits, until := v.Self.BitsOf(id), heardAt+lasts
+		wanted, held := v.Table.Rule().Wants(id, bits), until
+		if wanted {
+			v.apartUntil = max(v.apartUntil, min(until, now+safety.VetoLasts))
+		} else {
+			held = min(until, now+safety.Verdict) // its range may be about to grow, and a renewal will say so
+		}
+		l := v.renew(id, held)
+		if !passes || until < l.passedUntil+safety.VetoEvery*2/3 {
+			continue
+		}
+		l.passedUntil, named.Ago = until, wire.SpanOf(now-heardAt)
+		for _, next := range v.nextFor(id, bits, wanted, from) {
+			told[next] = append(told[next], named)
+		}
+	}
+	for _, n := range v.Table.Neighbors {
+		if len(told[n]) > 0 {
+			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Hops: m.Hops + 1, Named: told[n]})
+		}
+	}
+}
+
+// isNews reports whether word that a gateway was heard at a time says more than this one knows.
+// It does not if that is a neighbor which had missed no try here by then.
+func (v *Vetoes) isNews(id skipplus.ID, heardAt base.Time) bool {
+	n := v.Table.Neighbors.Find(id)
+	return n == nil || n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
+}
+
+// nextFor returns the neighbors that are told of a veto. Those who could deny an id are those who would be its neighbors.
+// One of them tells all the others that it knows, and any other gateway tells closer kin of the id.
+func (v *Vetoes) nextFor(id skipplus.ID, bits skipplus.Bits, wanted bool, from skipplus.ID) (next []*overlay.Neighbor) {
+	for n := range v.Table.Rule().Referrals(id, bits) {
+		if n.ID != from {
+			next = append(next, n)
+		}
+	}
+	if wanted && !v.Detector.Own.Strained() {
+		return next
+	}
+	slices.SortStableFunc(next, func(a, b *overlay.Neighbor) int { return skipplus.Level(b.Bits, bits) - skipplus.Level(a.Bits, bits) })
+	return next[:min(len(next), closerKin)]
+}
+
+func (v *Vetoes) post(to netip.AddrPort, m *wire.Veto) {
+	v.Pacer.Post(pacer.Chores, to, v.wordFor(to, m))
+	v.Self.RepairSoon()
+}
+
+// wordFor returns a veto as its receiver understands it. A neighbor of the last release takes it as word of gateways behind a block.
+func (v *Vetoes) wordFor(to netip.AddrPort, m *wire.Veto) wire.Message {
+	if !slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Address == to && n.Older() }) {
+		return m
+	}
+	word := new(wire.Suspect)
+	for _, named := range m.Named {
+		word.Indirect = append(word.Indirect, named.ID)
+	}
+	return word
+}
+
+// only returns the veto on a gateway that has just been heard.
+func only(id skipplus.ID) *wire.Veto {
+	return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: id}}}
+}
+
+// Audit drops the vetoes that have lapsed, and junk.
+func (v *Vetoes) Audit() {
+	now := v.Self.Now
+	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
+		return max(l.until, l.passedUntil) <= now || max(l.until, l.passedUntil) > now+safety.LongestVeto
+	})...)
+	v.disputes = append([]dispute(nil), slices.DeleteFunc(v.disputes, func(d dispute) bool { return max(d.since, d.at, d.heardAt) > now })...)
+	for _, until := range []*base.Time{&v.swampedUntil, &v.apartUntil, &v.bridgingUntil} {
+		if *until > now+safety.VetoLasts {
+			*until = base.LongAgo
+		}
+	}
+}

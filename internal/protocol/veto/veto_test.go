@@ -1,0 +1,190 @@
+package veto_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/veto"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	own, stranger = 100, 150
+	step          = 250 * time.Millisecond
+)
+
+var (
+	left, right = repairtest.Span(10, 40, 10), repairtest.Span(210, 240, 10)
+	all         = slices.Concat(left, right)
+)
+
+// rig is a gateway whose neighbors should all hold one another.
+type rig struct {
+	*repairtest.Rig
+	veto.Vetoes
+}
+
+func newRig() *rig {
+	r := &rig{Rig: repairtest.NewRig(own, all...)}
+	s := r.Stack
+	r.Vetoes = veto.New(veto.Parts{Self: &s.Self, Port: &s.Port, Pacer: &s.Pacer, Table: &s.Table, Detector: &s.Detector})
+	for _, id := range all {
+		r.Neighbor(id).Revision = wire.Revision
+		r.speak(id)
+	}
+	return r
+}
+
+// speak has a neighbor answer, with a view of all the others but some.
+func (r *rig) speak(id skipplus.ID, lacks ...skipplus.ID) {
+	r.Show(id, slices.DeleteFunc(slices.Clone(all), func(other skipplus.ID) bool { return other == id || slices.Contains(lacks, other) })...)
+	r.HeardFrom(id)
+}
+
+// pass lets time go by in steps, and returns the ids that were named in vetoes meanwhile.
+func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
+	for range period / step {
+		r.Stack.Self.Now += step
+		each()
+		r.Review(pacer.ReservedRepair)
+	}
+	for _, sent := range repairtest.Only[*wire.Veto](r.Take()) {
+		for _, gateway := range sent.Message.Named {
+			named = append(named, gateway.ID)
+		}
+	}
+	slices.Sort(named)
+	return slices.Compact(named)
+}
+
+func (r *rig) hear(id skipplus.ID, ago time.Duration, hops uint8) []skipplus.ID {
+	r.OnVeto(repairtest.From(left[0]), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Hops: hops, Named: []wire.Named{{ID: id, Ago: wire.SpanOf(ago)}}})
+	return repairtest.Receivers(repairtest.Only[*wire.Veto](r.Take()))
+}
+
+func TestAVetoIsLodgedWhileANeighborThatIsHeardStaysMissed(t *testing.T) {
+	r, blocked := newRig(), right[0]
+	r.OnDoubted(blocked)
+	missed := func() { r.speak(blocked); r.speak(left[0], blocked) }
+	for range 20 {
+		if named := r.pass(safety.VetoEvery, missed); !slices.Equal(named, []skipplus.ID{blocked}) || r.Bridging() {
+			t.Fatalf("named %d, bridging %v", named, r.Bridging())
+		}
+	}
+	mended := func() { r.speak(blocked); r.speak(left[0]) }
+	r.pass(2*safety.VetoEvery, mended)
+	if named := r.pass(safety.VetoLasts, mended); len(named) > 0 {
+		t.Errorf("after the repair it named %d", named)
+	}
+}
+
+func TestNoVetoIsLodgedForTheSilentOrAtTheEndOfAFade(t *testing.T) {
+	r, dead, faded := newRig(), right[0], right[1]
+	r.OnAccused(faded, coretest.Peer(left[1]))
+	named := r.pass(safety.VetoLasts, func() {
+		r.OnAccused(dead, coretest.Peer(left[0]))
+		r.speak(left[0], dead)
+		r.speak(faded)
+	})
+	if len(named) > 0 {
+		t.Errorf("it named %d", named)
+	}
+}
+
+func TestABridgeNamesAllThatItHearsAndDoubtsDenials(t *testing.T) {
+	r, dead := newRig(), right[3]
+	r.Doubt(dead)
+	for i := range 3 {
+		r.OnAccused(right[i], coretest.Peer(left[i]))
+	}
+	named := r.pass(2*safety.VetoEvery, func() {
+		for i := range 3 {
+			r.speak(left[i], right[i])
+			r.speak(right[i])
+		}
+		r.speak(left[3])
+	})
+	if want := slices.Concat(left, right[:3]); !slices.Equal(named, want) || !r.Bridging() {
+		t.Errorf("named %d, want %d; bridging %v", named, want, r.Bridging())
+	}
+	if !r.Overrules(right[0]) || r.Overrules(dead) {
+		t.Error("another's verdict should count only for the dead one")
+	}
+}
+
+func TestADenialIsContradictedOnlyByAViewThatItsSenderMayNotSee(t *testing.T) {
+	r, denial := newRig(), &wire.Report{Finding: wire.Result, Range: skipplus.Only(stranger)}
+	r.Show(right[0], stranger)
+	if r.Contradicts(denial) {
+		t.Error("a view that merely lags holds a denial up")
+	}
+	r.OnDoubted(right[0])
+	r.pass(safety.VetoEvery, func() { r.Show(right[0], stranger); r.HeardFrom(right[0]); r.speak(left[0], right[0]) })
+	if !r.Contradicts(denial) {
+		t.Error("it takes the denial of one that a neighbor behind a block still lists")
+	}
+}
+
+func TestAVetoIsPassedOnOnceAndLapses(t *testing.T) {
+	r := newRig()
+	if told := r.hear(stranger, 0, 0); !slices.Equal(told, all[1:]) || !r.Names(stranger) {
+		t.Errorf("passed on to %d, kept %v", told, r.Names(stranger))
+	}
+	if told := r.hear(stranger, 0, 1); len(told) > 0 {
+		t.Errorf("its echo was passed on to %d", told)
+	}
+	if told := r.hear(stranger+1, safety.VetoLasts, 0); len(told) > 0 || r.Names(stranger+1) {
+		t.Error("it takes word that has lapsed on its way")
+	}
+	r.pass(safety.VetoLasts+step, func() {})
+	if r.Names(stranger) {
+		t.Error("it outlasts its lease")
+	}
+	if told := r.hear(stranger, 0, 200); len(told) > 0 || !r.Names(stranger) {
+		t.Errorf("after many hops it was passed on to %d, kept %v", told, r.Names(stranger))
+	}
+}
+
+func TestAVetoEndsWhereItsGatewayIsHeard(t *testing.T) {
+	r := newRig()
+	if told := r.hear(right[0], 0, 0); len(told) > 0 || r.Names(right[0]) {
+		t.Errorf("passed on to %d, kept %v", told, r.Names(right[0]))
+	}
+}
+
+func TestTheLastReleaseIsToldInItsOwnWords(t *testing.T) {
+	r := newRig()
+	r.Neighbor(right[0]).Revision = 0
+	r.OnVouched(stranger)
+	words := repairtest.Only[*wire.Suspect](r.Take())
+	if len(words) != 1 || words[0].To != right[0] || !slices.Equal(words[0].Message.Indirect, []skipplus.ID{stranger}) {
+		t.Errorf("it was sent %+v", words)
+	}
+}
+
+func TestAMaydayIsLodgedAtOnce(t *testing.T) {
+	r, caller := newRig(), right[0]
+	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}})
+	if named := r.pass(step, func() {}); !slices.Equal(named, []skipplus.ID{caller}) {
+		t.Errorf("it named %d", named)
+	}
+}
+
+func TestJunkHoldsUpNoDenialForLong(t *testing.T) {
+	for seed := range uint64(200) {
+		r := newRig()
+		r.hear(stranger, 0, 0)
+		r.OnAccused(right[0], coretest.Peer(left[0]))
+		coretest.Scrambler(seed, r.Stack.Self.Now).Scramble(&r.Vetoes)
+		r.pass(2*safety.LongestVeto, r.Audit)
+		if named := slices.Collect(r.All()); len(named) > 0 || r.Bridging() {
+			t.Fatalf("seed %d: it still names %d, bridging %v", seed, named, r.Bridging())
+		}
+	}
+}

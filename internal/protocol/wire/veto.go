@@ -1,0 +1,30 @@
+package wire
+
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
+// Veto names gateways that some other has lately heard, so that nobody denies them for a while.
+type Veto struct {
+	// Lasts is that while. It counts from when each was heard.
+	Lasts Span
+	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is not passed on.
+	Awaited bool
+	// Hops is how many gateways have passed it on.
+	Hops  uint8
+	Named []Named
+}
+
+// Named is a gateway that was heard some time ago.
+type Named struct {
+	ID  skipplus.ID
+	Ago Span
+}
+
+func (m *Veto) fields(c *codec) {
+	integer(c, &m.Lasts, 1)
+	c.flags(&m.Awaited)
+	integer(c, &m.Hops, 1)
+	for i := range count(c, &m.Named) {
+		c.id(&m.Named[i].ID)
+		integer(c, &m.Named[i].Ago, 1)
+	}
+}
