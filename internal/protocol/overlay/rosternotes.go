@@ -1,9 +1,13 @@
 package overlay
 
+import "fernmoor.example/fernmoor/internal/protocol/base"
+
 // RosterNotes are what is known of a neighbor's roster. Package roster keeps them.
 type RosterNotes struct {
 	// Compared: its roster has matched this gateway's, or been pulled, or it was joining. Foreign: none of that, and it has shown no digest.
 	Compared, Foreign bool
 	// Dated: a page of its roster has had an age, which none of 0.3.0 has.
 	Dated bool
+	// UnlistedAt is when it was first found missing from this gateway's roster, or zero. UnheededAt is when it last failed to confirm a bulletin.
+	UnlistedAt, UnheededAt base.Time
 }

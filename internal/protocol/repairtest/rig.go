@@ -53,7 +53,7 @@ func (r *Rig) record(to netip.AddrPort, datagram []byte) {
 func (r *Rig) Befriend(ids ...skipplus.ID) {
 	for _, id := range ids {
 		n := r.Table.Add(coretest.Peer(id), ^r.Self.Bits)
-		n.Boot = 1
+		n.Boot, n.Revision = 1, wire.Revision
 		n.Echoed(r.Self.Now, 0)
 		r.Show(id)
 	}
