@@ -19,8 +19,8 @@ import (
 const (
 	// nearest is how many neighbors on each side are sure to be the next on the line.
 	nearest = 2
-	// window is how many datagrams an answer may have.
-	window = 8
+	// window is how many datagrams an answer may have, and narrowWindow how many while the link or the processor is short.
+	window, narrowWindow = 8, 2
 	// If the gateway at the end of the stretch does not answer, any within so many places of it is asked.
 	reach = 3
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
@@ -87,7 +87,7 @@ func (r *Roster) advanceOutward() base.Time {
 		r.finish()
 		return next
 	}
-	busy := r.pacer.State() != pacer.Clear
+	busy := r.self.Starved() || r.pacer.Flooded() || r.pacer.Backlog() > r.self.Round
 	switch {
 	case busy:
 		o.grewAt = now
@@ -105,8 +105,8 @@ func (r *Roster) advanceOutward() base.Time {
 			n := r.sourceFor(end, side, f.unanswered)
 			*f = frontier{dueAt: now + r.answerTakes(n.Address) + (now-o.grewAt).Abs()/4, unanswered: true}
 			if m := (wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: window}); !busy {
-				if r.pacer.Slowed() {
-					m.Stretches = 1
+				if r.pacer.Slowed() || r.pacer.State() != pacer.Clear {
+					m.Stretches = narrowWindow
 				}
 				r.pacer.Post(pacer.Queries, n.Address, &m)
 			}
