@@ -52,7 +52,7 @@ func (t *Table) reviewPaces() {
 		default:
 			n.pace = Narrow
 		}
-		news = news || n.pace > before
+		news = news || n.pace > before && !n.Lagging() && !t.self.Lagging() // on a full core, telling of one would slow the next
 	}
 	for _, n := range t.Neighbors {
 		if news && n.Welcome() {
