@@ -17,6 +17,7 @@ const (
 	LongPause = 500 * time.Millisecond
 	// A lag that recurs within lagMemory fades slowly, since a starved process is run promptly now and then.
 	lagMemory = 4 * time.Second
+	calmAfter = 2 * lagMemory
 )
 
 // NoteLag takes in how long some work has just waited for the processor.
@@ -37,6 +38,9 @@ func (s *Self) NoteLag(lag Time) {
 
 // Lagging reports whether this gateway is so short of CPU that more datagrams can only do harm.
 func (s *Self) Lagging() bool { return s.Lag >= laggingFrom }
+
+// Calm reports whether a lag has been over for so long that news of that is unlikely to bring it back, as it would on a core that many share.
+func (s *Self) Calm() bool { return !s.lateAgain || (s.Now-s.lateAt).Abs() >= calmAfter }
 
 // Starved reports whether this turn may be the last before others give this gateway up.
 func (s *Self) Starved() bool { return s.Lag >= LongPause }

@@ -202,7 +202,7 @@ func (h *hunt) blackStart() {
 func (h *hunt) watch() {
 	trusted := 0
 	for end := h.Now() + watchFor; h.Now() < end || trusted < len(h.Up())*9/10; h.RunFor(lookEvery) {
-		for i := 0; i < len(h.agenda); i++ {
+		for i := range h.agenda {
 			if a := h.agenda[i]; a.at <= h.Now() {
 				h.agenda[i].at = base.Never
 				a.do()
