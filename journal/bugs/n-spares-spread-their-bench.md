@@ -1,6 +1,9 @@
 # Two spares brought their bench's ids to the whole fleet
 
-Status: fixed, and undone on purpose, since the fix [lost a site's dead](n-restarted-site-forgets-its-dead.md). A bench's ids are listed as dark again.
+Status: impossible. It was fixed, and that was undone, since the fix [lost a site's dead](n-restarted-site-forgets-its-dead.md).
+
+Two runs look the same to every gateway. In one, five spares from a bench of eight are installed. In the other, three of a new site's eight die, and the rest restart before their backhaul is up.
+Each has five disks that name three more ids, which the fleet never had. The second must list them, so the first does too, and they can be retired.
 
 ## Found by
 A model testing the fixes of the outage record.

@@ -2,10 +2,10 @@ package roster
 
 import (
 	"iter"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -23,6 +23,8 @@ const (
 	window, narrowWindow = 8, 2
 	// If the gateway at the end of the stretch does not answer, any within so many places of it is asked.
 	reach = 3
+	// With under fewBuilt ids an answer is small, so two are asked.
+	fewBuilt = 128
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
 	outwardLasts = 2 * safety.Patience
 )
@@ -102,30 +104,37 @@ func (r *Roster) advanceOutward() base.Time {
 			continue
 		}
 		if f.dueAt <= now {
-			n := r.sourceFor(end, side, f.unanswered)
-			*f = frontier{dueAt: now + r.answerTakes(n.Address) + (now-o.grewAt).Abs()/4, unanswered: true}
-			if m := (wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: window}); !busy {
-				if r.pacer.Slowed() || r.pacer.State() != pacer.Clear {
-					m.Stretches = narrowWindow
-				}
-				r.pacer.Post(pacer.Queries, n.Address, &m)
-			}
+			r.ask(side, busy)
 		}
 		next = min(next, f.dueAt)
 	}
 	return next
 }
 
-// sourceFor returns the farthest neighbor up to one end of the stretch, or any near that.
-func (r *Roster) sourceFor(end skipplus.ID, side base.Side, anyNear bool) *overlay.Neighbor {
-	i, found := r.table.Neighbors.Search(end)
+// ask sends the next question on one side, to the farthest neighbor within the stretch, or after a failure to any near that.
+func (r *Roster) ask(side base.Side, busy bool) {
+	o, neighbors := &r.outward, r.table.Neighbors
+	end := *endOf(&o.stretch, side)
+	i, found := neighbors.Search(end)
 	if side == base.Right && !found {
 		i--
 	}
-	if anyNear {
+	if o.ends[side].unanswered {
 		i += r.self.Random.IntN(2*reach+1) - reach
 	}
-	return r.table.Neighbors[min(max(i, 0), len(r.table.Neighbors)-1)]
+	at := func(i int) netip.AddrPort { return neighbors[min(max(i, 0), len(neighbors)-1)].Address }
+	idle := (r.self.Now - o.grewAt).Abs()
+	o.ends[side] = frontier{dueAt: r.self.Now + r.answerTakes(at(i)) + min(idle/4, base.Soon), unanswered: true}
+	m := wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: window}
+	switch {
+	case busy:
+		return
+	case r.pacer.Slowed() || r.pacer.State() != pacer.Clear:
+		m.Stretches = narrowWindow
+	case r.saved.Known.Len() < fewBuilt:
+		r.pacer.Post(pacer.Queries, at(i+side.Step()), &m) // the next one's stretch may reach back this far, and then goes much further
+	}
+	r.pacer.Post(pacer.Queries, at(i), &m)
 }
 
 // OnExtend answers with as much of this gateway's stretch as is asked for.

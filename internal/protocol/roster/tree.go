@@ -166,9 +166,9 @@ func (r *Roster) answerTakes(address netip.AddrPort) base.Time {
 	return takes + r.pacer.Backlog() + 2*r.self.Lag
 }
 
-// advanceErrands tries again, or elsewhere, and returns when it is next needed.
-func (r *Roster) advanceErrands() base.Time {
-	now, next := r.self.Now, base.Never
+// retryErrands tries those that are due again, or elsewhere.
+func (r *Roster) retryErrands() {
+	now := r.self.Now
 	var failed []errand
 	for i := range r.errands {
 		switch e := &r.errands[i]; {
@@ -191,10 +191,6 @@ func (r *Roster) advanceErrands() base.Time {
 			r.shareOut(e.IDs, e.Range, e.to.ID, e.beganAt)
 		}
 	}
-	for _, e := range r.errands {
-		next = min(next, e.dueAt)
-	}
-	return next
 }
 
 func step(id skipplus.ID, side base.Side) skipplus.ID { return id + skipplus.ID(side.Step()) }
