@@ -21,6 +21,8 @@ func commands() []*cobra.Command {
 		newScoreboardCommand(),
 		newScalingCommand(),
 		newChaosCommand(),
+		newJamsCommand(),
+		newOverloadCommand(),
 		newGraphsCommand(),
 		newWorkerCommand(),
 	}
