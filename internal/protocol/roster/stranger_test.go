@@ -32,7 +32,7 @@ func TestARosterIsNotTrustedUntilItHasSeenThatOfANewNeighborWhichShowsNoDigest(t
 
 func TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack(t *testing.T) {
 	const expired = 70
-	f := settledFleet(t, 3, saved(0, expired))
+	f := settledFleet(t, 3, saved(0, 1, 2, 3, expired))
 	f.members[0].OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
 	f.run(2 * soon)
 	f.mustAllTrust([]skipplus.ID{1, 2, 3})
