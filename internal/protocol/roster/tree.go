@@ -86,7 +86,7 @@ func (r *Roster) slow(n *overlay.Neighbor) bool {
 
 // heeds reports whether a neighbor can be expected to pass a bulletin on.
 func (r *Roster) heeds(n *overlay.Neighbor) bool {
-	return n.Confirmed() && n.Revision >= bulletinsSince && !n.Missing(r.self.Now) && !r.lately(n.UnheededAt, base.ShunFor)
+	return n.Confirmed() && n.Revision >= bulletinsSince && !n.Missing(r.self.Now) && !r.since(n.UnheededAt, base.ShunFor)
 }
 
 // quick reports whether it would do so at once.
