@@ -1,0 +1,53 @@
+# Why a full fleet could not start
+
+**Problem.** With release 0.5.0, 52,000 gateways on one machine of 32 cores never joined. On 320 cores they joined, and were not at rest after 150 s. The manual said that 60,000 fit on 32.
+
+The lab's warm-up on real sockets is a cold start: disks are empty, and only the true neighbors are planted. The simulator's warm-up also hands out the roster, which is why it never showed this.
+So the simulator was given the same start, and real gateways were run at the same 1,600 to a core: 8,000 on five cores. Datagrams were counted by their first message.
+All figures are single runs on a virtual machine that others kept full, and whose host took up to a quarter of the cores. Real times are therefore long, and vary by a third.
+
+## The roster grew with the square of the fleet
+
+In the simulator, with no limit on CPU, on 0.5.0. Traffic is for one gateway.
+
+| Gateways | All joined, s | At rest, s | Roster: datagrams; kB | All else: datagrams; kB | CPU-seconds | GiB |
+|---|---|---|---|---|---|---|
+| 1,000 | 6 | 14 | 98; 21 | 180; 25 | 8 | 0.2 |
+| 2,000 | 6 | 16 | 153; 39 | 198; 27 | 28 | 0.5 |
+| 4,000 | 7 | 20 | 249; 74 | 221; 30 | 89 | 1.4 |
+| 8,000 | 7 | 32 | 444; 150 | 267; 35 | 314 | 3.9 |
+| 16,000 | 7 | 51 | 992; 328 | 366; 43 | 1,241 | 15.3 |
+
+Each gateway gossiped its neighbors and pulled from others at random, so it sent about 20 bytes for each id, where the list takes under 2. Every id rebuilt a piece of 2 kB, and no two rosters shared any.
+The time to rest doubles with the fleet even though CPU is free, since a pull takes a round trip for each page. That alone gives about 150 s at 52,000, and is the failure on 320 cores.
+[The new roster](roster-spread.md) is built once.
+
+## Three loops fed on a late processor
+
+The roster was the first suspect for the other failure too, and that guess was only part right. With no roster at all, 8,000 on five cores still did not settle.
+
+| Build | Joined | After that |
+|---|---|---|
+| 0.5.0 | None in 70 s | Each sends 6 Syncs, 2 introductions and 2 rounds of gossip a second. Lag stays at 1.2 s |
+| No roster | Half in 70 s | Introductions, and searches for suspects, keep growing |
+| Also no introduction of a lagging neighbor | All in 36 s | 3 to 5 notices a second go on for 15 s |
+| The new roster, with that | All in 33 to 47 s | The notices go on, and the roster takes 45 s more |
+| Also no news of a lagging neighbor's pace | All in 47 s | The notices come in waves |
+| Also no word that a lag is over, until it has been for 8 s | 99% in 42 s | No notices |
+
+- **Introductions.** A neighbor's first round trip includes its wait for the processor. At 1 to 2 s that passed for a very slow link, and a gateway introduces each such neighbor to its kin once a second while others around it are lost.
+- **Paces.** A gateway's cost includes its lag. Each time that moved a neighbor to a slower pace, all neighbors were told, which added to their lag.
+- **"The lag is over"** went to all neighbors at once, from every gateway of the core. That brought the lag back, which was told to all again.
+
+## Founding waits for stragglers
+
+With three seeds for all and no planted neighbors, the fleet was founded after 15 s at 1,000, 23 s at 2,000, 42 s at 4,000 and 46 s at 8,000.
+A handful of gateways get no answer from any of the flooded seeds, and word of one such holds the whole fleet for up to 45 s. Renewing that word probes every neighbor about every 4 s.
+At 4,000 that was 358 probes for each gateway, and word that the fleet was adrift 300 more. It sent 2,000 Syncs in all, against 220 with planted neighbors.
+
+On full cores the tree never reports rest, so founding always takes its fallback of 21 s. That showed from 400 gateways to a core.
+
+## The rig
+
+A datagram costs 45 to 55 µs in all on those cores, of which the kernel takes a third. The profile is otherwise flat. A gateway needs about 270 Syncs to prove its neighbors and join, and sends about 400 when it lags.
+So 1,600 to a core need over 20 s of pure CPU before any loop adds to it, and a gateway gets a turn only about once a second. That is near the 2 s after which it gives up its neighbors' proofs and starts again.
