@@ -74,16 +74,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	// A reply repeats the challenge, since the first may have been lost.
 	if k.challenged() {
 		if k.dueAt <= c.self.Now || !k.challenge.Open() {
-			if !k.challenge.Open() {
-				k.challenge = c.cookies.challenge(k.Address)
-			}
-			c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
-			k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
-			k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
-			if k.challenge.Tries == 2 {
-				glut{c}.lookFor(k)
-				c.reconsider()
-			}
+			c.countTry(k)
 		}
 		m.Nonce = k.challenge.Nonce | uint32(k.challenge.Tries-1)
 		c.self.RepairBy(min(k.dueAt, c.rescanAt))
@@ -94,6 +85,9 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	c.port.Begin()
 	c.port.Put(&m)
 	c.Twin.contest(k)
+	if k.duty == held && !k.owed {
+		c.hooks.Greet(k.ID, false)
+	}
 	c.detector.Put(c.detector.Alarm())
 	// In a mass return a joiner's first try is missed since its receiver is busy, and early relays would add to that.
 	early := k.member || c.self.Joined
@@ -112,6 +106,20 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	}
 	k.echo, k.owed = 0, false
 	c.pacer.Send(k.Address, share)
+}
+
+// countTry notes one more try of a candidate, and when the next is due.
+func (c *Contacts) countTry(k *candidate) {
+	if !k.challenge.Open() {
+		k.challenge = c.cookies.challenge(k.Address)
+	}
+	c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
+	k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
+	k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
+	if k.challenge.Tries == 2 {
+		glut{c}.lookFor(k)
+		c.reconsider()
+	}
 }
 
 // giveUpSilent gives up on the candidates that have had their tries.
