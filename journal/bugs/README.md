@@ -108,7 +108,7 @@ Some came from the fixes above, and were in no release.
 | [A hub with 10,000 dead pointers drained none for 200 s](n-hub-full-of-dead-pointers.md) | fixed |
 | [The independent check still fails at 1,000](n-independent-check-fails.md) | open |
 | [A district that returns after weeks brings expired ids back](n-island-brings-expired-ids-back.md) | fixed |
-| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | fixed, and undone on purpose, since the fix [lost a site's dead](n-restarted-site-forgets-its-dead |
+| [Two spares brought their bench's ids to the whole fleet](n-spares-spread-their-bench.md) | impossible |
 | [A small fleet that returned among many newcomers dropped its rosters](n-new-site-erases-the-roster.md) | fixed |
 | [The first gateway of a second machine never joined, and gave 127.0.0.1](n-joiner-gives-another-machines-loopback.md) | fixed |
 | [Junk kept a small fleet marked for over a minute](n-junk-word-of-a-seed-lingers.md) | fixed |
