@@ -14,6 +14,7 @@ func (h *hooks) Added(n *overlay.Neighbor) {
 	h.contacts.StableSetChanged()
 	h.tenure.Added(n)
 	h.join.Added(n)
+	h.merge.Added(n)
 	(*Gateway)(h).seekLost(n)
 }
 
@@ -48,7 +49,10 @@ func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
 	h.tenure.Unlisted(id)
+	h.tenure.Vetoes.OnDoubted(id)
 }
+
+func (h *hooks) Greet(id skipplus.ID, seed bool) { h.merge.Greet(id, seed) }
 
 func (h *hooks) Yielded() { h.tenure.Restart() }
 
@@ -65,5 +69,6 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
+	h.tenure.Vetoes.Accompany(n)
 	h.retirements.Accompany(n)
 }

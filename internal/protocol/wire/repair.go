@@ -132,6 +132,7 @@ type Suspect struct {
 	IDs, Unsure []skipplus.ID
 	// Swamped do answer, but on links far slower than the sender's, which are busy.
 	Swamped []skipplus.ID
+	// Indirect and Wall are sent only beside release 0.5.0, which knows no Veto.
 	// Indirect run, but have reached the sender only through another gateway.
 	Indirect []skipplus.ID
 	// Wall, unless zero, is how many hops the receiver lies from a gateway that is overloaded with relaying across a block.
@@ -189,6 +190,9 @@ func (m *Twin) fields(c *codec) {
 
 // Heard goes to the source address of a stranger that advertises another, so
 // that it can tell an unusable advertised address from a dead network.
-type Heard struct{}
+type Heard struct {
+	// Confined: its address holds only on a link that the two share, so nothing else that it sends is heard.
+	Confined bool
+}
 
-func (*Heard) fields(*codec) {}
+func (m *Heard) fields(c *codec) { c.flags(&m.Confined) }
