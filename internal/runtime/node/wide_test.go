@@ -10,9 +10,9 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Clients keep 4 MiB beside any watch. This counts the ledger and the profiles. The program, Go's runtime and the core's list are as measured.
+// Clients keep 6 MiB beside any watch. This counts the ledger and the profiles. The program, Go's runtime and the core's list are as measured.
 func TestAFleetOfLongProfilesLeavesClientsTheirMemory(t *testing.T) {
-	const fleet, limit, idleAgent, clients = 60_000, 64 << 20, (11 + 12 + 15) << 20, 4 << 20
+	const fleet, limit, idleAgent, clients = 60_000, 64 << 20, (11 + 12 + 15) << 20, 6 << 20
 	n, open := idleFeeds(1)
 	open[0].Filled = nil // as for a standing picture
 	before := liveBytes(n)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// collectorsRoom is the part of Go's soft limit that is left for garbage, and for the runtime's own tables.
-	collectorsRoom = 8 << 20
+	collectorsRoom = 11 << 20
 	// recheckEvery is the longest that clients are kept short for memory that is only garbage.
 	recheckEvery = 10 * time.Second
 	// Clients are charged before they use memory. So unless they are idle, the gateway's part is taken to shrink only slowly.
@@ -34,6 +34,7 @@ func (o *ownMemory) update(now time.Time, used, charged int64) {
 
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
 func (a *agent) shareMemory() {
+	runtime.GC() // The last may have come before the record was read.
 	var own ownMemory
 	collected := make(chan struct{}, 1)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}

@@ -28,6 +28,8 @@ const (
 type Places struct {
 	// taken has an entry for each guest that is still being served.
 	taken chan struct{}
+	// full, if set, reports whether there is no memory for another, though there may be a place.
+	full func() bool
 
 	mu     sync.Mutex
 	guests map[*Guest]*Lobby
@@ -45,6 +47,11 @@ func affordable(wanted, files int) int {
 
 // take returns false if ctx ends first. Otherwise the place must be freed.
 func (p *Places) take(ctx context.Context, guest *Guest, lobby *Lobby) bool {
+	for p.full != nil && p.full() {
+		if p.evictOne(); sleep(ctx, roomPause) != nil {
+			return false
+		}
+	}
 	select {
 	case p.taken <- struct{}{}:
 	default:

@@ -102,6 +102,7 @@ func newHall(connections int) *hall {
 
 func newLedger(scale int) *ledger {
 	l := &ledger{plain: newHall(MaxConnections), sealed: newHall(MaxTLSConnections), handshaking: make(chan struct{}, 1)}
+	l.plain.places.full, l.sealed.places.full = l.overcrowded, l.overcrowded
 	l.desks = make(chan struct{}, localDesks*max(1, scale))
 	for class, bytes := range classBytes {
 		l.accounts[class].free.Store(bytes)
