@@ -34,5 +34,6 @@ func (g *Gateway) audit() {
 	g.publisher.Audit()
 	g.detector.Watched = g.publisher.HasSubscribers()
 	g.watcher.Audit()
+	g.caller.Audit()
 	g.self.RepairSoon()
 }

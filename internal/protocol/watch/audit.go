@@ -21,7 +21,8 @@ func (w *Watcher) Audit() {
 	slices.SortStableFunc(w.members, func(a, b *member) int { return cmp.Compare(a.ID, b.ID) })
 	w.members = slices.CompactFunc(w.members, func(a, b *member) bool { return a.ID == b.ID })
 	w.cover()
-	rollCall{w}.choose()
+	rollCall{w}.plan()
+	w.delegations.audit(now)
 	// Junk may have hidden a change, so any sign of it has everything looked at again.
 	if max(w.link.heardAt, w.passedAt) > now || slices.ContainsFunc(w.members, func(m *member) bool { return !m.sound(now) }) ||
 		slices.ContainsFunc(s.open, func(open openSearch) bool { return open.began > now || open.began < now-search.MaxTimeout }) {

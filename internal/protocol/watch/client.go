@@ -42,10 +42,7 @@ func (w *Watcher) Open(request Request) error {
 	if len(w.clients) == 0 {
 		w.link.heardAt = now // nobody was testing the link
 	}
-	added := slices.Clone(c.ranges)
-	for _, r := range w.covered {
-		added.remove(r)
-	}
+	added := c.ranges.without(w.covered)
 	w.clients, w.covered = append(w.clients, c), covered
 	for _, r := range added {
 		w.relist(r)
@@ -74,7 +71,7 @@ func (w *Watcher) cover() {
 	w.prune()
 	w.searches.keepTo(w.covered, w.Searcher)
 	if len(w.clients) == 0 {
-		w.searches = searches{}
+		w.searches, w.delegations = searches{}, delegations{}
 	}
 }
 

@@ -33,6 +33,7 @@ type rig struct {
 	t         *testing.T
 	watcher   Watcher
 	publisher Publisher
+	caller    Caller
 
 	// running holds the run of each gateway that answers questions. Those in listed are what searches find.
 	running map[skipplus.ID]uint32
@@ -50,6 +51,11 @@ type rig struct {
 	spread wire.Span
 	// narrow is what the members say of their links.
 	narrow bool
+	// capacity is what they offer as callers. Without any, they are of the release before. declining is the one that is too busy.
+	capacity  uint8
+	declining skipplus.ID
+	// lists are those that they have been given to call.
+	lists map[uint64][]wire.Pointer
 
 	asked    []search.RangeRequest
 	searches int
@@ -76,7 +82,7 @@ func newPort(self *base.Self, transmit func(netip.AddrPort, []byte)) *session.Po
 }
 
 func newRig(t *testing.T, members ...skipplus.ID) *rig {
-	r := &rig{t: t, running: map[skipplus.ID]uint32{}}
+	r := &rig{t: t, running: map[skipplus.ID]uint32{}, lists: map[uint64][]wire.Pointer{}}
 	self := base.NewSelf(time.Hour, ownID, "test", base.DefaultRound, base.DefaultBudget, coretest.Scrambler(1, 0), func(base.Event) {})
 	self.Joined = true
 	far := newPort(&self, nil)
@@ -96,6 +102,7 @@ func newRig(t *testing.T, members ...skipplus.ID) *rig {
 	r.Partitioned = func() bool { return false }
 	r.Healing, r.CutOff = r.Partitioned, r.Partitioned
 	r.watcher, r.publisher = NewWatcher(r.Parts), NewPublisher(r.Parts, []byte("profile"))
+	r.caller = NewCaller(&r.watcher)
 	r.start(members...)
 	return r
 }
@@ -183,11 +190,13 @@ func (r *rig) run(period base.Time) []letter {
 		if r.Self.Now%(8*time.Second) == 0 {
 			r.watcher.Audit()
 			r.publisher.Audit()
+			r.caller.Audit()
 		}
 		asked, before := r.asked, len(r.sent)
 		r.asked = nil
 		r.watcher.Advance()
 		r.publisher.Advance()
+		r.caller.Advance()
 		r.Pacer.Drain(pacer.Notices, pacer.Lookups)
 		r.Pacer.Drain(pacer.Queries, pacer.Lookups)
 		for _, l := range r.sent[before:] {
@@ -200,16 +209,45 @@ func (r *rig) run(period base.Time) []letter {
 	return r.sent
 }
 
+func idAt(address netip.AddrPort) skipplus.ID {
+	ip := address.Addr().As4()
+	return skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
+}
+
 func (r *rig) answerQuestion(l letter) {
-	ip := l.to.Addr().As4()
-	id := skipplus.ID(ip[2])<<8 | skipplus.ID(ip[3])
+	id := idAt(l.to)
 	if question, ok := l.message.(*wire.Subscribe); ok && r.running[id] != 0 && !r.deaf && (r.lose == 0 || r.Self.Random.Float64() >= r.lose) {
-		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread, Narrow: r.narrow}
+		word := &wire.Update{From: id, Boot: r.sender(id).Boot, Nonce: question.Nonce, At: question.At, Run: r.running[id], Full: r.full, Spread: r.spread, Narrow: r.narrow, Capacity: r.capacity}
 		if slices.Contains(r.listed, id) {
 			word.Surroundings = r.surroundings(id)
 		}
 		r.watcher.OnUpdate(word)
+		r.caller.OnUpdate(word)
 	}
+	if question, ok := l.message.(*wire.RollCall); ok && r.running[id] != 0 && !r.deaf {
+		r.watcher.OnRoll(r.callRoll(id, question))
+	}
+}
+
+// callRoll plays a caller.
+func (r *rig) callRoll(id skipplus.ID, question *wire.RollCall) *wire.Roll {
+	roll := &wire.Roll{Nonce: question.Nonce, Outcome: wire.RollDiffers}
+	if len(question.Callees) > 0 {
+		r.lists[question.Key] = question.Callees
+	}
+	for _, callee := range r.lists[question.Key] {
+		seen := r.surroundings(callee.ID)
+		roll.Digests = append(roll.Digests, min(r.running[callee.ID], 1)*digestOf(callee, r.sender(callee.ID).Boot, hashOf(&seen)))
+	}
+	switch {
+	case id == r.declining:
+		roll.Outcome, roll.Digests = wire.RollDeclined, nil
+	case roll.Digests == nil:
+		roll.Outcome = wire.RollUnknown
+	case sumOf(roll.Digests) == question.Sum:
+		roll.Outcome, roll.Digests = wire.RollAgrees, nil
+	}
+	return roll
 }
 
 func (r *rig) watch(tag uint64, ranges ...skipplus.Range) error {

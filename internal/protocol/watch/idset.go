@@ -41,6 +41,15 @@ func (s idSet) shared(other idSet) (both idSet) {
 	return both
 }
 
+// without returns the ids that another set lacks.
+func (s idSet) without(other idSet) idSet {
+	rest := slices.Clone(s)
+	for _, r := range s.shared(other) {
+		rest.remove(r)
+	}
+	return rest
+}
+
 func (s *idSet) add(r skipplus.Range) {
 	from, to := s.meeting(widened(r))
 	if from < to {

@@ -1,12 +1,10 @@
 package watch
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -70,11 +68,17 @@ func TestNewsThatWasLostWhileARangeWasOutOfReachShowsWhenItIsBack(t *testing.T) 
 	}
 }
 
-// watchMany returns a rig that has long been watching so many members, with even ids from 1000 up.
+// watchMany returns a rig that has long been watching so many members of the release before, with even ids from 1000 up.
 func watchMany(t *testing.T, members int, spread time.Duration) *rig {
 	t.Helper()
+	return watchCallers(t, members, spread, 0)
+}
+
+// watchCallers is watchMany for members that offer to call others.
+func watchCallers(t *testing.T, members int, spread time.Duration, capacity uint8) *rig {
+	t.Helper()
 	r := newRig(t, 5, 60000)
-	r.spread = wire.SpanOf(spread)
+	r.spread, r.capacity = wire.SpanOf(spread), capacity
 	for id := range skipplus.ID(members) {
 		r.running[1000+2*id], r.listed = 1, append(r.listed, 1000+2*id)
 	}
@@ -92,7 +96,7 @@ func watchTooMany(t *testing.T) *rig {
 	t.Helper()
 	r := watchMany(t, 2000, 0)
 	r.Self.Budget = 20
-	if r.expect(5 * time.Second); len(r.watcher.called) > 0 {
+	if r.expect(5 * time.Second); r.watcher.pieces[0].direct {
 		t.Fatal("it has a roll call")
 	}
 	return r
@@ -145,14 +149,6 @@ func TestAWideWatchShowsAChangeThoughAllNewsOfItIsLost(t *testing.T) {
 	r.expectInAnyOrder(30*time.Second, "down 4000.1 silent", "suspect 4000.1", "up 2001.1")
 }
 
-func TestASweepThatIsRefusedLeavesTheListSynced(t *testing.T) {
-	r := watchTooMany(t)
-	r.refusal, r.searches = search.ReasonBusy, 0
-	if r.expect(time.Minute); r.searches == 0 || r.searches > 30 {
-		t.Errorf("%d searches", r.searches)
-	}
-}
-
 func TestAWideWatchShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
 	r := watchMany(t, 2000, 0)
 	r.start(4000)
@@ -162,11 +158,7 @@ func TestAWideWatchShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
 func TestAWatchThatIsTooWideForARollCallShowsARestartThoughAllNewsOfItIsLost(t *testing.T) {
 	r := watchTooMany(t)
 	r.start(4000)
-	var wrong error
-	if r.run(30 * time.Second); r.watcher.clients[0].synced && !slices.Contains(r.events, "up 4000.2") {
-		wrong = errors.New("a list is synced 30 s after one of its members restarted unseen")
-	}
-	knownbug.Always(t, "k07-watch-synced-with-the-dead", wrong)
+	r.expect(30*time.Second, "up 4000.2")
 }
 
 func TestAWatchThatEndsLeavesNoSearchBehind(t *testing.T) {

@@ -35,6 +35,9 @@ type member struct {
 	roundTrip, heardAt, spread base.Time
 	sides                      [2]sight
 	narrow                     bool
+	// capacity is its word on calling others, and surroundings the hash of its last update.
+	capacity     uint8
+	surroundings uint32
 	// checkedAt is when it, or the gateway on each side, last bore out what is listed of that side.
 	checkedAt [2]base.Time
 
@@ -52,7 +55,7 @@ type member struct {
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
 type sight struct {
 	end              skipplus.ID
-	mark             uint16
+	mark             uint32
 	doubted, vouched bool
 }
 

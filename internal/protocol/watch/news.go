@@ -20,7 +20,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	first, onGoodbye := m.run == 0, w.OnGoodbye
 	m.heardAt, m.spread, m.narrow = w.Self.Now, update.Spread.Duration(), update.Narrow
 	m.checkedAt = [...]base.Time{w.Self.Now, w.Self.Now}
-	w.crowd = max(w.crowd, m.spread)
+	w.crowd, m.surroundings = max(w.crowd, m.spread), hashOf(&update.Surroundings)
 	switch {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
 		w.onAnswer(m, update)
@@ -46,7 +46,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 				n.checkedAt[base.SideOf(n.ID, m.ID)] = w.Self.Now
 			}
 		}
-		m.sides[side] = sight{end, next.Mark, next.Doubted, next.Vouched}
+		m.sides[side] = sight{end, markOf(next.Pointer, next.Mark), next.Doubted, next.Vouched}
 		// Two members that disagree would otherwise have each other asked for ever.
 		if update.Nonce == 0 || m.sides[side] != before {
 			w.checkSkipped(m, side, next)

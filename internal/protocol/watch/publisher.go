@@ -216,7 +216,7 @@ func (p *Publisher) spread() wire.Span {
 }
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
-	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
+	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
 	if question.Run != p.run {
 		m.Profile = p.profile
 	}

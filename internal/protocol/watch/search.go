@@ -49,8 +49,8 @@ type openSearch struct {
 	began base.Time
 	// size is about how many ids it asks for.
 	size int
-	// lookup: it is for one member that is in doubt. sweep: nothing is, so it holds no list up.
-	lookup, sweep bool
+	// lookup: it is for one member that is in doubt.
+	lookup bool
 }
 
 // lists reports whether any part of a range is yet to be listed.
@@ -59,7 +59,7 @@ func (s *searches) lists(r skipplus.Range) bool {
 }
 
 func (s openSearch) lists(r skipplus.Range) bool {
-	return !s.lookup && !s.sweep && s.ids.From <= r.To && r.From <= s.ids.To
+	return !s.lookup && s.ids.From <= r.To && r.From <= s.ids.To
 }
 
 // keepTo gives up the searches, wanted or under way, for what is no longer watched.
@@ -150,9 +150,7 @@ func (w *Watcher) planSearches() (planned []openSearch, ids int) {
 	s, room, unasked, resting := &w.searches, idsPerDatagram*w.Pacer.Budget(), 0, w.Self.Now < w.searches.restUntil
 	var busy idSet
 	for _, open := range s.open {
-		if !open.sweep {
-			busy.add(open.ids)
-		}
+		busy.add(open.ids)
 		room -= open.size + searchCost
 	}
 	for _, m := range w.members {
@@ -220,7 +218,6 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 			w.searches.failures = 0
 		}
 		w.onAbsent(s, found, answer.Partitioned)
-	case s.sweep:
 	case !s.lookup:
 		for _, m := range w.members.within(s.ids) {
 			suspicion{w}.notFound(m)

@@ -6,6 +6,8 @@
 //
 // News only says where to look. A gateway is up when it has answered, and down when
 // it has said goodbye or a search has left it out, so a watch is as sure as a lookup.
+//
+// News can be lost, so a roll call checks the whole list again and again. A [Caller] among the members does that for all their watchers.
 package watch
 
 import (
@@ -113,13 +115,18 @@ type Parts struct {
 	Partitioned, Healing, CutOff func() bool
 }
 
-// limiter holds a stream of datagrams to half of the budget and of the link. Up to a round may be saved.
+// limiter holds a stream of datagrams to a share of the budget and of the link. Up to a round may be saved.
 type limiter struct{ opensAt base.Time }
 
-// post sends a datagram. While lookups are queuing it goes ahead of them, and counts four times.
-// It never waits for that queue to empty: watchers that get no answer would keep it full.
+// post sends a datagram of a stream that may take half.
 func (l *limiter) post(p *Parts, to netip.AddrPort, message wire.Message) {
-	lane, cost := pacer.Queries, p.Pacer.Takes(2)
+	l.postWithin(2, p, to, message)
+}
+
+// postWithin sends a datagram of a stream that may take one part in so many. While lookups are queuing it goes ahead of them, and counts four times.
+// It never waits for that queue to empty: watchers that get no answer would keep it full.
+func (l *limiter) postWithin(share int, p *Parts, to netip.AddrPort, message wire.Message) {
+	lane, cost := pacer.Queries, p.Pacer.Takes(share)
 	if p.Pacer.Waiting(pacer.Queries) > p.Pacer.Budget()/2 {
 		lane, cost = pacer.Notices, 4*cost
 	}

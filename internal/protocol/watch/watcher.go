@@ -22,11 +22,14 @@ const (
 type Watcher struct {
 	*Parts
 	clients []*client
-	// covered is the union of their ranges, and called the part that has a roll call.
-	covered, called idSet
-	members         memberList
-	searches        searches
-	sweep           sweep
+	// covered is the union of their ranges, and pieces the same in the order of their roll calls.
+	covered     idSet
+	pieces      []piece
+	members     memberList
+	searches    searches
+	delegations delegations
+	// turn is where the pages that have no caller are next called from.
+	turn skipplus.ID
 
 	// crowd is the longest spread that any member has lately asked for.
 	crowd   base.Time
@@ -98,7 +101,7 @@ func (w *Watcher) Advance() {
 	if now >= w.sampleAt {
 		w.sampleAt = now + samplePeriod(w.Parts, w.covered)
 		w.prune()
-		rollCall{w}.choose()
+		rollCall{w}.plan()
 		for _, r := range w.covered {
 			w.sample(r)
 		}
@@ -107,7 +110,6 @@ func (w *Watcher) Advance() {
 	lapsed := rollCall{w}.advance()
 	w.askAll()
 	w.startSearches()
-	w.sweep.advance(w)
 	var unsettled memberList
 	for _, m := range w.members {
 		if !m.settled() || m.question.Open() && now-m.question.FirstAt > sampleEvery+2*m.roundTrip {

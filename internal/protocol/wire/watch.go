@@ -33,6 +33,8 @@ type Update struct {
 	Spread Span
 	// Narrow: its link is narrow or full, so a burst can silence it for seconds.
 	Narrow bool
+	// Capacity is the power of two that gives how many it can call for a RollCall in 3 s. It is zero if it takes none.
+	Capacity uint8
 	// Others are more subscribers, to whom the receiver is to pass it on.
 	Others []Recipient
 
@@ -59,7 +61,7 @@ func (r Recipient) Bytes() int { return 3 + r.Address.Addr().BitLen()/8 + 4*int(
 func (m *Update) fields(c *codec) {
 	c.id(&m.From)
 	answers := m.Nonce != 0
-	c.flags(&answers, &m.Full, &m.Narrow)
+	c.flagsBelow(&m.Capacity, &answers, &m.Full, &m.Narrow)
 	m.Surroundings.fields(c)
 	integer(c, &m.Spread, 1)
 	for i := range count(c, &m.Others) {
