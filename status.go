@@ -17,6 +17,8 @@ type Status struct {
 	Version string         `json:"version"`
 	Address netip.AddrPort `json:"address"`
 	Profile
+	// Boot differs after each restart. It is the number that watches give for this gateway.
+	Boot uint32 `json:"boot"`
 	// Joined says that the join was acknowledged, so that others find this gateway.
 	Joined bool `json:"joined"`
 	// Stable says that nothing the gateway knows would change its neighbors.
@@ -89,7 +91,7 @@ func (g *Gateway) Status() Status {
 	status := Status{
 		ID: core.ID, Bits: core.Bits.String(), Network: network, Version: build.Version(), Address: core.Address,
 		Profile: Profile(published),
-		Joined:  core.Joined, Stable: core.Stable,
+		Boot:    core.Run, Joined: core.Joined, Stable: core.Stable,
 		Neighbors: make([]Neighbor, len(core.Neighbors)),
 		Temporary: core.Temporary, Lost: core.Lost, Hints: core.Hints, Reach: Reach{Now: core.Reach.Now, Before: core.Reach.Before, SeedsSilent: core.Reach.SeedsSilent},
 		Evictions: core.Counters.Evictions, Goodbyes: core.Counters.Goodbyes,

@@ -161,6 +161,22 @@ func TestANewWatchAndTheOutageHaveAnIsolatedAgentsOwnGateway(t *testing.T) {
 	})
 }
 
+func TestAWatchShowsTheRestartOfAnIsolatedAgentsGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, b := newSite(t, 1, 2, 3), newSite(t)
+		a.Silence(2)
+		b.isolate(2)
+		b.seesNothing, b.Self.Boot = true, 7
+		v := watchThrough(t, a, b)
+		v.expect(time.Minute, "up 1, up 3, up 2, synced")
+		b.Self.Boot = 8
+		if v.expect(15*time.Second, "up 2"); v.last.Gateway.Boot != 8 {
+			t.Errorf("got %+v", v.last)
+		}
+		v.expect(time.Minute, "")
+	})
+}
+
 func TestARangeIsARetryWhileAnIsolatedAgentIsTooBusyToFindItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newSite(t, 1, 2, 3), newSite(t)

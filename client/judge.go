@@ -176,6 +176,12 @@ func (r *roll) checked(result fernmoor.Result, more bool) {
 		if m.told != nil && found.Peer == m.told.Gateway.Peer {
 			found.Boot = m.told.Gateway.Boot
 		}
+		// A lookup shows no restart, and no stream does while the gateway is isolated. Its agent's status does.
+		for i, a := range r.agents {
+			if r.views[i].adrift && len(result.Conflict) == 0 {
+				found.Boot = cmp.Or(a.pulse.bootOf(result.ID), found.Boot)
+			}
+		}
 		r.tellAlive(m, &fernmoor.Event{Kind: fernmoor.EventUp, Gateway: found, Conflict: result.Conflict})
 	case errors.Is(result.Err, fernmoor.ErrNotFound) && m.told == nil:
 		delete(r.doubts, result.ID)

@@ -58,8 +58,9 @@ type pulse struct {
 	took, roundTrip time.Duration
 	// cutOff says that its latest status had it on the small side of a split.
 	cutOff bool
-	// id is that of its own gateway.
-	id fernmoor.ID
+	// id and boot are those of its own gateway.
+	id   fernmoor.ID
+	boot uint32
 	// heardAt is when it last gave any sign of life, and connecting how long its latest TCP handshake took.
 	heardAt    time.Time
 	connecting time.Duration
@@ -121,6 +122,16 @@ func (p *pulse) ownGateway() (fernmoor.ID, time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.id, grace + p.roundTrip + 2*p.connecting
+}
+
+// bootOf returns the boot number of a gateway if it is the agent's own and that has just said so, or else zero.
+func (p *pulse) bootOf(id fernmoor.ID) uint32 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if id != p.id || time.Since(p.answeredAt) > pulseLingers {
+		return 0
+	}
+	return p.boot
 }
 
 // isUnheard reports whether it has given no sign of life since some time.
@@ -231,7 +242,7 @@ func (p *pulse) note(began time.Time, status fernmoor.Status, err error) time.Du
 	warns := func(code string) bool {
 		return slices.ContainsFunc(status.Warnings, func(w fernmoor.Warning) bool { return w.Code == code })
 	}
-	p.cutOff, p.id = warns("partitioned"), status.ID
+	p.cutOff, p.id, p.boot = warns("partitioned"), status.ID, status.Boot
 	mark(&p.isolatedSince, warns("isolated"))
 	mark(&p.unjoinedSince, err == nil && !status.Joined && len(status.Neighbors) == 0)
 	if !p.isolatedSince.IsZero() || !p.unjoinedSince.IsZero() {

@@ -1,18 +1,15 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/watch"
 )
 
 func TestAWatcherWithTwoWaysOutIsSynced(t *testing.T) {
 	t.Parallel()
-	var late error
 	for seed := range uint64(3) {
 		f, nodes := newFleet(t, Settings{Seed: seed}, 32)
 		f.must(f.Converge(nodes))
@@ -23,8 +20,7 @@ func TestAWatcherWithTwoWaysOutIsSynced(t *testing.T) {
 			synced = synced || e.Kind == watch.Synced
 		}})
 		if f.RunFor(time.Minute); !synced {
-			late = errors.New("the watch was not synced in a minute")
+			t.Errorf("seed %d: the watch was not synced in a minute", seed)
 		}
 	}
-	knownbug.Always(t, "n-blocked-watcher-never-syncs", late)
 }

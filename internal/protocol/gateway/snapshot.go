@@ -29,7 +29,7 @@ func (g *Gateway) OwnLink() OwnLink { return OwnLink{g.port.Address(), g.pacer.G
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now base.Time) Status {
 	status := Status{
-		ID: g.self.ID, Network: g.self.Network, Bits: g.self.Bits, Address: g.port.Address(), Joined: g.self.Joined, Stable: g.stable(),
+		ID: g.self.ID, Network: g.self.Network, Bits: g.self.Bits, Address: g.port.Address(), Run: g.publisher.Run(), Joined: g.self.Joined, Stable: g.stable(),
 		Temporary: g.contacts.Len(), Lost: g.lostPeers(), Hints: len(g.table.Hints.Entries),
 		RosterIDs: g.Roster().Known.Len(), RosterTrusted: g.roster.Trusted(),
 		Round: g.self.Round, Budget: g.self.Budget, LinkBytes: g.pacer.LinkBytes(), Link: g.pacer.Link(), Lag: g.self.LagAt(now), Peak: g.pacer.Peak(),

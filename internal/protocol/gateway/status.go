@@ -17,7 +17,9 @@ type Status struct {
 	Network string
 	Bits    skipplus.Bits
 	Address netip.AddrPort
-	Joined  bool
+	// Run is what watches give for this run.
+	Run    uint32
+	Joined bool
 	// Stable says that the gateway is locally stable: its neighbors' views are
 	// current, its edges mutual, and nothing in them would change its set.
 	Stable bool

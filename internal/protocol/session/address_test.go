@@ -41,7 +41,7 @@ func TestARelayIsGivenUpWhenTheTestIsAnsweredFromAnotherAddress(t *testing.T) {
 		from, m := receiver.next(t, sender)
 		receiver.OnDirect(&from, m.(*wire.Direct))
 	}
-	if hop := a.nextHop(second); hop != second {
+	if hop := a.NextHop(second); hop != second {
 		t.Errorf("it still goes through %v", hop)
 	}
 }

@@ -69,6 +69,9 @@ func NewPublisher(parts *Parts, profile []byte) Publisher {
 	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
 }
 
+// Run returns the number by which watchers tell this run from others.
+func (p *Publisher) Run() uint32 { return p.run }
+
 // HasSubscribers reports whether any gateway watches this one.
 func (p *Publisher) HasSubscribers() bool { return len(p.subscribers) > 0 }
 
