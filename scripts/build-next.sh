@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a stand-in for a later release into the file $1, to test that the wire format can grow.
-# It raises the revision, follows each Sync with a message of a new kind, and adds a field to four messages.
+# It raises the revision, which changes its cipher, follows each Sync with a message of a new kind, and adds a field to four messages.
 set -euo pipefail
 program=$(realpath -m "$1")
 cd "$(dirname "$0")/.."

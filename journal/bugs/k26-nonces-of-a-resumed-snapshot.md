@@ -1,6 +1,6 @@
 # A snapshot that is resumed twice reuses nonces, and replays count again
 
-Status: open. Both are narrowed. No whole fix fits a datagram that 0d917d4 can read.
+Status: open. Both are narrowed. This release opens the datagrams that end the reuse, and the next one sends them: see [nonces](../nonces.md).
 
 ## Found by
 A model that read the manual's own list of what security leaves out.

@@ -25,7 +25,7 @@ func IsBrief(datagram []byte) bool {
 func (s *Sealer) SealBrief(buffer []byte, header Header, payload []byte) []byte {
 	s.setNonce(header)
 	out := append(append(buffer[:0], s.briefPrefix[0]), s.nonce[17:20]...)
-	return s.held[0].Seal(out, s.nonce[:], payload, s.briefPrefix[:])
+	return s.held[0].cipherFor(out[0]).Seal(out, s.nonce[:], payload, s.briefPrefix[:])
 }
 
 // OpenBrief is like Open, given the header that was last heard from the datagram's source.

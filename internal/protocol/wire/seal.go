@@ -5,6 +5,7 @@
 // The messages are sealed with XChaCha20-Poly1305. Its nonce is sender, boot
 // and counter, and the cipher derives a subkey from the first two, so every run
 // of every gateway has a key of its own while receivers keep no state for it.
+// A later revision seals with AES-SIV instead, and this one can open that.
 // The check needs no key, and tells why a datagram does not open. A routine
 // probe between neighbors has a brief header instead, which leaves out what they know.
 // Integers are big-endian. docs/wire-format.md lists the messages.
@@ -19,6 +20,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/tink-crypto/tink-go/v2/daead/subtle"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -69,9 +71,31 @@ type Sealer struct {
 	held, retired []keyed
 }
 
+// keyed has a key's ciphers.
 type keyed struct {
-	key Key
-	cipher.AEAD
+	key          Key
+	counted, siv cipher.AEAD
+}
+
+// cipherFor goes by the revision in a datagram's first byte.
+func (k keyed) cipherFor(first byte) cipher.AEAD {
+	if first>>versionBits >= sivSince {
+		return k.siv
+	}
+	return k.counted
+}
+
+// derive returns a cipher with a key of its own.
+func derive(key Key, purpose string, bytes int, newCipher func([]byte) (cipher.AEAD, error)) cipher.AEAD {
+	derived, err := hkdf.Key(sha256.New, key[:], nil, purpose, bytes)
+	if err != nil {
+		panic(err) // only for an impossible key length
+	}
+	aead, err := newCipher(derived)
+	if err != nil {
+		panic(err) // likewise
+	}
+	return aead
 }
 
 // NewSealer returns a Sealer that seals with the first key and opens with any.
@@ -88,15 +112,11 @@ func (s *Sealer) SetKeys(keys []Key) {
 	s.retired = slices.DeleteFunc(append(s.held, s.retired...), func(k keyed) bool { return slices.Contains(keys, k.key) })
 	s.held, s.retired = nil, s.retired[:min(len(s.retired), maxRetiredKeys)]
 	for _, key := range keys {
-		derived, err := hkdf.Key(sha256.New, key[:], nil, "fernmoor datagram 4 "+s.network, chacha20poly1305.KeySize)
-		if err != nil {
-			panic(err) // only for an impossible key length
-		}
-		aead, err := chacha20poly1305.NewX(derived)
-		if err != nil {
-			panic(err) // likewise
-		}
-		s.held = append(s.held, keyed{key, aead})
+		s.held = append(s.held, keyed{
+			key:     key,
+			counted: derive(key, "fernmoor datagram 4 "+s.network, chacha20poly1305.KeySize, chacha20poly1305.NewX),
+			siv:     derive(key, "fernmoor siv datagram 4 "+s.network, subtle.AESSIVKeySize, newSIV),
+		})
 	}
 }
 
@@ -104,7 +124,7 @@ func (s *Sealer) SetKeys(keys []Key) {
 func (s *Sealer) Seal(buffer []byte, header Header, payload []byte) []byte {
 	s.setNonce(header)
 	out := append(append(buffer[:0], s.prefix[0], s.prefix[1], 0, 0), s.nonce[:8]...)
-	out = s.held[0].Seal(append(out, s.nonce[16-BootBytes:20]...), s.nonce[:], payload, s.prefix[:])
+	out = s.held[0].cipherFor(out[0]).Seal(append(out, s.nonce[16-BootBytes:20]...), s.nonce[:], payload, s.prefix[:])
 	binary.BigEndian.PutUint16(out[checkAt:], s.check(out[0], out))
 	return out
 }
@@ -166,7 +186,7 @@ func (s *Sealer) setNonce(header Header) {
 
 func (s *Sealer) openWith(keys []keyed, buffer, sealed, associated []byte) ([]byte, bool) {
 	for _, key := range keys {
-		if payload, err := key.Open(buffer[:0], s.nonce[:], sealed, associated); err == nil {
+		if payload, err := key.cipherFor(associated[0]).Open(buffer[:0], s.nonce[:], sealed, associated); err == nil {
 			return payload, true
 		}
 	}
