@@ -21,7 +21,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | Package | Owns |
 |---|---|
 | `gateway` | The wiring, and the API that a driver calls |
-| `watch` | Watches, at both ends |
+| `watch` | Watches, at both ends, and the callers who make roll calls for them |
 | `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
 | `search` | The searches of origins, keepers, collectors, and neighbors that search for another |
 | `route` | Each query's next step |

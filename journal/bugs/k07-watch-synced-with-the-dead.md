@@ -1,6 +1,6 @@
 # A watch stays synced while dead members show as up
 
-Status: open. It is left only in watches that are too wide, or too many, for a roll call.
+Status: fixed. Callers now check every list: see [checking a list](../checking-a-list.md). The rest of this page is the history before that.
 
 **Found by** the simulator and the independent check, and listed by a model reading the journal.
 

@@ -1,6 +1,6 @@
 # A watcher that reaches only two neighbors is never synced
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of the fixes to relays, on real agents.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** By reading: it asks a silent member through a random neighbor, or a member beside that one, and has no direct way to most of those either.
 
-**Tried in vain.** Nothing was tried.
+Relays are not nested, so a question for such a helper went directly, and was lost.
 
-**Test.** `TestAWatcherWithTwoWaysOutIsSynced` is expected to fail.
+**Fix.** Where the helper itself needs a relay, that relay passes the question on.
+
+**Test.** `TestAWatcherWithTwoWaysOutIsSynced`.
