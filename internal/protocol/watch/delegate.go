@@ -25,7 +25,7 @@ const (
 	// A page with no caller of its own looks for one among callerDraws members of the whole list.
 	callerDraws = 16
 	// After triesPerCaller the next caller is tried, and after maxDelegationTries the question is made afresh.
-	triesPerCaller, maxDelegationTries = 2, 8
+	triesPerCaller, maxDelegationTries = 3, 10
 	maxDelegations                     = 1024
 )
 
@@ -176,8 +176,11 @@ func (d *delegations) try(w *Watcher, open *delegation) bool {
 		m.Callees = open.callees
 	}
 	d.limiter.postWithin(callShare, w.Parts, caller.Address, m)
-	open.turn++
-	open.dueAt = w.Self.Now + 2*w.Pacer.Timeout(caller.roundTrip) + rollTakes*base.Time(len(open.callees))/base.Time(caller.offer())
+	wait := 2*w.Pacer.Timeout(caller.roundTrip) + rollTakes*base.Time(len(open.callees))/base.Time(caller.offer())
+	if open.turn%triesPerCaller > 0 {
+		wait /= 2 // a repeat costs the caller little, and among hundreds of pages one will lose several tries
+	}
+	open.turn, open.dueAt = open.turn+1, w.Self.Now+wait
 	w.dueAt = min(w.dueAt, open.dueAt)
 	return true
 }
