@@ -19,7 +19,7 @@ func (r *Router) introduceSlow() {
 	}
 	r.introducedAt = r.Self.Now
 	for _, n := range r.Table.Neighbors {
-		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
 		}
 	}

@@ -65,11 +65,13 @@ func TestRequestsThatWaitForTheSameTopicLeaveAsOneSearch(t *testing.T) {
 		return false
 	}
 	g := f.gateways[20]
-	g.askAbsent(crowd, timeout)
+	for i := range skipplus.ID(crowd) {
+		f.list(20, skipplus.Range{From: 1000 + i, To: 2000}, 1)
+	}
 	for range requests {
 		f.list(20, feeder, 100)
 	}
-	if f.run(2 * time.Second); g.ended(search.Complete) != requests || len(searches) != 1 {
+	if f.run(2 * time.Second); g.ended(search.Complete) != crowd+requests || len(searches) != 1 {
 		t.Errorf("%d were answered by %d searches", g.ended(search.Complete), len(searches))
 	}
 }
@@ -120,5 +122,18 @@ func TestRequestsThatAreHeldCanBeCanceledAndStopped(t *testing.T) {
 		if a.Tag%2 == 0 || a.Reason != search.ReasonStopping {
 			t.Errorf("%+v", a)
 		}
+	}
+}
+
+func TestAWatchsSearchesHoldUpNoClient(t *testing.T) {
+	f := newFleet(t)
+	g := f.gateways[20]
+	f.strain()
+	for i := range uint64(crowd) {
+		g.searches.Lookup(search.LookupRequest{Tag: search.WatchTag | i, ID: skipplus.ID(1000 + i), Timeout: timeout})
+	}
+	g.searches.Lookup(search.LookupRequest{Tag: 1, ID: 330, Timeout: timeout})
+	if f.run(10 * hop); g.ended(search.Found) != 1 || len(g.answers) > crowd/2 {
+		t.Errorf("%d of the first %d answers are the client's", g.ended(search.Found), len(g.answers))
 	}
 }
