@@ -45,6 +45,52 @@ func (p *plan) planWeakBridges() {
 	p.scenario.Length, p.mendedAt = p.quietAt, p.quietAt
 }
 
+// planLastingWall has a wall stand for long, in a fleet so large that few know its bridge. Gateways restart and join beside it, and it may grow.
+// Each side asks about itself too, since a denial from the other can leak back across the bridge.
+func (p *plan) planLastingWall() {
+	p.planFleetOf(24 + p.random.IntN(pick(p.random, []int{24, 72, 136})))
+	t := p.newTroublemaker()
+	district := t.nearest(pick(t.random, t.machines), t.machines)[:mostBridges+1+t.random.IntN(len(t.machines)/pick(t.random, []int{2, 4}))]
+	bridge := pick(t.random, district)
+	if t.oneIn(3) {
+		t.weaken(bridge, longestOneWay)
+	}
+	behind, rest, known := without(district, []*machine{bridge}), without(t.machines, district), t.neighbors(bridge)
+
+	length := t.between(weakBridgeLasts, 2*weakBridgeLasts)
+	first := behind[:pick(t.random, []int{len(behind), len(behind), len(behind) / 2})]
+	t.blockBetween(first, without(t.machines, append([]*machine{bridge}, first...)), length)
+	if len(first) < len(behind) {
+		t.wait(0, length/2)
+		t.blockBetween(behind, rest, length-t.now)
+	}
+	t.now = pick(t.random, []time.Duration{0, t.between(0, length-2*verdictTakes)})
+	period := min(length-t.now, weakBridgeLasts)
+	t.scan(t.anyOf(behind, 6), t.anyOf(without(known, behind), 6), period)
+	t.scan(t.anyOf(rest, 6), t.anyOf(without(known, rest), 6), period)
+	t.scan(t.anyOf(behind, 8), t.anyOf(behind, 8), period)
+	t.scan(t.anyOf(rest, 8), t.anyOf(rest, 8), period)
+	t.scan([]*machine{bridge}, t.anyOf(t.machines, 8), period)
+	p.quietAt = length
+	p.scenario.Length, p.mendedAt = length, length
+	for _, subject := range t.anyOf(known, pick(t.random, []int{0, 2, 4})) {
+		if kin := without(t.neighbors(subject), append(known, bridge)); len(kin) > 0 {
+			t.wait(0, verdictTakes)
+			t.restartBeside(kin[0], [][]*machine{behind, rest})
+		}
+	}
+}
+
+// restartBeside restarts a gateway, with a seed on its own side of a wall.
+func (t *troublemaker) restartBeside(m *machine, sides [][]*machine) {
+	if t.now >= t.quietAt || !t.mayLose(m) {
+		return
+	}
+	side := sides[slices.IndexFunc(sides, func(side []*machine) bool { return slices.Contains(side, m) })]
+	t.add(scenario.Fault{Op: scenario.OpStop, ID: m.id})
+	t.add(scenario.Fault{Op: scenario.OpStart, ID: m.id, Slot: m.slot, Disk: scenario.DiskKept, Seeds: []scenario.Slot{pick(t.random, side).slot}})
+}
+
 // planWeakWay leaves a gateway one neighbor that is as weak as P8 allows. One of the two may fade just as word of it is due.
 func (p *plan) planWeakWay() {
 	p.planFleetOf(pick(p.random, []int{4, 8, 16, 32}) + p.random.IntN(8))
