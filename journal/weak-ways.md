@@ -11,13 +11,13 @@ A seed's remainder by three picks its plot (`internal/lab/chaos/weakway.go`).
 
 | Remainder | Plot |
 |---|---|
-| 0 | The earlier ones. These seeds keep their runs |
+| 0 | The earlier ones, whose seeds keep their runs. But a remainder of 3 by twelve is *a lasting wall*: up to 159 gateways, for up to 56 s. It may grow, gateways restart beside it, and its bridge may lie far off and know only one or two behind it |
 | 1 | *Weak bridges.* Up to half of 12 to 95 gateways are blocked from the rest, one way or both, but for one or two. Up to three die beside the wall. Both sides and the bridges look up and list both sides |
 | 2 | *A weak way.* One gateway is blocked from all but one neighbor. Either may fade, and its nearest neighbors may die |
 
 The bridge or way has one or two of these: 64 or 128 kbit/s, a round trip of up to 3 s, 5 or 10% loss, and 8 datagrams a round.
 P8 covers a gateway beyond a wall only if it is a bridge's neighbor, so those are asked about. The shape `bridges` draws its targets at random, and most of its denials are excused.
-No such bridge carries all that is asked of it, so these two plots judge denials and repair, and not refusals.
+No such bridge carries all that is asked of it, so the new plots judge denials and repair, and not refusals.
 
 ## What it finds
 

@@ -13,7 +13,7 @@ func TestSeedsKeepTheirRuns(t *testing.T) {
 		want      string
 	}{
 		{[]Variety{Links, Pairs, Watchers}, "6d6734e94a45a243"},
-		{[]Variety{Walls}, "5f0ac4e09c11e212"},
+		{[]Variety{Walls}, "e62e8cc16d5b1f4c"},
 	} {
 		digest := sha256.New()
 		for seed := range uint64(40) {

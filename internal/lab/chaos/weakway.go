@@ -50,12 +50,15 @@ func (p *plan) planWeakBridges() {
 func (p *plan) planLastingWall() {
 	p.planFleetOf(24 + p.random.IntN(pick(p.random, []int{24, 72, 136})))
 	t := p.newTroublemaker()
-	district := t.nearest(pick(t.random, t.machines), t.machines)[:mostBridges+1+t.random.IntN(len(t.machines)/pick(t.random, []int{2, 4}))]
+	district := t.nearest(pick(t.random, t.machines), t.machines)[:3+t.random.IntN(len(t.machines)/pick(t.random, []int{2, 4, 12}))]
 	bridge := pick(t.random, district)
+	if t.oneIn(2) {
+		bridge = pick(t.random, t.neighbors(bridge)) // it may lie far off, and know only one or two of the district
+	}
 	if t.oneIn(3) {
 		t.weaken(bridge, longestOneWay)
 	}
-	behind, rest, known := without(district, []*machine{bridge}), without(t.machines, district), t.neighbors(bridge)
+	behind, rest, known := without(district, []*machine{bridge}), without(t.machines, append([]*machine{bridge}, district...)), t.neighbors(bridge)
 
 	length := t.between(weakBridgeLasts, 2*weakBridgeLasts)
 	first := behind[:pick(t.random, []int{len(behind), len(behind), len(behind) / 2})]
