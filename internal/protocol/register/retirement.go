@@ -14,7 +14,7 @@ import (
 const retirementTopic wire.Topic = 0
 
 const (
-	dateBytes = 6
+	dateBytes, runBytes = 6, 4
 
 	// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time.
 	// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
@@ -39,12 +39,28 @@ func Retirement(id skipplus.ID, version uint64, date int64) Entry {
 	return e
 }
 
+// WithRun adds to a retirement of an earlier release the run that it came after. Such a one did not spread, so a return may have failed to undo it.
+func WithRun(e Entry, run uint32) Entry {
+	if e.Version < firstDecision && len(e.Note) == dateBytes {
+		e.Note += wire.Note(binary.BigEndian.AppendUint32(nil, run))
+	}
+	return e
+}
+
 // DateOf returns the date that [Retirement] was given.
 func DateOf(e Entry) (date int64) {
-	for _, next := range []byte(e.Note) {
+	for _, next := range []byte(e.Note[:min(len(e.Note), dateBytes)]) {
 		date = date<<8 | int64(next)
 	}
 	return date
+}
+
+// RunOf returns the run that [WithRun] has added, if any.
+func RunOf(e Entry) (run uint32, known bool) {
+	if len(e.Note) != dateBytes+runBytes {
+		return 0, false
+	}
+	return binary.BigEndian.Uint32([]byte(e.Note[dateBytes:])), true
 }
 
 // Retirements is the register of the gateways that are dark on purpose.
@@ -52,7 +68,7 @@ type Retirements struct{ Register }
 
 // NewRetirements is [New] for that register.
 func NewRetirements(parts Parts, saved Table) Retirements {
-	return Retirements{New(parts, Config{Topic: retirementTopic, Admits: func(e Entry) bool { return len(e.Note) <= dateBytes }}, saved)}
+	return Retirements{New(parts, Config{Topic: retirementTopic, Admits: func(e Entry) bool { return len(e.Note) <= dateBytes+runBytes }}, saved)}
 }
 
 // Sighted undoes the retirement of gateways that are known to have run since a time, unless they may have stopped and been retired since.

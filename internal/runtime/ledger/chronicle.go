@@ -16,7 +16,7 @@ type chronicle struct {
 	unsaved []Entry
 	// droppedAt is when the first entry was dropped for want of room, or zero.
 	droppedAt instant
-	// astray: members have changed with no entry to say so, as by a merge.
+	// astray: members may have changed with no entry to say so, as by a merge, or have only now been vouched for.
 	astray bool
 }
 
@@ -63,6 +63,7 @@ func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
 	for _, chronicled := range l.chronicle.ranges {
 		if chronicled == r {
 			l.chronicle.add(l.gapOf(Unwatched, r, from, now), now)
+			l.chronicle.astray = true
 			return
 		}
 	}
@@ -92,7 +93,8 @@ func (t Told) Add(e *Entry) {
 }
 
 // TakeEntries returns the entries that have been made since the last call, in order, and adds them to told.
-// With check, or if any are missing, it also restates each gateway that told has wrong. More says that it is to be called again, with check.
+// With check, or if any are missing, it also restates each gateway that told has wrong, once a watch vouches for it:
+// until then the ledger may be the one that is wrong, as after a restore. More says that it is to be called again, with check.
 func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entry, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -105,10 +107,13 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	for i := range entries {
 		told.Add(&entries[i])
 	}
-	for i := 0; check && i < len(l.members); i++ {
-		m := l.members[i]
+	if !check {
+		return entries, false
+	}
+	vouched := l.vouched()
+	for _, m := range l.members {
 		was, wasDark := told[m.ID]
-		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) {
+		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) || !vouched.has(m.ID) {
 			continue
 		}
 		if len(entries) >= maxUnsaved {

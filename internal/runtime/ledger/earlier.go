@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -51,6 +52,13 @@ func (r *loader) numberDecisions(lastWord bool) {
 			m.version = r.topRank + darkAtUpgrade
 		}
 	}
+}
+
+// ranAfter reports whether a gateway has returned since another agent retired it under an earlier release. That agent may have stopped watching long before its upgrade.
+// Only dates can show that, and they are believed only of another run.
+func (l *Ledger) ranAfter(m *member, e register.Entry) bool {
+	run, known := register.RunOf(e)
+	return known && m.run != 0 && m.run != run && l.clock.unixMilli(m.aliveAt) > register.DateOf(e)
 }
 
 // restore brings back what a stay with release 0.3.0 has dropped. That keeps no gaps or dates of retirements, and takes the seals for damage.

@@ -103,7 +103,12 @@ func (l *Ledger) applyVersion(m *member, now instant) {
 
 // follow takes in a gateway's entry in the register, if that is news.
 func (l *Ledger) follow(m *member, e register.Entry, now instant) {
-	if e.Version > m.version {
+	switch {
+	case e.Version <= m.version:
+	case l.ranAfter(m, e):
+		l.setVersion(m, e.Version+1, 0, now)
+		l.unshared = true
+	default:
 		l.setVersion(m, e.Version, instant(register.DateOf(e)), now)
 	}
 }
@@ -135,7 +140,7 @@ func (l *Ledger) Decisions() (entries []register.Entry) {
 	}
 	for _, m := range l.members {
 		if m.version > 0 && m.version > l.register.Get(m.ID).Version {
-			entries = append(entries, register.Retirement(m.ID, m.version, l.clock.unixMilli(m.retiredAt)))
+			entries = append(entries, register.WithRun(register.Retirement(m.ID, m.version, l.clock.unixMilli(m.retiredAt)), m.run))
 		}
 	}
 	l.unshared = len(entries) > 0

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -143,20 +144,21 @@ func (h *History) flush(until time.Time) error {
 	if err := h.create(); err != nil {
 		return err
 	}
-	var text []byte
-	if h.torn {
-		text = append(text, '\n')
-	}
 	starts := make([]int64, len(h.unsaved))
-	for i := range h.unsaved {
-		start := len(text)
-		text = endLine(h.unsaved[i].Append(fmt.Appendf(text, "%d %08x", h.last.Number+1+uint64(i), h.tag)), start)
-		starts[i] = h.known.Size() + int64(start)
-	}
-	if !until.IsZero() {
-		text = endLine(fmt.Appendf(text, "%s %d", untilWord, until.UnixMilli()), len(text))
-	}
-	if err := h.add(text); err != nil {
+	err := h.add(func(write func([]byte) (start int64)) {
+		var text []byte
+		if h.torn {
+			write([]byte{'\n'})
+		}
+		for i := range h.unsaved {
+			text = endLine(h.unsaved[i].Append(fmt.Appendf(text[:0], "%d %08x", h.last.Number+1+uint64(i), h.tag)))
+			starts[i] = write(text)
+		}
+		if !until.IsZero() {
+			write(endLine(fmt.Appendf(nil, "%s %d", untilWord, until.UnixMilli())))
+		}
+	})
+	if err != nil {
 		return err
 	}
 	for _, start := range starts {
@@ -174,16 +176,21 @@ func (h *History) create() error {
 }
 
 // add leaves the file as it was if it fails. If it cannot even do that, the file is read again.
-func (h *History) add(text []byte) error {
+func (h *History) add(lines func(write func([]byte) (start int64))) error {
 	return writeFile(h.path, 0, func(file *os.File) error {
 		if opened, err := file.Stat(); err != nil || !unchanged(h.known, opened) {
 			return cmp.Or(err, errHistoryChanged)
 		}
 		size := h.known.Size()
-		_, err := file.WriteAt(text, size)
-		if err = cmp.Or(err, file.Sync()); err == nil {
+		out := bufio.NewWriterSize(io.NewOffsetWriter(file, size), bufferBytes)
+		lines(func(text []byte) int64 {
+			_, _ = out.Write(text) // Flush has the error.
 			size += int64(len(text))
-		} else {
+			return size - int64(len(text))
+		})
+		err := cmp.Or(out.Flush(), file.Sync())
+		if err != nil {
+			size = h.known.Size()
 			_ = file.Truncate(size) // The size shows whether it has worked.
 		}
 		written, statErr := h.stat()
@@ -199,7 +206,7 @@ func (h *History) add(text []byte) error {
 // replace writes a file that has a first line, and then some others.
 func (h *History) replace(trimmed Cursor, lines io.Reader) error {
 	err := replaceFile(h.path, func(file *os.File) error {
-		_, err := file.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag), 0))
+		_, err := file.Write(endLine(fmt.Appendf(nil, historyHeader, trimmed.Number, trimmed.Tag)))
 		if err == nil {
 			_, err = io.Copy(file, lines)
 		}

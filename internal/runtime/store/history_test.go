@@ -157,6 +157,19 @@ func TestACursorFromBeforeARestoreIsRefusedThoughItsNumberIsUsedAgain(t *testing
 	}
 }
 
+func TestAnOlderCheckpointPutsNothingFalseInTheHistory(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).tell(watch.Down, 2).store()
+	backup := content(t, dir, outageName)
+	last := c.tell(watch.Down, 1).tell(watch.Up, 2).store().Last()
+	c.crash()
+	put(t, dir, outageName, backup)
+	r := startRun(t, dir, "net")
+	r.Chronicle(everyID)
+	c = &chronicler{r, r.outage.History, r.Open(everyID)}
+	c.store().tell(watch.Up, 2).tell(watch.Synced, 0).store().mustTell(last, "unrecorded, up 2, down 1, unwatched")
+}
+
 func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()

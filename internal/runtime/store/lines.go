@@ -12,13 +12,14 @@ import (
 
 // The history and the registers are lines of fields. Each line ends with its own CRC-32, so damage costs only those that it touches.
 
-// sumBytes is the length of a space, a CRC in hex and a newline.
-const sumBytes = 2*crc32.Size + 2
+const (
+	// sumBytes is the length of a space, a CRC in hex and a newline.
+	sumBytes = 2*crc32.Size + 2
+	// bufferBytes is far more than a line has.
+	bufferBytes = 64 << 10
+)
 
-// endLine ends the line that starts at an index.
-func endLine(text []byte, start int) []byte {
-	return fmt.Appendf(text, " %08x\n", crc32.ChecksumIEEE(text[start:]))
-}
+func endLine(text []byte) []byte { return fmt.Appendf(text, " %08x\n", crc32.ChecksumIEEE(text)) }
 
 // line is one as it was read. It has no fields if it is not sound.
 type line struct {
@@ -29,7 +30,7 @@ type line struct {
 
 // readLines calls visit with each line until that returns false. The first is at the given offset.
 func readLines(content io.Reader, offset int64, visit func(line) bool) error {
-	reader := bufio.NewReaderSize(content, 64<<10)
+	reader := bufio.NewReaderSize(content, bufferBytes)
 	var sum []byte
 	for {
 		text, err := reader.ReadSlice('\n')
@@ -41,7 +42,7 @@ func readLines(content io.Reader, offset int64, visit func(line) bool) error {
 		}
 		l := line{start: offset, end: offset + int64(len(text))}
 		body := text[:max(len(text)-sumBytes, 0)]
-		if sum = endLine(append(sum[:0], body...), 0); bytes.Equal(sum, text) {
+		if sum = endLine(append(sum[:0], body...)); bytes.Equal(sum, text) {
 			l.fields = strings.Split(string(body), " ")
 		}
 		if offset = l.end; !visit(l) {

@@ -159,10 +159,10 @@ func (r *Register) write() error {
 	path := filepath.Join(r.folder.dir, name)
 	err := replaceFile(path, func(file *os.File) error {
 		out := bufio.NewWriter(file)
-		text := endLine(fmt.Appendf(nil, registerHeader, r.table.Summary().Len), 0)
+		text := endLine(fmt.Appendf(nil, registerHeader, r.table.Summary().Len))
 		_, _ = out.Write(text) // Flush has the error.
 		for e := range r.table.All() {
-			text = endLine(fmt.Appendf(text[:0], "%s %d %x", e.Key, e.Version, e.Note), 0)
+			text = endLine(fmt.Appendf(text[:0], "%s %d %x", e.Key, e.Version, e.Note))
 			_, _ = out.Write(text)
 		}
 		return out.Flush()
