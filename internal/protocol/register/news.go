@@ -106,7 +106,7 @@ func (r *Register) tell() base.Time {
 		// News comes from many sides at once, so one on a slow link fetches it at its own pace.
 		switch n := r.Overlay.Draw(); {
 		case n.Revision < since:
-			r.Pacer.Post(pacer.Notices, r.drawFar(), &full)
+			r.postFar(&full)
 		case n.Slowed:
 			r.Pacer.Post(pacer.Notices, n.Address, &bare)
 		default:
@@ -158,13 +158,15 @@ func (r *Register) Heard(from *session.Sender) {
 	}
 }
 
-// drawFar returns an address that is not valid if none is known.
-func (r *Register) drawFar() netip.AddrPort {
-	far := r.gossip.far[:]
+// postFar sends a message to one of those. While they are few, it also tries a neighbor's neighbor.
+func (r *Register) postFar(m *wire.Digest) {
+	far, hints := r.gossip.far[:], &r.Overlay.Hints
 	if known := slices.Index(far, netip.AddrPort{}); known >= 0 {
-		far = far[:max(known, 1)]
+		if far = far[:max(known, 1)]; len(hints.Entries) > 0 {
+			r.Pacer.Post(pacer.Notices, hints.Pointer(hints.Entries[r.Self.Random.IntN(len(hints.Entries))]).Address, m)
+		}
 	}
-	return far[r.Self.Random.IntN(len(far))]
+	r.Pacer.Post(pacer.Notices, far[r.Self.Random.IntN(len(far))], m)
 }
 
 func (r *Register) auditGossip() {
@@ -172,6 +174,6 @@ func (r *Register) auditGossip() {
 	g.tellAt, g.answerAt = min(g.tellAt, soon), min(g.answerAt, soon)
 	g.amidOlder = slices.ContainsFunc(r.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return n.Revision < since && n.Confirmed() })
 	if g.amidOlder && len(r.table.pieces) > 0 {
-		r.Pacer.Post(pacer.Notices, r.drawFar(), new(r.digest()))
+		r.postFar(new(r.digest()))
 	}
 }

@@ -6,8 +6,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
-const maxUnsaved = 1 << 14
+const (
+	// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
+	maxUnsaved = 1 << 14
+	// maxRestated are taken at a time.
+	maxRestated = 1 << 12
+)
 
 // chronicle holds the entries of the history until they are stored.
 type chronicle struct {
@@ -116,7 +120,7 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) || !vouched.has(m.ID) {
 			continue
 		}
-		if len(entries) >= maxUnsaved {
+		if len(entries) >= maxRestated {
 			return entries, true
 		}
 		e := l.entryOf([...]Kind{up: KindUp, suspect: KindUp, dark: KindDown, retired: KindRetired}[m.phase], m, now)

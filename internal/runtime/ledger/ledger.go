@@ -128,9 +128,13 @@ func (w *Watch) witnesses(id skipplus.ID) bool {
 func (w *Watch) noteUp(event watch.Event, now instant) {
 	l := w.ledger
 	m := l.member(event.Gateway.ID, now)
+	if m.phase == unknown {
+		l.follow(m, l.register.Get(m.ID), now)
+	}
 	// Any other up may only be told again, to a new watch.
 	returned := m.phase != up || m.run != event.Run
-	changed := returned || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
+	undoes := register.IsRetired(m.version) && (returned || !m.sighted)
+	changed := returned || undoes || m.Pointer != event.Gateway || m.twinAddress() != event.Twin || !bytes.Equal(m.profile, event.Profile)
 	// The watch's copy of the profile replaces one from the file, so that memory holds it once.
 	m.listed, m.profile, m.sighted = max(m.listed, w.opened), event.Profile, true
 	if !changed {
@@ -140,16 +144,13 @@ func (w *Watch) noteUp(event watch.Event, now instant) {
 	if m.cause == silent && (m.run == event.Run || m.run == 0) {
 		l.noteSurvivor(m, now)
 	}
-	if m.phase == unknown {
-		l.follow(m, l.register.Get(m.ID), now)
-	}
 	isNews := !m.living() || m.run != event.Run || m.Pointer != event.Gateway
 	if returned {
 		m.phase, m.at, m.aliveAt, m.witnessed = up, now, now, w.witnesses(m.ID)
 		m.cause, m.recheckedAt, m.unsettledUntil = noCause, 0, 0
-		if register.IsRetired(m.version) {
-			l.undo(m, now)
-		}
+	}
+	if undoes {
+		l.undo(m, now)
 	}
 	m.Pointer, m.run, m.twin = event.Gateway, event.Run, nil
 	if event.Twin.IsValid() {

@@ -101,7 +101,12 @@ type play struct {
 
 func TestNoDecisionIsLostThroughCrashesCutsClocksRollbacksAndRestores(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	// These seeds once found what the rest do not.
+	seeds := []uint64{1413, 4146, 6402}
+	for i := range *seedCount {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			p := &play{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC), fleetKnows: new(set), reached: new(set)}
