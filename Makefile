@@ -8,7 +8,7 @@ PREVIOUS := out/releases/$(RELEASED)
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= bin/golangci-lint
 
-.PHONY: build demo bench scoreboard mixed floors acceptance rollout old-manual failover verify mutations test test-real test-simulated lint clean
+.PHONY: build demo bench scoreboard mixed rollback floors acceptance rollout old-manual failover verify mutations test test-real test-simulated lint clean
 
 build: ## Build bin/fernmoor and bin/fernlab
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
@@ -25,6 +25,9 @@ scoreboard: build out/builds/$(BASE_COMMIT)/fernlab ## Simulate storms and searc
 
 mixed: ## Build fernlab programs in out/_mixed whose simulated fleets run the last release on a share of their gateways
 	scripts/build-mixed.sh $(RELEASED) 10 50 90 100
+
+rollback: ## Play the outage record's random histories with the last release's own code
+	scripts/test-rollback.sh $(RELEASED) -seeds 2000
 
 out/builds/%/fernlab:
 	mkdir -p $(@D)/source

@@ -110,6 +110,27 @@ func TestARetirementNeedsTheRightAndCanBeUndone(t *testing.T) {
 	s.awaitDark(t, "2")
 }
 
+func TestAnInventoryIsTheListAndIsReloadedWhenAsked(t *testing.T) {
+	t.Parallel()
+	s := &station{newProcess(t, nodetest.Key(t)), nodetest.Fleet(t, 6, node.Config{})}
+	s.write(t, "agent.toml", `inventory = "inventory.csv"`)
+	s.write(t, "inventory.csv", "id\n0000000000000010\n0000000000000040\n0000000000000777\n")
+	s.startAgain(t)
+	s.awaitDark(t, "1")
+	must(t, s.fleet[4].Close())
+	must(t, s.fleet[3].Close())
+	s.awaitDark(t, "2")
+	s.outageSays(t, "0/0", 0, `^0000000000000040 .*\n0000000000000777 .*\n2 dark`)
+
+	s.write(t, "inventory.csv", "id\n0000000000000050\n#REF!\n")
+	must(t, s.Process.Signal(syscall.SIGHUP))
+	s.awaitLog(t, "the old inventory stays in use")
+	s.write(t, "inventory.csv", "id\n0000000000000010\n0000000000000050\n")
+	must(t, s.Process.Signal(syscall.SIGHUP))
+	s.awaitDark(t, "1")
+	s.outageSays(t, "0/0", 0, `^0000000000000050 .*\n1 dark`)
+}
+
 func TestTheRecordSaysOnlyWhatItWitnessed(t *testing.T) {
 	t.Parallel()
 	s := startStation(t)

@@ -1,6 +1,6 @@
 # A backup from an earlier release overrules what that release did after its clock ran back
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -16,11 +16,12 @@ Only their dates put two files of one stay in order.
 
 ## Fix
 
-In part. A file whose last date is still in the future yields to what was decided by the present clock.
+No date orders a decision any more: see [the register](../register.md). The file that an upgrade finds is the earlier release's last word, and says who is not retired too. One that appears in the folder later is a backup, and yields to that.
 
 ## Cost
 
-None.
+Of two backups of 0.3.0 or 0.4.0 that are restored one after the other, the first stands.
+Those releases kept no trace of an undoing, so a limit stays, which [the manual](../../docs/record.md#backup-and-restore) states. A folder that holds only such a backup is just what a second control center of that release brings to its upgrade.
 
 ## Tried in vain
 
@@ -28,4 +29,4 @@ A running agent kept all its retirements against any such file. A tester then re
 
 ## Test
 
-`TestABackupOfAStayWhoseClockRanBackOverrulesNothing` in runtime/store is expected to fail. The random histories restore no such backup.
+`TestABackupOfAStayWhoseClockRanBackOverrulesNothing` in runtime/store, with the agent running and stopped.

@@ -1,6 +1,6 @@
 # A bench's ids stay in the record after a run that was marked
 
-Status: open.
+Status: fixed. The guess is gone.
 
 ## Found by
 
@@ -17,11 +17,12 @@ Only the stored roster's gateways are set aside, so one that the record has and 
 
 ## Fix
 
-None was tried. Storing the doubted roster would cover the first case.
+A bench with the fleet's network name looks like a site that missed a key and lost gateways. So its ids are always listed as dark, where they can be seen and retired, and nothing is set aside.
+An agent that is given an inventory lists exactly that, less the running and the retired.
 
 ## Cost
 
-None.
+Without an inventory, a bench that [0.5.0 did recognize](n-bench-with-the-fleets-name.md) is listed too.
 
 ## Tried in vain
 
@@ -29,4 +30,4 @@ Nothing.
 
 ## Test
 
-`TestABenchsRecordIsSetAsideAfterARunThatWasCutOff` and `TestARecordsGatewayThatItsRosterLacksGoesWithItsFleet` in runtime/store are expected to fail.
+`TestWhatMayBeABenchsIsListedAsDarkUnlessThereIsAnInventory` in runtime/node.

@@ -1,6 +1,6 @@
 # A bench's outage record is believed if only its key differs
 
-Status: fixed.
+Status: fixed. That fix was a guess, and is gone with its tests: [an inventory](n-bench-believed-after-a-marked-run.md) now does it exactly.
 
 ## Found by
 

@@ -29,4 +29,4 @@ A second model confirmed on real agents that 0.4.0 replaces the file within seco
 
 ## Test
 
-`TestTwoRollbacksInARowDropNothing` in runtime/store is expected to fail.
+`TestNoDecisionIsLostThroughCrashesCutsClocksRollbacksAndRestores` in runtime/store. The test of two rollbacks in a row is gone with them.

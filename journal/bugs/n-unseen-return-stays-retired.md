@@ -1,6 +1,6 @@
 # A retired gateway that returns and dies unwatched stays retired
 
-Status: impossible.
+Status: fixed.
 
 ## Found by
 
@@ -16,7 +16,10 @@ A retirement ends when a watch sees the gateway.
 
 ## Fix
 
-None is possible in general. If its district had power for a minute and lost it again, every gateway that saw it is off, and the next run sees just what it would have without the return. A second agent with the picture does see it, and `outage` with both lists it.
+Every gateway holds [the register](../register.md). The one that returns undoes its own retirement, and so does each neighbor that hears it.
+
+A limit stays, with two runs that look alike. In one, a gateway runs and dies behind a cut, and is then retired on the other side. In the other, it is retired first, and nobody behind the cut has heard of that.
+The same datagrams cross in both, and only clocks could tell them apart.
 
 ## Tried in vain
 
@@ -28,4 +31,4 @@ By argument, none was built:
 
 ## Test
 
-`TestAReturnThatNobodyWatchedEndsARetirement` in runtime/store is expected to fail.
+`TestAReturnThatNobodyWatchedEndsARetirement` in runtime/node, on real sockets, and `TestAGatewayThatRunsHoweverBrieflyIsNoLongerRetired` in protocol/register.

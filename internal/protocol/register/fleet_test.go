@@ -101,6 +101,21 @@ func TestAChangeOfAnySizeReachesEverybodyInTime(t *testing.T) {
 	})
 }
 
+func TestAChangeOutrunsAStormUnderLoad(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		for _, n := range f.Nodes()[:*gateways/5] {
+			n.PowerCut()
+		}
+		const load = 3 // requests a second from each gateway, which is nine times the usual
+		for _, n := range f.Up() {
+			for i := range load * spreadsWithin / time.Second {
+				n.Ask(f.Now()+i*time.Second/load, sim.LookupCall(f.Nodes()[f.random.IntN(*gateways)].ID()))
+			}
+		}
+		f.mustAgree("in a storm", spreadsWithin, reverse(f.any(), absent(0, 35)...)...)
+	})
+}
+
 func TestAtRestItCostsNextToNothingAndAChangeLittleMoreThanItsNews(t *testing.T) {
 	eachFleet(t, func(f fleet) {
 		const while = 5 * time.Minute

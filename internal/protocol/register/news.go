@@ -125,9 +125,9 @@ func (r *Register) tell() base.Time {
 // roundTakes leaves most of a small budget or a slow link to others.
 func (r *Register) roundTakes() base.Time { return max(roundEvery, r.Pacer.Takes(16*fanOut)) }
 
-// Accompany may add the digest to the datagram of a Sync.
+// Accompany may add the digest to the datagram of a Sync, unless others might need the room.
 func (r *Register) Accompany(n *overlay.Neighbor) {
-	if len(r.table.pieces) == 0 {
+	if len(r.table.pieces) == 0 || r.Port.Room() < session.MaxMessageBytes/2 {
 		return
 	}
 	// An edge that is new or in trouble may lead to a copy that has missed anything. Its revision may not be known yet.

@@ -88,7 +88,7 @@ type toldState struct {
 // Add takes in the next entry.
 func (t Told) Add(e *Entry) {
 	switch e.Kind {
-	case KindUp:
+	case KindUp, KindUnlisted:
 		delete(t, e.IDs.From)
 	case KindDown, KindRetired, KindUnretired:
 		t[e.IDs.From] = toldState{e.Run, e.Kind == KindRetired}
@@ -116,17 +116,31 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	}
 	vouched := l.vouched()
 	for _, m := range l.members {
-		was, wasDark := told[m.ID]
-		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) || !vouched.has(m.ID) {
+		kind, wrong := l.correction(m, told)
+		if !wrong || !c.ids.has(m.ID) || !vouched.has(m.ID) {
 			continue
 		}
 		if len(entries) >= maxRestated {
 			return entries, true
 		}
-		e := l.entryOf([...]Kind{up: KindUp, suspect: KindUp, dark: KindDown, retired: KindRetired}[m.phase], m, now)
+		e := l.entryOf(kind, m, now)
 		e.Restated = true
 		told.Add(&e)
 		entries = append(entries, e)
 	}
 	return entries, false
+}
+
+// correction returns the kind of entry that would state a member as it is, and whether told has it otherwise.
+func (l *Ledger) correction(m *member, told Told) (kind Kind, wrong bool) {
+	was, wasDark := told[m.ID]
+	switch {
+	case !l.inventoried(m.ID):
+		return KindUnlisted, wasDark
+	case m.living():
+		return KindUp, wasDark
+	case m.phase == retired:
+		return KindRetired, was != toldState{m.run, true}
+	}
+	return KindDown, !wasDark || was != toldState{m.run, false}
 }

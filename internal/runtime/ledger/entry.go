@@ -20,7 +20,9 @@ const (
 	KindUp        Kind = "up"
 	KindRetired   Kind = "retired"
 	KindUnretired Kind = "unretired"
-	KindGap       Kind = "gap"
+	// KindUnlisted: it no longer counts, since the inventory lacks it.
+	KindUnlisted Kind = "unlisted"
+	KindGap      Kind = "gap"
 )
 
 // The reasons for a gap.
@@ -32,7 +34,7 @@ const (
 )
 
 var (
-	kinds        = [...]Kind{KindDown, KindUp, KindRetired, KindUnretired, KindGap}
+	kinds        = [...]Kind{KindDown, KindUp, KindRetired, KindUnretired, KindUnlisted, KindGap}
 	entryReasons = slices.Concat(reasons[:], []string{Unwatched, Unrecorded})
 )
 

@@ -14,6 +14,7 @@ func (l *Ledger) SetInventory(ids []skipplus.ID) {
 	defer l.mu.Unlock()
 	l.inventory = slices.Compact(slices.Sorted(slices.Values(ids)))
 	l.epoch++
+	l.chronicle.astray = true
 }
 
 // inventoried is true of every id if there is no inventory.

@@ -104,6 +104,16 @@ func (n *Node) keepStanding(ranges []skipplus.Range, inventory []skipplus.ID) {
 	}
 }
 
+// SetInventory replaces [Config.Inventory], and leaves the standing ranges as they are.
+func (n *Node) SetInventory(ids []skipplus.ID) {
+	n.turn(func() {
+		m := &n.memory
+		m.inventoried, m.compared = len(ids) > 0, rosterMark{}
+		m.scribe.post(func() { m.ledger.SetInventory(ids) })
+		n.updateLedger(false)
+	})
+}
+
 // StandingPicture is what is known of the ranges that the settings keep watched.
 type StandingPicture struct {
 	// Dark is the whole count only if Complete.

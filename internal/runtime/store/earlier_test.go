@@ -105,3 +105,16 @@ func TestAStartInAnotherNetworkLosesNoneOfThoseFiles(t *testing.T) {
 		t.Errorf("got %+v from %v", r.shows(ledger.Dark), entries)
 	}
 }
+
+func TestWhatAnotherCenterDecidedUnderTheEarlierReleaseYieldsToWhatIsDecidedNow(t *testing.T) {
+	dir := t.TempDir()
+	copyFiles(t, "testdata/006bf82/data", dir)
+	late := startRun(t, dir, "fernmoor").save()
+	undone := late.shows(ledger.Dark)[0].Gateway.ID
+	if late.copy.Get(undone).Version == 0 {
+		t.Fatal("the undoing is not in the register")
+	}
+	first := startRun(t, t.TempDir(), "fernmoor").retire(undone)
+	first.write(slices.Collect(late.copy.All()))
+	first.save().expect(false, late.shows(ledger.Retired)[0].Gateway.ID, undone)
+}

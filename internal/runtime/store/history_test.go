@@ -170,6 +170,14 @@ func TestAnOlderCheckpointPutsNothingFalseInTheHistory(t *testing.T) {
 	c.store().tell(watch.Up, 2).tell(watch.Synced, 0).store().mustTell(last, "unrecorded, up 2, down 1, unwatched")
 }
 
+func TestTheHistoryFollowsTheInventory(t *testing.T) {
+	c := startChronicler(t, t.TempDir(), noon)
+	c.SetInventory([]skipplus.ID{1, 2})
+	c.tell(watch.Up, 1, 3).tell(watch.Down, 1, 3).store()
+	c.SetInventory([]skipplus.ID{2, 3})
+	c.store().mustTell(Cursor{}, "unrecorded, unwatched, up 1, down 1, (unlisted 1), (down 3)")
+}
+
 func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()

@@ -9,8 +9,8 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
-// registerRest follows a save of what others have decided, to spare the flash.
-const registerRest = 5 * time.Second
+// A rest follows a save of what others have decided, to spare the flash. It grows with the file, so that takes 10 kB a second at most.
+const registerRest, restPerEntry = 5 * time.Second, 5 * time.Millisecond
 
 // Fleet merges entries into the gateway's copy of the register of retirements, and returns that copy.
 type Fleet func(entries []register.Entry) register.Table
@@ -84,7 +84,7 @@ func (r *Record) Save(now time.Time, last bool) (err error) {
 		r.decided, err = false, r.retirements.Save(table) // which only tidies up
 	} else if last || r.decided || !now.Before(r.restsUntil) {
 		err = r.retirements.Save(table)
-		r.restsUntil, r.decided = now.Add(registerRest), r.decided && err != nil
+		r.restsUntil, r.decided = now.Add(max(registerRest, restPerEntry*time.Duration(table.Summary().Len))), r.decided && err != nil
 	}
 	return errors.Join(err, r.outage.Save(now, last))
 }

@@ -27,6 +27,8 @@ type agent struct {
 	log     *slog.Logger
 	node    *node.Node
 	secrets *secrets
+	// inventory is the path of that file, or empty.
+	inventory string
 	// turnstile is the node as all its doors see it.
 	turnstile *door.Turnstile
 	// dnsRefused counts for the metrics, which the API serves.
@@ -49,7 +51,7 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 	if err != nil {
 		return err
 	}
-	a := &agent{log: logqueue.Wrap(log), doors: doors{closed: make(chan struct{})}}
+	a := &agent{log: logqueue.Wrap(log), inventory: settings.Inventory, doors: doors{closed: make(chan struct{})}}
 	defer logqueue.Flush(a.log)
 	if err = a.start(settings); err != nil {
 		return err

@@ -57,6 +57,7 @@ func (a *agent) followSecrets(ctx context.Context, hangups <-chan os.Signal, loo
 			return
 		case <-hangups:
 			a.secrets.reload(a.log, true)
+			a.reloadInventory()
 		case <-looks:
 			if !a.secrets.untouched() {
 				a.secrets.reload(a.log, false)

@@ -8,8 +8,9 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/audit"
 )
 
-// readInventory takes no file that has a row which cannot be read: the gateway that it stood for could be dark, and would never be listed.
-func readInventory(path string) (ids []fernmoor.ID, err error) {
+// ReadInventory returns the ids in an inventory's file, or none if the path is empty.
+// It takes no file that has a row which cannot be read: the gateway that it stood for could be dark, and would never be listed.
+func ReadInventory(path string) (ids []fernmoor.ID, err error) {
 	if path == "" {
 		return nil, nil
 	}

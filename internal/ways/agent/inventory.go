@@ -1,0 +1,17 @@
+package agent
+
+import "fernmoor.example/fernmoor/internal/ways/config"
+
+// reloadInventory is done only when asked: a file that is half written looks like a smaller fleet, and would hide the dark.
+func (a *agent) reloadInventory() {
+	if a.inventory == "" || isPipe(a.inventory) {
+		return
+	}
+	ids, err := config.ReadInventory(a.inventory)
+	if err != nil {
+		a.log.Error("cannot reload, so the old inventory stays in use", "error", err)
+		return
+	}
+	a.node.SetInventory(ids)
+	a.log.Info("reloaded the inventory", "gateways", len(ids))
+}
