@@ -1,5 +1,7 @@
 # An outage record that says only what it saw
 
+Since then, [a register](register.md) has replaced all that this page says of second names and of the order of retirements.
+
 [The outage picture](outage-picture.md) of 56ad384 was tried as a utility's engineer would. Any local user could retire the whole fleet, with no log line and no way back. A gateway that
 died, returned and died again while nobody watched kept its first date and reason, as fact. A watcher that booted two days behind dated deaths two days early for good.
 One flipped bit made up a gateway, and with one of two agents cut off, `outage` and `status` called dark what `range` listed.
