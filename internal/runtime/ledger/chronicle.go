@@ -6,8 +6,12 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
-// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
-const maxUnsaved = 1 << 14
+const (
+	// maxUnsaved entries wait for the disk, which is more than the largest storm brings. Beyond that there is a gap.
+	maxUnsaved = 1 << 14
+	// maxRestated are taken at a time.
+	maxRestated = 1 << 12
+)
 
 // chronicle holds the entries of the history until they are stored.
 type chronicle struct {
@@ -16,7 +20,7 @@ type chronicle struct {
 	unsaved []Entry
 	// droppedAt is when the first entry was dropped for want of room, or zero.
 	droppedAt instant
-	// astray: members have changed with no entry to say so, as by a merge.
+	// astray: members may have changed with no entry to say so, as by a merge, or have only now been vouched for.
 	astray bool
 }
 
@@ -63,6 +67,7 @@ func (l *Ledger) enterGap(r skipplus.Range, from, now instant) {
 	for _, chronicled := range l.chronicle.ranges {
 		if chronicled == r {
 			l.chronicle.add(l.gapOf(Unwatched, r, from, now), now)
+			l.chronicle.astray = true
 			return
 		}
 	}
@@ -83,7 +88,7 @@ type toldState struct {
 // Add takes in the next entry.
 func (t Told) Add(e *Entry) {
 	switch e.Kind {
-	case KindUp:
+	case KindUp, KindUnlisted:
 		delete(t, e.IDs.From)
 	case KindDown, KindRetired, KindUnretired:
 		t[e.IDs.From] = toldState{e.Run, e.Kind == KindRetired}
@@ -92,7 +97,8 @@ func (t Told) Add(e *Entry) {
 }
 
 // TakeEntries returns the entries that have been made since the last call, in order, and adds them to told.
-// With check, or if any are missing, it also restates each gateway that told has wrong. More says that it is to be called again, with check.
+// With check, or if any are missing, it also restates each gateway that told has wrong, once a watch vouches for it:
+// until then the ledger may be the one that is wrong, as after a restore. More says that it is to be called again, with check.
 func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entry, more bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -105,19 +111,36 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	for i := range entries {
 		told.Add(&entries[i])
 	}
-	for i := 0; check && i < len(l.members); i++ {
-		m := l.members[i]
-		was, wasDark := told[m.ID]
-		if m.living() && !wasDark || !m.living() && wasDark && was == (toldState{m.run, m.phase == retired}) || !l.chronicles(m.ID) {
+	if !check {
+		return entries, false
+	}
+	vouched := l.vouched()
+	for _, m := range l.members {
+		kind, wrong := l.correction(m, told)
+		if !wrong || !c.ids.has(m.ID) || !vouched.has(m.ID) {
 			continue
 		}
-		if len(entries) >= maxUnsaved {
+		if len(entries) >= maxRestated {
 			return entries, true
 		}
-		e := l.entryOf([...]Kind{up: KindUp, suspect: KindUp, dark: KindDown, retired: KindRetired}[m.phase], m, now)
+		e := l.entryOf(kind, m, now)
 		e.Restated = true
 		told.Add(&e)
 		entries = append(entries, e)
 	}
 	return entries, false
+}
+
+// correction returns the kind of entry that would state a member as it is, and whether told has it otherwise.
+func (l *Ledger) correction(m *member, told Told) (kind Kind, wrong bool) {
+	was, wasDark := told[m.ID]
+	switch {
+	case !l.inventoried(m.ID):
+		return KindUnlisted, wasDark
+	case m.living():
+		return KindUp, wasDark
+	case m.phase == retired:
+		return KindRetired, was != toldState{m.run, true}
+	}
+	return KindDown, !wasDark || was != toldState{m.run, false}
 }
