@@ -196,7 +196,7 @@ Some came from the fixes above, and were in no release.
 | [A watch of several agents stayed synced with a dead gateway up](n-merged-watch-keeps-the-dead.md) | fixed |
 | [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
 | [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |
-| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | impossible |
+| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | fixed |
 | [Two more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
 | [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
@@ -216,10 +216,10 @@ Some came from the fixes above, and were in no release.
 | [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | fixed |
 | [A restore and a crash brought back a retirement whose end 0.4.0 had seen](n-return-under-0.4-forgotten.md) | fixed |
 | [A restore undid retirements that were made while the clock was behind](n-restore-after-a-clock-that-was-behind.md) | fixed |
-| [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
+| [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | fixed |
 | [A record of 0.4.0 undid retirements that it never had](n-stay-undoes-what-it-never-had.md) | fixed |
 | [After a visit to a bench, the fleet's own record was set aside for good](n-fleets-record-set-aside-for-good.md) | fixed |
-| [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | open |
+| [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | fixed |
 | [`peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway](n-word-of-a-removal-outlasts-a-reinstall.md) | fixed |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
@@ -237,3 +237,4 @@ Some came from the fixes above, and were in no release.
 | [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
 | [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |
 | [The fleet's record stayed aside if the fleet had halved meanwhile](n-record-stays-aside-after-a-shrink.md) | fixed |
+| [After a clean stop, a restore undid later retirements](n-restore-after-a-clean-stop.md) | fixed |
