@@ -15,7 +15,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | impossible |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
-| K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | open |
+| K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
 | K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | impossible |
 | K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | fixed |
 | K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
@@ -234,7 +234,8 @@ Some came from the fixes above, and were in no release.
 | [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |
 | [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |
 | [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | fixed |
-| [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
+| [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | fixed |
 | [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |
 | [The fleet's record stayed aside if the fleet had halved meanwhile](n-record-stays-aside-after-a-shrink.md) | fixed |
 | [After a clean stop, a restore undid later retirements](n-restore-after-a-clean-stop.md) | fixed |
+| [A client's watch misses the restart of an isolated agent's gateway](n-watch-misses-an-isolated-restart.md) | fixed |
