@@ -15,7 +15,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K4 | [Two fleets whose only tie is blocked deny each other](k04-fleets-whose-only-tie-is-blocked.md) | impossible |
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
-| K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | open |
+| K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
 | K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | impossible |
 | K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | fixed |
 | K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
@@ -196,7 +196,7 @@ Some came from the fixes above, and were in no release.
 | [A watch of several agents stayed synced with a dead gateway up](n-merged-watch-keeps-the-dead.md) | fixed |
 | [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
 | [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |
-| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | impossible |
+| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | fixed |
 | [Two more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
 | [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
@@ -216,10 +216,10 @@ Some came from the fixes above, and were in no release.
 | [The audit refuses inventories with a column of IPv6 addresses or SIM numbers](n-audit-refuses-ipv6-and-sim-columns.md) | fixed |
 | [A restore and a crash brought back a retirement whose end 0.4.0 had seen](n-return-under-0.4-forgotten.md) | fixed |
 | [A restore undid retirements that were made while the clock was behind](n-restore-after-a-clock-that-was-behind.md) | fixed |
-| [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | open |
+| [A backup from an earlier release overrules what that release did after its clock ran back](n-backup-of-a-stay-whose-clock-ran-back.md) | fixed |
 | [A record of 0.4.0 undid retirements that it never had](n-stay-undoes-what-it-never-had.md) | fixed |
 | [After a visit to a bench, the fleet's own record was set aside for good](n-fleets-record-set-aside-for-good.md) | fixed |
-| [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | open |
+| [A bench's ids stay in the record after a run that was marked](n-bench-believed-after-a-marked-run.md) | fixed |
 | [`peer_removed` can outlast a reinstall, and without ICMP hide a switched gateway](n-word-of-a-removal-outlasts-a-reinstall.md) | fixed |
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
@@ -234,6 +234,8 @@ Some came from the fixes above, and were in no release.
 | [Gateways that thawed together reported a running gateway down](n-thawed-neighbors-pass-on-a-goodbye.md) | fixed |
 | [With just over half of the fleet up, a mark never ended](n-mark-sticks-on-a-majority.md) | fixed |
 | [A new site that restarts before its backhaul forgets its dead](n-restarted-site-forgets-its-dead.md) | fixed |
-| [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | open |
+| [A watcher that reaches only two neighbors is never synced](n-blocked-watcher-never-syncs.md) | fixed |
 | [A lookup denies the gateway of an isolated agent that is busy](n-busy-isolated-agent-is-denied.md) | fixed |
 | [The fleet's record stayed aside if the fleet had halved meanwhile](n-record-stays-aside-after-a-shrink.md) | fixed |
+| [After a clean stop, a restore undid later retirements](n-restore-after-a-clean-stop.md) | fixed |
+| [A client's watch misses the restart of an isolated agent's gateway](n-watch-misses-an-isolated-restart.md) | fixed |
