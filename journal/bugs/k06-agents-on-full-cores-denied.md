@@ -31,4 +31,10 @@ The violations of P1 were not read. They may be answers that came late from agen
 
 So the promises held as far as they go for the starved themselves. Beyond that a starved gateway looks like a dead one: waiting for it breaks P9, and not waiting denies it. [Longer waits](../short-of-cpu.md#processes-that-stop-for-many-seconds) were tried and removed.
 
+**Priority.** The service and the agent now [take priority](../long-silences.md#priority-and-the-start) over ordinary programs. That cannot help against a virtual machine's host.
+
+**Two runs that cannot be told apart.** Take a gateway G that has had every turn on time, and a time T. In run A, G crashes at T. In run B, it gets no turn from T to T + W, and then goes on.
+In both, G sends nothing in that time, so all others receive the same datagrams and give the same answers. Whoever denies G within W in run A does so in run B. G cannot warn of a stall that has not begun.
+Its kernel could tell a crash by "port unreachable", but not a power cut, and a stalled virtual machine's is silent too. A longer wait only moves W, for every death. None is added.
+
 **Test.** `TestStarvedMachinesInAStormAreNeitherDeniedNorEvicted` passes. `TestMachinesWithAlmostNoProcessorAreNotDeniedAndHoldNobodyUp` is expected to fail.

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Beside 0.4.0.** Its agents can still settle on loopback, and no others did. Of 18 machines with two gateways, 8 gateways did so in 2 fleets of 0.4.0 alone, and 7 in 4 fleets that were half 0.4.0.
 
-**Test.** `contact/loopback_test.go`, and `TestLoopbackIsAnAddressOnlyUntilThereIsAnother`.
+**Test.** `contact/confined_test.go`, and `TestLoopbackIsAnAddressOnlyUntilThereIsAnother`.

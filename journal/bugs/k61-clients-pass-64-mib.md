@@ -1,6 +1,6 @@
 # Clients within their limits took an agent past 64 MiB
 
-Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. 60,000 long profiles are not fixed. All limits at once have reached 55, 60 and 65 MiB.
+Status: open. Slow watchers, a batch in an outage, idle connections and downs that are held back are each fixed. Clients now get only what the gateway leaves. A live watch of 60,000 with the longest names still passes it alone.
 
 ## Found by
 A model testing crashes, hangs, leaks and guards, and one that used every limit at once.
@@ -48,9 +48,24 @@ A fourth, with the third's script on a later build, had 1,307 restarts and 10 ou
 Before and after, it had 20 goroutines and 15 descriptors, no request was under way, and 432 watches were admitted. A count of 16 came just after the script's own request, which may explain the third run's.
 Its 1,450 idle clients found their connection closed 119,025 times, and those with ranges about once for each range.
 
+## Beside a whole fleet
+Clients could hold 36 MiB beside any watch. Now the agent reads its live memory after each collection, and gives them what the gateway leaves, down to 6 MiB. That counts the roster and the register too.
+
+These are peaks in MiB under `TestClientsCannotSwellTheAgent`'s clients, with a stored record of 60,000, in two or three runs each. Ballast of 14 MiB stands in for the core's list of a live watch. No real fleet of 60,000 was watched.
+
+| Bytes in a name | 40 | 100 | 230 |
+|---|---|---|---|
+| The record alone: before | 67 to 79 | 70 to 79 | 77 to 81 |
+| Now | 59 to 60 | 58 to 60 | 57 to 62 |
+| With the ballast: before | 84 to 95 | 86 to 93 | 95 to 98 |
+| Now | 60 to 62 | 61 to 62 | **69 to 70** |
+
+The second row is from an earlier form of the fix. Closing further connections in place of having them wait peaked at up to 66, as each got a goroutine first. Making clients wait for their garbage to be collected showed no gain.
+
 ## What is left
-- 60,000 watched gateways with names of 220 bytes [peak at 64.3 MiB](../outage-record.md) beside a batch. Their profiles are held once already, and take 13 MiB. With the longest, the ledger and the profiles take 23 MiB, and the core's list 14.5 more.
-  Clients may hold 36 MiB beside that, so no tuning of the collector fits it into 64. It takes lower limits for clients beside such a watch, which would refuse a full batch for as long as a standing picture lasts, or profiles that are read from disk. Neither was built.
+- With the ballast and the longest names, 45 MiB are live before any client comes. The program takes 11 more, and Go's runtime about 12. Only smaller entries in the watcher and the ledger, or profiles on disk, can mend that.
+- With the ballast and short names, a full batch just as all 60,000 go dark peaked at 67 to 68, and at 67 without the fix. Refusing that batch is the other choice.
+- A new watch of a range that is watched already is queued whole, at about 200 bytes a gateway by calculation, before the agent can look.
 
 ## Cost
 A reader takes the node's mutex for every 8 events. Clients whose idle connections are closed must connect again. When 1,450 did so every second or two, 39% of their health checks got 503.
@@ -60,5 +75,7 @@ A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in
 
 ## Test
 `TestAFullBacklogOfManyReadersTakesLittleMemory`, `TestEachReaderGetsAllItsEventsInOrder`, `TestABatchThatIsGivenUpHoldsOneResultAtATime`, `TestAddressesShareTheirConnections`, `TestIdleConnectionsGiveWayWhenRequestsNeedTheMemory`, `TestDownsThatAreHeldBackFitTheMemoryOfWatches`, `TestDownsOfAWholeDistrictFitTheMemoryOfWatches`.
+
+`TestClientsCannotSwellAnAgentThatKnowsAWholeFleetOfLongNames`, `TestAReducedAllowanceRefusesAllButLocalRequests`.
 
 `TestAFleetOfLongProfilesLeavesClientsTheirMemory` is expected to fail.

@@ -20,7 +20,6 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - One dual-stack restart of 32 held its feeder for 14 s.
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
 - A gateway whose source address changed marked answers for seconds.
-- Datagrams that wait for ARP might fill a stock send buffer in a storm. That is untested.
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

@@ -23,6 +23,18 @@ A gateway with a slow link, or beside a full processor, does not do that.
 **What is left.** Until one datagram has been lost and word of that has gone out, all others receive just what they would after a crash. So only a wait of 15 s for every verdict would help, and every crash would then hold its feeder that long.
 The host's errors are no evidence either. A gateway that cannot resolve its router can tell nobody, and a router says "host unreachable" of a dead host too. No verdict uses them.
 
+## Two runs that cannot be told apart
+Take a gateway G whose link has lost nothing so far, and a time T.
+
+- In run A, G loses its power at T.
+- In run B, G's link passes nothing from T to T + 10 s, because ARP fails at both its ends. G runs throughout.
+
+Up to T the runs are the same. From then on G sends nothing that arrives in either, and what is sent to it has no effect. So every other gateway receives the same datagrams at the same times until T + 10 s, and gives the same answers.
+Whoever denies G in run A by then also denies it in run B. A wait of any length W only moves this to an outage longer than W, and holds every crashed gateway's feeder for W.
+
+If only the router's end fails, G can still speak. But it learns of its deafness no sooner than from its next probe, and a deaf gateway may not hold its feeder longer than a crash. So it speaks only once it knows of loss.
+[Confirming the gateway's own entry](../long-silences.md) removes the rechecks at its end, so what is left of run B needs a loss of carrier too. No wait is added.
+
 ## Cost
 About four more probes for each lost try, which on a field link is one try in 50.
 

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** When a link-local bench gains other addresses, a gateway that is left behind needs a verdict before it calls anew.
 
-**Test.** `TestAProbeFromALinkLocalAddressGetsNoEcho`.
+**Test.** `contact/confined_test.go`.

@@ -21,4 +21,4 @@ None.
 Nothing.
 
 ## Test
-`TestACallerAtLoopbackIsAnsweredOnThisMachine` in protocol/contact.
+None. The fix went with the support for 0.4.0.

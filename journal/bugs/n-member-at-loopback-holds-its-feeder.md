@@ -21,4 +21,4 @@ Such a member leaves the fleet until it is given another address.
 Nothing.
 
 ## Test
-`TestNobodyIsHeldAtLoopbackOnceAViewNamesAnotherMachine` and `TestNobodyIsHeldAtLoopbackOnceAQueryComesFromAnotherMachine`.
+`TestASideLinkConfinesOnlyWhileTheFleetReachesBeyondIt`.

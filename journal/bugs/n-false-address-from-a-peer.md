@@ -1,0 +1,24 @@
+# Gateways were found at a port forward's address, or on another site's LAN
+
+Status: fixed.
+
+## Found by
+Models testing real agents in network namespaces.
+
+## How it showed
+With one seed behind a port forward that rewrites its callers, other gateways were found at the container's bridge. Where sites share a LAN subnet, they were found at addresses that mean other machines elsewhere.
+
+## Cause
+A gateway took any address that a peer named, and a relay could prove one that nobody else reached.
+
+## Fix
+An address must be the machine's own, and not on a side link. [The rule](../addresses.md) has the measurements, and the layouts that it does not cover.
+
+## Cost
+A gateway behind any translation needs `--advertise`. One with only a LAN address that is not routed stays out, and warns.
+
+## Tried in vain
+Proving a link by an echo through a far neighbor.
+
+## Test
+`TestAPortForwardGivesNoCallerAnotherAddress`, `TestAnAddressOnALANThatSitesShareIsNeverGivenOut`, `TestAnAddressOnALANThatIsRoutedIsGivenOut` and `session/reach_test.go`.
