@@ -37,7 +37,9 @@ func (l *ledger) charged() int64 {
 	return held
 }
 
-func (l *ledger) classHolds(class Class) int64 { return classBytes[class] - l.accounts[class].free.Load() }
+func (l *ledger) classHolds(class Class) int64 {
+	return classBytes[class] - l.accounts[class].free.Load()
+}
 
 func (l *ledger) connectionsHold() int64 {
 	return plainBytes*int64(len(l.plain.places.taken)) + sealedBytes*int64(len(l.sealed.places.taken))
