@@ -1,6 +1,6 @@
 # A backup from an earlier release overrules what that release did after its clock ran back
 
-Status: fixed.
+Status: fixed. A limit stays on the safe side.
 
 ## Found by
 
@@ -16,12 +16,12 @@ Only their dates put two files of one stay in order.
 
 ## Fix
 
-No date orders a decision any more: see [the register](../register.md). The file that an upgrade finds is the earlier release's last word, and says who is not retired too. One that appears in the folder later is a backup, and yields to that.
+The file that an upgrade finds is the earlier release's last word, and says who is not retired too: see [the register](../register.md). No backup retires those again, whatever its dates.
 
 ## Cost
 
-Of two backups of 0.3.0 or 0.4.0 that are restored one after the other, the first stands.
-Those releases kept no trace of an undoing, so a limit stays, which [the manual](../../docs/record.md#backup-and-restore) states. A folder that holds only such a backup is just what a second control center of that release brings to its upgrade.
+A backup with a later date can still undo a retirement of those releases, so that the gateway is listed as dark. Two runs leave the same files there: the clock ran back before the retirement, or the upgrade was made on an older backup.
+A first fix believed no date, and so broke the second. A backup in an emptied folder counts as a last word, since it is just what a second control center brings to its upgrade.
 
 ## Tried in vain
 

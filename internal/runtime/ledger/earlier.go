@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/register"
@@ -31,27 +32,64 @@ func (r *loader) readRanks(ids skipplus.Range, s span) bool {
 }
 
 // Releases 0.3.0 and 0.4.0 did not number their decisions, and kept no trace of a retirement that had ended.
-// These versions put such a file after all the ranks that it has carried along, and before all that is decided from now on.
+// So the file that an upgrade finds is their last word, on who is not retired too. Any other is a backup, which cannot retire those again.
+// These versions come after all the ranks that the file has carried along, and before all that is decided from now on.
 const (
 	retiredInABackup = 3
 	darkAtUpgrade    = 4
 	retiredAtUpgrade = 5
+
+	// latestRank keeps a wrong clock from reaching the versions of this release.
+	latestRank = 0xe000_0000
 )
 
-// numberDecisions gives versions to those that have none. The last word of a release says who is not retired too, so that none of its backups overrules it.
-func (r *loader) numberDecisions(lastWord bool) {
-	lastWord = lastWord && r.ledger.network == 0
+// lastRank returns the file's last date as release 0.5.0 would rank it, or zero if that is in the future.
+func (r *loader) lastRank(present clock) uint64 {
+	date := cmp.Or(r.written, &present).unixMilli(r.ledger.latest())
+	if date > present.unixMilli(r.now) {
+		return 0
+	}
+	return uint64(min(max(date/msPerSecond, 0), latestRank)) &^ 1
+}
+
+// numberDecisions gives versions to those that have none. known is the register.
+func (r *loader) numberDecisions(source Source, sound bool, known register.Table, present clock) {
+	unnumbered, lastRank := sound && r.ledger.network == 0, r.lastRank(present)
+	lastWord := unnumbered && (!source.Restored || r.topRank != 0)
+	cleared := sync.OnceValue(func() (table register.Table) {
+		if source.Cleared != nil {
+			table = source.Cleared()
+		}
+		return table
+	})
 	for _, m := range r.ledger.members {
-		switch {
-		case m.version != 0 || m.living():
+		switch standing := known.Get(m.ID).Version; {
+		case m.version != 0:
 		case m.phase == retired && lastWord:
-			m.version = r.topRank + retiredAtUpgrade
+			m.version = max(r.topRank, lastRank) + retiredAtUpgrade
+		case m.phase == retired && cleared().Get(m.ID).Version != 0:
+			m.phase, m.retiredAt = dark, 0
 		case m.phase == retired:
 			m.version = retiredInABackup
-		case lastWord && m.run != 0: // A record that never saw it run may have begun after its retirement.
+		case m.run == 0: // A record that never saw it run may have begun after its retirement.
+		case lastWord && m.living():
+			r.cleared = append(r.cleared, m.ID)
+		case lastWord:
 			m.version = r.topRank + darkAtUpgrade
+		case unnumbered && register.IsRetired(standing) && standing < lastRank:
+			// The upgrade may have been made on an older backup. Dates are believed where that can only list a gateway as dark.
+			m.version = standing + 1
 		}
 	}
+}
+
+// TakeCleared returns the gateways that an earlier release's last word has not retired, and that have no version to say so.
+// They may be a whole fleet, and matter only to that release's backups, so they are for [Source.Cleared] and not for the register.
+func (l *Ledger) TakeCleared() (ids []skipplus.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ids, l.cleared = l.cleared, nil
+	return ids
 }
 
 // ranAfter reports whether a gateway has returned since another agent retired it under an earlier release. That agent may have stopped watching long before its upgrade.
@@ -67,7 +105,7 @@ func (r *loader) restore(content io.Reader, network uint32, sound bool) {
 	if err := before.read(bufio.NewReader(content)); err != nil || !before.sealed || cmp.Or(before.ledger.network, network) != network {
 		return
 	}
-	before.numberDecisions(false)
+	before.numberDecisions(Source{}, false, register.Table{}, r.ledger.clock)
 	l, left := r.ledger, before.ledger.latest()
 	// If it had noted anything before the loss, that was not at its first start.
 	if sound && !slices.ContainsFunc(l.members, func(m *member) bool { return m.at > left && m.at < l.lostAt }) {

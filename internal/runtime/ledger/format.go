@@ -146,6 +146,8 @@ type decoder struct {
 	written *clock
 	// rank is that in its seal, or zero.
 	rank uint32
+	// presumed: release 0.5.0 found the gateway not retired at its own upgrade.
+	presumed bool
 }
 
 func (d *decoder) word() (word string) {
@@ -200,7 +202,8 @@ func (d *decoder) member() (m member) {
 	d.bad = d.bad || state <= int(unknown) || reason < 0
 	if len(d.fields) > 0 {
 		if m.recheckedAt = d.instant(); m.phase != retired {
-			m.version = endedVersion(-d.number())
+			rank := -d.number()
+			m.version, d.presumed = endedVersion(rank), rank%(2*msPerSecond) == 1
 		} else if m.retiredAt = d.instant(); d.rank != 0 {
 			m.version = uint64(d.rank) + 1
 		}

@@ -51,6 +51,8 @@ type Ledger struct {
 	register   register.Table
 	followedAt instant
 	unshared   bool
+	// cleared are for [Ledger.TakeCleared].
+	cleared []skipplus.ID
 	// behind: that copy may lack some of the fleet's decisions.
 	behind bool
 	// inventory is in order, and empty if there is none.

@@ -10,6 +10,9 @@ import (
 	"io"
 	"strings"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // loader reads a file of either version. It takes each record on its own, so damage costs only those that it touches.
@@ -31,6 +34,8 @@ type loader struct {
 	widened bool
 	// topRank is the highest that release 0.5.0 had given when it last wrote the file, or zero.
 	topRank uint64
+	// cleared are for [Ledger.TakeCleared].
+	cleared []skipplus.ID
 	// bytes have been read, and the last sound record ends at end.
 	bytes, end int64
 }
@@ -64,12 +69,14 @@ type Source struct {
 	Arriving bool
 	// Restored: this release has kept a record in the content's folder, so one of an earlier release is a backup.
 	Restored bool
+	// Cleared, unless it is nil, has an entry for each id that [Ledger.TakeCleared] has returned in that folder.
+	Cleared func() register.Table
 }
 
 // Load adds a file to what the ledger knows. After damage, pictures say that something was lost. With a [*ForeignError] nothing is added.
 func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
-	present, network, now := l.clock, l.network, instantOf(t)
+	present, network, known, now := l.clock, l.network, l.register, instantOf(t)
 	l.mu.Unlock()
 
 	r := loader{ledger: New(), now: now, boot: present.boot}
@@ -80,7 +87,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	if err != nil && source.Arriving {
 		return ErrArriving
 	}
-	r.numberDecisions(err == nil && (!source.Restored || r.topRank != 0))
+	r.numberDecisions(source, err == nil, known, present)
 	corrected := r.setClock(present)
 	if err != nil {
 		r.ledger.noteDamage(now)
@@ -92,6 +99,7 @@ func (l *Ledger) Load(source Source, t time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.followLoad(now)
+	l.cleared = append(l.cleared, r.cleared...)
 	if !l.empty() {
 		if r.widened {
 			r.ledger.yieldTo(l)
@@ -236,7 +244,9 @@ func (r *loader) apply(d *decoder) bool {
 	switch d.word() {
 	case "gateway":
 		if m := d.member(); d.sound() {
-			*l.member(m.ID, r.now) = m
+			if *l.member(m.ID, r.now) = m; d.presumed && m.run != 0 {
+				r.cleared = append(r.cleared, m.ID)
+			}
 		}
 	case "range":
 		switch ids, s := d.span(); {

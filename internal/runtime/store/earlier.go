@@ -4,8 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -18,6 +20,31 @@ const (
 	// Gateways that it took for a bench's were set aside, with their roster, by a key's fingerprint. That was a guess, so they count again.
 	asideName, asideRosterName, keyName = "outage.aside-", "outage.roster-", "outage.key"
 )
+
+// clearedName is that of a register which never leaves its folder: see [ledger.Ledger.TakeCleared]. It is seldom needed, and so not kept in memory.
+const clearedName = "not-retired"
+
+func (o *Outage) readCleared() *Register {
+	cleared := o.folder.Register(clearedName, o.networkName)
+	_ = cleared.Refresh() // Damage only lets a backup of release 0.4.0 say more.
+	return cleared
+}
+
+func (o *Outage) saveCleared() error {
+	if o.cleared = append(o.cleared, o.ledger.TakeCleared()...); len(o.cleared) == 0 {
+		return nil
+	}
+	var entries []register.Entry
+	for _, id := range o.cleared {
+		entries = append(entries, register.Entry{Key: id, Version: 1})
+	}
+	table, _ := register.Table{}.With(slices.Values(entries))
+	err := o.readCleared().Save(table)
+	if err == nil {
+		o.cleared = nil
+	}
+	return err
+}
 
 // takeEarlier reads those files.
 func (o *Outage) takeEarlier(now time.Time) (failures error) {

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/runtime/ledger"
 )
 
@@ -32,9 +34,12 @@ var errOutageReplaced = errors.New("something else has changed the outage file m
 // Outage keeps a ledger in a folder. It writes only to a file that it has read: whatever else it finds
 // under the name, as after a late mount or a restore, is first added to the ledger, or else set aside.
 type Outage struct {
-	folder  *Folder
-	ledger  *ledger.Ledger
-	network uint32
+	folder      *Folder
+	ledger      *ledger.Ledger
+	network     uint32
+	networkName string
+	// cleared have been taken from the ledger, and are yet to be saved.
+	cleared []skipplus.ID
 	// known is the file as it was last read or written, or nil if there was none.
 	known fs.FileInfo
 	// upgraded: the folder has a register, so this release has run in it.
@@ -50,7 +55,7 @@ type Outage struct {
 
 // Outage ties a new ledger to the folder. Only one of its methods may run at a time.
 func (f *Folder) Outage(network string, l *ledger.Ledger) *Outage {
-	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network)}
+	o := &Outage{folder: f, ledger: l, network: ledger.NetworkTag(network), networkName: network}
 	l.SetNetwork(o.network)
 	return o
 }
@@ -112,7 +117,9 @@ func (o *Outage) takeIn(now time.Time, mayWait bool) (changed bool, err error) {
 }
 
 func (o *Outage) readCurrent(now time.Time, arriving bool) error {
-	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving, Restored: o.upgraded}
+	source := ledger.Source{Network: o.folder.rosterNetwork(), Arriving: arriving}
+	source.Restored = o.upgraded || len(o.folder.namesWith(clearedName)) > 0
+	source.Cleared = func() register.Table { return o.readCleared().Table() }
 	if sealed, err := os.Open(o.path(o.folder.lastSealed(outageName))); err == nil {
 		defer sealed.Close()
 		source.Sealed = sealed

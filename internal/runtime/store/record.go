@@ -86,7 +86,7 @@ func (r *Record) Save(now time.Time, last bool) (err error) {
 		err = r.retirements.Save(table)
 		r.restsUntil, r.decided = now.Add(max(registerRest, restPerEntry*time.Duration(table.Summary().Len))), r.decided && err != nil
 	}
-	return errors.Join(err, r.outage.Save(now, last))
+	return errors.Join(err, r.outage.saveCleared(), r.outage.Save(now, last))
 }
 
 // Pending reports whether Save has left something for later.

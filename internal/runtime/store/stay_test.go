@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"slices"
@@ -158,4 +159,31 @@ func TestAnUndoingOutlastsARollbackWithABackupThatHadTheRetirement(t *testing.T)
 	c.save().expect(false)
 	put(t, c.dir, outageName, backup)
 	c.save().expect(false)
+}
+
+func TestOfTwoBackupsOfAnEarlierReleaseTheLaterStands(t *testing.T) {
+	c := startOn(t, firstFormatWith("retired", 1, 30, 20), 0)
+	moveIn(t, c.dir, firstFormatWith("dark", 1, 30, 10))
+	c.save().expect(false)
+}
+
+func TestAReturnUnderAnEarlierReleaseOutlastsARestoreAndACrash(t *testing.T) {
+	c := startOn(t, firstFormatWith("up", 2, 10, 5), 0)
+	put(t, c.dir, outageName, firstFormatWith("retired", 1, 30, 20))
+	c.crash()
+	c.start(t, c.now)
+	c.expect(false)
+}
+
+// Release 0.5.0 marked all who were not retired at its own upgrade, by a rank that ends in 1.
+func TestAReturnBeforeTheLastUpgradeButOneOutlastsARestore(t *testing.T) {
+	summed := func(text string) string { return fmt.Sprintf("%s%08x\n", text, crc32.ChecksumIEEE([]byte(text))) }
+	c := startOn(t, summed("fernmoor outage 2 0000000001 ")+summed(fmt.Sprintf(
+		"gateway 0000000000000001 dark 1799150000000 0 true power  2 \n+ 1 %d 0 0 -1799149000001 ", int64(ledger.NetworkTag("net"))<<32)), 0)
+	c.stop()
+	put(t, c.dir, outageName, firstFormatWith("retired", 1, 30, 20))
+	c.start(t, c.now)
+	if c.save().expect(false); c.copy.Summary().Len > 0 {
+		t.Error("that takes room in the fleet's register")
+	}
 }

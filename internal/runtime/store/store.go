@@ -100,7 +100,7 @@ func (f *Folder) removeUnfinishedSaves() {
 	for _, entry := range entries {
 		stem := strings.TrimRight(entry.Name(), "0123456789")
 		begins := func(prefix string) bool { return strings.HasPrefix(stem, prefix) }
-		if slices.ContainsFunc([]string{permitPrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-"}, begins) ||
+		if slices.ContainsFunc([]string{permitPrefix, "." + outageName + ".", "." + historyName, "." + RetirementsName + "-", "." + clearedName + "-"}, begins) ||
 			slices.Contains([]string{"." + peersName, "." + fleetName, "." + linkName, "." + outageName, "." + rosterName}, stem) {
 			_ = os.Remove(filepath.Join(f.dir, entry.Name()))
 		}
