@@ -25,7 +25,7 @@ It uses all 330 gateways that one of 1,000 has in sight, where the cells used ab
 The kin's survival needs a new field, and a memory of who was there.
 
 With the vote at three fifths well clear of both columns, the rule is one line: a gateway marks while its own count is under half, or most of its neighbors' are under three fifths.
-Its denials say so, and the mark lasts through the heal. Suspects count as living until they are presumed dead. The second count and the hold are gone.
+Its denials say so. The hold and the denier's second count are gone. Only a vote leaves suspects out, and marks on the votes alone lapse 3 s after them.
 
 ## Results
 
@@ -42,6 +42,23 @@ The real storm had no marked answer in 4,982, and no refusal, where it had had 2
 In the scoreboard's `storm` at 300, dead ids went from 5.0 to 3.9 s, and the storm p99 of `partition` from 5.0 to 3.8 s.
 
 A count takes about 45 µs at 1,000, which was 28% of a simulated storm without load. It is now kept until the table's fingerprint changes, and takes 5%, against 6% before.
+
+## Slow links
+
+The figures above are from a first version in which votes too counted suspects as living. That was wrong beside slow gateways: the quick among the lost are denied seconds before the slow are presumed dead.
+These are 20 fleets of 40 for each cut, with about 1,420 denials on each side.
+
+| Links | Cut off | Small side unmarked: 0.5.0 | First version | Now | Large side marked: 0.5.0 | First version | Now |
+|---|---|---|---|---|---|---|---|
+| A fifth with a round trip of 1.5 s | 20% | 0 | 0 | 0 | 0 | 0 | 0 |
+| | 33% | 0 | 3 | 0 | 291 | 0 | 1 |
+| | 45% | 0 | 29 | 0 | 1,351 | 820 | 1,332 |
+| All at 0.9 s, with 5% loss | 20% | 0 | 0 | 0 | 326 | 0 | 0 |
+| | 33% | 0 | 0 | 0 | 1,337 | 0 | 1,245 |
+| | 45% | 0 | 4 | 0 | 1,407 | 1,307 | 1,333 |
+
+A missing mark is a wrong answer, so the first version lost, though it marked the large side of a third far less. The last column was measured after word of a wall had been replaced too.
+Letting the votes begin a cut that lasts through the heal marked 32 of the 20% row, and 12 if the gateway's own count had to agree.
 
 ## An old disk
 

@@ -51,7 +51,7 @@ Only an exact count would end the rest. That needs a sum over the whole overlay,
 
 ## With a better count
 
-[A new count](../counting-the-fleet.md) has half the noise, and replaced the second count and the wait described above. In 416 simulated fleets of 30, 100 and 400 for each row, half of them cut as a district:
+[A new count](../counting-the-fleet.md) has half the noise, and replaced the wait described above. In 416 simulated fleets of 30, 100 and 400 for each row, half of them cut as a district:
 
 | Cut off | The small side's denials with no mark | The large side's with one |
 |---|---|---|

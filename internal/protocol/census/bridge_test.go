@@ -10,6 +10,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/sim"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
 func TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem(t *testing.T) {
@@ -30,7 +31,7 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	for _, size := range []int{20, 40, 49} {
 		for fleet := range uint64(fleets) {
 			t.Run(fmt.Sprint(size, " of fleet ", fleet), func(t *testing.T) {
-				if unmarked := unmarkedInACutOf(t, size, *seed+fleet); len(unmarked) > 0 {
+				if unmarked := unmarkedInACutOf(t, size, 100, *seed+fleet, 0); len(unmarked) > 0 {
 					t.Error(unmarked[0])
 				}
 			})
@@ -38,9 +39,23 @@ func TestTheFirstDenialsOfACutAreMarked(t *testing.T) {
 	}
 }
 
-// unmarkedInACutOf cuts so many of 100 off, and returns those of their denials of the rest that lack the mark.
-func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error) {
-	world, nodes := convergedFrom(t, 100, seed)
+// The quick among the lost are denied long before the slow are presumed dead.
+func TestTheFirstDenialsOfACutAreMarkedBesideSlowGateways(t *testing.T) {
+	for fleet := range uint64(12) {
+		t.Run(fmt.Sprint(fleet), func(t *testing.T) {
+			if unmarked := unmarkedInACutOf(t, 18, 40, *seed+fleet, 8); len(unmarked) > 0 {
+				t.Error(unmarked[0])
+			}
+		})
+	}
+}
+
+// unmarkedInACutOf cuts so many off a fleet in which some have a round trip of 1.5 s. It returns those of their denials of the rest that lack the mark.
+func unmarkedInACutOf(t *testing.T, size, fleet int, seed uint64, slow int) (unmarked []error) {
+	world, nodes := convergedFrom(t, fleet, seed)
+	for i := range slow {
+		world.Degrade(nodes[i*fleet/slow:][:1], link.Profile{DelayMs: 700})
+	}
 	world.RunFor(counted)
 	e := &exile{World: world, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, i := range e.random.Perm(len(nodes))[:size] {
@@ -50,6 +65,7 @@ func unmarkedInACutOf(t *testing.T, size int, seed uint64) (unmarked []error) {
 	e.rest = slices.DeleteFunc(slices.Clone(nodes), func(n *sim.Node) bool { return slices.Contains(e.inside, n) })
 	for range 600 {
 		call := sim.LookupCall(e.rest[e.random.IntN(len(e.rest))].ID())
+		call.Timeout = 10 * time.Second
 		e.inside[e.random.IntN(len(e.inside))].Ask(0, call)
 		e.calls = append(e.calls, call)
 		world.RunFor(10 * time.Millisecond)

@@ -28,7 +28,7 @@ type latest struct {
 func (c *Census) count() int {
 	last := c.latest.Get()
 	if table := fingerprint(c.table); table != last.table {
-		last = latest{count(c.self, c.table), table}
+		last = latest{count(c.self, c.table, presumed), table}
 		c.latest.Set(last)
 	}
 	// A handful are marked below exactly half, where one too many matters. No more can run than the roster has.
@@ -55,13 +55,28 @@ func fingerprint(table *overlay.Table) uint64 {
 	return sum
 }
 
+// absence is how sure it must be that a gateway has gone, for it to be left out of a count.
+type absence uint8
+
+const (
+	// presumed: it is a neighbor that is presumed dead, or no view lists it.
+	presumed absence = iota
+	// suspected: it is a neighbor that has been missed for longer than a fade, or another gateway has lately missed it.
+	suspected
+)
+
+// silent reports whether a neighbor is gone, as far as that is sure.
+func (a absence) silent(n *overlay.Neighbor, now base.Time) bool {
+	return n.PresumedDead() || a == suspected && n.Doubted() && now-n.HeardAt() > safety.LongestFade
+}
+
 // count estimates how many gateways the overlay has, this one included. It costs no message.
 //
 // This gateway and its neighbors are lookouts: at each place on the line, each would know of a gateway whose bits begin as its own do,
 // and the farther off, the more bits that takes. Bits are hashes, so the share of all bits that some lookout would notice there is the chance
 // of being in sight. Each gateway in sight stands for one over that chance. So a few dozen are mostly counted exactly, and any fleet with a standard error of about 8%.
-func count(self *base.Self, table *overlay.Table) int {
-	sight, own := inSight(self, table)
+func count(self *base.Self, table *overlay.Table, leftOut absence) int {
+	sight, own := inSight(self, table, leftOut)
 	living := 0
 	for _, g := range sight {
 		if !g.gone {
@@ -76,25 +91,29 @@ func count(self *base.Self, table *overlay.Table) int {
 // sighted is a gateway that this one knows of.
 type sighted struct {
 	top uint16
-	// gone: it is presumed dead here, so others may have given their verdicts. looks: all its neighbors are in sight too.
+	// gone: it is left out. looks: all its neighbors are in sight too.
 	gone, looks bool
 }
 
 // inSight lists this gateway, its neighbors and theirs in id order, and says where this one is.
-func inSight(self *base.Self, table *overlay.Table) (sight []sighted, own int) {
-	hints := table.Hints.Entries
+func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []sighted, own int) {
+	hints, tick := table.Hints.Entries, overlay.TickOf(self.Now)
+	hinted := func(h *overlay.Hint) sighted {
+		return sighted{top: h.TopBits, gone: leftOut == suspected && h.Shunned(tick)}
+	}
 	sight = make([]sighted, 0, len(hints)+len(table.Neighbors)+1)
 	addHintsBefore := func(id skipplus.ID) {
 		for ; len(hints) > 0 && hints[0].ID <= id; hints = hints[1:] {
 			if h := hints[0]; h.ID != id && (len(hints) == 1 || hints[1].ID != h.ID) {
-				sight = append(sight, sighted{top: h.TopBits})
+				sight = append(sight, hinted(&h))
 			}
 		}
 	}
 	addNeighbors := func(neighbors overlay.Neighbors) {
 		for _, n := range neighbors {
 			addHintsBefore(n.ID)
-			sight = append(sight, sighted{overlay.TopBits(n.Bits), n.PresumedDead(), n.ViewCurrent() && !n.PresumedDead()})
+			gone := leftOut.silent(n, self.Now)
+			sight = append(sight, sighted{overlay.TopBits(n.Bits), gone, n.ViewCurrent() && !gone})
 		}
 	}
 	lower, _ := slices.BinarySearchFunc(table.Neighbors, self.ID, func(n *overlay.Neighbor, id skipplus.ID) int { return cmp.Compare(n.ID, id) })
@@ -104,7 +123,7 @@ func inSight(self *base.Self, table *overlay.Table) (sight []sighted, own int) {
 	addNeighbors(table.Neighbors[lower:])
 	for i, h := range hints {
 		if i == 0 || hints[i-1].ID != h.ID {
-			sight = append(sight, sighted{top: h.TopBits})
+			sight = append(sight, hinted(&h))
 		}
 	}
 	return sight, own

@@ -11,11 +11,11 @@ import (
 // Others may deny them already, and such an answer needs the mark.
 func TestNeighborsThatArePresumedDeadAreNotCounted(t *testing.T) {
 	r := repairtest.NewRig(100, repairtest.Span(1, 20, 1)...)
-	before := count(&r.Self, &r.Table)
+	before := count(&r.Self, &r.Table, presumed)
 	for _, id := range repairtest.Span(2, 20, 1) {
 		r.Table.PresumeDead(r.Neighbor(id))
 	}
-	if after := count(&r.Self, &r.Table); before < 21 || after > 3 {
+	if after := count(&r.Self, &r.Table, presumed); before < 21 || after > 3 {
 		t.Errorf("it counts %d, and then %d with one neighbor left", before, after)
 	}
 }

@@ -20,7 +20,7 @@ type Mark struct {
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
 	markedAt base.Time
-	// toldAt is when the denial of another gateway that is cut off was last taken.
+	// toldAt is when the denial of another gateway that is cut off was last taken, or most neighbors last said that they are near half.
 	toldAt base.Time
 	// tipped: such word still holds, as the count has not since spoken against it.
 	tipped bool
@@ -52,14 +52,13 @@ func NewMark(self *base.Self, reach func() Reach, repair Repair) Mark {
 
 // Since reports whether the gateway has been marked at any moment since a time.
 func (m *Mark) Since(began base.Time) bool {
-	m.review(true)
-	return began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
+	return m.CutOff() || began <= m.markedAt || began <= m.toldAt+m.repair.Link().Repair()
 }
 
 // CutOff reports whether the gateway is marked by its own count or its neighbors'. Only that goes into its reports, so marks cannot go round in a circle.
 func (m *Mark) CutOff() bool {
-	m.review(true)
-	return m.markedAt == m.self.Now
+	// The neighbors leave out mere suspects. So their word alone begins no cut, and lapses soon after it ends.
+	return m.review(true).NearHalf && m.self.Joined || m.markedAt == m.self.Now
 }
 
 // Nearly reports whether the gateway's own count is so near to half that another's word of a cut tips it.
@@ -103,13 +102,13 @@ func (m *Mark) due() bool {
 }
 
 // review takes a count. In a storm some counts dip below half, so one that nobody has asked for must be lower to begin a mark.
-func (m *Mark) review(asked bool) {
+func (m *Mark) review(asked bool) Reach {
 	now, reach, link := m.self.Now, m.reach(), m.repair.Link()
 	changed := m.changes != m.self.Counters.NeighborChanges
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
 	believed := asked || m.stage != whole || 3*reach.Now < reach.Before
 	switch {
-	case reach.marked() && believed && m.self.Joined: // every start begins alone
+	case reach.Partitioned() && believed && m.self.Joined: // every start begins alone
 		m.stage = cut
 	case m.stage == whole:
 	case m.stage != healing || max(m.healedAt, m.stirredAt) > now:
@@ -122,8 +121,11 @@ func (m *Mark) review(asked bool) {
 	if m.markedAt > now {
 		m.markedAt = base.LongAgo // junk
 	}
-	m.reviewWord(reach)
+	if m.reviewWord(reach); reach.NearHalf && m.self.Joined {
+		m.toldAt = now
+	}
 	if m.stage == cut || m.stage == healing && now < m.stirredAt+link.Repair() {
 		m.markedAt = now
 	}
+	return reach
 }

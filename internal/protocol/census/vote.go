@@ -54,8 +54,11 @@ func (c *Census) Revote() (changed bool) {
 	if v.countedAt = now; !c.changing() {
 		return false
 	}
-	reach, voted := c.Reach(), c.Vote() > 0
-	v.steps, reach.Before = base.Checked[uint8]{}, c.knownSize()
+	reach, voted := Reach{Now: c.count(), Before: c.knownSize()}, c.Vote() > 0
+	if v.steps = (base.Checked[uint8]{}); c.dying() {
+		// The quick among the lost are denied long before the slow are presumed dead.
+		reach.Now = min(reach.Now, count(c.self, c.table, suspected))
+	}
 	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
@@ -90,8 +93,13 @@ func (c *Census) gainsaid() bool {
 // changing reports whether a count is worth its cost. A fall by goodbyes shows in the audits and the neighbors' votes.
 func (c *Census) changing() bool {
 	audited := Reach{Now: c.counts[0], Before: max(c.size, c.expected.size)}
-	dying := (c.self.Now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, (*overlay.Neighbor).PresumedDead)
-	return c.Vote() > 0 || dying || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+	return c.Vote() > 0 || c.dying() || c.returning() && c.counts[0] == 0 && !c.gainsaid() || c.counts[0] > 0 && audited.fallen() || c.saidSize() > 0
+}
+
+// dying reports whether neighbors are silent, or have lately had their verdicts.
+func (c *Census) dying() bool {
+	now := c.self.Now
+	return (now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return suspected.silent(n, now) })
 }
 
 // votes returns those of the acknowledged neighbors that answer, and how many of them have none.
