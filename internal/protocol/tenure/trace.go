@@ -14,6 +14,8 @@ func (t *Tenure) Hold(id skipplus.ID, age Age) base.Hold {
 		return "keeper: no tenure at all"
 	case !t.inRange(id, base.Never):
 		return "keeper: not in its range"
+	case t.Vetoes.Covers(id, t.Self.Now):
+		return "keeper: a bridge reaches its hole"
 	case standing == Outside:
 		return "keeper: tenure too young"
 	case len(t.Table.Hints.WithID(id)) > 0:

@@ -16,7 +16,7 @@ func TestAVetoHoldsUpOnlyTheGatewayThatItNames(t *testing.T) {
 	r.Lose(near, overlay.Silent)
 	r.Lose(inside, overlay.Silent)
 	for range long / safety.VetoEvery {
-		r.Tenure.Vetoes.OnVeto(repairtest.From(lower), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: inside}}})
+		r.Tenure.OnVeto(repairtest.From(lower), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: inside}}})
 		r.Pass(safety.VetoEvery)
 		r.MustJudge("behind a bridge", inside, tenure.Vetoed)
 		r.MustJudge("dead beside it", near, tenure.Absent)

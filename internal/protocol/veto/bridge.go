@@ -57,6 +57,11 @@ func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Own.Delay() >= s
 // isHeard reports whether a neighbor that others miss is known to run.
 func (v *Vetoes) isHeard(d *dispute, n *overlay.Neighbor) bool { return d.upheld && v.hears(d, n) }
 
+// isBlocked reports whether that has lasted, and this gateway has held the neighbor throughout. After a heal it has not.
+func (v *Vetoes) isBlocked(d *dispute, n *overlay.Neighbor) bool {
+	return d.proved && d.accused && n.HeldSince < d.openedAt-safety.VetoLasts && v.hears(d, n)
+}
+
 // mayRun reports whether it may be running. A weak gateway must assume so until it has tried that one.
 func (v *Vetoes) mayRun(d *dispute, n *overlay.Neighbor) bool {
 	return v.isHeard(d, n) || v.weak() && d.accused && (!n.Doubted() || v.swamped())

@@ -21,15 +21,16 @@ const (
 
 // dispute is about a neighbor that another gateway misses.
 type dispute struct {
-	id skipplus.ID
+	id       skipplus.ID
+	openedAt base.Time
 	// by has missed the neighbor from since until at, at least.
 	by        wire.Pointer
 	since, at base.Time
 	// The neighbor was first heard here after since at firstHeardAt, or never, and last at heardAt.
 	firstHeardAt, heardAt base.Time
-	// accused: some gateway has tried it in vain, and does not merely lack it. upheld: the complaint has outlasted word from the neighbor.
-	// lodged: a veto has gone out for it.
-	accused, upheld, lodged bool
+	// accused: some gateway has tried it in vain, and does not merely lack it. proved: the complaint has outlasted word from the neighbor.
+	// upheld: that, or this gateway cannot wait for it. lodged: a veto has gone out for it.
+	accused, proved, upheld, lodged bool
 }
 
 // OnAccused notes that another gateway gets no answer from an id.
@@ -62,7 +63,7 @@ func (v *Vetoes) begin(id skipplus.ID) *dispute {
 	if d := v.disputeOver(id); d != nil || len(v.disputes) >= maxDisputes || v.Table.Neighbors.Find(id) == nil {
 		return d
 	}
-	v.disputes = append(v.disputes, dispute{id: id, since: v.Self.Now, at: base.LongAgo, firstHeardAt: base.Never, heardAt: base.LongAgo})
+	v.disputes = append(v.disputes, dispute{id: id, openedAt: v.Self.Now, since: v.Self.Now, at: base.LongAgo, firstHeardAt: base.Never, heardAt: base.LongAgo})
 	return &v.disputes[len(v.disputes)-1]
 }
 
@@ -111,7 +112,8 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 	due := base.Never
 	if d.firstHeardAt != base.Never {
 		due = d.firstHeardAt + v.grace(n, by)
-		d.upheld = d.upheld || d.at >= due || v.weak() && d.accused && sound(n) && (by == nil && v.swamped() || by != nil && sound(by))
+		d.proved = d.proved || d.at >= due
+		d.upheld = d.upheld || d.proved || v.weak() && d.accused && sound(n) && (by == nil && v.swamped() || by != nil && sound(by))
 	}
 	// A view is only as new as its last Sync.
 	if lacked && due == base.Never {

@@ -66,13 +66,14 @@ func (v *Vetoes) lodge() {
 		d.lodged = true
 	}
 	// Nobody who misses a near neighbor need be in sight, so a bridge names all that it hears.
+	bridged := v.pairs(v.isBlocked) >= splitPairs
 	all := v.pairs(v.isHeard) >= splitPairs || v.weak() && v.Bridging() && len(upheld) >= splitPairs
 	told := v.toTell(upheld, all)
 	ids := v.toName(upheld, all)
-	if all && v.Table.BesideOlder() {
+	if bridged && v.Table.BesideOlder() {
 		v.Detector.Helpers.Wall.Raise()
 	}
-	v.untold, v.word = told, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: ids}
+	v.untold, v.word = told, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: bridged, Named: ids}
 	if v.swamped() {
 		v.word.Lasts = wire.SpanOf(safety.LongestVeto) // it may not get to renew that in time
 	}

@@ -43,6 +43,7 @@ type Parts struct {
 type Vetoes struct {
 	Parts
 	leases   []lease
+	holes    []hole
 	disputes []dispute
 	bridge
 	// word is the veto that this gateway last lodged, and untold are still to be handed it.
@@ -106,8 +107,8 @@ func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
 	return l
 }
 
-// OnVeto takes in a veto, and passes on what is news.
-func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto) {
+// OnVeto takes in a veto, and passes on what is news. lost reports whether a neighbor has lately gone silent within a stretch.
+func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.Range) bool) {
 	if slices.ContainsFunc(m.Named, func(named wire.Named) bool { return named.ID == from.ID }) {
 		v.onMayday(from.ID)
 	}
@@ -116,45 +117,63 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto) {
 		transit = max(transit, min(n.EchoTakes(), safety.LongestRoundTrip)/2)
 	}
 	m.Named, m.Lasts = m.Named[:min(len(m.Named), maxNamed)], min(m.Lasts, wire.SpanOf(safety.LongestVeto))
-	v.spread(m, from.ID, transit)
+	for i := range m.Named {
+		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
+	}
+	if m.Bridged {
+		v.spreadBeyond(m, from.ID, lost)
+	}
+	v.spread(m, from.ID)
 }
 
 // OnVouched lodges a veto for a suspect that a helper has just heard.
-func (v *Vetoes) OnVouched(id skipplus.ID) {
-	v.spread(only(id), v.Self.ID, 0)
-}
+func (v *Vetoes) OnVouched(id skipplus.ID) { v.spread(only(id), v.Self.ID) }
 
 // spread renews the vetoes on some ids, and passes them on to others than the gateway that they came from.
-func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID, transit base.Time) {
-	now, lasts, told := v.Self.Now, m.Lasts.Duration(), map[*overlay.Neighbor][]wire.Named{}
-	// Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
-	passes := m.Hops < maxHops && (m.Hops == 0 || !v.weak())
+func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
+	told := map[*overlay.Neighbor][]wire.Named{}
 	for _, named := range m.Named {
-		id, heardAt := named.ID, now-transit-named.Ago.Duration()
-		if id == v.Self.ID || heardAt+lasts <= now || id != from && !v.isNews(id, heardAt) {
+		until, news := v.endOf(m, named, from)
+		if !news {
 			continue
 		}
-		bits, until := v.Self.BitsOf(id), heardAt+lasts
+		id, bits := named.ID, v.Self.BitsOf(named.ID)
 		wanted, held := v.Table.Rule().Wants(id, bits), until
 		if wanted {
-			v.apartUntil = max(v.apartUntil, min(until, now+safety.VetoLasts))
+			v.apartUntil = max(v.apartUntil, min(until, v.Self.Now+safety.VetoLasts))
 		} else {
-			held = min(until, now+safety.Verdict) // its range may be about to grow, and a renewal will say so
+			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
 		l := v.renew(id, held)
-		if !passes || until < l.passedUntil+safety.VetoEvery*2/3 {
+		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
 		}
-		l.passedUntil, named.Ago = until, wire.SpanOf(now-heardAt)
 		for _, next := range v.nextFor(id, bits, wanted, from) {
 			told[next] = append(told[next], named)
 		}
 	}
 	for _, n := range v.Table.Neighbors {
 		if len(told[n]) > 0 {
-			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Hops: m.Hops + 1, Named: told[n]})
+			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Bridged: m.Bridged, Hops: m.Hops + 1, Named: told[n]})
 		}
 	}
+}
+
+// endOf returns when the veto on one gateway ends, and whether it is news.
+func (v *Vetoes) endOf(m *wire.Veto, named wire.Named, from skipplus.ID) (until base.Time, news bool) {
+	heardAt := v.Self.Now - named.Ago.Duration()
+	until = heardAt + m.Lasts.Duration()
+	return until, named.ID != v.Self.ID && until > v.Self.Now && (named.ID == from || v.isNews(named.ID, heardAt))
+}
+
+// passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
+// Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
+func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
+	if m.Hops >= maxHops || m.Hops > 0 && v.weak() || until < *last+safety.VetoEvery*2/3 {
+		return false
+	}
+	*last = until
+	return true
 }
 
 // isNews reports whether word that a gateway was heard at a time says more than this one knows.
@@ -207,6 +226,10 @@ func (v *Vetoes) Audit() {
 	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
 		return max(l.until, l.passedUntil) <= now || max(l.until, l.passedUntil) > now+safety.LongestVeto
 	})...)
+	for _, n := range v.Table.Neighbors {
+		n.HeldSince = min(n.HeldSince, now)
+	}
+	v.auditHoles()
 	v.disputes = append([]dispute(nil), slices.DeleteFunc(v.disputes, func(d dispute) bool { return max(d.since, d.at, d.heardAt) > now })...)
 	for _, until := range []*base.Time{&v.swampedUntil, &v.apartUntil, &v.bridgingUntil} {
 		if *until > now+safety.VetoLasts {

@@ -64,7 +64,7 @@ func (r *rig) pass(period time.Duration, each func()) (named []skipplus.ID) {
 }
 
 func (r *rig) hear(id skipplus.ID, ago time.Duration, hops uint8) []skipplus.ID {
-	r.OnVeto(repairtest.From(left[0]), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Hops: hops, Named: []wire.Named{{ID: id, Ago: wire.SpanOf(ago)}}})
+	r.OnVeto(repairtest.From(left[0]), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Hops: hops, Named: []wire.Named{{ID: id, Ago: wire.SpanOf(ago)}}}, nil)
 	return repairtest.Receivers(repairtest.Only[*wire.Veto](r.Take()))
 }
 
@@ -170,7 +170,7 @@ func TestTheLastReleaseIsToldInItsOwnWords(t *testing.T) {
 
 func TestAMaydayIsLodgedAtOnce(t *testing.T) {
 	r, caller := newRig(), right[0]
-	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}})
+	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}}, nil)
 	if named := r.pass(step, func() {}); !slices.Equal(named, []skipplus.ID{caller}) {
 		t.Errorf("it named %d", named)
 	}

@@ -1,0 +1,93 @@
+package veto
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const maxHoles = 32
+
+// hole is a stretch of the line in which this gateway reaches nobody, while a bridge does. The bridge can name only its own neighbors.
+// But blocks follow districts, so those that fell silent around them at the same time may be behind the same one.
+type hole struct {
+	skipplus.Range
+	// It has been vetoed since a time, and is until another. The last word of it that was passed on ends at passedUntil.
+	since, until, passedUntil base.Time
+}
+
+// Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
+func (v *Vetoes) Covers(id skipplus.ID, lostAt base.Time) bool {
+	return slices.ContainsFunc(v.holes, func(h hole) bool {
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-safety.VetoLasts
+	})
+}
+
+// spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One that should be a neighbor here does,
+// if it is missed. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
+func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
+	word := wire.Veto{Lasts: m.Lasts, Bridged: true, Beyond: true, Hops: m.Hops + 1}
+	for _, named := range m.Named {
+		until, news := v.endOf(m, named, from)
+		if !news || !m.Beyond && !v.Table.Rule().Wants(named.ID, v.Self.BitsOf(named.ID)) {
+			continue
+		}
+		around := v.holeAround(named.ID)
+		if m.Beyond && !lost(around) {
+			continue
+		}
+		if h := v.renewHole(around, until); h != nil && v.passes(m, until, &h.passedUntil) || len(word.Named) > 0 {
+			word.Named = append(word.Named, named)
+		}
+	}
+	for _, n := range v.Table.Neighbors {
+		if len(word.Named) > 0 && n.ID != from && !n.Doubted() && !n.Slowed {
+			v.post(n.Address, &word)
+		}
+	}
+}
+
+// holeAround returns the stretch around an id up to the nearest gateways that answer this one directly, or up to this one.
+func (v *Vetoes) holeAround(id skipplus.ID) skipplus.Range {
+	ends := [...]skipplus.ID{base.Left: 0, base.Right: skipplus.MaxID}
+	ends[base.SideOf(id, v.Self.ID)] = v.Self.ID
+	for _, side := range base.BothSides {
+		for n := range v.Table.Neighbors.Outward(id, side) {
+			if !n.Missing(v.Self.Now) && !v.Port.Relays(n.Address) && skipplus.Between(id, n.ID, ends[side]) {
+				ends[side] = n.ID
+				break
+			}
+		}
+	}
+	return skipplus.Range{From: ends[base.Left], To: ends[base.Right]}
+}
+
+// renewHole returns nil if there is no room. Two sides that have just met again look like a bridge for a moment, so a young veto is brief.
+func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
+	now, fresh := v.Self.Now, hole{Range: around, since: v.Self.Now, passedUntil: base.LongAgo}
+	v.holes = slices.DeleteFunc(v.holes, func(h hole) bool { return max(h.until, h.passedUntil) <= now })
+	for _, h := range v.holes {
+		if h.From < around.To && around.From < h.To {
+			fresh.since = min(fresh.since, h.since)
+		}
+	}
+	i := slices.IndexFunc(v.holes, func(h hole) bool { return h.Range == around })
+	if i < 0 && len(v.holes) >= maxHoles {
+		return nil
+	} else if i < 0 {
+		i, v.holes = len(v.holes), append(v.holes, fresh)
+	}
+	h := &v.holes[i]
+	h.until = max(h.until, min(until, now+safety.Verdict+2*(now-h.since)))
+	return h
+}
+
+func (v *Vetoes) auditHoles() {
+	now := v.Self.Now
+	v.holes = append([]hole(nil), slices.DeleteFunc(v.holes, func(h hole) bool {
+		return max(h.until, h.passedUntil) <= now || max(h.until, h.passedUntil) > now+safety.LongestVeto || h.since > now
+	})...)
+}
