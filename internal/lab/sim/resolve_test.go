@@ -49,16 +49,17 @@ func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
 	}
 }
 
-// At 30% loss each way half the questions go unanswered, so ten in a row do within days.
-func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
-	for name, atRouter := range map[string]bool{"at the gateway": false, "at the router": true} {
-		t.Run(name, func(t *testing.T) {
+// At 30% loss each way half the router's questions go unanswered, so ten in a row do within days.
+// The gateway's own machine asks none while it is answered, as TestAnIdleGatewayNeedsNoRecheckOfItsRouter shows on real agents.
+func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
+	for _, silence := range []time.Duration{4 * resolveEvery, 10 * resolveEvery, 13 * resolveEvery} {
+		t.Run(silence.String(), func(t *testing.T) {
 			f, nodes := convergedFleet(t, 100)
 			lossy := everyNth(nodes[20:], 16)
 			f.Degrade(lossy, link.Profile{Loss: 0.3})
 			f.RunFor(30 * time.Second)
 			for _, n := range lossy {
-				f.mustNeverGet(search.NotFound, f.finish(f.unresolved(n, atRouter, 10*resolveEvery)))
+				f.mustNeverGet(search.NotFound, f.finish(f.unresolved(n, true, silence)))
 				f.RunFor(20 * time.Second)
 			}
 		})
