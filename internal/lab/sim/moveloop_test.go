@@ -42,8 +42,10 @@ func TestACrashLoopDoesNotHoldUpAnothersMove(t *testing.T) {
 	t.Parallel()
 	const chance = 3 * time.Second
 	var late error
-	if once, looping := joinAfterMove(t, 1, false), joinAfterMove(t, 1, true); looping > once+chance {
-		late = fmt.Errorf("the join took %v beside a crash loop, and %v beside one crash", looping, once)
+	for seed := uint64(1); seed <= 4 && late == nil; seed++ {
+		if once, looping := joinAfterMove(t, seed, false), joinAfterMove(t, seed, true); looping > once+chance {
+			late = fmt.Errorf("the join took %v beside a crash loop, and %v beside one crash", looping, once)
+		}
 	}
 	knownbug.Always(t, "n-crash-loop-holds-anothers-move", late)
 }

@@ -42,3 +42,21 @@ func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 	r.Pass(safety.Fade)
 	r.MustJudge("after the trial", inside, tenure.Absent)
 }
+
+func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
+	r := tenured(t, lower, near, edge)
+	r.Lose(edge, overlay.Silent)
+	word := func() *wire.Veto {
+		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Named: []wire.Named{{ID: inside}}}
+	}
+	r.Tenure.OnVeto(repairtest.From(near), word())
+	r.Lose(lower, overlay.Silent)
+	for range long / safety.VetoEvery {
+		r.Tenure.OnVeto(repairtest.From(near), word())
+		r.Pass(safety.VetoEvery)
+		r.MustJudge("lost in the same hole", edge, tenure.Vetoed)
+		r.MustJudge("dead elsewhere", lower, tenure.Absent)
+	}
+	r.Pass(safety.VetoLasts)
+	r.MustJudge("once the veto has lapsed", edge, tenure.Absent)
+}

@@ -82,7 +82,9 @@ func (v *Vetoes) pairs(passes func(*dispute, *overlay.Neighbor) bool) int {
 
 // reviewSides notes whether this gateway is a bridge.
 func (v *Vetoes) reviewSides() {
-	if v.pairs(v.mayRun) < splitPairs && !v.drowning() {
+	// A swamped bridge loses the complaints that would show that it still is one.
+	stillOne := v.Bridging() && v.swamped() && slices.ContainsFunc(v.disputes, func(d dispute) bool { return d.proved })
+	if v.pairs(v.mayRun) < splitPairs && !v.drowning() && !stillOne {
 		return
 	}
 	now := v.Self.Now

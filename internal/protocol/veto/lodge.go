@@ -40,7 +40,6 @@ func (v *Vetoes) Review(share pacer.Share) {
 		}
 	}
 	v.disputes = open
-	v.Self.Random.Shuffle(len(open), func(i, j int) { open[i], open[j] = open[j], open[i] }) // so that all who complain are told in turn
 	v.reviewSides()
 	v.lodge()
 }
@@ -62,14 +61,16 @@ func (v *Vetoes) lodge() {
 		return
 	}
 	v.lodgedAt = v.Self.Now
+	v.Self.Random.Shuffle(len(upheld), func(i, j int) { upheld[i], upheld[j] = upheld[j], upheld[i] }) // all who complain are told in turn
 	for _, d := range upheld {
 		d.lodged = true
 	}
 	// Nobody who misses a near neighbor need be in sight, so a bridge names all that it hears.
 	bridged := v.pairs(v.isBlocked) >= splitPairs
-	all := v.pairs(v.isHeard) >= splitPairs || v.weak() && v.Bridging() && len(upheld) >= splitPairs
+	sides := v.pairs(v.isHeard) >= splitPairs
+	all := sides || v.Bridging() && (v.swamped() || v.weak() && len(upheld) >= splitPairs)
 	told := v.toTell(upheld, all)
-	ids := v.toName(upheld, all)
+	ids := v.toName(upheld, all, sides && v.weak() && !v.swamped())
 	if bridged && v.Table.BesideOlder() {
 		v.Detector.Helpers.Wall.Raise()
 	}
@@ -81,7 +82,8 @@ func (v *Vetoes) lodge() {
 }
 
 // toName returns the neighbors in dispute that are heard, or all that are. It has them probed for the next renewal.
-func (v *Vetoes) toName(upheld []*dispute, all bool) (ids []wire.Named) {
+// On a slow link the echoes would come after the verdicts, so those that nobody misses may be named untried.
+func (v *Vetoes) toName(upheld []*dispute, all, untried bool) (ids []wire.Named) {
 	for _, n := range v.Table.Neighbors {
 		d, heardAt := v.disputeOver(n.ID), n.HeardAt()
 		if !all && !slices.Contains(upheld, d) {
@@ -90,7 +92,11 @@ func (v *Vetoes) toName(upheld []*dispute, all bool) (ids []wire.Named) {
 		if v.refresh(n); d != nil {
 			heardAt = max(heardAt, d.heardAt)
 		}
-		if len(ids) < maxNamed && (v.answers(n) || d != nil && v.hears(d, n)) {
+		trusted := untried && d == nil && !n.Missing(v.Self.Now)
+		if trusted {
+			heardAt = max(heardAt, v.Self.Now-safety.VetoEvery)
+		}
+		if len(ids) < maxNamed && (trusted || v.answers(n) || d != nil && v.hears(d, n)) {
 			ids = append(ids, wire.Named{ID: n.ID, Ago: wire.SpanOf(v.Self.Now - heardAt)})
 		}
 	}
