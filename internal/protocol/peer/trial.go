@@ -221,7 +221,7 @@ func (t Trial) suspectGap() base.Time {
 	switch {
 	case left > 0:
 		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
-		if !t.w.PresumedDead() && t.w.unresolved() == 0 && (t.c.Storm || !t.w.reported) {
+		if !t.w.PresumedDead() && t.w.said.loss == 0 && (t.c.Storm || !t.w.reported) {
 			gap = min(gap, 3*TryGap/2) // repair is waiting, or nobody else may be trying it
 		}
 		gap = max(gap, TryGap, t.w.Slack()/8, left-safety.Fade-t.w.unresolved())
