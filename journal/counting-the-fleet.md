@@ -60,6 +60,11 @@ These are 20 fleets of 40 for each cut, with about 1,420 denials on each side.
 A missing mark is a wrong answer, so the first version lost, though it marked the large side of a third far less. The last column was measured after word of a wall had been replaced too.
 Letting the votes begin a cut that lasts through the heal marked 32 of the 20% row, and 12 if the gateway's own count had to agree.
 
+## A dip
+
+In a storm that took 29% of 640, a watcher at the end of the line counted 58%, and for a moment in mid-repair under half. That began a cut, whose mark lasted 21 s, since the count stayed fallen.
+A count that is over a third, and back within a verdict's time, now marks only until repair has rested. Ending the mark with the dip would have let a short cut's evidence through unmarked.
+
 ## An old disk
 
 Only a newcomer took its neighbors' word for the fleet's size. Now any gateway heeds it whose own size is under three fifths of that, if most neighbors say so, or two do and its roster has as many ids.

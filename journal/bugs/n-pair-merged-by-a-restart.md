@@ -23,4 +23,4 @@ The one way out would be a mark or a retry, but nothing in the fleet differs fro
 Up to t + d no gateway of the fleet has received anything from either, so all are in the same state in both runs. One that is h hops from the seed stays so for those hops too. In the second run P4 owes its client a not-found, so it gives one in the first.
 Only a wait before every denial could cover d, and a start can always come later than that wait.
 
-**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first two cases fail on 40 seeds of 40, and 30 of 30.
+**Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

@@ -64,7 +64,7 @@ func TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther(t *testing.T) {
 }
 
 func TestAPairThatARestartMergesWithAFleetIsNotDenied(t *testing.T) {
-	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
+	knownbug.Sometimes(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-by-a-restart.txt"), 1))
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-and-looked-up.txt"), 1))
 	knownbug.Always(t, "n-pair-merged-by-a-restart", denialIn(readScript(t, "testdata/rare/pair-merged-as-it-is-listed.txt"), 1))
 }

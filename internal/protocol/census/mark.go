@@ -16,6 +16,9 @@ type Mark struct {
 	repair Repair
 
 	stage stage
+	// cutAt is when the count fell under half. deep: it has been far under, or for longer than it dips in a storm.
+	cutAt base.Time
+	deep  bool
 	// healedAt is when the count came back, and stirredAt when repair was last seen at work since.
 	healedAt, stirredAt base.Time
 	// markedAt is the last review at which the mark held.
@@ -106,16 +109,20 @@ func (m *Mark) review(asked bool) Reach {
 	now, reach, link := m.self.Now, m.reach(), m.repair.Link()
 	changed := m.changes != m.self.Counters.NeighborChanges
 	m.reviewedAt, m.changes = now, m.self.Counters.NeighborChanges
-	believed := asked || m.stage != whole || 3*reach.Now < reach.Before
+	farUnder := 3*reach.Now < reach.Before
+	believed := asked || m.stage != whole || farUnder
 	switch {
 	case reach.Partitioned() && believed && m.self.Joined: // every start begins alone
-		m.stage = cut
+		if m.stage == whole {
+			m.cutAt, m.deep = now, false
+		}
+		m.stage, m.deep = cut, m.deep || farUnder || now-m.cutAt >= safety.Verdict
 	case m.stage == whole:
 	case m.stage != healing || max(m.healedAt, m.stirredAt) > now:
 		m.stage, m.healedAt, m.stirredAt = healing, now, now
 	case now >= m.healedAt+link.LongestHeal():
 		m.stage = whole
-	case changed || !m.repair.Stable() || reach.fallen():
+	case changed || !m.repair.Stable() || m.deep && reach.fallen():
 		m.stirredAt = now
 	}
 	if m.markedAt > now {

@@ -101,3 +101,16 @@ func TestAMarkOnAnothersWordLastsWhileTheCountMayStillFall(t *testing.T) {
 		t.Error("the word holds for a later fall")
 	}
 }
+
+func TestACountThatDipsInAStormMarksOnlyUntilRepairRests(t *testing.T) {
+	for lasts, stays := range map[time.Duration]bool{time.Second: false, 2 * safety.Verdict: true} {
+		m := healed(true)
+		m.after(time.Minute)
+		if m.reached = 48; !m.after(0) || !m.after(lasts) {
+			t.Error("it is not marked under half")
+		}
+		if m.reached = 58; m.after(safety.Link{}.Repair()+time.Second) != stays {
+			t.Errorf("after %v under half, marked is %v", lasts, !stays)
+		}
+	}
+}
