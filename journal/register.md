@@ -46,6 +46,10 @@ Simulated on field links, among 1,000, in three seeds:
 An empty register sends nothing and draws no random number, so the scoreboard was identical to that of 0.5.0. Nothing here grows with the fleet but the hops, and it was not run at 60,000.
 A digest in every Sync would have cost about 13 bytes a second, on 95. So one Sync in eight has it, and all do on an edge that is new or in trouble, or for 10 s after a change.
 
+The scoreboard was also played with 3,000 entries on every disk, against an empty register: one seed, 300 gateways. No storm denied falsely. Give-ups went from 20, 52, 7, 472, 77 and 3,586 to 19, 60, 11, 510, 78 and 3,672, and traffic rose by up to 9%.
+One search was not idle three minutes after junk. A copy that refilled itself told each page as news, which the fleet had long had. Now only the digest is told, and only at the end unless the entries are new to the fleet. That took 6,400 at once from 37 kB to 25 kB, in 6.7 and 6.8 s.
+It did not make that search pass: 3,000 entries with different dates are a hundred round trips, which take two to four minutes on slow and lossy links. Of 60 garbage runs with such a register, 2 were still fetching when they should have been idle.
+
 ### Among gateways of 0.5.0
 
 They pass nothing on. So a gateway with such a neighbor also tells the last eight upgraded ones that it has heard. Lookups and watches make that a random graph.

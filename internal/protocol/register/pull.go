@@ -32,8 +32,8 @@ type pull struct {
 	offer
 	from            skipplus.ID
 	tries, excerpts uint8
-	// gained: the answer under way has brought something.
-	gained bool
+	// gained: the answer under way has brought something. untold: the pull has, and no neighbor has been told.
+	gained, untold bool
 }
 
 // noteOffer gives news its time before it fetches anything, unless none can be expected.
@@ -164,15 +164,21 @@ func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
 // onExcerpt merges whatever comes, and moves on only over what has come without a hole.
 func (r *Register) onExcerpt(from netip.AddrPort, m *wire.Excerpt) {
 	p, news := &r.pull, r.hear(m.Entries)
-	// What a copy fetches after its start, the fleet has long had.
-	if r.caughtUp || p.bulk {
-		r.spread(news)
+	// What is new to the fleet is offered on at once. Anything else may only be what this copy had lost, and waits for the end.
+	if len(news) > 0 && p.bulk {
+		r.gossip.bulkRounds = rounds
+	} else if len(news) > 0 {
+		p.untold = true
 	}
 	if from != p.source || m.Keys.To < p.from {
 		return
 	}
 	follows := m.Keys.From <= p.from
 	if own := r.digest(); follows && m.Keys.To == skipplus.MaxID || own.Weight == p.weight && own.Sum == p.sum {
+		// What a copy fetches after its start, the fleet has long had.
+		if p.untold && r.caughtUp {
+			r.gossip.bulkRounds = rounds
+		}
 		*p = pull{}
 		return
 	}
