@@ -72,3 +72,34 @@ So it is out, and [the patch](jams-resume.patch) is here.
 
 Up to 16 collectors each called every member five times a second, which is more than 64 kbit/s carries. A member that says it is crowded and is on a slow link now also says how long to rest between rounds: the time that it needs for 16 answers.
 With 200 ranges a second on ten seeds, 109 of 24,000 attempts were refused before and 3 after. With twice that rest it was 14.
+
+## A gateway that others keep busy
+
+In `black-start` at 8,000, gateways beside the dark part were refused their own ranges of healthy feeders. A search without room could send one query in the time that the whole lane took to drain, and its calls went to the back of that lane.
+Clients' searches that have not met the dead now share three datagrams in eight, and their calls go first. `TestAGatewayThatOthersKeepBusyStillListsAFeeder` shows it at 400 gateways. It costs a fleet that is asked more than it carries 2 to 6% of its answers.
+The run at 8,000 was not repeated. `black-start` at 500 and 1,500 with 14 and 7 times the load did not show the refusals, and none of these changed it there ([the patch](jams-front.patch)):
+
+- Hops drop queries in doubt once their lane is 200 ms long.
+- A busy best kin does not copy a query to the subject's likely neighbors. That was worse: 1,139 requests took over 3 s, against 970.
+- Collectors' calls go first too.
+
+In this patch and the next, `base.X` reads a switch from the environment.
+
+## Slow links: nothing that we tried helped
+
+A returning radio's join is slow because of its downlink, more than its uplink. Referrals fill that for three seconds. Its neighbors then miss its echoes, and their relayed tries, tests of the direct way and calls to helpers keep it full for five more.
+These are means of ten fleets of 140, in which twelve gateways on 64 to 88 kbit/s return together ([the patch](jams-joins.patch)).
+
+| | Median join | Slowest |
+|---|---|---|
+| As it is | 8.9 s | 12.0 s |
+| Six challenges at a time, while the link is slow or unmeasured | 8.5 | 11.7 |
+| No referrals with a joiner's challenges | 8.7 | 12.2 |
+| No relayed tries while the link is over half full | 8.5 | 12.4 |
+| A joiner's datagrams are charged 150 bytes more, for their answers | 9.0 | 13.2 |
+| As bounds: no relayed tries at all; and with three challenges at a time | 8.1; 8.1 | 10.6; 10.0 |
+| As a floor: the same delay at 1 Mbit/s | 5.1 | 6.0 |
+
+The first three together took the join p99 of `mixed-storm` at 300 from 15.1 to 13.6 s on five seeds, and the mean from 7.2 to 7.4 s. That is within the noise, so none is kept.
+Having a gateway say that it is busy whenever its link is full or jammed left `shared-channel` at 150 as it was, and `narrow-scan` at 120 gave up 453 against 353.
+What fills those links is repair, and what their requests wait for is verdicts. The next thing to try is a limit on what all its neighbors together send to one slow gateway.

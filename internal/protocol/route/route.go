@@ -272,7 +272,14 @@ func (r *Router) nearest(id skipplus.ID, skip int, within uint64) (next wire.Poi
 }
 
 // Forward sends a query, and forgets it.
-func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
+func (r *Router) Forward(q *wire.Query, to wire.Pointer) { r.forward(q, to, q.Purpose != wire.Call) }
+
+// Call is Forward for a search's query to its subject. Those of a client's go ahead of others' queries, since the lobby has paced them.
+func (r *Router) Call(q *wire.Query, subject wire.Pointer, forClient bool) {
+	r.forward(q, subject, forClient || q.Purpose != wire.Call)
+}
+
+func (r *Router) forward(q *wire.Query, to wire.Pointer, ownFirst bool) {
 	sent, lane := *q, pacer.Queries
 	if q.Purpose == wire.Introduce {
 		lane = pacer.Notices // the queries for its subject must not crowd it out
@@ -285,7 +292,7 @@ func (r *Router) Forward(q *wire.Query, to wire.Pointer) {
 		} else {
 			sent.Passed = 0
 		}
-	} else if q.Purpose != wire.Call && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+	} else if ownFirst && r.Pacer.Waiting(pacer.Queries) > 0 && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 		lane = pacer.Notices // this gateway's own few queries could be shut out for good by others'
 	}
 	r.Replier.Post(lane, to.Address, &sent, sent.Twice && q.Weight <= 1)

@@ -9,14 +9,17 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// clientsPart of every base.MinBudget datagrams is for a gateway's own clients, if they have not met the dead.
+const clientsPart = base.MinBudget * 3 / 8
+
 // asker sends the queries of a search that is not a keeper's.
 type asker struct {
 	parts
 	delegator delegator
 	// expired is oldest first.
 	expired []expiry
-	// behindAt is when a search last had no room for a query.
-	behindAt base.Time
+	// behindAt is when a search last had no room for a query, and pushedAt when a client's last took its part all the same.
+	behindAt, pushedAt base.Time
 }
 
 // behind reports whether some search is waiting for room.
@@ -58,11 +61,7 @@ func (a *asker) pursue(s *search) base.Time {
 	}
 	s.behind = false
 	since := s.roundAt
-	// A search may always send a little, or others' queries could shut it out.
-	room, end, waiting := a.Pacer.Room()-a.Pacer.Waiting(pacer.Queries)-a.Pacer.Waiting(pacer.Notices), s.want.To, false
-	if room < 1 && now >= s.pushAt {
-		room, s.pushAt = 1, now+a.Pacer.Takes(base.MinBudget)
-	}
+	room, end, waiting := a.room(s), s.want.To, false
 	count, hopeful := 0, now < since+a.waits.routeTakes(s)
 	if hopeful && s.role != origin {
 		next = min(next, since+a.waits.routeTakes(s))
@@ -80,7 +79,7 @@ func (a *asker) pursue(s *search) base.Time {
 			next = min(next, e.dueAt)
 		case room <= 0:
 			s.behind, s.behindAt, a.behindAt = true, now, now
-			next = min(next, now+max(a.Pacer.Takes(base.MinBudget), a.Pacer.Backlog()))
+			next = min(next, a.roomAt(s))
 		default:
 			room -= a.askAbout(s, e)
 			next = min(next, e.dueAt)
@@ -95,6 +94,30 @@ func (a *asker) pursue(s *search) base.Time {
 		next = min(next, a.askAboutHoles(s, end, since))
 	}
 	return next
+}
+
+// room is how many queries a search may send now. It may always send a little, or others' queries could shut it out.
+// The clients' searches together may take a part of the budget, however long the lane of those is.
+func (a *asker) room(s *search) int {
+	now, turn := a.Self.Now, a.Pacer.Takes(base.MinBudget)
+	switch room := a.Pacer.Room() - a.Pacer.Waiting(pacer.Queries) - a.Pacer.Waiting(pacer.Notices); {
+	case room > 0 || now < s.pushAt:
+		return room
+	case s.role == origin && !s.dark && a.Pacer.Waiting(pacer.Notices) == 0 && (now-a.pushedAt).Abs() >= turn:
+		a.pushedAt = now
+		return clientsPart
+	}
+	s.pushAt = now + turn
+	return 1
+}
+
+// roomAt is when a search that has had no room looks again.
+func (a *asker) roomAt(s *search) base.Time {
+	turn := a.Pacer.Takes(base.MinBudget)
+	if s.role == origin && !s.dark {
+		return a.Self.Now + max(turn, a.Pacer.Takes(a.Pacer.Waiting(pacer.Notices)))
+	}
+	return a.Self.Now + max(turn, a.Pacer.Backlog())
 }
 
 // nextRound begins a round for the waiters that came after the last one began, unless that was less than a rest ago.
@@ -131,7 +154,7 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	narrow := e.tries > 0 && e.ID != a.Self.ID && a.Table.PaceOf(e.ID) == overlay.Narrow
 	if called && (e.tries < base.BriefTries || e.tries%2 == 0) && (!narrow || e.tries == 1 && !a.waits.jammed(e.ID)) {
 		q.Twice = e.tries > 0 && !s.dark && !narrow
-		a.Forward(q, e.Pointer)
+		a.Call(q, e.Pointer, s.role == origin)
 		// Nearly always a datagram was lost, unless the dead are known to be near.
 		if datagrams++; e.tries == 0 || e.tries == 1 && !s.dark {
 			a.waits.tried(&e.ask, a.waits.callTakes(s))
