@@ -69,6 +69,9 @@ func NewPublisher(parts *Parts, profile []byte) Publisher {
 	return Publisher{Parts: parts, run: max(parts.Self.Random.Uint32(), 1), profile: profile, repeatAt: base.Never}
 }
 
+// Run returns the number by which watchers tell this run from others.
+func (p *Publisher) Run() uint32 { return p.run }
+
 // HasSubscribers reports whether any gateway watches this one.
 func (p *Publisher) HasSubscribers() bool { return len(p.subscribers) > 0 }
 
@@ -216,7 +219,7 @@ func (p *Publisher) spread() wire.Span {
 }
 
 func (p *Publisher) update(question *wire.Subscribe) wire.Update {
-	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
+	m := wire.Update{From: p.Self.ID, Surroundings: p.look(), Spread: p.spread(), Narrow: narrowLink(p.Pacer), Capacity: capacity(p.Pacer), Nonce: question.Nonce, At: question.At, Run: p.run, Boot: p.Port.Boot()}
 	if question.Run != p.run {
 		m.Profile = p.profile
 	}

@@ -157,6 +157,27 @@ func TestACursorFromBeforeARestoreIsRefusedThoughItsNumberIsUsedAgain(t *testing
 	}
 }
 
+func TestAnOlderCheckpointPutsNothingFalseInTheHistory(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).tell(watch.Down, 2).store()
+	backup := content(t, dir, outageName)
+	last := c.tell(watch.Down, 1).tell(watch.Up, 2).store().Last()
+	c.crash()
+	put(t, dir, outageName, backup)
+	r := startRun(t, dir, "net")
+	r.Chronicle(everyID)
+	c = &chronicler{r, r.outage.History, r.Open(everyID)}
+	c.store().tell(watch.Up, 2).tell(watch.Synced, 0).store().mustTell(last, "unrecorded, up 2, down 1, unwatched")
+}
+
+func TestTheHistoryFollowsTheInventory(t *testing.T) {
+	c := startChronicler(t, t.TempDir(), noon)
+	c.SetInventory([]skipplus.ID{1, 2})
+	c.tell(watch.Up, 1, 3).tell(watch.Down, 1, 3).store()
+	c.SetInventory([]skipplus.ID{2, 3})
+	c.store().mustTell(Cursor{}, "unrecorded, unwatched, up 1, down 1, (unlisted 1), (down 3)")
+}
+
 func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()
