@@ -4,7 +4,7 @@ Testers, all of them models, saw these or found them by reading. None has been f
 
 - Garbage seed 61000091 (`--shapes bridges`) denies behind a block, and passes on default budgets. It was not traced. Nor was 420000076, which denied on one build and passes now.
 - The audit passes `GW-0201000000000009` in another column, and `TBD,Mill` above a header, with no note.
-- Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run.
+- Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
 - A client's watch can miss the restart of an isolated agent's gateway until the heal.
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
@@ -15,7 +15,8 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - Garbage seed 520336 (`--shapes faults`), with budgets down to 8 datagrams a second, misses its repair in every replay: two pointers have not drained after 90 s.
 - A storm among 1,000 repairs in 4.7 s in the simulator, against 3.6 s on 0.4.0. That is about the second which verdicts now allow for ARP. The rest of the 7.3 s on real processes is not traced.
 - A link that narrows while it idles still fills a deep queue once, for about 30 s. After a narrow spell, the rate was still read as an eighth of the true one 90 s later.
-- Two tests pass only by their seeds. `TestACrowdWithALargeLimitSparesAFeedersNarrowMember` has up to 25 retries in 2,400 on 5 seeds of 16. The crowd of `TestASteadyLoadIsAnsweredBehindADeepQueue` has one in 60 on 4 seeds of 40.
+- A gateway on a field link now and then takes itself for lossy by chance: the estimate remembers about 24 tries, and three or four lost ones take it over 12%. Among 400 under a crowd, that happened 50 times in three runs. If it then dies, the neighbors that it has told take 5 to 7 s over its verdict. That was the cause in one traced failure of `TestAPopularGatewayDropsItsDeadNeighborsAsSoonAsAnyOther`, which fails on 1 seed in 20. A longer memory would also be slower to see true loss, which denials rest on.
+- Two tests pass only by their seeds. `TestACrowdWithALargeLimitSparesAFeedersNarrowMember` has up to 2 retries in 2,400 on 2 seeds of 10. The crowd of `TestASteadyLoadIsAnsweredBehindADeepQueue` has one in 60 on 4 seeds of 40.
 - A crash 12 s after a wall had healed took 11 to 13 s to be denied.
 - One dual-stack restart of 32 held its feeder for 14 s.
 - Opening 90 watches a second, of 200 ids, kept another watch stale for 60 s.
