@@ -42,6 +42,9 @@ The real storm had no marked answer in 4,982, and no refusal, where it had had 2
 In the scoreboard's `storm` at 300, dead ids went from 5.0 to 3.9 s, and the storm p99 of `partition` from 5.0 to 3.8 s.
 
 A count takes about 45 µs at 1,000, which was 28% of a simulated storm without load. It is now kept until the table's fingerprint changes, and takes 5%, against 6% before.
+At 60,000 one takes about 330 µs on a busy machine. What that adds to a mass join has not been measured.
+
+On exact graphs of 8,000 and 60,000, with 60 gateways for each of four cuts, counts ran from 0.85 to 1.26 of the truth. The neighbors' middle count was 0.46 to 0.53 with half left, and 0.76 to 0.84 with four fifths.
 
 ## Slow links
 
@@ -58,6 +61,7 @@ These are 20 fleets of 40 for each cut, with about 1,420 denials on each side.
 | | 45% | 0 | 4 | 0 | 1,407 | 1,307 | 1,333 |
 
 A missing mark is a wrong answer, so the first version lost, though it marked the large side of a third far less. The last column was measured after word of a wall had been replaced too.
+It has a cost in a jam, where the living are suspects: one seed of `storm-random` at 300 marked 118 answers, against 14.
 Letting the votes begin a cut that lasts through the heal marked 32 of the 20% row, and 12 if the gateway's own count had to agree.
 
 ## A dip
