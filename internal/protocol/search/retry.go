@@ -42,18 +42,26 @@ func (a *asker) noteExpiry(s *search) {
 		return
 	}
 	a.expired = slices.DeleteFunc(a.expired, func(e expiry) bool { return e.want == s.want })
-	last := expiry{s.want, a.Self.Now, attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
+	last := expiry{want: s.want, at: a.Self.Now, attempts: attempts{s.earlier.failed + 1, s.earlier.crowd, s.earlier.name}}
 	a.expired = append(a.expired[max(len(a.expired)-maxExpired+1, 0):], last)
+}
+
+// lastExpiry returns the attempt that a range is a retry of, or nil.
+func (a *asker) lastExpiry(want skipplus.Range) *expiry {
+	if i := slices.IndexFunc(a.expired, func(e expiry) bool { return e.want == want && (a.Self.Now-e.at).Abs() < retryWithin }); i >= 0 {
+		return &a.expired[i]
+	}
+	return nil
 }
 
 // planRetry has collectors search at once for a retry, which would otherwise take the same steps as the last attempt, and run out
 // of time again. It reports whether they do all the work. Members that have said that they are crowded are not called once more.
 func (a *asker) planRetry(s *search) (handedOver bool) {
-	i := slices.IndexFunc(a.expired, func(e expiry) bool { return e.want == s.want && (a.Self.Now-e.at).Abs() < retryWithin })
-	if i < 0 || s.role != origin || !s.collectable() {
+	last := a.lastExpiry(s.want)
+	if last == nil || s.role != origin || !s.collectable() {
 		return false
 	}
-	s.earlier = a.expired[i].attempts
+	s.earlier = last.attempts
 	names, q := max(s.earlier.crowd, retryNames), a.query(s, wire.List, wire.ByKin)
 	q.Limit, q.Careful, q.Copy = uint16(s.limit), false, 2*(s.earlier.failed-1) // each retry leaves by another first hop
 	s.earlier.name = cmp.Or(s.earlier.name, uint8(s.number)) + retryCollectors
