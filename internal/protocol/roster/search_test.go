@@ -16,7 +16,10 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-var firstSeed = flag.Uint64("first", 0, "the seed with which the search for short rosters begins")
+var (
+	firstSeed = flag.Uint64("first", 0, "the seed with which the search for short rosters begins")
+	largest   = flag.Int("largest", 220, "the most gateways in that search")
+)
 
 const (
 	// lookEvery is how often the search looks at every roster.
@@ -69,7 +72,7 @@ func TestNoTrustedRosterLacksAnAcknowledgedGateway(t *testing.T) {
 func newHunt(t *testing.T, seed uint64) *hunt {
 	h := &hunt{World: sim.NewWorld(sim.Settings{Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 1)), metAt: base.Never}
 	h.acknowledged, h.other = map[*sim.Node]time.Duration{}, map[*sim.Node]bool{}
-	size, id := 20+h.random.IntN(200), skipplus.ID(0)
+	size, id := 20+h.random.IntN(*largest-20), skipplus.ID(0)
 	slowFrom := h.random.IntN(3 * size)
 	for i := range size {
 		profile := sim.FieldLink
