@@ -168,11 +168,32 @@ func (h *hunt) merge() {
 	other, fleet := h.split(rest, 0.2+0.3*h.random.Float64())
 	h.converge(fleet)
 	h.converge(other)
+	h.enlarge(other, h.random.IntN(3)*h.random.IntN(5000))
 	for _, n := range other {
 		h.other[n] = true
 	}
 	h.after(h.upTo(5*time.Second), func() { h.any(fleet).Introduce(h.any(other).Pointer()) })
 	h.join(newcomers, fleet)
+}
+
+// enlarge restarts a fleet with more ids on its disks, which stand for gateways that are off, and make its roster slow to pull.
+func (h *hunt) enlarge(fleet []*sim.Node, more int) {
+	var ids []skipplus.ID
+	for _, n := range fleet {
+		ids = append(ids, n.ID())
+	}
+	for last := h.Nodes()[len(h.Nodes())-1].ID(); more > 0; more-- {
+		ids = append(ids, skipplus.ID(h.random.Uint64N(uint64(last))))
+	}
+	slices.Sort(ids)
+	h.cut(fleet...)
+	for _, n := range fleet {
+		n.SetRoster(ids)
+		n.Start()
+	}
+	h.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(fleet, func(n *sim.Node) bool { _, trusted := n.TrustedRoster(); return !trusted })
+	})
 }
 
 func (h *hunt) coldStart() {
@@ -211,7 +232,7 @@ func (h *hunt) watch() {
 				a.do()
 			}
 		}
-		if trusted = h.look(); h.Now() > end+2*watchFor {
+		if trusted = h.look(); h.Now() > end+4*watchFor {
 			h.t.Fatalf("only %d of %d rosters are trusted in the end", trusted, len(h.Up()))
 		}
 	}
