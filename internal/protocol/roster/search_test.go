@@ -222,10 +222,10 @@ func (h *hunt) blackStart() {
 	h.join(newcomers, fleet)
 }
 
-// watch plays the plot, and wants most rosters trusted in the end, or silence would pass.
+// watch plays the plot, and wants most rosters trusted in the end, or silence would pass. The eighth on satellites may pull for minutes.
 func (h *hunt) watch() {
 	trusted := 0
-	for end := h.Now() + watchFor; h.Now() < end || trusted < len(h.Up())*9/10; h.RunFor(lookEvery) {
+	for end := h.Now() + watchFor; h.Now() < end || trusted < len(h.Up())*6/7; h.RunFor(lookEvery) {
 		for i := range h.agenda {
 			if a := h.agenda[i]; a.at <= h.Now() {
 				h.agenda[i].at = base.Never
