@@ -47,7 +47,12 @@ type hunt struct {
 	other  map[*sim.Node]bool
 	metAt  time.Duration
 	agenda []action
+	// checked has the state in which each roster last had all. joins counts the acknowledgements.
+	checked map[*sim.Node]check
+	joins   int
 }
+
+type check struct{ ids, joins int }
 
 type action struct {
 	at time.Duration
@@ -71,7 +76,7 @@ func TestNoTrustedRosterLacksAnAcknowledgedGateway(t *testing.T) {
 
 func newHunt(t *testing.T, seed uint64) *hunt {
 	h := &hunt{World: sim.NewWorld(sim.Settings{Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 1)), metAt: base.Never}
-	h.acknowledged, h.other = map[*sim.Node]time.Duration{}, map[*sim.Node]bool{}
+	h.acknowledged, h.other, h.checked = map[*sim.Node]time.Duration{}, map[*sim.Node]bool{}, map[*sim.Node]check{}
 	size, id := 20+h.random.IntN(*largest-20), skipplus.ID(0)
 	slowFrom := h.random.IntN(3 * size)
 	for i := range size {
@@ -85,7 +90,7 @@ func newHunt(t *testing.T, seed uint64) *hunt {
 	h.OnEvent = func(at time.Duration, n *sim.Node, e base.Event) {
 		switch {
 		case e.Kind == base.EventJoined:
-			h.acknowledged[n] = at
+			h.acknowledged[n], h.joins = at, h.joins+1
 		case e.Kind == base.EventNeighborAdded && h.other[n] != h.other[h.At(e.Peer.Address)]:
 			h.metAt = min(h.metAt, at)
 		}
@@ -246,8 +251,16 @@ func (h *hunt) look() (trusted int) {
 			continue
 		}
 		trusted++
+		now := check{saved.Known.Len(), h.joins}
+		if h.checked[n] == now {
+			continue
+		}
+		h.checked[n] = now
 		for other, at := range h.acknowledged {
-			if !saved.Known.Has(other.ID()) && (h.other[n] == h.other[other] || h.Now()-signTakes > h.metAt) {
+			if saved.Known.Has(other.ID()) {
+				continue
+			}
+			if delete(h.checked, n); h.other[n] == h.other[other] || h.Now()-signTakes > h.metAt {
 				h.t.Fatalf("at %v, gateway %d trusts %d ids, and lacks gateway %d, acknowledged %v before",
 					h.Now(), n.Index(), saved.Known.Len(), other.Index(), h.Now()-at)
 			}
