@@ -47,8 +47,6 @@ An acknowledged gateway knows who runs out to its second neighbor on each side. 
 There is no root, everyone serves about as much as it asks, and reaching both ends of the line is evidence that nobody is left out. Ids come in order, so they take little more than a byte each, and rosters share their pieces.
 Nothing is sent before the founding, so the roster cannot hold that up.
 
-RESULTS
-
 Asking only one neighbor left 74% of 400 trusted a second after the founding. Asking the next one beyond the stretch in its place gave 85%, and asking both while the stretch is short gives 97%.
 
 Rosters from disks, and gateways of 0.5.0, trust what has stopped growing. That holds only if all take part in their gossip. So a gateway that hears such gossip before the founding does as 0.5.0 did, at its cost.
@@ -58,8 +56,6 @@ One that is building answers no pull, or its puller would take a part for the wh
 
 `TestNoTrustedRosterLacksAnAcknowledgedGateway` looks at every roster every 50 ms, through mass joins, merges, cold starts and black starts. Editors and districts die, and links rain, fade or go by satellite.
 A fleet gets 5 s from its first edge to another, since those far away cannot know at once. `-seeds`, `-first` and `-largest` widen it.
-
-HUNTS
 
 With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs taken out it still passes 20 merges of up to 220, where digests alone silence everyone within the 5 s. The unit tests cover those.
 
