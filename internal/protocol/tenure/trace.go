@@ -14,7 +14,7 @@ func (t *Tenure) Hold(id skipplus.ID, age Age) base.Hold {
 		return "keeper: no tenure at all"
 	case !t.inRange(id, base.Never):
 		return "keeper: not in its range"
-	case t.Vetoes.Covers(id, t.Self.Now):
+	case t.find(id) != nil && t.find(id).walledOff(t):
 		return "keeper: a bridge reaches its hole"
 	case standing == Outside:
 		return "keeper: tenure too young"

@@ -20,9 +20,10 @@ type hole struct {
 }
 
 // Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
-func (v *Vetoes) Covers(id skipplus.ID, lostAt base.Time) bool {
+// One that has echoed directly since that began is on this side.
+func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
-		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-safety.VetoLasts
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-safety.VetoLasts && directAt < h.since
 	})
 }
 
@@ -79,6 +80,9 @@ func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
 		return nil
 	} else if i < 0 {
 		i, v.holes = len(v.holes), append(v.holes, fresh)
+		if fresh.since == now {
+			v.Detector.RaiseAlarm() // those who answer it are on this side
+		}
 	}
 	h := &v.holes[i]
 	h.until = max(h.until, min(until, now+safety.Verdict+2*(now-h.since)))

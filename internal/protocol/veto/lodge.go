@@ -75,7 +75,9 @@ func (v *Vetoes) lodge() {
 		v.Detector.Helpers.Wall.Raise()
 	}
 	v.untold, v.word = told, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: bridged, Named: ids}
-	if v.swamped() {
+	// If it reaches them by relay, the link that is full is another's.
+	relayed := v.count(func(n *overlay.Neighbor) bool { return v.Port.Relays(n.Address) })
+	if v.swamped() && 2*relayed < len(upheld) {
 		v.word.Lasts = wire.SpanOf(safety.LongestVeto) // it may not get to renew that in time
 	}
 	v.hand()
@@ -174,9 +176,13 @@ func (v *Vetoes) onMayday(id skipplus.ID) {
 }
 
 // missing counts the neighbors that have left a try unanswered.
-func (v *Vetoes) missing() (count int) {
+func (v *Vetoes) missing() int {
+	return v.count(func(n *overlay.Neighbor) bool { return n.Missing(v.Self.Now) })
+}
+
+func (v *Vetoes) count(passes func(*overlay.Neighbor) bool) (count int) {
 	for _, n := range v.Table.Neighbors {
-		if n.Missing(v.Self.Now) {
+		if passes(n) {
 			count++
 		}
 	}

@@ -227,7 +227,7 @@ func (v *Vetoes) Audit() {
 		return max(l.until, l.passedUntil) <= now || max(l.until, l.passedUntil) > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {
-		n.HeldSince = min(n.HeldSince, now)
+		n.HeldSince, n.DirectAt = min(n.HeldSince, now), min(n.DirectAt, now)
 	}
 	v.auditHoles()
 	v.disputes = append([]dispute(nil), slices.DeleteFunc(v.disputes, func(d dispute) bool { return max(d.since, d.at, d.heardAt) > now })...)
