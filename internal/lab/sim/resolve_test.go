@@ -66,6 +66,27 @@ func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 	}
 }
 
+// A machine that is not told when its router works goes on asking for it, and loss hits those questions too.
+func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
+	for name, atRouter := range map[string]bool{"at the gateway": false, "at the router": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+			for _, n := range nodes {
+				n.Config.Confirms = false
+			}
+			f.must(f.Converge(nodes))
+			lossy := everyNth(nodes[20:], 16)
+			f.Degrade(lossy, link.Profile{Loss: 0.3})
+			f.RunFor(30 * time.Second)
+			for _, n := range lossy {
+				f.mustNeverGet(search.NotFound, f.finish(f.unresolved(n, atRouter, 10*resolveEvery)))
+				f.RunFor(20 * time.Second)
+			}
+		})
+	}
+}
+
 // denialAfterLossFor has a gateway lose its router once its link has been lossy for a period.
 func denialAfterLossFor(t *testing.T, gateway int, period time.Duration) error {
 	f, nodes := newFleet(t, Settings{Seed: 1}, 40)

@@ -16,9 +16,6 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
 		n.SlowestNewsAt = d.self.Now
 	}
-	if !n.Older() && !m.Slowed {
-		n.Speaks()
-	}
 	if m.Neighbor {
 		n.Slowed = m.Slowed
 	}

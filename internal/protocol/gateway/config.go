@@ -44,6 +44,8 @@ type Config struct {
 	Advertise netip.AddrPort
 	// Machine, if set, says which addresses may be the gateway's. Without it, any peer is believed.
 	Machine session.Machine
+	// Confirms says that the driver tells the machine when the next hop works, so that loss cannot make it forget that hop's address.
+	Confirms bool
 	// Keys are all accepted, and the first one seals. There must be at least one.
 	Keys []wire.Key
 	// Seeds are tried until the gateway is in, and slowly ever after.

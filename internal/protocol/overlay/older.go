@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// vetoesSince is the first wire revision whose gateways lodge named vetoes, and speak up on a lossy link.
+	// vetoesSince is the first wire revision whose gateways lodge named vetoes.
 	vetoesSince = 1
 	// olderLingers outlasts the tenure that follows the loss of the last older neighbor.
 	olderLingers = 30 * time.Second

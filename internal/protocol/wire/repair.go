@@ -58,6 +58,8 @@ type Sync struct {
 	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
+	// Speaks, with Loss: that loss cannot silence the sender by making ARP or neighbor discovery fail.
+	Speaks bool
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -93,7 +95,7 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Held, m.Slowed, m.Busy, m.Suspected, m.Slowest = 0, false, false, false, 0
+		m.Held, m.Slowed, m.Busy, m.Suspected, m.Speaks, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
@@ -103,6 +105,11 @@ func (m *Sync) fields(c *codec) {
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
+	if m.Loss > 0 {
+		c.flags(&m.Speaks)
+	} else {
+		m.Speaks = false
+	}
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.
