@@ -11,6 +11,13 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [tenure](tenure.md) | One rule for not-found, and joins | Stands |
 | [founding](founding.md) | A new fleet is founded on word that all are at rest | Stands |
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
+| [roster-spread](roster-spread.md) | New ids go down a tree, and a cold start builds the roster outward | Stands |
+| [cold-start](cold-start.md) | Why a full fleet could not start | Stands |
+| [vetoes](vetoes.md) | A doubt names the gateways that it protects | Stands |
+| [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
+| [merges](merges.md) | Two fleets that meet | Stands |
+| [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
+| [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
@@ -18,6 +25,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [model-check](model-check.md) | Checking that a denial is safe | Stands, with two open cases |
 | [tenure-search](tenure-search.md) | False denials that the search found, and quicker joins | Stands. Its last denials led to [few-ways](few-ways.md) |
 | [watches](watches.md) | Members tell their watchers | Stands |
+| [checking-a-list](checking-a-list.md) | Members make roll calls for their watchers | Stands |
 | [routing](routing.md) | Routing on views, with copies and receipts | Stands, but queries go by kin, and its ranges and deputies gave way to [range-search](range-search.md) |
 | [hot-ids](hot-ids.md) | Serving a popular id | Bundles stand. Shields and deputies became sparing and keepers, in [range-search](range-search.md) |
 | [answering-for-the-dead](answering-for-the-dead.md) | Witnesses keep obituaries | Routing by kin stands. The rest was replaced by [tenure](tenure.md) |
@@ -44,7 +52,11 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [budget](budget.md) | One gate over a sliding round | Stands |
 | [link-rate](link-rate.md) | Finding a link's rate, and shared channels | Stands |
 | [being-cut-off](being-cut-off.md) | Knowing that most of the fleet is out of reach, and marking answers through the heal | Stands |
+| [counting-the-fleet](counting-the-fleet.md) | A count that needs no hold | Stands |
+| [addresses](addresses.md) | Which address a gateway gives out | Stands |
+| [long-silences](long-silences.md) | Carrier, ARP, hung modems and priority | Stands |
 | [wire-security](wire-security.md) | Sealing datagrams | Stands |
+| [nonces](nonces.md) | A seal that a resumed snapshot cannot weaken | Read now, and sent by the next release |
 | [wire-4](wire-4.md) | A new wire version, not a grown one | Stands |
 | [core-layers](core-layers.md) | Layers that each own their state | Stands, though the answering layers that it names are gone |
 | [code-map](code-map.md) | No decision: today's packages and terms, with a lookup and a range traced through them | Kept up to date |
@@ -70,6 +82,7 @@ All of these stand, though a batch no longer uses ranges.
 | [fleet-health](fleet-health.md) | Gathering every gateway's status |
 | [upgrade](upgrade.md) | Two fleets side by side |
 | [upgrade-cuts](upgrade-cuts.md) | Steps that check the whole fleet, and can be cut anywhere |
+| [one-release-back](one-release-back.md) | Speaking only to the last release, which ended the two above |
 | [twins](twins.md) | An id that two gateways use is a retry |
 
 ## Testing
@@ -80,6 +93,8 @@ All of these stand. Their runs on earlier cores are kept as they were.
 |---|---|
 | [simulator](simulator.md) | The real core on simulated time, and the chaos search |
 | [aimed-search](aimed-search.md) | Aiming faults at joins and deaths |
+| [scoreboard](scoreboard.md) | The same storms and searches on two builds |
+| [weak-ways](weak-ways.md) | Plots that fail without the safeguards |
 | [settling](settling.md) | Fleets and watches that did not settle after their faults |
 | [rooflines](rooflines.md) | The floors of waits and bytes, and where the excess goes |
 | [scarce-cpu](scarce-cpu.md) | Simulated machines |
