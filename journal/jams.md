@@ -103,3 +103,7 @@ These are means of ten fleets of 140, in which twelve gateways on 64 to 88 kbit/
 The first three together took the join p99 of `mixed-storm` at 300 from 15.1 to 13.6 s on five seeds, and the mean from 7.2 to 7.4 s. That is within the noise, so none is kept.
 Having a gateway say that it is busy whenever its link is full or jammed left `shared-channel` at 150 as it was, and `narrow-scan` at 120 gave up 453 against 353.
 What fills those links is repair, and what their requests wait for is verdicts. The next thing to try is a limit on what all its neighbors together send to one slow gateway.
+
+## A distant gateway
+
+A keeper had one call on its way at a time. At a round trip of 2.9 s a waiter needed up to 6 s, so one lost report cost a request its 10 s. A keeper now calls again each second for new waiters, if its subject is over 2 s away and shows no sign of being late for any other reason.
