@@ -36,12 +36,14 @@ All is simulated on field links, one run each, against the same tree without thi
 | One watches 2,900: its datagrams and bytes a second | 88; 7,431 | 4; 316 |
 | One watches 20,000, all notices lost: restarts seen in 30 s | 3 of 20 | 20 of 20 |
 | The same: time to fill | 129 s | 139 s |
+| The same: its datagrams a second in the next two minutes, mostly first renewals | 91 | 82, of which 13 are roll calls |
 | 3,072 watch one feeder, all notices lost: still synced 30 s after a restart | 316 | 0 |
 | The same: times that one went stale in that minute | 118 | 1,216 |
 | The same, idle: bytes a second that a member sends | 1,516 | 1,832 |
 | 1,280 on a budget of 8, with satellite and narrow feeders: the watcher's datagrams a second | 19 | 7 |
 | 640, all on 64 kbit/s: the same | 2, unchecked | 4 |
 
+On both builds, the watch of 20,000 also went stale after those restarts, because its gateway was marked `partitioned` for a moment.
 In the last two, and with lossy members or random IPv6 ids, no list went stale in four minutes once it was filled, with a restart every 3 s in the second half.
 In `storm-front`, `storm-weather` and `mixed-storm`, with watchers of their own feeders, of one feeder or of the fleet, requests given up were within 5% of before.
 250 chaos runs failed as before, but for one that fails in most replays on both builds.

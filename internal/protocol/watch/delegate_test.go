@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,13 @@ func TestAnotherCallerStandsInForOneThatDeclinesOrHasDied(t *testing.T) {
 	r.run(time.Minute)
 	if last := r.events[len(r.events)-1]; len(r.events) > 2 || last[:4] != "down" {
 		t.Errorf("got %q", r.events)
+	}
+}
+
+// A whole fleet's list counts toward an agent's 64 MiB.
+func TestAMemberTakesLittleMemory(t *testing.T) {
+	if size := reflect.TypeFor[member]().Size(); size > 224 {
+		t.Errorf("it takes %d bytes", size)
 	}
 }
 

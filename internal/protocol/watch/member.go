@@ -10,34 +10,53 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
+// seldom is an address that few members have, so that the others take no room for it.
+type seldom struct{ address netip.AddrPort }
+
+// seldomOf returns nil for the address that is the usual one.
+func seldomOf(address, usual netip.AddrPort) *seldom {
+	if address == usual {
+		return nil
+	}
+	return &seldom{address}
+}
+
+func (s *seldom) or(usual netip.AddrPort) netip.AddrPort {
+	if s == nil {
+		return usual
+	}
+	return s.address
+}
+
 // listing is what the clients have been told of a gateway. Its run is zero until it has answered.
 type listing struct {
 	wire.Pointer
 	profile []byte
-	twin    netip.AddrPort
+	rival   *seldom
 	run     uint32
 	suspect bool
+	// narrow and capacity are its word on its link, and on calling others. They fill a gap here.
+	narrow   bool
+	capacity uint8
 	// provedAt is when the last question that it has answered was first asked.
 	provedAt base.Time
 }
 
+func (l *listing) twin() netip.AddrPort { return l.rival.or(netip.AddrPort{}) }
+
 func (l *listing) event(kind Kind) Event {
-	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin}
+	return Event{Kind: kind, Gateway: l.Pointer, Run: l.run, Profile: l.profile, Twin: l.twin()}
 }
 
 // member is a gateway in a watched range, or a flank: the nearest one outside.
 type member struct {
 	listing
-	// lead is the address at which it was last said to be.
-	lead netip.AddrPort
+	// moved is the address at which it was last said to be, unless it has answered there.
+	moved *seldom
 	// boot and roundTrip are those of its last answer. heardAt, spread and sides are those of any update.
 	boot                       uint64
 	roundTrip, heardAt, spread base.Time
 	sides                      [2]sight
-	narrow                     bool
-	// capacity is its word on calling others, and surroundings the hash of its last update.
-	capacity     uint8
-	surroundings uint32
 	// checkedAt is when it, or the gateway on each side, last bore out what is listed of that side.
 	checkedAt [2]base.Time
 
@@ -50,6 +69,8 @@ type member struct {
 	owed, again, inBulk bool
 	// missed: it has been up, and has missed the quick tries. The clients may not have been told yet.
 	missed bool
+	// surroundings is the hash of its last update.
+	surroundings uint32
 }
 
 // sight is what a member has said of one side. It would tell of a joiner as far as end.
@@ -60,8 +81,11 @@ type sight struct {
 }
 
 func newMember(l listing) *member {
-	return &member{listing: l, lead: l.Address, heardAt: base.LongAgo, askAt: base.Never, doubtedAt: base.Never}
+	return &member{listing: l, heardAt: base.LongAgo, askAt: base.Never, doubtedAt: base.Never}
 }
+
+// lead is where it is next asked.
+func (m *member) lead() netip.AddrPort { return m.moved.or(m.Address) }
 
 func (m *member) silent() bool  { return m.question.Tries > quickTries }
 func (m *member) doubted() bool { return m.doubtedAt != base.Never }

@@ -25,7 +25,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
 		w.onAnswer(m, update)
 		onGoodbye = w.takeGoodbye // an answer is never old
-	case update.Twin != m.twin:
+	case update.Twin != m.twin():
 		w.require(m)
 	case len(w.members) >= pageSize && w.Pacer.Flooded():
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
@@ -72,7 +72,7 @@ func (w *Watcher) checkAdjacent(teller *member, next *wire.Adjacent) {
 	case m == nil || !next.Address.IsValid():
 	case next.Doubted:
 		w.checkRumor(teller, m)
-	case next.Address != m.lead || next.Mark != uint16(m.boot) && m.run != 0:
+	case next.Address != m.lead() || next.Mark != uint16(m.boot) && m.run != 0:
 		m.spread = max(m.spread, teller.spread)
 		w.follow(m, next.Pointer)
 	}

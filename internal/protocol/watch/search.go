@@ -236,7 +236,7 @@ func (w *Watcher) OnAnswer(answer search.Answer) {
 		switch m := w.members.find(gateway.ID); {
 		case m == nil:
 			w.add(gateway, w.crowd)
-		case m.lead != gateway.Address:
+		case m.lead() != gateway.Address:
 			w.follow(m, gateway)
 		case m.doubtedAt <= s.began:
 			m.doubtedAt = base.Never
