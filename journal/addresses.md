@@ -10,10 +10,10 @@ An answer repeats the address that its question was sent to, and a gateway took 
 
 ## The rule
 
-1. **An address must be the machine's own, or advertised.** The kernel is the second witness, so a fleet of two needs no quorum. After a peer has named any other, the gateway states its true source in each datagram.
+1. **An address must be the machine's own, or advertised.** The kernel is the second witness, so a fleet of two needs no quorum. Any other is taken only if it maps one to one: it keeps the port, two machines that are behind no port forward name it, and none reaches the machine's own. Otherwise the gateway states its true source.
 2. **A link that is narrower than the one with the gateway's address is a side link,** until a datagram from beyond has reached the machine on it. The gateway gives no address there as its own, hears nobody who has only such a one, and relays to none.
 
-Loopback and 169.254 are the narrowest links. The rule is one filter at the port, so nothing above it knows of it: a neighbor that becomes confined just falls silent. `contact/loopback.go` is gone, with its five call sites. The core still grew, by about 250 lines, since LANs and translations had no handling at all.
+Loopback and 169.254 are the narrowest links. The rule is one filter at the port, so nothing above it knows of it: a neighbor that becomes confined just falls silent. `contact/loopback.go` is gone, with its five call sites. The core still grew, by about 330 lines, since LANs and translations had no handling at all.
 
 To learn whether a side link is routed, a gateway has a neighbor relay a message to its own address there, and looks at the source with which that arrives. 0.5.0 relays that like any other.
 
@@ -21,7 +21,7 @@ To learn whether a side link is routed, a gateway has a neighbor relay a message
 
 | Option | Result |
 |---|---|
-| A quorum of peers for a foreign address | Not built. Two seeds in containers both name `172.17.0.1`, and all peers agree on a masquerading router's port, which no stranger reaches. The price: a one-to-one NAT now needs `--advertise`. The manual never allowed NAT. |
+| Never take a foreign address | Built first. It broke fleets behind a one-to-one translation, which 0.5.0 served: 60 agents behind a UDP relay gave out their inner addresses. A plain quorum will not do either, as two seeds in containers both name `172.17.0.1`. |
 | The confined gateway silences itself | Not built. One peer's word could then take a whole flat fleet out, and a confined 0.5.0 would not. |
 | Prove a side link by the confined gateway's echo through a far neighbor | Built, and passed a test of two sites. With four sites of five, 9 of 11 layouts failed: the neighbor may be a site mate, and one false trust spreads, as its holder then relays for the link. |
 | Rank links by the default route | Built, and removed. Machines on the same two networks with different default routes would refuse each other. A rank by subnet alone is the same everywhere. |
@@ -46,6 +46,7 @@ Twenty real agents at four sites, with three uplinks and two LAN-only machines a
 ## What is left
 
 - Two links that rank alike, neither of which is reached from beyond, behave as in 0.5.0. `--listen` on every machine mends that. A peer that states this machine's own address would show which link is shared, and is not used yet.
+- A lone gateway behind a masquerading router that keeps its port passes for one behind a one-to-one translation, as in 0.5.0. In a fleet of two, a translated gateway needs `--advertise`.
 - A gateway of 0.5.0 with both links still bridges them.
 - A LAN-only gateway behind a relay that is on no second link cannot be told from one behind a block, and is found.
 - A machine with two links cannot tell a site's LAN from a small flat fleet that one far gateway has joined through it. Under 20 neighbors it takes the link for a site's. `--listen` mends that.

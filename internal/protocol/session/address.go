@@ -12,8 +12,6 @@ const (
 	pinWithin = time.Minute
 	// reachedWithin is several times the period at which the adjacent neighbors are heard.
 	reachedWithin = 8 * time.Second
-	// translationLasts is long, as a peer that is told the true address shows no more of the translation.
-	translationLasts = 24 * time.Hour
 )
 
 // ownAddress is where peers reach this gateway. They choose it among the machine's, since it can change unannounced.
@@ -44,26 +42,27 @@ func (p *Port) Disowns(address netip.AddrPort) bool {
 	if p.advertise.IsValid() {
 		return address != p.advertise
 	}
-	return !p.machine.Owns(address) || p.onSideLink(address)
+	return !p.owns(address) || p.onSideLink(address)
 }
 
 // Corrects reports whether an address at which a mere caller has reached this gateway must be taken in. The caller may be
 // unable to use the present one, or know this gateway by a translation, and so never be proved.
 func (p *Port) Corrects(address netip.AddrPort) bool {
 	own := p.address.current
-	return base.Usable(address) && (!p.machine.Owns(address) || base.Usable(own) && p.wider(address, own))
+	return base.Usable(address) && (!p.owns(address) || base.Usable(own) && p.wider(address, own))
 }
 
 // LearnAddress notes where a peer has just reached this gateway, and reports whether that is news.
 func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own := &p.address
-	if address == own.current || !base.Usable(address) || p.advertise.IsValid() {
+	if !base.Usable(address) || p.advertise.IsValid() || address == own.previous && !p.owns(address) {
 		return false
 	}
-	if !p.machine.Owns(address) {
-		return address != own.previous && p.noteTranslation()
+	misnamed := p.misnamedBy(p.sender.Address)
+	if p.noteNamed(address); address == own.current || !p.owns(address) {
+		return !misnamed && p.misnamedBy(p.sender.Address)
 	}
-	better := p.wider(address, own.current) || base.Usable(own.current) && !p.machine.Owns(own.current)
+	better := p.wider(address, own.current) || base.Usable(own.current) && !p.owns(own.current)
 	if !better && (own.pinned || p.onSideLink(address)) {
 		return false
 	}
@@ -72,18 +71,6 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	own.previous, own.current, own.changedAt = own.current, address, p.self.Now
 	return true
 }
-
-// noteTranslation has peers told where datagrams are really from, since one sees them through a translation that holds for no other.
-func (p *Port) noteTranslation() (news bool) {
-	if source := p.machine.SourceFor(p.source); base.Routable(source) && !base.Routable(p.address.current) {
-		p.address = ownAddress{current: source, changedAt: p.self.Now}
-	}
-	p.self.Warn(base.WarnUnreachableAddress, p.source)
-	news, p.reach.translatedAt = !p.translated(), p.self.Now
-	return news
-}
-
-func (p *Port) translated() bool { return (p.self.Now - p.reach.translatedAt).Abs() < translationLasts }
 
 // StatesAddress reports whether a datagram to this peer says that it is from this gateway's address, which may be wrong.
 // An address of the other IP version is stated only while that is in use: no peer could answer to a wrong one, and so correct it.
@@ -95,15 +82,17 @@ func (p *Port) StatesAddress(to netip.AddrPort) bool {
 	case base.Local(own.current) && !base.Local(to):
 		return false // the answer would never leave the peer's machine
 	}
-	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
+	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && p.versionInUse()
 }
+
+func (p *Port) versionInUse() bool { return (p.self.Now - p.address.reachedAt).Abs() < reachedWithin }
 
 // stated returns where a datagram to this peer says that it is from. That is not valid if it does not say.
 func (p *Port) stated(to netip.AddrPort) netip.AddrPort {
 	if p.StatesAddress(to) {
 		return p.address.current
 	}
-	if p.translated() {
+	if p.misnamedBy(to) {
 		if source := p.machine.SourceFor(to); base.Usable(source) {
 			return source
 		}
@@ -113,7 +102,7 @@ func (p *Port) stated(to netip.AddrPort) netip.AddrPort {
 
 // ReviewAddress gives up an address that the machine no longer has.
 func (p *Port) ReviewAddress() {
-	if gone := p.address.current; base.Usable(gone) && !p.advertise.IsValid() && !p.machine.Owns(gone) {
+	if gone := p.address.current; base.Usable(gone) && !p.advertise.IsValid() && !p.owns(gone) {
 		p.address = ownAddress{current: p.listen, previous: gone, changedAt: base.LongAgo}
 	}
 }
@@ -137,6 +126,7 @@ func (p *Port) ForgetAddress() {
 
 // Audit restores the advertised address, and pulls the timers back into their range.
 func (p *Port) Audit() {
+	p.sender = Sender{} // What the audit learns is no new word of that one's.
 	p.auditPaths()
 	p.auditAliases()
 	p.ReviewAddress()

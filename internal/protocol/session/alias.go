@@ -17,13 +17,16 @@ type alias struct {
 	at             base.Time
 }
 
-// noteAlias takes in a sender whose address is known. The newest alias comes last.
-func (p *Port) noteAlias(from *Sender) {
-	if from.Via.IsValid() || from.Address.Addr().Is4() == from.Source.Addr().Is4() || !base.Routable(from.Source) {
+// noteAlias takes in a sender that has stated its address. The newest alias comes last.
+// An echo through an alias proves nothing of that address, so there is one only while others reach the sender there.
+func (p *Port) noteAlias(from *Sender, inUse bool) {
+	if from.Via.IsValid() {
 		return
 	}
 	p.aliases = slices.DeleteFunc(p.aliases, func(a alias) bool { return a.stated == from.Address })
-	p.aliases = append(p.aliases[max(len(p.aliases)+1-maxAliases, 0):], alias{from.Address, from.Source, p.self.Now})
+	if inUse && from.Address.Addr().Is4() != from.Source.Addr().Is4() && base.Routable(from.Source) {
+		p.aliases = append(p.aliases[max(len(p.aliases)+1-maxAliases, 0):], alias{from.Address, from.Source, p.self.Now})
+	}
 }
 
 // aliasOf returns where to send what is for an address: by the IP version at which this gateway is reached, if it can.

@@ -67,8 +67,6 @@ type reach struct {
 	routed [maxRouted]uint32
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt base.Time
-	// translatedAt is when a peer last named an address that the machine does not have.
-	translatedAt base.Time
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }
@@ -200,7 +198,7 @@ func (p *Port) noteReach(from *Sender, message wire.Message) {
 		p.NoteGateway(m.Origin)
 	case *wire.Heard:
 		if m.Confined && !p.onSideLink(from.Source) {
-			p.reach.turnedAway = p.address.current
+			p.reach.turnedAway, p.translation.partial = p.address.current, true
 		}
 	case *wire.Sync:
 		// Another's relayed call does not say where its last hop was sent.

@@ -40,12 +40,13 @@ func TestAGatewayTakesTheWidestAddressThatItsMachineHas(t *testing.T) {
 		"on one machine":      {[]netip.AddrPort{onLoopback}, onLoopback, nil, []netip.AddrPort{mate, far}},
 		"on one LAN":          {[]netip.AddrPort{onLoopback, onLAN, onLoopback}, onLAN, []netip.AddrPort{onLoopback}, []netip.AddrPort{mate, far}},
 		"in turn":             {[]netip.AddrPort{onLAN, onUplink, onLAN, onUplink, onLAN}, onUplink, []netip.AddrPort{mate}, []netip.AddrPort{onUplinkToo, far}},
-		"translated at first": {[]netip.AddrPort{translated}, onUplink, []netip.AddrPort{far}, nil},
+		"translated at first": {[]netip.AddrPort{translated, onUplink}, onUplink, []netip.AddrPort{far}, nil},
 		"translated later":    {[]netip.AddrPort{onUplink, translated, onUplink, translated}, onUplink, []netip.AddrPort{far}, nil},
-		"at another port":     {[]netip.AddrPort{at("10.1.0.2:1024")}, onUplink, []netip.AddrPort{far}, nil},
+		"at another port":     {[]netip.AddrPort{at("10.1.0.2:1024"), onUplink}, onUplink, []netip.AddrPort{far}, nil},
 	} {
 		e, _ := twoLinks()
 		for _, address := range c.told {
+			e.sender = *direct(far)
 			e.LearnAddress(address)
 		}
 		untold := func(to netip.AddrPort) bool { return e.stated(to) != c.want }
@@ -61,12 +62,31 @@ func TestAGatewayTakesTheWidestAddressThatItsMachineHas(t *testing.T) {
 	}
 }
 
-// As a relay it would otherwise be a way to its site, through the translation.
-func TestAGatewayBehindATranslationStatesItsSourceThoughItHasForgottenItsAddress(t *testing.T) {
-	e, _ := twoLinks()
-	e.LearnAddress(translated)
-	if e.ForgetAddress(); e.stated(far) != onUplink || e.stated(mate) != onLAN {
-		t.Errorf("it states %v and %v", e.stated(far), e.stated(mate))
+func TestATranslationIsTakenOnlyIfItMapsOneToOne(t *testing.T) {
+	type word struct {
+		from, named netip.AddrPort
+		states      bool
+	}
+	other, otherPort := at("10.3.0.2:7470"), at("172.17.0.1:1024")
+	for name, c := range map[string]struct {
+		words          []word
+		taken, toldFar bool
+	}{
+		"one peer, twice":        {words: []word{{far, translated, false}, {at("10.2.0.2:7480"), translated, false}}},
+		"two peers":              {words: []word{{far, translated, false}, {other, translated, false}}, taken: true},
+		"two port forwards":      {words: []word{{other, translated, true}, {far, translated, true}}, toldFar: true},
+		"another port":           {words: []word{{far, otherPort, false}, {other, otherPort, false}}, toldFar: true},
+		"a third sees it itself": {words: []word{{far, translated, false}, {other, translated, false}, {onUplinkToo, onUplink, false}}, toldFar: true},
+	} {
+		e, _ := twoLinks()
+		for _, w := range c.words {
+			e.sender, e.senderStates = *direct(w.from), w.states
+			e.LearnAddress(w.named)
+		}
+		named := c.words[0].named
+		if (e.Address() == named) != c.taken || e.Disowns(named) == c.taken || (e.stated(far) == onUplink) != c.toldFar {
+			t.Errorf("%s: it is at %v, and states %v", name, e.Address(), e.stated(far))
+		}
 	}
 }
 
@@ -170,13 +190,18 @@ func TestOnlyAnswersShowTheMachineThatAPeerIsReached(t *testing.T) {
 
 func TestAPeerIsAnsweredByTheIPVersionAtWhichThisGatewayIsReached(t *testing.T) {
 	e, six := newEnd(1, netip.AddrPort{}), at("[fd00::2]:7470")
-	e.noteAlias(&Sender{Pointer: wire.Pointer{Address: far}, Source: six})
+	from := &Sender{Pointer: wire.Pointer{Address: far}, Source: six}
+	e.noteAlias(from, true)
 	if e.aliasOf(far) != far {
 		t.Error("one on IPv4 has no need of IPv6")
 	}
 	if e.LearnAddress(at("[fd00::1]:7470")); e.aliasOf(far) != six || e.aliasOf(mate) != mate {
 		t.Errorf("one on IPv6 sends to %v and %v", e.aliasOf(far), e.aliasOf(mate))
 	}
+	if e.noteAlias(from, false); e.aliasOf(far) != far {
+		t.Error("an address that nobody reaches would pass for proved")
+	}
+	e.noteAlias(from, true)
 	e.self.Now += pathLife + time.Second
 	if e.Audit(); e.aliases != nil {
 		t.Errorf("it keeps %v", e.aliases)

@@ -9,9 +9,16 @@ import (
 
 // From opens a datagram that would otherwise seem to come from the wrong address. It stands
 // in for the datagram's source address.
-type From struct{ Address netip.AddrPort }
+type From struct {
+	Address netip.AddrPort
+	// InUse: the address is of the other IP version than this datagram, and others have just reached the sender by that.
+	InUse bool
+}
 
-func (m *From) fields(c *codec) { c.address(&m.Address) }
+func (m *From) fields(c *codec) {
+	c.address(&m.Address)
+	c.flags(&m.InUse)
+}
 
 // Sync is the one exchange behind first contact, proof of address, probing
 // and the upkeep of views.
