@@ -23,6 +23,8 @@ Only the last was built. The others fell to arithmetic, or to what they would ad
 - A caller shares its answers for 4 s, and states their age. The watcher counts from its first try, less that age.
 - A member that has not been borne out for 25 s makes the list stale, whatever its width.
 
+**A wrong guess.** A caller's own watcher hears the callees' answers too, which seemed a free roll call. But it took them for news, which has no boot number, and so never saw a callee restart. It now compares that.
+
 **Beside 0.5.0.** A page for which 16 draws from the whole list find no caller is called by the watcher, as before. Where that does not fit, it calls such pages in turn, and they do not lapse.
 A control center that is upgraded first would otherwise be stale for days. That is as slow as the sweep was, and sees restarts too. It can go once 0.5.0 has.
 

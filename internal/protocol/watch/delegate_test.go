@@ -123,6 +123,24 @@ func TestACallersQuestionsKeepItsOwnSubscriptions(t *testing.T) {
 	}
 }
 
+// Its watcher hears the callees' answers too, and so has no reason to call them.
+func TestACallersOwnWatchShowsTheRestartOfACallee(t *testing.T) {
+	r := watchCallers(t, 199, 0, usualCapacity)
+	var ids []skipplus.ID
+	for id := skipplus.ID(1000); id < 1400; id += 4 {
+		ids = append(ids, id)
+	}
+	for round := range 4 {
+		if round == 1 {
+			r.start(1200)
+		}
+		r.rollOf(7, true, 0, ids[:50]...)
+		r.rollOf(7, true, 0, ids[50:]...)
+		r.run(2 * time.Second)
+	}
+	r.expect(6*time.Second, "up 1200.2")
+}
+
 func TestACallerKeepsToItsLimits(t *testing.T) {
 	r, declined := newRig(t), 0
 	for list := range skipplus.ID(2 * maxRolls) {

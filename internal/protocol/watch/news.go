@@ -25,7 +25,7 @@ func (w *Watcher) OnUpdate(update *wire.Update) {
 	case m.question.Matches(update.Nonce) && update.Run != 0:
 		w.onAnswer(m, update)
 		onGoodbye = w.takeGoodbye // an answer is never old
-	case update.Twin != m.twin():
+	case update.Twin != m.twin(), update.Nonce != 0 && m.run != 0 && update.Boot != m.boot: // as in an answer to this gateway's caller
 		w.require(m)
 	case len(w.members) >= pageSize && w.Pacer.Flooded():
 		w.listLater(skipplus.WholeLine, ReasonBehind) // other news is being lost
