@@ -16,7 +16,10 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-var firstSeed = flag.Uint64("first", 0, "the seed with which the search for short rosters begins")
+var (
+	firstSeed = flag.Uint64("first", 0, "the seed with which the search for short rosters begins")
+	largest   = flag.Int("largest", 220, "the most gateways in that search")
+)
 
 const (
 	// lookEvery is how often the search looks at every roster.
@@ -44,7 +47,12 @@ type hunt struct {
 	other  map[*sim.Node]bool
 	metAt  time.Duration
 	agenda []action
+	// checked has the state in which each roster last had all. joins counts the acknowledgements.
+	checked map[*sim.Node]check
+	joins   int
 }
+
+type check struct{ ids, joins int }
 
 type action struct {
 	at time.Duration
@@ -68,8 +76,8 @@ func TestNoTrustedRosterLacksAnAcknowledgedGateway(t *testing.T) {
 
 func newHunt(t *testing.T, seed uint64) *hunt {
 	h := &hunt{World: sim.NewWorld(sim.Settings{Seed: seed}), t: t, random: rand.New(rand.NewPCG(seed, 1)), metAt: base.Never}
-	h.acknowledged, h.other = map[*sim.Node]time.Duration{}, map[*sim.Node]bool{}
-	size, id := 20+h.random.IntN(200), skipplus.ID(0)
+	h.acknowledged, h.other, h.checked = map[*sim.Node]time.Duration{}, map[*sim.Node]bool{}, map[*sim.Node]check{}
+	size, id := 20+h.random.IntN(*largest-20), skipplus.ID(0)
 	slowFrom := h.random.IntN(3 * size)
 	for i := range size {
 		profile := sim.FieldLink
@@ -82,7 +90,7 @@ func newHunt(t *testing.T, seed uint64) *hunt {
 	h.OnEvent = func(at time.Duration, n *sim.Node, e base.Event) {
 		switch {
 		case e.Kind == base.EventJoined:
-			h.acknowledged[n] = at
+			h.acknowledged[n], h.joins = at, h.joins+1
 		case e.Kind == base.EventNeighborAdded && h.other[n] != h.other[h.At(e.Peer.Address)]:
 			h.metAt = min(h.metAt, at)
 		}
@@ -165,11 +173,32 @@ func (h *hunt) merge() {
 	other, fleet := h.split(rest, 0.2+0.3*h.random.Float64())
 	h.converge(fleet)
 	h.converge(other)
+	h.enlarge(other, h.random.IntN(3)*h.random.IntN(5000))
 	for _, n := range other {
 		h.other[n] = true
 	}
 	h.after(h.upTo(5*time.Second), func() { h.any(fleet).Introduce(h.any(other).Pointer()) })
 	h.join(newcomers, fleet)
+}
+
+// enlarge restarts a fleet with more ids on its disks, which stand for gateways that are off, and make its roster slow to pull.
+func (h *hunt) enlarge(fleet []*sim.Node, more int) {
+	var ids []skipplus.ID
+	for _, n := range fleet {
+		ids = append(ids, n.ID())
+	}
+	for last := h.Nodes()[len(h.Nodes())-1].ID(); more > 0; more-- {
+		ids = append(ids, skipplus.ID(h.random.Uint64N(uint64(last))))
+	}
+	slices.Sort(ids)
+	h.cut(fleet...)
+	for _, n := range fleet {
+		n.SetRoster(ids)
+		n.Start()
+	}
+	h.RunUntil(time.Minute, func() bool {
+		return !slices.ContainsFunc(fleet, func(n *sim.Node) bool { _, trusted := n.TrustedRoster(); return !trusted })
+	})
 }
 
 func (h *hunt) coldStart() {
@@ -198,17 +227,17 @@ func (h *hunt) blackStart() {
 	h.join(newcomers, fleet)
 }
 
-// watch plays the plot, and wants most rosters trusted in the end, or silence would pass.
+// watch plays the plot, and wants most rosters trusted in the end, or silence would pass. The eighth on satellites may pull for minutes.
 func (h *hunt) watch() {
 	trusted := 0
-	for end := h.Now() + watchFor; h.Now() < end || trusted < len(h.Up())*9/10; h.RunFor(lookEvery) {
+	for end := h.Now() + watchFor; h.Now() < end || trusted < len(h.Up())*6/7; h.RunFor(lookEvery) {
 		for i := range h.agenda {
 			if a := h.agenda[i]; a.at <= h.Now() {
 				h.agenda[i].at = base.Never
 				a.do()
 			}
 		}
-		if trusted = h.look(); h.Now() > end+2*watchFor {
+		if trusted = h.look(); h.Now() > end+4*watchFor {
 			h.t.Fatalf("only %d of %d rosters are trusted in the end", trusted, len(h.Up()))
 		}
 	}
@@ -222,8 +251,16 @@ func (h *hunt) look() (trusted int) {
 			continue
 		}
 		trusted++
+		now := check{saved.Known.Len(), h.joins}
+		if h.checked[n] == now {
+			continue
+		}
+		h.checked[n] = now
 		for other, at := range h.acknowledged {
-			if !saved.Known.Has(other.ID()) && (h.other[n] == h.other[other] || h.Now()-signTakes > h.metAt) {
+			if saved.Known.Has(other.ID()) {
+				continue
+			}
+			if delete(h.checked, n); h.other[n] == h.other[other] || h.Now()-signTakes > h.metAt {
 				h.t.Fatalf("at %v, gateway %d trusts %d ids, and lacks gateway %d, acknowledged %v before",
 					h.Now(), n.Index(), saved.Known.Len(), other.Index(), h.Now()-at)
 			}
