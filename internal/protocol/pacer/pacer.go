@@ -55,6 +55,13 @@ func (p *Pacer) Admits(s Share) bool { return p.gate.admits(p.self.Now, s) }
 // and its answer to a neighbor's last gasp would leave nothing for its own.
 func (p *Pacer) Brace() { p.gate.bracedAt = p.self.Now }
 
+// Hush holds repair and lookups back for a moment, so that the link's queue drains.
+func (p *Pacer) Hush(period base.Time) {
+	g, until := &p.gate, p.self.Now+period
+	g.idleAt, g.drainedAt = max(g.idleAt, until+g.round/10), max(g.drainedAt, until+promptLag)
+	p.self.RepairSoon()
+}
+
 // OpensAt returns the earliest time at which a datagram could be admitted.
 func (p *Pacer) OpensAt(s Share) base.Time { return p.gate.opensAt(p.self.Now, s) }
 

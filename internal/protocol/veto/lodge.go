@@ -55,6 +55,9 @@ func (v *Vetoes) lodge() {
 			}
 		}
 	}
+	if v.unpaced() {
+		every = 3 * reviewEvery
+	}
 	// Vetoes must leave a small budget room for the repair that ends them.
 	every = max(every, v.Pacer.Takes(fewTold*budgetPart))
 	if len(upheld) == 0 || (v.Self.Now-v.lodgedAt).Abs() < every {
@@ -80,6 +83,10 @@ func (v *Vetoes) lodge() {
 	if v.swamped() && 2*relayed < len(upheld) {
 		v.word.Lasts = wire.SpanOf(safety.LongestVeto) // it may not get to renew that in time
 	}
+	if v.unpaced() {
+		v.Pacer.Hush(reviewEvery) // the next review hands it to a queue that has drained
+		return
+	}
 	v.hand()
 }
 
@@ -97,6 +104,9 @@ func (v *Vetoes) toName(upheld []*dispute, all, untried bool) (ids []wire.Named)
 		trusted := untried && d == nil && !n.Missing(v.Self.Now)
 		if trusted {
 			heardAt = max(heardAt, v.Self.Now-safety.VetoEvery)
+		}
+		if all && v.unpaced() && !n.PresumedDead() {
+			trusted, heardAt = true, v.Self.Now // its tries are dropped here, and no verdict waits for this link
 		}
 		if len(ids) < maxNamed && (trusted || v.answers(n) || d != nil && v.hears(d, n)) {
 			ids = append(ids, wire.Named{ID: n.ID, Ago: wire.SpanOf(v.Self.Now - heardAt)})
@@ -142,6 +152,12 @@ func (v *Vetoes) hand() {
 			v.Pacer.Send(to, pacer.Echoes)
 		}
 	}
+}
+
+// unpaced reports whether this gateway has just become a bridge on a link that is full, and whose rate it has yet to learn.
+// Its own queue then has room only for the smallest datagrams.
+func (v *Vetoes) unpaced() bool {
+	return v.swamped() && !v.Pacer.Slowed() && v.Bridging() && v.Self.Now < v.bridgingSince+safety.Verdict
 }
 
 // mayday has a gateway whose neighbors are nearly all silent ask the rest for a veto on its own id.
