@@ -91,6 +91,9 @@ func (p *Pacer) MeterInbound(bytes int) (full bool) {
 	return p.pressure() >= 1
 }
 
+// FadedWithin reports whether a fade of this link has ended within a period.
+func (p *Pacer) FadedWithin(period base.Time) bool { return p.self.Now-p.fadedAt < period }
+
 // NoteFlood notes that the link is full, in either direction.
 func (p *Pacer) NoteFlood() { p.floodedUntil = p.self.Now + time.Second }
 

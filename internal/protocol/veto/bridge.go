@@ -38,6 +38,7 @@ func (v *Vetoes) reviewLoad() {
 }
 
 // drowning reports whether most neighbors leave its tries unanswered, though it hears several of those, which others miss too.
+// The end of its own fade looks the same.
 func (v *Vetoes) drowning() bool {
 	heard := 0
 	for _, d := range v.disputes {
@@ -45,7 +46,7 @@ func (v *Vetoes) drowning() bool {
 			heard++
 		}
 	}
-	return heard >= 2 && 3*v.missing() >= 2*len(v.Table.Neighbors)
+	return heard >= 2 && !v.Pacer.FadedWithin(safety.LongestFade) && 3*v.missing() >= 2*len(v.Table.Neighbors)
 }
 
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
