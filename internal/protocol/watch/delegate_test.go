@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,13 @@ func TestAnotherCallerStandsInForOneThatDeclinesOrHasDied(t *testing.T) {
 	}
 }
 
+// A whole fleet's list counts toward an agent's 64 MiB.
+func TestAMemberTakesLittleMemory(t *testing.T) {
+	if size := reflect.TypeFor[member]().Size(); size > 224 {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
 // rollOf asks the rig's caller about some gateways for another, and returns the answer and how many were called.
 func (r *rig) rollOf(asker skipplus.ID, listed bool, sum uint32, ids ...skipplus.ID) (answer *wire.Roll, called int) {
 	question := &wire.RollCall{Nonce: r.Self.Nonce(), Sum: sum}
@@ -113,6 +121,24 @@ func TestACallersQuestionsKeepItsOwnSubscriptions(t *testing.T) {
 	if len(questions) < len(callees) {
 		t.Errorf("sent %v", questions)
 	}
+}
+
+// Its watcher hears the callees' answers too, and so has no reason to call them.
+func TestACallersOwnWatchShowsTheRestartOfACallee(t *testing.T) {
+	r := watchCallers(t, 199, 0, usualCapacity)
+	var ids []skipplus.ID
+	for id := skipplus.ID(1000); id < 1400; id += 4 {
+		ids = append(ids, id)
+	}
+	for round := range 4 {
+		if round == 1 {
+			r.start(1200)
+		}
+		r.rollOf(7, true, 0, ids[:50]...)
+		r.rollOf(7, true, 0, ids[50:]...)
+		r.run(2 * time.Second)
+	}
+	r.expect(6*time.Second, "up 1200.2")
 }
 
 func TestACallerKeepsToItsLimits(t *testing.T) {
