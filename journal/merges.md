@@ -41,6 +41,7 @@ It is one more mechanism, of about 250 lines, for a gain of under a second on fi
 
 - "The doubt must last as long as a new tenure takes." Ranges then waited 4 s, and no further denial was prevented. A merge is far quicker than a repair among the dead.
 - "Any stranger's datagram shows that the merge goes on", and "the doubt grows with the link as other waits do." With budgets of 8 datagrams a second, three seeds were then refused in 12 replays of 24, against none. One slow gateway's word held its whole fleet. With a cap, and only wanted strangers, it was 1.
+- "A second is enough from the first datagram on." With the way back blocked, the next knock came after 1.1 s, and one doubt had lapsed 5 ms before its renewal. A doubt now begins with a fade's time more. The table is from before that, so a range that waited 2 s there now waits about 3.
 
 ## One table of notices: not built
 

@@ -127,7 +127,7 @@ func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 
 // OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
 func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
-	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, cmp.Or(word.Lasts.Duration(), m.lasts(word.More)), from.Address)
+	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, word.Lasts.Duration(), from.Address)
 	if word.Ask && m.Self.Joined && m.LeftOut(skipplus.Only(from.ID), nil) {
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
 	}
@@ -140,7 +140,7 @@ func (m *Merge) OnStranger(from *session.Sender) {
 			m.renew(d, m.lasts(d.word.More), from.Address)
 		}
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
-		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, m.lasts(false), from.Address)
+		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, 0, from.Address)
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))
 	}
 }
@@ -154,13 +154,13 @@ func (m *Merge) Added(n *overlay.Neighbor) {
 	}
 }
 
-// hear begins a doubt if the word names gateways that are news, and renews the one that it has begun before.
+// hear begins a doubt if the word names gateways that are news, and renews the one that it has begun before. lasts is zero for a member's own word.
 func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 	i := slices.IndexFunc(m.doubts, func(d doubt) bool {
 		return d.known != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
 	})
 	if i >= 0 {
-		m.renew(&m.doubts[i], lasts, from)
+		m.renew(&m.doubts[i], cmp.Or(lasts, m.lasts(word.More)), from)
 		return
 	}
 	lacked := slices.DeleteFunc(slices.Clone(word.IDs), func(id skipplus.ID) bool { return !m.lacks(id) })
@@ -176,7 +176,8 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), known: m.Roster.Saved().Known.Has,
 		began: m.Self.Now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
-	m.renew(&m.doubts[len(m.doubts)-1], lasts, from)
+	// The first datagram is not yet a meeting. Its answer may be lost in a fade, and a seed is knocked on slowly.
+	m.renew(&m.doubts[len(m.doubts)-1], cmp.Or(lasts, m.lasts(false)), from)
 }
 
 // renew has a doubt last for a time at least, and passes that on if it has gained much since it last was.
