@@ -43,6 +43,9 @@ It is one more mechanism, of about 250 lines, for a gain of under a second on fi
 - "Any stranger's datagram shows that the merge goes on", and "the doubt grows with the link as other waits do." With budgets of 8 datagrams a second, three seeds were then refused in 12 replays of 24, against none. One slow gateway's word held its whole fleet. With a cap, and only wanted strangers, it was 1.
 - "A second is enough from the first datagram on." With the way back blocked, the next knock came after 1.1 s, and one doubt had lapsed 5 ms before its renewal. A doubt now begins with a fade's time more. The table is from before that, so a range that waited 2 s there now waits about 3.
 
+**Left open.** With the way back blocked for a second, 1 of 120 seeds still had a denial, 2.9 s after the tie. The pointer had been given up in the block, no datagram crossed for 2 s, and the doubt lapsed.
+A renewal that gains under a third is not passed on, so only two thirds of a doubt's time are sure.
+
 ## One table of notices: not built
 
 The review proposed one table of expiring notices for stranded, adrift, apart and the vote. Agents of 0.5.0 speak only the four old forms, and a mixed fleet must be marked as theirs is, so each form would still have to be read, passed on and ended.
