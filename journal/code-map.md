@@ -29,7 +29,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
 | `veto` | Vetoes by name, on gateways that some hear and others do not |
-| `roster` | The fleet's ids |
+| `roster` | The fleet's ids: bulletins, gossip, pulls, and the outward build of a new fleet's |
 | `register` | Tables that every gateway has a copy of: the retirements |
 | `reply` | Reports on their way to origins |
 | `known` | Neighbors and hints as one list |

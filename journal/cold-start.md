@@ -51,3 +51,14 @@ On full cores the tree never reports rest, so founding always takes its fallback
 
 A datagram costs 45 to 55 µs in all on those cores, of which the kernel takes a third. The profile is otherwise flat. A gateway needs about 270 Syncs to prove its neighbors and join, and sends about 400 when it lags.
 So 1,600 to a core need over 20 s of pure CPU before any loop adds to it, and a gateway gets a turn only about once a second. That is near the 2 s after which it gives up its neighbors' proofs and starts again.
+
+## Why `black-start` breaks P9 at 8,000
+
+It is not the roster alone. With seed 1 and attempts of 3 s, 0.5.0 had 606 violations and 2,277 requests that gave up. With the new roster, and the searches of that day, it had 66 and 878. Nobody was denied.
+
+The lab's waterfall blamed the trials of gateways that had died in the blackout, which misled us: nobody was left to try them. Without that blame it shows the cause.
+For the first 40 s of the return, most of the fleet is dark, and every request about it ends at the moving front. There are about 440 such lookups and as many ranges a second, and a range asks about each of its ids.
+The gateways at the front have just joined, and have no tenure yet. Power returns to about 65 a second, so each is soon passed by another, and hands on the queries that it kept. One query was seen at over 40 keepers in 3 s.
+Passing on such queries is the largest item on the fullest links, and leaves no budget for the ranges. Both the load and the front's speed grow with the fleet, while the front does not widen.
+
+That is not mended. A keeper without tenure could pass a query on at most once a second, and collectors could be chosen only among the acknowledged. Neither was tried.

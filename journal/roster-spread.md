@@ -47,6 +47,9 @@ An acknowledged gateway knows who runs out to its second neighbor on each side. 
 There is no root, everyone serves about as much as it asks, and reaching both ends of the line is evidence that nobody is left out. Ids come in order, so they take little more than a byte each, and rosters share their pieces.
 Nothing is sent before the founding, so the roster cannot hold that up.
 
+At 8,000 the start took 102 CPU-seconds and 1.9 GiB, against 314 and 3.9, and was at rest after 16 s. The last 1% are those who met a trusted roster before they had begun, and wait as a newcomer does.
+Larger fleets were not run. On real sockets, 8,000 on five cores took about 30 s from joining to 88% trusted, on a build before the last savings.
+
 Asking only one neighbor left 74% of 400 trusted a second after the founding. Asking the next one beyond the stretch in its place gave 85%, and asking both while the stretch is short gives 97%.
 
 Rosters from disks, and gateways of 0.5.0, trust what has stopped growing. That holds only if all take part in their gossip. So a gateway that hears such gossip before the founding does as 0.5.0 did, at its cost.
@@ -57,6 +60,9 @@ One that is building answers no pull, or its puller would take a part for the wh
 `TestNoTrustedRosterLacksAnAcknowledgedGateway` looks at every roster every 50 ms, through mass joins, merges, cold starts and black starts. Editors and districts die, and links rain, fade or go by satellite.
 A fleet gets 5 s from its first edge to another, since those far away cannot know at once. `-seeds`, `-first` and `-largest` widen it.
 
+It found no short roster in 600 runs of up to 220 gateways, nor in 80 each with 5% and 50% of 0.5.0. Those were on a build before the last three fixes, and before merges had long rosters.
+A search of fleets up to 1,500 was stopped unfinished, for want of CPU.
+
 With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs taken out it still passes 20 merges of up to 220, where digests alone silence everyone within the 5 s. The unit tests cover those.
 
 ## What failed
@@ -65,8 +71,12 @@ With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs tak
 - Building only while the processor was prompt never ended on full cores. It now goes on with smaller answers, and pauses only at a lag of 0.5 s.
 - Joiners issued nearly as many bulletins as the editor, and the cost was 54 bytes. We guessed that their tables were not whole yet, and held them back until those were. That held up the true editor too, and ids fell back to gossip.
   The main cause was that a note of time zero passed for recent in a run's first seconds, so that every neighbor seemed to have just failed.
+- In a crowd a newcomer's adjacent neighbors are joiners too, so nobody told it that its id had come down. The last of 260 joins took 10.5 s, and now takes 8.8 to 9.7 s over six seeds.
 
 ## Left open
 
+- Neighbors pull from an acknowledged gateway that has shown no digest, and one on 64 kbit/s answers only while its link is clear. Their questions can keep it full for minutes, so that it neither answers nor catches up, and they stay untrusted.
+  Garbage seed 100002 of `--shapes merges` so fails to fall idle in 4 replays of 6, against none on 0.5.0, which has the same loop. [A patch](roster-stranger.patch) leaves such a gateway alone for 4 s, and has a busy one give short answers.
+  That passed 10 replays of 10 and the package's tests, and has not been through the scoreboard.
 - A pull takes a round trip for each page. By arithmetic, a newcomer among 60,000 needs 21 s for its roster, and minutes by satellite. Its join does not wait for that.
 - An editor issues five bulletins a second at most, which is 300 to 1,200 ids. Beyond that, ids fall back to gossip. When 534 join 3,466 at once, the roster took 82 kB for each, against 322 kB.

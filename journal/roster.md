@@ -85,6 +85,8 @@ To remove one id from the whole fleet, a third set of removed ids would be pulle
 
 ## Bulletins, built and not merged
 
+This was the first of two designs. [The second](roster-spread.md) has replaced gossip, and stored rosters [are no longer dropped](bugs/n-restarted-site-forgets-its-dead.md) for looking like a bench's.
+
 Gossip tells each newcomer's id nine times, and keeps all digests apart, so rosters are compared without end. b6c5674 has the gateway with the lowest bits batch the ids once a second, and a tree carry each batch.
 A tree loses about a tenth of its deliveries, so each bulletin says when the next is due, and a roster that lacks it keeps silent and asks. An id that no bulletin brings in time is gossiped.
 
