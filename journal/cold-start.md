@@ -33,7 +33,7 @@ The roster was the first suspect for the other failure too, and that guess was o
 | Also no introduction of a lagging neighbor | All in 36 s | 3 to 5 notices a second go on for 15 s |
 | The new roster, with that | All in 33 to 47 s | The notices go on, and the roster takes 45 s more |
 | Also no news of a lagging neighbor's pace | All in 47 s | The notices come in waves |
-| Also no word that a lag is over, until it has been for 8 s | 99% in 42 s | No notices |
+| Also no word that a lag is over, until it has been for 8 s | 99% in 42 s, and the last in 68 s | No notices. The roster was a third built at 72 s, when the run was stopped |
 
 - **Introductions.** A neighbor's first round trip includes its wait for the processor. At 1 to 2 s that passed for a very slow link, and a gateway introduces each such neighbor to its kin once a second while others around it are lost.
 - **Paces.** A gateway's cost includes its lag. Each time that moved a neighbor to a slower pace, all neighbors were told, which added to their lag.

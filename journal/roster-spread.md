@@ -48,7 +48,7 @@ There is no root, everyone serves about as much as it asks, and reaching both en
 Nothing is sent before the founding, so the roster cannot hold that up.
 
 At 8,000 the start took 102 CPU-seconds and 1.9 GiB, against 314 and 3.9, and was at rest after 16 s. The last 1% are those who met a trusted roster before they had begun, and wait as a newcomer does.
-Larger fleets were not run. On real sockets, 8,000 on five cores took about 30 s from joining to 88% trusted, on a build before the last savings.
+Larger fleets were not run. On real sockets, 8,000 on five cores took about 30 s from joining to 88% trusted in one run, and had a third of the ids by then in another. Both were before the last savings.
 
 Asking only one neighbor left 74% of 400 trusted a second after the founding. Asking the next one beyond the stretch in its place gave 85%, and asking both while the stretch is short gives 97%.
 
