@@ -33,7 +33,7 @@ The roster was the first suspect for the other failure too, and that guess was o
 | Also no introduction of a lagging neighbor | All in 36 s | 3 to 5 notices a second go on for 15 s |
 | The new roster, with that | All in 33 to 47 s | The notices go on, and the roster takes 45 s more |
 | Also no news of a lagging neighbor's pace | All in 47 s | The notices come in waves |
-| Also no word that a lag is over, until it has been for 8 s | 99% in 42 s | No notices |
+| Also no word that a lag is over, until it has been for 8 s | 99% in 42 s, and the last in 68 s | No notices. The roster was a third built at 72 s, when the run was stopped |
 
 - **Introductions.** A neighbor's first round trip includes its wait for the processor. At 1 to 2 s that passed for a very slow link, and a gateway introduces each such neighbor to its kin once a second while others around it are lost.
 - **Paces.** A gateway's cost includes its lag. Each time that moved a neighbor to a slower pace, all neighbors were told, which added to their lag.
@@ -51,3 +51,14 @@ On full cores the tree never reports rest, so founding always takes its fallback
 
 A datagram costs 45 to 55 µs in all on those cores, of which the kernel takes a third. The profile is otherwise flat. A gateway needs about 270 Syncs to prove its neighbors and join, and sends about 400 when it lags.
 So 1,600 to a core need over 20 s of pure CPU before any loop adds to it, and a gateway gets a turn only about once a second. That is near the 2 s after which it gives up its neighbors' proofs and starts again.
+
+## Why `black-start` breaks P9 at 8,000
+
+It is not the roster alone. With seed 1 and attempts of 3 s, 0.5.0 had 606 violations and 2,277 requests that gave up. With the new roster, and the searches of that day, it had 66 and 878. Nobody was denied.
+
+The lab's waterfall blamed the trials of gateways that had died in the blackout, which misled us: nobody was left to try them. Without that blame it shows the cause.
+For the first 40 s of the return, most of the fleet is dark, and every request about it ends at the moving front. There are about 440 such lookups and as many ranges a second, and a range asks about each of its ids.
+The gateways at the front have just joined, and have no tenure yet. Power returns to about 65 a second, so each is soon passed by another, and hands on the queries that it kept. One query was seen at over 40 keepers in 3 s.
+Passing on such queries is the largest item on the fullest links, and leaves no budget for the ranges. Both the load and the front's speed grow with the fleet, while the front does not widen.
+
+That is not mended. A keeper without tenure could pass a query on at most once a second, and collectors could be chosen only among the acknowledged. Neither was tried.
