@@ -1,6 +1,6 @@
 # A retired gateway that returns and dies unwatched stays retired
 
-Status: fixed.
+Status: open. It is fixed wherever the gateway or a neighbor has heard of the retirement. A return behind a cut, where nobody has, still undoes nothing.
 
 ## Found by
 
@@ -18,8 +18,14 @@ A retirement ends when a watch sees the gateway.
 
 Every gateway holds [the register](../register.md). The one that returns undoes its own retirement, and so does each neighbor that hears it.
 
-A limit stays, with two runs that look alike. In one, a gateway runs and dies behind a cut, and is then retired on the other side. In the other, it is retired first, and nobody behind the cut has heard of that.
-The same datagrams cross in both, and only clocks could tell them apart.
+## What is left
+
+A gateway is retired on one side of a cut, and then runs and dies on the other. After the heal it is still retired, so the outage list leaves it out. That is from reading, and has no test.
+
+This was taken for a limit, since the same datagrams cross if it ran just before it was retired. But [the two runs differ](../limits-checked.md), and a doubt need not hide a gateway. Neither of these has been tried:
+
+- Each retirement names the last run that its maker knew of, as those from 0.5.0 do, and word of a later run undoes it. A run just before the retirement then lists the gateway as dark once more, which is the safe side. Those who heard it must keep that run until the heal.
+- At the heal each side says how long ago its event was, by its steady clock. That orders the two, unless they were close together or those who knew have restarted.
 
 ## Tried in vain
 

@@ -67,13 +67,16 @@ func newWired(t *testing.T) *wired {
 // found starts a fleet whose members have one another as seeds, and waits until their tenure is settled.
 func (w *wired) found(ids []skipplus.ID) {
 	for i, id := range ids {
-		address, seed := coretest.Peer(id).Address, coretest.Peer(ids[(i+1)%len(ids)]).Address
-		w.running = append(w.running, New(w.now, Config{
-			ID: id, Network: skipplus.DefaultNetwork, Address: address, Keys: repairtest.Keys, Round: DefaultRound, Budget: DefaultBudget,
-			Seeds: []netip.AddrPort{seed}, Entropy: [32]byte{byte(id)},
-		}, plug{w, address}))
+		w.start(id, coretest.Peer(id).Address, coretest.Peer(ids[(i+1)%len(ids)]).Address)
 	}
 	w.run(time.Minute)
+}
+
+func (w *wired) start(id skipplus.ID, address, seed netip.AddrPort) {
+	w.running = append(w.running, New(w.now, Config{
+		ID: id, Network: skipplus.DefaultNetwork, Address: address, Keys: repairtest.Keys, Round: DefaultRound, Budget: DefaultBudget,
+		Seeds: []netip.AddrPort{seed}, Entropy: [32]byte{byte(id)},
+	}, plug{w, address}))
 }
 
 func (w *wired) run(period time.Duration) {

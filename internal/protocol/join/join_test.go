@@ -232,5 +232,6 @@ func TestJunkOnlyDelaysAJoin(t *testing.T) {
 		scrambler.Scramble(&r.join)
 		r.Pass(long)
 		r.MustJudge(fmt.Sprint("with seed ", seed), inside, tenure.Absent)
+		r.MustJudge(fmt.Sprint("with seed ", seed), near, tenure.Vetoed)
 	}
 }
