@@ -15,8 +15,12 @@ const glimpse = 200 * time.Millisecond
 
 // refusalsBeside has others list a feeder of four, while one member goes through a cycle again and again.
 func refusalsBeside(t *testing.T, cycle func(f fleet, member *Node)) error {
+	return refusalsWithSeed(t, 1, cycle)
+}
+
+func refusalsWithSeed(t *testing.T, seed uint64, cycle func(f fleet, member *Node)) error {
 	const size, feederSize, asking, trouble = 12, 4, 25 * time.Second, 35 * time.Second
-	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	f, nodes := newFleet(t, Settings{Seed: seed}, size)
 	f.must(f.Converge(nodes))
 	f.RunFor(20 * time.Second)
 	feeder := nodes[feederSize : 2*feederSize]
@@ -61,17 +65,23 @@ func TestAFlappingLinkDoesNotHoldUpItsFeeder(t *testing.T) {
 	}
 }
 
+// About two seeds in three show it.
 func TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
-	slot := 100
-	knownbug.Always(t, "n-crash-loop-holds-its-feeder", refusalsBeside(t, func(f fleet, member *Node) {
-		member.PowerCut()
-		f.RunFor(2500 * time.Millisecond)
-		slot++
-		member.Readdress(f.Address(slot))
-		member.Start()
-		f.RunFor(time.Second)
-	}))
+	const seeds = 12
+	var refused error
+	for seed := uint64(1); seed <= seeds && refused == nil; seed++ {
+		slot := 100
+		refused = refusalsWithSeed(t, seed, func(f fleet, member *Node) {
+			member.PowerCut()
+			f.RunFor(2500 * time.Millisecond)
+			slot++
+			member.Readdress(f.Address(slot))
+			member.Start()
+			f.RunFor(time.Second)
+		})
+	}
+	knownbug.Always(t, "n-crash-loop-holds-its-feeder", refused)
 }
 
 func TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp(t *testing.T) {

@@ -66,6 +66,9 @@ func remeasure(d *Detector) {
 		return
 	}
 	for _, n := range d.table.Neighbors {
+		if n.Slack() > 0 {
+			n.Remeasured = 0 // its own word explains that for now, and the figure must not outlast it
+		}
 		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
 		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
 			n.Remeasured = n.RoundTrip()
