@@ -57,7 +57,7 @@ Datagrams that wait for ARP do the same. With 20 of 30 agents on one subnet dead
 
 Waiting until the last neighbor was removed took 7.5 to 29 s. For IPv6 the kernel keeps to a named interface only if no source is given, so both forms are tried.
 Peers go on stating their IPv4 addresses, so a gateway on IPv6 keeps the sources of their datagrams as aliases.
-At first that let an echo prove an address that nobody reached, and a search with garbage found a junk address held for good. Now a peer has an alias only while it says that others reach it by that IP version.
+At first that let an echo prove an address that nobody reached, and a search with garbage found a junk address held for good. Now a peer has an alias only while it says that others reach it by that IP version, and its kernel names that address as the source. Going by memory alone left wrong answers in searches with garbage. The simulator has no kernel, and so no aliases: only real agents test them.
 
 Not covered: a site whose gateways all lose their usual uplinks, and still answer one another on their LAN, tries no other. The return to the usual uplink has no test. In one run on real agents, with its period cut to 8 s, the failed trials cost no lookup, and the gateway went back once the uplink worked.
 

@@ -82,10 +82,24 @@ func (p *Port) StatesAddress(to netip.AddrPort) bool {
 	case base.Local(own.current) && !base.Local(to):
 		return false // the answer would never leave the peer's machine
 	}
-	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && p.versionInUse()
+	return own.pinned || base.Usable(own.current) && !own.sameVersion(to) && (p.self.Now-own.reachedAt).Abs() < reachedWithin
 }
 
-func (p *Port) versionInUse() bool { return (p.self.Now - p.address.reachedAt).Abs() < reachedWithin }
+// inUse reports whether an address is of the other IP version than a peer's, and the one from which the machine answers another that has just been heard.
+// Whatever is remembered of it could be junk, and an alias would keep that alive.
+func (p *Port) inUse(address, peer netip.AddrPort) bool {
+	other := p.reach.lastSource[versionOf(address)]
+	fresh := (p.self.Now - other.at).Abs() < reachedWithin
+	return versionOf(address) != versionOf(peer) && fresh && base.Usable(other.source) && p.machine.SourceFor(other.source) == address
+}
+
+// versionOf returns 0 for IPv4, and 1 for IPv6.
+func versionOf(address netip.AddrPort) int {
+	if address.Addr().Is4() {
+		return 0
+	}
+	return 1
+}
 
 // stated returns where a datagram to this peer says that it is from. That is not valid if it does not say.
 func (p *Port) stated(to netip.AddrPort) netip.AddrPort {

@@ -15,7 +15,11 @@ const maxAliases = 256
 type alias struct {
 	stated, source netip.AddrPort
 	at             base.Time
+	// check tells it from junk, through which a junk address would be found.
+	check uint32
 }
+
+func (a alias) sum() uint32 { return 2*fingerprint(a.stated) + fingerprint(a.source) }
 
 // noteAlias takes in a sender that has stated its address. The newest alias comes last.
 // An echo through an alias proves nothing of that address, so there is one only while others reach the sender there.
@@ -25,7 +29,9 @@ func (p *Port) noteAlias(from *Sender, inUse bool) {
 	}
 	p.aliases = slices.DeleteFunc(p.aliases, func(a alias) bool { return a.stated == from.Address })
 	if inUse && from.Address.Addr().Is4() != from.Source.Addr().Is4() && base.Routable(from.Source) {
-		p.aliases = append(p.aliases[max(len(p.aliases)+1-maxAliases, 0):], alias{from.Address, from.Source, p.self.Now})
+		a := alias{stated: from.Address, source: from.Source, at: p.self.Now}
+		a.check = a.sum()
+		p.aliases = append(p.aliases[max(len(p.aliases)+1-maxAliases, 0):], a)
 	}
 }
 
@@ -34,7 +40,7 @@ func (p *Port) aliasOf(to netip.AddrPort) netip.AddrPort {
 	if len(p.aliases) == 0 || base.Usable(p.address.current) && p.address.sameVersion(to) {
 		return to
 	}
-	if i := slices.IndexFunc(p.aliases, func(a alias) bool { return a.stated == to }); i >= 0 {
+	if i := slices.IndexFunc(p.aliases, func(a alias) bool { return a.stated == to && a.check == a.sum() }); i >= 0 {
 		return p.aliases[i].source
 	}
 	return to
@@ -43,7 +49,7 @@ func (p *Port) aliasOf(to netip.AddrPort) netip.AddrPort {
 // auditAliases also drops those that could not have been noted.
 func (p *Port) auditAliases() {
 	p.aliases = slices.DeleteFunc(p.aliases, func(a alias) bool {
-		return a.at > p.self.Now || a.at < p.self.Now-pathLife || a.stated.Addr().Is4() == a.source.Addr().Is4()
+		return a.at > p.self.Now || a.at < p.self.Now-pathLife || a.check != a.sum()
 	})
 	if len(p.aliases) == 0 {
 		p.aliases = nil

@@ -67,6 +67,11 @@ type reach struct {
 	routed [maxRouted]uint32
 	// beyondAt is when another machine was last heard of, that is on no side link.
 	beyondAt, testedAt base.Time
+	// lastSource is the last datagram's, for each IP version.
+	lastSource [2]struct {
+		source netip.AddrPort
+		at     base.Time
+	}
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
 }

@@ -188,6 +188,18 @@ func TestOnlyAnswersShowTheMachineThatAPeerIsReached(t *testing.T) {
 	}
 }
 
+func TestOnlyAnAddressThatTheMachineUsesIsSaidToBeInUse(t *testing.T) {
+	e, _ := twoLinks()
+	six := at("[fd00::2]:7470")
+	if e.inUse(onUplink, six) {
+		t.Error("nobody has been heard by IPv4")
+	}
+	e.reach.lastSource[0].source, e.reach.lastSource[0].at = far, e.self.Now
+	if !e.inUse(onUplink, six) || e.inUse(onUplink, far) || e.inUse(translated, six) {
+		t.Error("only the machine's own address is in use, and only to a peer of the other version")
+	}
+}
+
 func TestAPeerIsAnsweredByTheIPVersionAtWhichThisGatewayIsReached(t *testing.T) {
 	e, six := newEnd(1, netip.AddrPort{}), at("[fd00::2]:7470")
 	from := &Sender{Pointer: wire.Pointer{Address: far}, Source: six}
