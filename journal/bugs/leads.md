@@ -3,9 +3,7 @@
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
 - Garbage seed 61000091 (`--shapes bridges`) denies behind a block, and passes on default budgets. It was not traced. Nor was 420000076, which denied on one build and passes now.
-- The audit passes `GW-0201000000000009` in another column, and `TBD,Mill` above a header, with no note.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
-- A client's watch can miss the restart of an isolated agent's gateway until the heal.
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
 - Refusals are more common than in 0.4.0: 15 against 8 in 500 clean runs from seed 61000000 (`--vary links,pairs,watchers --shapes faults`). `links` seed 103 fails 16 replays of 30, against 7.
