@@ -71,12 +71,11 @@ With the newcomer's wait taken out, it fails 13 mass joins of 20. With signs tak
 - Building only while the processor was prompt never ended on full cores. It now goes on with smaller answers, and pauses only at a lag of 0.5 s.
 - Joiners issued nearly as many bulletins as the editor, and the cost was 54 bytes. We guessed that their tables were not whole yet, and held them back until those were. That held up the true editor too, and ids fell back to gossip.
   The main cause was that a note of time zero passed for recent in a run's first seconds, so that every neighbor seemed to have just failed.
+- Neighbors pull from an acknowledged gateway that has shown no digest, and one on 64 kbit/s answered only while its link was clear. Their questions kept it full for minutes, so it neither answered nor caught up.
+  Garbage seed 100002 of `--shapes merges` failed to fall idle in 4 replays of 6, against none on 0.5.0, which by reading has the same loop. With such a gateway left alone for 4 s, and short answers from a busy one, none of 10 failed.
 - In a crowd a newcomer's adjacent neighbors are joiners too, so nobody told it that its id had come down. The last of 260 joins took 10.5 s, and now takes 8.8 to 9.7 s over six seeds.
 
 ## Left open
 
-- Neighbors pull from an acknowledged gateway that has shown no digest, and one on 64 kbit/s answers only while its link is clear. Their questions can keep it full for minutes, so that it neither answers nor catches up, and they stay untrusted.
-  Garbage seed 100002 of `--shapes merges` so fails to fall idle in 4 replays of 6, against none on 0.5.0, which has the same loop. [A patch](roster-stranger.patch) leaves such a gateway alone for 4 s, and has a busy one give short answers.
-  That passed 10 replays of 10 and the package's tests, and has not been through the scoreboard.
 - A pull takes a round trip for each page. By arithmetic, a newcomer among 60,000 needs 21 s for its roster, and minutes by satellite. Its join does not wait for that.
 - An editor issues five bulletins a second at most, which is 300 to 1,200 ids. Beyond that, ids fall back to gossip. When 534 join 3,466 at once, the roster took 82 kB for each, against 322 kB.

@@ -2,7 +2,9 @@ package roster_test
 
 import (
 	"testing"
+	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/repairtest"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -36,4 +38,26 @@ func TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack(t *testing.T) {
 	f.members[0].OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
 	f.run(2 * soon)
 	f.mustAllTrust([]skipplus.ID{1, 2, 3})
+}
+
+// It may be on a narrow link, which all its neighbors' questions would keep too full for an answer.
+func TestAStrangerThatAnswersNoPullIsAskedOnlyNowAndThen(t *testing.T) {
+	const stranger = 4
+	p := newPuller()
+	p.pullFor(2*soon, true, noIDs)
+	p.Befriend(stranger)
+	p.OnStanding(p.Neighbor(stranger), &wire.Standing{})
+	asked := 0
+	for range soon / base.DefaultRound {
+		for _, s := range repairtest.Only[*wire.Compare](p.sentWithin(base.DefaultRound)) {
+			if s.To == stranger {
+				asked++
+			} else {
+				p.OnPage(repairtest.From(s.To), &wire.Page{RosterPlace: s.Message.RosterPlace, To: skipplus.MaxID, Trusted: true})
+			}
+		}
+	}
+	if most := int(soon / time.Second); asked > most || p.Trusted() {
+		t.Errorf("it was asked %d times, want at most %d, and the roster is trusted: %v", asked, most, p.Trusted())
+	}
 }

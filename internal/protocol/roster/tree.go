@@ -156,11 +156,9 @@ func (r *Roster) try(e *errand) {
 // answerTakes is how long to wait for a gateway that answers at once. Where processors are late, another try would only add to their work.
 func (r *Roster) answerTakes(address netip.AddrPort) base.Time {
 	takes := r.pacer.Timeout(0)
-	for _, n := range r.table.Neighbors {
-		if n.Address == address {
-			if takes = r.pacer.Timeout(n.EchoTakes()); n.Lagging() {
-				takes += base.LongPause
-			}
+	if n := r.neighborAt(address); n != nil {
+		if takes = r.pacer.Timeout(n.EchoTakes()); n.Lagging() {
+			takes += base.LongPause
 		}
 	}
 	return takes + r.pacer.Backlog() + 2*r.self.Lag
