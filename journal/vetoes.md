@@ -43,8 +43,13 @@ From the second step on, ARP's wait is off.
 | Awaited vetoes, and the waits for shattered areas and slow witnesses again | 15 | 39 | 81 | 36 | |
 | Holes, on any three disputes | 540 | 270 | | 130 | |
 | Holes, only for neighbors that were held throughout | 18 | 52 | 84 | 55 | |
+| An unmeasured bridge hushes its queue and names its whole view for 3 s | 173 | 41 | 85 | 87 | |
+| But not at the end of its own fade | 58 | 39 | | | |
 
-0.5.0 denies in 8 of the same 450 runs. ARP's wait alone decides `storm-weather`: 482 with it and 81 without. It is dropped only for a gateway that states that its machine confirms its next hop, and that it speaks up.
+The last two mend a wrong answer that real agents showed, at a bridge whose link had just narrowed: 20 replays of 40 denied, and then none of 12. A lease of 7 s there gave up 28 in `fades`, and denied in 3 of 24.
+With a half or a tenth of the fleet on 0.5.0, 4 and 2 of 120 runs of `walls` denied, against 7 on 0.5.0 alone.
+
+0.5.0 denies in 8 of the 450 runs of the table. ARP's wait alone decides `storm-weather`: 482 with it and 81 without. It is dropped only for a gateway that states that its machine confirms its next hop, and that it speaks up.
 
 ## What failed, and wrong guesses
 

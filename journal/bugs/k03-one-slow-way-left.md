@@ -26,4 +26,8 @@ Letting an origin veto whom it had heard changed nothing.
 **What is left.** One replay of `narrow-witness-*` was traced. The only way faded as the block began, two others stopped, and nobody had yet stated that way as narrow. The first accuser saw an ordinary storm, and covering that takes the long waits for all.
 In `walls` seed 52000670, the gateway fades and is then left one way that loses a quarter. That denied in none of 400 later replays.
 
+**Since 0.5.0.** The subject, and whoever still hears it, now [lodge a veto](../vetoes.md). In large fleets that replaces the first, fourth and last of the fixes above, and their cost on mixed links.
+On earlier forms of it, `fade-then-one-lossy-way` denied in none of 14 replays, which is too few for a case so rare, and 350 runs of `lifelines` denied nobody.
+What is left has two faults on the only way. [No wait can mend that](../vetoes.md#what-no-wait-can-mend), and none was added.
+
 **Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. A bridge so narrow that it loses most accusations gives its word too late. Bridges with small budgets, or near slow links, are fixed.
+Status: open. Bridges that are narrow or have small budgets are fixed by [named vetoes](../vetoes.md). One with a round trip of 3 s can still be too late.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -9,7 +9,7 @@ Status: open. A bridge so narrow that it loses most accusations gives its word t
 **Cause.** A verdict rests on helpers that would have reached the suspect. Here only one could, and hundreds of edges were relayed through its one budget.
 So both sides reached false verdicts and gained tenure by them, and the origin took anybody's denial.
 
-**Fix.** A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block, for three pairs or more.
+**The fix of 0.5.0,** which remains only beside that release. A bridge knows what it is: it vouches for five suspects to five accusers within a fade, or spends a quarter of its budget on relays that are flagged as crossing a block, for three pairs or more.
 Or four accusers still name their suspects 2 s after it has vouched for them. Slow links get the living accused too, but that ends with the first answer, so this sign holds on any links.
 It tells those within three hops, in a new byte of Suspect, and those who have lost a neighbor pass it on up to eight. While that word stands their tenure does not grow by silence, and the bridge takes no denial of an id in its roster.
 A report also says if its sender is cut off: see [K8](k08-first-denials-of-a-cut-unmarked.md).
@@ -36,12 +36,16 @@ The bridge itself refuses about 85% of its own requests in the simulator, as it 
 **Weak bridges.** In seeds 39000161, 310002699 and 310003248 of the shape `bridges`, the bridge had too small a budget to be found as a relay, and a delay nearby made its vouching no sign.
 They denied in 5, 5 and 12 replays of 12. With the sign of unheeded answers, none does.
 
-**What is left.** In the case `rare/narrow-bridge-is-never-found`, 42 gateways are tied to 67 by one link of 64 kbit/s, and 10 replays of 30 deny.
-The first accusations fill that link, and from then on about seven a second get through, seldom the same twice. Its word comes 3 s after the first verdicts.
+**A narrow bridge.** In the case `walled/narrow-bridge-is-never-found`, 42 gateways are tied to 67 by one link of 64 kbit/s, and 10 replays of 30 denied on 0.5.0.
+The first accusations fill that link, and from then on about seven a second get through, seldom the same twice. Its word came 3 s after the first verdicts. With vetoes, none of 24 replays denies.
+`walled/bridge-omits-from-its-own-ranges`, where the bridge has 16 datagrams a second, denied in 8 of 16, and on an earlier form of the vetoes in none of 12.
 
 **A wider wall.** On real agents with good links, 39 of a district of 40 were blocked from the other 100. Three runs had 17 unmarked denials in about 2,000 requests, and 23 and 2 in 4,000; without the block there were none.
 The word reached the third hop only on Syncs that went anyway, and so lapsed there after 10 s. When it came back, it no longer covered the earlier losses.
 Now the third hop is told too, word from farther off renews it before it lapses, and a wall that returns within 15 s is the same wall. In the simulator 3 seeds of 8 had denials, and now none.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, `detector/unheeded_test.go`, `tenure/wall_test.go`, `search/opinion_test.go`, and `fernlab chaos --shapes bridges`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+**What is left.** `rare/slow-bridge-names-a-far-neighbor-late` denies in 2 replays of 4. As first traced, the bridge's first veto left out a neighbor that it had not heard lately. That is mended, and the rest is not traced.
+Its word cannot reach the other side until about 4 s after the block, and a gateway there that has lost nobody with a slow witness waits about as long.
+
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, `veto/veto_test.go`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.

@@ -2,7 +2,7 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- Garbage seed 61000091 (`--shapes bridges`) denies behind a block, and passes on default budgets. It was not traced. Nor was 420000076, which denied on one build and passes now.
+- `walls` seed 7079 denies with half the fleet on 0.5.0, and on neither release alone. It was not traced, and may be luck: of 120 such runs 4 denied, against 7 on 0.5.0 alone.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
