@@ -142,7 +142,7 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		// This gateway is the best kin that runs. If closer kin have just died, it is not yet those who can deny.
 		q.Way = wire.Last
 		if r.Tenure.Judge(q.Subject, tenure.Recent) == tenure.Outside && r.Pacer.State() < pacer.Full {
-			for _, other := range r.known.LikelyNeighbors(r.known.Subject(q.Subject)) {
+			for _, other := range r.mayDeny(q.Subject) {
 				if q.Passed&q.Mark(other.ID) == 0 {
 					r.Forward(q, other)
 				}
@@ -150,6 +150,27 @@ func (r *Router) seek(q *wire.Query, failures uint8) {
 		}
 		r.end(q)
 	}
+}
+
+// mayDeny returns those who are likeliest to have tenure for an id whose best kin is this gateway. If that is still joining, so may
+// they all be. The nearest acknowledged neighbor on either side of the id may then have it from before they came.
+func (r *Router) mayDeny(id skipplus.ID) []wire.Pointer {
+	others := r.known.LikelyNeighbors(r.known.Subject(id))
+	if r.Self.Joined {
+		return others
+	}
+	for _, side := range base.BothSides {
+		for n := range r.Table.Neighbors.Outward(id, side) {
+			if n.Joining || n.Doubted() {
+				continue
+			}
+			if !slices.Contains(others, n.Pointer) {
+				others = append(others, n.Pointer)
+			}
+			break
+		}
+	}
+	return others
 }
 
 // goesStraight reports whether any gateway that knows the address of a query's subject may send it there.
