@@ -57,6 +57,7 @@ At 1,000, on seeds 52001 to 52003, even that row had 19 to 547 violations of P9 
 - All holders of a jammed neighbor introduce it every second, which is up to 30% of the downlink. Having them take turns gained nothing beside the rest (1,254 gave up, against 1,228), and does not keep P8. Each counts the holders that its views show, but those may have died unnoticed, have lost no neighbor, or be as slow themselves, and then say nothing. The one holder that does speak was silent for 9 seconds of 10, while a new tenure needs under 3. `TestAJammedNeighborIsIntroducedEverySecondWhoeverElseHoldsIt` guards that.
 - Telling each member its share of the rate, as a bound: 11,611 gave up against 7,174, on two seeds with channels of 700 kbit/s.
 - Fewer relays among the jammed changed nothing. Sending no copies among them had lookups of a lone gateway behind a deep queue refused.
+- Having a gateway whose link is jammed [say that it is busy](../jams.md#slow-links-nothing-that-we-tried-helped), so that others ask less, changed nothing.
 
 What is left to try is a limit on what outsiders send to one feeder, and the quicker cut only on links that trains have shown to be fast.
 

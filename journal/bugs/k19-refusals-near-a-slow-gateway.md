@@ -1,6 +1,6 @@
 # Requests near a slow gateway are refused for over 10 s
 
-Status: open. One cause is fixed.
+Status: open. Two causes are fixed.
 
 **Found by** the fault search, `--mode clean --shapes faults --vary links`. A model traced it.
 
@@ -9,6 +9,7 @@ Status: open. One cause is fixed.
 | Cause | State |
 |---|---|
 | With under seven neighbors a link is never measured. Loss from its own queue then doubled every datagram, which kept it full. Even the origin's own id was refused | Fixed: no copies on a busy, lossy link that has no known rate. Seeds 58, 240, 346 and 492 pass |
+| The best kin of an absent id and its likely neighbors had all just restarted, so the query never reached the one gateway that still had tenure | Fixed: a best kin that is joining also asks the nearest acknowledged neighbor on each side. In 60 replays of seed 18, 18 failed before and 12 after, and the request that failed first in 11 of them no longer does. Seed 103 fails 33 and 32 |
 | Those who could deny an absent id have no tenure for it, since they have just joined, paused or lost neighbors. That is six of the seven, judging by their requests and faults. The seventh is a range beside gateways that are joining | Open. A denial rests on that wait |
 | [A pause beside a storm](k23-starved-machines-hold-up-answers.md) put off all verdicts | Fixed |
 
