@@ -37,6 +37,22 @@ These are eight cases at one and a half times their drawn load, which is 75 to 1
 
 **Relays say it too.** Where 18 gateways reach only two hubs, those are the only ones that are busy, and they send few reports. With the bit on reports alone, real agents still refused 289 of 603 requests after two minutes. With it on relayed datagrams they refused none.
 
+On real agents, the storm of the first paragraph now refuses none of about 32,000 requests, and the hubs none of 600, each in three runs of three.
+These figures, and the 24 seeds above, are from before the search also asked for absent ids, so its seeds now give other runs.
+
+## Beyond capacity
+
+The table above shows no gain from the lobby. Its purpose is loads far beyond those, where we have not run the core without it. These are single runs at 40 gateways, on the first version of the lobby.
+
+| Requests a second that are offered | Answered, calm | In a storm | Recovery |
+|---|---|---|---|
+| 5,500, with field load's share of ranges | All | All | At once |
+| 55,000 of those, or 44,000 in the storm | All | 95% | 2 s at most |
+| 4,000, all lookups being for different absent ids | 3,740 | | 1 s |
+| 20,000 of those, or 16,000 in the storm | 5,160 | 3,720 | 10 s |
+
+The second row flatters: a fleet of 40 has so few topics that nearly all requests share a search. The last two rows share none. Clients retry for 10 s, so recovery cannot be much quicker there.
+
 ## Four queues in the lobby
 
 With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a queue and a debt.
