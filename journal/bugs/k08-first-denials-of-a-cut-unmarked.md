@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: impossible. With just under half of the fleet cut off, a denial can come before the count has fallen. One in 15 once did, and none of the last 22,880. The last section has the argument.
+Status: open. With just under half of the fleet cut off, a denial can come before the count has fallen. One in 15 once did, and none of the last 22,880. What is left is a choice of speed.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -63,10 +63,10 @@ Only an exact count would end the rest. That needs a sum over the whole overlay,
 The four were in one fleet of 30, 3.3 and 3.4 s after a cut of 14. None came later, so none was due to the count's noise.
 Votes then counted suspects as living. They no longer do, and that fleet now marks all its 400. In 104 fleets for each row, no denial of the small side lacked the mark, of 22,880. With a third cut off, 226 of the large side's had it.
 
-**Why that is a limit.** A denial waits for the silence of one gateway. The mark needs that of half the fleet, and in a quiet fleet most of those are first called only when the alarm for the first death arrives.
+**Why no wait is added.** A denial waits for the silence of one gateway. The mark needs that of half the fleet, and in a quiet fleet most of those are first called only when the alarm for the first death arrives.
 Take two runs of a quiet fleet of 30, in which the origin is among 14. In the first, the other 16 are cut off at 0 s. The subject and a few beside the cut are called at once, and the rest only just before the denial is due, as when the alarm is lost.
 In the second, only those few die, and the links of the rest fade from just before they are called, for 1.5 s. Until the denial the 14 receive the same datagrams in both. In the second run a mark is false.
-Only a wait tells the runs apart, and it would hold up denials whenever many are slow to answer. This argument has had no second reader yet.
+Only a wait tells the runs apart, and it would hold up denials whenever many are slow to answer. A second reader, another model, found that this shows no impossibility: the runs part within a fade.
 The wait that did so cost dead ids 1.6 s, and still left 3 of 11,440.
 
 The count's noise is no such limit. It could leave a gateway of a side of 49% unmarked for good, if most of its neighbors counted over 60%. Their middle count was under 56% for 99 gateways in 100, and that has not been seen.

@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: impossible. Until its first datagram has arrived, the fleet cannot tell the pair from one that is off. The denials after that are fixed.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every denial would cure that. The later denials are fixed.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -10,7 +10,7 @@ Status: impossible. Until its first datagram has arrived, the fleet cannot tell 
 With three or more the checker excuses that as a merge. It does not for one that was left alone, since that would excuse a whole fleet whenever a lone gateway returns.
 
 **The evidence.** With lookups from 1 ms after the start, the case has ten denials. The first comes after 95 ms, and the pair's first datagram takes 220. With the pair never started, the fleet gives the same ten answers at the same milliseconds.
-There they are right, and owed. Any wait before a denial is outlasted by a later start. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141, 410000018, 410000281 and 453002079 shrink to it too, with requests from within 0.15 s of the start. The checker still counts them.
+There they are right, and owed. Wide seeds 71000240 and 71000476 shrink to this shape, and so does 39001054, whose denials are of requests sent within 0.8 s of the start. So do 91000182, 91000225, 91000234, 310002417 and 320001228. Seeds 74000159, 400000141, 410000018, 410000281 and 453002079 shrink to it too, with requests from within 0.15 s of the start. The checker still counts them.
 
 **Not tried.** Waiting for the seed before acknowledging. That would hold up every restart whose seed is dead, and do nothing for the one that did not restart.
 
@@ -21,6 +21,6 @@ The one way out would be a mark or a retry, but nothing in the fleet differs fro
 
 **The two runs** for what is left. In the first, one of the pair starts at time t with a seed in the fleet, a path of delay d away. In the second, both are off for good.
 Up to t + d no gateway of the fleet has received anything from either, so all are in the same state in both runs. One that is h hops from the seed stays so for those hops too. In the second run P4 owes its client a not-found, so it gives one in the first.
-Only a wait before every denial could cover d, and a start can always come later than that wait.
+So an answer before t + d is a limit. The denial itself is a choice, as another model pointed out: if every denial were held for d and the spread, no request that began after the start would be denied. That would slow every not-found.
 
 **Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.
