@@ -13,7 +13,7 @@ The same loss had three more forms, which the test has too: a site of 60, one wh
 So a roster that is generations behind is now set aside, and stays on the disk, until the fleet's is trusted. It is dropped only if it has three quarters of the fleet's ids, and so was a copy.
 
 **Cost.** A spare that was tried on a bench under the fleet's network name, and whose data folder was kept, has the bench's ids listed as dark. They can be retired, and expire in two weeks.
-An old disk of a fleet that has since grown by a third brings its expired ids back likewise.
+Any old disk with under three quarters of today's ids brings its expired ones back to every roster likewise, which 0.5.0 did not. `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` shows that.
 
 **Left open.** A site that has over three times the fleet's size, is two weeks younger, and restarted while apart, still passes for an old copy.
 

@@ -40,6 +40,15 @@ func TestAnIslandThatHasTrustedItsOldRosterBringsNoExpiredIDBack(t *testing.T) {
 	f.mustAllTrust([]skipplus.ID{1, 2, 3})
 }
 
+// The first disk has two of today's three ids, as that of a site might.
+func TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs(t *testing.T) {
+	const off = 70
+	f := settledFleet(t, 3, saved(0, off))
+	f.members[0].OnPage(repairtest.From(99), &wire.Page{RosterPlace: wire.RosterPlace{Generation: 3}})
+	f.run(2 * soon)
+	f.mustAllTrust([]skipplus.ID{1, 2, 3, off})
+}
+
 // It may be on a narrow link, which all its neighbors' questions would keep too full for an answer.
 func TestAStrangerThatAnswersNoPullIsAskedOnlyNowAndThen(t *testing.T) {
 	const stranger = 4
