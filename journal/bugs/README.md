@@ -16,7 +16,7 @@ Each page says who found a bug, how it showed, its cause, the fix and its cost, 
 | K5 | [A block, and soon after it the loss of the last view, got a gateway denied](k05-block-and-then-the-last-view.md) | open |
 | K6 | [Agents on full cores were evicted and denied](k06-agents-on-full-cores-denied.md) | open |
 | K7 | [A watch stays synced while dead members show as up](k07-watch-synced-with-the-dead.md) | fixed |
-| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | impossible |
+| K8 | [The first denials of a cut lacked the mark](k08-first-denials-of-a-cut-unmarked.md) | open |
 | K9 | [While a fleet is half 0.3.0, new agents too leave out the living after a merge](k09-omissions-beside-agents-of-0.3.md) | fixed |
 | K10 | [One agent's denial stood while another had not agreed](k10-second-agent-passed-over.md) | fixed |
 | K11 | [Dates were false after a virtual machine's pause, and just after a heal](k11-dates-after-a-standstill-or-heal.md) | fixed |
@@ -159,7 +159,7 @@ Some came from the fixes above, and were in no release.
 | [A gateway's own lookups jam a deep queue](n-own-lookups-jam-a-deep-queue.md) | fixed |
 | [The page kept a plain "Not found" across a cut](n-page-keeps-a-denial-across-a-cut.md) | fixed |
 | [Newcomers that founded a fleet as a merge began were denied](n-founded-as-a-merge-begins.md) | fixed |
-| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | impossible |
+| [A pair that a restart merges with a fleet is denied for a moment](n-pair-merged-by-a-restart.md) | open |
 | [A plain storm held answers about the dead for up to 10 s](n-plain-storm-holds-answers.md) | fixed |
 | [Two quick restarts of a dual-stack gateway gave a false conflict](n-quick-restarts-give-a-false-conflict.md) | fixed |
 | [Short requests were refused for good where most other gateways were marked](n-refused-among-gateways-that-are-cut-off.md) | fixed |
