@@ -49,7 +49,8 @@ From the second step on, ARP's wait is off.
 The last two mend a wrong answer that real agents showed, at a bridge whose link had just narrowed: 20 replays of 40 denied, and then none of 12. A lease of 7 s there gave up 28 in `fades`, and denied in 3 of 24.
 With a half or a tenth of the fleet on 0.5.0, 4 and 2 of 120 runs of `walls` denied, against 7 on 0.5.0 alone.
 
-0.5.0 denies in 8 of the 450 runs of the table. ARP's wait alone decides `storm-weather`: 482 with it and 81 without. It is dropped only for a gateway that states that its machine confirms its next hop, and that it speaks up.
+0.5.0 denies in 8 of the 450 runs of the table. ARP's wait alone decides `storm-weather`: 482 with it and 81 without. **But the wait stays on.** `Config.Confirms` drops it for a gateway whose machine confirms its next hop, and which speaks up.
+A model that reviewed this found that a fade which takes the carrier voids the confirmation, so on a lossy link the living were denied where 0.5.0 denies nobody. The switch is off until that is covered, and the table's figures for `storm-weather` are not the product's.
 
 ## What failed, and wrong guesses
 

@@ -54,7 +54,12 @@ func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
 func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 	for _, silence := range []time.Duration{4 * resolveEvery, 10 * resolveEvery, 13 * resolveEvery} {
 		t.Run(silence.String(), func(t *testing.T) {
-			f, nodes := convergedFleet(t, 100)
+			t.Parallel()
+			f, nodes := newFleet(t, Settings{Seed: 1}, 100)
+			for _, n := range nodes {
+				n.Config.Confirms = true // the verdicts then rest on its speaking up alone
+			}
+			f.must(f.Converge(nodes))
 			lossy := everyNth(nodes[20:], 16)
 			f.Degrade(lossy, link.Profile{Loss: 0.3})
 			f.RunFor(30 * time.Second)
@@ -66,16 +71,11 @@ func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 	}
 }
 
-// A machine that is not told when its router works goes on asking for it, and loss hits those questions too.
+// At 30% loss each way half the questions go unanswered, at either end.
 func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 	for name, atRouter := range map[string]bool{"at the gateway": false, "at the router": true} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f, nodes := newFleet(t, Settings{Seed: 1}, 100)
-			for _, n := range nodes {
-				n.Config.Confirms = false
-			}
-			f.must(f.Converge(nodes))
+			f, nodes := convergedFleet(t, 100)
 			lossy := everyNth(nodes[20:], 16)
 			f.Degrade(lossy, link.Profile{Loss: 0.3})
 			f.RunFor(30 * time.Second)

@@ -119,7 +119,7 @@ func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 	n := &Node{
 		Config: gateway.Config{
 			ID: id, Network: skipplus.DefaultNetwork, Keys: []wire.Key{FleetKey},
-			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, Confirms: true,
+			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
 		},
 		world: w, index: index, address: w.Address(index), slot: int32(index),
 		baseProfile: profile, link: link.Link{Profile: profile},

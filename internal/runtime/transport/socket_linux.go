@@ -210,6 +210,3 @@ func (a *socketAddress) get() netip.AddrPort {
 	}
 	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(a[ipv6Offset:])).Unmap(), port)
 }
-
-// Confirms says that Options.Confirm has its effect on this system.
-const Confirms = true

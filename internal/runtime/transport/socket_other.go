@@ -79,6 +79,3 @@ func (c *systemCalls) close() error { return c.conn.Close() }
 
 // Successor is only for Linux, as elsewhere a full socket waits.
 func (*Socket) Successor() (*Socket, error) { return nil, errors.ErrUnsupported }
-
-// Confirms says that Options.Confirm has no effect on this system.
-const Confirms = false
