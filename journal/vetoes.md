@@ -75,5 +75,5 @@ Word of a gateway needs one datagram that gets through. Take two runs, in both o
 2. It lives, and every datagram that would tell of it is lost until the verdict: the way loses them, fades, or crashes.
 
 Until the denial, the denier and all that it hears receive the same datagrams in both. P9 demands a denial in the first, so the second gets one too. A longer wait only makes the second rarer.
-That is what is left of [K3](bugs/k03-one-slow-way-left.md), and of the first case of [K5](bugs/k05-block-and-then-the-last-view.md). P8 counts the only way's faults as the gateway's own, and covers one of those and not two.
-This argument has not been checked by anyone else yet.
+P8 counts the only way's faults as the gateway's own, and covers one of those and not two.
+[A second reader](limits-checked.md) found that this holds for loss and for a crash, but that a wait can outlast a fade. So the cases of [K3](bugs/k03-one-slow-way-left.md) and [K5](bugs/k05-block-and-then-the-last-view.md) with one fade are a choice of speed.

@@ -28,6 +28,6 @@ In `walls` seed 52000670, the gateway fades and is then left one way that loses 
 
 **Since 0.5.0.** The subject, and whoever still hears it, now [lodge a veto](../vetoes.md). In large fleets that replaces the first, fourth and last of the fixes above, and their cost on mixed links.
 On earlier forms of it, `fade-then-one-lossy-way` denied in none of 14 replays, which is too few for a case so rare, and 350 runs of `lifelines` denied nobody.
-What is left has two faults on the only way. [No wait can mend that](../vetoes.md#what-no-wait-can-mend), and none was added.
+A fade and then loss are two faults on the only way, and [a wait only makes that rarer](../vetoes.md#what-no-wait-can-mend). The traced case has one fade, which a longer wait for all would cover. None was added.
 
 **Test.** `TestTheHardestCasesKeepThePromises` is expected to fail now and then. The fixes have `detector/witness_test.go`, `peer/ways_test.go`, and the cases `wait-covers-*`, `stale-word-*`, `narrow-witness-*`, `second-hand-word-*` and `overloaded/heard-neighbor-*`.

@@ -20,7 +20,7 @@ Status: open. A join, a crash or a fade after the block is fixed. With a block a
 - The fade after a verdict, in a large fleet on quick links. There all the holders and helpers must first have failed to vouch.
 - A joiner is held by the judge and by one other. That one crashes, the judge is blocked from the joiner and condemns it, and the joiner is acknowledged on their old consent. A wider search of the model found this last, and no fix was tried.
 
-The model has no [named vetoes](../vetoes.md). In the first case, a holder that heard the gateway after the accusation now lodges one, which outlasts the fade. If none did, [no wait can mend it](../vetoes.md#what-no-wait-can-mend).
+The model has no [named vetoes](../vetoes.md). In the first case, a holder that heard the gateway after the accusation now lodges one, which outlasts the fade. If none did, [only a longer wait for all](../limits-checked.md) would mend it.
 The fourth fix above now applies in small fleets and beside 0.5.0 only.
 
 **Test.** `WaitForReferrals`, `WaitAfterSilence` and `VetoOutlastsVerdicts` in the model, and four tests in `tenure/wall_test.go`. `TestABlockAndAFadeTogetherDenyNobodyWhereWaysAreMany` and `TestABlockAndACrashDuringAJoinDenyNobody` are expected to fail.

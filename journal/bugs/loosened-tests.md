@@ -75,3 +75,31 @@ Another that wrote none of the last fixes judged their tests.
 Of the 199 mutations, 18 no longer applied, and nine passed their tests, most of them since verdicts grew longer. Those have direct tests now.
 
 Two gaps are left. Off Linux, the node's test of clock corrections skips the step ahead. The scrambler spares a hub's backlog, and with it the count of knocks that are owed.
+
+## Release 0.6.0
+
+A model that wrote none of these changes read every test, checker, generator and mutation that lost a line since 0.5.0. It skipped moves, renames and the tests of the side-by-side upgrade, which is gone.
+The lab's checker, `verify` and the model lost no line.
+
+| Looser | What became of it |
+|---|---|
+| A lossy gateway whose own ARP fails | The test had been moved to a setting that no agent on Linux had. On the default, 20 gateways of 20 were denied, and 2 of 20 after a fade and 3 s without ARP, against none with the old wait. That wait and the old test are back |
+| An island's expired ids | Its disk had been given all of the fleet's ids. With the old disk the expired id comes back to all, as from any that has under three quarters of them. Kept, as [the price of a site's dead](n-restarted-site-forgets-its-dead.md) |
+| A bench's ids, in `roster`, `store` and `node` | These now expect the opposite: the ids are listed as dark. Kept, since [the old rule lost real deaths](n-spares-spread-their-bench.md). A bench's retirements are believed too |
+| Neighbors at loopback | Three tests went with their code, and no new one showed that such a neighbor is let go. One does again, but allows 7 s where they allowed 1: it now takes a verdict, and while another on the machine hears it, it is only presumed dead. No wrong answer was seen |
+| Junk in a joiner | The move to `join` lost the check that a neighbor stays vetoed. Restored |
+| A new tenure beside a slow gateway | Among 1,000 it waits only if that one runs 0.5.0. [Vetoes](../vetoes.md) replace the wait, with tests of their own and `walls` |
+| At most 50 methods a type | Removed on purpose, and no test of behavior. Eight types are now over it, the largest with 91 |
+
+| Test | Verdict |
+|---|---|
+| `walls` | Stricter on denials, which the old plots never found. But those keep only a quarter of the seeds, and only they judge refusals. Other seeds on older pages, such as 52000670, now give other runs |
+| The first denials of a cut, the count's band, marks after junk, a site's own dead, a fade that takes the carrier, the rollout's logs and ports, the audit's error values | Stricter |
+| A blocked watcher, a wide watch's restart, a stay whose clock ran back, an unwatched return, two narrow bridges | Stricter. Expected failures became plain tests |
+| Two crash loops, and a pair that a restart merges | Still expected failures. The loops look at more seeds, so luck cannot pass for a fix. The pair's first case may now pass |
+| The memory of long profiles | Still an expected failure. It leaves the fleet 20 MiB, not 16, since clients now give way. A new test holds a real agent to the limit |
+| The hold before a mark, the signs of a wall, the refused sweep | Gone with their code. Cuts with no unmarked denial, the tests of `veto`, and a list that must go stale cover them |
+| Random histories of the record | Replaced. Two centers, cuts and the real 0.5.0 are new, and no history is left out. Of two decisions that cross, either may stand. It plays 63 seeds of 60 steps, where it played 100 of 40 |
+| Six rollbacks to 0.3.0 or 0.4.0, and five tests of a fleet beside those | Gone with that support, and not covered elsewhere. The rollbacks fail on the new code, their author says. Files of those releases are still opened in tests |
+| The rig's neighbors | They now run this release, so fewer tests play 0.5.0. Those of `detector`, `contact` and `exchange` pass either way |
+| Scrambled rosters, a bridge's denials, the pinned datagrams, a relay's sample, the record's fixtures, the status page's wording, the package's refusals, the mutations | As strict |
