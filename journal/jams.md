@@ -53,6 +53,22 @@ The table above shows no gain from the lobby. Its purpose is loads far beyond th
 
 The second row flatters: a fleet of 40 has so few topics that nearly all requests share a search. The last two rows share none. Clients retry for 10 s, so recovery cannot be much quicker there.
 
+This is `fernlab overload --gateways 30 --absent 0.5`, one seed, on the last build. Each build is offered multiples of its own capacity.
+
+![Answers against offered load](jams-overload.svg)
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Capacity: 99% within 1.5 s, requests a second | 666 | 2,862 |
+| Answers a second at ten times that: calm; storm | 496; 334 | 7,722; 5,527 |
+| The same, against its best | 88%; 100% | 100%; 100% |
+| Answers in a storm, of those asked at 60% of capacity | 70% | All |
+| Slowest recovery, to 30% of capacity | 17 s | 10 s |
+
+So 0.5.0's answers did not fall further with more load: they stayed low. Requests that share a search are a part of the gain, and a larger fleet has fewer of them.
+
+`fernlab jams --seed 9000` on that build was stopped for time after 24 seeds, of which 0 failed. In 1, p99 was at times over twice the calm figure more than 15 s after the fault, which was not traced. The 500 seeds that we wanted were not run.
+
 ## Four queues in the lobby
 
 With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a queue and a debt.
