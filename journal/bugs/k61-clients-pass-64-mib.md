@@ -62,6 +62,8 @@ These are peaks in MiB under `TestClientsCannotSwellTheAgent`'s clients, with a 
 
 The second row is from an earlier form of the fix. Closing further connections in place of having them wait peaked at up to 66, as each got a goroutine first. Making clients wait for their garbage to be collected showed no gain.
 
+With the soft limit then lowered from 46 to 42 MiB, the longest names without ballast peaked at 61 to 64 in the test binary, which has 3 MiB more of program. Fewer places for connections saved 2 MiB, but kept a health check waiting for up to a minute.
+
 ## What is left
 - With the ballast and the longest names, 45 MiB are live before any client comes. The program takes 11 more, and Go's runtime about 12. Only smaller entries in the watcher and the ledger, or profiles on disk, can mend that.
 - With the ballast and short names, a full batch just as all 60,000 go dark peaked at 67 to 68, and at 67 without the fix. Refusing that batch is the other choice.

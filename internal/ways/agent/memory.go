@@ -34,7 +34,7 @@ func (o *ownMemory) update(now time.Time, used, charged int64) {
 
 // shareMemory gives the clients what the gateway leaves. Memory grows only between collections, so it looks after each.
 func (a *agent) shareMemory() {
-	runtime.GC() // The last may have come before the record was read.
+	debug.FreeOSMemory() // The last collection may have come before the record was read.
 	var own ownMemory
 	collected := make(chan struct{}, 1)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// softLimitBytes has Go collect garbage early enough for the process, with its program text, to stay under 64 MiB.
-	softLimitBytes = 46 << 20
+	softLimitBytes = 42 << 20
 	maxScale       = 8
 )
 

@@ -6,7 +6,7 @@ const (
 	// leastAllowance has room for a full batch, or for lookups and a few watches, whatever the gateway holds.
 	leastAllowance = 6 << 20
 	// slack is what any gateway may hold, for which the usual limits leave room.
-	slack = 7 << 20
+	slack = 11 << 20
 	// Watches last, so they get only one part in watchShare of a reduced allowance. So do connections.
 	watchShare, connectionShare = 3, 3
 )
