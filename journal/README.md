@@ -94,6 +94,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [simulator](simulator.md) | The real core on simulated time, and the chaos search |
 | [aimed-search](aimed-search.md) | Aiming faults at joins and deaths |
 | [scoreboard](scoreboard.md) | The same storms and searches on two builds |
+| [limits-checked](limits-checked.md) | Which wrong answers no protocol can avoid, by a second reader |
 | [weak-ways](weak-ways.md) | Plots that fail without the safeguards |
 | [settling](settling.md) | Fleets and watches that did not settle after their faults |
 | [rooflines](rooflines.md) | The floors of waits and bytes, and where the excess goes |
