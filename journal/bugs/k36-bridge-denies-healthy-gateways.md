@@ -49,3 +49,6 @@ Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had 
 Its word cannot reach the other side until about 4 s after the block, and a gateway there that has lost nobody with a slow witness waits about as long.
 
 **Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, `veto/veto_test.go`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+
+**A link that narrows as the wall begins.** With [that added to the plot of a lasting wall](../weak-ways-narrowing.patch), 3 runs of 48 deny. They are saved as `rare/bridge-narrows-as-a-wall-begins-*`, and are not traced.
+In four replays each they denied 1, 1 and 3 times, and on 0.5.0, 0, 4 and 3 times.
