@@ -1,6 +1,6 @@
 # A retired gateway that returns and dies unwatched stays retired
 
-Status: open. It is fixed wherever the gateway or a neighbor has heard of the retirement. A return behind a cut, where nobody has, still undoes nothing.
+Status: open. It is mostly fixed wherever the gateway or a neighbor has heard of the retirement. A return behind a cut, where nobody has, still undoes nothing. Nor may one of under a second, just after another retirement.
 
 ## Found by
 
@@ -26,6 +26,10 @@ This was taken for a limit, since the same datagrams cross if it ran just before
 
 - Each retirement names the last run that its maker knew of, as those from 0.5.0 do, and word of a later run undoes it. A run just before the retirement then lists the gateway as dark once more, which is the safe side. Those who heard it must keep that run until the heal.
 - At the heal each side says how long ago its event was, by its steady clock. That orders the two, unless they were close together or those who knew have restarted.
+
+[An independent check](../independent-check-0.6.md) found a second case, on 24 real agents. Retire a gateway, and wait. Let no agent watch it. Retire another, start the first 0.3 s later, and kill it 0.2 s after it has three neighbors.
+In 2 of 9 tries, which ran for 0.4 and 0.7 s, it stayed retired. Without the other retirement none of 6 did, nor any of 3 that ran until they were acknowledged.
+The likely cause, from reading: for 3 s after any retirement comes in, a neighbor's Sync undoes none, and the gateway dies before it has fetched its own. Counting those 3 s for each id has not been tried. This case has no test.
 
 ## Tried in vain
 
