@@ -102,6 +102,7 @@ All of these stand. Their runs on earlier cores are kept as they were.
 | [checker](checker.md) | One checker, the measure and its excuses |
 | [safeguards](safeguards.md) | A test that fails without each safeguard |
 | [independent-check](independent-check.md) | A second check, from outside |
+| [independent-check-0.6](independent-check-0.6.md) | Records of real agents, checked by one who wrote none of 0.6.0 |
 | [process-fleet](process-fleet.md) | Scenarios on real sockets |
 | [loops](loops.md) | 60,000 gateways on one machine |
 | [many-machines](many-machines.md) | The fleet on separate machines |

@@ -30,3 +30,24 @@ So single changes are scored at 300, and merged batches at 1,000.
 - The generator's `fades`, `sites` and `cuts` follow a Python script, with Go's random numbers. So a seed does not give that script's run.
 
 The first mixed build failed 7 garbage runs in 40, because the old scrambler knows the core's types by their import path.
+
+## The first merged batch
+
+[Benchmarks](../docs/benchmarks.md#the-scoreboard) has `dba3f075` beside 0.5.0 on five fresh seeds. By seed, `fades` gave up 225, 276, 46, 523 and 204; `sites` 99, 52, 564, 433 and 302; `cuts` 12, 101, 172, 15 and 261.
+Excused denials rose in `sites` from 119 to 311, and in `cuts` from 16 to 32. Marked answers rose there from 209 to 1,068, and from 833 to 3,586, as requests that gave up are now answered.
+
+**`mixed-storm` got four times worse, and the small board did not show it.** At 300 gateways each change moved it between 36 and 90 give-ups, against 84, which we took for luck.
+The batch was first played at 1,000 when no time was left to mend it. Seed 369182, one run of each build:
+
+| Build | Gave up | Violations |
+|---|---|---|
+| 0.5.0 | 608 | not kept |
+| `5d14636b`: the new count, the lobby, merges and addresses | 672 | 2 |
+| `525fb8ad`: vetoes by name | 1,004 | 80 |
+| `48f6046a`: the new roster | 1,003 | 54 |
+| `180a6a91`: vetoes on holes, and smaller changes to the lobby, the count and the watches | 1,903 | 114 |
+| `854906c0` | 1,868 | 217 |
+| `2796491f`: a bridge that has just narrowed | 2,031 | 321 |
+| `dba3f075` | 1,914 | not kept |
+
+So the vetoes are the likely cause: on mixed links, weak gateways may pass for bridges. That is not traced. A change to them needs `mixed-storm` at 1,000.

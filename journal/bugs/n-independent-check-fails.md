@@ -65,3 +65,5 @@ Not tried: the slow witness could report that its own tries have failed, so that
 
 ## Test
 That command, which is expected to fail. So is `TestTroubleOfSingleGatewaysHoldsUpNoAnswer`. The part that is fixed has `TestADistantGatewayDoesNotHoldUpAnswersAboutThoseItIsNoWayTo` and `detector/sight_test.go`.
+
+**Worse since vetoes by name.** At 1,000 gateways `mixed-storm` gives up 1,409 requests with 122 violations, against 351 and 1.2 on 0.5.0. [The scoreboard's page](../scoreboard.md#the-first-merged-batch) has the builds between.
