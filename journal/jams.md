@@ -139,3 +139,8 @@ What fills those links is repair, and what their requests wait for is verdicts. 
 ## A distant gateway
 
 A keeper had one call on its way at a time. At a round trip of 2.9 s a waiter needed up to 6 s, so one lost report cost a request its 10 s. A keeper now calls again each second for new waiters, if its subject is over 2 s away and shows no sign of being late for any other reason.
+
+## DNS beside the lobby
+
+DNS refused at once only after the core had done so, which the lobby made rare. A query to an overloaded agent then waited 4.7 s, and a client with a timeout of 2 s got nothing.
+That failed `TestAHealthyAgentThatIsAskedTooMuchSaysSoEveryWay` in one whole test run of three. Queries over UDP are now refused at once for a round after any request has run out of time for want of budget.

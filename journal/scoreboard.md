@@ -45,7 +45,7 @@ The batch was first played at 1,000 when no time was left to mend it. Seed 36918
 | `5d14636b`: the new count, the lobby, merges and addresses | 672 | 2 |
 | `525fb8ad`: vetoes by name | 1,004 | 80 |
 | `48f6046a`: the new roster | 1,003 | 54 |
-| `180a6a91`: vetoes on holes, and smaller changes to the lobby, the count and the watches | 1,903 | 114 |
+| `180a6a91`: vetoes on holes, a shorter wait for lossy gateways (since turned off), and what was merged with them | 1,903 | 114 |
 | `854906c0` | 1,868 | 217 |
 | `2796491f`: a bridge that has just narrowed | 2,031 | 321 |
 | `dba3f075` | 1,914 | not kept |

@@ -25,6 +25,8 @@ type priority struct {
 	clientWork atomic.Uint32
 	// The node is busy before busyUntil, and after overdueAt.
 	busyUntil, overdueAt atomic.Int64
+	// overloadedUntil is a round after a request last ran out of time for want of budget.
+	overloadedUntil atomic.Int64
 }
 
 // Attend is called by whoever is about to work for a client, and now and then
@@ -44,6 +46,9 @@ func (n *Node) Busy() bool {
 	return now < n.priority.busyUntil.Load() || now > n.priority.overdueAt.Load()
 }
 
+// Overloaded reports whether requests are waiting for the budget until their time runs out.
+func (n *Node) Overloaded() bool { return int64(Clock()) < n.priority.overloadedUntil.Load() }
+
 func (n *Node) stayBusy(pause time.Duration) {
 	n.priority.busyUntil.Store(max(n.priority.busyUntil.Load(), int64(n.now+pause)))
 }
@@ -51,6 +56,9 @@ func (n *Node) stayBusy(pause time.Duration) {
 func (n *Node) noticeRefusal(answer search.Answer) {
 	if answer.Reason == search.ReasonBusy {
 		n.stayBusy(n.meter.Round / busyRoundShare)
+	}
+	if answer.Reason == search.ReasonOverloaded {
+		n.priority.overloadedUntil.Store(int64(n.now + n.meter.Round))
 	}
 }
 

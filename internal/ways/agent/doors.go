@@ -125,6 +125,7 @@ func (a *agent) serveAPI(place int, wanted config.Listener, served door.Config) 
 
 func (a *agent) serveDNS(settings dns.Config) error {
 	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = a.gateway(), a.turnstile, &a.dnsRefused, a.log
+	settings.Overloaded = a.node.Overloaded
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err

@@ -50,6 +50,8 @@ type handler struct {
 	crew      crew
 	resolver  resolver
 	oversized oversized
+	// overloaded may be nil.
+	overloaded func() bool
 }
 
 // serve has a query answered, and returns false if the text is none. Only a query that
@@ -89,7 +91,7 @@ func (h *handler) start(q *query) error {
 		if err := h.slots.Acquire(h.ctx, slots); err != nil {
 			return err
 		}
-	case h.gateway.Busy():
+	case h.gateway.Busy(), h.overloaded != nil && h.overloaded():
 		return errBusy
 	case !h.slots.TryAcquire(slots):
 		return errTooMany

@@ -69,6 +69,8 @@ type Config struct {
 	Directory Directory
 	// Gateway, if set, is given its turn ahead of queries.
 	Gateway door.Gateway
+	// Overloaded, if set, says when to refuse queries over UDP at once. Many resolvers give up before a query that waits is refused.
+	Overloaded func() bool
 	// Refused, if set, counts the queries that are refused at once for want of budget or room.
 	Refused *atomic.Uint64
 	// Logger defaults to slog's.
@@ -110,7 +112,7 @@ func Listen(config Config) (*Server, error) {
 	s := &Server{
 		address: stream.Addr().(*net.TCPAddr).AddrPort(), log: log, packets: packets, cancel: cancel,
 		handler: &handler{
-			ctx: ctx, allow: config.Allow, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
+			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
 			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},
