@@ -6,8 +6,8 @@ import "time"
 const (
 	// VetoEvery is how often it is renewed while its cause lasts.
 	VetoEvery = 1500 * time.Millisecond
-	// VetoLasts outlasts a lost renewal, a fade of the gateway or of the one that reaches it, and the tolls of a few hops.
-	VetoLasts = 2*VetoEvery + LongestSilence + 1500*time.Millisecond
-	// LongestVeto is the lease from a gateway whose link is so full that it may fall silent itself.
+	// VetoLasts outlasts two renewals that loss or a fade has swallowed, and a few hops.
+	VetoLasts = 3*VetoEvery + 500*time.Millisecond
+	// LongestVeto is what that grows to while a gateway stays out of reach. By then the bridge may be too full to renew it in time.
 	LongestVeto = Patience
 )

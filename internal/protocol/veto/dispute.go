@@ -21,22 +21,32 @@ const (
 
 // dispute is about a neighbor that another gateway misses.
 type dispute struct {
-	id       skipplus.ID
-	openedAt base.Time
+	id skipplus.ID
 	// by has missed the neighbor from since until at, at least.
 	by        wire.Pointer
 	since, at base.Time
 	// The neighbor was first heard here after since at firstHeardAt, or never, and last at heardAt.
 	firstHeardAt, heardAt base.Time
-	// accused: some gateway has tried it in vain, and does not merely lack it. proved: the complaint has outlasted word from the neighbor.
-	// upheld: that, or this gateway cannot wait for it. lodged: a veto has gone out for it.
-	accused, proved, upheld, lodged bool
+	// accuser was the first that had tried it in vain, and did not merely lack it. It said so at accusedAt, or never.
+	accuser   skipplus.ID
+	accusedAt base.Time
+	// seconded: another has accused it too. witnessed: this gateway was in touch with its neighbors then.
+	seconded, witnessed bool
+	// proved: the complaint has outlasted word from the neighbor. upheld: that, or this gateway cannot wait for it. lodged: a veto has gone out for it.
+	proved, upheld, lodged bool
 }
 
 // OnAccused notes that another gateway gets no answer from an id.
 func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
-	if d := v.begin(id); d != nil && by.ID != id && (d.by == by || !v.persists(d) || v.weak()) {
-		d.accused = true
+	d := v.begin(id)
+	if d == nil || by.ID == id {
+		return
+	}
+	if d.accusedAt == base.Never {
+		d.accusedAt, d.accuser = v.Self.Now, by.ID
+	}
+	d.seconded, d.witnessed = d.seconded || by.ID != d.accuser, d.witnessed || v.inTouch()
+	if d.by == by || !v.persists(d) {
 		v.complain(d, by, v.Self.Now)
 	}
 }
@@ -63,14 +73,13 @@ func (v *Vetoes) begin(id skipplus.ID) *dispute {
 	if d := v.disputeOver(id); d != nil || len(v.disputes) >= maxDisputes || v.Table.Neighbors.Find(id) == nil {
 		return d
 	}
-	v.disputes = append(v.disputes, dispute{id: id, openedAt: v.Self.Now, since: v.Self.Now, at: base.LongAgo, firstHeardAt: base.Never, heardAt: base.LongAgo})
+	v.disputes = append(v.disputes, dispute{id: id, since: v.Self.Now, at: base.LongAgo, accusedAt: base.Never, firstHeardAt: base.Never, heardAt: base.LongAgo})
 	return &v.disputes[len(v.disputes)-1]
 }
 
 // complain notes that a gateway missed the neighbor at a time. Loss gets anybody missed for a moment, so another's complaint begins anew.
-// But a weak link seldom passes the same one's twice.
 func (v *Vetoes) complain(d *dispute, by wire.Pointer, at base.Time) {
-	if d.by != by && !d.upheld && !v.weak() {
+	if d.by != by && !d.proved {
 		d.since, d.firstHeardAt = v.Self.Now, base.Never
 	}
 	d.by, d.at = by, max(d.at, at)
@@ -103,7 +112,7 @@ func (v *Vetoes) follow(d *dispute) bool {
 	}
 	v.weigh(d, n, by, lacked)
 	// One that has missed it for long is taken to go on doing so until it says otherwise.
-	unsaid := d.upheld && (by == nil && v.swamped() || by != nil && (by.Doubted() || !by.ViewCurrent() || by.HeardAt() <= d.at))
+	unsaid := (d.proved || d.upheld && d.witnessed) && (by == nil && v.swamped() || by != nil && (by.Doubted() || !by.ViewCurrent() || by.HeardAt() <= d.at))
 	return recent || (lacked || unsaid) && now < d.at+safety.Patience || lacked && !d.upheld && !v.swamped()
 }
 
@@ -113,7 +122,7 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 	if d.firstHeardAt != base.Never {
 		due = d.firstHeardAt + v.grace(n, by)
 		d.proved = d.proved || d.at >= due
-		d.upheld = d.upheld || d.proved || v.weak() && d.accused && sound(n) && (by == nil && v.swamped() || by != nil && sound(by))
+		d.upheld = d.upheld || d.proved || v.weak() && contested(d, n)
 	}
 	// A view is only as new as its last Sync.
 	if lacked && due == base.Never {
@@ -123,7 +132,12 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 	}
 }
 
-// sound reports whether a neighbor has told of nothing that could get it accused, or make it accuse, by chance.
+// contested reports whether a neighbor that several accuse has been heard since the first did. One alone may have a poor link itself.
+func contested(d *dispute, n *overlay.Neighbor) bool {
+	return d.seconded && d.heardAt > d.accusedAt && sound(n)
+}
+
+// sound reports whether a neighbor has told of nothing that could get it accused by chance.
 func sound(n *overlay.Neighbor) bool { return n.Slack() == 0 && !n.Slowed && !n.Lagging() }
 
 // grace is how long another gateway needs to hear a neighbor that is heard here, as at the end of a fade. It is nil if it is no neighbor.
@@ -138,9 +152,17 @@ func (v *Vetoes) grace(n, by *overlay.Neighbor) base.Time {
 // hears reports whether this gateway has fresh word of a neighbor in dispute. That must answer too, unless the tries may be dropped here.
 func (v *Vetoes) hears(d *dispute, n *overlay.Neighbor) bool {
 	if v.swamped() {
-		return v.Self.Now-d.heardAt < 2*safety.VetoEvery
+		return v.Self.Now-d.heardAt < safety.VetoLasts-safety.VetoEvery
 	}
 	return v.answers(n)
+}
+
+// heardAt is when a neighbor last sent a Sync, or any datagram while it is in dispute.
+func (v *Vetoes) heardAt(n *overlay.Neighbor) base.Time {
+	if d := v.disputeOver(n.ID); d != nil {
+		return max(n.HeardAt(), d.heardAt)
+	}
+	return n.HeardAt()
 }
 
 func (v *Vetoes) answers(n *overlay.Neighbor) bool {

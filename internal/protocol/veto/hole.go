@@ -23,25 +23,27 @@ type hole struct {
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
-		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-safety.VetoLasts && directAt < h.since
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-2*safety.VetoLasts && directAt < h.since
 	})
 }
 
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One that should be a neighbor here does,
 // if it is missed. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
-	word := wire.Veto{Lasts: m.Lasts, Bridged: true, Beyond: true, Hops: m.Hops + 1}
+	word := wire.Veto{Bridged: true, Beyond: true, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		until, news := v.endOf(m, named, from)
-		if !news || !m.Beyond && !v.Table.Rule().Wants(named.ID, v.Self.BitsOf(named.ID)) {
+		if !news || !m.Beyond && !v.misses(named.ID) {
 			continue
 		}
 		around := v.holeAround(named.ID)
 		if m.Beyond && !lost(around) {
 			continue
 		}
-		if h := v.renewHole(around, until); h != nil && v.passes(m, until, &h.passedUntil) || len(word.Named) > 0 {
+		h := v.renewHole(around, until)
+		if h != nil && (v.passes(m, h.until, &h.passedUntil) || len(word.Named) > 0) {
 			word.Named = append(word.Named, named)
+			word.Lasts = max(word.Lasts, min(m.Lasts, wire.SpanOf(h.until-v.Self.Now+named.Ago.Duration())))
 		}
 	}
 	for _, n := range v.Table.Neighbors {
@@ -49,6 +51,12 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 			v.post(n.Address, &word)
 		}
 	}
+}
+
+// misses reports whether this gateway has itself tried another in vain.
+func (v *Vetoes) misses(id skipplus.ID) bool {
+	l := v.find(id)
+	return l != nil && l.unexplained
 }
 
 // holeAround returns the stretch around an id up to the nearest gateways that answer this one directly, or up to this one.

@@ -49,7 +49,7 @@ func (v *Vetoes) lodge() {
 	var upheld []*dispute
 	every := safety.VetoEvery
 	for i := range v.disputes {
-		if d := &v.disputes[i]; d.upheld && v.Self.Now-d.at < safety.Patience && v.hears(d, v.Table.Neighbors.Find(d.id)) {
+		if d := &v.disputes[i]; v.isHeard(d, v.Table.Neighbors.Find(d.id)) || v.cannotWait(d) {
 			if upheld = append(upheld, d); !d.lodged {
 				every = 2 * reviewEvery
 			}
@@ -69,19 +69,15 @@ func (v *Vetoes) lodge() {
 		d.lodged = true
 	}
 	// Nobody who misses a near neighbor need be in sight, so a bridge names all that it hears.
-	bridged := v.pairs(v.isBlocked) >= splitPairs
-	sides := v.pairs(v.isHeard) >= splitPairs
-	all := sides || v.Bridging() && (v.swamped() || v.weak() && len(upheld) >= splitPairs)
-	told := v.toTell(upheld, all)
-	ids := v.toName(upheld, all, sides && v.weak() && !v.swamped())
+	bridged := v.walled
+	heard, untried := v.toName(upheld)
 	if bridged && v.Table.BesideOlder() {
 		v.Detector.Helpers.Wall.Raise()
 	}
-	v.untold, v.word = told, wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: bridged, Named: ids}
-	// If it reaches them by relay, the link that is full is another's.
-	relayed := v.count(func(n *overlay.Neighbor) bool { return v.Port.Relays(n.Address) })
-	if v.swamped() && 2*relayed < len(upheld) {
-		v.word.Lasts = wire.SpanOf(safety.LongestVeto) // it may not get to renew that in time
+	v.untold = v.toTell(upheld, v.Bridging())
+	v.words = [...]wire.Veto{
+		{Lasts: wire.SpanOf(v.lasts()), Bridged: bridged, Named: heard},
+		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
 	}
 	if v.unpaced() {
 		v.Pacer.Hush(reviewEvery) // the next review hands it to a queue that has drained
@@ -90,29 +86,44 @@ func (v *Vetoes) lodge() {
 	v.hand()
 }
 
-// toName returns the neighbors in dispute that are heard, or all that are. It has them probed for the next renewal.
-// On a slow link the echoes would come after the verdicts, so those that nobody misses may be named untried.
-func (v *Vetoes) toName(upheld []*dispute, all, untried bool) (ids []wire.Named) {
+// lasts is how long a veto holds after its gateway was heard here.
+func (v *Vetoes) lasts() base.Time {
+	return safety.VetoLasts + min(v.Detector.Own.Delay(), safety.LongestRoundTrip)
+}
+
+// cannotWait reports whether a neighbor has just been accused, and its echo would come too late.
+func (v *Vetoes) cannotWait(d *dispute) bool {
+	delay := v.Detector.Own.Delay()
+	return d.accusedAt != base.Never && (v.unpaced() || delay >= distant && v.Self.Now < d.accusedAt+delay)
+}
+
+// toName returns the neighbors in dispute, or all of a bridge's, and has them probed for the next renewal.
+// One that has not been heard of late is vouched for only up to the first sign against it.
+func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
+	now := v.Self.Now
 	for _, n := range v.Table.Neighbors {
-		d, heardAt := v.disputeOver(n.ID), n.HeardAt()
-		if !all && !slices.Contains(upheld, d) {
+		d, heardAt, missedAt := v.disputeOver(n.ID), v.heardAt(n), now
+		if !v.Bridging() && !slices.Contains(upheld, d) || len(heard)+len(untried) >= maxNamed {
 			continue
 		}
+		if n.Probing() {
+			missedAt = n.Challenge().FirstAt
+		}
 		if v.refresh(n); d != nil {
-			heardAt = max(heardAt, d.heardAt)
+			missedAt = min(missedAt, d.accusedAt)
 		}
-		trusted := untried && d == nil && !n.Missing(v.Self.Now)
-		if trusted {
-			heardAt = max(heardAt, v.Self.Now-safety.VetoEvery)
+		hears := v.answers(n) || d != nil && v.hears(d, n)
+		if hears {
+			heard = append(heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - heardAt)})
 		}
-		if all && v.unpaced() && !n.PresumedDead() {
-			trusted, heardAt = true, v.Self.Now // its tries are dropped here, and no verdict waits for this link
+		if v.unpaced() || v.walled && v.swamped() {
+			missedAt = now // the wall explains the accusations, and the load its silence here
 		}
-		if len(ids) < maxNamed && (trusted || v.answers(n) || d != nil && v.hears(d, n)) {
-			ids = append(ids, wire.Named{ID: n.ID, Ago: wire.SpanOf(v.Self.Now - heardAt)})
+		if v.weak() && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
+			untried = append(untried, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - missedAt)})
 		}
 	}
-	return ids
+	return heard, untried
 }
 
 // toTell returns a few gateways to hand a veto to: those that complain, and if there are two sides, those on the other too.
@@ -148,17 +159,19 @@ func (v *Vetoes) hand() {
 		to := v.untold[0]
 		if v.untold = v.untold[1:]; base.Usable(to) {
 			v.Port.Begin()
-			v.Port.Put(v.wordFor(to, &v.word))
+			for i := range v.words {
+				if word := &v.words[i]; len(word.Named) > 0 {
+					v.Port.Put(v.wordFor(to, word))
+				}
+			}
 			v.Pacer.Send(to, pacer.Echoes)
 		}
 	}
 }
 
-// unpaced reports whether this gateway has just become a bridge on a link that is full, and whose rate it has yet to learn.
-// Its own queue then has room only for the smallest datagrams.
-func (v *Vetoes) unpaced() bool {
-	return v.swamped() && !v.Pacer.Slowed() && v.Bridging() && v.Self.Now < v.bridgingSince+safety.Verdict
-}
+// unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.
+// Its own queue then has room only for the smallest datagrams, and no verdict waits for it.
+func (v *Vetoes) unpaced() bool { return v.Self.Now < v.drownedUntil }
 
 // mayday has a gateway whose neighbors are nearly all silent ask the rest for a veto on its own id.
 // That word crosses a slow link twice, where the answer to a call crosses it four times.

@@ -47,7 +47,7 @@ type Vetoes struct {
 	disputes []dispute
 	bridge
 	// word is the veto that this gateway last lodged, and untold are still to be handed it.
-	word   wire.Veto
+	words  [2]wire.Veto
 	untold []netip.AddrPort
 	// reviewedAt, lodgedAt and maydayAt are when each was last done.
 	reviewedAt, lodgedAt, maydayAt base.Time
@@ -55,13 +55,19 @@ type Vetoes struct {
 
 // New returns no vetoes.
 func New(parts Parts) Vetoes {
-	return Vetoes{Parts: parts, bridge: bridge{swampedUntil: base.LongAgo, apartUntil: base.LongAgo, bridgingUntil: base.LongAgo}, reviewedAt: base.LongAgo, lodgedAt: base.LongAgo, maydayAt: base.LongAgo}
+	return Vetoes{Parts: parts, bridge: bridge{swampedUntil: base.LongAgo, drowningSince: base.Never, drownedUntil: base.LongAgo, inTouchUntil: base.LongAgo, bridgingUntil: base.LongAgo}, reviewedAt: base.LongAgo, lodgedAt: base.LongAgo, maydayAt: base.LongAgo}
 }
 
 type lease struct {
 	id skipplus.ID
 	// The veto holds here until a time. The last one that was passed on ends at passedUntil.
 	until, passedUntil base.Time
+	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
+	missedAt base.Time
+	// unexplained: no narrow link or lag accounts for that.
+	unexplained bool
+	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
+	apartSince base.Time
 }
 
 // Names reports whether an id must not be denied.
@@ -78,6 +84,23 @@ func (v *Vetoes) All() iter.Seq[skipplus.ID] {
 				return
 			}
 		}
+	}
+}
+
+// OnEcho follows a neighbor's answer. One that is new, or has restarted, could gain tenure between two renewals, so it is handed the vetoes.
+func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
+	now := v.Self.Now
+	if v.Lift(n.ID); !n.Joining && n.HeldSince < now {
+		return
+	}
+	m := wire.Veto{Lasts: wire.SpanOf(safety.LongestVeto), Untried: true, Hops: maxHops}
+	for _, l := range v.leases {
+		if l.apartSince != base.Never && now < l.until && len(m.Named) < maxNamed {
+			m.Named = append(m.Named, wire.Named{ID: l.id, Ago: wire.SpanOf(now + safety.LongestVeto - l.until)})
+		}
+	}
+	if len(m.Named) > 0 {
+		v.post(n.Address, &m)
 	}
 }
 
@@ -100,8 +123,11 @@ func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
 		if len(v.leases) >= maxLeases {
 			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.until, b.until) }).id)
 		}
-		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo})
+		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo, missedAt: base.LongAgo, apartSince: base.Never})
 		l = &v.leases[len(v.leases)-1]
+	}
+	if l.until <= v.Self.Now {
+		l.apartSince = base.Never
 	}
 	l.until = max(l.until, until)
 	return l
@@ -116,7 +142,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 	if n := v.Table.Neighbors.Find(from.ID); n != nil {
 		transit = max(transit, min(n.EchoTakes(), safety.LongestRoundTrip)/2)
 	}
-	m.Named, m.Lasts = m.Named[:min(len(m.Named), maxNamed)], min(m.Lasts, wire.SpanOf(safety.LongestVeto))
+	m.Named, m.Lasts = m.Named[:min(len(m.Named), maxNamed)], min(m.Lasts, wire.SpanOf(safety.LongestVeto)-1)
 	for i := range m.Named {
 		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
 	}
@@ -124,6 +150,17 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 		v.spreadBeyond(m, from.ID, lost)
 	}
 	v.spread(m, from.ID)
+}
+
+// PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
+func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
+	if n.Probing() {
+		l := v.renew(n.ID, base.LongAgo)
+		l.missedAt, l.unexplained = n.Challenge().FirstAt, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
+	}
+	if left := n.WitnessDueAt() - v.Self.Now; n.Slowest() >= distant && left > 0 {
+		v.spread(&wire.Veto{Lasts: wire.SpanOf(left), Untried: true, Named: []wire.Named{{ID: n.ID}}}, v.Self.ID)
+	}
 }
 
 // OnVouched lodges a veto for a suspect that a helper has just heard.
@@ -139,12 +176,14 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		}
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
 		wanted, held := v.Table.Rule().Wants(id, bits), until
-		if wanted {
-			v.apartUntil = max(v.apartUntil, min(until, v.Self.Now+safety.VetoLasts))
-		} else {
+		if !wanted {
 			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
 		l := v.renew(id, held)
+		if heardAt := until - m.Lasts.Duration(); wanted && !m.Untried {
+			l.apartSince = min(l.apartSince, heardAt)
+			l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
+		}
 		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
 		}
@@ -154,7 +193,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	}
 	for _, n := range v.Table.Neighbors {
 		if len(told[n]) > 0 {
-			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Bridged: m.Bridged, Hops: m.Hops + 1, Named: told[n]})
+			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Bridged: m.Bridged, Untried: m.Untried, Hops: m.Hops + 1, Named: told[n]})
 		}
 	}
 }
@@ -163,13 +202,16 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 func (v *Vetoes) endOf(m *wire.Veto, named wire.Named, from skipplus.ID) (until base.Time, news bool) {
 	heardAt := v.Self.Now - named.Ago.Duration()
 	until = heardAt + m.Lasts.Duration()
+	if m.Untried {
+		heardAt = v.Self.Now // no silence refutes it
+	}
 	return until, named.ID != v.Self.ID && until > v.Self.Now && (named.ID == from || v.isNews(named.ID, heardAt))
 }
 
 // passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
 // Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
 func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
-	if m.Hops >= maxHops || m.Hops > 0 && v.weak() || until < *last+safety.VetoEvery*2/3 {
+	if m.Hops >= maxHops || m.Hops > 0 && (v.Pacer.Slowed() || v.Detector.Own.Strained()) || until < *last+safety.VetoEvery*2/3 {
 		return false
 	}
 	*last = until
@@ -180,7 +222,11 @@ func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
 // It does not if that is a neighbor which had missed no try here by then.
 func (v *Vetoes) isNews(id skipplus.ID, heardAt base.Time) bool {
 	n := v.Table.Neighbors.Find(id)
-	return n == nil || n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
+	if n == nil {
+		l := v.find(id)
+		return l == nil || heardAt > l.missedAt
+	}
+	return n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
 }
 
 // nextFor returns the neighbors that are told of a veto. Those who could deny an id are those who would be its neighbors.
@@ -224,14 +270,15 @@ func only(id skipplus.ID) *wire.Veto {
 func (v *Vetoes) Audit() {
 	now := v.Self.Now
 	v.leases = append([]lease(nil), slices.DeleteFunc(v.leases, func(l lease) bool {
-		return max(l.until, l.passedUntil) <= now || max(l.until, l.passedUntil) > now+safety.LongestVeto
+		end := max(l.until, l.passedUntil, l.missedAt+safety.LongestVeto)
+		return end <= now || end > now+safety.LongestVeto
 	})...)
 	for _, n := range v.Table.Neighbors {
 		n.HeldSince, n.DirectAt = min(n.HeldSince, now), min(n.DirectAt, now)
 	}
 	v.auditHoles()
 	v.disputes = append([]dispute(nil), slices.DeleteFunc(v.disputes, func(d dispute) bool { return max(d.since, d.at, d.heardAt) > now })...)
-	for _, until := range []*base.Time{&v.swampedUntil, &v.apartUntil, &v.bridgingUntil} {
+	for _, until := range []*base.Time{&v.swampedUntil, &v.drownedUntil, &v.inTouchUntil, &v.bridgingUntil} {
 		if *until > now+safety.VetoLasts {
 			*until = base.LongAgo
 		}

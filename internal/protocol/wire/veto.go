@@ -8,6 +8,8 @@ type Veto struct {
 	Lasts Span
 	// Awaited: they have not been heard, but word of them may yet come through a slow witness. Such a veto is not passed on.
 	Awaited bool
+	// Untried: they have not been heard either, and the one that may yet hear them is trying them. It is passed on.
+	Untried bool
 	// Bridged: the gateway that lodged it hears two sides that do not hear each other.
 	// Beyond: the gateways lie on the other side from the sender, and so may those that it has lost around them.
 	Bridged, Beyond bool
@@ -24,7 +26,7 @@ type Named struct {
 
 func (m *Veto) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
-	c.flags(&m.Awaited, &m.Bridged, &m.Beyond)
+	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried)
 	integer(c, &m.Hops, 1)
 	for i := range count(c, &m.Named) {
 		c.id(&m.Named[i].ID)
