@@ -4,6 +4,7 @@
 // in its first datagram to a gateway that may be of another. Whoever hears of members that its roster lacks doubts those ids,
 // and tells its neighbors. An origin then searches again, and gives no answer that leaves them out, until the meetings have ceased.
 // The word dies out among those whose rosters have the ids, so a restart or a join holds nothing up.
+// If the fleets then fail to merge, as where datagrams pass one way only, such answers are marked while the other goes on calling.
 package merge
 
 import (
@@ -60,6 +61,8 @@ type doubt struct {
 	known func(skipplus.ID) bool
 	// The doubt ends at until. It ended at toldUntil when the neighbors were last told.
 	began, until, toldUntil base.Time
+	// heardUntil is when that fleet is forgotten, unless it calls again.
+	heardUntil base.Checked[base.Time]
 }
 
 // leftOut reports whether a range may have a gateway of that fleet, other than those who are listed.
@@ -75,12 +78,30 @@ func (d *doubt) leftOut(ids skipplus.Range, listed []wire.Pointer) bool {
 
 // LeftOut reports whether an answer that lists only these gateways for a range may be leaving out one of another fleet.
 func (m *Merge) LeftOut(ids skipplus.Range, listed []wire.Pointer) bool {
-	return m.find(ids, listed) != nil
+	return m.find(m.holds, ids, listed) != nil || m.wasAlone() && (ids.From < ids.To || len(listed) == 0)
 }
 
-func (m *Merge) find(ids skipplus.Range, listed []wire.Pointer) *doubt {
+// wasAlone reports whether all neighbors have only just come, and are still joining. Their seeds may yet answer from another fleet.
+func (m *Merge) wasAlone() bool {
+	return !slices.ContainsFunc(m.Table.Neighbors, func(n *overlay.Neighbor) bool {
+		return !n.Joining || (m.Self.Now-n.HeldSince).Abs() >= safety.LongestRoundTrip
+	})
+}
+
+// Apart is LeftOut for a fleet that has been heard, and has not merged with this one. Such an answer is given, with the mark of a partition.
+func (m *Merge) Apart(ids skipplus.Range, listed []wire.Pointer) bool {
+	// A sample stands for whole stretches, and the large side of a split owes no mark there.
+	return m.find(func(d *doubt) bool { return m.unmerged(d) && (!d.wide || int(d.word.Size) >= m.Self.Listed) }, ids, listed) != nil
+}
+
+// unmerged reports whether a fleet has lately been heard, and the roster has yet to gain its ids.
+func (m *Merge) unmerged(d *doubt) bool {
+	return d.known != nil && m.Self.Now < d.heardUntil.Get() && slices.ContainsFunc(d.word.IDs, m.Roster.Lacks)
+}
+
+func (m *Merge) find(counts func(*doubt) bool, ids skipplus.Range, listed []wire.Pointer) *doubt {
 	for i := range m.doubts {
-		if d := &m.doubts[i]; m.holds(d) && d.leftOut(ids, listed) {
+		if d := &m.doubts[i]; counts(d) && d.leftOut(ids, listed) {
 			return d
 		}
 	}
@@ -114,7 +135,7 @@ func (m *Merge) Greet(id skipplus.ID, seed bool) {
 
 func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 	known := m.Roster.Saved().Known
-	word := &wire.Fleet{More: known.Len() > maxNamed, Ask: ask}
+	word := &wire.Fleet{More: known.Len() > maxNamed, Ask: ask, Size: uint32(known.Len())}
 	if !word.More {
 		word.IDs = slices.Collect(known.Within(skipplus.WholeLine))
 		return word
@@ -127,7 +148,7 @@ func (m *Merge) ownFleet(ask bool) *wire.Fleet {
 
 // OnFleet takes in a member's word of its own fleet, or a neighbor's of another.
 func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
-	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More}, word.Lasts.Duration(), from.Address)
+	m.hear(wire.Fleet{IDs: word.IDs[:min(len(word.IDs), maxNamed)], More: word.More, Size: word.Size}, word.Lasts.Duration(), from.Address)
 	if word.Ask && m.Self.Joined && m.LeftOut(skipplus.Only(from.ID), nil) {
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(false))
 	}
@@ -135,12 +156,16 @@ func (m *Merge) OnFleet(from *session.Sender, word *wire.Fleet) {
 
 // OnStranger follows the Sync of an acknowledged gateway that is no neighbor. One of another fleet that is to become one shows that the merge is still going on.
 func (m *Merge) OnStranger(from *session.Sender) {
-	if d := m.find(skipplus.Only(from.ID), nil); d != nil {
+	if d := m.find(m.holds, skipplus.Only(from.ID), nil); d != nil {
 		if m.Table.Rule().Wants(from.ID, m.Self.BitsOf(from.ID)) {
 			m.renew(d, m.lasts(d.word.More), from.Address)
 		}
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
-		m.hear(wire.Fleet{IDs: []skipplus.ID{from.ID}}, 0, from.Address)
+		word := wire.Fleet{IDs: []skipplus.ID{from.ID}}
+		if d := m.find(m.unmerged, skipplus.Only(from.ID), nil); d != nil {
+			word = d.word
+		}
+		m.hear(word, 0, from.Address)
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))
 	}
 }
@@ -159,7 +184,9 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 	i := slices.IndexFunc(m.doubts, func(d doubt) bool {
 		return d.known != nil && d.word.More == word.More && slices.Equal(d.word.IDs, word.IDs)
 	})
-	if i >= 0 {
+	if i >= 0 && m.Self.Now > m.doubts[i].until+safety.LongestRoundTrip {
+		m.doubts = slices.Delete(m.doubts, i, i+1) // a new call, and no echo of the last
+	} else if i >= 0 {
 		m.renew(&m.doubts[i], cmp.Or(lasts, m.lasts(word.More)), from)
 		return
 	}
@@ -183,7 +210,12 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 // renew has a doubt last for a time at least, and passes that on if it has gained much since it last was.
 func (m *Merge) renew(d *doubt, lasts base.Time, from netip.AddrPort) {
 	d.until = max(d.until, m.Self.Now+lasts)
-	if !m.holds(d) || d.until < d.toldUntil+m.lasts(d.word.More)/3 {
+	d.heardUntil.Set(m.Self.Now + safety.NextCall)
+	gain := safety.NextCall / 3
+	if m.holds(d) {
+		gain = m.lasts(d.word.More) / 3
+	}
+	if d.until < d.toldUntil+gain {
 		return
 	}
 	d.toldUntil = d.until
@@ -212,6 +244,6 @@ func (m *Merge) tell(n *overlay.Neighbor, d *doubt) {
 func (m *Merge) Audit() {
 	now := m.Self.Now
 	m.doubts = append([]doubt(nil), slices.DeleteFunc(m.doubts, func(d doubt) bool {
-		return d.known == nil || d.began > now || d.until <= now || max(d.until, d.toldUntil) > now+safety.LongestMerge
+		return d.known == nil || d.began > now || d.until <= now && !m.unmerged(&d) || max(d.until, d.toldUntil) > now+safety.LongestMerge
 	})...)
 }

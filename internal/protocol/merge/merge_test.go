@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -176,6 +177,45 @@ func TestJunkInADoubtLapses(t *testing.T) {
 	for _, c := range f.ask(f.Nodes(), f.Nodes(), apart/2, time.Second) {
 		if c.Answer.Outcome == search.Retry {
 			t.Fatalf("%v asked for %v: %+v", c.Origin.ID(), c.Range, c.Answer)
+		}
+	}
+}
+
+func TestAFleetThatHearsAnotherOneWayMarksItsDenialsOfThatOneOnly(t *testing.T) {
+	for _, young := range []int{2, 20, 60} {
+		t.Run(fmt.Sprint(young), func(t *testing.T) {
+			f := newFleets(t, 1, 40, young, false)
+			f.Block(f.old, f.young)
+			f.restart(f.young[0], f.old[3])
+			f.RunFor(time.Second)
+			for range 12 {
+				f.mustMark(true, f.ask(f.old, f.young, 0, time.Second))
+				own := f.ask(f.old, f.old, apart/2, time.Second)
+				f.mustMark(false, own)
+				f.mustAnswerAtOnce(own)
+				f.RunFor(15 * time.Second)
+			}
+			for _, n := range f.young {
+				n.PowerCut()
+			}
+			f.RunFor(safety.NextCall + time.Second)
+			f.mustMark(false, f.ask(f.old, f.young, 0, time.Second))
+		})
+	}
+}
+
+func TestAMergeLeavesNoMark(t *testing.T) {
+	f := newFleets(t, 1, 40, 60, true)
+	f.restart(f.young[0], f.old[3])
+	f.RunFor(10 * time.Second)
+	f.mustMark(false, f.ask(f.Nodes(), f.Nodes(), apart/2, 3*time.Second))
+}
+
+func (f *fleets) mustMark(want bool, calls []*sim.Call) {
+	f.t.Helper()
+	for _, c := range calls {
+		if c.Answer.Outcome != search.Retry && c.Answer.Partitioned != want {
+			f.t.Fatalf("%v asked for %v at %v: %+v", c.Origin.ID(), c.Range, c.Began, c.Answer)
 		}
 	}
 }

@@ -10,3 +10,6 @@ const LongestMerge = 25 * time.Second
 func (l Link) NextMeeting() time.Duration {
 	return min(time.Second+repairExchanges*l.exchange(), LongestRoundTrip)
 }
+
+// NextCall is how long a fleet that is heard, and cannot be reached, is remembered. It spans a few of its knocks on a silent seed.
+const NextCall = 90 * time.Second

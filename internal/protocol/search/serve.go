@@ -92,6 +92,7 @@ func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.
 
 func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipplus.Range) Answer {
 	answer := Answer{Tag: w.tag, Outcome: Complete, Began: w.since, Conflict: s.conflicts(living), Path: s.word.Path}
+	answer.Partitioned = sv.View.Merge.Apart(part, living)
 	switch {
 	case s.purpose == wire.List:
 		answer.Members, answer.Silent = living, sv.silentIn(s, part)

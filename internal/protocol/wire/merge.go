@@ -11,10 +11,13 @@ type Fleet struct {
 	Ask bool
 	// Lasts is how long they must not be denied. It is zero if the sender is one of them.
 	Lasts Span
+	// Size is how many ids that fleet's roster has.
+	Size uint32
 }
 
 func (m *Fleet) fields(c *codec) {
 	c.ascending(&m.IDs, 0)
 	c.flags(&m.More, &m.Ask)
 	integer(c, &m.Lasts, 1)
+	integer(c, &m.Size, 4)
 }
