@@ -16,6 +16,8 @@ const (
 	allTops = 1 << 16
 	// maxLookouts bounds the work where junk has swollen the table.
 	maxLookouts = 96
+	// With no more than allInSight in sight, there is seldom another. An estimate could only add one too many.
+	allInSight = safety.SiteSize / 2
 )
 
 // latest is the last count, and the fingerprint that the table had then.
@@ -82,6 +84,9 @@ func count(self *base.Self, table *overlay.Table, leftOut absence) int {
 		if !g.gone {
 			living++
 		}
+	}
+	if living <= allInSight {
+		return living
 	}
 	right := countBeyond(sight, own)
 	slices.Reverse(sight)

@@ -59,12 +59,12 @@ func (c *Census) Revote() (changed bool) {
 		// The quick among the lost are denied long before the slow are presumed dead.
 		reach.Now = min(reach.Now, count(c.self, c.table, suspected))
 	}
-	// A handful count one another to within one or two, and there a tenth more is the large side.
+	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
 	if (2*reach.Now < reach.Before || reach.nearly() && !handful) && (c.self.Joined || c.saidSize() > 0) {
 		v.steps.Set(uint8(min(math.Round(stepsToDouble*math.Log2(float64(reach.Before))), math.MaxUint8)))
 	}
-	return voted != (c.Vote() > 0)
+	return voted != (c.Vote() > 0) && (!handful || c.returning())
 }
 
 // knownSize is the fleet's, or zero. It leaves out the present count, which junk in the views may swell.
@@ -158,7 +158,7 @@ func (c *Census) inherit() {
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
 func (c *Census) outvoted(r Reach) bool {
 	agrees := c.Vote() > 0 || r.nearly()
-	if !agrees && 6*r.Now >= 5*r.Before {
+	if r.Before <= safety.SiteSize || !agrees && 6*r.Now >= 5*r.Before {
 		return false
 	}
 	steps, without := c.votes()
