@@ -57,7 +57,7 @@ type doubt struct {
 	word wire.Fleet
 	// wide: any id between the first and the last may be of that fleet, and not only those named.
 	wide bool
-	// known says which ids the roster had before. Those are of this fleet, and are answered for as ever.
+	// known says which ids are of this fleet. Those are answered for as ever.
 	known func(skipplus.ID) bool
 	// The doubt ends at until. It ended at toldUntil when the neighbors were last told.
 	began, until, toldUntil base.Time
@@ -78,14 +78,7 @@ func (d *doubt) leftOut(ids skipplus.Range, listed []wire.Pointer) bool {
 
 // LeftOut reports whether an answer that lists only these gateways for a range may be leaving out one of another fleet.
 func (m *Merge) LeftOut(ids skipplus.Range, listed []wire.Pointer) bool {
-	return m.find(m.holds, ids, listed) != nil || m.wasAlone() && (ids.From < ids.To || len(listed) == 0)
-}
-
-// wasAlone reports whether all neighbors have only just come, and are still joining. Their seeds may yet answer from another fleet.
-func (m *Merge) wasAlone() bool {
-	return !slices.ContainsFunc(m.Table.Neighbors, func(n *overlay.Neighbor) bool {
-		return !n.Joining || (m.Self.Now-n.HeldSince).Abs() >= safety.LongestRoundTrip
-	})
+	return m.find(m.holds, ids, listed) != nil
 }
 
 // Apart is LeftOut for a fleet that has been heard, and has not merged with this one. Such an answer is given, with the mark of a partition.
@@ -199,8 +192,11 @@ func (m *Merge) hear(word wire.Fleet, lasts base.Time, from netip.AddrPort) {
 		m.doubts = m.doubts[:maxDoubts-1]
 	}
 	word.IDs = slices.Clone(word.IDs)
+	// A member of a fleet that is mostly new may once have been of this one, which takes it for dead.
+	listed, foreign := m.Roster.Saved().Known, 2*len(lacked) >= len(word.IDs)
+	known := func(id skipplus.ID) bool { return listed.Has(id) && (!foreign || !slices.Contains(word.IDs, id)) }
 	m.doubts = append(m.doubts, doubt{
-		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), known: m.Roster.Saved().Known.Has,
+		word: word, wide: word.More && 2*len(lacked) > len(word.IDs), known: known,
 		began: m.Self.Now, until: base.LongAgo, toldUntil: base.LongAgo,
 	})
 	// The first datagram is not yet a meeting. Its answer may be lost in a fade, and a seed is knocked on slowly.
