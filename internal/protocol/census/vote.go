@@ -157,8 +157,11 @@ func (c *Census) inherit() {
 
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
 func (c *Census) outvoted(r Reach) bool {
+	if r.Before <= safety.SiteSize {
+		return c.Vote() > 0 // a handful need no second opinion
+	}
 	agrees := c.Vote() > 0 || r.nearly()
-	if r.Before <= safety.SiteSize || !agrees && 6*r.Now >= 5*r.Before {
+	if !agrees && 6*r.Now >= 5*r.Before {
 		return false
 	}
 	steps, without := c.votes()
