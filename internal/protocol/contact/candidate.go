@@ -40,6 +40,8 @@ type candidate struct {
 	// dueAt is when to try again to prove it, or to hand it off.
 	dueAt base.Time
 	pace
+	// silentSince is when a lost peer said goodbye, or first went unanswered.
+	silentSince base.Checked[base.Time]
 }
 
 // duty says what a gateway owes to a candidate, which keeps the highest that it was given.

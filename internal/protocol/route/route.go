@@ -195,7 +195,7 @@ func (r *Router) end(q *wire.Query) {
 		r.keep(q)
 		return
 	}
-	r.Replier.Reply(r.View.Qualify(&wire.Report{Finding: wire.Result, Range: skipplus.Only(q.Subject)}), reply.AskerOf(q))
+	r.Replier.Reply(r.View.Qualify(&wire.Report{Finding: wire.Result, Range: skipplus.Only(q.Subject), SilentMs: r.SilentMs(q.Subject)}), reply.AskerOf(q))
 }
 
 // AgeFor returns how old a tenure must be to deny a query's subject.

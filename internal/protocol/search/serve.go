@@ -83,7 +83,7 @@ func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.
 			m.Range.To = living[0].ID - 1
 		}
 		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
-		m.CutOff = s.cutOff
+		m.CutOff, m.SilentMs = s.cutOff, s.word.SilentMs
 		if sv.Replier.Reply(sv.View.Qualify(&m), to); len(living) == 0 {
 			return
 		}
@@ -104,6 +104,9 @@ func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipp
 		}
 	case len(living) == 0:
 		answer.Outcome, answer.Silent = NotFound, sv.lastAddresses(s)
+		if !sv.Roster.Lacks(part.From) {
+			answer.SilentFor = time.Duration(s.word.SilentMs) * time.Millisecond
+		}
 	default:
 		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
 		if answer.Gateway.ID != sv.Self.ID {

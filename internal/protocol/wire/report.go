@@ -53,6 +53,8 @@ type Report struct {
 	Path       []skipplus.ID
 	// Twin, if valid, is where another gateway runs with the id of the last in Living.
 	Twin netip.AddrPort
+	// SilentMs, with a denial, is how long that id has been silent at the least. 0.5.0 never says.
+	SilentMs uint32
 }
 
 func (m *Report) fields(c *codec) {
@@ -72,6 +74,7 @@ func (m *Report) fields(c *codec) {
 	c.ascending(&m.Roster, m.Range.From)
 	c.ids(&m.Path)
 	c.address(&m.Twin)
+	integer(c, &m.SilentMs, 4)
 }
 
 // Clone returns a copy that shares no list.

@@ -1,0 +1,27 @@
+package contact
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// noteSilence dates the silence of a neighbor that has had its verdict from its first missed try.
+func (c *candidate) noteSilence(n *overlay.Neighbor, why overlay.Removal) {
+	if why == overlay.Silent && n.Probing() {
+		c.silentSince.Set(min(max(n.Challenge().FirstAt, n.HeardAt()), c.lostAt))
+	}
+}
+
+// SilentSince returns the latest time at which a gateway that would be a neighbor, and is none, can have fallen silent.
+// For one that is not among the lost peers, that is the last loss of any.
+func (ks *Knocks) SilentSince(id skipplus.ID) base.Time {
+	for _, k := range slices.Backward(ks.candidates.lost) {
+		if k.ID == id && !k.elsewhere && k.silentSince.Held() {
+			return k.silentSince.Get()
+		}
+	}
+	return ks.candidates.lastLoss.Get()
+}
