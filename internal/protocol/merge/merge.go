@@ -84,7 +84,8 @@ func (m *Merge) LeftOut(ids skipplus.Range, listed []wire.Pointer) bool {
 // Apart is LeftOut for a fleet that has been heard, and has not merged with this one. Such an answer is given, with the mark of a partition.
 func (m *Merge) Apart(ids skipplus.Range, listed []wire.Pointer) bool {
 	// A sample stands for whole stretches, and the large side of a split owes no mark there.
-	return m.find(func(d *doubt) bool { return m.unmerged(d) && (!d.wide || int(d.word.Size) >= m.Self.Listed) }, ids, listed) != nil
+	owed := func(d *doubt) bool { return m.unmerged(d) && (!d.wide || int(d.word.Size) >= m.Self.Listed) }
+	return m.find(owed, ids, listed) != nil && !m.Roster.Merging()
 }
 
 // unmerged reports whether a fleet has lately been heard, and the roster has yet to gain its ids.
@@ -155,8 +156,8 @@ func (m *Merge) OnStranger(from *session.Sender) {
 		}
 	} else if m.Self.Joined && m.Roster.Lacks(from.ID) {
 		word := wire.Fleet{IDs: []skipplus.ID{from.ID}}
-		if d := m.find(m.unmerged, skipplus.Only(from.ID), nil); d != nil {
-			word = d.word
+		if d := m.find(m.unmerged, skipplus.Only(from.ID), nil); d != nil && !d.wide {
+			word = d.word // a wide one would hold all ranges again, while a long roster is on its way
 		}
 		m.hear(word, 0, from.Address)
 		m.Pacer.Post(pacer.Notices, from.Address, m.ownFleet(true))
