@@ -34,6 +34,12 @@ One case is a choice and no impossibility: a site of over 16 in which a gateway 
 A site of any size is now marked if a gateway [had reached none of its seeds](n-site-loses-its-mark-with-its-tie.md), even where another founded it without waiting.
 
 **The two runs** for what is left. In the first, fleet A runs, and every datagram between it and fleet B is lost. In the second, A is off. B receives the same in both, and in the second it owes not-found.
-Where datagrams cross one way only, those that hear them now [doubt the other fleet's ids](../merges.md) after each.
+
+**One way.** Those that hear another fleet [doubt its ids](../merges.md) for some seconds after each knock, but knocks come 20 s apart. To keep the doubt would refuse those ids, and the ranges around them, for as long as the block lasts.
+So the word is now remembered for 90 s, until the roster has its ids, and answers that leave them out are marked `partitioned`. No other answer is. A fleet of over 32 is named by a sample, and its stretch is marked only by a fleet that is no larger.
+`TestAFleetThatHearsAnotherOneWayMarksItsDenialsOfThatOneOnly` follows that for three minutes. A fleet of over 400 with one tie knocks more seldom than that, and leaves gaps.
+
+**A site of over 16, built.** [The patch](k04-fleets-whose-only-tie-is-blocked.patch) lifts the bound. New fleets of 24, 60 and 200 that started with one of four seeds off were then marked at every gateway, where none is now, and would be for a day.
+Where only one gateway had the silent seed, 21, 44 and 83 were marked, since that word goes two hops. Those runs are the blocked site's too, so each mark gained there is a false one in a healthy fleet. It lost.
 
 **Test.** `TestASiteThatFoundsAFleetWithoutOneOfItsSeedsIsMarkedUntilThatAnswers`, and the case `only-tie-is-deaf-and-keeps-its-seed-to-itself`. `TestABlockedSeedIsALinkUnlessNobodyHearsItsHolder` bounds the checker's rule. `TestFleetsWhoseOnlyTieIsBlockedDoNotDenyEachOther` is expected to fail.

@@ -1,6 +1,6 @@
 # The first denials of a cut lacked the mark
 
-Status: open. With just under half of the fleet cut off, a denial can come before the count has fallen. One in 15 once did, and none of the last 22,880. What is left is a choice of speed.
+Status: open. With just under half of a fleet cut off and a quarter of its links slow, one first denial in 1,200 comes before the mark. On field links none has been seen. Holding denials was tried, and lost.
 
 **Found by** the fault search, and on real agents by a model checking the recorded history.
 
@@ -70,3 +70,28 @@ Only a wait tells the runs apart, and it would hold up denials whenever many are
 The wait that did so cost dead ids 1.6 s, and still left 3 of 11,440.
 
 The count's noise is no such limit. It could leave a gateway of a side of 49% unmarked for good, if most of its neighbors counted over 60%. Their middle count was under 56% for 99 gateways in 100, and that has not been seen.
+
+## Small fleets, slow links, and the hold
+
+To measure a hold we needed denials that lack the mark, so we searched where nobody had: fleets of 7 to 40, cut just under half, with 1, 5 or 50 lookups a second for 4 s.
+From 18 gateways up, on field links, there were none in 44,800. Below that there were many, and not for the reason that this page gave. A handful have no vote, since they were taken to count one another exactly.
+
+- The estimate made 4 of 3, since the lost still narrowed the lookouts' walks. Up to 8 in sight are now simply counted.
+- The remembered size was one or two too low, so 7 of 15 passed for half *for good*. Up to 32, it is now the roster's, if the count is two thirds of that.
+- Beside slow gateways the quick were denied seconds before the count fell. A handful now mark as soon as over half have been silent for a fade.
+
+| Unmarked denials of the small side; fleets with one | 1,000 fleets of 7 to 17 on field links (74,500 denials) | 900 of 7 to 40, a quarter of links at 400 or 700 ms or 10% loss (40,500) | Large side marked, first column |
+|---|---|---|---|
+| Before | 259; 49 | 2,204; 92 | 12% |
+| A handful vote too | 102; 13 | | 48% |
+| Exact counts | 0 | 2,083; 78 | 13% |
+| Exact counts, and a hold while the count without the unanswered is under three fifths | | 1,205; 73 | |
+| **Exact counts, and the mark on silence. Chosen** | 0 | 35; 16 | 56% |
+| That, with slow neighbors left out before they are suspects | | 35; 15 | |
+| That, with the hold above | | 25; 16 | |
+| That, with a hold while a quarter of the neighbors miss calls and one is not yet presumed dead ([patch](k08-first-denials-of-a-cut-unmarked.patch)) | | 12; 8 | |
+
+With a third of a handful cut off, 4.5% of the large side's first denials are now marked, where 0.4% were.
+
+The last hold does not end the bug, and storms with living suspects pay for it. On one seed at 300, give-ups went from 61 to 79 in `sites`, and from 547 to 625 in `storm-weather`, which broke a promise three times, against none. `storm` and `mixed-storm` were as before.
+One seed is noisy, but a hold can only add waits. In what is left, origin and denier have adopted a verdict before their own slow neighbors are even overdue.

@@ -1,6 +1,6 @@
 # A pair that a restart merges with a fleet is denied for a moment
 
-Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every denial would cure that. The later denials are fixed.
+Status: open. Until word of its first datagram has spread, the fleet denies the pair. Only a wait before every range cures that, which was built and lost. The later denials are fixed.
 
 **Found by** the fault search, once a model had put back an input that its generator had dropped: `--mode clean --shapes merges --vary none`, seeds 104 and 227, 2 runs of 150.
 
@@ -22,5 +22,21 @@ The one way out would be a mark or a retry, but nothing in the fleet differs fro
 **The two runs** for what is left. In the first, one of the pair starts at time t with a seed in the fleet, a path of delay d away. In the second, both are off for good.
 Up to t + d no gateway of the fleet has received anything from either, so all are in the same state in both runs. One that is h hops from the seed stays so for those hops too. In the second run P4 owes its client a not-found, so it gives one in the first.
 So an answer before t + d is a limit. The denial itself is a choice, as another model pointed out: if every denial were held for d and the spread, no request that began after the start would be denied. That would slow every not-found.
+
+**The hold, built.** [The patch](n-pair-merged-by-a-restart.patch) holds each answer that rules out an unknown id until 1 s after its request. Every complete range is such an answer, so none could take under 1 s, where a calm one takes a third of that.
+It took the denials of eight cases from 69 of 80 replays to 1. To cover round trips of 3 s, or one lost datagram, it would need 2 s and more. It lost.
+
+**Six seeds of the search for merges.** All have this shape. In five the denial comes before word can have reached the origin:
+
+| Seed | From the start to the denial, ms | To the seed, at the least | And one hop on |
+|---|---|---|---|
+| 36918100040 | 60 | 160 | |
+| 36918400036 | 71 | 400 | |
+| 36918100049 | 235 | 220 | 260 |
+| 36918300001 | 346 | 220 | 440 |
+| 36918200039 | 91 | 40 | 80 to 100, by the jitter |
+
+36918000036 was a bug. The fleet's roster had one of the pair as a dead id, so it doubted only the other, and denied that one for over a second. All who are named with a fleet that is at least half new are now doubted.
+It failed 10 replays of 10, and now none of 20. Its case is `merging-fleet-lists-the-other-as-dead`.
 
 **Test.** `TestAPairThatARestartMergesWithAFleetIsNotDenied` is expected to fail. Its first case failed on 40 seeds of 40, and now on 1. The other two ask before any word can have come.

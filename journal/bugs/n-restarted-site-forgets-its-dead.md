@@ -15,7 +15,9 @@ So a roster that is generations behind is now set aside, and stays on the disk, 
 **Cost.** A spare that was tried on a bench under the fleet's network name, and whose data folder was kept, has the bench's ids listed as dark. They can be retired, and expire in two weeks.
 Any old disk with under three quarters of today's ids brings its expired ones back to every roster likewise, which 0.5.0 did not. `TestAnOldRosterWithUnderThreeQuartersOfTheFleetKeepsItsIDs` shows that.
 
-**Left open.** A site that has over three times the fleet's size, is two weeks younger, and restarted while apart, still passes for an old copy.
+**A large site.** One that has over three times the fleet's size, is two weeks younger, and restarts as it meets the fleet, has three quarters of the merged roster too.
+But a copy would know some of the gateways that were running before it. So a disk is kept if it has none of the neighbors that were acknowledged when they were met.
+A site of 40 beside a fleet of 6 lost its dead in 7 seeds of 12, and now in none: see `TestALargeYoungSiteThatRestartsIntoASmallOldFleetKeepsItsDead`.
 
 **Tried in vain.** Keeping a roster if three quarters of its ids are in sight: a site that had lost more, or had well over 32, still forgot them.
 
