@@ -58,10 +58,10 @@ func (r *Register) spread(entries []Entry) {
 	if len(entries) <= math.MaxUint8 {
 		news := slices.Clone(g.news)
 		for _, e := range entries {
-			news = append(slices.DeleteFunc(news, func(old rumor) bool { return old.Key == e.Key }), rumor{item: item{e, hashOf(e)}})
+			news = append(slices.DeleteFunc(news, func(old rumor) bool { return old.Key == e.Key }), rumor{item: r.table.item(e.Key)})
 		}
 		slices.SortFunc(news, func(a, b rumor) int { return cmp.Compare(a.Key, b.Key) })
-		if len(fitting(news)) == len(news) {
+		if len(r.fittingNews(news)) == len(news) {
 			g.news = news
 			return
 		}
@@ -69,15 +69,15 @@ func (r *Register) spread(entries []Entry) {
 	g.bulkRounds = rounds
 }
 
-// fitting returns as much of some news as a message holds, less any junk.
-func fitting(news []rumor) []Entry {
-	entries, _ := wire.FittingEntries(func(yield func(Entry) bool) {
+// fittingNews returns as much of some news as a message holds, less any junk.
+func (r *Register) fittingNews(news []rumor) []wire.AgedEntry {
+	entries, _ := r.fitting(func(yield func(item) bool) {
 		for i, n := range news {
-			if i > 0 && n.Key <= news[i-1].Key || n.sound() && !yield(n.Entry) {
+			if i > 0 && n.Key <= news[i-1].Key || !yield(n.item) {
 				return
 			}
 		}
-	}, skipplus.WholeLine, entryRoom)
+	}, skipplus.WholeLine)
 	return entries
 }
 
@@ -101,7 +101,7 @@ func (r *Register) tell() base.Time {
 	bare := r.digest()
 	bare.Bulk = g.bulkRounds > 0
 	full := bare
-	full.News = fitting(g.news)
+	full.News = r.fittingNews(g.news)
 	for range fanOut {
 		// News comes from many sides at once, so one on a slow link fetches it at its own pace.
 		switch n := r.Overlay.Draw(); {

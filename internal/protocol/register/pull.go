@@ -116,7 +116,7 @@ func (r *Register) fetch() {
 		if count == firstPiece<<len(m.Ends) {
 			m.Ends, m.Sums, sum, count = append(m.Ends, i.Key-1), append(m.Sums, sum), 0, 0
 		}
-		sum, count = sum+i.hash, count+1
+		sum, count = sum+i.hash(), count+1
 	}
 	m.Ends, m.Sums = append(m.Ends, skipplus.MaxID), append(m.Sums, sum)
 	r.Pacer.Post(pacer.Queries, p.source, &m)
@@ -152,7 +152,7 @@ func (r *Register) onFetch(from netip.AddrPort, m *wire.Fetch) {
 	}
 	for left := min(m.Excerpts, maxExcerpts); ; left-- {
 		var part skipplus.Range
-		answer.Entries, part = wire.FittingEntries(r.table.Within(rest), rest, entryRoom)
+		answer.Entries, part = r.fitting(r.table.items(rest), rest)
 		answer.Keys.To, answer.More = part.To, left > 1 && part.To < rest.To && r.Pacer.Afford(maxExcerpts)
 		if r.Pacer.Post(pacer.Queries, from, &answer); !answer.More {
 			return

@@ -9,7 +9,6 @@ package register
 
 import (
 	"iter"
-	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -41,8 +40,8 @@ type Register struct {
 	Parts
 	config Config
 	table  Table
-	// changedAt is when the table last changed, and oddAt when that last brought an odd version.
-	changedAt, oddAt base.Time
+	// began is when this run did, and changedAt when the table last changed.
+	began, changedAt base.Time
 	// caughtUp: in this run it has had all that its neighbors showed.
 	caughtUp bool
 
@@ -54,7 +53,7 @@ type Register struct {
 
 // New returns a register that begins with what the disk held.
 func New(parts Parts, config Config, saved Table) Register {
-	return Register{Parts: parts, config: config, table: saved, changedAt: base.LongAgo, oddAt: base.LongAgo, gossip: newGossip()}
+	return Register{Parts: parts, config: config, table: saved.undated(), began: parts.Self.Now, changedAt: base.LongAgo, gossip: newGossip()}
 }
 
 // Table returns the content, at no cost.
@@ -67,24 +66,30 @@ func (r *Register) CaughtUp() bool { return r.caughtUp }
 func (r *Register) Fetching() bool { return r.offer.source.IsValid() || r.pull.source.IsValid() }
 
 // Write merges entries of this gateway's own making, or from its disk, and spreads those that are new.
-func (r *Register) Write(entries ...Entry) { r.spread(r.merge(slices.Values(entries))) }
+func (r *Register) Write(entries ...Entry) {
+	r.spread(r.merge(func(yield func(Entry, tick) bool) {
+		for _, e := range entries {
+			if !yield(e, r.madeBy(0)) {
+				return
+			}
+		}
+	}))
+}
 
 // hear merges entries from another gateway, and returns those that were new.
-func (r *Register) hear(entries []Entry) []Entry {
-	return r.merge(func(yield func(Entry) bool) {
+func (r *Register) hear(entries []wire.AgedEntry) []Entry {
+	return r.merge(func(yield func(Entry, tick) bool) {
 		for _, e := range entries {
-			if outranks(e, r.table.Get(e.Key)) && r.config.Admits(e) && !yield(e) {
+			if outranks(e.Entry, r.table.Get(e.Key)) && r.config.Admits(e.Entry) && !yield(e.Entry, r.madeBy(e.Age)) {
 				return
 			}
 		}
 	})
 }
 
-func (r *Register) merge(entries iter.Seq[Entry]) (news []Entry) {
-	if r.table, news = r.table.With(entries); len(news) > 0 {
-		if r.changedAt = r.Self.Now; slices.ContainsFunc(news, func(e Entry) bool { return e.Version%2 == 1 }) {
-			r.oddAt = r.Self.Now
-		}
+func (r *Register) merge(entries iter.Seq2[Entry, tick]) (news []Entry) {
+	if r.table, news = r.table.with(entries); len(news) > 0 {
+		r.changedAt = r.Self.Now
 		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	}
 	return news
@@ -123,7 +128,7 @@ func (r *Register) Audit() {
 		r.changedAt = now
 		r.Self.Notice(base.Event{Kind: base.EventRegisterChanged})
 	}
-	r.changedAt, r.oddAt = min(r.changedAt, now), min(r.oddAt, now)
+	r.changedAt = min(r.changedAt, now)
 	r.offer.dueAt, r.pull.dueAt = min(r.offer.dueAt, now+newsTakes), min(r.pull.dueAt, now+r.patience())
 	r.auditGossip()
 }

@@ -3,7 +3,6 @@ package register
 import (
 	"encoding/binary"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -61,34 +60,4 @@ func RunOf(e Entry) (run uint32, known bool) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32([]byte(e.Note[dateBytes:])), true
-}
-
-// Retirements is the register of the gateways that are dark on purpose.
-type Retirements struct{ Register }
-
-// NewRetirements is [New] for that register.
-func NewRetirements(parts Parts, saved Table) Retirements {
-	return Retirements{New(parts, Config{Topic: retirementTopic, Admits: func(e Entry) bool { return len(e.Note) <= dateBytes+runBytes }}, saved)}
-}
-
-// Sighted undoes the retirement of gateways that are known to have run since a time, unless they may have stopped and been retired since.
-// It cannot tell which retirement came when. That only leaves more to the next sighting, or to the gateway itself.
-func (r *Retirements) Sighted(since base.Time, gateways ...wire.Pointer) {
-	if len(r.table.pieces) > 0 && since > r.oddAt {
-		for _, g := range gateways {
-			r.undo(g.ID)
-		}
-	}
-}
-
-func (r *Retirements) undo(id skipplus.ID) {
-	if version := r.table.Get(id).Version; IsRetired(version) {
-		r.Write(Entry{Key: id, Version: Reversed(version)})
-	}
-}
-
-// Advance also undoes this gateway's own retirement, since it runs.
-func (r *Retirements) Advance() base.Time {
-	r.undo(r.Self.ID)
-	return r.Register.Advance()
 }

@@ -38,11 +38,17 @@ type Summary struct {
 	Weight uint64
 }
 
-// item is an entry with its hash, which tells it from junk. A junk version would otherwise outrank the truth for good.
+// item is an entry with a check, which tells it from junk. A junk version would otherwise outrank the truth for good.
 type item struct {
 	Entry
-	hash uint32
+	// madeBy is a time at which the entry surely existed. Copies differ in it.
+	madeBy tick
+	check  uint32
 }
+
+func newItem(e Entry, madeBy tick) item { return item{e, madeBy, hashOf(e) + uint32(madeBy)} }
+
+func (i item) hash() uint32 { return i.check - uint32(i.madeBy) }
 
 func hashOf(e Entry) uint32 {
 	const golden = 0x9e3779b97f4a7c15
@@ -57,11 +63,11 @@ func hashOf(e Entry) uint32 {
 	return uint32(state * golden >> 32)
 }
 
-func (i item) sound() bool { return i.Version != 0 && i.hash == hashOf(i.Entry) }
+func (i item) sound() bool { return i.Version != 0 && i.hash() == hashOf(i.Entry) }
 
-func (s *Summary) add(i item) { s.Len, s.Sum, s.Weight = s.Len+1, s.Sum+i.hash, s.Weight+i.Version }
+func (s *Summary) add(i item) { s.Len, s.Sum, s.Weight = s.Len+1, s.Sum+i.hash(), s.Weight+i.Version }
 
-func (s *Summary) remove(i item) { s.Len, s.Sum, s.Weight = s.Len-1, s.Sum-i.hash, s.Weight-i.Version }
+func (s *Summary) remove(i item) { s.Len, s.Sum, s.Weight = s.Len-1, s.Sum-i.hash(), s.Weight-i.Version }
 
 // outranks is the one rule of merging.
 func outranks(a, b Entry) bool {
@@ -82,13 +88,15 @@ func (t Table) find(key skipplus.ID) (piece, at int, found bool) {
 }
 
 // Get returns a key's entry, whose version is zero if there is none.
-func (t Table) Get(key skipplus.ID) Entry {
+func (t Table) Get(key skipplus.ID) Entry { return t.item(key).Entry }
+
+func (t Table) item(key skipplus.ID) item {
 	if len(t.pieces) > 0 {
 		if piece, at, found := t.find(key); found && t.pieces[piece][at].sound() {
-			return t.pieces[piece][at].Entry
+			return t.pieces[piece][at]
 		}
 	}
-	return Entry{Key: key}
+	return item{Entry: Entry{Key: key}}
 }
 
 // Within yields the entries of a range, in order.
@@ -154,22 +162,26 @@ func (t Table) items(keys skipplus.Range) iter.Seq[item] {
 
 func (t Table) sumOf(keys skipplus.Range) (sum uint32) {
 	for i := range t.items(keys) {
-		sum += i.hash
+		sum += i.hash()
 	}
 	return sum
 }
 
 // With returns the table that also has some entries, and those of them that were news to it. It is quickest if they are in order.
 func (t Table) With(entries iter.Seq[Entry]) (merged Table, news []Entry) {
+	return t.with(func(yield func(Entry, tick) bool) { entries(func(e Entry) bool { return yield(e, 0) }) })
+}
+
+func (t Table) with(entries iter.Seq2[Entry, tick]) (merged Table, news []Entry) {
 	var copied []item
-	for e := range entries {
+	for e, madeBy := range entries {
 		if e.Version == 0 || !outranks(e, t.Get(e.Key)) {
 			continue
 		}
 		if news == nil {
 			t.pieces = slices.Clone(t.pieces)
 		}
-		if copied = t.put(item{e, hashOf(e)}, copied); t.summary.Len > MaxEntries && t.dropLast() == e.Key {
+		if copied = t.put(newItem(e, madeBy), copied); t.summary.Len > MaxEntries && t.dropLast() == e.Key {
 			continue
 		}
 		news = append(news, e)
@@ -234,9 +246,9 @@ func (t Table) Mended() Table {
 	if held == seen.Len {
 		return Table{t.pieces, seen}
 	}
-	mended, _ := Table{}.With(func(yield func(Entry) bool) {
+	mended, _ := Table{}.with(func(yield func(Entry, tick) bool) {
 		for _, i := range slices.Concat(t.pieces...) {
-			if i.sound() && !yield(i.Entry) {
+			if i.sound() && !yield(i.Entry, i.madeBy) {
 				return
 			}
 		}

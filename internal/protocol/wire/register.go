@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
@@ -25,6 +26,16 @@ type Entry struct {
 	Note    Note
 }
 
+// AgedEntry is an entry as it is sent.
+type AgedEntry struct {
+	Entry
+	// Age is how long it has existed at least, in units of AgeUnit.
+	Age uint64
+}
+
+// AgeUnit is that of an entry's age.
+const AgeUnit = 100 * time.Millisecond
+
 // Digest sums up the sender's copy of a register, and has what it learned lately.
 type Digest struct {
 	Topic Topic
@@ -33,7 +44,7 @@ type Digest struct {
 	Weight uint64
 	// Bulk: it has just learned more than news could carry.
 	Bulk bool
-	News []Entry
+	News []AgedEntry
 }
 
 func (m *Digest) fields(c *codec) {
@@ -73,7 +84,7 @@ type Excerpt struct {
 	Keys  skipplus.Range
 	// More: another follows in answer to the same Fetch.
 	More    bool
-	Entries []Entry
+	Entries []AgedEntry
 }
 
 func (m *Excerpt) fields(c *codec) {
@@ -90,9 +101,9 @@ func (c *codec) varying(number *uint64) {
 	*number = uint64(id)
 }
 
-// entries moves some that are in order. A version of zero stands for the version and note of the one before, as those of one decision are alike.
-func (c *codec) entries(entries *[]Entry, from skipplus.ID) {
-	last := Entry{Key: from}
+// entries moves some that are in order. A version of zero stands for the version, note and age of the one before, as those of one decision are alike.
+func (c *codec) entries(entries *[]AgedEntry, from skipplus.ID) {
+	last := AgedEntry{Entry: Entry{Key: from}}
 	for i := range count(c, entries) {
 		e := (*entries)[i]
 		c.idNear(&e.Key, last.Key)
@@ -100,9 +111,10 @@ func (c *codec) entries(entries *[]Entry, from skipplus.ID) {
 			e.Version = 0
 		}
 		if c.varying(&e.Version); e.Version == 0 {
-			e.Version, e.Note = last.Version, last.Note
+			e.Version, e.Note, e.Age = last.Version, last.Note, last.Age
 		} else {
 			c.note(&e.Note)
+			c.varying(&e.Age)
 		}
 		c.failed = c.failed || e.Version == 0 || e.Key < last.Key || i > 0 && e.Key == last.Key
 		(*entries)[i], last = e, e
@@ -118,15 +130,17 @@ func (c *codec) note(note *Note) {
 	}
 }
 
-func (e Entry) repeats(last Entry) bool { return e.Version == last.Version && e.Note == last.Note }
+func (e AgedEntry) repeats(last AgedEntry) bool {
+	return e.Version == last.Version && e.Note == last.Note && e.Age == last.Age
+}
 
 // FittingEntries is [FittingIDs] for entries.
-func FittingEntries(entries iter.Seq[Entry], within skipplus.Range, room int) (fitting []Entry, part skipplus.Range) {
+func FittingEntries(entries iter.Seq[AgedEntry], within skipplus.Range, room int) (fitting []AgedEntry, part skipplus.Range) {
 	var number [binary.MaxVarintLen64]byte
-	last := Entry{Key: within.From}
+	last := AgedEntry{Entry: Entry{Key: within.From}}
 	for e := range entries {
 		if room -= binary.PutVarint(number[:], int64(e.Key-last.Key)) + 1; !e.repeats(last) {
-			room -= binary.PutVarint(number[:], int64(e.Version)) + len(e.Note)
+			room -= binary.PutVarint(number[:], int64(e.Version)) + len(e.Note) + binary.PutVarint(number[:], int64(e.Age))
 		}
 		if len(fitting) > 0 && (room < 0 || len(fitting) == math.MaxUint8) {
 			return fitting, skipplus.Range{From: within.From, To: e.Key - 1}

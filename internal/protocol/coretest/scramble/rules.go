@@ -71,6 +71,7 @@ var spared = map[string]string{
 	"inquiry.inquiry.request":  clients,
 	"reply.bundle.encoded":     "it follows from the report, and ends with the bundle",
 	"register.Register.config": setting,
+	"register.Register.began":  "it is fixed at the start",
 	"route.Parts.Profile":      setting,
 	"search.Searches.table":    clients,
 	"search.lobby.guests":      clients,
