@@ -88,6 +88,20 @@ func TestAGatewayThatIsRetiredWhileItRunsBehindACutIsDarkOnceItDies(t *testing.T
 	})
 }
 
+func TestAReturnWinsOverTheRetirementsThatItCrosses(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		gone := f.Nodes()[2]
+		gone.PowerCut()
+		f.RunFor(time.Second)
+		f.mustAgree("before", spreadsWithin, reverse(f.any(), gone.ID())...)
+		parts := f.cutOff(*gateways / 3)
+		reverse(parts.near[0], gone.ID())
+		again := reverse(parts.near[0], gone.ID())[0]
+		f.runBriefly(gone, 5*time.Second)
+		parts.mustEndWith(undone(again))
+	})
+}
+
 func TestAMomentsRunEndsARetirementWhateverWasRetiredJustBefore(t *testing.T) {
 	t.Parallel()
 	for name, retiredFor := range map[string]time.Duration{"another": 3 * time.Minute, "itself": 0} {

@@ -2,6 +2,7 @@ package register
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
@@ -19,11 +20,13 @@ import (
 const (
 	// maxSightings are several times the neighbors of a gateway among 60,000. The oldest goes first.
 	maxSightings = 192
-	// ageQuestions is how many neighbors are asked for a retirement's age. Only those that have not restarted know all of it.
-	// One is asked at each audit, since just after a heal most neighbors are of this side.
+	// ageQuestions is how many gateways are asked for a retirement's age. Only those that have not restarted know all of it.
+	// One is asked at each audit, since just after a heal most that are known are of this side.
 	ageQuestions = 12
 	// questionsAnAudit keeps them from crowding out anything else.
 	questionsAnAudit = 8
+	// distantDraws make up for most hints being of gateways near by.
+	distantDraws = 8
 )
 
 // Retirements is the register of the gateways that are dark on purpose.
@@ -142,11 +145,21 @@ func (r *Retirements) Audit() {
 		if s.questions > ageQuestions || s.questions > 0 && !IsRetired(r.table.Get(s.id).Version) {
 			s.questions = 0
 		}
-		if s.questions > 0 && asked < questionsAnAudit && len(r.Overlay.Neighbors) > 0 {
+		if s.questions > 0 && asked < questionsAnAudit && len(r.Overlay.Hints.Entries) > 0 {
 			s.questions, asked = s.questions-1, asked+1
 			// It says that it lacks the entry.
 			question := wire.Fetch{Topic: retirementTopic, From: s.id, Excerpts: 1, Ends: []skipplus.ID{s.id}, Sums: []uint32{0}}
-			r.Pacer.Post(pacer.Queries, r.Overlay.Draw().Address, &question)
+			r.Pacer.Post(pacer.Queries, r.drawDistant(), &question)
 		}
 	}
+}
+
+// drawDistant returns a neighbor's neighbor whose id is far off, since a district tends to restart as a whole.
+func (r *Retirements) drawDistant() netip.AddrPort {
+	hints, drawn := &r.Overlay.Hints, [distantDraws]wire.Pointer{}
+	for i := range drawn {
+		drawn[i] = hints.Pointer(hints.Entries[r.Self.Random.IntN(len(hints.Entries))])
+	}
+	distance := func(p wire.Pointer) skipplus.ID { return max(p.ID, r.Self.ID) - min(p.ID, r.Self.ID) }
+	return slices.MaxFunc(drawn[:], func(a, b wire.Pointer) int { return cmp.Compare(distance(a), distance(b)) }).Address
 }
