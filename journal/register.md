@@ -68,7 +68,7 @@ That costs up to two small datagrams every 8 s, while the register is not empty 
 ### Sightings
 
 A first version undid a retirement at every `up` of a watch. A review pointed out that a watch also tells a new client what it had cached, which would undo the retirement of a gateway whose death it had yet to notice.
-Now the ledger does it, at a return or at a process's first word of the gateway. The core does it for a neighbor's Sync, 3 s after the last retirement came in, and for a search that began after that.
+Now the ledger does it, at a return or at a process's first word of the gateway. The core does it for a neighbor's Sync and for a search, [if they are later than the retirement](returns.md).
 
 ### A copy that is behind
 
@@ -118,6 +118,5 @@ The code did not shrink. The ledger and the store lost their ranks, stays and gu
 
 ## Left open
 
-- Of two decisions that cross, one must yield. A return behind a cut, among gateways that never heard of the retirement, undoes nothing. [The manual](../docs/record.md#retirements) states both.
-- No way in serves the history yet. `Node.History` is there for that.
+- Of two decisions that cross, one must yield. [The manual](../docs/record.md#retirements) states that.
 - A second register needs a topic, a rule of admission that is the same everywhere, a file name, and a line at each place where `gateway` calls the first.

@@ -1,0 +1,41 @@
+# Returns that cross a retirement
+
+## The problem
+
+A retirement takes a gateway off the outage list, so one that outlasts a return hides an outage. [The register](register.md) missed two kinds of return:
+
+- Behind a cut, the neighbors heard the gateway before they heard of its retirement, and kept nothing.
+- For 3 s after *any* retirement came in, a neighbor's Sync undid none. A short run ended before the gateway had fetched its own entry.
+
+Neither had a test. `protocol/register/return_test.go` was written first: all five of its runs behind a cut failed, and so did the short run after another retirement.
+It also has the other side, which is three ways in which a run *before* a retirement comes to light after it. To undo then would lose a confirmed decision.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The retirement names the last run that its maker knew, and word of another undoes it | Not built. Runs are random numbers, so "another" may be an older one, as on a restored disk. A gateway that was dark before it was watched has no known run. One that is retired while it runs behind a cut dies in the very run that is named, and stays hidden. And no two entries would be alike, so by arithmetic a district would take over four times the datagrams |
+| An undoing wins where decisions cross: it adds 2,000 to the version ([patch](returns-undoing-wins.patch)) | Built. A restored center's confirmed retirement then yields to an undoing that is older: `TestTwoCentersAgreeAndWhatARestoredOneDecidesStands` fails. And behind a cut nobody makes an undoing at all |
+| Each entry carries how long it has existed *at least*, and neighbors keep when they last heard a gateway | Chosen. All of the tests pass on 12 seeds, and the one with a rollout on 20 |
+| The same, but a doubt ends in `dark`: an entry from a disk counts as very old ([patch](returns-doubt-is-dark.patch)) | Built. A center that retires a dead gateway and restarts before that has spread loses the decision: `maker_restarts_in_a_cut` fails at the first seed |
+
+Versions still order all decisions. An age only says whether a sighting is proof of a later run, and it is a sum of stretches of steady clocks. No time of day goes into it.
+It errs only towards too young, by a tenth of a second and the link's delay at each hop. A sighting errs towards too early: an echo counts from when it was asked for, and any other Sync from 3 s before it came.
+The one exception is an echo that a queue has just delayed, which can undo a retirement made within that delay of the gateway's end. That lists it as dark.
+
+The age fits into padding that each entry had. A sighting takes 16 bytes, and a gateway has about as many as it has had neighbors.
+
+## A wrong guess
+
+A restart shortens an age, so a neighbor that is left in doubt asks others. At first it asked eight neighbors. With half of the other side restarted, that should have failed once in 256, and it failed at the first seed.
+The test restarted gateways in the order of their ids, as a rollout by district does, and nearly all of a gateway's neighbors are near it. None of 40 answers came from beyond the restarted half.
+Now it asks the furthest of eight neighbors' neighbors, once an audit, twelve times.
+
+## What is left
+
+Take two runs. In both, a cut begins, and the gateway runs for a while behind it and dies. Its neighbors lose power at that moment, and get it back an hour later, at the heal.
+In one, the gateway was retired a minute before it started, and in the other a minute after it died. Shift the far side's events by the difference, and its power cut is that much shorter or longer.
+No steady clock runs while the power is off, so each gateway sees the same in both. The same holds if it is the near side that restarts.
+Ending that doubt in `dark` would undo the retirement of every gateway that a storm destroyed whenever its feeder came back, and would let an old disk overrule a decision. So the retirement stands.
+
+The limit as built is a little wider than this argument: a restart of the process alone forgets too, though the machine's steady clock runs on. It still needs every witness, or nearly every holder, to restart within one cut.
