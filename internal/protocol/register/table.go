@@ -67,7 +67,9 @@ func (i item) sound() bool { return i.Version != 0 && i.hash() == hashOf(i.Entry
 
 func (s *Summary) add(i item) { s.Len, s.Sum, s.Weight = s.Len+1, s.Sum+i.hash(), s.Weight+i.Version }
 
-func (s *Summary) remove(i item) { s.Len, s.Sum, s.Weight = s.Len-1, s.Sum-i.hash(), s.Weight-i.Version }
+func (s *Summary) remove(i item) {
+	s.Len, s.Sum, s.Weight = s.Len-1, s.Sum-i.hash(), s.Weight-i.Version
+}
 
 // outranks is the one rule of merging.
 func outranks(a, b Entry) bool {
