@@ -196,7 +196,7 @@ Some came from the fixes above, and were in no release.
 | [A watch of several agents stayed synced with a dead gateway up](n-merged-watch-keeps-the-dead.md) | fixed |
 | [The audit lost rows to ditto marks, and passed over ids in other columns](n-audit-ditto-marks-and-remarks.md) | fixed |
 | [A restore overruled a later retirement or undoing](n-retirements-ordered-by-the-clock.md) | fixed |
-| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | open |
+| [A retired gateway that returns and dies unwatched stays retired](n-unseen-return-stays-retired.md) | fixed |
 | [Two more ways past the upgrade's guards, and one needless refusal](n-upgrade-guards-third-look.md) | fixed |
 | [With the manual's recipe, unbound looked a gateway up four times](n-unbound-asks-for-each-label.md) | fixed |
 | [A purge left the data if its folder was a symbolic link](n-purge-stops-at-a-link.md) | fixed |
