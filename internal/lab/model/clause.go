@@ -13,6 +13,10 @@ const (
 	VetoOutlastsListers
 	// VetoOutlastsVerdicts: that holds even just after the judge's own verdict on it, where there are few ways, as in these fleets.
 	VetoOutlastsVerdicts
+	// VetoOfWitnesses: with many ways it still does, if that view's holder reached it during the trial.
+	// VetoOfNewViews: or if a view has gained it since.
+	VetoOfNewViews
+	VetoOfWitnesses
 	// FormerNeighbors go on ending ranges for a while.
 	FormerNeighbors
 	// RestartAfterDeafness: a gateway that has heard nobody for long gives up its tenure.
@@ -24,7 +28,11 @@ const (
 	WaitForReferrals
 	// WaitAfterSilence: if it gives one of those up, it waits as long as a tenure needs.
 	WaitAfterSilence
-	// WaitAmongJoiners: so it does if a neighbor is joining too.
+	// ConsentLapses: so it does if a holder has been silent for long enough to have reached a verdict on it.
+	ConsentLapses
+	// HeldThroughout: a wait counts only if a gateway that reaches the joiner holds it to the end.
+	HeldThroughout
+	// WaitAmongJoiners: it also waits if a neighbor is joining too.
 	WaitAmongJoiners
 	// WaitAfterLoss: or if a neighbor has lately lost one of its own.
 	WaitAfterLoss

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -42,6 +40,8 @@ var (
 	fade       = ofTenure(Fleet{Roles: "aAJ", Fades: 1})
 	deafness   = ofTenure(Fleet{Roles: "aAJ", Deafness: 1})
 	block      = ofTenure(Fleet{Roles: "aAAA", Block: true, Fades: 1, Crashes: 1})
+	manyWays   = block.less(VetoOutlastsVerdicts)
+	lapsed     = ofTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1, WaitsInPlace: true})
 	blockJoin  = ofTenure(Fleet{Roles: "aAJ", Block: true, Fades: 1})
 	blockCrash = ofTenure(Fleet{Roles: "aAAA", Block: true, Crashes: 1})
 	displaced  = ofTenure(Fleet{Roles: "aAAJ", Block: true})
@@ -57,7 +57,7 @@ var (
 
 func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 	checks := []check{
-		fade, deafness, block, blockJoin, blockCrash, displaced, givenUp, crash, crashFade, joiners, restart, blackout, merge, crowd,
+		fade, deafness, block, manyWays, lapsed, blockJoin, blockCrash, displaced, givenUp, crash, crashFade, joiners, restart, blackout, merge, crowd,
 		ofTenure(Fleet{Roles: "aAAJ", Crashes: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "aAJ", Crashes: 1, Returns: 1, Fades: 1}),
 		ofTenure(Fleet{Roles: "jAJ", Crashes: 1, Returns: 1}),
@@ -98,7 +98,8 @@ func TestNoAcknowledgedGatewayIsDenied(t *testing.T) {
 // Each of these searches is safe with every clause, as the test above shows.
 func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 	needs := map[Clause]check{
-		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, VetoOutlastsVerdicts: block,
+		VetoByViews: blockJoin, VetoOutlastsViews: block, VetoOutlastsListers: blockCrash, VetoOutlastsVerdicts: block.less(VetoOfWitnesses),
+		VetoOfWitnesses: manyWays, VetoOfNewViews: manyWays, ConsentLapses: lapsed, HeldThroughout: lapsed,
 		FormerNeighbors: crash, RestartAfterDeafness: deafness,
 		WaitForPlace: fade, WaitForReferrals: displaced, WaitAfterSilence: givenUp,
 		WaitAmongJoiners: joiners, WaitAfterLoss: fade, WaitAfterOwnLoss: crashFade,
@@ -113,24 +114,6 @@ func TestEachClauseAndAssumptionIsNeeded(t *testing.T) {
 			t.Logf("without %#x: %s", clause, strings.Join(run, "; "))
 		}
 	}
-}
-
-func denialIn(result Result) error {
-	if result.Counterexample == nil {
-		return nil
-	}
-	return errors.New(strings.Join(result.Counterexample, "; "))
-}
-
-// A large fleet on quick links does without VetoOutlastsVerdicts.
-func TestABlockAndAFadeTogetherDenyNobodyWhereWaysAreMany(t *testing.T) {
-	knownbug.Always(t, "k05-block-and-then-the-last-view", denialIn(block.run(VetoOutlastsVerdicts)))
-}
-
-// This needs a block that no relay bridges, and the crash of the only one whose view lists the joiner.
-func TestABlockAndACrashDuringAJoinDenyNobody(t *testing.T) {
-	result := CheckTenure(Fleet{Roles: "aAAJ", Block: true, Crashes: 1, WaitsInPlace: true}, 0)
-	knownbug.Always(t, "k05-block-and-then-the-last-view", denialIn(result))
 }
 
 func TestThePatternsHaveTheRangesOfAnyBits(t *testing.T) {

@@ -28,7 +28,7 @@ func (m *tenureModel) wait(s *world) {
 	if hears || m.with(RestartAfterDeafness) {
 		s.tenured = hears && s.placed.has(m.judgeAt)
 	}
-	s.former, s.vetoed, s.waited = 0, 0, s.running
+	s.former, s.vetoed, s.witnesses, s.waited = 0, 0, 0, s.running
 	for g := range s.tables {
 		s.tables[g].bereaved, s.tables[g].unsure = false, false
 	}
@@ -104,6 +104,14 @@ func (m *tenureModel) repairs(s *world, g int, try try) {
 		try(step{"X finds Y dead", g, n}, func(s *world) {
 			m.suspect(s, g, n)
 			s.tables[g].holds.put(n, false)
+			if m.with(ConsentLapses) && s.tables[n].heldBy.has(g) {
+				s.tables[n].lapsed = true
+			}
+			for other := range s.running.all() {
+				if g == m.judgeAt && s.blocked.has(n) && s.tables[other].view().has(n) && !m.with(VetoOutlastsVerdicts) {
+					s.witnesses.put(other, m.with(VetoOfWitnesses))
+				}
+			}
 		})
 	}
 }
@@ -121,7 +129,7 @@ func (m *tenureModel) joins(s *world, g int, try try) {
 		})
 	}
 	held := t.holds&^t.heldBy|(t.hints()|t.referred)&m.ranges[g][t.view()]&^t.holds == 0 || !m.with(WaitForPlace)
-	sure := t.anchors != 0 && held && !t.unsure && (!t.bereaved || !m.with(WaitAfterOwnLoss))
+	sure := t.anchors != 0 && held && !t.unsure && !t.lapsed && (!t.bereaved || !m.with(WaitAfterOwnLoss))
 	switch {
 	case !s.placed.has(g) && t.heldBy != 0 && (held || t.unsure || s.waited.has(g)):
 		try(step{text: "X is placed", x: g}, func(s *world) {
@@ -184,7 +192,7 @@ func (m *tenureModel) hear(s *world, g, n int) {
 		return
 	}
 	justTried := s.former
-	if m.with(VetoOutlastsVerdicts) {
+	if m.with(VetoOutlastsVerdicts) || s.witnesses.has(n) {
 		justTried = 0
 	}
 	m.setView(s, g, n, s.tables[n].view()&^only(g), justTried)
@@ -196,6 +204,9 @@ func (m *tenureModel) setView(s *world, g, n int, view, justTried set) {
 	before := t.views[n]
 	if t.views[n] = view; g != m.judgeAt {
 		return
+	}
+	if view&^before&s.former&s.blocked&^t.holds != 0 && m.with(VetoOfNewViews) && !m.with(VetoOutlastsVerdicts) {
+		s.witnesses = m.everyone
 	}
 	for id := range (before &^ t.hints() &^ t.holds &^ justTried).all() {
 		if m.inRange(s).has(id) {
@@ -234,7 +245,7 @@ func (m *tenureModel) tidy(s *world) {
 			t.anchors, t.referred, t.unsure = 0, 0, false
 		}
 		if s.joined.has(g) {
-			t.heldBy = 0
+			t.heldBy, t.lapsed = 0, false
 		}
 		if g == m.judgeAt {
 			held |= t.holds &^ s.blocked
@@ -247,6 +258,9 @@ func (m *tenureModel) tidy(s *world) {
 				t.views[n] = 0
 			}
 		}
+	}
+	if m.with(HeldThroughout) {
+		s.waited &= held
 	}
 	s.excused |= s.joined &^ held &^ only(m.judgeAt)
 }

@@ -95,7 +95,9 @@ type world struct {
 	excused set
 
 	// tenured, former and vetoed are the judge's.
-	tenured        bool
+	tenured bool
+	// witnesses are those whose views count for more than the judge's fresh verdict on the blocked gateway.
+	witnesses      set
 	former, vetoed set
 
 	crashes, returns, fades, deafness uint8
@@ -112,7 +114,8 @@ type table struct {
 	// referred are those that it has been told to try.
 	referred set
 	// bereaved: it has lost a neighbor since the last wait. unsure: it is joining, and has been told to wait.
-	bereaved, unsure bool
+	// lapsed: it is joining, and the consent of one that held it is too old to count.
+	bereaved, unsure, lapsed bool
 }
 
 func (t *table) view() set { return t.holds &^ t.suspects }

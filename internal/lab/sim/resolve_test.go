@@ -57,7 +57,7 @@ func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 			t.Parallel()
 			f, nodes := newFleet(t, Settings{Seed: 1}, 100)
 			for _, n := range nodes {
-				n.Config.Confirms = true // the verdicts then rest on its speaking up alone
+				n.Config.Steady = true // the verdicts then rest on its speaking up alone
 			}
 			f.must(f.Converge(nodes))
 			lossy := everyNth(nodes[20:], 16)

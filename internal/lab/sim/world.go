@@ -119,7 +119,7 @@ func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 	n := &Node{
 		Config: gateway.Config{
 			ID: id, Network: skipplus.DefaultNetwork, Keys: []wire.Key{FleetKey},
-			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
+			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, Steady: true,
 		},
 		world: w, index: index, address: w.Address(index), slot: int32(index),
 		baseProfile: profile, link: link.Link{Profile: profile},

@@ -15,6 +15,7 @@ const afterOwnLoss, afterOthersLoss = 3, 1
 // checkLoss takes more samples after a lost try, until the neighbors have been told of heavy loss.
 // Only then do their verdicts allow for ARP that fails, and the routine probes of an idle gateway would take half a minute to show it.
 func (o *Own) checkLoss(samples int) {
+	o.speech.lostBefore, o.speech.lostAt = o.speech.lostAt, o.self.Now
 	if !o.self.Joined || o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}

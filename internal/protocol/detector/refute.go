@@ -43,10 +43,23 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 	}
 }
 
+// retryAccused follows a fade of this gateway's own, which has used up most of the time that the accusers allow.
+// Each suspect is also told of the gateway that was heard first, and so answers all its neighbors through this one.
+func (h *Helpers) retryAccused(heard wire.Pointer) {
+	for _, n := range h.table.Neighbors {
+		if slices.ContainsFunc(h.accusations, func(a accusation) bool { return a.suspect == n.ID }) {
+			n.ProbeBy(base.LongAgo)
+			h.passWord(n.Address, &wire.Sought{By: heard})
+			h.self.RepairSoon()
+		}
+	}
+}
+
 // answerAccusers vouches for a neighbor that has just echoed.
 func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 	h.accusations = slices.DeleteFunc(h.accusations, func(a accusation) bool {
 		if a.suspect == n.ID {
+			n.Contradict(h.self.Now)
 			h.passWord(a.by, &wire.Sought{By: n.Pointer, Answering: true})
 		}
 		return a.suspect == n.ID

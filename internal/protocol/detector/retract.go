@@ -35,16 +35,21 @@ func CaveatsOf(m *wire.Sync) (said overlay.Caveats) {
 	return said
 }
 
-// takeBackCaveats probes those who were told of trouble that has ended. Unlike a plain Sync, a probe is repeated if it is lost.
-func takeBackCaveats(d *Detector) {
+// restateCaveats probes those who were told of trouble that has ended, or have yet to learn that this gateway is a slow way.
+// Unlike a plain Sync, a probe is repeated if it is lost.
+func restateCaveats(d *Detector) {
 	if d.pacer.State() != pacer.Clear || d.pacer.Fragile() {
 		return // probes could bring the trouble back
 	}
 	m := wire.Sync{Slowed: d.pacer.Slowed()}
 	d.Own.Describe(&m)
 	holds := CaveatsOf(&m)
+	news := holds & slowWord
+	if m.Cost > 0 {
+		news |= holds & narrowWord
+	}
 	for _, n := range d.table.Neighbors {
-		if n.ToldCaveats&^holds != 0 && !n.Probing() {
+		if n.ToldCaveats&^holds|news&^n.ToldCaveats != 0 && !n.Probing() {
 			n.ToldCaveats &= holds
 			d.Probe(n)
 		}

@@ -18,16 +18,22 @@ const (
 )
 
 // speech is the state of a gateway that speaks up.
-type speech struct{ heardAt, spokeAt base.Time }
+type speech struct {
+	heardAt, spokeAt base.Time
+	// The last two tries to or from this gateway that were lost were seen to be at lostBefore and lostAt.
+	lostBefore, lostAt base.Time
+}
 
 // speakUp covers a router that has lost this gateway's link-layer address, as loss makes it do. What the gateway sends still
 // gets out, so it has one neighbor after another tell the rest that it runs, for as long as the router may ask in vain.
 func (d *Detector) speakUp() {
 	toldOfLoss := func(n *overlay.Neighbor) bool { return n.ToldCaveats&lossyWord != 0 }
-	if !d.self.Joined || d.pacer.Slowed() || !d.pacer.Lossy() && !slices.ContainsFunc(d.table.Neighbors, toldOfLoss) {
+	s, now := &d.Own.speech, d.self.Now
+	// Loss that began with the router's rechecks has not shown in the estimate. One lost try is too common to count.
+	onset := s.lostBefore <= now && s.lostBefore > s.heardAt-safety.Rechecks*safety.ResolveEvery
+	if !d.self.Joined || d.pacer.Slowed() || !onset && !d.pacer.Lossy() && !slices.ContainsFunc(d.table.Neighbors, toldOfLoss) {
 		return
 	}
-	s, now := &d.Own.speech, d.self.Now
 	s.heardAt, s.spokeAt = min(s.heardAt, now), min(s.spokeAt, now)
 	switch quiet := now - s.heardAt - d.Own.statedDelay(); {
 	case quiet < askAfter:

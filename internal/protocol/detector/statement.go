@@ -12,12 +12,15 @@ import (
 // OnSync takes in what a neighbor's newest Sync says of it. One whose link is busy and far slower than this one is spared, and the
 // other neighbors are asked to spare it too. They know it from this gateway's view, and all who do are too many for it to tell.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
-	lagged, took, slowest := n.Lagging(), asWitness(n), n.Slowest()
+	lagged, took, slowest, steady := n.Lagging(), asWitness(n), n.Slowest(), !unsteady(n)
 	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
 		n.SlowestNewsAt = d.self.Now
 	}
 	if m.Neighbor {
 		n.Slowed = m.Slowed
+	}
+	if steady && m.Neighbor && !m.Steady && d.Own.Steady && !slices.ContainsFunc(d.table.Neighbors, func(o *overlay.Neighbor) bool { return o != n && unsteady(o) }) {
+		d.ProbeAll((*overlay.Neighbor).Steady) // they were told that all its ways are
 	}
 	d.tellOfSlowWitness(n)
 	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() {
@@ -43,7 +46,7 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 func (d *Detector) tellOfSlowWitness(n *overlay.Neighbor) {
 	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
 	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
-	if takes > 0 && slices.ContainsFunc(d.table.Neighbors, stale) {
-		d.TellAll(stale)
+	if takes > 0 {
+		d.ProbeAll(stale)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -12,6 +13,10 @@ import (
 // Suspicions returns what a Sync to a neighbor is sent with: the alarm, and whom this gateway cannot reach.
 func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
 	m := d.Alarm()
+	if told.Doubted() {
+		m.IDs = d.witnessedBy(told)
+		return m
+	}
 	for _, n := range d.table.Neighbors {
 		if d.Ways().indirect(n) && len(m.Indirect) < maxIndirect {
 			m.Indirect = append(m.Indirect, n.ID)
@@ -29,6 +34,19 @@ func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
 	m.Unsure = d.questioned.appendSince(m.Unsure, d.self.Now-d.pacer.Timeout(0), maxSuspects-len(m.IDs))
 	m.Swamped = d.swamped.appendSince(nil, d.self.Now-swampedToldFor, maxSwamped)
 	return m
+}
+
+// witnessedBy returns the suspects to which another suspect may be the only way. Each of its tries names them, so that it learns of them as its fade ends.
+func (d *Detector) witnessedBy(witness *overlay.Neighbor) (ids []skipplus.ID) {
+	if d.pacer.Slowed() || witness.ProbeAt() > d.self.Now || d.self.Now > witness.Challenge().FirstAt+safety.Verdict {
+		return nil
+	}
+	for _, n := range d.table.Neighbors {
+		if n.Accused() && n.HasWitness(witness.ID) && len(ids) < maxSuspects {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // Put adds suspicions to the datagram, if there are any.

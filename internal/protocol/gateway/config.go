@@ -44,11 +44,9 @@ type Config struct {
 	Advertise netip.AddrPort
 	// Machine, if set, says which addresses may be the gateway's. Without it, any peer is believed.
 	Machine session.Machine
-	// Confirms says that the driver tells the machine when the next hop works, so that loss cannot make it forget that hop's address.
-	// Verdicts on this gateway then allow nothing for ARP under loss, which took storm-weather at 300 from about 480 give-ups to 85.
-	// It is off: a lost carrier makes the machine forget all the same, and on a lossy link the living are then denied.
-	// Turn it on once that case is covered. See journal/vetoes.md.
-	Confirms bool
+	// Steady says that the machine keeps its next hop's link-layer address through a lost carrier, and that the driver confirms it, or that it needs none.
+	// Verdicts on this gateway then allow nothing for ARP at its end.
+	Steady bool
 	// Keys are all accepted, and the first one seals. There must be at least one.
 	Keys []wire.Key
 	// Seeds are tried until the gateway is in, and slowly ever after.

@@ -42,6 +42,7 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	}
 	h.port.NoteGateway(pointer.Address)
 	h.contacts.Sighted(pointer, bits)
+	h.tenure.Listed(pointer.ID)
 }
 
 func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }

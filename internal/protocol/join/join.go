@@ -127,7 +127,7 @@ func (j *Join) acknowledge(spread base.Time) {
 	if !j.Self.Joined && contact.Despairing(j.Contacts) {
 		w.sureAt = max(w.sureAt, now+j.Tenure.Repair()) // it may be in a fade, and come back with its tenure
 	}
-	if j.Self.Joined || j.Tenure.PlacedAt() == base.Never || now < w.listedAt || j.Tenure.Contested() {
+	if j.Self.Joined || j.Tenure.PlacedAt() == base.Never || now < w.listedAt || j.Tenure.Contested() || j.Tenure.Unheld() {
 		return
 	}
 	wait := j.Tenure.Repair()
@@ -135,7 +135,7 @@ func (j *Join) acknowledge(spread base.Time) {
 		wait = max(wait, spread)
 	}
 	// A neighbor that has made room for this gateway names whom it displaced only in its referrals.
-	sure := w.vouched && !j.Tenure.Obstructed() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
+	sure := w.vouched && j.Tenure.Consented() && !j.Contacts.Wanting() && now >= w.sureAt && j.Tenure.UnsureFor(j.Self.ID) == 0
 	if anchored := j.Table.Anchored(); sure && anchored || j.Tenure.PlacedAt()+wait <= now && (anchored || j.mayFound()) {
 		*w = waits{}
 		j.Tenure.Acknowledge()

@@ -99,11 +99,11 @@ func TestHowAChallengeEnds(t *testing.T) {
 		want     State
 		from, to base.Time
 	}{
-		"a crash":                      {func(*trial) {}, Dead, 3200 * ms, 3300 * ms},
-		"a crash that others saw":      {func(t *trial) { t.watch.reported = true }, Dead, 3200 * ms, 3300 * ms},
-		"a crash among 30":             {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 3100 * ms, 3200 * ms},
+		"a crash":                      {func(*trial) {}, Dead, 3300 * ms, 3400 * ms},
+		"a crash that others saw":      {func(t *trial) { t.watch.reported = true }, Dead, 3300 * ms, 3400 * ms},
+		"a crash among 30":             {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 3300 * ms, 3400 * ms},
 		"a crash that another judged":  {func(t *trial) { t.watch.Report(began, true) }, Dead, 200 * ms, 300 * ms},
-		"a verdict on one just heard":  {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 3200 * ms, 3300 * ms},
+		"a verdict on one just heard":  {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 3300 * ms, 3400 * ms},
 		"a crash under heavy loss":     {func(t *trial) { t.loss = 0.5 }, Dead, 4 * time.Second, 5 * time.Second},
 		"a peer that states some loss": {func(t *trial) { t.watch.said.loss = 15 }, Dead, 6 * time.Second, 7 * time.Second},
 		"a lossy peer, judged early":   {func(t *trial) { t.watch.said.loss = 30; t.watch.Report(began, true) }, Dead, 15 * time.Second, 16 * time.Second},
@@ -111,7 +111,7 @@ func TestHowAChallengeEnds(t *testing.T) {
 		"a peer on a small budget":     {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
 		"a peer that may be jammed":    {func(t *trial) { t.watch.said.fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
 		"a crash among jams":           {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
-		"a peer with a slow neighbor":  {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 5 * time.Second, 5500 * ms},
+		"a peer with a slow neighbor":  {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 5500 * ms, 5600 * ms},
 		"a peer heard for a while":     {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 7850 * ms, 8400 * ms},
 		"a peer that only sends":       {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, safety.Patience, 18 * time.Second},
 		"a peer that is heard by an observer that drops": {func(t *trial) {
@@ -119,7 +119,7 @@ func TestHowAChallengeEnds(t *testing.T) {
 		}, Abandoned, longestTrial, longestTrial + time.Second},
 		"an observer cut off":       {func(t *trial) { t.cut = always }, Abandoned, 6 * time.Second, 7 * time.Second},
 		"an observer cut off later": {func(t *trial) { t.cut = between(time.Second, base.Never) }, Abandoned, 7 * time.Second, 8 * time.Second},
-		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 4500 * ms, 5 * time.Second},
+		"an observer's own fade":    {func(t *trial) { t.cut = between(0, 1500*ms) }, Dead, 5 * time.Second, 5100 * ms},
 		"an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(_ *Watch, c *Conditions) { c.Link.Dropped(c.Now) }
 		}, Abandoned, safety.Patience, 16 * time.Second},

@@ -121,7 +121,7 @@ func (t Trial) wait() base.Time {
 // lastWait is how long the echo of the last closing try is waited for.
 func (t Trial) lastWait() base.Time {
 	if t.w.roundTrip == 0 {
-		return max(t.wait(), safety.LongestRoundTrip-safety.Fade)
+		return max(t.wait(), safety.LongestRoundTrip-t.w.Fade())
 	}
 	return t.wait()
 }
@@ -161,7 +161,7 @@ func (t Trial) ClosesAt() base.Time {
 	if t.w.Accused() {
 		calledAt = t.w.evidence.firstCallAt
 	}
-	return max(t.silentSince()+t.w.unresolved(), calledAt-(closingTries-1)*TryGap) + safety.Fade
+	return max(t.silentSince()+t.w.unresolved(), calledAt-(closingTries-1)*TryGap) + t.w.Fade()
 }
 
 // triesLeft is how many more tries a verdict needs.
@@ -221,11 +221,11 @@ func (t Trial) suspectGap() base.Time {
 	switch {
 	case left > 0:
 		gap := min(longestGap, left/base.Time(max(wanted, 0)+1))
-		if !t.w.PresumedDead() && t.w.said.loss == 0 && (t.c.Storm || !t.w.reported) {
-			gap = min(gap, 3*TryGap/2) // repair is waiting, or nobody else may be trying it
+		if !t.w.PresumedDead() && t.w.said.loss == 0 && (t.c.Storm || !t.w.reported || !t.w.Accused()) {
+			gap = min(gap, 3*TryGap/2) // repair is waiting, nobody else may be trying it, or this link may be in a fade
 		}
-		gap = max(gap, TryGap, t.w.Slack()/8, left-safety.Fade-t.w.unresolved())
-		if outlasts := t.silentSince() + t.w.unresolved() + safety.Fade - t.c.Now; outlasts > 0 && outlasts < left {
+		gap = max(gap, TryGap, t.w.Slack()/8, left-t.w.Fade()-t.w.unresolved())
+		if outlasts := t.silentSince() + t.w.unresolved() + t.w.Fade() - t.c.Now; outlasts > 0 && outlasts < left {
 			left = outlasts // the verdict of whoever reported it waits for this try
 		}
 		if gap+TryGap/2 > left {
@@ -261,7 +261,7 @@ func (t Trial) Calls() uint8 { return t.seen().calls }
 
 // CallAt is when others are next to be asked. The first call waits until a try was missed while this gateway's link worked.
 func (t Trial) CallAt() base.Time {
-	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+safety.Fade
+	q, link, firstAt, closesAt := t.seen(), t.c.Link, t.w.challenge.FirstAt, t.silentSince()+t.w.Fade()
 	switch {
 	case q.calls == 0 && !link.WorkedAfter(firstAt):
 		return base.Never
@@ -275,8 +275,8 @@ func (t Trial) CallAt() base.Time {
 		return q.calledAt // one lost datagram must not decide
 	case q.detour > 0 && !q.indirect:
 		return q.calledAt + RecallGap(q.detour)
-	case q.calledAt < q.firstCallAt+safety.Fade && t.c.Suspects == 1:
-		return q.firstCallAt + safety.Fade // the others may have met a fade
+	case q.calledAt < q.firstCallAt+t.w.Fade() && t.c.Suspects == 1:
+		return q.firstCallAt + t.w.Fade() // the others may have met a fade
 	}
 	return q.calledAt + safety.Verdict + t.w.EchoTakes()
 }

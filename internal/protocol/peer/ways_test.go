@@ -32,7 +32,7 @@ func TestAVerdictWaitsForTheWorstOfFewWays(t *testing.T) {
 		"and the fade of another suspect":      {few(2), 5*time.Second + 4*slow, 9 * time.Second},
 		"a slow witness after a fade":          {func(w *Watch, _ *Conditions) { w.said.slowest = 16 }, 2500*ms + 5*slow/2, 5500 * ms},
 		"one behind a block, despite others":   {indirect, 6 * time.Second, 7500 * ms},
-		"ways that only the storm has thinned": {func(_ *Watch, c *Conditions) { c.Detour = slow }, 3200 * ms, 3300 * ms},
+		"ways that only the storm has thinned": {func(_ *Watch, c *Conditions) { c.Detour = slow }, 3300 * ms, 3400 * ms},
 	} {
 		trial := field(always, never)
 		trial.each = test.each

@@ -36,8 +36,8 @@ func TestEachWaitOutlastsWhatItGuardsAgainst(t *testing.T) {
 func TestWordThroughOneGatewayHasTimeForAFadeAndAWholeCall(t *testing.T) {
 	for _, roundTrip := range []time.Duration{90 * time.Millisecond, UsualRoundTrip, LongestRoundTrip} {
 		call := callTrips * roundTrip
-		if Detour(roundTrip) <= Fade+call || Witness(roundTrip) <= call || roundTrip <= UsualRoundTrip && Witness(roundTrip) <= Fade+call {
-			t.Errorf("at %v, a detour gets %v and a witness %v", roundTrip, Detour(roundTrip), Witness(roundTrip))
+		if Detour(roundTrip) <= Fade+call || Witness(Fade, roundTrip) <= call || roundTrip <= UsualRoundTrip && Witness(Fade, roundTrip) <= Fade+call {
+			t.Errorf("at %v, a detour gets %v and a witness %v", roundTrip, Detour(roundTrip), Witness(Fade, roundTrip))
 		}
 	}
 }

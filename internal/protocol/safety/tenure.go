@@ -16,6 +16,8 @@ const (
 	ShatteredRepair = repair
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
 	UnlistedVeto = Verdict
+	// ConsentLasts is how long a neighbor's word that it holds a joiner counts. No verdict is reached in that time.
+	ConsentLasts = LongestFade
 	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
 	Stall = earliestVerdict
 	// deafEchoes of silence from all neighbors, past their probes, are more than chance explains.

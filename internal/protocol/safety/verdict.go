@@ -6,6 +6,8 @@ import "time"
 const (
 	// Fade is waited out before the closing tries. It has a little over for a try that is on its way.
 	Fade = LongestSilence + 50*time.Millisecond
+	// SteadyFade takes its place where no machine has to ask for its next hop's address again.
+	SteadyFade = Fade - ResolveEvery
 	// Verdict is the least time from a first missed try to a verdict: the fade, the closing tries and their echo.
 	Verdict = Fade + 450*time.Millisecond
 	// LongestUnresolved is the most that loss is taken to keep a gateway and its router from resolving each other.
@@ -38,6 +40,8 @@ const (
 const (
 	// A call through another gateway takes callTrips of that one's round trips: one to reach it, and one from there to the suspect.
 	callTrips = 2
+	// passingOn is the round's budget that one whose fade has ended needs to answer all who have tried it meanwhile.
+	passingOn = 100 * time.Millisecond
 	// UsualRoundTrip is the longest that the promises cover together with a fade: a second, as it is measured without its jitter.
 	UsualRoundTrip = 950 * time.Millisecond
 	// CrowdedRelay is the least round trip that is assumed of a gateway through which all of a suspect's neighbors must go.
@@ -52,9 +56,9 @@ func Detour(roundTrip time.Duration) time.Duration {
 
 // Witness is how long word may take through a suspect's slowest neighbor, when many others are trying it too.
 // That is one call, with a half over for queues, and it may follow a fade.
-func Witness(roundTrip time.Duration) time.Duration {
+func Witness(fade, roundTrip time.Duration) time.Duration {
 	call := func(roundTrip time.Duration) time.Duration { return callTrips*roundTrip + roundTrip/2 }
-	return max(call(roundTrip), Fade+call(min(roundTrip, UsualRoundTrip)))
+	return max(call(roundTrip), fade+passingOn+call(min(roundTrip, UsualRoundTrip)))
 }
 
 // Stranger is how long one is looked for whose round trip nobody knows. It may be the slowest of all, and the only way to others.

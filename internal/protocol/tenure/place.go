@@ -5,6 +5,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -13,7 +14,9 @@ import (
 type place struct {
 	// obstacles are the gateways in range that did not hold this one at the last review.
 	obstacles []obstacle
-	reviewAt  base.Time
+	// holders held this gateway when it was placed.
+	holders  []skipplus.ID
+	reviewAt base.Time
 }
 
 type obstacle struct {
@@ -40,13 +43,55 @@ func (t *Tenure) Review() (looked bool) {
 	}
 	if every := t.Self.Round / 2; (p.reviewAt - every - now).Abs() >= every {
 		p.reviewAt, looked = now+every, true
-		if t.held() {
-			t.since = min(t.since, now)
+		t.followHolders()
+		if t.held() && t.since > now {
+			t.since, p.holders = now, t.holders()
 		}
 	}
 	t.Self.RepairBy(p.reviewAt)
 	return looked
 }
+
+// holders returns the neighbors that hold this gateway, if it is joining a fleet that runs.
+func (t *Tenure) holders() (ids []skipplus.ID) {
+	if t.Self.Joined || !t.Table.Anchored() {
+		return nil
+	}
+	for _, n := range t.Table.Neighbors {
+		if n.InOrder() {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+// lastHolder returns the one last heard of those that have held a joiner since it was placed, or nil.
+func (t *Tenure) lastHolder() (last *overlay.Neighbor) {
+	for _, id := range t.place.holders {
+		if n := t.Table.Neighbors.Find(id); n != nil && n.InOrder() && (last == nil || n.HeardAt() > last.HeardAt()) {
+			last = n
+		}
+	}
+	return last
+}
+
+// followHolders keeps one of them heard. If all are lost, no view may have listed the joiner during its wait, which so begins anew.
+func (t *Tenure) followHolders() {
+	switch last := t.lastHolder(); {
+	case last == nil && len(t.place.holders) > 0:
+		t.since, t.place.holders = base.Never, nil
+	case last != nil && t.Self.Now-last.HeardAt() > safety.ConsentLasts*2/3:
+		t.Detector.ProbeNow(last)
+	}
+}
+
+// Unheld reports whether all who held a joiner when it was placed may have given it up since.
+func (t *Tenure) Unheld() bool {
+	last := t.lastHolder()
+	return last != nil && t.lapsed(last)
+}
+
+func (t *Tenure) lapsed(n *overlay.Neighbor) bool { return t.Self.Now-n.HeardAt() > safety.ConsentLasts }
 
 // held reports whether no obstacle is left. One that has stood for long no longer counts: the
 // neighbors that still list it have by then had their views, which list this gateway, confirmed by it.
@@ -84,6 +129,11 @@ func (t *Tenure) Unplace() { t.since = base.Never }
 
 // Obstructed reports whether some gateway in range did not hold this one at the last review.
 func (t *Tenure) Obstructed() bool { return len(t.place.obstacles) > 0 }
+
+// Consented reports whether all in range hold this gateway, and have said so too lately to have reached a verdict on it since.
+func (t *Tenure) Consented() bool {
+	return !t.Obstructed() && !slices.ContainsFunc(t.Table.Neighbors, t.lapsed)
+}
 
 // Acknowledge ends the join. From now on, the gateway may not be denied.
 func (t *Tenure) Acknowledge() {

@@ -31,8 +31,8 @@ func TestAVetoHoldsUpOnlyTheGatewayThatItNames(t *testing.T) {
 func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 	r := tenured(t, lower, near, edge)
 	r.Lose(edge, overlay.Silent)
-	lasts := safety.Witness(safety.LongestRoundTrip)
-	r.Tenure.OnAwaited(&wire.Veto{Lasts: wire.SpanOf(lasts), Awaited: true, Named: []wire.Named{{ID: inside}, {ID: edge}}})
+	lasts := safety.Witness(safety.Fade, safety.LongestRoundTrip)
+	r.Tenure.OnAwaited(&wire.Veto{Lasts: wire.SpanOf(lasts), Awaited: true, Named: []wire.Named{{ID: inside}}})
 	r.MustJudge("after its own verdict here", edge, tenure.Absent)
 	r.Pass(lasts - safety.Fade - moment)
 	r.MustJudge("before the witness could have spoken", beyond, tenure.Outside)

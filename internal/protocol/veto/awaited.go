@@ -7,16 +7,18 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// Accompany adds a veto to a Sync for each suspect that has left this gateway's view, and whose trial waits for a slow witness.
-// Those who gain its id know nothing of that witness, and would deny it before its word could come.
+// Accompany adds a veto to a Sync for each suspect that has left this gateway's view, and whose trial here may outlast the receiver's wait.
+// That one knows nothing of a slow witness, or of later word of the suspect.
 func (v *Vetoes) Accompany(to *overlay.Neighbor) {
 	if !v.Detector.Doubting() || v.weak() || to.Older() {
 		return
 	}
 	m := wire.Veto{Lasts: wire.SpanOf(safety.LongestVeto), Awaited: true}
 	for _, n := range v.Table.Neighbors {
-		left := n.WitnessDueAt() - v.Self.Now
-		if n.PresumedDead() && left > safety.UnlistedVeto && n != to && !v.Table.Hints.Holds(to.Slot, n.ID) {
+		if !n.PresumedDead() || n == to {
+			continue
+		}
+		if left := n.AwaitedUntil(v.Self.Now, n.HasWitness(to.ID)) - v.Self.Now; left > 0 {
 			m.Named = append(m.Named, wire.Named{ID: n.ID, Ago: wire.SpanOf(safety.LongestVeto - left)})
 		}
 	}

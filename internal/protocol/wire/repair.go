@@ -65,8 +65,9 @@ type Sync struct {
 	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
-	// Speaks, with Loss: that loss cannot silence the sender by making ARP or neighbor discovery fail.
-	Speaks bool
+	// Steady: the sender's machine never has to ask for its next hop's address again, after a fade or under loss.
+	// SteadyWays: its neighbors have all said so too.
+	Steady, SteadyWays bool
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -88,7 +89,12 @@ const SlackUnit = 50 * time.Millisecond
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
 	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack|m.Lag|m.Loss|m.Cost != 0, m.Slowest > 0 && m.Neighbor
-	c.flags(&asks, &echoes, &slow, &m.Suspected, &m.Knock, &m.Relayed, &m.Deaf, &lags)
+	// Two bits mean one thing to a stranger, and another to a neighbor. Release 0.5.0 clears and ignores the latter.
+	first, second := &m.Knock, &m.Relayed
+	if m.Neighbor {
+		first, second = &m.Steady, &m.SteadyWays
+	}
+	c.flags(&asks, &echoes, &slow, &m.Suspected, first, second, &m.Deaf, &lags)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
@@ -102,7 +108,7 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Held, m.Slowed, m.Busy, m.Suspected, m.Speaks, m.Slowest = 0, false, false, false, false, 0
+		m.Held, m.Slowed, m.Busy, m.Suspected, m.Steady, m.SteadyWays, m.Slowest = 0, false, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
@@ -112,11 +118,6 @@ func (m *Sync) fields(c *codec) {
 	integer(c, &m.Digest, 4)
 	c.ids(&m.Removed)
 	c.pointers(&m.Added)
-	if m.Loss > 0 {
-		c.flags(&m.Speaks)
-	} else {
-		m.Speaks = false
-	}
 }
 
 // loadFields moves Held, Slowed and Busy as one byte.

@@ -66,7 +66,7 @@ var spared = map[string]string{
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,
 
-	"detector.Own.Confirms":    setting,
+	"detector.Own.Steady":      setting,
 	"census.Census.expected":   setting,
 	"inquiry.inquiry.request":  clients,
 	"reply.bundle.encoded":     "it follows from the report, and ends with the bundle",

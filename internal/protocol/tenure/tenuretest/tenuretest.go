@@ -52,6 +52,8 @@ type Above interface {
 
 // Rig is one gateway, whose neighbors have their true bits.
 type Rig struct {
+	// Mute are the neighbors that send a joiner no Sync.
+	Mute map[skipplus.ID]bool
 	*repairtest.Rig
 	Tenure tenure.Tenure
 	Above  []Above
@@ -103,6 +105,9 @@ func (r *Rig) Pass(period time.Duration) {
 			standing, special := r.Says[n.ID]
 			if !special {
 				standing.Roster = 1
+			}
+			if !r.Self.Joined && !r.Mute[n.ID] {
+				n.Synced(r.Self.Now, &wire.Sync{})
 			}
 			r.Tenure.OnStanding(n, &standing)
 			r.tell(func(a Above) { a.OnStanding(n, &standing) })

@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// allowance is what a neighbor's newest Sync asked others to allow for, in the units of the wire. It times that neighbor's trial.
+type allowance struct {
+	slack, lag, slowest, loss, cost uint8
+	deaf, fragile, flooded          bool
+	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
+	// speaks: it is steady, and says that it runs whenever it hears nothing, so a router that has lost its address does not silence it.
+	steady, steadyWays, speaks bool
+}
+
+// allowanceOf reads a Sync. Only one to a neighbor says who is steady.
+func allowanceOf(m *wire.Sync, deaf bool) allowance {
+	return allowance{
+		slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
+		steady: m.Steady, steadyWays: m.SteadyWays, speaks: m.Steady && !m.Slowed,
+	}
+}
+
+// check is zero for the zero allowance.
+func (a allowance) check() (sum uint16) {
+	for i, set := range [...]bool{a.steady, a.steadyWays, a.speaks} {
+		if set {
+			sum |= 1 << i
+		}
+	}
+	for _, part := range [...]uint8{a.slack, a.lag, a.slowest, a.loss, a.cost} {
+		sum = sum*40503 + uint16(part)
+	}
+	return sum
+}
+
+func period(units uint8) base.Time { return base.Time(units) * wire.SlackUnit }
+
+// Steady reports whether it says that its machine keeps its next hop's address.
+func (w *Watch) Steady() bool { return w.said.steady }
+
+// Fade is how long one fade may silence it, be that its own or that of the only way to it.
+func (w *Watch) Fade() base.Time {
+	return safety.Fade
+}
+
+// Slack is how long it says that its link or budget may keep an echo.
+func (w *Watch) Slack() base.Time { return period(w.said.slack) }
+
+// Slowest is the slack of the slowest of its other neighbors, as far as the promises cover that.
+func (w *Watch) Slowest() base.Time { return min(period(w.said.slowest), safety.LongestRoundTrip) }
+
+// Cost is how long it says that it would take to call a feeder.
+func (w *Watch) Cost() base.Time { return max(period(w.said.cost), base.UsualCost) }
+
+// Lagging reports whether it says that it is so short of CPU that queries should go round it.
+func (w *Watch) Lagging() bool { return period(w.said.lag) >= NotableLag }
+
+// Jam reports whether it last said that its link may jam without warning, and whether it has.
+func (w *Watch) Jam() (fragile, jammed bool) { return w.said.fragile, w.said.fragile && w.said.flooded }
+
+// Choked reports whether it has said that it is fragile, and that it is losing tries.
+func (w *Watch) Choked() bool { return w.said.fragile && w.said.loss > 0 }
+
+// unresolved is how much longer than a fade the loss that it states may silence it. Loss hits ARP too,
+// and while either end of its link asks in vain, all tries fail together. So only one a second counts.
+func (w *Watch) unresolved() base.Time {
+	switch loss := float64(w.said.loss) / 100; {
+	case loss == 0:
+		return 0
+	case w.said.speaks:
+		return 0
+	case loss < HeavyLoss:
+		questions := base.Time(triesFor(verdictOdds, loss)) - safety.Rechecks
+		return max(questions*safety.ResolveEvery-safety.Fade, 0)
+	}
+	return safety.LongestUnresolved - safety.Fade
+}
