@@ -101,18 +101,20 @@ func (m *tenureModel) repairs(s *world, g int, try try) {
 		condemned |= t.suspects
 	}
 	for n := range condemned.all() {
-		try(step{"X finds Y dead", g, n}, func(s *world) {
-			m.suspect(s, g, n)
-			s.tables[g].holds.put(n, false)
-			if m.with(ConsentLapses) && s.tables[n].heldBy.has(g) {
-				s.tables[n].lapsed = true
-			}
-			for other := range s.running.all() {
-				if g == m.judgeAt && s.blocked.has(n) && s.tables[other].view().has(n) && !m.with(VetoOutlastsVerdicts) {
-					s.witnesses.put(other, m.with(VetoOfWitnesses))
-				}
-			}
-		})
+		try(step{"X finds Y dead", g, n}, func(s *world) { m.condemn(s, g, n) })
+	}
+}
+
+func (m *tenureModel) condemn(s *world, g, n int) {
+	m.suspect(s, g, n)
+	s.tables[g].holds.put(n, false)
+	if m.with(ConsentLapses) && s.tables[n].heldBy.has(g) {
+		s.tables[n].lapsed = true
+	}
+	for other := range s.running.all() {
+		if g == m.judgeAt && s.blocked.has(n) && s.tables[other].view().has(n) && !m.with(VetoOutlastsVerdicts) {
+			s.witnesses.put(other, m.with(VetoOfWitnesses))
+		}
 	}
 }
 

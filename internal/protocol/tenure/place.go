@@ -91,7 +91,9 @@ func (t *Tenure) Unheld() bool {
 	return last != nil && t.lapsed(last)
 }
 
-func (t *Tenure) lapsed(n *overlay.Neighbor) bool { return t.Self.Now-n.HeardAt() > safety.ConsentLasts }
+func (t *Tenure) lapsed(n *overlay.Neighbor) bool {
+	return t.Self.Now-n.HeardAt() > safety.ConsentLasts
+}
 
 // held reports whether no obstacle is left. One that has stood for long no longer counts: the
 // neighbors that still list it have by then had their views, which list this gateway, confirmed by it.
