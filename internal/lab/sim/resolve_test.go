@@ -14,6 +14,16 @@ import (
 // A host that has lost a link-layer address asks for it once a second, and sends nothing that way until it has an answer.
 const resolveEvery = time.Second
 
+// forgetfulFleet has machines that are not steady: they forget their router's address with the carrier, as Linux does by default.
+func forgetfulFleet(t *testing.T, size int) (fleet, []*Node) {
+	f, nodes := newFleet(t, Settings{Seed: 1}, size)
+	for _, n := range nodes {
+		n.Config.Steady = false
+	}
+	f.must(f.Converge(nodes))
+	return f, nodes
+}
+
 // unresolved stops what a gateway sends, or else what its router sends to it, while others keep looking it up.
 func (f fleet) unresolved(n *Node, atRouter bool, period time.Duration) []*Call {
 	from, to := []*Node{n}, except(f.Nodes(), n)
@@ -33,7 +43,8 @@ func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
 	const fade, promptly = 1500 * time.Millisecond, 50 * time.Millisecond
 	for name, silence := range map[string]time.Duration{"answered at once": promptly, "asked in vain": resolveEvery + promptly} {
 		t.Run(name, func(t *testing.T) {
-			f, nodes := convergedFleet(t, 100)
+			t.Parallel()
+			f, nodes := forgetfulFleet(t, 100)
 			f.forbidEvictions()
 			for i, n := range everyNth(nodes[20:], 8) {
 				calls := f.schedule(fade, 20, nodes[:10], *LookupCall(n.ID()))
@@ -54,12 +65,7 @@ func TestAFadeThatTakesTheCarrierGetsNobodyDenied(t *testing.T) {
 func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 	for _, silence := range []time.Duration{4 * resolveEvery, 10 * resolveEvery, 13 * resolveEvery} {
 		t.Run(silence.String(), func(t *testing.T) {
-			t.Parallel()
-			f, nodes := newFleet(t, Settings{Seed: 1}, 100)
-			for _, n := range nodes {
-				n.Config.Steady = true // the verdicts then rest on its speaking up alone
-			}
-			f.must(f.Converge(nodes))
+			f, nodes := convergedFleet(t, 100) // its machines are steady, so the verdicts rest on speaking up alone
 			lossy := everyNth(nodes[20:], 16)
 			f.Degrade(lossy, link.Profile{Loss: 0.3})
 			f.RunFor(30 * time.Second)
@@ -75,7 +81,8 @@ func TestALossyLinkWhoseRouterLosesItForSecondsGetsNobodyDenied(t *testing.T) {
 func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 	for name, atRouter := range map[string]bool{"at the gateway": false, "at the router": true} {
 		t.Run(name, func(t *testing.T) {
-			f, nodes := convergedFleet(t, 100)
+			t.Parallel()
+			f, nodes := forgetfulFleet(t, 100)
 			lossy := everyNth(nodes[20:], 16)
 			f.Degrade(lossy, link.Profile{Loss: 0.3})
 			f.RunFor(30 * time.Second)
@@ -89,8 +96,7 @@ func TestALossyLinkThatLosesItsRouterForSecondsGetsNobodyDenied(t *testing.T) {
 
 // denialAfterLossFor has a gateway lose its router once its link has been lossy for a period.
 func denialAfterLossFor(t *testing.T, gateway int, period time.Duration) error {
-	f, nodes := newFleet(t, Settings{Seed: 1}, 40)
-	f.must(f.Converge(nodes))
+	f, nodes := forgetfulFleet(t, 40)
 	f.Degrade(nodes[gateway:gateway+1], link.Profile{Loss: 0.3})
 	f.RunFor(period)
 	if slices.ContainsFunc(f.finish(f.unresolved(nodes[gateway], false, 10*resolveEvery)), func(c *Call) bool { return c.Answer.Outcome == search.NotFound }) {

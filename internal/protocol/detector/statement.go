@@ -20,7 +20,7 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 		n.Slowed = m.Slowed
 	}
 	if steady && m.Neighbor && !m.Steady && d.Own.Steady && !slices.ContainsFunc(d.table.Neighbors, func(o *overlay.Neighbor) bool { return o != n && unsteady(o) }) {
-		d.ProbeAll((*overlay.Neighbor).Steady) // they were told that all its ways are
+		d.probeAll((*overlay.Neighbor).Steady) // they were told that all its ways are
 	}
 	d.tellOfSlowWitness(n)
 	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() {
@@ -47,6 +47,6 @@ func (d *Detector) tellOfSlowWitness(n *overlay.Neighbor) {
 	takes := int(inUnits(min(asWitness(n), safety.LongestRoundTrip)))
 	stale := func(other *overlay.Neighbor) bool { return other != n && takes > int(other.ToldSlowest)*5/4 }
 	if takes > 0 {
-		d.ProbeAll(stale)
+		d.probeAll(stale)
 	}
 }
