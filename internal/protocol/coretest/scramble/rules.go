@@ -66,11 +66,12 @@ var spared = map[string]string{
 	"contact.parts.candidates":  wiring,
 	"contact.Twin.contacts":     wiring,
 
-	"detector.Own.Confirms":    setting,
+	"detector.Own.Steady":      setting,
 	"census.Census.expected":   setting,
 	"inquiry.inquiry.request":  clients,
 	"reply.bundle.encoded":     "it follows from the report, and ends with the bundle",
 	"register.Register.config": setting,
+	"register.Register.began":  "it is fixed at the start",
 	"route.Parts.Profile":      setting,
 	"search.Searches.table":    clients,
 	"search.lobby.guests":      clients,
