@@ -31,7 +31,6 @@ func (h *hooks) PresumedDead(n *overlay.Neighbor, lastView []wire.Pointer) {
 	h.census.ExpectLoss()
 	h.contacts.Inherit(lastView)
 	h.tenure.PresumedDead(n)
-	h.tenure.Vetoes.PresumedDead(n)
 	h.join.PresumedDead()
 }
 

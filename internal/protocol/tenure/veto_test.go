@@ -44,8 +44,10 @@ func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 }
 
 func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
-	r := tenured(t, lower, near, edge)
+	r := tenured(t, lower, near, inside, edge)
+	r.Lose(inside, overlay.Silent)
 	r.Lose(edge, overlay.Silent)
+	r.Pass(safety.VetoEvery)
 	word := func() *wire.Veto {
 		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Named: []wire.Named{{ID: inside}}}
 	}

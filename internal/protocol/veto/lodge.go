@@ -76,7 +76,7 @@ func (v *Vetoes) lodge() {
 	}
 	v.untold = v.toTell(upheld, v.Bridging())
 	v.words = [...]wire.Veto{
-		{Lasts: wire.SpanOf(v.lasts()), Bridged: bridged, Named: heard},
+		{Lasts: wire.SpanOf(v.lasts()), Bridged: bridged, Swamped: v.swamped(), Named: heard},
 		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
 	}
 	if v.unpaced() {

@@ -154,17 +154,22 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 
 // PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
+	l := v.renew(n.ID, base.LongAgo)
+	l.missedAt, l.unexplained = v.Self.Now, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
 	if n.Probing() {
-		l := v.renew(n.ID, base.LongAgo)
-		l.missedAt, l.unexplained = n.Challenge().FirstAt, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
+		l.missedAt = n.Challenge().FirstAt
 	}
-	if left := n.WitnessDueAt() - v.Self.Now; n.Slowest() >= distant && left > 0 {
+	if left := n.AwaitedUntil(v.Self.Now, false) - v.Self.Now; n.Slowest() >= distant && left > 0 {
 		v.spread(&wire.Veto{Lasts: wire.SpanOf(left), Untried: true, Named: []wire.Named{{ID: n.ID}}}, v.Self.ID)
 	}
 }
 
-// OnVouched lodges a veto for a suspect that a helper has just heard.
-func (v *Vetoes) OnVouched(id skipplus.ID) { v.spread(only(id), v.Self.ID) }
+// OnVouched lodges a veto for a suspect that a helper has just heard. One that is not acknowledged yet needs none.
+func (v *Vetoes) OnVouched(id skipplus.ID) {
+	if n := v.Table.Neighbors.Find(id); n == nil || !n.Joining {
+		v.spread(only(id), v.Self.ID)
+	}
+}
 
 // spread renews the vetoes on some ids, and passes them on to others than the gateway that they came from.
 func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
@@ -182,7 +187,9 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		l := v.renew(id, held)
 		if heardAt := until - m.Lasts.Duration(); wanted && !m.Untried {
 			l.apartSince = min(l.apartSince, heardAt)
-			l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
+			if m.Swamped {
+				l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
+			}
 		}
 		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
 			continue
@@ -193,7 +200,9 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	}
 	for _, n := range v.Table.Neighbors {
 		if len(told[n]) > 0 {
-			v.post(n.Address, &wire.Veto{Lasts: m.Lasts, Bridged: m.Bridged, Untried: m.Untried, Hops: m.Hops + 1, Named: told[n]})
+			word := *m
+			word.Hops, word.Named = m.Hops+1, told[n]
+			v.post(n.Address, &word)
 		}
 	}
 }
