@@ -43,12 +43,39 @@ Twenty real agents at four sites, with three uplinks and two LAN-only machines a
 | A flat uplink and a LAN that are both a /24 in 10/8 | 5, and 13 on 0.5.0 | 6 of 24, as on 0.5.0 | 0 |
 | Two of each site's five run 0.5.0 | 9 | 21 of 24 | 3 |
 
+## Proof that a subnet is shared
+
+The rank is a guess, and three layouts beat it: a flat uplink that ranks like the LAN, one that ranks lower, and a head behind a port forward, which has no second link and relayed for its LAN.
+
+Two machines that have one address at once are proof, with no timer. So wherever the rank would allow an address, a gateway *claims* it to each stranger on another link, and has that pass the claim on to the same address at its own site.
+Whoever owns that address too marks the subnet as shared, which ranks below all others, and tells those who claim it or call from it. A machine with one link and no translation sends nothing, nor does one whose other links rank lower.
+
+Where no address occurs twice, a claim that fails to come back three times through one peer makes the link *split*. A broken cable does that too, so it only breaks a tie, and confines nobody.
+
+Runs with a wrong address, on real agents in namespaces (`addresses_linux_test.go`):
+
+| Layout | Before | With proof | And split links |
+|---|---|---|---|
+| Uplink and LAN rank alike | 4 of 4 | 0 of 4 | 0 of 12 |
+| The uplink ranks lower | 4 of 4 | 0 of 4 | 0 of 12 |
+| Heads behind port forwards | 4 of 4 | 0 of 4 | 0 of 12 |
+| They rank alike, and no address occurs twice: gateways with uplinks | 4 of 4 | 4 of 4 | 0 of 12 |
+
+The last row took five tries. Misses that were counted for all peers were reset by site mates (7 of 8 wrong, then 3 of 5 with a repeat at once). One slot for the last return took a burst of claims for misses, and split the uplink (6 of 6).
+Then a trace showed the audit forgetting the address, and a LAN-only mate naming the next (4 of 4). A gateway with no address now takes the one that its witness reaches.
+
+To let a split outrank the guess was not built: one site mate with a dead uplink would move its head onto the LAN, and confine the fleet.
+
+## Limits
+
+These await a check by someone else.
+
+- **A LAN-only gateway, where no address occurs twice and the rank is no help.** In one run the sites have separate LANs. In another they have one, whose switches have lost touch. Every datagram fares alike in both, and in the second P8 owes a found, since a neighbor reaches it. Its address then means no other gateway.
+- **A lone gateway behind a masquerading router that keeps its port.** That is the same on the wire as a one-to-one translation behind a firewall that passes only replies. NAT traversal is out of scope. In a fleet of two, a translated gateway needs `--advertise`.
+
 ## What is left
 
-- Two links that rank alike, neither of which is reached from beyond, behave as in 0.5.0. `--listen` on every machine mends that. A peer that states this machine's own address would show which link is shared, and is not used yet.
-- A lone gateway behind a masquerading router that keeps its port passes for one behind a one-to-one translation, as in 0.5.0. In a fleet of two, a translated gateway needs `--advertise`.
 - A gateway of 0.5.0 with both links still bridges them.
-- A LAN-only gateway behind a relay that is on no second link cannot be told from one behind a block, and is found.
-- A machine with two links cannot tell a site's LAN from a small flat fleet that one far gateway has joined through it. Under 20 neighbors it takes the link for a site's. `--listen` mends that.
+- A machine with two links cannot tell a site's LAN from a small flat fleet that one far gateway has joined through it. Under 20 neighbors it goes by the rank. `--listen` mends that.
 - With a strict reverse-path filter, the test of a routed side link fails. Its gateways are then reached by relay, and need another seed.
 - Behind a masquerading head, some gateways with uplinks warned `relayed`, and some heads `unreachable_address`, when their LAN took their port. That was not traced.

@@ -88,6 +88,92 @@ func TestAnAddressOnALANThatSitesShareIsNeverGivenOut(t *testing.T) {
 	}
 }
 
+// flatSites starts sites whose LANs are all 10.0.0.0/24, with hosts from these numbers on. Three of each site's four are also on a flat uplink.
+func flatSites(t *testing.T, uplink string, firstHosts ...int) (fleet, inner machines) {
+	key, switches := fernmoor.NewKey(), newMachine(t)
+	for site, first := range firstHosts {
+		for i := range 4 {
+			m, seed := newMachine(t), fmt.Sprintf("10.0.0.%d:7470", first)
+			m.plug("lan", fmt.Sprintf("10.0.0.%d/24", first+i), switches, fmt.Sprint("site", site), fmt.Sprint("s", site, "-", i))
+			if i == 0 {
+				seed = uplink + ".1:7470"
+			}
+			if i < 3 {
+				fleet = append(fleet, m)
+				m.plug("wan", fmt.Sprintf("%s.%d/24", uplink, len(fleet)), switches, "uplinks", fmt.Sprint("u", len(fleet)))
+			} else {
+				inner = append(inner, m)
+			}
+			m.start(fernmoor.ID((site+1)<<8+i), key, "--seed", seed)
+		}
+	}
+	return fleet, inner
+}
+
+// No subnet's number says here which link is the sites' own.
+func TestASharedLANIsToldFromAFlatUplink(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		uplink     string
+		firstHosts []int
+		// proved: two machines have one address. Otherwise the LANs could be one whose switches have lost touch.
+		proved bool
+	}{
+		"that ranks alike":       {"10.9.0", []int{10, 10, 20}, true},
+		"that ranks lower":       {"192.168.9", []int{10, 10, 20}, true},
+		"if no address is twice": {"10.9.0", []int{10, 20, 30}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			fleet, inner := flatSites(t, c.uplink, c.firstHosts...)
+			if !c.proved {
+				inner = nil
+			}
+			fleet.awaitJoins()
+			fleet.neverAt(5*time.Second, "10.0.0.", append(inner, fleet...))
+			for i, m := range fleet {
+				fleet.awaitAt(10*time.Second, m.id, fmt.Sprintf("%s.%d:7470", c.uplink, i+1))
+			}
+			inner.awaitWarning("unreachable_address")
+		})
+	}
+}
+
+func (fleet machines) awaitWarning(code string) {
+	for _, m := range fleet {
+		within(m.t, 20*time.Second, "the warning of "+m.id.String(), func() bool { return m.warns(code) })
+	}
+}
+
+// Each site's router forwards a port to the head, which has no link but the LAN, and could relay for the machine beside it.
+func TestAHeadBehindAPortForwardDoesNotBridgeASharedLAN(t *testing.T) {
+	t.Parallel()
+	needs(t, "nft")
+	key := fernmoor.NewKey()
+	core, fleet := routedFleet(t, key, 2, firstAsSeed...)
+	var inner machines
+	for _, subnet := range []int{10, 20} {
+		router, head, mate := newRouter(t), newMachine(t), newMachine(t)
+		router.uplink(core, subnet)
+		head.plug("lan", "192.168.1.10/24", router, "lan", "head")
+		mate.plug("lan", "192.168.1.11/24", router, "lan", "mate")
+		router.sh(`ip addr add 192.168.1.1/24 dev lan; nft 'table ip n {
+			chain i { type nat hook prerouting priority -100; ip daddr 10.%d.0.2 udp dport 7470 dnat to 192.168.1.10; }
+			chain o { type nat hook postrouting priority 100; ip saddr 192.168.1.10 oifname "wan%[1]d" masquerade; }
+		}'`, subnet)
+		head.sh("ip route add default via 192.168.1.1")
+		mate.sh("ip route add default via 192.168.1.1")
+		head.start(fernmoor.ID(subnet<<8), key, append(firstAsSeed, "--advertise", fmt.Sprintf("10.%d.0.2:7470", subnet))...)
+		fleet, inner = append(fleet, head), append(inner, mate)
+	}
+	for i, m := range inner {
+		m.start(fleet[2+i].id+1, key, "--seed", "192.168.1.10:7470")
+	}
+	fleet.awaitJoins()
+	fleet.neverAt(15*time.Second, "192.168.", append(inner, fleet...))
+	inner.awaitWarning("unreachable_address")
+}
+
 func TestAnAddressOnALANThatIsRoutedIsGivenOut(t *testing.T) {
 	t.Parallel()
 	key := fernmoor.NewKey()

@@ -12,7 +12,7 @@ With one seed behind a port forward that rewrites its callers, other gateways we
 A gateway took any address that a peer named, and a relay could prove one that nobody else reached.
 
 ## Fix
-An address must be the machine's own or map to it one to one, and not on a side link. [The rule](../addresses.md) has the measurements, and the layouts that it does not cover.
+An address must be the machine's own or map to it one to one, and not on a side link. Two gateways with one address prove that its subnet is shared. [The rule](../addresses.md) has the measurements, and two limits.
 
 ## Cost
 A gateway behind a translation that is not one to one, or in a fleet of two, needs `--advertise`. One with only a LAN address that is not routed stays out, and warns.
@@ -21,4 +21,4 @@ A gateway behind a translation that is not one to one, or in a fleet of two, nee
 Proving a link by an echo through a far neighbor.
 
 ## Test
-`TestAPortForwardGivesNoCallerAnotherAddress`, `TestAnAddressOnALANThatSitesShareIsNeverGivenOut`, `TestAnAddressOnALANThatIsRoutedIsGivenOut` and `session/reach_test.go`.
+`TestAPortForwardGivesNoCallerAnotherAddress`, `TestAnAddressOnALANThatSitesShareIsNeverGivenOut`, `TestASharedLANIsToldFromAFlatUplink`, `TestAHeadBehindAPortForwardDoesNotBridgeASharedLAN`, `TestAnAddressOnALANThatIsRoutedIsGivenOut` and `session/reach_test.go`.

@@ -62,6 +62,9 @@ func (p *Port) LearnAddress(address netip.AddrPort) bool {
 	if p.noteNamed(address); address == own.current || !p.owns(address) {
 		return !misnamed && p.misnamedBy(p.sender.Address)
 	}
+	if !base.Usable(own.current) {
+		address = p.widened(address)
+	}
 	better := p.wider(address, own.current) || base.Usable(own.current) && !p.owns(own.current)
 	if !better && (own.pinned || p.onSideLink(address)) {
 		return false

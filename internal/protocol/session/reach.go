@@ -19,14 +19,14 @@ import (
 const (
 	// beyondLasts is how long word of another machine shows that the fleet is wider than the side links.
 	beyondLasts = time.Hour
-	// maxRouted is more links than a gateway's machine has.
-	maxRouted = 8
+	// maxMarked is more links than a gateway's machine has.
+	maxMarked = 8
 	// testEvery is the least time between tests of a side link.
 	testEvery = time.Second
 )
 
-// How wide a link is. Between these two come the guesses of widthOf.
-const narrowest, widest = 0, math.MaxInt
+// How wide a link is. The guesses of widthOf lie below unshared, which is added unless the link is known to be shared.
+const narrowest, unshared, widest = 0, 1 << 16, math.MaxInt
 
 // reused are the ranges that are numbered alike at site after site, the likeliest first.
 var reused = []netip.Prefix{netip.MustParsePrefix("192.168.0.0/16"), netip.MustParsePrefix("172.16.0.0/12")}
@@ -63,10 +63,14 @@ func (unknownMachine) Reached(netip.AddrPort)                  {}
 
 // reach is what has been seen of how far the machine's links are reached from.
 type reach struct {
-	// routed has the marks of the links that are no side links, the newest first. Junk is no link's mark.
-	routed [maxRouted]uint32
+	// routed are the links that are no side links, and shared those that exist at other sites too.
+	routed, shared marks
+	// returned has the links and peers through which claims have come back, and split the links on which they have failed to.
+	returned, split marks
+	// witness is the last peer on a wider link to have shown one to be shared or split.
+	witness netip.AddrPort
 	// beyondAt is when another machine was last heard of, that is on no side link.
-	beyondAt, testedAt base.Time
+	beyondAt, testedAt, claimedAt base.Time
 	// lastSource is the last datagram's, for each IP version.
 	lastSource [2]struct {
 		source netip.AddrPort
@@ -74,10 +78,6 @@ type reach struct {
 	}
 	// turnedAway is this gateway's address when a peer last took that to be on a side link.
 	turnedAway netip.AddrPort
-}
-
-func markOf(link netip.Prefix) uint32 {
-	return base.Fingerprint(wire.Pointer{Address: netip.AddrPortFrom(link.Addr(), uint16(link.Bits()))}) | 1
 }
 
 // RunOn tells the port of its machine. Nil is one of which nothing is known.
@@ -97,10 +97,15 @@ func (p *Port) linkOf(address netip.AddrPort) (link netip.Prefix, width int) {
 		if !link.Contains(address.Addr()) {
 			continue
 		}
-		if slices.Contains(p.reach.routed[:], markOf(link)) {
+		switch {
+		case p.reach.routed.has(markOf(link)):
 			return link, widest
+		case p.reach.shared.has(markOf(link)):
+			return link, widthOf(link)
+		case p.reach.split.has(markOf(link)):
+			return link, unshared + 2*widthOf(link) - 1
 		}
-		return link, widthOf(link)
+		return link, unshared + 2*widthOf(link)
 	}
 	return link, widest
 }
@@ -138,12 +143,21 @@ func (p *Port) NoteGateway(address netip.AddrPort) {
 }
 
 func (p *Port) confines(address netip.AddrPort) bool {
-	return p.onSideLink(address) && (p.self.Now-p.reach.beyondAt).Abs() < beyondLasts
+	if !p.onSideLink(address) || (p.self.Now-p.reach.beyondAt).Abs() >= beyondLasts {
+		return false
+	}
+	own, ownWidth := p.linkOf(p.address.current)
+	side, sideWidth := p.linkOf(address)
+	onlySplit := ownWidth == sideWidth+1 && widthOf(own) == widthOf(side)
+	return !onlySplit
 }
 
 // Confined reports whether a sender's address is on a side link, in a fleet that reaches beyond that.
 // A relay that hears it has judged that for itself, and may know the link to be routed.
 func (p *Port) Confined(from *Sender) bool {
+	if !from.Via.IsValid() && p.onSharedLink(from.Address) && p.Translated() {
+		return from.Revision > 0 // A caller that a port forward puts on the link must state its own address, which 0.5.0 does not.
+	}
 	return (!from.Via.IsValid() || base.Local(from.Address)) && p.confines(from.Address)
 }
 
@@ -171,8 +185,7 @@ func (p *Port) TestOf(from *Sender) *wire.Relay {
 // TrustLinkOf makes the link of an address no side link, for the rest of this run.
 func (p *Port) TrustLinkOf(address netip.AddrPort) {
 	if link, width := p.linkOf(address); link.IsValid() && width != widest {
-		copy(p.reach.routed[1:], p.reach.routed[:])
-		p.reach.routed[0] = markOf(link)
+		p.reach.routed.add(markOf(link))
 	}
 }
 
