@@ -56,13 +56,15 @@ Runs with a wrong address, on real agents in namespaces (`addresses_linux_test.g
 
 | Layout | Before | With proof | And split links |
 |---|---|---|---|
-| Uplink and LAN rank alike | 4 of 4 | 0 of 4 | 0 of 12 |
-| The uplink ranks lower | 4 of 4 | 0 of 4 | 0 of 12 |
-| Heads behind port forwards | 4 of 4 | 0 of 4 | 0 of 12 |
-| They rank alike, and no address occurs twice: gateways with uplinks | 4 of 4 | 4 of 4 | 0 of 12 |
+| Uplink and LAN rank alike | 4 of 4 | 0 of 4 | 0 of 24 |
+| The uplink ranks lower | 4 of 4 | 0 of 4 | 0 of 24 |
+| Heads behind port forwards | 4 of 4 | 0 of 4 | 0 of 24 |
+| They rank alike, and no address occurs twice: gateways with uplinks | 4 of 4 | 4 of 4 | 0 of 24 |
 
 The last row took five tries. Misses that were counted for all peers were reset by site mates (7 of 8 wrong, then 3 of 5 with a repeat at once). One slot for the last return took a burst of claims for misses, and split the uplink (6 of 6).
 Then a trace showed the audit forgetting the address, and a LAN-only mate naming the next (4 of 4). A gateway with no address now takes the one that its witness reaches.
+
+In the first row 1 run of 12 then listed a LAN-only gateway: a link that was split first was claimed no more, and so never proved shared. It is now claimed on, and a relay that bridges a shared link is told.
 
 To let a split outrank the guess was not built: one site mate with a dead uplink would move its head onto the LAN, and confine the fleet.
 

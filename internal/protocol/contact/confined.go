@@ -14,15 +14,15 @@ func (c *Contacts) Screen(from *session.Sender, message wire.Message) bool {
 	if !c.port.Confined(from) {
 		return true
 	}
-	c.turnAway(from, message)
+	c.TurnAway(from, message)
 	return false
 }
 
-// turnAway takes the first message from a sender that is confined to a side link, in place of all else.
+// TurnAway takes the first message from a sender that is confined to a side link, in place of all else.
 //
 // The answer states this gateway's own address, and a caller that has a wider one will send from that when it tries there.
 // One that has none is told so. Its link may be routed after all, so that is tested.
-func (c *Contacts) turnAway(from *session.Sender, message wire.Message) {
+func (c *Contacts) TurnAway(from *session.Sender, message wire.Message) {
 	m, ok := message.(*wire.Sync)
 	if !ok || m.Nonce == 0 || from.Via.IsValid() {
 		return

@@ -42,7 +42,7 @@ func TestWhatAConfinedGatewayIsTold(t *testing.T) {
 			}
 		}
 		c.m.Nonce = base.TryMask + 1
-		f.turnAway(f.sender(wire.Pointer{ID: 20, Address: c.from}), &c.m)
+		f.TurnAway(f.sender(wire.Pointer{ID: 20, Address: c.from}), &c.m)
 		if f.run(time.Second); stated != wide || !heard || echo != c.echo || (f.relayed == 1) != c.tested || f.Len() > 0 {
 			t.Errorf("%s: told to call %v, warned: %v, echoed: %v, tested %d times, %d candidates", name, stated, heard, echo, f.relayed, f.Len())
 		}

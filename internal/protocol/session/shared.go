@@ -58,9 +58,9 @@ func (p *Port) Compare(from *Sender, message wire.Message, post poster) {
 		p.onClaim(from, m, post)
 	case *wire.Sync:
 		switch {
-		case from.Via.IsValid():
 		case p.onSharedLink(from.Address) && !p.onSharedLink(p.address.current):
-			post(from.Source, &wire.Claim{Address: from.Address, Shared: true})
+			post(p.source, &wire.Claim{Address: from.Address, Shared: true}) // to the sender, or to a relay that bridges its link
+		case from.Via.IsValid():
 		case from.Source != from.Address && p.onSplitLink(from.Address):
 			post(from.Source, &wire.Claim{Address: from.Address, Tried: true}) // it will see for itself
 		case !m.Neighbor || !p.SameLink(p.address.current, from.Source) && (p.self.Now-p.address.changedAt).Abs() < pinWithin:
@@ -142,7 +142,7 @@ func hostOn(link netip.Prefix) netip.AddrPort { return netip.AddrPortFrom(link.A
 // rivals reports whether the link of an address is not known to reach far, and would yet be no side link beside a peer's.
 func (p *Port) rivals(address, peer netip.AddrPort) bool {
 	_, width := p.linkOf(address)
-	return width != widest && address.Addr().Is4() == peer.Addr().Is4() && (!p.wider(peer, address) || p.Translated())
+	return width != widest && address.Addr().Is4() == peer.Addr().Is4() && (!p.wider(peer, address) || p.onSplitLink(address) || p.Translated())
 }
 
 func (p *Port) onSplitLink(address netip.AddrPort) bool {
