@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 )
 
@@ -45,16 +44,7 @@ func TestClientsCannotSwellAnAgentThatKnowsAWholeFleetOfLongNames(t *testing.T) 
 	must(t, os.Mkdir(p.path("data"), 0o700))
 	p.write(t, "data/outage", wholeFleetsRecord(t, 60000, 190))
 	p.useEveryLimit(t)
-	// The API's clients get only what the record leaves. A flood of DNS queries is not charged, and at times takes it past the limit.
-	const withoutAllowanceMiB = 72
-	var passed error
-	peak := p.peakMiB(t)
-	if peak > limitMiB {
-		passed = fmt.Errorf("%.1f MiB resident", peak)
-	}
-	if knownbug.Sometimes(t, "k61-clients-pass-64-mib", passed); peak > withoutAllowanceMiB {
-		t.Error("its clients have had more than the record leaves")
-	}
+	p.checkPeakMemory(t)
 }
 
 func (p *process) useEveryLimit(t *testing.T) {

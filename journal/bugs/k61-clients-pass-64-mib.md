@@ -82,6 +82,14 @@ A soft limit of 42 MiB in place of 46, through `GOMEMLIMIT`, peaked at 63 MiB in
 
 `TestAFleetOfLongProfilesLeavesClientsTheirMemory` is expected to fail.
 
-**The DNS flood.** On a busy machine that test then passed 64 MiB in 2 runs of 18 (64.3 and 64.5), and had in two whole test runs before (64.7 and 66.1). In six traced runs the peak was 52 to 56 MiB
-after all the API's clients, and the flood of DNS queries added the other 8 or 9. Soft limits of 38 and 35 MiB changed nothing (59.7 to 62.5, and 58.7 to 62.1).
-So the test is marked as this bug above 64 MiB, and fails above 72. Untried: charging DNS to the clients' allowance, and refusing its queries with no garbage.
+## The DNS flood that was none
+On a busy machine the test with long names passed 64 MiB in 2 runs of 18. The peak rose by 8 or 9 MiB during its flood of DNS queries, so that was blamed. Wrongly: with the flood left out, it still reached 60 to 61.
+A heap profile showed the first save after an upgrade, a second after the start. It held the 48,000 ids that are not retired three times over. It now makes their table 512 at a time.
+
+| Build, on three cores | Runs | Peak, MiB |
+|---|---|---|
+| Clients wait while the heap is past the collector's goal | 9 | 60.0 to 65.2 |
+| The smaller save (kept) | 10 | 57.6 to 62.4 |
+| Both | 10 | 57.7 to 60.9 |
+
+The wait gains too little to tell from noise, so it was dropped. Soft limits of 38 and 35 MiB had changed nothing. The test has its plain limit of 64 MiB again.

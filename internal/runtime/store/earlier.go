@@ -34,11 +34,16 @@ func (o *Outage) saveCleared() error {
 	if o.cleared = append(o.cleared, o.ledger.TakeCleared()...); len(o.cleared) == 0 {
 		return nil
 	}
+	// A whole fleet's entries at once would take three times the memory of the table.
+	var table register.Table
 	var entries []register.Entry
-	for _, id := range o.cleared {
-		entries = append(entries, register.Entry{Key: id, Version: 1})
+	for ids := range slices.Chunk(o.cleared, entriesAtOnce/8) {
+		entries = entries[:0]
+		for _, id := range ids {
+			entries = append(entries, register.Entry{Key: id, Version: 1})
+		}
+		table, _ = table.With(slices.Values(entries))
 	}
-	table, _ := register.Table{}.With(slices.Values(entries))
 	err := o.readCleared().Save(table)
 	if err == nil {
 		o.cleared = nil
