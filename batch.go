@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
-	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/runtime/batch"
 )
@@ -54,17 +52,13 @@ type Result struct {
 // It goes as fast as the budget allows while leaving room for other requests, and
 // waits for a slow caller. If the context ends first, it yields that as its last error.
 func (g *Gateway) Lookups(ctx context.Context, b Batch) iter.Seq2[Result, error] {
-	return g.lookups(ctx, b, batch.New)
-}
-
-func (g *Gateway) lookups(ctx context.Context, b Batch, newPlan func([]ID, base.Time, gateway.Status) *batch.Batch) iter.Seq2[Result, error] {
 	return func(yield func(Result, error) bool) {
 		if err := cmp.Or(b.Check(), ended(ctx)); err != nil {
 			yield(Result{}, err)
 			return
 		}
 		began, status := time.Now(), g.node().Status()
-		plan := newPlan(b.IDs, 0, status)
+		plan := batch.New(b.IDs, 0, status)
 		// The node answers under its mutex, so there is room for all that can be under way.
 		flying := flight{g, make(chan reply, min(len(b.IDs), batch.MaxInFlight)), map[ID]uint64{}}
 		defer flying.cancel()

@@ -136,22 +136,24 @@ func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {
 // [DefaultLimit] if limit is zero. With a [*RetryError], the page holds the
 // gateways confirmed so far, and others may be missing.
 func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
-	switch err := checkRange(r); {
-	case err != nil:
+	if err := cmp.Or(checkRange(r), checkLimit(limit)); err != nil {
 		return Page{}, err
-	case limit < 0 || limit > MaxLimit:
-		return Page{}, invalid.Errorf("limit %d is not from 1 to %d: ask for further pages with next", limit, MaxLimit)
-	case limit == 0:
-		limit = DefaultLimit
 	}
 	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
-		return g.node().Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
+		return g.node().Range(search.RangeRequest{Range: r, Limit: cmp.Or(limit, DefaultLimit), Timeout: timeout}, done)
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
 		page.Next = &answer.Next
 	}
 	return page, err
+}
+
+func checkLimit(limit int) error {
+	if limit < 0 || limit > MaxLimit {
+		return invalid.Errorf("limit %d is not from 1 to %d: ask for further pages with next", limit, MaxLimit)
+	}
+	return nil
 }
 
 func checkRange(r Range) error {

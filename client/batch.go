@@ -48,7 +48,7 @@ func (c *Client) lookups(ctx context.Context, b fernmoor.Batch) iter.Seq2[fernmo
 		}
 		run.questionDenials()
 		for _, id := range run.ids {
-			if e := run.entries[id]; e.worth > failed && !run.deliver(e, yield) {
+			if e := run.entries[id]; e.words.best() > failed && !run.deliver(e, yield) {
 				return
 			}
 		}
@@ -81,12 +81,10 @@ type batchRun struct {
 
 // entry is what is known of one id.
 type entry struct {
-	best  *fernmoor.Result
-	worth worth
-	// speakers are the agents that have sent a line on it, and deniers those that have not found it.
-	speakers, deniers []int
-	foundAt           time.Time
-	delivered         atomic.Bool
+	best      *fernmoor.Result
+	words     tally
+	foundAt   time.Time
+	delivered atomic.Bool
 }
 
 func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
@@ -97,7 +95,7 @@ func newBatchRun(ctx context.Context, c *Client, b fernmoor.Batch) *batchRun {
 		lineAt: make([]time.Time, len(c.agents)),
 	}
 	for _, id := range r.ids {
-		r.entries[id] = new(entry)
+		r.entries[id] = &entry{words: make(tally, len(c.agents))}
 	}
 	r.open = len(r.ids)
 	r.progressAt.Store(new(time.Now()))
@@ -196,7 +194,7 @@ func (r *batchRun) gather(ctx context.Context, yield func(fernmoor.Result, error
 
 // over reports whether no more results will come, and no agent is about to be excused from those that are held.
 func (r *batchRun) over() bool {
-	return r.panel.exhausted() && (len(r.held) == 0 || !r.panel.awaitsAny(false))
+	return r.panel.exhausted() && (len(r.held) == 0 || len(make(tally, len(r.lineAt)).holdouts(r.panel.awaits)) == 0)
 }
 
 // note takes in an agent's result, and returns its entry if that is still open.
@@ -205,18 +203,18 @@ func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
 	if r.lineAt[from] = time.Now(); e.delivered.Load() {
 		return nil
 	}
-	e.speakers = append(e.speakers, from)
-	switch {
-	case value == final && e.worth == final:
+	best := e.words.best()
+	switch e.words[from] = value; {
+	case value == final && best == final:
 		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []fernmoor.Peer{result.Gateway.Peer}, result.Conflict))
 	case value == final:
 		e.foundAt, r.finds = time.Now(), append(r.finds, e)
 		fallthrough
-	case value >= e.worth:
-		e.best, e.worth = result, value
+	case value >= best:
+		e.best = result
 	}
 	if value == cutOff || value == whole {
-		e.deniers, r.held[result.ID] = append(e.deniers, from), e
+		r.held[result.ID] = e
 	}
 	return []*entry{e}
 }
@@ -235,9 +233,8 @@ func (r *batchRun) dueFinds() []*entry {
 // questionDenials turns those that are still held into retries, where there is dissent.
 func (r *batchRun) questionDenials() {
 	for _, e := range r.held {
-		if e.worth != final {
-			denied := func(i int) bool { return slices.Contains(e.deniers, i) }
-			e.best.Err = cmp.Or(r.panel.dissent(denied, e.worth == cutOff), e.best.Err)
+		if e.words.best() != final {
+			e.best.Err = cmp.Or(r.panel.dissent(e.words), e.best.Err)
 		}
 	}
 }
@@ -268,17 +265,15 @@ func (r *batchRun) review() (due []*entry) {
 }
 
 func (r *batchRun) settled(e *entry) bool {
-	awaited := r.awaited[e.worth]
-	for i := range r.panel.agents {
-		if e.worth == final {
-			if !slices.Contains(e.speakers, i) && r.panel.awaitsTwin(i, later(e.foundAt, r.lineAt[i])) {
-				return false
-			}
-		} else if !slices.Contains(e.deniers, i) && (awaited == nil || awaited[i]) {
+	if e.words.best() != final {
+		return e.words.denies(func(i int, cutOff bool) bool { return len(r.awaited) == 0 || r.awaited[denial(cutOff)][i] })
+	}
+	for i, word := range e.words {
+		if word == failed && r.panel.awaitsTwin(i, later(e.foundAt, r.lineAt[i])) {
 			return false
 		}
 	}
-	return e.worth >= cutOff
+	return true
 }
 
 func (r *batchRun) deliver(e *entry, yield func(fernmoor.Result, error) bool) bool {

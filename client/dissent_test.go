@@ -40,6 +40,12 @@ var endings = map[string]func(context.Context, *Client) (fernmoor.Caveats, error
 		page, err := c.Range(ctx, fernmoor.Prefix(0, 0), 0)
 		return page.Caveats, errors.Join(err, page.Doubt())
 	},
+	"stream": func(ctx context.Context, c *Client) (caveats fernmoor.Caveats, ending error) {
+		for line, err := range c.Stream(ctx, fernmoor.StreamRequest{Range: fernmoor.Prefix(0, 0)}) {
+			caveats, ending = line.Caveats, errors.Join(err, line.Doubt())
+		}
+		return caveats, ending
+	},
 	"batch": func(ctx context.Context, c *Client) (caveats fernmoor.Caveats, ending error) {
 		for result, err := range c.Lookups(ctx, fernmoor.Batch{IDs: []fernmoor.ID{2}}) {
 			caveats, ending = result.Caveats, errors.Join(ending, err, result.Err)

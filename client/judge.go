@@ -15,7 +15,7 @@ import (
 // judge tells the caller what the agents' words about a gateway now come to.
 func (r *roll) judge(id fernmoor.ID) {
 	m := r.members[id]
-	life, denial, awaited := r.weigh(m)
+	life, down, stands := r.weigh(m)
 	switch {
 	case life.Event != nil && len(r.rivals(m, life)) > 0:
 		r.judgeRivals(m, life)
@@ -25,11 +25,11 @@ func (r *roll) judge(id fernmoor.ID) {
 		r.tellAlive(m, life.Event)
 	case m.told == nil && r.doubts[id] != nil && r.doubts[id].sought:
 		return
-	case m.told == nil, denial.Event == nil:
+	case m.told == nil, down.Event == nil:
 		delete(r.doubts, id)
-	case !awaited && time.Since(denial.at) < denialLasts:
-		r.tellDown(m, *denial.Event)
-	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && denial.at.After(r.doubts[id].foundAt):
+	case stands && time.Since(down.at) < denialLasts:
+		r.tellDown(m, *down.Event)
+	case r.doubts[id] == nil || r.doubts[id].twins || !r.doubts[id].foundAt.IsZero() && down.at.After(r.doubts[id].foundAt):
 		r.doubts[id] = &doubt{since: time.Now()}
 	}
 	if m.told == nil && !slices.ContainsFunc(m.words, func(w word) bool { return w.Event != nil && w.Kind != fernmoor.EventDown }) {
@@ -37,21 +37,27 @@ func (r *roll) judge(id fernmoor.ID) {
 	}
 }
 
-// weigh returns the strongest word that a gateway is there, the denials as one, and whether an agent that is awaited has given neither.
-func (r *roll) weigh(m *member) (life, denial word, awaited bool) {
+// weigh returns the strongest word that a gateway is there, the latest that it is not, and whether that stands.
+func (r *roll) weigh(m *member) (life, down word, stands bool) {
+	words := make(tally, len(m.words))
 	for i, w := range m.words {
-		switch v := &r.views[i]; {
-		case w.Event == nil && v.vouches():
-			denial = joinDenials(denial, word{Event: &fernmoor.Event{Partitioned: v.partitioned}})
-		case w.Event == nil || w.at.Before(v.trustFrom):
-			awaited = awaited || !v.lapsed || v.adrift
-		case w.Kind == fernmoor.EventDown:
-			denial = joinDenials(denial, w)
-		case life.Event == nil || compareLife(w, life) > 0:
+		if v := &r.views[i]; w.Event == nil && v.vouches() {
+			w = word{Event: &fernmoor.Event{Kind: fernmoor.EventDown, Partitioned: v.partitioned}}
+		} else if w.Event == nil || w.at.Before(v.trustFrom) {
+			continue
+		}
+		if w.Kind == fernmoor.EventDown {
+			if words[i] = denial(w.Partitioned); !down.at.After(w.at) {
+				down = word{new(*w.Event), w.at}
+			}
+		} else if words[i] = final; life.Event == nil || compareLife(w, life) > 0 {
 			life = w
 		}
 	}
-	return life, denial, awaited
+	if down.Event != nil {
+		down.Partitioned = words.marked()
+	}
+	return life, down, words.denies(func(i int, _ bool) bool { return !r.views[i].lapsed || r.views[i].adrift })
 }
 
 // rivals returns where else other agents have another run of the gateway up. That is a twin, or else a move that they have yet to learn of.
@@ -90,19 +96,6 @@ func compareLife(a, b word) int {
 		return 0
 	}
 	return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(len(a.Conflict), len(b.Conflict)), a.at.Compare(b.at))
-}
-
-// joinDenials returns the later. It is marked only if both are.
-func joinDenials(a, b word) word {
-	if a.Event == nil {
-		return b
-	}
-	if a.at.After(b.at) {
-		a, b = b, a
-	}
-	event := *b.Event
-	event.Partitioned = a.Partitioned && b.Partitioned
-	return word{&event, b.at}
 }
 
 func (r *roll) tellAlive(m *member, event *fernmoor.Event) {

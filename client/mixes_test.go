@@ -101,6 +101,15 @@ var requests = map[string]func(context.Context, *Client) listing{
 		l.partitioned, l.err = page.Partitioned, err
 		return l
 	},
+	"stream": func(ctx context.Context, c *Client) (l listing) {
+		began := time.Now()
+		for line, err := range c.Stream(ctx, fernmoor.StreamRequest{Range: fernmoor.Range{To: absent}}) {
+			if l.err, l.partitioned = err, line.Partitioned; line.State == fernmoor.StateUp {
+				l.note(fernmoor.Result{ID: line.Gateway.ID}, time.Since(began))
+			}
+		}
+		return l
+	},
 	"watch": func(ctx context.Context, c *Client) (l listing) {
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
@@ -147,7 +156,7 @@ func TestEveryRequestThroughEveryMixOfAgents(t *testing.T) {
 					}
 					began := time.Now()
 					got := requests[kind](t.Context(), clientOf(t, sites...))
-					judgeMix(t, mix, got, time.Since(began), kind != "watch")
+					judgeMix(t, mix, got, time.Since(began), kind != "watch" && kind != "stream")
 				})
 			})
 		}
@@ -176,7 +185,7 @@ func judgeMix(t *testing.T, mix []temper, got listing, took time.Duration, await
 	if got.err != nil || slices.Contains(got.ids, absent) || got.partitioned != (allCutOff && !slices.Contains(got.ids, 6)) {
 		t.Errorf("got %+v", got)
 	}
-	// A find waits a little for each agent that may be about to name a twin. A watch names it later.
+	// A find waits a little for each agent that may be about to name a twin. A watch or a stream names it later.
 	limit := time.Duration(0)
 	for _, agent := range mix {
 		if awaitsTwins && agent.answersBy > first {

@@ -19,9 +19,6 @@ const (
 )
 
 // panel puts one request to all agents at once, and knows which of them are still worth waiting for.
-//
-// Lookups, ranges, batches and watches all go by its one rule: that a gateway is there stands on any
-// agent's word, and that it is not stands once each agent has said so too or is excused.
 type panel[News any] struct {
 	agents  []*agent
 	reports chan report[News]
@@ -167,35 +164,25 @@ func (p *panel[News]) awaitsTwin(i int, since time.Time) bool {
 
 // dissent returns the retry that takes the place of a negative answer, if an agent has neither agreed nor is excused.
 // A cut-off answer says by itself that it is unsure, and gives way only to trouble that would otherwise stay hidden.
-func (p *panel[News]) dissent(agreed func(agent int) bool, cutOff bool) error {
-	for i, s := range p.seats {
-		if agreed(i) || cutOff && !s.barred() || p.excused(i, false) {
-			continue
-		}
-		cause := "it is still at work"
-		if retry, refused := errors.AsType[*fernmoor.RetryError](s.err); refused {
-			cause = retry.Reason
-		} else if s.err != nil {
-			cause = s.err.Error()
-		}
-		if pulse := &p.agents[i].pulse; pulse.distant && pulse.isUnheard(p.began) && (s.err == nil || errors.As(s.err, new(silenceError))) {
-			cause = "it is silent, and only a timeout of 4 s or more tells a distant agent from one that is off"
-		}
-		return &fernmoor.RetryError{Reason: unheard(p.agents[i].base.Host, cause), After: maxBackoff}
+func (p *panel[News]) dissent(words tally) error {
+	holdouts := words.holdouts(func(i int, cutOff bool) bool { return (!cutOff || p.seats[i].barred()) && !p.excused(i, false) })
+	if len(holdouts) == 0 {
+		return nil
 	}
-	return nil
+	a, err, cause := p.agents[holdouts[0]], p.seats[holdouts[0]].err, "it is still at work"
+	if retry, refused := errors.AsType[*fernmoor.RetryError](err); refused {
+		cause = retry.Reason
+	} else if err != nil {
+		cause = err.Error()
+	}
+	if a.pulse.distant && a.pulse.isUnheard(p.began) && (err == nil || errors.As(err, new(silenceError))) {
+		cause = "it is silent, and only a timeout of 4 s or more tells a distant agent from one that is off"
+	}
+	return &fernmoor.RetryError{Reason: unheard(a.base.Host, cause), After: maxBackoff}
 }
 
 func unheard(host, cause string) string {
 	return fmt.Sprintf("the agent at %s may reach more than the others, and has not said: %s", host, cause)
-}
-
-func (p *panel[News]) awaitsAny(cutOff bool) (awaited bool) {
-	// Each is looked at, so that the waits for several silent agents overlap.
-	for i := range p.agents {
-		awaited = p.awaits(i, cutOff) || awaited
-	}
-	return awaited
 }
 
 // exhausted reports whether to give up: all agents have failed, or one has used up its time and the rest are silent.

@@ -21,34 +21,6 @@ const (
 	loserLingers = time.Second
 )
 
-// worth ranks the replies of several agents.
-type worth int
-
-const (
-	failed worth = iota
-	// unsure is a retry, which may hold part of the answer.
-	unsure
-	// cutOff and whole leave out what their agent does not reach. The first is from the small side of a partition.
-	cutOff
-	whole
-	// final is a reply that no other could better.
-	final
-)
-
-func worthOf(err error, partitioned bool) worth {
-	switch {
-	case err == nil:
-		return final
-	case isRetry(err):
-		return unsure
-	case !errors.Is(err, fernmoor.ErrNotFound):
-		return failed
-	case partitioned:
-		return cutOff
-	}
-	return whole
-}
-
 // reply is what came of one attempt.
 type reply[Value any] struct {
 	value Value
@@ -68,6 +40,8 @@ type question[Value any] struct {
 	thorough bool
 	// ofIsolated, if set, asks an isolated agent that was passed over for the part that it can answer.
 	ofIsolated func(ctx context.Context, a *agent, own fernmoor.ID) reply[Value]
+	// review, if set, is told every so often which agents are excused.
+	review func(excused need)
 }
 
 // ask returns the first final reply, or else the best once no agent that is still out could better it.
@@ -107,14 +81,21 @@ func ask[Value any](ctx context.Context, c *Client, q question[Value]) (Value, e
 	return best.value, cmp.Or(err, best.err)
 }
 
+func tallyOf[Value any](replies []reply[Value]) tally {
+	words := make(tally, len(replies))
+	for i, r := range replies {
+		words[i] = r.worth
+	}
+	return words
+}
+
 // questionDenials turns the negative replies, which are in the order of their agents, into retries if there is dissent.
 func questionDenials[Value any](p *panel[reply[Value]], replies []reply[Value], findsToo bool) {
-	best := slices.MaxFunc(replies, func(a, b reply[Value]) int { return cmp.Compare(a.worth, b.worth) }).worth
-	if best < cutOff || best == final && !findsToo {
+	words := tallyOf(replies)
+	if words.best() < cutOff || words.best() == final && !findsToo {
 		return
 	}
-	answered := func(i int) bool { return replies[i].worth >= cutOff }
-	if retry := p.dissent(answered, best == cutOff); retry != nil {
+	if retry := p.dissent(words); retry != nil {
 		for i := range replies {
 			replies[i].err = retry
 		}
@@ -168,6 +149,9 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]], q question[V
 				continue // Its seat changes next.
 			}
 		case <-reviews.C:
+			if q.review != nil && len(p.agents) > 1 {
+				q.review(p.excused)
+			}
 		case <-ctx.Done():
 			if best < final && errors.Is(ctx.Err(), context.Canceled) {
 				return replies, ctx.Err()
@@ -176,7 +160,7 @@ func gather[Value any](ctx context.Context, p *panel[reply[Value]], q question[V
 		}
 		switch {
 		case best == final && q.caveats != nil && awaitsTwins(p, replies, foundAt):
-		case best == final && !q.thorough, best >= cutOff && !p.awaitsAny(best == cutOff), best < cutOff && p.exhausted():
+		case best == final && !q.thorough, best >= cutOff && len(tallyOf(replies).holdouts(p.awaits)) == 0, best < cutOff && p.exhausted():
 			return replies, nil
 		case p.rejected() != nil:
 			return replies, p.rejected()
@@ -258,12 +242,16 @@ func joinConflicts(shown fernmoor.Peer, given []fernmoor.Peer) (conflict []fernm
 	return conflict
 }
 
-// ask gives the agent all the time that is left, since a second attempt would start its search afresh.
-func (a *agent) ask(ctx context.Context, path string, query url.Values, success string, body any) (partitioned bool, err error) {
+// withTimeout gives the agent all the time that is left, since a second attempt would start its search afresh.
+func withTimeout(ctx context.Context, query url.Values) url.Values {
 	deadline, _ := ctx.Deadline()
 	left, query := max(time.Until(deadline), time.Millisecond), maps.Clone(query)
 	query.Set("timeout", min(left-min(left/10, maxReplyMargin), fernmoor.MaxTimeout).Truncate(time.Microsecond).String())
-	response, err := a.get(ctx, path, query, body)
+	return query
+}
+
+func (a *agent) ask(ctx context.Context, path string, query url.Values, success string, body any) (partitioned bool, err error) {
+	response, err := a.get(ctx, path, withTimeout(ctx, query), body)
 	if err == nil && (response.code != http.StatusOK || response.Outcome != success) {
 		err = a.refusal(response)
 	}

@@ -1,69 +1,185 @@
 package client
 
 import (
-	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
+	"iter"
 	"net/http"
-	"net/http/httptrace"
-	"time"
+	"net/url"
+	"slices"
+	"strings"
+
+	"fernmoor.example/fernmoor"
 )
 
-// leastBytesPerSecond is what the narrowest supported link carries of a body, with room to spare.
-const leastBytesPerSecond = 4000
-
-var (
-	// errEnough ends a stream that its reader has no more use for.
-	errEnough = errors.New("no more lines are wanted")
-	// errGarbled is for a line that no agent would send.
-	errGarbled = errors.New("did not answer as an agent does")
-)
-
-// stream is a request whose answer comes line by line.
-type stream struct {
-	call
-	// opening is how long the agent may take to begin its answer, and pause how long for each line.
-	opening, pause time.Duration
-	// take is given each line, and may be slow. Its error ends the stream.
-	take func(line []byte) error
+// Stream yields the lines of [fernmoor.Gateway.Stream]. A gateway is up as soon as any agent reaches it, and is named again if it proves
+// to have a twin. It is down once all agents agree. It asks again after a retry, until [Config.Timeout] has passed with no more of the range complete.
+func (c *Client) Stream(ctx context.Context, request fernmoor.StreamRequest) iter.Seq2[fernmoor.Line, error] {
+	// The agents are sent no tags, which could hide a twin.
+	return request.Filter(func(yield func(fernmoor.Line, error) bool) {
+		if err := request.Check(); err != nil {
+			yield(fernmoor.Line{Next: request.Range.From}, err)
+			return
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		m := newMuster(request.Range, len(c.agents))
+		// An agent hangs up on a reader that stalls, so its lines are taken in however slow the caller is.
+		go func() { m.end(streamRun{c, m, request.Profiles || len(request.Tags) > 0}.run(ctx)) }()
+		for {
+			lines, ended, err := m.take()
+			for i, line := range lines {
+				if ended && i == len(lines)-1 {
+					yield(line, err)
+					return
+				}
+				if !yield(line, nil) {
+					return
+				}
+			}
+		}
+	})
 }
 
-// follow returns why the stream has ended, or nil if it was for errEnough.
-func (a *agent) follow(ctx context.Context, s stream) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(s.opening, func() { cancel(context.DeadlineExceeded) })
-	defer watchdog.Stop()
-	// Only an agent that has asked for a large body gets the time that it may take to arrive.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() {
-		watchdog.Reset(s.opening + time.Duration(len(s.body))*time.Second/leastBytesPerSecond)
-	}})
-	reply, err := a.send(ctx, s.call)
-	if err != nil {
-		return err
+// streamRun does the asking for one stream, and its muster the judging.
+type streamRun struct {
+	client *Client
+	*muster
+	profiles bool
+}
+
+// run returns the verdict.
+func (r streamRun) run(ctx context.Context) (partitioned bool, err error) {
+	twins := make(chan error, 1)
+	go func() { twins <- r.tellTwins(ctx) }()
+	q := question[fernmoor.Caveats]{
+		try: r.try, ofIsolated: r.ofIsolated, caveats: itself[*fernmoor.Caveats],
+		// An isolated agent is needed until the end, when it is asked for its own gateway.
+		review: func(excused need) { r.review(func(agent int) bool { return !excused(agent, true) }) },
 	}
-	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		response, err := a.read(ctx, reply, new(struct{}))
-		return cmp.Or(err, a.refusal(response))
+	var caveats fernmoor.Caveats
+	for more := true; more; {
+		from := r.next()
+		caveats, err = ask(ctx, r.client, q)
+		err = silenceAsRetry(err)
+		more = isRetry(err) && r.next() > from && ctx.Err() == nil
 	}
-	lines := bufio.NewScanner(reply.Body)
-	for lines.Buffer(nil, maxBodyBytes); ; {
-		watchdog.Reset(s.pause)
-		if !lines.Scan() {
-			return a.failure(ctx, "reading from", cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
+	r.close()
+	return caveats.Partitioned, cmp.Or(err, <-twins)
+}
+
+// tellTwins looks into each id that agents have found at two addresses. Its error says that one could not be settled.
+func (r streamRun) tellTwins(ctx context.Context) (err error) {
+	for pairs := r.takeRivals(); pairs != nil; pairs = r.takeRivals() {
+		for i, finding := range r.client.tellTwins(ctx, pairs) {
+			if err = cmp.Or(err, finding.retry); finding.twins {
+				r.twinned(pairs[2*i : 2*i+2])
+			}
 		}
-		watchdog.Stop()
-		switch err := s.take(lines.Bytes()); {
-		case errors.Is(err, errEnough):
-			return nil
-		case errors.Is(err, errGarbled):
-			return fmt.Errorf("%s %w: %.80q", a.base.Host, err, lines.Bytes())
-		case err != nil:
-			return err
-		}
 	}
+	return err
+}
+
+// try asks an agent for as much of the range as it has yet to complete.
+func (r streamRun) try(ctx context.Context, a *agent) reply[fernmoor.Caveats] {
+	i := slices.Index(r.client.agents, a)
+	var err error
+	if v := r.viewOf(i); !v.done {
+		err = r.follow(ctx, i, v.rest)
+	}
+	if errors.Is(err, fernmoor.ErrInvalid) && strings.HasPrefix(err.Error(), `unknown parameter "stream"`) {
+		err = r.followPages(ctx, i)
+	}
+	partitioned := r.viewOf(i).partitioned
+	return reply[fernmoor.Caveats]{fernmoor.Caveats{Partitioned: partitioned}, err, worthOf(cmp.Or(err, fernmoor.ErrNotFound), partitioned)}
+}
+
+func (r streamRun) follow(ctx context.Context, agent int, rest fernmoor.Range) error {
+	query := rangesQuery(rest)
+	if query.Set("stream", "true"); r.profiles {
+		query.Set("include", "profile")
+	}
+	err := r.client.agents[agent].follow(ctx, stream{
+		call: call{http.MethodGet, "v1/gateways", withTimeout(ctx, query), nil}, opening: fernmoor.MaxTimeout, pause: fernmoor.MaxTimeout,
+		take: func(text []byte) error { return r.parse(agent, text) },
+	})
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return &fernmoor.RetryError{Reason: err.Error()}
+	}
+	return err
+}
+
+// parse takes in one line.
+func (r streamRun) parse(agent int, text []byte) error {
+	var line struct {
+		fernmoor.Peer
+		fernmoor.Caveats
+		State          fernmoor.State
+		Gateway        fernmoor.Record
+		Status, Reason string
+		Next           fernmoor.ID
+	}
+	switch err := json.Unmarshal(text, &line); {
+	case err != nil:
+	case line.State == fernmoor.StateUp && line.Gateway.Address.IsValid():
+		return r.hear(agent, fernmoor.Line{State: line.State, Gateway: line.Gateway, Caveats: line.Caveats})
+	case line.State == fernmoor.StateWaiting, line.State == fernmoor.StateDown:
+		return r.hear(agent, fernmoor.Line{State: line.State, Gateway: fernmoor.Record{Peer: line.Peer}, Caveats: line.Caveats})
+	case line.Status == "complete":
+		r.advance(agent, nil, line.Partitioned)
+		return errEnough
+	case line.Status == "retry":
+		r.advance(agent, &line.Next, line.Partitioned)
+		return &fernmoor.RetryError{Reason: line.Reason}
+	}
+	return errGarbled
+}
+
+// followPages is follow for an agent of release 0.5.0, which has no streams.
+func (r streamRun) followPages(ctx context.Context, agent int) error {
+	for v := r.viewOf(agent); !v.done; v = r.viewOf(agent) {
+		page := pageRequest[fernmoor.Record]{Range: v.rest, profiles: r.profiles}.question().try(ctx, r.client.agents[agent])
+		for _, line := range linesOf(page.value) {
+			if err := r.hear(agent, line); err != nil {
+				return err
+			}
+		}
+		if page.err != nil {
+			return page.err
+		}
+		r.advance(agent, page.value.Next, page.value.Partitioned)
+	}
+	return nil
+}
+
+func linesOf(page recordPage) (lines []fernmoor.Line) {
+	for _, record := range page.Gateways {
+		line := fernmoor.Line{State: fernmoor.StateUp, Gateway: record}
+		if i, contested := search(record.ID, page.Conflict, idOfPeer); contested {
+			line.Conflict = page.Conflict[i:min(i+2, len(page.Conflict))]
+		}
+		lines = append(lines, line)
+	}
+	for _, peer := range page.Silent {
+		lines = append(lines, fernmoor.Line{State: fernmoor.StateDown, Gateway: fernmoor.Record{Peer: peer}, Caveats: fernmoor.Caveats{Partitioned: page.Partitioned}})
+	}
+	return lines
+}
+
+func (r streamRun) ofIsolated(ctx context.Context, a *agent, own fernmoor.ID) (part reply[fernmoor.Caveats]) {
+	if !r.ids.Contains(own) {
+		return part
+	}
+	found := lookupOf(own, url.Values{}).ofIsolated(ctx, a, own)
+	if part.err = found.err; found.worth == final {
+		line := fernmoor.Line{State: fernmoor.StateUp, Gateway: found.value.Gateway, Caveats: found.value.Caveats}
+		if !r.profiles {
+			line.Gateway.Profile = fernmoor.Profile{}
+		}
+		part.err = r.hear(slices.Index(r.client.agents, a), line)
+	}
+	return part
 }

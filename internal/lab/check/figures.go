@@ -26,6 +26,8 @@ const (
 	originNotReady
 	wideRange
 	targetNotReady
+	// survivors has some of the damagedFeeder again, with another wait.
+	survivors
 	kindCount
 )
 
@@ -67,7 +69,7 @@ func (t traffic) figures(from, to int) report.Traffic {
 	return report.Traffic{
 		Answers: report.Answers{
 			Waits: waitsOf(answerKinds...), Live: waitsOf(liveID), Dead: waitsOf(deadID), Absent: waitsOf(absentID),
-			WholeFeeders: waitsOf(wholeFeeder), DamagedFeeders: waitsOf(damagedFeeder),
+			WholeFeeders: waitsOf(wholeFeeder), DamagedFeeders: waitsOf(damagedFeeder), Survivors: waitsOf(survivors),
 		},
 		LeftOut: report.LeftOut{OriginNotReady: waitsOf(originNotReady), WideRanges: waitsOf(wideRange), TargetNotReady: waitsOf(targetNotReady)},
 		Lookups: t.of(allLookups).requests(from, to), Ranges: t.of(allRanges).requests(from, to),

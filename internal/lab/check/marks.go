@@ -57,6 +57,9 @@ func (c *checker) findMarks(watched map[int32][]told) error {
 				if origin, inFleet := c.places[r.Origin]; inFleet && a.Partitioned {
 					c.noteMark(origin, a.Answered+part.DeadlineSlack) // an answer that was given before it may reach its client later
 				}
+				if i := slices.IndexFunc(a.Lines, func(line record.Line) bool { return line.Partitioned }); i >= 0 {
+					c.noteMark(c.places[r.Origin], a.Lines[i].At+part.DeadlineSlack)
+				}
 			}
 		})
 		if err != nil {

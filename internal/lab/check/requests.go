@@ -69,6 +69,7 @@ func (j *requestJudge) judge(part *record.Part, origin int32, request *record.Re
 		j.judgeDeadlineOf(request, attempt, &f, part.DeadlineSlack)
 		if request.IsRange {
 			j.judgePage(request, attempt, &f)
+			j.judgeLines(request, attempt, &f)
 		} else {
 			j.judgeLookup(request, attempt, &f)
 		}
@@ -126,6 +127,11 @@ func (j *requestJudge) count(request *record.Request, f finding) {
 	}
 	asked := j.kindOf(request, f.origin, first, end, during)
 	tagged[asked].add(second, measured)
+	if asked == damagedFeeder && request.Streamed {
+		if known, exist := j.survivorsKnown(request, f.origin, during); exist {
+			tagged[survivors].add(second, known)
+		}
+	}
 	j.see(Judged{Request: request.Request, Kind: slices.Index(answerKinds, asked), Wait: measured.wait, GaveUp: measured.gaveUp})
 
 	o := outcome{attempts: len(request.Attempts), wrong: f.wrong, missed: f.missed, hops: -1, gaveUp: gaveUp, wait: record.Patience}

@@ -57,7 +57,7 @@ func (p *Player) playTrace(ctx context.Context) error {
 		p.costs.noteLag(p.recorder.now() - request.At)
 		clients.underWay.Add(1)
 		call := record.NewCall(request, links.Stretch(request))
-		call.LongestAttempt = p.settings.Attempt
+		call.LongestAttempt, call.Request.Streamed = p.settings.Attempt, links.Streams(request)
 		(&client{clients: clients, origin: origin, call: call}).attempt()
 	}
 	return nil
@@ -88,13 +88,19 @@ func (c *client) attempt() {
 	}
 	ask := c.call.Begin(c.recorder.now())
 	if l := c.origin.life.Load(); l != nil {
-		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Due: time.Now().Add(ask.Timeout), Done: c.answered})
+		l.Ask(instance.Attempt{Ask: ask, IsRange: c.call.Request.IsRange, Due: time.Now().Add(ask.Timeout), Heard: c.heard, Done: c.answered})
 	} else {
 		c.answered(search.Answer{}, errDown)
 	}
 }
 
 var errDown = errors.New("the gateway is down")
+
+func (c *client) heard(partial search.Answer) { c.call.Hear(c.recorder.now(), partial, c.slotted) }
+
+func (p *Player) slotted(pointer wire.Pointer) scenario.Pointer {
+	return scenario.Pointer{ID: pointer.ID, Slot: p.layout.Slot(pointer.Address)}
+}
 
 func (c *client) answered(answer search.Answer, err error) {
 	reply := record.Reply{Outcome: record.NoAnswer}
@@ -159,7 +165,7 @@ func (p *Player) reply(answer search.Answer) record.Reply {
 	}
 	reply := record.Reply{Outcome: outcomes[answer.Outcome], Hops: answer.Hops, More: answer.More, Next: answer.Next, Partitioned: answer.Partitioned}
 	for _, pointer := range listed {
-		reply.Gateways = append(reply.Gateways, scenario.Pointer{ID: pointer.ID, Slot: p.layout.Slot(pointer.Address)})
+		reply.Gateways = append(reply.Gateways, p.slotted(pointer))
 	}
 	return reply
 }

@@ -3,9 +3,8 @@ package instance
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -69,7 +68,12 @@ func (a *asker) send(batch []Attempt) {
 	for _, attempt := range batch {
 		var answer search.Answer
 		if err == nil {
-			answer, err = l.read(attempt.deadline())
+			answer, err = l.read(attempt)
+		}
+		if errors.Is(err, errNoStreams) {
+			attempt.Streamed, err = false, nil
+			a.Ask(attempt)
+			continue
 		}
 		attempt.Done(answer, err)
 	}
@@ -144,6 +148,9 @@ func (l *line) write(host netip.AddrPort, batch []Attempt) error {
 		} else {
 			text = fmt.Appendf(text, "GET /v1/gateways/%016x?", uint64(attempt.Range.From))
 		}
+		if attempt.Streamed {
+			text = append(text, "stream=true&"...)
+		}
 		// The time that it has waited here is not the agent's to spend.
 		text = append(fmt.Appendf(text, "timeout=%dms", max(attempt.Due.Sub(now).Milliseconds(), 1)), tail...)
 	}
@@ -152,9 +159,9 @@ func (l *line) write(host netip.AddrPort, batch []Attempt) error {
 	return err
 }
 
-func (l *line) read(deadline time.Time) (search.Answer, error) {
+func (l *line) read(attempt Attempt) (search.Answer, error) {
 	const longestRefusal = 512
-	l.deadline = deadline
+	l.deadline = attempt.deadline()
 	if _, err := l.reader.Peek(1); err != nil {
 		return search.Answer{}, err
 	}
@@ -164,36 +171,31 @@ func (l *line) read(deadline time.Time) (search.Answer, error) {
 		return l.refusalAnswer, err
 	}
 	ahead, start := bytes.Clone(ahead), l.readBytes-l.reader.Buffered()
-	answer, err := l.parse()
-	if length := l.readBytes - l.reader.Buffered() - start; err == nil && answer.Outcome == search.Retry && length <= len(ahead) {
+	answer, err := l.parse(attempt.Heard)
+	if length := l.readBytes - l.reader.Buffered() - start; err == nil && answer.Outcome == search.Retry && length <= len(ahead) && !attempt.Streamed {
 		l.refusal, l.refusalAnswer = ahead[:length], answer
 	}
 	return answer, err
 }
 
-func (l *line) parse() (search.Answer, error) {
+func (l *line) parse(heard func(search.Answer)) (search.Answer, error) {
 	response, err := http.ReadResponse(l.reader, nil)
 	if err != nil {
 		return search.Answer{}, err
 	}
 	defer response.Body.Close()
 	l.closing = response.Close
-	text, err := io.ReadAll(response.Body)
-	if err != nil {
-		return search.Answer{}, err
-	}
-	var body answerBody
-	if err := json.Unmarshal(text, &body); err != nil {
-		return search.Answer{}, err
-	}
-	return body.answer()
+	return readAnswer(response.Body, heard)
 }
 
-// answerBody is any answer to a lookup or a range.
+// answerBody is any answer to a lookup or a range, or a line of a stream.
 type answerBody struct {
 	fernmoor.Page
 	Gateway fernmoor.Record `json:"gateway"`
 	Hops    int             `json:"hops"`
+
+	State fernmoor.State `json:"state"`
+	ID    fernmoor.ID    `json:"id"`
 
 	Status string `json:"status"`
 	Reason string `json:"reason"`

@@ -51,12 +51,12 @@ func (e *embedded) Ask(attempt Attempt) {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), attempt.deadline())
 		defer cancel()
-		attempt.Done(e.await(ctx, attempt.IsRange, attempt.Ask))
+		attempt.Done(e.await(ctx, attempt))
 	}()
 }
 
 // await shows a client what a process would: silence during a pause, and after a power cut.
-func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (search.Answer, error) {
+func (e *embedded) await(ctx context.Context, ask Attempt) (search.Answer, error) {
 	if thawed := e.thawed.Load(); thawed != nil {
 		select {
 		case <-*thawed:
@@ -64,22 +64,24 @@ func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (sea
 			return search.Answer{}, ctx.Err()
 		}
 	}
-	answers := make(chan search.Answer, 1)
-	done := func(answer search.Answer) { answers <- answer }
-	if isRange {
-		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: ask.Timeout}, done)
+	inbox := node.NewInbox()
+	if ask.IsRange {
+		e.node.Range(search.RangeRequest{Range: ask.Range, Limit: record.PageLimit, Timeout: ask.Timeout, Streamed: ask.Streamed}, inbox.Put)
 	} else {
-		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: ask.Timeout}, done)
+		e.node.Lookup(search.LookupRequest{ID: ask.Range.From, Timeout: ask.Timeout}, inbox.Put)
 	}
-	select {
-	case answer := <-answers:
-		if e.killed.Load() {
-			return search.Answer{}, errPowerCut
+	for ctx.Err() == nil {
+		for _, answer := range inbox.Take(ctx.Done()) {
+			if e.killed.Load() {
+				return search.Answer{}, errPowerCut
+			}
+			if answer.Outcome != search.Partial {
+				return answer, nil
+			}
+			ask.Heard(answer)
 		}
-		return answer, nil
-	case <-ctx.Done():
-		return search.Answer{}, ctx.Err()
 	}
+	return search.Answer{}, ctx.Err()
 }
 
 func (e *embedded) Sent(context.Context) (Sent, error) {

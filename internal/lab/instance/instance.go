@@ -57,6 +57,8 @@ type Attempt struct {
 	IsRange bool
 	// Due is when its timeout ends.
 	Due time.Time
+	// Heard is given each partial answer of a stream, before Done.
+	Heard func(search.Answer)
 	// Done is called once, and must be quick. An error means that no answer came.
 	Done func(search.Answer, error)
 }

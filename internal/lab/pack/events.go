@@ -124,7 +124,7 @@ func (c *coder) fleetEvent(in *entry, last *lastSeen) record.Event {
 }
 
 // marked codes an outcome or news and its mark as one number.
-func marked[Kind record.Outcome | record.News](c *coder, column string, kind *Kind, partitioned *bool, guess Kind) {
+func marked[Kind record.Outcome | record.News | record.State](c *coder, column string, kind *Kind, partitioned *bool, guess Kind) {
 	stored := record.WithMark(*kind, *partitioned)
 	number(c, column, &stored, int(guess))
 	*kind, *partitioned = record.CutMark[Kind](stored)
@@ -150,6 +150,7 @@ func (c *coder) requests(requests *[]record.Request) {
 		firstOrigin = cmp.Or(firstOrigin, r.Origin)
 		c.text("tag", &r.Tag)
 		c.flag("is range", &r.IsRange)
+		c.flag("streamed", &r.Streamed)
 		c.id("from", &r.Range.From, 0)
 		c.id("to", &r.Range.To, r.Range.From)
 		list(c, "attempts", &r.Attempts, func(a, previous *record.Attempt) { c.attempt(r, a, previous) })
@@ -164,6 +165,13 @@ func (c *coder) attempt(r *record.Request, a, previous *record.Attempt) {
 	marked(c, "outcome", &a.Outcome, &a.Partitioned, 0)
 	number(c, "hops", &a.Hops, 0)
 	c.pointers("listed", &a.Gateways, a.From)
+	if r.Streamed {
+		list(c, "lines", &a.Lines, func(line, previous *record.Line) {
+			c.time("line time", &line.At, max(a.Sent, previous.At))
+			marked(c, "state", &line.State, &line.Partitioned, 0)
+			c.pointer("line", &line.Gateway, cmp.Or(previous.Gateway.ID, a.From))
+		})
+	}
 	if c.flag("more", &a.More); a.More {
 		c.id("next", &a.Next, a.From)
 	}

@@ -38,8 +38,9 @@ type Call struct {
 
 // Ask is an attempt to make. A lookup's target is Range.From, and a range's limit is PageLimit.
 type Ask struct {
-	Range   skipplus.Range
-	Timeout time.Duration
+	Range    skipplus.Range
+	Timeout  time.Duration
+	Streamed bool
 }
 
 // NewCall returns a call that has made no attempt.
@@ -54,7 +55,7 @@ func NewCall(request scenario.Request, stretch scenario.Stretch) *Call {
 func (c *Call) Begin(now time.Duration) Ask {
 	timeout := max(min(c.stretch.Of(cmp.Or(c.LongestAttempt, Patience)), c.giveUpAt-now), shortestTimeout).Truncate(time.Millisecond)
 	c.Request.Attempts = append(c.Request.Attempts, Attempt{Sent: now, Timeout: timeout, From: c.from})
-	return Ask{Range: skipplus.Range{From: c.from, To: c.Request.Range.To}, Timeout: timeout}
+	return Ask{Range: skipplus.Range{From: c.from, To: c.Request.Range.To}, Timeout: timeout, Streamed: c.Request.Streamed}
 }
 
 // End finishes the attempt, and keeps reply.Gateways. Unless the call is done,

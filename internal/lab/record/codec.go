@@ -20,6 +20,7 @@ const (
 	kindTraffic
 	kindRequest
 	kindWatched
+	kindStreamed
 )
 
 type encoder struct {
@@ -101,7 +102,11 @@ func (t Traffic) encode(e *encoder) {
 }
 
 func (r Request) encode(e *encoder) {
-	e.begin(kindRequest, r.At, r.Origin)
+	kind := kindRequest
+	if r.Streamed {
+		kind = kindStreamed
+	}
+	e.begin(kind, r.At, r.Origin)
 	e.ints(r.Row, len(r.Tag))
 	e.data = append(e.data, r.Tag...)
 	e.flag(r.IsRange)
@@ -116,6 +121,9 @@ func (r Request) encode(e *encoder) {
 		e.pointers(a.Gateways, a.From)
 		if e.flag(a.More); a.More {
 			e.id(a.Next, a.From)
+		}
+		if r.Streamed {
+			e.lines(a)
 		}
 	}
 }
@@ -198,16 +206,16 @@ func (d *decoder) event() Event {
 	case kindWatched:
 		news, partitioned := CutMark[News](d.int())
 		return Watched{At: at, Gateway: gateway, News: news, Partitioned: partitioned, Peer: d.pointer(gateway)}
-	case kindRequest:
-		return d.request(at, gateway)
+	case kindRequest, kindStreamed:
+		return d.request(at, gateway, kind == kindStreamed)
 	default:
 		d.fail()
 		return nil
 	}
 }
 
-func (d *decoder) request(at time.Duration, origin skipplus.ID) (r Request) {
-	r.At, r.Origin, r.Row = at, origin, d.int()
+func (d *decoder) request(at time.Duration, origin skipplus.ID, streamed bool) (r Request) {
+	r.At, r.Origin, r.Streamed, r.Row = at, origin, streamed, d.int()
 	tagBytes := d.count()
 	r.Tag, d.data = string(d.data[:tagBytes]), d.data[tagBytes:]
 	r.IsRange, r.Range.From = d.flag(), d.id(0)
@@ -221,6 +229,9 @@ func (d *decoder) request(at time.Duration, origin skipplus.ID) (r Request) {
 		a.Gateways = d.pointers(a.From)
 		if a.More = d.flag(); a.More {
 			a.Next = d.id(a.From)
+		}
+		if streamed {
+			d.lines(a)
 		}
 	}
 	return r

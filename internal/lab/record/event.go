@@ -140,6 +140,8 @@ type Attempt struct {
 	Sent, Answered, Timeout time.Duration
 	// From is where the range asked for began. It ended where the request's does.
 	From skipplus.ID
+	// Lines are those of a stream, in the order in which they came. Its Reply is the verdict, with those that it leaves up.
+	Lines []Line
 	Reply
 }
 
@@ -147,5 +149,7 @@ type Attempt struct {
 // one, so a runner keeps going past the scenario's end until all calls are done.
 type Request struct {
 	scenario.Request
+	// Streamed says that its attempts asked for streams.
+	Streamed bool
 	Attempts []Attempt
 }

@@ -5,7 +5,7 @@ package record
 const markBit = 1 << 4
 
 // WithMark returns the number under which an Outcome or News is stored.
-func WithMark[Kind Outcome | News](kind Kind, partitioned bool) int {
+func WithMark[Kind Outcome | News | State](kind Kind, partitioned bool) int {
 	if partitioned {
 		return int(kind) | markBit
 	}
@@ -13,6 +13,6 @@ func WithMark[Kind Outcome | News](kind Kind, partitioned bool) int {
 }
 
 // CutMark undoes WithMark.
-func CutMark[Kind Outcome | News](stored int) (kind Kind, partitioned bool) {
+func CutMark[Kind Outcome | News | State](stored int) (kind Kind, partitioned bool) {
 	return Kind(stored &^ markBit), stored&markBit != 0
 }

@@ -114,6 +114,8 @@ type Answers struct {
 	// A damaged feeder has a member that is down or across a partition.
 	WholeFeeders   Waits `json:"whole_feeders"`
 	DamagedFeeders Waits `json:"damaged_feeders"`
+	// Survivors is how long the streams of damaged feeders took to name every living member. It is no part of the measure.
+	Survivors Waits `json:"survivors"`
 }
 
 // LeftOut is the requests that Answers does not count.

@@ -25,6 +25,9 @@ func (r *Report) Summary() string {
 			}
 		}
 	}
+	if s := r.Answers.Survivors; s.Count > 0 {
+		add("survivors", "all known to %d of %d streams of damaged feeders; p50 %s, p99 %s", s.Count-s.GaveUp, s.Count, span(s.P50MS), span(s.P99MS))
+	}
 	for _, kind := range r.LeftOut.Kinds() {
 		if kind.Count > 0 {
 			add("left out", "%d %s", kind.Count, kind.Name)

@@ -23,6 +23,8 @@ type Call struct {
 	Limit   int
 	// Trace asks for a lookup's path.
 	Trace bool
+	// Heard, if set, makes a range a stream. It is given each partial answer, on its gateway's worker.
+	Heard func(at time.Duration, partial search.Answer)
 	// Inquiry, if set, makes the call that in place of a lookup.
 	Inquiry *gateway.InquiryRequest
 	// Done, if set, is called between windows once the call has ended.
@@ -109,7 +111,7 @@ func (n *Node) begin(call *Call) {
 			call.Inquiry.Tag = tag
 			n.core.Inquire(n.clock(), *call.Inquiry)
 		case call.IsRange:
-			n.core.Range(n.clock(), search.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout})
+			n.core.Range(n.clock(), search.RangeRequest{Tag: tag, Range: call.Range, Limit: call.Limit, Timeout: timeout, Streamed: call.Heard != nil})
 		default:
 			n.core.Lookup(n.clock(), search.LookupRequest{Tag: tag, ID: call.Range.From, Timeout: timeout, Trace: call.Trace})
 		}

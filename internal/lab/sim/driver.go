@@ -45,6 +45,12 @@ func (d driver) Answer(answer search.Answer) {
 	if call == nil {
 		panic("the gateway answered a request twice, or one that was never made")
 	}
+	if answer.Outcome == search.Partial {
+		if !call.ended {
+			call.Heard(d.now, answer)
+		}
+		return
+	}
 	delete(d.calls, answer.Tag)
 	if !call.ended {
 		call.Answer = answer

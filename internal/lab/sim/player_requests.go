@@ -36,7 +36,7 @@ func (p *Player) sendRequestsBefore(end time.Duration) error {
 	for ; t.more && t.err == nil && t.next.At < end; t.next, t.err, t.more = t.pull() {
 		t.open++
 		c := &client{Call: *record.NewCall(t.next, t.links.Stretch(t.next)), player: p}
-		c.LongestAttempt = p.options.Attempt
+		c.LongestAttempt, c.Request.Streamed = p.options.Attempt, t.links.Streams(t.next)
 		c.attempt(p.nodes[t.next.Origin], t.next.At, new(Call))
 	}
 	return t.err
@@ -55,6 +55,9 @@ func (c *client) attempt(origin *Node, at time.Duration, call *Call) {
 	at = max(w.epoch+at, w.now)
 	ask := c.Begin(at - w.epoch)
 	*call = Call{IsRange: c.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit, client: c}
+	if ask.Streamed {
+		call.Heard = func(at time.Duration, partial search.Answer) { c.Hear(at-w.epoch, partial, c.player.recorded) }
+	}
 	origin.Ask(at, call)
 }
 

@@ -40,8 +40,18 @@ type attemptJSON struct {
 	Hops       int           `json:"hops"`
 	Gateways   []pointerJSON `json:"gateways"`
 
+	Partitioned bool       `json:"partitioned,omitempty"`
+	Lines       []lineJSON `json:"lines,omitempty"`
+}
+
+type lineJSON struct {
+	TimeMS float64 `json:"t_ms"`
+	State  string  `json:"state"`
+	pointerJSON
 	Partitioned bool `json:"partitioned,omitempty"`
 }
+
+var states = map[record.State]string{record.StateUp: "up", record.StateWaiting: "waiting", record.StateDown: "down"}
 
 type pointerJSON struct {
 	ID   skipplus.ID   `json:"id"`
@@ -105,6 +115,9 @@ func lineOf(r record.Request) requestLine {
 		}
 		for i, p := range a.Gateways {
 			attempt.Gateways[i] = pointerJSON(p)
+		}
+		for _, l := range a.Lines {
+			attempt.Lines = append(attempt.Lines, lineJSON{scenario.Millis(l.At), states[l.State], pointerJSON(l.Gateway), l.Partitioned})
 		}
 		line.Attempts = append(line.Attempts, attempt)
 	}

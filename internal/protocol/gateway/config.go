@@ -93,7 +93,7 @@ type Config struct {
 type Driver interface {
 	// Send transmits one datagram, whose bytes are valid only during the call.
 	Send(to netip.AddrPort, datagram []byte)
-	// Answer ends a request. Each request gets exactly one, by its deadline.
+	// Answer ends a request. Each request gets exactly one, by its deadline, after any that are search.Partial.
 	Answer(search.Answer)
 	// Notice reports a change that is worth logging or observing.
 	Notice(base.Event)

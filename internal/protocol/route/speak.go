@@ -31,8 +31,13 @@ func (r *Router) speak(q *wire.Query) {
 		r.Replier.Reply(&m, reply.AskerOf(q))
 		return
 	}
+	room := ListBytes * 3 / 4
+	if q.Detailed {
+		m.Details = []wire.Detail{{Given: true, Profile: r.Profile}}
+		room -= m.Details[0].Bytes()
+	}
 	if q.Purpose == wire.Open {
-		m.Near = r.membersNear(q.Range)
+		m.Near = r.membersNear(q.Range, room)
 	}
 	for side, end := range [...]*skipplus.ID{base.Left: &m.Range.From, base.Right: &m.Range.To} {
 		settled, next := r.Tenure.Gap(base.Side(side), tenure.Settled)
@@ -49,8 +54,8 @@ func (r *Router) speak(q *wire.Query) {
 	r.Replier.Reply(r.View.Qualify(&m), reply.AskerOf(q))
 }
 
-// membersNear returns the known members of a range that lie nearest to this gateway, in order.
-func (r *Router) membersNear(ids skipplus.Range) (members []wire.Pointer) {
+// membersNear returns the known members of a range that lie nearest to this gateway and fit in room bytes, in order.
+func (r *Router) membersNear(ids skipplus.Range, room int) (members []wire.Pointer) {
 	for _, side := range base.BothSides {
 		count := 0
 		for pointer := range r.known.Outward(min(max(r.Self.ID, ids.From), ids.To), side) {
@@ -61,7 +66,7 @@ func (r *Router) membersNear(ids skipplus.Range) (members []wire.Pointer) {
 		}
 	}
 	slices.SortFunc(members, func(a, b wire.Pointer) int { return cmp.Compare(a.ID, b.ID) })
-	for len(wire.Fitting(members, ListBytes*3/4)) < len(members) {
+	for len(wire.Fitting(members, room)) < len(members) {
 		if members[len(members)/2].ID < r.Self.ID {
 			members = members[2:]
 		} else {

@@ -25,7 +25,10 @@ func (ss *Searches) Lookup(request LookupRequest) {
 
 // Range starts a range request. The answer may be given before it returns.
 func (ss *Searches) Range(request RangeRequest) {
-	ss.admit(topic{purpose: wire.List, want: request.Range, limit: min(max(request.Limit, 1), MaxLimit), flanked: request.Flanks}, request.Tag, request.Timeout)
+	t := topic{purpose: wire.List, want: request.Range, limit: min(max(request.Limit, 1), MaxLimit)}
+	// A collector's details come in a burst, most of which a narrow link would drop.
+	t.flanked, t.detailed, t.streamed = request.Flanks, request.Detailed && !ss.Pacer.Slowed(), request.Streamed
+	ss.admit(t, request.Tag, request.Timeout)
 }
 
 // admit begins a request, or has it wait in the lobby. Work that is under way comes first.

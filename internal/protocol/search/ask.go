@@ -41,6 +41,7 @@ func (p parts) query(s *search, purpose wire.Purpose, way wire.Way) *wire.Query 
 	return &wire.Query{
 		Ticket: wire.Ticket{Search: s.number, Stamp: s.stamp(now)}, Purpose: purpose, Way: way,
 		Subject: s.want.From, Range: s.want, Left: wire.SpanOf(s.waiters[len(s.waiters)-1].deadline - now), Careful: s.lavish, Trace: s.trace,
+		Detailed: s.detailed, Early: purpose == wire.List && s.wantsEarly(),
 	}
 }
 

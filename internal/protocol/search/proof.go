@@ -32,6 +32,8 @@ type entry struct {
 	aliveAt, absentAt, namedAt base.Time
 	// spokeFrom is the address that its own word proved, and twin where another gateway uses its id.
 	spokeFrom, twin netip.AddrPort
+	// detail came with its word, or is nil.
+	detail *wire.Detail
 	// denier last denied it, and is asked again without a search for its kin.
 	denier wire.Pointer
 	// opens: it is asked at once, and for the addresses of the others.
@@ -125,6 +127,29 @@ func (p *proof) gaps(want skipplus.Range, since base.Time) iter.Seq[skipplus.Ran
 			yield(want)
 		}
 	}
+}
+
+// take notes its word. The latest stands.
+func (e *entry) take(word wire.Word, at base.Time) {
+	if e.twin = word.Twin; at < e.aliveAt {
+		return
+	}
+	e.Pointer, e.spokeFrom, e.aliveAt, e.detail = word.Pointer, word.Address, at, nil
+	if word.Given {
+		e.detail = new(word.Clone())
+	}
+}
+
+// words returns those of some living gateways.
+func (p *proof) words(living []wire.Pointer) []wire.Word {
+	words := make([]wire.Word, len(living))
+	for i, gateway := range living {
+		e := p.enter(gateway.ID)
+		if words[i] = (wire.Word{Pointer: gateway, Twin: e.twin}); e.detail != nil {
+			words[i].Detail = *e.detail
+		}
+	}
+	return words
 }
 
 // heard reports whether it has spoken or been denied since a time.

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -28,6 +29,8 @@ type RangeRequest struct {
 	Timeout time.Duration
 	// Flanks asks for Answer.Flanks.
 	Flanks bool
+	// Detailed asks for Answer.Details, and Streamed for Partial answers before the last.
+	Detailed, Streamed bool
 }
 
 // Outcome is the kind of an Answer.
@@ -39,11 +42,13 @@ const (
 	Found
 	NotFound
 	Complete
+	// Partial ends nothing. It has the Members, Waiting and Silent of a streamed range that are new since the last.
+	Partial
 )
 
 // String returns the outcome's name in the HTTP API.
 func (o Outcome) String() string {
-	return [...]string{"retry", "found", "not_found", "complete"}[o]
+	return [...]string{"retry", "found", "not_found", "complete", "partial"}[o]
 }
 
 // Reason says, in plain words, why an Answer is Retry.
@@ -79,6 +84,10 @@ type Answer struct {
 
 	// Members are a range's gateways in id order; with Retry, those confirmed so far.
 	Members []wire.Pointer
+	// Details, if asked for, has one for each of Members, or none on a narrow link. Some may not have been given.
+	Details []wire.Detail
+	// Waiting, with Partial, are expected and have neither answered nor been denied. Each has its last address, if that is known.
+	Waiting []wire.Pointer
 	// More says that a Complete page ends before the range does. The next starts at Next.
 	More bool
 	Next skipplus.ID
@@ -90,11 +99,28 @@ type Answer struct {
 	Silent []wire.Pointer
 	// Conflict has two entries for each gateway of the answer whose id another uses too: itself, then the other.
 	Conflict []wire.Pointer
-	// Partitioned, with NotFound or Complete, says that this gateway reached less than half of the fleet it knew,
+	// Partitioned, with NotFound, Complete or Partial, says that this gateway reached less than half of the fleet it knew,
 	// or had yet to recover from that, at some time since the request Began.
 	Partitioned bool
 	Began       time.Duration
 
 	// Condition is what an inquiry has found.
 	Condition *wire.Condition
+}
+
+// list adds members to an answer.
+func (a *Answer) list(words []wire.Word, detailed bool) {
+	a.Members = slices.Grow(a.Members, len(words))
+	for _, word := range words {
+		if a.Members = append(a.Members, word.Pointer); detailed {
+			a.Details = append(a.Details, word.Detail)
+		}
+		a.noteTwin(word)
+	}
+}
+
+func (a *Answer) noteTwin(word wire.Word) {
+	if word.Twin.IsValid() {
+		a.Conflict = append(a.Conflict, word.Pointer, wire.Pointer{ID: word.ID, Address: word.Twin})
+	}
 }

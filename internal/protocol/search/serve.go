@@ -29,8 +29,7 @@ func (ss *Searches) serve(s *search) {
 		if !whole && w.since < s.roundAt {
 			living, part, whole = s.result(s.want, s.limit, s.roundAt) // a later round may have ruled out one that was named before
 		}
-		// What is absent from a part of the network, only a member of that part may say.
-		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && (!ss.Self.Joined || len(ss.Table.Neighbors) == 0) {
+		if !whole || s.role != keeper && (s.purpose == wire.List || len(living) == 0) && !ss.server.mayDeny() {
 			break
 		}
 		if len(living) == 0 && now < s.flanksBy && len(s.flanks()) == 0 || ss.server.awaitsMerge(s, part, living) {
@@ -54,6 +53,9 @@ func (ss *Searches) serve(s *search) {
 	}
 }
 
+// mayDeny reports whether this gateway is a member of some part of the network. Only those may say who is absent from it.
+func (sv server) mayDeny() bool { return sv.Self.Joined && len(sv.Table.Neighbors) > 0 }
+
 // tell sends another gateway what it has waited for, in as few reports as that takes.
 func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.Range) {
 	to, waited := w.asker, sv.Self.Now-w.since
@@ -71,30 +73,25 @@ func (sv server) tell(s *search, w waiter, living []wire.Pointer, part skipplus.
 	if s.role == keeper {
 		to.Ticket.Stamp += uint32(surely(waited) / time.Microsecond)
 	}
+	words := s.words(living)
 	for m := (wire.Report{Finding: wire.Result}); ; part.From = m.Range.To + 1 {
-		m.Living, m.Range, m.Twin = wire.Fitting(living, route.ListBytes*7/8), part, netip.AddrPort{}
-		for i, member := range m.Living {
-			if m.Twin = s.enter(member.ID).twin; m.Twin.IsValid() {
-				m.Living = m.Living[:i+1]
-				break
-			}
-		}
-		if living = living[len(m.Living):]; len(living) > 0 {
-			m.Range.To = living[0].ID - 1
+		if words, m.Range = m.Fill(words, route.ListBytes*7/8), part; len(words) > 0 {
+			m.Range.To = words[0].ID - 1
 		}
 		m.Silent = wire.Fitting(s.word.Silent, route.ListBytes/8)
 		m.CutOff = s.cutOff
-		if sv.Replier.Reply(sv.View.Qualify(&m), to); len(living) == 0 {
+		if sv.Replier.Reply(sv.View.Qualify(&m), to); len(words) == 0 {
 			return
 		}
 	}
 }
 
 func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipplus.Range) Answer {
-	answer := Answer{Tag: w.tag, Outcome: Complete, Began: w.since, Conflict: s.conflicts(living), Path: s.word.Path}
+	answer := Answer{Tag: w.tag, Outcome: Complete, Began: w.since, Path: s.word.Path}
 	switch {
 	case s.purpose == wire.List:
-		answer.Members, answer.Silent = living, sv.silentIn(s, part)
+		answer.list(s.words(living), s.detailed)
+		answer.Silent = sv.silentIn(s, part)
 		if answer.More = part.To < s.want.To && !s.endsAt(part.To); answer.More {
 			answer.Next = part.To + 1
 		}
@@ -105,6 +102,7 @@ func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipp
 		answer.Outcome, answer.Silent = NotFound, sv.lastAddresses(s)
 	default:
 		answer.Outcome, answer.Gateway, answer.Profile, answer.Path = Found, living[0], s.word.Profile, nil
+		answer.noteTwin(wire.Word{Pointer: living[0], Twin: s.enter(living[0].ID).twin})
 		if answer.Gateway.ID != sv.Self.ID {
 			answer.Hops, answer.Path = int(s.word.Hops), s.word.Path
 			if s.trace && len(answer.Path) == 0 {
@@ -119,15 +117,6 @@ func (sv server) answerOf(s *search, w waiter, living []wire.Pointer, part skipp
 func (s *search) endsAt(last skipplus.ID) bool {
 	living, _, whole := s.result(skipplus.Range{From: last + 1, To: s.want.To}, 1, s.began)
 	return whole && len(living) == 0
-}
-
-func (s *search) conflicts(living []wire.Pointer) (conflicts []wire.Pointer) {
-	for _, member := range living {
-		if twin := s.enter(member.ID).twin; twin.IsValid() {
-			conflicts = append(conflicts, member, wire.Pointer{ID: member.ID, Address: twin})
-		}
-	}
-	return conflicts
 }
 
 // flanks returns the nearest gateways on either side of an empty range that are taken for running.
@@ -207,8 +196,7 @@ func (sv server) overloaded(s *search) bool {
 func (sv server) giveUp(s *search, w waiter, reason Reason) {
 	answer := Answer{Tag: w.tag, Reason: reason, Path: s.word.Path}
 	if s.purpose == wire.List {
-		answer.Members = s.living(s.want, s.limit, s.began)
-		answer.Conflict = s.conflicts(answer.Members)
+		answer.list(s.words(s.living(s.want, s.limit, s.began)), s.detailed)
 	}
 	sv.deliver(answer)
 }

@@ -35,6 +35,8 @@ type topic struct {
 	age tenure.Age
 	// trace: its client wants the path. flanked: it wants the gateways beside an empty range.
 	trace, flanked bool
+	// detailed: members are asked for their details. streamed: its clients want partial answers.
+	detailed, streamed bool
 	// class is that of an origin's requests.
 	class class
 }
@@ -44,6 +46,7 @@ type waiter struct {
 	// tag is a client's, and asker another gateway.
 	tag   uint64
 	asker reply.Asker
+	progress
 }
 
 type search struct {
@@ -53,6 +56,8 @@ type search struct {
 	// waiters are in order of the time since which they need word.
 	waiters []waiter
 	proof
+	// early has only the words that a delegate has sent ahead of its result.
+	early proof
 	// word is the latest of a single id.
 	word wire.Report
 	// lavish: it may send copies and ask for receipts. shared: later lookups of this origin's may join it.
@@ -98,6 +103,7 @@ func (s *search) join(w waiter) {
 	for i := range s.waiters {
 		if old := &s.waiters[i]; old.asker.Origin == w.asker.Origin && old.asker.Ticket.Search == w.asker.Ticket.Search {
 			old.deadline = max(old.deadline, w.deadline)
+			old.early, old.sent = old.early || w.early, 0 // what it was sent may have been lost
 			return
 		}
 	}

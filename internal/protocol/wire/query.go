@@ -99,11 +99,13 @@ type Query struct {
 	// Trace asks for the Path.
 	Trace bool
 	Path  []skipplus.ID
+	// Detailed asks for each member's Detail, and Early for the living of a List ahead of its Result. A hop of release 0.5.0 drops both.
+	Detailed, Early bool
 }
 
 func (m *Query) fields(c *codec) {
 	receipt := m.Receipt != 0
-	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt)
+	c.flags(&m.Doubt, &m.Careful, &m.Twice, &m.Trace, &receipt, &m.Detailed, &m.Early)
 	packed := uint8(m.Purpose)<<4 | uint8(m.Way)
 	integer(c, &packed, 1)
 	m.Purpose, m.Way = Purpose(packed>>4), Way(packed&15)

@@ -18,7 +18,7 @@ const (
 	Result
 	// Pending: the one id of Range is being tried, and a report will follow unasked.
 	Pending
-	// Collecting: Range is being searched, and a Result will follow unasked.
+	// Collecting: Range is being searched, and a Result will follow unasked. Those in Living run.
 	Collecting
 	// Expected: the sender's roster has the ids in Roster, and no other in Range.
 	Expected
@@ -53,6 +53,8 @@ type Report struct {
 	Path       []skipplus.ID
 	// Twin, if valid, is where another gateway runs with the id of the last in Living.
 	Twin netip.AddrPort
+	// Details, if any were asked for, are those of Living.
+	Details []Detail
 }
 
 func (m *Report) fields(c *codec) {
@@ -72,6 +74,9 @@ func (m *Report) fields(c *codec) {
 	c.ascending(&m.Roster, m.Range.From)
 	c.ids(&m.Path)
 	c.address(&m.Twin)
+	for i := range count(c, &m.Details) {
+		m.Details[i].fields(c)
+	}
 }
 
 // Clone returns a copy that shares no list.
@@ -79,6 +84,10 @@ func (m *Report) Clone() Report {
 	c := *m
 	c.Living, c.Near, c.Silent = slices.Clone(m.Living), slices.Clone(m.Near), slices.Clone(m.Silent)
 	c.Roster, c.Profile, c.Path = slices.Clone(m.Roster), slices.Clone(m.Profile), slices.Clone(m.Path)
+	c.Details = slices.Clone(m.Details)
+	for i, detail := range c.Details {
+		c.Details[i] = detail.Clone()
+	}
 	return c
 }
 

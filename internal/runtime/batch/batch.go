@@ -42,7 +42,6 @@ type Batch struct {
 	waiting []Request
 	flying  int
 	pace    pace
-	inOrder bool
 }
 
 // New returns a batch of the distinct ids.
@@ -55,14 +54,6 @@ func New(ids []skipplus.ID, now base.Time, status gateway.Status) *Batch {
 	// More bits made it no faster, and had more requests refused.
 	slices.SortFunc(waiting, func(a, b Request) int { return cmp.Or(cmp.Compare(a.firstBit, b.firstBit), byID(a, b)) })
 	return &Batch{waiting: slices.Compact(waiting), pace: newPace(now, status)}
-}
-
-// InOrder is like [New], but always asks for the lowest id that waits. That is slower, and serves a caller who may stop early.
-func InOrder(ids []skipplus.ID, now base.Time, status gateway.Status) *Batch {
-	b := New(ids, now, status)
-	b.inOrder = true
-	slices.SortFunc(b.waiting, byID)
-	return b
 }
 
 func byID(a, b Request) int { return cmp.Compare(a.ID, b.ID) }
@@ -93,11 +84,7 @@ func (b *Batch) Answer(request Request, answer search.Answer) iter.Seq[Result] {
 	case answer.Outcome != search.Retry || request.tries >= maxTries:
 		return slices.Values([]Result{{request.ID, answer}})
 	}
-	place := len(b.waiting)
-	if b.inOrder {
-		place, _ = slices.BinarySearchFunc(b.waiting, request, byID)
-	}
-	b.waiting = slices.Insert(b.waiting, place, request)
+	b.waiting = append(b.waiting, request)
 	return slices.Values([]Result{})
 }
 

@@ -30,7 +30,10 @@ func (w *waitingRoom) admit(c client) (tag uint64) {
 }
 
 func (w *waitingRoom) answer(answer search.Answer) {
-	if c, ok := w.take(answer.Tag); ok {
+	if c, ok := w.clients[answer.Tag]; ok {
+		if answer.Outcome != search.Partial {
+			w.take(answer.Tag)
+		}
 		c.done(answer)
 	}
 }

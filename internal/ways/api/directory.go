@@ -27,7 +27,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "timeout", "trace")
 	id, idErr := fernmoor.ParseID(r.PathValue("id"))
 	timeout, timeoutErr := q.timeout()
-	trace, traceErr := q.trace()
+	trace, traceErr := q.flag("trace")
 	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr); err != nil {
 		fail(w, err)
 		return
@@ -60,13 +60,18 @@ func (h *handler) statusOf(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) list(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag")
+	q, queryErr := parseQuery(r, "prefix", "from", "to", "limit", "timeout", "include", "tag", "stream")
 	ids, rangeErr := q.idRange()
 	limit, limitErr := q.limit()
 	timeout, timeoutErr := q.timeout()
 	profiles, includeErr := q.profiles()
-	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr, includeErr); err != nil {
+	streamed, streamErr := q.streamed()
+	if err := cmp.Or(queryErr, rangeErr, limitErr, timeoutErr, includeErr, streamErr); err != nil {
 		fail(w, err)
+		return
+	}
+	if streamed {
+		h.stream(w, r, fernmoor.StreamRequest{Range: ids, Profiles: profiles, Tags: q.Values["tag"]}, q.typedRange(), timeout)
 		return
 	}
 	bytesEach := memberBytes

@@ -65,26 +65,39 @@ func (q query) limit() (int, error) {
 	return limit, nil
 }
 
-func (q query) trace() (bool, error) {
-	if !q.Has("trace") {
+func (q query) flag(name string) (bool, error) {
+	if !q.Has(name) {
 		return false, nil
 	}
-	trace, err := strconv.ParseBool(q.Get("trace"))
+	set, err := strconv.ParseBool(q.Get(name))
 	if err != nil {
-		return false, invalid.Errorf("trace %.40q must be 1 or 0", q.Get("trace"))
+		return false, invalid.Errorf("%s %.40q must be 1 or 0, or true or false", name, q.Get(name))
 	}
-	return trace, nil
+	return set, nil
+}
+
+func (q query) streamed() (bool, error) {
+	streamed, err := q.flag("stream")
+	if streamed && q.Has("limit") {
+		return false, invalid.Errorf("a stream has no pages: leave limit out, and stop reading when you have enough")
+	}
+	return streamed, err
+}
+
+func (q query) tags() ([]string, error) {
+	if slices.Contains(q.Values["tag"], "") {
+		return nil, invalid.Errorf("tag is empty: leave it out to list every gateway")
+	}
+	return q.Values["tag"], nil
 }
 
 // profiles reports whether the gateways' profiles are wanted. Only they can be filtered by tag.
 func (q query) profiles() (bool, error) {
-	switch {
-	case q.Has("include") && q.Get("include") != "profile":
+	if q.Has("include") && q.Get("include") != "profile" {
 		return false, invalid.Errorf("include %.40q must be profile", q.Get("include"))
-	case slices.Contains(q.Values["tag"], ""):
-		return false, invalid.Errorf("tag is empty: leave it out to list every gateway")
 	}
-	return q.Has("include") || q.Has("tag"), nil
+	tags, err := q.tags()
+	return q.Has("include") || len(tags) > 0, err
 }
 
 // typedRange returns the prefix or the two ends, as the caller spelled them.

@@ -22,6 +22,7 @@ type Directory interface {
 	Trace(ctx context.Context, id fernmoor.ID) (fernmoor.Found, error)
 	Range(ctx context.Context, r fernmoor.Range, limit int) (fernmoor.Page, error)
 	Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (fernmoor.PageOf[fernmoor.Record], error)
+	Stream(ctx context.Context, request fernmoor.StreamRequest) iter.Seq2[fernmoor.Line, error]
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
 	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const jsonLines, eventStream = "application/x-ndjson", "text/event-stream"
@@ -25,10 +28,11 @@ const eventReset fernmoor.EventKind = "reset"
 
 // watch streams events. The status waits for the first, so that a refusal has its code. Later, an error is the last event.
 func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseRepeatable(r, "prefix", "from", "to", "down_after")
+	q, queryErr := parseRepeatable(r, "prefix", "from", "to", "down_after", "tag")
+	tags, tagErr := q.tags()
 	ranges, typed, rangeErr := q.watchedRanges()
 	delay, delayErr := q.downAfter()
-	if err := cmp.Or(queryErr, rangeErr, delayErr); err != nil {
+	if err := cmp.Or(queryErr, rangeErr, delayErr, tagErr); err != nil {
 		fail(w, err)
 		return
 	}
@@ -37,7 +41,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		contentType, write = eventStream, writeServerSent
 	}
 	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
-	for event, err := range fernmoor.DownAfter(delay, h.Directory.Watch(r.Context(), ranges...)) {
+	for event, err := range h.watched(r.Context(), ranges, tags, delay) {
 		if errors.Is(err, context.Canceled) {
 			err = errCanceled
 		} else if begun && !h.admits(r) {
@@ -62,6 +66,18 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+// listedBytes is what a watch with tags holds for each gateway.
+const listedBytes = 24
+
+func (h *handler) watched(ctx context.Context, ranges []fernmoor.Range, tags []string, delay time.Duration) iter.Seq2[fernmoor.Event, error] {
+	for _, ids := range ranges {
+		if len(tags) > 0 && h.Node != nil && !door.Reserve(ctx, listedBytes*h.Node.Expected(ids, math.MaxInt)) {
+			return func(yield func(fernmoor.Event, error) bool) { yield(fernmoor.Event{}, errTooMany) }
+		}
+	}
+	return fernmoor.Tagged(tags, fernmoor.DownAfter(delay, h.Directory.Watch(ctx, ranges...)))
 }
 
 // prefersServerSent weighs the Accept header. One that allows neither form is disregarded, as RFC 9110 permits.

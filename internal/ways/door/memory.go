@@ -13,7 +13,7 @@ type Class uint8
 const (
 	// Local requests are answered by the agent itself, such as health checks.
 	Local Class = iota
-	// Question is a request to the fleet. It is also refused while the gateway is busy. Its answer cannot be a stream.
+	// Question is a request to the fleet. It is also refused while the gateway is busy.
 	Question
 	// Report is a large answer of the agent's own, which must come when it is busy and whatever else is open.
 	Report
