@@ -177,7 +177,7 @@ func (c *Client) Range(ctx context.Context, r fernmoor.Range, limit int) (fernmo
 
 // Records is like [Client.Range], with profiles. See [fernmoor.Gateway.Records].
 func (c *Client) Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (page fernmoor.PageOf[fernmoor.Record], err error) {
-	// The agent is sent one tag, which any release takes. It looks up every member anyway.
+	// The agent is sent one tag, which any release takes. It asks every member anyway.
 	tag := cmp.Or(tags...)
 	if tag == "" || len(c.agents) == 1 {
 		page, err = askDirectory(ctx, c, recordsOf(r, limit, tag))

@@ -68,6 +68,7 @@ This feeder has [just lost four of its seven members](../internal/protocol/searc
 | A survivor gives its word, the stretch around it that its tenure shows empty, and the others' addresses. Those are called | `route/speak.go` `speak`, `search/report.go` `hearWord`, `search/ask.go` `pursue` |
 | Nobody has tenure for all of the *hole* that is left, so other rosters are asked who could be in it | `search/range.go` `askAboutHoles`, `route/speak.go` `tellRoster`, `search/report.go` `hearRoster` |
 | Each of those is looked up, and denied as above | `askAbout` |
+| Meanwhile a stream is told who has answered, and who is waited for | `search/stream.go` `stream`, then `listing.go` in the root package |
 | No gap is left, so the origin answers | `search/proof.go` `result` |
 
 Later, the survivors beside the hole have tenure for it, and their words are enough.

@@ -1,6 +1,6 @@
-// Isolate shows how the directory helps to locate a fault. It watches a feeder, and when a gateway has been gone
-// for 15 s it names the nearest recloser that still answers on either side, whose fault indicators can be read over DNP3.
-// It takes ids to follow the order of the gateways along the feeder.
+// Isolate shows how the directory helps to locate a fault. It watches a feeder, and when a gateway stops answering it streams the feeder.
+// At once it names the nearest recloser that answers on either side, whose fault indicators can be read over DNP3.
+// Seconds later the verdict says whether the gateway is gone. It takes ids to follow the order of the gateways along the feeder.
 //
 // A gateway that is gone may have lost only its radio. So this says where to look, and must never open a switch:
 // only what the reclosers have measured can decide that.
@@ -13,20 +13,17 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"iter"
 	"log"
 	"maps"
 	"net/netip"
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/client"
 )
-
-// downAfter outlasts a radio's fade and an agent's restart.
-const downAfter = 15 * time.Second
 
 func main() {
 	addresses := flag.String("api", client.DefaultAddress, "the agents' HOST:PORT, separated by commas")
@@ -40,75 +37,83 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	f := newFeeder(os.Stdout)
-	for event, err := range fernmoor.DownAfter(downAfter, agents.Watch(context.Background(), ids)) {
+	ctx, f := context.Background(), newFeeder(os.Stdout)
+	for event, err := range agents.Watch(ctx, ids) {
 		if err != nil {
 			log.Fatal(err)
 		}
-		f.note(event)
+		if f.note(event) {
+			f.survey(agents.Stream(ctx, fernmoor.StreamRequest{Range: ids, Tags: []string{"recloser"}}))
+		}
 	}
 }
 
-// feeder keeps state and acts on that, not on single events. So a death that comes while the watch is stale is not lost.
+// feeder keeps state and acts on that, not on single events. So a death that comes while the feeder cannot be seen is not lost.
 type feeder struct {
 	out io.Writer
-	// reclosers has the DNP3 address of each that is up.
-	reclosers map[fernmoor.ID]netip.AddrPort
-	// unreported are the gateways that have gone, and have yet to be acted on. One that may only lie beyond a cut is false.
-	unreported map[fernmoor.ID]bool
-	// trusted holds while the list is complete, and not just that of one side of a split network.
+	// missing are the gateways that have stopped answering, each with whether it has been reported gone.
+	missing map[fernmoor.ID]bool
+	// trusted holds while the watch's list is complete, and not just that of one side of a split network.
 	trusted bool
 }
 
-func newFeeder(out io.Writer) *feeder {
-	return &feeder{out: out, reclosers: map[fernmoor.ID]netip.AddrPort{}, unreported: map[fernmoor.ID]bool{}}
+func newFeeder(out io.Writer) *feeder { return &feeder{out: out, missing: map[fernmoor.ID]bool{}} }
+
+// note takes in an event, and reports whether a survey is due.
+func (f *feeder) note(event fernmoor.Event) bool {
+	switch id := event.Gateway.ID; {
+	case event.Kind == fernmoor.EventUp, event.Kind == fernmoor.EventDown && event.Reason == "left": // A clean stop is no fault.
+		delete(f.missing, id)
+	case (event.Kind == fernmoor.EventSuspect || event.Kind == fernmoor.EventDown) && !f.missing[id]:
+		f.missing[id] = false
+	case event.Kind == fernmoor.EventSynced && !event.Partitioned:
+		f.trusted = true
+		fmt.Fprintln(f.out, "synced")
+	case event.Kind == fernmoor.EventSynced, event.Kind == fernmoor.EventStale:
+		f.trusted = false
+		fmt.Fprintln(f.out, "the feeder cannot be seen just now")
+	}
+	return f.trusted && slices.Contains(slices.Collect(maps.Values(f.missing)), false)
 }
 
-func (f *feeder) note(event fernmoor.Event) {
-	switch gateway := event.Gateway; event.Kind {
-	case fernmoor.EventUp:
-		delete(f.unreported, gateway.ID)
-		delete(f.reclosers, gateway.ID)
+// survey reads one stream. Without a clean verdict it reports nobody gone, and the next event starts another.
+func (f *feeder) survey(lines iter.Seq2[fernmoor.Line, error]) {
+	reclosers, down := map[fernmoor.ID]netip.AddrPort{}, map[fernmoor.ID]bool{}
+	for line, err := range lines {
+		gateway := line.Gateway
+		if err != nil || line.Partitioned {
+			return
+		}
+		if line.State == fernmoor.StateComplete {
+			break
+		}
+		delete(reclosers, gateway.ID)
+		down[gateway.ID] = line.State == fernmoor.StateDown
 		// Of two gateways with one id, either may be the copy.
-		if port := gateway.Ports["dnp3"]; port != 0 && slices.Contains(gateway.Tags, "recloser") && len(event.Conflict) == 0 {
-			f.reclosers[gateway.ID] = netip.AddrPortFrom(gateway.Address.Addr(), port)
+		if port := gateway.Ports["dnp3"]; line.State == fernmoor.StateUp && port != 0 && len(line.Conflict) == 0 {
+			reclosers[gateway.ID] = netip.AddrPortFrom(gateway.Address.Addr(), port)
 		}
-	case fernmoor.EventSuspect:
-		delete(f.reclosers, gateway.ID)
-	case fernmoor.EventDown:
-		delete(f.reclosers, gateway.ID)
-		if event.Reason != "left" { // A clean stop is no fault.
-			f.unreported[gateway.ID] = !event.Partitioned
+		if reported, missing := f.missing[gateway.ID]; line.State == fernmoor.StateWaiting && missing && !reported {
+			f.report(gateway.ID, "is not answering", reclosers)
 		}
-	case fernmoor.EventSynced, fernmoor.EventStale:
-		if f.trusted = event.Kind == fernmoor.EventSynced && !event.Partitioned; f.trusted {
-			for gone := range f.unreported {
-				f.unreported[gone] = true
-			}
-			fmt.Fprintf(f.out, "synced, with %d reclosers\n", len(f.reclosers))
-		} else {
-			fmt.Fprintln(f.out, "the feeder cannot be seen just now")
-		}
-	default:
 	}
-	if f.trusted {
-		f.report()
+	for _, id := range slices.Sorted(maps.Keys(f.missing)) {
+		if !down[id] {
+			delete(f.missing, id)
+		} else if !f.missing[id] {
+			f.missing[id] = true
+			f.report(id, "is gone", reclosers)
+		}
 	}
 }
 
-func (f *feeder) report() {
-	ids := slices.Sorted(maps.Keys(f.reclosers))
-	for _, gone := range slices.Sorted(maps.Keys(f.unreported)) {
-		if !f.unreported[gone] {
-			continue
-		}
-		delete(f.unreported, gone)
-		next, _ := slices.BinarySearch(ids, gone)
-		for _, id := range ids[max(next-1, 0):min(next+1, len(ids))] {
-			fmt.Fprintf(f.out, "%s is gone: read the fault indicator of recloser %s, DNP3 at %s\n", gone, id, f.reclosers[id])
-		}
-		if len(ids) == 0 {
-			fmt.Fprintf(f.out, "%s is gone, and no recloser answers: check the feeder's backhaul too\n", gone)
-		}
+func (f *feeder) report(missing fernmoor.ID, state string, reclosers map[fernmoor.ID]netip.AddrPort) {
+	ids := slices.Sorted(maps.Keys(reclosers))
+	next, _ := slices.BinarySearch(ids, missing)
+	for _, id := range ids[max(next-1, 0):min(next+1, len(ids))] {
+		fmt.Fprintf(f.out, "%s %s: read the fault indicator of recloser %s, DNP3 at %s\n", missing, state, id, reclosers[id])
+	}
+	if len(ids) == 0 {
+		fmt.Fprintf(f.out, "%s %s, and no recloser answers: check the feeder's backhaul too\n", missing, state)
 	}
 }

@@ -21,8 +21,8 @@ type recordPage = fernmoor.PageOf[fernmoor.Record]
 
 type rangeFlags struct {
 	connection
-	profiles bool
-	tags     []string
+	profiles, streamed bool
+	tags               []string
 }
 
 func newRangeCommand() *cobra.Command {
@@ -38,17 +38,18 @@ func newRangeCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, f.run)
 	command.Flags().BoolVar(&f.profiles, "profile", false, "show each gateway's name, ports and tags")
+	command.Flags().BoolVar(&f.streamed, "stream", false, "print each gateway as it answers, then those that are waited for or down, and last the verdict")
 	command.Flags().StringArrayVar(&f.tags, "tag", nil, "list only the gateways with this `TAG`, with their profiles (repeatable: all must match)")
 	return command
 }
 
 func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
 	typed, r, err := answer.ParseRange(args)
-	if err != nil {
+	if err = cmp.Or(err, checkTags(f.tags)); err != nil {
 		return err
 	}
-	if slices.Contains(f.tags, "") {
-		return usageError(errors.New("--tag is empty: leave it out to list every gateway"))
+	if f.streamed {
+		return f.stream(cmd, agent, typed, r)
 	}
 	pages := fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) {
 		if f.profiles || len(f.tags) > 0 {
@@ -70,6 +71,13 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		addCaveats(&all.Caveats, page.Caveats)
 	}
 	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err, gapsOf(all.Caveats))
+}
+
+func checkTags(tags []string) error {
+	if slices.Contains(tags, "") {
+		return usageError(errors.New("--tag is empty: leave it out to list every gateway"))
+	}
+	return nil
 }
 
 // resumable has the Next of a page that fails go back to the first page that was cut off, since that may lack gateways too.
@@ -105,7 +113,7 @@ func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error
 		count += len(page.Gateways)
 		addCaveats(&caveats, page.Caveats)
 		if err != nil && count > 0 {
-			err = fmt.Errorf("%w\nThe list may lack gateways from %s on. Go on with: fernmoor range %[2]s %s%s", err, *page.Next, r.To, f.filter())
+			err = f.resumeAt(*page.Next, r, err)
 		}
 		if err := cmp.Or(lines.Flush(), err); err != nil {
 			return withRemarks(err, remarks(caveats, answer.Advice{}))
@@ -122,6 +130,10 @@ func (f *rangeFlags) print(cmd *cobra.Command, pages iter.Seq2[recordPage, error
 	}
 	fmt.Fprint(cmd.ErrOrStderr(), remarks(caveats, advice))
 	return gapsOf(caveats)
+}
+
+func (f *rangeFlags) resumeAt(next fernmoor.ID, r fernmoor.Range, err error) error {
+	return fmt.Errorf("%w\nThe list may lack gateways from %s on. Go on with: fernmoor range %[2]s %s%s", err, next, r.To, f.filter())
 }
 
 // filter returns the flags that ask the same of another range.

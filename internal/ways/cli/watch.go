@@ -20,6 +20,7 @@ import (
 func newWatchCommand() *cobra.Command {
 	var flags connection
 	var downAfter time.Duration
+	var tags []string
 	command := askingCommand(&cobra.Command{
 		Use:   "watch {PREFIX... | FROM TO}",
 		Short: "Follow the gateways of feeders as they come and go",
@@ -30,13 +31,13 @@ func newWatchCommand() *cobra.Command {
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &flags, func(cmd *cobra.Command, agent *client.Client, args []string) error {
 		ranges, typed, err := parseWatchArguments(args)
-		if err != nil {
+		if err = cmp.Or(err, checkTags(tags)); err != nil {
 			return err
 		}
 		ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 		defer stop()
 		advised := answer.Advised(typed...)
-		for event, err := range fernmoor.DownAfter(downAfter, agent.Watch(ctx, ranges...)) {
+		for event, err := range fernmoor.Tagged(tags, fernmoor.DownAfter(downAfter, agent.Watch(ctx, ranges...))) {
 			if err == nil {
 				err = printEvent(cmd, advised(event), flags.json)
 			}
@@ -48,6 +49,7 @@ func newWatchCommand() *cobra.Command {
 	})
 	command.Flags().Lookup("timeout").Usage = "how long to wait for an agent to take the watch, or for a second agent's list before saying stale"
 	command.Flags().DurationVar(&downAfter, "down-after", 0, "hold each down back for so long, and drop it if the gateway returns")
+	command.Flags().StringArrayVar(&tags, "tag", nil, "follow only the gateways with this `TAG` (repeatable: all must match)")
 	return command
 }
 

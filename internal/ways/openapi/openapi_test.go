@@ -156,6 +156,8 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 		"/v1/gateways/north":                                                   400,
 		"/v1/gateways/ff?timeout=61s":                                          400,
 		"/v1/gateways?prefix=0101000000000000/16&limit=2":                      200,
+		"/v1/gateways?prefix=0101000000000000/16&stream=true&include=profile":  200,
+		"/v1/gateways?prefix=0/0&stream=true":                                  200,
 		"/v1/gateways?from=0&to=ff":                                            200,
 		"/v1/gateways?prefix=0102000000000000/16":                              503,
 		"/v1/gateways?prefix=0101/16":                                          400,

@@ -1,5 +1,5 @@
 // Calls to the agent's HTTP API. The token lasts as long as the browser tab.
-// None is a stream: a browser has six connections to a host for all its tabs.
+// None stays open: a browser has six connections to a host for all its tabs.
 
 const tokenKey = "fernmoor-token";
 // An answer must begin in the first time. A whole fleet's picture may need the second on a radio link.
@@ -11,8 +11,8 @@ export class Unauthorized extends Error {}
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-// call returns the JSON answer, whatever its outcome. It throws if there is none.
-async function call(method, path, parameters, token = sessionStorage.getItem(tokenKey)) {
+// linesOf yields each JSON line of the answer, whatever its outcome. It throws if there is no answer.
+async function* linesOf(method, path, parameters, token = sessionStorage.getItem(tokenKey)) {
   const headers = new Headers();
   try {
     if (token !== null) headers.set("Authorization", `Bearer ${token}`);
@@ -27,13 +27,31 @@ async function call(method, path, parameters, token = sessionStorage.getItem(tok
     if (response.status === 401) throw new Unauthorized();
     clearTimeout(timer);
     timer = setTimeout(() => control.abort(), bodyPatienceMs);
-    return await response.json();
+    const reader = response.body.getReader();
+    const decoder = new TextDecoder();
+    let rest = "";
+    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      const lines = decoder.decode(piece.value, { stream: true }).split("\n");
+      lines[0] = rest + lines[0];
+      rest = lines.pop();
+      for (const line of lines) yield JSON.parse(line);
+    }
+    if (rest) yield JSON.parse(rest);
   } finally {
     clearTimeout(timer);
+    control.abort();
   }
 }
 
+async function call(...request) {
+  let answer;
+  for await (answer of linesOf(...request));
+  if (!answer) throw new Error("the answer is empty");
+  return answer;
+}
+
 export const get = (path, parameters) => call("GET", path, parameters);
+export const getLines = (path, parameters) => linesOf("GET", path, parameters);
 // post sends the tab's token, unless it is given one.
 export const post = (path, parameters, token) => call("POST", path, parameters, token);
 

@@ -11,6 +11,7 @@ import { pictureView, titleOf } from "./picture.js";
 import { keepPlaces, returnTo } from "./place.js";
 import { recall } from "./recall.js";
 import { retiredView } from "./retired.js";
+import { streamRange } from "./stream.js";
 import { absentNameView, conditionView, followedView, halvesView, lookupView, moreProblem, namesView, rangeView, unknownName, unreadableView } from "./views.js";
 
 const refreshMs = 5000;
@@ -103,10 +104,12 @@ const hasOldMark = ({ answer, follower }) =>
 
 const isSettled = (s) => !s.failure && s.answer.status !== "retry" && !hasOldMark(s);
 
-// ask returns the answer, or else notes a failure in words.
-async function ask(s, path, parameters) {
+const ask = (s, path, parameters) => awaitAnswer(s, get(path, parameters));
+
+// awaitAnswer returns the answer, or else notes a failure in words.
+async function awaitAnswer(s, asking) {
   try {
-    const answer = await get(path, parameters);
+    const answer = await asking;
     s.failure = undefined;
     return answer;
   } catch (error) {
@@ -169,7 +172,17 @@ async function answerTo(s) {
   if (s.verb === "watch") return undefined;
   if (s.verb === "retired") return ask(s, "v1/picture/retired", { ...rangeOf(s.question), page: 0 });
   const { id } = s.question;
-  return id ? ask(s, `v1/gateways/${encodeURIComponent(id)}`, { trace: true }) : ask(s, "v1/gateways", rangeOf(s.question));
+  return id ? ask(s, `v1/gateways/${encodeURIComponent(id)}`, { trace: true }) : awaitAnswer(s, askRange(s));
+}
+
+// askRange shows a range's gateways as they answer, unless a complete list is on show.
+async function askRange(s) {
+  const answer = s.long ? undefined : await streamRange(rangeOf(s.question), (early) => {
+    if (s.answer?.status !== "complete" && early.gateways.length >= (s.answer?.gateways?.length ?? 0)) s.early = early;
+    return s === current;
+  });
+  s.long = !answer;
+  return answer ?? get("v1/gateways", rangeOf(s.question));
 }
 
 async function refresh(s) {
@@ -187,7 +200,7 @@ async function refresh(s) {
     Object.assign(s, { answer, recalled, version, answers: s.answers + 1, answeredAt: Date.now(), followedAt: undefined });
     for (const gateway of answer.gateways ?? []) s.seen.set(gateway.id, gateway);
   }
-  Object.assign(s, { asking: false, askedAt: Date.now() });
+  Object.assign(s, { asking: false, early: undefined, askedAt: Date.now() });
   draw(s);
 }
 
@@ -226,6 +239,7 @@ function vanished({ answer, seen }) {
 function resultView(s) {
   const { verb, question, answer, follower } = s;
   if (verb === "watch" && follower) return pictureView(follower, question.range, s.expanded);
+  if (s.early) return rangeView(s.early);
   if (!answer) return s.query && !s.failure ? [html("p", { class: "muted" }, "Asking…")] : [];
   if (answer.places) return namesView(answer);
   if (s.unknownName && answer.status === "error") return unreadableView(s.text, answer);
@@ -280,7 +294,7 @@ function draw(s) {
   const { time, cursor, kept_until: keptUntil, ...picture } = follower?.picture ?? {};
   const followed = follower && [follower.version, picture, follower.refusal, follower.contact.lost && [justWoke()], Boolean(s.followedAt), new Date().getDate()];
   byId("result").setAttribute("aria-live", verb === "watch" ? "off" : "polite");
-  redrawIfChanged(byId("result"), [query, layout, s.answers, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : "")]);
+  redrawIfChanged(byId("result"), [query, layout, s.answers, s.early, Boolean(s.failure), followed, [...s.expanded]], () => [...resultView(s), ...halvesView(question?.id, verb ? `${verb} ` : "")]);
   drawAge(s);
   showTitle({ summary: verb === "watch" ? titleOf(follower) : "" });
 

@@ -65,6 +65,7 @@ function remarks(answer, vanished = [], verb = "") {
 }
 
 export function refusal({ status, reason }) {
+  if (status === "streaming") return notice("warn", "Still asking");
   if (status === "retry") return notice("warn", "No sure answer yet", `Cause: ${reason}.`);
   if (status !== "not_found") return notice("bad", "Cannot ask that", reason);
   return notice("bad", "Not found",
@@ -126,11 +127,12 @@ export function conditionView(answer) {
 
 // known has gateways by their ids, as a picture gives them. It dates those that the answer lacks.
 export function rangeView(answer, vanished, known = new Map()) {
-  const { status, gateways = [], next, partitioned } = answer;
+  const { status, gateways = [], waiting = [], next, partitioned } = answer;
   const total = count(gateways.length, "gateway");
   const list = gateways.length ? [gatewayTable(gateways)] : [];
   if (status !== "complete") {
     return [refusal(answer), ...remarks(answer),
+      ...waiting.length ? [notice("warn", `No answer yet from ${count(waiting.length, "gateway")}`, "That may be only a delay."), gatewayTable(waiting)] : [],
       ...list.length ? [html("p", {}, `${total} confirmed so far. There may be more.`)] : [], ...list];
   }
   const dark = inOrder(known).filter(({ id, state }) => ["suspect", "dark"].includes(state) && !gateways.some((listed) => listed.id === id))
