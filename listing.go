@@ -3,6 +3,7 @@ package fernmoor
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -65,7 +66,7 @@ func (l *listing) page(ctx context.Context, r Range, limit int) (next *ID, err e
 				next = l.conclude(answer, r)
 			}
 		}
-		if l.left || ctx.Err() == context.Canceled { //nolint:errorlint // A context's error is never wrapped.
+		if l.left || errors.Is(ctx.Err(), context.Canceled) {
 			l.node.Cancel(append(slices.Collect(maps.Keys(l.describing)), tag)...)
 			return nil, context.Canceled
 		}

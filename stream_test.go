@@ -73,16 +73,19 @@ func TestAReaderThatStallsOrLeavesCostsNothingLasting(t *testing.T) {
 	g, _ := trippedFeeder(t, node.Config{})
 	idle := func() bool { return (*node.Node)(g).Counters().Waiting == 0 }
 	request := fernmoor.StreamRequest{Range: fernmoor.Prefix(0, 0)}
-	for range g.Stream(t.Context(), request) {
-		if idle() {
-			t.Error("the stream did not wait for the dead")
+	for _, err := range g.Stream(t.Context(), request) {
+		if err != nil || idle() {
+			t.Error("the stream did not wait for the dead", err)
 		}
 		break
 	}
 	if !idle() {
 		t.Error("a reader that left has left its request")
 	}
-	for range g.Stream(t.Context(), request) {
+	for _, err := range g.Stream(t.Context(), request) {
+		if err != nil && !errors.As(err, new(*fernmoor.RetryError)) {
+			t.Error(err)
+		}
 		nodetest.Eventually(t, "the request ends without its reader", idle)
 	}
 }
@@ -100,8 +103,10 @@ func TestATagLeavesNobodyWaiting(t *testing.T) {
 		}
 	}
 	var got []string
-	for line := range (fernmoor.StreamRequest{Tags: []string{"a", "b"}}).Filter(lines) {
-		got = append(got, fmt.Sprint(line.State, uint64(line.Gateway.ID)))
+	for line, err := range (fernmoor.StreamRequest{Tags: []string{"a", "b"}}).Filter(lines) {
+		if err == nil {
+			got = append(got, fmt.Sprint(line.State, uint64(line.Gateway.ID)))
+		}
 	}
 	if !slices.Equal(got, []string{"waiting0", "waiting1", "untagged0", "up1", "complete2"}) {
 		t.Errorf("got %s", got)
@@ -118,8 +123,8 @@ func TestAWatchWithTagsFollowsOnlyThoseThatHaveThem(t *testing.T) {
 		}
 	}
 	var got []string
-	for event := range fernmoor.Tagged([]string{"a", "b"}, events) {
-		if event.Kind != fernmoor.EventHeartbeat {
+	for event, err := range fernmoor.Tagged([]string{"a", "b"}, events) {
+		if err == nil && event.Kind != fernmoor.EventHeartbeat {
 			got = append(got, fmt.Sprint(event.Kind, uint64(event.Gateway.ID)))
 		}
 	}

@@ -15,11 +15,12 @@ import (
 func streamed(t *testing.T, c *Client) string {
 	var words []string
 	for line, err := range c.Stream(t.Context(), fernmoor.StreamRequest{Range: fernmoor.Prefix(0, 0)}) {
-		if isRetry(err) {
+		switch {
+		case isRetry(err):
 			words = append(words, "retry")
-		} else if err != nil {
+		case err != nil:
 			words = append(words, err.Error())
-		} else if line.Gateway.ID == 2 || line.State == fernmoor.StateComplete {
+		case line.Gateway.ID == 2 || line.State == fernmoor.StateComplete:
 			words = append(words, fmt.Sprint(line.State, map[bool]string{true: "!"}[line.Partitioned]))
 		}
 	}

@@ -37,7 +37,7 @@ func TestEachLineOfAStreamIsJudgedThoughItsVerdictIsRight(t *testing.T) {
 		{"the dead is down", "", with(record.StateDown, 5)},
 		{"the dead is up", "P1", with(record.StateUp, 5)},
 		{"another feeder's is up", "P1", with(record.StateUp, 8)},
-		{"the living is down", "P8", with(record.StateDown, 6)},
+		{"the living is down in an exact overlay", "P4", with(record.StateDown, 6)},
 	})
 }
 

@@ -90,7 +90,7 @@ func (p *Player) reply(call *Call) record.Reply {
 		reply.Gateways = append(reply.Gateways, p.recorded(member))
 	}
 	switch answer.Outcome {
-	case search.Retry:
+	case search.Retry, search.Partial:
 		reply.Outcome = record.Retry
 	case search.Found:
 		reply.Outcome, reply.Gateways = record.Found, []scenario.Pointer{p.recorded(answer.Gateway)}
