@@ -96,7 +96,9 @@ func (c *client) attempt() {
 
 var errDown = errors.New("the gateway is down")
 
-func (c *client) heard(partial search.Answer) { c.call.Hear(c.recorder.now(), partial, c.slotted) }
+func (c *client) heard(partial search.Answer) {
+	record.Hear(c.call, c.recorder.now(), partial.Partitioned, c.slotted, partial.Members, partial.Waiting, partial.Silent)
+}
 
 func (p *Player) slotted(pointer wire.Pointer) scenario.Pointer {
 	return scenario.Pointer{ID: pointer.ID, Slot: p.layout.Slot(pointer.Address)}

@@ -150,7 +150,9 @@ func (c *coder) requests(requests *[]record.Request) {
 		firstOrigin = cmp.Or(firstOrigin, r.Origin)
 		c.text("tag", &r.Tag)
 		c.flag("is range", &r.IsRange)
-		c.flag("streamed", &r.Streamed)
+		if _, has := c.columns["streamed"]; has || !c.reading { // Release 0.5.0 wrote no such column.
+			c.flag("streamed", &r.Streamed)
+		}
 		c.id("from", &r.Range.From, 0)
 		c.id("to", &r.Range.To, r.Range.From)
 		list(c, "attempts", &r.Attempts, func(a, previous *record.Attempt) { c.attempt(r, a, previous) })

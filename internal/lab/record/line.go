@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/scenario"
-	"fernmoor.example/fernmoor/internal/protocol/search"
-	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // State is what a line says of a gateway.
@@ -20,22 +18,18 @@ const (
 
 // Line is what a streamed range told of one gateway, before its verdict.
 type Line struct {
-	At    time.Duration
-	State State
-	// Gateway has a slot only if it is up.
+	At          time.Duration
+	State       State
 	Gateway     scenario.Pointer
 	Partitioned bool
 }
 
-// Hear adds the lines of a partial answer to the attempt under way.
-func (c *Call) Hear(now time.Duration, partial search.Answer, recorded func(wire.Pointer) scenario.Pointer) {
+// Hear adds lines to a call's attempt under way. The gateways are given by state.
+func Hear[Pointer any](c *Call, now time.Duration, partitioned bool, recorded func(Pointer) scenario.Pointer, byState ...[]Pointer) {
 	attempt := &c.Request.Attempts[len(c.Request.Attempts)-1]
-	for _, member := range partial.Members {
-		attempt.Lines = append(attempt.Lines, Line{At: now, Gateway: recorded(member)})
-	}
-	for state, gateways := range [...][]wire.Pointer{StateWaiting: partial.Waiting, StateDown: partial.Silent} {
+	for state, gateways := range byState {
 		for _, gateway := range gateways {
-			attempt.Lines = append(attempt.Lines, Line{now, State(state), scenario.Pointer{ID: gateway.ID, Slot: scenario.NoSlot}, partial.Partitioned})
+			attempt.Lines = append(attempt.Lines, Line{now, State(state), recorded(gateway), partitioned && State(state) != StateUp})
 		}
 	}
 }

@@ -56,7 +56,9 @@ func (c *client) attempt(origin *Node, at time.Duration, call *Call) {
 	ask := c.Begin(at - w.epoch)
 	*call = Call{IsRange: c.Request.IsRange, Range: ask.Range, Timeout: ask.Timeout, Limit: record.PageLimit, client: c}
 	if ask.Streamed {
-		call.Heard = func(at time.Duration, partial search.Answer) { c.Hear(at-w.epoch, partial, c.player.recorded) }
+		call.Heard = func(at time.Duration, partial search.Answer) {
+			record.Hear(&c.Call, at-w.epoch, partial.Partitioned, c.player.recorded, partial.Members, partial.Waiting, partial.Silent)
+		}
 	}
 	origin.Ask(at, call)
 }
