@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -14,8 +15,8 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/profile"
 )
 
-// maxDescribing is how many profiles a listing looks up at once.
-const maxDescribing = largestFeeder
+// The narrowest link's queue holds profilesQueued of the longest, and it carries one in profileTakes.
+const profilesQueued, profileTakes = 4, 40 * time.Millisecond
 
 // listing turns the core's answers about a range into lines, one page after another.
 type listing struct {
@@ -33,8 +34,12 @@ type listing struct {
 	// A word has no profile on a narrow link, or if a gateway of release 0.5.0 gave it or passed it on. Those members are looked up, the lowest first.
 	undescribed []ID
 	describing  map[uint64]ID
+	// window is how many are looked up at once.
+	window int
 	// members are those of the last page, if its list was complete.
 	members []wire.Pointer
+	// throttled: their profiles had most of its time, on a narrow link.
+	throttled bool
 }
 
 // told is the last line about a gateway.
@@ -56,21 +61,25 @@ func (l *listing) page(ctx context.Context, r Range, limit int) (next *ID, err e
 	if err := ended(ctx); err != nil {
 		return nil, err
 	}
+	// Beyond a feeder's, lookups would take the budget from the list itself.
+	began, feeder := time.Now(), l.node.Expected(r, min(limit, largestFeeder+1)) <= largestFeeder
 	tag := l.node.Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeoutOf(ctx), Detailed: l.profiles, Streamed: true}, l.inbox.Put)
 	for listed := false; !listed || len(l.describing) > 0; {
 		for _, answer := range l.inbox.Take(deadline.Canceled(ctx)) { // The core answers in time.
-			if answer.Tag != tag {
+			if l.openWindow(answer, time.Since(began)); answer.Tag != tag {
 				err = cmp.Or(err, l.hearLookup(answer))
 			} else if l.hear(answer); answer.Outcome != search.Partial {
 				listed, err = true, cmp.Or(errorOf(answer), err)
-				next = l.conclude(answer, r)
+				next, l.throttled = l.conclude(answer, r), answer.Details == nil && time.Since(began) < timeoutOf(ctx)
 			}
 		}
 		if l.left || errors.Is(ctx.Err(), context.Canceled) {
 			l.node.Cancel(append(slices.Collect(maps.Keys(l.describing)), tag)...)
 			return nil, context.Canceled
 		}
-		l.describe(ctx)
+		if feeder || l.members != nil {
+			l.describe(ctx)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -145,18 +154,28 @@ func (l *listing) tell(line Line) {
 	}
 }
 
-// firstUndescribed returns the first member that has had no line, if there are more than a feeder has and some come before it.
+// firstUndescribed returns the first member that has had no line, if the page may end there.
+// A feeder may only if the link could not carry its profiles in the time, however often it were asked.
 func (l *listing) firstUndescribed() *ID {
 	i := slices.IndexFunc(l.members, func(p wire.Pointer) bool { return l.told[p.ID].state != StateUp })
-	if i < 1 || len(l.members) <= largestFeeder {
+	if i < 1 || len(l.members) <= largestFeeder && !l.throttled {
 		return nil
 	}
 	return &l.members[i].ID
 }
 
+// openWindow goes by the first word. If that shows a narrow link, the window is what the link holds in the time that it took.
+func (l *listing) openWindow(answer search.Answer, took time.Duration) {
+	if l.window == 0 && len(answer.Members) > 0 {
+		if l.window = largestFeeder; answer.Details == nil {
+			l.window = min(profilesQueued+int(took/profileTakes), largestFeeder)
+		}
+	}
+}
+
 func (l *listing) describe(ctx context.Context) {
 	slices.Sort(l.undescribed)
-	for ; len(l.undescribed) > 0 && len(l.describing) < maxDescribing; l.undescribed = l.undescribed[1:] {
+	for ; len(l.undescribed) > 0 && len(l.describing) < l.window; l.undescribed = l.undescribed[1:] {
 		id := l.undescribed[0]
 		l.describing[l.node.Lookup(search.LookupRequest{ID: id, Timeout: timeoutOf(ctx)}, l.inbox.Put)] = id
 	}

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"fernmoor.example/fernmoor/internal/base/deadline"
 )
 
 // largestFeeder is the most gateways that a feeder has.
@@ -14,13 +16,15 @@ const largestFeeder = 64
 
 // Records is like [Gateway.Range], with each gateway's profile. It leaves out the gateways that lack any of the tags,
 // which count toward the limit all the same. So a page may be short or empty and still have a Next.
-// A feeder, of up to 64 gateways, is whole or a retry. A longer page may end where time runs out. Beyond [DefaultLimit] gateways,
-// that is after two thirds of its time, but not before [DefaultTimeout], which leaves the rest for its way to a distant client.
+// A feeder, of up to 64 gateways, is whole or a retry, unless a narrow link cannot carry it in the time. A longer page may end where time runs out.
+// Beyond [DefaultLimit] gateways, that is after two thirds of its time, but not before [DefaultTimeout], which leaves the rest for its way to a distant client.
 func (g *Gateway) Records(ctx context.Context, r Range, limit int, tags ...string) (PageOf[Record], error) {
 	page := PageOf[Record]{Gateways: []Record{}}
 	if err := cmp.Or(checkRange(r), checkLimit(limit)); err != nil {
 		return page, err
 	}
+	ctx, release := deadline.In(ctx, timeoutOf(ctx))
+	defer release()
 	goingOn, cancel := context.WithDeadline(ctx, time.Now().Add(max(timeoutOf(ctx)*2/3, DefaultTimeout)))
 	defer cancel()
 	lines := map[ID]Line{}

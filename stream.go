@@ -1,6 +1,7 @@
 package fernmoor
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -61,7 +62,7 @@ func (g *Gateway) Stream(ctx context.Context, request StreamRequest) iter.Seq2[L
 		switch {
 		case l.left:
 		case err != nil:
-			yield(Line{Next: rest.From, Caveats: l.caveats}, err)
+			yield(Line{Next: *cmp.Or(l.firstUndescribed(), &rest.From), Caveats: l.caveats}, err)
 		default:
 			yield(Line{State: StateComplete, Caveats: l.caveats}, nil)
 		}
