@@ -31,6 +31,7 @@ func main() {
 func run() error {
 	nodes := flag.Int("nodes", 0, "fleet size (default 1000, or 500 for kademlia and memberlist-lan)")
 	quick := flag.Bool("quick", false, "stop before the idle and fault steps")
+	kill := flag.Bool("kill", false, "go straight from the start to the kill")
 	flag.Parse()
 	if *nodes != 0 && (*nodes < minNodes || *nodes > trial.MaxNodes) {
 		return fmt.Errorf("-nodes is %d, but must be from %d to %d", *nodes, minNodes, trial.MaxNodes)
@@ -40,13 +41,13 @@ func run() error {
 		return err
 	}
 	if dir := os.Getenv(sandboxVariable); dir != "" {
-		return measure(kinds[0], *nodes, *quick, dir)
+		return measure(kinds[0], trial.Options{Nodes: *nodes, Quick: *quick, KillOnly: *kill}, dir)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	var failures []error
 	for _, kind := range kinds {
-		if err := runSandboxed(ctx, fmt.Sprint("-nodes=", *nodes), fmt.Sprint("-quick=", *quick), kind.Name); err != nil {
+		if err := runSandboxed(ctx, fmt.Sprint("-nodes=", *nodes), fmt.Sprint("-quick=", *quick), fmt.Sprint("-kill=", *kill), kind.Name); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", kind.Name, err))
 		}
 		if ctx.Err() != nil {

@@ -46,21 +46,21 @@ func runSandboxed(ctx context.Context, args ...string) error {
 }
 
 // measure is the work of the process inside the namespace.
-func measure(kind systems.Kind, nodes int, quick bool, dir string) error {
+func measure(kind systems.Kind, options trial.Options, dir string) error {
 	if err := trial.Isolate(); err != nil {
 		return err
 	}
-	nodes = cmp.Or(nodes, kind.Nodes)
-	system, err := kind.New(nodes, dir)
+	options.Name, options.Nodes = kind.Name, cmp.Or(options.Nodes, kind.Nodes)
+	system, err := kind.New(options.Nodes, dir)
 	if err != nil {
 		return err
 	}
 	go limitMemory(system)
-	progress := func(step string, sofar trial.Result) {
+	options.Progress = func(step string, sofar trial.Result) {
 		figures, _ := json.Marshal(sofar)
 		log.Printf("%s done: %s", step, figures)
 	}
-	result, err := trial.Run(system, trial.Options{Name: kind.Name, Nodes: nodes, Quick: quick, Progress: progress})
+	result, err := trial.Run(system, options)
 	if err != nil {
 		return err
 	}

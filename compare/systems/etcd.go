@@ -3,6 +3,7 @@ package systems
 import (
 	"context"
 	"fmt"
+	"iter"
 	"net"
 	"net/netip"
 	"os/exec"
@@ -112,7 +113,7 @@ func (f *etcdFleet) holdLease(client *clientv3.Client, node int) error {
 	if err != nil {
 		return err
 	}
-	if _, err := client.Put(ctx, strconv.Itoa(node), trial.Address(node).String(), clientv3.WithLease(lease.ID)); err != nil {
+	if _, err := client.Put(ctx, keyOf(node), trial.Address(node).String(), clientv3.WithLease(lease.ID)); err != nil {
 		return err
 	}
 	renewals, err := client.KeepAlive(ctx, lease.ID)
@@ -126,7 +127,7 @@ func (f *etcdFleet) holdLease(client *clientv3.Client, node int) error {
 }
 
 func (f *etcdFleet) Lookup(ctx context.Context, from, target int) (netip.AddrPort, error) {
-	reply, err := f.clients[from].Get(ctx, strconv.Itoa(target))
+	reply, err := f.clients[from].Get(ctx, keyOf(target))
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
@@ -134,6 +135,22 @@ func (f *etcdFleet) Lookup(ctx context.Context, from, target int) (netip.AddrPor
 		return netip.AddrPort{}, trial.ErrAbsent
 	}
 	return netip.ParseAddrPort(string(reply.Kvs[0].Value))
+}
+
+func keyOf(node int) string { return fmt.Sprintf("%d/%d", node/trial.FeederSize, node) }
+
+func (f *etcdFleet) List(ctx context.Context, from, feeder int) iter.Seq[[]netip.AddrPort] {
+	return func(yield func([]netip.AddrPort) bool) {
+		reply, err := f.clients[from].Get(ctx, fmt.Sprintf("%d/", feeder), clientv3.WithPrefix())
+		if err != nil {
+			return
+		}
+		var addresses []netip.AddrPort
+		for _, entry := range reply.Kvs {
+			addresses = append(addresses, netip.MustParseAddrPort(string(entry.Value)))
+		}
+		yield(addresses)
+	}
 }
 
 func (f *etcdFleet) Stop(node int) { _ = f.clients[node].Close() }

@@ -3,6 +3,7 @@ package systems
 import (
 	"context"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"net/netip"
 	"path/filepath"
@@ -23,7 +24,7 @@ func newFernmoor(nodes int, dir string) (trial.System, error) {
 }
 
 func (f *fernmoorFleet) Start(node int) (err error) {
-	f.ids[node] = fernmoor.ID(rand.Uint64())
+	f.ids[node] = idsOf(node/trial.FeederSize).From | fernmoor.ID(rand.Uint64()>>feederBits)
 	config := fernmoor.Config{
 		ID:      f.ids[node],
 		Keys:    []fernmoor.Key{f.key},
@@ -43,6 +44,22 @@ func (f *fernmoorFleet) Lookup(ctx context.Context, from, target int) (netip.Add
 		err = trial.ErrAbsent
 	}
 	return found.Gateway.Address, err
+}
+
+const feederBits = 16
+
+func idsOf(feeder int) fernmoor.Range {
+	return fernmoor.Prefix(fernmoor.ID(feeder)<<(64-feederBits), feederBits)
+}
+
+func (f *fernmoorFleet) List(ctx context.Context, from, feeder int) iter.Seq[[]netip.AddrPort] {
+	return func(yield func([]netip.AddrPort) bool) {
+		for line, err := range f.gateways[from].Stream(ctx, fernmoor.StreamRequest{Range: idsOf(feeder)}) {
+			if err != nil || line.State == fernmoor.StateUp && !yield([]netip.AddrPort{line.Gateway.Address}) {
+				return
+			}
+		}
+	}
 }
 
 func (f *fernmoorFleet) Stop(node int) { _ = f.gateways[node].Close() }

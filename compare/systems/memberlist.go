@@ -3,6 +3,7 @@ package systems
 import (
 	"context"
 	"io"
+	"iter"
 	"log"
 	"net"
 	"net/netip"
@@ -94,6 +95,18 @@ func (f *gossipFleet) Lookup(_ context.Context, from, target int) (netip.AddrPor
 		return address, trial.ErrAbsent
 	}
 	return address, nil
+}
+
+func (f *gossipFleet) List(ctx context.Context, from, feeder int) iter.Seq[[]netip.AddrPort] {
+	return func(yield func([]netip.AddrPort) bool) {
+		var addresses []netip.AddrPort
+		for node := range trial.Members(feeder, len(f.members)) {
+			if address, err := f.Lookup(ctx, from, node); err == nil {
+				addresses = append(addresses, address)
+			}
+		}
+		yield(addresses)
+	}
 }
 
 func (f *gossipFleet) Stop(node int) { _ = f.members[node].list.Shutdown() }

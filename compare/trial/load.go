@@ -72,12 +72,19 @@ func (t *trial) askOnce(from, target int) outcome {
 
 // followUntilAbsent has each follower repeat its lookup until it hears that the target is not there.
 func (t *trial) followUntilAbsent(draw pairs, limit time.Duration) Verdicts {
+	return follow(limit, func() func() bool {
+		from, target := draw()
+		return func() bool { return t.askOnce(from, target) == absent }
+	})
+}
+
+// follow has each follower draw a question, and repeat that until it has its answer.
+func follow(limit time.Duration, draw func() (answered func() bool)) Verdicts {
 	var running sync.WaitGroup
 	start, waits := time.Now(), make([]time.Duration, followers)
 	for i := range waits {
 		running.Go(func() {
-			from, target := draw()
-			for t.askOnce(from, target) != absent && time.Since(start) <= limit {
+			for answered := draw(); !answered() && time.Since(start) <= limit; {
 				time.Sleep(followPause)
 			}
 			waits[i] = time.Since(start)

@@ -65,9 +65,17 @@ type Partition struct {
 
 // Kill covers the survivors' lookups from the moment of the kill.
 type Kill struct {
-	Living   Lookups  `json:"living"`
-	Dead     Lookups  `json:"dead"`
-	Verdicts Verdicts `json:"verdicts"`
+	Living    Lookups   `json:"living"`
+	Dead      Lookups   `json:"dead"`
+	Verdicts  Verdicts  `json:"verdicts"`
+	Survivors Survivors `json:"survivors,omitzero"`
+}
+
+// Survivors are the times from the kill until followers of a feeder had been given exactly its living.
+type Survivors struct {
+	Verdicts
+	// Misled counts those that were first given one of the dead.
+	Misled int `json:"misled"`
 }
 
 // Verdicts are the times from the kill until followers of the dead had a right and definite answer.

@@ -31,6 +31,8 @@ type Options struct {
 	Nodes int
 	// Quick stops before the idle and fault steps.
 	Quick bool
+	// KillOnly goes straight from the start to the kill.
+	KillOnly bool
 	// Progress is called after each step, with the figures so far.
 	Progress func(step string, sofar Result)
 }
@@ -47,20 +49,20 @@ func Run(system System, options Options) (Result, error) {
 	t := &trial{system: system, nodes: options.Nodes}
 	t.result = Result{System: options.Name, Nodes: options.Nodes, Threads: runtime.GOMAXPROCS(0)}
 	steps := []struct {
-		name  string
-		run   func() error
-		quick bool
+		name        string
+		run         func() error
+		quick, kill bool
 	}{
-		{"cold start", t.coldStart, true},
-		{"settle", settle, true},
-		{"calm", t.calm, true},
-		{"saturated", t.saturated, true},
-		{"idle", t.idle, false},
-		{"partition", t.partition, false},
-		{"kill", t.kill, false},
+		{"cold start", t.coldStart, true, true},
+		{"settle", settle, true, true},
+		{"calm", t.calm, true, false},
+		{"saturated", t.saturated, true, false},
+		{"idle", t.idle, false, false},
+		{"partition", t.partition, false, false},
+		{"kill", t.kill, false, true},
 	}
 	for _, step := range steps {
-		if options.Quick && !step.quick {
+		if options.Quick && !step.quick || options.KillOnly && !step.kill {
 			continue
 		}
 		var stepErr error
@@ -172,6 +174,9 @@ func (t *trial) kill() error {
 	dead := t.pairsWhere(func(from, target int) bool { return !doomed(from) && doomed(target) })
 	var following sync.WaitGroup
 	following.Go(func() { t.result.Kill.Verdicts = t.followUntilAbsent(dead, verdictLimit) })
+	if lister, lists := t.system.(Lister); lists {
+		following.Go(func() { t.result.Kill.Survivors = t.followFeeders(lister, living, verdictLimit) })
+	}
 	t.result.Kill.Living, t.result.Kill.Dead = t.probeBoth(living, dead, killLength)
 	following.Wait()
 	return nil

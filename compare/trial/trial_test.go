@@ -3,7 +3,9 @@ package trial
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/netip"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,6 +83,32 @@ func TestOnlyATimelyNoSuchNodeIsAVerdict(t *testing.T) {
 		start = time.Now()
 		if got := learning.followUntilAbsent(learning.anyPair(), time.Second); got != (Verdicts{Followers: followers}) {
 			t.Errorf("got %+v from a wait that ended before any verdict", got)
+		}
+	})
+}
+
+// leased lists the dead for 2 s.
+type leased struct {
+	answering
+	start time.Time
+}
+
+func (l leased) List(_ context.Context, _, feeder int) iter.Seq[[]netip.AddrPort] {
+	var addresses []netip.AddrPort
+	for node := range Members(feeder, 100) {
+		if !doomed(node) || time.Since(l.start) < 2*time.Second {
+			addresses = append(addresses, Address(node))
+		}
+	}
+	return slices.Chunk(addresses, FeederSize)
+}
+
+func TestAListWithTheDeadInItIsNoAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := &trial{nodes: 100}
+		got := registry.followFeeders(leased{start: time.Now()}, registry.anyPair(), time.Minute)
+		if got.Misled != followers || *got.FirstS != 2 || *got.LastS != 2 {
+			t.Errorf("%d were misled, and they were told from %v to %v s", got.Misled, *got.FirstS, *got.LastS)
 		}
 	})
 }
