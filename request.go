@@ -50,6 +50,8 @@ type Caveats struct {
 	// Silent lists those that were expected and not reached, in id order. It may lack some.
 	// Each has its last address, or the zero value if that is not known.
 	Silent []Peer `json:"silent,omitempty"`
+	// SilentMs, with [ErrNotFound], is how long that gateway has been silent at the least. It is zero if that is not known.
+	SilentMs int64 `json:"silent_ms,omitempty"`
 	// Conflict has both addresses of each id that two gateways are using, in id order.
 	// The first is the one in the answer, which may be the copy.
 	Conflict []Peer `json:"conflict,omitempty"`
@@ -122,7 +124,10 @@ func foundOf(answer search.Answer) Found {
 }
 
 func caveatsOf(answer search.Answer) Caveats {
-	return Caveats{Silent: appendPeers(nil, answer.Silent), Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned}
+	return Caveats{
+		Silent: appendPeers(nil, answer.Silent), SilentMs: answer.SilentFor.Milliseconds(),
+		Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned,
+	}
 }
 
 func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {

@@ -132,3 +132,12 @@ func TestAWatchWithTagsFollowsOnlyThoseThatHaveThem(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestADenialSaysHowLongItsGatewayHasBeenSilent(t *testing.T) {
+	g, dead := trippedFeeder(t, node.Config{})
+	diedAt := time.Now().Add(-time.Second)
+	found, err := settled(t, func() (fernmoor.Found, error) { return g.Lookup(t.Context(), dead.ID) })
+	if !errors.Is(err, fernmoor.ErrNotFound) || found.SilentMs == 0 || found.SilentMs > time.Since(diedAt).Milliseconds() {
+		t.Errorf("got %+v, %v", found, err)
+	}
+}

@@ -204,6 +204,10 @@ func (r *batchRun) note(from int, result *fernmoor.Result) []*entry {
 		return nil
 	}
 	best := e.words.best()
+	if best >= cutOff && value >= cutOff {
+		result.SilentMs = min(result.SilentMs, e.best.SilentMs)
+		e.best.SilentMs = result.SilentMs
+	}
 	switch e.words[from] = value; {
 	case value == final && best == final:
 		e.best.Conflict = joinConflicts(e.best.Gateway.Peer, slices.Concat(e.best.Conflict, []fernmoor.Peer{result.Gateway.Peer}, result.Conflict))

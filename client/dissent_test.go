@@ -342,3 +342,15 @@ func TestAcrossASplitAFindWaitsForASlowAgentsTwin(t *testing.T) {
 		}
 	}
 }
+
+func TestADenialHasTheShortestSilenceThatAnyAgentGives(t *testing.T) {
+	for _, kind := range []string{"lookup", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, third := newSite(t, 1), newSite(t, 1), newSite(t, 1)
+			first.SilentMs, second.SilentMs, third.SilentMs, third.delay = 9000, 4000, 7000, time.Second
+			if caveats, err := endings[kind](t.Context(), clientOf(t, first, second, third)); !errors.Is(err, fernmoor.ErrNotFound) || caveats.SilentMs != 4000 {
+				t.Errorf("%s: got %+v, %v", kind, caveats, err)
+			}
+		})
+	}
+}

@@ -216,6 +216,8 @@ func aboutGateway[Value any](id fernmoor.ID, path string, query url.Values, part
 			for _, r := range replies[1:] {
 				if other, its := parts(&r.value); r.worth == final {
 					caveats.Conflict = joinConflicts(gateway, slices.Concat(caveats.Conflict, []fernmoor.Peer{other}, its.Conflict))
+				} else if r.worth >= cutOff {
+					caveats.SilentMs = min(caveats.SilentMs, its.SilentMs)
 				}
 			}
 			return value

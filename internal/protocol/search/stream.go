@@ -118,6 +118,7 @@ func (st streamer) addUnheard(s *search, w *waiter, news *Answer) {
 		}
 		if !open[e.ID] && mayDeny && !st.View.Merge.LeftOut(skipplus.Only(e.ID), nil) {
 			w.told[e.ID], news.Silent = toldDown, append(news.Silent, s.lastSeen(e))
+			news.Partitioned = news.Partitioned || st.View.Merge.Apart(skipplus.Only(e.ID), nil)
 		} else if w.told[e.ID] == toldNothing {
 			w.told[e.ID], news.Waiting = toldWaiting, append(news.Waiting, s.lastSeen(e))
 		}
