@@ -27,6 +27,8 @@ type Fake struct {
 	Repairing []fernmoor.Range
 	// Silent are gateways that have stopped answering, in id order.
 	Silent []fernmoor.Peer
+	// SilentMs goes with each not-found.
+	SilentMs int64
 	// Conflict has both addresses of each id that two gateways use.
 	Conflict []fernmoor.Peer
 	// Partitioned marks every not-found and complete page.
@@ -114,7 +116,9 @@ func (f *Fake) Lookup(_ context.Context, id fernmoor.ID) (fernmoor.Found, error)
 	i, found := f.search(id)
 	if !found {
 		r := fernmoor.Range{From: id, To: id}
-		return fernmoor.Found{Caveats: f.caveats(r)}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
+		caveats := f.caveats(r)
+		caveats.SilentMs = f.SilentMs
+		return fernmoor.Found{Caveats: caveats}, cmp.Or(f.unsure(r), fernmoor.ErrNotFound)
 	}
 	caveats := fernmoor.Caveats{Conflict: f.caveats(fernmoor.Range{From: id, To: id}).Conflict}
 	return fernmoor.Found{Gateway: fernmoor.Record{Peer: f.Members[i], Profile: f.Profiles[id]}, Hops: 2, Caveats: caveats}, caveats.Contested()
