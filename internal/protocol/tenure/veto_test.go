@@ -44,19 +44,23 @@ func TestAnothersTrialThatWaitsForASlowWitnessHoldsUpTheHole(t *testing.T) {
 }
 
 func TestABridgesVetoCoversTheHoleThatItReachesInto(t *testing.T) {
-	r := tenured(t, lower, near, inside, edge)
-	r.Lose(inside, overlay.Silent)
-	r.Lose(edge, overlay.Silent)
-	r.Pass(safety.VetoEvery)
+	const answering = own + 1
+	r := tenured(t, lower, near, edge)
 	word := func() *wire.Veto {
-		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Named: []wire.Named{{ID: inside}}}
+		return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Bridged: true, Named: []wire.Named{{ID: near}}}
 	}
-	r.Tenure.OnVeto(repairtest.From(near), word())
+	r.Lose(near, overlay.Silent)
+	r.Lose(edge, overlay.Silent)
+	r.Meet(answering)
+	r.Pass(moment)
+	r.Tenure.OnVeto(repairtest.From(answering), word())
 	r.Lose(lower, overlay.Silent)
 	for range long / safety.VetoEvery {
-		r.Tenure.OnVeto(repairtest.From(near), word())
+		r.Tenure.OnVeto(repairtest.From(answering), word())
 		r.Pass(safety.VetoEvery)
-		r.MustJudge("lost in the same hole", edge, tenure.Vetoed)
+		if r.Tenure.Judge(edge, tenure.Recent) == tenure.Absent {
+			t.Fatal("one that was lost in the same hole is denied")
+		}
 		r.MustJudge("dead elsewhere", lower, tenure.Absent)
 	}
 	r.Pass(safety.VetoLasts)

@@ -233,7 +233,7 @@ func (v *Vetoes) isNews(id skipplus.ID, heardAt base.Time) bool {
 	n := v.Table.Neighbors.Find(id)
 	if n == nil {
 		l := v.find(id)
-		return l == nil || heardAt > l.missedAt
+		return l == nil || heardAt >= l.missedAt
 	}
 	return n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
 }
