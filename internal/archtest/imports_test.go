@@ -25,6 +25,7 @@ var layers = [][]string{
 	{"internal/ways/api", "internal/ways/answer", "internal/ways/dns", "internal/ways/openapi", "internal/ways/statuspage", "internal/ways/directorytest", "internal/runtime/nodetest"},
 	{"internal/ways/door"},
 	{".", "client"},
+	{"internal/runtime/loops"},
 	{"internal/runtime/node", "internal/runtime/batch", "internal/runtime/health"},
 	{"internal/runtime/store"},
 	{"internal/runtime/ledger"},

@@ -10,12 +10,12 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/lab/layout"
-	"fernmoor.example/fernmoor/internal/lab/loops"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
+	"fernmoor.example/fernmoor/internal/runtime/loops"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 

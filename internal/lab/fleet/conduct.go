@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	diskLead     = 5 * time.Second
 	surveyPeriod = 100 * time.Millisecond
 	logPeriod    = 10 * time.Second
+	// surveyRest, for each gateway of a core, keeps the surveys to a few hundredths of its time.
+	surveyRest = 500 * time.Microsecond
 )
 
 // Run plays this machine's share of a scenario from beginning to end, and leaves no process behind.
@@ -96,16 +99,17 @@ func (m *Machine) converge(ctx context.Context) error {
 }
 
 func (m *Machine) awaitSettled(ctx context.Context, deadline time.Time) (Survey, error) {
-	for logged := time.Now(); ; {
+	began := time.Now()
+	for logged := began; ; {
 		survey, err := m.Survey(ctx)
 		if err != nil || survey.Settled() || time.Now().After(deadline) {
 			return survey, err
 		}
-		if time.Since(logged) > logPeriod {
-			m.logf("warming up: %v", survey)
+		if time.Since(logged) > logPeriod/2 {
+			m.logf("warming up, %.0f s: %v", time.Since(began).Seconds(), survey)
 			logged = time.Now()
 		}
-		if err := Sleep(ctx, surveyPeriod); err != nil {
+		if err := Sleep(ctx, max(surveyPeriod, surveyRest*time.Duration(survey.Running/runtime.NumCPU()))); err != nil {
 			return survey, err
 		}
 	}
@@ -118,7 +122,7 @@ func (m *Machine) Survey(ctx context.Context) (total Survey, err error) {
 		survey, err := p.Survey(ctx)
 		mu.Lock()
 		defer mu.Unlock()
-		total = Survey{total.Running + survey.Running, total.Joined + survey.Joined, total.Exact + survey.Exact}
+		total.add(survey)
 		return err
 	})
 	return total, err

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
@@ -17,13 +19,43 @@ type Survey struct {
 	Running, Joined int
 	// Exact counts the gateways that hold their SKIP+ neighbors and nothing else.
 	Exact int
+
+	// The rest is known only of gateways that share a process, where asking costs little.
+
+	// Untrusted counts those that have no trusted roster.
+	Untrusted int
+	// Datagrams is how many they have sent since they started.
+	Datagrams uint64
+	WorstLag  time.Duration
 }
 
-// Settled reports whether all running gateways are joined and exact.
-func (s Survey) Settled() bool { return s.Joined == s.Running && s.Exact == s.Running }
+// Settled reports whether all running gateways are joined and exact, and none is known to lack its roster.
+func (s Survey) Settled() bool {
+	return s.Joined == s.Running && s.Exact == s.Running && s.Untrusted == 0
+}
 
 func (s Survey) String() string {
-	return fmt.Sprintf("%d running, %d joined, %d exact", s.Running, s.Joined, s.Exact)
+	text := fmt.Sprintf("%d running, %d joined, %d exact", s.Running, s.Joined, s.Exact)
+	if s.Datagrams > 0 {
+		text += fmt.Sprintf(", %d rosters, %d datagrams each, lag %.1f s", s.Running-s.Untrusted, s.Datagrams/uint64(s.Running), s.WorstLag.Seconds())
+	}
+	return text
+}
+
+func (s *Survey) add(other Survey) {
+	s.Running += other.Running
+	s.Joined += other.Joined
+	s.Exact += other.Exact
+	s.Untrusted += other.Untrusted
+	s.Datagrams += other.Datagrams
+	s.WorstLag = max(s.WorstLag, other.WorstLag)
+}
+
+func (s *Survey) addVitals(v gateway.Vitals) {
+	s.add(Survey{Datagrams: v.SentDatagrams, WorstLag: v.Lag})
+	if !v.RosterTrusted {
+		s.Untrusted++
+	}
 }
 
 // Survey looks at this player's gateways.
@@ -40,6 +72,9 @@ func (p *Player) Survey(context.Context) (survey Survey, _ error) {
 		}
 		if exact {
 			survey.Exact++
+		}
+		if embedded, ok := l.Instance.(interface{ Vitals() gateway.Vitals }); ok {
+			survey.addVitals(embedded.Vitals())
 		}
 	}
 	return survey, nil

@@ -6,11 +6,12 @@ import (
 	"net/netip"
 	"sync/atomic"
 
-	"fernmoor.example/fernmoor/internal/lab/loops"
 	"fernmoor.example/fernmoor/internal/lab/record"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/loops"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
@@ -81,6 +82,9 @@ func (e *embedded) await(ctx context.Context, isRange bool, ask record.Ask) (sea
 		return search.Answer{}, ctx.Err()
 	}
 }
+
+// Vitals are for surveys.
+func (e *embedded) Vitals() gateway.Vitals { return e.node.Vitals() }
 
 func (e *embedded) Sent(context.Context) (Sent, error) {
 	counters := e.node.Status().Counters

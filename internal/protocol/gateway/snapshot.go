@@ -26,6 +26,18 @@ type OwnLink struct {
 // OwnLink returns that, at no cost.
 func (g *Gateway) OwnLink() OwnLink { return OwnLink{g.port.Address(), g.pacer.Gauge().Measured()} }
 
+// Vitals are the parts of a Status that show how a start is going.
+type Vitals struct {
+	RosterTrusted bool
+	SentDatagrams uint64
+	Lag           base.Time
+}
+
+// Vitals returns those, at little cost.
+func (g *Gateway) Vitals(now base.Time) Vitals {
+	return Vitals{g.roster.Trusted(), g.self.Counters.SentDatagrams, g.self.LagAt(now)}
+}
+
 // Status returns a snapshot, and changes nothing.
 func (g *Gateway) Status(now base.Time) Status {
 	status := Status{

@@ -35,6 +35,9 @@ var errHung = errors.New("the data folder's disk does not answer")
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
 var writeSlots = make(chan struct{}, 8)
 
+// starvedSaves lets only one node at a time save on a starved processor. More threads would take most of it from the protocol.
+var starvedSaves sync.Mutex
+
 // The bits of the files.
 const (
 	peersFile uint32 = 1 << iota
@@ -137,13 +140,17 @@ func (n *Node) saveSoon() {
 }
 
 func (n *Node) saveAsPlanned() {
-	paused, putOff := false, false
+	paused, putOff, starved := false, false, false
 	running := n.turn(func() {
 		putOff = n.putOffSave()
-		n.disk.planned, paused = putOff, n.paused
+		n.disk.planned, paused, starved = putOff, n.paused, n.starved()
 	})
 	if !running || putOff {
 		return
+	}
+	if starved {
+		starvedSaves.Lock()
+		defer starvedSaves.Unlock()
 	}
 	var err error
 	if !paused {

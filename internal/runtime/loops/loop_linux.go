@@ -129,7 +129,7 @@ func (l *loop) sleepUntil(at base.Time) {
 }
 
 func (l *loop) run() {
-	var line []node.Occupant
+	var line []visit
 	for {
 		tokens, over := l.poll()
 		if over {
@@ -137,22 +137,39 @@ func (l *loop) run() {
 			return
 		}
 		began := node.Clock()
-		l.mu.Lock()
-		l.awake = true
-		line = l.appendOccupants(line[:0], tokens)
-		readable := len(line)
-		line = l.appendOccupants(line, l.alarms[node.CoreAlarm].takeDue(began))
-		l.mu.Unlock()
-
+		line = l.lineUp(line[:0], tokens, began)
 		now := l.ringUrgent()
-		for i, o := range line {
-			o.Visit(i < readable || now-began > staleAfter)
+		for i, v := range line {
+			v.occupant.Visit(v.readable || now-began > staleAfter)
 			if (i+1)%visitsBetweenRings == 0 {
 				now = l.ringUrgent()
 			}
 		}
 		clear(line)
 	}
+}
+
+// visit is a place in the line.
+type visit struct {
+	seat     int
+	occupant node.Occupant
+	readable bool
+}
+
+// lineUp lists each node that has work once, and always in the same order, so that none waits for more than two passes.
+func (l *loop) lineUp(line []visit, readable []int, now base.Time) []visit {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.awake = true
+	for _, seat := range readable {
+		line = append(line, visit{seat, l.occupants[seat], true})
+	}
+	for _, seat := range l.alarms[node.CoreAlarm].takeDue(now) {
+		line = append(line, visit{seat, l.occupants[seat], false})
+	}
+	slices.SortStableFunc(line, func(a, b visit) int { return a.seat - b.seat })
+	line = slices.CompactFunc(line, func(a, b visit) bool { return a.seat == b.seat })
+	return slices.DeleteFunc(line, func(v visit) bool { return v.occupant == nil })
 }
 
 // ringUrgent rings the alarms that do not wait in line, and returns the time.
