@@ -11,7 +11,7 @@ const fewestCarriers = 7
 // MeasureLink sends a train of probes if the pacer wants one, and returns when it is next needed.
 func (e *Exchange) MeasureLink() base.Time {
 	gauge := e.pacer.Gauge()
-	if len(e.table.Neighbors) < fewestCarriers && gauge.TrainDueAt() == base.Never || !gauge.BeginTrain() {
+	if (len(e.table.Neighbors) < fewestCarriers || e.eases()) && gauge.TrainDueAt() == base.Never || !gauge.BeginTrain() {
 		return gauge.TrainDueAt()
 	}
 	var ready []*overlay.Neighbor

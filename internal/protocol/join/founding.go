@@ -52,6 +52,9 @@ func (j *Join) stir(n *overlay.Neighbor) {
 // The time spent there has brought no id to that fleet's rosters, so those who waited with this one must start again too.
 func (j *Join) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
 	f := &j.founding
+	if n.Joining && !n.Fellow && j.Self.Lag > 0 {
+		f.stirredAt = j.Self.Now // on a full core, a neighbor's first word may come long after it was gained
+	}
 	n.Rested, n.Fellow = m.Rested, n.Fellow || n.Joining
 	f.stranded.renew(j.Self.Now, m.Stranded.Duration())
 	f.drift.hear(j, n, m.Drift)

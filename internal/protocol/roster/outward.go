@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"iter"
 	"net/netip"
 	"slices"
 
@@ -19,12 +18,10 @@ import (
 const (
 	// nearest is how many neighbors on each side are sure to be the next on the line.
 	nearest = 2
-	// window is how many datagrams an answer may have, and narrowWindow how many while the link or the processor is short.
-	window, narrowWindow = 8, 2
+	// maxAsked caps the questions that wait for an answer, and maxBeyond the stretches that wait for their turn.
+	maxAsked, maxBeyond = 32, 64
 	// If the gateway at the end of the stretch does not answer, any within so many places of it is asked.
 	reach = 3
-	// With under fewBuilt ids an answer is small, so two are asked.
-	fewBuilt = 128
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
 	outwardLasts = 2 * safety.Patience
 )
@@ -37,13 +34,21 @@ type outward struct {
 	// beyond are stretches that came before their turn.
 	beyond []skipplus.Range
 	ends   [2]frontier
+	asked  []question
+}
+
+// question is another gateway's.
+type question struct {
+	wire.Extend
+	by netip.AddrPort
+	at base.Time
 }
 
 // frontier is the asking on one side.
 type frontier struct {
 	dueAt base.Time
-	// unanswered: the stretch has not grown since the last question.
-	unanswered bool
+	// unanswered counts the questions since the stretch last grew.
+	unanswered uint8
 	// The answer ends at last, once that is known.
 	last    skipplus.ID
 	hasLast bool
@@ -54,7 +59,7 @@ func (r *Roster) building() bool { return r.outward.begun && !r.built() }
 
 // stalled reports whether that has stopped, as beside gateways that have rosters from their disks.
 func (r *Roster) stalled() bool {
-	return r.building() && !r.lately(r.outward.grewAt, r.link().Gossip(r.fleetSize()))
+	return r.building() && !r.lately(r.outward.grewAt, r.link().Gossip(r.fleetSize())+base.BriefTries*2*r.self.Lag)
 }
 
 // begin takes the first stretch from the table, and reports whether it could. It must name no junk, and pass over no gateway that runs.
@@ -111,7 +116,7 @@ func (r *Roster) advanceOutward() base.Time {
 	return next
 }
 
-// ask sends the next question on one side, to the farthest neighbor within the stretch, or after a failure to any near that.
+// ask sends the next question on one side, to the farthest neighbor within the stretch, or after a few failures to any near that.
 func (r *Roster) ask(side base.Side, busy bool) {
 	o, neighbors := &r.outward, r.table.Neighbors
 	end := *endOf(&o.stretch, side)
@@ -119,65 +124,64 @@ func (r *Roster) ask(side base.Side, busy bool) {
 	if side == base.Right && !found {
 		i--
 	}
-	if o.ends[side].unanswered {
+	unanswered := min(o.ends[side].unanswered, base.BriefTries)
+	if unanswered == base.BriefTries {
 		i += r.self.Random.IntN(2*reach+1) - reach
 	}
-	at := func(i int) netip.AddrPort { return neighbors[min(max(i, 0), len(neighbors)-1)].Address }
-	idle := (r.self.Now - o.grewAt).Abs()
-	o.ends[side] = frontier{dueAt: r.self.Now + r.answerTakes(at(i)) + min(idle/4, base.Soon), unanswered: true}
-	m := wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: window}
-	switch {
-	case busy:
-		return
-	case r.pacer.Slowed() || r.pacer.State() != pacer.Clear:
-		m.Stretches = narrowWindow
-	case r.saved.Known.Len() < fewBuilt:
-		r.pacer.Post(pacer.Queries, at(i+side.Step()), &m) // the next one's stretch may reach back this far, and then goes much further
+	to, idle := neighbors[min(max(i, 0), len(neighbors)-1)], (r.self.Now - o.grewAt).Abs()
+	// Its round trip was measured in the rush of the start, so it says less than what that neighbor states.
+	wait := r.pacer.Timeout(to.Slack()) + r.pacer.Backlog() + r.self.Round + 2*r.self.Lag + min(idle/4, base.Soon)
+	if o.ends[side] = (frontier{dueAt: r.self.Now + wait, unanswered: unanswered}); !busy {
+		o.ends[side].unanswered++
+		r.pacer.Post(pacer.Notices, to.Address, &wire.Extend{From: step(end, side), Leftward: side == base.Left, Datagrams: r.window()})
 	}
-	r.pacer.Post(pacer.Queries, at(i), &m)
 }
 
-// OnExtend answers with as much of this gateway's stretch as is asked for.
+// OnExtend keeps a question until this gateway's stretch has reached what it asks for.
 func (r *Roster) OnExtend(from *session.Sender, m *wire.Extend) {
-	o, side := &r.outward, base.Right
-	if m.Leftward {
+	o := &r.outward
+	o.asked = slices.DeleteFunc(o.asked, func(q question) bool { return q.by == from.Address && q.Leftward == m.Leftward })
+	if (o.begun || !r.built()) && len(o.asked) < maxAsked {
+		o.asked = append(o.asked, question{*m, from.Address, r.self.Now})
+	}
+}
+
+// answerAsked answers the questions that it can, the oldest first, and returns when it is next needed.
+func (r *Roster) answerAsked() base.Time {
+	o, next := &r.outward, base.Never
+	o.asked = slices.DeleteFunc(o.asked, func(q question) bool {
+		switch {
+		case !r.lately(q.at, base.Soon):
+			return true
+		case !o.begun || !o.stretch.Contains(q.From):
+			return false
+		case r.pacer.Waiting(pacer.Queries) >= int(r.window()):
+			next = r.self.Now + r.self.Round
+			return false
+		}
+		r.answer(q)
+		return true
+	})
+	return next
+}
+
+// answer sends as much of this gateway's stretch as is asked for.
+func (r *Roster) answer(q question) {
+	side := base.Right
+	if q.Leftward {
 		side = base.Left
 	}
-	if !o.begun || !o.stretch.Contains(m.From) || r.pacer.Backlog() > r.self.Round {
-		return
-	}
-	for next, left := m.From, min(m.Stretches, window); left > 0; left-- {
-		var answer wire.Stretch
-		answer.IDs, answer.Range = r.saved.Known.fitting(between(next, *endOf(&o.stretch, side)), side)
-		end := *endOf(&answer.Range, side)
-		answer.Last = left == 1 || end == *endOf(&o.stretch, side)
-		if r.pacer.Post(pacer.Queries, from.Address, &answer); answer.Last {
+	end, room := *endOf(&r.outward.stretch, side), newAllowance(q.Datagrams)
+	for next := q.From; ; {
+		var m wire.Stretch
+		m.IDs, m.Range = r.saved.Known.fitting(between(next, end), side, &room)
+		reached := *endOf(&m.Range, side)
+		m.Last = room.spent() || reached == end
+		if r.pacer.Post(pacer.Queries, q.by, &m); m.Last {
 			return
 		}
-		next = step(end, side)
+		next = step(reached, side)
 	}
-}
-
-// fitting returns, in order, as many ids of a range as a message holds, going toward one side, and the part of the range of which they are all.
-func (s Set) fitting(ids skipplus.Range, toward base.Side) ([]skipplus.ID, skipplus.Range) {
-	const room = session.MaxMessageBytes - 40
-	if toward == base.Right {
-		return wire.FittingIDs(s.Within(ids), ids, room)
-	}
-	// Complements run the other way.
-	var complements iter.Seq[skipplus.ID] = func(yield func(skipplus.ID) bool) {
-		for id := range s.backward(ids) {
-			if !yield(^id) {
-				return
-			}
-		}
-	}
-	fitting, part := wire.FittingIDs(complements, between(^ids.From, ^ids.To), room)
-	for i, id := range fitting {
-		fitting[i] = ^id
-	}
-	slices.Reverse(fitting)
-	return fitting, between(^part.From, ^part.To)
 }
 
 // OnStretch takes in a part of an answer.
@@ -192,13 +196,13 @@ func (r *Roster) OnStretch(m *wire.Stretch) {
 	if m.Last {
 		f.last, f.hasLast = *endOf(&m.Range, side), true
 	}
-	o.beyond = append(slices.Delete(o.beyond, 0, max(len(o.beyond)-4*window, 0)), m.Range)
+	o.beyond = append(slices.Delete(o.beyond, 0, max(len(o.beyond)-maxBeyond, 0)), m.Range)
 	for size := 0; size != len(o.beyond); {
 		size = len(o.beyond)
 		o.beyond = slices.DeleteFunc(o.beyond, o.join)
 	}
 	if o.stretch != before {
-		o.grewAt, f.unanswered = r.self.Now, false
+		o.grewAt, f.unanswered = r.self.Now, 0
 		if f.hasLast && o.stretch.Contains(f.last) {
 			f.dueAt = r.self.Now
 		}

@@ -44,7 +44,11 @@ func (t *Tenure) Review() (looked bool) {
 			t.since = min(t.since, now)
 		}
 	}
-	t.Self.RepairBy(p.reviewAt)
+	if looked && !t.Table.Anchored() {
+		t.Self.RepairBy(p.reviewAt + 4*t.Self.Lag) // a new fleet's idle turns alone would keep a shared core full
+	} else {
+		t.Self.RepairBy(p.reviewAt)
+	}
 	return looked
 }
 

@@ -24,17 +24,17 @@ type Noted struct{ Number uint16 }
 
 func (m *Noted) fields(c *codec) { integer(c, &m.Number, 2) }
 
-// Extend asks for the ids from From on, in up to so many Stretches. Only a gateway that knows all who run at From answers.
+// Extend asks for the ids from From on, in Stretches that fill up to so many Datagrams. A gateway answers once it knows all who run at From.
 type Extend struct {
 	From      skipplus.ID
 	Leftward  bool
-	Stretches uint8
+	Datagrams uint8
 }
 
 func (m *Extend) fields(c *codec) {
 	c.id(&m.From)
 	c.flags(&m.Leftward)
-	integer(c, &m.Stretches, 1)
+	integer(c, &m.Datagrams, 1)
 }
 
 // Stretch answers an Extend. Nobody runs in Range but these.

@@ -1,0 +1,88 @@
+package roster_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/lab/sim"
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// coldStart is a fleet that starts as the lab's real ones do: with empty disks, and its true neighbors planted.
+type coldStart struct {
+	*sim.World
+	joined int
+}
+
+func newColdStart(seed uint64, size int) *coldStart {
+	c := &coldStart{World: sim.NewWorld(sim.Settings{Seed: seed, Workers: runtime.GOMAXPROCS(0)})}
+	c.OnEvent = func(_ time.Duration, _ *sim.Node, e base.Event) {
+		if e.Kind == base.EventJoined {
+			c.joined++
+		}
+	}
+	random := rand.New(rand.NewPCG(seed, 1))
+	for i := range size {
+		c.Add(skipplus.ID(i/32<<32+i%32*16+random.IntN(16)), sim.FieldLink)
+	}
+	expected := sim.Expect(c.Nodes())
+	for i, n := range expected.Nodes {
+		var planted []contact.Planted
+		for _, pointer := range expected.Neighbors(i) {
+			planted = append(planted, contact.Planted{Pointer: pointer})
+		}
+		n.Start()
+		n.Plant(planted, false)
+	}
+	return c
+}
+
+func (c *coldStart) allJoined() bool { return c.joined == len(c.Nodes()) }
+
+func (c *coldStart) allBuilt() bool {
+	return !slices.ContainsFunc(c.Nodes(), func(n *sim.Node) bool { return n.Status().RosterIDs < len(c.Nodes()) })
+}
+
+func (c *coldStart) allTrusted() bool {
+	return !slices.ContainsFunc(c.Nodes(), func(n *sim.Node) bool {
+		saved, trusted := n.TrustedRoster()
+		return !trusted || saved.Known.Len() != len(c.Nodes())
+	})
+}
+
+// sent is the mean over the gateways.
+func (c *coldStart) sent() (datagrams, kilobytes float64) {
+	for _, n := range c.Nodes() {
+		counters := n.Status().Counters
+		datagrams, kilobytes = datagrams+float64(counters.SentDatagrams), kilobytes+float64(counters.SentBytes)/1000
+	}
+	return datagrams / float64(len(c.Nodes())), kilobytes / float64(len(c.Nodes()))
+}
+
+func BenchmarkColdStart(b *testing.B) {
+	for _, size := range []int{1000, 4000, 8000, 16000, 60000} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				c := newColdStart(1, size)
+				reach := func(stage string, done func() bool) {
+					if !c.RunUntil(5*time.Minute, done) {
+						b.Fatal("never", stage)
+					}
+					datagrams, kilobytes := c.sent()
+					b.ReportMetric(c.Now().Seconds(), stage+"-s")
+					b.ReportMetric(datagrams, stage+"-datagrams")
+					b.ReportMetric(kilobytes, stage+"-kB")
+				}
+				reach("joined", c.allJoined)
+				reach("built", c.allBuilt)
+				reach("trusted", c.allTrusted)
+			}
+		})
+	}
+}
