@@ -22,6 +22,8 @@ const (
 	settleLimit = 229 * time.Second
 	// calmPeriod lets hold-downs end, and the tail of the repair traffic die away.
 	calmPeriod = 5 * time.Second
+	// A start fills a core from about crowdedCore gateways.
+	crowdedCore, crowdedCalmPeriod = 400, 25 * time.Second
 	// diskLead is how long before an agreed start the disks are saved.
 	diskLead     = 5 * time.Second
 	surveyPeriod = 100 * time.Millisecond
@@ -88,7 +90,7 @@ func (m *Machine) converge(ctx context.Context) error {
 		return err
 	case survey.Settled():
 		m.logf("settled in %.1f s: %v", time.Since(began).Seconds(), survey)
-		return Sleep(ctx, min(calmPeriod, time.Until(deadline)))
+		return Sleep(ctx, min(calmAfter(survey), time.Until(deadline)))
 	case agreed || survey.Joined == survey.Running:
 		// Another machine may be missing, or poor links keep the fleet inexact. The record will show the state that t=0 found.
 		m.logf("not settled yet, and going on: %v", survey)
@@ -96,6 +98,14 @@ func (m *Machine) converge(ctx context.Context) error {
 	default:
 		return fmt.Errorf("the fleet did not settle within %v before the run: %v", settleLimit, survey)
 	}
+}
+
+// calmAfter is longer on crowded cores, whose gateways have yet to tell one another that their lag is over.
+func calmAfter(settled Survey) time.Duration {
+	if settled.Running/runtime.NumCPU() >= crowdedCore {
+		return crowdedCalmPeriod
+	}
+	return calmPeriod
 }
 
 func (m *Machine) awaitSettled(ctx context.Context, deadline time.Time) (Survey, error) {

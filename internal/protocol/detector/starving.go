@@ -33,3 +33,14 @@ func followLag(d *Detector, n *overlay.Neighbor) {
 		}
 	}
 }
+
+// tellLagIsOver takes its time with neighbors that have lagged too. They may share this core, and all their news at once would fill it again.
+func (p parts) tellLagIsOver() {
+	at := p.self.Now + p.self.Jitter(lagOverToldIn)
+	p.tell(at, func(n *overlay.Neighbor) bool { return !n.Lagging() })
+	for _, n := range p.table.Neighbors {
+		if n.Lagging() {
+			n.TellAt, at = min(n.TellAt, at), at+laggardsToldEvery
+		}
+	}
+}

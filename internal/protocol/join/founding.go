@@ -95,9 +95,21 @@ func (j *Join) reviewRest() {
 	} else {
 		f.restedAt = base.Never
 	}
-	repeat := rested && (now-f.toldAt).Abs() >= base.AdjacentEvery
-	if parent := j.parent(); parent != nil && (rested != f.told || repeat) {
+	switch parent := j.parent(); {
+	case parent == nil:
+	case rested != f.told:
+		j.tell(parent)
+	case rested && (now-f.toldAt).Abs() >= base.AdjacentEvery:
 		j.Detector.Probe(parent)
+	}
+}
+
+// tell sends news along the tree. One that lags is not spared, or each level would add seconds to the founding.
+func (j *Join) tell(n *overlay.Neighbor) {
+	if n.Lagging() {
+		j.Detector.ProbeNow(n)
+	} else {
+		j.Detector.Probe(n)
 	}
 }
 
@@ -152,7 +164,7 @@ func (j *Join) mayFound() bool {
 func (j *Join) tellChildren() {
 	for _, n := range j.Table.Neighbors {
 		if n.Rested {
-			j.Detector.Probe(n)
+			j.tell(n)
 		}
 	}
 }

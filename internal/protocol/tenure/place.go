@@ -44,8 +44,8 @@ func (t *Tenure) Review() (looked bool) {
 			t.since = min(t.since, now)
 		}
 	}
-	if looked && !t.Table.Anchored() {
-		t.Self.RepairBy(p.reviewAt + 4*t.Self.Lag) // a new fleet's idle turns alone would keep a shared core full
+	if looked && !t.Self.Calm() && !t.Table.Anchored() {
+		t.Self.RepairBy(now + base.LongPause) // a new fleet's idle turns alone would keep a shared core full
 	} else {
 		t.Self.RepairBy(p.reviewAt)
 	}
