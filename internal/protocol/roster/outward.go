@@ -19,9 +19,9 @@ const (
 	// nearest is how many neighbors on each side are sure to be the next on the line.
 	nearest = 2
 	// maxAsked caps the questions that wait for an answer, and maxBeyond the stretches that wait for their turn.
-	maxAsked, maxBeyond = 32, 64
-	// If the gateway at the end of the stretch does not answer, any within so many places of it is asked.
-	reach = 3
+	maxAsked, maxBeyond = 32, 4 * wideWindow
+	// If the gateway at the end of the stretch does not answer sameTries, any within reach places of it is asked.
+	sameTries, reach = 2, 3
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
 	outwardLasts = 2 * safety.Patience
 )
@@ -124,8 +124,8 @@ func (r *Roster) ask(side base.Side, busy bool) {
 	if side == base.Right && !found {
 		i--
 	}
-	unanswered := min(o.ends[side].unanswered, base.BriefTries)
-	if unanswered == base.BriefTries {
+	unanswered := min(o.ends[side].unanswered, sameTries)
+	if unanswered == sameTries {
 		i += r.self.Random.IntN(2*reach+1) - reach
 	}
 	to, idle := neighbors[min(max(i, 0), len(neighbors)-1)], (r.self.Now - o.grewAt).Abs()
@@ -133,7 +133,7 @@ func (r *Roster) ask(side base.Side, busy bool) {
 	wait := r.pacer.Timeout(to.Slack()) + r.pacer.Backlog() + r.self.Round + 2*r.self.Lag + min(idle/4, base.Soon)
 	if o.ends[side] = (frontier{dueAt: r.self.Now + wait, unanswered: unanswered}); !busy {
 		o.ends[side].unanswered++
-		r.pacer.Post(pacer.Notices, to.Address, &wire.Extend{From: step(end, side), Leftward: side == base.Left, Datagrams: r.window()})
+		r.pacer.Post(pacer.Notices, to.Address, &wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: r.window()})
 	}
 }
 
@@ -149,6 +149,9 @@ func (r *Roster) OnExtend(from *session.Sender, m *wire.Extend) {
 // answerAsked answers the questions that it can, the oldest first, and returns when it is next needed.
 func (r *Roster) answerAsked() base.Time {
 	o, next := &r.outward, base.Never
+	if o.begun && r.trusted && r.saved.Known.Len() == r.saved.Renewed.Len() {
+		o.stretch = skipplus.WholeLine // a pull has overtaken the build, and those who follow it need not stall too
+	}
 	o.asked = slices.DeleteFunc(o.asked, func(q question) bool {
 		switch {
 		case !r.lately(q.at, base.Soon):
@@ -171,12 +174,11 @@ func (r *Roster) answer(q question) {
 	if q.Leftward {
 		side = base.Left
 	}
-	end, room := *endOf(&r.outward.stretch, side), newAllowance(q.Datagrams)
-	for next := q.From; ; {
-		var m wire.Stretch
-		m.IDs, m.Range = r.saved.Known.fitting(between(next, end), side, &room)
+	end, m := *endOf(&r.outward.stretch, side), wire.Stretch{}
+	for next, left := q.From, min(q.Stretches, r.window()); ; left-- {
+		m.IDs, m.Range = r.saved.Known.fitting(m.IDs, between(next, end), side)
 		reached := *endOf(&m.Range, side)
-		m.Last = room.spent() || reached == end
+		m.Last = left <= 1 || reached == end
 		if r.pacer.Post(pacer.Queries, q.by, &m); m.Last {
 			return
 		}

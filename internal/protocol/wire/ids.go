@@ -51,9 +51,3 @@ func FittingIDs(ids iter.Seq[skipplus.ID], within skipplus.Range, room int) (fit
 	}
 	return fitting, within
 }
-
-// StepBytes is what an id takes in an ascending list, if it lies so far beyond the last.
-func StepBytes(step uint64) int {
-	var encoded [binary.MaxVarintLen64]byte
-	return binary.PutVarint(encoded[:], int64(step))
-}

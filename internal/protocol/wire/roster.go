@@ -24,17 +24,17 @@ type Noted struct{ Number uint16 }
 
 func (m *Noted) fields(c *codec) { integer(c, &m.Number, 2) }
 
-// Extend asks for the ids from From on, in Stretches that fill up to so many Datagrams. A gateway answers once it knows all who run at From.
+// Extend asks for the ids from From on, in up to so many Stretches. A gateway answers once it knows all who run at From.
 type Extend struct {
 	From      skipplus.ID
 	Leftward  bool
-	Datagrams uint8
+	Stretches uint8
 }
 
 func (m *Extend) fields(c *codec) {
 	c.id(&m.From)
 	c.flags(&m.Leftward)
-	integer(c, &m.Datagrams, 1)
+	integer(c, &m.Stretches, 1)
 }
 
 // Stretch answers an Extend. Nobody runs in Range but these.
@@ -47,6 +47,6 @@ type Stretch struct {
 
 func (m *Stretch) fields(c *codec) {
 	c.rangeNear(&m.Range, 0)
-	c.ascending(&m.IDs, m.Range.From)
+	c.runs(&m.IDs, m.Range.From)
 	c.flags(&m.Last)
 }
