@@ -68,6 +68,12 @@ type Config struct {
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
+// Check returns the error that Start would for these settings, without opening anything.
+func (c Config) Check() error {
+	_, err := c.core()
+	return err
+}
+
 // core checks the settings, and returns the core's part of them with the defaults filled in.
 func (c Config) core() (core gateway.Config, err error) {
 	core = gateway.Config{

@@ -10,8 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"fernmoor.example/fernmoor"
@@ -19,25 +17,21 @@ import (
 	"fernmoor.example/fernmoor/internal/base/logqueue"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/config"
-	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
-// agent is a running gateway and its ways in.
+// agent is the process: its gateways, of which there is usually one, and their ways in.
 type agent struct {
 	log     *slog.Logger
-	node    *node.Node
+	members []*member
 	secrets *secrets
 	// inventory is the path of that file, or empty.
 	inventory string
-	// turnstile is the node as all its doors see it.
-	turnstile *door.Turnstile
-	// dnsRefused counts for the metrics, which the API serves.
-	dnsRefused atomic.Uint64
-	doors      doors
-	warned     []fernmoor.Warning
+	// scale is how many ordinary gateways' worth of requests the doors take.
+	scale int
+	doors doors
 }
 
-// Run runs a gateway until ctx ends, then stops it cleanly. It logs to logOutput.
+// Run runs the gateways until ctx ends, then stops them cleanly. It logs to logOutput.
 func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (err error) {
 	// From here on, a reload is kept for later and does not end the process.
 	hangups := make(chan os.Signal, 1)
@@ -65,32 +59,33 @@ func Run(ctx context.Context, settings *config.Settings, logOutput io.Writer) (e
 }
 
 func (a *agent) start(settings *config.Settings) error {
-	nodeConfig, nodeErr := settings.Node()
-	listeners, apiErr := settings.Listeners()
+	gateways, gatewaysErr := settings.Gateways()
 	dnsConfig, dnsErr := settings.DNSServer()
-	err := cmp.Or(nodeErr, apiErr, dnsErr)
+	err := cmp.Or(gatewaysErr, dnsErr)
 	if err != nil {
 		return err
 	}
 	if a.secrets, err = loadSecrets(settings); err != nil {
 		return err
 	}
-	nodeConfig.Logger, nodeConfig.Troubles = a.log, a.secrets.troubles
-	if a.node, err = node.Start(nodeConfig); err != nil {
-		return err
+	a.scale = scaleOf(settings, len(gateways))
+	makeRoom(settings, len(gateways))
+	if err = a.startMembers(gateways, settings); err != nil {
+		return errors.Join(err, a.close())
 	}
-	a.turnstile = &door.Turnstile{Gateway: a.node}
-	a.secrets.followKeys(settings.KeyFile, a.node)
+	a.secrets.followKeys(settings.KeyFile, a.setKeys)
 	a.secrets.checkModes(a.log)
-	if err = a.openDoors(listeners, dnsConfig, settings); err != nil {
+	if err = a.openDoors(dnsConfig, settings); err != nil {
 		return errors.Join(err, a.close())
 	}
 	return nil
 }
 
 func (a *agent) logStart(settings *config.Settings) {
-	a.log.Info("started", "id", a.node.Status().ID, "version", build.Version(), "network", settings.Network,
-		"listen", a.node.Address(), "api", a.doors.apiAddress(), "keys", a.node.KeyFingerprints())
+	for _, m := range a.members {
+		m.log.Info("started", "id", m.Node.ID, "version", build.Version(), "network", settings.Network,
+			"listen", m.node.Address(), "api", a.doors.apiAddress(m), "keys", m.node.KeyFingerprints())
+	}
 	for _, name := range settings.Ignored {
 		a.log.Warn("ignoring an environment variable that is no setting", "name", name)
 	}
@@ -99,29 +94,9 @@ func (a *agent) logStart(settings *config.Settings) {
 	}
 }
 
-func (a *agent) gateway() *fernmoor.Gateway { return (*fernmoor.Gateway)(a.node) }
-
-// close stops the node first, which ends the servers' requests.
-func (a *agent) close() error { return errors.Join(a.node.Close(), a.doors.close()) }
-
-// logWarnings logs each kind of trouble when it begins and when it ends.
-func (a *agent) logWarnings() {
-	if len(a.warned) == 0 && len(a.node.Status().Warnings) == 0 {
-		return
-	}
-	current := a.gateway().Status().Warnings
-	has := func(warnings []fernmoor.Warning, code string) bool {
-		return slices.ContainsFunc(warnings, func(w fernmoor.Warning) bool { return w.Code == code })
-	}
-	for _, warning := range current {
-		if !has(a.warned, warning.Code) {
-			a.log.Warn(warning.Explanation, "code", warning.Code, "next_step", warning.NextStep)
-		}
-	}
-	for _, warning := range a.warned {
-		if !has(current, warning.Code) {
-			a.log.Info("trouble has ended", "code", warning.Code)
-		}
-	}
-	a.warned = current
+func (a *agent) setKeys(keys []fernmoor.Key) error {
+	return a.eachNode(func(n *node.Node) error { return n.SetKeys(keys) })
 }
+
+// close stops the nodes first, which ends the servers' requests.
+func (a *agent) close() error { return errors.Join(a.eachNode((*node.Node).Close), a.doors.close()) }

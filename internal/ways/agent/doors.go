@@ -31,19 +31,23 @@ type doors struct {
 
 	mu      sync.Mutex
 	servers []io.Closer
-	// api is the last of the API's servers, and apiAddresses has a place for each.
-	api          *door.Server
-	apiAddresses []string
+	// api is the last of the API's servers.
+	api *door.Server
 }
 
 // openDoors returns an error only if the operator is likely to be there to read it: a bad setting, or a port in use at a first start.
-func (a *agent) openDoors(listeners []config.Listener, dnsConfig dns.Config, settings *config.Settings) error {
-	openings, err := a.apiOpenings(listeners, settings)
-	if err != nil {
-		return err
+func (a *agent) openDoors(dnsConfig dns.Config, settings *config.Settings) error {
+	var openings []func() error
+	remembers := false
+	for _, m := range a.members {
+		more, err := a.apiOpenings(m, settings)
+		if err != nil {
+			return err
+		}
+		openings, remembers = append(openings, more...), remembers || m.node.Remembers()
 	}
 	if dnsConfig.Address != "" {
-		openings = append(openings, func() error { return a.serveDNS(dnsConfig) })
+		openings = append(openings, func() error { return a.serveDNS(a.members[0], dnsConfig) })
 	}
 	outcomes := make(chan error, len(openings))
 	for _, open := range openings {
@@ -53,7 +57,7 @@ func (a *agent) openDoors(listeners []config.Listener, dnsConfig dns.Config, set
 	for range openings {
 		select {
 		case err := <-outcomes:
-			if err != nil && !errors.As(err, new(*net.DNSError)) && (errors.Is(err, invalid.Err) || !a.node.Remembers()) {
+			if err != nil && !errors.As(err, new(*net.DNSError)) && (errors.Is(err, invalid.Err) || !remembers) {
 				return err
 			}
 		case <-patience:
@@ -81,18 +85,17 @@ func (a *agent) keepOpening(open func() error, first chan<- error) {
 	}
 }
 
-func (a *agent) apiOpenings(listeners []config.Listener, settings *config.Settings) (openings []func() error, err error) {
-	dataDir, err := filepath.Abs(settings.DataDir)
+func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []func() error, err error) {
+	dataDir, err := filepath.Abs(m.Node.DataDir)
 	if err != nil {
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	handler := api.Handler(api.Config{
-		Directory: a.gateway(), Node: a.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
-		DataDir: dataDir, Log: a.log, RefusedElsewhere: a.dnsRefused.Load,
+		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
+		DataDir: dataDir, Log: m.log, RefusedElsewhere: m.dnsRefused.Load,
 	})
-	a.doors.apiAddresses = make([]string, len(listeners))
-	for i, wanted := range listeners {
-		served := door.Config{Handler: handler, Gateway: a.turnstile, Scale: scaleOf(settings), Log: a.log}
+	for i, wanted := range m.Listeners {
+		served := door.Config{Handler: handler, Gateway: m.turnstile, Scale: a.scale, Log: m.log}
 		if wanted.TLS {
 			served.Certificate = a.secrets.certificate
 		}
@@ -103,35 +106,35 @@ func (a *agent) apiOpenings(listeners []config.Listener, settings *config.Settin
 			if err := settings.ResolveName(&wanted); err != nil {
 				return err
 			}
-			return a.serveAPI(i, wanted, served)
+			return settings.Blame(m.Gateway, a.serveAPI(m, i, wanted, served))
 		})
 	}
 	return openings, nil
 }
 
-func (a *agent) serveAPI(place int, wanted config.Listener, served door.Config) error {
-	listener, err := door.Listen(wanted.Address, a.log)
+func (a *agent) serveAPI(m *member, place int, wanted config.Listener, served door.Config) error {
+	listener, err := door.Listen(wanted.Address, m.log)
 	if err != nil {
 		return fmt.Errorf("cannot open the API's port: %w", err)
 	}
 	a.doors.add(func(d *doors) io.Closer {
 		served.Beside = d.api
-		d.api, d.apiAddresses[place] = api.Serve(listener, served), listener.Addr().String()
+		d.api, m.apiAddresses[place] = api.Serve(listener, served), listener.Addr().String()
 		return d.api
 	})
-	a.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
+	m.log.Info("serving the API", "address", listener.Addr().String(), "tls", wanted.TLS, "needs_token", wanted.Token)
 	return nil
 }
 
-func (a *agent) serveDNS(settings dns.Config) error {
-	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = a.gateway(), a.turnstile, &a.dnsRefused, a.log
-	settings.Overloaded = a.node.Overloaded
+func (a *agent) serveDNS(m *member, settings dns.Config) error {
+	settings.Directory, settings.Gateway, settings.Refused, settings.Logger = m.gateway(), m.turnstile, &m.dnsRefused, m.log
+	settings.Overloaded = m.node.Overloaded
 	server, err := dns.Listen(settings)
 	if err != nil {
 		return err
 	}
 	a.doors.add(func(*doors) io.Closer { return server })
-	a.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
+	m.log.Info("serving DNS", "address", server.Address(), "zone", settings.Zone)
 	return nil
 }
 
@@ -155,11 +158,11 @@ func (d *doors) anyAPI() *door.Server {
 	return d.api
 }
 
-// apiAddress returns the first of the API's that is open.
-func (d *doors) apiAddress() string {
+// apiAddress returns the first of a gateway's that is open.
+func (d *doors) apiAddress(m *member) string {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return cmp.Or(d.apiAddresses...)
+	return cmp.Or(m.apiAddresses...)
 }
 
 func (d *doors) close() (err error) {

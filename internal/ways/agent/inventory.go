@@ -12,6 +12,8 @@ func (a *agent) reloadInventory() {
 		a.log.Error("cannot reload, so the old inventory stays in use", "error", err)
 		return
 	}
-	a.node.SetInventory(ids)
+	for _, m := range a.members {
+		m.node.SetInventory(ids)
+	}
 	a.log.Info("reloaded the inventory", "gateways", len(ids))
 }

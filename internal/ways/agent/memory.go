@@ -44,7 +44,9 @@ func (a *agent) shareMemory() {
 			metrics.Read(samples)
 			own.update(time.Now(), int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()), server.Held())
 			if watches := server.Allow(debug.SetMemoryLimit(-1) - collectorsRoom - own.bytes); watches < math.MaxInt {
-				a.node.KeepWatches(watches)
+				for _, m := range a.members {
+					m.node.KeepWatches(watches)
+				}
 				recheck = time.After(recheckEvery)
 			}
 		}

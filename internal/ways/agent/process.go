@@ -13,11 +13,13 @@ const (
 	// softLimitBytes has Go collect garbage early enough for the process, with its program text, to stay under 64 MiB.
 	softLimitBytes = 42 << 20
 	maxScale       = 8
+	// furtherBytes is for each further gateway, with the roster of a full fleet.
+	furtherBytes = 2 << 20
 )
 
-// scaleOf returns how many ordinary gateways' worth of requests the budget is meant for.
-func scaleOf(settings *config.Settings) int {
-	return min(max(settings.Budget/gateway.DefaultBudget, 1), maxScale)
+// scaleOf returns how many ordinary gateways' worth of requests the budgets are meant for.
+func scaleOf(settings *config.Settings, gateways int) int {
+	return min(max(min(gateways, maxScale)*settings.Budget/gateway.DefaultBudget, 1), maxScale)
 }
 
 // FitProcess sets the process and Go's runtime up for one gateway, except where the environment says otherwise.
@@ -28,6 +30,25 @@ func FitProcess(settings *config.Settings) {
 		runtime.GOMAXPROCS(1)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softLimitBytes * int64(scaleOf(settings)))
+		debug.SetMemoryLimit(softLimitBytes * int64(scaleOf(settings, 1)))
+	}
+}
+
+// makeRoom widens what FitProcess has set, if the process has several gateways.
+func makeRoom(settings *config.Settings, gateways int) {
+	if gateways == 1 {
+		return
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		const minThreads = 2 // their loop keeps one while it sleeps
+		runtime.SetDefaultGOMAXPROCS()
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
+	}
+	each := int64(furtherBytes)
+	if len(settings.Picture) > 0 || settings.Inventory != "" {
+		each = softLimitBytes // each keeps a record of its own
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(softLimitBytes*int64(scaleOf(settings, gateways)) + each*int64(gateways-1))
 	}
 }

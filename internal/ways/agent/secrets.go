@@ -12,7 +12,6 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/textfile"
-	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
 
@@ -93,7 +92,7 @@ func (s *secrets) followCertificate(certPath, keyPath string) {
 	}, certPath, keyPath)
 }
 
-func (s *secrets) followKeys(path string, n *node.Node) {
+func (s *secrets) followKeys(path string, setKeys func([]fernmoor.Key) error) {
 	if isPipe(path) {
 		return
 	}
@@ -102,7 +101,7 @@ func (s *secrets) followKeys(path string, n *node.Node) {
 		if err != nil {
 			return err
 		}
-		return n.SetKeys(keys)
+		return setKeys(keys)
 	}, path)
 	// The node has just read this file. If it has gone bad since, the next reload says so.
 	_, _ = s.files[len(s.files)-1].load()

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/coreos/go-systemd/v22/daemon"
+
+	"fernmoor.example/fernmoor/internal/runtime/node"
 )
 
 // checkPause is the time between looks at the secrets' files and at the
@@ -25,7 +27,10 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 		pause = min(pause, watchdog/3)
 	}
 	// A stuck gateway has no pulse, and so starves the watchdog.
-	checks := a.node.Pulse(pause)
+	pulses := make([]<-chan struct{}, len(a.members))
+	for i, m := range a.members {
+		pulses[i] = m.node.Pulse(pause)
+	}
 
 	looks := make(chan struct{}, 1)
 	go a.followSecrets(ctx, hangups, looks)
@@ -33,18 +38,20 @@ func (a *agent) supervise(ctx context.Context, hangups <-chan os.Signal) {
 	a.notify(daemon.SdNotifyReady)
 	defer a.notify(daemon.SdNotifyStopping)
 	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-checks:
+		for i, m := range a.members {
 			select {
-			case looks <- struct{}{}:
-			default:
+			case <-ctx.Done():
+				return
+			case <-pulses[i]:
+				m.logWarnings()
 			}
-			a.logWarnings()
-			if watchdog > 0 {
-				a.notify(daemon.SdNotifyWatchdog)
-			}
+		}
+		select {
+		case looks <- struct{}{}:
+		default:
+		}
+		if watchdog > 0 {
+			a.notify(daemon.SdNotifyWatchdog)
 		}
 	}
 }
@@ -80,7 +87,10 @@ func (a *agent) awaitPowerFailures(ctx context.Context, failures <-chan os.Signa
 		case <-ctx.Done():
 			return
 		case <-failures:
-			a.node.LastGasp()
+			_ = a.eachNode(func(n *node.Node) error { // None fails.
+				n.LastGasp()
+				return nil
+			})
 		}
 	}
 }

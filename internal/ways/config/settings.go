@@ -23,7 +23,7 @@ const (
 
 // Settings are the agent's settings as the operator wrote them. Declare describes each.
 type Settings struct {
-	File string
+	File, GatewaysFile string
 
 	ID, Network       string
 	Listen, Advertise string
@@ -67,6 +67,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 	path(&s.File, "config", "", "read settings from this TOML `FILE`")
 	flags.StringVar(&s.ID, "id", "", "this gateway's `ID`, up to 16 hex digits (required)")
 	path(&s.KeyFile, "key-file", "", "`FILE` of fleet keys, from 'fernmoor keygen' (required)")
+	path(&s.GatewaysFile, "gateways", "", "run all the gateways of this CSV `FILE`, with id,listen and optional api,name, in place of --id")
 	flags.StringSliceVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a gateway to join through (repeatable)")
 	flags.StringVar(&s.Listen, "listen", node.DefaultListen, "UDP `HOST:PORT` for other gateways")
 	flags.StringVar(&s.Advertise, "advertise", "", "the only `HOST:PORT` that other gateways may use (default: the one they see)")
