@@ -34,6 +34,7 @@ func TestRealRuns(t *testing.T) {
 		"every fault on agents":     func(t *testing.T) { testEveryFault(t, p) },
 		"every fault in workers":    func(t *testing.T) { testEveryFault(t, p, "--per-process", "5") },
 		"machines lost and back":    func(t *testing.T) { testMachines(t, p) },
+		"the full-size script":      func(t *testing.T) { testFullSizeScript(t, p) },
 		"a later build and back":    func(t *testing.T) { testRollout(t, p) },
 		"from 0.5.0 and back":       func(t *testing.T) { testUpgrade(t, p) },
 		"a client with two agents":  func(t *testing.T) { testFailover(t, p) },

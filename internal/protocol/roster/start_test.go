@@ -86,3 +86,33 @@ func BenchmarkColdStart(b *testing.B) {
 		})
 	}
 }
+
+func TestANewFleetTrustsItsRostersSoonAfterItIsFounded(t *testing.T) {
+	t.Parallel()
+	c := newColdStart(1, 600)
+	if !c.RunUntil(soon, c.allJoined) || !c.RunUntil(4*time.Second, c.allTrusted) {
+		t.Errorf("at %v, %d have joined, and not all trust their rosters", c.Now(), c.joined)
+	}
+}
+
+func TestANewcomerPullsTheRosterOfAFullFleetInAFewSeconds(t *testing.T) {
+	t.Parallel()
+	const running, listed = 20, 60000
+	world, ids := sim.NewWorld(sim.Settings{Seed: 1}), make([]skipplus.ID, listed)
+	for i := range ids {
+		ids[i] = skipplus.ID(i/32<<32 + i%32*2)
+	}
+	for _, id := range ids[:running] {
+		n := world.Add(id, sim.FieldLink)
+		n.SetRoster(ids)
+		n.Start(world.Address(0))
+	}
+	world.RunFor(time.Minute)
+	newcomer := world.Add(1, sim.FieldLink)
+	newcomer.Start(world.Address(0))
+	// A round trip for each page would take 25 s.
+	if !world.RunUntil(10*time.Second, func() bool { return newcomer.Status().RosterIDs > listed }) {
+		t.Errorf("it has %d ids", newcomer.Status().RosterIDs)
+	}
+	t.Log(world.Now() - time.Minute)
+}
