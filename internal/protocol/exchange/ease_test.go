@@ -1,0 +1,32 @@
+package exchange_test
+
+import (
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+func TestOnlyAJoinerThatLagsHoldsBackItsFirstExchanges(t *testing.T) {
+	for _, c := range []struct {
+		joined bool
+		lag    time.Duration
+		want   int
+	}{{false, time.Second, 4}, {false, 0, 8}, {true, time.Second, 8}} {
+		r := repairtest.NewRig(1, repairtest.Span(10, 80, 10)...)
+		r.Take()
+		r.Self.Joined = c.joined
+		r.Self.NoteLag(c.lag)
+		for _, n := range r.Table.Neighbors {
+			n.Unconfirm(r.Self.Now)
+		}
+		for range 2 {
+			r.Exchange.SendProbes(pacer.Burst)
+		}
+		if sent := len(repairtest.Only[*wire.Sync](r.Take())); sent != c.want {
+			t.Errorf("%+v: it probes %d", c, sent)
+		}
+	}
+}
