@@ -22,7 +22,7 @@ const (
 // window is how many datagrams of ids this gateway can send or take at once.
 func (r *Roster) window() uint8 {
 	switch {
-	case r.pacer.Slowed():
+	case r.pacer.Slowed(), !r.self.Joined && r.pacer.Gauge().Measured() == 0:
 		return 1
 	case r.pacer.State() != pacer.Clear:
 		return narrowWindow

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/session"
@@ -22,6 +23,8 @@ const (
 	maxAsked, maxBeyond = 32, 4 * wideWindow
 	// If the gateway at the end of the stretch does not answer sameTries, any within reach places of it is asked.
 	sameTries, reach = 2, 3
+	// With under fewBuilt ids an answer is small, so two are asked, if nothing is short.
+	fewBuilt = 128
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
 	outwardLasts = 2 * safety.Patience
 )
@@ -128,12 +131,19 @@ func (r *Roster) ask(side base.Side, busy bool) {
 	if unanswered == sameTries {
 		i += r.self.Random.IntN(2*reach+1) - reach
 	}
-	to, idle := neighbors[min(max(i, 0), len(neighbors)-1)], (r.self.Now - o.grewAt).Abs()
-	// Its round trip was measured in the rush of the start, so it says less than what that neighbor states.
-	wait := r.pacer.Timeout(to.Slack()) + r.pacer.Backlog() + r.self.Round + 2*r.self.Lag + min(idle/4, base.Soon)
-	if o.ends[side] = (frontier{dueAt: r.self.Now + wait, unanswered: unanswered}); !busy {
-		o.ends[side].unanswered++
-		r.pacer.Post(pacer.Notices, to.Address, &wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: r.window()})
+	at := func(i int) *overlay.Neighbor { return neighbors[min(max(i, 0), len(neighbors)-1)] }
+	// That neighbor's round trip was measured in the rush of the start, and says less than its own statement.
+	idle := (r.self.Now - o.grewAt).Abs()
+	wait := r.pacer.Timeout(at(i).Slack()) + r.pacer.Backlog() + r.self.Round/2 + 2*r.self.Lag + min(idle/4, base.Soon)
+	if o.ends[side] = (frontier{dueAt: r.self.Now + wait, unanswered: unanswered}); busy {
+		return
+	}
+	o.ends[side].unanswered++
+	m := wire.Extend{From: step(end, side), Leftward: side == base.Left, Stretches: r.window()}
+	r.pacer.Post(pacer.Notices, at(i).Address, &m)
+	if m.Stretches == wideWindow && r.saved.Known.Len() < fewBuilt && at(i+side.Step()) != at(i) {
+		m.AtOnce = true
+		r.pacer.Post(pacer.Notices, at(i+side.Step()).Address, &m) // the next one's stretch may reach back this far, and then goes much further
 	}
 }
 
@@ -157,7 +167,7 @@ func (r *Roster) answerAsked() base.Time {
 		case !r.lately(q.at, base.Soon):
 			return true
 		case !o.begun || !o.stretch.Contains(q.From):
-			return false
+			return q.AtOnce
 		case r.pacer.Waiting(pacer.Queries) >= int(r.window()):
 			next = r.self.Now + r.self.Round
 			return false

@@ -26,14 +26,16 @@ func (m *Noted) fields(c *codec) { integer(c, &m.Number, 2) }
 
 // Extend asks for the ids from From on, in up to so many Stretches. A gateway answers once it knows all who run at From.
 type Extend struct {
-	From      skipplus.ID
-	Leftward  bool
+	From     skipplus.ID
+	Leftward bool
+	// AtOnce: a later answer is of no use.
+	AtOnce    bool
 	Stretches uint8
 }
 
 func (m *Extend) fields(c *codec) {
 	c.id(&m.From)
-	c.flags(&m.Leftward)
+	c.flags(&m.Leftward, &m.AtOnce)
 	integer(c, &m.Stretches, 1)
 }
 
