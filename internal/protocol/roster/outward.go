@@ -24,7 +24,7 @@ const (
 	// If the gateway at the end of the stretch does not answer sameTries, any within reach places of it is asked.
 	sameTries, reach = 2, 3
 	// With under fewBuilt ids an answer is small, so two are asked, if nothing is short.
-	fewBuilt = 128
+	fewBuilt = 64
 	// outwardLasts is how long a whole stretch is handed out. Those who come later find trusted rosters.
 	outwardLasts = 2 * safety.Patience
 )
