@@ -137,16 +137,21 @@ func inSight(self *base.Self, table *overlay.Table, leftOut absence) (sight []si
 // countBeyond estimates how many gateways lie past the one at a place in a list.
 func countBeyond(sight []sighted, own int) (sum float64) {
 	watching := make(lookouts, 0, maxLookouts)
+	chance := uint32(0) // zero while it is out of date
 	for i, g := range sight {
-		chance := uint32(0)
-		if i > own && !g.gone {
+		counts := i > own && !g.gone
+		if counts && chance == 0 {
 			chance = watching.covered()
 		}
-		if watching.pass(g.top) && chance > 0 {
+		noticed, narrowed := watching.pass(g.top)
+		if noticed && counts {
 			sum += allTops / float64(chance)
 		}
+		if narrowed {
+			chance = 0
+		}
 		if g.looks && (len(watching) < maxLookouts || i == own) {
-			watching = watching.with(g.top)
+			watching, chance = watching.with(g.top), 0
 		}
 	}
 	return sum
@@ -155,7 +160,9 @@ func countBeyond(sight []sighted, own int) (sum float64) {
 // lookout is one gateway's SKIP+ walk. It would notice, next, the span of top bits that has its own.
 type lookout struct {
 	top, span uint32
-	walk      skipplus.Walk
+	// from is where the first span begins, of this lookout's and the later ones'.
+	from uint32
+	walk skipplus.Walk
 }
 
 // lookouts are in the order of their bits.
@@ -165,35 +172,35 @@ func bitsOf(top uint16) skipplus.Bits { return skipplus.Bits(top) << 48 }
 
 func (ls lookouts) with(top uint16) lookouts {
 	at, _ := slices.BinarySearchFunc(ls, uint32(top), func(l lookout, top uint32) int { return cmp.Compare(l.top, top) })
-	return slices.Insert(ls, at, lookout{uint32(top), allTops, skipplus.NewWalk(bitsOf(top))})
+	return slices.Insert(ls, at, lookout{top: uint32(top), span: allTops, walk: skipplus.NewWalk(bitsOf(top))})
 }
 
-// pass moves all walks past a gateway, and reports whether any has noticed it.
-func (ls lookouts) pass(top uint16) (noticed bool) {
+// pass moves all walks past a gateway, and reports whether any has noticed it, and whether any span has narrowed.
+func (ls lookouts) pass(top uint16) (noticed, narrowed bool) {
 	for i := range ls {
 		if l := &ls[i]; l.top^uint32(top) < l.span {
 			l.walk.Pass(bitsOf(top))
-			l.span, noticed = uint32(overlay.TopBits(l.walk.Spread()))+1, true
+			span := uint32(overlay.TopBits(l.walk.Spread())) + 1
+			l.span, noticed, narrowed = span, true, narrowed || span != l.span
 		}
 	}
-	return noticed
+	return noticed, narrowed
 }
 
 // covered is how many top bits some lookout would notice. Of two spans, either one holds the other or they do not overlap.
+// So each adds what lies past the earlier ones, if it is taken to begin with the first of the later ones. That needs no branch.
 func (ls lookouts) covered() (sum uint32) {
-	type span struct{ from, sumBefore uint32 }
-	var room [maxLookouts + 1]span
-	outer, end := room[:0], uint32(0)
+	from := uint32(allTops)
+	for i := len(ls) - 1; i >= 0; i-- {
+		l := &ls[i]
+		from = min(from, l.top&^(l.span-1))
+		l.from = from
+	}
+	end := uint32(0)
 	for i := range ls {
-		from := ls[i].top &^ (ls[i].span - 1)
-		if from+ls[i].span <= end && from >= outer[len(outer)-1].from {
-			continue
-		}
-		for ; len(outer) > 0 && outer[len(outer)-1].from >= from; outer = outer[:len(outer)-1] {
-			sum = outer[len(outer)-1].sumBefore
-		}
-		outer, end = append(outer, span{from, sum}), from+ls[i].span
-		sum += ls[i].span
+		l := &ls[i]
+		from, end = max(l.from, end), max(end, (l.top|(l.span-1))+1)
+		sum += end - from
 	}
 	return sum
 }

@@ -12,13 +12,13 @@ import (
 
 // Suspicions returns what a Sync to a neighbor is sent with: the alarm, and whom this gateway cannot reach.
 func (d *Detector) Suspicions(told *overlay.Neighbor) wire.Suspect {
-	m := d.Alarm()
+	m, older := d.Alarm(), d.table.BesideOlder()
 	if told.Doubted() {
 		m.IDs = d.witnessedBy(told)
 		return m
 	}
 	for _, n := range d.table.Neighbors {
-		if d.Ways().indirect(n) && len(m.Indirect) < maxIndirect {
+		if older && d.Ways().indirect(n) && len(m.Indirect) < maxIndirect {
 			m.Indirect = append(m.Indirect, n.ID)
 		}
 		switch {

@@ -81,12 +81,18 @@ func (t *Table) HearPaces(from *Neighbor, m *wire.Standing) {
 	if m.Slow == 0 || !from.ViewCurrent() {
 		return
 	}
-	for i, gateway := range t.ViewOf(from) {
-		if m.Narrow&wire.MarkAt(i) != 0 {
-			from.paces = append(from.paces, paced{gateway.ID, Narrow})
-		} else if m.Slow&wire.MarkAt(i) != 0 {
-			from.paces = append(from.paces, paced{gateway.ID, Slow})
+	place := 0
+	for i := range t.Hints.Entries {
+		h := &t.Hints.Entries[i]
+		if h.Holder != from.Slot {
+			continue
 		}
+		if m.Narrow&wire.MarkAt(place) != 0 {
+			from.paces = append(from.paces, paced{h.ID, Narrow})
+		} else if m.Slow&wire.MarkAt(place) != 0 {
+			from.paces = append(from.paces, paced{h.ID, Slow})
+		}
+		place++
 	}
 }
 

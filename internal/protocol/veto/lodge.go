@@ -163,7 +163,7 @@ func (v *Vetoes) unpaced() bool {
 // mayday has a gateway whose neighbors are nearly all silent ask the rest for a veto on its own id.
 // That word crosses a slow link twice, where the answer to a call crosses it four times.
 func (v *Vetoes) mayday() {
-	if !v.Self.Joined || !v.Detector.Doubting() {
+	if !v.Self.Joined || !v.Detector.Doubting() || 4*v.missing() < 3*len(v.Table.Neighbors) {
 		return
 	}
 	var ways []*overlay.Neighbor
@@ -172,7 +172,7 @@ func (v *Vetoes) mayday() {
 			ways = append(ways, n)
 		}
 	}
-	if 4*v.missing() < 3*len(v.Table.Neighbors) || len(ways) == 0 || len(ways) > fewTold {
+	if len(ways) == 0 || len(ways) > fewTold {
 		return
 	}
 	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
