@@ -157,6 +157,8 @@ func (a *agent) refusal(r response) error {
 		return &fernmoor.RetryError{Reason: r.Reason, After: r.retryAfter}
 	case r.code == http.StatusUnauthorized:
 		return ErrUnauthorized
+	case r.code == http.StatusGone && r.Outcome == "error":
+		return cursorError(r.Reason)
 	case r.code == http.StatusBadRequest && r.Outcome == "error":
 		return invalid.Errorf("%s", r.Reason)
 	case r.Outcome == "error":

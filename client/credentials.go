@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"net"
 	"net/netip"
@@ -46,15 +45,9 @@ func trusting(config Config) (*tls.Config, error) {
 	if config.CAFile == "" {
 		return settings, nil
 	}
-	text, err := textfile.Read(config.CAFile)
-	if err != nil {
-		return nil, fmt.Errorf("certificate file: %w", err)
-	}
-	settings.RootCAs = x509.NewCertPool()
-	if !settings.RootCAs.AppendCertsFromPEM([]byte(text)) {
-		return nil, fmt.Errorf("certificate file %s holds no PEM certificate", config.CAFile)
-	}
-	return settings, nil
+	var err error
+	settings.RootCAs, err = textfile.ReadCertificates(config.CAFile)
+	return settings, err
 }
 
 // dialTLS reads the CA file for each connection, so that a client outlives a renewal.

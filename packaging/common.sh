@@ -22,11 +22,15 @@ follow() {
 # remove_data FOLDER leaves an empty one if it is a mount point. A link may lead to a folder that holds more, so only the agent's files go there.
 remove_data() {
 	if [ -L "$1" ]; then
-		folder=$(follow "$1")
+		folder=$(follow "$1") hex='[0-9a-f][0-9a-f]'
+		tag=$hex$hex$hex$hex
 		for name in fleet link lock outage peers removed roster runs; do
 			rm -f "$folder/$name" "$folder/$name".v2-* "$folder/.$name"[0-9]* || true
 		done
 		rm -f "$folder"/outage.* "$folder"/.outage.* "$folder"/.permit-* || true
+		for name in history retirements not-retired; do
+			rm -f "$folder/$name"-$tag "$folder/$name"-$tag-* "$folder/.$name"-$tag* || true
+		done
 		rm "$1"
 	elif [ -d "$1" ]; then
 		find "$1" -mindepth 1 -delete

@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Builds a static binary and a Debian package for each kind of gateway, in dist/.
+# Builds a static binary, a Debian package and a container image for each kind of gateway, in dist/.
+# It adds the command for laptops, and a bill of materials.
 # Needs Go and dpkg-deb. The same commit and Go release give the same bytes.
 #
 #   VERSION=1.2.0    overrides the version that the source states
 #   TARGETS="arm64"  builds only some of amd64, arm64 and armv7
+#   LAPTOPS=""       builds only some of windows-amd64, windows-arm64, macos-amd64 and macos-arm64
 #   DIST=folder      is made and used instead of dist
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -29,10 +31,12 @@ notices() {
 	echo "The fernmoor program contains the following software."
 	{
 		echo "go $(go env GOROOT)"
-		GOOS=linux go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/fernmoor
+		for system in linux windows darwin; do
+			GOOS=$system go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/fernmoor
+		done
 	} | LC_ALL=C sort -u | while read -r name dir; do
 		printf '\n==== %s\n\n' "$name"
-		find "$dir/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -print0 |
+		find "$dir/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' -o -iname 'edl-*' \) -print0 |
 			LC_ALL=C sort -z | xargs -0r cat
 	done
 }
@@ -80,16 +84,30 @@ version=$("$stage/program" --version | awk '{print $NF}')
 wire=$("$stage/program" upgrade wire)
 notices >"$stage/notices"
 stage_files
+programs=()
 for target in ${TARGETS:-amd64 arm64 armv7}; do
 	case $target in
-	amd64 | arm64) go_arch=$target deb_arch=$target ;;
-	armv7) go_arch=arm deb_arch=armhf ;;
+	amd64 | arm64) go_arch=$target deb_arch=$target platform=linux/$target ;;
+	armv7) go_arch=arm deb_arch=armhf platform=linux/arm/v7 ;;
 	*) echo "dist.sh: target $target is not amd64, arm64 or armv7" >&2 && exit 2 ;;
 	esac
 	echo "Building fernmoor $version for linux $target" >&2
 	GOOS=linux GOARCH=$go_arch GOARM=7 build "$dist/fernmoor-linux-$target"
 	package "$dist/fernmoor-linux-$target" "$deb_arch"
+	go run ./packaging/image "$dist/fernmoor-linux-$target" "$stage/notices" "$platform" "$version" "$SOURCE_DATE_EPOCH" >"$dist/fernmoor-image-$target.tar"
+	programs+=("$dist/fernmoor-linux-$target")
 done
+for laptop in ${LAPTOPS-windows-amd64 windows-arm64 macos-amd64 macos-arm64}; do
+	case $laptop in
+	windows-amd64 | windows-arm64) go_os=windows suffix=.exe ;;
+	macos-amd64 | macos-arm64) go_os=darwin suffix= ;;
+	*) echo "dist.sh: laptop $laptop is not windows or macos, with -amd64 or -arm64" >&2 && exit 2 ;;
+	esac
+	echo "Building fernmoor $version for ${laptop/-/ }" >&2
+	GOOS=$go_os GOARCH=${laptop#*-} build "$dist/fernmoor-$laptop$suffix"
+	programs+=("$dist/fernmoor-$laptop$suffix")
+done
+go run ./packaging/sbom "$version" "${programs[@]}" >"$dist/fernmoor.cdx.json"
 cp "$stage/notices" "$dist/NOTICES"
 cd "$dist"
 sha256sum fernmoor* >SHA256SUMS

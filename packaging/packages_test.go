@@ -34,7 +34,7 @@ func TestPackages(t *testing.T) {
 	}
 	dist := filepath.Join(t.TempDir(), "dist")
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin:/sbin") // dpkg wants to find ldconfig.
-	run(t, "env", "DIST="+dist, "TARGETS="+runtime.GOARCH, "VERSION=9.0", "DPKG_DEB_COMPRESSOR_TYPE=none", "./dist.sh")
+	run(t, "env", "DIST="+dist, "TARGETS="+runtime.GOARCH, "LAPTOPS=", "VERSION=9.0", "DPKG_DEB_COMPRESSOR_TYPE=none", "./dist.sh")
 	deb := filepath.Join(dist, "fernmoor_9.0_"+runtime.GOARCH+".deb")
 
 	t.Run("refuse an upgrade that skips a release", func(t *testing.T) { testRefusals(t, deb) })
@@ -44,6 +44,8 @@ func TestPackages(t *testing.T) {
 		const sum = `dpkg-deb -c "$0" | awk '{ kib += /^d/ ? 1 : int(($3 + 1023) / 1024) } END { print kib }'`
 		run(t, "sh", "-c", `[ "$(`+sum+`)" = "$(dpkg-deb -f "$0" Installed-Size)" ]`, deb)
 	})
+	t.Run("include an image that runs", func(t *testing.T) { testImage(t, dist) })
+	t.Run("list all that is linked in", func(t *testing.T) { testBill(t, dist) })
 	t.Run("have no dead link", func(t *testing.T) {
 		root := t.TempDir()
 		run(t, "dpkg-deb", "-x", deb, root)

@@ -176,19 +176,6 @@ func (l *Ledger) withRetiredUnseen(start skipplus.ID) iter.Seq[*member] {
 	}
 }
 
-// CountDark counts the dark gateways that lie in any of some ranges.
-func (l *Ledger) CountDark(ranges []skipplus.Range) (count int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	asked := unionOf(ranges)
-	for _, m := range l.members {
-		if m.phase == dark && asked.has(m.ID) && l.shows(m) {
-			count++
-		}
-	}
-	return count
-}
-
 func (l *Ledger) lately(now instant) time.Time {
 	if lost := l.clock.time(l.lostAt); l.clock.time(now).Sub(lost) <= lossMatters {
 		return lost

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"iter"
 	"net/netip"
 	"slices"
 	"sort"
@@ -136,15 +137,26 @@ func (w *Watch) Picture(request Request, now time.Time) (Picture, error) {
 			p.Gateways = append(p.Gateways, Gateway{m.ID, m.Address, m.name(), m.twinAddress(), states[m.phase], l.clock.history(m)})
 		}
 	}
-	for len(members) > 0 {
-		prefix := skipplus.Prefix(members[0].ID, p.Layout.Feeder)
-		feeder := members[:sort.Search(len(members), func(i int) bool { return members[i].ID > prefix.To })]
+	for id, feeder := range byPrefix(members, p.Layout.Feeder) {
 		if slices.ContainsFunc(feeder, changed) {
-			p.Feeders = append(p.Feeders, l.feederOf(prefix.From, feeder))
+			p.Feeders = append(p.Feeders, l.feederOf(id, feeder))
 		}
-		members = members[len(feeder):]
 	}
 	return p, nil
+}
+
+// byPrefix yields each prefix of a length that some members have, and those members.
+func byPrefix(members []*member, bits int) iter.Seq2[skipplus.ID, []*member] {
+	return func(yield func(skipplus.ID, []*member) bool) {
+		for rest := members; len(rest) > 0; {
+			prefix := skipplus.Prefix(rest[0].ID, bits)
+			count := sort.Search(len(rest), func(i int) bool { return rest[i].ID > prefix.To })
+			if !yield(prefix.From, rest[:count]) {
+				return
+			}
+			rest = rest[count:]
+		}
+	}
 }
 
 func (w *Watch) status() Status {
@@ -179,8 +191,12 @@ func (l *Ledger) feederOf(id skipplus.ID, members []*member) Feeder {
 	if feeder.Latest = l.clock.between(after, by); by != 0 && after == by {
 		feeder.Latest = Date{Time: feeder.Latest.Time, Witnessed: true}
 	}
-	feeder.Name = sharedName(members[0].name(), members[len(members)/2].name(), members[len(members)-1].name())
+	feeder.Name = nameOf(members)
 	return feeder
+}
+
+func nameOf(members []*member) string {
+	return sharedName(members[0].name(), members[len(members)/2].name(), members[len(members)-1].name())
 }
 
 // sharedName returns the words with which some names begin. It passes over empty ones.

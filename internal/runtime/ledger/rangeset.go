@@ -22,6 +22,9 @@ func unionOf(ranges []skipplus.Range) (set rangeSet) {
 	return set
 }
 
+// Union returns the same ids as ranges in order that do not overlap.
+func Union(ranges []skipplus.Range) []skipplus.Range { return unionOf(ranges) }
+
 func (set rangeSet) has(id skipplus.ID) bool {
 	i := sort.Search(len(set), func(i int) bool { return set[i].To >= id })
 	return i < len(set) && set[i].From <= id

@@ -1,13 +1,12 @@
 package node
 
 import (
-	"errors"
+	"time"
 
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
-
-// ErrNoHistory says that the node keeps none.
-var ErrNoHistory = errors.New("only an agent with a standing picture and a data folder keeps a history")
 
 // HistoryPage is a part of the history.
 type HistoryPage struct {
@@ -18,30 +17,46 @@ type HistoryPage struct {
 	Grown <-chan struct{}
 }
 
-// History is [store.History.Read], for the events of the standing picture.
+// Recorded returns the ranges of which the node keeps a history. If there are none, it must not be asked for one.
+func (n *Node) Recorded() []skipplus.Range {
+	if n.disk == nil {
+		return nil
+	}
+	return n.memory.standing
+}
+
+// CatchUpHistory stores the events that wait for the next save, and reports whether the history now adds up to a complete outage list.
+func (n *Node) CatchUpHistory() (complete bool) {
+	n.ReadLedger(func(known *ledger.Ledger, now time.Time) { complete = known.Trust(n.memory.standing, now).Complete() })
+	// A disk that fails is tried at the pace of the saves, and not of the clients.
+	return n.disk.failing.Load()&outageFile == 0 && n.useHistory(func() error { return n.saveHistory(false) }) == nil && complete
+}
+
+// History is [store.History.Read].
 func (n *Node) History(after store.Cursor, limit int) (HistoryPage, error) {
-	d := n.disk
-	if d == nil || !n.memory.ledger.Chronicled() {
-		return HistoryPage{}, ErrNoHistory
-	}
-	if d.hung() {
-		return HistoryPage{}, errHung
-	}
 	var page HistoryPage
-	err := awaitDisk(hungAfter, func() error {
-		return d.write(func(*store.Folder) (err error) {
-			if d.historyGrown == nil {
-				d.historyGrown = make(chan struct{})
-			}
-			page.Events, err = d.record.History.Read(after, limit, n.setClock())
-			page.Last, page.Grown = d.record.History.Last(), d.historyGrown
-			return err
-		})
+	d := n.disk
+	err := n.useHistory(func() (err error) {
+		if d.historyGrown == nil {
+			d.historyGrown = make(chan struct{})
+		}
+		page.Events, err = d.record.History.Read(after, limit, n.setClock())
+		page.Last, page.Grown = d.record.History.Last(), d.historyGrown
+		return err
 	})
 	if err != nil {
-		return HistoryPage{}, err
+		return HistoryPage{}, err // A read that hangs may yet write to the page.
 	}
 	return page, nil
+}
+
+// useHistory gives a reader the disk's turn.
+func (n *Node) useHistory(use func() error) error {
+	d := n.disk
+	if d.hung() {
+		return errHung
+	}
+	return awaitDisk(hungAfter, func() error { return d.write(func(*store.Folder) error { return use() }) })
 }
 
 // saveHistory has the disk's turn.

@@ -235,8 +235,8 @@ func TestAReturnThatNobodyWatchedEndsARetirement(t *testing.T) {
 func TestAReaderOfTheHistoryIsWokenByEachEvent(t *testing.T) {
 	t.Parallel()
 	c := startCenters(t)
-	if _, err := c.fleet[0].History(store.Cursor{}, 1); !errors.Is(err, node.ErrNoHistory) {
-		t.Errorf("one that watches nothing: %v", err)
+	if recorded := c.fleet[0].Recorded(); len(recorded) > 0 {
+		t.Errorf("one that watches nothing records %v", recorded)
 	}
 	c.mustChange(c.agents[0].Retire)
 	var kinds []ledger.Kind

@@ -116,20 +116,22 @@ func (n *Node) SetInventory(ids []skipplus.ID) {
 
 // StandingPicture is what is known of the ranges that the settings keep watched.
 type StandingPicture struct {
-	// Dark is the whole count only if Complete.
-	Dark     int
-	Complete bool
+	// Ranges do not overlap.
+	Ranges []skipplus.Range
+	// Districts have the whole counts only if Complete.
+	Districts []ledger.District
+	Complete  bool
 }
 
-// StandingPicture reports false if there are no such ranges.
-func (n *Node) StandingPicture() (picture StandingPicture, exists bool) {
+// StandingPicture reports false if there are no such ranges. The bits are as for [ledger.Ledger.Districts].
+func (n *Node) StandingPicture(districtBits int) (picture StandingPicture, exists bool) {
 	ranges := n.memory.standing
 	if len(ranges) == 0 {
 		return picture, false
 	}
 	n.ReadLedger(func(known *ledger.Ledger, now time.Time) {
 		before := known.Trust(ranges, now)
-		picture.Dark = known.CountDark(ranges)
+		picture.Ranges, picture.Districts = ledger.Union(ranges), known.Districts(ranges, districtBits)
 		picture.Complete = before.Complete() && known.Trust(ranges, now).Complete()
 	})
 	return picture, true

@@ -154,7 +154,7 @@ func TestAChangeThatHasFailedIsNotMadeWhenTheDiskReturns(t *testing.T) {
 	_, err := n.Retire(skipplus.WholeLine)
 	n.disk.mu.Unlock()
 	time.Sleep(100 * time.Millisecond) // Its turn comes now.
-	if dark := n.memory.ledger.CountDark([]skipplus.Range{skipplus.WholeLine}); !errors.Is(err, errHung) || dark != 1 {
+	if dark := n.memory.ledger.Districts([]skipplus.Range{skipplus.WholeLine}, 1)[0].Dark; !errors.Is(err, errHung) || dark != 1 {
 		t.Errorf("%d dark after %v", dark, err)
 	}
 }

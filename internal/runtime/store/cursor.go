@@ -9,8 +9,9 @@ import (
 
 // Why a history cannot go on from a cursor. The reader must start afresh, and knows that it has missed something.
 var (
-	ErrCursorTooOld   = errors.New("the cursor is too old: the entries after it have been trimmed away")
-	ErrCursorRestored = errors.New("the cursor is not of this history: it is from before a restore or a loss, or from another agent")
+	ErrCursorGone     = errors.New("the history cannot go on from this cursor")
+	ErrCursorTooOld   = fmt.Errorf("%w, which is too old: events after it have been trimmed away. Start again with none", ErrCursorGone)
+	ErrCursorRestored = fmt.Errorf("%w, which is from before a restore or a loss, or from another agent. Start again with none", ErrCursorGone)
 )
 
 // Cursor names an entry of a history. Its zero value comes before the oldest.

@@ -27,7 +27,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 	q, queryErr := parseQuery(r, "timeout", "trace")
 	id, idErr := fernmoor.ParseID(r.PathValue("id"))
 	timeout, timeoutErr := q.timeout()
-	trace, traceErr := q.trace()
+	trace, traceErr := q.boolean("trace")
 	if err := cmp.Or(idErr, queryErr, timeoutErr, traceErr); err != nil {
 		fail(w, err)
 		return

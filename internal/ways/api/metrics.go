@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -13,6 +15,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -45,11 +48,17 @@ func newRequestMetrics() *requestMetrics {
 }
 
 func (h *handler) writeMetrics(w http.ResponseWriter, r *http.Request) {
+	// Scrapers add parameters of their own, so others are let pass.
+	district, err := query{r.URL.Query()}.bits("district")
+	if err = cmp.Or(err, ledger.Layout{District: district}.Check()); err != nil {
+		fail(w, err)
+		return
+	}
 	setHeaders(w, "text/plain; version=0.0.4; charset=utf-8")
-	writeCompressed(w, r, func(w io.Writer) { h.printMetrics(w, r) })
+	writeCompressed(w, r, func(w io.Writer) { h.printMetrics(w, r, district) })
 }
 
-func (h *handler) printMetrics(w io.Writer, r *http.Request) {
+func (h *handler) printMetrics(w io.Writer, r *http.Request, districtBits int) {
 	page := metricsPage{w}
 	page.family("fernmoor_build_info", "gauge", "version", "Always 1. The label names the build.")(build.Version(), 1)
 	if h.Node != nil {
@@ -58,8 +67,11 @@ func (h *handler) printMetrics(w io.Writer, r *http.Request) {
 		page.traffic(status.Counters)
 		page.runtime(h.Node.Counters())
 		page.keys(h.Node.KeyFingerprints())
-		if picture, exists := h.Node.StandingPicture(); exists {
+		if picture, exists := h.Node.StandingPicture(districtBits); exists {
 			page.picture(picture)
+			if status.Joined {
+				page.fleet(h.surveyor.latest(h.Directory, picture.Ranges))
+			}
 		}
 	}
 	refused := door.Refused(r.Context())
@@ -92,9 +104,21 @@ func (p metricsPage) counter(name, help string, value uint64) {
 // family describes a metric that has one label, and returns a function that writes each of its samples.
 func (p metricsPage) family(name, kind, label, help string) func(labelValue string, value uint64) {
 	p.describe(name, kind, help)
-	return func(labelValue string, value uint64) {
-		metrics.WriteCounterUint64(p.w, fmt.Sprintf("%s{%s=%q}", name, label, labelValue), value)
+	return func(labelValue string, value uint64) { p.sample(name, value, label, labelValue) }
+}
+
+// labelEscapes are the only ones that the format knows. Go's own, or a byte that is no UTF-8, would fail the whole scrape.
+var labelEscapes = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func validText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
+
+// sample takes labels as name and value in turn.
+func (p metricsPage) sample(name string, value uint64, labels ...string) {
+	var pairs []string
+	for label := range slices.Chunk(labels, 2) {
+		pairs = append(pairs, label[0]+`="`+labelEscapes.Replace(validText(label[1]))+`"`)
 	}
+	fmt.Fprintf(p.w, "%s{%s} %d\n", name, strings.Join(pairs, ","), value)
 }
 
 func oneIf(condition bool) uint64 {
@@ -169,13 +193,5 @@ func (p metricsPage) keys(fingerprints []string) {
 	key := p.family("fernmoor_key_position", "gauge", "fingerprint", "Place of each accepted key in the key file. The key in place 1 seals.")
 	for i, fingerprint := range fingerprints {
 		key(fingerprint, uint64(i+1))
-	}
-}
-
-// picture leaves out a count that may be wrong, since zero would silence an alert.
-func (p metricsPage) picture(picture node.StandingPicture) {
-	p.gauge("fernmoor_picture_complete", "1 while all that are dark in the standing picture are known.", float64(oneIf(picture.Complete)))
-	if picture.Complete {
-		p.gauge("fernmoor_dark_gateways", "Dark gateways in the standing picture, less the retired. Absent while it is not complete.", float64(picture.Dark))
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"net/url"
@@ -19,12 +20,16 @@ type query struct{ url.Values }
 // parseQuery is parseRepeatable for parameters that may be given only once, which is all but tag.
 func parseQuery(r *http.Request, known ...string) (query, error) {
 	q, err := parseRepeatable(r, known...)
-	for _, name := range known {
+	return q, cmp.Or(err, q.single(known...))
+}
+
+func (q query) single(names ...string) error {
+	for _, name := range names {
 		if len(q.Values[name]) > 1 && name != "tag" {
-			return query{}, invalid.Errorf("parameter %s is given more than once", name)
+			return invalid.Errorf("parameter %s is given more than once", name)
 		}
 	}
-	return q, err
+	return nil
 }
 
 // parseRepeatable refuses what it does not know, since a misspelled parameter would change the question unseen.
@@ -65,15 +70,15 @@ func (q query) limit() (int, error) {
 	return limit, nil
 }
 
-func (q query) trace() (bool, error) {
-	if !q.Has("trace") {
+func (q query) boolean(name string) (bool, error) {
+	if !q.Has(name) {
 		return false, nil
 	}
-	trace, err := strconv.ParseBool(q.Get("trace"))
+	value, err := strconv.ParseBool(q.Get(name))
 	if err != nil {
-		return false, invalid.Errorf("trace %.40q must be 1 or 0", q.Get("trace"))
+		return false, invalid.Errorf("%s %.40q must be true or false", name, q.Get(name))
 	}
-	return trace, nil
+	return value, nil
 }
 
 // profiles reports whether the gateways' profiles are wanted. Only they can be filtered by tag.

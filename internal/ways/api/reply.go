@@ -51,6 +51,8 @@ func conclude(w http.ResponseWriter, err error, body any) {
 	case errors.As(err, &retry):
 		code = http.StatusServiceUnavailable
 		w.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(retry.After.Seconds())))))
+	case errors.Is(err, fernmoor.ErrCursorGone):
+		code = http.StatusGone
 	case errors.Is(err, fernmoor.ErrInvalid):
 		code = http.StatusBadRequest
 	}

@@ -24,6 +24,7 @@ type Directory interface {
 	Records(ctx context.Context, r fernmoor.Range, limit int, tags ...string) (fernmoor.PageOf[fernmoor.Record], error)
 	Lookups(ctx context.Context, batch fernmoor.Batch) iter.Seq2[fernmoor.Result, error]
 	Watch(ctx context.Context, ranges ...fernmoor.Range) iter.Seq2[fernmoor.Event, error]
+	History(ctx context.Context, request fernmoor.HistoryRequest) iter.Seq2[fernmoor.StoredEvent, error]
 	OutagePage(start fernmoor.ID, limit int, ranges ...fernmoor.Range) fernmoor.Outage
 	Picture(request fernmoor.PictureRequest) (fernmoor.Picture, error)
 	Retire(r fernmoor.Range) (int, error)
@@ -54,6 +55,8 @@ type handler struct {
 	Config
 	metrics *requestMetrics
 	disk    store.Probe
+	// surveyor has the versions and warnings of the fleet, for scrapes.
+	surveyor surveyor
 }
 
 // Handler returns the whole API.
@@ -66,6 +69,7 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodPost, "/v1/lookups", h.lookups)
 	route(guarded, http.MethodGet, "/v1/watch", h.watch)
 	route(guarded, http.MethodGet, "/v1/watch/outage", h.outage)
+	route(guarded, http.MethodGet, "/v1/events", h.history)
 	route(guarded, http.MethodGet, "/v1/picture", h.picture)
 	route(guarded, http.MethodPost, "/v1/picture/retire", h.guardChange(h.retire))
 	route(guarded, http.MethodPost, "/v1/picture/unretire", h.guardChange(h.unretire))

@@ -30,6 +30,7 @@ var classes = []struct {
 	{[]byte("/v1/picture"), door.Report},
 	{[]byte("/v1/watch/outage"), door.Report},
 	{[]byte("/v1/watch"), door.Watch},
+	{[]byte("/v1/events"), door.Watch},
 	{[]byte("/v1/health"), door.Bulk},
 	{[]byte("/v1/debug"), door.Bulk},
 }

@@ -38,12 +38,7 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 	}
 	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
 	for event, err := range fernmoor.DownAfter(delay, h.Directory.Watch(r.Context(), ranges...)) {
-		if errors.Is(err, context.Canceled) {
-			err = errCanceled
-		} else if begun && !h.admits(r) {
-			err = errTokenReplaced
-		}
-		if err != nil && !begun && (!fromEventSource(r) || !errors.As(err, new(*fernmoor.RetryError))) {
+		if err = h.streamError(r, begun, err); !begun && refusesStream(r, err) {
 			fail(w, err)
 			return
 		}
@@ -64,6 +59,21 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// streamError returns what ends a stream before its next event, given its source's error.
+func (h *handler) streamError(r *http.Request, begun bool, err error) error {
+	if errors.Is(err, context.Canceled) {
+		return errCanceled
+	} else if begun && !h.admits(r) {
+		return errTokenReplaced
+	}
+	return err
+}
+
+// refusesStream reports whether an error in place of the first event is sent with its status.
+func refusesStream(r *http.Request, err error) bool {
+	return err != nil && (!fromEventSource(r) || !errors.As(err, new(*fernmoor.RetryError)))
+}
+
 // prefersServerSent weighs the Accept header. One that allows neither form is disregarded, as RFC 9110 permits.
 func prefersServerSent(r *http.Request) bool {
 	offers := []contenttype.MediaType{contenttype.NewMediaType(jsonLines), contenttype.NewMediaType(eventStream + ";charset=utf-8")}
@@ -71,10 +81,10 @@ func prefersServerSent(r *http.Request) bool {
 	return err == nil && chosen.Equal(offers[1])
 }
 
-func writeLine(w io.Writer, event answer.Event) error { return json.NewEncoder(w).Encode(event) }
+func writeLine(w io.Writer, event any) error { return json.NewEncoder(w).Encode(event) }
 
 // writeServerSent names no event type, so that a browser's onmessage gets them all.
-func writeServerSent(w io.Writer, event answer.Event) error {
+func writeServerSent(w io.Writer, event any) error {
 	text, err := json.Marshal(event)
 	if err == nil {
 		_, err = fmt.Fprintf(w, "data: %s\n\n", text)

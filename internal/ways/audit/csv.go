@@ -41,14 +41,14 @@ func (v *Inventory) WriteCSV(w io.Writer, report Report) error {
 			write(good[0].cells(), row.cells)
 			good = good[1:]
 		case len(bad) > 0 && bad[0].Row == row.number:
-			write([]string{strconv.Itoa(row.number), "", ownCell(cellAt(row.cells, v.feederColumn)), "bad_row", "", asText(bad[0].Problem), ""}, row.cells)
+			write([]string{strconv.Itoa(row.number), "", ownCell(cellAt(row.cells, v.feederColumn)), "bad_row", "", AsText(bad[0].Problem), ""}, row.cells)
 			bad = bad[1:]
 		}
 	}
 	for _, peer := range report.Unlisted {
 		cells := make([]string, v.idColumn+1)
-		cells[v.idColumn] = hexCell(peer.ID)
-		write([]string{"", hexCell(peer.ID), prefixName(peer.ID, v.feederBits), "unlisted", peer.Address.String(), "", ""}, cells)
+		cells[v.idColumn] = HexCell(peer.ID)
+		write([]string{"", HexCell(peer.ID), prefixName(peer.ID, v.feederBits), "unlisted", peer.Address.String(), "", ""}, cells)
 	}
 	out.Flush()
 	return out.Error()
@@ -78,22 +78,23 @@ func (r Result) cells() []string {
 	if r.Repeats != 0 {
 		repeats = strconv.Itoa(r.Repeats)
 	}
-	return []string{strconv.Itoa(r.Row), hexCell(r.ID), asText(r.Feeder), string(r.Outcome), address, asText(r.Note), repeats}
+	return []string{strconv.Itoa(r.Row), HexCell(r.ID), AsText(r.Feeder), string(r.Outcome), address, AsText(r.Note), repeats}
 }
 
-func hexCell(id fernmoor.ID) string { return "0x" + id.String() }
+// HexCell keeps a spreadsheet from taking an id for a number.
+func HexCell(id fernmoor.ID) string { return "0x" + id.String() }
 
 func ownCell(cell string) string {
 	if signedNumber.MatchString(cell) {
 		return cell
 	}
-	return asText(cell)
+	return AsText(cell)
 }
 
-// asText puts an apostrophe wherever a spreadsheet could start a formula: at the
+// AsText puts an apostrophe wherever a spreadsheet could start a formula: at the
 // start of the cell, and after a semicolon, where some locales split cells. It
 // does the same for a name that would be read as a number and lose digits.
-func asText(cell string) string {
+func AsText(cell string) string {
 	parts := strings.Split(cell, ";")
 	for i, part := range parts {
 		bare := strings.TrimLeft(part, " \t\r\n\"")

@@ -11,6 +11,7 @@ func commands() []*cobra.Command {
 		newRangeCommand(),
 		newWatchCommand(),
 		newOutageCommand(),
+		newForwardCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
 		newUpgradeCommand(),

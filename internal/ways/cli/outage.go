@@ -23,6 +23,8 @@ const leastTimeToList = 2 * time.Second
 type outageFlags struct {
 	connection
 	retire, unretire, retired, yes bool
+	history, csv                   bool
+	since                          string
 }
 
 func newOutageCommand() *cobra.Command {
@@ -33,20 +35,37 @@ func newOutageCommand() *cobra.Command {
 		Long: "List the dark gateways of a range, and have the agent go on watching it.\n" +
 			"The list is complete only if the exit code is 0. A whole fleet's takes some minutes at first.\n" +
 			"Retiring and undoing it need the agent's token, or the right to write its data folder.",
-		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007\n  fernmoor outage --retired 0/0",
-		Args:              cobra.MinimumNArgs(1),
+		Example:           "  fernmoor outage 0/0\n  fernmoor outage --retire 0101000000000007\n  fernmoor outage --retired 0/0\n  fernmoor outage --history --since 48h --csv 0/0",
+		Args:              f.checkArguments,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}, &f.connection, f.run)
 	command.Flags().BoolVar(&f.retire, "retire", false, "stop counting those that are dark, as they were removed on purpose")
 	command.Flags().BoolVar(&f.yes, "yes", false, "with --retire, allow a range, and not just one id")
 	command.Flags().BoolVar(&f.unretire, "unretire", false, "count those that were retired as dark again")
 	command.Flags().BoolVar(&f.retired, "retired", false, "list those that are retired")
-	command.MarkFlagsMutuallyExclusive("retire", "unretire", "retired")
+	command.Flags().BoolVar(&f.history, "history", false, "list each outage that the first agent has stored, with its start, end and length")
+	command.Flags().StringVar(&f.since, "since", "", "with --history, leave out those that ended before this `TIME`, such as 48h or 2027-01-08")
+	command.Flags().BoolVar(&f.csv, "csv", false, "with --history, print CSV")
+	command.MarkFlagsMutuallyExclusive("retire", "unretire", "retired", "history")
+	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.Flags().Lookup("timeout").Usage = "how long to wait for a complete list"
 	return command
 }
 
+func (f *outageFlags) checkArguments(cmd *cobra.Command, args []string) error {
+	switch {
+	case f.history:
+		return nil
+	case f.csv || f.since != "":
+		return errors.New("--csv and --since go with --history")
+	}
+	return cobra.MinimumNArgs(1)(cmd, args)
+}
+
 func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []string) error {
+	if len(args) == 0 {
+		return f.listHistory(cmd, agent)
+	}
 	question, err := answer.ParseArguments(args)
 	if (f.retire || f.unretire) && !f.yes {
 		question, err = answer.ParseQuestion(strings.Join(args, " ")) // A change is mostly of one id, which may be written in two groups.
@@ -63,6 +82,8 @@ func (f *outageFlags) run(cmd *cobra.Command, agent *client.Client, args []strin
 	case f.unretire:
 		count, err := agent.Unretire(cmd.Context(), ids)
 		return f.printChange(cmd, "Retired gateways that count as dark again", count, answer.Unretired{Count: count}, err)
+	case f.history:
+		return f.listHistory(cmd, agent, ids)
 	case f.retired:
 		return f.listRetired(cmd, agent, ids)
 	}

@@ -34,6 +34,8 @@ type Fake struct {
 	// Changes are passed on by a watch. Full has watches refused.
 	Changes chan fernmoor.Event
 	Full    bool
+	// Stored is the history.
+	Stored []fernmoor.StoredEvent
 	// Self is what Status returns.
 	Self fernmoor.Status
 	// Run is that of every member's condition.

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -195,6 +196,13 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 		"/v1/picture/retire?prefix=0/0": 200, "/v1/picture/retire": 400, "/v1/parse?text=0101+0102": 200, "/v1/parse": 400,
 		"/v1/picture/unretire?prefix=0/0": 200, "/v1/picture/unretire": 400, "/v1/picture/retired?page=0": 200, "/v1/picture/retired?page=x": 400,
 	} {
+		c.expect(code, target)
+	}
+	fleet.Stored = []fernmoor.StoredEvent{
+		{Cursor: "1-a", Kind: fernmoor.EventGap, Ranges: []fernmoor.Span{{To: 1}}, Reason: "unwatched", Date: fernmoor.Date{After: time.Now(), Time: time.Now()}},
+		{Cursor: "2-a", Kind: fernmoor.EventDown, Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: fleet.Members[0]}, Boot: 1}, Partitioned: true, Restated: true},
+	}
+	for target, code := range map[string]int{"/v1/events?prefix=0/0&follow=true&heartbeats=true": 200, "/v1/events?after=3-b": 410, "/v1/events?follow=x": 400, "/metrics?district=65": 400} {
 		c.expect(code, target)
 	}
 	fleet.Full = true

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/ways/forward/forwardtest"
+)
+
+var (
+	forwardSeed  = flag.Uint64("forward-seed", 1, "the seed of the faults that the forwarders are put through")
+	forwardSteps = flag.Int("forward-steps", 24, "how many they are")
+)
+
+// service is a program that a test kills and starts again.
+type service struct {
+	prepare func() *exec.Cmd
+	running *exec.Cmd
+}
+
+func startService(t *testing.T, prepare func() *exec.Cmd) *service {
+	s := &service{prepare, prepare()}
+	must(t, s.running.Start())
+	t.Cleanup(func() { _ = s.running.Wait() })
+	return s
+}
+
+func (s *service) crash(t *testing.T, meanwhile func()) {
+	must(t, s.running.Process.Kill())
+	if err := s.running.Wait(); s.running.ProcessState.Exited() {
+		t.Fatalf("%v had ended by itself: %v", s.running.Args, err)
+	}
+	meanwhile()
+	s.running = s.prepare()
+	must(t, s.running.Start())
+}
+
+// startBroker starts a Mosquitto with the manual's settings, and a subscriber whose session lasts.
+func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (broker *service, url string) {
+	mosquitto, err := exec.LookPath("mosquitto")
+	if _, subErr := exec.LookPath("mosquitto_sub"); err != nil || subErr != nil {
+		t.Skip("mosquitto or mosquitto_sub is not on PATH")
+	}
+	const topic = "grid/Öster 1/events"
+	address, passwords := freeAddress(t), p.path("passwords")
+	host, port, _ := strings.Cut(address, ":")
+	must(t, exec.CommandContext(t.Context(), "mosquitto_passwd", "-c", "-b", passwords, "grid", "pass word").Run())
+	settings := p.write(t, "mosquitto.conf", fmt.Sprintf("listener %s %s\nuser root\npassword_file %s\npersistence_location %s/\n", port, host, passwords, p.dir)+
+		"persistence true\nautosave_interval 1\nmax_queued_messages 0\n")
+	broker = startService(t, func() *exec.Cmd { return exec.CommandContext(t.Context(), mosquitto, "-c", settings) })
+	subscribe := []string{"-h", host, "-p", port, "-u", "grid", "-P", "pass word", "-c", "-i", "oms", "-q", "1", "-t", topic}
+	nodetest.Eventually(t, "the broker takes a subscription", func() bool {
+		return exec.CommandContext(t.Context(), "mosquitto_sub", append(subscribe, "-E")...).Run() == nil
+	})
+	nodetest.Eventually(t, "the broker has stored it", func() bool {
+		stored, _ := os.ReadFile(p.path("mosquitto.db"))
+		return strings.Contains(string(stored), topic)
+	})
+	startService(t, func() *exec.Cmd {
+		subscriber := exec.CommandContext(t.Context(), "mosquitto_sub", subscribe...)
+		output, err := subscriber.StdoutPipe()
+		must(t, err)
+		go func() {
+			for lines := bufio.NewScanner(output); lines.Scan(); {
+				consumer.Take(lines.Bytes())
+			}
+		}()
+		return subscriber
+	})
+	return broker, "mqtt://grid@" + address + "/" + topic
+}
+
+// withFullDisk fails each write of some processes meanwhile.
+func withFullDisk(t *testing.T, meanwhile func(), services ...*service) {
+	var usual unix.Rlimit
+	must(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	for _, s := range services {
+		must(t, unix.Prlimit(s.running.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: usual.Max}, nil))
+	}
+	meanwhile()
+	time.Sleep(1500 * time.Millisecond)
+	for _, s := range services {
+		must(t, unix.Prlimit(s.running.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
+	}
+}
+
+// stormOver returns a function that stops some of a fleet, and starts some of those that it has stopped.
+func stormOver(t *testing.T, fleet []*node.Node, random *rand.Rand) func() {
+	return func() {
+		for range 4 {
+			if i := 1 + random.IntN(len(fleet)-1); fleet[i] == nil {
+				fleet[i] = nodetest.Start(t, node.Config{ID: fernmoor.ID(0x10 * (i + 1)), Seeds: nodetest.Seeds(fleet[0])})
+			} else {
+				must(t, fleet[i].Close())
+				fleet[i] = nil
+			}
+			time.Sleep(time.Duration(random.IntN(300)) * time.Millisecond)
+		}
+	}
+}
+
+func TestConsumersGetEveryEventThroughKillsAFullDiskAndRestores(t *testing.T) {
+	t.Parallel()
+	random, fleet, p := rand.New(rand.NewPCG(*forwardSeed, 0)), nodetest.Fleet(t, 12, node.Config{}), newProcess(t, nodetest.Key(t))
+	var subscriber, hooked forwardtest.Consumer
+	broker, brokerURL := startBroker(t, p, &subscriber)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if body, err := io.ReadAll(r.Body); err == nil {
+			hooked.Take(body)
+		}
+	}))
+	defer hook.Close()
+	p.API = freeAddress(t)
+	startProgram := func(args ...string) *service {
+		return startService(t, func() *exec.Cmd { return program(t, nil, args...) })
+	}
+	agent := startProgram(p.args(1, "--api", p.API, "--picture", "0/0", "--seed", fleet[0].Address().String())...)
+	toHook := startProgram("forward", "--api", p.API, "--to", hook.URL, "--state", p.path("hook.place"))
+	toBroker := startProgram("forward", "--api", p.API, "--to", brokerURL, "--state", p.path("broker.place"), "--password-file", p.write(t, "password", "pass word\n"))
+	p.awaitDelivery(t, fleet, &subscriber, &hooked)
+
+	storm := stormOver(t, fleet, random)
+	// A file may vanish while it is copied, as in any backup of a running agent.
+	copyData := func(from, to string) {
+		_ = exec.CommandContext(t.Context(), "cp", "-a", p.path(from)+"/.", p.path(to)).Run()
+	}
+	faults := []func(){
+		func() { copyData("data", "backup") },
+		func() { copyData("backup", "data") },
+		func() { agent.crash(t, func() { copyData("backup", "data") }) },
+		func() { agent.crash(t, storm) },
+		func() { broker.crash(t, storm) },
+		func() { toHook.crash(t, storm) },
+		func() { toBroker.crash(t, func() { broker.crash(t, storm) }) },
+		func() { withFullDisk(t, storm, agent, toHook, toBroker) },
+	}
+	faults[0]()
+	for range *forwardSteps / len(faults) {
+		for _, i := range random.Perm(len(faults)) {
+			storm()
+			faults[i]()
+		}
+	}
+	p.awaitDelivery(t, fleet, &subscriber, &hooked)
+}
+
+// awaitDelivery waits until the history adds up to the gateways that are stopped, and the consumers have all of it.
+func (p *process) awaitDelivery(t *testing.T, fleet []*node.Node, consumers ...*forwardtest.Consumer) {
+	var stopped []fernmoor.ID
+	for i, n := range fleet {
+		if n == nil {
+			stopped = append(stopped, fernmoor.ID(0x10*(i+1)))
+		}
+	}
+	var history []fernmoor.StoredEvent
+	defer func() {
+		for _, c := range consumers {
+			messages, repeats, _ := c.Messages()
+			t.Logf("%d events are stored, and a consumer has had %d, and %d repeats: %v", len(history), len(messages), repeats, c.Lacks(history))
+		}
+	}()
+	p.awaitDark(t, fmt.Sprint(len(stopped)))
+	nodetest.Eventually(t, "the history has the stopped as dark", func() bool {
+		history = p.history(t)
+		return slices.Equal(forwardtest.Dark(history), stopped)
+	})
+	for _, c := range consumers {
+		nodetest.Eventually(t, "a consumer has it all", func() bool { return c.Lacks(history) == nil })
+	}
+}

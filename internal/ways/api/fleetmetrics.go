@@ -1,0 +1,128 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/runtime/ledger"
+	"fernmoor.example/fernmoor/internal/runtime/node"
+)
+
+const (
+	// maxValues are named of the versions, and of the warnings. The rest are added up as otherValue.
+	maxValues, otherValue = 32, "other"
+	// A survey is followed by a rest of restPerSurvey times its length, within limits. So 60,000 gateways are asked about every 8 minutes.
+	restPerSurvey, shortestRest, longestRest = 10, 30 * time.Second, 10 * time.Minute
+	longestSurvey                            = 5 * time.Minute
+	// surveyLasts keeps the first scrape after a pause from getting old counts.
+	surveyLasts = 2 * (longestRest + longestSurvey)
+)
+
+// picture leaves out counts that may be wrong, since zero would silence an alert.
+func (p metricsPage) picture(picture node.StandingPicture) {
+	p.gauge("fernmoor_picture_complete", "1 while all that are dark in the standing picture are known.", float64(oneIf(picture.Complete)))
+	if !picture.Complete {
+		return
+	}
+	const counts, info = "fernmoor_district_gateways", "fernmoor_district_info"
+	dark := 0
+	p.describe(counts, "gauge", "Gateways of the standing picture. Absent while it is not complete.")
+	for _, d := range picture.Districts {
+		dark += d.Dark
+		p.sample(counts, uint64(d.Up+d.Suspect), "district", prefixOf(d), "state", "running")
+		p.sample(counts, uint64(d.Dark), "district", prefixOf(d), "state", "dark")
+		p.sample(counts, uint64(d.Retired), "district", prefixOf(d), "state", "retired")
+	}
+	p.describe(info, "gauge", "Always 1. The name is the words with which the names of the district's gateways begin.")
+	for _, d := range picture.Districts {
+		p.sample(info, 1, "district", prefixOf(d), "name", d.Name)
+	}
+	p.gauge("fernmoor_dark_gateways", "Dark gateways in the standing picture, less the retired. Absent while it is not complete.", float64(dark))
+}
+
+func prefixOf(d ledger.District) string { return fmt.Sprintf("%s/%d", d.ID, d.Bits) }
+
+// fleetCounts is what a survey has found.
+type fleetCounts struct {
+	versions, warnings map[string]int
+	complete           bool
+	endedAt            time.Time
+}
+
+// surveyor asks the fleet only for as long as somebody scrapes, and never makes a scrape wait.
+type surveyor struct {
+	mu      sync.Mutex
+	last    fleetCounts
+	running bool
+	dueAt   time.Time
+}
+
+// latest returns the last survey, and starts the next if that is due.
+func (s *surveyor) latest(directory Directory, ranges []fernmoor.Range) fleetCounts {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if began := time.Now(); !s.running && began.After(s.dueAt) {
+		s.running = true
+		go func() {
+			found := survey(directory, ranges)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.last, s.running = found, false
+			s.dueAt = time.Now().Add(min(max(restPerSurvey*time.Since(began), shortestRest), longestRest))
+		}()
+	}
+	return s.last
+}
+
+// survey takes ranges that do not overlap.
+func survey(directory Directory, ranges []fernmoor.Range) fleetCounts {
+	ctx, cancel := context.WithTimeout(context.Background(), longestSurvey)
+	defer cancel()
+	found := fleetCounts{versions: map[string]int{}, warnings: map[string]int{}, complete: true}
+	for _, code := range warningCodes {
+		found.warnings[string(code)] = 0
+	}
+	for _, r := range ranges {
+		report, err := directory.Health(ctx, r, nil)
+		found.complete = found.complete && err == nil && !report.Partitioned
+		for _, group := range report.Versions {
+			found.versions[validText(group.Value)] += group.Count
+		}
+		for _, group := range report.Warnings {
+			found.warnings[validText(group.Value)] += group.Count
+		}
+	}
+	found.endedAt = time.Now()
+	return found
+}
+
+func (p metricsPage) fleet(found fleetCounts) {
+	if time.Since(found.endedAt) > surveyLasts {
+		return
+	}
+	writeCommonest(found.versions, p.family("fernmoor_fleet_versions", "gauge", "version", "Gateways of the standing picture that run this build, as of the last survey."))
+	writeCommonest(found.warnings, p.family("fernmoor_fleet_warnings", "gauge", "code", "Gateways of the standing picture that have this trouble, as of the last survey."))
+	p.gauge("fernmoor_fleet_survey_complete", "1 if every running gateway answered the last survey.", float64(oneIf(found.complete)))
+	p.gauge("fernmoor_fleet_survey_age_seconds", "Time since the last survey ended.", time.Since(found.endedAt).Seconds())
+}
+
+func writeCommonest(counts map[string]int, write func(labelValue string, value uint64)) {
+	values := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	others := 0
+	for i, value := range values {
+		if i < maxValues && value != otherValue {
+			write(value, uint64(counts[value]))
+		} else {
+			others += counts[value]
+		}
+	}
+	if others > 0 {
+		write(otherValue, uint64(others))
+	}
+}

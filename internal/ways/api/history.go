@@ -1,0 +1,90 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
+)
+
+// A reader holds historyBytes for a page of events, and for a buffer that saves a write for each.
+const historyBytes, historyBufferBytes = 160 << 10, 32 << 10
+
+// history streams stored events. As for a watch, the status waits for the first, and a later error is the last event.
+func (h *handler) history(w http.ResponseWriter, r *http.Request) {
+	request, err := historyRequest(r)
+	if err != nil {
+		fail(w, err)
+		return
+	}
+	contentType, write := jsonLines, writeStoredLine
+	if prefersServerSent(r) {
+		contentType, write = eventStream, writeStoredServerSent
+	}
+	// Even if the client gets none, they say when to flush, and to look at its token again.
+	shown := request.Heartbeats
+	request.Heartbeats = true
+	events := h.Directory.History(r.Context(), request)
+	if !door.Reserve(r.Context(), historyBytes) {
+		events = func(yield func(fernmoor.StoredEvent, error) bool) { yield(fernmoor.StoredEvent{}, errTooMany) }
+	}
+	var out *bufio.Writer
+	for event, err := range events {
+		if err = h.streamError(r, out != nil, err); out == nil && refusesStream(r, err) {
+			fail(w, err)
+			return
+		}
+		if out == nil {
+			beginStream(w, contentType)
+			w.Header().Set("Vary", "Accept")
+			out = bufio.NewWriterSize(w, historyBufferBytes)
+		}
+		if err != nil {
+			last := answer.LastEvent(err)
+			event = fernmoor.StoredEvent{Cursor: request.After, Kind: last.Kind, Noted: last.Time, Reason: last.Reason}
+		}
+		if request.After = event.Cursor; write(out, &event, shown || event.Stored()) != nil {
+			return
+		}
+		if (err != nil || !event.Stored()) && cmp.Or(out.Flush(), http.NewResponseController(w).Flush(), err) != nil {
+			return
+		}
+	}
+}
+
+func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, err error) {
+	q, err := parseRepeatable(r, "prefix", "from", "to", "after", "follow", "heartbeats")
+	if q.Has("prefix") || q.Has("from") || q.Has("to") {
+		request.Ranges, _, err = q.watchedRanges()
+	}
+	follow, followErr := q.boolean("follow")
+	heartbeats, heartbeatsErr := q.boolean("heartbeats")
+	// A browser reconnects to the URL that it began with, so its header is the later word.
+	request.After, request.Follow, request.Heartbeats = cmp.Or(r.Header.Get("Last-Event-ID"), q.Get("after")), follow, heartbeats
+	return request, cmp.Or(err, q.single("after", "follow", "heartbeats"), followErr, heartbeatsErr)
+}
+
+func writeStoredLine(w io.Writer, event *fernmoor.StoredEvent, shown bool) error {
+	if !shown {
+		return nil
+	}
+	return json.NewEncoder(w).Encode(event)
+}
+
+// writeStoredServerSent gives one that is not shown only its id. That moves a browser's place on, and calls no handler.
+func writeStoredServerSent(w io.Writer, event *fernmoor.StoredEvent, shown bool) error {
+	if _, err := fmt.Fprintf(w, "id: %s\n", event.Cursor); err != nil {
+		return err
+	}
+	if shown {
+		return writeServerSent(w, event)
+	}
+	_, err := fmt.Fprintln(w)
+	return err
+}

@@ -1,0 +1,105 @@
+package forward
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"strings"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/loopback"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+)
+
+// answerWithin is how long a target may take for one message.
+const answerWithin = 30 * time.Second
+
+// Target is where messages go. Its files are read at the start.
+type Target struct {
+	// URL is a webhook's, or mqtt://[USER@]HOST[:PORT]/TOPIC. With TLS that is mqtts.
+	URL string
+	// PasswordFile holds the password of the URL's user. For a webhook with no user, it holds a bearer token.
+	PasswordFile string
+	// SecretFile holds the key that signs a webhook's requests.
+	SecretFile string
+	// CAFile holds the certificates to trust, in place of the system's.
+	CAFile string
+}
+
+// sink is a target in use.
+type sink interface {
+	// send returns nil once the target has taken the message.
+	send(ctx context.Context, id string, body []byte) error
+	// broken says why the target may have lost what it took in the last keepsAfter. That holds until hangUp.
+	broken() error
+	keepsAfter() time.Duration
+	// hangUp ends the connection. The next send makes another.
+	hangUp()
+}
+
+// endpoint is a target whose files have been read.
+type endpoint struct {
+	*url.URL
+	password string
+	tls      *tls.Config
+}
+
+func (t Target) open(log *slog.Logger) (s sink, err error) {
+	e, err := t.endpoint()
+	switch {
+	case err != nil:
+	case strings.HasPrefix(e.Scheme, "http"):
+		s, err = newWebhook(e, t.SecretFile, log)
+	case t.SecretFile != "":
+		err = invalid.Errorf("only a webhook's requests are signed")
+	default:
+		s, err = newBroker(e)
+	}
+	if err != nil {
+		return nil, invalid.Mark(err)
+	}
+	return s, nil
+}
+
+// endpoint never quotes the URL, which may hold a secret.
+func (t Target) endpoint() (e endpoint, err error) {
+	if e.URL, err = url.Parse(t.URL); err != nil {
+		e.URL = new(url.URL)
+	}
+	sealed, known := map[string]bool{"http": false, "https": true, "mqtt": false, "mqtts": true}[e.Scheme]
+	_, inURL := e.User.Password()
+	switch {
+	case !known || e.Hostname() == "":
+		return e, invalid.Errorf("the target must be a URL such as https://HOST/PATH, mqtt://HOST/TOPIC or mqtts://HOST/TOPIC")
+	case inURL:
+		return e, invalid.Errorf("every user of this machine can see a password in the URL: give it in a file")
+	case !sealed && t.CAFile != "":
+		return e, invalid.Errorf("certificates to trust were given, but %s has no TLS: use %[1]ss", e.Scheme)
+	case !sealed && t.PasswordFile != "" && !loopback.IsHost(e.Hostname()):
+		return e, invalid.Errorf("the password would travel in the clear: use %ss", e.Scheme)
+	case sealed:
+		e.tls = &tls.Config{}
+	}
+	var passwordErr error
+	if e.password, passwordErr = readSecret("password", t.PasswordFile); t.CAFile != "" {
+		e.tls.RootCAs, err = textfile.ReadCertificates(t.CAFile)
+	}
+	return e, cmp.Or(passwordErr, err)
+}
+
+func readSecret(what, path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := textfile.ReadSecret(path)
+	if text = strings.Trim(text, "\r\n"); err != nil {
+		return "", fmt.Errorf("%s file: %w", what, err)
+	} else if text == "" || strings.Contains(text, "\n") {
+		return "", fmt.Errorf("%s file %s must hold one line", what, path)
+	}
+	return text, nil
+}
