@@ -54,6 +54,7 @@ stage_docs() {
 stage_files() {
 	stage_docs
 	install -Dm644 packaging/fernmoor.service "$root/lib/systemd/system/fernmoor.service"
+	install -Dm644 packaging/sysctl.conf "$root/usr/lib/sysctl.d/60-fernmoor.conf"
 	install -Dm644 packaging/agent.toml "$root/etc/fernmoor/agent.toml"
 	"$stage/program" completion bash | install -Dm644 /dev/stdin "$root/usr/share/bash-completion/completions/fernmoor"
 	"$stage/program" completion zsh | install -Dm644 /dev/stdin "$root/usr/share/zsh/vendor-completions/_fernmoor"

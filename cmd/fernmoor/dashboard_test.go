@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
 	"fernmoor.example/fernmoor/internal/runtime/profile"
@@ -51,10 +52,12 @@ func TestTheDashboardShowsAFleetThroughARealPrometheus(t *testing.T) {
 	var fleet []*node.Node
 	for i, name := range []string{north, north, "South", "South"} {
 		config := node.Config{ID: fernmoor.ID(1+i/2)<<56 | 1<<48 | fernmoor.ID(i), Profile: profile.Profile{Name: fmt.Sprint(name, " ", i)}, Seeds: nodetest.Seeds(fleet...)}
+		if i == 3 {
+			config.Troubles = func() []base.Warning { return []base.Warning{{Code: node.WarnExposedSecret}} }
+		}
 		fleet = append(fleet, nodetest.Start(t, config))
 	}
 	agent := newProcess(t, nodetest.Key(t))
-	must(t, os.Chmod(agent.path("key"), 0o644)) // so that there is a warning
 	agent.start(t, 0x0201000000000009, nil, "--picture", "0/0", "--seed", fleet[0].Address().String())
 	agent.await(t, "GET /metrics", "", `{district="0200000000000000/8",state="running"} 3`)
 	agent.await(t, "GET /metrics", "", "fernmoor_fleet_versions{")

@@ -25,7 +25,7 @@ import (
 
 var (
 	forwardSeed  = flag.Uint64("forward-seed", 1, "the seed of the faults that the forwarders are put through")
-	forwardSteps = flag.Int("forward-steps", 24, "how many they are")
+	forwardSteps = flag.Int("forward-steps", 18, "how many they are")
 )
 
 // service is a program that a test kills and starts again.
@@ -52,7 +52,7 @@ func (s *service) crash(t *testing.T, meanwhile func()) {
 }
 
 // startBroker starts a Mosquitto with the manual's settings, and a subscriber whose session lasts.
-func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (broker *service, url string) {
+func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (broker, listener *service, url string) {
 	mosquitto, err := exec.LookPath("mosquitto")
 	if _, subErr := exec.LookPath("mosquitto_sub"); err != nil || subErr != nil {
 		t.Skip("mosquitto or mosquitto_sub is not on PATH")
@@ -72,7 +72,7 @@ func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (brok
 		stored, _ := os.ReadFile(p.path("mosquitto.db"))
 		return strings.Contains(string(stored), topic)
 	})
-	startService(t, func() *exec.Cmd {
+	listener = startService(t, func() *exec.Cmd {
 		subscriber := exec.CommandContext(t.Context(), "mosquitto_sub", subscribe...)
 		output, err := subscriber.StdoutPipe()
 		must(t, err)
@@ -83,7 +83,7 @@ func startBroker(t *testing.T, p *process, consumer *forwardtest.Consumer) (brok
 		}()
 		return subscriber
 	})
-	return broker, "mqtt://grid@" + address + "/" + topic
+	return broker, listener, "mqtt://grid@" + address + "/" + topic
 }
 
 // withFullDisk fails each write of some processes meanwhile.
@@ -101,11 +101,11 @@ func withFullDisk(t *testing.T, meanwhile func(), services ...*service) {
 }
 
 // stormOver returns a function that stops some of a fleet, and starts some of those that it has stopped.
-func stormOver(t *testing.T, fleet []*node.Node, random *rand.Rand) func() {
+func stormOver(t *testing.T, fleet []*node.Node, network string, random *rand.Rand) func() {
 	return func() {
 		for range 4 {
 			if i := 1 + random.IntN(len(fleet)-1); fleet[i] == nil {
-				fleet[i] = nodetest.Start(t, node.Config{ID: fernmoor.ID(0x10 * (i + 1)), Seeds: nodetest.Seeds(fleet[0])})
+				fleet[i] = nodetest.Start(t, node.Config{ID: fernmoor.ID(0x10 * (i + 1)), Network: network, Seeds: nodetest.Seeds(fleet[0])})
 			} else {
 				must(t, fleet[i].Close())
 				fleet[i] = nil
@@ -117,9 +117,16 @@ func stormOver(t *testing.T, fleet []*node.Node, random *rand.Rand) func() {
 
 func TestConsumersGetEveryEventThroughKillsAFullDiskAndRestores(t *testing.T) {
 	t.Parallel()
-	random, fleet, p := rand.New(rand.NewPCG(*forwardSeed, 0)), nodetest.Fleet(t, 12, node.Config{}), newProcess(t, nodetest.Key(t))
+	// A restore is followed by a reset, which would make up for events that other faults have lost.
+	t.Run("kept", func(t *testing.T) { forwardThroughFaults(t, "kept", false) })
+	t.Run("restored", func(t *testing.T) { forwardThroughFaults(t, "restored", true) })
+}
+
+func forwardThroughFaults(t *testing.T, network string, restores bool) {
+	t.Parallel()
+	random, fleet, p := rand.New(rand.NewPCG(*forwardSeed, 0)), nodetest.Fleet(t, 12, node.Config{Network: network}), newProcess(t, nodetest.Key(t))
 	var subscriber, hooked forwardtest.Consumer
-	broker, brokerURL := startBroker(t, p, &subscriber)
+	broker, listener, brokerURL := startBroker(t, p, &subscriber)
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if body, err := io.ReadAll(r.Body); err == nil {
 			hooked.Take(body)
@@ -130,27 +137,40 @@ func TestConsumersGetEveryEventThroughKillsAFullDiskAndRestores(t *testing.T) {
 	startProgram := func(args ...string) *service {
 		return startService(t, func() *exec.Cmd { return program(t, nil, args...) })
 	}
-	agent := startProgram(p.args(1, "--api", p.API, "--picture", "0/0", "--seed", fleet[0].Address().String())...)
+	agent := startProgram(p.args(1, "--api", p.API, "--network", network, "--picture", "0/0", "--seed", fleet[0].Address().String())...)
 	toHook := startProgram("forward", "--api", p.API, "--to", hook.URL, "--state", p.path("hook.place"))
 	toBroker := startProgram("forward", "--api", p.API, "--to", brokerURL, "--state", p.path("broker.place"), "--password-file", p.write(t, "password", "pass word\n"))
 	p.awaitDelivery(t, fleet, &subscriber, &hooked)
+	// After a clean stop, it no longer goes back to its first reset.
+	must(t, toBroker.running.Process.Signal(unix.SIGTERM))
+	must(t, toBroker.running.Wait())
+	toBroker = startService(t, toBroker.prepare)
 
-	storm := stormOver(t, fleet, random)
+	storm := stormOver(t, fleet, network, random)
 	// A file may vanish while it is copied, as in any backup of a running agent.
 	copyData := func(from, to string) {
 		_ = exec.CommandContext(t.Context(), "cp", "-a", p.path(from)+"/.", p.path(to)).Run()
 	}
 	faults := []func(){
-		func() { copyData("data", "backup") },
-		func() { copyData("backup", "data") },
-		func() { agent.crash(t, func() { copyData("backup", "data") }) },
+		// The subscriber is kept from reading, so only the broker's memory has what it acknowledges just before its end.
+		func() {
+			must(t, listener.running.Process.Signal(unix.SIGSTOP))
+			broker.crash(t, func() {})
+			storm()
+			p.history(t)
+			time.Sleep(50 * time.Millisecond)
+			broker.crash(t, func() { must(t, listener.running.Process.Signal(unix.SIGCONT)) })
+		},
 		func() { agent.crash(t, storm) },
 		func() { broker.crash(t, storm) },
 		func() { toHook.crash(t, storm) },
 		func() { toBroker.crash(t, func() { broker.crash(t, storm) }) },
 		func() { withFullDisk(t, storm, agent, toHook, toBroker) },
 	}
-	faults[0]()
+	if backUp, restore := func() { copyData("data", "backup") }, func() { copyData("backup", "data") }; restores {
+		backUp()
+		faults = append(faults, backUp, restore, func() { agent.crash(t, restore) })
+	}
 	for range *forwardSteps / len(faults) {
 		for _, i := range random.Perm(len(faults)) {
 			storm()

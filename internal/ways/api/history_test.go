@@ -12,7 +12,7 @@ import (
 )
 
 func TestHistoryStreams(t *testing.T) {
-	fleet := directorytest.NewFake(1, 1)
+	fleet := directorytest.NewFake(1, 3)
 	fleet.Stored = []fernmoor.StoredEvent{{Cursor: "1", Kind: "gap"}, {Cursor: "2", Kind: "down"}, {Cursor: "3", Kind: "up"}}
 	h := Handler(Config{Directory: fleet})
 	brief := regexp.MustCompile(`\{"cursor":"(\d)","event":"(\w+)".*`)

@@ -76,7 +76,7 @@ func (q query) boolean(name string) (bool, error) {
 	}
 	value, err := strconv.ParseBool(q.Get(name))
 	if err != nil {
-		return false, invalid.Errorf("%s %.40q must be true or false", name, q.Get(name))
+		return false, invalid.Errorf("%s %.40q must be true or false, or 1 or 0", name, q.Get(name))
 	}
 	return value, nil
 }
