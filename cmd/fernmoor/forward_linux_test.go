@@ -195,7 +195,8 @@ func (p *process) awaitDelivery(t *testing.T, fleet []*node.Node, consumers ...*
 			t.Logf("%d events are stored, and a consumer has had %d, and %d repeats: %v", len(history), len(messages), repeats, c.Lacks(history))
 		}
 	}()
-	p.awaitDark(t, fmt.Sprint(len(stopped)))
+	// Its list need not be complete: where most have stopped, it may take itself for cut off.
+	p.await(t, "GET /v1/events", "", "cursor")
 	nodetest.Eventually(t, "the history has the stopped as dark", func() bool {
 		history = p.history(t)
 		return slices.Equal(forwardtest.Dark(history), stopped)
