@@ -109,7 +109,7 @@ func TestForbiddenDependencies(t *testing.T) {
 		forbidden      func(path string) bool
 	}{
 		{"the gateway's program links no lab or test code", "cmd/fernmoor", func(path string) bool {
-			return under(path, "internal/lab", "internal/ways/directorytest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "internal/protocol/tenure/tenuretest", "internal/base/knownbug", "testing")
+			return under(path, "internal/lab", "internal/ways/directorytest", "internal/ways/forward/forwardtest", "internal/runtime/nodetest", "internal/protocol/coretest", "internal/protocol/repairtest", "internal/protocol/route/routetest", "internal/protocol/tenure/tenuretest", "internal/base/knownbug", "testing")
 		}},
 		{"the core has no socket, file, lock or global randomness", "internal/protocol/gateway", func(path string) bool {
 			return slices.Contains([]string{"net", "os", "sync", "sync/atomic", "context", "log", "log/slog", "crypto/rand"}, path)

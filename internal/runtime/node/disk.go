@@ -55,6 +55,8 @@ type disk struct {
 	loop      crashLoop
 	// fleet is the latest word on the fleet's size.
 	fleet atomic.Pointer[gateway.FleetMemory]
+	// replaying is held for as long as a reader should need to pass a page of the history on.
+	replaying sync.Mutex
 
 	// These are under the node's mutex.
 	timer   *time.Timer
@@ -72,10 +74,12 @@ type disk struct {
 	record *store.Record
 	// historyGrown is nil unless a reader may be waiting.
 	historyGrown chan struct{}
-	saved        []wire.Pointer
-	savedFleet   gateway.FleetMemory
-	savedRoster  gateway.Roster
-	savedRate    int
+	// replayedTo ends the last full page that was read.
+	replayedTo  store.Cursor
+	saved       []wire.Pointer
+	savedFleet  gateway.FleetMemory
+	savedRoster gateway.Roster
+	savedRate   int
 }
 
 // keepsake is what a core leaves for the next run.

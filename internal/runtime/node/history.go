@@ -32,20 +32,33 @@ func (n *Node) CatchUpHistory() (complete bool) {
 	return n.disk.failing.Load()&outageFile == 0 && n.useHistory(func() error { return n.saveHistory(false) }) == nil && complete
 }
 
-// History is [store.History.Read].
+// History is [store.History.Read]. Readers that are far behind take turns, so a crowd of them costs about what one does.
 func (n *Node) History(after store.Cursor, limit int) (HistoryPage, error) {
 	var page HistoryPage
+	var rest time.Duration
 	d := n.disk
 	err := n.useHistory(func() (err error) {
+		start := time.Now()
 		if d.historyGrown == nil {
 			d.historyGrown = make(chan struct{})
 		}
 		page.Events, err = d.record.History.Read(after, limit, n.setClock())
 		page.Last, page.Grown = d.record.History.Last(), d.historyGrown
+		if len(page.Events) == limit {
+			// One that goes on from the last full page is alone.
+			if after != d.replayedTo {
+				rest = restAfterRead(time.Since(start))
+			}
+			d.replayedTo = page.Events[limit-1].Cursor
+		}
 		return err
 	})
 	if err != nil {
 		return HistoryPage{}, err // A read that hangs may yet write to the page.
+	}
+	if rest > 0 {
+		d.replaying.Lock()
+		time.AfterFunc(rest, d.replaying.Unlock)
 	}
 	return page, nil
 }

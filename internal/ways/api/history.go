@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"iter"
 	"net/http"
+	"net/url"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
@@ -15,6 +17,11 @@ import (
 
 // A reader holds historyBytes for a page of events, and for a buffer that saves a write for each.
 const historyBytes, historyBufferBytes = 160 << 10, 32 << 10
+
+// maxHistoryReaders leave over half of the memory for streams to watches.
+const maxHistoryReaders = 24
+
+var errManyReaders = &fernmoor.RetryError{Reason: fmt.Sprintf("the history has its most of %d readers", maxHistoryReaders)}
 
 // history streams stored events. As for a watch, the status waits for the first, and a later error is the last event.
 func (h *handler) history(w http.ResponseWriter, r *http.Request) {
@@ -31,8 +38,11 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	shown := request.Heartbeats
 	request.Heartbeats = true
 	events := h.Directory.History(r.Context(), request)
-	if !door.Reserve(r.Context(), historyBytes) {
-		events = func(yield func(fernmoor.StoredEvent, error) bool) { yield(fernmoor.StoredEvent{}, errTooMany) }
+	defer h.historyReaders.Add(-1)
+	if h.historyReaders.Add(1) > maxHistoryReaders {
+		events = refusedWith(errManyReaders)
+	} else if !door.Reserve(r.Context(), historyBytes) {
+		events = refusedWith(errTooMany)
 	}
 	var out *bufio.Writer
 	for event, err := range events {
@@ -58,6 +68,10 @@ func (h *handler) history(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func refusedWith(err error) iter.Seq2[fernmoor.StoredEvent, error] {
+	return func(yield func(fernmoor.StoredEvent, error) bool) { yield(fernmoor.StoredEvent{}, err) }
+}
+
 func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, err error) {
 	q, err := parseRepeatable(r, "prefix", "from", "to", "after", "follow", "heartbeats")
 	if q.Has("prefix") || q.Has("from") || q.Has("to") {
@@ -78,8 +92,9 @@ func writeStoredLine(w io.Writer, event *fernmoor.StoredEvent, shown bool) error
 }
 
 // writeStoredServerSent gives one that is not shown only its id. That moves a browser's place on, and calls no handler.
+// An error's cursor may be the client's own text, which must not end the line.
 func writeStoredServerSent(w io.Writer, event *fernmoor.StoredEvent, shown bool) error {
-	if _, err := fmt.Fprintf(w, "id: %s\n", event.Cursor); err != nil {
+	if _, err := fmt.Fprintf(w, "id: %s\n", url.PathEscape(event.Cursor)); err != nil {
 		return err
 	}
 	if shown {

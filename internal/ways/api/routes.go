@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
@@ -55,6 +56,8 @@ type handler struct {
 	Config
 	metrics *requestMetrics
 	disk    store.Probe
+	// historyReaders counts the requests for the history that are under way.
+	historyReaders atomic.Int32
 	// surveyor has the versions and warnings of the fleet, for scrapes.
 	surveyor surveyor
 }

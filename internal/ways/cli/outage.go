@@ -47,6 +47,7 @@ func newOutageCommand() *cobra.Command {
 	command.Flags().StringVar(&f.since, "since", "", "with --history, leave out those that ended before this `TIME`, such as 48h or 2027-01-08")
 	command.Flags().BoolVar(&f.csv, "csv", false, "with --history, print CSV")
 	command.MarkFlagsMutuallyExclusive("retire", "unretire", "retired", "history")
+	command.MarkFlagsMutuallyExclusive("history", "yes")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.Flags().Lookup("timeout").Usage = "how long to wait for a complete list"
 	return command

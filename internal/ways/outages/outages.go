@@ -13,6 +13,7 @@ const Unseen fernmoor.EventKind = "unseen"
 
 // Outage is one time that a gateway was dark.
 type Outage struct {
+	// Gateway lacks its ports.
 	Gateway fernmoor.Member `json:"gateway"`
 	Reason  string          `json:"reason"`
 	Start   fernmoor.Date   `json:"start"`
@@ -89,6 +90,7 @@ func (r *Report) darken(latest *Outage, e fernmoor.StoredEvent) *Outage {
 		}
 		r.end(latest, Unseen, fernmoor.Date{Time: e.Noted})
 	}
+	e.Gateway.Ports = nil // They would take more memory than all the rest.
 	o := &Outage{Gateway: e.Gateway, Reason: e.Reason, Start: e.Date, Partitioned: e.Partitioned, firstGap: len(r.Gaps)}
 	r.Outages, r.latest[e.Gateway.ID] = append(r.Outages, o), o
 	return o
