@@ -10,7 +10,7 @@ A test holds imports to pointing downward in these lists.
 |---|---|
 | `cmd/fernmoor`, `cmd/fernlab` | Flags and wiring |
 | `internal/lab/...` | Scenarios, simulator, process fleets, checker, model check |
-| `internal/ways/...` | The agent, commands, audit, HTTP, DNS and status page |
+| `internal/ways/...` | The agent, commands, audit, forwarder, list of outages, HTTP, DNS and status page |
 | root package, `client` | What other Go programs import |
 | `internal/runtime/...` | Socket, clock and disk around one core |
 | `internal/protocol/...` | The core: a state machine with no goroutine, lock, clock or socket |

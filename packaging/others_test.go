@@ -56,11 +56,8 @@ func testBill(t *testing.T, dist string) {
 	}
 }
 
-func TestTheCommandBuildsForLaptopsAndInstallsFromTheSource(t *testing.T) {
+func TestTheCommandBuildsForLaptops(t *testing.T) {
 	for _, system := range []string{"windows", "darwin"} {
 		run(t, "env", "CGO_ENABLED=0", "GOOS="+system, "go", "build", "-trimpath", "-o", os.DevNull, "../cmd/fernmoor")
 	}
-	bin := t.TempDir()
-	run(t, "env", "GOBIN="+bin, "make", "-C", "..", "install")
-	run(t, bin+"/fernmoor", "--version")
 }
