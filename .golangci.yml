@@ -40,6 +40,7 @@ linters:
     gocognit:
       min-complexity: 25
     misspell:
+      ignore-rules: [mosquitto]
       locale: US
     nolintlint:
       require-explanation: true

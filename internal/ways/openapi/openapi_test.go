@@ -198,13 +198,7 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 	} {
 		c.expect(code, target)
 	}
-	fleet.Stored = []fernmoor.StoredEvent{
-		{Cursor: "1-a", Kind: fernmoor.EventGap, Ranges: []fernmoor.Span{{To: 1}}, Reason: "unwatched", Date: fernmoor.Date{After: time.Now(), Time: time.Now()}},
-		{Cursor: "2-a", Kind: fernmoor.EventDown, Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: fleet.Members[0]}, Boot: 1}, Partitioned: true, Restated: true},
-	}
-	for target, code := range map[string]int{"/v1/events?prefix=0/0&follow=true&heartbeats=true": 200, "/v1/events?after=3-b": 410, "/v1/events?follow=x": 400, "/metrics?district=65": 400} {
-		c.expect(code, target)
-	}
+	c.expectOfTheHistory(fleet)
 	fleet.Full = true
 	c.expect(503, "/v1/picture?prefix=0/0")
 	c.expect(503, "/v1/watch?from=0&to=ff")
@@ -219,5 +213,15 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 				t.Errorf("%s documents %s, which never occurred", path, code)
 			}
 		}
+	}
+}
+
+func (c *contract) expectOfTheHistory(fleet *directorytest.Fake) {
+	fleet.Stored = []fernmoor.StoredEvent{
+		{Cursor: "1-a", Kind: fernmoor.EventGap, Ranges: []fernmoor.Span{{To: 1}}, Reason: "unwatched", Date: fernmoor.Date{After: time.Now(), Time: time.Now()}},
+		{Cursor: "2-a", Kind: fernmoor.EventDown, Gateway: fernmoor.Member{Record: fernmoor.Record{Peer: fleet.Members[0]}, Boot: 1}, Partitioned: true, Restated: true},
+	}
+	for target, code := range map[string]int{"/v1/events?prefix=0/0&follow=true&heartbeats=true": 200, "/v1/events?after=3-b": 410, "/v1/events?follow=x": 400, "/metrics?district=65": 400} {
+		c.expect(code, target)
 	}
 }
