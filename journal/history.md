@@ -44,10 +44,14 @@ Each row is one run, with the agent and the Go client on two cores. The time is 
 **After a restore** the simple way is a reset and the whole history again, which raises months of old alarms. Going on where the two histories part leaves the consumer's list wrong.
 So the forwarder keeps how far it got in each run of the agent, boils that part down to who is dark, and sends the rest as it is.
 
-**Ids.** The cursor alone would not do: a consumer that drops repeats would drop the restated gateways just after emptying its list. So each reset draws a word that begins all later ids.
+**Ids.** The cursor alone would not do: a consumer that drops repeats would drop the restated gateways just after emptying its list. So each reset draws an epoch.
+The first design passed 16 runs of real processes and 6 random histories, and then failed when 300 were played at once on two cores. Reading those failures gave two holes:
+
+- A request that a dying forwarder had sent could arrive after its successor's reset. If it was a reset itself, it emptied the list again. Now an epoch is saved before it is used, and its reset is sent again before another begins.
+- A crash leaves the saved place behind what was sent. A restore to a point between the two left the cursor good, and the consumer kept events that no longer existed. Now a new run of the agent after such a place brings a reset.
 
 **MQTT.** Version 3.1.1 has no way to refuse a message, so one that an access list bars would count as delivered. Hence version 5. A topic for each gateway was dropped, since order holds only within a topic.
-Mosquitto acknowledges before it stores, so the saved place stays 15 s behind, and a broken connection goes back to it. MUTATION
+Mosquitto acknowledges before it stores, so the saved place stays 15 s behind, and a broken connection goes back to it. Without that, the subscriber lost about a third and a quarter of the events in two runs that killed the broker.
 
 **One message at a time** keeps the order with no more state. 12,000 took 3.8 s to a webhook and 3.3 s through Mosquitto, on loopback. Batches were not built.
 

@@ -28,9 +28,9 @@ const (
 type place struct {
 	Ranges []fernmoor.Span `json:"ranges"`
 	Cursor string          `json:"cursor"`
-	// Epoch begins each id since the last reset. It is empty while a reset is due.
-	Epoch    string `json:"epoch"`
-	Previous string `json:"previous"`
+	// Epoch and Number are those of the last message. The number is zero while a reset is due.
+	Epoch  string `json:"epoch"`
+	Number uint64 `json:"number"`
 	// Earlier has the last cursor that was passed in each earlier run of the agent.
 	Earlier []string `json:"earlier,omitempty"`
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"iter"
 	"log/slog"
 	"time"
@@ -20,12 +21,15 @@ const ReasonReset = "reset"
 // epochLetters are 40 random bits.
 const epochLetters = 8
 
-// Message is what a consumer gets.
+// errReopened has a reset sent. Events beyond the saved place may have been sent, and then taken by a restore that left the place itself.
+var errReopened = fmt.Errorf("%w for sure, since the agent was restarted or restored while forwarding was broken off", fernmoor.ErrCursorGone)
+
+// Message is what a consumer gets. Its epoch and number are the same only when it is sent again.
 type Message struct {
-	// ID is the same only when a message is sent again.
-	ID string `json:"id"`
-	// Previous is the id of the message before, so a consumer can tell if a broker has lost one.
-	Previous string `json:"previous,omitempty"`
+	// Epoch is drawn at each reset.
+	Epoch string `json:"epoch"`
+	// Number counts an epoch's messages from 1, which is the reset.
+	Number uint64 `json:"number"`
 	fernmoor.StoredEvent
 }
 
@@ -54,13 +58,15 @@ type forwarder struct {
 	// at is the place after the last event that was sent or passed over.
 	at    place
 	pause backoff
+	// rewound: more may have been sent than the place shows.
+	rewound bool
 	// answered: the agent has served this run, so its settings are right.
 	answered bool
 }
 
 // Run forwards until the context ends. It outwaits any failure of either side, and fails only for bad settings.
 func Run(ctx context.Context, config Config) (err error) {
-	f := forwarder{Config: config, pause: backoff{log: config.Log}}
+	f := forwarder{Config: config, rewound: true, pause: backoff{log: config.Log}}
 	if f.sink, err = config.Target.open(config.Log); err != nil {
 		return err
 	}
@@ -78,15 +84,16 @@ func Run(ctx context.Context, config Config) (err error) {
 			return nil
 		case errors.Is(err, fernmoor.ErrCursorGone):
 			f.Log.Warn("sending a reset, and then who is dark", "cursor", f.at.Cursor, "error", err)
-			f.at = f.bookmark.rewind()
-			f.at.Epoch = ""
+			if f.at = f.bookmark.rewind(); f.at.Number > 0 {
+				f.at.Epoch, f.at.Number = "", 0
+			}
 			f.bookmark.keep(f.at)
 			continue
 		case !f.answered && (errors.Is(err, fernmoor.ErrInvalid) || errors.Is(err, client.ErrUnauthorized)):
 			return err
 		case f.sink.broken() != nil:
 			f.sink.hangUp()
-			f.at = f.bookmark.rewind()
+			f.at, f.rewound = f.bookmark.rewind(), true
 		}
 		f.pause.wait(ctx, err)
 	}
@@ -94,46 +101,71 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // follow reads the agent's history once, until something fails.
 func (f *forwarder) follow(ctx context.Context) error {
-	request := fernmoor.HistoryRequest{Ranges: f.Ranges, After: f.at.Cursor, Follow: true, Heartbeats: true}
-	var past *past
-	if f.at.Epoch == "" {
-		request.After, past = "", newPast(f.at, f.FromNow && f.at.Cursor == "")
+	after, past := f.at.Cursor, (*past)(nil)
+	if f.at.Number == 0 {
+		after, past, f.rewound = "", newPast(f.at, f.FromNow && f.at.Cursor == ""), false
 	}
-	for event, err := range f.Source.History(ctx, request) {
-		if err != nil {
-			return err
+	// Look before sending, or a number that has been used might go to another event.
+	if f.rewound {
+		for _, err := range f.read(ctx, after, false) {
+			if err != nil {
+				return err
+			}
 		}
-		if f.answered = true; past != nil {
+	}
+	for event, err := range f.read(ctx, after, true) {
+		if err == nil && past != nil {
 			if past.add(event) {
 				continue
 			}
-			if err = f.reset(ctx, past); err != nil {
-				return err
-			}
-			past = nil
+			past, err = nil, f.reset(ctx, past)
 		}
-		if err = f.pass(ctx, event); err != nil {
+		if err == nil {
+			err = f.pass(ctx, event)
+		}
+		if err != nil {
 			return err
 		}
+		// An agent that cannot save may have yet to show that it has been restored.
+		f.rewound = f.rewound && !event.Complete
 	}
 	return ctx.Err()
 }
 
-// reset begins an epoch, with what the consumer has had before boiled down to who is dark. It counts only if it is whole.
-func (f *forwarder) reset(ctx context.Context, past *past) error {
-	at, now := f.at, time.Now().UTC().Truncate(time.Millisecond)
-	at.Epoch, at.Previous = rand.Text()[:epochLetters], ""
-	gap := fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: now, Ranges: at.Ranges, Reason: ReasonReset, Date: fernmoor.Date{Time: now}}
-	err := f.send(ctx, &at, gap)
-	for _, event := range past.restated() {
-		if err == nil {
-			err = f.send(ctx, &at, event)
+func (f *forwarder) read(ctx context.Context, after string, follow bool) iter.Seq2[fernmoor.StoredEvent, error] {
+	return func(yield func(fernmoor.StoredEvent, error) bool) {
+		for event, err := range f.Source.History(ctx, fernmoor.HistoryRequest{Ranges: f.Ranges, After: after, Follow: follow, Heartbeats: true}) {
+			f.answered = f.answered || err == nil
+			if err == nil && f.rewound && cursorOf(event.Cursor).Tag != cursorOf(after).Tag {
+				err = errReopened
+			}
+			if !yield(event, err) {
+				return
+			}
 		}
 	}
-	if err == nil {
-		f.at = at.movedTo(past.cursor)
+}
+
+// reset begins an epoch, with what the consumer has had before boiled down to who is dark. It counts only if it is whole.
+func (f *forwarder) reset(ctx context.Context, past *past) error {
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	gap := fernmoor.StoredEvent{Kind: fernmoor.EventGap, Noted: now, Ranges: f.at.Ranges, Reason: ReasonReset, Date: fernmoor.Date{Time: now}}
+	// One that was broken off may still be on its way. It must be a repeat when it arrives.
+	if unfinished := f.at; unfinished.Epoch != "" {
+		if err := f.send(ctx, &unfinished, gap); err != nil {
+			return err
+		}
 	}
-	return err
+	f.at.Epoch = rand.Text()[:epochLetters]
+	at := f.at
+	f.bookmark.keep(at)
+	for _, event := range append([]fernmoor.StoredEvent{gap}, past.restated()...) {
+		if err := f.send(ctx, &at, event); err != nil {
+			return err
+		}
+	}
+	f.at = at.movedTo(past.cursor)
+	return nil
 }
 
 func (f *forwarder) pass(ctx context.Context, event fernmoor.StoredEvent) error {
@@ -150,16 +182,13 @@ func (f *forwarder) pass(ctx context.Context, event fernmoor.StoredEvent) error 
 }
 
 func (f *forwarder) send(ctx context.Context, at *place, event fernmoor.StoredEvent) error {
-	message := Message{at.Epoch, at.Previous, event}
-	if event.Cursor != "" {
-		message.ID += "-" + event.Cursor
-	}
+	message := Message{at.Epoch, at.Number + 1, event}
 	body, err := json.Marshal(message)
 	if err == nil {
-		err = f.sink.send(ctx, message.ID, body)
+		err = f.sink.send(ctx, fmt.Sprintf("%s-%d", message.Epoch, message.Number), body)
 	}
 	if err == nil {
-		at.Previous = message.ID
+		at.Number++
 	}
 	return err
 }

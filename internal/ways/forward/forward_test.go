@@ -1,6 +1,7 @@
 package forward_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/pem"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -31,7 +33,9 @@ import (
 	"fernmoor.example/fernmoor/internal/ways/forward/forwardtest"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many random histories to forward")
+var seeds = flag.Uint64("seeds", 20, "how many random histories to forward")
+
+var epochField = regexp.MustCompile(`"epoch":"\w*"`)
 
 // agent has a history that may be trimmed or restored. Each stream breaks at its end.
 type agent struct {
@@ -130,10 +134,12 @@ func play(t *testing.T, random *rand.Rand) {
 			backups = append(backups, source.events)
 		case 1:
 			source.reopen(backups[random.IntN(len(backups))])
-		case 2: // A crash saves nothing.
+		case 2: // A crash saves nothing, but an epoch is saved before it is used.
 			saved, _ := os.ReadFile(config.StateFile)
 			stop()
-			config.StateFile = file(t, string(saved))
+			if last, _ := os.ReadFile(config.StateFile); bytes.Equal(epochField.Find(last), epochField.Find(saved)) {
+				config.StateFile = file(t, string(saved))
+			}
 			stop = start(t, config)
 		default:
 			source.add(kinds[random.IntN(len(kinds))], fernmoor.ID(random.IntN(8)))
@@ -183,6 +189,24 @@ func TestAResetRaisesNoOldAlarm(t *testing.T) {
 	source.set(source.events[len(source.events)-1:])
 	start(t, config)
 	awaitStory(t, consumer, story+" resetgap0 down5")
+}
+
+func TestARestoreIsNoticedThoughACrashHasLeftThePlaceBeforeIt(t *testing.T) {
+	source, consumer := new(agent), new(forwardtest.Consumer)
+	config := configFor(t, source, flakyHook(t, consumer))
+	stop, backup := start(t, config), source.events
+	var saved []byte
+	nodetest.Eventually(t, "the place is saved", func() bool {
+		saved, _ = os.ReadFile(config.StateFile)
+		return bytes.Contains(saved, []byte(backup[0].Cursor))
+	})
+	source.add(fernmoor.EventDown, 1)
+	awaitStory(t, consumer, "resetgap0 gap0 down1")
+	stop()
+	source.reopen(backup)
+	config.StateFile = file(t, string(saved))
+	start(t, config)
+	awaitStory(t, consumer, "resetgap0 gap0 down1 resetgap0 gap0")
 }
 
 func TestAWebhookGetsASignatureAndATokenOverTLS(t *testing.T) {

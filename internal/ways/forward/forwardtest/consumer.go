@@ -14,8 +14,8 @@ import (
 
 // Consumer is safe for concurrent use. Its zero value has had nothing.
 type Consumer struct {
-	mu   sync.Mutex
-	seen map[string]bool
+	mu     sync.Mutex
+	epochs []string
 	// messages leave out those that came again.
 	messages []forward.Message
 	repeats  int
@@ -26,20 +26,23 @@ type Consumer struct {
 func (c *Consumer) Take(body []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	var m forward.Message
+	var m, last forward.Message
+	if len(c.messages) > 0 {
+		last = c.messages[len(c.messages)-1]
+	}
 	switch err := json.Unmarshal(body, &m); {
 	case err != nil:
 		c.fault = err
-	case c.seen[m.ID]:
+	case !slices.Contains(c.epochs, m.Epoch):
+		c.epochs, last.Number = append(c.epochs, m.Epoch), 0
+	case m.Epoch != last.Epoch || m.Number <= last.Number:
 		c.repeats++
 		return
-	case m.Reason != forward.ReasonReset && (len(c.messages) == 0 || m.Previous != c.messages[len(c.messages)-1].ID):
-		c.fault = fmt.Errorf("%s does not come just after %s", m.ID, m.Previous)
 	}
-	if c.seen == nil {
-		c.seen = map[string]bool{}
+	if m.Number != last.Number+1 {
+		c.fault = fmt.Errorf("message %d of %s comes after %d", m.Number, m.Epoch, last.Number)
 	}
-	c.seen[m.ID], c.messages = true, append(c.messages, m)
+	c.messages = append(c.messages, m)
 }
 
 // Messages returns each once, how many came again, and whether any was out of order.
