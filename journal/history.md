@@ -26,13 +26,13 @@ The machine had other work, and these were not run in turn. A lone reader does t
 ## Size
 
 `TestAStormIsAddedToALongHistoryAndReplayedInLittleMemory` starts a real agent on a record whose gateways are then all found dark at once. So it times the record and the stream, and not the verdicts.
-Each row is one run, with the agent and the Go client on two cores. The time is from when the list was complete.
+The agent and the Go client shared two cores. The time is from when the list was complete.
 
 | Stored before | Deaths | Storing them and replaying all | The agent's peak |
 |---|---|---|---|
 | None | 100 | 0.007 s | 22 MiB |
-| None | 12,000 | 0.27 s | 37 MiB |
-| 120,000 | 12,000 | 2.1 s | 36 MiB |
+| None | 12,000 | 0.24 to 0.41 s, in four runs | 37 MiB |
+| 120,000 | 12,000 | 1.7 to 2.8 s, in four runs | 38 MiB |
 | 390,000, so it is trimmed | 12,000 | 5.8 s | 38 MiB |
 | 330,000 | 48,000 | 6.8 s | 53 MiB |
 | 390,000 | 48,000 | 5.4 s | 56 MiB |
@@ -49,6 +49,8 @@ The first design passed 16 runs of real processes and 6 random histories, and th
 
 - A request that a dying forwarder had sent could arrive after its successor's reset. If it was a reset itself, it emptied the list again. Now an epoch is saved before it is used, and its reset is sent again before another begins.
 - A crash leaves the saved place behind what was sent. A restore to a point between the two left the cursor good, and the consumer kept events that no longer existed. Now a new run of the agent after such a place brings a reset.
+
+With both mended, those 300 passed twice, and so did 18 runs of real processes with 45 faults or so each.
 
 **MQTT.** Version 3.1.1 has no way to refuse a message, so one that an access list bars would count as delivered. Hence version 5. A topic for each gateway was dropped, since order holds only within a topic.
 Mosquitto acknowledges before it stores, so the saved place stays 15 s behind, and a broken connection goes back to it. Without that, the subscriber lost about a third and a quarter of the events in two runs that killed the broker.
