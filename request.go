@@ -50,6 +50,8 @@ type Caveats struct {
 	// Silent lists those that were expected and not reached, in id order. It may lack some.
 	// Each has its last address, or the zero value if that is not known.
 	Silent []Peer `json:"silent,omitempty"`
+	// SilentMs, with [ErrNotFound], is how long that gateway has been silent at the least. It is zero if that is not known.
+	SilentMs int64 `json:"silent_ms,omitempty"`
 	// Conflict has both addresses of each id that two gateways are using, in id order.
 	// The first is the one in the answer, which may be the copy.
 	Conflict []Peer `json:"conflict,omitempty"`
@@ -122,7 +124,10 @@ func foundOf(answer search.Answer) Found {
 }
 
 func caveatsOf(answer search.Answer) Caveats {
-	return Caveats{Silent: appendPeers(nil, answer.Silent), Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned}
+	return Caveats{
+		Silent: appendPeers(nil, answer.Silent), SilentMs: answer.SilentFor.Milliseconds(),
+		Conflict: appendPeers(nil, answer.Conflict), Partitioned: answer.Partitioned,
+	}
 }
 
 func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {
@@ -136,22 +141,24 @@ func appendPeers(peers []Peer, pointers []wire.Pointer) []Peer {
 // [DefaultLimit] if limit is zero. With a [*RetryError], the page holds the
 // gateways confirmed so far, and others may be missing.
 func (g *Gateway) Range(ctx context.Context, r Range, limit int) (Page, error) {
-	switch err := checkRange(r); {
-	case err != nil:
+	if err := cmp.Or(checkRange(r), checkLimit(limit)); err != nil {
 		return Page{}, err
-	case limit < 0 || limit > MaxLimit:
-		return Page{}, invalid.Errorf("limit %d is not from 1 to %d: ask for further pages with next", limit, MaxLimit)
-	case limit == 0:
-		limit = DefaultLimit
 	}
 	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
-		return g.node().Range(search.RangeRequest{Range: r, Limit: limit, Timeout: timeout}, done)
+		return g.node().Range(search.RangeRequest{Range: r, Limit: cmp.Or(limit, DefaultLimit), Timeout: timeout}, done)
 	})
 	page := Page{Gateways: appendPeers(make([]Peer, 0, len(answer.Members)), answer.Members), Caveats: caveatsOf(answer)}
 	if err == nil && answer.More {
 		page.Next = &answer.Next
 	}
 	return page, err
+}
+
+func checkLimit(limit int) error {
+	if limit < 0 || limit > MaxLimit {
+		return invalid.Errorf("limit %d is not from 1 to %d: ask for further pages with next", limit, MaxLimit)
+	}
+	return nil
 }
 
 func checkRange(r Range) error {

@@ -40,6 +40,12 @@ var endings = map[string]func(context.Context, *Client) (fernmoor.Caveats, error
 		page, err := c.Range(ctx, fernmoor.Prefix(0, 0), 0)
 		return page.Caveats, errors.Join(err, page.Doubt())
 	},
+	"stream": func(ctx context.Context, c *Client) (caveats fernmoor.Caveats, ending error) {
+		for line, err := range c.Stream(ctx, fernmoor.StreamRequest{Range: fernmoor.Prefix(0, 0)}) {
+			caveats, ending = line.Caveats, errors.Join(err, line.Doubt())
+		}
+		return caveats, ending
+	},
 	"batch": func(ctx context.Context, c *Client) (caveats fernmoor.Caveats, ending error) {
 		for result, err := range c.Lookups(ctx, fernmoor.Batch{IDs: []fernmoor.ID{2}}) {
 			caveats, ending = result.Caveats, errors.Join(ending, err, result.Err)
@@ -334,5 +340,17 @@ func TestAcrossASplitAFindWaitsForASlowAgentsTwin(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestADenialHasTheShortestSilenceThatAnyAgentGives(t *testing.T) {
+	for _, kind := range []string{"lookup", "batch"} {
+		synctest.Test(t, func(t *testing.T) {
+			first, second, third := newSite(t, 1), newSite(t, 1), newSite(t, 1)
+			first.SilentMs, second.SilentMs, third.SilentMs, third.delay = 9000, 4000, 7000, time.Second
+			if caveats, err := endings[kind](t.Context(), clientOf(t, first, second, third)); !errors.Is(err, fernmoor.ErrNotFound) || caveats.SilentMs != 4000 {
+				t.Errorf("%s: got %+v, %v", kind, caveats, err)
+			}
+		})
 	}
 }

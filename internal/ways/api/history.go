@@ -77,8 +77,8 @@ func historyRequest(r *http.Request) (request fernmoor.HistoryRequest, err error
 	if q.Has("prefix") || q.Has("from") || q.Has("to") {
 		request.Ranges, _, err = q.watchedRanges()
 	}
-	follow, followErr := q.boolean("follow")
-	heartbeats, heartbeatsErr := q.boolean("heartbeats")
+	follow, followErr := q.flag("follow")
+	heartbeats, heartbeatsErr := q.flag("heartbeats")
 	// A browser reconnects to the URL that it began with, so its header is the later word.
 	request.After, request.Follow, request.Heartbeats = cmp.Or(r.Header.Get("Last-Event-ID"), q.Get("after")), follow, heartbeats
 	return request, cmp.Or(err, q.single("after", "follow", "heartbeats"), followErr, heartbeatsErr)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/ways/answer"
@@ -53,6 +54,9 @@ func remarks(caveats fernmoor.Caveats, advice answer.Advice) string {
 		} else {
 			fmt.Fprintf(&lines, "%s has gone silent.\n", peer.ID)
 		}
+	}
+	if caveats.SilentMs > 0 {
+		fmt.Fprintf(&lines, "It has been silent for at least %s.\n", (time.Duration(caveats.SilentMs) * time.Millisecond).Truncate(time.Second/10))
 	}
 	for i := 1; i < len(caveats.Conflict); i += 2 {
 		shown, other := caveats.Conflict[i-1], caveats.Conflict[i]
