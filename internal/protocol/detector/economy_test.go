@@ -25,7 +25,7 @@ func TestALoneSuspectThatAnotherReportedIsNotToldToAll(t *testing.T) {
 		o := newObserver(t)
 		dead := o.silence(o.Table.Neighbors[3])[0]
 		if reported {
-			dead.Report(o.Self.Now, false)
+			dead.Report()
 		}
 		o.run(700 * ms)
 		if told := o.receivers(with("Sync")); (len(told) == len(o.Table.Neighbors)) == reported {

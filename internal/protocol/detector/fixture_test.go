@@ -36,9 +36,11 @@ type observer struct {
 	silent    map[skipplus.ID]bool
 	// lag, slack and slowest are what each says of itself in every Sync.
 	lag, slack, slowest map[skipplus.ID]uint8
-	sent                []sent
-	header              wire.Header
-	counter             uint32
+	// steady is what all say of themselves and their ways.
+	steady  bool
+	sent    []sent
+	header  wire.Header
+	counter uint32
 }
 
 // newObserver returns a gateway whose neighbors have all been heard, each with six strangers in its view.
@@ -52,6 +54,18 @@ func newObserver(t *testing.T) *observer {
 				o.Table.Add(coretest.Peer(id), bits)
 			}
 		}
+	}
+	o.run(5 * time.Second)
+	o.sent = nil
+	return o
+}
+
+// newSteadyObserver is newObserver among steady gateways.
+func newSteadyObserver(t *testing.T) *observer {
+	o := newObserver(t)
+	o.steady = true
+	for _, n := range o.Table.Neighbors {
+		o.Detector.Probe(n)
 	}
 	o.run(5 * time.Second)
 	o.sent = nil
@@ -85,6 +99,7 @@ func (o *observer) sender(pointer wire.Pointer) *session.Sender {
 // sync has a neighbor send a Sync with its whole view.
 func (o *observer) sync(n *overlay.Neighbor, m wire.Sync) {
 	m.Neighbor, m.Wanted, m.Joined, m.Reset = true, true, true, true
+	m.Steady, m.SteadyWays = o.steady, o.steady
 	for i := range skipplus.ID(6) {
 		m.Added = append(m.Added, coretest.Peer(n.ID%100*6+i+1))
 	}

@@ -31,7 +31,7 @@ func (d *Detector) speakUp() {
 	s, now := &d.Own.speech, d.self.Now
 	// Loss that began with the router's rechecks has not shown in the estimate. One lost try is too common to count.
 	onset := s.lostBefore <= now && s.lostBefore > s.heardAt-safety.Rechecks*safety.ResolveEvery
-	if !d.self.Joined || d.pacer.Slowed() || !onset && !d.pacer.Lossy() && !slices.ContainsFunc(d.table.Neighbors, toldOfLoss) {
+	if !d.self.Joined || d.pacer.Slowed() && !d.Own.Steady || !onset && !d.pacer.Lossy() && !slices.ContainsFunc(d.table.Neighbors, toldOfLoss) {
 		return
 	}
 	s.heardAt, s.spokeAt = min(s.heardAt, now), min(s.spokeAt, now)

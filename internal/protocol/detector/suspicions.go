@@ -76,7 +76,7 @@ func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
 			d.Helpers.vouch(n, from.Address)
 		}
 		if d.check(id, n) {
-			n.Report(d.self.Now, false)
+			n.Report()
 		}
 	}
 	for _, id := range m.Unsure {

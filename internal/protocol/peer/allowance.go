@@ -11,21 +11,20 @@ type allowance struct {
 	slack, lag, slowest, loss, cost uint8
 	deaf, fragile, flooded          bool
 	// steady: ARP adds nothing to its fades. steadyWays: nor to those of its neighbors, of which any may be the only way to it.
-	// speaks: it is steady, and says that it runs whenever it hears nothing, so a router that has lost its address does not silence it.
-	steady, steadyWays, speaks bool
+	steady, steadyWays bool
 }
 
 // allowanceOf reads a Sync. Only one to a neighbor says who is steady.
 func allowanceOf(m *wire.Sync, deaf bool) allowance {
 	return allowance{
 		slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,
-		steady: m.Steady, steadyWays: m.SteadyWays, speaks: m.Steady && !m.Slowed,
+		steady: m.Steady, steadyWays: m.SteadyWays,
 	}
 }
 
 // check is zero for the zero allowance.
 func (a allowance) check() (sum uint16) {
-	for i, set := range [...]bool{a.steady, a.steadyWays, a.speaks} {
+	for i, set := range [...]bool{a.steady, a.steadyWays} {
 		if set {
 			sum |= 1 << i
 		}
@@ -43,6 +42,9 @@ func (w *Watch) Steady() bool { return w.said.steady }
 
 // Fade is how long one fade may silence it, be that its own or that of the only way to it.
 func (w *Watch) Fade() base.Time {
+	if w.said.steady && w.said.steadyWays {
+		return safety.SteadyFade
+	}
 	return safety.Fade
 }
 
@@ -70,8 +72,8 @@ func (w *Watch) unresolved() base.Time {
 	switch loss := float64(w.said.loss) / 100; {
 	case loss == 0:
 		return 0
-	case w.said.speaks:
-		return 0
+	case w.said.steady:
+		return safety.SpeakingUp // only its router can fail, and it then says that it runs
 	case loss < HeavyLoss:
 		questions := base.Time(triesFor(verdictOdds, loss)) - safety.Rechecks
 		return max(questions*safety.ResolveEvery-safety.Fade, 0)

@@ -82,6 +82,15 @@ func (t *trial) judge(c *Conditions) (over bool) {
 	return w.state >= Dead
 }
 
+// adopt takes in another's verdict as the challenge begins.
+func (t *trial) adopt(waited base.Time) {
+	other := calm(t.watch)
+	other.Adopt(wire.SpanOf(waited))
+	t.watch = *other.w
+}
+
+var steady = allowance{steady: true, steadyWays: true}
+
 func field(silent, cut func(base.Time) bool) trial {
 	return trial{watch: Watch{roundTrip: fieldTrip}, roundTrip: fieldTrip, silent: silent, cut: cut}
 }
@@ -99,21 +108,26 @@ func TestHowAChallengeEnds(t *testing.T) {
 		want     State
 		from, to base.Time
 	}{
-		"a crash":                      {func(*trial) {}, Dead, 3300 * ms, 3400 * ms},
-		"a crash that others saw":      {func(t *trial) { t.watch.reported = true }, Dead, 3300 * ms, 3400 * ms},
-		"a crash among 30":             {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 3300 * ms, 3400 * ms},
-		"a crash that another judged":  {func(t *trial) { t.watch.Report(began, true) }, Dead, 200 * ms, 300 * ms},
-		"a verdict on one just heard":  {func(t *trial) { t.watch.heardAt = began - time.Second; t.watch.Report(began, true) }, Dead, 3300 * ms, 3400 * ms},
-		"a crash under heavy loss":     {func(t *trial) { t.loss = 0.5 }, Dead, 4 * time.Second, 5 * time.Second},
-		"a peer that states some loss": {func(t *trial) { t.watch.said.loss = 15 }, Dead, 6 * time.Second, 7 * time.Second},
-		"a lossy peer, judged early":   {func(t *trial) { t.watch.said.loss = 30; t.watch.Report(began, true) }, Dead, 15 * time.Second, 16 * time.Second},
-		"an unmeasured peer":           {func(t *trial) { t.watch.roundTrip = 0 }, Dead, safety.LongestRoundTrip, 4 * time.Second},
-		"a peer on a small budget":     {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
-		"a peer that may be jammed":    {func(t *trial) { t.watch.said.fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
-		"a crash among jams":           {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
-		"a peer with a slow neighbor":  {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 5500 * ms, 5600 * ms},
-		"a peer heard for a while":     {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 7850 * ms, 8400 * ms},
-		"a peer that only sends":       {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, safety.Patience, 18 * time.Second},
+		"a crash":                            {func(*trial) {}, Dead, 3300 * ms, 3400 * ms},
+		"a crash that others saw":            {func(t *trial) { t.watch.reported = true }, Dead, 3300 * ms, 3400 * ms},
+		"a crash among 30":                   {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Suspects = 30 } }, Dead, 3300 * ms, 3400 * ms},
+		"a crash that another judged":        {func(t *trial) { t.adopt(0) }, Dead, 200 * ms, 300 * ms},
+		"a verdict on one just heard":        {func(t *trial) { t.watch.heardAt = began - time.Second; t.adopt(0) }, Dead, 3300 * ms, 3400 * ms},
+		"a crash under heavy loss":           {func(t *trial) { t.loss = 0.5 }, Dead, 4 * time.Second, 5 * time.Second},
+		"a peer that states some loss":       {func(t *trial) { t.watch.said.loss = 15 }, Dead, 6 * time.Second, 7 * time.Second},
+		"a lossy peer, judged early":         {func(t *trial) { t.watch.said.loss = 30; t.adopt(0) }, Dead, 15 * time.Second, 16 * time.Second},
+		"a steady peer":                      {func(t *trial) { t.watch.said = steady }, Dead, 2300 * ms, 2400 * ms},
+		"a steady peer with an unsteady way": {func(t *trial) { t.watch.said.steady = true }, Dead, 3300 * ms, 3400 * ms},
+		"a steady peer that states loss":     {func(t *trial) { t.watch.said = steady; t.watch.said.loss = 30 }, Dead, 2800 * ms, 3200 * ms},
+		"a lossy peer, judged in full":       {func(t *trial) { t.watch.said.loss = 30; t.adopt(16 * time.Second) }, Dead, 200 * ms, 300 * ms},
+		"a verdict that missed a slow way":   {func(t *trial) { t.watch.said.slowest = 30; t.adopt(safety.Verdict) }, Dead, 5400 * ms, 5600 * ms},
+		"an unmeasured peer":                 {func(t *trial) { t.watch.roundTrip = 0 }, Dead, safety.LongestRoundTrip, 4 * time.Second},
+		"a peer on a small budget":           {func(t *trial) { t.watch.said.slack = 80 }, Dead, 10 * time.Second, 20 * time.Second},
+		"a peer that may be jammed":          {func(t *trial) { t.watch.said.fragile = true }, Dead, 5 * time.Second, 6 * time.Second},
+		"a crash among jams":                 {func(t *trial) { t.each = func(_ *Watch, c *Conditions) { c.Jams = 2 } }, Dead, 10 * time.Second, 11 * time.Second},
+		"a peer with a slow neighbor":        {func(t *trial) { t.watch.said.slowest = 30 }, Dead, 5500 * ms, 5600 * ms},
+		"a peer heard for a while":           {func(t *trial) { t.each = heardUntil(5100 * ms) }, Dead, 7850 * ms, 8400 * ms},
+		"a peer that only sends":             {func(t *trial) { t.each = heardUntil(base.Never) }, Abandoned, safety.Patience, 18 * time.Second},
 		"a peer that is heard by an observer that drops": {func(t *trial) {
 			t.flooded, t.each = true, func(w *Watch, c *Conditions) { c.Link.Dropped(c.Now); w.heardAt = c.Now }
 		}, Abandoned, longestTrial, longestTrial + time.Second},

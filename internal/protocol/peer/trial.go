@@ -183,6 +183,8 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried
 	case w.Doubted():
 		gap = max(gap, t.suspectGap())
+	case w.sought:
+		gap = max(gap, min(t.openingGap(), max(CallGap, t.wait()/4))) // a fade must not leave the accusers waiting for the next
 	default:
 		gap = max(gap, t.openingGap())
 	}

@@ -33,6 +33,8 @@ type Link struct {
 	Slack, Lag time.Duration
 	// Detour is the round trip of the slowest gateway that may be the only way to another, or zero while there are many ways.
 	Detour time.Duration
+	// Steady: ARP adds nothing to its fades, or to its neighbors'.
+	Steady bool
 }
 
 // exchange is how long a question and its answer take this gateway.

@@ -15,7 +15,7 @@ const (
 	// ShatteredRepair is how much longer it takes where many have gone. Some survivors then have hardly a neighbor, and need two rounds of it.
 	ShatteredRepair = repair
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
-	UnlistedVeto = Verdict
+	UnlistedVeto, SteadyUnlistedVeto = Verdict, earliestVerdict
 	// ConsentLasts is how long a neighbor's word that it holds a joiner counts. No verdict is reached in that time.
 	ConsentLasts = LongestFade
 	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
@@ -30,6 +30,14 @@ const (
 // Where a slow gateway may be the only way to it, word of it crosses that one's link too.
 func (l Link) Repair() time.Duration {
 	return repair + repairExchanges*l.exchange() + callTrips*max(l.Detour-l.Echo, 0)
+}
+
+// Unlisted is UnlistedVeto, less ARP's second among steady gateways. Those say so if their trial of a suspect takes longer.
+func (l Link) Unlisted() time.Duration {
+	if l.Steady && l.Detour == 0 {
+		return SteadyUnlistedVeto
+	}
+	return UnlistedVeto
 }
 
 // DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.

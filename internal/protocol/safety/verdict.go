@@ -13,6 +13,8 @@ const (
 	// LongestUnresolved is the most that loss is taken to keep a gateway and its router from resolving each other.
 	// At 30% each way, one recheck in 200,000 ends in a longer silence, and dozens of probes go between two.
 	LongestUnresolved = 15 * ResolveEvery
+	// SpeakingUp takes its place for a steady gateway. That is time for so many words that loss cannot take them all.
+	SpeakingUp = time.Second
 	// earliestVerdict is a Verdict less its allowance for resolving.
 	earliestVerdict = Verdict - ResolveEvery
 	// LinkProof is how old the last echo from anybody may be, if a silence is to be blamed on the peer.

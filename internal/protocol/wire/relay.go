@@ -94,9 +94,12 @@ func (m *Dial) fields(c *codec) { c.flags(&m.Back) }
 type Verdict struct {
 	ID   skipplus.ID
 	Boot uint64
+	// Waited is how long the witnesses had to bring word of it. Release 0.5.0 does not say.
+	Waited Span
 }
 
 func (m *Verdict) fields(c *codec) {
 	c.id(&m.ID)
 	integer(c, &m.Boot, BootBytes)
+	integer(c, &m.Waited, 1)
 }
