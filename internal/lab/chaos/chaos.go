@@ -35,6 +35,9 @@ const (
 // turnsTake is enough for processes that share a core to carry out the last faults.
 const turnsTake = 100 * time.Millisecond
 
+// unsteadyShares of the machines have their fades lengthened by ARP. The seed picks one.
+var unsteadyShares = [...]float64{0, 0, 0.15, 0, 1}
+
 // Run plays the script, and returns what broke.
 func (s *Script) Run(log Log) (found Findings) {
 	defer recoverInto(&found)
@@ -43,6 +46,7 @@ func (s *Script) Run(log Log) (found Findings) {
 		watched.follow(event)
 		story.hear(event)
 	}}
+	options.Settings.Unsteady = unsteadyShares[s.Seed()%uint64(len(unsteadyShares))]
 	var recorded bytes.Buffer
 	player, err := sim.NewPlayer(whole, options, record.NewWriter(&recorded, sim.HeaderFor(whole)))
 	if err != nil {

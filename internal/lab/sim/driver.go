@@ -34,6 +34,7 @@ func (d driver) Send(to netip.AddrPort, datagram []byte) {
 	if !passed || receiver == nobody || n.blockedFrom(receiver) {
 		return
 	}
+	at += max(n.resolvedAt-n.now, 0)
 	for range w.Mischief.copies(n.random) {
 		arrival := happening{kind: reachesLink, datagram: n.shard.buffers.clone(datagram), receiver: int32(receiver), from: n.slot, to: int32(slot)}
 		n.shard.post(w, n.newEvent(max(at+w.leastDelay, n.now+minTransit)+w.Mischief.holdUp(n.random), arrival))

@@ -86,6 +86,9 @@ func (w *World) Degrade(group []*Node, extra link.Profile) (undegrade func()) {
 	return func() {
 		for _, n := range group {
 			n.setDegradations(without(n.degradations, &extra))
+			if extra.Loss == 1 {
+				n.endFade()
+			}
 		}
 	}
 }

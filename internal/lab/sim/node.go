@@ -60,6 +60,8 @@ type Node struct {
 	onGone func(at time.Duration)
 	// powerFailsAt is never, except during a last gasp.
 	powerFailsAt time.Duration
+	// resolvedAt is when its machine knows its router's address again.
+	resolvedAt time.Duration
 	// backlog is what a paused process does on waking; buffered counts the datagrams in it.
 	backlog  []func()
 	buffered int

@@ -44,7 +44,7 @@ func (w onlyWay) play(t *testing.T, seed uint64) {
 	const size, blockAt, askedFor = 70, time.Second, 7 * time.Second
 	random := rand.New(rand.NewPCG(seed, 0))
 	around := func(at time.Duration) time.Duration { return time.Duration(random.Int64N(int64(2 * at))) }
-	f, nodes := newFleet(t, Settings{Seed: seed}, size)
+	f, nodes := newFleet(t, Settings{Seed: seed, Unsteady: []float64{0, 0, 0.1, 1}[seed%4]}, size)
 	way := nodes[random.IntN(size)]
 	setLink(way, w.link)
 	f.must(f.Converge(nodes))

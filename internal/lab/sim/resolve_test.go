@@ -11,15 +11,9 @@ import (
 	"fernmoor.example/fernmoor/internal/runtime/link"
 )
 
-// A host that has lost a link-layer address asks for it once a second, and sends nothing that way until it has an answer.
-const resolveEvery = time.Second
-
 // forgetfulFleet has machines that are not steady: they forget their router's address with the carrier, as Linux does by default.
 func forgetfulFleet(t *testing.T, size int) (fleet, []*Node) {
-	f, nodes := newFleet(t, Settings{Seed: 1}, size)
-	for _, n := range nodes {
-		n.Config.Steady = false
-	}
+	f, nodes := newFleet(t, Settings{Seed: 1, Unsteady: 1}, size)
 	f.must(f.Converge(nodes))
 	return f, nodes
 }

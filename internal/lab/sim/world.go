@@ -53,6 +53,8 @@ type Settings struct {
 	// Workers is the most goroutines used. Zero means one.
 	Workers int
 	IPv6    bool
+	// Unsteady is the share of machines that forget their router's address with the carrier, as Linux does unless it is told not to.
+	Unsteady float64
 }
 
 // World is a simulated network with its gateways. Its time starts at zero.
@@ -119,7 +121,7 @@ func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 	n := &Node{
 		Config: gateway.Config{
 			ID: id, Network: skipplus.DefaultNetwork, Keys: []wire.Key{FleetKey},
-			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, Steady: true,
+			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, Steady: w.steady(index),
 		},
 		world: w, index: index, address: w.Address(index), slot: int32(index),
 		baseProfile: profile, link: link.Link{Profile: profile},

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
