@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -21,10 +22,14 @@ const (
 	settleLimit = 229 * time.Second
 	// calmPeriod lets hold-downs end, and the tail of the repair traffic die away.
 	calmPeriod = 5 * time.Second
+	// A start fills a core from about crowdedCore gateways.
+	crowdedCore, crowdedCalmPeriod = 400, 25 * time.Second
 	// diskLead is how long before an agreed start the disks are saved.
 	diskLead     = 5 * time.Second
 	surveyPeriod = 100 * time.Millisecond
 	logPeriod    = 10 * time.Second
+	// surveyRest, for each gateway of a core, keeps the surveys to a few hundredths of its time.
+	surveyRest = 500 * time.Microsecond
 )
 
 // Run plays this machine's share of a scenario from beginning to end, and leaves no process behind.
@@ -85,7 +90,7 @@ func (m *Machine) converge(ctx context.Context) error {
 		return err
 	case survey.Settled():
 		m.logf("settled in %.1f s: %v", time.Since(began).Seconds(), survey)
-		return Sleep(ctx, min(calmPeriod, time.Until(deadline)))
+		return Sleep(ctx, min(calmAfter(survey), time.Until(deadline)))
 	case agreed || survey.Joined == survey.Running:
 		// Another machine may be missing, or poor links keep the fleet inexact. The record will show the state that t=0 found.
 		m.logf("not settled yet, and going on: %v", survey)
@@ -95,17 +100,26 @@ func (m *Machine) converge(ctx context.Context) error {
 	}
 }
 
+// calmAfter is longer on crowded cores, whose gateways have yet to tell one another that their lag is over.
+func calmAfter(settled Survey) time.Duration {
+	if settled.Running/runtime.NumCPU() >= crowdedCore {
+		return crowdedCalmPeriod
+	}
+	return calmPeriod
+}
+
 func (m *Machine) awaitSettled(ctx context.Context, deadline time.Time) (Survey, error) {
-	for logged := time.Now(); ; {
+	began := time.Now()
+	for logged := began; ; {
 		survey, err := m.Survey(ctx)
 		if err != nil || survey.Settled() || time.Now().After(deadline) {
 			return survey, err
 		}
-		if time.Since(logged) > logPeriod {
-			m.logf("warming up: %v", survey)
+		if time.Since(logged) > logPeriod/2 {
+			m.logf("warming up, %.0f s: %v", time.Since(began).Seconds(), survey)
 			logged = time.Now()
 		}
-		if err := Sleep(ctx, surveyPeriod); err != nil {
+		if err := Sleep(ctx, max(surveyPeriod, surveyRest*time.Duration(survey.Running/runtime.NumCPU()))); err != nil {
 			return survey, err
 		}
 	}
@@ -118,7 +132,7 @@ func (m *Machine) Survey(ctx context.Context) (total Survey, err error) {
 		survey, err := p.Survey(ctx)
 		mu.Lock()
 		defer mu.Unlock()
-		total = Survey{total.Running + survey.Running, total.Joined + survey.Joined, total.Exact + survey.Exact}
+		total.add(survey)
 		return err
 	})
 	return total, err
