@@ -155,7 +155,7 @@ func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.R
 // PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
 func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
 	l := v.renew(n.ID, base.LongAgo)
-	l.missedAt, l.unexplained = v.Self.Now, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
+	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
 	if n.Probing() {
 		l.missedAt = n.Challenge().FirstAt
 	}
@@ -233,7 +233,7 @@ func (v *Vetoes) isNews(id skipplus.ID, heardAt base.Time) bool {
 	n := v.Table.Neighbors.Find(id)
 	if n == nil {
 		l := v.find(id)
-		return l == nil || heardAt >= l.missedAt
+		return l == nil || heardAt > l.missedAt
 	}
 	return n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
 }
