@@ -18,6 +18,8 @@ type candidate struct {
 	alive bool
 	// member: it has called, and said that it is acknowledged, before this gateway knew any that is. So its silence is no sign of death.
 	member bool
+	// acknowledged: it said so when it echoed as a rival. shortLived: it is a lost peer that died before it was.
+	acknowledged, shortLived bool
 	// relayed: it called a hub, which passed it on unanswered. For a seed, the last knock was through a neighbor.
 	relayed bool
 	// owed: it is due a Sync, with echo unless that is zero.

@@ -70,7 +70,7 @@ func (c *Contacts) KeepLink(n *overlay.Neighbor, why overlay.Removal) {
 		c.candidates.insert(n.Pointer, held)
 	case overlay.Silent, overlay.Abandoned, overlay.Departed, overlay.Moved:
 		// Whoever has the address now may be known to nobody else.
-		c.candidates.lose(n.Pointer)
+		c.candidates.lose(n.Pointer).shortLived = c.diedJoining(n)
 	case overlay.Misnamed, overlay.Erased:
 	}
 }

@@ -81,7 +81,7 @@ func (tw *Twin) awaitsHolder(from *session.Sender, owed duty) bool {
 	if k := tw.candidates.find(from.Pointer); k != nil && k.waited {
 		until = min(until, k.waitsUntil)
 	}
-	if now >= until || !tw.candidates.knownElsewhere(from.Pointer) {
+	if now >= until || !tw.candidates.knownElsewhere(from.Pointer) && !tw.candidates.onProbation(from.ID) {
 		return false
 	}
 	k := tw.putOff(from, owed, until)
@@ -110,6 +110,9 @@ func (tw *Twin) contest(k *candidate) {
 // Rivaled reports whether a neighbor's id has lately been named at another address. Its own end then says nothing of the id.
 func (tw *Twin) Rivaled(n *overlay.Neighbor) bool {
 	other := func(k *candidate) bool { return k.ID == n.ID && k.Address != n.Address }
+	if tw.diedJoining(n) {
+		return slices.ContainsFunc(tw.candidates.active, func(k *candidate) bool { return other(k) && k.acknowledged })
+	}
 	return n.RivaledUntil > tw.self.Now && n.RivaledUntil <= tw.self.Now+safety.Patience || slices.ContainsFunc(tw.candidates.active, other)
 }
 

@@ -55,7 +55,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
-	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray {
+	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (m.Answering || n.Hindered()) {
 		known := n.FoundBehindBlock()
 		if n.HeardBy(h.self.Now, from.Address); !known && n.FoundBehindBlock() {
 			h.spreadWord(n)

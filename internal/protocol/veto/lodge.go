@@ -178,7 +178,10 @@ func (v *Vetoes) mayday() {
 	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
 		v.maydayAt = v.Self.Now
 		for _, way := range ways {
-			v.post(way.Address, only(v.Self.ID))
+			// A quick way answers calls in time. And if this gateway is deaf, it has only yet to miss that one.
+			if way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
+				v.post(way.Address, only(v.Self.ID))
+			}
 		}
 	}
 	v.Self.RepairBy(v.maydayAt + safety.VetoEvery/2)

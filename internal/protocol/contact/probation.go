@@ -1,0 +1,28 @@
+package contact
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// A run at a new address gives no word until all hold it, and is not denied while any does. A gateway that keeps crashing would
+// so be neither found nor denied. Once one run has died unacknowledged, the next must therefore last a while before it is held.
+
+// diedJoining reports whether a neighbor has had its verdict, and never said that it was acknowledged.
+func (p parts) diedJoining(n *overlay.Neighbor) bool {
+	return p.self.Joined && n.Joining && n.State() == peer.Dead
+}
+
+// onProbation reports whether the last run with this id died joining, at another address than has answered since.
+func (t *table) onProbation(id skipplus.ID) bool {
+	return slices.ContainsFunc(t.lost, func(k *candidate) bool { return k.ID == id && k.shortLived })
+}
+
+func (t *table) endProbation(id skipplus.ID) {
+	for _, k := range t.lost {
+		k.shortLived = k.shortLived && k.ID != id
+	}
+}
