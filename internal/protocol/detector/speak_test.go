@@ -16,7 +16,7 @@ func TestOnlyALossyGatewayThatHearsNothingSaysThatItRuns(t *testing.T) {
 		o := newObserver(t)
 		o.Self.Joined = true
 		o.runLosingFirstTries(lossy)
-		o.Detector.HeardFrom(o.sender(o.Table.Neighbors[0].Pointer))
+		o.Detector.HeardFrom(o.sender(o.Table.Neighbors[0].Pointer), true)
 		o.sent = nil
 		o.run(silence)
 		words := 0

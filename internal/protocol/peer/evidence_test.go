@@ -73,7 +73,7 @@ func TestASuspectThatWasHeardGetsManyMoreTries(t *testing.T) {
 	trial := field(always, never)
 	trial.each = once(2*time.Second, func(w *Watch, c *Conditions) {
 		before = w.challenge.Tries
-		w.Heard(c.Now, 1)
+		w.Heard(c.Now, 1, true)
 	})
 	if got, _ := trial.run(); got != Dead || trial.watch.challenge.Tries-before < heardTries {
 		t.Errorf("state %d after %d more tries", got, trial.watch.challenge.Tries-before)

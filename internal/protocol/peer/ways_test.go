@@ -83,7 +83,7 @@ func TestAPeerThatIsHeardAndLosesTriesIsKeptAsLongAsAFloodedOne(t *testing.T) {
 	trial.each = func(w *Watch, c *Conditions) {
 		if c.Now%(500*ms) == 0 {
 			w.Synced(c.Now, &wire.Sync{Loss: 30})
-			w.Heard(c.Now, uint32((c.Now-began)/ms))
+			w.Heard(c.Now, uint32((c.Now-began)/ms), true)
 		}
 	}
 	if got, at := trial.run(); got != Abandoned || at < 2*safety.Patience {

@@ -1,11 +1,14 @@
 package tenure
 
-import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+import (
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
 
-// Calls is Lives for a gateway that has only shown that it can send. That earns one veto, which lasts until it could have
-// echoed. A deaf one calls for ever, so its further calls earn none, and nor do those of one that called throughout its trial.
-func (t *Tenure) Calls(id skipplus.ID) {
-	if f := t.find(id); (f == nil || !f.called) && t.Lives(id, 0) {
-		t.find(id).called = true
+// Calls is Lives for a gateway that has called. That shows only that it can send, and earns one veto, which lasts until it could have echoed.
+// A deaf one calls for ever, so further calls count only if they are excused: they answer, or name a cause for a late echo.
+func (t *Tenure) Calls(id skipplus.ID, excused bool, slack base.Time) {
+	if f := t.find(id); (excused || f == nil || !f.called) && t.Lives(id, slack) {
+		t.find(id).called = !excused
 	}
 }

@@ -178,8 +178,9 @@ func (v *Vetoes) mayday() {
 	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
 		v.maydayAt = v.Self.Now
 		for _, way := range ways {
-			// A quick way answers calls in time. And if this gateway is deaf, it has only yet to miss that one.
-			if way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
+			// Several quick ways answer calls in time. And if this gateway is deaf, it has only yet to miss them.
+			sole := len(ways) == 1 && v.Self.Now-way.EchoedAt() < leastGrace/2
+			if sole || way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
 				v.post(way.Address, only(v.Self.ID))
 			}
 		}
