@@ -1,6 +1,6 @@
 # A crash loop gets its feeder refused for as long as it lasts
 
-Status: open. It is fixed at a steady address, but for short attempts on slow paths.
+Status: fixed. Short attempts can still miss every life on a slow path, [as with a flapping link](n-flapping-link-holds-its-feeder.md).
 
 ## Found by
 
@@ -40,10 +40,10 @@ On real agents at 80 ms, no range of 72 now waits over 5.4 s. In the simulator, 
 | Flaps, 80 ms | 0.1 s, 2.9 s | 800 | 348 | 1 |
 | Flaps, 0.6 s | 0.5 s, 4 s | 765 | 254 | 6 |
 
-Two forms are left:
+At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 17 of 74 ranges still waited over 10 s.
 
-- At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 17 of 74 ranges still waited over 10 s.
-- With a new address at each start, real feeders still wait 20 s. By reading, each run is contested until the last one's verdict, so it does not speak, and it is then held, so it is not denied. A fix would have to let such a run say that it is not acknowledged.
+With a new address at each start, each run was contested until the last one's verdict, so it did not speak, and was then held, so it was not denied.
+A run that follows one which died unacknowledged is now [on probation](../chatter.md#a-crash-loop-at-new-addresses). The simulated waits went from between 24 and 50 s to under 7 s.
 
 ## Cost
 
@@ -57,4 +57,4 @@ Having a retry call at once the member that the last attempt had waited for: 163
 
 ## Test
 
-`TestACrashLoopDoesNotHoldUpItsFeeder` in lab/sim. `TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder` is expected to fail.
+`TestACrashLoopDoesNotHoldUpItsFeeder` and `TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder` in lab/sim.

@@ -1,6 +1,6 @@
 # A gateway that a rotation shuts out holds up its feeder
 
-Status: open.
+Status: fixed.
 
 **Found by** a tester of the operator's tools, on real agents.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** Until step 3 everybody hears it, and it hears only those who have yet to take step 2. So it is a gateway behind a growing block, whose last relay goes. It runs and is heard, so its neighbors wait until patience runs out, and those waits are what [K3's fix](k03-one-slow-way-left.md) rests on.
 
+**Fix.** [Only a suspect's answers put off its verdict](../chatter.md). On six simulated seeds, the longest wait went from between 8 and 26 s to 4.4 s at most.
+
+**Cost.** None was seen on the scoreboard.
+
 **Tried in vain.** Having its knocks say that it hears nobody, and heeding that, took the refused requests in 24 simulated rotations from about 28 each to 17. One run of 24 had none, before and after. That is too little to shorten a wait for.
 
-**Test.** `TestAGatewayThatARotationShutsOutDoesNotHoldUpItsFeeder` is expected to fail.
+**Test.** `TestAGatewayThatARotationShutsOutDoesNotHoldUpItsFeeder`.

@@ -65,7 +65,6 @@ func TestAFlappingLinkDoesNotHoldUpItsFeeder(t *testing.T) {
 	}
 }
 
-// About two seeds in three show it.
 func TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder(t *testing.T) {
 	t.Parallel()
 	const seeds = 12
@@ -81,7 +80,9 @@ func TestACrashLoopAtNewAddressesDoesNotHoldUpItsFeeder(t *testing.T) {
 			f.RunFor(time.Second)
 		})
 	}
-	knownbug.Always(t, "n-crash-loop-holds-its-feeder", refused)
+	if refused != nil {
+		t.Error(refused)
+	}
 }
 
 func TestALinkThatFlapsInStepWithAClientsAttemptsDoesNotHoldItUp(t *testing.T) {

@@ -55,7 +55,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
-	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (m.Answering || n.Hindered()) {
+	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (m.Answering || !h.oneWay(n)) {
 		known := n.FoundBehindBlock()
 		if n.HeardBy(h.self.Now, from.Address); !known && n.FoundBehindBlock() {
 			h.spreadWord(n)
@@ -73,6 +73,11 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 	}
 	h.accusedAt = h.self.Now
 	h.self.RepairSoon()
+}
+
+// oneWay reports whether a neighbor that is being tried has been heard directly meanwhile. That a helper hears it too is then no news.
+func (h *Helpers) oneWay(n *overlay.Neighbor) bool {
+	return n.HeardAt() > n.Challenge().FirstAt && !n.Hindered() && !h.Ways().Relayed(n)
 }
 
 // spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
