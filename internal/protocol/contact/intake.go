@@ -70,7 +70,9 @@ func (c *Contacts) KeepLink(n *overlay.Neighbor, why overlay.Removal) {
 		c.candidates.insert(n.Pointer, held)
 	case overlay.Silent, overlay.Abandoned, overlay.Departed, overlay.Moved:
 		// Whoever has the address now may be known to nobody else.
-		c.candidates.lose(n.Pointer).shortLived = c.diedJoining(n)
+		lost := c.candidates.lose(n.Pointer)
+		lost.shortLived = c.diedJoining(n)
+		lost.noteSilence(n, why)
 	case overlay.Misnamed, overlay.Erased:
 	}
 }
