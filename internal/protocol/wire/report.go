@@ -18,7 +18,7 @@ const (
 	Result
 	// Pending: the one id of Range is being tried, and a report will follow unasked.
 	Pending
-	// Collecting: Range is being searched, and a Result will follow unasked.
+	// Collecting: Range is being searched, and a Result will follow unasked. Those in Living run.
 	Collecting
 	// Expected: the sender's roster has the ids in Roster, and no other in Range.
 	Expected
@@ -55,6 +55,8 @@ type Report struct {
 	Twin netip.AddrPort
 	// SilentMs, with a denial, is how long that id has been silent at the least. 0.5.0 never says.
 	SilentMs uint32
+	// Details, if any were asked for, are those of Living.
+	Details []Detail
 }
 
 func (m *Report) fields(c *codec) {
@@ -75,6 +77,9 @@ func (m *Report) fields(c *codec) {
 	c.ids(&m.Path)
 	c.address(&m.Twin)
 	integer(c, &m.SilentMs, 4)
+	for i := range count(c, &m.Details) {
+		m.Details[i].fields(c)
+	}
 }
 
 // Clone returns a copy that shares no list.
@@ -82,6 +87,10 @@ func (m *Report) Clone() Report {
 	c := *m
 	c.Living, c.Near, c.Silent = slices.Clone(m.Living), slices.Clone(m.Near), slices.Clone(m.Silent)
 	c.Roster, c.Profile, c.Path = slices.Clone(m.Roster), slices.Clone(m.Profile), slices.Clone(m.Path)
+	c.Details = slices.Clone(m.Details)
+	for i, detail := range c.Details {
+		c.Details[i] = detail.Clone()
+	}
 	return c
 }
 
