@@ -23,7 +23,7 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 		d.probeAll((*overlay.Neighbor).Steady) // they were told that all its ways are
 	}
 	d.tellOfSlowWitness(n)
-	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() {
+	if m.Nonce&base.TryMask > 0 && m.Loss == 0 && m.Slack == 0 && !m.Suspected && !d.InStorm() && !d.port.Relays(n.Address) {
 		d.Own.checkLoss(afterOthersLoss)
 	}
 	if took >= notableDelay && asWitness(n) < notableDelay {

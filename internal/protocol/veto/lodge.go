@@ -178,11 +178,7 @@ func (v *Vetoes) mayday() {
 	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
 		v.maydayAt = v.Self.Now
 		for _, way := range ways {
-			// Several quick ways answer calls in time. And if this gateway is deaf, it has only yet to miss them.
-			sole := len(ways) == 1 && v.Self.Now-way.EchoedAt() < leastGrace/2
-			if sole || way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
-				v.post(way.Address, only(v.Self.ID))
-			}
+			v.post(way.Address, only(v.Self.ID))
 		}
 	}
 	v.Self.RepairBy(v.maydayAt + safety.VetoEvery/2)
