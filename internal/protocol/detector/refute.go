@@ -68,7 +68,7 @@ func (h *Helpers) answerAccusers(n *overlay.Neighbor) {
 
 // OnSought takes in a third gateway's word that it hears both this one and another.
 func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
-	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (m.Answering || !h.oneWay(n)) {
+	if n := h.table.Neighbors.At(m.By); n != nil && n.Probing() && !m.Stray && (!h.oneWay(n) || m.Answering && h.inReach(from.Pointer)) {
 		known := n.FoundBehindBlock()
 		if n.HeardBy(h.self.Now, from.Address); !known && n.FoundBehindBlock() {
 			h.spreadWord(n)
@@ -91,6 +91,14 @@ func (h *Helpers) OnSought(from *session.Sender, m *wire.Sought) {
 // oneWay reports whether a neighbor that is being tried has been heard directly meanwhile. That a helper hears it too is then no news.
 func (h *Helpers) oneWay(n *overlay.Neighbor) bool {
 	return n.HeardAt() > n.Challenge().FirstAt && !n.Hindered() && !h.Ways().Relayed(n)
+}
+
+// inReach reports whether a helper is a neighbor or in a view, and is not missed. The members of a deaf feeder hear one another.
+func (h *Helpers) inReach(helper wire.Pointer) bool {
+	if n := h.table.Neighbors.At(helper); n != nil {
+		return !n.Doubted()
+	}
+	return len(h.table.Hints.WithID(helper.ID)) > 0 && !h.table.IsShunned(helper)
 }
 
 // spreadWord tells a few of a suspect's other neighbors that it runs behind a block. Where one slow gateway is the only way to it,
