@@ -2,6 +2,7 @@ package veto
 
 import (
 	"slices"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
@@ -16,6 +17,8 @@ const (
 	splitPairs = 3
 	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
 	distant = safety.LongestRoundTrip / 2
+	// A round trip that has grown by more than jitter has met a queue.
+	jitter = 60 * time.Millisecond
 )
 
 // bridge is what a gateway knows of its own part between others that do not hear each other.
@@ -55,7 +58,16 @@ func (v *Vetoes) drowning() bool {
 		return false
 	}
 	unanswered := v.count(func(n *overlay.Neighbor) bool { return n.Missing(now) && now-v.heardAt(n) < leastGrace })
-	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors)
+	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors) && !v.unqueued()
+}
+
+// unqueued reports whether several neighbors echo as quickly as ever. A full link spares none, so the rest are then deaf.
+func (v *Vetoes) unqueued() bool {
+	now, usual := v.Self.Now, v.Detector.Own.Delay()
+	prompt := v.count(func(n *overlay.Neighbor) bool {
+		return !n.Missing(now) && now-n.EchoedAt() < safety.VetoEvery && n.RoundTrip() < usual+jitter
+	})
+	return prompt > 1 && v.Pacer.RoundTrip() <= usual+jitter/2 && !v.Pacer.Lossy()
 }
 
 // swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.

@@ -38,6 +38,9 @@ type dispute struct {
 
 // OnAccused notes that another gateway gets no answer from an id.
 func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
+	if n := v.Table.Neighbors.At(by); !v.weak() && (n != nil && n.Doubted() || n == nil && v.Table.IsShunned(by)) {
+		return // a deaf gateway misses everybody, and this one is no bridge to it
+	}
 	d := v.begin(id)
 	if d == nil || by.ID == id {
 		return

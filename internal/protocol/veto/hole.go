@@ -32,8 +32,8 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
 	word := wire.Veto{Bridged: true, Beyond: true, Hops: m.Hops + 1}
 	for _, named := range m.Named {
-		until, news := v.endOf(m, named, from)
-		if !news || !m.Beyond && !v.misses(named.ID) {
+		heardAt, until := v.spanOf(m, named)
+		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) || !m.Beyond && !v.misses(named.ID) {
 			continue
 		}
 		around := v.holeAround(named.ID)

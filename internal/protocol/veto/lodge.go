@@ -116,8 +116,8 @@ func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 		if hears {
 			heard = append(heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - heardAt)})
 		}
-		if v.unpaced() || v.walled && v.swamped() {
-			missedAt = now // the wall explains the accusations, and the load its silence here
+		if v.unpaced() || v.swamped() && (v.walled || d != nil && v.isHeard(d, n)) {
+			missedAt = now // a block explains the accusations, and the load its silence here
 		}
 		if v.weak() && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
 			untried = append(untried, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - missedAt)})
@@ -191,7 +191,11 @@ func (v *Vetoes) mayday() {
 	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
 		v.maydayAt = v.Self.Now
 		for _, way := range ways {
-			v.post(way.Address, only(v.Self.ID))
+			// Several quick ways answer calls in time. And if this gateway is deaf, it has only yet to miss them.
+			sole := len(ways) == 1 && v.Self.Now-way.EchoedAt() < leastGrace/2
+			if sole || way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
+				v.post(way.Address, only(v.Self.ID))
+			}
 		}
 	}
 	v.Self.RepairBy(v.maydayAt + safety.VetoEvery/2)

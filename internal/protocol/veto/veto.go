@@ -175,8 +175,10 @@ func (v *Vetoes) OnVouched(id skipplus.ID) {
 func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	told := map[*overlay.Neighbor][]wire.Named{}
 	for _, named := range m.Named {
-		until, news := v.endOf(m, named, from)
-		if !news {
+		heardAt, until := v.spanOf(m, named)
+		// Word that may not be renewed in time, or that claims no hearing, holds however long the silence here has lasted.
+		news := named.ID == from || !m.Untried && v.isNews(named.ID, heardAt)
+		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried && !m.Swamped || !v.isNews(named.ID, base.Never)) {
 			continue
 		}
 		id, bits := named.ID, v.Self.BitsOf(named.ID)
@@ -185,7 +187,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
 		}
 		l := v.renew(id, held)
-		if heardAt := until - m.Lasts.Duration(); wanted && !m.Untried {
+		if wanted && news {
 			l.apartSince = min(l.apartSince, heardAt)
 			if m.Swamped {
 				l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
@@ -207,14 +209,10 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 	}
 }
 
-// endOf returns when the veto on one gateway ends, and whether it is news.
-func (v *Vetoes) endOf(m *wire.Veto, named wire.Named, from skipplus.ID) (until base.Time, news bool) {
-	heardAt := v.Self.Now - named.Ago.Duration()
-	until = heardAt + m.Lasts.Duration()
-	if m.Untried {
-		heardAt = v.Self.Now // no silence refutes it
-	}
-	return until, named.ID != v.Self.ID && until > v.Self.Now && (named.ID == from || v.isNews(named.ID, heardAt))
+// spanOf returns when the veto on one gateway begins and ends.
+func (v *Vetoes) spanOf(m *wire.Veto, named wire.Named) (heardAt, until base.Time) {
+	heardAt = v.Self.Now - named.Ago.Duration()
+	return heardAt, heardAt + m.Lasts.Duration()
 }
 
 // passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
