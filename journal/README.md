@@ -13,6 +13,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [roster](roster.md) | Every gateway keeps the fleet's ids: trust, merges, forgetting, and bulletins for mass joins | Stands |
 | [roster-spread](roster-spread.md) | New ids go down a tree, and a cold start builds the roster outward | Stands |
 | [cold-start](cold-start.md) | Why a full fleet could not start | Stands |
+| [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Stands |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
