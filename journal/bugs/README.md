@@ -207,7 +207,7 @@ Some came from the fixes above, and were in no release.
 | [Four more ways past the upgrade's guards](n-upgrade-guards-second-look.md) | fixed |
 | [A watch was not synced for minutes if a member had one way left](n-watch-waits-for-a-blocked-member.md) | fixed |
 | [Word of a slow witness was never taken back](n-word-of-a-slow-witness-stays.md) | fixed |
-| [A crash loop gets its feeder refused for as long as it lasts](n-crash-loop-holds-its-feeder.md) | open |
+| [A crash loop gets its feeder refused for as long as it lasts](n-crash-loop-holds-its-feeder.md) | fixed |
 | [A flapping link gets its feeder refused for 12 to 40 s](n-flapping-link-holds-its-feeder.md) | open |
 | [A relay that advertises passed an MTU of 576](n-advertising-relay-passes-the-mtu.md) | fixed |
 | [A backup brings back a retirement that was undone under 0.4.0](n-backup-revives-what-0.4-undid.md) | fixed |
@@ -224,7 +224,7 @@ Some came from the fixes above, and were in no release.
 | [Gateways that move together take over 10 s to join](n-gateways-that-move-together.md) | fixed |
 | [The audit dropped `#N/A` in a list, and an id with thousands marks above the header](n-audit-drops-failed-formulas.md) | fixed |
 | [A run that hears nobody put off the verdict on another run](n-deaf-run-holds-a-verdict.md) | fixed |
-| [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | open |
+| [A gateway that a rotation shuts out holds up its feeder](n-rotation-holds-a-feeder.md) | fixed |
 | [No alert fired while a picture was seldom complete](n-no-alert-while-a-picture-flaps.md) | fixed |
 | [The manual's way to end a mark worked only if every gateway took it](n-expect-gateways-needs-every-gateway.md) | fixed |
 | [A crash loop holds up a neighbor that has moved](n-crash-loop-holds-anothers-move.md) | open |
