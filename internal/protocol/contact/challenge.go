@@ -38,7 +38,7 @@ func (c *Contacts) ChallengeUnlikely(share pacer.Share) {
 // others unwanted. Later tries take turns.
 func (c *Contacts) challenge(share pacer.Share, turn odds) {
 	active, room := c.candidates.active, glut{c}.roomToOpen()
-	firstTries := jammed{c}.roomToOpen()
+	firstTries := window{c}.roomToOpen()
 	try := func(i int, again bool) bool {
 		due := (again || firstTries > 0) && i >= 0 && i < len(active) && active[i].challenged() && active[i].challenge.Open() == again &&
 			c.oddsOf(active[i]) == turn && (again || room > 0 || active[i].duty != held) && c.pacer.MaySend(active[i].dueAt, share)
@@ -99,7 +99,7 @@ func (c *Contacts) contact(k *candidate, share pacer.Share) {
 	if k.ID == c.self.ID && k.via.IsValid() && k.challenge.Tries%2 == 0 {
 		c.port.Via(k.via) // twins may be unable to talk, but their witness hears both
 	}
-	if k.owed || k.challenge.Tries == 1 {
+	if (window{c}).refers(k, m.Wanted) {
 		if referrals := c.table.ReferralsFor(k.ID, k.bits, c.detector.Unheard); len(referrals) > 0 {
 			c.port.Put(&wire.Refer{Pointers: wire.Fitting(referrals, c.port.Room()-wire.MaxFrameBytes-1)})
 		}
@@ -115,7 +115,7 @@ func (c *Contacts) countTry(k *candidate) {
 	}
 	c.pacer.Gauge().Asked(c.self.Try(&k.challenge))
 	k.dueAt = c.self.Now + min(c.pacer.Timeout(0)*base.Time(k.challenge.Tries+1)/2, max(pacer.MaxTryGap, c.pacer.Timeout(0)))
-	k.dueAt = max(k.dueAt, jammed{c}.nextTryAt(k))
+	k.dueAt = max(k.dueAt, window{c}.nextTryAt(k))
 	if k.challenge.Tries == 2 {
 		glut{c}.lookFor(k)
 		c.reconsider()

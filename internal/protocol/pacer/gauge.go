@@ -41,7 +41,7 @@ func (g Gauge) wantsTrain() bool {
 		c.easyAt = now
 	}
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
-	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now):
+	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now) || g.trainWouldJam():
 		return false
 	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
@@ -49,6 +49,16 @@ func (g Gauge) wantsTrain() bool {
 		return since >= min(c.gap, heldGap)
 	}
 	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
+}
+
+// trainWouldJam reports whether a further train must wait a while. One takes a second of a narrow link, which a joiner needs.
+// And all who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
+func (g Gauge) trainWouldJam() bool {
+	c, now := g.capacity, g.self.Now
+	if !g.self.Joined && (c.measured > 0 || g.pacer.Narrow()) && !g.pacer.queue.unmeasured && now-c.train.leftAt < troubleGap {
+		return true
+	}
+	return c.measured > 0 && !c.slow() && g.AmongJams() && (now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.

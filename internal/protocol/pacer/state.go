@@ -62,6 +62,9 @@ func (p *Pacer) Afford(datagrams int) bool {
 	if p.Lossy() && p.capacity.measured == 0 && p.capacity.stated == 0 && p.traffic() > quietLoad {
 		return false // with too few neighbors for a train, the loss may be its own queue's, and copies would keep that full
 	}
+	if p.jam.amongFragile() && p.self.Listed > 2*feederSize {
+		return false // the loss is their full channel's. In a small fleet, one jammed neighbor passes for many
+	}
 	if p.Lossy() && !p.Slowed() {
 		return p.State() < Full && p.Backlog() < p.RoundTrip()/3 // a retry would hold things up for longer
 	}

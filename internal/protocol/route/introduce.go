@@ -18,8 +18,9 @@ func (r *Router) introduceSlow() {
 		return
 	}
 	r.introducedAt = r.Self.Now
+	own := max(r.Pacer.RoundTrip(), base.Time(r.Detector.Slack())*wire.SlackUnit) // one that is as slow could bring no earlier word
 	for _, n := range r.Table.Neighbors {
-		if n.EchoTakes() > time.Second+2*r.Pacer.RoundTrip() && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
+		if n.EchoTakes() > time.Second+2*own && !n.Lagging() && !r.Self.Lagging() && !n.Doubted() && r.Pacer.Waiting(pacer.Notices) < base.MinBudget {
 			r.step(&wire.Query{Purpose: wire.Introduce, Subject: n.ID, Origin: n.Address, Careful: true}, 0)
 		}
 	}

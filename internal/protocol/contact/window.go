@@ -1,0 +1,54 @@
+package contact
+
+import (
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+)
+
+const (
+	// A joiner challenges windowSize candidates at a time. The nearest make most of the others unwanted.
+	windowSize = 6
+	// slowTryGap follows a first try on a link that may be full, and twice that the later ones.
+	slowTryGap = time.Second
+	// A fleet of up to oneFeeder gives a joiner too few candidates to fill a link.
+	oneFeeder = 32
+)
+
+// window keeps a joiner's challenges from filling its link. Each brings back several times its size, and a whole channel may be starting.
+type window struct{ contacts *Contacts }
+
+// entering reports whether this gateway is joining a fleet that exists. Those who found one have only each other's referrals.
+func (w window) entering() bool {
+	c := w.contacts
+	return !c.self.Joined && (c.self.Listed > oneFeeder || c.table.FleetSize() > oneFeeder && c.table.Anchored())
+}
+
+// roomToOpen returns how many more candidates may get their first try. One that has missed a few holds up no other.
+func (w window) roomToOpen() int {
+	c := w.contacts
+	if c.self.Joined || !c.pacer.Narrow() && !w.entering() {
+		return len(c.candidates.active)
+	}
+	room := windowSize
+	for _, k := range c.candidates.active {
+		if k.challenged() && k.challenge.Open() && k.challenge.Tries <= base.BriefTries {
+			room--
+		}
+	}
+	return room
+}
+
+// nextTryAt is the earliest time to repeat a try that has just been sent.
+func (w window) nextTryAt(k *candidate) base.Time {
+	c := w.contacts
+	if slow := c.pacer.Slowed() || c.pacer.RoundTrip() > base.SlowRoundTrip; c.pacer.Narrow() || slow && w.entering() {
+		return c.self.Now + slowTryGap*base.Time(min(k.challenge.Tries, 2))
+	}
+	return c.self.Now
+}
+
+// refers reports whether a challenge carries referrals. A joiner's come from its disk or from the fleet, and one that it wants will soon have its view.
+func (w window) refers(k *candidate, wanted bool) bool {
+	return (k.owed || k.challenge.Tries == 1) && (!wanted || !w.entering())
+}
