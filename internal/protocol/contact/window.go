@@ -24,15 +24,25 @@ func (w window) entering() bool {
 	return !c.self.Joined && (c.self.Listed > oneFeeder || c.table.FleetSize() > oneFeeder && c.table.Anchored())
 }
 
+// mayBeFull reports whether the link is narrow, or its echoes are so late that it may be.
+func (w window) mayBeFull() bool {
+	link := w.contacts.pacer
+	return link.Narrow() || w.entering() && (link.Slowed() || link.RoundTrip() > base.SlowRoundTrip)
+}
+
 // roomToOpen returns how many more candidates may get their first try. One that has missed a few holds up no other.
 func (w window) roomToOpen() int {
 	c := w.contacts
-	if c.self.Joined || !c.pacer.Narrow() && !w.entering() {
+	room, awaited := windowSize, uint8(base.BriefTries)
+	switch {
+	case !c.self.Joined && w.mayBeFull():
+	case len(c.table.Neighbors) == 0 && w.entering():
+		awaited = 1 // nothing is known of the link yet
+	default:
 		return len(c.candidates.active)
 	}
-	room := windowSize
 	for _, k := range c.candidates.active {
-		if k.challenged() && k.challenge.Open() && k.challenge.Tries <= base.BriefTries {
+		if k.challenged() && k.challenge.Open() && k.challenge.Tries <= awaited {
 			room--
 		}
 	}
@@ -42,7 +52,7 @@ func (w window) roomToOpen() int {
 // nextTryAt is the earliest time to repeat a try that has just been sent.
 func (w window) nextTryAt(k *candidate) base.Time {
 	c := w.contacts
-	if slow := c.pacer.Slowed() || c.pacer.RoundTrip() > base.SlowRoundTrip; c.pacer.Narrow() || slow && w.entering() {
+	if w.mayBeFull() {
 		return c.self.Now + slowTryGap*base.Time(min(k.challenge.Tries, 2))
 	}
 	return c.self.Now
