@@ -18,10 +18,10 @@ const (
 // window keeps a joiner's challenges from filling its link. Each brings back several times its size, and a whole channel may be starting.
 type window struct{ contacts *Contacts }
 
-// entering reports whether this gateway is joining a fleet that exists. Those who found one have only each other's referrals.
+// entering reports whether this gateway is joining a fleet that its roster lists. A crowd of newcomers needs all its referrals.
 func (w window) entering() bool {
 	c := w.contacts
-	return !c.self.Joined && (c.self.Listed > oneFeeder || c.table.FleetSize() > oneFeeder && c.table.Anchored())
+	return !c.self.Joined && c.self.Listed > oneFeeder
 }
 
 // mayBeFull reports whether the link is narrow, or its echoes are so late that it may be.

@@ -51,14 +51,11 @@ func (g Gauge) wantsTrain() bool {
 	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
 }
 
-// trainWouldJam reports whether a further train must wait a while. One takes a second of a narrow link, which a joiner needs.
-// And all who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
+// trainWouldJam reports whether a further train must wait a while.
+// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
 func (g Gauge) trainWouldJam() bool {
-	c, now := g.capacity, g.self.Now
-	if !g.self.Joined && (c.measured > 0 || g.pacer.Narrow()) && !g.pacer.queue.unmeasured && now-c.train.leftAt < troubleGap {
-		return true
-	}
-	return c.measured > 0 && !c.slow() && g.AmongJams() && (now-c.easyAt).Abs() < troubleGap
+	c := g.capacity
+	return c.measured > 0 && !c.slow() && g.AmongJams() && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.
