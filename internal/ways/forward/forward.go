@@ -156,6 +156,10 @@ func (f *forwarder) reset(ctx context.Context, past *past) error {
 			return err
 		}
 	}
+	// What is left out counts as passed, or each later reset would draw the line anew.
+	if past.all {
+		f.at.Cursor, f.at.Earlier = past.end.Cursor, past.end.Earlier
+	}
 	f.at.Epoch = rand.Text()[:epochLetters]
 	at := f.at
 	f.bookmark.keep(at)
@@ -164,7 +168,7 @@ func (f *forwarder) reset(ctx context.Context, past *past) error {
 			return err
 		}
 	}
-	f.at = at.movedTo(past.cursor)
+	f.at = at.movedTo(past.end.Cursor)
 	return nil
 }
 

@@ -15,9 +15,9 @@ type past struct {
 	reached map[uint32]uint64
 	// all that is stored counts as past.
 	all bool
-	// dark has the last event of each gateway that is dark or retired, as of the cursor.
-	dark   map[fernmoor.ID]fernmoor.StoredEvent
-	cursor string
+	// dark has the last event of each gateway that is dark or retired, as of the end.
+	dark map[fernmoor.ID]fernmoor.StoredEvent
+	end  place
 }
 
 func newPast(at place, all bool) *past {
@@ -41,7 +41,7 @@ func (p *past) add(event fernmoor.StoredEvent) bool {
 	if event.Kind == fernmoor.EventSynced || !p.all && (c.Number == 0 || c.Number > p.reached[c.Tag]) {
 		return false
 	}
-	if p.cursor = event.Cursor; slices.Contains([]fernmoor.EventKind{fernmoor.EventDown, fernmoor.EventRetired, fernmoor.EventUnretired}, event.Kind) {
+	if p.end = p.end.movedTo(event.Cursor); slices.Contains([]fernmoor.EventKind{fernmoor.EventDown, fernmoor.EventRetired, fernmoor.EventUnretired}, event.Kind) {
 		event.Restated = true
 		p.dark[event.Gateway.ID] = event
 	} else if event.Kind == fernmoor.EventUp || event.Kind == fernmoor.EventUnlisted {
