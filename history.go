@@ -26,7 +26,7 @@ var ErrCursorGone = store.ErrCursorGone
 const (
 	EventRetired   = EventKind(ledger.KindRetired)
 	EventUnretired = EventKind(ledger.KindUnretired)
-	// EventUnlisted says that a dark gateway has left the inventory.
+	// EventUnlisted says that a dark gateway has left the inventory or the standing picture.
 	EventUnlisted = EventKind(ledger.KindUnlisted)
 	// EventGap says that events between After and Time may be missing. Its reason is "unwatched" or "unrecorded".
 	EventGap = EventKind(ledger.KindGap)

@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 const (
@@ -28,7 +31,7 @@ type chronicle struct {
 func (l *Ledger) Chronicle(ranges []skipplus.Range) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.chronicle.ranges, l.chronicle.ids = ranges, unionOf(ranges)
+	l.chronicle.ranges, l.chronicle.ids, l.chronicle.astray = ranges, unionOf(ranges), true
 }
 
 // Chronicled reports whether there are such ranges.
@@ -96,6 +99,17 @@ func (t Told) Add(e *Entry) {
 	}
 }
 
+// where returns, in order, the ids that pass a test.
+func (t Told) where(test func(skipplus.ID) bool) (ids []skipplus.ID) {
+	for id := range t {
+		if test(id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // TakeEntries returns the entries that have been made since the last call, in order, and adds them to told.
 // With check, or if any are missing, it also restates each gateway that told has wrong, once a watch vouches for it:
 // until then the ledger may be the one that is wrong, as after a restore. More says that it is to be called again, with check.
@@ -114,12 +128,7 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	if !check {
 		return entries, false
 	}
-	vouched := l.vouched()
-	for _, m := range l.members {
-		kind, wrong := l.correction(m, told)
-		if !wrong || !c.ids.has(m.ID) || !vouched.has(m.ID) {
-			continue
-		}
+	for kind, m := range l.corrections(told, now) {
 		if len(entries) >= maxRestated {
 			return entries, true
 		}
@@ -131,12 +140,31 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	return entries, false
 }
 
+// corrections yields the entries that told lacks. One that is no longer chronicled would otherwise stay dark for good.
+func (l *Ledger) corrections(told Told, now instant) iter.Seq2[Kind, *member] {
+	return func(yield func(Kind, *member) bool) {
+		for _, id := range told.where(func(id skipplus.ID) bool { return !l.chronicles(id) }) {
+			m := &member{Pointer: wire.Pointer{ID: id}, phase: dark, cause: silent, at: now}
+			if i, found := l.search(id); found {
+				m = l.members[i]
+			}
+			if !yield(KindUnlisted, m) {
+				return
+			}
+		}
+		vouched := l.vouched()
+		for _, m := range l.members {
+			if kind, wrong := correction(m, told); wrong && l.chronicles(m.ID) && vouched.has(m.ID) && !yield(kind, m) {
+				return
+			}
+		}
+	}
+}
+
 // correction returns the kind of entry that would state a member as it is, and whether told has it otherwise.
-func (l *Ledger) correction(m *member, told Told) (kind Kind, wrong bool) {
+func correction(m *member, told Told) (kind Kind, wrong bool) {
 	was, wasDark := told[m.ID]
 	switch {
-	case !l.inventoried(m.ID):
-		return KindUnlisted, wasDark
 	case m.living():
 		return KindUp, wasDark
 	case m.phase == retired:

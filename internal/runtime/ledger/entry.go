@@ -20,7 +20,7 @@ const (
 	KindUp        Kind = "up"
 	KindRetired   Kind = "retired"
 	KindUnretired Kind = "unretired"
-	// KindUnlisted: it no longer counts, since the inventory lacks it.
+	// KindUnlisted: it no longer counts, since the inventory or the standing picture lacks it.
 	KindUnlisted Kind = "unlisted"
 	KindGap      Kind = "gap"
 )

@@ -178,6 +178,16 @@ func TestTheHistoryFollowsTheInventory(t *testing.T) {
 	c.store().mustTell(Cursor{}, "unrecorded, unwatched, up 1, down 1, (unlisted 1), (down 3)")
 }
 
+func TestNobodyStaysDarkInTheHistoryOnceThePictureLacksThem(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).tell(watch.Down, 1, 2).store()
+	last := c.Last()
+	c.Chronicle([]skipplus.Range{skipplus.Only(1)})
+	c.store().mustTell(last, "(unlisted 2)")
+	c.crash()
+	startChronicler(t, dir, c.now).store().mustTell(last, "(unlisted 2), unrecorded, unwatched, (down 2)")
+}
+
 func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()

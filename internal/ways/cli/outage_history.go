@@ -123,7 +123,7 @@ func outageRemarks(o *outages.Outage) string {
 		add(true, "began "+dateWords(o.Start))
 	}
 	add(o.EndedBy == fernmoor.EventRetired, "retired")
-	add(o.EndedBy == fernmoor.EventUnlisted, "left the inventory")
+	add(o.EndedBy == fernmoor.EventUnlisted, "no longer listed")
 	add(o.EndedBy == outages.Unseen, "returned unseen")
 	add(o.Partitioned, "the agent was cut off")
 	add(o.KeptRunning, "kept running")
