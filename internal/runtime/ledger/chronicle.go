@@ -117,10 +117,12 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, now := &l.chronicle, instantOf(t)
+	if check = check || c.astray || c.droppedAt != 0; check {
+		l.recall(told, now)
+	}
 	if entries = c.unsaved; c.droppedAt != 0 {
 		entries = append(entries, l.gapOf(Unrecorded, skipplus.WholeLine, c.droppedAt, now))
 	}
-	check = check || c.astray || c.droppedAt != 0
 	c.unsaved, c.droppedAt, c.astray = nil, 0, false
 	for i := range entries {
 		told.Add(&entries[i])
@@ -138,6 +140,16 @@ func (l *Ledger) TakeEntries(told Told, check bool, t time.Time) (entries []Entr
 		entries = append(entries, e)
 	}
 	return entries, false
+}
+
+// recall enters as dark those of which only the history knows, as after the loss of the outage file. Otherwise nothing could end their outages.
+func (l *Ledger) recall(told Told, now instant) {
+	vouched := l.vouched()
+	lost := told.where(func(id skipplus.ID) bool {
+		_, found := l.search(id)
+		return !found && l.chronicles(id) && vouched.has(id)
+	})
+	l.expect(lost[:min(len(lost), max(maxMembers-len(l.members), 0))], now)
 }
 
 // corrections yields the entries that told lacks. One that is no longer chronicled would otherwise stay dark for good.

@@ -188,6 +188,17 @@ func TestNobodyStaysDarkInTheHistoryOnceThePictureLacksThem(t *testing.T) {
 	startChronicler(t, dir, c.now).store().mustTell(last, "(unlisted 2), unrecorded, unwatched, (down 2)")
 }
 
+func TestAnOutageThatOnlyTheHistoryStillHasIsListedAgain(t *testing.T) {
+	dir := t.TempDir()
+	c := startChronicler(t, dir, noon).tell(watch.Up, 1, 2).tell(watch.Down, 1, 2).store()
+	c.crash()
+	must(t, os.Remove(filepath.Join(dir, "outage")))
+	c = startChronicler(t, dir, c.now).tell(watch.Up, 2).store()
+	if dark, _ := c.Retire(skipplus.WholeLine, c.now); dark != 1 {
+		t.Errorf("the list has %d dark, and the history %v", dark, replay(t, c.History, c.now))
+	}
+}
+
 func TestATrimmedHistoryRefusesOldCursorsAndStillAddsUpToThePicture(t *testing.T) {
 	dir := t.TempDir()
 	c := startChronicler(t, dir, noon).tell(watch.Up, 1000).tell(watch.Down, 1000).store()
