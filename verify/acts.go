@@ -31,6 +31,8 @@ var acts = []act{
 	{phase: phase{Name: "garbage", Merges: true, Junk: true}, deal: (*schedule).garbage, afterRepair: (*schedule).restAndProbe},
 	{phase: phase{Name: "stalls", Local: true}, deal: (*schedule).stalls, stream: 11},
 	{phase: phase{Name: "center", Merges: true}, deal: (*schedule).cutCenterOff, stream: 12},
+	{phase: phase{Name: "history"}, deal: (*schedule).history, stream: 15},
+	{phase: phase{Name: "register", Merges: true}, deal: (*schedule).register, stream: 16},
 	{phase: phase{Name: "merge", Merges: true, Junk: true}, deal: (*schedule).merge, afterRepair: (*schedule).stayMerged, stream: 13},
 	{phase: phase{Name: "mixed links"}, deal: (*schedule).stormOnMixedLinks, afterRepair: (*schedule).rest, stream: 14},
 }

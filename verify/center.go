@@ -35,6 +35,9 @@ func (s *schedule) cutCenterOff() {
 		q, about := anyQuestion(), s.oneOf(s.line)
 		return func() { s.askBoth(first, second, q, about) }
 	})
+	s.scan(200*time.Millisecond, centerCutTime+scanAfterHeal, func() func() {
+		return s.asking("stream", slices.Concat(center, town), streamed(listFeeder), s.oneOf(s.line))
+	})
 	s.count("control center cut off", center[0])
 	s.expectWarning(center[0], centerCutTime, "a cut from nearly all the fleet", "partitioned", "isolated")
 	heal := s.cut(sides, parts(s.liveIDs(), sides, nil))

@@ -31,7 +31,7 @@ type reply struct {
 	waited     time.Duration
 }
 
-// call sends an optional JSON body to an agent's API, and decodes the answer if into is not nil.
+// call sends an optional JSON body to an agent's API, and decodes the answer if into is not nil. A function there reads it instead.
 func call(method, api, path string, body, into any) (reply, error) {
 	var r reply
 	var text bytes.Buffer
@@ -56,6 +56,10 @@ func call(method, api, path string, body, into any) (reply, error) {
 	}
 	defer response.Body.Close()
 	r = reply{response.StatusCode, response.Header.Get("Retry-After"), time.Duration(waited.Load())}
+	if read, streams := into.(func(io.Reader) error); streams {
+		r.waited = 0 // That was only the wait for the first line.
+		return r, read(response.Body)
+	}
 	got, err := io.ReadAll(response.Body)
 	if err == nil && into != nil {
 		err = json.Unmarshal(got, into)
@@ -83,8 +87,12 @@ func (f *fleet) ask(origin *agent, r request, path string) request {
 	if r.Timeout > 0 {
 		path += "&timeout=" + r.Timeout.String()
 	}
+	var into any = &r.Answer
+	if r.Streamed {
+		into = func(body io.Reader) error { return f.readStream(&r, body) }
+	}
 	r.Origin, r.During.From = origin.index, f.now()
-	got, err := call(http.MethodGet, origin.api, path, nil, &r.Answer)
+	got, err := call(http.MethodGet, origin.api, path, nil, into)
 	r.During.To, r.Code, r.RetryAfter, r.Waited = f.now(), got.code, got.retryAfter, got.waited
 	if err != nil {
 		r.Failure = err.Error()
@@ -146,12 +154,17 @@ func (f *fleet) follow(a *agent, ranges []idRange) {
 	f.locked(func() { a.Watch = w })
 }
 
-func (f *fleet) readEvents(w *watch, address string) error {
-	req, err := http.NewRequestWithContext(context.Background(), http.MethodGet, address, nil)
+// openStream sets no time limit of its own.
+func openStream(ctx context.Context, address string) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	response, err := (&http.Client{Transport: web.Transport}).Do(req)
+	return (&http.Client{Transport: web.Transport}).Do(req)
+}
+
+func (f *fleet) readEvents(w *watch, address string) error {
+	response, err := openStream(context.Background(), address)
 	if err != nil {
 		return err
 	}

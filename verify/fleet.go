@@ -47,6 +47,7 @@ type fleet struct {
 	rec     *record
 	agents  []*agent
 	running map[id]*agent
+	centers []id // They start with a standing picture of the whole fleet.
 	touched []id // Gateways in the order in which something happened to them.
 }
 
@@ -101,8 +102,15 @@ func (f *fleet) start(i id, slot int, disk string, seedSlots ...int) {
 	f.must(f.prepareDisk(i, disk))
 	a := f.newLife(i, slot, disk)
 	a.api = fmt.Sprintf("127.1.%d.%d:7471", a.index>>8, a.index&0xff)
-	a.cmd = exec.Command("nice", "-n", "15", f.programOf(i), "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
+	program, role := f.programOf(i), []string(nil)
+	f.locked(func() {
+		if slices.Contains(f.centers, i) {
+			program, role = f.program, []string{"--picture", "0/0"}
+		}
+	})
+	a.cmd = exec.Command("nice", "-n", "15", program, "agent", "--id", i.String(), "--listen", a.Address, "--api", a.api,
 		"--data", f.dataDir(i), "--key-file", f.keyFile(), "--allow-faults")
+	a.cmd.Args = append(a.cmd.Args, role...)
 	for _, seed := range seedSlots {
 		a.cmd.Args = append(a.cmd.Args, "--seed", slotAddress(seed))
 	}

@@ -53,6 +53,7 @@ func judge(rec *record) []violation {
 	for _, l := range rec.Lives {
 		c.judgeWatch(l)
 		c.judgeGasp(l)
+		c.judgeHistory(l)
 	}
 	for i := range rec.Vigils {
 		c.judgeVigil(&rec.Vigils[i])
@@ -151,9 +152,12 @@ func (c *court) judgeRequest(r *request) {
 	}
 	c.judgeSilent(r)
 	c.judgeMark(r)
-	if r.isLookup() {
+	switch {
+	case r.isLookup():
 		c.judgeLookup(r)
-	} else {
+	case r.Streamed:
+		c.judgeStream(r)
+	default:
 		c.judgeRange(r)
 	}
 }
@@ -200,6 +204,9 @@ func wellFormed(r *request) bool {
 	case complete:
 		return r.Code == http.StatusOK && !r.isLookup()
 	case retry:
+		if len(r.Lines) > 0 {
+			return r.Code == http.StatusOK && r.Answer.Reason != ""
+		}
 		_, err := strconv.ParseUint(r.RetryAfter, 10, 32)
 		return r.Code == http.StatusServiceUnavailable && err == nil && r.Answer.Reason != ""
 	}

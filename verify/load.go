@@ -10,14 +10,14 @@ import (
 	"time"
 )
 
-// stream is one kind of request, sent at random times whatever is outstanding.
-type stream struct {
+// flow is one kind of request, sent at random times whatever is outstanding.
+type flow struct {
 	perGatewaySecond float64
 	draw             func(origin *agent) (send func())
 }
 
-// streams are the field's load, three crowds, and extra requests aimed at whatever has just happened.
-func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
+// flows are the field's load, three crowds, and extra requests aimed at whatever has just happened.
+func (f *fleet) flows(p *plan, random *rand.Rand) []flow {
 	const field, commandsPerSecond = 1.0 / 3, 5
 	anyone := func() id { return p.line[random.IntN(len(p.line))] }
 	rank := newZipf(len(p.line))
@@ -59,7 +59,7 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 			}
 		}
 	}
-	return []stream{
+	return []flow{
 		{field * 0.85, lookups("zipf", func() id { return p.popular[rank.draw(random)] })},
 		{field * 0.05, asking(lookup, untilAnsweredInCalm)("absent", func() id { return []id{anyone() + 1, id(random.Uint64()), p.founders[0]}[random.IntN(3)] })},
 		{field * 0.10, feeders("feeder", anyone)},
@@ -76,6 +76,8 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 			a, b, limit := anyone(), anyone(), []int{16, 64, 256}[random.IntN(3)]
 			return func() { f.listPages(origin, min(a, b), max(a, b), limit) }
 		}},
+		{0.01, asking(streamed(listFeeder), untilAnsweredInCalm)("stream", anyone)},
+		{0.01, asking(streamed(listFeeder), f.insist)("stream", nearTrouble)},
 	}
 }
 
@@ -83,17 +85,17 @@ func (f *fleet) streams(p *plan, random *rand.Rand) []stream {
 func (f *fleet) load(ctx context.Context, p *plan, random *rand.Rand) {
 	var outstanding sync.WaitGroup
 	defer outstanding.Wait()
-	streams := f.streams(p, random)
-	due := make([]time.Duration, len(streams))
+	flows := f.flows(p, random)
+	due := make([]time.Duration, len(flows))
 	for i := range due {
 		due[i] = f.now()
 	}
 	for ctx.Err() == nil {
 		next := slices.Index(due, slices.Min(due))
 		f.sleepUntil(due[next])
-		due[next] += time.Duration(random.ExpFloat64() / streams[next].perGatewaySecond / float64(len(p.line)) * float64(time.Second))
+		due[next] += time.Duration(random.ExpFloat64() / flows[next].perGatewaySecond / float64(len(p.line)) * float64(time.Second))
 		if origin := f.listener(p.line[random.IntN(len(p.line))]); origin != nil {
-			outstanding.Go(streams[next].draw(origin))
+			outstanding.Go(flows[next].draw(origin))
 		}
 	}
 }

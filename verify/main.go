@@ -19,8 +19,9 @@ const (
 	exitFailed = 2
 	exitLoaded = 3
 
-	minGateways = 100
-	maxGateways = 2000
+	// The phases that --only can name need fewer victims than the others.
+	minGateways, minGatewaysForSome = 100, 30
+	maxGateways                     = 2000
 )
 
 type options struct {
@@ -37,7 +38,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.program, "fernmoor", "bin/fernmoor", "the program to check")
 	flag.StringVar(&o.other, "other", "", "another build, which half of the agents run")
-	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, stalls, center, merge and mixed links")
+	flag.StringVar(&o.only, "only", "", "play only the cold start and these phases, with commas between: any of cold start, stalls, center, history, register, merge and mixed links")
 	flag.StringVar(&o.out, "out", "out/verify", "where each run gets a folder for its record and logs")
 	flag.IntVar(&o.gateways, "gateways", 1000, "agent processes")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the ids, the faults and the load")
@@ -63,8 +64,8 @@ func dispatch(o options) (int, error) {
 		}
 		return verdict(rec), nil
 	}
-	if o.gateways < minGateways || o.gateways > maxGateways {
-		return 0, fmt.Errorf("--gateways must be from %d to %d", minGateways, maxGateways)
+	if o.gateways < minGatewaysForSome || o.only == "" && o.gateways < minGateways || o.gateways > maxGateways {
+		return 0, fmt.Errorf("--gateways must be from %d to %d, or from %d with --only", minGateways, maxGateways, minGatewaysForSome)
 	}
 	if _, err := os.Stat(o.program); err != nil {
 		return 0, fmt.Errorf("run make build first: %w", err)

@@ -41,7 +41,7 @@ func (s *schedule) merge() {
 		s.must(s.storeRoster(i, known))
 	}
 	each(others, func(n int, i id) { s.start(i, slotOf(i), keptDisk, slotOf(others[(1+min(n, 1))%2])) })
-	s.awaitFounding(others)
+	s.awaitJoins(others)
 
 	s.count("merge of two fleets", s.hot)
 	s.takeDown(others[1], syscall.SIGTERM)
@@ -53,6 +53,7 @@ func (s *schedule) merge() {
 	s.scan(25*time.Millisecond, mergeScanTime, func() func() { return s.asking("merge", ours, listAround, s.oneOf(strangers)) })
 	s.scan(100*time.Millisecond, mergeScanTime, func() func() { return s.asking("merge", ours, lookup, s.oneOf(others)) })
 	s.scan(100*time.Millisecond, mergeScanTime, func() func() { return s.asking("merge", others, listFeeder, s.oneOf(ours)) })
+	s.scan(200*time.Millisecond, mergeScanTime, func() func() { return s.asking("stream", ours, streamed(listAround), s.oneOf(strangers)) })
 }
 
 func (s *schedule) stayMerged(phase) { s.watchCalm(s.now() + mergedTime) }
@@ -98,15 +99,15 @@ func (f *fleet) storeRoster(holder id, ids []id) error {
 	return os.WriteFile(filepath.Join(f.dataDir(holder), "roster"), binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text)), 0o600)
 }
 
-// awaitFounding waits until a new fleet's gateways are all acknowledged.
-func (s *schedule) awaitFounding(members []id) {
+// awaitJoins waits until some gateways are all acknowledged.
+func (s *schedule) awaitJoins(members []id) {
 	unacknowledged := func(i id) (waits bool) {
 		s.locked(func() { waits = s.running[i].Serves.From == never })
 		return waits
 	}
 	for deadline := s.now() + repairLimit(len(members)); slices.ContainsFunc(members, unacknowledged); time.Sleep(surveyGap) {
 		if s.now() > deadline {
-			s.saw("P2", "a second fleet of %d was not founded in time", len(members))
+			s.saw("P2", "%d gateways were not all acknowledged in time", len(members))
 			return
 		}
 	}

@@ -102,8 +102,9 @@ type life struct {
 	CutOff     bool          // It started while cut off, and had the means to know.
 	Looping    bool          // It is one turn of a crash loop.
 	Outages    []outage
-	Watch      *watch     `json:",omitempty"`
-	Sent       []datagram `json:"-"`
+	Watch      *watch        `json:",omitempty"`
+	History    []storedEvent `json:",omitempty"`
+	Sent       []datagram    `json:"-"`
 }
 
 // touched tells whether any outage of the life may overlap s.
@@ -163,12 +164,14 @@ type request struct {
 	Origin     int // An index into record.Lives.
 	From, To   id
 	Limit      int
+	Streamed   bool          `json:",omitempty"`
 	Timeout    time.Duration `json:",omitempty"` // 0 leaves it to the default.
 	During     span
 	Waited     time.Duration // As the kernel saw it, or 0 if unknown.
 	Code       int
 	RetryAfter string `json:",omitempty"`
 	Failure    string `json:",omitempty"`
+	Lines      []line `json:",omitempty"` // Those of a stream, but for the last.
 	Answer     answer
 }
 

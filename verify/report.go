@@ -19,6 +19,7 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 	}
 	printRequests(w, rec)
 	printCoverage(w, rec)
+	printPhases(w, rec, violations)
 	counts, inDoubt := map[string]int{}, 0
 	for _, v := range violations {
 		counts[v.Promise]++
@@ -31,7 +32,7 @@ func printReport(w io.Writer, rec *record, violations []violation) {
 	for _, promise := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Fprintf(w, ", %s: %d", promise, counts[promise])
 	}
-	fmt.Fprintln(w)
+	fmt.Fprintf(w, ". %v.\n", rec.refusalsIn(span{0, never}))
 	if inDoubt > 0 {
 		fmt.Fprintf(w, "The machine was too loaded to judge the timing of %d of them. They still count: run this seed on a quieter or larger one.\n", inDoubt)
 	}
@@ -51,7 +52,7 @@ func printRequests(w io.Writer, rec *record) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(table, "\nrequests\tsent\t%s\t%s\t%s\t%s\tno answer\t\n", found, notFound, complete, retry)
-	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "insistent", "center", "merge", "total"} {
+	for _, tag := range []string{"zipf", "hot", "warm", "near trouble", "arrival", "absent", "feeder", "hot feeder", "page", "stream", "insistent", "center", "merge", "total"} {
 		n := outcomes[tag]
 		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t\n", tag, n["sent"], n[found], n[notFound], n[complete], n[retry], n[unanswered])
 	}
