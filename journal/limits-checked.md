@@ -1,7 +1,7 @@
 # Which limits are real
 
 Several pages argue that no protocol can tell two runs apart. A model that wrote none of them asked three things of each: whether the runs look the same to the one who answers,
-whether the limit is stated no wider than the argument proves, and whether a fix is left untried. It read the pages, the code and the checker, and replayed none of the runs.
+whether the limit is stated no wider than the argument proves, and whether a fix is left untried. It read the pages, the code and the checker, and replayed none of the runs. Another did so for [addresses and returns](#addresses-and-returns), with replays.
 
 The commonest mistake was to show that two runs look alike *until today's verdict*. That proves a limit only if they go on doing so for longer than the promises let an answer wait. Otherwise it is a choice of speed.
 
@@ -25,6 +25,27 @@ The manual's rows on size, slow links and 0.5.0 state costs, and claim no imposs
 | [A pair that a restart merges](bugs/n-pair-merged-by-a-restart.md) | The runs are the same until the first datagram arrives. But "a start can always come later than the wait" does not help: a request that was sent before the start may rightly be denied, and the checker excuses it | Hold every denial for the longest delay and the word's spread. That slows every not-found |
 | [The first denials of a cut](bugs/k08-first-denials-of-a-cut-unmarked.md) | The runs part within a fade, and no promise wants the denial before then. When the rest are first called is also this protocol's choice | Hold a denial while most calls are unanswered. An earlier hold cost 1.6 s |
 | [One slow way left](bugs/k03-one-slow-way-left.md), and the first case of [the last view](bugs/k05-block-and-then-the-last-view.md) | [The argument](vetoes.md#what-no-wait-can-mend) holds if the way crashes or loses every datagram, which P8 does not cover. A fade ends within 1.5 s, and the traced case of each has one fade and no other fault of the gateway or its way | The longer waits that both pages name, in all fleets. The last view's second case has no argument, and no fix was tried |
-| [A return behind a cut](bugs/n-unseen-return-stays-retired.md) | The same datagrams cross, but each side can measure how long ago its event was. And a doubt could end in `dark`, which hides nobody | Name the last known run in each retirement, or compare ages at the heal |
 
 All of these are open bugs.
+
+## Addresses and returns
+
+**[A return behind a cut](returns.md#what-is-left) is a limit only with two power cuts.**
+
+- *Do the runs look the same?* Not as they were given. They had one power cut, after the gateway's death. But both sides saw the cut begin. The far side can measure how long after that the gateway ran, the near side how long after that it was retired, and both can store it.
+  The runs are alike only if one side was also without power between the cut's start and its event. A storm that takes a site's power and its backhaul at once does that. It also assumes that no clock of the day is trusted.
+- *The manual* gave the missing clock as the reason for every restart, and asked that "a whole side" restart. The gateway's neighbors are enough, and so is a restart of their processes. It now says so.
+- *Untried:* storing sightings and ages. The case with one restart is [an open bug](bugs/n-restart-hides-a-return.md).
+
+**[A gateway with only a shared LAN](addresses.md#limits) is a limit only if no two machines have one address.**
+
+- *Do the runs look the same?* Yes, and for good, if the address is unused at the other sites. They do not if a machine with no agent has it there, such as a protection relay, or a gateway whose agent is stopped. That answers ARP, and often refuses the datagram. It is also the only case in which the address leads a caller to a wrong machine.
+- *The manual* says "no two gateways", which is wider. It also says that such a gateway is found. On real agents it [hardly ever joined](bugs/n-split-lan-keeps-a-gateway-out.md). P8 owes a found only to one that has.
+- *Untried:* taking a refusal from the address of a gateway that answers by relay as proof, and marking an answer whose address the asker does not reach. Such a mark would be true in both runs.
+
+**[A lone gateway behind a masquerading router](addresses.md#limits) is a limit.**
+
+- *Do the runs look the same?* Yes. Both were played among six real agents. In both, all five others found the gateway at the router's address, and it warned neither `replies_only` nor `unreachable_address`. In so small a fleet it writes to everybody.
+  They differ only in whether its other ports can be reached there.
+- *The manual* asks for no NAT, and gives the rule for a translated address, which is no wider. That a fleet of two needs `--advertise` follows from wanting two witnesses, and is a choice.
+- *Untried:* none within the protocol. A gateway could warn whenever it gives out an address that is neither its machine's nor advertised.

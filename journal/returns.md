@@ -38,4 +38,4 @@ In one, the gateway was retired a minute before it started, and in the other a m
 No steady clock runs while the power is off, so each gateway sees the same in both. The same holds if it is the near side that restarts.
 Ending that doubt in `dark` would undo the retirement of every gateway that a storm destroyed whenever its feeder came back, and would let an old disk overrule a decision. So the retirement stands.
 
-The limit as built is a little wider than this argument: a restart of the process alone forgets too, though the machine's steady clock runs on. It still needs every witness, or nearly every holder, to restart within one cut.
+[A check](limits-checked.md#addresses-and-returns) found that this needs a second power cut, before the run: otherwise the far side can measure from the start of the cut. With one, or with a restart of the process alone, it is [an open bug](bugs/n-restart-hides-a-return.md).

@@ -1,6 +1,6 @@
 # A retired gateway that returns and dies unwatched stays retired
 
-Status: fixed. A return behind a cut still undoes nothing if one whole side restarts before the heal. That is [argued](../returns.md#what-is-left) to be a limit, and nobody else has checked the argument yet.
+Status: fixed. [A restart before the heal](n-restart-hides-a-return.md) can still hide a return behind a cut.
 
 ## Found by
 

@@ -1,0 +1,25 @@
+# A restart during a cut leaves a gateway retired that has run since
+
+Status: open. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
+
+## Found by
+
+The register's author, who took all of it for a limit, and a model that checked the argument.
+
+## How it showed
+
+A gateway is retired during a cut. Behind the cut it then runs for a minute, and dies. Before the heal, its neighbors restart, or else those that hold the retirement do. If the control center is cut off alone, that is one agent.
+The gateway stays retired, so a complete outage list leaves it out. All four simulated runs did so.
+
+## Cause
+
+A sighting, and a retirement's age, are kept only in memory.
+
+## Not tried
+
+- Store both as times after a moment that the two sides share, such as the last reading of a steady clock that the fleet passes along. That needs new fields on the wire and on disk, and a bound on drift.
+- Store them by the machine's steady clock, with its boot id. That mends only a restart of the process.
+
+## Test
+
+`TestAReturnBehindACutOutlastsARestart` in protocol/register.

@@ -1,0 +1,22 @@
+# A gateway with only a shared LAN never joins, and does not say why
+
+Status: open.
+
+## Found by
+
+A model that replayed [a stated limit](../limits-checked.md#addresses-and-returns) on real agents.
+
+## How it showed
+
+Three sites had the LAN 10.0.0.0/24, with no address twice, and a flat uplink that ranks alike. The manual says that a gateway with only the LAN is then found through relays.
+
+In 7 runs of about a minute, one lookup of over 150 found such a gateway. Where their status was read, they had not joined, and warned `isolated` and at times `relayed`, whose next steps do not name the cause. None was seen to warn `unreachable_address`.
+In an eighth run, the first gateway with an uplink took 20 s to join.
+
+## Cause
+
+Not traced. Its status had the address `[::]:7470`, four evictions and no neighbor.
+
+## Test
+
+`TestAGatewayWithOnlyASplitLANIsFoundOrSaysWhyNot` in cmd/fernmoor.
