@@ -61,6 +61,9 @@ func (w *Watch) Lagging() bool { return period(w.said.lag) >= NotableLag }
 // Jam reports whether it last said that its link may jam without warning, and whether it has.
 func (w *Watch) Jam() (fragile, jammed bool) { return w.said.fragile, w.said.fragile && w.said.flooded }
 
+// Lossy reports whether it has said that it is losing tries.
+func (w *Watch) Lossy() bool { return w.said.loss > 0 }
+
 // Choked reports whether it has said that it is fragile, and that it is losing tries.
 func (w *Watch) Choked() bool { return w.said.fragile && w.said.loss > 0 }
 
