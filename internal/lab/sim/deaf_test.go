@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
@@ -52,5 +51,5 @@ func TestAGatewayThatARotationShutsOutDoesNotHoldUpItsFeeder(t *testing.T) {
 		s.others[i].SetKeys(fresh, FleetKey)
 		s.RunFor(between)
 	}
-	knownbug.Always(t, "n-rotation-holds-a-feeder", s.refusals(calls))
+	f.must(f.refusals(calls))
 }
