@@ -23,6 +23,7 @@ import (
 type runFlags struct {
 	out                 string
 	simulated, roofline bool
+	certificates        bool
 	simulator           simFlags
 	workers             workerFlags
 	seed                uint64
@@ -43,12 +44,17 @@ func newRunCommand() *cobra.Command {
 	command.Flags().BoolVar(&f.simulated, "sim", false, "play in the simulator")
 	command.Flags().Uint64Var(&f.seed, "seed", 1, "with --sim: the seed that the run replays from")
 	registerRoofline(command, &f.roofline)
+	registerCertificates(command, &f.certificates)
 	f.attempt.register(command)
 	f.simulator.register(command)
 	f.workers.register(command)
 	command.MarkFlagsMutuallyExclusive("sim", "per-process")
 	command.MarkFlagsMutuallyExclusive("sim", "profile")
 	return command
+}
+
+func registerCertificates(command *cobra.Command, wanted *bool) {
+	command.Flags().BoolVar(wanted, "certificates", false, "give each gateway a certificate, in place of a fleet key")
 }
 
 func registerRoofline(command *cobra.Command, wanted *bool) {
@@ -90,7 +96,7 @@ func (f *runFlags) simulate(command *cobra.Command, s *scenario.Scenario, gauge 
 	if err != nil {
 		return verdict.Result{}, err
 	}
-	options := sim.Options{Settings: sim.Settings{Seed: f.seed}, Attempt: f.attempt.longest}
+	options := sim.Options{Settings: sim.Settings{Seed: f.seed, Certificates: f.certificates}, Attempt: f.attempt.longest}
 	if gauge != nil {
 		options.Tap = gauge.Tap()
 	}

@@ -24,6 +24,8 @@ type disk struct {
 	fleet         gateway.FleetMemory
 	roster        gateway.Roster
 	retirements   register.Table
+	keyring       gateway.Keyring
+	keyringDue    bool
 	rate          int
 	saveAt, pause time.Duration
 }
@@ -57,7 +59,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
-	n.disk.retirements = register.Table{}
+	n.disk.retirements, n.disk.keyring = register.Table{}, gateway.Keyring{}
 }
 
 // SetGeneration dates the saved roster, as if its fleet had run for so many weeks.

@@ -54,6 +54,7 @@ func (d driver) Answer(answer search.Answer) {
 
 func (d driver) Notice(event base.Event) {
 	d.disk.planSave(d.now, d.random)
+	d.disk.keyringDue = d.disk.keyringDue || event.Kind == base.EventRegisterChanged
 	if d.world.OnEvent != nil {
 		d.observe(observation{event: event})
 	}
@@ -166,6 +167,9 @@ func (n *Node) act(action func()) {
 
 // advance lets the core work, and sets the timer for its next turn.
 func (n *Node) advance() {
+	if n.disk.keyringDue {
+		n.saveKeyring()
+	}
 	next := n.core.Advance(n.clock()) - n.clockOffset
 	n.meterTable()
 	if n.leaving && n.powerFailsAt == never && n.core.Left() {

@@ -20,6 +20,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/scenario"
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -53,6 +54,8 @@ type Settings struct {
 	// Workers is the most goroutines used. Zero means one.
 	Workers int
 	IPv6    bool
+	// Certificates gives each gateway one from World.Authority, in place of FleetKey.
+	Certificates bool
 }
 
 // World is a simulated network with its gateways. Its time starts at zero.
@@ -65,6 +68,8 @@ type World struct {
 	OnEvent func(at time.Duration, node *Node, event base.Event)
 	// Mischief may be changed at any time.
 	Mischief Mischief
+	// Authority is nil without Settings.Certificates.
+	Authority *issuer.Authority
 
 	settings Settings
 	now      time.Duration
@@ -94,6 +99,9 @@ type World struct {
 // NewWorld returns an empty world.
 func NewWorld(settings Settings) *World {
 	w := &World{settings: settings, leastDelay: time.Second}
+	if settings.Certificates {
+		w.Authority = issuer.New("fleet")
+	}
 	count := 1
 	if settings.Workers > 1 {
 		count = settings.Workers * shardsPerWorker
@@ -125,6 +133,9 @@ func (w *World) add(home *shard, id skipplus.ID, profile link.Profile) *Node {
 		baseProfile: profile, link: link.Link{Profile: profile},
 		source: *rand.NewPCG(w.settings.Seed, uint64(index+1)*0x9e3779b97f4a7c15),
 		wakeAt: never, powerFailsAt: never, process: process{turnAt: never, waitingSince: never, timerAt: never},
+	}
+	if w.Authority != nil {
+		n.Config.Keys, n.Config.Credentials = nil, w.Authority.Enroll(id)
 	}
 	n.random = rand.New(&n.source)
 	home.add(n)

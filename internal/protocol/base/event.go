@@ -40,6 +40,8 @@ type Counters struct {
 	Foreign, OtherVersion, WrongKey, RetiredKey     uint64
 	// Unknown counts the messages skipped because only a later build knows their kind.
 	Unknown uint64
+	// Unproved counts those dropped because no signature came for the gateway that they spoke for.
+	Unproved uint64
 	// Requests of this gateway's own clients, by outcome.
 	Found, NotFound, Complete, Retry uint64
 	// GivenUp counts the searches that ended in retry, those of watches too.

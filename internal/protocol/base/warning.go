@@ -60,6 +60,12 @@ const (
 	WarnWrongKey WarningCode = "wrong_key"
 	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.
 	WarnRetiredKey WarningCode = "retired_key"
+	// WarnUntrusted: Peer has shown a certificate that no trusted authority has issued for its id.
+	WarnUntrusted WarningCode = "untrusted_certificate"
+	// WarnRevoked: this gateway's own certificate has been revoked.
+	WarnRevoked WarningCode = "revoked"
+	// WarnFleetKey: this gateway has a certificate, and its fleet still talks under the key of a key file.
+	WarnFleetKey WarningCode = "fleet_key_in_use"
 	// WarnOtherVersion: they arrive in a wire version that this build does not speak.
 	WarnOtherVersion WarningCode = "other_version"
 	// WarnDuplicateID: a gateway with this id runs at Peer too.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/search"
@@ -47,8 +48,12 @@ type Config struct {
 	// Steady says that the machine keeps its next hop's link-layer address through a lost carrier, and that the driver confirms it, or that it needs none.
 	// Verdicts on this gateway then allow nothing for ARP at its end.
 	Steady bool
-	// Keys are all accepted, and the first one seals. There must be at least one.
+	// Keys are all accepted, and the first one seals. There must be at least one, unless there are Credentials.
 	Keys []wire.Key
+	// Credentials, if set, are for ID in Network. With Keys as well, gateways that have only those are admitted until the first revocation.
+	Credentials *credential.Credentials
+	// Keyring is what Gateway.Keyring returned in an earlier run.
+	Keyring Keyring
 	// Seeds are tried until the gateway is in, and slowly ever after.
 	Seeds []netip.AddrPort
 	// SeedNames has, for each seed that was given as a name, those of Seeds that it stands for.

@@ -72,4 +72,5 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	h.port.Put(&m)
 	h.tenure.Vetoes.Accompany(n)
 	h.retirements.Accompany(n)
+	h.identity.accompany(n)
 }

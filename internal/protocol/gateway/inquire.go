@@ -80,7 +80,7 @@ func (h *hooks) Describe() wire.Condition {
 		Reachable: uint32(status.Reach.Now), Remembered: uint32(status.Reach.Before), SeedsSilent: status.Reach.SeedsSilent,
 		Traits: wire.Traits{Version: h.config.Version}, Boot: h.port.Boot(),
 	}
-	for _, key := range h.config.Keys {
+	for _, key := range (*Gateway)(h).Keys() {
 		condition.Keys = append(condition.Keys, wire.KeyFingerprint(key))
 	}
 	for _, warning := range status.Warnings {

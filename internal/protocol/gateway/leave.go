@@ -32,6 +32,7 @@ func (g *Gateway) Leave(now base.Time) {
 		return
 	}
 	g.farewell.begun, g.farewell.remaining = true, g.farewellOrder()
+	g.identity.leave()
 	g.inquiries.EndAll()
 	g.searches.Stop()
 }

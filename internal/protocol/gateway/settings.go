@@ -26,7 +26,10 @@ func (g *Gateway) Use(workspace *Workspace) {
 
 // SetKeys replaces Config.Keys.
 func (g *Gateway) SetKeys(keys []wire.Key) {
-	g.config.Keys = keys
+	if g.config.Keys = keys; g.identity != nil {
+		g.identity.keyring.SetFileKeys(keys)
+		return
+	}
 	g.port.SetKeys(keys)
 }
 

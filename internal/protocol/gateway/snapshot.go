@@ -66,6 +66,7 @@ func (g *Gateway) edgesInOrder() bool {
 }
 
 func (g *Gateway) currentWarnings(now base.Time) (warnings []base.Warning) {
+	warnings = g.identity.warnings()
 	isolated := g.Isolated()
 	// Clients pass over an agent that warns so. One whose searches are answered reaches others than its neighbors.
 	if isolated && now >= g.answeredUntil && !g.contacts.Twin.Yielded() {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 )
 
@@ -84,4 +85,16 @@ func (d *Decoder) Next(payload []byte) (Message, []byte, error) {
 		return nil, nil, ErrMalformed
 	}
 	return d.reused[kind], rest, nil
+}
+
+// All yields the messages of a payload that this build knows, up to any that is malformed.
+func (d *Decoder) All(payload []byte) iter.Seq[Message] {
+	return func(yield func(Message) bool) {
+		for len(payload) > 0 {
+			var message Message
+			if message, payload, _ = d.Next(payload); message != nil && !yield(message) {
+				return
+			}
+		}
+	}
 }

@@ -69,6 +69,7 @@ type Sealer struct {
 	nonce       [chacha20poly1305.NonceSizeX]byte
 	// retired keys, the newest first, only tell why a datagram is refused.
 	held, retired []keyed
+	openedWith    Key
 }
 
 // keyed has a key's ciphers.
@@ -151,6 +152,9 @@ func (s *Sealer) Open(buffer, datagram []byte) (Header, []byte, error) {
 	return Header{}, nil, ErrWrongKey
 }
 
+// OpenedWith returns the key of the last datagram that has opened.
+func (s *Sealer) OpenedWith() Key { return s.openedWith }
+
 // screen finds all that can be wrong with a datagram but its key.
 func (s *Sealer) screen(datagram []byte) error {
 	switch {
@@ -187,6 +191,7 @@ func (s *Sealer) setNonce(header Header) {
 func (s *Sealer) openWith(keys []keyed, buffer, sealed, associated []byte) ([]byte, bool) {
 	for _, key := range keys {
 		if payload, err := key.cipherFor(associated[0]).Open(buffer[:0], s.nonce[:], sealed, associated); err == nil {
+			s.openedWith = key.key
 			return payload, true
 		}
 	}

@@ -77,6 +77,9 @@ var spared = map[string]string{
 	"search.lobby.guests":      clients,
 	"search.Searches.stopped":  "it is the driver's order",
 
+	"keyring.Keyring.fileKeys": setting,
+	"keyring.exchange.sending": scratch,
+
 	"watch.Publisher.Parts":   wiring,
 	"watch.Publisher.run":     "it is fixed at the start",
 	"watch.Publisher.profile": setting,
@@ -107,15 +110,19 @@ func init() {
 		"wire.Asker": drawn(func(s Scrambler) wire.Asker {
 			return wire.Asker{Origin: s.pointer().Address, Ticket: wire.Ticket{Search: s.Uint32()}}
 		}),
-		"base.Self":  self,
-		"roster.Set": idSet,
-		"wire.Note":  drawn(func(s Scrambler) wire.Note { return wire.Note(make([]byte, s.IntN(8))) }),
-		"peer.State": below(3), // a neighbor leaves the table as it enters a later one
+		"base.Self":            self,
+		"roster.Set":           idSet,
+		"wire.Note":            drawn(func(s Scrambler) wire.Note { return wire.Note(make([]byte, s.IntN(8))) }),
+		"credential.PublicKey": func(s Scrambler, v reflect.Value) { v.SetString(string(make([]byte, anyOf(s, 0, 32, 65)))) },
+		"peer.State":           below(3), // a neighbor leaves the table as it enters a later one
 	}
 	fieldRules = map[string]rule{
 		"base.Self.warnings":          warnings,
 		"session.Port.header":         header,
 		"pacer.parcel.payload":        payload,
+		"gateway.Gateway.identity":    ifAny,
+		"proof.parcel.payload":        payload,
+		"proof.held.messages":         payload,
 		"overlay.Table.Neighbors":     links,
 		"overlay.Hints.Entries":       altered,
 		"overlay.addressBook.packed":  damaged,
@@ -142,6 +149,13 @@ func below(limit uint64) rule {
 func seldom(s Scrambler, v reflect.Value) {
 	if s.oneIn(4) {
 		s.set(v)
+	}
+}
+
+// ifAny is for a part that the settings give a gateway, or do not.
+func ifAny(s Scrambler, v reflect.Value) {
+	if !v.IsNil() {
+		s.set(v.Elem())
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/contact"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -33,6 +34,7 @@ func peer(id skipplus.ID) wire.Pointer {
 func busyGateway(t *testing.T) *gateway.Gateway {
 	g := gateway.New(0, gateway.Config{
 		ID: 1, Address: peer(1).Address, Keys: []wire.Key{{1}}, Round: gateway.DefaultRound, Budget: gateway.DefaultBudget,
+		Network: skipplus.DefaultNetwork, Credentials: issuer.New("fleet").Enroll(1),
 		Seeds: []netip.AddrPort{peer(3).Address},
 	}, idle{})
 	g.Plant(0, []contact.Planted{{Pointer: peer(2)}}, false)

@@ -29,6 +29,8 @@ func (s Scrambler) set(v reflect.Value) {
 		s.eachEntry(v)
 	case v.Kind() == reflect.Slice:
 		s.queue(v)
+	case v.Kind() == reflect.Map:
+		s.cache(v)
 	case v.Kind() == reflect.Pointer:
 		s.optional(v)
 	case v.Kind() == reflect.Struct && ofTheCore(v.Type()):
@@ -99,6 +101,19 @@ func (s Scrambler) queue(table reflect.Value) {
 	}
 	setEntries(table, entries)
 	s.disorder(table)
+}
+
+// cache loses entries, has junk under true keys, and gains junk ones.
+func (s Scrambler) cache(table reflect.Value) {
+	keys, next := table.MapKeys(), reflect.MakeMap(table.Type())
+	slices.SortFunc(keys, func(a, b reflect.Value) int { return strings.Compare(fmt.Sprint(a), fmt.Sprint(b)) })
+	for _, key := range keys {
+		next.SetMapIndex(key, anyOf(s, table.MapIndex(key), s.fresh(table.Type().Elem()), reflect.Value{}))
+	}
+	for range s.IntN(4) {
+		next.SetMapIndex(s.fresh(table.Type().Key()), s.fresh(table.Type().Elem()))
+	}
+	table.Set(next)
 }
 
 // disorder swaps two entries, half the time, and as often puts a double of one anywhere.

@@ -1,0 +1,141 @@
+package credential
+
+import (
+	"crypto"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// ErrUntrusted says that a certificate is of another authority, or forged.
+var ErrUntrusted = errors.New("no trusted authority has issued it")
+
+// Trust is whose word counts in one network. It never changes.
+type Trust struct {
+	network string
+	roots   *x509.CertPool
+	// issuers has the subjects of the roots, by their tags.
+	issuers  map[[serialAt]byte][]byte
+	revokers []PublicKey
+}
+
+// NewTrust takes authorities, which may issue and revoke, and the certificates that they have issued to a [RevokerName].
+func NewTrust(network string, certificates []*x509.Certificate) (*Trust, error) {
+	t := &Trust{network: network, roots: x509.NewCertPool(), issuers: map[[serialAt]byte][]byte{}}
+	for _, c := range certificates {
+		if c.IsCA {
+			t.roots.AddCert(undated(c))
+			t.issuers[tagOf(c.RawSubject)] = c.RawSubject
+		}
+	}
+	if len(t.issuers) == 0 {
+		return nil, errors.New("it has no authority's certificate")
+	}
+	for _, c := range certificates {
+		key, err := PublicKeyOf(c.PublicKey)
+		if !c.IsCA {
+			if err = errors.Join(err, t.checkRevoker(c)); err != nil {
+				return nil, fmt.Errorf("the certificate of %.120q: %w", c.Subject, err)
+			}
+		}
+		if err == nil {
+			t.revokers = append(t.revokers, key)
+		}
+	}
+	return t, nil
+}
+
+func (t *Trust) checkRevoker(c *x509.Certificate) error {
+	if c.Subject.CommonName != revokerName || !slices.Equal(c.Subject.OrganizationalUnit, []string{t.network}) {
+		return fmt.Errorf("it is neither an authority's, nor for %q", RevokerName(t.network))
+	}
+	return t.verify([]*x509.Certificate{c})
+}
+
+func undated(c *x509.Certificate) *x509.Certificate {
+	always := *c
+	always.NotBefore, always.NotAfter = firstDay, lastDay
+	return &always
+}
+
+func (t *Trust) verify(chain []*x509.Certificate) error {
+	options := x509.VerifyOptions{Roots: t.roots, Intermediates: x509.NewCertPool(), CurrentTime: lastDay, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(undated(c))
+	}
+	if _, err := undated(chain[0]).Verify(options); err != nil {
+		return fmt.Errorf("%w: its issuer is %.120q: %w", ErrUntrusted, chain[0].Issuer, err)
+	}
+	return nil
+}
+
+// Network returns the name of the network.
+func (t *Trust) Network() string { return t.network }
+
+// Holder is what a trusted certificate says.
+type Holder struct {
+	ID     skipplus.ID
+	Number Number
+	Key    PublicKey
+}
+
+// Check takes a chain as it travels, and returns its holder if it is trusted for this id. It knows of no revocation.
+func (t *Trust) Check(id skipplus.ID, packed []byte) (Holder, error) {
+	if len(packed) > MaxChainBytes {
+		return Holder{}, fmt.Errorf("its chain has %d bytes: the most is %d, so list the intermediate CAs among the trusted", len(packed), MaxChainBytes)
+	}
+	if len(packed) == ShortBytes && t.issuers[[serialAt]byte(packed)] == nil {
+		return Holder{}, ErrUntrusted
+	}
+	chain, err := x509.ParseCertificates(t.unpack(id, packed))
+	if err != nil || len(chain) == 0 {
+		return Holder{}, errors.Join(errors.New("it is no certificate"), err)
+	}
+	network, named, err := ParseName(chain[0].Subject)
+	if err != nil {
+		return Holder{}, err
+	}
+	if network != t.network || named != id {
+		return Holder{}, fmt.Errorf("it is for %v in the network %.80q", named, network)
+	}
+	key, err := PublicKeyOf(chain[0].PublicKey)
+	if err = errors.Join(err, t.verify(chain)); err != nil {
+		return Holder{}, err
+	}
+	return Holder{id, NumberOf(id, chain[0].SerialNumber), key}, nil
+}
+
+// Credentials are one gateway's. They never change.
+type Credentials struct {
+	Holder
+	Trust *Trust
+	// Chain is its certificate as it travels.
+	Chain   []byte
+	private crypto.Signer
+}
+
+// New checks that a chain, which must not be empty, is trusted and goes with a key.
+func New(trust *Trust, chain []*x509.Certificate, key crypto.Signer) (*Credentials, error) {
+	_, id, err := ParseName(chain[0].Subject)
+	if err != nil {
+		return nil, err
+	}
+	// What every gateway has need not travel.
+	for len(chain) > 1 && trust.verify(chain[:len(chain)-1]) == nil {
+		chain = chain[:len(chain)-1]
+	}
+	c := &Credentials{Trust: trust, Chain: trust.pack(id, chain), private: key}
+	if c.Holder, err = trust.Check(id, c.Chain); err != nil {
+		return nil, err
+	}
+	if public, _ := PublicKeyOf(key.Public()); public != c.Key {
+		return nil, errors.New("it is not for the private key beside it")
+	}
+	return c, nil
+}
+
+// Sign signs in the gateway's name.
+func (c *Credentials) Sign(s Statement) []byte { return s.Sign(c.private) }

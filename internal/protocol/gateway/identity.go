@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"errors"
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/keyring"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/watch"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// identity is the layers that only a gateway with a certificate has. Nil has all the methods, and changes nothing.
+type identity struct {
+	guard   proof.Guard
+	keyring keyring.Keyring
+}
+
+// Keyring is a gateway's revocations and group key.
+type Keyring = keyring.Saved
+
+func (g *Gateway) wireIdentity() {
+	own := g.config.Credentials
+	if own == nil {
+		return
+	}
+	id := new(identity)
+	g.identity = id
+	id.guard.Init(proof.Parts{
+		Self: &g.self, Port: &g.port, Pacer: &g.pacer, Table: &g.table, Own: own, Revoked: id.keyring.Revoked, Lenient: id.keyring.Lenient,
+		Raises: func(m *wire.Update) bool { return watch.WouldRaise(&g.watcher, m) },
+		Read:   func(from *session.Sender) { _ = g.read(from) }, // What is malformed is lost in any case.
+	})
+	id.keyring.Init(keyring.Parts{
+		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
+		Rekeyed: func() { g.Reconnect(g.self.Now) },
+		Revised: func() {
+			for _, n := range g.table.Neighbors {
+				if id.guard.Barred(n.Pointer, n.Boot) {
+					g.detector.Probe(n)
+				}
+			}
+		},
+	}, g.config.Keys, g.config.Keyring)
+	g.config.Keyring = Keyring{}
+	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {
+		return id.guard.Notarize(to, messages, room), id.keyring.SealerFor(to, messages)
+	})
+}
+
+// Keyring returns what to keep on disk of that, at no cost.
+func (g *Gateway) Keyring() Keyring {
+	if g.identity == nil {
+		return Keyring{}
+	}
+	return g.identity.keyring.Saved()
+}
+
+// Revoke takes in revocations that the driver has checked, and spreads them. The gateway must have credentials.
+func (g *Gateway) Revoke(now base.Time, entries ...register.Entry) {
+	g.setClock(now)
+	g.identity.keyring.Write(entries...)
+}
+
+// Keys returns those that are accepted. The first one seals.
+func (g *Gateway) Keys() []wire.Key {
+	if g.identity == nil {
+		return g.config.Keys
+	}
+	return g.identity.keyring.Keys()
+}
+
+// takes is shown how a datagram has opened, and reports whether it has dealt with it.
+// A revoked gateway hears nobody, so that it does not take those who shun it for dead.
+func (id *identity) takes(from *session.Sender, datagram []byte, err error) bool {
+	switch {
+	case id == nil:
+		return false
+	case id.keyring.Revoked(id.keyring.Own.Number):
+		return true
+	case err == nil:
+		id.keyring.Opened(from)
+	case errors.Is(err, wire.ErrWrongKey) || errors.Is(err, wire.ErrRetiredKey):
+		if id.keyring.OnUnopened(from.Source, datagram) {
+			return true
+		}
+		if !id.keyring.Lenient() {
+			id.keyring.Self.Counters.WrongKey++ // It needs no warning: its sender is given the key, or told why not.
+			return true
+		}
+	}
+	return false
+}
+
+// takeProofs comes before the messages of a datagram are read.
+func (id *identity) takeProofs(from *session.Sender) {
+	if id != nil {
+		id.guard.Take(from, id.guard.Port.Unread())
+	}
+}
+
+// admit judges the message that has just been read from the start of unread.
+func (id *identity) admit(from *session.Sender, message wire.Message, unread []byte) proof.Verdict {
+	if id == nil {
+		return proof.Pass
+	}
+	if id.guard.Barred(from.Pointer, from.Boot) {
+		return proof.Stop
+	}
+	switch message.(type) {
+	case *wire.Certificate, *wire.Proof:
+		return proof.Skip
+	case *wire.Keying, *wire.Digest, *wire.Fetch, *wire.Excerpt:
+		id.keyring.Hear(from, message)
+	}
+	return id.guard.Admit(from, message, unread, id.guard.Port.Unread())
+}
+
+func (id *identity) release() {
+	if id != nil {
+		id.guard.Release()
+	}
+}
+
+func (id *identity) advance() base.Time {
+	if id == nil {
+		return base.Never
+	}
+	return min(id.guard.Advance(), id.keyring.Advance())
+}
+
+func (id *identity) accompany(n *overlay.Neighbor) {
+	if id != nil {
+		id.keyring.Accompany(n)
+	}
+}
+
+func (id *identity) leave() {
+	if id != nil {
+		id.guard.SignFarewell()
+	}
+}
+
+func (id *identity) audit() {
+	if id != nil {
+		id.guard.Audit()
+		id.keyring.Audit()
+	}
+}
+
+func (id *identity) warnings() []base.Warning {
+	if id == nil {
+		return nil
+	}
+	return id.keyring.Warnings()
+}

@@ -1,0 +1,188 @@
+// Package keyring keeps the group key of a fleet with certificates, and the revocations that it rests on.
+//
+// Each key is made after one set of revocations, and is taken and handed on only by gateways that hold exactly that set.
+// So whoever has a key knows all who must not get it. When the set grows, be it by a revocation or by the end of a cut,
+// no key fits any more, and the gateway with the lowest bits makes the next. Of two that fit, the better one spreads.
+package keyring
+
+import (
+	"crypto/hpke"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/proof"
+	"fernmoor.example/fernmoor/internal/protocol/register"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const topic wire.Topic = 1
+
+// Parts are the layers below.
+type Parts struct {
+	register.Parts
+	Own          *credential.Credentials
+	Certificates *proof.Certificates
+	// Rekeyed is told when the gateway has just become able to talk to others, and Revised when its revocations have changed.
+	Rekeyed, Revised func()
+}
+
+// Saved is what the disk keeps. A gateway that has lost it gets both from any other.
+type Saved struct {
+	Revocations register.Table
+	Key         Key
+}
+
+// set sums up the revoked numbers.
+type set struct {
+	digest uint64
+	count  uint32
+}
+
+// Keyring is one gateway's.
+type Keyring struct {
+	Parts
+	// fileKeys are those of a fleet that is moving to certificates.
+	fileKeys    []wire.Key
+	revocations register.Register
+	// set is derived from the table that summary sums up, and last changed at changedAt.
+	set       set
+	summary   register.Summary
+	changedAt base.Time
+
+	ring     ring
+	exchange exchange
+
+	// public seals what needs no group key. Anybody can open that.
+	public *wire.Sealer
+	// private opens what is handed to this run.
+	private hpke.PrivateKey
+	decoder *wire.Decoder
+}
+
+// Init readies a keyring where it lies, and gives the port its keys.
+func (k *Keyring) Init(parts Parts, fileKeys []wire.Key, saved Saved) {
+	*k = Keyring{Parts: parts, fileKeys: fileKeys, public: wire.NewSealer(parts.Self.Network, []wire.Key{{}}), decoder: new(wire.Decoder)}
+	k.revocations = register.New(parts.Parts, register.Config{Topic: topic, Admits: parts.Own.Trust.Admits}, saved.Revocations)
+	k.exchange = exchange{outbox: proof.NewOutbox(k.Self, k.Port, k.Pacer), accompaniedAt: k.Self.Now, greetings: pace{base.LongAgo}, arrivals: pace{base.LongAgo}}
+	seed := k.drawSecret()
+	k.private, _ = kem.DeriveKeyPair(seed[:]) // X25519 takes any seed.
+	if saved.Key.sound() && int(saved.Key.Count) <= saved.Revocations.Summary().Len {
+		k.ring.current = saved.Key
+	}
+	k.Audit()
+}
+
+func (k *Keyring) drawSecret() (secret wire.Key) {
+	for piece := range slices.Chunk(secret[:], 8) {
+		binary.BigEndian.PutUint64(piece, k.Self.Random.Uint64())
+	}
+	return secret
+}
+
+// Saved returns what to keep on disk, at no cost.
+func (k *Keyring) Saved() Saved { return Saved{k.revocations.Table(), k.ring.best()} }
+
+// Revoked reports whether a certificate is.
+func (k *Keyring) Revoked(number credential.Number) bool {
+	return k.revocations.Table().Get(skipplus.ID(number)).Version != 0
+}
+
+// Lenient reports whether gateways with only a key file are admitted. The first revocation ends that.
+func (k *Keyring) Lenient() bool {
+	return len(k.fileKeys) > 0 && k.set.count == 0 && k.ring.current.Count == 0
+}
+
+// Filed reports whether the fleet still talks under the key of a key file, and nothing has been revoked.
+func (k *Keyring) Filed() bool { return k.set.count == 0 && k.ring.best().Rank == filed }
+
+// SetFileKeys replaces those. They count only while the keyring is lenient.
+func (k *Keyring) SetFileKeys(keys []wire.Key) {
+	k.fileKeys = keys
+	k.review()
+}
+
+// Write takes in revocations that have been checked, and spreads them.
+func (k *Keyring) Write(entries ...register.Entry) {
+	k.revocations.Write(entries...)
+	k.followTable()
+}
+
+// followTable acts on any change in the revocations.
+func (k *Keyring) followTable() {
+	if k.revocations.Table().Summary() != k.summary {
+		k.review()
+	}
+}
+
+// review derives the set, and sees to it that there is a key to seal with.
+func (k *Keyring) review() {
+	table, hash, before := k.revocations.Table(), sha256.New(), k.set
+	k.summary, k.set = table.Summary(), set{}
+	for e := range table.All() {
+		hash.Write(binary.BigEndian.AppendUint64(nil, uint64(e.Key)))
+		k.set.count++
+	}
+	k.set.digest = binary.BigEndian.Uint64(hash.Sum(nil))
+	if k.set != before {
+		k.changedAt = k.Self.Now
+		k.ring.dropNext(k.Self.Now)
+		k.exchange.lead.dueAt = min(k.exchange.lead.dueAt, k.leadDueAt())
+		k.Revised()
+	}
+	switch r := &k.ring; {
+	case k.Lenient():
+		*r = ring{current: newKey(k.fileKeys[0], k.set, filed)}
+	case !r.current.sound() || r.current.Rank == lone && !k.fits(r.current.KeyName):
+		r.current = newKey(k.drawSecret(), k.set, lone)
+	}
+	k.tellPort()
+}
+
+func (k *Keyring) fits(key wire.KeyName) bool { return k.set == set{key.Set, key.Count} }
+
+// behind reports whether junk has taken revocations that a key was made after. They are being fetched again.
+func (k *Keyring) behind() bool { return k.ring.current.Count > k.set.count }
+
+// Keys returns those that are accepted. The first one seals.
+func (k *Keyring) Keys() (keys []wire.Key) {
+	if k.Lenient() {
+		return k.fileKeys
+	}
+	for _, held := range k.ring.all() {
+		keys = append(keys, held.Secret)
+	}
+	return keys
+}
+
+func (k *Keyring) tellPort() { k.Port.SetKeys(k.Keys()) }
+
+func (k *Keyring) changed() { k.Self.Notice(base.Event{Kind: base.EventRegisterChanged}) }
+
+// Advance does what is due, and returns when it is next needed.
+func (k *Keyring) Advance() base.Time {
+	return min(k.revocations.Advance(), k.makeKey(), k.turnRing(), k.followLead(), k.send())
+}
+
+// Audit drops junk, and pulls the timers back into their range.
+func (k *Keyring) Audit() {
+	k.revocations.Audit()
+	k.changedAt = min(k.changedAt, k.Self.Now)
+	k.ring.audit(k.Self.Now)
+	k.exchange.audit(k.Self.Now)
+	k.review()
+}
+
+// Warnings returns the trouble that lasts as long as its cause.
+func (k *Keyring) Warnings() (warnings []base.Warning) {
+	if k.Revoked(k.Own.Number) {
+		warnings = append(warnings, base.Warning{Code: base.WarnRevoked})
+	}
+	if k.Filed() {
+		warnings = append(warnings, base.Warning{Code: base.WarnFleetKey})
+	}
+	return warnings
+}

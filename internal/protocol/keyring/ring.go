@@ -1,0 +1,175 @@
+package keyring
+
+import (
+	"slices"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// A new key is accepted at once, and seals after spreadTakes. The old one is accepted for lingerFor after that, for those who got it late.
+	spreadTakes, lingerFor = 12 * time.Second, 25 * time.Second
+	// A key is made makeAfter the last revocation, and turnTakes later for each neighbor with lower bits. Only one gateway has none.
+	makeAfter, turnTakes = time.Second, 2 * time.Second
+	// refillTakes is how long a gateway waits for revocations that junk has taken.
+	refillTakes = 30 * time.Second
+	maxFormer   = 4
+)
+
+// ring is the keys that are accepted.
+type ring struct {
+	current Key
+	// next, if there is one, seals from its time on.
+	next timed
+	// former are accepted until their times, the newest first. One that was overtaken before it could seal has no time yet.
+	former []timed
+}
+
+type timed struct {
+	Key
+	at base.Time
+}
+
+func (r *ring) best() Key {
+	if r.next.ID != 0 {
+		return r.next.Key
+	}
+	return r.current
+}
+
+func (r *ring) all() []timed {
+	return slices.DeleteFunc(slices.Concat([]timed{{r.current, base.Never}, r.next}, r.former), func(t timed) bool { return t.ID == 0 })
+}
+
+func (r *ring) keep(old timed) {
+	if !slices.ContainsFunc(r.all(), func(t timed) bool { return t.ID == old.ID }) && old.Rank != lone {
+		r.former = slices.Insert(r.former[:min(len(r.former), maxFormer-1)], 0, old)
+	}
+}
+
+// dropNext gives up a key that has been overtaken, since those who heard that first will never take it.
+// It stays accepted if others may be about to seal with it.
+func (r *ring) dropNext(now base.Time) {
+	next := r.next
+	if r.next = (timed{}); next.ID != 0 && next.at-now < spreadTakes*3/4 {
+		r.keep(timed{next.Key, base.Never})
+	}
+}
+
+// seal makes a key the current one, and sets an end to all others.
+func (r *ring) seal(now base.Time, key Key) {
+	old := r.current
+	r.current, r.former = key, slices.DeleteFunc(r.former, func(t timed) bool { return t.ID == key.ID })
+	r.keep(timed{old, base.Never})
+	for i := range r.former {
+		r.former[i].at = min(r.former[i].at, now+lingerFor)
+	}
+}
+
+func (r *ring) audit(now base.Time) {
+	if r.next.at = min(r.next.at, now+spreadTakes); !r.next.sound() {
+		r.next = timed{}
+	}
+	r.former = slices.DeleteFunc(r.former, func(t timed) bool {
+		return !t.sound() || t.at > now+lingerFor && t.Count < r.current.Count
+	})
+}
+
+// turnRing lets the keys whose times have come seal, or go.
+func (k *Keyring) turnRing() base.Time {
+	r, now, next := &k.ring, k.Self.Now, base.Never
+	if due := r.next; due.ID != 0 && due.at <= now {
+		if r.next = (timed{}); due.sound() {
+			r.seal(now, due.Key)
+		}
+		k.tellPort()
+	} else if due.ID != 0 {
+		next = due.at
+	}
+	if over := func(t timed) bool { return t.at <= now }; slices.ContainsFunc(r.former, over) {
+		r.former = slices.DeleteFunc(r.former, over)
+		k.tellPort()
+	}
+	for _, t := range r.former {
+		next = min(next, t.at)
+	}
+	return next
+}
+
+// makeKey makes the next key once it is this gateway's turn, unless one has come by then.
+func (k *Keyring) makeKey() base.Time {
+	if k.fits(k.ring.best().KeyName) || k.Revoked(k.Own.Number) {
+		return base.Never
+	}
+	dueAt := k.changedAt + makeAfter
+	for _, n := range k.Overlay.Neighbors {
+		if n.Bits < k.Self.Bits && !n.Doubted() {
+			dueAt += turnTakes
+		}
+	}
+	switch {
+	case k.behind():
+		dueAt += refillTakes
+	case k.revocations.Fetching() || !k.inFleet():
+		dueAt += spreadTakes
+	}
+	if k.Self.Now < dueAt {
+		return dueAt
+	}
+	k.adopt(newKey(k.drawSecret(), k.set, shared))
+	return base.Never
+}
+
+// inFleet reports whether others rely on being able to read this gateway.
+func (k *Keyring) inFleet() bool {
+	return k.Self.Joined && k.ring.current.Rank >= established && slices.ContainsFunc(k.Overlay.Neighbors, func(n *overlay.Neighbor) bool { return !n.Doubted() })
+}
+
+// adopt makes a key the next one, and tells the neighbors.
+func (k *Keyring) adopt(key Key) {
+	k.ring.dropNext(k.Self.Now)
+	k.ring.next = timed{key, k.Self.Now + spreadTakes}
+	k.tellPort()
+	k.changed()
+	for _, n := range k.Overlay.Neighbors {
+		k.Pacer.Post(pacer.Chores, n.Address, &wire.Keying{Step: wire.Offer, Key: key.KeyName})
+	}
+	k.Self.RepairSoon()
+}
+
+// takeRing takes in another gateway's keys, whose best is better than this one's. Outside a fleet there is nobody to wait for, so it does as the giver does.
+func (k *Keyring) takeRing(given ring) {
+	now, own := k.Self.Now, k.ring.current
+	if k.inFleet() {
+		k.adopt(given.best())
+		return
+	}
+	if k.ring = given; k.fits(own.KeyName) {
+		k.ring.keep(timed{own, now + lingerFor})
+	}
+	k.tellPort()
+	k.changed()
+	k.Rekeyed()
+}
+
+// Opened takes in the sender of a datagram that a group key has opened.
+func (k *Keyring) Opened(from *session.Sender) {
+	r, secret := &k.ring, k.Port.OpenedWith()
+	if from.ID == k.Self.ID {
+		return
+	}
+	if r.current.Rank < established && secret == r.current.Secret && k.Self.Joined {
+		r.current.Rank = established
+		k.changed()
+	}
+	// A key was overtaken here just as it began to seal elsewhere, where the current one is now about to end.
+	if i := slices.IndexFunc(r.former, func(t timed) bool { return t.at == base.Never && t.Secret == secret }); i >= 0 {
+		r.seal(k.Self.Now, r.former[i].Key)
+		k.tellPort()
+	}
+}

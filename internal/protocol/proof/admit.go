@@ -1,0 +1,101 @@
+package proof
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Verdict is what becomes of a message.
+type Verdict uint8
+
+// The verdicts. What is held is read again once it has been proved.
+const (
+	Pass Verdict = iota
+	// Skip holds or drops the message.
+	Skip
+	// Stop does so with the rest of its datagram too.
+	Stop
+)
+
+// Admit is the list of all that needs proof. unread is the datagram from this message on, and rest what follows the message.
+func (g *Guard) Admit(from *session.Sender, message wire.Message, unread, rest []byte) Verdict {
+	if g.Lenient() {
+		return Pass
+	}
+	h := held{from: *from}
+	switch m := message.(type) {
+	case *wire.Report:
+		g.needWords(&h, m)
+	case *wire.Bundle:
+		g.needWords(&h, &m.Report)
+	case *wire.Sync:
+		// A neighbor's run proves itself once, and this gateway's own Sync changes nothing.
+		known := g.Table.Neighbors.At(from.Pointer) != nil && g.answers(from.Pointer, from.Boot) || from.ID == g.Self.ID && from.Boot == g.Port.Boot()
+		if m.Echo != 0 && !known && g.need(&h, answer{from.Pointer, from.Boot, nonceOf(m.Echo)}) {
+			g.hold(h, unread)
+			return Stop
+		}
+	case *wire.Update:
+		g.needUpdate(&h, m)
+	case *wire.Twin:
+		if m.Witnessed {
+			g.needTwin(&h, g.Self.ID, m.Address)
+		}
+	case *wire.Goodbye:
+		h.gone = run{m.ID, m.Boot}
+		h.leaves = !g.left(h.gone)
+	case *wire.Gone:
+		h.gone = run{m.ID, m.Boot}
+		h.leaves = !g.left(h.gone)
+	}
+	if len(h.needs) == 0 && !h.leaves {
+		return Pass
+	}
+	g.hold(h, unread[:len(unread)-len(rest)])
+	return Skip
+}
+
+// nonceOf is never zero, which would ask only for an address.
+func nonceOf(try uint32) uint32 { return max(try&^base.TryMask, 1) }
+
+// need reports whether a proof is lacking, and notes it if so.
+func (g *Guard) need(h *held, a answer) bool {
+	if g.proves(a) {
+		return false
+	}
+	h.needs = append(h.needs, a)
+	return true
+}
+
+func (g *Guard) needWords(h *held, m *wire.Report) {
+	for _, gateway := range m.Living {
+		g.need(h, answer{Pointer: gateway})
+	}
+	if len(m.Living) > 0 {
+		g.needTwin(h, m.Living[len(m.Living)-1].ID, m.Twin)
+	}
+}
+
+func (g *Guard) needTwin(h *held, id skipplus.ID, twin netip.AddrPort) {
+	if twin.IsValid() {
+		g.need(h, answer{Pointer: wire.Pointer{ID: id, Address: twin}})
+	}
+}
+
+// needUpdate leaves out a goodbye that is not proved. The rest is news enough to have its gateway asked.
+func (g *Guard) needUpdate(h *held, m *wire.Update) {
+	for i := range m.Sides {
+		if gone := &m.Sides[i].Departed; gone.Boot != 0 && !g.left(run{gone.ID, gone.Boot}) {
+			*gone = wire.Departure{}
+		}
+	}
+	if gateway := (wire.Pointer{ID: m.From, Address: m.At}); g.Raises(m) {
+		if g.needTwin(h, m.From, m.Twin); !g.isOwn(gateway) {
+			g.need(h, answer{gateway, m.Boot, nonceOf(m.Nonce)})
+		}
+	}
+}

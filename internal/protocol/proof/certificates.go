@@ -1,0 +1,123 @@
+package proof
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const pieceBytes = credential.MaxChainBytes / wire.MaxPieces
+
+// Certificates are those of other gateways. One is checked only when a signature names it, and then only once.
+type Certificates struct {
+	self *base.Self
+	own  *credential.Credentials
+
+	holders Cache[credential.Number, holder]
+	// chains are kept to be passed on.
+	chains Cache[credential.Number, []byte]
+	// partial has the pieces that have come, by the holder's id and the sender's address.
+	partial Cache[wire.Pointer, [][]byte]
+}
+
+// holder has a check, since junk under a true number would keep its certificate from being read again.
+type holder struct {
+	id    skipplus.ID
+	key   credential.PublicKey
+	check uint32
+}
+
+func checkOf(id skipplus.ID, key credential.PublicKey) uint32 {
+	sum := uint32(len(key))
+	for _, next := range []byte(key) {
+		sum = sum*31 + uint32(next)
+	}
+	return sum ^ base.Fingerprint(wire.Pointer{ID: id})
+}
+
+// Take takes in a piece.
+func (c *Certificates) Take(from netip.AddrPort, m *wire.Certificate) {
+	if m.Piece > m.Last || len(m.Bytes) > pieceBytes {
+		return
+	}
+	key := wire.Pointer{ID: m.ID, Address: from}
+	pieces, _ := c.partial.Get(key, aFew)
+	if len(pieces) != int(m.Last)+1 {
+		pieces = make([][]byte, m.Last+1)
+	}
+	pieces[m.Piece] = slices.Clone(m.Bytes)
+	c.partial.Put(key, pieces, aFew)
+}
+
+// known returns the key of a certificate that has been checked.
+func (c *Certificates) known(id skipplus.ID, number credential.Number) (credential.PublicKey, bool) {
+	if id == c.own.ID && number == c.own.Number {
+		return c.own.Key, true
+	}
+	h, found := c.holders.Get(number, wholeFleet)
+	return h.key, found && h.id == id && h.check == checkOf(id, h.key)
+}
+
+// KeyOf returns the key of a trusted certificate, if that is known or has just come whole from an address. It may be revoked.
+func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from netip.AddrPort) (credential.PublicKey, bool) {
+	if key, found := c.known(id, number); found {
+		return key, true
+	}
+	chain := c.shown(id, from)
+	if chain == nil {
+		return "", false
+	}
+	h, err := c.own.Trust.Check(id, chain)
+	if err != nil {
+		c.self.Warn(base.WarnUntrusted, from)
+	}
+	if err != nil || h.Number != number {
+		c.partial.Put(wire.Pointer{ID: id, Address: from}, nil, aFew)
+		return "", false
+	}
+	c.holders.Put(number, holder{id, h.Key, checkOf(id, h.Key)}, wholeFleet)
+	return h.Key, true
+}
+
+// shown returns the chain that has come from an address, or nil if it is not whole.
+func (c *Certificates) shown(id skipplus.ID, from netip.AddrPort) []byte {
+	pieces, _ := c.partial.Get(wire.Pointer{ID: id, Address: from}, aFew)
+	switch {
+	case len(pieces) == 0 || slices.ContainsFunc(pieces, func(piece []byte) bool { return len(piece) == 0 }):
+		return nil
+	case len(pieces) == 1:
+		return pieces[0]
+	}
+	return bytes.Join(pieces, nil)
+}
+
+// keep remembers the chain that has come from an address, to pass it on. Its next receiver checks it.
+func (c *Certificates) keep(id skipplus.ID, number credential.Number, from netip.AddrPort) {
+	if chain := c.shown(id, from); chain != nil {
+		c.chains.Put(number, chain, c.chainsKept(chain))
+	}
+}
+
+func (c *Certificates) chainsKept(like []byte) int {
+	if len(like) > pieceBytes {
+		return aFew
+	}
+	return aPage
+}
+
+// Pieces returns a chain as messages, or none if it is not kept.
+func (c *Certificates) Pieces(id skipplus.ID, number credential.Number) (pieces []wire.Message) {
+	chain := c.own.Chain
+	if number != c.own.Number {
+		chain, _ = c.chains.Get(number, c.chainsKept(chain))
+	}
+	for piece := range slices.Chunk(chain, pieceBytes) {
+		pieces = append(pieces, &wire.Certificate{ID: id, Piece: uint8(len(pieces)), Last: uint8((len(chain) - 1) / pieceBytes), Bytes: piece})
+	}
+	return pieces
+}

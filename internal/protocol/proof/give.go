@@ -1,0 +1,160 @@
+package proof
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// datagram is one that is leaving.
+type datagram struct {
+	to      netip.AddrPort
+	payload []byte
+	room    int
+	// located and left are what it already proves, and shown is whose certificate it has.
+	located wire.Pointer
+	left    run
+	shown   credential.Number
+}
+
+// Notarize returns a datagram's messages with the proofs that they need. Those that do not fit follow in another.
+func (g *Guard) Notarize(to netip.AddrPort, messages []byte, room int) []byte {
+	d := &datagram{to: to, payload: messages, room: room}
+	for message := range g.decoder.All(messages) {
+		switch m := message.(type) {
+		case *wire.Report:
+			g.addWord(d, m)
+		case *wire.Bundle:
+			g.addWord(d, &m.Report)
+		case *wire.Sync:
+			g.addAnswer(d, m.Echo)
+			if m.Nonce != 0 && !slices.ContainsFunc(g.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Address == to && g.answers(n.Pointer, n.Boot) }) {
+				g.addChallenge(d, m.Nonce)
+			}
+		case *wire.Subscribe:
+			if m.Run == 0 {
+				g.addChallenge(d, m.Nonce)
+			}
+		case *wire.Update:
+			for _, side := range m.Sides {
+				g.addFarewell(d, run{side.Departed.ID, side.Departed.Boot})
+			}
+			g.addAnswer(d, m.Nonce)
+		case *wire.Goodbye:
+			g.addFarewell(d, run{m.ID, m.Boot})
+		case *wire.Gone:
+			g.addFarewell(d, run{m.ID, m.Boot})
+		}
+	}
+	return d.payload
+}
+
+func (g *Guard) add(d *datagram, messages ...wire.Message) {
+	for _, m := range messages {
+		if size := g.outbox.encoder.Room(m); size <= d.room {
+			d.payload, d.room = g.outbox.encoder.Append(d.payload, m), d.room-size
+		} else {
+			g.outbox.Post(d.to, m)
+		}
+	}
+}
+
+// addCertified leaves a long chain out. Its receiver asks for that, unless it has it.
+func (g *Guard) addCertified(d *datagram, m *wire.Proof) {
+	number := credential.Number(m.Number)
+	if pieces := g.Certificates.Pieces(m.ID, number); len(pieces) == 1 && d.shown != number {
+		d.shown = number
+		g.add(d, pieces...)
+	}
+	g.add(d, m)
+}
+
+// addWord leaves a collector's list alone. Its crowd would be sent the same dozens of proofs again and again.
+func (g *Guard) addWord(d *datagram, m *wire.Report) {
+	if m.Finding == wire.OwnWord && d.located != m.Living[0] {
+		if proof := g.locate(m.Living[0]); proof != nil {
+			d.located = proof.Pointer
+			g.addCertified(d, proof)
+		}
+	}
+}
+
+// locate returns the proof of an address, or nil if there is none.
+func (g *Guard) locate(gateway wire.Pointer) *wire.Proof {
+	m := &wire.Proof{Step: wire.Located, Pointer: gateway}
+	switch kept, found := g.located.Get(gateway, aPage); {
+	case g.isOwn(gateway) && (!found || kept.number != g.Own.Number):
+		g.located.Put(gateway, g.sign(m, wire.Token{}), aPage)
+	case found && len(kept.signature) <= credential.MaxSignatureBytes:
+		m.Number, m.Signature = uint64(kept.number), kept.signature
+	default:
+		return nil
+	}
+	return m
+}
+
+func (g *Guard) isOwn(gateway wire.Pointer) bool {
+	return gateway.ID == g.Self.ID && g.Port.Holds(gateway.Address)
+}
+
+func (g *Guard) sign(m *wire.Proof, token wire.Token) signed {
+	m.Number, m.Signature = uint64(g.Own.Number), g.Own.Sign(g.statement(m, token))
+	return signed{g.Own.Number, m.Signature}
+}
+
+func (g *Guard) addChallenge(d *datagram, nonce uint32) {
+	if nonce &^= base.TryMask; !g.Lenient() {
+		g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce)})
+	}
+}
+
+func (g *Guard) addAnswer(d *datagram, nonce uint32) {
+	nonce &^= base.TryMask
+	if c, found := g.challenges.Get(nonce, aPage); found && nonce != 0 && g.Port.Holds(c.at) {
+		g.addCertified(d, g.answer(nonce, c))
+	}
+}
+
+func (g *Guard) answer(nonce uint32, c challenge) *wire.Proof {
+	m := &wire.Proof{Step: wire.Answered, Pointer: wire.Pointer{ID: g.Self.ID, Address: c.at}, Boot: g.Port.Boot(), Nonce: nonce}
+	g.sign(m, c.token)
+	return m
+}
+
+// SignFarewell comes before this gateway's goodbyes. Nothing that it is asked to pass on may have that signed.
+func (g *Guard) SignFarewell() {
+	own := run{g.Self.ID, g.Port.Boot()}
+	g.farewells.Put(own, g.sign(&wire.Proof{Step: wire.Left, Pointer: wire.Pointer{ID: own.id}, Boot: own.boot}, wire.Token{}), aPage)
+}
+
+func (g *Guard) addFarewell(d *datagram, gone run) {
+	if kept, found := g.farewells.Get(gone, aPage); found && gone.boot != 0 && d.left != gone {
+		d.left = gone
+		g.add(d, &wire.Proof{Step: wire.Left, Pointer: wire.Pointer{ID: gone.id}, Boot: gone.boot, Number: uint64(kept.number), Signature: kept.signature})
+	}
+}
+
+// onDemand signs an address of its own afresh, in case what it has been sending is junk.
+func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
+	var proof *wire.Proof
+	switch own := g.isOwn(m.Pointer); {
+	case own && m.Nonce != 0:
+		proof = g.answer(m.Nonce, challenge{m.Address, m.Token})
+	case own:
+		g.located.Put(m.Pointer, signed{}, aPage)
+		fallthrough
+	case m.Nonce == 0:
+		proof = g.locate(m.Pointer)
+	}
+	if proof == nil {
+		return
+	}
+	if proof.Number != m.Number {
+		g.outbox.Post(from, g.Certificates.Pieces(proof.ID, credential.Number(proof.Number))...)
+	}
+	g.outbox.Post(from, proof)
+}

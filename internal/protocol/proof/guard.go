@@ -1,0 +1,166 @@
+// Package proof makes a gateway's word its own. It stands between the port and all other layers, which know nothing of it.
+//
+// On the way out, it adds signatures to the messages that speak for a gateway: a report that it runs at an address, an echo, an
+// answer to a watcher, or a goodbye. On the way in, it holds such a message back until the proof has come, and asks for that if need be.
+// So a proof that is lost or forgotten costs a round trip, and all state here may be dropped at any time.
+package proof
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// The sizes of the caches.
+const (
+	// wholeFleet lets a control center check each gateway once.
+	wholeFleet = 1 << 17
+	// aPage has room for all that a collector passes on, or that is under way at once.
+	aPage = 1024
+	// aFew is for whole chains.
+	aFew = 128
+)
+
+// ageEvery is how long an entry of a large cache lasts unused, at least.
+const ageEvery = time.Hour
+
+// Parts are the layers below, and what the guard asks of those above.
+type Parts struct {
+	Self  *base.Self
+	Port  *session.Port
+	Pacer *pacer.Pacer
+	Table *overlay.Table
+	Own   *credential.Credentials
+
+	Revoked func(credential.Number) bool
+	// Lenient reports whether gateways with no certificate are still admitted. Proofs are then given, and none is required.
+	Lenient func() bool
+	// Raises reports whether an update would tell a watcher that a gateway is up.
+	Raises func(*wire.Update) bool
+	// Read takes in the messages that the port has been reopened with.
+	Read func(*session.Sender)
+}
+
+// Guard gives proofs, and requires them.
+type Guard struct {
+	Parts
+	Certificates Certificates
+	outbox       Outbox
+
+	// places are the addresses that have been proved.
+	places Cache[spot, place]
+	// located and farewells are the proofs that can be passed on.
+	located   Cache[wire.Pointer, signed]
+	farewells Cache[run, signed]
+	// answered are the nonces whose answers have been proved, and challenges those that this gateway is to prove.
+	answered   Cache[answer, bool]
+	challenges Cache[uint32, challenge]
+	// secrets make the tokens. The first is the newer.
+	secrets   [2][4]uint64
+	renewedAt base.Time
+	agedAt    base.Time
+
+	waiting waiting
+	decoder *wire.Decoder
+}
+
+// spot is a pointer in fewer bytes.
+type spot struct {
+	id   skipplus.ID
+	ip   [16]byte
+	port uint16
+}
+
+func spotOf(p wire.Pointer) spot { return spot{p.ID, p.Address.Addr().As16(), p.Address.Port()} }
+
+// place is who has signed for an address. Its boot is that of the last answer proved there, or zero.
+type place struct {
+	number credential.Number
+	boot   uint64
+}
+
+type signed struct {
+	number    credential.Number
+	signature []byte
+}
+
+type run struct {
+	id   skipplus.ID
+	boot uint64
+}
+
+// answer is one run's answer to a nonce. With no nonce, it stands only for the address.
+type answer struct {
+	wire.Pointer
+	boot  uint64
+	nonce uint32
+}
+
+type challenge struct {
+	at    netip.AddrPort
+	token wire.Token
+}
+
+// Init readies a guard where it lies.
+func (g *Guard) Init(parts Parts) {
+	*g = Guard{Parts: parts, decoder: new(wire.Decoder), agedAt: parts.Self.Now}
+	g.outbox = NewOutbox(parts.Self, parts.Port, parts.Pacer)
+	g.Certificates = Certificates{self: parts.Self, own: parts.Own}
+	g.Renew()
+	g.Renew()
+}
+
+// Renew draws a new secret. Tokens last until the second call after they were made.
+func (g *Guard) Renew() {
+	g.secrets[1], g.renewedAt = g.secrets[0], g.Self.Now
+	for i := range g.secrets[0] {
+		g.secrets[0][i] = g.Self.Random.Uint64()
+	}
+}
+
+// Audit ages what is kept. Junk needs no more: it proves nothing that is asked about, or fails and is asked for again.
+func (g *Guard) Audit() {
+	now := g.Self.Now
+	if (now - g.renewedAt).Abs() > 2*holdFor {
+		g.Renew()
+		g.answered.Age()
+		g.challenges.Age()
+		g.located.Age()
+		g.waiting.asked.Age()
+		g.Certificates.chains.Age()
+		g.Certificates.partial.Age()
+	}
+	if (now - g.agedAt).Abs() > ageEvery {
+		g.agedAt = now
+		g.places.Age()
+		g.farewells.Age()
+		g.Certificates.holders.Age()
+	}
+	if len(g.waiting.held) == 0 {
+		g.waiting.held, g.waiting.early = nil, nil
+	}
+}
+
+// statement is what a proof's signature covers.
+func (g *Guard) statement(m *wire.Proof, token wire.Token) credential.Statement {
+	at := spotOf(m.Pointer)
+	content := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(m.ID))
+	content = binary.BigEndian.AppendUint16(append(content, at.ip[:]...), at.port)
+	content = append(binary.BigEndian.AppendUint64(content, m.Boot), token[:]...)
+	purposes := [...]string{wire.Located: "address", wire.Answered: "answer", wire.Left: "goodbye"}
+	return credential.Statement{Purpose: purposes[m.Step], Network: g.Self.Network, Content: content}
+}
+
+// Barred reports whether a run is known to be under a revoked certificate.
+func (g *Guard) Barred(gateway wire.Pointer, boot uint64) bool {
+	at, found := g.places.Get(spotOf(gateway), wholeFleet)
+	return found && at.boot == boot && g.Revoked(at.number)
+}

@@ -1,0 +1,127 @@
+package proof
+
+import (
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+const (
+	// holdFor allows two demands on the slowest link.
+	holdFor = 5 * safety.LongestRoundTrip / 2
+	// maxHeld datagrams name a few thousand gateways.
+	maxHeld = 256
+	// maxDemands are made for one proof.
+	maxDemands = 6
+	// What is held is looked at looksPerRound times a round. A proof that follows its message has come by the first look.
+	looksPerRound = 4
+)
+
+// waiting is what lacks a proof.
+type waiting struct {
+	held []held
+	// early are the proofs that have come before their certificates.
+	early []wire.Proof
+	asked Cache[answer, demands]
+	// proved: something has been since the last look, and lookAt is when the next is due in any case.
+	proved bool
+	lookAt base.Time
+}
+
+type held struct {
+	from     session.Sender
+	messages []byte
+	since    base.Time
+	needs    []answer
+	// leaves: it needs the goodbye of gone, which nobody is asked for.
+	leaves bool
+	gone   run
+}
+
+type demands struct {
+	count  uint8
+	lastAt base.Time
+}
+
+// hold drops the oldest if there is no room.
+func (g *Guard) hold(h held, messages []byte) {
+	w := &g.waiting
+	if len(w.held) == 0 {
+		w.lookAt = g.Self.Now + g.Self.Round/looksPerRound
+	}
+	h.messages, h.since = slices.Clone(messages), g.Self.Now
+	w.held = append(w.held[max(len(w.held)+1-maxHeld, 0):], h)
+}
+
+// Release reads the messages that have been proved since they came. No datagram may be open.
+func (g *Guard) Release() {
+	w := &g.waiting
+	if !w.proved {
+		return
+	}
+	var ready []held
+	kept := w.held[:0]
+	for _, h := range w.held {
+		for len(h.needs) > 0 && g.proves(h.needs[0]) {
+			h.needs = h.needs[1:]
+		}
+		if len(h.needs) == 0 && (!h.leaves || g.left(h.gone)) {
+			ready = append(ready, h)
+		} else {
+			kept = append(kept, h)
+		}
+	}
+	w.held, w.proved = slices.Delete(w.held, len(kept), len(w.held)), false
+	for _, h := range ready {
+		g.Port.Reopen(&h.from, h.messages)
+		g.Read(&h.from)
+	}
+}
+
+// Advance asks for the proofs that are lacking, sends those that are owed, and returns when it is next needed.
+func (g *Guard) Advance() base.Time {
+	w, now, rest := &g.waiting, g.Self.Now, g.Self.Round/looksPerRound
+	if len(w.held) > 0 && (now >= w.lookAt || w.lookAt > now+rest) {
+		w.lookAt = now + rest
+		before := len(w.held)
+		w.held = slices.DeleteFunc(w.held, func(h held) bool { return h.since > now || h.since < now-holdFor })
+		g.Self.Counters.Unproved += uint64(before - len(w.held))
+		for _, h := range w.held {
+			for i := 0; i < len(h.needs) && now-h.since >= rest/2 && !g.outbox.crowded(); i++ {
+				g.demand(&h.from, h.needs[i])
+			}
+		}
+	}
+	if len(w.held) == 0 {
+		return g.outbox.Drain()
+	}
+	return min(w.lookAt, g.outbox.Drain())
+}
+
+// demand asks the gateway itself and whoever spoke for it in turn. The first spreads a crowd's load, and the second saves a slow link's.
+func (g *Guard) demand(from *session.Sender, a answer) {
+	d, _ := g.waiting.asked.Get(a, maxHeld*base.DefaultBudget)
+	since := (g.Self.Now - d.lastAt).Abs()
+	if since > holdFor {
+		d.count = 0
+	}
+	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 {
+		return
+	}
+	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce}, a.Address
+	if a.nonce != 0 {
+		m.Token = g.token(0, a.nonce)
+	} else if (d.count%2 == 0) == g.Pacer.Slowed() {
+		to = from.Address
+	}
+	if at, found := g.places.Get(spotOf(a.Pointer), wholeFleet); found {
+		if _, known := g.Certificates.known(a.ID, at.number); known {
+			m.Number = uint64(at.number)
+		}
+	}
+	g.outbox.Post(to, m)
+	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)
+}

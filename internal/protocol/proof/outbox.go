@@ -1,0 +1,64 @@
+package proof
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// outboxRounds is how many rounds of the budget may wait. One long chain always may.
+const outboxRounds = 2
+
+// Outbox is a lane of its own, since the pacer's cannot be added to while a datagram is leaving.
+type Outbox struct {
+	self    *base.Self
+	port    *session.Port
+	pacer   *pacer.Pacer
+	encoder *wire.Encoder
+	parcels []parcel
+}
+
+type parcel struct {
+	to      netip.AddrPort
+	payload []byte
+}
+
+// NewOutbox returns an empty one.
+func NewOutbox(self *base.Self, port *session.Port, link *pacer.Pacer) Outbox {
+	return Outbox{self: self, port: port, pacer: link, encoder: new(wire.Encoder)}
+}
+
+// Post queues messages in as few datagrams as they take. What finds no room is lost.
+func (o *Outbox) Post(to netip.AddrPort, messages ...wire.Message) {
+	for _, m := range messages {
+		encoded, last := o.encoder.Append(nil, m), len(o.parcels)-1
+		switch {
+		case last >= 0 && o.parcels[last].to == to && len(o.parcels[last].payload)+len(encoded) <= session.MaxMessageBytes:
+			o.parcels[last].payload = append(o.parcels[last].payload, encoded...)
+		case base.Usable(to) && len(o.parcels) < outboxRounds*o.self.Budget+wire.MaxPieces:
+			o.parcels = append(o.parcels, parcel{to, encoded})
+		}
+	}
+}
+
+// crowded reports whether more waits than can go in a round.
+func (o *Outbox) crowded() bool { return len(o.parcels) >= o.pacer.Budget() }
+
+// Drain sends what the budget allows, and returns when it is next needed.
+func (o *Outbox) Drain() base.Time {
+	for len(o.parcels) > 0 {
+		if !o.pacer.Admits(pacer.Lookups) {
+			return o.pacer.OpensAt(pacer.Lookups)
+		}
+		next := o.parcels[0]
+		o.parcels = slices.Delete(o.parcels, 0, 1)
+		o.port.Begin()
+		o.port.PutEncoded(next.payload)
+		o.pacer.Send(next.to, pacer.Lookups)
+	}
+	return base.Never
+}

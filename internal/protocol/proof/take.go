@@ -1,0 +1,115 @@
+package proof
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Take takes in the proofs among a datagram's messages. It comes before any of those is read.
+func (g *Guard) Take(from *session.Sender, messages []byte) {
+	sender := from.Address
+	for message := range g.decoder.All(messages) {
+		switch m := message.(type) {
+		case *wire.From:
+			sender = m.Address
+		case *wire.Certificate:
+			g.Certificates.Take(sender, m)
+			g.waiting.early = slices.DeleteFunc(g.waiting.early, func(early wire.Proof) bool { return early.ID == m.ID && g.check(sender, &early) })
+		case *wire.Proof:
+			g.takeProof(sender, m)
+		}
+	}
+}
+
+func (g *Guard) takeProof(from netip.AddrPort, m *wire.Proof) {
+	switch w := &g.waiting; {
+	case m.Step == wire.Challenge:
+		g.challenges.Put(m.Nonce, challenge{m.Address, m.Token}, aPage)
+	case m.Step == wire.Demand:
+		g.onDemand(from, m)
+	case !g.check(from, m) && m.Step != wire.Left:
+		early := *m
+		early.Signature = slices.Clone(m.Signature)
+		w.early = append(w.early[max(len(w.early)+1-aFew, 0):], early)
+	}
+}
+
+// check takes in a signed proof. It reports false if it must wait for the certificate.
+func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
+	number := credential.Number(m.Number)
+	if m.Step > wire.Left || g.Revoked(number) {
+		return true
+	}
+	key, found := g.Certificates.KeyOf(m.ID, number, from)
+	if !found {
+		return false
+	}
+	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }
+	at, _ := g.places.Get(spotOf(m.Pointer), wholeFleet)
+	switch gone := (run{m.ID, m.Boot}); {
+	case m.Step == wire.Left && !g.left(gone) && covers(wire.Token{}):
+		g.farewells.Put(gone, signed{number, slices.Clone(m.Signature)}, aPage)
+	case m.Step == wire.Answered && (covers(g.token(0, m.Nonce)) || covers(g.token(1, m.Nonce))):
+		g.places.Put(spotOf(m.Pointer), place{number, m.Boot}, wholeFleet)
+		g.answered.Put(answer{m.Pointer, m.Boot, m.Nonce}, true, aPage)
+	case m.Step == wire.Located && (at.number == number || covers(wire.Token{})):
+		if at.number != number {
+			g.places.Put(spotOf(m.Pointer), place{number: number}, wholeFleet)
+		}
+		// Whoever this is passed on to checks it.
+		g.located.Put(m.Pointer, signed{number, slices.Clone(m.Signature)}, aPage)
+		g.Certificates.keep(m.ID, number, from)
+	default:
+		return true
+	}
+	g.waiting.proved = true
+	return true
+}
+
+// token needs no memory of whom it was sent to. It stands for a nonce, which is too short to be signed by itself, and may be foreseen.
+func (g *Guard) token(secret int, nonce uint32) wire.Token {
+	var key []byte
+	for _, word := range g.secrets[secret] {
+		key = binary.BigEndian.AppendUint64(key, word)
+	}
+	mac := hmac.New(sha256.New, key)
+	mac.Write(binary.BigEndian.AppendUint32(nil, nonce))
+	return wire.Token(mac.Sum(nil))
+}
+
+// placed reports whether a gateway has signed for an address.
+func (g *Guard) placed(gateway wire.Pointer) bool {
+	at, found := g.places.Get(spotOf(gateway), wholeFleet)
+	return found && !g.Revoked(at.number) || g.isOwn(gateway)
+}
+
+// answers reports whether the last answer that was proved at an address was of this run.
+func (g *Guard) answers(gateway wire.Pointer, boot uint64) bool {
+	at, found := g.places.Get(spotOf(gateway), wholeFleet)
+	if !found || at.boot != boot || boot == 0 || g.Revoked(at.number) {
+		return false
+	}
+	_, found = g.Certificates.known(gateway.ID, at.number) // which keeps its key for its goodbye
+	return found
+}
+
+// proves reports whether an answer has been proved, or its address if it has no nonce.
+func (g *Guard) proves(a answer) bool {
+	if a.nonce == 0 {
+		return g.placed(a.Pointer)
+	}
+	_, found := g.answered.Get(a, aPage)
+	return found && g.placed(a.Pointer)
+}
+
+func (g *Guard) left(gone run) bool {
+	_, found := g.farewells.Get(gone, aPage)
+	return found
+}

@@ -1,0 +1,66 @@
+package wire
+
+import "fernmoor.example/fernmoor/internal/protocol/skipplus"
+
+// KeyingStep says what a Keying is.
+type KeyingStep uint8
+
+// The steps. All but the first travel under the public key.
+const (
+	// Offer tells a neighbor of a new group key.
+	Offer KeyingStep = iota
+	// Hello asks for a better group key than the sender's. HelloBack is one that answers a Hello.
+	Hello
+	HelloBack
+	// Handout answers either.
+	Handout
+	// Refusal does so with the revocation of the asker's certificate.
+	Refusal
+	keyingSteps
+)
+
+// KeyName tells a group key from others, and says which of two is the better.
+type KeyName struct {
+	// Set is the digest of the revocations that it was made after, and Count how many they are.
+	Set   uint64
+	Count uint32
+	Rank  uint8
+	ID    uint64
+}
+
+func (n *KeyName) fields(c *codec) {
+	integer(c, &n.Set, 8)
+	integer(c, &n.Count, 3)
+	integer(c, &n.Rank, 1)
+	integer(c, &n.ID, 8)
+}
+
+// Keying is a step of the exchange in which a certified gateway is given the group key.
+type Keying struct {
+	Step KeyingStep
+	// Key is the sender's best.
+	Key KeyName
+	// Set is the digest of the revocations that the sender has. Sum and Weight are their register's.
+	Set    uint64
+	Sum    uint32
+	Weight uint64
+	// Sender and Number name its certificate.
+	Sender skipplus.ID
+	Number uint64
+	// Content is a Hello's public key for HPKE, a Handout's sealed keys if it has any, or a Refusal's signature, whose version is in Weight.
+	Content   []byte
+	Signature []byte
+}
+
+func (m *Keying) fields(c *codec) {
+	integer(c, &m.Step, 1)
+	c.failed = c.failed || m.Step >= keyingSteps
+	m.Key.fields(c)
+	integer(c, &m.Set, 8)
+	integer(c, &m.Sum, 4)
+	c.varying(&m.Weight)
+	c.id(&m.Sender)
+	integer(c, &m.Number, 8)
+	c.blob(&m.Content, PackedBytes)
+	c.blob(&m.Signature, maxSignatureBytes)
+}
