@@ -1,4 +1,4 @@
 .PHONY: dist
 
-dist: ## Build static binaries and Debian packages in dist/
+dist: ## Build binaries, Debian packages, container images and a bill of materials in dist/
 	packaging/dist.sh

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/answer"
+	"fernmoor.example/fernmoor/internal/ways/door"
 )
 
 const jsonLines, eventStream = "application/x-ndjson", "text/event-stream"
@@ -25,10 +28,11 @@ const eventReset fernmoor.EventKind = "reset"
 
 // watch streams events. The status waits for the first, so that a refusal has its code. Later, an error is the last event.
 func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
-	q, queryErr := parseRepeatable(r, "prefix", "from", "to", "down_after")
+	q, queryErr := parseRepeatable(r, "prefix", "from", "to", "down_after", "tag")
+	tags, tagErr := q.tags()
 	ranges, typed, rangeErr := q.watchedRanges()
 	delay, delayErr := q.downAfter()
-	if err := cmp.Or(queryErr, rangeErr, delayErr); err != nil {
+	if err := cmp.Or(queryErr, rangeErr, delayErr, tagErr); err != nil {
 		fail(w, err)
 		return
 	}
@@ -37,13 +41,8 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 		contentType, write = eventStream, writeServerSent
 	}
 	control, advised, begun := http.NewResponseController(w), answer.Advised(typed...), false
-	for event, err := range fernmoor.DownAfter(delay, h.Directory.Watch(r.Context(), ranges...)) {
-		if errors.Is(err, context.Canceled) {
-			err = errCanceled
-		} else if begun && !h.admits(r) {
-			err = errTokenReplaced
-		}
-		if err != nil && !begun && (!fromEventSource(r) || !errors.As(err, new(*fernmoor.RetryError))) {
+	for event, err := range h.watched(r.Context(), ranges, tags, delay) {
+		if err = h.streamError(r, begun, err); !begun && refusesStream(r, err) {
 			fail(w, err)
 			return
 		}
@@ -64,6 +63,33 @@ func (h *handler) watch(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// streamError returns what ends a stream before its next event, given its source's error.
+func (h *handler) streamError(r *http.Request, begun bool, err error) error {
+	if errors.Is(err, context.Canceled) {
+		return errCanceled
+	} else if begun && !h.admits(r) {
+		return errTokenReplaced
+	}
+	return err
+}
+
+// refusesStream reports whether an error in place of the first event is sent with its status.
+func refusesStream(r *http.Request, err error) bool {
+	return err != nil && (!fromEventSource(r) || !errors.As(err, new(*fernmoor.RetryError)))
+}
+
+// listedBytes is what a watch with tags holds for each gateway.
+const listedBytes = 24
+
+func (h *handler) watched(ctx context.Context, ranges []fernmoor.Range, tags []string, delay time.Duration) iter.Seq2[fernmoor.Event, error] {
+	for _, ids := range ranges {
+		if len(tags) > 0 && h.Node != nil && !door.Reserve(ctx, listedBytes*h.Node.Expected(ids, math.MaxInt)) {
+			return func(yield func(fernmoor.Event, error) bool) { yield(fernmoor.Event{}, errTooMany) }
+		}
+	}
+	return fernmoor.Tagged(tags, fernmoor.DownAfter(delay, h.Directory.Watch(ctx, ranges...)))
+}
+
 // prefersServerSent weighs the Accept header. One that allows neither form is disregarded, as RFC 9110 permits.
 func prefersServerSent(r *http.Request) bool {
 	offers := []contenttype.MediaType{contenttype.NewMediaType(jsonLines), contenttype.NewMediaType(eventStream + ";charset=utf-8")}
@@ -71,10 +97,10 @@ func prefersServerSent(r *http.Request) bool {
 	return err == nil && chosen.Equal(offers[1])
 }
 
-func writeLine(w io.Writer, event answer.Event) error { return json.NewEncoder(w).Encode(event) }
+func writeLine(w io.Writer, event any) error { return json.NewEncoder(w).Encode(event) }
 
 // writeServerSent names no event type, so that a browser's onmessage gets them all.
-func writeServerSent(w io.Writer, event answer.Event) error {
+func writeServerSent(w io.Writer, event any) error {
 	text, err := json.Marshal(event)
 	if err == nil {
 		_, err = fmt.Fprintf(w, "data: %s\n\n", text)
