@@ -154,12 +154,14 @@ func TestRevocationsOnBothSidesOfACutMerge(t *testing.T) {
 	f.revoke(nodes[third], west)
 	f.RunFor(time.Minute)
 	known, others := slices.Concat(keysOf(west), keysOf(east)), allBut(nodes, west, east)
+	calls := slices.Concat(f.load(others[:third-1], time.Minute), f.load(others[third-1:], time.Minute))
 	heal()
 	// No protocol knows of a heal before a datagram has crossed.
 	f.RunUntil(repairLimit, func() bool {
 		return slices.ContainsFunc(others, func(n *Node) bool { table, _ := n.Keyring(); return table.Summary().Len == 2 })
 	})
 	f.mustShutOut(others, known, west, east)
+	f.mustAnswer(calls, west, east)
 	f.mustSettle(others)
 	f.mustFind(nodes[1], nodes[third])
 }

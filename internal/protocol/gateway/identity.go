@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/netip"
+	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
@@ -38,13 +39,7 @@ func (g *Gateway) wireIdentity() {
 	id.keyring.Init(keyring.Parts{
 		Parts: register.Parts{Self: &g.self, Port: &g.port, Pacer: &g.pacer, Overlay: &g.table}, Own: own, Certificates: &id.guard.Certificates,
 		Rekeyed: func() { g.Reconnect(g.self.Now) },
-		Revised: func() {
-			for _, n := range g.table.Neighbors {
-				if id.guard.Barred(n.Pointer, n.Boot) {
-					g.detector.Probe(n)
-				}
-			}
-		},
+		Revised: id.expel,
 	}, g.config.Keys, g.config.Keyring)
 	g.config.Keyring = Keyring{}
 	g.port.SetNotary(func(to netip.AddrPort, messages []byte, room int) ([]byte, *wire.Sealer) {
@@ -72,6 +67,16 @@ func (g *Gateway) Keys() []wire.Key {
 		return g.config.Keys
 	}
 	return g.identity.keyring.Keys()
+}
+
+// expel drops the neighbors that have been revoked, and tells them why.
+func (id *identity) expel() {
+	for _, n := range slices.Clone(id.guard.Table.Neighbors) {
+		if number, barred := id.guard.Barred(n.Pointer, n.Boot); barred {
+			id.keyring.Refuse(n.Address, number)
+			id.guard.Table.Remove(n, overlay.Departed)
+		}
+	}
 }
 
 // takes is shown how a datagram has opened, and reports whether it has dealt with it.
@@ -108,7 +113,7 @@ func (id *identity) admit(from *session.Sender, message wire.Message, unread []b
 	if id == nil {
 		return proof.Pass
 	}
-	if id.guard.Barred(from.Pointer, from.Boot) {
+	if _, barred := id.guard.Barred(from.Pointer, from.Boot); barred {
 		return proof.Stop
 	}
 	switch message.(type) {

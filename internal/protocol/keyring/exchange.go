@@ -137,8 +137,7 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 	}
 	switch key, trusted := k.Certificates.KeyOf(m.Sender, number, from); {
 	case k.Revoked(number):
-		e := k.revocations.Table().Get(skipplus.ID(number))
-		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)})
+		k.Refuse(from, number)
 	case !trusted && m.Step == wire.Hello:
 		k.greet(from, wire.HelloBack) // so that it too can say why
 	case !trusted || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
@@ -147,6 +146,12 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 	default:
 		k.onHello(from, m)
 	}
+}
+
+// Refuse shows a gateway its revocation.
+func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
+	e := k.revocations.Table().Get(skipplus.ID(number))
+	k.exchange.outbox.Post(to, &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)})
 }
 
 func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {

@@ -160,7 +160,7 @@ func (g *Guard) statement(m *wire.Proof, token wire.Token) credential.Statement 
 }
 
 // Barred reports whether a run is known to be under a revoked certificate.
-func (g *Guard) Barred(gateway wire.Pointer, boot uint64) bool {
+func (g *Guard) Barred(gateway wire.Pointer, boot uint64) (credential.Number, bool) {
 	at, found := g.places.Get(spotOf(gateway), wholeFleet)
-	return found && at.boot == boot && g.Revoked(at.number)
+	return at.number, found && at.boot == boot && g.Revoked(at.number)
 }

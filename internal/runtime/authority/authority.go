@@ -1,0 +1,72 @@
+package authority
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/x509"
+	"path/filepath"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// Authority is an open folder of a fleet's own authority, or of one that only revokes.
+type Authority struct {
+	Trust *credential.Trust
+
+	dir     string
+	key     crypto.Signer
+	own     *x509.Certificate
+	trusted []*x509.Certificate
+}
+
+// Init makes an authority. If it replaces the one in another folder, whose key may be lost, it takes over whom that trusts and what it has issued.
+func Init(dir, network, replaces string) (err error) {
+	var trusted []*x509.Certificate
+	var earlier []issue
+	if replaces != "" {
+		if trusted, err = read(filepath.Join(replaces, TrustFile), parseCertificates); err != nil {
+			return err
+		}
+		if earlier, err = readIssued(replaces); err != nil {
+			return err
+		}
+		network = cmp.Or(trusted[0].Subject.OrganizationalUnit...)
+	}
+	key := newKey()
+	own, err := credential.NewAuthority(network, key)
+	if err != nil {
+		return err
+	}
+	return create(dir, true, keyFile(authorityKeyFile, key), trustFile(slices.Insert(trusted, 0, own)), formatIssued(earlier))
+}
+
+// Open reads an authority's folder.
+func Open(dir string) (*Authority, error) {
+	trustPath := filepath.Join(dir, TrustFile)
+	key, keyErr := read(filepath.Join(dir, authorityKeyFile), parseKey)
+	trusted, trustErr := read(trustPath, parseCertificates)
+	if err := cmp.Or(keyErr, trustErr); err != nil {
+		return nil, err
+	}
+	public, _ := credential.PublicKeyOf(key.Public()) // It has been checked.
+	i := slices.IndexFunc(trusted, func(c *x509.Certificate) bool {
+		other, _ := credential.PublicKeyOf(c.PublicKey) // A CA's may be of any kind.
+		return other == public && len(c.Subject.OrganizationalUnit) == 1
+	})
+	if i < 0 {
+		return nil, invalid.Errorf("%s has no certificate for the key in %s, with the network as its OU", trustPath, authorityKeyFile)
+	}
+	trust, err := credential.NewTrust(trusted[i].Subject.OrganizationalUnit[0], trusted)
+	if err != nil {
+		return nil, invalid.Errorf("%s: %w", trustPath, err)
+	}
+	return &Authority{trust, dir, key, trusted[i], trusted}, nil
+}
+
+// Revocation signs one. Versions count from 1.
+func (a *Authority) Revocation(number credential.Number, version uint64) wire.Entry {
+	return a.Trust.Revoke(number, version, a.key)
+}

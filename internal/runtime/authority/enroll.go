@@ -1,0 +1,137 @@
+package authority
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"math/big"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+)
+
+// Order is for one gateway's credentials.
+type Order struct {
+	ID  skipplus.ID
+	Dir string
+	// holder is nil if the gateway is to be given a key too.
+	holder crypto.PublicKey
+}
+
+// OrderFor reads a request that [Request] has written.
+func (a *Authority) OrderFor(path, dir string) (Order, error) {
+	request, err := read(path, parseRequest)
+	if err != nil {
+		return Order{}, err
+	}
+	network, id, err := credential.ParseName(request.Subject)
+	if err == nil && network != a.Trust.Network() {
+		err = fmt.Errorf("it is for the network %.80q, and the authority for %q", network, a.Trust.Network())
+	}
+	if err != nil {
+		return Order{}, invalid.Errorf("%s: %w", path, err)
+	}
+	return Order{id, dir, request.PublicKey}, nil
+}
+
+// Enroll writes credentials, unless any of their folders has some. It lists them first, so that none exist that could not be revoked.
+func (a *Authority) Enroll(orders ...Order) error {
+	key, issues := a.key.(ed25519.PrivateKey)
+	if !issues || !a.own.IsCA {
+		return invalid.Errorf("the authority in %s only revokes: make a request with 'fernmoor enroll --request', and have your CA sign it", a.dir)
+	}
+	made, list, trust := make([][]file, len(orders)), make([]issue, len(orders)), trustFile(a.trusted)
+	for i, order := range orders {
+		names := []string{CertificateFile, TrustFile}
+		if order.holder == nil {
+			own := newKey()
+			order.holder, made[i], names = own.Public(), []file{keyFile(KeyFile, own)}, append(names, KeyFile)
+		}
+		if err := vacant(order.Dir, names...); err != nil {
+			return err
+		}
+		var random [8]byte
+		_, _ = rand.Read(random[:]) // It is documented never to fail.
+		certificate, err := credential.Issue(a.own, key, credential.GatewayName(a.Trust.Network(), order.ID), binary.BigEndian.Uint64(random[:]), order.holder)
+		if err != nil {
+			return err
+		}
+		made[i], list[i] = append(made[i], pemFile(CertificateFile, certificateBlock, certificate.Raw), trust), issue{order.ID, certificate.SerialNumber}
+	}
+	if err := formatIssued(list).write(a.dir, os.O_APPEND, true); err != nil {
+		return err
+	}
+	for i, order := range orders {
+		if err := create(order.Dir, false, made[i]...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Issued returns the numbers of all certificates that have been issued here for an id.
+func (a *Authority) Issued(id skipplus.ID) (numbers []credential.Number, err error) {
+	if !a.own.IsCA {
+		return nil, nil
+	}
+	list, err := readIssued(a.dir)
+	for _, each := range list {
+		if each.id == id {
+			numbers = append(numbers, credential.NumberOf(id, each.serial))
+		}
+	}
+	return numbers, err
+}
+
+// issue is a line of the list: an id and a serial number, in 16 hex digits each.
+type issue struct {
+	id     skipplus.ID
+	serial *big.Int
+}
+
+const issueChars = 16 + 1 + 16
+
+// formatIssued begins with a line break, in case a crash has cut the last line short. No certificate was written for that one.
+func formatIssued(list []issue) file {
+	f := file{issuedFile, []byte("\n")}
+	for _, each := range list {
+		f.content = fmt.Appendf(f.content, "%v %016x\n", each.id, each.serial)
+	}
+	return f
+}
+
+func readIssued(dir string) ([]issue, error) {
+	path := filepath.Join(dir, issuedFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, invalid.Mark(err)
+	}
+	list, err := parseIssued(string(text))
+	if err != nil {
+		return nil, invalid.Errorf("%s: %w", path, err)
+	}
+	return list, nil
+}
+
+func parseIssued(text string) (list []issue, err error) {
+	for i, line := range strings.Split(text, "\n") {
+		line = strings.TrimSpace(line)
+		idText, serialText, _ := strings.Cut(line, " ")
+		if len(line) < issueChars && strings.Trim(idText+serialText, "0123456789abcdef") == "" {
+			continue
+		}
+		id, err := skipplus.ParseID(idText)
+		serial, serialErr := skipplus.ParseID(serialText)
+		if err != nil || serialErr != nil {
+			return nil, fmt.Errorf("line %d is damaged: want an id and a serial number, in hex", i+1)
+		}
+		list = append(list, issue{id, new(big.Int).SetUint64(uint64(serial))})
+	}
+	return list, nil
+}

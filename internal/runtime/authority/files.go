@@ -1,0 +1,180 @@
+// Package authority keeps the folders of a fleet with certificates: the authority's, and each gateway's credentials.
+// All their keys and certificates are PEM, as openssl reads and writes them.
+package authority
+
+import (
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
+)
+
+// The names of the files.
+const (
+	// TrustFile is in both kinds of folder.
+	TrustFile = "ca.crt"
+
+	CertificateFile = "gateway.crt"
+	KeyFile         = "gateway.key"
+	RequestFile     = "gateway.csr"
+
+	authorityKeyFile   = "ca.key"
+	issuedFile         = "issued"
+	RevokerRequestFile = "revoker.csr"
+)
+
+const certificateBlock, keyBlock, requestBlock = "CERTIFICATE", "PRIVATE KEY", "CERTIFICATE REQUEST"
+
+// parseBlocks returns those whose type ends so. The decoder skips a damaged block, which must not pass for a shorter file.
+func parseBlocks(text, kind string) (blocks []*pem.Block, err error) {
+	found := 0
+	for block, rest := pem.Decode([]byte(text)); block != nil; block, rest = pem.Decode(rest) {
+		if found++; strings.HasSuffix(block.Type, kind) {
+			blocks = append(blocks, block)
+		}
+	}
+	switch {
+	case found != strings.Count(text, "-----BEGIN") || found != strings.Count(text, "-----END"):
+		return nil, errors.New("it is damaged or cut short")
+	case len(blocks) == 0:
+		return nil, fmt.Errorf("want PEM text with the line -----BEGIN %s-----", kind)
+	}
+	return blocks, nil
+}
+
+func parseCertificates(text string) (certificates []*x509.Certificate, err error) {
+	blocks, err := parseBlocks(text, certificateBlock)
+	for i, block := range blocks {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("certificate %d is damaged: %w", i+1, err)
+		}
+		certificates = append(certificates, certificate)
+	}
+	return certificates, err
+}
+
+// parseKey never quotes the text.
+func parseKey(text string) (crypto.Signer, error) {
+	blocks, err := parseBlocks(text, keyBlock)
+	if err != nil {
+		return nil, err
+	}
+	if strings.Contains(blocks[0].Type+blocks[0].Headers["Proc-Type"], "ENCRYPTED") {
+		return nil, errors.New("it has a passphrase: remove that with 'openssl pkey'")
+	}
+	key, err := x509.ParsePKCS8PrivateKey(blocks[0].Bytes)
+	if err != nil {
+		key, err = x509.ParseECPrivateKey(blocks[0].Bytes)
+	}
+	signer, signs := key.(crypto.Signer)
+	if err != nil || !signs {
+		return nil, errors.New("it is damaged, or neither an Ed25519 nor an ECDSA key")
+	}
+	_, err = credential.PublicKeyOf(signer.Public())
+	return signer, err
+}
+
+func parseRequest(text string) (*x509.CertificateRequest, error) {
+	blocks, err := parseBlocks(text, requestBlock)
+	if err != nil {
+		return nil, err
+	}
+	request, err := x509.ParseCertificateRequest(blocks[0].Bytes)
+	if err != nil {
+		return nil, fmt.Errorf("it is damaged: %w", err)
+	}
+	_, err = credential.PublicKeyOf(request.PublicKey)
+	return request, errors.Join(err, request.CheckSignature())
+}
+
+// read names the file in each error.
+func read[T any](path string, parse func(string) (T, error)) (value T, err error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return value, invalid.Mark(err)
+	}
+	if value, err = parse(text); err != nil {
+		return value, invalid.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// file is one that is about to be written.
+type file struct {
+	name    string
+	content []byte
+}
+
+func pemFile(name, kind string, blocks ...[]byte) file {
+	f := file{name: name}
+	for _, der := range blocks {
+		f.content = append(f.content, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})...)
+	}
+	return f
+}
+
+func keyFile(name string, key crypto.Signer) file {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // It takes both kinds.
+	return pemFile(name, keyBlock, der)
+}
+
+func trustFile(certificates []*x509.Certificate) file {
+	var blocks [][]byte
+	for _, c := range certificates {
+		blocks = append(blocks, c.Raw)
+	}
+	return pemFile(TrustFile, certificateBlock, blocks...)
+}
+
+// vacant refuses a folder that has any of some files. No key is ever replaced.
+func vacant(dir string, names ...string) error {
+	for _, name := range names {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return invalid.Errorf("%s exists, and is left as it is: give another folder, or move that one away", filepath.Join(dir, name))
+		}
+	}
+	return nil
+}
+
+// create writes files that do not exist yet, and syncs them if they could not be made again.
+func create(dir string, durable bool, files ...file) error {
+	for _, f := range files {
+		if err := vacant(dir, f.name); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if err := f.write(dir, os.O_EXCL, durable); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f file) write(dir string, flag int, durable bool) error {
+	mode := fs.FileMode(0o644)
+	if filepath.Ext(f.name) == ".key" {
+		mode = 0o600
+	}
+	out, err := os.OpenFile(filepath.Join(dir, f.name), os.O_WRONLY|os.O_CREATE|flag, mode)
+	if err != nil {
+		return err
+	}
+	if _, err = out.Write(f.content); err == nil && durable {
+		err = out.Sync()
+	}
+	return errors.Join(err, out.Close())
+}
