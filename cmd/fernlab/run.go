@@ -83,7 +83,7 @@ func (f *runFlags) run(command *cobra.Command, dir string) error {
 }
 
 func (f *runFlags) play(command *cobra.Command, s *scenario.Scenario, dir string) (verdict.Result, error) {
-	settings := fleet.Settings{Attempt: f.attempt.longest}
+	settings := fleet.Settings{Attempt: f.attempt.longest, Certificates: f.certificates}
 	if err := cmp.Or(f.simulator.refuse(), f.workers.apply(&settings, dir)); err != nil {
 		return verdict.Result{}, err
 	}

@@ -52,6 +52,9 @@ func (j *Join) stir(n *overlay.Neighbor) {
 // The time spent there has brought no id to that fleet's rosters, so those who waited with this one must start again too.
 func (j *Join) hearFounder(n *overlay.Neighbor, m *wire.Standing) {
 	f := &j.founding
+	if n.Joining && !n.Fellow && j.Self.Lag > 0 {
+		f.stirredAt = j.Self.Now // on a full core, a neighbor's first word may come long after it was gained
+	}
 	n.Rested, n.Fellow = m.Rested, n.Fellow || n.Joining
 	f.stranded.renew(j.Self.Now, m.Stranded.Duration())
 	f.drift.hear(j, n, m.Drift)
@@ -92,9 +95,21 @@ func (j *Join) reviewRest() {
 	} else {
 		f.restedAt = base.Never
 	}
-	repeat := rested && (now-f.toldAt).Abs() >= base.AdjacentEvery
-	if parent := j.parent(); parent != nil && (rested != f.told || repeat) {
+	switch parent := j.parent(); {
+	case parent == nil:
+	case rested != f.told:
+		j.tell(parent)
+	case rested && (now-f.toldAt).Abs() >= base.AdjacentEvery:
 		j.Detector.Probe(parent)
+	}
+}
+
+// tell sends news along the tree. One that lags is not spared, or each level would add seconds to the founding.
+func (j *Join) tell(n *overlay.Neighbor) {
+	if n.Lagging() {
+		j.Detector.ProbeNow(n)
+	} else {
+		j.Detector.Probe(n)
 	}
 }
 
@@ -149,7 +164,7 @@ func (j *Join) mayFound() bool {
 func (j *Join) tellChildren() {
 	for _, n := range j.Table.Neighbors {
 		if n.Rested {
-			j.Detector.Probe(n)
+			j.tell(n)
 		}
 	}
 }

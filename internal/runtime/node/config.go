@@ -14,6 +14,7 @@ import (
 	"fernmoor.example/fernmoor/internal/base/build"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -39,6 +40,8 @@ type Config struct {
 	ID      skipplus.ID
 	Keys    []wire.Key
 	Network string
+	// Credentials, if set, must be for ID in Network. Keys may then be empty.
+	Credentials *credential.Credentials
 	// Listen, Advertise and Seeds are HOST:PORT.
 	Listen    string
 	Advertise string
@@ -68,6 +71,12 @@ type Config struct {
 
 var discardLogger = slog.New(slog.DiscardHandler)
 
+// Check returns the error that Start would for these settings, without opening anything.
+func (c Config) Check() error {
+	_, err := c.core()
+	return err
+}
+
 // core checks the settings, and returns the core's part of them with the defaults filled in.
 func (c Config) core() (core gateway.Config, err error) {
 	core = gateway.Config{
@@ -78,6 +87,7 @@ func (c Config) core() (core gateway.Config, err error) {
 		Round:   cmp.Or(c.Round, gateway.DefaultRound),
 		Budget:  cmp.Or(c.Budget, gateway.DefaultBudget),
 
+		Credentials:    c.Credentials,
 		ExpectGateways: c.ExpectGateways,
 		StatedRate:     c.LinkKbit * bytesPerKbit,
 	}
@@ -87,7 +97,7 @@ func (c Config) core() (core gateway.Config, err error) {
 	if c.ExpectGateways < 0 || c.ExpectGateways > gateway.MaxFleet {
 		return core, invalid.Errorf("the expected number of gateways, %d, is not from 1 to %d: leave it out to have them counted", c.ExpectGateways, gateway.MaxFleet)
 	}
-	if err = cmp.Or(CheckKeys(core.Keys), checkNetwork(core.Network), CheckBudget(core.Round, core.Budget), checkStanding(c.Picture)); err != nil {
+	if err = cmp.Or(checkIdentity(core), CheckNetwork(core.Network), CheckBudget(core.Round, core.Budget), checkStanding(c.Picture)); err != nil {
 		return core, err
 	}
 	if core.Profile, err = c.Profile.Encode(); err != nil {
@@ -113,10 +123,11 @@ func CheckBudget(round time.Duration, budget int) error {
 	return nil
 }
 
-func checkNetwork(name string) error {
+// CheckNetwork reports whether a node would take this name.
+func CheckNetwork(name string) error {
 	// An unseen stray space would put the gateway in a fleet of its own.
 	unseen := func(r rune) bool { return !unicode.IsPrint(r) }
-	if len(name) > maxNetworkBytes || strings.ContainsFunc(name, unseen) || name != strings.TrimSpace(name) {
+	if name == "" || len(name) > maxNetworkBytes || strings.ContainsFunc(name, unseen) || name != strings.TrimSpace(name) {
 		return invalid.Errorf("network name %.80q must be up to %d bytes of printable text, with no space at either end", name, maxNetworkBytes)
 	}
 	return nil

@@ -35,6 +35,9 @@ var errHung = errors.New("the data folder's disk does not answer")
 // writeSlots bounds the threads that wait on the disk when many nodes share a process.
 var writeSlots = make(chan struct{}, 8)
 
+// starvedSaves lets only one node at a time save on a starved processor. More threads would take most of it from the protocol.
+var starvedSaves sync.Mutex
+
 // The bits of the files.
 const (
 	peersFile uint32 = 1 << iota
@@ -43,6 +46,7 @@ const (
 	runsFile
 	outageFile
 	linkFile
+	keyringFile
 )
 
 // disk is a node's data folder.
@@ -66,12 +70,14 @@ type disk struct {
 	// retryPause is zero unless the last planned save failed.
 	retryPause  time.Duration
 	rateNoticed bool
+	keyringDue  bool
 	newcomers   newcomers
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu     sync.Mutex
-	folder *store.Folder // Nil once closed.
-	record *store.Record
+	mu      sync.Mutex
+	folder  *store.Folder // Nil once closed.
+	record  *store.Record
+	keyring storedKeyring
 	// historyGrown is nil unless a reader may be waiting.
 	historyGrown chan struct{}
 	// replayedTo ends the last full page that was read.
@@ -141,13 +147,17 @@ func (n *Node) saveSoon() {
 }
 
 func (n *Node) saveAsPlanned() {
-	paused, putOff := false, false
+	paused, putOff, starved := false, false, false
 	running := n.turn(func() {
 		putOff = n.putOffSave()
-		n.disk.planned, paused = putOff, n.paused
+		n.disk.planned, paused, starved = putOff, n.paused, n.starved()
 	})
 	if !running || putOff {
 		return
+	}
+	if starved {
+		starvedSaves.Lock()
+		defer starvedSaves.Unlock()
 	}
 	var err error
 	if !paused {

@@ -134,6 +134,7 @@ func (n *Node) notice(event base.Event) {
 		return
 	case base.EventRegisterChanged:
 		n.noticeRegister()
+		n.noticeKeyring(firstSavePause)
 		return
 	case base.EventRosterChanged:
 		n.saveNewcomers()
