@@ -17,7 +17,7 @@ demo: build ## Show 100 gateways finding one another, a watch following a storm,
 	@bin/fernlab demo --out out/demo
 
 bench: build ## Time a storm on real processes; commits are compared by the last five lines
-	@bin/fernlab bench --gateways $(GATEWAYS) --seed $(SEED) --out out/bench
+	@bin/fernlab bench --gateways $(GATEWAYS) --seed $(SEED) $(if $(CERTIFICATES),--certificates) --out out/bench
 
 # BASE is a commit, and SCORE holds flags such as --gateways 300 or --seeds 5.
 scoreboard: build out/builds/$(BASE_COMMIT)/fernlab ## Simulate storms and search for denials, on this build and on BASE

@@ -41,7 +41,7 @@ groups:
 
       # Dozens of gateways report one outsider, so this is one alert for the fleet.
       - alert: FernmoorOutsider
-        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version"}[10m]) == 1)
+        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version|untrusted_certificate"}[10m]) == 1)
         for: 15m
         labels: {severity: ticket}
         annotations:

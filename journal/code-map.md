@@ -25,12 +25,14 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `census`, `inquiry` | How much of the fleet is in reach; a far gateway's status |
 | `search` | The searches of origins, keepers, collectors, and neighbors that search for another |
 | `route` | Each query's next step |
+| `keyring` | Revocations, and the group key with its exchange |
 | `merge` | Word of another fleet that has just been met |
 | `join` | Acknowledgement, the founding of a fleet, and word of silent seeds |
 | `tenure` | The rule for not-found, and the place that it starts from |
 | `veto` | Vetoes by name, on gateways that some hear and others do not |
 | `roster` | The fleet's ids: bulletins, gossip, pulls, and the outward build of a new fleet's |
 | `register` | Tables that every gateway has a copy of: the retirements |
+| `proof` | Signatures on what leaves the port, and messages that wait for one |
 | `reply` | Reports on their way to origins |
 | `known` | Neighbors and hints as one list |
 | `exchange` | The Sync message, which carries probes, echoes and views |
@@ -41,6 +43,7 @@ Each package of the core owns its state and recovers from junk in it. It calls t
 | `pacer` | The budget, and estimates of the link |
 | `session` | Keys, datagrams, relays, the gateway's own address, and how far addresses reach |
 | `base` | Time, sides, challenges, counters and warnings |
+| `credential` | Whom a certificate names, and what it has signed |
 | `safety` | Every wait that a denial rests on |
 | `wire`, `skipplus` | The format of datagrams; ids, bits and the SKIP+ walk |
 

@@ -11,17 +11,17 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	var (
-		out       string
-		gateways  int
-		seed      uint64
-		withMixed bool
+		out                  string
+		gateways             int
+		seed                 uint64
+		withMixed, certified bool
 	)
 	command := &cobra.Command{
 		Use:   "bench --out OUT",
 		Short: "Time two storms on real processes, idle traffic and the cost of a lookup",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			figures, err := bench.Run(command.Context(), gateways, seed, out, command.ErrOrStderr())
+			figures, err := bench.Run(command.Context(), gateways, seed, certified, out, command.ErrOrStderr())
 			verdictErr := announce(command, figures.Storm, err)
 			if err != nil {
 				return verdictErr
@@ -30,7 +30,7 @@ func newBenchCommand() *cobra.Command {
 			var mixed bench.Mixed
 			if withMixed {
 				fmt.Fprintln(command.OutOrStdout())
-				mixed, err = bench.RunMixed(command.Context(), gateways, seed, out, command.ErrOrStderr())
+				mixed, err = bench.RunMixed(command.Context(), gateways, seed, certified, out, command.ErrOrStderr())
 				verdictErr = errors.Join(verdictErr, announce(command, mixed.Result, err))
 			}
 			fmt.Fprint(command.OutOrStdout(), "\n", mixed.Figures(), figures)
@@ -39,6 +39,7 @@ func newBenchCommand() *cobra.Command {
 	}
 	registerOut(command, &out, "for the storms' reports and records")
 	command.Flags().BoolVar(&withMixed, "mixed", true, "also play mixed-storm, which takes about three minutes")
+	registerCertificates(command, &certified)
 	registerFleet(command, &gateways, &seed, defaultGateways)
 	return command
 }

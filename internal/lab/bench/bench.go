@@ -70,12 +70,12 @@ func Scenario(gateways int, seed uint64) (*scenario.Scenario, error) {
 // Run measures three fleets with the same ids. One suffers a storm, on real
 // processes. Meanwhile one idles on field links, in this process. The last, on
 // plain loopback in this process, answers lookups once the others are gone.
-func Run(ctx context.Context, gateways int, seed uint64, out string, log io.Writer) (f Figures, err error) {
+func Run(ctx context.Context, gateways int, seed uint64, certified bool, out string, log io.Writer) (f Figures, err error) {
 	s, err := Scenario(gateways, seed)
 	if err != nil {
 		return f, invalid.Mark(err)
 	}
-	plain, err := startCrowd(s, link.Profile{})
+	plain, err := startCrowd(s, link.Profile{}, certified)
 	if err != nil {
 		return f, err
 	}
@@ -83,11 +83,11 @@ func Run(ctx context.Context, gateways int, seed uint64, out string, log io.Writ
 
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		f.Storm, err = verdict.Play(groupCtx, s, fleet.Settings{}, out, log)
+		f.Storm, err = verdict.Play(groupCtx, s, fleet.Settings{Certificates: certified}, out, log)
 		return err
 	})
 	group.Go(func() (err error) {
-		f.IdleBytesPerS, err = measureIdle(groupCtx, s)
+		f.IdleBytesPerS, err = measureIdle(groupCtx, s, certified)
 		return err
 	})
 	if err := group.Wait(); err != nil {

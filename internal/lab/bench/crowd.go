@@ -12,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/oracle"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/link"
@@ -30,29 +31,32 @@ type crowd struct {
 }
 
 // startCrowd starts the gateways of s, and introduces each to its true neighbors.
-func startCrowd(s *scenario.Scenario, profile link.Profile) (*crowd, error) {
+func startCrowd(s *scenario.Scenario, profile link.Profile, certified bool) (*crowd, error) {
 	site, claim, err := layout.ClaimLoopback()
 	if err != nil {
 		return nil, err
 	}
 	c := &crowd{claim: claim}
-	if err := c.start(s, site, profile); err != nil {
+	if err := c.start(s, site, profile, certified); err != nil {
 		return nil, errors.Join(err, c.close())
 	}
 	return c, nil
 }
 
-func (c *crowd) start(s *scenario.Scenario, site layout.Site, profile link.Profile) error {
+func (c *crowd) start(s *scenario.Scenario, site layout.Site, profile link.Profile, certified bool) error {
 	l, err := layout.New(s, site)
 	if err != nil {
 		return err
 	}
 	ids, keys := slices.Sorted(slices.Values(s.Members(scenario.GroupAll))), []wire.Key{fernmoor.NewKey()}
+	authority := issuer.New("bench")
 	for i, id := range ids {
 		address := l.Endpoint(scenario.Slot(i))
-		started, err := node.Start(node.Config{
-			ID: id, Keys: keys, Listen: address.String(), Faults: node.Faults{Link: profile}, TakeSeat: loops.TakeSeat,
-		})
+		config := node.Config{ID: id, Keys: keys, Listen: address.String(), Faults: node.Faults{Link: profile}, TakeSeat: loops.TakeSeat}
+		if certified {
+			config.Keys, config.Credentials = nil, authority.Enroll(id)
+		}
+		started, err := node.Start(config)
 		if err != nil {
 			return err
 		}

@@ -18,8 +18,8 @@ const (
 )
 
 // measureIdle returns the bytes a second that a gateway sends on field links when nothing happens.
-func measureIdle(ctx context.Context, s *scenario.Scenario) (bytesPerS float64, err error) {
-	c, err := startCrowd(s, scenario.FieldLink().Profile())
+func measureIdle(ctx context.Context, s *scenario.Scenario, certified bool) (bytesPerS float64, err error) {
+	c, err := startCrowd(s, scenario.FieldLink().Profile(), certified)
 	if err != nil {
 		return 0, err
 	}

@@ -17,12 +17,12 @@ import (
 type Mixed struct{ verdict.Result }
 
 // RunMixed plays that storm, and writes its report in a folder of its own under out. It needs the machine to itself.
-func RunMixed(ctx context.Context, gateways int, seed uint64, out string, log io.Writer) (Mixed, error) {
+func RunMixed(ctx context.Context, gateways int, seed uint64, certified bool, out string, log io.Writer) (Mixed, error) {
 	s, err := generate.New("mixed-storm", gateways, seed)
 	if err != nil {
 		return Mixed{}, invalid.Mark(err)
 	}
-	result, err := verdict.Play(ctx, s, fleet.Settings{}, filepath.Join(out, "mixed"), log)
+	result, err := verdict.Play(ctx, s, fleet.Settings{Certificates: certified}, filepath.Join(out, "mixed"), log)
 	return Mixed{result}, err
 }
 

@@ -29,7 +29,7 @@ func Run(ctx context.Context, gateways int, seed uint64, out string, screen io.W
 	if err != nil {
 		return verdict.Result{}, invalid.Mark(err)
 	}
-	var settings fleet.Settings
+	settings := fleet.Settings{Certificates: true}
 	if settings.Agent, err = instance.FindAgent(); err != nil {
 		return verdict.Result{}, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/coretest"
+	"fernmoor.example/fernmoor/internal/protocol/coretest/issuer"
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
@@ -18,8 +19,13 @@ import (
 
 // FuzzReceive hands a gateway any bytes: as a datagram, and as the messages of one that a neighbor or a stranger
 // has sealed. Whatever they say, every gateway keeps to its budget and its caps, and answers each request once and in time.
-func FuzzReceive(f *testing.F) {
-	sample := newTrio(f)
+func FuzzReceive(f *testing.F) { fuzzReceive(f, false) }
+
+// FuzzCertified also has the bytes sealed under the public key.
+func FuzzCertified(f *testing.F) { fuzzReceive(f, true) }
+
+func fuzzReceive(f *testing.F, certified bool) {
+	sample := newTrio(f, certified)
 	sample.ask()
 	sample.members[2].Leave(sample.now)
 	sample.run(time.Second)
@@ -27,7 +33,7 @@ func FuzzReceive(f *testing.F) {
 		f.Add(payload, uint8(i))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte, sender uint8) {
-		tr := newTrio(t)
+		tr := newTrio(t, certified)
 		header, from := wire.Header{Sender: skipplus.ID(sender), Boot: 1, Counter: 1}, coretest.Peer(skipplus.ID(sender))
 		if i := int(sender % 4); i < len(tr.members) {
 			header, from = tr.members[i].header, tr.members[i].Pointer
@@ -37,6 +43,7 @@ func FuzzReceive(f *testing.F) {
 		target := tr.members[1]
 		target.Receive(tr.now, from.Address, slices.Clone(payload))
 		target.Receive(tr.now, from.Address, tr.sealer.Seal(nil, header, payload[:min(len(payload), wire.MaxPayloadBytes)]))
+		target.Receive(tr.now, from.Address, wire.NewSealer(skipplus.DefaultNetwork, []wire.Key{{}}).Seal(nil, header, payload[:min(len(payload), wire.MaxPayloadBytes)]))
 		target.wakeAt = tr.now
 		tr.run(trioTimeout + time.Second)
 		for _, m := range tr.members {
@@ -56,6 +63,7 @@ type trio struct {
 	testing.TB
 	now     base.Time
 	sealer  *wire.Sealer
+	keys    []wire.Key
 	members []*member
 	flying  []func()
 	// payloads has one sample of each sequence of kinds of message that was sent.
@@ -73,15 +81,19 @@ type member struct {
 	open   int
 }
 
-func newTrio(t testing.TB) *trio {
-	keys := []wire.Key{{1}}
+func newTrio(t testing.TB, certified bool) *trio {
+	keys, authority := []wire.Key{{1}}, issuer.New("fleet")
 	tr := &trio{TB: t, sealer: wire.NewSealer(skipplus.DefaultNetwork, keys), kinds: map[string]bool{}}
 	for _, id := range []skipplus.ID{1000, 2000, 3000} {
 		m := &member{Pointer: coretest.Peer(id), trio: tr}
-		m.Gateway = gateway.New(0, gateway.Config{
+		config := gateway.Config{
 			ID: id, Network: skipplus.DefaultNetwork, Address: m.Address, Keys: keys, Seeds: []netip.AddrPort{coretest.Peer(1000).Address},
 			Round: gateway.DefaultRound, Budget: gateway.DefaultBudget, Entropy: [32]byte{byte(id)},
-		}, m)
+		}
+		if certified {
+			config.Keys, config.Credentials = nil, authority.Enroll(id)
+		}
+		m.Gateway = gateway.New(0, config, m)
 		tr.members = append(tr.members, m)
 	}
 	if tr.run(10 * time.Second); !tr.members[1].Status(tr.now).Joined {
@@ -117,6 +129,10 @@ func (tr *trio) run(period base.Time) {
 
 func (m *member) Send(to netip.AddrPort, datagram []byte) {
 	tr := m.trio
+	if keys := m.Keys(); !slices.Equal(keys, tr.keys) {
+		tr.keys = keys
+		tr.sealer.SetKeys(append(slices.Clone(keys), wire.Key{}))
+	}
 	header, payload, err := tr.sealer.Open(nil, datagram)
 	if wire.IsBrief(datagram) {
 		header, payload, err = tr.sealer.OpenBrief(nil, datagram, m.header)

@@ -83,7 +83,7 @@ func (a *agent) start(settings *config.Settings) error {
 
 func (a *agent) logStart(settings *config.Settings) {
 	for _, m := range a.members {
-		m.log.Info("started", "id", m.Node.ID, "version", build.Version(), "network", settings.Network,
+		m.log.Info("started", "id", m.Node.ID, "version", build.Version(), "network", m.Node.Network,
 			"listen", m.node.Address(), "api", a.doors.apiAddress(m), "keys", m.node.KeyFingerprints())
 	}
 	for _, name := range settings.Ignored {

@@ -165,6 +165,7 @@ func (p metricsPage) traffic(c base.Counters) {
 	dropped("stale", c.Stale)
 	dropped("other_version", c.OtherVersion)
 	dropped("wrong_key", c.WrongKey)
+	dropped("unproved", c.Unproved)
 	dropped("retired_key", c.RetiredKey)
 	dropped("malformed", c.Malformed)
 	p.counter("fernmoor_unknown_messages_total", "Messages skipped because only a later build knows their kind.", c.Unknown)

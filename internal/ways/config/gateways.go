@@ -40,6 +40,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 	if err != nil {
 		return nil, invalid.Errorf("gateways file %s: %w", s.GatewaysFile, err)
 	}
+	s.ID = rows[0].id.String()
 	common, err := s.of(rows[0]).Node()
 	if err != nil {
 		return nil, err

@@ -69,7 +69,7 @@ func (c *contract) expect(code int, target string, headers ...string) {
 	c.t.Helper()
 	path, body, _ := strings.Cut(target, " ")
 	request := httptest.NewRequest(http.MethodGet, path, strings.NewReader(body))
-	if strings.HasPrefix(path, "/v1/lookups") || strings.HasSuffix(request.URL.Path, "retire") {
+	if body != "" || strings.HasPrefix(path, "/v1/lookups") || strings.HasSuffix(request.URL.Path, "retire") {
 		request.Method = http.MethodPost
 		request.Header.Set("Content-Type", "application/json")
 	}
@@ -197,6 +197,7 @@ func TestServerKeepsToTheDocument(t *testing.T) {
 		"/v1/picture?prefix=0/0&district=8&feeder=16": 200, "/v1/picture?from=0101&to=0102": 200, "/v1/picture?prefix=0/0&feeder=x": 400,
 		"/v1/picture/retire?prefix=0/0": 200, "/v1/picture/retire": 400, "/v1/parse?text=0101+0102": 200, "/v1/parse": 400,
 		"/v1/picture/unretire?prefix=0/0": 200, "/v1/picture/unretire": 400, "/v1/picture/retired?page=0": 200, "/v1/picture/retired?page=x": 400,
+		"/v1/revocations?page=0": 200, "/v1/revocations?page=x": 400, `/v1/revocations {"revocations":[{"number":"0000000000000001","version":1,"signature":"AA=="}]}`: 200,
 	} {
 		c.expect(code, target)
 	}

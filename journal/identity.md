@@ -1,0 +1,63 @@
+# An identity for each gateway
+
+## The problem
+
+Every gateway held the fleet's key. A stock agent with that key took a dark gateway's id in 0.6 s, cleared its outage, and kept the real one out. The remedy was three key files for 60,000 devices.
+
+## Aims
+
+1. One gateway's credentials speak for one id. A member cannot get another id found or listed at an address that this never had, become a neighbor under it, or forge its `up` or its goodbye.
+2. One command withdraws them, with no server and nothing to copy: in force within 10 s, and the old key useless within 60 s.
+3. A gateway that was off or cut off needs only its certificate. No clock matters.
+4. A fleet with only a key behaves as before, and can move while it runs.
+
+A member that lies about what it has heard is out of scope. [The manual](../docs/security.md#what-a-member-can-do) lists what one can still do.
+
+## A guard at the port
+
+Words travel through keepers, collectors, bundles and relays, and goodbyes through neighbors and watchers. To give each of those messages a signature would have touched every layer.
+Instead `proof.Guard` reads each datagram as it leaves, and appends proofs as messages of their own. On the way in, `Guard.Admit` lists all that needs one. It holds a message back until the proof has come, and asks for it after 25 ms.
+The other layers see only a late or lost datagram, which they must bear anyway. All the guard's state is a cache, so junk in it costs a round trip.
+
+| What | Proof | A replay gives |
+|---|---|---|
+| Found, listed, or named as a twin | A signature over id and address, which anybody may pass on | An address that this gateway has had |
+| An echo from a stranger or a new run; an answer that a watcher would take for `up` | A signature over id, address, boot and a token | Nothing |
+| A goodbye, at first or second hand | A signature over id and boot | Nothing: that run has ended |
+
+A Sync's nonce has 27 bits, and a cookie can be computed by anybody. So the token is a 96-bit HMAC of the nonce, under a secret that lasts under a minute. It goes out with the question, and adds no round trip.
+A member that relays a challenge gets a signature over the victim's own address. That is why a gateway signs only for one that its machine has or its operator has named, and never on its peers' word.
+
+| Option | Verdict |
+|---|---|
+| A MAC under pairwise keys, for fresh proof in each lookup | A pairwise key takes 88 µs at each end, against 120 µs at the origin for a signature, and both need the certificate's 150 µs. But one word serves a whole crowd at a keeper or collector, and a MAC serves one origin. Not built |
+| The boot number in the record | Reports have none to compare it with, and each restart would empty every cache. Left out |
+| The boot number as a hash, whose preimage is the goodbye | It needs no signature, but 48 bits are hours on a graphics card |
+| Proofs with a collector's list | Its crowd would get the same 7 kB again and again. The origin asks each member once instead, and a slow one asks the collector |
+
+A certificate of the fleet's own authority is plain X.509, and travels as the 108 bytes that differ between two. The receiver puts the DER together again, and the standard library checks it like any other.
+
+## The group key
+
+The first plan had `revoke` sign a key. Two revocations across a cut then leave two keys, each known to a stolen gateway, and the authority is offline. A key derived from both is known to a thief who has both.
+
+So members make the keys. Each is made after one set of revocations, and **is taken and handed on only by gateways that hold exactly that set**. Whoever has it thus knows all who must not get it, the giver included.
+When the set grows, no key fits. The gateway with the lowest bits then makes one after 1 s, and each other waits 2 s more for each neighbor with lower bits. A merge after a cut is just another growth.
+Of two keys that fit, one under which a fleet has talked beats a newcomer's, and then the lower hash wins. A first start is the same case, so credentials hold no shared secret.
+
+The exchange is one signed Hello with an HPKE key for this run, and one signed Handout that covers that key. It runs under a public key, and so does the fetching of revocations between two that differ. What strangers can have checked or sent is held to half the budget.
+
+A new key is accepted at once, and seals after 12 s. The old one goes 25 s later. If another revocation overtakes a key just as it begins to seal, some have switched and some have not, so whoever hears it in use switches too.
+
+Junk may take a revocation out of memory. The disk gives it back, as do the neighbors. Meanwhile the gateway holds fewer than its key was made after, and hands nothing on.
+
+A wrong guess: a revoked neighbor was at first only shunned, and left to its verdict. That took 3.6 s in a calm fleet and over 10 s after a heal. It is now dropped at once.
+
+## Moving
+
+With a key file beside its credentials, a gateway gives proofs and requires none, until it holds any revocation. So the switch spreads like one, and the move takes one rollout where a flag would take two.
+
+## Left open
+
+- Retirements are unsigned, and a replayed address counts as a sighting. So a member can retire a dark gateway or undo that.
+- Nobody but the author has reviewed this design.
