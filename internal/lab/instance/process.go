@@ -57,6 +57,8 @@ func AgentEnvironment() []string {
 // Spawner launches each gateway as a "fernmoor agent" process.
 type Spawner struct {
 	Program, KeyFile string
+	// Credentials, unless empty, has a folder for each id, and takes the place of KeyFile.
+	Credentials string
 	// Log takes the warnings and errors of all agents.
 	Log *os.File
 }
@@ -74,7 +76,12 @@ func (s Spawner) Launch(ctx context.Context, spec Spec) (Instance, error) {
 	command := exec.Command(s.Program, "agent", "--id", spec.ID.String(),
 		"--listen", spec.Address.String(), "--api", spec.API.String(), "--data", spec.DataDir,
 		"--round", spec.Budget.Round.String(), "--budget", strconv.Itoa(spec.Budget.Datagrams),
-		"--key-file", s.KeyFile, "--allow-faults", "--faults", faultsFile, "--log-level", "warn")
+		"--allow-faults", "--faults", faultsFile, "--log-level", "warn")
+	if s.Credentials == "" {
+		command.Args = append(command.Args, "--key-file", s.KeyFile)
+	} else {
+		command.Args = append(command.Args, "--credentials", filepath.Join(s.Credentials, spec.ID.String()))
+	}
 	for _, seed := range spec.Seeds {
 		command.Args = append(command.Args, "--seed", seed.String())
 	}

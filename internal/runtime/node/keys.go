@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/base/invalid"
+	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -23,6 +24,18 @@ func CheckKeys(keys []wire.Key) error {
 	return nil
 }
 
+func checkIdentity(core gateway.Config) error {
+	switch own := core.Credentials; {
+	case own != nil && own.ID != core.ID:
+		return invalid.Errorf("the credentials are for gateway %v, not %v: give this gateway its own, or leave the id out", own.ID, core.ID)
+	case own != nil && own.Trust.Network() != core.Network:
+		return invalid.Errorf("the credentials are for the network %.80q, not %.80q", own.Trust.Network(), core.Network)
+	case own != nil && len(core.Keys) == 0:
+		return nil
+	}
+	return CheckKeys(core.Keys)
+}
+
 // SetKeys replaces the keys.
 func (n *Node) SetKeys(keys []wire.Key) error {
 	if err := CheckKeys(keys); err != nil {
@@ -39,8 +52,9 @@ func (n *Node) SetKeys(keys []wire.Key) error {
 func (n *Node) KeyFingerprints() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	fingerprints := make([]string, len(n.keys))
-	for i, key := range n.keys {
+	keys := n.core.Keys()
+	fingerprints := make([]string, len(keys))
+	for i, key := range keys {
 		fingerprints[i] = Fingerprint(key)
 	}
 	return fingerprints

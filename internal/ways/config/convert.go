@@ -23,7 +23,7 @@ func (s *Settings) Node() (config node.Config, err error) {
 		DataDir: s.DataDir, Round: s.Round, Budget: s.Budget, LinkKbit: s.LinkKbit, ExpectGateways: s.ExpectGateways,
 		Profile: profile.Profile{Name: s.Name, Tags: s.Tags},
 	}
-	for _, name := range []string{"id", "key-file", "data", "network", "listen"} {
+	for _, name := range s.required() {
 		if flag := s.flags.Lookup(name); flag.Value.String() == "" {
 			return config, invalid.Errorf("%s is missing: give --%s, %s%s, or %s in the config file",
 				name, name, envPrefix, strings.ToUpper(keyOf(flag)), keyOf(flag))
@@ -33,7 +33,7 @@ func (s *Settings) Node() (config node.Config, err error) {
 	if err = node.CheckBudget(s.Round, s.Budget); err != nil {
 		return config, err
 	}
-	if config.ID, err = fernmoor.ParseID(s.ID); err != nil {
+	if err = s.identify(&config); err != nil {
 		return config, err
 	}
 	if config.Profile.Ports, err = parsePorts(s.Ports); err != nil {
@@ -52,7 +52,9 @@ func (s *Settings) Node() (config node.Config, err error) {
 	if config.Faults, err = s.faults(); err != nil {
 		return config, err
 	}
-	config.Keys, err = fernmoor.ReadKeyFile(s.KeyFile)
+	if s.KeyFile != "" {
+		config.Keys, err = fernmoor.ReadKeyFile(s.KeyFile)
+	}
 	return config, err
 }
 

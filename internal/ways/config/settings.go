@@ -29,6 +29,7 @@ type Settings struct {
 	Listen, Advertise string
 	Seeds             []string
 	DataDir, KeyFile  string
+	Credentials       string
 	Round             time.Duration
 	Budget            int
 	LinkKbit          int
@@ -41,6 +42,7 @@ type Settings struct {
 
 	API             []string
 	TokenFile       string
+	CallersFile     string
 	TLSCert, TLSKey string
 	DNS, DNSZone    string
 	DNSAllow        []string
@@ -65,8 +67,9 @@ func Declare(flags *pflag.FlagSet) *Settings {
 		flags.Lookup(name).Annotations = map[string][]string{pathAnnotation: nil}
 	}
 	path(&s.File, "config", "", "read settings from this TOML `FILE`")
-	flags.StringVar(&s.ID, "id", "", "this gateway's `ID`, up to 16 hex digits (required)")
-	path(&s.KeyFile, "key-file", "", "`FILE` of fleet keys, from 'fernmoor keygen' (required)")
+	path(&s.Credentials, "credentials", "", "`DIR` with this gateway's certificate, from 'fernmoor enroll'")
+	flags.StringVar(&s.ID, "id", "", "this gateway's `ID`, up to 16 hex digits (required without --credentials)")
+	path(&s.KeyFile, "key-file", "", "`FILE` of fleet keys, from 'fernmoor keygen' (required without --credentials)")
 	path(&s.GatewaysFile, "gateways", "", "run all the gateways of this CSV `FILE`, with id,listen and optional api,name, in place of --id")
 	flags.StringSliceVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a gateway to join through (repeatable)")
 	flags.StringVar(&s.Listen, "listen", node.DefaultListen, "UDP `HOST:PORT` for other gateways")
@@ -86,6 +89,7 @@ func Declare(flags *pflag.FlagSet) *Settings {
 
 	flags.StringSliceVar(&s.API, "api", []string{client.DefaultAddress}, "`HOST:PORT` of the HTTP API; off loopback it needs a token and TLS (repeatable)")
 	path(&s.TokenFile, "token-file", "", "`FILE` with the token that API callers must send")
+	path(&s.CallersFile, "callers", "", "`FILE` of named tokens with roles, from 'fernmoor token'")
 	path(&s.TLSCert, "tls-cert", "", "PEM `FILE` with the API's certificate chain")
 	path(&s.TLSKey, "tls-key", "", "PEM `FILE` with that certificate's key")
 	flags.StringVar(&s.DNS, "dns", "", "answer DNS queries at `HOST:PORT`")

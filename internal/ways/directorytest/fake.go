@@ -18,6 +18,7 @@ import (
 
 // Fake answers as a gateway would. Set its fields before the first request.
 type Fake struct {
+	Revoked []fernmoor.Revocation
 	// OthersWarn is what far gateways add to a report of health.
 	OthersWarn []fernmoor.Group
 	// Members are the fleet, in id order.
