@@ -241,3 +241,8 @@ Some came from the fixes above, and were in no release.
 | [A client's watch misses the restart of an isolated agent's gateway](n-watch-misses-an-isolated-restart.md) | fixed |
 | [Gateways were found at a port forward's address, or on another site's LAN](n-false-address-from-a-peer.md) | fixed |
 | [A small fleet with many watches fails the search's limit on idle traffic](n-watched-fleet-is-not-idle.md) | open |
+| [`forward --from-now` lost outages, and later raised old alarms](n-from-now-forgets-its-line.md) | fixed |
+| [The history kept a running gateway dark once its picture was narrowed](n-history-keeps-the-unwatched-dark.md) | fixed |
+| [After the loss of the outage file, the history and the list disagreed for good](n-history-outlives-the-outage-file.md) | fixed |
+| [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | open |
+| [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | open |
