@@ -172,7 +172,7 @@ func (j job) player() (*Player, error) {
 	}
 	share := l.Machines[j.Settings.Machine].Pack(j.Settings.PerProcess)[j.Piece]
 	prepareHeap(len(share.IDs()))
-	return newPlayer(j.Name, s, l, share, j.Settings, instance.Embedder{Key: j.Settings.Key}), nil
+	return newPlayer(j.Name, s, l, share, j.Settings, instance.Embedder{Key: j.Settings.Key, Credentials: j.Settings.credentials()}), nil
 }
 
 // prepareHeap spends a little time to save memory, where the gateways take much of it.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"fernmoor.example/fernmoor/internal/base/loopback"
 	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/ways/access"
 )
 
 // guard lets in only the token's holders or, if there is no token, this
@@ -19,20 +21,19 @@ import (
 // pages of other sites that it runs are kept out too.
 func (h *handler) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
+		switch beyond := h.beyondRights(r); {
 		case fromOtherOrigin(r):
-			refuse(w, http.StatusForbidden, "a web page from another origin may not use this API")
+			h.deny(w, r, http.StatusForbidden, "a web page from another origin may not use this API")
 		case !h.needsToken(r) && !loopback.IsHost((&url.URL{Host: r.Host}).Hostname()):
 			// A site whose name was rebound to 127.0.0.1 passes for the same origin, but sends its own name.
-			refuse(w, http.StatusForbidden, "host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host)
+			h.deny(w, r, http.StatusForbidden, fmt.Sprintf("host %.80q is not loopback: without a token, call this API as localhost or by its IP address", r.Host))
 		case !h.admits(r):
-			w.Header().Set("WWW-Authenticate", challenge)
-			refuse(w, http.StatusUnauthorized, "the token is missing or wrong: send the header Authorization: Bearer TOKEN")
+			h.deny(w, r, http.StatusUnauthorized, "the token is missing or wrong, or has expired: send the header Authorization: Bearer TOKEN")
+		case beyond != "":
+			h.deny(w, r, http.StatusForbidden, beyond)
 		default:
 			next.ServeHTTP(w, r)
-			return
 		}
-		h.metrics.denied.Add(1)
 	})
 }
 
@@ -45,8 +46,8 @@ func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		request := r.URL.Path + "?" + r.URL.RawQuery
 		var by string
-		switch {
-		case h.Token != nil && hasToken(r, h.Token()):
+		switch caller, good := h.callerOf(r); {
+		case good && caller.Role == access.Operate:
 			by = "token"
 		case h.DataDir != "" && !h.disk.Answers(h.DataDir, diskAnswersWithin):
 			refuse(w, http.StatusServiceUnavailable, "nothing is changed: the data folder's disk does not answer")
@@ -54,40 +55,37 @@ func (h *handler) guardChange(next http.HandlerFunc) http.HandlerFunc {
 		case store.UsePermit(h.DataDir, r.Header.Get(store.PermitHeader), request):
 			by = "data folder"
 		default:
-			h.refuseChange(w)
+			h.refuseChange(w, r)
 			return
 		}
-		if h.Log != nil {
-			h.Log.Warn("a client changes the outage record", "request", request, "client", r.RemoteAddr, "allowed_by", by)
-		}
+		h.audit(r, "a client changes the outage record", "query", fmt.Sprintf("%.200s", r.URL.RawQuery), "allowed_by", by)
 		next(w, r)
 	}
 }
 
-func (h *handler) refuseChange(w http.ResponseWriter) {
+func (h *handler) refuseChange(w http.ResponseWriter, r *http.Request) {
 	const byFolder = "run 'fernmoor outage' on the agent's machine, as a user who may write its data folder"
-	h.metrics.denied.Add(1)
 	if h.DataDir != "" {
 		w.Header().Set(store.FolderHeader, url.PathEscape(h.DataDir))
 	}
-	if h.Token == nil {
-		refuse(w, http.StatusForbidden, "a change needs a token, and this agent has none: %s", byFolder)
+	if !h.hasTokens() {
+		h.deny(w, r, http.StatusForbidden, "a change needs a token, and this agent has none: "+byFolder)
 		return
 	}
-	w.Header().Set("WWW-Authenticate", challenge)
-	refuse(w, http.StatusUnauthorized, "a change needs the token, on loopback too: send the header Authorization: Bearer TOKEN, or %s", byFolder)
+	h.deny(w, r, http.StatusUnauthorized, "a change needs the token, on loopback too: send the header Authorization: Bearer TOKEN, or "+byFolder)
 }
-
-const challenge = `Bearer realm="fernmoor"`
 
 var errTokenReplaced = errors.New("the token has been replaced")
 
 func (h *handler) needsToken(r *http.Request) bool {
-	return h.Token != nil && r.Context().Value(tokenWaived{}) == nil
+	return h.hasTokens() && r.Context().Value(tokenWaived{}) == nil
 }
 
 // admits reports whether a request has the token that it needs now. A stream asks again before each line.
-func (h *handler) admits(r *http.Request) bool { return !h.needsToken(r) || hasToken(r, h.Token()) }
+func (h *handler) admits(r *http.Request) bool {
+	_, good := h.callerOf(r)
+	return good || !h.needsToken(r)
+}
 
 type tokenWaived struct{}
 
@@ -110,9 +108,8 @@ func fromOtherOrigin(r *http.Request) bool {
 	return err != nil || !strings.EqualFold(origin.Host, r.Host)
 }
 
-func hasToken(r *http.Request, token string) bool {
-	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+func sameToken(given, token string) bool {
 	// Comparing hashes hides the token's length as well.
-	got, want := sha256.Sum256([]byte(strings.TrimSpace(given))), sha256.Sum256([]byte(token))
-	return token != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(got[:], want[:]) == 1
+	got, want := sha256.Sum256([]byte(given)), sha256.Sum256([]byte(token))
+	return token != "" && subtle.ConstantTimeCompare(got[:], want[:]) == 1
 }
