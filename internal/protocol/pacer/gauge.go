@@ -160,8 +160,8 @@ func (g Gauge) readTrain() {
 	c.train.lag = max(c.train.lag, g.self.Lag)
 	reading, ok := c.train.read(c.rate(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
 	lost := !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt
-	if !ok && g.troubled() {
-		c.gap = min(c.gap, gapGrowth*firstGap) // it has confirmed nothing
+	if !ok && g.troubled() && !g.pacer.Slowed() {
+		c.gap = min(c.gap, gapGrowth*firstGap) // it has confirmed nothing, and nothing else paces the link
 	}
 	if lost {
 		c.forgetFast()
