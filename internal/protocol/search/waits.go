@@ -61,13 +61,18 @@ func (w waits) routeTakes(s *search) base.Time {
 // rest is the least time between a keeper's calls. It is about what their subject needs to answer each neighbor once,
 // so the load on its link grows neither with the crowd nor with retries.
 func (w waits) rest(id skipplus.ID) base.Time {
-	if w.jammed(id) && w.Table.Shielded(id) {
-		return max(w.Table.Rest(id), jammedRest)
-	}
 	if n := w.Table.Neighbors.Find(id); n != nil && n.Cost() > base.UsualCost && w.Table.Shielded(id) {
 		return max(w.Table.Rest(id), min(n.Cost()-n.RoundTrip(), longestRest))
 	}
 	return w.Table.Rest(id)
+}
+
+// beforeRecall is the least time before a keeper repeats a call that has had no answer. One that has been answered has left the queue.
+func (w waits) beforeRecall(id skipplus.ID) base.Time {
+	if w.jammed(id) && w.Table.Shielded(id) {
+		return max(w.Table.Rest(id), jammedRest)
+	}
+	return w.rest(id)
 }
 
 // betweenRounds is the least time from one round of calls to the next. The calls take a third of the link,
