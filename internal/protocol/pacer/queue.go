@@ -147,6 +147,14 @@ func (q *queue) thin() {
 	q.flying = slices.Delete(q.flying, closest, closest+1)
 }
 
+// AnsweredByRelay takes in an echo that has come through another gateway. As a queue fills, nearly all do, since the direct way seems blocked.
+// Its delay can be this link's only while that is busy.
+func (g Gauge) AnsweredByRelay(from skipplus.ID, m *wire.Sync) {
+	if g.narrowAndBusy() {
+		g.Answered(from, m)
+	}
+}
+
 // Answered takes in any echo that has come directly.
 // A queue that stands is a jam, so the gateway sends far less than its link carries, and has its neighbors do so too.
 func (g Gauge) Answered(from skipplus.ID, m *wire.Sync) {
