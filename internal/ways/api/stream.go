@@ -28,6 +28,9 @@ func (h *handler) stream(w http.ResponseWriter, r *http.Request, request fernmoo
 				last = line
 				return err
 			}
+			if !h.admits(r) {
+				return &fernmoor.RetryError{Reason: errTokenReplaced.Error()}
+			}
 			if !begun {
 				beginStream(w, jsonLines)
 			}
