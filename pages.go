@@ -49,7 +49,16 @@ func Members(ctx context.Context, pager Pager, r Range) iter.Seq2[Peer, error] {
 // Pages yields a range page by page. A page that fails is the last: it holds the
 // gateways confirmed so far, and its Next is the id from which to ask again.
 func Pages(ctx context.Context, pager Pager, r Range) iter.Seq2[Page, error] {
-	return Follow(r, func(rest Range) (Page, error) { return pager.Range(ctx, rest, DefaultLimit) })
+	limit := MaxLimit
+	return Follow(r, func(rest Range) (Page, error) {
+		page, err := pager.Range(ctx, rest, limit)
+		// Shorter pages get nearer to the trouble, and a busy agent of release 0.5.0 can finish them.
+		if errors.As(err, new(*RetryError)) && len(page.Gateways) > DefaultLimit && ctx.Err() == nil {
+			limit = DefaultLimit
+			return pager.Range(ctx, rest, limit)
+		}
+		return page, err
+	})
 }
 
 // Follow is [Pages] for any way of asking for the first page of a range, such as [Gateway.Records].

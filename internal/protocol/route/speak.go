@@ -26,6 +26,7 @@ func (r *Router) speak(q *wire.Query) {
 	}
 	r.count(q)
 	m := wire.Report{Finding: wire.OwnWord, Range: skipplus.Only(r.Self.ID), Living: []wire.Pointer{q.To}, Twin: r.Self.TwinAt()}
+	m.Welcome = !r.Table.Shielded(r.Self.ID) && !r.Pacer.Slowed()
 	if q.Purpose == wire.Locate {
 		m.Profile = r.Profile
 		r.Replier.Reply(&m, reply.AskerOf(q))

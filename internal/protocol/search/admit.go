@@ -25,7 +25,7 @@ func (ss *Searches) Lookup(request LookupRequest) {
 
 // Range starts a range request. The answer may be given before it returns.
 func (ss *Searches) Range(request RangeRequest) {
-	t := topic{purpose: wire.List, want: request.Range, limit: min(max(request.Limit, 1), MaxLimit)}
+	t := topic{purpose: wire.List, want: request.Range, limit: ss.asker.delegator.pageLimit(request.Limit)}
 	// A collector's details come in a burst, most of which a narrow link would drop.
 	t.flanked, t.detailed, t.streamed = request.Flanks, request.Detailed && !ss.Pacer.Slowed(), request.Streamed
 	ss.admit(t, request.Tag, request.Timeout)

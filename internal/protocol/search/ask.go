@@ -16,6 +16,7 @@ const clientsPart = base.MinBudget * 3 / 8
 type asker struct {
 	parts
 	delegator delegator
+	book      book
 	// expired is oldest first.
 	expired []expiry
 	// behindAt is when a search last had no room for a query, and pushedAt when a client's last took its part all the same.
@@ -144,6 +145,9 @@ func (a *asker) askAbout(s *search, e *entry) (datagrams int) {
 	}
 	q := a.query(s, purpose, wire.ByKin)
 	q.Subject, q.Copy = e.ID, e.tries
+	if a.callBooked(s, e, q) {
+		return 1
+	}
 	called := e.likely()
 	if purpose == wire.Locate && e.ID != a.Self.ID && (s.indirect || a.Table.Shielded(e.ID)) {
 		called = false // all who have once had its word would call it, and those are as many as its crowd

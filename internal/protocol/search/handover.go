@@ -27,10 +27,14 @@ const (
 // delegator decides when another gateway does a search, and asks that one.
 type delegator struct{ parts }
 
-// collectable reports whether a collector could do this search. A feeder's page is short whatever its client's limit.
+// short reports whether one gateway can call the whole page. A feeder's is short whatever its client's limit.
+func (s *search) short() bool {
+	return s.limit <= maxCollected || !s.hasUnplanned && len(s.entries) < maxCollected
+}
+
+// collectable reports whether a collector could do this search.
 func (s *search) collectable() bool {
-	short := s.limit <= maxCollected || !s.hasUnplanned && len(s.entries) < maxCollected
-	return s.role != collector && s.purpose == wire.List && short
+	return s.role != collector && s.purpose == wire.List && s.short()
 }
 
 // collectorName returns the id whose best kin is one of a range's collectors.
@@ -120,13 +124,25 @@ func (dg delegator) reviewCharge(s *search, m *wire.Report) {
 	}
 }
 
+// helpers returns the neighbors that can take a part of a long page.
+func (dg delegator) helpers() []*overlay.Neighbor {
+	return slices.DeleteFunc(slices.Clone(dg.Table.Neighbors), func(n *overlay.Neighbor) bool {
+		return n.Suspect(dg.Self.Now) || n.Joining || n.Cost() > base.UsualCost
+	})
+}
+
+// pageLimit shortens a page that neither this gateway nor its helpers could finish in a few seconds.
+func (dg delegator) pageLimit(wanted int) int {
+	if wanted <= maxCollected || dg.Pacer.Slowed() {
+		return min(max(wanted, 1), maxCollected)
+	}
+	return min(wanted, MaxLimit, max(len(dg.helpers())*maxCollected, int(slowRetry/dg.Self.Round)*dg.Pacer.Budget(), maxCollected))
+}
+
 // shareOut gives the parts of a long page to neighbors, since one budget calls only a few hundred members a second.
 // Whatever they have not accounted for in good time is searched for as usual. It reports whether there are neighbors enough.
 func (dg delegator) shareOut(s *search, count int) bool {
-	now := dg.Self.Now
-	helpers := slices.DeleteFunc(slices.Clone(dg.Table.Neighbors), func(n *overlay.Neighbor) bool {
-		return n.Suspect(now) || n.Joining || n.Cost() > base.UsualCost
-	})
+	now, helpers := dg.Self.Now, dg.helpers()
 	share := max(leastShare, (count-1)/max(len(helpers), 1)+1)
 	if share > maxCollected || len(helpers) < 2 {
 		return false

@@ -33,7 +33,7 @@ func (a *asker) planRange(s *search) {
 	if s.flanksBy > a.Self.Now {
 		a.Launch(a.query(s, wire.Open, wire.ByID))
 	}
-	if s.role != origin || a.planRetry(s) || s.lavish && count > 3*leastShare/2 && a.delegator.shareOut(s, count) {
+	if s.role != origin || a.planRetry(s) || (s.lavish && count > 3*leastShare/2 || a.Pacer.Takes(count) > slowRetry && count > maxCollected) && a.delegator.shareOut(s, count) {
 		return
 	}
 	if count > fewMembers && s.collectable() && a.BetterPlaced() != nil {

@@ -32,6 +32,7 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
+	h.expedite(r)
 	find := h.Directory.Lookup
 	if trace {
 		find = h.Directory.Trace
@@ -73,6 +74,9 @@ func (h *handler) list(w http.ResponseWriter, r *http.Request) {
 	if streamed {
 		h.stream(w, r, fernmoor.StreamRequest{Range: ids, Profiles: profiles, Tags: q.Values["tag"]}, q.typedRange(), timeout)
 		return
+	}
+	if h.Node != nil && limit > fernmoor.DefaultLimit {
+		limit = min(limit, h.Node.PageSize(ids, false)) // so that a feeder is not charged for a long page
 	}
 	bytesEach := memberBytes
 	if profiles {

@@ -110,8 +110,10 @@ func fromOtherOrigin(r *http.Request) bool {
 	return err != nil || !strings.EqualFold(origin.Host, r.Host)
 }
 
-func hasToken(r *http.Request, token string) bool {
-	scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+func hasToken(r *http.Request, token string) bool { return bears(r.Header.Get("Authorization"), token) }
+
+func bears(authorization, token string) bool {
+	scheme, given, _ := strings.Cut(authorization, " ")
 	// Comparing hashes hides the token's length as well.
 	got, want := sha256.Sum256([]byte(strings.TrimSpace(given))), sha256.Sum256([]byte(token))
 	return token != "" && strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(got[:], want[:]) == 1

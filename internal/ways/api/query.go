@@ -45,10 +45,14 @@ func (q query) timeout() (time.Duration, error) {
 	if !q.Has("timeout") {
 		return fernmoor.DefaultTimeout, nil
 	}
-	timeout, err := time.ParseDuration(q.Get("timeout"))
+	return parseTimeout(q.Get("timeout"))
+}
+
+func parseTimeout(text string) (time.Duration, error) {
+	timeout, err := time.ParseDuration(text)
 	if err != nil || timeout <= 0 || timeout > fernmoor.MaxTimeout {
 		return 0, invalid.Errorf("timeout %.40q must be a time with its unit, such as 500ms or 3s, above 0 and up to %gs",
-			q.Get("timeout"), fernmoor.MaxTimeout.Seconds())
+			text, fernmoor.MaxTimeout.Seconds())
 	}
 	return timeout, nil
 }

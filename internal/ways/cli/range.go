@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
@@ -51,18 +52,8 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 	if f.streamed {
 		return f.stream(cmd, agent, typed, r)
 	}
-	pages := fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) {
-		if f.profiles || len(f.tags) > 0 {
-			return agent.Records(cmd.Context(), rest, 0, f.tags...)
-		}
-		page, err := agent.Range(cmd.Context(), rest, 0)
-		records := recordPage{Next: page.Next, Caveats: page.Caveats}
-		for _, peer := range page.Gateways {
-			records.Gateways = append(records.Gateways, fernmoor.Record{Peer: peer})
-		}
-		return records, err
-	})
-	if pages = resumable(r.From, pages); !f.json {
+	pages := resumable(r.From, f.pages(cmd.Context(), agent, r))
+	if !f.json {
 		return f.print(cmd, pages, typed, r)
 	}
 	var all recordPage
@@ -71,6 +62,23 @@ func (f *rangeFlags) run(cmd *cobra.Command, agent *client.Client, args []string
 		addCaveats(&all.Caveats, page.Caveats)
 	}
 	return cmp.Or(printJSON(cmd.OutOrStdout(), answer.Page(typed, all, err)), err, gapsOf(all.Caveats))
+}
+
+func (f *rangeFlags) pages(ctx context.Context, agent *client.Client, r fernmoor.Range) iter.Seq2[recordPage, error] {
+	if f.profiles || len(f.tags) > 0 {
+		return fernmoor.Follow(r, func(rest fernmoor.Range) (recordPage, error) { return agent.Records(ctx, rest, 0, f.tags...) })
+	}
+	return func(yield func(recordPage, error) bool) {
+		for page, err := range fernmoor.Pages(ctx, agent, r) {
+			records := recordPage{Next: page.Next, Caveats: page.Caveats}
+			for _, peer := range page.Gateways {
+				records.Gateways = append(records.Gateways, fernmoor.Record{Peer: peer})
+			}
+			if !yield(records, err) {
+				return
+			}
+		}
+	}
 }
 
 func checkTags(tags []string) error {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -47,7 +48,7 @@ type handler struct {
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
 	refused   *atomic.Uint64
-	crew      crew
+	crew      crew.Crew
 	resolver  resolver
 	oversized oversized
 	// overloaded may be nil.
@@ -96,7 +97,7 @@ func (h *handler) start(q *query) error {
 	case !h.slots.TryAcquire(slots):
 		return errTooMany
 	}
-	h.crew.start(func() {
+	h.crew.Start(func() {
 		defer h.slots.Release(slots)
 		found, err := h.resolve(q)
 		h.fill(q, found, err)

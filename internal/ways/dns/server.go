@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
+	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -114,7 +115,7 @@ func Listen(config Config) (*Server, error) {
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
-			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
+			crew: crew.New(ctx.Done()),
 		},
 	}
 	// On a wildcard address, a reply must leave from the address that was asked. Windows cannot say which that was.

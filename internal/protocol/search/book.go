@@ -1,0 +1,56 @@
+package search
+
+import (
+	"net/netip"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// maxBooked is twice the largest fleet.
+const maxBooked = 1 << 17
+
+// book has the addresses at which gateways have answered a control center, and have welcomed its calls. It only says where to call first.
+// An entry that fails is dropped, so junk costs one call.
+//
+// Only centers keep one. They are few, and each shares one search among its lookups of an id, so their calls make no crowd.
+type book map[skipplus.ID]netip.AddrPort
+
+// noteWord takes in a gateway's own word, and whom that came from.
+func (a *asker) noteWord(from wire.Pointer, m *wire.Report) {
+	speaker := m.Living[0]
+	if !m.Welcome || from.ID != speaker.ID || !a.Center() {
+		delete(a.book, speaker.ID)
+		return
+	}
+	if a.book == nil || len(a.book) >= maxBooked {
+		a.book = book{}
+	}
+	a.book[speaker.ID] = speaker.Address
+}
+
+// callBooked makes a lookup's first try at the booked address, and reports whether it could.
+// Routed queries share datagrams, so they serve better once the budget is short.
+func (a *asker) callBooked(s *search, e *entry, q *wire.Query) bool {
+	address, booked := a.book[e.ID]
+	if !booked || s.purpose != wire.Locate || s.role != origin || s.trace {
+		return false
+	}
+	if e.tries > 0 || !base.Usable(address) || a.Table.Shielded(e.ID) {
+		delete(a.book, e.ID)
+		return false
+	}
+	if e.likely() || !a.Pacer.Afford(1) {
+		return false
+	}
+	a.Call(q, wire.Pointer{ID: e.ID, Address: address}, true)
+	takes := a.waits.callTakes(s)
+	// The copy has a dead gateway's kin deny it as soon as they would have.
+	if s.lavish {
+		q.Copy, takes = 1, a.waits.routeTakes(s)
+		a.Launch(q)
+	}
+	a.waits.tried(&e.ask, takes)
+	return true
+}
