@@ -29,17 +29,25 @@ func TestOnlyACenterCallsWhereAGatewayLastAnswered(t *testing.T) {
 	}
 }
 
-func TestACenterMakesOneLastCallToThePopularAndTheDead(t *testing.T) {
-	for outcome, befall := range map[search.Outcome]func(*fleet, skipplus.ID){
-		search.Found:    func(f *fleet, id skipplus.ID) { f.gateways[id].Table.Spare(id, 0) },
-		search.NotFound: func(f *fleet, id skipplus.ID) { f.crash(id); f.bury() },
-	} {
-		f := newFleet(t)
-		g, id := f.farPair()
-		f.callsInALookup(g, id, search.Found)
-		befall(f, id)
-		if last, later := f.callsInALookup(g, id, outcome), f.callsInALookup(g, id, outcome); last != 1 || later != 0 {
-			t.Errorf("%v: it made %d calls, and then %d", outcome, last, later)
-		}
+func TestACenterMakesOneLastCallToAGatewayThatHasBecomePopular(t *testing.T) {
+	f := newFleet(t)
+	g, id := f.farPair()
+	f.callsInALookup(g, id, search.Found)
+	f.gateways[id].Table.Spare(id, 0)
+	if last, later := f.callsInALookup(g, id, search.Found), f.callsInALookup(g, id, search.Found); last != 1 || later != 0 {
+		t.Errorf("it made %d calls, and then %d", last, later)
+	}
+}
+
+func TestACenterForgetsAnAddressThatHasFailed(t *testing.T) {
+	f := newFleet(t)
+	g, id := f.farPair()
+	f.callsInALookup(g, id, search.Found)
+	subject := f.gateways[id]
+	f.crash(id)
+	f.bury()
+	f.callsInALookup(g, id, search.NotFound)
+	if f.gateways[id] = subject; f.callsInALookup(g, id, search.NotFound) > 0 {
+		t.Error("it has called again")
 	}
 }

@@ -153,7 +153,8 @@ func (s *survey) list(ctx context.Context, stretch fernmoor.Range) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	for page, err := range fernmoor.Pages(ctx, s.directory, stretch) {
+	// Several run at once, so their pages stay short.
+	for page, err := range fernmoor.Follow(stretch, func(rest fernmoor.Range) (fernmoor.Page, error) { return s.directory.Range(ctx, rest, 0) }) {
 		covered := stretch
 		if page.Next != nil && err == nil {
 			covered.To, stretch.From = *page.Next-1, *page.Next
