@@ -47,7 +47,7 @@ func TestACenterForgetsAnAddressThatHasFailed(t *testing.T) {
 	f.crash(id)
 	f.bury()
 	f.callsInALookup(g, id, search.NotFound)
-	if f.gateways[id] = subject; f.callsInALookup(g, id, search.Found) > 0 {
+	if f.gateways[id] = subject; f.callsInALookup(g, id, search.NotFound) > 0 {
 		t.Error("it has called again")
 	}
 }

@@ -31,7 +31,7 @@ func FitProcess(settings *config.Settings) {
 	if os.Getenv("GOMAXPROCS") == "" && settings.Budget <= gateway.DefaultBudget {
 		runtime.GOMAXPROCS(1)
 	}
-	if os.Getenv("GOGC") == "" && scaleOf(settings) > 1 {
+	if os.Getenv("GOGC") == "" && scaleOf(settings, 1) > 1 {
 		debug.SetGCPercent(busyGarbagePercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
