@@ -101,6 +101,12 @@ func init() {
 		"skipplus.Range": drawn(Scrambler.stretch),
 		"skipplus.ID":    drawn(func(s Scrambler) skipplus.ID { return s.pointer().ID }),
 		"netip.AddrPort": func(s Scrambler, v reflect.Value) { v.Set(reflect.ValueOf(s.pointer().Address)) },
+		"search.book": func(s Scrambler, v reflect.Value) {
+			v.Set(reflect.MakeMap(v.Type()))
+			for range len(s.Junk) {
+				v.SetMapIndex(s.fresh(v.Type().Key()), s.fresh(v.Type().Elem()))
+			}
+		},
 		// A message is well formed, or it could not have been taken in.
 		"wire.Query":  drawn(Scrambler.query),
 		"wire.Report": drawn(func(s Scrambler) wire.Report { return wire.Report{Finding: wire.Result, Range: s.stretch()} }),
