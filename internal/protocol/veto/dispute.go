@@ -32,6 +32,9 @@ type dispute struct {
 	accusedAt base.Time
 	// seconded: another has accused it too. witnessed: this gateway was in touch with its neighbors then.
 	seconded, witnessed bool
+	// The neighbor was first heard after accusedAt at answeredAt, or never. repeated: an accusation came later than the end of a fade would explain.
+	answeredAt base.Time
+	repeated   bool
 	// proved: the complaint has outlasted word from the neighbor. upheld: that, or this gateway cannot wait for it. lodged: a veto has gone out for it.
 	proved, upheld, lodged bool
 }
@@ -49,6 +52,7 @@ func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
 		d.accusedAt, d.accuser = v.Self.Now, by.ID
 	}
 	d.seconded, d.witnessed = d.seconded || by.ID != d.accuser, d.witnessed || v.inTouch()
+	d.repeated = d.repeated || d.answeredAt < v.Self.Now-leastGrace/2
 	if d.by == by || !v.persists(d) {
 		v.complain(d, by, v.Self.Now)
 	}
@@ -61,6 +65,9 @@ func (v *Vetoes) OnDoubted(id skipplus.ID) { v.begin(id) }
 func (v *Vetoes) HeardFrom(id skipplus.ID) {
 	if d := v.disputeOver(id); d != nil {
 		d.firstHeardAt, d.heardAt = min(d.firstHeardAt, v.Self.Now), v.Self.Now
+		if d.accusedAt < v.Self.Now {
+			d.answeredAt = min(d.answeredAt, v.Self.Now)
+		}
 	}
 }
 
@@ -76,7 +83,7 @@ func (v *Vetoes) begin(id skipplus.ID) *dispute {
 	if d := v.disputeOver(id); d != nil || len(v.disputes) >= maxDisputes || v.Table.Neighbors.Find(id) == nil {
 		return d
 	}
-	v.disputes = append(v.disputes, dispute{id: id, since: v.Self.Now, at: base.LongAgo, accusedAt: base.Never, firstHeardAt: base.Never, heardAt: base.LongAgo})
+	v.disputes = append(v.disputes, dispute{id: id, since: v.Self.Now, at: base.LongAgo, accusedAt: base.Never, answeredAt: base.Never, firstHeardAt: base.Never, heardAt: base.LongAgo})
 	return &v.disputes[len(v.disputes)-1]
 }
 
@@ -125,7 +132,7 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 	if d.firstHeardAt != base.Never {
 		due = d.firstHeardAt + v.grace(n, by)
 		d.proved = d.proved || d.at >= due
-		d.upheld = d.upheld || d.proved || v.weak() && contested(d, n)
+		d.upheld = d.upheld || d.proved || contested(d, n) && (v.weak() || d.repeated && v.steady(n))
 	}
 	// A view is only as new as its last Sync.
 	if lacked && due == base.Never {

@@ -55,8 +55,8 @@ func (v *Vetoes) lodge() {
 			}
 		}
 	}
-	if v.unpaced() {
-		every = 3 * reviewEvery
+	if v.unpaced() || v.Bridging() && v.Self.Now < v.bridgingSince+safety.Verdict {
+		every = min(every, 3*reviewEvery) // others are still beginning their trials
 	}
 	// Vetoes must leave a small budget room for the repair that ends them.
 	every = max(every, v.Pacer.Takes(fewTold*budgetPart))
@@ -79,7 +79,7 @@ func (v *Vetoes) lodge() {
 		{Lasts: wire.SpanOf(v.lasts()), Bridged: bridged, Swamped: v.swamped(), Named: heard},
 		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
 	}
-	if v.unpaced() {
+	if v.swamped() && v.Bridging() {
 		v.Pacer.Hush(reviewEvery) // the next review hands it to a queue that has drained
 		return
 	}
@@ -119,7 +119,7 @@ func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 		if v.unpaced() || v.swamped() && (v.walled || d != nil && v.isHeard(d, n)) {
 			missedAt = now // a block explains the accusations, and the load its silence here
 		}
-		if v.weak() && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
+		if (v.weak() || !n.Missing(now)) && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
 			untried = append(untried, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - missedAt)})
 		}
 	}
