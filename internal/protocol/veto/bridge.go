@@ -82,7 +82,7 @@ func (v *Vetoes) isHeard(d *dispute, n *overlay.Neighbor) bool { return d.upheld
 // isBlocked reports whether a block is the cause. After a fade or a cut, complaints are left over from that, and those who make them have only just answered.
 func (v *Vetoes) isBlocked(d *dispute, n *overlay.Neighbor) bool {
 	by := v.Table.Neighbors.At(d.by)
-	return d.witnessed && (d.proved || d.repeated && by != nil && !v.weak() || d.at-d.accusedAt > safety.Verdict) && v.isHeard(d, n) && sound(n) && (by == nil || sound(by) && (v.steady(by) || v.swamped()))
+	return d.witnessed && (d.proved || d.repeated) && v.isHeard(d, n) && sound(n) && (by == nil || sound(by) && (v.steady(by) || v.swamped()))
 }
 
 // steady reports whether a gateway has long been a neighbor, and no suspect.

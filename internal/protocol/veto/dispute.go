@@ -132,7 +132,7 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 	if d.firstHeardAt != base.Never {
 		due = d.firstHeardAt + v.grace(n, by)
 		d.proved = d.proved || d.at >= due
-		d.upheld = d.upheld || d.proved || contested(d, n) && (v.weak() || d.repeated && v.steady(n))
+		d.upheld = d.upheld || d.proved || v.contested(d, n) && (v.weak() || d.repeated && v.steady(n))
 	}
 	// A view is only as new as its last Sync.
 	if lacked && due == base.Never {
@@ -143,8 +143,8 @@ func (v *Vetoes) weigh(d *dispute, n, by *overlay.Neighbor, lacked bool) {
 }
 
 // contested reports whether a neighbor that several accuse has been heard since the first did. One alone may have a poor link itself.
-func contested(d *dispute, n *overlay.Neighbor) bool {
-	return d.seconded && d.heardAt > d.accusedAt && sound(n)
+func (v *Vetoes) contested(d *dispute, n *overlay.Neighbor) bool {
+	return d.seconded && d.heardAt > d.accusedAt && (sound(n) || d.repeated && v.Detector.Own.Strained())
 }
 
 // sound reports whether a neighbor has told of nothing that could get it accused by chance.

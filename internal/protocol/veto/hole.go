@@ -23,7 +23,7 @@ type hole struct {
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
-		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-2*safety.VetoLasts && directAt < h.since
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.since
 	})
 }
 
@@ -93,7 +93,7 @@ func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
 		}
 	}
 	h := &v.holes[i]
-	h.until = max(h.until, min(until, now+safety.Verdict+2*(now-h.since)))
+	h.until = max(h.until, min(until, now+safety.YoungHole+now-h.since))
 	return h
 }
 
