@@ -19,10 +19,11 @@ const startPatience = 2 * time.Second
 
 // legacy is what an earlier run has left for the core.
 type legacy struct {
-	peers  []wire.Pointer
-	fleet  gateway.FleetMemory
-	roster gateway.Roster
-	rate   int
+	peers   []wire.Pointer
+	fleet   gateway.FleetMemory
+	roster  gateway.Roster
+	rate    int
+	keyring gateway.Keyring
 	// read: all those files have been. Refused is why the folder may not be used.
 	read    bool
 	refused error
@@ -85,6 +86,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	} else {
 		d.saved = slices.Clone(l.peers)
 	}
+	l.keyring = n.recallKeyring()
 	progress <- l
 
 	if l.fleet, err = d.folder.LoadFleet(); err != nil {
@@ -116,7 +118,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 		return
 	}
 	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
-	core.Retirements = l.retirements
+	core.Retirements, core.Keyring = l.retirements, l.keyring
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored = l.roster
 	n.remembers = len(l.peers) > 0 || !l.read

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/base/textfile"
+	"fernmoor.example/fernmoor/internal/runtime/authority"
+	"fernmoor.example/fernmoor/internal/ways/access"
 	"fernmoor.example/fernmoor/internal/ways/config"
 )
 
@@ -24,8 +27,9 @@ func validToken(token string) bool {
 
 // secrets are the keys, token and certificate, which follow their files while the agent runs.
 type secrets struct {
-	// token and certificate return the current value. Each is nil if it is not configured.
+	// These return the current value. Each is nil if it is not configured.
 	token       func() string
+	callers     func() access.List
 	certificate func() *tls.Certificate
 
 	files []*secretFile
@@ -51,6 +55,12 @@ func loadSecrets(settings *config.Settings) (*secrets, error) {
 	s := &secrets{}
 	if settings.TokenFile != "" {
 		s.followToken(settings.TokenFile)
+	}
+	if settings.CallersFile != "" {
+		s.followCallers(settings.CallersFile)
+	}
+	if settings.Credentials != "" && settings.GatewaysFile == "" {
+		s.followCredentials(settings.Credentials)
 	}
 	if settings.TLSCert != "" {
 		s.followCertificate(settings.TLSCert, settings.TLSKey)
@@ -80,6 +90,30 @@ func (s *secrets) followToken(path string) {
 	}, path)
 }
 
+func (s *secrets) followCallers(path string) {
+	var current atomic.Pointer[access.List]
+	s.callers = func() access.List { return *current.Load() }
+	s.follow("list of callers", func(texts []string) error {
+		list, err := access.Parse(texts[0])
+		if err == nil {
+			current.Store(&list)
+		}
+		return err
+	}, path)
+}
+
+// followCredentials only tells of a change, and of a key that others can read.
+func (s *secrets) followCredentials(dir string) {
+	loaded := false
+	s.follow("gateway's identity", func([]string) error {
+		if loaded {
+			return invalid.Errorf("they have changed, which takes a restart")
+		}
+		loaded = true
+		return nil
+	}, filepath.Join(dir, authority.TrustFile), filepath.Join(dir, authority.CertificateFile), filepath.Join(dir, authority.KeyFile))
+}
+
 func (s *secrets) followCertificate(certPath, keyPath string) {
 	var current atomic.Pointer[tls.Certificate]
 	s.certificate = current.Load
@@ -93,7 +127,7 @@ func (s *secrets) followCertificate(certPath, keyPath string) {
 }
 
 func (s *secrets) followKeys(path string, setKeys func([]fernmoor.Key) error) {
-	if isPipe(path) {
+	if path == "" || isPipe(path) {
 		return
 	}
 	s.follow("key file", func(texts []string) error {
