@@ -19,6 +19,10 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
 | [register](register.md) | Retirements merge with no clock, and the record has a history | Stands |
+| [returns](returns.md) | A return that crosses a retirement | Stands. Two losers lie beside it |
+| [history](history.md) | A history that consumers can resume | Stands |
+| [identity](identity.md) | Certificates, the group key and revocations | Stands |
+| [chatter](chatter.md) | A gateway that is heard and cannot answer | Stands |
 | [range-search](range-search.md) | One search for origins, keepers and collectors | Stands |
 | [crowds](crowds.md) | Keeping a crowd off a narrow link | Stands. Marks for slow gateways won too, and are not merged |
 | [centers](centers.md) | A control center's lookups share searches | Stands. Real processes miss the aim |
