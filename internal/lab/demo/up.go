@@ -33,7 +33,7 @@ func Up(ctx context.Context, gateways int, seed uint64, screen io.Writer) error 
 	if err != nil {
 		return err
 	}
-	machine, err := fleet.NewMachine(s, fleet.Settings{RecordDir: dir, DataDir: dir}, screen)
+	machine, err := fleet.NewMachine(s, fleet.Settings{RecordDir: dir, DataDir: dir, Certificates: true}, screen)
 	if err != nil {
 		return err
 	}
@@ -73,10 +73,10 @@ func describe(s *scenario.Scenario, machine *fleet.Machine, listPath string, scr
   curl http://%[4]s/v1/gateways/%[3]s
   http://%[4]s/ in a browser
 
-To add an agent of your own, give it --key-file %[6]s --seed %[7]s
+To add an agent of your own, enroll it with --authority %[6]s and give it --seed %[7]s
 Press Ctrl-C to stop.
 `, len(s.Fleet), listPath, last.ID, machine.Layout.API(first.ID), feederOf(last),
-		shellWord(machine.KeyFile()), machine.Layout.Endpoint(first.Slot), shellWord(program))
+		shellWord(machine.Authority()), machine.Layout.Endpoint(first.Slot), shellWord(program))
 	return errors.Join(table.Flush(), list.Close())
 }
 

@@ -18,7 +18,9 @@ import (
 	"fernmoor.example/fernmoor/internal/lab/instance"
 	"fernmoor.example/fernmoor/internal/lab/layout"
 	"fernmoor.example/fernmoor/internal/lab/scenario"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/authority"
 )
 
 // Settings say how one machine plays its share. They must survive encoding, for workers.
@@ -35,6 +37,8 @@ type Settings struct {
 	WarmUp time.Duration
 	// Key is the fleet key. Zero means a fresh one.
 	Key wire.Key
+	// Certificates gives each gateway one in place of that. It is for one machine.
+	Certificates bool
 	// RealLinks says that the network has the scenario's links already, so the gateways imitate only what its faults add.
 	RealLinks bool
 
@@ -106,6 +110,11 @@ func (m *Machine) setUp() (err error) {
 	if err := errors.Join(os.MkdirAll(settings.RecordDir, 0o750), os.MkdirAll(settings.DataDir, 0o700)); err != nil {
 		return err
 	}
+	if settings.Certificates {
+		if err := m.enroll(); err != nil {
+			return err
+		}
+	}
 	if len(m.Layout.Monitors) > 1 {
 		if err := m.addMonitor(); err != nil {
 			return err
@@ -155,7 +164,7 @@ func (m *Machine) addAgents() (err error) {
 		return invalid.Errorf("%d gateways are too many for one process each: the limit on open files allows %d. "+
 			"Use --per-process, or more machines", count, most)
 	}
-	spawner := instance.Spawner{Program: m.settings.Agent, KeyFile: m.KeyFile()}
+	spawner := instance.Spawner{Program: m.settings.Agent, KeyFile: m.KeyFile(), Credentials: m.settings.credentials()}
 	if spawner.Program == "" {
 		if spawner.Program, err = instance.FindAgent(); err != nil {
 			return err
@@ -175,6 +184,32 @@ func (m *Machine) addAgents() (err error) {
 
 // KeyFile returns the path of the agents' key file.
 func (m *Machine) KeyFile() string { return filepath.Join(m.settings.DataDir, "fleet.key") }
+
+// Authority returns the folder of the fleet's authority.
+func (m *Machine) Authority() string { return filepath.Join(m.settings.DataDir, "ca") }
+
+// credentials returns where each gateway has a folder of them, or nothing.
+func (s Settings) credentials() string {
+	if !s.Certificates {
+		return ""
+	}
+	return filepath.Join(s.DataDir, "credentials")
+}
+
+func (m *Machine) enroll() error {
+	if err := authority.Init(m.Authority(), skipplus.DefaultNetwork, ""); err != nil {
+		return err
+	}
+	issuer, err := authority.Open(m.Authority())
+	if err != nil {
+		return err
+	}
+	var orders []authority.Order
+	for _, g := range m.scenario.Fleet {
+		orders = append(orders, authority.Order{ID: g.ID, Dir: filepath.Join(m.settings.credentials(), g.ID.String())})
+	}
+	return issuer.Enroll(orders...)
+}
 
 func (m *Machine) addWorkers() error {
 	most, err := child.MostGateways(instance.EmbeddedFiles)

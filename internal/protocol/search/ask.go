@@ -57,7 +57,7 @@ func (a *asker) pursue(s *search) base.Time {
 		return next
 	}
 	if !s.behind {
-		next = min(next, a.nextRound(s, a.waits.betweenRounds(s)))
+		next = min(next, a.nextRound(s, a.restOf(s)))
 	} else {
 		next = min(next, now+a.Self.Round)
 	}

@@ -2,14 +2,19 @@ package search
 
 import (
 	"net/netip"
+	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
-// maxBooked is twice the largest fleet.
-const maxBooked = 1 << 17
+const (
+	// maxBooked is twice the largest fleet.
+	maxBooked = 1 << 17
+	// Calls at bookedRest take under a third of a default budget.
+	bookedRest = 10 * time.Millisecond
+)
 
 // book has the addresses at which gateways have answered a control center, and have welcomed its calls. It only says where to call first.
 // An entry that fails is dropped, so junk costs one call.
@@ -53,4 +58,13 @@ func (a *asker) callBooked(s *search, e *entry, q *wire.Query) bool {
 	}
 	a.waits.tried(&e.ask, takes)
 	return true
+}
+
+// restOf is the least time between a search's rounds. Lookups of a nearby gateway that welcomes calls need not gather for long.
+func (a *asker) restOf(s *search) base.Time {
+	rest := a.waits.betweenRounds(s)
+	if _, booked := a.book[s.want.From]; booked && s.purpose == wire.Locate {
+		return min(rest, max(bookedRest, a.Pacer.RoundTrip()))
+	}
+	return rest
 }

@@ -18,7 +18,7 @@ func TestWhatALaterBuildAddsIsSkipped(t *testing.T) {
 		var c codec
 		c.message(message)
 		grown := frame(c.bytes[0], append(c.bytes[shortFrame:], 1, 2, 3))
-		payload := slices.Concat(frame(63, make([]byte, 200)), frame(255, nil), grown, frame(62, []byte{1}))
+		payload := slices.Concat(frame(64, make([]byte, 200)), frame(255, nil), grown, frame(62, []byte{1}))
 		var got []string
 		for decoder := new(Decoder); len(payload) > 0; {
 			m, rest, err := decoder.Next(payload)

@@ -91,7 +91,7 @@ func (a *agent) apiOpenings(m *member, settings *config.Settings) (openings []fu
 		return nil, fmt.Errorf("data folder: %w", err)
 	}
 	handler := api.Handler(api.Config{
-		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token,
+		Directory: m.gateway(), Node: m.node, AllowFaults: settings.AllowFaults, Token: a.secrets.token, Callers: a.secrets.callers,
 		DataDir: dataDir, Log: m.log, RefusedElsewhere: m.dnsRefused.Load,
 	})
 	for i, wanted := range m.Listeners {

@@ -35,6 +35,9 @@ func (h *handler) lookups(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
+	if !h.allowsBatch(w, r, batch.IDs) {
+		return
+	}
 	batch.Profiles, batch.Timeout = profiles, timeout
 
 	beginStream(w, jsonLines)

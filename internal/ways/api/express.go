@@ -16,17 +16,17 @@ type starter interface {
 	StartLookup(id fernmoor.ID, timeout time.Duration, done func(fernmoor.Found, error)) (cancel func())
 }
 
-// expedite follows a lookup that the guard has let in. The token is all that can have changed when its headers come again.
+// expedite follows a lookup that the guard has let in. When its headers come again, only the token and its rights need another look.
 func (h *handler) expedite(r *http.Request) {
 	directory, starts := h.Directory.(starter)
 	if !starts {
 		return
 	}
 	door.Expedite(r.Context(), func() door.Express {
-		needsToken, authorization := h.needsToken(r), r.Header.Get("Authorization")
 		return func(target []byte) door.Errand {
 			typed, id, timeout, plain := parsePlainLookup(target)
-			if !plain || needsToken && !bears(authorization, h.Token()) {
+			caller, good := h.callerOf(r)
+			if !plain || !good && h.needsToken(r) || good && !caller.Covers(fernmoor.Range{From: id, To: id}) {
 				return nil
 			}
 			return func(waited time.Duration, done func(func(http.ResponseWriter))) func() {

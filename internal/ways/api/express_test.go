@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/nodetest"
+	"fernmoor.example/fernmoor/internal/ways/access"
 	"fernmoor.example/fernmoor/internal/ways/directorytest"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -29,6 +31,7 @@ type lane struct {
 	answers *bufio.Reader
 
 	token             atomic.Value
+	callers           atomic.Pointer[access.List]
 	started, canceled atomic.Int64
 }
 
@@ -43,7 +46,8 @@ func (l *lane) StartLookup(id fernmoor.ID, _ time.Duration, done func(fernmoor.F
 func openLane(t *testing.T) *lane {
 	l := &lane{Fake: directorytest.NewFake(1, 9), t: t}
 	l.token.Store("first")
-	l.handler = Handler(Config{Directory: l, Token: func() string { return l.token.Load().(string) }})
+	l.callers.Store(new(access.List))
+	l.handler = Handler(Config{Directory: l, Callers: func() access.List { return *l.callers.Load() }, Token: func() string { return l.token.Load().(string) }})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	l.must(err)
 	l.server = Serve(listener, door.Config{Handler: l.handler, Gateway: door.Unattended{}, Log: slog.New(slog.DiscardHandler)})
@@ -116,6 +120,28 @@ func TestExpressLookupsAreGuardedLikeAnyOther(t *testing.T) {
 	l.token.Store("second")
 	if l.send("Authorization: Bearer first", "/v1/gateways/1"); first(l.read()) != http.StatusUnauthorized || l.started.Load() > 0 {
 		t.Error("a token that has been replaced is not refused")
+	}
+}
+
+func TestExpressLookupsKeepToACallersRights(t *testing.T) {
+	l, hash := openLane(t), sha256.Sum256([]byte("named"))
+	for _, step := range []struct {
+		callers access.List
+		want    int
+	}{
+		{access.List{hash: {Within: &fernmoor.Range{To: 9}}}, http.StatusNotFound},
+		{access.List{hash: {Within: &fernmoor.Range{To: 9}}}, http.StatusNotFound},
+		{access.List{hash: {Within: &fernmoor.Range{To: 4}}}, http.StatusForbidden},
+		{access.List{hash: {Expires: time.Now()}}, http.StatusUnauthorized},
+		{nil, http.StatusUnauthorized},
+	} {
+		l.callers.Store(&step.callers)
+		if l.send("Authorization: Bearer named", "/v1/gateways/5"); first(l.read()) != step.want {
+			t.Errorf("%+v is not answered so", step)
+		}
+	}
+	if l.started.Load() != 1 {
+		t.Errorf("%d went express", l.started.Load())
 	}
 }
 
