@@ -106,16 +106,6 @@ func (g *Gateway) Lookup(ctx context.Context, id ID) (Found, error) { return g.l
 // Trace is like [Gateway.Lookup], and also fills in [Found.Path].
 func (g *Gateway) Trace(ctx context.Context, id ID) (Found, error) { return g.lookup(ctx, id, true) }
 
-// StartLookup is [Gateway.Lookup] for a caller with thousands under way, since no goroutine waits for it. It calls done once,
-// perhaps before it returns, unless cancel has returned first. Done must be quick, and must not call the gateway.
-func (g *Gateway) StartLookup(id ID, timeout time.Duration, done func(Found, error)) (cancel func()) {
-	tag := g.node().Lookup(search.LookupRequest{ID: id, Timeout: withMargin(timeout)}, func(answer search.Answer) {
-		found := foundOf(answer)
-		done(found, cmp.Or(errorOf(answer), found.Contested()))
-	})
-	return func() { g.node().Cancel(tag) }
-}
-
 func (g *Gateway) lookup(ctx context.Context, id ID, trace bool) (Found, error) {
 	answer, err := g.await(ctx, func(timeout time.Duration, done func(search.Answer)) uint64 {
 		return g.node().Lookup(search.LookupRequest{ID: id, Timeout: timeout, Trace: trace}, done)
@@ -220,10 +210,6 @@ func timeoutOf(ctx context.Context) time.Duration {
 	if !ok {
 		return DefaultTimeout
 	}
-	return withMargin(time.Until(end))
-}
-
-func withMargin(left time.Duration) time.Duration {
-	left = max(left, time.Microsecond)
+	left := max(time.Until(end), time.Microsecond)
 	return min(left-min(answerMargin, left/10), MaxTimeout)
 }

@@ -49,7 +49,7 @@ var layers = [][]string{
 	{"internal/protocol/base", "internal/protocol/credential"},
 	{"internal/protocol/wire"},
 	{"internal/protocol/skipplus", "internal/protocol/safety"},
-	{"internal/base/agenda", "internal/base/build", "internal/base/crew", "internal/base/deadline", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/relook", "internal/base/textfile"},
+	{"internal/base/agenda", "internal/base/build", "internal/base/deadline", "internal/base/invalid", "internal/base/knownbug", "internal/base/logqueue", "internal/base/loopback", "internal/base/rawio", "internal/base/relook", "internal/base/textfile"},
 }
 
 func under(path string, folders ...string) bool {

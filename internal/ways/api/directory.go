@@ -32,7 +32,6 @@ func (h *handler) lookup(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	h.expedite(r)
 	find := h.Directory.Lookup
 	if trace {
 		find = h.Directory.Trace

@@ -50,14 +50,10 @@ func (q query) timeout() (time.Duration, error) {
 	if !q.Has("timeout") {
 		return fernmoor.DefaultTimeout, nil
 	}
-	return parseTimeout(q.Get("timeout"))
-}
-
-func parseTimeout(text string) (time.Duration, error) {
-	timeout, err := time.ParseDuration(text)
+	timeout, err := time.ParseDuration(q.Get("timeout"))
 	if err != nil || timeout <= 0 || timeout > fernmoor.MaxTimeout {
 		return 0, invalid.Errorf("timeout %.40q must be a time with its unit, such as 500ms or 3s, above 0 and up to %gs",
-			text, fernmoor.MaxTimeout.Seconds())
+			q.Get("timeout"), fernmoor.MaxTimeout.Seconds())
 	}
 	return timeout, nil
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/deadline"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/ways/door"
@@ -48,7 +47,7 @@ type handler struct {
 	gateway   door.Gateway
 	slots     *semaphore.Weighted
 	refused   *atomic.Uint64
-	crew      crew.Crew
+	crew      crew
 	resolver  resolver
 	oversized oversized
 	// overloaded may be nil.
@@ -97,7 +96,7 @@ func (h *handler) start(q *query) error {
 	case !h.slots.TryAcquire(slots):
 		return errTooMany
 	}
-	h.crew.Start(func() {
+	h.crew.start(func() {
 		defer h.slots.Release(slots)
 		found, err := h.resolve(q)
 		h.fill(q, found, err)

@@ -28,7 +28,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"fernmoor.example/fernmoor"
-	"fernmoor.example/fernmoor/internal/base/crew"
 	"fernmoor.example/fernmoor/internal/base/invalid"
 	"fernmoor.example/fernmoor/internal/ways/door"
 )
@@ -115,7 +114,7 @@ func Listen(config Config) (*Server, error) {
 		handler: &handler{
 			ctx: ctx, allow: config.Allow, overloaded: config.Overloaded, refused: config.Refused, gateway: cmp.Or[door.Gateway](config.Gateway, door.Unattended{}),
 			slots: semaphore.NewWeighted(MaxQueries), resolver: resolver{zone: zone, directory: config.Directory},
-			crew: crew.New(ctx.Done()),
+			crew: crew{jobs: make(chan func()), dismissed: ctx.Done()},
 		},
 	}
 	// On a wildcard address, a reply must leave from the address that was asked. Windows cannot say which that was.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,12 +33,6 @@ type exchange struct {
 	closing sync.Once
 	// refusalsAfter is under the caller's mutex.
 	refusalsAfter int
-
-	// clerked: a clerk has parsed it, so unread stays its whole head.
-	clerked bool
-	// These are an errand's, and under the caller's mutex.
-	answer func(http.ResponseWriter)
-	cancel func()
 }
 
 // Waited returns how long ago a request reached this machine, which is long if the process was kept from running.

@@ -10,8 +10,6 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/base/crew"
 )
 
 // Limits on connections, at all addresses together. One with TLS can hold ten times the memory of one without.
@@ -60,10 +58,8 @@ type Server struct {
 	lobby *Lobby
 	lent  lender
 	// questions go to the idle clerks.
-	questions  chan *exchange
-	idleClerks atomic.Int32
-	// scribes write the answers to errands.
-	scribes     crew.Crew
+	questions   chan *exchange
+	idleClerks  atomic.Int32
 	ctx         context.Context
 	endRequests context.CancelFunc
 
@@ -130,7 +126,6 @@ func Serve(listener net.Listener, config Config) *Server {
 		s.ledger = config.Beside.ledger
 	}
 	s.ctx, s.endRequests = context.WithCancel(context.Background())
-	s.scribes = crew.New(s.ctx.Done())
 	if s.hall = s.plain; config.Certificate != nil {
 		s.hall, s.tls = s.sealed, newTLSConfig(config.Certificate)
 	}

@@ -1,4 +1,4 @@
-package crew
+package dns
 
 import (
 	"testing"
@@ -8,9 +8,9 @@ import (
 
 func TestACrewWithNoWorkGoesHome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := Crew{jobs: make(chan func()), dismissed: t.Context().Done()}
+		c := crew{jobs: make(chan func()), dismissed: t.Context().Done()}
 		for range maxIdle {
-			c.Start(func() { time.Sleep(time.Second) })
+			c.start(func() { time.Sleep(time.Second) })
 		}
 		time.Sleep(2 * time.Second)
 		waiting := c.idle.Load()
