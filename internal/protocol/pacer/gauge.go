@@ -37,7 +37,8 @@ func (g Gauge) wantsTrain() bool {
 	c, now := g.capacity, g.self.Now
 	since, out := now-c.train.leftAt, load(&g.pacer.sent, now)
 	held := c.slow() && out > testedShare*c.rate()
-	if !held && !(out > quietLoad && g.troubled() && g.pacer.inboundShare() < fullShare) {
+	loaded := out > quietLoad || g.narrowAndBusy() // a crowd fills the downlink, and leaves the uplink pauses
+	if !held && !(loaded && g.troubled() && g.pacer.inboundShare() < fullShare) {
 		c.easyAt = now
 	}
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
