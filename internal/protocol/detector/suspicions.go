@@ -70,6 +70,7 @@ func (d *Detector) OnSuspect(from *session.Sender, m *wire.Suspect) {
 			c.Trial(&n.Watch).SaidToRun()
 		}
 	}
+	d.weighRumors(m)
 	for _, id := range m.IDs {
 		n := d.table.Neighbors.Find(id)
 		if n != nil {

@@ -15,7 +15,9 @@ const (
 	// ShatteredRepair is how much longer it takes where many have gone. Some survivors then have hardly a neighbor, and need two rounds of it.
 	ShatteredRepair = repair
 	// UnlistedVeto covers an id that has left the last view. Views drop a suspect early, so it may be a verdict's length from dead.
-	UnlistedVeto, SteadyUnlistedVeto = Verdict, earliestVerdict
+	UnlistedVeto = Verdict
+	// SteadyUnlistedVeto is the same among steady gateways.
+	SteadyUnlistedVeto = earliestVerdict
 	// ConsentLasts is how long a neighbor's word that it holds a joiner counts. No verdict is reached in that time.
 	ConsentLasts = LongestFade
 	// Stall is a pause of this gateway's own after which others may have given it up, and joined without it.
