@@ -48,7 +48,11 @@ func (t *Tenure) Review() (looked bool) {
 			t.since, p.holders = now, t.holders()
 		}
 	}
-	t.Self.RepairBy(p.reviewAt)
+	if looked && !t.Self.Calm() && !t.Table.Anchored() {
+		t.Self.RepairBy(now + base.LongPause) // a new fleet's idle turns alone would keep a shared core full
+	} else {
+		t.Self.RepairBy(p.reviewAt)
+	}
 	return looked
 }
 
