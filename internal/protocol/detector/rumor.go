@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
