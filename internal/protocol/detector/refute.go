@@ -38,9 +38,7 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 		// That echo came while the accusation was on its way. If the next is lost, another would come too late.
 		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true})
 	}
-	if h.pacer.RoundTrip() >= notableDelay {
-		n.Seek()
-	}
+	n.Seek()
 	if !n.Probing() {
 		n.ProbeBy(max(n.EchoedAt()+rest(n), h.self.Now))
 	}

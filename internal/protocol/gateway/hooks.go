@@ -45,7 +45,7 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	h.tenure.Listed(pointer.ID)
 }
 
-func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }
+func (h *hooks) Forgot(n *overlay.Neighbor, view []wire.Pointer) { h.tenure.Forgot(n, view) }
 
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)

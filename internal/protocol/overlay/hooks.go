@@ -40,7 +40,7 @@ type Hooks interface {
 	// Sighted is called for each pointer that is about to enter a neighbor's view.
 	Sighted(pointer wire.Pointer, bits skipplus.Bits)
 	// Forgot is called with the copy of a view that has been dropped, for whatever reason.
-	Forgot(view []wire.Pointer)
+	Forgot(n *Neighbor, view []wire.Pointer)
 	// Unsighted is called for each id that a neighbor has taken out of its view.
 	Unsighted(id skipplus.ID)
 }

@@ -40,7 +40,7 @@ func (f *fixture) Removed(n *Neighbor, why Removal) {
 
 func (f *fixture) Reinstated(n *Neighbor)              { f.say("reinstates %d", n.ID) }
 func (f *fixture) Sighted(wire.Pointer, skipplus.Bits) {}
-func (*fixture) Forgot([]wire.Pointer)                 {}
+func (*fixture) Forgot(*Neighbor, []wire.Pointer)      {}
 func (f *fixture) Unsighted(id skipplus.ID)            { f.say("loses sight of %d", id) }
 
 func (f *fixture) PresumedDead(n *Neighbor, lastView []wire.Pointer) {

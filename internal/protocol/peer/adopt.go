@@ -18,8 +18,11 @@ func (t Trial) Adopt(waited wire.Span) {
 		needs = max(needs, t.takes())
 	}
 	needs = max(needs, t.stall()+w.unresolved()+w.Fade())
-	if min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)) >= needs {
+	switch lasted := min(waited.Duration(), t.c.Now-max(w.heardAt, w.excusedUntil)); {
+	case lasted >= needs:
 		w.condemned, w.waited = true, waited
+	case w.Accused() && !w.indirect():
+		w.evidence.firstCallAt = min(w.evidence.firstCallAt, t.c.Now-lasted) // the witnesses have been trying since then
 	}
 }
 

@@ -53,7 +53,7 @@ func (h hooks) Added(*overlay.Neighbor)                               { h.Stable
 func (h hooks) Reinstated(*overlay.Neighbor)                          { h.StableSetChanged() }
 func (h hooks) Removed(n *overlay.Neighbor, why overlay.Removal)      { h.KeepLink(n, why) }
 func (h hooks) PresumedDead(_ *overlay.Neighbor, last []wire.Pointer) { h.Inherit(last) }
-func (hooks) Forgot([]wire.Pointer)                                   {}
+func (hooks) Forgot(*overlay.Neighbor, []wire.Pointer)                {}
 func (hooks) Greet(skipplus.ID, bool)                                 {}
 func (hooks) Yielded()                                                {}
 func (hooks) Accompany(*overlay.Neighbor)                             {}

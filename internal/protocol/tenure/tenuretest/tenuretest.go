@@ -92,7 +92,7 @@ func (r *Rig) Lose(id skipplus.ID, why overlay.Removal) {
 		r.Tenure.PresumedDead(n)
 		r.tell(Above.PresumedDead)
 	}
-	r.Tenure.Forgot(view)
+	r.Tenure.Forgot(n, view)
 	r.Tenure.Removed(n, why)
 	r.tell(func(a Above) { a.Removed(n, why) })
 }
