@@ -70,6 +70,6 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
-	h.tenure.Vetoes.Accompany(n)
+	h.tenure.Accompany(n)
 	h.retirements.Accompany(n)
 }

@@ -34,13 +34,16 @@ func (l Link) Repair() time.Duration {
 	return repair + repairExchanges*l.exchange() + callTrips*max(l.Detour-l.Echo, 0)
 }
 
-// Unlisted is UnlistedVeto, less ARP's second among steady gateways. Those say so if their trial of a suspect takes longer.
-func (l Link) Unlisted() time.Duration {
+// Fade is how long a fade may silence those around this gateway.
+func (l Link) Fade() time.Duration {
 	if l.Steady && l.Detour == 0 {
-		return SteadyUnlistedVeto
+		return SteadyFade
 	}
-	return UnlistedVeto
+	return Fade
 }
+
+// Unlisted is UnlistedVeto, less ARP's second among steady gateways. Those say so if their trial of a suspect takes longer.
+func (l Link) Unlisted() time.Duration { return UnlistedVeto - Fade + l.Fade() }
 
 // DeafAfter is the silence of all neighbors that ends a tenure, if the adjacent ones are probed at this period.
 func (l Link) DeafAfter(probeEvery time.Duration) time.Duration {
