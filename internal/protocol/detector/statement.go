@@ -12,6 +12,7 @@ import (
 // OnSync takes in what a neighbor's newest Sync says of it. One whose link is busy and far slower than this one is spared, and the
 // other neighbors are asked to spare it too. They know it from this gateway's view, and all who do are too many for it to tell.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
+	d.reprieveFor(n)
 	lagged, took, slowest, steady := n.Lagging(), asWitness(n), n.Slowest(), !unsteady(n)
 	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
 		n.SlowestNewsAt = d.self.Now

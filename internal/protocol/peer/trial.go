@@ -61,6 +61,9 @@ type evidence struct {
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
 	ways
+	// reprieved: a witness has come back from a fade. Others have yet to be told to wait for reprieve.
+	reprieved bool
+	reprieve  base.Time
 	// witnesses are its other neighbors.
 	witnesses []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.

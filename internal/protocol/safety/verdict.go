@@ -63,6 +63,11 @@ func Witness(fade, roundTrip time.Duration) time.Duration {
 	return max(call(roundTrip), fade+passingOn+call(min(roundTrip, UsualRoundTrip)))
 }
 
+// Reprieve is how long a witness gets after its fade: for a call, and a few lost tries.
+func Reprieve(roundTrip time.Duration) time.Duration {
+	return 700*time.Millisecond + callTrips*min(roundTrip, UsualRoundTrip)
+}
+
 // Stranger is how long one is looked for whose round trip nobody knows. It may be the slowest of all, and the only way to others.
 func Stranger(detour time.Duration) time.Duration {
 	return max(Detour(detour), LongestRoundTrip+Fade/2)

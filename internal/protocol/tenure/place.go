@@ -33,6 +33,7 @@ func (t *Tenure) Review() (looked bool) {
 		return false
 	}
 	t.reviewBlocks()
+	t.Vetoes.SpreadReprieves()
 	if quietAt := t.heardAt + base.AdjacentEvery + t.Pacer.Timeout(0); now < quietAt {
 		t.Self.RepairBy(quietAt)
 	} else if now < t.deafAt() {
