@@ -10,7 +10,7 @@ import (
 // Warning is trouble that holds now.
 type Warning struct {
 	// Code is stable: isolated, partitioned, silent_seed, wrong_key, retired_key, other_version, duplicate_id, unreachable_address, over_budget, high_degree,
-	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret or address_gone.
+	// relayed, replies_only, link_outage, slow_link, lossy_link, short_of_cpu, crash_loop, cannot_save, exposed_secret, address_gone, untrusted_certificate, revoked or fleet_key_in_use.
 	Code string `json:"code"`
 	// Peer is the other party, if there is one.
 	Peer netip.AddrPort `json:"peer,omitzero"`
@@ -55,7 +55,7 @@ func explain(w base.Warning) Warning {
 		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
 	case base.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
-		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key."
+		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, revoke it or rotate the fleet key."
 	case base.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach it at its address, or that address holds only on its own machine or LAN. So it is kept out of the fleet."
 		warning.NextStep = "Give the machine an address that all gateways reach, and let UDP in to that port. Check the listen and advertise settings: behind a port forward, advertise the outer address."
@@ -93,6 +93,25 @@ func explainLink(w base.Warning, peer string) Warning {
 	case base.WarnLossyLink:
 		warning.Explanation = "Over a third of this gateway's probes go unanswered by neighbors that are running."
 		warning.NextStep = "Check the signal, and what else uses the link."
+	default:
+		return explainCertificate(w, peer)
+	}
+	return warning
+}
+
+// explainCertificate explains the trouble that only a fleet with certificates has.
+func explainCertificate(w base.Warning, peer string) Warning {
+	warning := Warning{Code: string(w.Code), Peer: w.Peer}
+	switch w.Code {
+	case base.WarnUntrusted:
+		warning.Explanation = "This gateway refuses " + peer + ", whose certificate no authority in this one's ca.crt has issued for it."
+		warning.NextStep = "If this gateway is isolated, enroll it with the fleet's authority. Otherwise the other is locked out: enroll it if it is yours."
+	case base.WarnRevoked:
+		warning.Explanation = "This gateway's certificate has been revoked, so it is shut out of the fleet."
+		warning.NextStep = "If it is to serve again, enroll it anew and restart it with those credentials."
+	case base.WarnFleetKey:
+		warning.Explanation = "This gateway has a certificate, but its fleet still uses a key file. Whoever has that file can claim any id."
+		warning.NextStep = "Once every gateway has a certificate, run 'fernmoor revoke --fleet-key'. Until then, each needs the key file too."
 	default:
 		return explainMachine(w)
 	}

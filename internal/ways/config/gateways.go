@@ -31,7 +31,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 		listeners, apiErr := s.Listeners()
 		return []Gateway{{Node: config, Listeners: listeners}}, cmp.Or(nodeErr, apiErr)
 	}
-	for _, name := range []string{"id", "listen", "advertise", "credentials"} {
+	for _, name := range []string{"id", "listen", "advertise"} {
 		if s.flags.Changed(name) {
 			return nil, invalid.Errorf("--%s is for a single gateway: with --gateways, leave it out of the flags, the environment and the config file", name)
 		}
@@ -41,7 +41,7 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 		return nil, invalid.Errorf("gateways file %s: %w", s.GatewaysFile, err)
 	}
 	s.ID = rows[0].id.String()
-	common, err := s.Node()
+	common, err := s.of(rows[0]).Node()
 	if err != nil {
 		return nil, err
 	}
@@ -56,11 +56,23 @@ func (s *Settings) Gateways() ([]Gateway, error) {
 	return gateways, nil
 }
 
+// of returns the settings with a row's id. Its credentials are in a folder of that name, as 'fernmoor enroll --inventory' writes them.
+func (s *Settings) of(row gatewayRow) *Settings {
+	own := *s
+	if own.ID = row.id.String(); s.Credentials != "" {
+		own.Credentials = filepath.Join(s.Credentials, own.ID)
+	}
+	return &own
+}
+
 func (s *Settings) gatewayOf(row gatewayRow, common node.Config, takesFlag bool) (g Gateway, err error) {
 	g = Gateway{Node: common, Row: row.number}
 	g.Node.ID, g.Node.Listen, g.Node.DataDir = row.id, row.listen, filepath.Join(s.DataDir, row.id.String())
 	g.Node.Profile.Name = cmp.Or(row.name, s.Name)
-	own := *s
+	own := s.of(row)
+	if err = own.identify(&g.Node); err != nil {
+		return g, err
+	}
 	if own.API = nil; takesFlag {
 		own.API = slices.Clone(s.API)
 	}

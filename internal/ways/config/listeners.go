@@ -59,7 +59,7 @@ func (s *Settings) Listeners() ([]Listener, error) {
 	for i := range listeners {
 		l := &listeners[i]
 		l.TLS = schemes[i] == "https"
-		l.Token = s.TokenFile != "" && (l.TLS || !slices.Contains(schemes, "https"))
+		l.Token = s.TokenFile+s.CallersFile != "" && (l.TLS || !slices.Contains(schemes, "https"))
 		if err := s.checkProtection(*l); err != nil {
 			return nil, err
 		}
@@ -131,7 +131,7 @@ func (l *Listener) resolve(limit time.Duration) (err error) {
 
 func (s *Settings) checkProtection(l Listener) error {
 	switch text, local := l.text, s.isLocal(l); {
-	case !local && s.TokenFile == "":
+	case !local && s.TokenFile+s.CallersFile == "":
 		return invalid.Errorf("API address %s is not loopback, so it needs a token and TLS: give --token-file, --tls-cert and --tls-key", text)
 	case !local && !l.TLS:
 		return invalid.Errorf("API address %s is not loopback, so its token must not travel in the clear: leave out http://", text)
