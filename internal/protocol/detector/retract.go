@@ -75,6 +75,7 @@ func remeasure(d *Detector) {
 			n.Remeasured = 0 // its own word explains that for now, and the figure must not outlast it
 		}
 		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
+		agrees = agrees && (d.self.Now-n.EchoedAt() < safety.Patience/2 || !d.Ways().Few()) // there it is stated, and lengthens verdicts
 		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
 			n.Remeasured = n.RoundTrip()
 			d.Probe(n)

@@ -14,7 +14,7 @@ type allowance struct {
 	steady, steadyWays bool
 }
 
-// allowanceOf reads a Sync. Only one to a neighbor says who is steady.
+// allowanceOf reads a Sync. Only one to a neighbor tells of the ways.
 func allowanceOf(m *wire.Sync, deaf bool) allowance {
 	return allowance{
 		slack: m.Slack, lag: m.Lag, slowest: m.Slowest, loss: m.Loss, cost: m.Cost, deaf: deaf, fragile: m.Fragile, flooded: m.Flooded,

@@ -55,6 +55,8 @@ type Sync struct {
 	Loss uint8
 	// Cost is how long it would take to call a feeder, in units of SlackUnit, if that is long.
 	Cost uint8
+	// Steady: its machine never has to ask for its next hop's address again, after a fade or under loss.
+	Steady bool
 
 	// The rest travels only with Neighbor.
 	// Held is how long the Echo waited at the sender, in units of HeldUnit, up to MaxHeld.
@@ -65,9 +67,8 @@ type Sync struct {
 	Slowest uint8
 	// Suspected: the sender or another neighbor has not heard the receiver for some tries.
 	Suspected bool
-	// Steady: the sender's machine never has to ask for its next hop's address again, after a fade or under loss.
-	// SteadyWays: its neighbors have all said so too.
-	Steady, SteadyWays bool
+	// SteadyWays: the sender and all its neighbors are Steady.
+	SteadyWays bool
 
 	// These turn the view last sent, or with
 	// Reset an empty one, into one with this Digest. With Partial, more follows.
@@ -89,12 +90,12 @@ const SlackUnit = 50 * time.Millisecond
 func (m *Sync) fields(c *codec) {
 	c.flags(&m.Neighbor, &m.Wanted, &m.Joined, &m.Flooded, &m.NeedView, &m.Reset, &m.Partial, &m.Fragile)
 	asks, echoes, slow, lags := m.Nonce != 0, m.Echo != 0, m.Slack|m.Lag|m.Loss|m.Cost != 0, m.Slowest > 0 && m.Neighbor
-	// Two bits mean one thing to a stranger, and another to a neighbor. Release 0.5.0 clears and ignores the latter.
-	first, second := &m.Knock, &m.Relayed
+	// Three bits mean one thing to a stranger, and another to a neighbor. Release 0.5.0 clears and ignores those on being steady.
+	first, second, third := &m.Steady, &m.Knock, &m.Relayed
 	if m.Neighbor {
-		first, second = &m.Steady, &m.SteadyWays
+		first, second, third = &m.Suspected, &m.Steady, &m.SteadyWays
 	}
-	c.flags(&asks, &echoes, &slow, &m.Suspected, first, second, &m.Deaf, &lags)
+	c.flags(&asks, &echoes, &slow, first, second, third, &m.Deaf, &lags)
 	optional(c, asks, &m.Nonce, 4, 0)
 	optional(c, echoes, &m.Echo, 4, 0)
 	optional(c, slow, &m.Slack, 1, 0)
@@ -108,7 +109,7 @@ func (m *Sync) fields(c *codec) {
 		} else {
 			m.Hub = netip.AddrPort{}
 		}
-		m.Held, m.Slowed, m.Busy, m.Suspected, m.Steady, m.SteadyWays, m.Slowest = 0, false, false, false, false, false, 0
+		m.Held, m.Slowed, m.Busy, m.Suspected, m.SteadyWays, m.Slowest = 0, false, false, false, false, 0
 		m.Digest, m.Removed, m.Added = 0, m.Removed[:0], m.Added[:0]
 		return
 	}
