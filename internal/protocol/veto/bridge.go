@@ -2,11 +2,9 @@ package veto
 
 import (
 	"slices"
-	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
-	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -15,19 +13,10 @@ import (
 const (
 	// It takes splitPairs, with no gateway in two, to tell a divided fleet from one or two blocked gateways.
 	splitPairs = 3
-	// Over a distant round trip, a try would take longer than those who gain a suspect's range wait.
-	distant = safety.LongestRoundTrip / 2
-	// A round trip that has grown by more than jitter has met a queue.
-	jitter = 60 * time.Millisecond
 )
 
 // bridge is what a gateway knows of its own part between others that do not hear each other.
 type bridge struct {
-	// swampedUntil: more is asked of its link or budget than that carries.
-	// drownedUntil: its link is dropping most datagrams.
-	swampedUntil, drownedUntil base.Time
-	// drowningSince is when the present signs of that began, or never.
-	drowningSince base.Time
 	// inTouchUntil: it has missed few of its neighbors itself.
 	inTouchUntil base.Time
 	// From bridgingSince to bridgingUntil, the fleet around it is divided and it hears both sides.
@@ -35,46 +24,6 @@ type bridge struct {
 	// walled: it has seen in that time that a block is the cause.
 	walled bool
 }
-
-// reviewLoad notes whether this gateway is swamped. A narrow link that has never been measured shows only in that many echoes are lost.
-func (v *Vetoes) reviewLoad() {
-	full := v.Pacer.Flooded() || v.Pacer.Slowed() && v.Pacer.State() > pacer.Clear || v.Detector.Own.Strained()
-	if now := v.Self.Now; !v.drowning() {
-		v.drowningSince = base.Never
-	} else if v.drowningSince = min(v.drowningSince, now); now-v.drowningSince > reviewEvery {
-		v.drownedUntil = now + safety.VetoEvery
-	}
-	if full {
-		v.swampedUntil = v.Self.Now + 2*safety.VetoEvery
-	}
-}
-
-// drowning reports whether accusations have filled a link whose rate is not known: many neighbors are heard, and yet leave its tries unanswered.
-// The end of its own fade looks the same.
-func (v *Vetoes) drowning() bool {
-	now := v.Self.Now
-	accused := slices.ContainsFunc(v.disputes, func(d dispute) bool { return d.accusedAt != base.Never })
-	if !accused || v.Pacer.Slowed() || v.Pacer.FadedWithin(safety.LongestFade) {
-		return false
-	}
-	unanswered := v.count(func(n *overlay.Neighbor) bool { return n.Missing(now) && now-v.heardAt(n) < leastGrace })
-	return unanswered >= splitPairs && 3*unanswered >= len(v.Table.Neighbors) && !v.unqueued()
-}
-
-// unqueued reports whether several neighbors echo as quickly as ever. A full link spares none, so the rest are then deaf.
-func (v *Vetoes) unqueued() bool {
-	now, usual := v.Self.Now, v.Detector.Own.Delay()
-	prompt := v.count(func(n *overlay.Neighbor) bool {
-		return !n.Missing(now) && now-n.EchoedAt() < safety.VetoEvery && n.RoundTrip() < usual+jitter
-	})
-	return prompt > 1 && v.Pacer.RoundTrip() <= usual+jitter/2 && !v.Pacer.Lossy()
-}
-
-// swamped reports whether this gateway cannot try all its neighbors in time, so that their silence here shows little.
-func (v *Vetoes) swamped() bool { return v.Self.Now < max(v.swampedUntil, v.drownedUntil) }
-
-// weak reports whether word to and from this gateway is so late that it must act on the first complaint.
-func (v *Vetoes) weak() bool { return v.swamped() || v.Detector.Slack() > 0 }
 
 // isHeard reports whether a neighbor that others miss is known to run.
 func (v *Vetoes) isHeard(d *dispute, n *overlay.Neighbor) bool { return d.upheld && v.hears(d, n) }

@@ -39,6 +39,8 @@ type dispute struct {
 	proved, upheld, lodged bool
 }
 
+func (d *dispute) accused() bool { return d.accusedAt != base.Never }
+
 // OnAccused notes that another gateway gets no answer from an id.
 func (v *Vetoes) OnAccused(id skipplus.ID, by wire.Pointer) {
 	if n := v.Table.Neighbors.At(by); !v.weak() && (n != nil && n.Doubted() || n == nil && v.Table.IsShunned(by)) {

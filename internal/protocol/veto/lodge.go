@@ -6,10 +6,8 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
-	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
-	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -68,15 +66,13 @@ func (v *Vetoes) lodge() {
 	for _, d := range upheld {
 		d.lodged = true
 	}
-	// Nobody who misses a near neighbor need be in sight, so a bridge names all that it hears.
-	bridged := v.walled
 	heard, untried := v.toName(upheld)
-	if bridged && v.Table.BesideOlder() {
+	if v.walled && v.Table.BesideOlder() {
 		v.Detector.Helpers.Wall.Raise()
 	}
 	v.untold = v.toTell(upheld, v.Bridging())
 	v.words = [...]wire.Veto{
-		{Lasts: wire.SpanOf(v.lasts()), Bridged: bridged, Swamped: v.swamped(), Named: heard},
+		{Lasts: wire.SpanOf(v.lasts()), Bridged: v.walled, Swamped: v.swamped(), Named: heard},
 		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
 	}
 	if v.swamped() && v.Bridging() {
@@ -94,10 +90,10 @@ func (v *Vetoes) lasts() base.Time {
 // cannotWait reports whether a neighbor has just been accused, and its echo would come too late.
 func (v *Vetoes) cannotWait(d *dispute) bool {
 	delay := v.Detector.Own.Delay()
-	return d.accusedAt != base.Never && (v.unpaced() || delay >= distant && v.Self.Now < d.accusedAt+delay)
+	return d.accused() && (v.unpaced() || delay >= distant && v.Self.Now < d.accusedAt+delay)
 }
 
-// toName returns the neighbors in dispute, or all of a bridge's, and has them probed for the next renewal.
+// toName returns the neighbors in dispute, and has them probed for the next renewal. A bridge names all, since not all who miss one are in its sight.
 // One that has not been heard of late is vouched for only up to the first sign against it.
 func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 	now := v.Self.Now
@@ -137,6 +133,10 @@ func (v *Vetoes) toTell(upheld []*dispute, bothSides bool) (told []netip.AddrPor
 			told = append(told, address)
 		}
 	}
+	for _, caller := range v.callers {
+		tell(caller)
+	}
+	clear(v.callers[:])
 	for _, d := range upheld {
 		n := v.Table.Neighbors.Find(d.id)
 		if tell(d.by.Address); bothSides {
@@ -153,6 +153,14 @@ func (v *Vetoes) toTell(upheld []*dispute, bothSides bool) (told []netip.AddrPor
 	return told
 }
 
+// OnCaller notes a gateway that wants this one as its neighbor. If it is none, its range has grown past those that it misses,
+// and they may have been the only ones to pass it a veto.
+func (v *Vetoes) OnCaller(caller wire.Pointer) {
+	if v.Bridging() && v.Table.Neighbors.Find(caller.ID) == nil && caller.Address != v.callers[0] {
+		v.callers = [...]netip.AddrPort{caller.Address, v.callers[0]}
+	}
+}
+
 // hand sends the veto that was last lodged, as far as the gate has room. It waits behind nothing, since the accusations may fill the link.
 func (v *Vetoes) hand() {
 	for len(v.untold) > 0 && v.Pacer.MaySend(v.Self.Now, pacer.Echoes) {
@@ -167,57 +175,4 @@ func (v *Vetoes) hand() {
 			v.Pacer.Send(to, pacer.Echoes)
 		}
 	}
-}
-
-// unpaced reports whether this gateway sends more than its link carries, as it does until it has learned the rate.
-// Its own queue then has room only for the smallest datagrams, and no verdict waits for it.
-func (v *Vetoes) unpaced() bool { return v.Self.Now < v.drownedUntil }
-
-// mayday has a gateway whose neighbors are nearly all silent ask the rest for a veto on its own id.
-// That word crosses a slow link twice, where the answer to a call crosses it four times.
-func (v *Vetoes) mayday() {
-	if !v.Self.Joined || !v.Detector.Doubting() || 4*v.missing() < 3*len(v.Table.Neighbors) {
-		return
-	}
-	var ways []*overlay.Neighbor
-	for _, n := range v.Table.Neighbors {
-		if !n.Doubted() {
-			ways = append(ways, n)
-		}
-	}
-	if len(ways) == 0 || len(ways) > fewTold {
-		return
-	}
-	if (v.Self.Now - v.maydayAt).Abs() >= safety.VetoEvery/2 {
-		v.maydayAt = v.Self.Now
-		for _, way := range ways {
-			// Several quick ways answer calls in time. And if this gateway is deaf, it has only yet to miss them.
-			sole := len(ways) == 1 && v.Self.Now-way.EchoedAt() < leastGrace/2
-			if sole || way.Slowed || v.Pacer.Slowed() || way.EchoTakes() > leastGrace/3 {
-				v.post(way.Address, only(v.Self.ID))
-			}
-		}
-	}
-	v.Self.RepairBy(v.maydayAt + safety.VetoEvery/2)
-}
-
-// onMayday takes a neighbor's own word that most others miss it.
-func (v *Vetoes) onMayday(id skipplus.ID) {
-	if d := v.begin(id); d != nil {
-		d.at, d.upheld = v.Self.Now, true
-	}
-}
-
-// missing counts the neighbors that have left a try unanswered.
-func (v *Vetoes) missing() int {
-	return v.count(func(n *overlay.Neighbor) bool { return n.Missing(v.Self.Now) })
-}
-
-func (v *Vetoes) count(passes func(*overlay.Neighbor) bool) (count int) {
-	for _, n := range v.Table.Neighbors {
-		if passes(n) {
-			count++
-		}
-	}
-	return count
 }

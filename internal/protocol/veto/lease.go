@@ -1,0 +1,97 @@
+package veto
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// lease is what is known here of one gateway that is missed.
+type lease struct {
+	id skipplus.ID
+	// The veto holds here until a time. The last one that was passed on ends at passedUntil.
+	until, passedUntil base.Time
+	// missedAt is the first try that it left unanswered here, if it has been presumed dead since. Otherwise it is long ago.
+	missedAt base.Time
+	// unexplained: no narrow link or lag accounts for that.
+	unexplained bool
+	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
+	apartSince base.Time
+}
+
+// Names reports whether an id must not be denied.
+func (v *Vetoes) Names(id skipplus.ID) bool {
+	l := v.find(id)
+	return l != nil && v.Self.Now < l.until
+}
+
+// All yields the ids that must not be denied.
+func (v *Vetoes) All() iter.Seq[skipplus.ID] {
+	return func(yield func(skipplus.ID) bool) {
+		for _, l := range v.leases {
+			if v.Self.Now < l.until && !yield(l.id) {
+				return
+			}
+		}
+	}
+}
+
+// Lift ends the veto on a gateway that has answered this one, or said goodbye.
+func (v *Vetoes) Lift(id skipplus.ID) {
+	v.leases = slices.DeleteFunc(v.leases, func(l lease) bool { return l.id == id })
+}
+
+// PresumedDead notes when a neighbor fell silent. Word from before then says nothing, even once the neighbor has gone.
+func (v *Vetoes) PresumedDead(n *overlay.Neighbor) {
+	l := v.renew(n.ID, base.LongAgo)
+	l.missedAt, l.unexplained = v.Self.Now-safety.Verdict, !n.Slowed && !n.Lagging() && !v.Pacer.Slowed()
+	if n.Probing() {
+		l.missedAt = n.Challenge().FirstAt
+	}
+	// Those who gain its range know nothing of a distant witness, so this side lodges for that one. A late trial adds no time.
+	dueAt := min(n.AwaitedUntil(v.Self.Now, false), l.missedAt+leastGrace+safety.Witness(n.Fade(), n.Slowest()))
+	if left := dueAt - v.Self.Now; n.Slowest() >= distant && left > 0 && !v.weak() && l.passedUntil == base.LongAgo {
+		v.spread(&wire.Veto{Lasts: wire.SpanOf(left), Untried: true, Named: []wire.Named{{ID: n.ID}}}, v.Self.ID)
+	}
+}
+
+func (v *Vetoes) find(id skipplus.ID) *lease {
+	if i := slices.IndexFunc(v.leases, func(l lease) bool { return l.id == id }); i >= 0 {
+		return &v.leases[i]
+	}
+	return nil
+}
+
+// renew returns the lease of an id, which now lasts until a time at least. A full table gives up the one that is nearest its end.
+func (v *Vetoes) renew(id skipplus.ID, until base.Time) *lease {
+	l := v.find(id)
+	if l == nil {
+		if len(v.leases) >= maxLeases {
+			v.Lift(slices.MinFunc(v.leases, func(a, b lease) int { return cmp.Compare(a.until, b.until) }).id)
+		}
+		v.leases = append(v.leases, lease{id: id, until: until, passedUntil: base.LongAgo, missedAt: base.LongAgo, apartSince: base.Never})
+		l = &v.leases[len(v.leases)-1]
+	}
+	if l.until <= v.Self.Now {
+		l.apartSince = base.Never
+	}
+	l.until = max(l.until, until)
+	return l
+}
+
+// isNews reports whether word that a gateway was heard at a time says more than this one knows.
+// It does not if that is a neighbor which had missed no try here by then.
+func (v *Vetoes) isNews(id skipplus.ID, heardAt base.Time) bool {
+	n := v.Table.Neighbors.Find(id)
+	if n == nil {
+		l := v.find(id)
+		return l == nil || heardAt > l.missedAt
+	}
+	return n.Missing(v.Self.Now) && (!n.Probing() || heardAt > n.Challenge().FirstAt)
+}

@@ -1,0 +1,148 @@
+package veto
+
+import (
+	"net/netip"
+	"slices"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/session"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// OnVeto takes in a veto, and passes on what is news. lost reports whether a neighbor has lately gone silent within a stretch.
+func (v *Vetoes) OnVeto(from *session.Sender, m *wire.Veto, lost func(skipplus.Range) bool) {
+	if slices.ContainsFunc(m.Named, func(named wire.Named) bool { return named.ID == from.ID }) {
+		v.onMayday(from.ID)
+	}
+	transit := v.Pacer.RoundTrip() / 2
+	if n := v.Table.Neighbors.Find(from.ID); n != nil {
+		transit = max(transit, min(n.EchoTakes(), safety.LongestRoundTrip)/2)
+	}
+	m.Named, m.Lasts = m.Named[:min(len(m.Named), maxNamed)], min(m.Lasts, wire.SpanOf(safety.LongestVeto)-1)
+	for i := range m.Named {
+		m.Named[i].Ago = wire.SpanOf(m.Named[i].Ago.Duration() + transit)
+	}
+	if m.Bridged {
+		v.spreadBeyond(m, from.ID, lost)
+	}
+	v.spread(m, from.ID)
+}
+
+// OnVouched lodges a veto for a suspect that a helper has just heard. A joiner needs none, and lag gets anybody missed.
+func (v *Vetoes) OnVouched(id skipplus.ID) {
+	if n := v.Table.Neighbors.Find(id); n == nil || !n.Joining && !n.Lagging() {
+		v.spread(only(id), v.Self.ID)
+	}
+}
+
+// OnEcho follows a neighbor's answer. One that is new, or has restarted, could gain tenure between two renewals, so it is handed the vetoes.
+func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
+	now := v.Self.Now
+	if v.Lift(n.ID); !n.Joining && n.HeldSince < now {
+		return
+	}
+	m := wire.Veto{Lasts: wire.SpanOf(safety.LongestVeto), Untried: true, Hops: maxHops}
+	for _, l := range v.leases {
+		if l.apartSince != base.Never && now < l.until && len(m.Named) < maxNamed {
+			m.Named = append(m.Named, wire.Named{ID: l.id, Ago: wire.SpanOf(now + safety.LongestVeto - l.until)})
+		}
+	}
+	if len(m.Named) > 0 {
+		v.post(n.Address, &m)
+	}
+}
+
+// spread renews the vetoes on some ids, and passes them on to others than the gateway that they came from.
+func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
+	told := map[*overlay.Neighbor][]wire.Named{}
+	for _, named := range m.Named {
+		heardAt, until := v.spanOf(m, named)
+		// Word that may not be renewed in time, or that claims no hearing, holds however long the silence here has lasted.
+		news := named.ID == from || !m.Untried && v.isNews(named.ID, heardAt)
+		if named.ID == v.Self.ID || until <= v.Self.Now || !news && (!m.Untried && !m.Swamped || !v.isNews(named.ID, base.Never)) {
+			continue
+		}
+		id, bits := named.ID, v.Self.BitsOf(named.ID)
+		wanted, held := v.Table.Rule().Wants(id, bits), until
+		if !wanted {
+			held = min(until, v.Self.Now+safety.Verdict) // its range may be about to grow, and a renewal will say so
+		}
+		l := v.renew(id, held)
+		if wanted && news {
+			l.apartSince = min(l.apartSince, heardAt)
+			if m.Swamped {
+				l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
+			}
+		}
+		if m.Beyond || !v.passes(m, until, &l.passedUntil) {
+			continue
+		}
+		for _, next := range v.nextFor(id, bits, wanted, from) {
+			told[next] = append(told[next], named)
+		}
+	}
+	for _, n := range v.Table.Neighbors {
+		if len(told[n]) > 0 {
+			word := *m
+			word.Hops, word.Named = m.Hops+1, told[n]
+			v.post(n.Address, &word)
+		}
+	}
+}
+
+// spanOf returns when the veto on one gateway begins and ends.
+func (v *Vetoes) spanOf(m *wire.Veto, named wire.Named) (heardAt, until base.Time) {
+	heardAt = v.Self.Now - named.Ago.Duration()
+	return heardAt, heardAt + m.Lasts.Duration()
+}
+
+// passes reports whether to pass on a veto that ends at a time, given the end of the last that was, which it then replaces.
+// Time in a queue is not counted, so word that went round through a weak gateway would come back as news.
+func (v *Vetoes) passes(m *wire.Veto, until base.Time, last *base.Time) bool {
+	if m.Hops >= maxHops || m.Hops > 0 && (v.Pacer.Slowed() || v.Detector.Own.Strained()) || until < *last+safety.VetoEvery*2/3 {
+		return false
+	}
+	*last = until
+	return true
+}
+
+// nextFor returns the neighbors that are told of a veto. Those who could deny an id are those who would be its neighbors.
+// One of them tells all the others that it knows, and any other gateway tells closer kin of the id.
+func (v *Vetoes) nextFor(id skipplus.ID, bits skipplus.Bits, wanted bool, from skipplus.ID) (next []*overlay.Neighbor) {
+	for n := range v.Table.Rule().Referrals(id, bits) {
+		if n.ID != from {
+			next = append(next, n)
+		}
+	}
+	if wanted && !v.Detector.Own.Strained() {
+		return next
+	}
+	slices.SortStableFunc(next, func(a, b *overlay.Neighbor) int { return skipplus.Level(b.Bits, bits) - skipplus.Level(a.Bits, bits) })
+	return next[:min(len(next), closerKin)]
+}
+
+func (v *Vetoes) post(to netip.AddrPort, m *wire.Veto) {
+	v.Pacer.Post(pacer.Chores, to, v.wordFor(to, m))
+	v.Self.RepairSoon()
+}
+
+// wordFor returns a veto as its receiver understands it. A neighbor of the last release takes it as word of gateways behind a block.
+func (v *Vetoes) wordFor(to netip.AddrPort, m *wire.Veto) wire.Message {
+	if !slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Address == to && n.Older() }) {
+		return m
+	}
+	word := new(wire.Suspect)
+	for _, named := range m.Named {
+		word.Indirect = append(word.Indirect, named.ID)
+	}
+	return word
+}
+
+// only returns the veto on a gateway that has just been heard.
+func only(id skipplus.ID) *wire.Veto {
+	return &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: id}}}
+}
