@@ -78,10 +78,20 @@ func (v *Vetoes) reviewSides() {
 // Bridging reports whether this gateway hears two sides that do not hear each other. Each may have given the other up.
 func (v *Vetoes) Bridging() bool { return v.Self.Now < v.bridgingUntil }
 
-// Contradicts reports whether a report leaves out a gateway that a neighbor's view still lists, where the sender may reach neither.
-// That is so if the neighbor is in dispute, or if this gateway is itself apart from some that run.
+// Contradicts reports whether a report leaves out a gateway that is known here to run behind a block.
+// So does one that a neighbor's view still lists, if the sender may reach neither: that neighbor is in dispute, or this gateway is itself apart from some.
 func (v *Vetoes) Contradicts(m *wire.Report) bool {
-	apart := slices.ContainsFunc(v.leases, func(l lease) bool { return l.apartSince != base.Never && v.Self.Now < l.until })
+	leftOut := func(id skipplus.ID) bool {
+		return m.Range.Contains(id) && !slices.ContainsFunc(m.Living, func(p wire.Pointer) bool { return p.ID == id })
+	}
+	apart := false
+	for i := range v.leases {
+		if l := &v.leases[i]; l.apart(v.Self.Now) {
+			if apart = true; leftOut(l.id) {
+				return true
+			}
+		}
+	}
 	if !apart && len(v.disputes) == 0 {
 		return false
 	}
@@ -90,10 +100,7 @@ func (v *Vetoes) Contradicts(m *wire.Report) bool {
 		if h.ID > m.Range.To {
 			break
 		}
-		if slices.ContainsFunc(m.Living, func(p wire.Pointer) bool { return p.ID == h.ID }) {
-			continue
-		}
-		if slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Slot == h.Holder && v.stillLists(n, apart) }) {
+		if leftOut(h.ID) && slices.ContainsFunc(v.Table.Neighbors, func(n *overlay.Neighbor) bool { return n.Slot == h.Holder && v.stillLists(n, apart) }) {
 			return true
 		}
 	}

@@ -27,8 +27,8 @@ func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	})
 }
 
-// spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One that should be a neighbor here does,
-// if it is missed. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
+// spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
+// if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
 	word := wire.Veto{Bridged: true, Beyond: true, Hops: m.Hops + 1}
 	for _, named := range m.Named {
@@ -74,7 +74,7 @@ func (v *Vetoes) holeAround(id skipplus.ID) skipplus.Range {
 	return skipplus.Range{From: ends[base.Left], To: ends[base.Right]}
 }
 
-// renewHole returns nil if there is no room. Two sides that have just met again look like a bridge for a moment, so a young veto is brief.
+// renewHole returns nil if there is no room. The end of a fade looks like a wall for a moment, so a young veto is brief.
 func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
 	now, fresh := v.Self.Now, hole{Range: around, since: v.Self.Now, passedUntil: base.LongAgo}
 	v.holes = slices.DeleteFunc(v.holes, func(h hole) bool { return max(h.until, h.passedUntil) <= now })

@@ -25,6 +25,9 @@ type lease struct {
 	apartSince base.Time
 }
 
+// apart reports whether its gateway runs and should be a neighbor, but cannot be reached from here.
+func (l *lease) apart(now base.Time) bool { return l.apartSince != base.Never && now < l.until }
+
 // Names reports whether an id must not be denied.
 func (v *Vetoes) Names(id skipplus.ID) bool {
 	l := v.find(id)

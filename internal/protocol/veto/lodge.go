@@ -87,10 +87,10 @@ func (v *Vetoes) lasts() base.Time {
 	return safety.VetoLasts + min(v.Detector.Own.Delay(), safety.LongestRoundTrip)
 }
 
-// cannotWait reports whether a neighbor has just been accused, and its echo would come too late.
+// cannotWait reports whether an accuser must be answered before the neighbor has been tried: by a weak bridge, or where the echo would come too late.
 func (v *Vetoes) cannotWait(d *dispute) bool {
 	delay := v.Detector.Own.Delay()
-	return d.accused() && (v.unpaced() || delay >= distant && v.Self.Now < d.accusedAt+delay)
+	return d.accused() && (v.Bridging() && v.weak() || delay >= distant && v.Self.Now < d.accusedAt+delay)
 }
 
 // toName returns the neighbors in dispute, and has them probed for the next renewal. A bridge names all, since not all who miss one are in its sight.

@@ -47,7 +47,7 @@ func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
 	}
 	m := wire.Veto{Lasts: wire.SpanOf(safety.LongestVeto), Untried: true, Hops: maxHops}
 	for _, l := range v.leases {
-		if l.apartSince != base.Never && now < l.until && len(m.Named) < maxNamed {
+		if l.apart(now) && len(m.Named) < maxNamed {
 			m.Named = append(m.Named, wire.Named{ID: l.id, Ago: wire.SpanOf(now + safety.LongestVeto - l.until)})
 		}
 	}
