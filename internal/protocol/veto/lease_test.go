@@ -1,0 +1,143 @@
+package veto_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/repairtest"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// lose has a neighbor miss a try, be accused, and leave at once.
+func (r *rig) lose(id skipplus.ID) {
+	n, c := r.Neighbor(id), peer.Conditions{Now: r.Stack.Self.Now, Link: new(peer.OwnLink)}
+	trial := c.Trial(&n.Watch)
+	trial.Try(&r.Stack.Self, 0)
+	trial.Doubt(0, nil)
+	trial.Called(0)
+	r.Vetoes.PresumedDead(n)
+	r.Stack.Table.Remove(n, overlay.Silent)
+}
+
+// told has a neighbor pass on a veto, with the flags of a model.
+func (r *rig) told(id skipplus.ID, ago time.Duration, m wire.Veto) {
+	m.Lasts, m.Named = wire.SpanOf(safety.VetoLasts), []wire.Named{{ID: id, Ago: wire.SpanOf(ago)}}
+	r.OnVeto(repairtest.From(left[0]), &m, func(skipplus.Range) bool { return true })
+}
+
+func (r *rig) wait(period time.Duration) { r.Stack.Self.Now += period }
+
+func TestWordFromBeforeTheSilenceHoldsUpNoDenial(t *testing.T) {
+	r, dead := newRig(), right[0]
+	r.lose(dead)
+	r.wait(safety.Verdict)
+	if r.told(dead, safety.Verdict+step, wire.Veto{}); r.Names(dead) {
+		t.Error("it outlasts the trial")
+	}
+	if r.told(dead, step, wire.Veto{}); !r.Names(dead) {
+		t.Error("later word is ignored")
+	}
+}
+
+func TestNoSilenceRefutesAWitnessThatCannotKeepUp(t *testing.T) {
+	for _, m := range []wire.Veto{{Untried: true}, {Swamped: true}} {
+		r, missed, answering := newRig(), right[0], right[1]
+		r.lose(missed)
+		r.told(missed, time.Second, m)
+		r.told(answering, time.Second, m)
+		if !r.Names(missed) || r.Names(answering) {
+			t.Errorf("%+v holds for the missed: %v, and for one that answers: %v", m, r.Names(missed), r.Names(answering))
+		}
+	}
+}
+
+func TestOnlyASwampedBridgesVetoGrowsWithItsAge(t *testing.T) {
+	for _, swamped := range []bool{false, true} {
+		r := newRig()
+		for range 10 {
+			r.told(stranger, 0, wire.Veto{Swamped: swamped})
+			r.wait(safety.VetoEvery)
+		}
+		if r.wait(2 * safety.VetoLasts); r.Names(stranger) != swamped {
+			t.Errorf("swamped %v, still held %v", swamped, !swamped)
+		}
+		if r.wait(safety.VetoLasts); r.Names(stranger) {
+			t.Error("it outlasts the longest lease")
+		}
+	}
+}
+
+func TestARestartedNeighborIsHandedTheVetoes(t *testing.T) {
+	r, restarted := newRig(), right[0]
+	r.hear(stranger, 0, 0)
+	r.wait(step)
+	r.Neighbor(restarted).Joining = true
+	r.OnEcho(r.Neighbor(restarted))
+	r.OnEcho(r.Neighbor(right[1]))
+	if told := repairtest.Receivers(repairtest.Only[*wire.Veto](r.Take())); !slices.Equal(told, []skipplus.ID{restarted}) {
+		t.Errorf("they went to %d", told)
+	}
+}
+
+func TestTheQuickSideLodgesForADistantWitness(t *testing.T) {
+	for slowest, want := range map[time.Duration]bool{safety.UsualRoundTrip: false, safety.LongestRoundTrip: true} {
+		r, missed := newRig(), right[0]
+		r.Neighbor(missed).Synced(r.Stack.Self.Now, &wire.Sync{Slowest: uint8(slowest / wire.SlackUnit)})
+		r.lose(missed)
+		if told := repairtest.Only[*wire.Veto](r.Take()); len(told) > 0 != want {
+			t.Errorf("with a witness at %v it told %d", slowest, len(told))
+		}
+		if r.wait(safety.Witness(safety.Fade, slowest) + step); r.Names(missed) {
+			t.Error("the veto outlasts the trial")
+		}
+	}
+}
+
+func TestNoDenialIsTakenOfAGatewayThatRunsBehindABlock(t *testing.T) {
+	r := newRig()
+	r.told(stranger, 0, wire.Veto{})
+	for id, want := range map[skipplus.ID]bool{stranger: true, stranger + 1: false} {
+		if r.Contradicts(&wire.Report{Finding: wire.Result, Range: skipplus.Only(id)}) != want {
+			t.Errorf("the denial of %d is contradicted: %v", id, !want)
+		}
+	}
+}
+
+func TestAHoleOpensOnlyAroundAGatewayThatWasLostHereForNoKnownReason(t *testing.T) {
+	lost, narrow := right[0], right[1]
+	for anchor, want := range map[skipplus.ID]bool{lost: true, narrow: false, stranger: false} {
+		r := newRig()
+		r.Neighbor(narrow).Slowed = true
+		r.lose(lost)
+		r.lose(narrow)
+		r.wait(time.Second)
+		r.told(anchor, 0, wire.Veto{Bridged: true})
+		if r.Covers(anchor+1, r.Stack.Self.Now, base.LongAgo) != want {
+			t.Errorf("around %d, a hole: %v", anchor, !want)
+		}
+	}
+}
+
+func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
+	r, anchor := newRig(), right[0]
+	r.lose(anchor)
+	r.wait(time.Second)
+	began := r.Stack.Self.Now
+	if r.told(anchor, 0, wire.Veto{Bridged: true}); r.Covers(stranger, began-safety.Verdict, base.LongAgo) {
+		t.Error("it covers one that was lost well before")
+	}
+	for _, sent := range repairtest.Only[*wire.Veto](r.Take()) {
+		if m := sent.Message; m.Beyond && m.Lasts.Duration() > safety.Verdict {
+			t.Errorf("it is passed on for %v", m.Lasts.Duration())
+		}
+	}
+	if r.wait(safety.YoungHole); r.Covers(stranger, began, base.LongAgo) {
+		t.Error("it stands without a renewal")
+	}
+}
