@@ -112,8 +112,18 @@ func TestASwampedBridgeLetsItsQueueDrainFirst(t *testing.T) {
 func TestABridgeHandsItsVetoesToAStrangerThatWantsIt(t *testing.T) {
 	const caller = stranger + 1
 	r := steadyRig()
-	sent := r.block(safety.Verdict, func() { r.Vetoes.OnCaller(coretest.Peer(caller)) })
+	sent := r.block(safety.Verdict, func() { r.OnCaller(coretest.Peer(caller)) })
 	if !slices.Contains(repairtest.Receivers(sent), caller) {
 		t.Error("it was not told")
+	}
+}
+
+func TestAWeakWayRenewsAMaydayItself(t *testing.T) {
+	r, caller := newRig(), right[0]
+	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}}, nil)
+	r.HeardFrom(caller)
+	r.Take()
+	if named := r.pass(step, r.Stack.Pacer.NoteFlood); !slices.Equal(named, []skipplus.ID{caller}) {
+		t.Errorf("it named %d", named)
 	}
 }

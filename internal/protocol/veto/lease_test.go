@@ -21,7 +21,7 @@ func (r *rig) lose(id skipplus.ID) {
 	trial.Try(&r.Stack.Self, 0)
 	trial.Doubt(0, nil)
 	trial.Called(0)
-	r.Vetoes.PresumedDead(n)
+	r.PresumedDead(n)
 	r.Stack.Table.Remove(n, overlay.Silent)
 }
 

@@ -112,7 +112,7 @@ func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 		if hears {
 			heard = append(heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - heardAt)})
 		}
-		if v.unpaced() || v.swamped() && (v.walled || d != nil && v.isHeard(d, n)) {
+		if v.swamped() {
 			missedAt = now // a block explains the accusations, and the load its silence here
 		}
 		if (v.weak() || !n.Missing(now)) && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {

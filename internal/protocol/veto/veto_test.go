@@ -171,7 +171,6 @@ func TestTheLastReleaseIsToldInItsOwnWords(t *testing.T) {
 func TestAMaydayIsLodgedAtOnce(t *testing.T) {
 	r, caller := newRig(), right[0]
 	r.OnVeto(repairtest.From(caller), &wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Named: []wire.Named{{ID: caller}}}, nil)
-	r.Take() // what it merely passes on is not renewed
 	if named := r.pass(step, func() {}); !slices.Equal(named, []skipplus.ID{caller}) {
 		t.Errorf("it named %d", named)
 	}
