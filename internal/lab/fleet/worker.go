@@ -44,7 +44,7 @@ type worker struct {
 func startWorker(j job, workers int) (*worker, error) {
 	const minThreads = 2
 	command := exec.Command(j.Settings.WorkerCommand[0], j.Settings.WorkerCommand[1:]...)
-	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(minThreads, runtime.GOMAXPROCS(0)/workers)))
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(minThreads, (runtime.GOMAXPROCS(0)+workers-1)/workers)))
 	command.Stderr = os.Stderr
 	in, inErr := command.StdinPipe()
 	out, outErr := command.StdoutPipe()

@@ -15,7 +15,8 @@ import (
 const (
 	// seatsPerLoop is how many nodes a loop takes before another is started. Loops
 	// that have little to do spend more on waking one another than on their work.
-	seatsPerLoop = 1024
+	// But in a storm among 60,000, a few hundred gateways fill a core.
+	seatsPerLoop = 64
 	// visitsBetweenRings keeps the urgent alarms within a few milliseconds of their time.
 	visitsBetweenRings = 16
 	// staleAfter is how long a poll is trusted to say which sockets are empty.

@@ -13,6 +13,9 @@ func (v *Inventory) Column(name string) (map[int]string, error) {
 	}
 	cells := map[int]string{}
 	for row := range v.rows() {
+		if row.number > v.headerRow && filled(row.cells[min(len(v.names), len(row.cells)):]) > 0 {
+			return nil, fmt.Errorf("row %d has more cells than the header: put a cell that holds %q in quotes", row.number, v.separator)
+		}
 		if cell := cellAt(row.cells, columns[0]); cell != "" && row.number != v.headerRow {
 			cells[row.number] = cell
 		}

@@ -74,6 +74,7 @@ func TestABadFileOfGatewaysIsRefusedWithItsCause(t *testing.T) {
 		"row 3: id 00000000000000a1 is also in row 2":  {"id,listen\na1,:1\n0xA1,:2\n"},
 		"row 3: listen :1 is also in row 2":            {"id,listen\na1,:1\na2,:1\n"},
 		"row 3: api 127.0.0.1:8 is also in row 2":      {"id,listen,api\na1,:1,127.0.0.1:8\na2,:2,127.0.0.1:8\n"},
+		"row 2 has more cells":                         {"id,listen,name\na1,:1,Mill, Lane\n"},
 		"row 3: listen is empty":                       {"id,listen\na1,:1\na2,\n"},
 		`row 3: listen address "7470"`:                 {"id,listen\na1,:1\na2,7470\n"},
 		"row 3: id":                                    {"id,listen\na1,:1\nxyz,:2\n"},
