@@ -46,6 +46,7 @@ const (
 	runsFile
 	outageFile
 	linkFile
+	keyringFile
 )
 
 // disk is a node's data folder.
@@ -69,12 +70,14 @@ type disk struct {
 	// retryPause is zero unless the last planned save failed.
 	retryPause  time.Duration
 	rateNoticed bool
+	keyringDue  bool
 	newcomers   newcomers
 
 	// mu is held while writing, so that the node's mutex never is.
-	mu     sync.Mutex
-	folder *store.Folder // Nil once closed.
-	record *store.Record
+	mu      sync.Mutex
+	folder  *store.Folder // Nil once closed.
+	record  *store.Record
+	keyring storedKeyring
 	// historyGrown is nil unless a reader may be waiting.
 	historyGrown chan struct{}
 	// replayedTo ends the last full page that was read.

@@ -13,6 +13,7 @@ import (
 	"fernmoor.example/fernmoor"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 	"fernmoor.example/fernmoor/internal/runtime/store"
+	"fernmoor.example/fernmoor/internal/ways/access"
 	"fernmoor.example/fernmoor/internal/ways/openapi"
 	"fernmoor.example/fernmoor/internal/ways/statuspage"
 )
@@ -35,6 +36,8 @@ type Directory interface {
 	StatusOf(ctx context.Context, id fernmoor.ID) (fernmoor.Condition, error)
 	Health(ctx context.Context, r fernmoor.Range, progress func(answered int)) (fernmoor.Health, error)
 	Status() fernmoor.Status
+	Revocations(start fernmoor.ID) (fernmoor.Revocations, error)
+	Revoke(revocations ...fernmoor.Revocation) error
 }
 
 // Config says what the API serves, and to whom.
@@ -43,13 +46,14 @@ type Config struct {
 	// Node is the source of the gateway's metrics and the target of fault hooks. It may be nil.
 	Node        *node.Node
 	AllowFaults bool
-	// Token returns the bearer token that callers need. If it is nil, they must call the API by a loopback name.
-	Token func() string
+	// Token returns the bearer token that allows everything, and Callers those with a name. If both are nil, the API must be called by a loopback name.
+	Token   func() string
+	Callers func() access.List
 	// DataDir, unless empty, is the absolute path of a folder whose writers may make changes with no token.
 	DataDir string
 	// RefusedElsewhere, unless nil, returns how many requests the other ways in have refused at once.
 	RefusedElsewhere func() uint64
-	// Log, unless nil, is told who makes each change.
+	// Log, unless nil, is told who makes each change, and who is refused.
 	Log *slog.Logger
 }
 
@@ -57,6 +61,8 @@ type handler struct {
 	Config
 	metrics *requestMetrics
 	disk    store.Probe
+	// changes and refusals bound the log.
+	changes, refusals quota
 	// historyReaders counts the requests for the history that are under way.
 	historyReaders atomic.Int32
 	// surveyor has the versions and warnings of the fleet, for scrapes.
@@ -78,6 +84,8 @@ func Handler(config Config) http.Handler {
 	route(guarded, http.MethodPost, "/v1/picture/retire", h.guardChange(h.retire))
 	route(guarded, http.MethodPost, "/v1/picture/unretire", h.guardChange(h.unretire))
 	route(guarded, http.MethodGet, "/v1/picture/retired", h.retired)
+	route(guarded, http.MethodGet, "/v1/revocations", h.revocations)
+	guarded.HandleFunc("POST /v1/revocations", h.revoke)
 	route(guarded, http.MethodGet, "/v1/parse", h.parse)
 	route(guarded, http.MethodGet, "/v1/status", h.status)
 	route(guarded, http.MethodGet, "/v1/health", h.health)

@@ -1,0 +1,135 @@
+// Package access is the list of an API's callers, each with a token of its own. Its file has only the tokens' hashes:
+//
+//	NAME read|operate SHA256 [prefix=ID/BITS] [expires=TIME]
+package access
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"fernmoor.example/fernmoor"
+)
+
+// Role is what a caller may do.
+type Role string
+
+// The roles.
+const (
+	Read    Role = "read"
+	Operate Role = "operate"
+)
+
+const maxNameBytes = 64
+
+// Caller is the holder of a token.
+type Caller struct {
+	Name string
+	Role Role
+	// Within, unless nil, is all that it may ask about or change.
+	Within *fernmoor.Range
+	// Expires is zero if it never does.
+	Expires time.Time
+}
+
+// Expired goes by this machine's clock.
+func (c Caller) Expired() bool { return !c.Expires.IsZero() && !time.Now().Before(c.Expires) }
+
+// Covers reports whether a range lies within the caller's prefix.
+func (c Caller) Covers(r fernmoor.Range) bool {
+	return c.Within == nil || c.Within.Contains(r.From) && c.Within.Contains(r.To)
+}
+
+// List has the callers by the hashes of their tokens.
+type List map[[sha256.Size]byte]Caller
+
+// Find takes a time that depends only on a hash, which tells nothing of any token.
+func (l List) Find(token string) (Caller, bool) {
+	c, found := l[sha256.Sum256([]byte(token))]
+	return c, found && token != ""
+}
+
+// NewLine returns a new token, and its line for the file. Prefix and expires may be empty.
+func NewLine(name string, role Role, prefix, expires string) (token, line string, err error) {
+	token = rand.Text()
+	fields := []string{name, string(role), fmt.Sprintf("%x", sha256.Sum256([]byte(token)))}
+	if prefix != "" {
+		fields = append(fields, "prefix="+prefix)
+	}
+	if expires != "" {
+		fields = append(fields, "expires="+expires)
+	}
+	c, _, err := parseFields(fields)
+	if err == nil && c.Expired() {
+		err = fmt.Errorf("%s has passed", expires)
+	}
+	return token, strings.Join(fields, " ") + "\n", err
+}
+
+// Parse reads the file's content. '#' starts a comment. With no line, nobody is let in.
+func Parse(text string) (List, error) {
+	list, names := List{}, map[string]bool{}
+	for i, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		c, hash, err := parseFields(fields)
+		if _, repeated := list[hash]; err == nil && (repeated || names[c.Name]) {
+			err = fmt.Errorf("the name %q or its token is there twice", c.Name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		}
+		list[hash], names[c.Name] = c, true
+	}
+	return list, nil
+}
+
+// parseFields quotes nothing that could be a token in the wrong place.
+func parseFields(fields []string) (c Caller, hash [sha256.Size]byte, err error) {
+	const fixed = 3
+	if len(fields) < fixed {
+		return c, hash, errors.New("want a name, a role and a hash, as 'fernmoor token' writes them")
+	}
+	c = Caller{Name: fields[0], Role: Role(fields[1])}
+	raw, err := hex.DecodeString(fields[2])
+	odd := func(r rune) bool { return !unicode.IsGraphic(r) || unicode.IsSpace(r) || r == '#' }
+	switch {
+	case c.Name == "" || len(c.Name) > maxNameBytes || strings.ContainsFunc(c.Name, odd):
+		return c, hash, fmt.Errorf("a name is one word of up to %d bytes, with no '#'", maxNameBytes)
+	case c.Role != Read && c.Role != Operate:
+		return c, hash, fmt.Errorf("the role must be %s or %s", Read, Operate)
+	case err != nil || len(raw) != len(hash):
+		return c, hash, errors.New("the third word must be the token's SHA-256, in hex")
+	}
+	for _, option := range fields[fixed:] {
+		if err := c.setOption(option); err != nil {
+			return c, hash, err
+		}
+	}
+	return c, [sha256.Size]byte(raw), nil
+}
+
+func (c *Caller) setOption(option string) (err error) {
+	switch name, value, _ := strings.Cut(option, "="); {
+	case name == "prefix" && c.Within == nil:
+		c.Within = new(fernmoor.Range)
+		*c.Within, err = fernmoor.ParsePrefix(value)
+		return err
+	case name == "expires" && c.Expires.IsZero():
+		for _, layout := range []string{time.DateOnly, time.RFC3339} {
+			if c.Expires, err = time.Parse(layout, value); err == nil && !c.Expires.IsZero() {
+				return nil
+			}
+		}
+		return fmt.Errorf("expires %.40q is not like 2030-01-31 or 2030-01-31T18:00:00Z", value)
+	}
+	return errors.New("only one prefix=ID/BITS and one expires=TIME may follow the hash")
+}
