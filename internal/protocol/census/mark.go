@@ -89,14 +89,18 @@ func (m *Mark) Healing() bool { return m.stage == healing && m.markedAt == m.rev
 
 // Advance notices a cut, though nobody asks, and follows it to its end. It returns when it is next needed.
 func (m *Mark) Advance() base.Time {
+	every := m.self.Round
+	if m.stage == whole {
+		every = max(every, voteEvery) // any answer counts afresh
+	}
 	// A view can bring the count back with no change of neighbors.
-	if (m.due() || m.stage == cut) && (m.self.Now-m.reviewedAt).Abs() >= m.self.Round {
+	if (m.due() || m.stage == cut) && (m.self.Now-m.reviewedAt).Abs() >= every {
 		m.review(false)
 	}
 	if !m.due() {
 		return base.Never
 	}
-	return m.reviewedAt + m.self.Round
+	return m.reviewedAt + every
 }
 
 // due reports whether there is anything to review. Counting is too dear to do at every turn.

@@ -19,6 +19,8 @@ import (
 const (
 	// voteEvery is the least time between two counts for a vote.
 	voteEvery = time.Second / 2
+	// clearFor is the same while the count is over two thirds and all neighbors answer. Counts are the dearest part of a large storm.
+	clearFor = 2 * time.Second
 	// voteFor is how long views may go on changing after a verdict.
 	voteFor = safety.Settling
 	// stepsToDouble fits any size into a byte, to within 3%.
@@ -31,6 +33,8 @@ const (
 type vote struct {
 	steps     base.Checked[uint8]
 	countedAt base.Time
+	// clearAt is when the last count was taken, if that was well clear of a vote.
+	clearAt base.Time
 }
 
 // nearly reports whether the count is so near to half that others' word of a cut tips it.
@@ -54,10 +58,20 @@ func (c *Census) Revote() (changed bool) {
 	if v.countedAt = now; !c.changing() {
 		return false
 	}
-	reach, voted := Reach{Now: c.count(), Before: c.knownSize()}, c.Vote() > 0
-	if v.steps = (base.Checked[uint8]{}); c.dying() {
+	reach, voted := Reach{Before: c.knownSize()}, c.Vote() > 0
+	switch {
+	case c.missesSome():
 		// The quick among the lost are denied long before the slow are presumed dead.
-		reach.Now = min(reach.Now, count(c.self, c.table, suspected))
+		if reach.Now = count(c.self, c.table, suspected); reach.fallen() {
+			reach.Now = min(reach.Now, c.count()) // with fewer views, that count is the rougher
+		}
+	case (now-v.clearAt).Abs() < clearFor && c.saidSize() == 0:
+		return false
+	default:
+		reach.Now = c.count()
+	}
+	if v.steps, v.clearAt = (base.Checked[uint8]{}), base.LongAgo; 3*reach.Now > 2*reach.Before {
+		v.clearAt = now
 	}
 	// A handful count one another exactly. There only newcomers listen, and they ask, unless they have started together with this gateway.
 	handful := reach.Before <= safety.SiteSize
@@ -98,8 +112,11 @@ func (c *Census) changing() bool {
 
 // dying reports whether neighbors are silent, or have lately had their verdicts.
 func (c *Census) dying() bool {
-	now := c.self.Now
-	return (now-c.verdictAt).Abs() < voteFor || slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return suspected.silent(n, now) })
+	return (c.self.Now-c.verdictAt).Abs() < voteFor || c.missesSome()
+}
+
+func (c *Census) missesSome() bool {
+	return slices.ContainsFunc(c.table.Neighbors, func(n *overlay.Neighbor) bool { return suspected.silent(n, c.self.Now) })
 }
 
 // votes returns those of the acknowledged neighbors that answer, and how many of them have none.
