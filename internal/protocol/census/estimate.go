@@ -69,7 +69,12 @@ const (
 
 // silent reports whether a neighbor is gone, as far as that is sure.
 func (a absence) silent(n *overlay.Neighbor, now base.Time) bool {
-	return n.PresumedDead() || a == suspected && n.Doubted() && now-n.HeardAt() > safety.LongestFade
+	return n.PresumedDead() || a == suspected && overdue(n, now) && now-n.HeardAt() > safety.LongestFade
+}
+
+// overdue reports whether a neighbor's echo is. A slow one becomes a suspect only after the quick are denied.
+func overdue(n *overlay.Neighbor, now base.Time) bool {
+	return n.Doubted() || n.Probing() && !n.Lagging() && now-n.Challenge().FirstAt > max(safety.LongestFade, n.EchoTakes()*5/4)
 }
 
 // count estimates how many gateways the overlay has, this one included. It costs no message.

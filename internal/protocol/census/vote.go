@@ -123,7 +123,7 @@ func (c *Census) missesSome() bool {
 func (c *Census) votes() (steps []uint8, without int) {
 	for _, n := range c.table.Neighbors {
 		switch {
-		case n.Joining || n.Doubted():
+		case n.Joining || overdue(n, c.self.Now):
 		case n.Vote.Get() > 0:
 			steps = append(steps, n.Vote.Get())
 		default:
@@ -173,6 +173,7 @@ func (c *Census) inherit() {
 }
 
 // outvoted reports whether most neighbors are near half, and this gateway's own count has fallen enough to believe them.
+// While some are on trial, a third will do.
 func (c *Census) outvoted(r Reach) bool {
 	if r.Before <= safety.SiteSize {
 		return c.Vote() > 0 // a handful need no second opinion
@@ -182,7 +183,10 @@ func (c *Census) outvoted(r Reach) bool {
 		return false
 	}
 	steps, without := c.votes()
-	if agrees {
+	switch {
+	case len(steps) >= fewVoters && 2*len(steps) >= without && c.missesSome():
+		return true // the first denials come before all have voted
+	case agrees:
 		return len(steps)+1 >= without
 	}
 	return len(steps) > without
