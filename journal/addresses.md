@@ -70,7 +70,7 @@ To let a split outrank the guess was not built: one site mate with a dead uplink
 
 ## Limits
 
-These await a check by someone else.
+[Someone else has checked them](limits-checked.md#addresses-and-returns). The first holds strictly only if no two *machines* have one address: one that runs no gateway could be told by ARP or ICMP, which a gateway does not use.
 
 - **A LAN-only gateway, where no address occurs twice and the rank is no help.** In one run the sites have separate LANs. In another they have one, whose switches have lost touch. Every datagram fares alike in both, and in the second P8 owes a found, since a neighbor reaches it. Its address then means no other gateway.
 - **A lone gateway behind a masquerading router that keeps its port.** That is the same on the wire as a one-to-one translation behind a firewall that passes only replies. NAT traversal is out of scope. In a fleet of two, a translated gateway needs `--advertise`.

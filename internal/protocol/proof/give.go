@@ -7,6 +7,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/base"
 	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
@@ -26,6 +27,10 @@ func (g *Guard) Notarize(to netip.AddrPort, messages []byte, room int) []byte {
 	d := &datagram{to: to, payload: messages, room: room}
 	for message := range g.decoder.All(messages) {
 		switch m := message.(type) {
+		case *wire.Query:
+			if m.To.ID == m.Subject && !m.Origin.IsValid() && g.placed(m.To) && d.room > session.MaxMessageBytes/8 {
+				g.add(d, &wire.Proof{Step: wire.Known})
+			}
 		case *wire.Report:
 			g.addWord(d, m)
 		case *wire.Bundle:
@@ -75,7 +80,10 @@ func (g *Guard) addCertified(d *datagram, m *wire.Proof) {
 
 // addWord leaves a collector's list alone. Its crowd would be sent the same dozens of proofs again and again.
 func (g *Guard) addWord(d *datagram, m *wire.Report) {
-	if m.Finding == wire.OwnWord && d.located != m.Living[0] {
+	if m.Finding != wire.OwnWord || d.located == m.Living[0] {
+		return
+	}
+	if at, found := g.callers.Get(d.to, aPage); !found || m.Living[0].ID != g.Self.ID || (g.Self.Now-at).Abs() > holdFor {
 		if proof := g.locate(m.Living[0]); proof != nil {
 			d.located = proof.Pointer
 			g.addCertified(d, proof)
@@ -108,13 +116,25 @@ func (g *Guard) sign(m *wire.Proof, token wire.Token) signed {
 
 func (g *Guard) addChallenge(d *datagram, nonce uint32) {
 	if nonce &^= base.TryMask; !g.Lenient() {
-		g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce)})
+		g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce), Number: g.knownAt(d.to)})
 	}
+}
+
+// knownAt returns the number of the certificate that is likeliest at an address and need not be sent, or zero.
+func (g *Guard) knownAt(address netip.AddrPort) uint64 {
+	last, _ := g.lastAt.Get(address, aPage)
+	if _, found := g.Certificates.known(last.id, last.number); !found {
+		return 0
+	}
+	return uint64(last.number)
 }
 
 func (g *Guard) addAnswer(d *datagram, nonce uint32) {
 	nonce &^= base.TryMask
-	if c, found := g.challenges.Get(nonce, aPage); found && nonce != 0 && g.Port.Holds(c.at) {
+	if c, _ := g.challenges.Get(nonce, aPage); c.owed && nonce != 0 && g.Port.Holds(c.at) {
+		if g.challenges.Put(nonce, challenge{}, aPage); c.known == g.Own.Number {
+			d.shown = c.known
+		}
 		g.addCertified(d, g.answer(nonce, c))
 	}
 }
@@ -143,7 +163,7 @@ func (g *Guard) onDemand(from netip.AddrPort, m *wire.Proof) {
 	var proof *wire.Proof
 	switch own := g.isOwn(m.Pointer); {
 	case own && m.Nonce != 0:
-		proof = g.answer(m.Nonce, challenge{m.Address, m.Token})
+		proof = g.answer(m.Nonce, challenge{at: m.Address, token: m.Token})
 	case own:
 		g.located.Put(m.Pointer, signed{}, aPage)
 		fallthrough

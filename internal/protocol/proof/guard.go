@@ -63,6 +63,9 @@ type Guard struct {
 	// answered are the nonces whose answers have been proved, and challenges those that this gateway is to prove.
 	answered   Cache[answer, bool]
 	challenges Cache[uint32, challenge]
+	// lastAt has the certificate that was last proved at an address, and callers when each last said that it knows this gateway.
+	lastAt  Cache[netip.AddrPort, holding]
+	callers Cache[netip.AddrPort, base.Time]
 	// secrets make the tokens. The first is the newer.
 	secrets   [2][4]uint64
 	renewedAt base.Time
@@ -87,6 +90,11 @@ type place struct {
 	boot   uint64
 }
 
+type holding struct {
+	id     skipplus.ID
+	number credential.Number
+}
+
 type signed struct {
 	number    credential.Number
 	signature []byte
@@ -107,6 +115,9 @@ type answer struct {
 type challenge struct {
 	at    netip.AddrPort
 	token wire.Token
+	// known is a certificate that the challenger has, and owed says that this try has had no proof yet.
+	known credential.Number
+	owed  bool
 }
 
 // Init readies a guard where it lies.
@@ -134,6 +145,7 @@ func (g *Guard) Audit() {
 		g.answered.Age()
 		g.challenges.Age()
 		g.located.Age()
+		g.callers.Age()
 		g.waiting.asked.Age()
 		g.Certificates.chains.Age()
 		g.Certificates.partial.Age()
@@ -141,6 +153,7 @@ func (g *Guard) Audit() {
 	if (now - g.agedAt).Abs() > ageEvery {
 		g.agedAt = now
 		g.places.Age()
+		g.lastAt.Age()
 		g.farewells.Age()
 		g.Certificates.holders.Age()
 	}

@@ -111,16 +111,11 @@ func (g *Guard) demand(from *session.Sender, a answer) {
 	if d.count >= maxDemands || d.count > 0 && since < g.Pacer.Timeout(0)*base.Time(d.count+1)/2 {
 		return
 	}
-	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce}, a.Address
+	m, to := &wire.Proof{Step: wire.Demand, Pointer: a.Pointer, Nonce: a.nonce, Number: g.knownAt(a.Address)}, a.Address
 	if a.nonce != 0 {
 		m.Token = g.token(0, a.nonce)
 	} else if (d.count%2 == 0) == g.Pacer.Slowed() {
 		to = from.Address
-	}
-	if at, found := g.places.Get(spotOf(a.Pointer), wholeFleet); found {
-		if _, known := g.Certificates.known(a.ID, at.number); known {
-			m.Number = uint64(at.number)
-		}
 	}
 	g.outbox.Post(to, m)
 	g.waiting.asked.Put(a, demands{d.count + 1, g.Self.Now}, maxHeld*base.DefaultBudget)

@@ -31,7 +31,9 @@ func (g *Guard) Take(from *session.Sender, messages []byte) {
 func (g *Guard) takeProof(from netip.AddrPort, m *wire.Proof) {
 	switch w := &g.waiting; {
 	case m.Step == wire.Challenge:
-		g.challenges.Put(m.Nonce, challenge{m.Address, m.Token}, aPage)
+		g.challenges.Put(m.Nonce, challenge{m.Address, m.Token, credential.Number(m.Number), true}, aPage)
+	case m.Step == wire.Known:
+		g.callers.Put(from, g.Self.Now, aPage)
 	case m.Step == wire.Demand:
 		g.onDemand(from, m)
 	case !g.check(from, m) && m.Step != wire.Left:
@@ -44,7 +46,7 @@ func (g *Guard) takeProof(from netip.AddrPort, m *wire.Proof) {
 // check takes in a signed proof. It reports false if it must wait for the certificate.
 func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	number := credential.Number(m.Number)
-	if m.Step > wire.Left || g.Revoked(number) {
+	if m.Step > wire.Left || g.Revoked(number) || m.Step == wire.Answered && g.answers(m.Pointer, m.Boot) && g.proves(answer{m.Pointer, m.Boot, m.Nonce}) {
 		return true
 	}
 	key, found := g.Certificates.KeyOf(m.ID, number, from)
@@ -58,6 +60,7 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 		g.farewells.Put(gone, signed{number, slices.Clone(m.Signature)}, aPage)
 	case m.Step == wire.Answered && (covers(g.token(0, m.Nonce)) || covers(g.token(1, m.Nonce))):
 		g.places.Put(spotOf(m.Pointer), place{number, m.Boot}, wholeFleet)
+		g.lastAt.Put(m.Address, holding{m.ID, number}, aPage)
 		g.answered.Put(answer{m.Pointer, m.Boot, m.Nonce}, true, aPage)
 	case m.Step == wire.Located && (at.number == number || covers(wire.Token{})):
 		if at.number != number {

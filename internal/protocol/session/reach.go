@@ -223,9 +223,18 @@ func (p *Port) noteReach(from *Sender, message wire.Message) {
 		if m.At.IsValid() && (!relayed || from.ID == p.self.ID) && p.cameFromBeyond(m.At) {
 			p.TrustLinkOf(m.At)
 		}
+		if !p.self.Joined && !relayed && p.hasNoRouteTo(from) {
+			p.self.Warn(base.WarnUnreachableAddress, from.Source)
+		}
 		// A neighbor begins a new probe only once its last has been echoed.
 		if !relayed && (m.Echo != 0 && (m.Neighbor || from.Source == from.Address) || m.Neighbor && m.Nonce != 0 && m.Nonce&base.TryMask == 0) {
 			p.machine.Reached(from.Source)
 		}
 	}
+}
+
+// hasNoRouteTo reports whether a sender on one of the machine's links has stated an address that the machine cannot send to.
+func (p *Port) hasNoRouteTo(from *Sender) bool {
+	link, _ := p.linkOf(from.Source)
+	return from.Source != from.Address && link.IsValid() && !p.machine.SourceFor(from.Address).IsValid()
 }

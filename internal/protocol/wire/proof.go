@@ -35,10 +35,12 @@ const (
 	Answered
 	// Left: that run has said goodbye. Anybody may pass it on.
 	Left
-	// Challenge asks for an Answered to go with the echo of Nonce.
+	// Challenge asks for an Answered to go with the echo of Nonce. Number is that of a certificate that need not be sent.
 	Challenge
-	// Demand asks for one at once or, with no Nonce, for a Located. Number is that of a certificate that need not be sent.
+	// Demand asks for one at once or, with no Nonce, for a Located.
 	Demand
+	// Known goes with a call, and says that the answer needs no Located.
+	Known
 	proofSteps
 )
 
