@@ -28,7 +28,7 @@ func (g *Guard) Notarize(to netip.AddrPort, messages []byte, room int) []byte {
 	for message := range g.decoder.All(messages) {
 		switch m := message.(type) {
 		case *wire.Query:
-			if m.To.ID == m.Subject && !m.Origin.IsValid() && g.placed(m.To) && d.room > session.MaxMessageBytes/8 {
+			if m.To.ID == m.Subject && !m.Origin.IsValid() && g.canPassOn(m.To) && d.room > session.MaxMessageBytes/8 {
 				g.add(d, &wire.Proof{Step: wire.Known})
 			}
 		case *wire.Report:
@@ -89,6 +89,12 @@ func (g *Guard) addWord(d *datagram, m *wire.Report) {
 			g.addCertified(d, proof)
 		}
 	}
+}
+
+// canPassOn reports whether a gateway's word needs no proof here, nor for those whom this gateway may be asking for.
+func (g *Guard) canPassOn(gateway wire.Pointer) bool {
+	kept, found := g.located.Get(gateway, aPage)
+	return found && g.placed(gateway) && len(g.Certificates.Pieces(gateway.ID, kept.number)) > 0
 }
 
 // locate returns the proof of an address, or nil if there is none.
