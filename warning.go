@@ -104,7 +104,7 @@ func explainCertificate(w base.Warning, peer string) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
 	case base.WarnUntrusted:
-		warning.Explanation = "This gateway refuses " + peer + ", whose certificate no authority in this one's ca.crt has issued for it."
+		warning.Explanation = "This gateway cannot talk to " + peer + ": one of the two has a certificate whose authority is not in the other's ca.crt."
 		warning.NextStep = "If this gateway is isolated, enroll it with the fleet's authority. Otherwise the other is locked out: enroll it if it is yours."
 	case base.WarnRevoked:
 		warning.Explanation = "This gateway's certificate has been revoked, so it is shut out of the fleet."

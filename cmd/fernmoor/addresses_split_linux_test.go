@@ -1,12 +1,9 @@
 package main
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 )
 
 // The sites share a subnet, and no address occurs twice.
@@ -20,9 +17,7 @@ func TestAGatewayWithOnlyASplitLANIsFoundOrSaysWhyNot(t *testing.T) {
 	for end := time.Now().Add(20 * time.Second); len(inner) > 0 && time.Now().Before(end); time.Sleep(time.Second) {
 		inner = slices.DeleteFunc(inner, settled)
 	}
-	var shown error
 	if len(inner) > 0 {
-		shown = fmt.Errorf("%d are not found, and do not say why: %s", len(inner), inner[0].get("/v1/status"))
+		t.Errorf("%d are not found, and do not say why: %s", len(inner), inner[0].get("/v1/status"))
 	}
-	knownbug.Sometimes(t, "n-split-lan-keeps-a-gateway-out", shown)
 }

@@ -113,6 +113,9 @@ func TestOnlyAGatewayWithItsOwnCertificateIsLetIn(t *testing.T) {
 	o.expect(0, "", "authority init --dir other --network grid")
 	o.expect(0, "", "enroll --authority other --id 9 --out foreign")
 	o.awaitShutOut(first, "9", o.start("foreign"), "untrusted_certificate")
+	o.sh("cat ca/ca.crt >> foreign/ca.crt")
+	o.agents = o.agents[:4]
+	o.awaitShutOut(first, "9", o.start("foreign"), "untrusted_certificate")
 	o.expect(2, "not in this agent's ca.crt", "revoke 9 --authority other --api %s", first.API)
 	o.expect(2, "has issued nothing", "revoke 9 --authority ca --api %s", first.API)
 

@@ -1,6 +1,6 @@
 # A gateway with only a shared LAN never joins, and does not say why
 
-Status: open.
+Status: fixed.
 
 ## Found by
 
@@ -15,7 +15,11 @@ In an eighth run, the first gateway with an uplink took 20 s to join.
 
 ## Cause
 
-Not traced. Its status had the address `[::]:7470`, four evictions and no neighbor.
+Its site mates moved to their uplinks, and stated those addresses. The machine had no route to them, so it could answer nobody. It is right that it stays out, since its address holds only at its site.
+
+## Fix
+
+A gateway that has not joined warns `unreachable_address` when a peer on its link states an address that it has no route to. The manual says so.
 
 ## Test
 

@@ -60,7 +60,7 @@ const (
 	WarnWrongKey WarningCode = "wrong_key"
 	// WarnRetiredKey: they arrive under a key that has been taken out of the key file since the start.
 	WarnRetiredKey WarningCode = "retired_key"
-	// WarnUntrusted: Peer has shown a certificate that no trusted authority has issued for its id.
+	// WarnUntrusted: Peer's certificate is not trusted here, or this gateway's is not there.
 	WarnUntrusted WarningCode = "untrusted_certificate"
 	// WarnRevoked: this gateway's own certificate has been revoked.
 	WarnRevoked WarningCode = "revoked"

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -127,20 +128,18 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 	case wire.Offer:
 		return
 	case wire.Refusal:
-		if own := (register.Entry{Key: skipplus.ID(k.Own.Number), Version: m.Weight, Note: wire.Note(m.Content)}); k.Own.Trust.Admits(own) {
-			k.Write(own)
-		}
+		k.onRefusal(from, m)
 		return
 	case wire.Handout:
 		answered = k.private.PublicKey().Bytes()
 	default:
 	}
-	switch key, trusted := k.Certificates.KeyOf(m.Sender, number, from); {
+	switch key, err := k.Certificates.KeyOf(m.Sender, number, from); {
 	case k.Revoked(number):
 		k.Refuse(from, number)
-	case !trusted && m.Step == wire.Hello:
-		k.greet(from, wire.HelloBack) // so that it too can say why
-	case !trusted || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
+	case err != nil && !errors.Is(err, proof.ErrNotShown):
+		k.exchange.outbox.Post(from, &wire.Keying{Step: wire.Refusal})
+	case err != nil || !k.statement(*m, answered).SignedBy(key, m.Signature) || k.Revoked(k.Own.Number):
 	case m.Step == wire.Handout:
 		k.onHandout(from, m)
 	default:
@@ -152,6 +151,16 @@ func (k *Keyring) onKeying(from netip.AddrPort, m *wire.Keying) {
 func (k *Keyring) Refuse(to netip.AddrPort, number credential.Number) {
 	e := k.revocations.Table().Get(skipplus.ID(number))
 	k.exchange.outbox.Post(to, &wire.Keying{Step: wire.Refusal, Weight: e.Version, Content: []byte(e.Note)})
+}
+
+// onRefusal believes one with no revocation only if it explains something, as anybody could have sent it.
+func (k *Keyring) onRefusal(from netip.AddrPort, m *wire.Keying) {
+	switch own := (register.Entry{Key: skipplus.ID(k.Own.Number), Version: m.Weight, Note: wire.Note(m.Content)}); {
+	case k.Own.Trust.Admits(own):
+		k.Write(own)
+	case len(k.Overlay.Neighbors) == 0:
+		k.Self.Warn(base.WarnUntrusted, from)
+	}
 }
 
 func (k *Keyring) onHello(from netip.AddrPort, m *wire.Keying) {

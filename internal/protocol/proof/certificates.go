@@ -2,6 +2,8 @@ package proof
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -12,6 +14,9 @@ import (
 )
 
 const pieceBytes = credential.MaxChainBytes / wire.MaxPieces
+
+// ErrNotShown says that a certificate has not come whole.
+var ErrNotShown = errors.New("the certificate has not been shown")
 
 // Certificates are those of other gateways. One is checked only when a signature names it, and then only once.
 type Certificates struct {
@@ -64,13 +69,13 @@ func (c *Certificates) known(id skipplus.ID, number credential.Number) (credenti
 }
 
 // KeyOf returns the key of a trusted certificate, if that is known or has just come whole from an address. It may be revoked.
-func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from netip.AddrPort) (credential.PublicKey, bool) {
+func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from netip.AddrPort) (credential.PublicKey, error) {
 	if key, found := c.known(id, number); found {
-		return key, true
+		return key, nil
 	}
 	chain := c.shown(id, from)
 	if chain == nil {
-		return "", false
+		return "", ErrNotShown
 	}
 	h, err := c.own.Trust.Check(id, chain)
 	if err != nil {
@@ -78,10 +83,10 @@ func (c *Certificates) KeyOf(id skipplus.ID, number credential.Number, from neti
 	}
 	if err != nil || h.Number != number {
 		c.partial.Put(wire.Pointer{ID: id, Address: from}, nil, aFew)
-		return "", false
+		return "", cmp.Or(err, ErrNotShown)
 	}
 	c.holders.Put(number, holder{id, h.Key, checkOf(id, h.Key)}, wholeFleet)
-	return h.Key, true
+	return h.Key, nil
 }
 
 // shown returns the chain that has come from an address, or nil if it is not whole.

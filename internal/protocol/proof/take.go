@@ -49,8 +49,8 @@ func (g *Guard) check(from netip.AddrPort, m *wire.Proof) (done bool) {
 	if m.Step > wire.Left || g.Revoked(number) || m.Step == wire.Answered && g.answers(m.Pointer, m.Boot) && g.proves(answer{m.Pointer, m.Boot, m.Nonce}) {
 		return true
 	}
-	key, found := g.Certificates.KeyOf(m.ID, number, from)
-	if !found {
+	key, err := g.Certificates.KeyOf(m.ID, number, from)
+	if err != nil {
 		return false
 	}
 	covers := func(token wire.Token) bool { return g.statement(m, token).SignedBy(key, m.Signature) }

@@ -14,7 +14,7 @@ const (
 	HelloBack
 	// Handout answers either.
 	Handout
-	// Refusal does so with the revocation of the asker's certificate.
+	// Refusal does so with the revocation of the asker's certificate, or with nothing if that is not trusted.
 	Refusal
 	keyingSteps
 )
