@@ -23,12 +23,12 @@ type hole struct {
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
-		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-2*safety.VetoLasts && directAt < h.since
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.since
 	})
 }
 
-// spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One that should be a neighbor here does,
-// if it is missed. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
+// spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
+// if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
 	word := wire.Veto{Bridged: true, Beyond: true, Hops: m.Hops + 1}
 	for _, named := range m.Named {
@@ -74,7 +74,7 @@ func (v *Vetoes) holeAround(id skipplus.ID) skipplus.Range {
 	return skipplus.Range{From: ends[base.Left], To: ends[base.Right]}
 }
 
-// renewHole returns nil if there is no room. Two sides that have just met again look like a bridge for a moment, so a young veto is brief.
+// renewHole returns nil if there is no room. The end of a fade looks like a wall for a moment, so a young veto is brief.
 func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
 	now, fresh := v.Self.Now, hole{Range: around, since: v.Self.Now, passedUntil: base.LongAgo}
 	v.holes = slices.DeleteFunc(v.holes, func(h hole) bool { return max(h.until, h.passedUntil) <= now })
@@ -93,7 +93,7 @@ func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
 		}
 	}
 	h := &v.holes[i]
-	h.until = max(h.until, min(until, now+safety.Verdict+2*(now-h.since)))
+	h.until = max(h.until, min(until, now+safety.YoungHole+now-h.since))
 	return h
 }
 
