@@ -1,6 +1,7 @@
 package loops
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -82,6 +83,7 @@ func (o *counter) Visit(bool) {
 func (o *counter) Ring(node.Alarm) { o.rungWith <- *o.visits }
 
 func TestADeadlineGoesAheadOfALongLine(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that all share one loop
 	const crowd = 10 * visitsBetweenRings
 	visits, rungWith, seats := 0, make(chan int, 1), make([]seat, crowd)
 	for i := range seats {
