@@ -55,7 +55,7 @@ func explain(w base.Warning) Warning {
 		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
 	case base.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
-		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, revoke it or rotate the fleet key."
+		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key, or revoke its certificate if it has one."
 	case base.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach it at its address, or that address holds only on its own machine or LAN. So it is kept out of the fleet."
 		warning.NextStep = "Give the machine an address that all gateways reach, and let UDP in to that port. Check the listen and advertise settings: behind a port forward, advertise the outer address."

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/credential"
 	"fernmoor.example/fernmoor/internal/protocol/keyring"
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/proof"
@@ -69,12 +70,15 @@ func (g *Gateway) Keys() []wire.Key {
 	return g.identity.keyring.Keys()
 }
 
-// expel drops the neighbors that have been revoked, and tells them why.
+// expel drops the neighbors that have been revoked, and tells them why. Those that have shown no certificate must now.
 func (id *identity) expel() {
 	for _, n := range slices.Clone(id.guard.Table.Neighbors) {
 		if number, barred := id.guard.Barred(n.Pointer, n.Boot); barred {
 			id.keyring.Refuse(n.Address, number)
 			id.guard.Table.Remove(n, overlay.Departed)
+		} else if number == credential.FleetKey {
+			n.ProbeBy(id.guard.Self.Now)
+			id.guard.Self.RepairSoon()
 		}
 	}
 }

@@ -120,10 +120,10 @@ func (g *Guard) sign(m *wire.Proof, token wire.Token) signed {
 	return signed{g.Own.Number, m.Signature}
 }
 
+// addChallenge does so even while no proof is required, or a revocation could not be matched with a neighbor.
 func (g *Guard) addChallenge(d *datagram, nonce uint32) {
-	if nonce &^= base.TryMask; !g.Lenient() {
-		g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce), Number: g.knownAt(d.to)})
-	}
+	nonce &^= base.TryMask
+	g.add(d, &wire.Proof{Step: wire.Challenge, Pointer: wire.Pointer{Address: d.to}, Nonce: nonce, Token: g.token(0, nonce), Number: g.knownAt(d.to)})
 }
 
 // knownAt returns the number of the certificate that is likeliest at an address and need not be sent, or zero.
