@@ -127,3 +127,12 @@ func TestAWeakWayRenewsAMaydayItself(t *testing.T) {
 		t.Errorf("it named %d", named)
 	}
 }
+
+func TestTheVetoOfASmallBudgetOutlastsThreeOfItsRenewals(t *testing.T) {
+	r := steadyRig()
+	r.Stack.Self.Round, r.Stack.Self.Budget = time.Second, 8
+	sent := r.block(safety.Verdict, func() {})
+	if len(sent) == 0 || sent.any(func(m *wire.Veto) bool { return m.Lasts.Duration() < 8*time.Second }) {
+		t.Errorf("of its %d vetoes, some lapse sooner", len(sent))
+	}
+}

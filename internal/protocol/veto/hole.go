@@ -17,20 +17,22 @@ type hole struct {
 	skipplus.Range
 	// It has been vetoed since a time, and is until another. The last word of it that was passed on ends at passedUntil.
 	since, until, passedUntil base.Time
+	// walledAt is when the bridge saw the wall begin, as far as is known here.
+	walledAt base.Time
 }
 
 // Covers reports whether a gateway that was lost at a time may only be behind a block that a bridge crosses.
 // One that has echoed directly since that began is on this side.
 func (v *Vetoes) Covers(id skipplus.ID, lostAt, directAt base.Time) bool {
 	return slices.ContainsFunc(v.holes, func(h hole) bool {
-		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.since
+		return v.Self.Now < h.until && h.Contains(id) && lostAt > h.since-min(safety.YoungHole+v.Self.Now-h.since, 2*safety.VetoLasts) && directAt < h.walledAt
 	})
 }
 
 // spreadBeyond vetoes the holes around the gateways of a bridge's veto that lie on the other side. One does,
 // if it has been presumed dead here. Whoever has lost others in the same hole tells all its neighbors, so the word reaches all whose ranges have grown.
 func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus.Range) bool) {
-	word := wire.Veto{Bridged: true, Beyond: true, Hops: m.Hops + 1}
+	word := wire.Veto{Bridged: true, Beyond: true, Age: m.Age, Hops: m.Hops + 1}
 	for _, named := range m.Named {
 		heardAt, until := v.spanOf(m, named)
 		if named.ID == v.Self.ID || until <= v.Self.Now || !v.isNews(named.ID, heardAt) || !m.Beyond && !v.misses(named.ID) {
@@ -40,7 +42,7 @@ func (v *Vetoes) spreadBeyond(m *wire.Veto, from skipplus.ID, lost func(skipplus
 		if m.Beyond && !lost(around) {
 			continue
 		}
-		h := v.renewHole(around, until)
+		h := v.renewHole(around, v.Self.Now-m.Age.Duration(), until)
 		if h != nil && (v.passes(m, h.until, &h.passedUntil) || len(word.Named) > 0) {
 			word.Named = append(word.Named, named)
 			word.Lasts = max(word.Lasts, min(m.Lasts, wire.SpanOf(h.until-v.Self.Now+named.Ago.Duration())))
@@ -75,12 +77,12 @@ func (v *Vetoes) holeAround(id skipplus.ID) skipplus.Range {
 }
 
 // renewHole returns nil if there is no room. The end of a fade looks like a wall for a moment, so a young veto is brief.
-func (v *Vetoes) renewHole(around skipplus.Range, until base.Time) *hole {
-	now, fresh := v.Self.Now, hole{Range: around, since: v.Self.Now, passedUntil: base.LongAgo}
+func (v *Vetoes) renewHole(around skipplus.Range, walledAt, until base.Time) *hole {
+	now, fresh := v.Self.Now, hole{Range: around, since: v.Self.Now, passedUntil: base.LongAgo, walledAt: walledAt}
 	v.holes = slices.DeleteFunc(v.holes, func(h hole) bool { return max(h.until, h.passedUntil) <= now })
 	for _, h := range v.holes {
 		if h.From < around.To && around.From < h.To {
-			fresh.since = min(fresh.since, h.since)
+			fresh.since, fresh.walledAt = min(fresh.since, h.since), min(fresh.walledAt, h.walledAt)
 		}
 	}
 	i := slices.IndexFunc(v.holes, func(h hole) bool { return h.Range == around })

@@ -22,7 +22,8 @@ type lease struct {
 	// unexplained: no narrow link or lag accounts for that.
 	unexplained bool
 	// apartSince is when another first heard it, while it should have been a neighbor here and did not answer. Otherwise it is never.
-	apartSince base.Time
+	// The last such word would have lapsed at wordUntil, if it had not grown here.
+	apartSince, wordUntil base.Time
 }
 
 // apart reports whether its gateway runs and should be a neighbor, but cannot be reached from here.

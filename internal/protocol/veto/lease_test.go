@@ -141,3 +141,14 @@ func TestAYoungHoleIsBriefAndSparesEarlierDeaths(t *testing.T) {
 		t.Error("it stands without a renewal")
 	}
 }
+
+func TestAHoleSparesAGatewayThatHasAnsweredSinceTheWallBegan(t *testing.T) {
+	r := newRig()
+	now := r.Stack.Self.Now
+	r.told(stranger, 0, wire.Veto{Bridged: true, Beyond: true, Age: wire.SpanOf(10 * time.Second)})
+	for ago, want := range map[time.Duration]bool{5 * time.Second: false, 15 * time.Second: true} {
+		if r.Covers(stranger+1, now, now-ago) != want {
+			t.Errorf("one that answered %v ago is covered: %v", ago, !want)
+		}
+	}
+}

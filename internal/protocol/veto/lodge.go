@@ -72,7 +72,7 @@ func (v *Vetoes) lodge() {
 	}
 	v.untold = v.toTell(upheld, v.Bridging())
 	v.words = [...]wire.Veto{
-		{Lasts: wire.SpanOf(v.lasts()), Bridged: v.walled, Swamped: v.swamped(), Named: heard},
+		{Lasts: wire.SpanOf(v.lasts()), Bridged: v.walled, Age: wire.SpanOf(v.Self.Now - v.bridgingSince), Swamped: v.swamped(), Named: heard},
 		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
 	}
 	if v.swamped() && v.Bridging() {
@@ -82,9 +82,10 @@ func (v *Vetoes) lodge() {
 	v.hand()
 }
 
-// lasts is how long a veto holds after its gateway was heard here.
+// lasts is how long a veto holds after its gateway was heard here. A slow link or a small budget renews it later, and through fewer.
 func (v *Vetoes) lasts() base.Time {
-	return safety.VetoLasts + min(v.Detector.Own.Delay(), safety.LongestRoundTrip)
+	slack := base.Time(v.Detector.Slack()) * wire.SlackUnit
+	return safety.VetoLasts + min(slack, safety.VetoLasts)
 }
 
 // cannotWait reports whether an accuser must be answered before the neighbor has been tried: by a weak bridge, or where the echo would come too late.
@@ -113,7 +114,7 @@ func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 			heard = append(heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - heardAt)})
 		}
 		if v.swamped() {
-			missedAt = now // a block explains the accusations, and the load its silence here
+			missedAt = min(max(missedAt, heardAt)+safety.VetoLasts, now) // the load explains some silence here
 		}
 		if (v.weak() || !n.Missing(now)) && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
 			untried = append(untried, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - missedAt)})
@@ -133,10 +134,6 @@ func (v *Vetoes) toTell(upheld []*dispute, bothSides bool) (told []netip.AddrPor
 			told = append(told, address)
 		}
 	}
-	for _, caller := range v.callers {
-		tell(caller)
-	}
-	clear(v.callers[:])
 	for _, d := range upheld {
 		n := v.Table.Neighbors.Find(d.id)
 		if tell(d.by.Address); bothSides {
@@ -150,6 +147,11 @@ func (v *Vetoes) toTell(upheld []*dispute, bothSides bool) (told []netip.AddrPor
 			tell(n.Address)
 		}
 	}
+	most += len(v.callers)
+	for _, caller := range v.callers {
+		tell(caller)
+	}
+	clear(v.callers[:])
 	return told
 }
 

@@ -45,10 +45,10 @@ func (v *Vetoes) OnEcho(n *overlay.Neighbor) {
 	if v.Lift(n.ID); !n.Joining && n.HeldSince < now {
 		return
 	}
-	m := wire.Veto{Lasts: wire.SpanOf(safety.LongestVeto), Untried: true, Hops: maxHops}
+	m := wire.Veto{Lasts: wire.SpanOf(safety.VetoLasts), Untried: true, Hops: maxHops}
 	for _, l := range v.leases {
 		if l.apart(now) && len(m.Named) < maxNamed {
-			m.Named = append(m.Named, wire.Named{ID: l.id, Ago: wire.SpanOf(now + safety.LongestVeto - l.until)})
+			m.Named = append(m.Named, wire.Named{ID: l.id, Ago: wire.SpanOf(now + safety.VetoLasts - l.wordUntil)})
 		}
 	}
 	if len(m.Named) > 0 {
@@ -73,7 +73,7 @@ func (v *Vetoes) spread(m *wire.Veto, from skipplus.ID) {
 		}
 		l := v.renew(id, held)
 		if wanted && news {
-			l.apartSince = min(l.apartSince, heardAt)
+			l.apartSince, l.wordUntil = min(l.apartSince, heardAt), max(min(l.wordUntil, l.until), until)
 			if m.Swamped {
 				l.until = max(l.until, min(until+heardAt-l.apartSince, v.Self.Now+safety.LongestVeto))
 			}

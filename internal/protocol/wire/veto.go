@@ -13,6 +13,8 @@ type Veto struct {
 	// Bridged: the gateway that lodged it hears two sides that do not hear each other.
 	// Beyond: the gateways lie on the other side from the sender, and so may those that it has lost around them.
 	Bridged, Beyond bool
+	// Age is how long that gateway has been a bridge, if Bridged.
+	Age Span
 	// Swamped: the gateway that lodged it may not get to renew it in time.
 	Swamped bool
 	// Hops is how many gateways have passed it on.
@@ -29,6 +31,7 @@ type Named struct {
 func (m *Veto) fields(c *codec) {
 	integer(c, &m.Lasts, 1)
 	c.flags(&m.Awaited, &m.Bridged, &m.Beyond, &m.Untried, &m.Swamped)
+	integer(c, &m.Age, 1)
 	integer(c, &m.Hops, 1)
 	for i := range count(c, &m.Named) {
 		c.id(&m.Named[i].ID)
