@@ -45,7 +45,7 @@ func (h *hooks) Sighted(pointer wire.Pointer, bits skipplus.Bits) {
 	h.tenure.Listed(pointer.ID)
 }
 
-func (h *hooks) Forgot(view []wire.Pointer) { h.tenure.Forgot(view) }
+func (h *hooks) Forgot(n *overlay.Neighbor, view []wire.Pointer) { h.tenure.Forgot(n, view) }
 
 func (h *hooks) Unsighted(id skipplus.ID) {
 	h.contacts.Unsighted(id)
@@ -70,7 +70,7 @@ func (h *hooks) Accompany(n *overlay.Neighbor) {
 	m.Vote = h.census.Vote()
 	h.roster.Describe(n, &m)
 	h.port.Put(&m)
-	h.tenure.Vetoes.Accompany(n)
+	h.tenure.Accompany(n)
 	h.retirements.Accompany(n)
 	h.identity.accompany(n)
 }

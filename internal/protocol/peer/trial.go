@@ -61,6 +61,9 @@ type evidence struct {
 	// helperTakes is the round trip to the slowest of them that is waited for.
 	helperTakes base.Time
 	ways
+	// reprieved: a witness has come back from a fade. Others have yet to be told to wait for reprieve.
+	reprieved bool
+	reprieve  base.Time
 	// witnesses are its other neighbors.
 	witnesses []wire.Pointer
 	// helper is a gateway that has lately heard it, if there is one.
@@ -183,7 +186,7 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 		gap = max(gap, t.wait(), min(floodedGap, w.excusedUntil-now)) // silence that counts must not go untried
 	case w.Doubted():
 		gap = max(gap, t.suspectGap())
-	case w.sought:
+	case t.eager():
 		gap = max(gap, min(t.openingGap(), max(CallGap, t.wait()/4))) // a fade must not leave the accusers waiting for the next
 	default:
 		gap = max(gap, t.openingGap())
@@ -198,6 +201,9 @@ func (t Trial) Try(self *base.Self, linkGap base.Time) uint32 {
 	w.probeAt = now + gap
 	return nonce
 }
+
+// eager reports whether accusers wait for this gateway's word, and its slow link leaves no time for long gaps.
+func (t Trial) eager() bool { return t.w.sought && t.c.Typical >= longestGap }
 
 // openingGap gives the first try its round trip, since nearly all are answered. The rest follow closely, as any one's echo will do.
 func (t Trial) openingGap() base.Time {
