@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/session"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -52,10 +53,22 @@ func (c *Contacts) OnCaller(from *session.Sender, m *wire.Sync) {
 	}
 	if k := (glut{c}).admit(from.Pointer, owed); k != nil {
 		k.echo, k.owed, k.member = m.Nonce, true, owed == held
+		if c.forsakenByAll() {
+			k.on(unvouched)
+		}
 	}
 	if from.Source != from.Address && !m.Joined && m.Echo == 0 && !c.pacer.Flooded() {
 		c.pacer.Post(pacer.Chores, from.Source, &wire.Heard{})
 	}
+}
+
+// forsakenByAll reports whether every neighbor has left its tries unanswered, and nothing has shown since that this link works.
+// A caller's echo shows that, so they are replaced before others gain tenure for the gateways that only this one can find.
+func (c *Contacts) forsakenByAll() bool {
+	heard := func(n *overlay.Neighbor) bool {
+		return !n.Missing(c.self.Now) || c.detector.Own.LinkWorkedSince(n.Challenge().FirstAt)
+	}
+	return c.detector.Doubting() && len(c.table.Neighbors) > 0 && !slices.ContainsFunc(c.table.Neighbors, heard)
 }
 
 // SpareHub stops trying an address that is known to have heard this gateway and passed it on.
