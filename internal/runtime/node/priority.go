@@ -12,8 +12,6 @@ import (
 const (
 	// attendEvery spreads the cost of a look at the socket, which is mostly empty, over so many pieces of clients' work.
 	attendEvery = 16
-	// attendRest lets quick pieces gather, since each kind of work is far cheaper in a run.
-	attendRest = time.Millisecond
 	// busyRoundShare: after the core has refused a request, others are refused unasked for this share of a round.
 	busyRoundShare = 10
 	// crowdOfClients is how many requests must be under way for refusing more to spare the processor.
@@ -25,7 +23,6 @@ const (
 // priority puts the protocol before the node's clients. It is read without the mutex.
 type priority struct {
 	clientWork atomic.Uint32
-	attendAt   atomic.Int64
 	// The node is busy before busyUntil, and after overdueAt.
 	busyUntil, overdueAt atomic.Int64
 	// overloadedUntil is a round after a request last ran out of time for want of budget.
@@ -36,11 +33,7 @@ type priority struct {
 // does the seat's work instead. Go has no priorities, so in a process that
 // clients keep busy the seat would wait behind them all, and repair with it.
 func (n *Node) Attend() {
-	if n.priority.clientWork.Add(1)%attendEvery != 0 {
-		return
-	}
-	if now := int64(Clock()); now >= n.priority.attendAt.Load() {
-		n.priority.attendAt.Store(now + int64(attendRest))
+	if n.priority.clientWork.Add(1)%attendEvery == 0 {
 		(*occupant)(n).Ring(LinkAlarm)
 		(*occupant)(n).Visit(true)
 	}
