@@ -34,3 +34,22 @@ So a feeder can still come in two pages, but only where no number of retries cou
 ## The client's rule of agreement
 It was written in `gather`, `settled` and `weigh`, and once more in `dissent`. All four, and the stream, now fill in a `tally`. They still differ in which agents they need, which is a parameter.
 The client still imports the core, through the root package's types. Moving those would turn every public type into an alias, which `go doc` shows without its fields.
+
+## Figures
+Until a stream's client knew all of a damaged feeder's survivors, simulated with attempts of 3 s:
+
+| Scenario | Seed | p50, s | p99, s | p99 with a shorter pause |
+|---|---|---|---|---|
+| `storm-scattered`, 4,000 | 7101 | 0.36 | 1.06 | |
+| | 7103 | 0.36 | 1.15 | 1.21 |
+| `mixed-storm`, 1,000 | 7101 | 1.53 | 5.8 | 5.5 |
+| | 369182 | 1.65 | 5.8 | 5.7 |
+| | 7103 | 1.24 | 5.3 | 4.8 |
+| The same, while false vetoes held up 3% of all requests | 7101 | 1.6 | 5.7 and 6.9, on two builds | 6.6 |
+
+The slowest are satellite feeders whose first attempt ran out, so that the second began anew. A collector waits one call's time for more survivors before it sends.
+The last column caps that at 0.2 s ([the patch](streams-shorter-pause.patch)). It looks better, gave up 535 requests against 570, and has not been through the scoreboard.
+
+A calm feeder at 4,000 takes 363 ms at the median, as before. Only a fleet-wide address book has shortened that.
+
+One of the prototype's seeds gave up four times as many. Here `mixed-storm` with seed 7101 gave up 171 with streams and 165 without. While the false vetoes lasted, it was 1,737 against 1,508.

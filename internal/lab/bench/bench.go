@@ -56,7 +56,9 @@ func answerFigures(r *report.Report) string {
 	for _, kind := range r.Answers.Kinds() {
 		fmt.Fprintf(&text, "%s_p99_ms %.0f\n", strings.ReplaceAll(kind.Name, " ", "_"), kind.StormP99MS)
 	}
-	fmt.Fprintf(&text, "survivors_p99_ms %.0f\nsurvivors_streams %d\n", r.Answers.Survivors.P99MS, r.Answers.Survivors.Count)
+	if survivors := r.Answers.Survivors; survivors.Count > 0 { // A district that dies whole has none.
+		fmt.Fprintf(&text, "survivors_p99_ms %.0f\nsurvivors_streams %d\n", survivors.P99MS, survivors.Count)
+	}
 	fmt.Fprintf(&text, "answers_gave_up %d\nanswers_denied %d\n", r.Answers.GaveUp, r.Answers.Denied)
 	fmt.Fprintf(&text, "join_p99_ms %.0f\n", r.Joins.P99MS)
 	return text.String()

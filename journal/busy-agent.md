@@ -1,0 +1,47 @@
+# One agent for a control center
+
+One agent carried about 13,000 HTTP lookups a second, of the 20,000 that the utility makes. Each went through the overlay, though its gateway had answered a moment before.
+
+## Remembered addresses (kept)
+A center calls where a gateway last answered. The prototype protected popular and narrow gateways through an oracle. Here a gateway's word says whether it welcomes calls, and any other word, a denial or a missed call drops the entry.
+Release 0.5.0 never says so, and is never called. Agents on the default budget keep no addresses: they are the crowd, and their routed queries share datagrams.
+
+| Simulated, 2,000 gateways, all ids alike: p50; p99, ms | Cold | Warm |
+|---|---|---|
+| A center on fiber, 2,000 a second | 94; 331 | 49; 101 |
+| The same, 100 a second, with a routed copy | 93; 140 | 49; 94 |
+| A center with a field link's delay and loss, 2,000 a second | 137; 452 | 92; 335 |
+
+Warm is one round trip, which is the floor. These are storm p99 in seconds at 1,000 gateways, for seed 7102. No request gave up.
+
+| | Before streams | With streams | And addresses |
+|---|---|---|---|
+| `hot-id` | 0.95 | 0.87 | 0.91 |
+| `hot-feeder` | 1.13 | 1.14 | 1.17 |
+| `popular-on-narrow` | 2.51 | 2.06 | 2.06 |
+
+Other changes lie between the first two columns.
+
+## CPU (missed)
+The agent had one core, 600 embedded gateways another, and an epoll client that checked each answer a third. Builds alternated, in runs of 3 or 4 s.
+The machine's load average was 60 to 100, and one build varied by a third. `fernlab cost --center --fleet=false` measures the same with the Go client.
+
+| Thousands of lookups a second | 128 connections | 16 with 32 pipelined |
+|---|---|---|
+| Release 0.5.0 | 9.2 to 11.9 | 10.5 to 12.2 |
+| Now | 10.7 to 14.4 | 11.5 to 15.5 |
+| Gathering a crowd's queries into one turn | 9.7 to 14.6 | 12.2 to 15.6 |
+| That, with the collector at Go's default | 8.6 to 10.6 | |
+| Gathering, and the express lane | 12.6 to 16.7 | 32.0 to 34.6 |
+
+- **The collector** runs a quarter as often with a raised budget. That gained 6 to 23%, for 12 MiB.
+- **Rounds.** Lookups of one id waited 25 ms for each other on a local network. With uneven ids that held 128 clients to 10,000 a second, at two thirds of the core. It is now 10 ms or a round trip, for a gateway that welcomes calls.
+- **The express lane** ([patch](busy-agent-express-lane.patch)) skips parsing, routing and the waiting goroutine when a connection repeats its headers, and joins pipelined answers in one write.
+  With a load average of 10 it gave 21,000 to 29,000 on 128 connections, where the build before gave 13,000 to 17,000. It is left out because it adds 190 lines to `door`, which is frozen.
+- **Gathering** was meant to wake fewer receivers. No form of it showed a gain by itself, so it is only in that patch.
+
+The kernel takes 39% of the time. Routing, the query and JSON take 10% together, so nothing outside `door` was found that could reach 20,000.
+
+## Whole-fleet listings (kept)
+Go and the command asked for pages of 256. They now ask for 4,096, and the core shortens a page that it and its neighbors could not finish.
+Simulated, 12,000 gateways take 3.7 to 6.6 s in place of 37 s. By that rate 60,000 take 20 to 30 s. Reaching 10 s needs several pages at once, which was not tried.
