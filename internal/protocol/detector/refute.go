@@ -38,6 +38,9 @@ func (h *Helpers) vouch(n *overlay.Neighbor, accuser netip.AddrPort) {
 		// That echo came while the accusation was on its way. If the next is lost, another would come too late.
 		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true})
 	}
+	if n.Lagging() && h.self.Now-n.HeardAt() < safety.LongestFade && !h.self.Lagging() {
+		h.passWord(accuser, &wire.Sought{By: n.Pointer, Answering: true}) // its turn had no room for all, and the next may come after the verdict
+	}
 	n.Seek()
 	if !n.Probing() {
 		n.ProbeBy(max(n.EchoedAt()+rest(n), h.self.Now))

@@ -2,16 +2,22 @@ package detector
 
 import (
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
 )
 
 // reprieveFor follows word from a suspect. Its fade may have hidden other suspects, to which it is the only way.
-func (p parts) reprieveFor(back *overlay.Neighbor) {
+func (d *Detector) reprieveFor(back *overlay.Neighbor, m *wire.Sync) {
 	if !back.Doubted() {
 		return
 	}
-	for _, n := range p.table.Neighbors {
-		if n.Accused() && n.HasWitness(back.ID) && n.Reprieve(p.self.Now, &back.Watch) {
-			p.self.RepairSoon()
+	if CaveatsOf(m)&lagWord != 0 && !back.Lagging() && !d.self.Lagging() {
+		// Its next turn may come after the verdict of an accuser that has missed this one.
+		d.Helpers.tellWitnesses(back, &peer.Conditions{}, false, &wire.Sought{By: back.Pointer, Answering: true})
+	}
+	for _, n := range d.table.Neighbors {
+		if n.Accused() && n.HasWitness(back.ID) && n.Reprieve(d.self.Now, &back.Watch) {
+			d.self.RepairSoon()
 		}
 	}
 }

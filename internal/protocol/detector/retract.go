@@ -61,7 +61,7 @@ func restateCaveats(d *Detector) {
 func takeBackSlowWitness(d *Detector) {
 	warned := func(n *overlay.Neighbor) bool { return n.ToldSlowest >= inUnits(notableDelay) && !n.Doubted() }
 	if slices.ContainsFunc(d.table.Neighbors, warned) && d.Own.Slowest(nil) < inUnits(notableDelay) {
-		d.TellAll(warned)
+		d.probeAll(warned)
 	}
 }
 
@@ -76,7 +76,7 @@ func remeasure(d *Detector) {
 			n.Remeasured = 0 // its own word explains that for now, and the figure must not outlast it
 		}
 		agrees := (n.RoundTrip() - n.Remeasured).Abs() < n.RoundTrip()/4
-		agrees = agrees && (d.self.Now-n.EchoedAt() < safety.Patience/2 || !d.Ways().Few()) // there it is stated, and lengthens verdicts
+		agrees = agrees && (d.self.Now-n.EchoedAt() < safety.Patience/2 || n.RoundTrip() < slowLink && !d.Ways().Few()) // an old figure would lengthen verdicts
 		if n.RoundTrip() >= notableDelay && !agrees && n.Slack() == 0 && !n.Slowed && d.hasRoom(n) && !d.Ways().Relayed(n) {
 			n.Remeasured = n.RoundTrip()
 			d.Probe(n)

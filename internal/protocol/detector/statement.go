@@ -12,7 +12,7 @@ import (
 // OnSync takes in what a neighbor's newest Sync says of it. One whose link is busy and far slower than this one is spared, and the
 // other neighbors are asked to spare it too. They know it from this gateway's view, and all who do are too many for it to tell.
 func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
-	d.reprieveFor(n)
+	d.reprieveFor(n, m)
 	lagged, took, slowest, steady := n.Lagging(), asWitness(n), n.Slowest(), !unsteady(n)
 	if n.Synced(d.self.Now, m); n.Slowest() > slowest*5/4 {
 		n.SlowestNewsAt = d.self.Now
@@ -29,6 +29,9 @@ func (d *Detector) OnSync(n *overlay.Neighbor, m *wire.Sync) {
 	}
 	if took >= notableDelay && asWitness(n) < notableDelay {
 		takeBackSlowWitness(d)
+	}
+	if n.Lagging() && !lagged {
+		d.Helpers.answerAccusers(n) // it may not have read its tries yet
 	}
 	if n.Lagging() != lagged {
 		followLag(d, n)
