@@ -55,7 +55,7 @@ func explain(w base.Warning) Warning {
 		warning.NextStep = "The two versions must run on different ports, as the manual's page on upgrading describes. Until then, not-found may be wrong about gateways of the other version."
 	case base.WarnDuplicateID:
 		warning.Explanation = "This gateway has the same id as " + peer + ". Only one of them can be found."
-		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, revoke it or rotate the fleet key."
+		warning.NextStep = "Stop the copy, or give it its own id. A restored disk image is the usual cause. If the other was stolen, rotate the fleet key, or revoke its certificate if it has one."
 	case base.WarnUnreachableAddress:
 		warning.Explanation = "Other gateways hear this one but cannot reach it at its address, or that address holds only on its own machine or LAN. So it is kept out of the fleet."
 		warning.NextStep = "Give the machine an address that all gateways reach, and let UDP in to that port. Check the listen and advertise settings: behind a port forward, advertise the outer address."
@@ -104,7 +104,7 @@ func explainCertificate(w base.Warning, peer string) Warning {
 	warning := Warning{Code: string(w.Code), Peer: w.Peer}
 	switch w.Code {
 	case base.WarnUntrusted:
-		warning.Explanation = "This gateway refuses " + peer + ", whose certificate no authority in this one's ca.crt has issued for it."
+		warning.Explanation = "This gateway cannot talk to " + peer + ": one of the two has a certificate whose authority is not in the other's ca.crt."
 		warning.NextStep = "If this gateway is isolated, enroll it with the fleet's authority. Otherwise the other is locked out: enroll it if it is yours."
 	case base.WarnRevoked:
 		warning.Explanation = "This gateway's certificate has been revoked, so it is shut out of the fleet."
