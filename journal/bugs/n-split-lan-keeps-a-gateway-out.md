@@ -1,4 +1,4 @@
-# A gateway with only a shared LAN never joins, and does not say why
+# A gateway with only a shared LAN seldom joins, and does not say why
 
 Status: open.
 
@@ -10,7 +10,7 @@ A model that replayed [a stated limit](../limits-checked.md#addresses-and-return
 
 Three sites had the LAN 10.0.0.0/24, with no address twice, and a flat uplink that ranks alike. The manual says that a gateway with only the LAN is then found through relays.
 
-In 7 runs of about a minute, one lookup of over 150 found such a gateway. Where their status was read, they had not joined, and warned `isolated` and at times `relayed`, whose next steps do not name the cause. None was seen to warn `unreachable_address`.
+In 7 runs of about a minute, 7 lookups of 165 found such a gateway. Of nine whose status was read, one had joined. The others warned `isolated` and at times `relayed`, whose next steps do not name the cause. None was seen to warn `unreachable_address`.
 In an eighth run, the first gateway with an uplink took 20 s to join.
 
 ## Cause
