@@ -41,7 +41,7 @@ groups:
 
       # Dozens of gateways report one outsider, so this is one alert for the fleet.
       - alert: FernmoorOutsider
-        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version"}[10m]) == 1)
+        expr: count(last_over_time(fernmoor_warning{code=~"retired_key|wrong_key|other_version|untrusted_certificate"}[10m]) == 1)
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -87,7 +87,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be found. Run 'fernmoor status' there for the cause."
 
       - alert: FernmoorTrouble
-        expr: last_over_time(fernmoor_warning{code=~"isolated|silent_seed|exposed_secret|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
+        expr: last_over_time(fernmoor_warning{code=~"isolated|revoked|silent_seed|exposed_secret|unreachable_address|address_gone|relayed|replies_only|link_outage|lossy_link|short_of_cpu|over_budget"}[10m]) == 1
         for: 15m
         labels: {severity: ticket}
         annotations:

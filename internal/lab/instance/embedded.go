@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"path/filepath"
 	"sync/atomic"
 
 	"fernmoor.example/fernmoor/internal/lab/record"
@@ -11,6 +12,7 @@ import (
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
 	"fernmoor.example/fernmoor/internal/protocol/search"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
+	"fernmoor.example/fernmoor/internal/runtime/authority"
 	"fernmoor.example/fernmoor/internal/runtime/loops"
 	"fernmoor.example/fernmoor/internal/runtime/node"
 )
@@ -20,7 +22,11 @@ const EmbeddedFiles = 1
 
 // Embedder launches gateways inside this process. Each is the agent's own
 // runtime, with its own socket, state, budget and data folder, but no HTTP API.
-type Embedder struct{ Key wire.Key }
+type Embedder struct {
+	Key wire.Key
+	// Credentials is as in Spawner.
+	Credentials string
+}
 
 // Launch implements Launcher.
 func (e Embedder) Launch(_ context.Context, spec Spec) (Instance, error) {
@@ -28,6 +34,13 @@ func (e Embedder) Launch(_ context.Context, spec Spec) (Instance, error) {
 		ID: spec.ID, Keys: []wire.Key{e.Key}, Listen: spec.Address.String(),
 		Round: spec.Budget.Round, Budget: spec.Budget.Datagrams,
 		DataDir: spec.DataDir, SkipLock: true, TakeSeat: loops.TakeSeat, Faults: spec.Conditions.faults(), Observer: spec.Observe,
+	}
+	if e.Credentials != "" {
+		own, err := authority.ReadCredentials(filepath.Join(e.Credentials, spec.ID.String()))
+		if err != nil {
+			return nil, err
+		}
+		config.Keys, config.Credentials = nil, own
 	}
 	for _, seed := range spec.Seeds {
 		config.Seeds = append(config.Seeds, seed.String())

@@ -70,7 +70,7 @@ func (n *Node) startCore(config gateway.Config) {
 	config.Entropy = freshEntropy()
 	config.Address, config.Keys, config.Workspace = n.socket.Address(), n.keys, n.workspace
 	if n.core != nil {
-		config.Retirements = n.core.Retirements()
+		config.Retirements, config.Keyring = n.core.Retirements(), n.core.Keyring()
 	}
 	n.core = gateway.New(n.now, config, (*driver)(n))
 	config.Remembered, config.Roster, config.Workspace = nil, gateway.Roster{}, nil

@@ -26,6 +26,7 @@ var (
 	waitBucketsS = []float64{.001, .01, .05, .1, .25, .5, 1, 2, 3, 10}
 	warningCodes = []base.WarningCode{
 		base.WarnIsolated, base.WarnPartitioned, base.WarnSilentSeed, base.WarnWrongKey, base.WarnRetiredKey, base.WarnOtherVersion, base.WarnDuplicateID,
+		base.WarnUntrusted, base.WarnRevoked, base.WarnFleetKey,
 		base.WarnUnreachableAddress, base.WarnOverBudget, base.WarnHighDegree, node.WarnCannotSave, node.WarnExposedSecret, node.WarnAddressGone,
 		base.WarnRelayed, base.WarnRepliesOnly, base.WarnLinkOutage, base.WarnSlowLink, base.WarnLossyLink, base.WarnShortOfCPU, node.WarnCrashLoop,
 	}
@@ -164,6 +165,7 @@ func (p metricsPage) traffic(c base.Counters) {
 	dropped("stale", c.Stale)
 	dropped("other_version", c.OtherVersion)
 	dropped("wrong_key", c.WrongKey)
+	dropped("unproved", c.Unproved)
 	dropped("retired_key", c.RetiredKey)
 	dropped("malformed", c.Malformed)
 	p.counter("fernmoor_unknown_messages_total", "Messages skipped because only a later build knows their kind.", c.Unknown)
