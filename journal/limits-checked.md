@@ -34,8 +34,8 @@ All of these are open bugs.
 
 - *Do the runs look the same?* Not as they were given. They had one power cut, after the gateway's death. But both sides saw the cut begin. The far side can measure how long after that the gateway ran, the near side how long after that it was retired, and both can store it.
   The runs are alike only if one side was also without power between the cut's start and its event. A storm that takes a site's power and its backhaul at once does that. It also assumes that no clock of the day is trusted.
-- *The manual* gave the missing clock as the reason for every restart, and asked that "a whole side" restart. The gateway's neighbors are enough, and so is a restart of their processes. It now says so.
-- *Untried:* storing sightings and ages. The case with one restart is [an open bug](bugs/n-restart-hides-a-return.md).
+- *The manual* gave the missing clock as the reason for every restart, and asked that "a whole side" restart. The gateway's neighbors are enough, and so is a restart of their processes.
+- *Untried:* storing sightings and ages. That has [since been built](returns.md#one-restart).
 
 **[A gateway with only a shared LAN](addresses.md#limits) is a limit only if no two machines have one address.**
 

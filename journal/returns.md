@@ -38,4 +38,20 @@ In one, the gateway was retired a minute before it started, and in the other a m
 No steady clock runs while the power is off, so each gateway sees the same in both. The same holds if it is the near side that restarts.
 Ending that doubt in `dark` would undo the retirement of every gateway that a storm destroyed whenever its feeder came back, and would let an old disk overrule a decision. So the retirement stands.
 
-[A check](limits-checked.md#addresses-and-returns) found that this needs a second power cut, before the run: otherwise the far side can measure from the start of the cut. With one, or with a restart of the process alone, it is [an open bug](bugs/n-restart-hides-a-return.md).
+[A check](limits-checked.md#addresses-and-returns) found that this needs a second power cut, before the run: otherwise the far side can measure from the start of the cut.
+
+## One restart
+
+So [one restart hid a return](bugs/n-restart-hides-a-return.md) for no good reason. Now the fleet shares a steady clock, the timeline. A retirement's note has its time on that, and so has each sighting, which is stored.
+
+| Option | Result |
+|---|---|
+| The machine's steady clock and boot id | Not built. It mends no power cut |
+| A shared clock that is resumed from the disk | Not built. A center that restarts in a cut would date its decisions too early, and lose them |
+| Every run begins a timeline, and Syncs alone spread the senior one | Built. 100 gateways had seven or eight after 41 s, and one after 81 s, so two of six new tests failed. Its few bytes also changed every simulated run, and several seeded tests of other packages failed, two with a denial. Those were not traced |
+| Only a gateway with a standing picture or a register begins one, and whoever takes one up tells six neighbors | Chosen. Other fleets send nothing new |
+
+A note grows from 6 to 14 bytes. By that arithmetic a datagram holds about 20 single retirements, where it held 30.
+
+This is still wider than the limit. Two restarts of processes alone hide a return, though their machines' clocks run on. So does one restart, if the run came within 20 s of the retirement, or had not been saved. A side that is not marked as cut off may take an hour to save.
+The margin of 20 s covers two days of a cut between clocks that differ by 100 in a million. Beyond that, a run just before a retirement can undo it, which lists the gateway as dark.

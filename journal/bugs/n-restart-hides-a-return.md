@@ -1,6 +1,6 @@
 # A restart during a cut leaves a gateway retired that has run since
 
-Status: open. With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
+Status: fixed, but for [some narrow cases](../returns.md#one-restart). With a power cut both before the run and after it, this is [a limit](../limits-checked.md#addresses-and-returns).
 
 ## Found by
 
@@ -13,13 +13,12 @@ The gateway stays retired, so a complete outage list leaves it out. All four sim
 
 ## Cause
 
-A sighting, and a retirement's age, are kept only in memory.
+A sighting, and a retirement's age, were kept only in memory.
 
-## Not tried
+## Fix
 
-- Store both as times after a moment that the two sides share, such as the last reading of a steady clock that the fleet passes along. That needs new fields on the wire and on disk, and a bound on drift.
-- Store them by the machine's steady clock, with its boot id. That mends only a restart of the process.
+Both are also dated on a steady clock that the fleet shares, and stored.
 
 ## Test
 
-`TestAReturnBehindACutOutlastsARestart` in protocol/register.
+restart_test.go and timeline_test.go in protocol/register.

@@ -1,6 +1,6 @@
 # A retired gateway that returns and dies unwatched stays retired
 
-Status: fixed. [A restart before the heal](n-restart-hides-a-return.md) can still hide a return behind a cut.
+Status: fixed. [A restart before the heal](n-restart-hides-a-return.md) has its own page.
 
 ## Found by
 

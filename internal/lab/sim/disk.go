@@ -24,6 +24,7 @@ type disk struct {
 	fleet         gateway.FleetMemory
 	roster        gateway.Roster
 	retirements   register.Table
+	sightings     []register.Sighting
 	keyring       gateway.Keyring
 	keyringDue    bool
 	rate          int
@@ -46,7 +47,7 @@ func (n *Node) Save() {
 		n.disk.roster, n.disk.rate = n.core.Roster(), n.core.OwnLink().MeasuredRate
 	}
 	if g := n.current(); g != nil {
-		n.disk.retirements = g.Retirements()
+		n.disk.retirements, n.disk.sightings = g.Retirements(), g.Sightings()
 	}
 	if peers := n.Remembered(); len(peers) > 0 {
 		n.disk.peers = peers
@@ -59,7 +60,7 @@ func (n *Node) Disk() []wire.Pointer { return slices.Clone(n.disk.peers) }
 // SetDisk replaces the saved peers, and loses all else. Nil wipes the disk.
 func (n *Node) SetDisk(peers []wire.Pointer) {
 	n.disk.peers, n.disk.fleet, n.disk.roster, n.disk.rate = slices.Clone(peers), gateway.FleetMemory{}, gateway.Roster{}, 0
-	n.disk.retirements, n.disk.keyring = register.Table{}, gateway.Keyring{}
+	n.disk.retirements, n.disk.sightings, n.disk.keyring = register.Table{}, nil, gateway.Keyring{}
 }
 
 // SetGeneration dates the saved roster, as if its fleet had run for so many weeks.

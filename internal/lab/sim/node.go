@@ -98,6 +98,7 @@ func (n *Node) boot(seeds []netip.AddrPort) {
 	config.Address, config.Seeds, config.Remembered = n.address, slices.Clone(seeds), n.Disk()
 	config.Fleet, config.Roster, config.Workspace = n.disk.fleet, n.disk.roster, &n.shard.workspace
 	config.MeasuredRate, config.Retirements, config.Keyring = n.disk.rate, n.disk.retirements, n.disk.keyring
+	config.Sightings = n.disk.sightings
 	for i := 0; i < len(config.Entropy); i += 8 {
 		binary.LittleEndian.PutUint64(config.Entropy[i:], n.random.Uint64())
 	}

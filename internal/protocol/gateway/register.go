@@ -9,6 +9,12 @@ import (
 // Retirements returns this gateway's copy of that register, at no cost. It is for the disk too.
 func (g *Gateway) Retirements() register.Table { return g.retirements.Table() }
 
+// Sightings returns when its neighbors, and the last that it has had, were heard. They are for the disk.
+func (g *Gateway) Sightings() []register.Sighting { return g.retirements.Sightings() }
+
+// CutOff reports whether it marks its answers by its own count or its neighbors'.
+func (g *Gateway) CutOff() bool { return g.mark.CutOff() }
+
 // RetirementsCaughtUp reports whether that copy has, once in this run, had all that the neighbors have.
 func (g *Gateway) RetirementsCaughtUp() bool { return g.retirements.CaughtUp() }
 

@@ -66,6 +66,9 @@ func reverse(at *sim.Node, ids ...skipplus.ID) (entries []register.Entry) {
 		entries = append(entries, register.Retirement(id, register.Reversed(at.Retirements().Get(id).Version), date))
 	}
 	at.WriteRetirements(entries...)
+	for i, e := range entries {
+		entries[i].Note = at.Retirements().Get(e.Key).Note // It has gained a moment.
+	}
 	return entries
 }
 

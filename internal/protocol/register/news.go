@@ -127,7 +127,7 @@ func (r *Register) roundTakes() base.Time { return max(roundEvery, r.Pacer.Takes
 
 // Accompany may add the digest to the datagram of a Sync, unless others might need the room.
 func (r *Register) Accompany(n *overlay.Neighbor) {
-	if len(r.table.pieces) == 0 || r.Port.Room() < session.MaxMessageBytes/2 {
+	if len(r.table.pieces) == 0 || !r.hasRoom() {
 		return
 	}
 	// An edge that is new or in trouble may lead to a copy that has missed anything. Its revision may not be known yet.
@@ -136,6 +136,8 @@ func (r *Register) Accompany(n *overlay.Neighbor) {
 		r.Port.Put(new(r.digest()))
 	}
 }
+
+func (r *Register) hasRoom() bool { return r.Port.Room() >= session.MaxMessageBytes/2 }
 
 func (r *Register) onDigest(from netip.AddrPort, m *wire.Digest) {
 	r.spread(r.hear(m.News))

@@ -1,41 +1,75 @@
 package register_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"fernmoor.example/fernmoor/internal/base/knownbug"
 	"fernmoor.example/fernmoor/internal/lab/sim"
 )
 
-// Both sides have run since the cut began, so each could say how long after that its event came.
-func TestAReturnBehindACutOutlastsARestart(t *testing.T) {
+// Both sides have run since the cut began, so each can say how long after that its event came.
+func TestARunAndARetirementKeepTheirOrderThroughARestart(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		far        int
 		restarting func(cut) []*sim.Node
 	}{
-		"of_the_site":   {5, func(c cut) []*sim.Node { return c.far[1:] }},
-		"of_the_center": {*gateways - 1, func(c cut) []*sim.Node { return c.near }},
+		"site":      {5, func(c cut) []*sim.Node { return c.far[1:] }},
+		"center":    {*gateways - 1, func(c cut) []*sim.Node { return c.near }},
+		"everybody": {*gateways / 3, func(c cut) []*sim.Node { return c.Up() }},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name+"/retired_first", func(t *testing.T) {
 			eachFleet(t, func(f fleet) {
+				f.addCenter()
 				gone := f.Nodes()[0]
 				gone.PowerCut()
 				parts := f.cutOff(c.far)
 				retired := reverse(parts.near[0], gone.ID())[0]
 				f.RunFor(time.Minute)
 				f.runBriefly(gone, time.Minute)
-				f.restart(c.restarting(parts)...)
-				parts.heal()
-				f.RunFor(4 * healsWithin)
-				var shown error
-				if parts.near[0].Retirements().Get(gone.ID()) != undone(retired) {
-					shown = errors.New("it ran after its retirement, and is still retired")
-				}
-				knownbug.Always(t, "n-restart-hides-a-return", shown)
+				f.blackOut(c.restarting(parts))
+				parts.mustEndWith(undone(retired))
+			})
+		})
+		t.Run(name+"/ran_first", func(t *testing.T) {
+			eachFleet(t, func(f fleet) {
+				f.addCenter()
+				gone := f.Nodes()[0]
+				parts := f.cutOff(c.far)
+				gone.PowerCut()
+				retired := reverse(parts.near[0], gone.ID())[0]
+				f.blackOut(c.restarting(parts))
+				parts.mustEndWith(retired)
 			})
 		})
 	}
+}
+
+func (f fleet) addCenter() {
+	center := f.Nodes()[*gateways-1]
+	center.Config.Center = true
+	f.restart(center)
+	f.RunFor(healsWithin)
+}
+
+func (f fleet) blackOut(nodes []*sim.Node) {
+	for _, n := range nodes {
+		n.Save()
+		n.PowerCut()
+	}
+	f.RunFor(time.Minute)
+	for _, n := range nodes {
+		n.Start()
+	}
+}
+
+// Its new timeline reads less than the old one did at the run.
+func TestACenterThatRestartsInACutDatesNoRetirementTooEarly(t *testing.T) {
+	eachFleet(t, func(f fleet) {
+		f.addCenter()
+		gone, parts := f.Nodes()[0], f.cutOff(*gateways-1)
+		gone.PowerCut()
+		f.blackOut(parts.near)
+		parts.mustEndWith(reverse(parts.near[0], gone.ID())[0])
+	})
 }

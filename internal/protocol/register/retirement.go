@@ -13,7 +13,8 @@ import (
 const retirementTopic wire.Topic = 0
 
 const (
-	dateBytes, runBytes = 6, 4
+	// A note has the date, and then either a run or a moment.
+	dateBytes, runBytes, momentBytes = 6, 4, 8
 
 	// Decisions count from firstDecision. Below it lie those of release 0.5.0, which numbered them by the Unix time.
 	// After a rollback that release finds numbers far beyond its clock in its file, and counts on from them.
@@ -44,6 +45,20 @@ func WithRun(e Entry, run uint32) Entry {
 		e.Note += wire.Note(binary.BigEndian.AppendUint32(nil, run))
 	}
 	return e
+}
+
+// withMoment adds to a retirement a moment by which it was made.
+func withMoment(e Entry, m Moment) Entry {
+	e.Note += wire.Note(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, m.Timeline), m.Seconds))
+	return e
+}
+
+func momentOf(e Entry) (m Moment, known bool) {
+	if len(e.Note) != dateBytes+momentBytes {
+		return m, false
+	}
+	both := binary.BigEndian.Uint64([]byte(e.Note[dateBytes:]))
+	return Moment{uint32(both >> 32), uint32(both)}, true
 }
 
 // DateOf returns the date that [Retirement] was given.

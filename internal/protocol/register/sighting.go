@@ -32,13 +32,21 @@ const (
 // Retirements is the register of the gateways that are dark on purpose.
 type Retirements struct {
 	Register
-	// sightings are of those that are or were neighbors in this run.
+	// sightings are of those that are or were neighbors.
 	sightings []sighting
+	timeline  timeline
+	center    bool
 }
 
-// sighting says that a gateway ran at a time, or later.
+// Sighting says that a gateway ran at a moment, or later.
+type Sighting struct {
+	ID skipplus.ID
+	Moment
+}
+
+// sighting also has that time by this run's own clock.
 type sighting struct {
-	id skipplus.ID
+	Sighting
 	at tick
 	// check tells it from junk, which would undo a retirement for good.
 	check uint16
@@ -46,12 +54,46 @@ type sighting struct {
 	questions uint8
 }
 
-func (s sighting) hash() uint16 { return uint16(hashOf(Entry{Key: s.id, Version: uint64(s.at)})) }
+func (s sighting) hash() uint16 {
+	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
+}
 
-// NewRetirements is [New] for that register.
-func NewRetirements(parts Parts, saved Table) Retirements {
-	admits := func(e Entry) bool { return len(e.Note) <= dateBytes+runBytes }
-	return Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved)}
+// NewRetirements is [New] for that register. A center is a gateway at which retirements are likely to be made.
+func NewRetirements(parts Parts, center bool, saved Table, sightings []Sighting) Retirements {
+	admits := func(e Entry) bool { return len(e.Note) <= dateBytes+momentBytes }
+	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
+	for _, earlier := range sightings {
+		s := r.addSighting(sighting{Sighting: earlier, at: r.tickAt(base.LongAgo)})
+		s.check = s.hash()
+	}
+	return r
+}
+
+// Sightings returns those for the disk, oldest first.
+func (r *Retirements) Sightings() (sound []Sighting) {
+	for _, s := range slices.SortedStableFunc(slices.Values(r.sightings), byTime) {
+		if s.check == s.hash() {
+			sound = append(sound, s.Sighting)
+		}
+	}
+	return sound
+}
+
+func byTime(a, b sighting) int { return cmp.Compare(a.at, b.at) }
+
+// Write also dates each new retirement on the timeline.
+func (r *Retirements) Write(entries ...Entry) {
+	entries = slices.Clone(entries)
+	for i, e := range entries {
+		switch held := r.table.Get(e.Key); {
+		case len(e.Note) != dateBytes || e.Version < firstDecision:
+		case held.Version == e.Version && DateOf(held) == DateOf(e):
+			entries[i] = held
+		case r.timeline.exists():
+			entries[i] = withMoment(e, r.timeline.momentOf(r.Self.Now))
+		}
+	}
+	r.Register.Write(entries...)
 }
 
 // Sighted takes in gateways that are known to have run since a time.
@@ -76,17 +118,17 @@ func (r *Retirements) Synced(n *overlay.Neighbor) {
 	}
 	r.Sighted(since, n.Pointer)
 	s := r.sightingOf(n.ID)
-	if at := r.tickAt(since); s == nil {
-		s = r.addSighting(sighting{id: n.ID, at: at})
+	if at, seen := r.tickAt(since), (Sighting{n.ID, r.timeline.momentOf(since)}); s == nil {
+		s = r.addSighting(sighting{Sighting: seen, at: at})
 	} else if at > s.at || s.check != s.hash() {
-		s.at = at
+		s.Sighting, s.at = seen, at
 	}
 	s.check = s.hash()
 }
 
 func (r *Retirements) sightingOf(id skipplus.ID) *sighting {
 	for i := range r.sightings {
-		if r.sightings[i].id == id {
+		if r.sightings[i].ID == id {
 			return &r.sightings[i]
 		}
 	}
@@ -95,8 +137,8 @@ func (r *Retirements) sightingOf(id skipplus.ID) *sighting {
 
 func (r *Retirements) addSighting(s sighting) *sighting {
 	if len(r.sightings) >= maxSightings {
-		slices.SortFunc(r.sightings, func(a, b sighting) int { return cmp.Compare(b.at, a.at) })
-		r.sightings = r.sightings[:maxSightings-1]
+		slices.SortStableFunc(r.sightings, byTime)
+		r.sightings = slices.Delete(r.sightings, 0, len(r.sightings)+1-maxSightings)
 	}
 	r.sightings = append(r.sightings, s)
 	return &r.sightings[len(r.sightings)-1]
@@ -110,17 +152,24 @@ func (r *Retirements) Hear(from *session.Sender, message wire.Message) {
 		entries = m.News
 	} else if m, is := message.(*wire.Excerpt); is && m.Topic == retirementTopic {
 		entries, fetched = m.Entries, true
+	} else if m, is := message.(*wire.Timeline); is {
+		r.onTimeline(from.ID, m)
 	}
 	r.Register.Hear(from, message)
 	for _, e := range entries {
 		switch s := r.sightingOf(e.Key); {
 		case s == nil || s.check != s.hash() || !IsRetired(e.Version) || r.table.Get(e.Key) != e.Entry:
-		case s.at >= r.madeBy(e.Age):
+		case s.at >= r.madeBy(e.Age) || s.follows(e.Entry):
 			r.undo(e.Key)
 		case fetched && before.Get(e.Key) != e.Entry:
 			s.questions = ageQuestions
 		}
 	}
+}
+
+func (s Sighting) follows(retirement Entry) bool {
+	made, known := momentOf(retirement)
+	return known && s.surelyAfter(made)
 }
 
 func (r *Retirements) undo(id skipplus.ID) {
@@ -138,17 +187,18 @@ func (r *Retirements) Advance() base.Time {
 // Audit also drops junk sightings, and asks for ages.
 func (r *Retirements) Audit() {
 	r.Register.Audit()
+	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
 	asked := 0
 	for i := range r.sightings {
 		s := &r.sightings[i]
-		if s.questions > ageQuestions || s.questions > 0 && !IsRetired(r.table.Get(s.id).Version) {
+		if s.questions > ageQuestions || s.questions > 0 && !IsRetired(r.table.Get(s.ID).Version) {
 			s.questions = 0
 		}
 		if s.questions > 0 && asked < questionsAnAudit && len(r.Overlay.Hints.Entries) > 0 {
 			s.questions, asked = s.questions-1, asked+1
 			// It says that it lacks the entry.
-			question := wire.Fetch{Topic: retirementTopic, From: s.id, Excerpts: 1, Ends: []skipplus.ID{s.id}, Sums: []uint32{0}}
+			question := wire.Fetch{Topic: retirementTopic, From: s.ID, Excerpts: 1, Ends: []skipplus.ID{s.ID}, Sums: []uint32{0}}
 			r.Pacer.Post(pacer.Queries, r.drawDistant(), &question)
 		}
 	}

@@ -94,6 +94,18 @@ func (m *Excerpt) fields(c *codec) {
 	c.entries(&m.Entries, m.Keys.From)
 }
 
+// Timeline gives the time on the steady clock that the sender shares with its fleet.
+type Timeline struct {
+	Name uint32
+	// Reading is in units of AgeUnit.
+	Reading uint64
+}
+
+func (m *Timeline) fields(c *codec) {
+	integer(c, &m.Name, 4)
+	c.varying(&m.Reading)
+}
+
 // varying moves a number in as few bytes as it takes.
 func (c *codec) varying(number *uint64) {
 	id := skipplus.ID(*number)

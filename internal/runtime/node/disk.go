@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/gateway"
+	"fernmoor.example/fernmoor/internal/protocol/register"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
 	"fernmoor.example/fernmoor/internal/runtime/store"
 )
@@ -47,6 +48,7 @@ const (
 	outageFile
 	linkFile
 	keyringFile
+	sightingsFile
 )
 
 // disk is a node's data folder.
@@ -72,6 +74,8 @@ type disk struct {
 	rateNoticed bool
 	keyringDue  bool
 	newcomers   newcomers
+	// sightingsDue: a neighbor has come or gone since the last save.
+	sightingsDue, sightingAwaited bool
 
 	// mu is held while writing, so that the node's mutex never is.
 	mu      sync.Mutex
@@ -93,13 +97,19 @@ type keepsake struct {
 	peers  []wire.Pointer
 	roster gateway.Roster
 	rate   int
+	// sightings are nil unless they are worth a write.
+	sightings []register.Sighting
 	// last: the core has said goodbye.
 	last bool
 }
 
 // keepsake is called under the node's mutex.
 func (n *Node) keepsake() keepsake {
-	return keepsake{n.core.Remembered(), n.core.Roster(), n.core.OwnLink().MeasuredRate, n.closing || n.rejoin != nil}
+	k := keepsake{peers: n.core.Remembered(), roster: n.core.Roster(), rate: n.core.OwnLink().MeasuredRate, last: n.closing || n.rejoin != nil}
+	if d := n.disk; d != nil && (k.last || d.sightingsDue || d.failing.Load()&sightingsFile != 0) {
+		k.sightings, d.sightingsDue = n.core.Sightings(), false
+	}
+	return k
 }
 
 // planSave notes, under the node's mutex, that the peers or the roster may have changed.
@@ -243,6 +253,7 @@ func (d *disk) save(network string, k keepsake) error {
 		if try(linkFile, k.rate != d.savedRate, func() error { return folder.SaveRate(k.rate) }) {
 			d.savedRate, saved = k.rate, true
 		}
+		try(sightingsFile, len(k.sightings) > 0, func() error { return folder.SaveSightings(k.sightings) })
 		if saved {
 			d.saves.Add(1)
 		}

@@ -125,8 +125,10 @@ func (n *Node) notice(event base.Event) {
 	case base.EventNeighborAdded:
 		n.logPeer(slog.LevelDebug, "neighbor added", event.Peer)
 		n.noticeNeighbor(event.Peer.ID)
+		n.noticeSighting()
 	case base.EventNeighborRemoved:
 		n.logPeer(slog.LevelDebug, "neighbor removed", event.Peer)
+		n.noticeSighting()
 	case base.EventPeerLost:
 		n.logPeer(slog.LevelInfo, "neighbor stopped answering", event.Peer)
 	case base.EventRateChanged:

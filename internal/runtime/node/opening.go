@@ -19,11 +19,12 @@ const startPatience = 2 * time.Second
 
 // legacy is what an earlier run has left for the core.
 type legacy struct {
-	peers   []wire.Pointer
-	fleet   gateway.FleetMemory
-	roster  gateway.Roster
-	rate    int
-	keyring gateway.Keyring
+	peers     []wire.Pointer
+	fleet     gateway.FleetMemory
+	roster    gateway.Roster
+	rate      int
+	keyring   gateway.Keyring
+	sightings []register.Sighting
 	// read: all those files have been. Refused is why the folder may not be used.
 	read    bool
 	refused error
@@ -95,7 +96,7 @@ func (n *Node) readFolder(dir string, skipLock bool, progress chan<- legacy) {
 	if l.roster, err = d.folder.LoadRoster(n.network); err != nil {
 		n.log.Warn("the roster is lost: fetching it from the neighbors", "error", err)
 	}
-	l.rate, l.read = d.folder.LoadRate(), true
+	l.rate, l.sightings, l.read = d.folder.LoadRate(), d.folder.LoadSightings(), true
 	d.savedFleet, d.savedRoster, d.savedRate = l.fleet, l.roster, l.rate
 	if errors.Is(err, store.ErrForeignRoster) {
 		// The size names no network. Recalled, it would let this gateway found a fleet behind a silent seed. The next save clears it.
@@ -118,7 +119,7 @@ func (n *Node) inherit(core *gateway.Config, l legacy) {
 		return
 	}
 	core.Remembered, core.Fleet, core.Roster, core.MeasuredRate = l.peers, l.fleet, l.roster, l.rate
-	core.Retirements, core.Keyring = l.retirements, l.keyring
+	core.Retirements, core.Sightings, core.Keyring = l.retirements, l.sightings, l.keyring
 	n.disk.fleet.Store(new(l.fleet))
 	n.disk.newcomers.stored = l.roster
 	n.remembers = len(l.peers) > 0 || !l.read

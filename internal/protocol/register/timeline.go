@@ -1,0 +1,120 @@
+package register
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+	"time"
+
+	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
+	"fernmoor.example/fernmoor/internal/protocol/pacer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
+	"fernmoor.example/fernmoor/internal/protocol/skipplus"
+	"fernmoor.example/fernmoor/internal/protocol/wire"
+)
+
+// A restart loses every age. So retirements and sightings are also dated on a timeline: a steady clock that the fleet shares, and that outlasts each of its gateways.
+// A gateway that needs one and has none begins one, and a senior one replaces that.
+// None is ever resumed from a disk, so none has a gap, and two moments on the same one can be compared.
+
+const (
+	// One Sync in firstTellPause tells of a timeline that is new here. The pause then doubles. The last keeps the clocks' drift far within timelineMargin.
+	firstTellPause, lastTellPause = time.Second, time.Minute
+	// timelineMargin covers the delays on the way to a gateway, and two days of a cut between clocks that differ by 100 in a million.
+	timelineMargin = 20 * time.Second
+	// maxReading is 68 years.
+	maxReading = math.MaxInt32 * time.Second
+)
+
+// Moment is a time that keeps its meaning on a disk, and on another gateway.
+type Moment struct{ Timeline, Seconds uint32 }
+
+func (m Moment) surelyAfter(other Moment) bool {
+	return m.Timeline == other.Timeline && (time.Duration(m.Seconds)-time.Duration(other.Seconds))*time.Second > timelineMargin
+}
+
+type timeline struct {
+	name uint32
+	// check tells it from junk, which would spread, and date sightings too late.
+	check uint32
+	began base.Time
+
+	toldAt, pause base.Time
+	// behind was last heard with a junior one, or a reading that lags.
+	behind skipplus.ID
+}
+
+func (t *timeline) set(name uint32, began base.Time) {
+	t.name, t.began = name, began
+	t.check = t.hash()
+}
+
+func (t *timeline) hash() uint32 {
+	return hashOf(Entry{Key: skipplus.ID(t.name), Version: uint64(t.began)})
+}
+
+func (t *timeline) exists() bool { return t.name != 0 && t.check == t.hash() }
+
+// momentOf is zero if there is none. That is after nothing.
+func (t *timeline) momentOf(at base.Time) Moment {
+	if !t.exists() {
+		return Moment{}
+	}
+	return Moment{t.name, uint32(max(at-t.began, 0) / time.Second)}
+}
+
+// seniority is coarse, so that two which began at about the same time are ordered alike everywhere, by their names.
+func seniority(reading base.Time) int { return bits.Len64(uint64(reading / time.Second)) }
+
+func (t *timeline) message(now base.Time) *wire.Timeline {
+	return &wire.Timeline{Name: t.name, Reading: uint64((now - t.began) / wire.AgeUnit)}
+}
+
+func (r *Retirements) onTimeline(from skipplus.ID, m *wire.Timeline) {
+	t, now := &r.timeline, r.Self.Now
+	if m.Reading > uint64(maxReading/wire.AgeUnit) || m.Name == 0 {
+		return
+	}
+	theirs, ours := base.Time(m.Reading)*wire.AgeUnit, now-t.began
+	switch same := m.Name == t.name && t.exists(); {
+	case same && (theirs-ours).Abs() <= safety.LongestRoundTrip:
+		t.set(t.name, now-max(theirs, ours))
+	case !t.exists(), same && theirs > ours, !same && cmp.Or(seniority(theirs)-seniority(ours), cmp.Compare(m.Name, t.name)) > 0:
+		r.takeUp(m.Name, now-theirs)
+	default:
+		t.behind = from
+	}
+}
+
+// takeUp also tells a few, since Syncs at rest would take a minute. One that is joining has only heard what its neighbors have.
+func (r *Retirements) takeUp(name uint32, began base.Time) {
+	t := &r.timeline
+	t.set(name, began)
+	t.pause = 0
+	for i := 0; i < 2*fanOut && r.Self.Joined && len(r.Overlay.Neighbors) > 0; i++ {
+		r.Pacer.Post(pacer.Notices, r.Overlay.Draw().Address, t.message(r.Self.Now))
+	}
+}
+
+// Accompany may also tell of the timeline. An edge that is new may follow a stall that no clock here has counted.
+func (r *Retirements) Accompany(n *overlay.Neighbor) {
+	r.Register.Accompany(n)
+	t, now := &r.timeline, r.Self.Now
+	due := n.ID == t.behind || now >= t.toldAt+t.pause || !n.Confirmed() || n.Joining
+	if !t.exists() || !due || now < t.toldAt+firstTellPause || n.Confirmed() && n.Revision < since || !r.hasRoom() {
+		return
+	}
+	r.Port.Put(t.message(now))
+	if t.toldAt, t.pause = now, min(max(2*t.pause, firstTellPause), lastTellPause); n.ID == t.behind {
+		t.behind = r.Self.ID
+	}
+}
+
+func (r *Retirements) auditTimeline() {
+	t, now := &r.timeline, r.Self.Now
+	if !t.exists() && r.Self.Joined && (r.center || len(r.table.pieces) > 0) {
+		r.takeUp(r.Self.Random.Uint32()|1, now)
+	}
+	t.toldAt, t.pause = min(max(t.toldAt, base.LongAgo), now), min(max(t.pause, 0), lastTellPause)
+}
