@@ -51,6 +51,8 @@ So [one restart hid a return](bugs/n-restart-hides-a-return.md) for no good reas
 | Every run begins a timeline, and Syncs alone spread the senior one | Built. 100 gateways had seven or eight after 41 s, and one after 81 s, so two of six new tests failed. Its few bytes also changed every simulated run, and several seeded tests of other packages failed, two with a denial. Those were not traced |
 | Only a gateway with a standing picture or a register begins one, and whoever takes one up tells six neighbors | Chosen. Other fleets send nothing new |
 
+The simulated tests then passed, but a real center still lost the time at its restart: the outage record's copy of the decision has a shorter note, which won the tie. The longer now wins.
+
 A note grows from 6 to 14 bytes. By that arithmetic a datagram holds about 20 single retirements, where it held 30.
 
 This is still wider than the limit. Two restarts of processes alone hide a return, though their machines' clocks run on. So does one restart, if the run came within 20 s of the retirement, or had not been saved. A side that is not marked as cut off may take an hour to save.

@@ -35,7 +35,6 @@ type Retirements struct {
 	// sightings are of those that are or were neighbors.
 	sightings []sighting
 	timeline  timeline
-	center    bool
 }
 
 // Sighting says that a gateway ran at a moment, or later.
@@ -58,10 +57,10 @@ func (s sighting) hash() uint16 {
 	return uint16(hashOf(Entry{Key: s.ID ^ skipplus.ID(s.Timeline), Version: uint64(s.Seconds)<<32 | uint64(uint32(s.at))}))
 }
 
-// NewRetirements is [New] for that register. A center is a gateway at which retirements are likely to be made.
-func NewRetirements(parts Parts, center bool, saved Table, sightings []Sighting) Retirements {
+// NewRetirements is [New] for that register.
+func NewRetirements(parts Parts, saved Table, sightings []Sighting) Retirements {
 	admits := func(e Entry) bool { return len(e.Note) <= dateBytes+momentBytes }
-	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), center: center, timeline: timeline{toldAt: base.LongAgo}}
+	r := Retirements{Register: New(parts, Config{Topic: retirementTopic, Admits: admits}, saved), timeline: timeline{toldAt: base.LongAgo}}
 	for _, earlier := range sightings {
 		s := r.addSighting(sighting{Sighting: earlier, at: r.tickAt(base.LongAgo)})
 		s.check = s.hash()
@@ -187,7 +186,6 @@ func (r *Retirements) Advance() base.Time {
 // Audit also drops junk sightings, and asks for ages.
 func (r *Retirements) Audit() {
 	r.Register.Audit()
-	r.auditTimeline()
 	r.sightings = slices.DeleteFunc(r.sightings, func(s sighting) bool { return s.check != s.hash() })
 	asked := 0
 	for i := range r.sightings {

@@ -73,7 +73,8 @@ func (s *Summary) remove(i item) {
 
 // outranks is the one rule of merging.
 func outranks(a, b Entry) bool {
-	return a.Version > b.Version || a.Version == b.Version && a.Note < b.Note
+	// A longer note says more, as of a retirement that the outage record has too.
+	return cmp.Or(cmp.Compare(a.Version, b.Version), len(a.Note)-len(b.Note), cmp.Compare(b.Note, a.Note)) > 0
 }
 
 // Summary takes no time.

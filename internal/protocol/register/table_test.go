@@ -29,7 +29,7 @@ func TestTablesMergeAlikeInAnyOrderAndNeverChange(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		entries, naive := anyEntries(random, 3000), map[skipplus.ID]Entry{}
 		for _, e := range entries {
-			if old := naive[e.Key]; e.Version > old.Version || e.Version == old.Version && e.Note < old.Note {
+			if old := naive[e.Key]; e.Version > old.Version || e.Version == old.Version && e.Note != "" && (old.Note == "" || e.Note < old.Note) {
 				naive[e.Key] = e
 			}
 		}

@@ -111,9 +111,10 @@ func (r *Retirements) Accompany(n *overlay.Neighbor) {
 	}
 }
 
-func (r *Retirements) auditTimeline() {
+// AuditTimeline begins one if it is needed. A center is a gateway at which the first retirement may be made.
+func (r *Retirements) AuditTimeline(center bool) {
 	t, now := &r.timeline, r.Self.Now
-	if !t.exists() && r.Self.Joined && (r.center || len(r.table.pieces) > 0) {
+	if !t.exists() && r.Self.Joined && (center || len(r.table.pieces) > 0) {
 		r.takeUp(r.Self.Random.Uint32()|1, now)
 	}
 	t.toldAt, t.pause = min(max(t.toldAt, base.LongAgo), now), min(max(t.pause, 0), lastTellPause)
