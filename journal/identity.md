@@ -57,7 +57,55 @@ A wrong guess: a revoked neighbor was at first only shunned, and left to its ver
 
 With a key file beside its credentials, a gateway gives proofs and requires none, until it holds any revocation. So the switch spreads like one, and the move takes one rollout where a flag would take two.
 
+## Measured
+
+With only a key, the simulated records of `storm` and `mixed-storm` at 300 are byte for byte those of the build before.
+
+Simulated among 1,000 on field links under field load, in one seed. No request about another gateway failed.
+
+| | Known everywhere, and nobody's neighbor | The old keys are useless |
+|---|---|---|
+| One revocation | 1.2 s | 39.3 s |
+| One on each side of a cut, from when the first has crossed | 1.1 s | 39.5 s |
+
+Bytes with headers, sent by the whole fleet, simulated among 500:
+
+| | Key | Certificates |
+|---|---|---|
+| Idle, for each gateway a second | 89 | 93 |
+| A first lookup of a gateway | 1,039 | 1,213 |
+| A feeder of 35; the same again | 10,669; 11,430 | 22,218; 11,615 |
+| A new id's join | 120,000 | 152,000 |
+
+Simulated at 300, key and then certificates. None had a false denial.
+
+| | Storm p99, s | Gave up | MB |
+|---|---|---|---|
+| `storm` | 3.60, 3.39 | 0, 0 | 19, 27 |
+| `partition` | 4.00, 4.17 | 0, 0 | 25, 36 |
+| `black-start` | 2.51, 2.44 | 0, 0 | 53, 75 |
+| `fades` | 6.9, 5.6 | 6, 1 | 93, 118 |
+| `sites` | 9.9, 8.4 | 12, 12 | 133, 158 |
+| `storm-weather` | 10, 10 | 71, 63 | 139, 172 |
+| `mixed-storm`, seeds 1 to 3 | 6.6 to 7.7, 6.7 to 9.4 | 2, 30 in all | 87, 114 |
+
+The first three rows are from before a peer could say which proofs and certificates it has. That took 6 to 8% off the bytes of `mixed-storm`, and did not help its give-ups (18 in all before).
+Its first form had a keeper say so for any proved neighbor. It then had no proof to pass on, and live p99 rose from 4.5 to 6.8 s.
+
+Real agents, 60 on two cores of a machine that was otherwise overloaded, in turn. The CPU time includes the lab and the fleet's first start, in which all agree on a key.
+
+| | Key | Certificates |
+|---|---|---|
+| `storm`: storm p99, s | 2.59, 2.63, 2.61 | 2.83, 2.60, 4.33 |
+| `storm`: CPU, s | 15.6, 16.0, 16.3 | 21.0, 21.6, 20.6 |
+| A warm center's CPU for an answer by HTTP; in a batch; by DNS, µs | 166; 61; 79 | 146 and 158; 68 and 62; 82 and 81 |
+
+So the aims of 5% for storm p99 and 25% for CPU are **missed** there. The slow run was not traced. Neither `make bench` at its own size nor a center's 20,000 lookups a second has been run.
+
 ## Left open
 
+- [Slow links and small budgets](bugs/n-certificates-weigh-on-slow-links.md) refuse more.
+- The exchange of keys uses no relay. A gateway with no key must reach some member directly.
+- A gateway that has checked 60,000 others keeps an estimated 10 MB for that, which was not measured.
 - Retirements are unsigned, and a replayed address counts as a sighting. So a member can retire a dark gateway or undo that.
-- Nobody but the author has reviewed this design.
+- A model that did not write it has tried it on real agents. Nobody but the author has reviewed the design.
