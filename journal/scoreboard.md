@@ -50,4 +50,4 @@ The batch was first played at 1,000 when no time was left to mend it. Seed 36918
 | `2796491f`: a bridge that has just narrowed | 2,031 | 321 |
 | `dba3f075` | 1,914 | not kept |
 
-So the vetoes are the likely cause: on mixed links, weak gateways may pass for bridges. That is not traced. A change to them needs `mixed-storm` at 1,000.
+The vetoes were the cause: [storms passed for walls](false-walls.md). A change to them needs `mixed-storm` at 1,000.

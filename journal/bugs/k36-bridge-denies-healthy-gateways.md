@@ -1,6 +1,6 @@
 # The one gateway of a blocked district that reached the rest denied them
 
-Status: open. Bridges that are narrow or have small budgets are fixed by [named vetoes](../vetoes.md). One with a round trip of 3 s can still be too late.
+Status: open. [Named vetoes](../vetoes.md) and [their repair](../false-walls.md) fix it for nearly all weak bridges. One with no neighbor on the other side still takes false denials.
 
 **Found by** a model checking the recorded history of real agents.
 
@@ -45,10 +45,16 @@ The word reached the third hop only on Syncs that went anyway, and so lapsed the
 Now the third hop is told too, word from farther off renews it before it lapses, and a wall that returns within 15 s is the same wall. In the simulator 3 seeds of 8 had denials, and now none.
 Of 150 clean and garbage runs of the shape, on an early form of the fix, 15 had a refusal of 10 s.
 
-**What is left.** `rare/slow-bridge-names-a-far-neighbor-late` denies in 2 replays of 4. As first traced, the bridge's first veto left out a neighbor that it had not heard lately. That is mended, and the rest is not traced.
-Its word cannot reach the other side until about 4 s after the block, and a gateway there that has lost nobody with a slow witness waits about as long.
+**Slow bridges, and links that narrow as the wall begins.** [False walls](../false-walls.md#weak-bridges) has each traced cause and its fix.
 
-**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, `veto/veto_test.go`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.
+**What is left.**
 
-**A link that narrows as the wall begins.** With [that added to the plot of a lasting wall](../weak-ways-narrowing.patch), 3 runs of 48 deny. They are saved as `rare/bridge-narrows-as-a-wall-begins-*`, and are not traced.
-In four replays each they denied 1, 1 and 3 times, and on 0.5.0, 0, 4 and 3 times.
+| Case in `rare/` | Cause | Not tried |
+|---|---|---|
+| `bridge-has-no-neighbor-behind-the-wall` | The origin reaches the target, but holds nobody on that side, so the denial comes before any dispute. 0.5.0 denies too | The origin calls the address that a denial carries before it answers. That costs each denial of a known id a round trip |
+| `bridge-loses-its-only-neighbor-behind-the-wall` | The far side is then told only while it calls the bridge. Telling callers took it from 6 replays of 8 to 1, against 2 on 0.5.0 | Disputes over gateways that are no neighbors |
+| `bridge-narrows-as-a-wall-begins-2619` | The bridge has both 64 kbit/s and a round trip of 3 s. It stops naming one gateway for over 5 s, and a gateway that restarted denies it | Tracing why the bridge left it out |
+
+With half the fleet on 0.5.0, `walled/full-way-hears-nothing-for-seconds` can still deny, as it does on 0.5.0 alone.
+
+**Test.** `TestTheOneGatewayOfADistrictThatReachesTheRestDeniesNoneOfThem`, `TestAWideWallWithOneBridgeGetsNobodyDenied`, `TestNobodyIsDeniedBehindAWeakBridge`, the tests of `veto`, `tenure/veto_test.go`, `search/opinion_test.go`, and `fernlab chaos --vary walls`. `TestTheHardestCasesKeepThePromises` is expected to fail.

@@ -2,7 +2,6 @@
 
 Testers, all of them models, saw these or found them by reading. None has been followed up, so none has a page or a test. Those that could lose data or answer wrongly come first.
 
-- `walls` seed 7079 denies with half the fleet on 0.5.0, and on neither release alone. It was not traced, and may be luck: of 120 such runs 4 denied, against 7 on 0.5.0 alone.
 - Among 21 real agents with 68 requests a second and 56 watches, 80 to 93% of attempts were refused as overloaded for 20 s after a nearly even cut had healed, in 2 runs of 2. The last ended within the promised 30 s. 0.4.0 refused none there, but denied wrongly earlier in its one run. Two attempts to repeat it, at 68 and 220 requests a second, had no refusal after the heal on 0.5.0 either. It is probably one of [the jams](../jams.md).
 - At 10% loss in the whole fleet, a crash took about 16 s to be denied in 5 of 7 kills, against 3 of 9 before lost tries were sampled. Idle traffic rose by half or more.
 - With one gateway at 75% loss, `FernmoorRepairStuck` fired on nine healthy gateways. `outage` with two agents that disagree on 6,400 retirements listed them rightly, but exited 3 at its timeout.
@@ -22,6 +21,5 @@ Testers, all of them models, saw these or found them by reading. None has been f
 - The agent's SERVFAIL takes 5.9 s through dnsmasq.
 - A spell of delay too short for its gateway to state slack leaves two agreeing slow echoes at its neighbors until their next sweep (`remeasure` in detector/retract.go). One with 12 neighbors or fewer states that as its slowest witness, so its verdict comes about 2 s late. `TestASpellOfPoorLink.../slow` would fail on 4 of seeds 1 to 12 (6.6 to 6.8 s against 6.5; 0.5.0: 6 of 12, up to 10.2 s). No wrong answer. Untried: measure such a neighbor again at growing intervals.
 - Among 20,000 simulated gateways, a burst of 20 restarts halved one gateway's count of the fleet for 0.1 s. On two builds that left a watch of the whole fleet stale 30 s later.
-- `walls` seed 36918400055 denies the living.
 
 Not yet tried: clock steps past the true time, wrong clocks across reboots, the alerts for slow lookups, stuck repair and mixed keys on a live fleet, the recipe for systemd-resolved, deep queues on shared channels, and a soak of an hour.

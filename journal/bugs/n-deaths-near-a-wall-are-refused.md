@@ -9,10 +9,11 @@ Status: open. Since [vetoes name their gateways](../vetoes.md), it holds only fo
 | Who died | Refused | Cause |
 |---|---|---|
 | One beyond the block, or beside it as it began | To this side, while the block lasts | Its neighbors see just what they see of a gateway behind the block |
-| One on this side that the other side held through the relay | For 11 to 17 s | That side's trials run through the full relay, and its views and vetoes outlast the death |
+| A neighbor of the bridge, or one that the other side held through the relay | For 9 s to over 16 s | A swamped bridge vouches for 5 s more than it has heard, since it can miss the living for that long. The other side's trials run through the full relay |
 | Anybody | To the bridge's own clients, while the block lasts | It cannot tell which side's denial it has |
 
-In three simulated runs of 90 gateways, four died 12 s into a block. The two far from it were denied after 3.1 to 3.4 s, and once after 9.3 s. The two beside it took 11 to 17.6 s, and once 3.4 s.
+In three simulated runs of 90 gateways, four died 12 s into a block. Of the six that lay far from it, four were denied after 2.5 to 2.8 s, one after 8.8 s, and one not within 16 s.
+Of the six beside it, four took 9.3 to 15.7 s, and two were not denied within 16 s. Before the bridge vouched for the untried, other runs took 3.1 to 9.3 s and 3.4 to 17.6 s. So that fix of a wrong answer has a cost here.
 Beside 0.5.0 it is all as before.
 
 **Not tried.** Having the bridge call the id itself before it refuses, and shorter trials through a relay.
