@@ -73,7 +73,7 @@ In `sites`, 15 of the last 17 came from an origin that was itself off the air.
 - **Judging more strictly at the bridge alone** cured the storms and denied behind weak bridges. A full link shows too little for a strict test.
 - **Lodging for a distant witness at every presumption** held dead radios for 20 s, since other radios began their trials that late.
 - **Vouching for as long as a swamped bridge holds a neighbor** refused a death beside a wall for over 30 s.
-- **We meant to make the package smaller.** Several special cases went, but the fixes added more: it grew from 880 to about 1,150 lines.
+- **We meant to make the package smaller.** Several special cases went, but the fixes added more: it grew from 880 to about 1,090 lines.
 
 ## Excused denials in `sites`
 
