@@ -37,11 +37,12 @@ func (g Gauge) wantsTrain() bool {
 	c, now := g.capacity, g.self.Now
 	since, out := now-c.train.leftAt, load(&g.pacer.sent, now)
 	held := c.slow() && out > testedShare*c.rate()
-	if !held && !(out > quietLoad && g.troubled() && g.pacer.inboundShare() < fullShare) {
+	loaded := out > quietLoad || g.narrowAndBusy() // a crowd fills the downlink, and leaves the uplink pauses
+	if !held && !(loaded && g.troubled() && g.pacer.inboundShare() < fullShare) {
 		c.easyAt = now
 	}
 	switch strained := (now - c.easyAt).Abs() >= strainFor; {
-	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now):
+	case c.stated > 0 || g.self.Starved() || g.pacer.queue.stands(now) || g.trainWouldJam():
 		return false
 	case strained && g.troubled() && g.pacer.RoundTrip() > c.roundTrip-queueDepth/2: // or its queue has gone, and the loss is old
 		return since >= min(c.gap, troubleGap)
@@ -49,6 +50,13 @@ func (g Gauge) wantsTrain() bool {
 		return since >= min(c.gap, heldGap)
 	}
 	return since >= c.gap && (c.measured == 0 || g.pacer.queue.unmeasured || c.slow() && g.idle())
+}
+
+// trainWouldJam reports whether a further train must wait a while.
+// All who share a channel are in trouble at once, so their trains would fill it, and each would find it fast.
+func (g Gauge) trainWouldJam() bool {
+	c := g.capacity
+	return c.measured > 0 && !c.slow() && g.AmongJams() && (g.self.Now-c.easyAt).Abs() < troubleGap
 }
 
 // ObserveTries counts a challenge whose echo names this try.
@@ -153,6 +161,9 @@ func (g Gauge) readTrain() {
 	c.train.lag = max(c.train.lag, g.self.Lag)
 	reading, ok := c.train.read(c.rate(), c.lastFilled(g.self.Now) && g.pacer.queue.usual() < fillingDelay) // a long path may have passed for a queue
 	lost := !ok && g.troubled() && g.pacer.queue.passedAt > c.train.leftAt
+	if !ok && g.troubled() && !g.pacer.Slowed() {
+		c.gap = min(c.gap, gapGrowth*firstGap) // it has confirmed nothing, and nothing else paces the link
+	}
 	if lost {
 		c.forgetFast()
 	}
