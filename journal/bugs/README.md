@@ -246,3 +246,4 @@ Some came from the fixes above, and were in no release.
 | [After the loss of the outage file, the history and the list disagreed for good](n-history-outlives-the-outage-file.md) | fixed |
 | [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | fixed, but for [some narrow cases]( |
 | [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | fixed |
+| [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | open |
