@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/base/knownbug"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 )
 
 // joinAfterMove has a gateway crash and start at a new address, beside a neighbor that crashes once or again and again.
@@ -48,4 +49,20 @@ func TestACrashLoopDoesNotHoldUpAnothersMove(t *testing.T) {
 		}
 	}
 	knownbug.Always(t, "n-crash-loop-holds-anothers-move", late)
+}
+
+// Its far neighbors last heard it while it was joining.
+func TestOneCrashSoonAfterAJoinPutsNobodyOnProbation(t *testing.T) {
+	f, nodes := convergedFleet(t, 100)
+	mover := nodes[40]
+	mover.PowerCut()
+	mover.Start(nodes[0].Address())
+	f.RunFor(15 * time.Second)
+	mover.PowerCut()
+	f.RunFor(20 * time.Second)
+	mover.Readdress(f.Address(len(nodes)))
+	mover.Start(nodes[0].Address())
+	if !f.RunUntil(safety.HolderEchoes, func() bool { return mover.Status().Joined }) {
+		t.Errorf("it has not joined after %v", safety.HolderEchoes)
+	}
 }

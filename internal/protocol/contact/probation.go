@@ -5,15 +5,17 @@ import (
 
 	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/peer"
+	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/skipplus"
 )
 
 // A run at a new address gives no word until all hold it, and is not denied while any does. A gateway that keeps crashing would
 // so be neither found nor denied. Once one run has died unacknowledged, the next must therefore last a while before it is held.
 
-// diedJoining reports whether a neighbor has had its verdict, and never said that it was acknowledged.
+// diedJoining reports whether a neighbor has had its verdict, and said shortly before its trial that it was not acknowledged.
+// A far one is heard only once a sweep, and may have long been.
 func (p parts) diedJoining(n *overlay.Neighbor) bool {
-	return p.self.Joined && n.Joining && n.State() == peer.Dead
+	return p.self.Joined && n.Joining && n.State() == peer.Dead && n.HeardAt() > n.Challenge().FirstAt-safety.Verdict
 }
 
 // onProbation reports whether the last run with this id died joining, at another address than has answered since.
