@@ -137,6 +137,9 @@ func (c *Contacts) giveUpSilent() {
 			c.Knocks.lookFor(k) // it had only the one
 		}
 		c.candidates.giveUp(k)
+		if k.boot != 0 && !k.acknowledged && c.self.Joined {
+			c.candidates.setProbation(k.ID, true) // a rival that has died before it was held
+		}
 		if k.duty >= hearsay {
 			c.Distrust(k.Pointer)
 		}

@@ -23,8 +23,10 @@ func (t *table) onProbation(id skipplus.ID) bool {
 	return slices.ContainsFunc(t.lost, func(k *candidate) bool { return k.ID == id && k.shortLived })
 }
 
-func (t *table) endProbation(id skipplus.ID) {
+func (t *table) setProbation(id skipplus.ID, on bool) {
 	for _, k := range t.lost {
-		k.shortLived = k.shortLived && k.ID != id
+		if k.ID == id {
+			k.shortLived = on
+		}
 	}
 }
