@@ -121,7 +121,9 @@ func TestTheFirstDatagramOfAnotherFleetStopsItsDenials(t *testing.T) {
 					}
 					f.RunFor(time.Second - spreads)
 					unblock()
-					f.mustFind(append(f.ask(f.old, f.young, 0, 3*time.Second), early...))
+					f.mustFind(f.ask(f.old, f.young, 0, 3*time.Second))
+					f.Await(early...)
+					f.mustFind(early)
 				})
 			}
 		}

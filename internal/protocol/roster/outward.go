@@ -90,7 +90,8 @@ func (r *Roster) begin() bool {
 // advanceOutward asks for what lies beyond the stretch, and returns when it is next needed.
 func (r *Roster) advanceOutward() base.Time {
 	o, now, next := &r.outward, r.self.Now, base.Never
-	if r.built() || len(r.table.Neighbors) == 0 || !o.begun && (!r.self.Joined || r.metTrusted || !r.begin()) {
+	pulls := r.metTrusted && r.lately(r.pull.quietSince, outwardLasts) // after junk, all may be waiting for a roster that none has
+	if r.built() || len(r.table.Neighbors) == 0 || !o.begun && (!r.self.Joined || pulls || !r.begin()) {
 		return next
 	}
 	if o.stretch == skipplus.WholeLine {
