@@ -247,3 +247,4 @@ Some came from the fixes above, and were in no release.
 | [A restart during a cut leaves a gateway retired that has run since](n-restart-hides-a-return.md) | fixed, but for [some narrow cases]( |
 | [A gateway with only a shared LAN never joins, and does not say why](n-split-lan-keeps-a-gateway-out.md) | fixed |
 | [Certificates make slow links and small budgets refuse more](n-certificates-weigh-on-slow-links.md) | open |
+| [A survivor was denied while its only finder waited](n-forsaken-survivor-denied.md) | fixed |
