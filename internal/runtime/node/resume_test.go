@@ -34,16 +34,20 @@ func newTap(t *testing.T) tap {
 	return tap{conn, t, n}
 }
 
-// next returns a datagram, and its boot number.
+// next returns a datagram of the node, and its boot number. Other tests' nodes may still knock on this port.
 func (p tap) next() (datagram, boot []byte) {
 	const bootAt = 12
 	datagram = make([]byte, wire.MaxDatagramBytes)
 	_ = p.SetReadDeadline(time.Now().Add(time.Minute))
-	size, err := p.Read(datagram)
-	if err != nil {
-		p.t.Fatal(err)
+	for {
+		size, from, err := p.ReadFromUDPAddrPort(datagram)
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		if from == p.node.Address() {
+			return datagram[:size], datagram[bootAt : bootAt+wire.BootBytes]
+		}
 	}
-	return datagram[:size], datagram[bootAt : bootAt+wire.BootBytes]
 }
 
 // renews reports whether the boot number differs once the node has been made to find something in its next turn.
