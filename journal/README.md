@@ -15,6 +15,7 @@ The code of every replaced design is in 8ef3dc8 (release 0.2.0), unless its row 
 | [cold-start](cold-start.md) | Why a full fleet could not start | Stands |
 | [full-size](full-size.md) | 60,000 gateways on 40 machines | Stands |
 | [vetoes](vetoes.md) | A doubt names the gateways that it protects | Stands |
+| [false-walls](false-walls.md) | Why storms passed for walls, and the fixes for weak bridges | Stands |
 | [checked-walls](checked-walls.md) | Walls that their hearers check | Lost to [vetoes](vetoes.md). Its patch lies beside it |
 | [merges](merges.md) | Two fleets that meet | Stands |
 | [jams](jams.md) | Why a loaded fleet jammed, the lobby, and what lost | Stands |
