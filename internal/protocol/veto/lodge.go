@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fernmoor.example/fernmoor/internal/protocol/base"
+	"fernmoor.example/fernmoor/internal/protocol/overlay"
 	"fernmoor.example/fernmoor/internal/protocol/pacer"
 	"fernmoor.example/fernmoor/internal/protocol/safety"
 	"fernmoor.example/fernmoor/internal/protocol/wire"
@@ -70,7 +71,7 @@ func (v *Vetoes) lodge() {
 	if v.walled && v.Table.BesideOlder() {
 		v.Detector.Helpers.Wall.Raise()
 	}
-	v.untold = v.toTell(upheld, v.Bridging())
+	v.untold = v.toTell(upheld, v.namesAll())
 	v.words = [...]wire.Veto{
 		{Lasts: wire.SpanOf(v.lasts()), Bridged: v.walled, Age: wire.SpanOf(v.Self.Now - v.bridgingSince), Swamped: v.swamped(), Named: heard},
 		{Lasts: wire.SpanOf(v.lasts()), Untried: true, Named: untried},
@@ -94,13 +95,22 @@ func (v *Vetoes) cannotWait(d *dispute) bool {
 	return d.accused() && (v.Bridging() && v.weak() || delay >= distant && v.Self.Now < d.accusedAt+delay)
 }
 
+// namesAll reports whether some may know this gateway's neighbors only through it. A single neighbor that stays blocked may have others behind it,
+// whose calls a weak link does not carry.
+func (v *Vetoes) namesAll() bool {
+	lasting := func(d *dispute, n *overlay.Neighbor) bool {
+		return v.isBlocked(d, n) && d.at-d.accusedAt > safety.VetoLasts
+	}
+	return v.Bridging() || v.weak() && v.pairs(lasting) > 0
+}
+
 // toName returns the neighbors in dispute, and has them probed for the next renewal. A bridge names all, since not all who miss one are in its sight.
 // One that has not been heard of late is vouched for only up to the first sign against it.
 func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
-	now := v.Self.Now
+	now, all := v.Self.Now, v.namesAll()
 	for _, n := range v.Table.Neighbors {
 		d, heardAt, missedAt := v.disputeOver(n.ID), v.heardAt(n), now
-		if !v.Bridging() && !slices.Contains(upheld, d) || len(heard)+len(untried) >= maxNamed {
+		if !all && !slices.Contains(upheld, d) || len(heard)+len(untried) >= maxNamed {
 			continue
 		}
 		if n.Probing() {
@@ -113,7 +123,9 @@ func (v *Vetoes) toName(upheld []*dispute) (heard, untried []wire.Named) {
 		if hears {
 			heard = append(heard, wire.Named{ID: n.ID, Ago: wire.SpanOf(now - heardAt)})
 		}
-		if v.swamped() {
+		if v.swamped() && v.walled && heardAt < v.bridgingSince+safety.VetoLasts {
+			missedAt = now // it fell silent with the wall, and may have given this gateway up
+		} else if v.swamped() {
 			missedAt = min(max(missedAt, heardAt)+safety.VetoLasts, now) // the load explains some silence here
 		}
 		if (v.weak() || !n.Missing(now)) && (!hears || missedAt-heardAt > safety.VetoEvery) && now-missedAt < v.lasts() {
