@@ -15,7 +15,9 @@ const afterOwnLoss, afterOthersLoss = 3, 1
 // checkLoss takes more samples after a lost try, until the neighbors have been told of heavy loss.
 // Only then do their verdicts allow for ARP that fails, and the routine probes of an idle gateway would take half a minute to show it.
 func (o *Own) checkLoss(samples int) {
-	o.speech.lostBefore, o.speech.lostAt = o.speech.lostAt, o.self.Now
+	if !o.mostlyBlocked() {
+		o.speech.lostBefore, o.speech.lostAt = o.speech.lostAt, o.self.Now
+	}
 	if !o.self.Joined || o.toldLoss || o.pacer.Loss() >= peer.HeavyLoss {
 		return
 	}
@@ -30,4 +32,15 @@ func (o *Own) checkLoss(samples int) {
 			o.ProbeNow(n)
 		}
 	}
+}
+
+// mostlyBlocked reports whether most neighbors need a relay. That explains a lost try, so it is no sign that loss has begun.
+func (o *Own) mostlyBlocked() bool {
+	relayed := 0
+	for _, n := range o.table.Neighbors {
+		if o.port.Relays(n.Address) {
+			relayed++
+		}
+	}
+	return relayed >= stormSuspects && 2*relayed > len(o.table.Neighbors)
 }
