@@ -44,7 +44,19 @@ The last row is a cost, which was not traced. The run that ends a loop also join
 
 - **Ignoring every helper's word that it hears a suspect,** unless the suspect was answering. A bridge then denied a gateway in 1 seed of 26, against none. Such word is now ignored only where the suspect is also heard directly, so two-way blocks keep it.
 - **No veto from a gateway that misses most of its own neighbors** changed nothing. A deaf feeder lodges its vetoes before it has missed any.
+- **Probation on any word that a gateway was joining.** Far neighbors keep that word for a minute, so `storm-scattered`'s join p99 went from 4 to 7 s. It also flattered the table above.
+  The word must now be fresh, and a rival that dies before it is held counts too. Beside the quicker verdicts, the four rows are then 9.5, 2.8 to 4.5, 5.1 to 5.3, and 3.8 to 9.5 s.
 
-## What is left
+## Beside later changes
 
-Where 3 of 12 are deaf, a range still waits 17 to 23 s, against 33 to 36 s before. A gateway beside them misses two thirds of its neighbors and still hears them, and so takes itself for a drowning bridge.
+Once tries named other suspects, a deaf feeder's accusations made bridges of the healthy gateways around it, and the wait was 19 s again. Accusations are chatter too, so those of a gateway that is missed now open no dispute.
+Nor does a helper's word count if that helper is out of reach, and a gateway that several neighbors answer promptly does not take itself for a drowning bridge.
+A gateway that was shut out also took the tries that met its blocks for the onset of loss, and said for 15 s that it runs. It no longer does while most of its neighbors need a relay.
+
+| Longest wait of a range, s | |
+|---|---|
+| 1, 3 and 10 of 100 are deaf | 3.2; 6.6 to 7.1; 3.6 to 4.3 |
+| 1 and 3 of 12 are | 3.6; 6.2 to 6.5 |
+| A rotation, on 24 seeds | 3.8 to 6.3 |
+
+Three deaf gateways still hold their feeder about twice as long as dead ones. When that was last traced, vetoes at their keepers held it, probably those that their first calls to strangers earn.

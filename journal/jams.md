@@ -69,6 +69,15 @@ So 0.5.0's answers did not fall further with more load: they stayed low. Request
 
 `fernlab jams --seed 9000` on that build was stopped for time after 24 seeds, of which 0 failed. In 1, p99 was at times over twice the calm figure more than 15 s after the fault, which was not traced. The 500 seeds that we wanted were not run.
 
+## 500 seeds
+
+`fernlab jams --seed 720000 --runs 500` was run on a later core, from before the changes to [full links](full-links.md). Four seeds failed, and none by refusals that went on.
+
+- 720309 [denied a living gateway](bugs/n-forsaken-survivor-denied.md), which is fixed.
+- In 720015, 720153 and 720475, traffic stayed 30 to 34% higher, where 25% is allowed. Each is a scattered storm whose dead never return, with half of its requests ranges. They gave up one request in all. The cause was not traced.
+
+Recovery took 2 s at the median and 7 s at p90. In 14 seeds it took over 15 s, and up to 38 s. Two of those were surges, with 16 and 18 s. The other twelve gave up nine requests in all, and were not traced.
+
 ## Four queues in the lobby
 
 With one queue, a gateway whose clients listed a fresh hole 20 times a second held its healthy lookups for 1.7 s at p90, and refused some. Lookups, ranges, retries of ranges, and the searches of watches now each have a queue and a debt.

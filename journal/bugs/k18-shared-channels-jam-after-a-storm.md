@@ -59,6 +59,7 @@ At 1,000, on seeds 52001 to 52003, even that row had 19 to 547 violations of P9 
 - Fewer relays among the jammed changed nothing. Sending no copies among them had lookups of a lone gateway behind a deep queue refused.
 - Having a gateway whose link is jammed [say that it is busy](../jams.md#slow-links-nothing-that-we-tried-helped), so that others ask less, changed nothing.
 
-What is left to try is a limit on what outsiders send to one feeder, and the quicker cut only on links that trains have shown to be fast.
+Joiners and jammed gateways now [send less](../full-links.md). Having repair yield to lookups nearly ended the refusals, but took bad weather for a jam.
+What is left to try is to measure that a channel is shared, and to yield only there.
 
 **Test.** `TestAFeederThatReturnsToASharedChannelHoldsBack`, and `TestADeadFeederIsListedBesideJammedChannels`, which is expected to fail.

@@ -43,7 +43,7 @@ On real agents at 80 ms, no range of 72 now waits over 5.4 s. In the simulator, 
 At 0.6 s, an attempt of 3 s has little time in which a life can serve it. On real agents, with attempts of both lengths, 17 of 74 ranges still waited over 10 s.
 
 With a new address at each start, each run was contested until the last one's verdict, so it did not speak, and was then held, so it was not denied.
-A run that follows one which died unacknowledged is now [on probation](../chatter.md#a-crash-loop-at-new-addresses). The simulated waits went from between 24 and 50 s to under 7 s.
+A run that follows one which died unacknowledged is now [on probation](../chatter.md#a-crash-loop-at-new-addresses). The simulated waits went from between 24 and 50 s to 9.5 s at most.
 
 ## Cost
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Until step 3 everybody hears it, and it hears only those who have yet to take step 2. So it is a gateway behind a growing block, whose last relay goes. It runs and is heard, so its neighbors wait until patience runs out, and those waits are what [K3's fix](k03-one-slow-way-left.md) rests on.
 
-**Fix.** [Only a suspect's answers put off its verdict](../chatter.md). On six simulated seeds, the longest wait went from between 8 and 26 s to 4.4 s at most.
+**Fix.** [Only a suspect's answers put off its verdict](../chatter.md). The longest wait was 8 to 26 s on six simulated seeds, and is 3.8 to 6.3 s on 24.
 
 **Cost.** None was seen on the scoreboard.
 
